@@ -185,6 +185,7 @@ impl Drive {
     pub(crate) fn send_marks_under(&mut self, now: Now, under: FileId) {
         let marked = self.drafts.all.iter().filter(|(_, draft)| draft.mark.is_some());
         let marked = marked.filter(|(_, draft)| self.is_draft_under(draft, under));
+        let marked = marked.filter(|(_, draft)| !self.awaits_child(draft));
         for id in marked.map(|(id, _)| *id).collect::<Vec<_>>() {
             self.send_mark(now, id);
         }

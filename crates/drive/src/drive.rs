@@ -135,6 +135,7 @@ impl Drive {
         drive.mirror.kept.all.load(&*disk)?;
         drive.queue.ops.load(&*disk)?;
         drive.queue.taken_back.load(&*disk)?;
+        drive.queue.claimed_since.load(&*disk)?;
         drive.drafts.all.load(&*disk)?;
         drive.bases.steps.load(&*disk)?;
         drive.reservations.active.load(&*disk)?;
@@ -176,6 +177,7 @@ impl Drive {
         self.queue.ops.take_rows(&mut rows);
         self.recovery.take_rows(&mut rows);
         self.queue.taken_back.take_rows(&mut rows);
+        self.queue.claimed_since.take_rows(&mut rows);
         self.drafts.all.take_rows(&mut rows);
         self.bases.take_rows(&mut rows);
         self.reservations.active.take_rows(&mut rows);

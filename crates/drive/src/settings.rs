@@ -101,7 +101,7 @@ impl Settings {
         any_matches(&self.renderers, program.as_bytes()) && self.is_media(name)
     }
 
-    pub(crate) fn is_shell(&self, program: &str) -> bool {
+    pub fn is_shell(&self, program: &str) -> bool {
         any_matches(&self.shells, program.as_bytes())
     }
 

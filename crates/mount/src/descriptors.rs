@@ -10,8 +10,8 @@ use std::path::Path;
 
 use rustix::fs::{AtFlags, CWD, StatxFlags, statx};
 
-/// Shells keep their duplicates at low numbers, and each descriptor takes three calls to inspect.
-const MAX_DESCRIPTORS: usize = 512;
+/// A quick look goes no further. Each descriptor takes three calls to inspect.
+pub(crate) const QUICK_LOOK_DESCRIPTORS: usize = 512;
 /// Enough for the lines that every descriptor has.
 const FDINFO_BYTES: usize = 256;
 
@@ -20,8 +20,12 @@ pub(crate) type Device = (u32, u32);
 
 /// Asks nothing of the file system, which may be this one.
 pub(crate) fn device_of(path: &Path) -> Option<Device> {
+    identity_of(path).map(|(device, _)| device)
+}
+
+fn identity_of(path: &Path) -> Option<(Device, u64)> {
     let stat = statx(CWD, path, AtFlags::STATX_DONT_SYNC, StatxFlags::empty()).ok()?;
-    Some((stat.stx_dev_major, stat.stx_dev_minor))
+    Some(((stat.stx_dev_major, stat.stx_dev_minor), stat.stx_ino))
 }
 
 /// A file of this mount, as `/proc` shows it.
@@ -33,13 +37,24 @@ pub(crate) struct OpenFile {
     pub access: i32,
 }
 
+/// One descriptor of an [`OpenFile`].
+pub(crate) struct Descriptor {
+    /// Duplicates share their flags and offset.
+    open: (i32, String),
+    pub survives_exec: bool,
+}
+
+/// At least how many opens these belong to.
+pub(crate) fn count_opens(descriptors: &[Descriptor]) -> usize {
+    BTreeSet::from_iter(descriptors.iter().map(|it| &it.open)).len()
+}
+
 impl OpenFile {
-    /// At least how many opens of the file the thread holds. Duplicates share their offset and
-    /// flags, so descriptors that agree in those count as one. `None` if that cannot be found out.
-    pub fn opens_held_by(&self, thread: u32) -> Option<usize> {
-        let mut opens = BTreeSet::new();
+    /// Those that the thread holds. `None` if that cannot be found out, or it has over `limit` in all.
+    pub fn descriptors_of(&self, thread: u32, limit: usize) -> Option<Vec<Descriptor>> {
+        let mut found = Vec::new();
         for (count, entry) in fs::read_dir(format!("/proc/{thread}/fdinfo")).ok()?.enumerate() {
-            let entry = entry.ok().filter(|_| count < MAX_DESCRIPTORS)?;
+            let entry = entry.ok().filter(|_| count < limit)?;
             let mut bytes = [0; FDINFO_BYTES];
             let len = match File::open(entry.path()).and_then(|mut it| it.read(&mut bytes)) {
                 Ok(len) => len,
@@ -49,18 +64,19 @@ impl OpenFile {
             };
             let text = String::from_utf8_lossy(&bytes[..len]);
             let field = |name| text.lines().find_map(|it| it.strip_prefix(name)).map(str::trim);
-            let flags = i32::from_str_radix(field("flags:")?, 8).ok()? & !libc::O_CLOEXEC;
-            // Linux has shown the inode here since 5.14.
-            let number: u64 = field("ino:")?.parse().ok()?;
+            let flags = i32::from_str_radix(field("flags:")?, 8).ok()?;
+            let is_ours = |number: u64| self.numbers.contains(&number);
             let link = || Path::new(&format!("/proc/{thread}/fd")).join(entry.file_name());
-            if self.numbers.contains(&number)
-                && flags & libc::O_ACCMODE == self.access
-                && device_of(&link()) == Some(self.device)
+            // Linux has shown the inode here since 5.14, which spares a look at other file systems.
+            if flags & libc::O_ACCMODE == self.access
+                && field("ino:").and_then(|it| it.parse().ok()).is_none_or(is_ours)
+                && identity_of(&link()).is_some_and(|it| it.0 == self.device && is_ours(it.1))
             {
-                opens.insert((flags, field("pos:")?.to_owned()));
+                let open = (flags & !libc::O_CLOEXEC, field("pos:")?.to_owned());
+                found.push(Descriptor { open, survives_exec: flags & libc::O_CLOEXEC == 0 });
             }
         }
-        Some(opens.len())
+        Some(found)
     }
 
     /// Whether the thread has a shared mapping of the file. It waits for the process's other threads
@@ -105,4 +121,16 @@ pub(crate) fn has_lost_its_client(thread: u32) -> bool {
             fields.get(3) == Some(&ESTABLISHED)
                 && fields.get(9).is_some_and(|it| sockets.contains(it))
         })
+}
+
+/// Whether the process has a file of that name open on a mount that has stopped.
+pub(crate) fn has_on_dead_mount(pid: u32, name: &[u8]) -> bool {
+    let entries = fs::read_dir(format!("/proc/{pid}/fd")).into_iter().flatten().flatten();
+    entries.map(|it| it.path()).any(|link| {
+        let path = fs::read_link(&link).unwrap_or_default();
+        let last = path.file_name().unwrap_or_default().as_encoded_bytes();
+        // A name that could not be looked up again shows as deleted.
+        last.strip_suffix(b" (deleted)").unwrap_or(last) == name
+            && nix::sys::statfs::statfs(&link).is_err_and(|it| it == nix::Error::ENOTCONN)
+    })
 }

@@ -40,6 +40,11 @@ impl Lock {
             && bytes.contains(&self.last)
     }
 
+    /// Whether granting it would leave nothing of `other`.
+    pub fn covers(&self, other: &Self) -> bool {
+        self.owner == other.owner && self.first <= other.first && other.last <= self.last
+    }
+
     fn overlaps(&self, first: u64, last: u64) -> bool {
         self.first <= last && first <= self.last
     }

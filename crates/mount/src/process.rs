@@ -6,7 +6,7 @@
 
 use std::collections::{HashMap, VecDeque};
 use std::fs::{self, File};
-use std::io::Read;
+use std::io::{ErrorKind, Read};
 use std::os::unix::fs::FileExt;
 use std::sync::{Arc, LazyLock};
 use std::time::Duration;
@@ -148,8 +148,7 @@ pub(crate) async fn doomed(thread: u32) {
     const INTERVAL: Duration = Duration::from_millis(200);
     loop {
         tokio::time::sleep(INTERVAL).await;
-        let pending = status_of(thread, "SigPnd:").and_then(|it| u64::from_str_radix(&it, 16).ok());
-        if pending.is_some_and(|signals| signals & 1 << (libc::SIGKILL - 1) != 0) {
+        if signals_of(thread, "SigPnd:").is_some_and(|it| it.has(libc::SIGKILL)) {
             return;
         }
     }
@@ -172,7 +171,6 @@ pub(crate) async fn unless_doomed<T>(
 #[derive(Clone, Copy, Default)]
 pub(crate) struct Closer {
     pub pid: u32,
-    /// Linux tells of a signal only to root and to the process's own user.
     pub ending: Ending,
     pub is_exiting: bool,
     /// It is inside `execve`.
@@ -182,8 +180,6 @@ pub(crate) struct Closer {
 impl Closer {
     /// `pid` is the thread's process, if that is known already.
     pub fn inspect(thread: u32, pid: Option<u32>) -> Self {
-        const SIGNAL_BITS: u32 = 0x7f;
-        const SIGTERM: u32 = libc::SIGTERM as u32;
         const FORKED_WITHOUT_EXEC: u32 = libc::PF_FORKNOEXEC as u32;
         let Some(pid) = pid.or_else(|| pid_of(thread)) else { return Self::default() };
         // A process gives up its memory before its files.
@@ -193,16 +189,62 @@ impl Closer {
         let code = sizes.as_ref().and_then(|sizes| sizes.split(' ').nth(3));
         let is_starting = !is_exiting && code.is_none_or(|pages| pages == "0");
         let stat = is_exiting.then(|| Stat::of_process(thread)).flatten();
-        let ending = stat.map_or(Ending::None, |stat| match stat.wait_status & SIGNAL_BITS {
+        let ending = stat.map_or(Ending::None, |stat| match fatal_signal(pid, thread, &stat) {
             0 => Ending::None,
-            SIGTERM => Ending::Stopped {
+            libc::SIGTERM => Ending::Stopped {
                 is_fork: stat.flags & FORKED_WITHOUT_EXEC != 0,
                 // POSIX has a script's background jobs ignore it.
-                is_background: stat.ignored_signals & (1 << (libc::SIGQUIT - 1)) != 0,
+                is_background: [libc::SIGINT, libc::SIGQUIT]
+                    .iter()
+                    .all(|it| Signals(stat.ignored_signals).has(*it)),
             },
             _ => Ending::Killed,
         });
         Self { pid, ending, is_exiting, is_starting }
+    }
+}
+
+/// The signal that is ending a thread, or zero. Linux gives its number only to root and to the
+/// process's own user. Anyone else sees that the main thread did not end of its own will, and that
+/// a SIGTERM was never handled.
+fn fatal_signal(pid: u32, thread: u32, stat: &Stat) -> i32 {
+    const SIGNAL_BITS: u32 = 0x7f;
+    const SIGNALLED: u32 = libc::PF_SIGNALED as u32;
+    let is_hidden = || {
+        let folder = fs::read_link(format!("/proc/{thread}/cwd"));
+        folder.is_err_and(|error| error.kind() == ErrorKind::PermissionDenied)
+    };
+    if stat.flags & SIGNALLED == 0 || stat.wait_status != 0 || !is_hidden() {
+        (stat.wait_status & SIGNAL_BITS) as i32
+    } else if Stat::of_process(pid).is_some_and(|main| main.flags & SIGNALLED == 0) {
+        0
+    } else if signals_of(thread, "ShdPnd:").is_some_and(|it| it.has(libc::SIGTERM)) {
+        libc::SIGTERM
+    } else {
+        libc::SIGKILL
+    }
+}
+
+pub(crate) struct Signals(u64);
+
+impl Signals {
+    pub fn has(&self, signal: i32) -> bool {
+        self.0 & 1 << (signal - 1) != 0
+    }
+}
+
+pub(crate) fn signals_of(thread: u32, field: &str) -> Option<Signals> {
+    u64::from_str_radix(&status_of(thread, field)?, 16).ok().map(Signals)
+}
+
+/// It waits while that process is inside `execve`.
+pub(crate) fn program_of(pid: u32) -> Option<String> {
+    let executable = fs::read_link(format!("/proc/{pid}/exe")).ok();
+    match executable.as_ref().and_then(|path| path.file_name()?.to_str()) {
+        Some(name) => Some(name.trim_end_matches(" (deleted)").into()),
+        // Another user's. This name is cut short, and is a script's own where a shell runs one.
+        // Samba adds its client's address.
+        None => Some(status_of(pid, "Name:")?.split('[').next()?.into()),
     }
 }
 
@@ -217,10 +259,7 @@ fn inspect(sender: Sender) -> Option<Caller> {
         ancestors.push(ProcessId { pid: parent, started: ancestor.started });
         parent = ancestor.parent;
     }
-    // The name in `stat` is cut short, and is a script's own name where a shell runs one.
-    let executable = fs::read_link(format!("/proc/{pid}/exe")).ok();
-    let executable = executable.as_ref().and_then(|path| path.file_name()?.to_str());
-    let program = executable.map_or(stat.name, |name| name.trim_end_matches(" (deleted)").into());
+    let program = program_of(pid).unwrap_or(stat.name);
     let process = ProcessId { pid, started: stat.started };
     Some(Caller { uid: sender.uid, process, ancestors, program })
 }
@@ -268,12 +307,12 @@ fn pid_of(thread: u32) -> Option<u32> {
     status_of(thread, "Tgid:")?.parse().ok()
 }
 
-fn status_of(thread: u32, field: &str) -> Option<String> {
+pub(crate) fn status_of(thread: u32, field: &str) -> Option<String> {
     let text = read_text(&format!("/proc/{thread}/status"))?;
     Some(text.lines().find_map(|line| line.strip_prefix(field))?.trim().to_owned())
 }
 
-fn read_text(path: &str) -> Option<String> {
+pub(crate) fn read_text(path: &str) -> Option<String> {
     // These files report no size, and would otherwise be read a few bytes at a time.
     let mut bytes = Vec::with_capacity(4096);
     File::open(path).ok()?.take(MAX_PROC_FILE_BYTES).read_to_end(&mut bytes).ok()?;

@@ -77,10 +77,10 @@ impl ReadModes {
         self.can_bypass_cache.get().map(|()| DirectReads::by(program))
     }
 
-    pub fn choose_for_writer(&self, program: &str, can_read: bool) -> Option<DirectReads> {
-        // A draft may grow to any size.
-        let wants_cache = can_read && self.has_small_reads(program, u64::MAX);
-        (self.can_bypass_cache.get().is_some() && !wants_cache).then(|| DirectReads::by(program))
+    /// However the program reads. A draft's cached pages would outlast a crash of the mount, and
+    /// SQLite would then read a half-written database, as it could no longer find the journal.
+    pub fn choose_for_writer(&self, program: &str) -> Option<DirectReads> {
+        self.can_bypass_cache.get().map(|()| DirectReads::by(program))
     }
 
     pub fn note_read(&self, reads: &DirectReads, len: u32) {

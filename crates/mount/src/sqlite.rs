@@ -19,6 +19,9 @@ pub(crate) const WRITE_LOCK_BYTES: RangeInclusive<u64> = 120..=120;
 /// Likewise: one of them is taken, shared, as any transaction begins.
 pub(crate) const READ_LOCK_BYTES: RangeInclusive<u64> = 123..=127;
 
+/// The offset and length of a connection's first read, which it makes before it takes any lock.
+pub(crate) const FIRST_READ: (u64, u32) = (0, 100);
+
 const ROLLBACK_MAGIC: [u8; 8] = [0xd9, 0xd5, 0x05, 0xf9, 0x20, 0xa1, 0x63, 0xd7];
 const ROLLBACK_HEADER_BYTES: u64 = 28;
 /// Its lowest bit is set if the checksums take words as big-endian.
@@ -42,6 +45,20 @@ impl Patch {
         let len = u64::from(self.database_pages) * self.page_bytes;
         database.patched(len, journal, runs, self.page_bytes)
     }
+
+    /// Whether applying it would change nothing.
+    pub async fn is_in(&self, database: &Journal<'_>, journal: &Journal<'_>) -> Result<bool> {
+        if database.bytes.len() != u64::from(self.database_pages) * self.page_bytes {
+            return Ok(false);
+        }
+        for (page, at) in self.pages.range(..=self.database_pages) {
+            let there = database.read(u64::from(page - 1) * self.page_bytes, self.page_bytes);
+            if there.await? != journal.read(*at, self.page_bytes).await? {
+                return Ok(false);
+            }
+        }
+        Ok(true)
+    }
 }
 
 pub(crate) struct Journal<'a> {
@@ -64,6 +81,10 @@ impl<'a> Journal<'a> {
     async fn rollback_header(&self, offset: u64) -> Result<Option<Vec<u8>>> {
         let header = self.read(offset, ROLLBACK_HEADER_BYTES).await?;
         Ok(header.filter(|it| it.starts_with(&ROLLBACK_MAGIC)))
+    }
+
+    pub async fn is_log(&self) -> Result<bool> {
+        Ok(self.read(0, LOG_HEADER_BYTES).await?.is_some_and(|it| is_log_header(&it)))
     }
 
     /// For a rollback journal: the random number of the transaction that it would undo, if any.
@@ -132,8 +153,7 @@ impl Log {
             *self = Self { header, ..Self::default() };
         }
         let header = &self.header;
-        if header.is_empty() || word(header, 0) & !1 != LOG_MAGIC || !is_page_size(word(header, 8))
-        {
+        if header.is_empty() || !is_log_header(header) {
             return Ok(None);
         }
         let is_big_endian = word(header, 0) & 1 == 1;
@@ -168,6 +188,10 @@ impl Log {
 /// Whether a database's header says that it has a write-ahead log.
 pub(crate) async fn is_logged(database: &BodyReader, readers: &Readers) -> bool {
     database.read(readers, 18, 2).await.is_ok_and(|versions| versions.concat() == [2, 2])
+}
+
+fn is_log_header(header: &[u8]) -> bool {
+    word(header, 0) & !1 == LOG_MAGIC && is_page_size(word(header, 8))
 }
 
 fn checksum(start: [u32; 2], bytes: &[u8], is_big_endian: bool) -> [u32; 2] {

@@ -51,7 +51,8 @@ pub struct Config {
 
 impl Workstation {
     /// Recovers whatever the last run left, and returns without waiting for the network.
-    pub async fn start(config: Config) -> anyhow::Result<Self> {
+    /// `prepare` sees the drive as that run left it, before anything is sent or heard.
+    pub async fn start(config: Config, prepare: impl AsyncFnOnce(&Self)) -> anyhow::Result<Self> {
         let enrolment = &config.enrolment;
         let data = enrolment.folder.canonicalize()?;
         let (data_lock, local, tasks, archive) = recover(enrolment, &data, config.drive.clone())?;
@@ -88,6 +89,7 @@ impl Workstation {
             _data_lock: data_lock,
         });
         complete_checksums(&parts);
+        prepare(&Self(parts.clone())).await;
         let (notices, notice_receiver) = mpsc::channel(desktop::MAX_WAITING_NOTICES);
         scopes::start(&parts)?;
         parts.spawn(run_tasks(parts.clone(), tasks, notices));

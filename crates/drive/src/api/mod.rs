@@ -18,4 +18,4 @@ pub use runtime::{
 };
 pub use stop::{Errno, Need, Refusal, Stop};
 pub use stored::{RowsInMemory, StoredRows};
-pub use writing::{Ending, Flush, Hold, Routing, SnapshotTicket, Start, Withdrawal};
+pub use writing::{Ending, Flush, Hold, Routing, SnapshotTicket, Start, Touch, Withdrawal};

@@ -41,6 +41,10 @@ pub enum Hold {
     Unknown,
     /// Nothing of that process's.
     Nothing,
+    /// Nothing of that process's, but a program that it has started has the file.
+    Child,
+    /// It may have another descriptor, or none.
+    Doubtful,
     Descriptor,
     Mapping,
     /// The process is a command of this script, which is not the opener.
@@ -68,6 +72,22 @@ pub struct SnapshotTicket {
 pub enum Start {
     Draft(DraftId),
     Saved(Content),
+}
+
+/// What a change does to the bytes that a draft has.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Touch {
+    Adding,
+    /// Or cutting some of them off.
+    Overwriting,
+    Emptying,
+}
+
+impl Touch {
+    /// For a change from `offset` on, to a draft of `len` bytes.
+    pub fn at(offset: u64, len: u64) -> Self {
+        if offset < len { Self::Overwriting } else { Self::Adding }
+    }
 }
 
 /// What must go with a change to a shared draft.

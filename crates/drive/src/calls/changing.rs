@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use rushes_ledger::AttributePatch;
+use rushes_ledger::{AttributePatch, OpId};
 
 use crate::state::writers::Unsaved;
 use crate::{Content, DraftId, Drive, HandleId, Now, ProcessId};
@@ -13,13 +13,28 @@ impl Drive {
         self.note_resize(now, handle, 0);
     }
 
+    /// The `O_TRUNC` of an open that has created its file.
+    pub fn note_filling(&mut self, handle: HandleId) {
+        self.drafts.handles.entry(handle).and_modify(|it| it.is_filling = true);
+    }
+
     /// Call it after the bytes are in the draft. `by` is `None` for writeback and mapped pages.
     pub fn wrote(&mut self, now: Now, handle: HandleId, by: Option<ProcessId>) {
+        self.note_bytes(now, handle, by, true);
+    }
+
+    /// As [`Self::wrote`], for zeros past the end. That is how some programs size a file to map it.
+    pub fn padded(&mut self, now: Now, handle: HandleId, by: Option<ProcessId>) {
+        self.note_bytes(now, handle, by, false);
+    }
+
+    fn note_bytes(&mut self, now: Now, handle: HandleId, by: Option<ProcessId>, is_data: bool) {
+        self.take_back_doubtful_close(now, handle, by);
         self.begin_change(now, handle);
         self.guard_write(now, handle, None);
         if self.note_change(now, handle) {
             let unsaved = self.note_written(handle, by);
-            (unsaved.has_data, unsaved.is_blank) = (true, false);
+            (unsaved.has_data, unsaved.is_blank) = (unsaved.has_data || is_data, false);
             if by.is_none() {
                 self.note_stores(now, handle);
             }
@@ -28,6 +43,7 @@ impl Drive {
 
     /// Call it after the draft has been cut or grown to `size`.
     pub fn truncated(&mut self, now: Now, handle: HandleId, by: Option<ProcessId>, size: u64) {
+        self.take_back_doubtful_close(now, handle, by);
         if self.note_resize(now, handle, size) {
             self.note_written(handle, by);
         }
@@ -57,6 +73,7 @@ impl Drive {
 
     fn note_resize(&mut self, now: Now, handle: HandleId, size: u64) -> bool {
         let Some(id) = self.drafts.handles.get(&handle).map(|it| it.draft) else { return false };
+        self.drafts.handles.entry(handle).and_modify(|it| it.is_filling = size == 0);
         if size == 0 && self.only_touch_if_empty(now, id) {
             return false;
         }
@@ -134,7 +151,39 @@ impl Drive {
     fn take_back_emptying(&mut self, now: Now, by: HandleId) {
         let id = self.drafts.handles[&by].draft;
         let draft = &self.drafts.all[&id];
-        let (Some(emptied), Some(mark)) = (draft.live.emptied, &draft.mark) else { return };
+        if let (Some(emptied), Some(_)) = (draft.live.emptied, &draft.mark) {
+            self.take_back_mark(now, id, emptied.version);
+            self.drafts.handles.get_mut(&by).expect("it was found").unsaved.is_replacing = true;
+        }
+    }
+
+    /// `process` has shown that it has the file. If it made a doubtful `close`, that was not its
+    /// last, and its replacement goes on.
+    pub(super) fn take_back_doubtful_close(
+        &mut self,
+        now: Now,
+        by: HandleId,
+        process: Option<ProcessId>,
+    ) {
+        let Some(handle) = self.drafts.handles.get_mut(&by) else { return };
+        let Some(close) = handle.doubtful_close.take_if(|it| Some(it.process) == process) else {
+            return;
+        };
+        let (id, draft) = (handle.draft, &self.drafts.all[&handle.draft]);
+        if draft.mark.is_none() || draft.live.marked_by != Some(by) || draft.dirty {
+            return;
+        }
+        handle.unsaved = close.unsaved;
+        handle.is_closed &= close.process != handle.opener.process;
+        self.take_back_mark(now, id, close.grown_from);
+        self.note_change(now, by);
+        self.note_written(by, process);
+    }
+
+    /// The draft goes back to having grown from `grown_from`.
+    fn take_back_mark(&mut self, now: Now, id: DraftId, grown_from: Option<OpId>) {
+        let draft = &self.drafts.all[&id];
+        let Some(mark) = &draft.mark else { return };
         let (version, base, place) = (mark.saved.version, draft.basis.base, draft.place.clone());
         self.bases.update(&place.spot(), &[], |memory| {
             let records = memory.records.iter_mut().filter(|it| it.base.version() == Some(version));
@@ -143,9 +192,11 @@ impl Drive {
         });
         self.observing(now.wall_ns, vec![place], |drive| {
             let Some(draft) = drive.drafts.all.edit(&id) else { return };
-            (draft.mark, draft.live.emptied) = (None, None);
-            (draft.live.grown_from, draft.live.grew_from_content) = (emptied.version, true);
+            if let Some(mark) = draft.mark.take() {
+                drive.queue.uploads.let_go(&mark.saved.content);
+            }
+            (draft.live.grown_from, draft.live.grew_from_content) = (grown_from, true);
+            draft.live.emptied = None;
         });
-        self.drafts.handles.get_mut(&by).expect("it was found").unsaved.is_replacing = true;
     }
 }

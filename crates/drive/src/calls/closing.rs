@@ -7,8 +7,8 @@
 
 use std::time::Duration;
 
-use crate::state::drafts::{Emptied, Occasion, Part};
-use crate::state::writers::Cut;
+use crate::state::drafts::{Draft, Emptied, Occasion, Part};
+use crate::state::writers::{Cut, DoubtfulClose};
 use crate::{Content, DraftId, Drive, Ending, Flush, HandleId, Hold, Now, SnapshotTicket, Task};
 
 /// How long readers wait for a release that may follow a flush.
@@ -22,6 +22,9 @@ const SNAPSHOT_WAIT: Duration = Duration::from_secs(60);
 
 impl Drive {
     pub fn flush(&mut self, now: Now, by: HandleId, flush: Flush) -> Option<SnapshotTicket> {
+        if flush.ending != Ending::None {
+            self.take_back_doubtful_close(now, by, Some(flush.process));
+        }
         let handle = self.drafts.handles.get_mut(&by)?;
         let (id, is_shell) = (handle.draft, self.settings.is_shell(&handle.opener.program));
         let is_opener = flush.process == handle.opener.process;
@@ -51,13 +54,19 @@ impl Drive {
                 handle.note_script(parent);
                 return None;
             }
-            Hold::Nothing | Hold::Unknown => handle.note_left(flush.process),
+            Hold::Nothing | Hold::Child | Hold::Doubtful | Hold::Unknown => {
+                handle
+                    .doubtful_close
+                    .take_if(|it| it.process == flush.process && flush.hold != Hold::Doubtful);
+                handle.note_left(flush.process);
+            }
         }
         let handle = &self.drafts.handles[&by];
         let (unsaved, draft) = (&handle.unsaved, &self.drafts.all[&id]);
         unsaved.change?;
         // A descriptor that may have a duplicate proves nothing by being closed unwritten.
-        let has_emptied = unsaved.has_only_emptied() && flush.hold == Hold::Nothing;
+        let has_emptied =
+            unsaved.has_only_emptied() && matches!(flush.hold, Hold::Nothing | Hold::Child);
         let is_save = match unsaved.is_cut_short() || draft.is_detached() {
             true => is_opener && is_alive,
             false => {
@@ -66,6 +75,17 @@ impl Drive {
             }
         };
         if is_save {
+            let is_alone =
+                draft.mark.is_none() && draft.live.ground.is_none() && handle.aside.is_none();
+            let is_doubtful = flush.hold == Hold::Doubtful && unsaved.is_replacing && is_alone;
+            let doubtful_close = (is_doubtful && !unsaved.is_cut_short()).then(|| DoubtfulClose {
+                process: flush.process,
+                unsaved: unsaved.clone(),
+                grown_from: draft.live.grown_from,
+            });
+            let handle = self.drafts.handles.get_mut(&by)?;
+            handle.doubtful_close = doubtful_close;
+            handle.is_left_to_child = has_emptied && flush.hold == Hold::Child;
             return self.save(now, by, Occasion::Mark);
         }
         // Those who share a draft must not be shown a half that is about to be withdrawn.
@@ -80,6 +100,7 @@ impl Drive {
     pub fn sync(&mut self, now: Now, by: HandleId) -> Option<SnapshotTicket> {
         let handle = self.drafts.handles.get_mut(&by)?;
         let id = handle.draft;
+        handle.doubtful_close = None;
         if handle.unsaved.cut.take_if(|it| *it != Cut::Opener && *it != Cut::Child).is_some() {
             self.drafts.all.edit_volatile(&id)?.live.killed = None;
         }
@@ -130,6 +151,23 @@ impl Drive {
     /// Whether the handle has emptied its file, and not saved since.
     pub fn is_replacing(&self, handle: HandleId) -> bool {
         self.drafts.handles.get(&handle).is_some_and(|it| it.unsaved.is_replacing)
+    }
+
+    /// Whether it has appended or written in place since its last save.
+    pub fn has_unsaved_edits(&self, handle: HandleId) -> bool {
+        let unsaved = self.drafts.handles.get(&handle).map(|it| &it.unsaved);
+        unsaved.is_some_and(|it| it.has_data && !it.is_replacing)
+    }
+
+    /// Whether it has emptied its file, and done nothing else.
+    pub fn has_only_emptied(&self, handle: HandleId) -> bool {
+        self.drafts.handles.get(&handle).is_some_and(|it| it.unsaved.has_only_emptied())
+    }
+
+    /// Whether the draft's mark is an emptying that a child of its program is about to fill.
+    pub(crate) fn awaits_child(&self, draft: &Draft) -> bool {
+        let marker = draft.live.marked_by.and_then(|it| self.drafts.handles.get(&it));
+        draft.live.emptied.is_some() && marker.is_some_and(|it| it.is_left_to_child)
     }
 
     /// Every ticket must come back, with `None` if there is no snapshot to be had. Take one draft's
@@ -269,6 +307,7 @@ impl Drive {
             if is_held {
                 is_shared |= Some(other) != by && handle.unsaved.change.is_some();
                 handle.unsaved.settle(changes);
+                handle.is_filling &= Some(other) != by;
                 self.drop_aside(other);
             }
         }

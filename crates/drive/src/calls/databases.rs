@@ -4,7 +4,10 @@
 //! this workstation, the mount folds it into each save of its database, and it goes when the draft
 //! that it belongs to does. Every version of a database is then whole, and needs no journal.
 
+mod queued;
+
 use std::collections::BTreeMap;
+use std::ops::Range;
 
 use rushes_ledger::{Name, OpId, Place, Spot};
 
@@ -27,14 +30,19 @@ pub(crate) struct Database {
     /// The version that they amount to, for when readers outlast that draft.
     version: Option<OpId>,
     is_locked: bool,
+    /// Its rollback journal, log and index, as they were at the last rename here. Its connections
+    /// keep those open, whatever they or it are called.
+    parts: [Option<NodeId>; 3],
 }
 
 /// The names that a database's journals have.
 pub(crate) fn journal_places(database: &Place) -> [Option<Place>; 2] {
-    JOURNAL_SUFFIXES.map(|suffix| {
-        let name = Name::new([database.name.as_bytes(), suffix].concat()).ok()?;
-        Some(Place { folder: database.folder, name })
-    })
+    JOURNAL_SUFFIXES.map(|suffix| beside(database, suffix))
+}
+
+fn beside(database: &Place, suffix: &[u8]) -> Option<Place> {
+    let name = Name::new([database.name.as_bytes(), suffix].concat()).ok()?;
+    Some(Place { folder: database.folder, name })
 }
 
 fn stem_of(place: &Place, suffixes: &[&[u8]]) -> Option<Spot> {
@@ -68,7 +76,8 @@ impl Drive {
             }
         }
         let draft = draft.or_else(|| self.locks.databases.get(&node)?.draft);
-        let database = Database { place: shown.place, draft, version, is_locked: true };
+        let parts = self.locks.databases.get(&node).map(|it| it.parts).unwrap_or_default();
+        let database = Database { place: shown.place, draft, version, is_locked: true, parts };
         self.locks.databases.insert(node, database);
         Ok(())
     }
@@ -120,12 +129,42 @@ impl Drive {
 
     /// The open database that this is a journal of.
     pub fn database_of_journal(&self, node: NodeId) -> Option<NodeId> {
-        self.database_beside(node, &JOURNAL_SUFFIXES)
+        self.database_with(node, 0..2).or_else(|| self.database_beside(node, &JOURNAL_SUFFIXES))
     }
 
     /// The open database that this is the `-shm` file of.
     pub fn database_of_index(&self, node: NodeId) -> Option<NodeId> {
-        self.database_beside(node, &[INDEX_SUFFIX])
+        self.database_with(node, 2..3).or_else(|| self.database_beside(node, &[INDEX_SUFFIX]))
+    }
+
+    /// Where a file that is open to write is, if it has a journal's name.
+    pub fn place_of_journal(&self, node: NodeId) -> Option<(NodeId, Name)> {
+        let (_, draft) = self.drafts.of(node).next()?;
+        stem_of(&draft.place, &JOURNAL_SUFFIXES)?;
+        let stat = self.stat_of(self.shown_as(node)?);
+        Some((stat.parent, stat.name))
+    }
+
+    /// The file that a journal with this name would belong to.
+    pub fn stem_of_journal(&self, folder: NodeId, name: &Name) -> Option<Stat> {
+        let place = Place { folder: self.nodes.file(folder)?, name: name.clone() };
+        let stem = self.shown_at(&stem_of(&place, &JOURNAL_SUFFIXES)?)?;
+        Some(stem).filter(|it| !it.is_folder() && !it.is_local).map(|it| self.stat_of(it))
+    }
+
+    /// Call it before each rename, which may part an open database from its journals.
+    pub fn note_parts_of_databases(&mut self) {
+        for node in Vec::from_iter(self.locks.databases.keys().copied()) {
+            let [rollback, log] = self.shown_journals(node);
+            let index = self.shown_part(node, 2, INDEX_SUFFIX);
+            let parts = [rollback, log, index].map(|it| Some(it.filter(|it| it.is_local)?.node));
+            self.locks.databases.entry(node).and_modify(|it| it.parts = parts);
+        }
+    }
+
+    /// Whether it is an open database's journal, and would still look like one there.
+    pub(super) fn stays_a_journal(&self, node: NodeId, to: &Place) -> bool {
+        self.database_with(node, 0..2).is_some() && self.is_journal(to)
     }
 
     /// Whether a journal came with the file, as when both were copied onto the drive.
@@ -212,10 +251,17 @@ impl Drive {
     }
 
     fn shown_journals(&self, node: NodeId) -> [Option<Shown>; 2] {
-        let known = self.locks.databases.get(&node).map(|it| self.place_of_database(it).clone());
-        let place = known.or_else(|| Some(self.shown_as(node)?.place));
-        let places = place.map(|it| journal_places(&it)).unwrap_or_default();
-        places.map(|place| self.shown_at(&place?.spot()).filter(|it| !it.is_folder()))
+        [0, 1].map(|part| self.shown_part(node, part, JOURNAL_SUFFIXES[part]))
+    }
+
+    fn shown_part(&self, node: NodeId, part: usize, suffix: &[u8]) -> Option<Shown> {
+        let known = self.locks.databases.get(&node);
+        let renamed = known.and_then(|it| self.shown_as(it.parts[part]?));
+        renamed.filter(|it| it.is_local).or_else(|| {
+            let place = known.map(|it| self.place_of_database(it).clone());
+            let place = place.or_else(|| Some(self.shown_as(node)?.place))?;
+            self.shown_at(&beside(&place, suffix)?.spot()).filter(|it| !it.is_folder())
+        })
     }
 
     /// Its connections go on using that name, even if a colleague has moved it.
@@ -227,6 +273,13 @@ impl Drive {
     fn database_at(&self, spot: &Spot) -> Option<NodeId> {
         let mut databases = self.locks.databases.iter();
         databases.find(|(_, it)| self.place_of_database(it).spot() == *spot).map(|(node, _)| *node)
+    }
+
+    fn database_with(&self, part: NodeId, among: Range<usize>) -> Option<NodeId> {
+        let mut databases = self.locks.databases.iter();
+        databases
+            .find(|(_, it)| it.parts[among.clone()].contains(&Some(part)))
+            .map(|(node, _)| *node)
     }
 
     fn database_beside(&self, node: NodeId, suffixes: &[&[u8]]) -> Option<NodeId> {

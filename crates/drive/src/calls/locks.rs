@@ -70,8 +70,7 @@ struct Lock {
     unlocking: Option<OpId>,
     /// What that gives up, unless it has been lost since.
     given_up: Option<LockMode>,
-    /// Who had the file open to write when it was last locked exclusively through that draft. It
-    /// is empty if a reader took the lock, since readers are not known here.
+    /// Who opened the handles that hold it exclusively.
     takers: Vec<ProcessId>,
 }
 
@@ -80,12 +79,10 @@ impl Locks {
         self.files.get(&file).is_some_and(|lock| lock.held.is_some())
     }
 
-    /// Whether one of these processes may be the one that has locked it exclusively.
+    /// Whether one of these processes has locked it exclusively.
     pub fn is_exclusive_for(&self, file: FileId, family: &[ProcessId]) -> bool {
         let lock = self.files.get(&file).filter(|it| it.held == Some(LockMode::Exclusive));
-        lock.is_some_and(|it| {
-            it.takers.is_empty() || family.iter().any(|id| it.takers.contains(id))
-        })
+        lock.is_some_and(|it| family.iter().any(|id| it.takers.contains(id)))
     }
 
     pub fn next_timer(&self) -> Option<Duration> {
@@ -114,14 +111,37 @@ fn stale() -> Stop {
 }
 
 impl Drive {
-    /// Call it for every lock that the machine's own table would grant. On `Locked`, a waiter tries
-    /// again at `Invalidation::Unlocked`, and twice a second, since a lapse is not announced.
+    /// As [`Self::lock_for`], by whoever has that draft open.
     pub fn lock(
         &mut self,
         now: Now,
         node: NodeId,
         seen: Locker,
         mode: LockMode,
+    ) -> Result<(), Stop> {
+        let handles = self.drafts.handles.values().filter(|it| seen == Locker::Draft(it.draft));
+        let takers = handles.map(|it| it.opener.process).collect();
+        self.lock_for(now, node, seen, mode, takers)
+    }
+
+    /// Some have let go of their locks, and these are left: see [`Self::lock_for`].
+    pub fn note_takers(&mut self, node: NodeId, takers: Vec<ProcessId>) {
+        if let Some(lock) = self.locks.nodes.get(&node).and_then(|it| self.locks.files.get_mut(it))
+        {
+            lock.takers = takers;
+        }
+    }
+
+    /// Call it for every lock that the machine's own table would grant. On `Locked`, a waiter tries
+    /// again at `Invalidation::Unlocked`, and twice a second, since a lapse is not announced.
+    /// `takers` opened the handles that would then hold it exclusively.
+    pub fn lock_for(
+        &mut self,
+        now: Now,
+        node: NodeId,
+        seen: Locker,
+        mode: LockMode,
+        takers: Vec<ProcessId>,
     ) -> Result<(), Stop> {
         // Two machines that each kept a shared lock would wait for each other.
         if self.locks.lingering.remove(&node).is_some() && mode == LockMode::Exclusive {
@@ -147,12 +167,8 @@ impl Drive {
         if self.online && !shown.is_local {
             self.lock_on_hub(now, &shown, mode)?;
         }
+        self.note_takers(node, takers);
         if mode == LockMode::Exclusive {
-            if let Some(lock) = self.locks.files.get_mut(&shown.file) {
-                let handles = self.drafts.handles.values();
-                let handles = handles.filter(|it| seen == Locker::Draft(it.draft));
-                lock.takers = handles.map(|it| it.opener.process).collect();
-            }
             self.note_locked(now, &shown);
         }
         Ok(())

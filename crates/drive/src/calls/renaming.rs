@@ -149,7 +149,8 @@ impl Drive {
         if is_backup && target.is_none() && basis.base.is_unread() {
             basis.base = Base::Nothing;
         }
-        let is_local = target.is_none() && self.has_local_name(&to);
+        let is_local = target.is_none()
+            && (self.has_local_name(&to) || self.stays_a_journal(source.node, &to));
         let unsent = self.unsent_scratch(now, caller, &left.at, &to);
         let unsent = unsent.filter(|_| !is_respelt || source.is_local);
         // A file that comes back to its name as it left is no new version of anything.
@@ -300,7 +301,8 @@ impl Drive {
     ) {
         let file = target.map_or(new.file, |it| it.file);
         let reservation = self.reservation_at(file, to);
-        let is_local = target.is_none() && self.has_local_name(to);
+        let is_local =
+            target.is_none() && (self.has_local_name(to) || self.stays_a_journal(new.node, to));
         let replaced = target.and_then(|_| self.show_beneath(to, new.node));
         self.move_drafts(new.node, file, to, None);
         for id in self.drafts.ids_of(new.node) {

@@ -11,20 +11,33 @@
 
 use super::bases::family;
 use crate::state::drafts::Ground;
-use crate::{Content, DraftId, Drive, HandleId, Routing, Start, Task, Withdrawal};
+use crate::state::writers::Handle;
+use crate::{Content, DraftId, Drive, HandleId, Routing, Start, Task, Touch, Withdrawal};
 
 impl Drive {
     /// Call it before each change to a draft that has had several writers, and let no other change
-    /// come between. `is_emptying` is for a truncation to nothing.
-    pub fn route_change(&mut self, by: HandleId, is_emptying: bool) -> Routing {
+    /// come between.
+    pub fn route_change(&mut self, by: HandleId, touch: Touch) -> Routing {
         let mut routing = Routing::default();
         let Some(id) = self.drafts.handles.get(&by).map(|it| it.draft) else { return routing };
         if self.drafts.all[&id].is_local || self.drafts.all[&id].is_detached() {
             return routing;
         }
         self.take_over_emptying(by);
+        if touch == Touch::Overwriting {
+            self.spare_unsaved(id, by, &mut routing);
+        }
+        // Its writes would go to the ground, over whatever others have there.
+        let Handle { is_filling, ref unsaved, .. } = self.drafts.handles[&by];
+        if is_filling
+            && !unsaved.has_data
+            && touch != Touch::Emptying
+            && self.drafts.is_being_replaced(id)
+        {
+            self.begin_replacing(by, &mut routing);
+        }
         let others: Vec<_> = self.drafts.replacers(id).filter(|it| *it != by).collect();
-        if is_emptying {
+        if touch == Touch::Emptying {
             self.keep_ground(id, by, &mut routing);
             self.drop_aside(by);
         } else if !self.drafts.handles[&by].unsaved.is_replacing {
@@ -101,6 +114,36 @@ impl Drive {
         self.drafts.handles.get_mut(&by).expect("it was found").unsaved.is_replacing = true;
     }
 
+    /// `by` is about to write over part of the draft. If it is filling the file from nothing, it has
+    /// not seen what others have put there since. So it replaces that, and they keep their saves.
+    fn spare_unsaved(&mut self, id: DraftId, by: HandleId, routing: &mut Routing) {
+        let handles = &self.drafts.handles;
+        let Handle { is_filling, ref unsaved, .. } = handles[&by];
+        let is_replacing = unsaved.is_replacing;
+        let others = self.drafts.all[&id].live.handles.iter().copied();
+        let others = others.filter(|it| *it != by && self.has_unsaved_edits(*it));
+        let (fillers, editors): (Vec<_>, Vec<_>) = others.partition(|it| handles[it].is_filling);
+        if !(is_filling || is_replacing) || (fillers.is_empty() && editors.is_empty()) {
+            return;
+        }
+        let is_first = !self.drafts.is_being_replaced(id);
+        if !(is_first && editors.is_empty()) {
+            self.keep_ground(id, by, routing);
+        }
+        for filler in fillers.into_iter().filter(|_| is_first) {
+            self.drafts.handles.entry(filler).and_modify(|it| it.unsaved.is_replacing = true);
+        }
+        self.begin_replacing(by, routing);
+    }
+
+    /// For a writer that was filling an empty file, in which others have since written.
+    fn begin_replacing(&mut self, by: HandleId, routing: &mut Routing) {
+        let unsaved = &mut self.drafts.handles.get_mut(&by).expect("it is writing").unsaved;
+        if !std::mem::replace(&mut unsaved.is_replacing, true) && !unsaved.has_data {
+            self.set_aside_as(by, Start::Saved(Content::Empty), &mut routing.copies);
+        }
+    }
+
     /// `by` is about to empty the draft, and with it whatever others have not saved.
     fn keep_ground(&mut self, id: DraftId, by: HandleId, routing: &mut Routing) {
         let live = &self.drafts.all[&id].live;
@@ -139,11 +182,15 @@ impl Drive {
     }
 
     fn set_aside(&mut self, handle: HandleId, copies: &mut Vec<(DraftId, Start)>) {
+        self.set_aside_as(handle, Start::Draft(self.drafts.handles[&handle].draft), copies);
+    }
+
+    fn set_aside_as(&mut self, handle: HandleId, start: Start, copies: &mut Vec<(DraftId, Start)>) {
         if self.drafts.handles[&handle].aside.is_none() {
             let bytes = DraftId(self.new_local_id());
             let handle = self.drafts.handles.get_mut(&handle).expect("it was found");
             handle.aside = Some(bytes);
-            copies.push((bytes, Start::Draft(handle.draft)));
+            copies.push((bytes, start));
         }
     }
 

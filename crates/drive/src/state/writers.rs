@@ -6,6 +6,8 @@ use std::collections::BTreeSet;
 use std::ops::Range;
 use std::time::Duration;
 
+use rushes_ledger::OpId;
+
 use super::behind::Guarded;
 use super::drafts::Unread;
 use crate::{Caller, DraftId, Ending, Flush, ProcessId};
@@ -33,16 +35,31 @@ pub(crate) struct Handle {
     pub unsaved: Unsaved,
     /// Its own bytes, from when another replacement crossed its own.
     pub aside: Option<DraftId>,
+    /// It has asked for an empty file to fill, and not saved since. There may have been no content
+    /// for it to replace.
+    pub is_filling: bool,
+    pub doubtful_close: Option<DoubtfulClose>,
+    /// Its last `close` had only emptied the file, and left it to a child.
+    pub is_left_to_child: bool,
+}
+
+/// A `close` that saved a replacement, and may not have been its process's last.
+#[derive(Debug)]
+pub(crate) struct DoubtfulClose {
+    pub process: ProcessId,
+    /// As they were before it.
+    pub unsaved: Unsaved,
+    pub grown_from: Option<OpId>,
 }
 
 /// What a writer has done since its last save.
-#[derive(Debug, Default)]
+#[derive(Clone, Debug, Default)]
 pub(crate) struct Unsaved {
     /// The number of its latest change to the draft.
     pub change: Option<u64>,
     /// It has done more than open the file.
     pub is_written: bool,
-    /// It has done more than set the size.
+    /// It has done more than give the file its size.
     pub has_data: bool,
     /// It threw the old content away, so half of the new is worse than none.
     pub is_replacing: bool,
@@ -92,6 +109,9 @@ impl Handle {
             writers,
             unsaved,
             aside,
+            is_filling: false,
+            doubtful_close: None,
+            is_left_to_child: false,
         }
     }
 

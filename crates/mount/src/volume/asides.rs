@@ -4,7 +4,7 @@ use std::io;
 use std::sync::atomic::Ordering;
 
 use parking_lot::MutexGuard;
-use rushes_drive::{DraftId, Start};
+use rushes_drive::{DraftId, Start, Touch};
 use rushes_staging::{Draft, Snapshot};
 
 use super::{Handle, Volume, Writer};
@@ -41,12 +41,18 @@ impl Held {
 }
 
 impl Volume {
-    pub(super) fn take_turn<'a>(&self, writer: &'a Writer, is_emptying: bool) -> Result<Turn<'a>> {
+    /// `touch` is given the draft's length.
+    pub(super) fn take_turn<'a>(
+        &self,
+        writer: &'a Writer,
+        touch: impl FnOnce(u64) -> Touch,
+    ) -> Result<Turn<'a>> {
         let draft = &writer.draft;
         let mut turn = Turn { _changing: draft.changing.lock(), draft: &draft.bytes, aside: None };
         if draft.is_shared.load(Ordering::SeqCst) {
+            let touch = touch(draft.bytes.len());
             let (copies, also) = self.workstation.with_drive(|drive, _| {
-                let routing = drive.route_change(writer.id, is_emptying);
+                let routing = drive.route_change(writer.id, touch);
                 (self.hold_all(routing.copies), routing.also)
             });
             self.make_copies(copies).map_err(disk_errno)?;

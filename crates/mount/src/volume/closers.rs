@@ -1,11 +1,14 @@
 //! What a flush means: who is closing, how it is ending, and what it still holds.
 
+use std::sync::atomic::Ordering;
+
 use rushes_drive::{Ending, Flush, Hold, ProcessId};
 
 use super::{Handle, Volume, Writer};
-use crate::descriptors::{OpenFile, has_lost_its_client};
+use crate::descriptors::{OpenFile, QUICK_LOOK_DESCRIPTORS, count_opens, has_lost_its_client};
+use crate::jobs::{children_of, is_background_job};
 use crate::kernel_waits;
-use crate::process::{Closer, parent_of};
+use crate::process::{Closer, Sender, parent_of, program_of};
 use crate::read_mode::SAMBA;
 
 /// How deep the scripts that share one redirection may be nested.
@@ -16,53 +19,62 @@ impl Volume {
         &self,
         handle: &Handle,
         writer: &Writer,
-        thread: u32,
+        sender: Sender,
     ) -> Flush {
-        let threads = writer.threads.lock().clone();
+        let (thread, threads) = (sender.thread, writer.threads.lock().clone());
         let has_written = threads.iter().find(|(known, _)| *known == thread);
         let closer = Closer::inspect(thread, has_written.map(|(_, process)| process.pid));
         let known =
             threads.iter().map(|&(_, process)| process).rfind(|process| process.pid == closer.pid);
         let process = known.unwrap_or(ProcessId { pid: closer.pid, started: 0 });
-        let mut flush = Flush { process, ending: closer.ending, hold: Hold::Unknown };
         let is_opener = process == writer.opener.process;
-        let file = self.device.get().copied().flatten().map(|device| OpenFile {
-            device,
-            numbers: [handle.inode.0, handle.node.inode_number()],
-            access: writer.access,
-        });
+        let ending = match known {
+            Some(_) if !is_opener => self.ending_of_child(closer).await,
+            _ => closer.ending,
+        };
+        let mut flush = Flush { process, ending, hold: Hold::Unknown };
         // A process that only inherited the descriptor has no say in the save.
         let has_say = known.is_some() || writer.scripts.lock().contains(&closer.pid);
-        let Some(file) = file.filter(|_| has_say && closer.ending == Ending::None) else {
+        let file = self.open_file(handle, writer.access);
+        let Some(file) = file.filter(|_| has_say && ending == Ending::None) else {
             return flush;
         };
         if is_opener && writer.opener.program == SAMBA {
-            // It closes the files of a client that has gone, as if that had finished.
-            if on_own_thread(move || has_lost_its_client(thread)).await {
+            // It closes the files of a client that has gone, and no longer acts as that user.
+            let is_tidying = sender.uid == 0 && writer.opener.uid != 0;
+            if is_tidying || look(move || has_lost_its_client(thread)).await {
                 return Flush { ending: Ending::Disconnected, ..flush };
             }
         }
+        let (is_replacing, has_only_emptied) = (self.workstation).with_drive(|drive, _| {
+            (drive.is_replacing(writer.id), drive.has_only_emptied(writer.id))
+        });
         let others = self.other_opens(handle, writer, closer.pid);
         flush.hold = match closer {
-            Closer { is_starting: true, .. } => Hold::Unknown,
+            Closer { is_starting: true, .. } => Hold::Doubtful,
             Closer { is_exiting: true, .. } => Hold::Nothing,
-            _ => match file.opens_held_by(thread) {
-                Some(0) => Hold::Nothing,
-                Some(held) if held > others => return Flush { hold: Hold::Descriptor, ..flush },
-                _ => Hold::Unknown,
-            },
+            _ => hold_of(file, thread, others, is_replacing).await,
         };
-        if flush.hold == Hold::Nothing
+        if flush.hold == Hold::Descriptor {
+            return flush;
+        }
+        // Beside another open, the mapping may be that one's.
+        let may_be_mapped = flush.hold == Hold::Nothing || others == 0 || is_replacing;
+        if may_be_mapped
             && !closer.is_exiting
+            && !closer.is_starting
             && writer.access == libc::O_RDWR
-            && on_own_thread(move || file.is_mapped_by(thread)).await
+            && look(move || file.is_mapped_by(thread)).await
         {
-            *writer.mapper.lock() = Some(Flush { ending: Ending::None, ..flush });
+            *writer.mapper.lock() = Some(flush);
             flush.hold = Hold::Mapping;
         } else if !is_opener
-            && self.workstation.with_drive(|drive, _| drive.is_replacing(writer.id))
+            && is_replacing
             && let Some(pid) = parent_of(thread).filter(|it| *it != writer.opener.process.pid)
-            && on_own_thread(move || file.opens_held_by(pid) > Some(others)).await
+            && look(move || {
+                file.descriptors_of(pid, usize::MAX).is_some_and(|it| count_opens(&it) > others)
+            })
+            .await
         {
             let parent = threads.iter().map(|it| it.1).rfind(|it| it.pid == pid);
             flush.hold = Hold::Parent(parent.unwrap_or(ProcessId { pid, started: 0 }));
@@ -70,8 +82,43 @@ impl Volume {
             scripts.retain(|it| *it != pid);
             scripts.truncate(MAX_SCRIPTS_PER_HANDLE - 1);
             scripts.insert(0, pid);
+        } else if has_only_emptied
+            && flush.hold == Hold::Nothing
+            && look(move || is_left_to_child(file, closer.pid)).await
+        {
+            flush.hold = Hold::Child;
         }
         flush
+    }
+
+    /// A shell goes on after a command that SIGTERM stopped, and after a subshell too.
+    async fn ending_of_child(&self, closer: Closer) -> Ending {
+        let Ending::Stopped { is_fork, is_background } = closer.ending else {
+            return closer.ending;
+        };
+        let parent = parent_of(closer.pid).unwrap_or_default();
+        let is_background = is_background && look(move || is_background_job(parent)).await;
+        let program = look(move || program_of(parent)).await.unwrap_or_default();
+        let is_subshell =
+            self.workstation.with_drive(|drive, _| drive.settings().is_shell(&program));
+        Ending::Stopped { is_fork: is_fork && (is_background || !is_subshell), is_background }
+    }
+
+    pub(super) fn open_file(&self, handle: &Handle, access: i32) -> Option<OpenFile> {
+        let numbers = [handle.inode.0, handle.node.inode_number()];
+        Some(OpenFile { device: (*self.device.get()?)?, numbers, access })
+    }
+
+    /// As a writer's open ends. Its process may or may not have its family's opens of the file.
+    pub(super) async fn note_inherited(&self, handle: &Handle, writer: &Writer) {
+        let pid = writer.opener.process.pid;
+        if writer.draft.is_shared.load(Ordering::SeqCst)
+            && self.other_opens(handle, writer, pid) > 0
+            && let Some(file) = self.open_file(handle, writer.access)
+            && let Some(held) = look(move || file.descriptors_of(pid, QUICK_LOOK_DESCRIPTORS)).await
+        {
+            writer.inherited.get_or_init(|| held.len());
+        }
     }
 
     /// How many other opens of the file the process may hold, which `/proc` would show alike.
@@ -79,16 +126,39 @@ impl Volume {
         let handles = self.handles.read();
         let others = handles.values().filter(|it| it.node == handle.node);
         let others = others.filter_map(|it| it.writer.as_ref());
-        let is_in_reach = |other: &&Writer| {
+        let others = others.filter(|it| it.id != writer.id && it.access == writer.access);
+        let is_own = |other: &&Writer| {
             let opener = other.opener.process;
-            let is_related = opener.pid == pid
+            opener.pid == pid
                 || opener == writer.opener.process
-                || writer.opener.ancestors.contains(&opener)
-                || other.threads.lock().iter().any(|(_, it)| it.pid == pid);
-            other.id != writer.id && other.access == writer.access && is_related
+                || other.threads.lock().iter().any(|(_, it)| it.pid == pid)
         };
-        others.filter(is_in_reach).count()
+        let (own, rest): (Vec<_>, Vec<_>) = others.partition(is_own);
+        let ancestors =
+            rest.iter().filter(|it| writer.opener.ancestors.contains(&it.opener.process));
+        own.len() + ancestors.count().min(writer.inherited.get().copied().unwrap_or(usize::MAX))
     }
+}
+
+/// What a thread that lives on still holds. It may have `others` opens that look alike.
+async fn hold_of(file: OpenFile, thread: u32, others: usize, is_replacing: bool) -> Hold {
+    let held = match file.descriptors_of(thread, QUICK_LOOK_DESCRIPTORS) {
+        // Only then can a wrong guess publish half a file.
+        None if is_replacing => look(move || file.descriptors_of(thread, usize::MAX)).await,
+        held => held,
+    };
+    match held.as_deref().map(count_opens) {
+        Some(0) => Hold::Nothing,
+        Some(held) if held > others => Hold::Descriptor,
+        _ => Hold::Doubtful,
+    }
+}
+
+/// A child that is about to run its program holds every descriptor for a moment, which is no hold.
+fn is_left_to_child(file: OpenFile, pid: u32) -> bool {
+    let children = children_of(pid).into_iter();
+    let held = children.filter_map(|it| file.descriptors_of(it, QUICK_LOOK_DESCRIPTORS));
+    held.flatten().any(|it| it.survives_exec)
 }
 
 impl Writer {
@@ -105,6 +175,8 @@ impl Writer {
 }
 
 /// For a look at `/proc` that may wait for one of this mount's answers.
-async fn on_own_thread(look: impl FnOnce() -> bool + Send + 'static) -> bool {
-    kernel_waits::PROCESSES.run(look).await.unwrap_or(false)
+pub(super) async fn look<T: Default + Send + 'static>(
+    look: impl FnOnce() -> T + Send + 'static,
+) -> T {
+    kernel_waits::PROCESSES.run(look).await.unwrap_or_default()
 }

@@ -8,13 +8,14 @@ use std::sync::atomic::Ordering;
 
 use bytes::Bytes;
 use fuser::{Errno, FallocateFlags, FileHandle, INodeNo};
-use rushes_drive::{Drive, Now, ProcessId, Stat};
+use rushes_drive::{Drive, HandleId, Now, ProcessId, Stat, Touch};
 use rushes_staging::Draft;
 
 use super::loading::Overwrite;
-use super::{Volume, Writer};
+use super::{Handle, Volume, Writer};
 use crate::failure::Result;
 use crate::process::{self, Sender};
+use crate::sqlite;
 
 const MAX_THREADS_PER_HANDLE: usize = 64;
 
@@ -41,7 +42,13 @@ impl Volume {
         }
         let followed = handle.followed.lock().clone();
         let reader = followed.as_deref().unwrap_or(&handle.reader);
-        reader.read(self.workstation.readers(), offset, len.into()).await
+        let is_first = is_call && (offset, len) == sqlite::FIRST_READ;
+        let is_sqlites = handle.is_sqlites.fetch_or(is_first, Ordering::Relaxed) || is_first;
+        match reader.read(self.workstation.readers(), offset, len.into()).await {
+            // SQLite would report a damaged database, which programs then delete or rebuild.
+            Err(Errno::EIO) if is_sqlites => Err(Errno::from_i32(libc::EREMOTEIO)),
+            read => read,
+        }
     }
 
     /// No `offset` appends. No `sender` is the kernel, writing mapped pages back. Once the program
@@ -60,17 +67,20 @@ impl Volume {
             Some(_) => Overwrite::Written { offset, len },
             None => Overwrite::Stored { offset, len },
         });
-        let turn = self.take_turn(writer, false)?;
+        let turn = self.take_turn(writer, |len| Touch::at(offset.unwrap_or(len), len));
         // The kernel's idea of the end may date from before the draft.
         let start = |bytes: &Draft| offset.unwrap_or_else(|| bytes.len());
         let range = start(&writer.draft.bytes)..start(&writer.draft.bytes).saturating_add(len);
-        let written = turn.change(|bytes| self.workstation.write(bytes, start(bytes), data));
+        let is_padding = range.start >= writer.draft.bytes.len() && data.iter().all(|it| *it == 0);
+        let write = |bytes: &Draft| self.workstation.write(bytes, start(bytes), data);
+        let written = turn.as_ref().map_err(|errno| *errno).and_then(|turn| turn.change(write));
         if written.is_ok() {
             overwrite.into_iter().for_each(|it| self.note_overwrite(writer, it));
         } else if sender.is_none() {
             writer.draft.has_stray_pages.store(true, Ordering::Relaxed);
         }
-        self.note_write(sender, writer, range, written.is_ok());
+        let taken = if is_padding { Drive::padded } else { Drive::wrote };
+        self.note_write(sender, writer, range, written.is_ok().then_some(taken));
         let (finish, finish_aside) = written?;
         Ok(move || [Some(finish), finish_aside].into_iter().flatten().for_each(|finish| finish()))
     }
@@ -86,8 +96,29 @@ impl Volume {
         let by = writer.process_of(sender.thread);
         match size {
             0 => self.empty(writer, |drive, now| drive.truncated(now, writer.id, by, 0)).await,
-            _ => self.resize(writer, by, size),
+            _ => {
+                if size < writer.draft.bytes.len() {
+                    self.save_others(&handle).await?;
+                }
+                self.resize(writer, by, size)
+            }
         }
+    }
+
+    /// Before a cut that may take what other writers have not saved, and no reader has seen.
+    async fn save_others(&self, handle: &Handle) -> Result<()> {
+        let own = handle.writer()?;
+        if !own.draft.is_shared.load(Ordering::SeqCst) {
+            return Ok(());
+        }
+        for other in self.writers_of(handle.node) {
+            let Writer { id, draft, .. } = other.writer()?;
+            let is_another = *id != own.id && draft.id == own.draft.id;
+            if is_another && self.workstation.with_drive(|drive, _| drive.has_unsaved_edits(*id)) {
+                self.publish(&other).await?;
+            }
+        }
+        Ok(())
     }
 
     /// Waits for a snapshot that another writer's `close` has asked for, which must not be of nothing.
@@ -97,14 +128,14 @@ impl Volume {
         tell: impl FnOnce(&mut Drive, Now),
     ) -> Result<()> {
         let _saving = writer.draft.saving.lock().await;
-        let turn = self.take_turn(writer, true)?;
+        let turn = self.take_turn(writer, |_| Touch::Emptying)?;
         turn.change(|bytes| bytes.set_len(0))?;
         self.workstation.with_drive(tell);
         Ok(())
     }
 
     fn resize(&self, writer: &Writer, by: Option<ProcessId>, size: u64) -> Result<()> {
-        let turn = self.take_turn(writer, false)?;
+        let turn = self.take_turn(writer, |len| Touch::at(size, len))?;
         turn.change(|bytes| bytes.set_len(size))?;
         self.note_overwrite(writer, Overwrite::CutTo(size));
         self.workstation.with_drive(|drive, now| drive.truncated(now, writer.id, by, size));
@@ -138,10 +169,10 @@ impl Volume {
         if mode
             .intersects(FallocateFlags::FALLOC_FL_PUNCH_HOLE | FallocateFlags::FALLOC_FL_ZERO_RANGE)
         {
-            let turn = self.take_turn(writer, false)?;
+            let turn = self.take_turn(writer, |len| Touch::at(offset, len))?;
             turn.change(|bytes| bytes.punch_hole(offset, len))?;
             self.note_overwrite(writer, Overwrite::Written { offset, len });
-            self.note_write(Some(sender), writer, offset..end, true);
+            self.note_write(Some(sender), writer, offset..end, Some(Drive::wrote));
         }
         if !mode.contains(FallocateFlags::FALLOC_FL_KEEP_SIZE) && end > writer.draft.bytes.len() {
             self.resize(writer, writer.process_of(sender.thread), end)?;
@@ -166,12 +197,18 @@ impl Volume {
             return Ok(0);
         }
         {
-            let turn = self.take_turn(writer, false)?;
-            let copied = turn.change(|bytes| bytes.copy_from(&excerpt, offset, to.1, len));
+            let turn = self.take_turn(writer, |len| Touch::at(to.1, len));
+            let copy = |bytes: &Draft| bytes.copy_from(&excerpt, offset, to.1, len);
+            let copied = turn.as_ref().map_err(|errno| *errno).and_then(|turn| turn.change(copy));
             if copied.is_ok() {
                 self.note_overwrite(writer, Overwrite::Written { offset: to.1, len });
             }
-            self.note_write(Some(sender), writer, to.1..to.1.saturating_add(len), copied.is_ok());
+            self.note_write(
+                Some(sender),
+                writer,
+                to.1..to.1.saturating_add(len),
+                copied.is_ok().then_some(Drive::wrote),
+            );
             copied?;
         }
         if writer.is_synchronous {
@@ -180,13 +217,15 @@ impl Volume {
         Ok(len)
     }
 
+    /// `taken` tells the drive of it, unless the disk has refused it.
     fn note_write(
         &self,
         sender: Option<Sender>,
         writer: &Writer,
         range: Range<u64>,
-        is_taken: bool,
+        taken: Option<fn(&mut Drive, Now, HandleId, Option<ProcessId>)>,
     ) {
+        let is_taken = taken.is_some();
         writer.has_written.fetch_or(is_taken, Ordering::Relaxed);
         let process = sender.and_then(|sender| writer.process_of(sender.thread));
         if sender.is_none() {
@@ -194,8 +233,8 @@ impl Volume {
         }
         self.workstation.with_drive(|drive, now| {
             drive.note_attempt(writer.id, range, is_taken);
-            if is_taken {
-                drive.wrote(now, writer.id, process);
+            if let Some(tell) = taken {
+                tell(drive, now, writer.id, process);
             }
         });
     }

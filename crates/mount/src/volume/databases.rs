@@ -35,6 +35,8 @@ struct Database {
     is_save_due: AtomicBool,
     /// Those that have connected, and still have it open.
     processes: Mutex<BTreeSet<ProcessId>>,
+    /// Those of them that take no lock, as with `nolock=1`. No unlock tells of their commits.
+    unlocked: Mutex<BTreeSet<ProcessId>>,
 }
 
 #[derive(Default)]
@@ -44,6 +46,8 @@ struct Progress {
     saved: Journalled,
     /// The transaction whose `fsync` was left for its commit to save.
     deferred: Option<u32>,
+    /// The transaction that is being saved, though its journal has yet to go.
+    committing: Option<u32>,
 }
 
 /// What the journals add to the draft's own bytes.
@@ -85,6 +89,29 @@ impl Volume {
         handle: &Handle,
         seen: Locker,
     ) -> Result<(), Failure> {
+        self.connect(locked, handle, seen, true)
+    }
+
+    /// A connection that has taken no lock is about to write a journal.
+    pub(super) fn enter_database_unlocked(
+        &self,
+        locked: &mut Locked,
+        handle: &Handle,
+    ) -> Result<(), Failure> {
+        self.connect(locked, handle, Locker::Draft(handle.writer()?.draft.id), false)?;
+        if self.locks.on(handle.node).is_empty() {
+            self.leave_database(locked, handle.node);
+        }
+        Ok(())
+    }
+
+    fn connect(
+        &self,
+        locked: &mut Locked,
+        handle: &Handle,
+        seen: Locker,
+        has_lock: bool,
+    ) -> Result<(), Failure> {
         let node = handle.node;
         locked.drive.enter_database(locked.now, node, seen)?;
         let Some(draft) = locked.drive.draft_of_database(node) else {
@@ -93,12 +120,14 @@ impl Volume {
         };
         let database =
             self.databases.get(node).filter(|it| it.draft == draft).unwrap_or_else(|| {
-                let (progress, is_save_due, processes) = Default::default();
-                Database { draft, progress, is_save_due, processes }.into()
+                let (progress, is_save_due, processes, unlocked) = Default::default();
+                Database { draft, progress, is_save_due, processes, unlocked }.into()
             });
         self.databases.0.lock().insert(node, database.clone());
         let Some(writer) = &handle.writer else { return Ok(()) };
-        locked.drive.trust_connection(writer.id);
+        if has_lock {
+            locked.drive.trust_connection(writer.id);
+        }
         if !self.is_connection(handle) {
             let openers = self.writers_of(node).into_iter();
             let openers =
@@ -106,6 +135,9 @@ impl Volume {
             let mut processes = database.processes.lock();
             processes.retain(|it| openers.contains(it));
             processes.insert(writer.opener.process);
+            let mut unlocked = database.unlocked.lock();
+            unlocked.retain(|it| openers.contains(it));
+            unlocked.extend((!has_lock).then_some(writer.opener.process));
         }
         Ok(())
     }
@@ -141,7 +173,7 @@ impl Volume {
     pub(super) async fn save_database(&self, handle: &Handle) -> Result<()> {
         let Some(database) = self.databases.written_by(handle) else { return Ok(()) };
         let (writer, mut progress) = (handle.writer()?, database.progress.lock().await);
-        let adds = self.moment(handle.node, &mut progress.log).await?.adds;
+        let adds = self.moment(handle.node, &mut progress).await?.adds;
         let is_behind = adds != progress.saved
             && (matches!(adds, Journalled::Commits(_))
                 || matches!(progress.saved, Journalled::Rollback(_)));
@@ -161,6 +193,13 @@ impl Volume {
             let Some(transaction) = self.open_transaction(handle.node).await? else {
                 return self.save_database(handle).await.map(|()| false);
             };
+            if database.unlocked.lock().contains(&handle.opener) {
+                // It has written the whole of its transaction, or undone it.
+                database.progress.lock().await.committing = Some(transaction);
+                let saved = self.publish(handle).await;
+                database.progress.lock().await.committing = None;
+                return saved.map(|()| false);
+            }
             let deferred = &mut database.progress.lock().await.deferred;
             return Ok(*deferred.get_or_insert(transaction) != transaction);
         }
@@ -204,7 +243,7 @@ impl Volume {
             return Ok(Some(ticket));
         }
         let (draft, mut progress) = (&writer.draft, database.progress.lock().await);
-        let (whole, adds) = match self.whole(handle.node, draft, &mut progress.log).await {
+        let (whole, adds) = match self.whole(handle.node, draft, &mut progress).await {
             Ok(whole) => whole,
             Err(errno) => {
                 self.workstation.with_drive(|drive, now| drive.handle_snapshot(now, ticket, None));
@@ -245,13 +284,13 @@ impl Volume {
         &self,
         node: NodeId,
         draft: &OpenDraft,
-        log: &mut Log,
+        progress: &mut Progress,
     ) -> Result<(Snapshot, Journalled)> {
-        let mut generation = self.moment(node, log).await?.generation;
+        let mut generation = self.moment(node, progress).await?.generation;
         for _ in 0..MAX_SNAPSHOT_ATTEMPTS {
             let bytes = draft.bytes.clone();
             let database = blocking(move || bytes.snapshot()).await?;
-            let moment = self.moment(node, log).await?;
+            let moment = self.moment(node, progress).await?;
             let is_covered = generation.is_some() && generation == moment.generation;
             if !is_covered && database.revision() != draft.bytes.revision() {
                 generation = moment.generation;
@@ -261,7 +300,9 @@ impl Volume {
                 (Some(it), Journalled::Rollback(_)) => {
                     it.rollback().await?.apply(&database, &it.bytes)
                 }
-                (Some(it), Journalled::Commits(_)) => log.patch.apply(&database, &it.bytes),
+                (Some(it), Journalled::Commits(_)) => {
+                    progress.log.patch.apply(&database, &it.bytes)
+                }
                 _ => database,
             };
             return Ok((whole, moment.adds));
@@ -270,10 +311,12 @@ impl Volume {
         Err(Errno::EIO)
     }
 
-    async fn moment(&self, node: NodeId, log: &mut Log) -> Result<Moment<'_>> {
+    async fn moment(&self, node: NodeId, progress: &mut Progress) -> Result<Moment<'_>> {
+        let Progress { log, committing, .. } = progress;
         let [rollback, ahead] = self.journals(node);
         if let Some(journal) = rollback?
             && let Some(transaction) = journal.open_transaction().await?
+            && Some(transaction) != *committing
         {
             let (adds, generation) = (Journalled::Rollback(transaction), Some([transaction, 0]));
             return Ok(Moment { journal: Some(journal), adds, generation });

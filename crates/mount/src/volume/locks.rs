@@ -1,14 +1,14 @@
 //! `fcntl` and `flock` locks. Within this machine they follow POSIX, in a [`LockTable`]. While
 //! the table holds any, the drive holds the whole file against other machines.
 
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
 use std::sync::atomic::Ordering;
 use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
 use fuser::{Errno, FileHandle, LockOwner, LockType};
 use parking_lot::Mutex;
-use rushes_drive::{DraftId, Locker, NodeId};
+use rushes_drive::{DraftId, Locker, NodeId, ProcessId};
 use rushes_ledger::LockMode;
 use tokio::sync::Notify;
 use tokio_util::sync::CancellationToken;
@@ -300,6 +300,7 @@ impl Volume {
             return Ok(Attempt::HeldHere(obstacle));
         }
         let is_connection = lock.is_within(sqlite::LOCK_BYTES);
+        handle.is_sqlites.fetch_or(is_connection, Ordering::Relaxed);
         let may_write = is_connection && handle.writer.is_some();
         let has_shared_journal = may_write
             && self.workstation.with_drive(|drive, _| drive.has_shared_journal(handle.node));
@@ -359,9 +360,11 @@ impl Volume {
             Shows::Draft(draft) => self.locker_of_draft(locked, draft),
             Shows::Folder => return Err(Errno::EISDIR.into()),
         };
+        let mut takers = self.takers(table.all().iter().filter(|it| !lock.covers(it)));
+        takers.extend((mode == LockMode::Exclusive).then_some(handle.opener));
         // Nobody else can reach a file that was unlinked here.
         if !is_unlinked || found(locked.drive.stat(locked.now, handle.node))?.is_some() {
-            let answer = locked.drive.lock(locked.now, handle.node, seen, mode);
+            let answer = locked.drive.lock_for(locked.now, handle.node, seen, mode, takers);
             if let Some(writer) = &handle.writer {
                 locked.drive.note_lock_answer(writer.id, &answer);
             }
@@ -376,6 +379,16 @@ impl Volume {
         // The grant may have turned an exclusive lock into a shared one.
         file.freed.notify_waiters();
         Ok(Attempt::Granted)
+    }
+
+    /// Who opened the handles through which these locks are held exclusively.
+    fn takers<'a>(&self, locks: impl IntoIterator<Item = &'a Lock>) -> Vec<ProcessId> {
+        let handles =
+            BTreeSet::from_iter(locks.into_iter().filter(|it| it.exclusive).map(|it| it.handle));
+        handles
+            .into_iter()
+            .filter_map(|it| Some(self.handle(FileHandle(it)).ok()?.opener))
+            .collect()
     }
 
     /// The drive lets a draft go a moment before its inode turns into that of its version.
@@ -425,9 +438,12 @@ impl Volume {
 
     /// Forgets a file that has no lock. Returns whether nobody is asking for one either.
     fn is_left(&self, locked: &mut Locked, node: NodeId, file: &FileLocks) -> bool {
-        if !file.table.lock().is_empty() {
+        let table = file.table.lock();
+        locked.drive.note_takers(node, self.takers(table.all()));
+        if !table.is_empty() {
             return false;
         }
+        drop(table);
         self.locks.held.lock().remove(&node);
         self.leave_database(locked, node);
         file.asking.try_lock().is_ok()

@@ -10,6 +10,7 @@ mod data;
 mod databases;
 mod deadlocks;
 mod holes;
+mod journals;
 mod listing;
 mod loading;
 mod locks;
@@ -77,6 +78,9 @@ pub(crate) struct Volume {
 struct Handle {
     inode: INodeNo,
     node: NodeId,
+    opener: ProcessId,
+    /// It has been read or locked as only SQLite does.
+    is_sqlites: AtomicBool,
     reader: BodyReader,
     /// What a database's viewer reads in place of that.
     followed: Mutex<Option<Arc<BodyReader>>>,
@@ -97,6 +101,8 @@ struct Writer {
     opener: Caller,
     /// The processes that have run commands which wrote through it, latest first.
     scripts: Mutex<Vec<u32>>,
+    /// How many descriptors of the file its opener already had, if that had to be found out.
+    inherited: OnceLock<usize>,
     /// The `close` that left a mapping behind.
     mapper: Mutex<Option<Flush>>,
     /// `O_WRONLY`, `O_RDWR`, or `O_RDONLY` for an open that only truncates.

@@ -220,6 +220,7 @@ impl Volume {
             let moved = locked.drive.lookup(locked.now, old_folder, &old_name)?;
             let replaced = found(locked.drive.lookup(locked.now, folder, &name))?;
             let (old, new) = ((old_folder, &old_name), (folder, &name));
+            locked.drive.note_parts_of_databases();
             locked.drive.rename(locked.now, &caller, old, new, flags.is_empty())?;
             match replaced.filter(|it| it.node != moved.node) {
                 Some(folder) if folder.is_folder() => locked.inodes.bury_folder(folder.node),

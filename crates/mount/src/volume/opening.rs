@@ -83,7 +83,7 @@ impl Volume {
                     _ => None,
                 };
                 let reading = reading.map(|it| (locked.drive.watch(locked.now, caller, &it), it));
-                let handle = self.add_handle(locked, number, node, body, None);
+                let handle = self.add_handle(locked, caller, number, node, body, None);
                 Ok((handle, stat.zip(Some(shows)), reading))
             })
             .await?;
@@ -156,7 +156,7 @@ impl Volume {
     ) -> Result<(FileHandle, FopenFlags)> {
         let begun = self.inodes.lock().claim_open(sender.thread, number, flags);
         if let Some(handle) = begun {
-            return self.finish_open(handle, caller, flags).await.map(|flags| (handle, flags));
+            return self.finish_open(handle, caller).await.map(|flags| (handle, flags));
         }
         if self.inodes.lock().attempt(sender.thread, number) == Attempt::Reopened {
             self.await_releases(|| self.can_be_reopened(number)).await;
@@ -193,6 +193,7 @@ impl Volume {
                 }
                 Ok(self.add_handle(
                     locked,
+                    caller,
                     number,
                     node,
                     Body::Draft(writer.draft.clone()),
@@ -200,7 +201,7 @@ impl Volume {
                 ))
             })
             .await?;
-        self.finish_open(handle, caller, flags).await.map(|flags| (handle, flags))
+        self.finish_open(handle, caller).await.map(|flags| (handle, flags))
     }
 
     pub async fn create(
@@ -212,6 +213,10 @@ impl Volume {
         flags: i32,
     ) -> Result<(KernelName, FileHandle, FopenFlags)> {
         let caller = self.identify_writer(sender).await?;
+        let parent = self.inodes.lock().node(folder)?;
+        if let Ok(name) = Name::new(name.as_encoded_bytes()) {
+            self.admit_to_journal(&caller, parent, &name).await?;
+        }
         // Once the hub has been asked for a lock file's name, only its answer counts.
         let mut was_free = false;
         let mut is_refill = false;
@@ -230,6 +235,9 @@ impl Volume {
                         let opened =
                             locked.drive.create(locked.now, &caller, folder, &name, mode)?;
                         let node = opened.node;
+                        if flags & libc::O_TRUNC != 0 {
+                            locked.drive.note_filling(opened.handle);
+                        }
                         let writer =
                             self.start_writer(locked, sender, &caller, flags, opened, None)?;
                         let stat = locked.drive.stat(locked.now, node);
@@ -254,7 +262,8 @@ impl Volume {
                 let attributes = self.describe(locked, &stat, shows);
                 let number = locked.inodes.look_up(stat.node, shows, attributes);
                 let body = Body::Draft(writer.draft.clone());
-                let handle = self.add_handle(locked, number, stat.node, body, Some(writer));
+                let handle =
+                    self.add_handle(locked, &caller, number, stat.node, body, Some(writer));
                 Ok((KernelName::new(number, attributes, false), handle))
             })
             .await;
@@ -267,26 +276,28 @@ impl Volume {
         if flags & libc::O_TRUNC != 0 {
             name.attributes.size = 0;
         }
-        Ok((name, handle, self.finish_open(handle, &caller, flags).await?))
+        Ok((name, handle, self.finish_open(handle, &caller).await?))
     }
 
     /// Empties a draft that others may be saving, which cannot be done under the drive's lock.
-    async fn finish_open(
-        &self,
-        number: FileHandle,
-        caller: &Caller,
-        flags: i32,
-    ) -> Result<FopenFlags> {
+    async fn finish_open(&self, number: FileHandle, caller: &Caller) -> Result<FopenFlags> {
         let handle = self.handle(number)?;
         let writer = handle.writer()?;
-        if writer.must_empty.swap(false, Ordering::Relaxed)
-            && let Err(errno) =
-                self.empty(writer, |drive, now| drive.truncate_at_open(now, writer.id)).await
-        {
+        let finish = async {
+            self.check_if_journal(&handle, caller).await?;
+            self.note_inherited(&handle, writer).await;
+            match writer.must_empty.swap(false, Ordering::Relaxed) {
+                true => {
+                    self.empty(writer, |drive, now| drive.truncate_at_open(now, writer.id)).await
+                }
+                false => Ok(()),
+            }
+        };
+        if let Err(errno) = finish.await {
             self.release(number).await;
             return Err(errno);
         }
-        Ok(self.writer_flags(number, caller, flags))
+        Ok(self.writer_flags(number, caller))
     }
 
     /// The bytes that `shows` names. Call it under the lock that gave `stat`.
@@ -372,6 +383,7 @@ impl Volume {
             threads,
             opener: caller.clone(),
             scripts: Default::default(),
+            inherited: OnceLock::new(),
             mapper: Default::default(),
             access: flags & libc::O_ACCMODE,
             is_synchronous: flags & libc::O_DSYNC != 0,
@@ -409,16 +421,10 @@ impl Volume {
 
     /// Reading is what gives a program its base, so a writer's first read must not be answered
     /// from the page cache. It bypasses the cache, or else starts with the cache empty.
-    fn writer_flags(&self, number: FileHandle, caller: &Caller, flags: i32) -> FopenFlags {
-        let can_read = flags & libc::O_ACCMODE != libc::O_WRONLY;
+    fn writer_flags(&self, number: FileHandle, caller: &Caller) -> FopenFlags {
         let Ok(handle) = self.handle(number) else { return FopenFlags::empty() };
         let Some(Writer { draft, .. }) = &handle.writer else { return FopenFlags::empty() };
-        let reads = self.read_modes.choose_for_writer(&caller.program, can_read).or_else(|| {
-            let watch = self.workstation.with_drive(|drive, now| {
-                Some(drive.watch(now, caller, &drive.reading_of_draft(draft.id)?))
-            });
-            self.read_modes.to_watch(&caller.program, watch)
-        });
+        let reads = self.read_modes.choose_for_writer(&caller.program);
         *handle.load.lock() = Some(Load::new(None, draft.bytes.len(), reads.is_some()));
         match reads {
             Some(reads) => {
@@ -432,6 +438,7 @@ impl Volume {
     pub(super) fn add_handle(
         &self,
         locked: &mut Locked,
+        caller: &Caller,
         inode: INodeNo,
         node: NodeId,
         body: Body,
@@ -443,6 +450,8 @@ impl Volume {
         let handle = Handle {
             inode,
             node,
+            opener: caller.process,
+            is_sqlites: false.into(),
             reader,
             writer,
             direct_reads: OnceLock::new(),

@@ -30,7 +30,7 @@ impl Volume {
         let mut saved = Ok(());
         let mut killed = false;
         if let Some(writer) = &handle.writer {
-            let flush = self.describe_flush(&handle, writer, sender.thread).await;
+            let flush = self.describe_flush(&handle, writer, sender).await;
             killed = flush.ending != Ending::None;
             saved = self.save(&handle, |drive, now| drive.flush(now, writer.id, flush)).await;
             saved = saved.and(self.durable().await);

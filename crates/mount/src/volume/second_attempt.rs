@@ -36,7 +36,7 @@ impl Volume {
         let (shows, body) = (Shows::Draft(writer.draft.id), Body::Draft(writer.draft.clone()));
         let attributes = self.describe(locked, stat, shows);
         let number = locked.inodes.look_up(stat.node, shows, attributes);
-        let handle = self.add_handle(locked, number, stat.node, body, Some(writer));
+        let handle = self.add_handle(locked, caller, number, stat.node, body, Some(writer));
         let (claim, claimed) = oneshot::channel();
         locked.inodes.direct(sender.thread, number, None);
         locked.inodes.begin_open(sender.thread, BegunOpen { handle, claim });

@@ -1,8 +1,12 @@
 //! Which deaths and refused writes cut a save short, and which do not.
 
-use std::fs::{self, File};
+mod closes;
+
+use std::fs::{self, File, Permissions};
+use std::os::unix::fs::PermissionsExt;
 
 use libc::{O_APPEND, O_RDWR, O_TRUNC, O_WRONLY};
+use tempfile::TempDir;
 
 use crate::support::*;
 use crate::writers::{alone_with_file, assert_story};
@@ -209,41 +213,54 @@ fn w2_sigterm_cuts_a_shells_command_short_unless_that_is_a_background_job() {
     let (_studio, a) = alone_with_file();
     a.shell("{ printf head; env --default-signal sh -c 'printf half; kill $$' || true; } > p/f");
     assert_story(&a, "p/f", &["old", "unfinished:headhalf"]);
-    a.shell("{ printf head; sh -c 'printf job; kill $$' & wait; } > p/f");
+    a.shell(r#"env --default-signal bash -c "{ printf head; sh -c 'printf job; kill \$\$' & wait; } > p/f""#);
     assert_story(&a, "p/f", &["old", "unfinished:headhalf", "headjob"]);
 }
 
 #[test]
-#[should_panic(expected = "half became the version")]
-fn known_bug_w2_sigterm_cuts_short_a_command_of_a_script_that_is_itself_in_the_background() {
+fn w2_sigterm_cuts_short_a_subshell_and_a_command_of_a_script_that_is_itself_in_the_background() {
     let (_studio, a) = alone_with_file();
     // As such a script does.
     a.shell("trap '' INT QUIT; { printf head; sh -c 'printf half; kill $$' || true; } > p/f");
-    a.sync();
-    assert_eq!(a.text("p/f"), "old", "half became the version");
+    assert_story(&a, "p/f", &["old", "unfinished:headhalf"]);
+    a.shell("{ printf sub; (printf shell; kill $BASHPID) || true; } > p/f");
+    assert_story(&a, "p/f", &["old", "unfinished:headhalf", "unfinished:subshell"]);
 }
 
 #[test]
-#[should_panic(expected = "half became the version")]
-fn known_bug_w4_closing_a_duplicate_among_very_many_descriptors_is_no_save() {
+fn a_script_in_the_background_can_stop_its_job_as_it_ends() {
     let (_studio, a) = alone_with_file();
-    python(
-        &a,
-        "many = [os.dup(0) for _ in range(600)]
-file = os.open(path, os.O_WRONLY | os.O_TRUNC); os.write(file, b'half'); os.close(os.dup(file))
-os.kill(os.getpid(), signal.SIGKILL)",
+    a.shell(
+        "export READY=$(dirname $PWD)/ready; mkfifo $READY; trap '' INT QUIT
+         bash -c 'printf head; (printf job; echo > $READY; exec sleep 60) & read < $READY; kill $!' > p/f",
     );
-    a.sync();
-    assert_eq!(a.text("p/f"), "old", "half became the version");
+    assert_story(&a, "p/f", &["old", "headjob"]);
 }
 
 #[test]
-#[should_panic(expected = "the emptying was sent")]
-fn known_bug_w8_a_sync_before_a_jobs_first_write_sends_no_empty_version() {
-    let (_studio, a) = alone_with_file();
-    let mut job = crate::writers::heir(&File::create(a.path("p/f")).unwrap(), "printf job");
-    a.sync();
-    job.wait().unwrap();
-    a.sync();
-    assert_eq!(a.history("p/f").len(), 2, "the emptying was sent");
+fn w13_a_kill_is_noticed_by_a_mount_that_may_not_inspect_its_writer() {
+    let (_program, spec) = without_inspection(Studio::spec(&[("soho", 1)]));
+    let studio = Studio::up(&spec);
+    let (a, mut expected) = (studio.workstation("soho-1"), vec!["old"]);
+    a.write("p/f", "old");
+    for (script, outcome) in [
+        ("printf killed; kill -9 $$", "unfinished:killed"),
+        ("printf stop; echo >&2; printf ped; kill $$", "unfinished:stopped"),
+        ("printf wh; echo >&2; printf ole", "whole"),
+    ] {
+        a.shell(&format!("bash -c '{script}' > p/f || true"));
+        expected.push(outcome);
+        assert_story(&a, "p/f", &expected);
+    }
+}
+
+/// Mounts that see as little of other programs as one that does not run as root sees of another
+/// user's. The folder holds the program that the studio runs.
+pub fn without_inspection(spec: Spec) -> (TempDir, Spec) {
+    let folder = TempDir::new_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
+    let program = folder.path().join("rushes");
+    let drop = "setpriv --bounding-set -sys_ptrace --inh-caps -sys_ptrace";
+    fs::write(&program, format!("#!/bin/sh\nexec {drop} '{RUSHES}' \"$@\"\n")).unwrap();
+    fs::set_permissions(&program, Permissions::from_mode(0o755)).unwrap();
+    (folder, Spec { binary: Some(program), ..spec })
 }

@@ -6,6 +6,7 @@ use std::os::unix::fs::PermissionsExt;
 use std::path::PathBuf;
 use std::process::Command;
 
+use crate::cut_short::without_inspection;
 use crate::support::*;
 
 /// Unix users that every Debian machine has.
@@ -21,7 +22,10 @@ struct Gateway {
 
 impl Gateway {
     fn up() -> (Gateway, Studio, Workstation, Workstation) {
-        let mut spec = Studio::spec(&[("soho", 1), ("leith", 1)]);
+        Gateway::up_as(Studio::spec(&[("soho", 1), ("leith", 1)]))
+    }
+
+    fn up_as(mut spec: Spec) -> (Gateway, Studio, Workstation, Workstation) {
         spec.mount_arguments.push("--allow-other".into());
         let studio = Studio::up(&spec);
         let (a, b) = (studio.workstation("soho-1"), studio.workstation("leith-1"));
@@ -158,7 +162,16 @@ fn a_stale_save_over_smb_conflicts_with_another_users_or_a_workstations() {
 
 #[test]
 fn w13_a_client_that_drops_in_mid_save_leaves_the_last_save() {
-    let (gateway, _studio, a, b) = Gateway::up();
+    drop_in_mid_save(Gateway::up());
+}
+
+#[test]
+fn w13_so_it_does_on_a_mount_that_may_not_inspect_samba() {
+    let (_program, spec) = without_inspection(Studio::spec(&[("soho", 1), ("leith", 1)]));
+    drop_in_mid_save(Gateway::up_as(spec));
+}
+
+fn drop_in_mid_save((gateway, _studio, a, b): (Gateway, Studio, Workstation, Workstation)) {
     a.write("p/cut", "whole");
     let mut client = gateway.client(ANN, "put - p/cut");
     let mut saving = client.stdin(std::process::Stdio::piped()).spawn().unwrap();
@@ -175,4 +188,7 @@ fn w13_a_client_that_drops_in_mid_save_leaves_the_last_save() {
     assert!(b.read("p/cut") == b"whole");
     assert_eq!(b.history("p/cut")[1]["kind"], "unfinished");
     assert_told(&a, "was left unfinished");
+    gateway.save(ANN, "recut", "put edited p/cut");
+    sync(&a, &b);
+    assert_eq!(b.text("p/cut"), "recut");
 }

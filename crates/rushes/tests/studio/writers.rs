@@ -1,5 +1,7 @@
 //! Several programs on one workstation that have one file open, and when their work is a save.
 
+mod races;
+
 use std::fs::{self, File};
 use std::io::{Read, Write};
 use std::os::unix::fs::OpenOptionsExt;
@@ -87,6 +89,27 @@ fn w1_two_replacements_that_cross_are_both_whole_versions() {
 }
 
 #[test]
+fn w30_a_writer_that_fills_a_file_from_nothing_spares_what_others_go_on_to_close() {
+    let (studio, a) = alone_with_file();
+    for (name, before, flags, expected) in [
+        ("p/crossed", "", O_TRUNC, &["", "B", "aaa", "Baa"][..]),
+        ("p/empty", "", O_APPEND, &["", "aaa", "B", "Baa"]),
+        ("p/full", "old", O_APPEND, &["old", "oldaaa", "Baa"]),
+    ] {
+        a.write(name, before);
+        a.sync();
+        let (mut other, mut filler) = (studio.program(), studio.program());
+        let filled = filler.open(a.path(name), O_WRONLY | O_TRUNC).unwrap();
+        let file = other.open(a.path(name), O_WRONLY | flags).unwrap();
+        other.write(file, "aaa").unwrap();
+        filler.write(filled, "B").unwrap();
+        filler.close(filled).unwrap();
+        other.close(file).unwrap();
+        assert_story(&a, name, expected);
+    }
+}
+
+#[test]
 fn w4_a_close_or_fsync_never_publishes_anothers_unfinished_replacement() {
     let (studio, a) = alone_with_file();
     let (mut tagger, mut logger, mut replacer) =
@@ -141,6 +164,42 @@ fn w25_emptying_a_log_keeps_the_lines_that_its_appender_had_not_saved() {
     service.write(log, "next").unwrap();
     service.close(log).unwrap();
     assert_story(&a, "p/f", &["old", "old line", "", "next"]);
+}
+
+#[test]
+fn w25_shortening_a_log_keeps_the_lines_that_its_appender_had_not_saved() {
+    let (studio, a) = alone_with_file();
+    let mut service = studio.program();
+    let log = service.open(a.path("p/f"), O_WRONLY | O_APPEND).unwrap();
+    service.write(log, " line").unwrap();
+    a.shell("truncate -s 1 p/f");
+    service.write(log, "next").unwrap();
+    service.close(log).unwrap();
+    assert_story(&a, "p/f", &["old", "old line", "o", "onext"]);
+}
+
+#[test]
+fn a_lock_through_a_reader_excuses_only_the_programs_of_whoever_opened_that() {
+    let (studio, a, b) = Studio::pair();
+    for (file, is_own) in [("p/own/f", true), ("p/other/f", false)] {
+        a.shell(&format!("mkdir -p {}; printf ann > {file}", folder_of(file)));
+        sync(&a, &b);
+        b.write(file, "bob");
+        sync(&b, &a);
+        if is_own {
+            a.shell(&format!("(flock 9; printf blind > {file}) 9< {file}"));
+            assert_story(&a, file, &["ann", "bob", "blind"]);
+        } else {
+            let mut holder = Command::new("flock");
+            holder.arg(a.path(file)).args(["sh", "-c", "echo; read line"]);
+            let mut holder = holder.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap();
+            holder.stdout.as_mut().unwrap().read_exact(&mut [0]).unwrap();
+            studio.program().save(a.path(file), "blind", SaveStyle::Truncate).unwrap();
+            holder.wait().unwrap();
+            converge(&a, &b);
+            assert_conflict(&[&a, &b], file, "bob", &["blind"]);
+        }
+    }
 }
 
 #[test]

@@ -339,7 +339,9 @@ impl Process {
     /// one set of bytes.
     fn truncate_at_open(&self, drive: &mut Drive, now: Now, opened: &Opened) {
         if !self.run.is_being_written(opened.draft) {
-            for (aside, start) in drive.route_change(opened.handle, true).copies {
+            for (aside, start) in
+                drive.route_change(opened.handle, rushes_drive::Touch::Emptying).copies
+            {
                 let bytes = match start {
                     Start::Draft(id) => self.run.machine.disk.borrow().drafts.get(&id).cloned(),
                     Start::Saved(content) => self.bytes(&content),

@@ -15,17 +15,27 @@ impl Drive {
             && self.own_reservation_over(&self.lineage(place.folder)).is_none()
     }
 
-    /// If `op` makes a lock's name, what is queued from now on is made under that lock.
+    /// If `op` makes a lock's name, what is queued from now on is made under that lock. If it removes
+    /// a colleague's, nothing here has been.
     pub(crate) fn note_if_lock(&mut self, op: &Op) {
-        let is_making = matches!(op.action, Action::MakeFolder { .. })
-            || op.put().is_some_and(|put| put.is_creation);
-        if let Some(at) =
-            op.places().last().filter(|it| is_making && self.settings.is_lock(&it.name))
-        {
-            if self.queue.claimed_since.len() >= MAX_CLAIMS {
-                self.queue.claimed_since.pop_first();
+        let Some(at) = op.places().last().filter(|it| self.settings.is_lock(&it.name)) else {
+            return;
+        };
+        let begins = match &op.action {
+            Action::MakeFolder { .. } => true,
+            Action::Put(put) => put.is_creation,
+            Action::Clear(_) | Action::DeleteFolder { .. } => {
+                let version = self.shown_at(&at.spot()).and_then(|it| it.version());
+                version.is_some_and(|it| self.is_colleagues(op.file, it))
             }
-            self.queue.claimed_since.insert(at.spot(), self.queue.next_turn);
+            _ => false,
+        };
+        if begins {
+            let claims = &mut self.queue.claimed_since;
+            if let Some(first) = claims.keys().next().filter(|_| claims.len() >= MAX_CLAIMS) {
+                claims.remove(&first.clone());
+            }
+            claims.insert(at.spot(), self.queue.next_turn);
         }
     }
 

@@ -46,8 +46,8 @@ pub(crate) struct Queue {
     pub requests: BTreeSet<Turn>,
     /// The first turn under each exclusive lock, until the hub has had its release.
     pub locked_since: BTreeMap<FileId, Turn>,
-    /// The same for each name that was made here as a lock.
-    pub claimed_since: BTreeMap<Spot, Turn>,
+    /// The same for each lock's name that was made or removed here. A restart does not end those.
+    pub claimed_since: Table<b'L', Spot, Turn>,
 }
 
 impl Queue {
@@ -55,6 +55,11 @@ impl Queue {
         let turns: Vec<_> = self.ops.keys().copied().collect();
         self.next_turn = turns.last().map_or(0, |last| last + 1);
         turns.into_iter().for_each(|turn| self.admit(turn));
+        // The turns of decided operations are about to be used again.
+        let ahead = self.claimed_since.iter().filter(|(_, since)| **since > self.next_turn);
+        for spot in Vec::from_iter(ahead.map(|(spot, _)| spot.clone())) {
+            self.claimed_since.insert(spot, self.next_turn);
+        }
     }
 
     pub fn push(&mut self, mut op: Op) {

@@ -103,21 +103,52 @@ fn l9_a_lock_ends_when_its_holder_may_no_longer_have_it() {
 }
 
 #[test]
-#[should_panic(expected = "the lock file is still there")]
-fn known_bug_w14_removing_a_lock_file_after_a_restart_passes_an_earlier_held_save() {
+fn w14_removing_an_old_or_a_colleagues_lock_passes_the_held_saves_that_were_not_made_under_it() {
+    for (is_own, is_under_lock) in [(true, false), (true, true), (false, false)] {
+        let (hub, mut a, mut b) = pair_with_file();
+        let editor = process();
+        let opened = a.open_empty(&editor, "p/f").unwrap();
+        let (scope, term) = (hub.entry("p/f").id, Duration::from_secs(3600));
+        b.request(Change::Reserve { scope, term });
+        if !is_under_lock {
+            a.put(&opened, "held");
+            a.close(&editor, &opened);
+        }
+        a.run();
+        let maker = if is_own { &mut a } else { &mut b };
+        maker.write(&process(), "p/bin.lck", "taken");
+        maker.mkdir("p/job.lock").unwrap();
+        maker.sync();
+        if is_under_lock {
+            a.put(&opened, "held");
+            a.close(&editor, &opened);
+        }
+        a.restart();
+        a.sync();
+        a.unlink("p/bin.lck").unwrap();
+        a.rmdir("p/job.lock").unwrap();
+        sync(&mut a, &mut b);
+        let are_left = ["p/bin.lck", "p/job.lock"].map(|it| b.stat(it).is_ok());
+        assert_eq!(are_left, [is_under_lock; 2], "{is_own} {is_under_lock}");
+    }
+}
+
+#[test]
+fn w14_a_save_made_after_a_restart_is_still_made_under_an_earlier_lock() {
     let (hub, mut a, mut b) = pair_with_file();
+    (0..5).for_each(|_| a.write(&process(), "p/earlier", "v1"));
+    a.write(&process(), "p/bin.lck", "ann");
+    a.sync();
+    a.restart();
     let editor = process();
     let opened = a.open_empty(&editor, "p/f").unwrap();
     b.request(Change::Reserve { scope: hub.entry("p/f").id, term: Duration::from_secs(3600) });
     a.put(&opened, "held");
     a.close(&editor, &opened);
-    a.run();
-    a.write(&process(), "p/bin.lck", "ann");
-    a.sync();
     a.restart();
     a.unlink("p/bin.lck").unwrap();
     sync(&mut a, &mut b);
-    assert!(b.stat("p/bin.lck").is_err(), "the lock file is still there");
+    assert!(b.stat("p/bin.lck").is_ok());
 }
 
 #[test]

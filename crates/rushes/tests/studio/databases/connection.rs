@@ -18,7 +18,11 @@ impl Connection {
     }
 
     pub fn open_with(flag: &str, database: &Path) -> Self {
-        let mut command = Command::new("sh");
+        Self::start(Command::new("sh"), flag, database)
+    }
+
+    /// `command` is `sh`, with whatever environment it needs.
+    pub fn start(mut command: Command, flag: &str, database: &Path) -> Self {
         command.args(["-c", "exec sqlite3 \"$@\" 2>&1", "sh", flag]).arg(database);
         let mut process = command.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap();
         Self { output: BufReader::new(process.stdout.take().unwrap()), process }
@@ -38,6 +42,10 @@ impl Connection {
     pub fn answer(&mut self) -> String {
         let lines = (&mut self.output).lines().map(Result::unwrap).chain(["ended".into()]);
         lines.take_while(|line| line != END).collect::<Vec<_>>().join("\n")
+    }
+
+    pub fn pid(&self) -> u32 {
+        self.process.id()
     }
 
     pub fn close(mut self) {

@@ -1,7 +1,9 @@
 //! SQLite databases: every version is whole, and no journal is ever apart from its database.
 
 mod connection;
+mod crashes;
 mod seeded;
+mod unlocked;
 
 use std::fs;
 use std::path::Path;
@@ -237,23 +239,30 @@ fn w9_another_programs_file_at_the_name_of_an_open_databases_journal_is_shared()
     }
 }
 
-/// With `nolock=1` a journal is queued as an ordinary file, as 87b3e4c queued every journal.
 #[test]
-#[should_panic(expected = "the old journal was replayed")]
-fn known_bug_w9_a_journal_that_was_queued_as_an_ordinary_file_spares_a_colleagues_commit() {
-    let (studio, a, b) = Studio::pair();
-    create(&a.path("p/db"), "delete");
-    converge(&a, &b);
-    studio.go_offline(&a);
-    let unlocked = format!("file:{}?nolock=1", a.path("p/db").display());
-    let mut ann = Connection::open(unlocked.as_ref());
-    assert_eq!(ann.run(BEGIN_LARGE_UPDATE), "");
-    studio.kill(&[&a.name]).unwrap();
-    drop(ann);
-    assert_eq!(sql(&b.path("p/db"), "update t set who = 'bob'"), "");
-    b.sync();
-    studio.start(&[&a.name]).unwrap();
-    studio.go_online(&a);
-    converge(&a, &b);
-    assert_eq!(sql(&b.path("p/db"), CHECK), "ok\nbob", "the old journal was replayed");
+fn a_database_that_is_renamed_while_it_is_open_keeps_its_journal() {
+    let (_studio, a, b) = Studio::pair();
+    for (folder, mode, renames) in [
+        ("p/delete", "delete", "mv db new"),
+        ("p/wal", "wal", "mv db new"),
+        ("p/together", "wal", "mv db-wal new-wal; mv db-shm new-shm; mv db new"),
+    ] {
+        create(&a.path(folder).join("db"), mode);
+        let mut ann = Connection::open(&a.path(folder).join("db"));
+        assert_eq!(ann.run(&insert("before", 1)), "");
+        let is_logged = mode == "wal";
+        if !is_logged {
+            assert_eq!(ann.run(BEGIN_LARGE_UPDATE), "");
+        }
+        a.shell(&format!("cd {folder}; {renames}"));
+        if is_logged {
+            assert_eq!(ann.run(&insert("after", 1)), "");
+        }
+        drop(ann);
+        a.wait_for_status("open_files", 0);
+        sync(&a, &b);
+        let expected = if is_logged { "ok\nfirst,before,after" } else { "ok\nfirst,before" };
+        assert_eq!(sql_on_copy(&b.path(folder).join("new"), CHECK), expected, "{folder}");
+        assert_eq!(names_in(b.path(folder)), ["new"]);
+    }
 }

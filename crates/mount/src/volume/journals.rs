@@ -1,0 +1,54 @@
+//! Who is opening a SQLite journal. A connection that takes no lock is known by that alone.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+
+use fuser::Errno;
+use rushes_drive::{Caller, NodeId, Stat};
+use rushes_ledger::Name;
+
+use super::closers::look;
+use super::{Handle, Volume};
+use crate::descriptors::has_on_dead_mount;
+use crate::failure::Result;
+
+impl Volume {
+    /// For a file that has been opened to write. It may be a journal that the hub has too.
+    pub(super) async fn check_if_journal(&self, handle: &Handle, caller: &Caller) -> Result<()> {
+        let place = self.workstation.with_drive(|drive, _| drive.place_of_journal(handle.node));
+        let Some((folder, name)) = place else { return Ok(()) };
+        match self.admit_to_journal(caller, folder, &name).await? {
+            Some(it)
+                if self.workstation.with_drive(|drive, _| drive.has_shared_journal(it.node)) =>
+            {
+                self.adopt_journals(&it).await
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// Call it before a name is created. Returns the caller's handle of its
+    /// database, if that has only now been found to be one.
+    pub(super) async fn admit_to_journal(
+        &self,
+        caller: &Caller,
+        folder: NodeId,
+        name: &Name,
+    ) -> Result<Option<Arc<Handle>>> {
+        let stem = self.workstation.with_drive(|drive, _| drive.stem_of_journal(folder, name));
+        let Some(Stat { node, name: stem, .. }) = stem else { return Ok(None) };
+        let mut own = self.writers_of(node);
+        own.retain(|it| it.opener == caller.process);
+        if own.is_empty() {
+            // Its lock ended with the last run, and it would write over a later connection's journal.
+            let pid = caller.process.pid;
+            let is_stranded = look(move || has_on_dead_mount(pid, stem.as_bytes())).await;
+            return if is_stranded { Err(Errno::ENOTCONN) } else { Ok(None) };
+        }
+        own.retain(|it| it.is_sqlites.load(Ordering::Relaxed));
+        let is_known = own.iter().any(|it| self.is_connection(it));
+        let Some(handle) = own.pop().filter(|_| !is_known) else { return Ok(None) };
+        self.ask(|locked| self.enter_database_unlocked(locked, &handle)).await?;
+        Ok(Some(handle))
+    }
+}

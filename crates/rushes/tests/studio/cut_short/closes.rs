@@ -1,0 +1,94 @@
+//! Closes that are not the end of a replacement.
+
+use std::fs::File;
+
+use super::python;
+use crate::support::*;
+use crate::writers::{alone_with_file, assert_story, heir};
+
+const DIE: &str = "os.kill(os.getpid(), signal.SIGKILL)";
+const MANY: &str = "many = [os.dup(0) for _ in range(600)]";
+
+/// Python that sends whatever is a save by now.
+fn send() -> String {
+    format!("subprocess.run(['{RUSHES}', 'sync', '.'], check=True, capture_output=True)")
+}
+
+#[test]
+fn w4_closing_a_duplicate_among_very_many_descriptors_is_no_save() {
+    let (_studio, a) = alone_with_file();
+    let half = "file = os.open(path, os.O_WRONLY | os.O_TRUNC); os.write(file, b'half')";
+    python(&a, &format!("{MANY}; {half}; os.close(os.dup(file)); {}; {DIE}", send()));
+    assert_story(&a, "p/f", &["old", "unfinished:half"]);
+}
+
+#[test]
+fn w4_closing_a_duplicate_is_no_save_though_an_ancestor_has_the_file_open() {
+    let (_studio, a) = alone_with_file();
+    let _held = File::options().write(true).open(a.path("p/f")).unwrap();
+    a.shell(&format!("bash -c 'printf half; {RUSHES} sync . >&2; echo >&2; {RUSHES} sync . >&2; kill -9 $$' > p/f || true"));
+    assert_story(&a, "p/f", &["old", "unfinished:half"]);
+}
+
+#[test]
+fn w4_a_close_that_may_have_been_the_last_is_a_save_until_its_process_goes_on() {
+    let (_studio, a) = alone_with_file();
+    let mut expected = vec!["old"];
+    for (steps, outcome) in [
+        ("os.close(os.dup(file))", "unfinished:half"),
+        ("os.close(os.dup(file)); os.write(file, b'+')", "unfinished:half+"),
+        ("os.close(file)", "half"),
+    ] {
+        // At one offset, the two opens look alike.
+        let opens =
+            "other, file = os.open(path, os.O_WRONLY), os.open(path, os.O_WRONLY | os.O_TRUNC)";
+        python(
+            &a,
+            &format!("{opens}; os.write(file, b'half'); os.lseek(other, 4, 0); {steps}; {DIE}"),
+        );
+        a.wait_for_status("open_files", 0);
+        expected.push(outcome);
+        assert_story(&a, "p/f", &expected);
+    }
+    assert_no_conflicts(&[&a]);
+}
+
+#[test]
+fn w7_a_mapped_file_is_never_saved_as_zeros_however_it_was_sized_or_opened() {
+    let (_studio, a) = alone_with_file();
+    let mut expected = vec!["old"];
+    for (before, sizing, after, outcome) in [
+        ("pass", "os.pwrite(file, bytes(1), 2)", "pass", "hhh"),
+        ("pass", "os.pwrite(file, bytes(1), 2)", DIE, "unfinished:hhh"),
+        (MANY, "os.ftruncate(file, 3)", "pass", "hhh"),
+        ("other = os.open(path, os.O_RDWR)", "os.ftruncate(file, 3)", "pass", "hhh"),
+    ] {
+        let said = python(
+            &a,
+            &format!(
+                "import ctypes; {before}
+mmap = ctypes.CDLL(None).mmap
+mmap.restype = ctypes.c_void_p
+file = os.open(path, os.O_RDWR | os.O_TRUNC); {sizing}
+address = mmap(None, ctypes.c_size_t(3), 3, 1, file, ctypes.c_long(0)); os.close(file); {}
+ctypes.memset(address, ord('h'), 3); {after}",
+                send()
+            ),
+        );
+        assert!(!said.contains("Error"), "{said}");
+        a.wait_for_status("open_files", 0);
+        expected.push(outcome);
+        assert_story(&a, "p/f", &expected);
+    }
+}
+
+#[test]
+fn w8_a_sync_before_a_jobs_first_write_sends_no_empty_version() {
+    let (_studio, a) = alone_with_file();
+    for (script, expected) in [("printf job", &["old", "job"][..]), ("true", &["old", "job", ""])] {
+        let mut job = heir(&File::create(a.path("p/f")).unwrap(), script);
+        a.sync();
+        job.wait().unwrap();
+        assert_story(&a, "p/f", expected);
+    }
+}
