@@ -10,7 +10,7 @@ use rushes_ledger::{Attributes, Base, FileId, OpId, Place, Purpose, ReservationI
 use serde::{Deserialize, Serialize};
 
 use super::table::Table;
-use super::writers::Handle;
+use super::writers::{Handle, Unsaved};
 use crate::{Caller, DraftId, HandleId, NodeId, ProcessId, Saved, Settings};
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -277,10 +277,11 @@ impl Drafts {
         self.index(id);
     }
 
-    /// The writers that are replacing its content.
+    /// The writers that are replacing its content. One that has been withdrawn is only waiting to go.
     pub fn replacers(&self, id: DraftId) -> impl Iterator<Item = HandleId> {
         let handles = self.all[&id].live.handles.iter().copied();
-        handles.filter(|it| self.handles[it].unsaved.is_replacing)
+        let is_replacing = |it: &Unsaved| it.is_replacing && !it.is_withdrawn;
+        handles.filter(move |it| is_replacing(&self.handles[it].unsaved))
     }
 
     pub fn is_being_replaced(&self, id: DraftId) -> bool {

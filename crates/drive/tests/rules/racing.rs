@@ -3,6 +3,8 @@
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 
+use rushes_drive::Touch;
+
 use crate::support::*;
 
 const SEEDS: u64 = 3000;
@@ -97,4 +99,20 @@ fn w16_a_program_whose_threads_race_on_a_file_never_conflicts_with_itself() {
     let failures: Vec<_> = (0..SEEDS).filter_map(|seed| Some((seed, race(seed).err()?))).collect();
     let shortest = failures.iter().min_by_key(|(_, trace)| trace.len());
     assert!(failures.is_empty(), "{} seeds, such as {shortest:#?}", failures.len());
+}
+
+#[test]
+fn w31_a_write_between_a_withdrawal_and_its_release_is_saved_with_the_writers_earlier_ones() {
+    let (_hub, mut a, _b) = pair_with_file();
+    let (logger, replacer) = (process(), process());
+    let half = a.open_empty(&replacer, "p/f").unwrap();
+    a.put(&half, "half");
+    let flags = rushes_drive::OpenFlags { truncate: false, append: true };
+    let log = a.open(&logger, "p/f", flags).unwrap();
+    assert!(a.drive.route_change(log.handle, Touch::Adding).also.is_some());
+    a.put(&log, "half+1");
+    a.flush(&replacer, &half, true);
+    assert!(a.drive.withdraw_replacement(half.handle).is_some());
+    // The draft is the logger's again, and a new ground would lack what it has written.
+    assert_eq!(a.drive.route_change(log.handle, Touch::Adding).also, None);
 }
