@@ -1,6 +1,4 @@
 //! What a process has started, and whether it is waiting for that, from `/proc`.
-//!
-//! Use it on a thread that may block.
 
 use std::fs;
 use std::time::{Duration, Instant};
@@ -12,6 +10,18 @@ use rushes_drive::Ending;
 const MAX_SETTLING_TIME: Duration = Duration::from_secs(2);
 const SETTLING_INTERVAL: Duration = Duration::from_millis(1);
 
+/// Whether a process of that name is being killed just now. Nothing says whose fork it is, as it has
+/// given up its memory.
+pub(crate) fn ending_of_fork(name: &str) -> Ending {
+    let entries = fs::read_dir("/proc").into_iter().flatten().flatten();
+    let is_dying = entries.filter_map(|it| it.file_name().to_str()?.parse().ok()).any(|pid| {
+        Closer::inspect(pid, Some(pid)).ending != Ending::None
+            && status_of(pid, "Name:").is_some_and(|it| it == name)
+            && status_of(pid, "State:").is_some_and(|it| !it.starts_with(['Z', 'X']))
+    });
+    if is_dying { Ending::Killed } else { Ending::None }
+}
+
 pub(crate) fn children_of(pid: u32) -> Vec<u32> {
     let threads = fs::read_dir(format!("/proc/{pid}/task")).into_iter().flatten().flatten();
     let lists = threads.filter_map(|it| read_text(it.path().join("children").to_str()?));
@@ -22,6 +32,7 @@ pub(crate) fn children_of(pid: u32) -> Vec<u32> {
 /// For a dying child of `parent` that ignores SIGINT and SIGQUIT, as POSIX has a script's background
 /// jobs do. But if the script is itself in the background, all its commands do. The child is then
 /// known for a job only if the script does not wait for it as for a command. False if in doubt.
+/// It blocks.
 pub(crate) fn is_background_job(parent: u32) -> bool {
     match signals_of(parent, "SigIgn:") {
         Some(ignored) if !ignored.has(libc::SIGINT) => return true,

@@ -6,9 +6,9 @@ use rushes_drive::{Ending, Flush, Hold, ProcessId};
 
 use super::{Handle, Volume, Writer};
 use crate::descriptors::{OpenFile, QUICK_LOOK_DESCRIPTORS, count_opens, has_lost_its_client};
-use crate::jobs::{children_of, is_background_job};
+use crate::jobs::{children_of, ending_of_fork, is_background_job};
 use crate::kernel_waits;
-use crate::process::{Closer, Sender, parent_of, program_of};
+use crate::process::{Closer, Sender, parent_of, program_of, status_of};
 use crate::read_mode::SAMBA;
 
 /// How deep the scripts that share one redirection may be nested.
@@ -66,7 +66,8 @@ impl Volume {
             && writer.access == libc::O_RDWR
             && look(move || file.is_mapped_by(thread)).await
         {
-            *writer.mapper.lock() = Some(flush);
+            *writer.mapper.lock() =
+                Some((flush, status_of(closer.pid, "Name:").unwrap_or_default()));
             flush.hold = Hold::Mapping;
         } else if !is_opener
             && is_replacing
@@ -162,11 +163,21 @@ fn is_left_to_child(file: OpenFile, pid: u32) -> bool {
 }
 
 impl Writer {
+    /// Pages are being written back. If their mapper has gone, a fork of it has the mapping.
+    pub(super) fn note_stores(&self) {
+        if self.death_of_mapper().is_none()
+            && let Some((flush, name)) = self.mapper.lock().as_mut()
+            && status_of(flush.process.pid, "State:").is_none_or(|it| it.starts_with('Z'))
+        {
+            flush.ending = ending_of_fork(name);
+        }
+    }
+
     /// A process that holds only a mapping makes no flush as it dies. But it waits for its pages to
     /// be written back, and seldom goes before the release.
     pub(super) fn death_of_mapper(&self) -> Option<Flush> {
         let mut mapper = self.mapper.lock();
-        let flush = mapper.as_mut()?;
+        let (flush, _) = mapper.as_mut()?;
         if flush.ending == Ending::None {
             flush.ending = Closer::inspect(flush.process.pid, Some(flush.process.pid)).ending;
         }

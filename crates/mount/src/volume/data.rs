@@ -229,7 +229,7 @@ impl Volume {
         writer.has_written.fetch_or(is_taken, Ordering::Relaxed);
         let process = sender.and_then(|sender| writer.process_of(sender.thread));
         if sender.is_none() {
-            writer.death_of_mapper();
+            writer.note_stores();
         }
         self.workstation.with_drive(|drive, now| {
             drive.note_attempt(writer.id, range, is_taken);

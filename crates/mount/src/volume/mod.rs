@@ -103,8 +103,8 @@ struct Writer {
     scripts: Mutex<Vec<u32>>,
     /// How many descriptors of the file its opener already had, if that had to be found out.
     inherited: OnceLock<usize>,
-    /// The `close` that left a mapping behind.
-    mapper: Mutex<Option<Flush>>,
+    /// The `close` that left a mapping behind, and what Linux called its process.
+    mapper: Mutex<Option<(Flush, String)>>,
     /// `O_WRONLY`, `O_RDWR`, or `O_RDONLY` for an open that only truncates.
     access: i32,
     is_synchronous: bool,

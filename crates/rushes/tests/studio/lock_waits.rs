@@ -213,3 +213,23 @@ fn w27_turns_under_a_lock_on_another_file_do_not_conflict() {
 fn w27_turns_that_write_through_a_second_handle_do_not_conflict() {
     take_turns_after_a_peek("open('p/guard', 'a')", "os.open('p/f', os.O_WRONLY)");
 }
+
+#[test]
+#[should_panic(expected = "both hold its lock")]
+fn known_bug_w32_a_lock_follows_a_file_that_is_renamed_away_and_replaced() {
+    let (_studio, a, b) = Studio::pair();
+    // The two steps are one save only if the second is prompt.
+    for attempt in 0.. {
+        let (log, old) = (format!("p/{attempt}"), format!("p/{attempt}.rotated"));
+        share(&a, &b, [&log]);
+        let ann = File::open(a.path(&log)).unwrap();
+        ann.lock().unwrap();
+        fs::rename(a.path(&log), a.path(&old)).unwrap();
+        a.write(&log, "new");
+        sync(&a, &b);
+        if a.history(&log).len() > 1 {
+            let bob = File::open(b.path(&old)).unwrap();
+            return assert!(bob.try_lock().is_err(), "both hold its lock");
+        }
+    }
+}

@@ -83,6 +83,26 @@ ctypes.memset(address, ord('h'), 3); {after}",
 }
 
 #[test]
+fn w7_a_fork_that_is_killed_while_it_fills_its_parents_mapping_leaves_the_last_save() {
+    let (_studio, a) = alone_with_file();
+    python(
+        &a,
+        &format!(
+            "import ctypes, time
+mmap = ctypes.CDLL(None).mmap
+mmap.restype = ctypes.c_void_p
+file = os.open(path, os.O_RDWR | os.O_TRUNC); os.ftruncate(file, 4)
+address = mmap(None, ctypes.c_size_t(4), 3, 1, file, ctypes.c_long(0)); os.close(file)
+parent = os.getpid()
+if os.fork(): os._exit(0)
+while os.path.exists(f'/proc/{{parent}}'): time.sleep(0.01)
+ctypes.memset(address, ord('h'), 2); {DIE}"
+        ),
+    );
+    assert_story(&a, "p/f", &["old", "unfinished:hh\0\0"]);
+}
+
+#[test]
 fn w8_a_sync_before_a_jobs_first_write_sends_no_empty_version() {
     let (_studio, a) = alone_with_file();
     for (script, expected) in [("printf job", &["old", "job"][..]), ("true", &["old", "job", ""])] {
