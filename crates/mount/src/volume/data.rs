@@ -19,6 +19,8 @@ use crate::sqlite;
 
 const MAX_THREADS_PER_HANDLE: usize = 64;
 
+type TellOfWrite = fn(&mut Drive, Now, HandleId, Option<ProcessId>);
+
 impl Volume {
     pub async fn read(
         &self,
@@ -223,7 +225,7 @@ impl Volume {
         sender: Option<Sender>,
         writer: &Writer,
         range: Range<u64>,
-        taken: Option<fn(&mut Drive, Now, HandleId, Option<ProcessId>)>,
+        taken: Option<TellOfWrite>,
     ) {
         let is_taken = taken.is_some();
         writer.has_written.fetch_or(is_taken, Ordering::Relaxed);
