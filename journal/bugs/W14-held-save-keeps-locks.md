@@ -9,7 +9,7 @@ or wait behind one that is (`queue/sending/releases.rs`). It still waits for eve
 
 **Test.** `locks::releases::l9_a_release_waits_for_a_held_save_only_if_that_was_made_under_the_lock`, for `flock`, a lock file and a lock folder.
 
-**Left.** The turn is kept in memory. Removing a lock file that was made before a restart, or by someone else, waits for held saves as before
-(`known_bug_w14_*`).
+**After a restart, and for a colleague's lock file,** the turn was unknown, and a removal waited as before. It is now stored, and lowered at a
+start that will use turns again. Nothing here was made under a colleague's lock. The tests are `w14_*` in the same file.
 
-**Cost.** None in formats or messages.
+**Cost.** One row for each lock's name, up to 4,096.

@@ -9,7 +9,16 @@ Removing such a folder follows the saves beside it, as a lock file's removal doe
 
 **Test.** `lock_waits::l8_exactly_one_of_two_workstations_makes_a_folder_or_a_link_with_a_locks_name` fails on 87b3e4c.
 
-**Left.** `flock` on a folder holds on its own workstation only. `fuse_dir_operations`, in the kernel's `fs/fuse/dir.c`, has no `flock` or `lock`,
-so the mount never hears of the call, and can neither pass it on nor refuse it (`lock_waits::known_bug_w18_*`).
+**Left, with no fix** (`lock_waits::known_bug_w18_*`). `flock` on a folder holds on its own workstation only. The system call, in `fs/locks.c`,
+asks a file system only if the open file has an `flock` operation, and otherwise locks within the kernel. `fuse_init_dir`, in `fs/fuse/dir.c`,
+gives every folder `fuse_dir_operations`, which has neither `flock` nor `lock`, whatever the mount asked for. These ways round were considered:
+
+| Idea | Why it fails |
+|---|---|
+| Decide at `opendir` | It is the last request before the lock, and is the same for `ls`. Every listing would lock its folder, or be refused |
+| Watch `/proc/locks`, and take the hub's lock afterwards | The program has been told yes by then |
+| Have the mount `flock` the folder itself while a colleague does | Two machines that lock within one round trip still both succeed |
+| Hold the kernel's lock on every open folder, and give it up for a waiter | `LOCK_NB` leaves no waiter, so it would always fail, also on one machine |
+| A security module or seccomp filter | It needs root or the program's consent, and is no part of a file system |
 
 **Cost.** One round trip for each such `mkdir` or `symlink`.

@@ -19,5 +19,11 @@ signal and the order of writes decide.
 **Mended in review.** `{ echo head; timeout 1 command; } > f` published its half. A shell's own writes now excuse only
 a background job, which is known by its ignoring SIGQUIT.
 
-**Left.** In a script that was itself started with `&`, every command ignores SIGQUIT, unless `timeout` runs it. So one
-that SIGTERM stops still has its half saved (`cut_short::known_bug_w2_*`).
+**Scripts in the background.** There every command ignores SIGINT and SIGQUIT, so a stopped command passed for a job, and its half was saved.
+So did any stopped subshell. Now that counts only if the parent does not ignore SIGINT. If it does, the dying child is held until the
+parent comes to rest: only one that ends, or sits in dash's `wait`, had a job (`mount/src/jobs.rs`). The test,
+`w2_sigterm_cuts_short_a_subshell_and_…`, fails on 68450a8.
+
+**Cost.** bash waits for a job as it does for a command. So if a bash script in the background stops the job that wrote last, waits for
+it and writes no more, its output is kept as unfinished and its user is told. Counting the shell's wake-ups, or comparing standard inputs,
+would take a pipeline or `< /dev/null` for a job, and publish its half.

@@ -9,4 +9,6 @@ version before the emptying is.
 
 **Test.** `writers::w25_*`.
 
+A cut to any other length lost them too. It now saves the other writers first (`w25_shortening_…`, which fails on 68450a8).
+
 **Cost.** The lines are in the log's history, and not in the copy, which R2 keeps at the last save.

@@ -16,5 +16,12 @@ replacement that is cut short is withdrawn from the draft, so the others go on f
 **Tried.** Giving the replacer a draft of its own cannot work: the kernel shares one inode, and an appender must see
 the truncation.
 
-**Cost.** A `close` reads up to 512 `fdinfo` files. With more, before Linux 5.14, or if the process has another open
-of the file that looks the same, it counts as a save if anything was written, as before.
+**Closes that were in doubt.** Among over 512 descriptors, before Linux 5.14, or beside an open that looked alike, any `close` was a save.
+An ancestor that merely had the file open was enough. Now a replacement's `close` looks at every descriptor, older kernels are asked
+with `statx`, and an ancestor's open counts only if it was inherited. A `close` that is still in doubt is a save, which is taken back if
+that process writes again or is killed with the file open. The three tests `cut_short::closes::w4_*` fail on 68450a8.
+
+**Left in doubt.** A process with two opens at one offset, or one that the mount may not inspect. A crash, a `sync` or another
+writer's open before its next write sends that save. Not saving would break the promise of every true `close` that it makes.
+
+**Cost.** The `close` of a replacement takes three calls for each descriptor that its process has.

@@ -12,6 +12,10 @@ back, and cuts its replacement short.
 
 **Test.** `writers::w7_*` and `cut_short::w7_*`.
 
+**Found later** (`cut_short::closes::w7_*`). Zeros were still committed for a file that was sized by writing its last byte, or closed
+among many descriptors or beside a second open. Zeros past the end now count as sizing, and a doubtful `close` looks for mappings too.
+A fork that was killed after its mapper had gone had its half saved: the mount now looks for a dying process of that name.
+
 **Cost.** The last `close` of a read-write descriptor reads `/proc/PID/maps`. If the kernel writes pages back while
 the mapping stays, lookups of that file wait up to half a second after the last page, and 20 seconds in all. Data that
 was written before the `close` is still a save.

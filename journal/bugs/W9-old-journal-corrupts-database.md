@@ -20,13 +20,17 @@ first fix, both connections with no lock of their own; `s17_a_connection_that_ho
 **Cost.** The mount reads SQLite's two journal formats. A database's save does not reuse blocks that were sealed while it was being written.
 A commit over several attached databases is not atomic across them under a kill.
 
-**Not traced (W29).** Once in about 340 rounds with a crash, on one workstation in `TRUNCATE` mode (seed 113), a connection reported "malformed". The round
-ended before its database was checked. SQLite says so of any read that fails with EIO, but 32 readers whose mount was killed all said "disk I/O error".
-About 300 further crashes did not show it, and nor did races of direct and cached handles. A read from a dead mount gives ENOTCONN, not EIO.
-
 **Mended in review** (`w9_*` tests, each seen to fail). Other programs read a journal's last save, so a copy of an idle database with its log
 went back in time, and an unsynced hot journal looked empty: they now read it as it is. An open log counted as an unsent save, and failed
 `sync --archived`. Another program's file at a journal's name stayed here and was dropped, and so at a restart was a refused save with such a name.
 
-**Left.** A hot journal in a queue of 87b3e4c, or of a `nolock=1` connection, is sent as an ordinary file, and is then replayed over a
-colleague's later commit (`known_bug_w9_*`).
+**Journals that no lock tells of.** Three more ways parted a journal from its database. Each test fails on 68450a8.
+
+| Case | Fix | Test |
+|---|---|---|
+| `nolock=1` | A process that has read a file as SQLite first does, and then opens its journal, is a connection (`volume/journals.rs`). No unlock marks its commits, so its `fsync` of the database saves the transaction | `databases::unlocked`, the first two |
+| Queued by 87b3e4c | Each start folds a queued journal into its database before the hub is heard (`queued_journals.rs`). Its saves are emptied and then removed, since the hub may have had them | `w9_a_journal_that_a_start_finds_…`, which queues it with `cp` |
+| An open database or its journal is renamed | They are known by node from then on | `a_database_that_is_renamed_while_it_is_open_…` |
+
+A start waits up to two seconds for each part of such a pair that is not on its disk. A half that 87b3e4c had queued is still a version,
+just before the whole. Before Linux 6.6 the kernel hides that first read, so a connection with no lock is not recognised.
