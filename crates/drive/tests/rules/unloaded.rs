@@ -232,5 +232,5 @@ fn o41_a_reader_of_a_backup_that_is_left_out_falls_behind_what_has_its_name() {
     assert_eq!(a.peek("p/x.tmp"), "bob");
     a.unlink_as(&editor, "p/x.tmp").unwrap();
     a.sync();
-    assert_eq!(hub.conflicts(), ["/p/x.tmp"]);
+    assert_eq!(hub.history("p/x.tmp"), ["bob"]);
 }
