@@ -14,6 +14,8 @@ use super::{Backups, open_shelf};
 use crate::replica::store_addresses;
 
 const CHECK_INTERVAL: Duration = Duration::from_millis(500);
+/// Workstations may be waiting for a new leader to read the bucket.
+const LEAD_CHECK_INTERVAL: Duration = Duration::from_millis(50);
 /// How long an answer to an admin waits for the bucket.
 const PATIENCE: Duration = Duration::from_secs(3);
 /// A store that takes a request and never answers must not stop the next attempt.
@@ -33,7 +35,8 @@ impl Backups {
                     }
                 }
             };
-            if timeout(CHECK_INTERVAL, watching).await.is_ok() {
+            let pause = if self.replica.is_leader() { CHECK_INTERVAL } else { LEAD_CHECK_INTERVAL };
+            if timeout(pause, watching).await.is_ok() {
                 return;
             }
             if !self.replica.is_leader() {

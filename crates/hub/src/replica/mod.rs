@@ -44,7 +44,7 @@ use futures::FutureExt;
 use futures::future::BoxFuture;
 use openraft::ReadPolicy;
 use parking_lot::Mutex;
-use rushes_ledger::{Command, Position, Reply};
+use rushes_ledger::{Action, Command, Position, Reply};
 use rushes_wire::Identity;
 use tokio::sync::{SetOnce, broadcast, mpsc, watch};
 use tokio::task::JoinSet;
@@ -322,8 +322,17 @@ impl Shared {
         if !self.serving_raft()?.is_leader() {
             return Err(self.not_leader());
         }
-        self.wait_for_right_time().await;
-        self.wait_for_witnesses(commands).await;
+        // These end nothing by time, and the witnesses are kept out until they have been applied.
+        let is_of_registers = |it: &Command| {
+            matches!(
+                it,
+                Command::Manage { action: Action::Heed(_) | Action::StopAwaitingRegisters, .. }
+            )
+        };
+        if !commands.iter().all(is_of_registers) || commands.is_empty() {
+            self.wait_for_right_time().await;
+            self.wait_for_witnesses(commands).await;
+        }
         self.require_current().await?;
         let decided = proposer::propose(self, commands).await?;
         self.require_current().await.map(|()| decided)
