@@ -10,11 +10,18 @@ takes over once the last has closed its connection, or been silent for 3 s, so a
 turned away once the last has been heard after it came. From then on it needs 20 s of silence, a lock's lease, so that no election or short outage
 hands it the other's locks.
 
-**Test.** `copies::a19_*` in the hub's service tests, and the unit tests beside the rule.
+That left a copy that starts while the original is off or cut off, which looks like a reboot. So a workstation also names its *home*, which a
+reboot keeps: a hash of the system's id and the folder's path, and of the built-in network cards' addresses, which clones of an image do not
+share. The ledger records each machine's last home. While the machine has a reservation or a live lock, any other home is turned
+away before it can claim anything (`ledger/src/apply/homes.rs`). A copy that is turned away also stops gossiping.
+
+**Tests.** `copies::a19_*` in the hub's service tests, `shut_out::a19_*` in the studio's, and the unit tests beside the rules.
 
 **Tried.** On paper, holding back every first pulse until the leader had ruled: in a failover that would take the whole studio offline.
+Refusing every other home would make each new disk or computer wait for an admin, though it takes nothing from anyone.
 
-**Left.** Copies that take turns are one machine, as a disk that was put back is. One that starts while the other is cut off has its locks and
-reservations, and the other is turned away when it returns.
+**What no hub can tell.** Copies that take turns while neither holds anything are one machine, as a disk that was put back is: each save is
+still judged by its base. A copy at the same path, with the same system id, on a computer that shows no fixed card or the same ones, is a reboot in all that it can say.
 
-**Cost.** A submission through a follower takes one more round trip to the leader. Nothing is stored.
+**Cost.** A submission through a follower takes one more round trip to the leader. A data folder that is moved while it has a reservation
+stays offline until that ends, or its user runs `rushes admin break`.

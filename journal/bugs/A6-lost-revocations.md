@@ -1,19 +1,25 @@
 # A6: a restore let a revoked machine back in
 
-**Showed as** a revoked workstation listing and deleting files after `hub restore`.
+**Showed as** a revoked workstation listing and deleting files after `hub restore`. Withdrawn rights came back too.
 
-**Cause.** Only the hub's log held revocations for good. Other nodes replaced their rosters with the restored hub's.
+**Cause.** Only the hub's log held revocations and rights for good.
 
-**Fix.** The hub gives each revocation a proof, under the key that only hubs and stores have. Every node keeps all of them in `revocations`, refuses those machines for good,
-and shows a hub those that its roster lacks; the hub then revokes them again. A restore or an override also withdraws every invitation, since the revoked machine may know one.
+**First fix.** Every node keeps each revocation with the hub's proof, and shows a restored hub those that it lacks. That left the time
+until the first of them arrived, and all rights. A restore or an override also withdraws every invitation.
 
-**Test.** `backup::returning::a6_*`; `h3_*` for invitations.
+**Fix.** The bucket has a *register*: who is revoked, and what each user may do, at a log position. The replica that takes a
+revocation or a change of rights writes it before it answers, and the leader whenever members or rights change (`hub/src/backup/registers.rs`).
+A register whose position is not in the hub's history is heeded once, and can only take away (`ledger/src/apply/registers.rs`).
+`hub restore` heeds them before the hub first starts. After an override, or a loss that the hub notices by itself, it serves no
+workstation until it has read them through a store, or an admin gives up.
 
-**Rejected.** Believing a bare list, which would let any workstation revoke any other.
+**Tests.** `backup::returning::a6_*` and `shut_out::a6_*` in the studio's, and `registers::a6_*` in the ledger's rules.
 
-**Left.** From the restored hub's start until the first store or workstation that knew reaches it, normally about a second, the hub itself would admit the machine.
-Stores and peers never do. Changes of rights in the lost stretch are not brought back.
+**Rejected.** Believing a workstation's bare list, which would let any revoke any other. Giving back the lost grants too: the
+register of a fork would then be a way in.
 
-**Costs.** One file on each node, and one request whenever the roster's revocations change.
+**What no hub can know.** A revocation that was made while no store answered, on a hub that was then lost, is only on the workstations
+that heard it. Waiting for all of those would let one dead laptop stop the studio. The command says so when it happens, and those workstations still bring it.
 
-`backup::returning::known_bug_a6_*` shows what is left.
+**Costs.** `admin revoke`, `grant` and `user` wait for the bucket, 3 s at most. An overridden hub needs a store before workstations
+can work. A user's lost saves are held if their access was withdrawn in the lost stretch.

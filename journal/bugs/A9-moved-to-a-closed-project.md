@@ -16,4 +16,8 @@ had been moved again in there still held its saves. A folder's first move after 
 **Tests.** `a9_*` in `crates/drive/tests/rules/lost_access.rs`.
 
 **Cost.** `Submission::ancestors`, 16 bytes or so for each folder above a change, and one hub row for each folder
-that changes project. A folder that moved before this release has no such row, so its saves wait for a grant.
+that changes project.
+
+**Moves with no record.** An earlier release left no such row, and only the last 16 are kept. The work then lands in `moved folder 1a2b3c4d`, in the deepest
+of its folders that is still in the sender's project. The old name is not used: the hub has only the present one, which may be the closed
+project's secret, and a queue of 87b3e4c has no paths.
