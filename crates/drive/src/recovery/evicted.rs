@@ -29,7 +29,7 @@ struct Left {
 
 pub(super) struct Evicted {
     folders: Table<b'l', FileId, Left>,
-    entries: DiskTable<b'L', FileId, usize, Vec<Entry>>,
+    entries: DiskTable<b'E', FileId, usize, Vec<Entry>>,
     by_index: BTreeSet<(u64, FileId)>,
     /// Of the folders in `by_index`, and their entries.
     size: usize,

@@ -111,3 +111,20 @@ fn a_damaged_row_is_an_error() {
         assert!(catch_unwind(read_all).is_err());
     }
 }
+
+/// Two tables under one tag would read each other's rows at the next start.
+#[test]
+fn every_table_has_a_tag_of_its_own() {
+    let mut waiting = vec![std::path::Path::new(env!("CARGO_MANIFEST_DIR")).join("src")];
+    let mut tags = std::collections::BTreeMap::new();
+    while let Some(path) = waiting.pop() {
+        if path.is_dir() && !path.ends_with("released") {
+            waiting.extend(path.read_dir().unwrap().map(|it| it.unwrap().path()));
+        } else if path.is_file() {
+            for field in std::fs::read_to_string(&path).unwrap().split("Table<b'").skip(1) {
+                assert_eq!(tags.insert(field.chars().next(), path.clone()), None, "{path:?}");
+            }
+        }
+    }
+    assert!(tags.len() > 10, "{tags:?}");
+}
