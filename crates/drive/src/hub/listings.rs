@@ -219,6 +219,8 @@ impl Drive {
             return self.handle_listing_failed(now, folder, None);
         }
         let begun_at = *asked.begun_at.get_or_insert(position.index);
+        // It has not confirmed what it had and was not believed, though that may be back by now.
+        let is_whole = last && !asked.is_superseded;
         self.reach(position);
         let was_shown = self.mirror.listings[&folder].complete;
         // Only a whole listing says what is absent, and this one may yet fail.
@@ -233,10 +235,13 @@ impl Drive {
             }
         }
         self.view_changed = true;
-        if last {
+        if is_whole {
             let gone = self.mirror.unconfirmed(folder, begun_at).into_iter();
             let gone = gone.map(|file| Update::Absent { folder, file }).collect();
             self.show_updates(now, begun_at, gone);
+            self.stop_doubting(folder);
+        }
+        if last {
             self.finish_listing(now, folder);
         }
     }
@@ -253,7 +258,6 @@ impl Drive {
         let asked = self.listings.asked.remove(&folder);
         self.listings.companion = asked.as_ref().and_then(|it| it.companion);
         self.listings.failed.remove(&folder);
-        self.stop_doubting(folder);
         self.forget_eviction(folder);
         if asked.is_some_and(|it| it.is_superseded) {
             self.list_again(folder);

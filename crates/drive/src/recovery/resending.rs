@@ -385,11 +385,12 @@ impl Pass {
         let is_earlier = |it: &(OpId, Option<Time>)| time.is_none() || it.1 <= time;
         let earlier =
             Vec::from_iter(own.iter().flat_map(|it| it.iter().copied().filter(is_earlier)));
-        if !self.early.contains(&commit.id()) {
-            own.into_iter().for_each(|all| all.retain(|it| !is_earlier(it)));
-            for folder in commit.folders.iter().rev().take(2) {
-                self.marked.entry(*folder).or_default().push((commit.id(), time));
-            }
+        // One that was answered early may have followed a marker of its own millisecond.
+        let is_early = self.early.contains(&commit.id());
+        let counts_from = time.map(|it| Time(it.0.saturating_add(is_early.into())));
+        own.into_iter().filter(|_| !is_early).for_each(|all| all.retain(|it| !is_earlier(it)));
+        for folder in commit.folders.iter().rev().take(2).filter(|_| !is_early || time.is_some()) {
+            self.marked.entry(*folder).or_default().push((commit.id(), counts_from));
         }
         earlier.into_iter().map(|(id, _)| id).collect()
     }

@@ -1,6 +1,9 @@
-//! S13 after a restore: a marker still shows only after the saves made before it.
+//! After a restore, markers still follow their saves, and no name shows a passing state.
 
 use std::time::Duration;
+
+use rushes_format::MachineId;
+use rushes_ledger::{Command, Reply};
 
 use crate::restored::{PATIENCE, come_back, lose, settle};
 use crate::support::*;
@@ -55,4 +58,52 @@ fn h38_a_file_that_was_made_and_renamed_away_in_one_batch_does_not_reappear() {
     b.write(&process(), "p/g", "new");
     sync(&mut b, &mut a);
     assert_eq!([a.peek("p/f"), a.peek("p/g")], ["ann", "new"]);
+}
+
+#[test]
+fn h34_a_marker_waits_for_a_save_that_was_answered_before_the_one_that_it_followed() {
+    const LARGE: &str = "a long frame";
+    let (hub, mut a, mut b) = pair_with_file();
+    let backup = hub.back_up();
+    a.disconnect();
+    ["one", LARGE].iter().for_each(|text| a.write(&process(), "p/f", text));
+    a.connect();
+    a.divert_next_batch = true;
+    a.sync();
+    let submissions = std::mem::take(&mut a.diverted);
+    let ids = Vec::from_iter(submissions.iter().map(|it| it.operation.id));
+    let reply = hub.run(Command::Submit { actor: MachineId(1).into(), submissions });
+    let Reply::Outcomes(outcomes) = reply else { panic!("{reply:?}") };
+    a.drive.handle_outcomes(a.now(), hub.position(), ids.into_iter().zip(outcomes).rev());
+    a.sync();
+    a.write(&process(), "p/DONE", "ok");
+    assert_eq!(hub.history("p/DONE"), ["ok"]);
+    lose(&hub, backup, [&mut a, &mut b]);
+    a.stall_uploads_from = LARGE.len() as u64;
+    come_back(&mut a);
+    assert_eq!(hub.history("p/f"), ["v1", "one"]);
+    assert!(hub.find("p/DONE").is_none(), "the marker came first");
+    a.stall_uploads_from = u64::MAX;
+    settle(&mut a, &mut b);
+    assert_eq!(hub.history("p/DONE"), ["ok"]);
+}
+
+#[test]
+fn h38_a_file_that_returns_in_the_middle_of_a_listing_does_not_vanish() {
+    let (hub, mut a, mut b) = pair_with_file();
+    let (backup, folder) = (hub.back_up(), hub.entry("p").id);
+    b.write(&process(), "p/f", "bob");
+    sync(&mut b, &mut a);
+    lose(&hub, backup, [&mut a, &mut b]);
+    come_back(&mut a);
+    a.disconnect();
+    a.slow_listing = Some(folder);
+    come_back(&mut a);
+    let position = hub.position();
+    a.drive.handle_page(a.now(), folder, position, vec![hub.entry("p/f")], false);
+    come_back(&mut b);
+    settle(&mut a, &mut b);
+    a.drive.handle_page(a.now(), folder, position, Vec::new(), true);
+    a.disconnect();
+    assert_eq!(a.names("p"), ["f"]);
 }
