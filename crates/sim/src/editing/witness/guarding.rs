@@ -71,7 +71,10 @@ impl Process {
         let onto = Arrival { at, is_free, is_exempt: self.is_exempt(to) };
         let marks = moved.saved.as_ref().map_or(&[][..], |it| &it.bytes);
         let draft = moved.draft.as_deref().unwrap_or_default();
+        // If only a rewrite moves, the version that it was to replace is deleted.
+        let left = moved.saved.iter().filter(|_| moved.draft.is_some() && !self.is_exempt(from));
         self.tell_guard(drive, from, |guard, by, from| {
+            left.for_each(|it| guard.note_deed(by, from, Deed::Deletion(it.version)));
             guard.note_rename(by, from, onto, marks, draft)
         });
     }
