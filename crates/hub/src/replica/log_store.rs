@@ -9,6 +9,8 @@ use std::fmt::Debug;
 use std::io;
 use std::ops::{Bound, Range, RangeBounds};
 use std::path::Path;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
 
@@ -79,6 +81,7 @@ enum Write {
 struct Shared {
     database: Database,
     tail: Mutex<Tail>,
+    is_only_copy: AtomicBool,
 }
 
 #[derive(Clone)]
@@ -105,7 +108,7 @@ impl LogStore {
     pub fn open(path: &Path, owner: ReplicaId) -> Result<Self> {
         let database = DiskFile::open(path, false)?.into_database(PAGE_CACHE_BYTES, true)?;
         let tail = Mutex::new(load(&database, owner)?);
-        let shared = Arc::new(Shared { database, tail });
+        let shared = Arc::new(Shared { database, tail, is_only_copy: true.into() });
         let (queue, writes) = mpsc::channel();
         let thread = std::thread::Builder::new().name("hub-log".into()).spawn({
             let shared = shared.clone();
@@ -113,6 +116,12 @@ impl LogStore {
         })?;
         let writer = Arc::new(Writer { queue: Some(queue), thread: Some(thread) });
         Ok(Self { shared, writer })
+    }
+
+    /// After a crash, redb takes a damaged last commit for a torn one and drops it, unless it was
+    /// synced in two phases. Other voters would bring it back, so only a lone one pays for that.
+    pub fn set_only_copy(&self, is_only_copy: bool) {
+        self.shared.is_only_copy.store(is_only_copy, Relaxed);
     }
 
     pub fn header(&self) -> Header {
@@ -272,7 +281,8 @@ impl Shared {
 
     fn commit(&self, writes: Vec<Write>, first_kept: &mut u64) -> Result<()> {
         let started = Instant::now();
-        let transaction = self.database.begin_write()?;
+        let mut transaction = self.database.begin_write()?;
+        transaction.set_two_phase_commit(self.is_only_copy.load(Relaxed));
         let mut entries = transaction.open_table(ENTRIES)?;
         let mut last_flushed = None;
         for write in writes {

@@ -6,11 +6,15 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Result, ensure};
+use bytes::Bytes;
+use futures::future::join_all;
 use openraft::{ChangeMembers, LogIdOptionExt};
 use rushes_format::MachineId;
 use rushes_ledger::{Action, Command};
 
-use super::protocol::Floor;
+use super::links::Target;
+use super::network::CONTROL_TIMEOUT;
+use super::protocol::{Floor, Request};
 use super::types::{Membership, Raft, ReplicaId, Seat};
 use super::{Replica, Shared, Unavailable, proposer};
 
@@ -46,7 +50,7 @@ impl Replica {
         if voters.remove(&id) && voters.is_empty() {
             return Err(RemoveError::LastVoter(seat.name.clone()));
         }
-        if !has_majority(shared, &voters) {
+        if !has_majority(shared, &voters).await {
             return Err(RemoveError::NoMajorityLeft(seat.name.clone()));
         }
         let removed = async {
@@ -93,13 +97,13 @@ pub async fn reconcile(shared: &Shared, raft: &Raft) -> Result<()> {
             if !replaced.contains(&id)
                 && next.len() <= MAX_VOTERS
                 && has_caught_up(shared, id)
-                && has_majority(shared, &next)
+                && has_majority(shared, &next).await
             {
                 tracing::info!("{} has caught up, and becomes a voter", seat.name);
                 return set_voters(shared, raft, next).await;
             }
         } else if next != voters {
-            if has_majority(shared, &next) {
+            if has_majority(shared, &next).await {
                 return set_voters(shared, raft, next).await;
             }
         } else {
@@ -161,7 +165,7 @@ pub async fn hand_over(
         .max_by_key(|&id| shared.matched(id));
     let Some(successor) = successor else { return false };
     let _stopped = raft.trigger().transfer_leader(successor).await;
-    let moved = raft.wait(Some(super::network::CONTROL_TIMEOUT));
+    let moved = raft.wait(Some(CONTROL_TIMEOUT));
     let _timed_out = moved
         .metrics(|now| now.current_leader.is_some_and(|id| id != shared.id), "hand-over")
         .await;
@@ -183,6 +187,21 @@ fn has_caught_up(shared: &Shared, id: ReplicaId) -> bool {
     shared.is_up(id) && matched.is_some() && lag <= MAX_PROMOTION_LAG
 }
 
-fn has_majority(shared: &Shared, voters: &BTreeSet<ReplicaId>) -> bool {
-    voters.iter().filter(|&&id| shared.is_up(id)).count() > voters.len() / 2
+/// By answers to a call made now, since one that has only just died still counts as up.
+async fn has_majority(shared: &Shared, voters: &BTreeSet<ReplicaId>) -> bool {
+    let membership = shared.membership();
+    let answers = async |id: ReplicaId| {
+        let Some(seat) = membership.get_node(&id).filter(|_| shared.is_up(id)) else {
+            return false;
+        };
+        let target = Target { id: Some(id), address: seat.address.clone() };
+        id == shared.id
+            || shared
+                .links
+                .call(&target, Request::Ping, Bytes::new(), CONTROL_TIMEOUT)
+                .await
+                .is_ok()
+    };
+    let answered = join_all(Vec::from_iter(voters.iter().map(|id| answers(*id)))).await;
+    answered.into_iter().filter(|it| *it).count() > voters.len() / 2
 }

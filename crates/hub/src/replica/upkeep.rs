@@ -57,6 +57,7 @@ pub async fn reconcile_membership(shared: Arc<Shared>) -> Result<()> {
     let raft = shared.raft.wait().await;
     loop {
         tokio::time::sleep(LEADER_INTERVAL).await;
+        shared.log.set_only_copy(shared.membership().voter_ids().count() < 2);
         if raft.is_leader()
             && let Err(error) = membership::reconcile(&shared, raft).await
         {

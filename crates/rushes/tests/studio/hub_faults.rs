@@ -319,3 +319,16 @@ fn the_last_replica_goes_on_alone_only_when_told_to() {
     commit(&a, "film/grade");
     assert_has(&b, &["film/cut", "film/grade"]);
 }
+
+#[test]
+fn h36_a_removal_just_after_another_replica_has_died_is_refused() {
+    let (studio, a, _) = studio_with_three_hubs();
+    let leader = studio.leader().unwrap();
+    let others = Vec::from_iter(HUBS.into_iter().filter(|hub| *hub != leader));
+    let mut revoke = rushes(&["admin", "revoke", others[1], "--data"]);
+    revoke.arg(studio.node(&leader).unwrap().data);
+    studio.kill(&[others[0]]).unwrap();
+    let refusal = fail(&mut revoke);
+    assert!(refusal.contains("too few voters"), "{refusal}");
+    commit(&a, "film/cut");
+}
