@@ -12,4 +12,4 @@ a voter, so a majority that needs it can form. `override --alone` takes those fi
 **Test.** The three tests of a founder's disk in `hub_faults::outdated`.
 
 **Cost.** A lone voter starts up to a second later if a store is silent. Until it meets a machine that knows better it serves; workstations resubmit
-what it confirmed.
+what it confirmed. [H9](H9-old-replicas-go-on-serving.md) has why that cannot be closed, and `known_bug_h10_*` shows it.

@@ -1,18 +1,19 @@
-# H12: a reservation's number was used again
+# H12: numbers were used again
 
 **Showed as** a new reservation that its own holder ignored, so that a save after its end committed.
 
 **Cause.** The counter went back with the backup, and the holder knew that number as ended.
 
-**Fix.** A restored or overridden hub first runs `BeginRecovery`, which moves the counter to a thousand times the time in milliseconds. That is above whatever any lost history gave out,
-even if one backup is restored twice.
+Versions' numbers went back too, so a `restore` that was sent again could bring back other content.
 
-**Tests.** `restored::h12_*` and `h11_h12_*`. The first reproduction reserved for three days, lost the hub, and reserved for eight seconds. The three days now
-come back ([H11](H11-lost-reservations.md)) and an extension never shortens, so the test releases the first reservation.
+**Fix.** A reservation's number is a thousand times the time in milliseconds ([H32](H32-lone-replica-goes-back.md)). A workstation that misses a version tells the hub its number, and
+only the change that had it gets it again: new items skip it. A `restore` that is sent again names its content, and takes the version that has it.
 
-**Left.** The numbers of notices, audit records and versions go on from the backup. No rule depends on the first two ([H16](H16-old-notices.md)), and a version that returns in order gets its old number.
+**Tests.** `restored::h12_*`, `restored::h11_h12_*`, `restored_faults::*::h12_*`, and `backup::returning::h12_*` on real processes. The first reproduction reserved for three days, lost the hub, and reserved
+for eight seconds. The three days now come back ([H11](H11-lost-reservations.md)) and an extension never shortens, so the tests release the first reservation. They check the same: the pin, and the conflict.
 
-**Costs.** Longer numbers after a restore.
+**Left.** A number that only absent workstations saw is used again (`known_bug_h12_*`). Nothing that the hub can reach knows of it, or even which files had one. The only way to miss
+it is to jump every old file's numbers past any that a lost history could have reached. One backup can be restored twice, so they would have to come from the clock, and people type them.
+Bases do not depend on numbers, and the lost version's author is told when it returns. The numbers of notices and audit records also go on from the backup; no rule depends on them.
 
-**Also left (H32, rank 2).** A lone replica whose disk is put back, and that is started with no override, cannot know, and gives numbers out again. A lost reservation whose
-number has been given out is dropped with no notice; its holder's queued saves become conflicts. `restored_faults::known_bug_h32_*` shows it, and `known_bug_h12_*` the versions' numbers.
+**Costs.** Long reservation numbers, gaps in a history where versions never returned, and one more row read for each save of an existing file.

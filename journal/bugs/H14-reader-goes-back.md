@@ -15,13 +15,15 @@ those that then go back. Reads go on working, as the store has the blocks.
 - A deletion that was not believed was never asked for again if an older listing was on its way. Another listing now follows that one.
 - After a restart, a file that had come back and gone showed until the next question to the hub. A folder's first contradiction now asks at once.
 - A lost file in an unfinished listing was taken for deleted, and hidden after a second restore.
+- A deletion that returned while the feed lagged was not noted again, so a second restore showed the file (`b2_the_hub_is_restored_again_*`).
 
-**Left.** A folder that was pushed out of the view (`max-view-entries`) has nothing to compare with. A deletion is hidden for twice `resend-wait-seconds`, since its author is unknown, and only the last 65,536 are.
-A version that was made and deleted in one batch, and so never seen, can show until its deletion is back.
-A save on a version that never returns becomes a conflict, beside the older version.
+**A folder that had left the view** (`max-view-entries`) had nothing to compare with. Its entries now stay on the disk until a backup covers them, and the last 100,000 besides
+(`drive/src/recovery/evicted.rs`). After a loss it returns to the view at its next use.
 
-**Costs.** A row for each deletion seen, and a question to the hub each minute while something is missing.
+**A deletion** was hidden for only twenty minutes, since its author is unknown. It now stays hidden, and is named, until it is back, an admin gives up, or every workstation has returned without it.
 
-`restored_faults::known_bug_h14_*` show the folder that left the view, and the deletion that is undone.
+**Tests** of those two: `restored_faults::seen::h14_*`.
 
-A deletion that returned while the feed lagged was not noted again, so a second restore showed the file. `b2_the_hub_is_restored_again_*` found that, and it is fixed.
+**Left.** Only the last 65,536 deletions are hidden. A save on a version that never returns becomes a conflict, beside the older version.
+
+**Costs.** A row for each deletion seen, and a question to the hub each minute while something is missing. Forgetting a folder writes its entries. A deleter that is gone for good needs `admin give-up`, unless it is revoked and all the others have been heard.

@@ -22,3 +22,16 @@ Following the replica's clock alone would send time to 1970 on a machine that bo
 **Later.** One slow clock could turn time back, and so revive expired invitations: a store on the hub's own computer was a majority of the
 witnesses while it alone had reported, and with a voter away the slower of two clocks was the voters' time. Now a majority of the voters must
 agree, the leader waits 1.5 s for reports, and one must be a workstation's if the studio has any (the `l7_*` unit tests).
+
+## Reservations ended early, or late
+
+**How it showed.** A lone replica's clock jumped a month ahead, and every reservation ended. With its clock behind, none did.
+
+**Cause.** A lone voter's clock is the majority.
+
+**Fix.** While anything is reserved, a lone voter's log time runs by its steady clock (`replica/pace.rs`). It jumps only to a time that both its own clock and most reporting
+workstations' have reached; if its own is behind the log, the stores' stand in. After a start, changes wait up to 5 s for those reports. A restore or an override leaves log time alone too.
+
+**Tests.** `hub_faults::clocks::h22_*`. The first version let an invitation outlive its term while log time waited, so a join also checks the clock (`an_invitation_expires_*`).
+
+**Cost.** With anything reserved, a lone replica's first commit after a start takes about 1.5 s. If most workstations' clocks are then behind, or none is there, log time lags by as long as the hub was idle or off.

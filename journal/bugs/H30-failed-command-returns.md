@@ -10,9 +10,10 @@ earlier, had seen that nothing happened, and had left it so. It could commit ins
 **Fix.** On reconnecting, the workstation asks the hub about each such command and takes it back in the same step, so that a slow copy does nothing. One that the hub
 never had is forgotten. One that has had no answer passes no reservation.
 
-**Tests.** `restored_faults::h30_*`.
+If the hub is lost first, the command returns only if someone saw it take effect: its own workstation, or one that recalls its stamp or sends a change that followed it.
+The hub notes each operation that is wanted so. Otherwise it is taken back after twice `resend-wait-seconds`. If it had run and nobody saw that, it has still failed for its user, as they were told.
+The hub tells one that it carried out from one that was refused or taken back by its trace, so a lost answer to the question does no harm.
 
-**Left.** If the hub is lost before the workstation has asked, nobody knows, and the command is carried out if its file is unchanged and not reserved. The same holds if the hub
-refused it and that answer was lost, or if the answer to the question was lost too.
+**Tests.** `restored_faults::commands::h30_*`.
 
-**Costs.** One more operation after a link fails in mid-command.
+**Costs.** One more operation after a link fails in mid-command. A command that only a colleague saw can return up to a minute after they do.

@@ -8,8 +8,8 @@ Rank 2. It came with the fix for [H11](H11-lost-reservations.md).
 
 **Fix.** The holder also sends the folders that its scope was under. While the hub has it elsewhere, and it overlaps another there, it waits.
 
-**Test.** `restored_faults::h31_*`.
+If it returns first, or was in the backup, the hub notes that a move is to come, and the other one waits. If the other returns before its holder has spoken, it is set aside and not ended, so its holder takes it back after the move.
 
-**Left.** If the moved scope returns first, and the other before the move does, the other is refused and its holder is told.
+**Tests.** `restored_faults::reservations::h31_*`, in all four orders.
 
-**Costs.** A list of ids in each question about a reservation.
+**Costs.** A list of ids in each question about a reservation. If the move never returns, one of the two waits until the other ends; workstations that saw it honour it meanwhile.

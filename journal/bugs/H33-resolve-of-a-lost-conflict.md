@@ -8,8 +8,10 @@ Rank 2. The audit found it.
 
 **Fix.** A workstation refuses to resolve or restore a file whose lost changes it is waiting for.
 
-**Test.** `restored_faults::h33_*`.
+The hub does too, for every caller and so for the console, once any workstation has recalled a later state of the file (`ledger/src/apply/awaited.rs`).
+Since the only ones who know may be away, it also refuses to resolve a conflict from before the loss for ten minutes, or until every workstation that has ever sent a change has been back, and quiet for three seconds.
+After that a lost resolve is judged anew and named to its author, like any change that has been waited for in vain.
 
-**Left.** A workstation that never saw those changes cannot know, nor can the console. The lost changes are then judged anew, and named to their authors.
+**Tests.** `restored_faults::commands::h33_*`.
 
-**Costs.** If the author is gone for good, an admin must give up first.
+**Costs.** Old conflicts stay frozen for up to ten minutes after a restore. If the author is gone for good, an admin must give up first.

@@ -14,12 +14,12 @@ a change goes anyway and is named to its author, as is the late one that it over
 **Rejected.** One total order: a single absent laptop would stop every other file for ten minutes.
 At first, an operation whose answer was lost with the hub waited for its own effect; the simulator found that.
 
-**Left.** If its workstation also restarts, such an operation can still wait out the ten minutes, and then goes with a notice.
-Changes made through a hub's own folder are in no workstation's memory, and are lost; the audit log says where history was cut.
+It did so again after a restart, since what it had first met was kept only in memory. That is now written together with any news that could be its effect
+(`restored_faults::h5_a_save_whose_answer_*`), which costs two rows when the feed overtakes an answer, and no sync.
+
+**Left.** Changes made through a hub's own folder are in no workstation's memory, and are lost; the audit log says where history was cut.
 
 **Costs.** Two more rows at the hub for each new file, a stamp in each entry, and a trace in each answer.
-
-`restored_faults::known_bug_h5_*` shows the wait that is left.
 
 **Found later, by the audit.** Sending again could stop for good. A marker waited for every change that was remembered before it, and one of those can have followed it
 at the hub, when two answers overtake each other. A marker now waits only for what the hub decided first (`restored_faults::h5_*`).

@@ -11,10 +11,17 @@ later rank syncs that to its log's header, and never serves or votes again. Only
 
 **Test.** `hub_faults::outdated::replicas_that_were_overridden_stop_serving_once_a_store_tells_them`.
 
-**Cost.** A handshake a second from each replica to each store. Old replicas that meet nobody who knows better still confirm, as do any for up to a
-second after they wake: nothing can tell them sooner. Their workstations resubmit those saves. Generations begun by earlier releases all have rank
-zero.
+**Cost.** A handshake a second from each replica to each store. Generations begun by earlier releases all have rank zero.
 
 **Later.** A retired replica keeps the sealing key. Overridden and started, it outranked the working hub, which then stopped for good. A standing
 that names a revoked voter is now ignored (`a_revoked_replica_that_is_overridden_does_not_stop_the_hub`). So after two rival overrides, the
 first one's replica is not told of the second's; the machines that follow the second refuse it.
+
+**Narrowed.** A replica that had just started or thawed confirmed while it was still asking. It now answers nothing unless a round of asking that began in the last 3.5 s, by either clock, has ended,
+and checks that again after each commit (`hub_faults::outdated::h9_*`). That costs up to two seconds after a start or a stall, if a store is silent.
+
+**Left.** A replica that reaches no machine that knows better still confirms (`known_bug_h9_*`, `known_bug_h10_*`). Its workstations send those changes again, but a scope can be reserved on both sides.
+Everything that such a replica can observe is the same as for the true hub with its stores down, or with stores that have heard of no other. Stopping the one stops the other, and commits must go on
+without a store. A lease from the stores would not close it either, as a restore from the bucket goes on without them too.
+
+**Rejected.** Having a restored hub tell the old replicas or the stores by itself: a restore that is only a drill would then stop the real hub.

@@ -3,7 +3,9 @@
 use rushes_format::{MachineId, Role};
 
 use crate::rows::Rows;
-use crate::{Access, Actor, Author, FileId, InvitationId, Member, Refusal, Tables, User, keys};
+use crate::{
+    Access, Actor, Author, FileId, Invitation, InvitationId, Member, Refusal, Tables, User, keys,
+};
 
 /// An enrolled machine, revoked or not.
 pub fn member(tables: &impl Tables, machine: MachineId) -> Option<Member> {
@@ -16,8 +18,8 @@ pub fn members(tables: &impl Tables) -> Vec<Member> {
 }
 
 /// Used up or not. Asked before a join is proposed, so that a made-up secret writes nothing.
-pub fn invitation_exists(tables: &impl Tables, id: InvitationId) -> bool {
-    tables.get(&keys::invitation(id)).is_some()
+pub fn invitation(tables: &impl Tables, id: InvitationId) -> Option<Invitation> {
+    tables.row(&keys::invitation(id))
 }
 
 /// The rights that `actor` has now, for filtering the feed with [`User::admits`].

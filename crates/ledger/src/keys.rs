@@ -28,6 +28,10 @@ pub fn position(index: u64) -> Key {
     [b"p", &index.to_be_bytes()[..]].concat()
 }
 
+pub fn verdicts(sender: MachineId) -> Key {
+    [b"v", &sender.0.to_be_bytes()[..]].concat()
+}
+
 /// Under the sender, so that no machine can read another's verdict or use up its ids.
 pub fn verdict(sender: MachineId, op: OpId) -> Key {
     let parts = [sender.0, op.incarnation, op.sequence].map(u64::to_be_bytes);
@@ -72,6 +76,11 @@ pub fn recalled_way(id: ReservationId) -> Key {
 /// Marks an operation that a workstation has seen take effect, and the hub lacked.
 pub fn wanted(machine: MachineId, op: OpId) -> Key {
     [RECOVERY, b"w", &verdict(machine, op)].concat()
+}
+
+/// The recovery in which a file last outlasted a refused deletion.
+pub fn survivor(file: FileId) -> Key {
+    [RECOVERY, b"s", &file.0].concat()
 }
 
 /// How far workstations have seen a file go that the hub has older.

@@ -16,7 +16,7 @@ mod rows;
 mod tables;
 mod tree;
 
-pub use access::{invitation_exists, member, members, rights};
+pub use access::{invitation, member, members, rights};
 pub use apply::{
     apply, awaits_registers, bucket_record, holds_elsewhere, home, is_unheeded, next_deadline,
     read_ahead, register,

@@ -65,7 +65,9 @@ impl Commit {
             Some(Verdict::Refused(Refusal::Reserved(by))) => Some(by.clone()),
             _ => None,
         };
-        Some(Box::new(Resent { trace: self.trace.clone()?, waits_for, refused_by }))
+        let is_restore = matches!(self.submission.operation.change, Change::Restore { .. });
+        let restores = self.chosen.clone().filter(|_| is_restore);
+        Some(Box::new(Resent { trace: self.trace.clone()?, waits_for, refused_by, restores }))
     }
 
     /// Where each folder above it was.
@@ -333,6 +335,9 @@ impl Drive {
         // Sent again, a save can come after later moves of its folder, which must not mislead it.
         let has_stayed = landed.is_none_or(|entry| folders.last() == Some(&entry.parent));
         submission.folder_path.take_if(|_| has_stayed);
+        // A later change in the same log entry may have replaced it.
+        let is_restore = matches!(submission.operation.change, Change::Restore { .. });
+        let chosen = landed.filter(|it| op.is_request() && (!is_restore || it.made_by == op.id));
         Some(Commit {
             submission,
             verdict: verdict.cloned(),
@@ -349,7 +354,7 @@ impl Drive {
             path: DrivePath(names),
             folders,
             is_marker: op.marker.is_some() || op.drains.is_some(),
-            chosen: landed.filter(|_| op.is_request()).map(|entry| entry.content.clone()),
+            chosen: chosen.map(|entry| entry.content.clone()),
         })
     }
 

@@ -168,7 +168,7 @@ impl Drive {
             match (recollection, fate) {
                 (Recollection::Command(id), _) => self.settle_command(at, id, fate, is_patient),
                 (Recollection::Departure { file, .. }, Fate::Unclaimed) if !is_patient => {
-                    self.settle_file(now, file, Fate::Over)
+                    self.settle_file(now, at, file, Fate::Over)
                 }
                 (
                     Recollection::File { file, .. } | Recollection::Departure { file, .. },
@@ -184,7 +184,7 @@ impl Drive {
                 }
                 (_, Fate::Missing | Fate::Unclaimed) => {}
                 (Recollection::File { file, .. } | Recollection::Departure { file, .. }, _) => {
-                    self.settle_file(now, file, fate)
+                    self.settle_file(now, at, file, fate)
                 }
                 (Recollection::Reservation { id, .. }, _) => {
                     self.settle_reservation(now, at, id, fate)
@@ -221,7 +221,7 @@ impl Drive {
         }
     }
 
-    fn settle_file(&mut self, now: Now, file: FileId, fate: Fate) {
+    fn settle_file(&mut self, now: Now, at: Position, file: FileId, fate: Fate) {
         let doubts = &mut self.recovery.doubts;
         let Some(seen) = doubts.stop_awaiting(file) else { return };
         if doubts.folders.contains_key(&file) {
@@ -230,6 +230,11 @@ impl Drive {
         if fate == Fate::Back {
             // The hub has it, so if it goes now, somebody has deleted it.
             doubts.let_go.remove(&file);
+            // A listing from before it was back may still be on its way, so another must follow.
+            if let Some(entry) = self.mirror.entry(file).filter(|_| !seen.has_left).cloned() {
+                doubts.disbelieved.insert(entry.parent);
+                self.mirror.present(entry, at.index.saturating_sub(1), None);
+            }
         } else {
             doubts.forget_departure(file);
             let text = "may have gone back in time: its last change was lost with the hub's \

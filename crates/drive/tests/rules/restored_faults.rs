@@ -13,6 +13,12 @@ use rushes_ledger::{
 use crate::restored::{DAY, PATIENCE, come_back, lose, reserve, settle};
 use crate::support::*;
 
+/// Ann's diverted batch reaches the hub after all, and she hears no answer.
+fn arrive(hub: &Hub, ann: &mut Station) {
+    let submissions = std::mem::take(&mut ann.diverted);
+    hub.run(Command::Submit { actor: MachineId(1).into(), submissions });
+}
+
 #[test]
 fn h29_a_move_that_a_reservation_refused_is_refused_again() {
     for is_holder_first in [true, false] {
@@ -52,7 +58,12 @@ fn l2_with_no_restore_no_claim_of_lost_history_passes_or_ends_a_reservation() {
         is_out_of_order: false,
         seal: None,
     };
-    save.resent = Some(Box::new(Resent { trace, waits_for: Patience::Nobody, refused_by: None }));
+    save.resent = Some(Box::new(Resent {
+        trace,
+        waits_for: Patience::Nobody,
+        refused_by: None,
+        restores: None,
+    }));
     let recall = |id| Recollection::Reservation {
         id: ReservationId(id),
         scope: held.scope,
@@ -197,4 +208,22 @@ fn h35_a_new_deletion_beside_a_lost_one_raises_no_alarm() {
     settle(&mut a, &mut b);
     assert_eq!(hub.history("p/g"), ["bob", "deleted"]);
     assert!(!a.was_told("another order"));
+}
+
+#[test]
+fn h39_a_marker_stays_behind_a_frame_that_was_overtaken_at_an_earlier_restore() {
+    let (hub, mut a, mut b) = pair_with_file();
+    let backup = hub.back_up();
+    b.disconnect();
+    ["p/f.exr", "p/DONE"].iter().for_each(|name| a.write(&process(), name, "ann"));
+    a.sync();
+    b.write(&process(), "p/f.exr", "bob");
+    lose(&hub, backup.clone(), [&mut a, &mut b]);
+    [&mut b, &mut a].into_iter().for_each(come_back);
+    lose(&hub, backup, [&mut a, &mut b]);
+    come_back(&mut a);
+    assert!(hub.find("p/f.exr").is_none() && hub.find("p/DONE").is_none());
+    come_back(&mut b);
+    settle(&mut a, &mut b);
+    assert_eq!(hub.history("p/DONE"), ["ann"]);
 }

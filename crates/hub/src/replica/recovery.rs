@@ -162,8 +162,18 @@ fn enrol_replica(view: &View, applicant: Applicant) -> Result<Vec<Command>> {
 fn leave_old_history(view: &View, id: MachineId) -> Vec<Command> {
     let others = view.progress.membership.nodes().map(|(&other, _)| MachineId(other));
     let revoke = |other| Command::Manage { actor: id.into(), action: Action::Revoke(other) };
-    let recover = Command::Manage { actor: id.into(), action: Action::BeginRecovery };
+    let action = if keeps_log_time(view) {
+        Action::NoteLoss(Time(wall_clock_ms()))
+    } else {
+        Action::BeginRecovery
+    };
+    let recover = Command::Manage { actor: id.into(), action };
     others.filter(|&other| other != id).map(revoke).chain([recover]).collect()
+}
+
+/// This machine's clock alone must end no reservation: see [`super::pace`].
+fn keeps_log_time(view: &View) -> bool {
+    rushes_ledger::next_deadline(view).is_some() && rushes_ledger::time(view).0 < wall_clock_ms()
 }
 
 /// Applies a membership of one and `commands` under a new term, and empties the log behind them.
@@ -196,10 +206,9 @@ fn begin_generation(
     let seat = Seat { replaces: None, ..seat };
     let membership = Membership::new(vec![[id.0].into()], BTreeMap::from([(id.0, seat)]))?;
     let commands = commands.iter().map(|command| codec::encode(command).into()).collect();
-    let payloads = [
-        EntryPayload::Membership(membership),
-        EntryPayload::Normal(Batch::new(wall_clock_ms(), commands)),
-    ];
+    let time_ms = if keeps_log_time(&state.view()) { 0 } else { wall_clock_ms() };
+    let payloads =
+        [EntryPayload::Membership(membership), EntryPayload::Normal(Batch::new(time_ms, commands))];
     let log_ids = (applied.next_index()..).map(|index| LogId::new(vote.leader_id, index));
     for (log_id, payload) in log_ids.zip(payloads) {
         for reply in state.apply(LogEntry { log_id, payload })?.1 {

@@ -24,7 +24,11 @@ impl Service {
         // Anybody can get this far, so nothing is logged on the strength of a guess.
         let invitation = application.secret.id();
         let view = self.replica.catch_up().await?;
-        if !ledger::invitation_exists(&view, invitation) || !application.is_signed_by_its_key() {
+        // A lone replica's log time can lag behind its clock.
+        let is_open = |it: ledger::Invitation| it.expires.0 > self.replica.now_ms();
+        if !ledger::invitation(&view, invitation).is_some_and(is_open)
+            || !application.is_signed_by_its_key()
+        {
             return Err(Refusal::BadInvitation.into());
         }
         let applicant = Applicant {

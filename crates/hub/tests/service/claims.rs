@@ -28,7 +28,7 @@ async fn backdated(client: &HubClient, folder: FileId) -> Submission {
     let real = outcome(client, creation(folder, "real", Content::Empty)).await;
     let Outcome::Decided { trace: Some(trace), .. } = real else { panic!("{real:?}") };
     let trace = Trace { time: Time(1), ..trace };
-    let resent = Resent { trace, waits_for: Patience::Nobody, refused_by: None };
+    let resent = Resent { trace, waits_for: Patience::Nobody, refused_by: None, restores: None };
     Submission { resent: Some(resent.into()), ..creation(folder, "false", Content::Empty) }
 }
 

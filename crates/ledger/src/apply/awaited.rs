@@ -3,18 +3,22 @@
 use std::time::Duration;
 
 use rushes_format::Role;
+use serde::de::IgnoredAny;
 use serde::{Deserialize, Serialize};
 
-use super::order::PRESENCE;
 use super::{Step, invalid};
 use crate::access::{Caller, members};
 use crate::rows::{Rows, RowsMut};
+use crate::tree::Tree;
 use crate::{
-    Change, Deed, Fate, FileId, Member, Recollection, Refusal, Submission, TablesMut, Time, keys,
+    Change, Content, Deed, Fate, FileId, Member, Recollection, Refusal, Submission, TablesMut,
+    Time, keys,
 };
 
 /// As long as a workstation waits, by default, for a change that its own followed.
 const RESOLVE_WAIT: Duration = Duration::from_secs(10 * 60);
+/// Longer than a workstation pauses between changes that it is sending again.
+const RESENDING_PAUSE: Duration = Duration::from_secs(3);
 /// Searches of a history step through a gap, and a workstation's word sets its size.
 const MAX_SKIPPED_VERSIONS: u64 = 1 << 16;
 
@@ -29,21 +33,28 @@ struct Awaited {
 
 impl<T: TablesMut> Step<'_, T> {
     pub(super) fn note_return_of(&mut self, caller: &Caller) {
+        // It may have been dated by a clock that was ahead.
+        self.turn_recovery_back();
         let (began, key) = (self.recovery().began, keys::resending(caller.author.machine));
         if began > self.tables.row(&key).unwrap_or_default() {
-            self.tables.put_row(&key, &self.now().max(began));
+            self.tables.put_row(&key, &self.now());
         }
     }
 
-    /// Whether every workstation has been heard since history was lost, and none is still sending.
-    pub(super) fn is_everyone_back(&self) -> bool {
+    /// The workstations that have not been heard since history was lost, or were still sending
+    /// within `quiet`.
+    pub(super) fn those_not_back(&self, quiet: Duration) -> impl Iterator<Item = Member> {
         let began = self.recovery().began;
-        let is_back = |member: &Member| {
+        members(self.tables).into_iter().filter(move |member| {
             let heard: Option<Time> = self.tables.row(&keys::resending(member.id));
-            heard.is_some_and(|at| at >= began && self.now().since(at) >= PRESENCE)
-        };
-        let all = members(self.tables);
-        all.iter().filter(|it| it.role == Role::Workstation && it.revoked.is_none()).all(is_back)
+            let is_back = heard.is_some_and(|at| at >= began && self.now().since(at) >= quiet);
+            member.role == Role::Workstation && member.revoked.is_none() && !is_back
+        })
+    }
+
+    /// A machine that only caches, or only reads, is never heard.
+    fn has_ever_submitted(&self, member: &Member) -> bool {
+        self.tables.first::<IgnoredAny>(&keys::verdicts(member.id)).is_some()
     }
 
     pub(super) fn want(&mut self, deed: Deed) {
@@ -77,6 +88,44 @@ impl<T: TablesMut> Step<'_, T> {
         let earlier = old.filter(|it| it.began == began).map(|it| it.latest).filter(is_later);
         let latest = earlier.unwrap_or_else(|| recollection.clone());
         self.tables.put_row(&key, &Awaited { began, latest, versions });
+    }
+
+    /// A lost history may have carried out this refused change, though its author never heard.
+    /// Nobody remembers it, so it can leave no stamp. Those who wait for it are prompted to ask.
+    pub(super) fn note_survivors(&mut self, caller: &Caller, change: &Change) {
+        let began = self.recovery().began;
+        if began == Time::ZERO {
+            return;
+        }
+        for stored in self.survivors(caller, change) {
+            if matches!(change, Change::Clear(_) | Change::DeleteFolder { .. }) {
+                self.tables.put_row(&keys::survivor(stored.entry.id), &began);
+            }
+            if self.tables.get(&keys::awaited(stored.entry.id)).is_some() {
+                self.touch(Some(&stored), &stored);
+            }
+        }
+    }
+
+    pub(super) fn has_survived(&self, file: FileId) -> bool {
+        self.tables.row(&keys::survivor(file)) == Some(self.recovery().began)
+    }
+
+    /// The number of the version that had `number` and `content` in a lost history.
+    pub(super) fn number_now(
+        &self,
+        file: FileId,
+        number: u64,
+        content: Option<&Content>,
+    ) -> Result<u64, Refusal> {
+        let Some((content, stored)) = content.zip(self.tables.stored(file)) else {
+            return Ok(number);
+        };
+        let same = self.tables.version(stored.entry.id, number);
+        let mut all = same.into_iter().chain(self.tables.history_backwards(&stored));
+        all.find(|it| it.content.as_ref() == Some(content))
+            .map(|it| it.number)
+            .ok_or(Refusal::NotFound)
     }
 
     /// The number after which the file's next item of history comes. A change that returns to its
@@ -116,10 +165,15 @@ impl<T: TablesMut> Step<'_, T> {
         }
         let until = recovery.began + RESOLVE_WAIT;
         let is_old = stored.entry.age().time() < recovery.began;
-        if is_resolve && is_old && self.now() < until && !self.is_everyone_back() {
+        if is_resolve
+            && is_old
+            && self.now() < until
+            && let Some(Member { name, .. }) =
+                self.those_not_back(RESENDING_PAUSE).find(|it| self.has_ever_submitted(it))
+        {
             return Err(invalid(format!(
-                "the hub has lost history, and a workstation that is not back may have resolved it; \
-                 try again when all are back, or after {until}"
+                "the hub has lost history, and {name} may have resolved it; try again a few seconds \
+                 after that has sent its changes, or after {until}"
             )));
         }
         Ok(())

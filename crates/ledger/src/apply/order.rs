@@ -122,7 +122,11 @@ impl<T: TablesMut> Step<'_, T> {
             let marks = self.marks(&changes);
             is_in_order = !has_given_up && marks.iter().all(|it| trace.follows.contains(&it.by));
             if is_in_order {
-                time = marks.iter().map(|it| it.time).fold(trace.time, Time::max).min(time);
+                // One of these may have been overtaken, and a marker must stay behind it.
+                let after = submission.after.iter().map(|op| keys::trace(by.machine, *op));
+                let after = after.filter_map(|key| self.tables.row::<Trace>(&key));
+                let times = marks.iter().map(|it| it.time).chain(after.map(|it| it.time));
+                time = times.fold(trace.time, Time::max).min(time);
             }
         }
         let meets = meets.into_iter().map(|it| it.by).collect();
@@ -187,12 +191,16 @@ impl<T: TablesMut> Step<'_, T> {
     pub(super) fn stamp_survivors(&mut self, caller: &Caller, change: &Change) {
         let Some(footprint) = &mut self.footprint else { return };
         footprint.has_failed = true;
-        let named = places(change).filter_map(|it| self.tables.child(it.folder, &it.name));
-        for id in Vec::from_iter(named.map(|it| it.entry.id).chain(subject(change))) {
-            if let Ok(stored) = self.live(caller, id, Access::Editor) {
-                self.store(Some(&stored), &stored);
-            }
+        for stored in self.survivors(caller, change) {
+            self.store(Some(&stored), &stored);
         }
+    }
+
+    /// What a refused change was meant for.
+    pub(super) fn survivors(&mut self, caller: &Caller, change: &Change) -> Vec<Stored> {
+        let named = places(change).filter_map(|it| self.tables.child(it.folder, &it.name));
+        let ids = Vec::from_iter(named.map(|it| it.entry.id).chain(subject(change)));
+        ids.into_iter().filter_map(|id| self.live(caller, id, Access::Editor).ok()).collect()
     }
 
     /// `new` as it is to be stored in place of `old`.

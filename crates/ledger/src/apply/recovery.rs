@@ -4,6 +4,7 @@
 use rushes_format::MachineId;
 use serde::{Deserialize, Serialize};
 
+use super::order::PRESENCE;
 use super::{Step, invalid};
 use crate::access::{Caller, member};
 use crate::limits::{MAX_LISTED_IDS, MAX_RESERVATION_TERM, MAX_RESERVATIONS};
@@ -16,6 +17,8 @@ use crate::{
 
 /// More than any hub grants, so numbers that start from the time are above every earlier one.
 const RESERVATIONS_PER_MS: u64 = 1000;
+/// How far a lost history may have gone past a machine's last proof of it.
+const MAX_UNPROVED_MS: u64 = 1000;
 
 #[derive(Default, Serialize, Deserialize)]
 pub(super) struct Recovery {
@@ -55,10 +58,16 @@ impl<T: TablesMut> Step<'_, T> {
         }
         self.begin_recovery(caller)?;
         let active = self.tables.all::<Reservation>(keys::RESERVATIONS);
-        if let Some(first) = active.iter().find(|it| it.granted > reached) {
-            let recovery = Recovery { first_new_reservation: first.id.0, ..self.recovery() };
-            self.tables.put_row(keys::RECOVERY, &recovery);
-        }
+        let first = active.iter().find(|it| it.granted > reached).map(|it| it.id.0);
+        // A lone replica's log time can lag until it has heard the workstations.
+        let lost = (reached.0.saturating_add(MAX_UNPROVED_MS)).saturating_mul(RESERVATIONS_PER_MS);
+        self.head.last_reservation = self.head.last_reservation.max(lost);
+        let recovery = Recovery {
+            first_new_reservation: first.unwrap_or(self.head.last_reservation.saturating_add(1)),
+            is_given_up: false,
+            began: self.now().max(reached),
+        };
+        self.tables.put_row(keys::RECOVERY, &recovery);
         Ok(())
     }
 
@@ -102,7 +111,8 @@ impl<T: TablesMut> Step<'_, T> {
         }
         let is_given_up = self.recovery().is_given_up;
         let is_departure = |it: &Recollection| matches!(it, Recollection::Departure { .. });
-        let is_everyone_back = all.iter().any(is_departure) && self.is_everyone_back();
+        let is_everyone_back =
+            all.iter().any(is_departure) && self.those_not_back(PRESENCE).next().is_none();
         let fate = |it| {
             let fate = self.fate(caller, it);
             if fate != Fate::Back {
@@ -141,7 +151,11 @@ impl<T: TablesMut> Step<'_, T> {
                     Fate::Back
                         if self.visible(caller, file).is_some_and(|it| is_still_there(&it)) =>
                     {
-                        Fate::Missing
+                        if self.has_survived(file) {
+                            Fate::Over
+                        } else {
+                            Fate::Missing
+                        }
                     }
                     fate => fate,
                 }

@@ -89,6 +89,8 @@ impl<T: TablesMut> Step<'_, T> {
             self.leave_marks(caller, submission, is_late);
         } else if submission.resent.as_ref().is_some_and(|it| it.was_answered()) {
             self.stamp_survivors(caller, &operation.change);
+        } else if self.footprint.is_some() {
+            self.note_survivors(caller, &operation.change);
         }
         if !matches!(operation.change, Change::RenewLocks { .. } | Change::Recall(_)) {
             self.tables.put_row(&key, &verdict);
@@ -167,7 +169,9 @@ impl<T: TablesMut> Step<'_, T> {
                 Ok(self.resolve(op, *file, *current, seen, keep)?)
             }
             Change::Restore { file, version, base } => {
-                Ok(self.restore(op, *file, *version, *base)?)
+                let content = submission.resent.as_ref().and_then(|it| it.restores.as_ref());
+                let version = self.number_now(*file, *version, content)?;
+                Ok(self.restore(op, *file, version, *base)?)
             }
             Change::Reserve { scope, term } => Ok(self.reserve(op.caller, *scope, *term)?),
             Change::Release { reservation } => Ok(self.release(op.caller, *reservation)),

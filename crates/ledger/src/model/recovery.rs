@@ -4,7 +4,7 @@ use rushes_format::MachineId;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Change, Entry, FileId, OpId, Place, Refusal, Reservation, ReservationId, Time, Verdict,
+    Change, Content, Entry, FileId, OpId, Place, Refusal, Reservation, ReservationId, Time, Verdict,
 };
 
 /// An operation of any machine.
@@ -61,6 +61,9 @@ pub struct Resent {
     pub waits_for: Patience,
     /// A move that this refused is refused again, whatever has become of the reservation.
     pub refused_by: Option<Box<Reservation>>,
+    /// What a restore brought back, since versions may now have other numbers.
+    #[serde(default)]
+    pub restores: Option<Content>,
 }
 
 impl Resent {

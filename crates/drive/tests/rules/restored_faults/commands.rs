@@ -6,12 +6,6 @@ use rushes_ledger::{Actor, Version};
 
 use super::*;
 
-/// Ann's diverted batch reaches the hub after all, and she hears no answer.
-fn arrive(hub: &Hub, ann: &mut Station) {
-    let submissions = std::mem::take(&mut ann.diverted);
-    hub.run(Command::Submit { actor: MachineId(1).into(), submissions });
-}
-
 /// The link fails, and the command never reaches the hub.
 fn ask_in_vain(station: &mut Station, change: Change) {
     station.call(|drive, now| drive.request(now, change.clone())).unwrap();
@@ -227,4 +221,47 @@ fn h33_a_conflict_can_be_resolved_once_the_wait_is_over_or_given_up() {
         }
         assert!(matches!(in_console(&hub), Verdict::Committed { .. }));
     }
+}
+
+#[test]
+fn h12_a_restore_that_is_sent_again_never_brings_back_other_content() {
+    let (hub, mut a, mut b) = pair_with_file();
+    let mut c = third(&hub);
+    c.names("p");
+    let backup = hub.back_up();
+    // Cy's unfinished save is version 2, and Ann's save is 3.
+    let editor = process();
+    let opened = c.open_empty(&editor, "p/f").unwrap();
+    c.put(&opened, "half");
+    c.kill(&editor, &opened);
+    sync(&mut c, &mut a);
+    for text in ["good", "bad"] {
+        a.write(&process(), "p/f", text);
+        a.sync();
+    }
+    let f = hub.entry("p/f");
+    a.request(Change::Restore { file: f.id, version: 3, base: Some(f.made_by) });
+    assert_eq!(a.peek("p/f"), "good");
+    lose(&hub, backup, [&mut a, &mut b]);
+    hub.manage(Action::GiveUpRecovery);
+    come_back(&mut a);
+    assert_eq!(hub.history("p/f"), ["v1", "good", "bad", "good"]);
+}
+
+#[test]
+fn h33_an_old_conflict_can_be_resolved_seconds_after_all_who_ever_saved_are_back() {
+    let (hub, mut a, mut b) = pair_with_file();
+    let _only_a_cache = third(&hub);
+    b.disconnect();
+    a.write(&process(), "p/f", "ann");
+    b.write(&process(), "p/f", "bob");
+    a.sync();
+    come_back(&mut b);
+    let (backup, f) = (hub.back_up(), hub.entry("p/f"));
+    sync(&mut a, &mut b);
+    lose(&hub, backup, [&mut a, &mut b]);
+    [&mut a, &mut b].into_iter().for_each(come_back);
+    let (seen, keep) = (vec![f.sides[0].op], Keep::Current);
+    let resolved = a.request(Change::Resolve { file: f.id, current: f.made_by, seen, keep });
+    assert_eq!(resolved, Verdict::Committed { file: f.id });
 }

@@ -138,3 +138,52 @@ fn known_bug_h12_a_number_that_only_an_absent_workstation_saw_is_not_used_again(
     b.sync();
     assert_ne!(hub.entry("p/f").version, lost, "it has the lost version's number");
 }
+
+#[test]
+fn h39_a_folder_whose_unanswered_deletion_is_refused_the_second_time_is_shown() {
+    let (hub, mut a, mut b) = pair();
+    let mut c = third(&hub);
+    a.mkdir("p/d").unwrap();
+    sync(&mut a, &mut b);
+    c.names("p/d");
+    c.disconnect();
+    c.write(&process(), "p/d/new", "cy");
+    assert_eq!(b.names("p"), ["d"]);
+    let backup = hub.back_up();
+    (a.divert_next_batch, a.is_lagging) = (true, true);
+    a.rmdir("p/d").unwrap();
+    a.sync();
+    arrive(&hub, &mut a);
+    b.sync();
+    assert!(b.names("p").is_empty());
+    lose(&hub, backup, [&mut a, &mut b]);
+    a.restart();
+    [&mut c, &mut b].into_iter().for_each(come_back);
+    // Bob's questions are now far apart.
+    (0..15).for_each(|_| b.sync());
+    come_back(&mut a);
+    (0..2).for_each(|_| b.sync());
+    assert_eq!(b.names("p"), ["d"]);
+}
+
+#[test]
+fn h39_a_file_that_is_back_outlasts_a_listing_from_before_that() {
+    let (hub, mut a, mut b) = pair_with_file();
+    let (backup, folder) = (hub.back_up(), hub.entry("p").id);
+    a.write(&process(), "p/g", "v1");
+    sync(&mut a, &mut b);
+    lose(&hub, backup, [&mut a, &mut b]);
+    come_back(&mut b);
+    b.slow_listing = Some(folder);
+    b.restart();
+    let node = b.stat("p").unwrap().node;
+    assert!(matches!(b.drive.list(b.now(), node, None, 9), Err(Stop::Need(_))));
+    b.run();
+    let (listed_at, entries) = (hub.position(), vec![hub.entry("p/f")]);
+    come_back(&mut a);
+    hub.pass(PATIENCE / 2);
+    b.sync();
+    b.drive.handle_page(b.now(), folder, listed_at, entries, true);
+    b.disconnect();
+    assert_eq!(b.names("p"), ["f", "g"]);
+}

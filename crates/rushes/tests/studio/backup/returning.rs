@@ -175,6 +175,9 @@ fn h32_a_lone_replica_that_went_back_unknowingly_recovers_as_if_overridden() {
         join.arg("--data").arg(studio.scratch().join(folder));
         join
     };
+    // With anything reserved, log time goes on from the copy's until workstations are heard.
+    commit(&b, "trailer/cut");
+    b.rushes(&["reserve", "trailer", "--for", "1h"]);
     studio.stop(&["hub-1"]).unwrap();
     studio.back_up_disk("hub-1").unwrap();
     studio.start(&["hub-1"]).unwrap();
@@ -196,6 +199,6 @@ fn h32_a_lone_replica_that_went_back_unknowingly_recovers_as_if_overridden() {
     studio.start(&[&b.name]).unwrap();
     [&b, &a, &b].iter().for_each(|desk| desk.sync());
     assert_eq!(story(&b, "film/cut"), ["film/cut", "v2", "v3"]);
-    assert_eq!(b.json(&["reservations"])[0]["number"], held);
+    assert_eq!(b.json(&["reservations", "film"])[0]["number"], held);
     assert!(fail(&mut join("second")).contains("invitation"));
 }

@@ -64,12 +64,14 @@ fn keeps_terms_though_the_clock_jumps(by: &str) {
         std::fs::write(offset.with_extension("new"), ahead).unwrap();
         std::fs::rename(offset.with_extension("new"), &offset).unwrap();
     };
-    let run_hub = || {
+    let on_hub = |arguments: &[&str]| {
         let mut run = Command::new("bash");
-        run.args(["-c", WITH_FAKE_TIME, "-", RUSHES, "hub", "run", "--data"]);
+        run.args(["-c", WITH_FAKE_TIME, "-", RUSHES, "hub"]).args(arguments).arg("--data");
         run.arg(studio.node("hub-1").unwrap().data).env("FAKETIME_TIMESTAMP_FILE", &offset);
-        Outsider::run(&studio, run.envs([("FAKETIME_NO_CACHE", "1"), ("DONT_FAKE_MONOTONIC", "1")]))
+        run.envs([("FAKETIME_NO_CACHE", "1"), ("DONT_FAKE_MONOTONIC", "1")]);
+        run
     };
+    let run_hub = || Outsider::run(&studio, &mut on_hub(&["run"]));
     let assert_reserved = |file| {
         wait_until("it is online", || try_sync(&a) && try_sync(&b));
         commit(&a, file);
@@ -83,8 +85,12 @@ fn keeps_terms_though_the_clock_jumps(by: &str) {
     set_clock(by);
     assert_reserved("film/after-a-jump");
     drop(hub);
-    let _hub = run_hub();
+    let hub = run_hub();
     assert_reserved("film/after-a-restart");
+    drop(hub);
+    succeed(&mut on_hub(&["override", "--alone", "--others-are-gone"]));
+    let _hub = run_hub();
+    assert_reserved("film/after-an-override");
 
     // Time still passes.
     commit(&a, "trailer/cut");
@@ -105,4 +111,18 @@ fn h22_a_reservation_that_ran_out_while_the_lone_replica_was_off_has_ended() {
     start_and_wait(&studio, "hub-1");
     wait_until("it is online", || try_sync(&b));
     b.rushes(&["reserve", "film", "--for", "1h"]);
+}
+
+#[test]
+fn an_invitation_expires_while_log_time_waits_for_a_workstation() {
+    let studio = Studio::with_offices(&[("soho", 1)]);
+    let a = studio.workstation("soho-1");
+    commit(&a, "film/cut");
+    a.rushes(&["reserve", "film", "--for", "1d"]);
+    let token = studio.administer(&["invite", "--role", "store", "--for", "5s"]).unwrap();
+    studio.kill(&["hub-1", &a.name]).unwrap();
+    std::thread::sleep(Duration::from_secs(5));
+    start_and_wait(&studio, "hub-1");
+    let mut join = rushes(&["join", token.trim(), "--listen", "127.0.0.1:1", "--data"]);
+    assert!(fail(join.arg(studio.scratch().join("late"))).contains("expired"));
 }
