@@ -100,6 +100,8 @@ impl Doubts {
     pub fn stop_awaiting(&mut self, file: FileId) -> Option<Sighting> {
         let seen = self.files.remove(&file)?;
         self.at_hub.remove(&file);
+        // A listing that is on its way may be from before the file came back.
+        self.disbelieved.insert(seen.place.folder);
         self.has_settled = true;
         self.let_go.extend((!seen.has_left).then_some(file));
         self.spots.remove(&(seen.place.spot(), file));

@@ -107,3 +107,25 @@ fn h38_a_file_that_returns_in_the_middle_of_a_listing_does_not_vanish() {
     a.disconnect();
     assert_eq!(a.names("p"), ["f"]);
 }
+
+#[test]
+fn h38_a_listing_from_before_a_file_returned_does_not_remove_it() {
+    let (hub, mut a, mut b) = pair();
+    let (mut c, backup, folder) = (third(&hub), hub.back_up(), hub.entry("p").id);
+    b.write(&process(), "p/f", "bob");
+    c.write(&process(), "p/g", "cy");
+    a.sync();
+    assert_eq!(a.names("p"), ["f", "g"]);
+    c.disconnect();
+    lose(&hub, backup, [&mut a, &mut b]);
+    come_back(&mut a);
+    (a.slow_listing, a.is_lagging) = (Some(folder), true);
+    come_back(&mut c);
+    settle(&mut a, &mut c);
+    let (position, page) = (hub.position(), vec![hub.entry("p/g")]);
+    come_back(&mut b);
+    (0..4).for_each(|_| settle(&mut a, &mut b));
+    a.drive.handle_page(a.now(), folder, position, page, true);
+    a.disconnect();
+    assert_eq!(a.names("p"), ["f", "g"]);
+}
