@@ -49,6 +49,11 @@ impl Process {
         }
     }
 
+    /// Nobody goes on from half a new file.
+    pub(super) fn guard_killed_creation(&self, drive: &Drive, at: &Location) {
+        self.tell_guard(drive, at, |guard, by, at| guard.note_taken(by, at, &[]));
+    }
+
     pub(super) fn guard_unlink(&self, drive: &Drive, at: &Location, was: &Occupant) {
         let Some(saved) = &was.saved else { return };
         let deed = Some(Deed::Deletion(saved.version)).filter(|_| !self.is_exempt(at));
