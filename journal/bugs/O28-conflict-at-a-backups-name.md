@@ -12,8 +12,8 @@ such as `f~`. It goes as a copy of the version that was seen, and a deletion at 
 a program unlinks and creates. The hub lets a backup replace an earlier backup of its file. An outdated deletion does nothing if the file there is
 a backup, or if the version that it saw was refused.
 
-**Tests.** `o28_*` in `crates/drive/tests/rules/sibling_names.rs`. Five tests that expected the history to leave the name, or a conflict at `f~`,
-now expect them to stay. Two that are about real moves use other names.
+**Tests.** `o28_*` in `crates/drive/tests/rules/sibling_names.rs`. Four tests that expected the history to leave the name, or a conflict at `f~`,
+now expect them to stay. One that is about a real move uses another name.
 
 **Tried.** Keeping the move, and excusing what it carried, case by case. Three cases were left after two attempts, and the history still went.
 

@@ -216,10 +216,10 @@ fn c9_removing_a_backup_whose_rename_was_refused_leaves_the_file_alone() {
         a.disconnect();
         b.write(&process(), "p/f", "bob");
         a.write(&editor, "p/f", "1");
-        a.rename(&process(), "p/f", "p/f.bak").unwrap();
+        a.rename(&editor, "p/f", "p/f~").unwrap();
         a.sync();
         a.write(&editor, "p/f", "2");
-        a.unlink("p/f.bak").unwrap();
+        a.unlink("p/f~").unwrap();
         if saves_again {
             a.save(&editor, "p/f", "3", Style::Vim).unwrap();
         }

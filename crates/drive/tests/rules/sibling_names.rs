@@ -321,3 +321,26 @@ fn o31_a_save_that_ends_after_its_first_step_leaves_the_last_save() {
         assert_eq!(a.was_told("stays at its last save"), is_killed);
     }
 }
+
+#[test]
+fn o42_backups_that_are_made_by_copying_replace_each_other_and_nothing_else() {
+    for (is_slow, is_copy) in [(false, true), (true, true), (false, false), (true, false)] {
+        let (hub, a, b) = pair_with_file();
+        let mut stations = [a, b];
+        for turn in 0..3 {
+            let (station, editor) = (&mut stations[turn % 2], process());
+            station.sync();
+            let old = station.read(&editor, "p/f");
+            if turn > 0 {
+                station.unlink_as(&editor, "p/f~").unwrap();
+            }
+            if is_slow {
+                station.sync();
+            }
+            station.write(&editor, "p/f~", if is_copy || turn != 1 { &old } else { "work" });
+            station.write(&editor, "p/f", &format!("turn {turn}"));
+            station.sync();
+        }
+        assert_eq!(hub.conflicts(), ["/p/f~"][..usize::from(!is_copy)], "{is_slow}");
+    }
+}

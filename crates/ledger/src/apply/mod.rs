@@ -8,6 +8,7 @@ mod backups;
 mod bucket;
 mod clear;
 mod conflicts;
+mod copies;
 mod depth;
 mod folders;
 mod homes;

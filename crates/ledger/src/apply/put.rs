@@ -5,7 +5,7 @@ use rushes_format::{MachineId, Receipt};
 
 use super::attributes::with_changes_since;
 use super::backups::original;
-use super::conflicts::{objection, shown_again};
+use super::conflicts::{continued_side, objection, shown_again};
 use super::folders::Site;
 use super::replacing::is_news;
 use super::spots::Last;
@@ -46,7 +46,8 @@ impl<T: TablesMut> Step<'_, T> {
         // A sender that saw a file there has heard that its move was refused.
         let found_none = submission.attributes_seen.is_none();
         let amended = self.as_refill_of_unmoved(op, site, put).filter(|_| found_none);
-        let amended = amended.or_else(|| self.as_backup(site, put));
+        let amended =
+            amended.or_else(|| self.as_backup(site, put).or_else(|| self.as_copy(site, put)));
         let put = amended.as_ref().unwrap_or(put);
         if put.kind == SaveKind::Exclusive && self.occupant(site, &put.at.name).is_some() {
             return Err(Refusal::NameTaken.into());
@@ -115,8 +116,13 @@ impl<T: TablesMut> Step<'_, T> {
             self.note_backup(site, &put.at.name, &original.at, op.id);
         }
         // A save that has followed its file to the name it came from must not delete itself.
+        // And making a backup of one's own side does not give that side up.
+        let is_backup = original(put).is_some();
         if let Some(from) = &put.from
-            && self.source(from).is_none_or(|source| source.entry.made_by != op.id)
+            && self.source(from).is_none_or(|source| {
+                let is_side = continued_side(op, &source, Some(from.version)).is_some();
+                source.entry.made_by != op.id && !(is_backup && is_side)
+            })
         {
             self.clear_unchecked(op, from);
         }

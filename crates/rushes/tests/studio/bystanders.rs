@@ -90,8 +90,10 @@ fn o31_a_program_killed_between_the_steps_of_a_save_leaves_the_last_save() {
     run("back_up('done')");
     run("back_up('archived'); back_up('last'); os.kill(os.getpid(), 9)");
     run("open('deleted').read(); os.unlink('deleted'); os.kill(os.getpid(), 9)");
+    let kept = ["p/killed", "p/stopped", "p/last"];
+    wait_until("no file is missing", || kept.iter().all(|name| a.path(name).exists()));
     converge(&a, &b);
-    for name in ["p/killed", "p/stopped", "p/last"] {
+    for name in kept {
         assert!(b.path(name).exists(), "{name} is missing");
         assert_eq!([a.text(name), b.text(format!("{name}.bak"))], ["v1"; 2]);
         assert_eq!(story(&b, name), ["v1"]);
