@@ -1,4 +1,4 @@
-# V11: offline, a folder that had moved during an absence showed nowhere
+# V11: offline, a folder that had moved during an absence showed nowhere (partly fixed)
 
 **Seen.** A colleague moved `x/d` to `y/d` while the mount was stopped. It started, listed `x`, and went offline. Neither path led to `d`.
 
@@ -12,5 +12,7 @@ The folder's row says that it is sought, so a restart goes on with that.
 
 **Tried.** Keeping the folder at its old place until it is found. A deleted folder would then show again.
 
-**Cost.** At most one more listing of the view for each absence. A single file or an empty folder starts no search, as every deletion would
-then start one. So offline, a folder that has not been opened since the start shows what it held before, as it does if the link goes in mid-search.
+**Left.** A single file or an empty folder starts no search (`known_bug_v11_*`). A listing cannot tell its move from a deletion, so nearly every start
+would fetch the whole view. The link can also go in mid-search. Offline, the new folder then shows what it held before the absence.
+
+**Cost.** At most one more listing of the view for each absence.

@@ -248,3 +248,20 @@ fn v11_a_folder_that_moved_during_an_absence_shows_at_its_new_place_offline() {
         assert_eq!(a.names("p/x"), [""; 0]);
     }
 }
+
+#[test]
+#[should_panic(expected = "the file shows nowhere")]
+fn known_bug_v11_a_single_file_that_moved_during_an_absence_can_show_nowhere_offline() {
+    let (_hub, mut a, mut b) = pair_with(&["p/x", "p/y"]);
+    a.write(&process(), "p/x/f", "v1");
+    sync(&mut a, &mut b);
+    a.disconnect();
+    b.rename(&process(), "p/x/f", "p/y/f").unwrap();
+    b.sync();
+    a.restart();
+    a.connect();
+    a.names("p/x");
+    a.sync();
+    a.disconnect();
+    assert!(a.stat("p/x/f").is_ok() || a.stat("p/y/f").is_ok(), "the file shows nowhere");
+}

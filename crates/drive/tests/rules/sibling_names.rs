@@ -344,3 +344,21 @@ fn o42_backups_that_are_made_by_copying_replace_each_other_and_nothing_else() {
         assert_eq!(hub.conflicts(), ["/p/f~"][..usize::from(!is_copy)], "{is_slow}");
     }
 }
+
+#[test]
+fn o28_what_a_slow_backup_took_unread_is_no_side_once_an_edit_has_built_on_it() {
+    let (hub, mut a, mut b) = pair_with_file();
+    let (ann, bob) = (process(), process());
+    a.read(&ann, "p/f");
+    b.write(&bob, "p/f", "v2");
+    let late = b.open_empty(&bob, "p/f").unwrap();
+    b.put(&late, "v3");
+    a.run();
+    a.rename(&ann, "p/f", "p/f~").unwrap();
+    a.sync();
+    b.close(&bob, &late);
+    b.sync();
+    a.write(&ann, "p/f", "ann");
+    sync(&mut a, &mut b);
+    assert_eq!(hub.history("p/f"), ["v1", "v2", "deleted", "v3", "side:ann"]);
+}

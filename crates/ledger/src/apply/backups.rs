@@ -10,7 +10,8 @@ use super::folders::Site;
 use crate::rows::{Rows, RowsMut};
 use crate::tree::{Stored, Tree};
 use crate::{
-    Base, Entry, Name, NameKey, OpId, Place, Purpose, Put, SaveKind, Seen, TablesMut, keys,
+    Base, Deletion, Entry, Name, NameKey, OpId, Place, Purpose, Put, SaveKind, Seen, TablesMut,
+    Verdict, keys,
 };
 
 /// The last backup that was made at a name.
@@ -94,6 +95,14 @@ impl<T: TablesMut> Step<'_, T> {
             let shown = self.tables.version_made_by(&file, entry.made_by);
             shown.is_some_and(|it| it.content.as_ref() == Some(&entry.content))
         })
+    }
+
+    /// Whether a file left the name `of` by being renamed to its backup's.
+    pub(super) fn has_made_backup(&self, deletion: &Deletion, of: &Name) -> bool {
+        let verdict =
+            self.tables.row::<Verdict>(&keys::verdict(deletion.author.machine, deletion.op));
+        let made = verdict.and_then(|it| self.tables.stored(it.file()?));
+        made.is_some_and(|it| it.entry.name.is_backup_of(of))
     }
 
     fn backup_at(&self, site: &Site, name: &Name, version: OpId) -> Option<Backup> {

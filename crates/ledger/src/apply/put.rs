@@ -398,7 +398,13 @@ impl<T: TablesMut> Step<'_, T> {
             self.notify(&op.caller.author, &users, &stored.entry, kind);
         }
         match is_current {
-            true => Verdict::Conflict { file: stored.entry.id, reason },
+            true => {
+                // It is built on what the backup took, so that save's conflict need not show both.
+                if deletion.is_some_and(|it| self.has_made_backup(&it, &put.at.name)) {
+                    self.note_followed(&stored.entry.place(), &stored);
+                }
+                Verdict::Conflict { file: stored.entry.id, reason }
+            }
             false => self.add_side(op, &stored, None, item, reason),
         }
     }
