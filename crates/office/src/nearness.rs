@@ -44,6 +44,10 @@ const TRIAL_TIME: Duration = Duration::from_millis(300);
 /// replaces a smaller one only when that is this old, or this old if confirmed.
 const FINER_GROUP_TIME: Duration = Duration::from_secs(1);
 const CONFIRMED_GROUP_TIME: Duration = Duration::from_secs(10 * 60);
+/// Busy ports and processors put other machines in each wrong finding, and the right one recurs. So
+/// a group counts for more if that very one is among a machine's last few, up to a point.
+const FINDINGS_REMEMBERED: usize = 12;
+const MAX_REPEATS: usize = 3;
 
 /// Names a group of machines with no narrow link between them.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -99,16 +103,30 @@ struct Group {
     found_at: Duration,
     /// Two surveys in a row found much the same machines, which busy ports and processors do not cause.
     is_confirmed: bool,
+    /// How often exactly these machines had lately been found.
+    repeats: usize,
+}
+
+/// What has been found of one machine.
+struct Seat {
+    standing: Group,
+    /// The latest first.
+    lately: VecDeque<Group>,
 }
 
 impl Group {
     fn replaces(&self, standing: &Self) -> bool {
         let is_much_larger = |this: &Self, that: &Self| 2 * this.count > 3 * that.count;
         let time = if standing.is_confirmed { CONFIRMED_GROUP_TIME } else { FINER_GROUP_TIME };
+        let is_old = |time| self.found_at >= standing.found_at + time;
         if is_much_larger(self, standing) {
-            self.is_confirmed && self.found_at >= standing.found_at + time
+            self.is_confirmed && is_old(time)
+        } else if is_much_larger(standing, self) {
+            true
+        } else if self.repeats != standing.repeats && !is_old(CONFIRMED_GROUP_TIME) {
+            self.repeats > standing.repeats
         } else {
-            self.is_confirmed || !standing.is_confirmed || is_much_larger(standing, self)
+            self.is_confirmed || !standing.is_confirmed
         }
     }
 }
@@ -126,8 +144,7 @@ struct Survey {
 pub(crate) struct Nearness {
     me: MachineId,
     rng: SmallRng,
-    /// Each machine's group, and the last that it was found in.
-    groups: BTreeMap<MachineId, (Group, Group)>,
+    groups: BTreeMap<MachineId, Seat>,
     has_changed: bool,
     survey: Option<Survey>,
     findings: Option<Vec<MachineId>>,
@@ -155,7 +172,7 @@ impl Nearness {
     /// machines out of earlier groups, so a group's size is what is left of it.
     pub fn poll_switches(&mut self) -> Option<Switches> {
         std::mem::take(&mut self.has_changed).then_some(())?;
-        let switches = self.groups.iter().map(|(machine, (group, _))| (*machine, group.switch));
+        let switches = self.groups.iter().map(|(machine, seat)| (*machine, seat.standing.switch));
         let mut sizes = BTreeMap::<Switch, usize>::new();
         switches.clone().for_each(|(_, switch)| *sizes.entry(switch).or_default() += 1);
         Some(switches.filter(|(_, switch)| sizes[switch] >= MIN_GROUP).collect())
@@ -186,7 +203,7 @@ impl Nearness {
         let damping = 1.0 + self.surveys_heard(now) / SURVEYS_TO_HALVE_CHANCE;
         let chance = SURVEYORS / damping / peers.len().max(1) as f64;
         let is_on_trial =
-            self.groups.get(&self.me).is_some_and(|(it, _)| now < it.found_at + TRIAL_TIME);
+            self.groups.get(&self.me).is_some_and(|it| now < it.standing.found_at + TRIAL_TIME);
         if !is_on_trial && self.rng.random_bool(chance.min(1.0 / damping)) {
             self.begin_survey(peers, now);
         }
@@ -258,15 +275,19 @@ impl Nearness {
     /// `machines` may be only some of the `count`.
     fn join(&mut self, machines: &[MachineId], switch: Switch, count: usize, now: Duration) {
         let mut votes = BTreeMap::<Switch, usize>::new();
-        for (_, last) in machines.iter().filter_map(|machine| self.groups.get(machine)) {
+        for last in machines.iter().filter_map(|machine| self.groups.get(machine)?.lately.front()) {
             let is_alike = is_most(last.count.min(count), last.count.max(count));
             *votes.entry(last.switch).or_default() += usize::from(is_alike);
         }
         let is_confirmed = votes.values().any(|votes| is_most(*votes, machines.len()));
-        let found = Group { switch, count, found_at: now, is_confirmed };
+        let first = Group { switch, count, found_at: now, is_confirmed, repeats: 0 };
         for machine in machines {
-            let (standing, last) = self.groups.entry(*machine).or_insert((found, found));
-            *last = found;
+            let new = Seat { standing: first, lately: VecDeque::new() };
+            let Seat { standing, lately } = self.groups.entry(*machine).or_insert(new);
+            let repeats = lately.iter().filter(|it| it.switch == switch).take(MAX_REPEATS).count();
+            let found = Group { repeats, is_confirmed: is_confirmed || repeats > 0, ..first };
+            lately.truncate(FINDINGS_REMEMBERED - 1);
+            lately.push_front(found);
             if found.replaces(standing) {
                 *standing = found;
             }

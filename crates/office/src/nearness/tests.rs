@@ -76,3 +76,23 @@ fn too_few_machines_make_no_switch_whether_found_so_or_left_over() {
     let placed: Vec<_> = nearness.poll_switches().unwrap().into_keys().collect();
     assert_eq!(placed, machines(|n| (2..10).contains(&n)));
 }
+
+#[test]
+fn a_switch_that_keeps_being_found_does_not_grow_by_findings_that_are_only_alike() {
+    let mut nearness = Nearness::new(MachineId(0), 1);
+    let mut hear = |label, count| {
+        let found = Sounding::Found {
+            switch: Switch(label),
+            count,
+            machines: machines(|n| n < count as u64),
+        };
+        nearness.handle(MachineId(1), found, Duration::ZERO, Duration::ZERO);
+        nearness.poll_switches().unwrap()[&MachineId(0)].0
+    };
+    assert_eq!([8; 3].map(|count| hear(1, count)), [1; 3]);
+    // Whenever the trunk's queue drains for a moment, some far machines answer promptly too.
+    let noise = [(2, 9), (3, 11), (4, 10), (5, 13), (6, 14)];
+    assert_eq!(noise.map(|(label, count)| hear(label, count)), [1; 5]);
+    // A machine that has really joined it is there every time.
+    assert_eq!([9; 4].map(|count| hear(7, count)).last(), Some(&7));
+}
