@@ -113,3 +113,17 @@ after the probe should close it. That is not built: a hedge after 55 ms [made a 
   Their longest gaps rose, from 9 to 15 s to 16 to 21 s. A search that has been referred once insists, and a claim lapses after 300 ms however slow everyone is.
   Stretching both by how late the office's answers have lately been is the next thing to try.
 - Two stores do not share what they have carried. An office uses one at a time, so this matters only as it moves.
+
+## Traced again
+
+On a machine with a load of 50 to 150, the three tests of the first section passed 49 runs of 49, eight of them at nice 8 on two cores.
+`an_office_learns_its_switches_*` passed 13 of 13 on four cores or more, and failed 5 of 9 on those two, once on the uplink's copies. Its logs show three causes.
+
+- **Groups drifted.** A survey that meets a briefly empty trunk finds 9 to 14 of the 16 machines. Two such findings confirmed each other, and
+  replaced the true eight. A group that recurs exactly now stands against those that are only alike. In the failure logged since, it stayed at eight.
+- **Fast ports were called slow,** for a second or two, at figures as low as 2 Mbit/s. Their copies are then passed over for far ones. The likely
+  cause is a sample whose receiver was not running. Not fixed.
+- **Nearly every ask was hedged,** 12,000 times in one crowd, because keepers waited over 50 ms for a processor. Not fixed.
+
+So on those two cores it still failed 2 runs of 7. Two other such tests are [D37](bugs/D37-slow-peers-waited-out-in-turn.md) and
+[D38](bugs/D38-starved-loader-taken-for-a-player.md).

@@ -403,6 +403,20 @@ mod tests {
     }
 
     #[test]
+    #[should_panic(expected = "it waits out the second peer too")]
+    fn known_bug_d37_a_waiting_program_waits_out_two_slow_peers_in_turn() {
+        let (mut search, now) = (Search::new(vec![A, B], vec![], true), Instant::now());
+        search.handle_pressing();
+        for (a, b) in [(0, 0), (100, 0), (500, 0), (800, 300)] {
+            let silence = |peer| Duration::from_millis(if peer == A { a } else { b });
+            search.handle_tick(now, USUAL, 1, silence);
+            while search.poll_step(now).is_some() {}
+            search.handle_failed(Relieve);
+        }
+        assert_eq!(search.intent(), Some(Intent::Pulling), "it waits out the second peer too");
+    }
+
+    #[test]
     fn a_keeper_that_pauses_on_a_full_lan_is_hedged_but_not_replaced() {
         let (mut search, now) = (Search::new(vec![A], vec![], false), Instant::now());
         expect(&mut search, now, &[Ask(A)]);
