@@ -53,7 +53,7 @@ pub enum Deed {
 pub struct Guard {
     known: BTreeMap<(Who, Spot), Acquaintance>,
     loaded: BTreeMap<Who, BTreeSet<u32>>,
-    /// Those that have written some file, or whose children have.
+    /// Those that have written or renamed some file, or whose children have.
     writers: BTreeSet<ProcessId>,
     /// Those whose last read may have been only a peek, so that another may be a load.
     peekers: BTreeSet<(Who, Spot)>,
@@ -160,6 +160,7 @@ impl Guard {
         if !to.is_free && knower.is_none_or(|it| self.has_missed_nothing(it, by, from, marks)) {
             by.family().into_iter().for_each(|it| self.loaded.entry(it).or_default().extend(marks));
         }
+        self.note_write(by);
         self.note_taken(by, from, marks);
         // They know whatever has a free name from now on no better than any other file.
         if to.is_free {

@@ -190,7 +190,8 @@ impl Desk {
                 None => drive.reading(found.node, version),
             };
             let is_unsaved = draft.is_some() && found.draft != marks;
-            let marks = if is_unsaved { found.draft } else { marks };
+            // That is a read of the version that the draft grew from, though it may be no load (C26).
+            let marks = if is_unsaved { [marks, found.draft].concat() } else { marks };
             if let Some(reading) = reading {
                 drive.note_read(now, told, &reading, read);
             }
