@@ -6,6 +6,9 @@
 
 **Fix.** A marker passes no save that only awaits a lost change. Such a wait ends by itself.
 
+**Later.** A marker that was sent again also passed a save whose answer had overtaken its predecessor's (`editing` 100465803).
+Such a save was left out in case it had followed the marker. It now counts if the hub had it in an earlier millisecond.
+
 **Test.** `restored_markers::h34_*`.
 
 **Cost.** The marker waits as long as the frame, at most twice `resend_wait_seconds`.

@@ -17,4 +17,4 @@ does, as SQLite does.
 **Later.** Any program could take another's lock for its turn (`calls` seeds 721 and 1219). A lock taken through a draft now
 counts only for those who had that open, and their children. One taken through a read-only descriptor still counts for all,
 and the colleague is told. The fix had also broken `flock job sh -c 'echo > job'` on a new file: the creator's miss outlived
-the creation, so the write conflicted with it. `guard::l10_*` has both. O33 is open: a turn after an append tells nobody.
+the creation, so the write conflicted with it. `guard::l10_*` has both.

@@ -4,7 +4,7 @@
 The save became a side, so nothing was lost.
 
 **Cause.** A program that has emptied a name may refill it during a conflict. That ended only when a save was queued there. So it
-outlived the removal of the folder, a new file that was unlinked unsaved, and the moment between a `close` and its release.
+outlived the removal of the folder, a new file that was unlinked or renamed unsaved, and the moment between a `close` and its release.
 
 **Fix.** Each of those ends it.
 
