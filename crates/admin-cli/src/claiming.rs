@@ -84,10 +84,12 @@ impl<'a> Claimant<'a> {
     async fn record(&self) -> Result<BucketRecord> {
         let ask = || async { self.hub.query(Query::Bucket, self.hub.catch_up().await?).await };
         loop {
-            match patiently(ask).await?.value {
-                Answer::Bucket(Some((id, record))) if id == self.id => break Ok(record),
+            match patiently(ask).await.map(|answered| answered.value) {
+                Ok(Answer::Bucket(Some((id, record)))) if id == self.id => break Ok(record),
+                Err(HubError::HistoryLost) => {}
+                Err(error) => break Err(error.into()),
                 // A hub that has been restored may know of none.
-                _ => self.claim_id(false).await?,
+                Ok(_) => self.claim_id(false).await?,
             }
             sleep(RETRY_DELAY).await;
         }

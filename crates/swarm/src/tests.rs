@@ -26,6 +26,8 @@ struct Rig {
     folder: tempfile::TempDir,
     store: Listener,
     offices: Vec<(Office, SocketAddr)>,
+    /// For the machines that join next.
+    is_virtual: bool,
 }
 
 impl Rig {
@@ -36,7 +38,7 @@ impl Rig {
         let store =
             rushes_store::serve(server, bucket, ReceiptKey([1; 32]), Default::default(), None)
                 .start();
-        Self { studio, folder, store, offices: Vec::new() }
+        Self { studio, folder, store, offices: Vec::new(), is_virtual: false }
     }
 
     fn store_client(&self, identity: Identity) -> StoreClient {
@@ -59,6 +61,7 @@ impl Rig {
         // An address of its own, so that no other test takes the port before it is bound again.
         let host = [127, rand::random_range(254..=255), rand::random(), rand::random_range(1..255)];
         let listen = TcpListener::bind(SocketAddr::from((host, 0))).unwrap().local_addr().unwrap();
+        let disk = DiskId(identity.id().0);
         let office = Office::start(OfficeConfig {
             id: identity.id(),
             office: "soho".into(),
@@ -66,7 +69,7 @@ impl Rig {
             advertise: listen,
             weight: 1,
             switch: None,
-            disk: DiskId(identity.id().0),
+            disk: if self.is_virtual { rushes_office::guest(disk) } else { disk },
             gossip_key: [2; 32],
             peers_file: self.folder.path().join(format!("{}.peers", identity.id())),
         });
@@ -79,7 +82,8 @@ impl Rig {
         let (identity, office, listen) = self.join_gossip();
         let cache =
             Cache::open(&self.folder.path().join(identity.id().to_string()), 256 << 20).unwrap();
-        let (store, settings) = (self.store_client(identity.clone()), Settings::default());
+        let store = self.store_client(identity.clone());
+        let settings = Settings { lan_first: true, ..Settings::default() };
         Swarm::start(Parts { identity, listen, cache, office, store, settings }).unwrap()
     }
 
@@ -378,4 +382,18 @@ async fn a_block_that_the_store_has_lost_is_read_from_a_holder_whose_disk_is_slo
     let cache = rig.folder.path().join(holder.id().to_string());
     slow_down(cache, block.clone(), Duration::from_millis(1500));
     assert_eq!(reader.fetch(block.id(), Due::NOW).await, Ok(block));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+async fn no_save_commits_on_the_word_of_virtual_machines_whose_computers_are_unknown() {
+    let mut rig = Rig::start().await;
+    let [author, _first, _second] = [(); 3].map(|()| rig.honest_machine());
+    rig.is_virtual = true;
+    let _guests = [(); 3].map(|()| rig.honest_machine());
+    rig.wait_until_all_have_met().await;
+    assert!(!author.may_commit_lan_first(1 << 30));
+    rig.is_virtual = false;
+    let _third = rig.honest_machine();
+    rig.wait_until_all_have_met().await;
+    assert!(author.may_commit_lan_first(1 << 30));
 }

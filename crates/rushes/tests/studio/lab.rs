@@ -256,3 +256,33 @@ fn a_short_chaos_run_keeps_every_promise() {
         assert!(report[busy].as_u64() > Some(0), "{report}");
     }
 }
+
+#[test]
+fn a_hung_folder_holds_calls_up_and_lets_them_go_however_the_hang_ends() {
+    use std::io::Read;
+    use std::process::Stdio;
+
+    for is_killed in [false, true] {
+        let folder = tempfile::tempdir().unwrap();
+        let file = folder.path().join("block");
+        fs::write(&file, "whole").unwrap();
+        let mut hang = rushes(&["lab", "hang"]);
+        let hang = hang.arg(folder.path()).stdin(Stdio::piped()).stdout(Stdio::piped());
+        let mut holder = hang.spawn().unwrap();
+        holder.stdout.take().unwrap().read_exact(&mut [0]).unwrap();
+        let (ended, end) = std::sync::mpsc::channel();
+        std::thread::spawn(move || ended.send(fs::read_to_string(file).ok()));
+        let early = end.recv_timeout(Duration::from_millis(300));
+        if is_killed {
+            holder.kill().unwrap();
+        }
+        // This closes its input, as its parent's death would.
+        holder.wait().unwrap();
+        let read = end.recv_timeout(PATIENCE);
+        if is_killed {
+            succeed(Command::new("umount").arg("-l").arg(folder.path()));
+        }
+        assert!(early.is_err(), "it did not hang");
+        assert_eq!(read, Ok((!is_killed).then(|| "whole".to_owned())));
+    }
+}

@@ -5,6 +5,7 @@ use std::io::Read;
 use std::path::Path;
 use std::process::Command;
 
+use rushes_lab::Role;
 use rushes_lab::studio::folder_s3;
 
 use crate::support::*;
@@ -118,6 +119,25 @@ fn a_store_that_hears_no_other_learns_from_the_hub_that_it_has_an_older_copy() {
     let complaint =
         fail(rushes(&["store", "run", "--folder"]).arg(bucket).arg("--data").arg(first));
     assert!(complaint.contains("cannot serve this bucket"), "the other was given up: {complaint}");
+}
+
+#[test]
+fn a_store_that_starts_while_the_hub_is_away_lets_no_holder_drop_a_render() {
+    let studio = Studio::with_offices(&[("soho", 4)]);
+    let (author, node) = (studio.workstation("soho-1"), studio.node("store-1").unwrap());
+    studio.stop(&["store-1"]).unwrap();
+    author.write(REEL, random_bytes(1, 12 * MIB));
+    author.sync();
+    let hubs = Vec::from_iter(studio.state().unwrap().with_role(Role::Hub).cloned());
+    studio.stop(&hubs).and_then(|()| studio.start(&["store-1"])).unwrap();
+    let (blocks, log) = (node.bucket().join("v1/blocks"), || fs::read_to_string(&node.log));
+    wait_until("it has been offered a block", || {
+        blocks.exists() || log().unwrap().contains("the hub has not confirmed")
+    });
+    assert!(!blocks.exists(), "it cannot know that this is the bucket");
+    studio.start(&hubs).unwrap();
+    author.wait_for_status("online", true);
+    author.rushes(&["sync", ".", "--archived"]);
 }
 
 #[test]
@@ -243,13 +263,14 @@ fn a_copy_or_a_small_edit_of_a_large_file_is_not_archived_over_blocks_that_the_b
     let (author, bucket) = (studio.workstation("soho-1"), studio.node("store-1").unwrap().bucket());
     archive(&author, REEL, &random_bytes(1, 300 * MIB));
     let large = succeed(Command::new("find").arg(&bucket).args(["-size", "+900k"]));
-    let large = Vec::from_iter(large.lines().map(Path::new));
+    let mut large = Vec::from_iter(large.lines().map(Path::new));
+    // The first to be stored are at the start of the file, far from what the append changes.
+    large.sort_by_key(|block| block.metadata().unwrap().modified().unwrap());
     let changes = [format!("echo more >> {REEL}"), format!("cp {REEL} show/copy.mov")];
-    for (change, lost) in changes.iter().zip(large.chunks(10)) {
+    for (change, lost) in changes.iter().zip(large.chunks(3)) {
         lost.iter().for_each(|block| fs::remove_file(block).unwrap());
         author.shell(change);
         author.rushes(&["sync", ".", "--archived"]);
-        // The append replaces the last block, so no new version needs that one.
-        assert!(lost.iter().filter(|block| !block.exists()).count() <= 1, "after `{change}`");
+        assert!(lost.iter().all(|block| block.exists()), "after `{change}`");
     }
 }
