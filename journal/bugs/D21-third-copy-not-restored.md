@@ -13,5 +13,6 @@ was ruled out: each morning the first machine would copy its whole cache to the 
 
 **Test.** `a_repair_that_ended_short_*` in `swarm`, and `stores::false_comfort::copies_that_a_lone_machine_could_not_repair_*`.
 
-**Cost.** LAN traffic at a join, for those blocks only. While any is owed, a keeper goes through its records every second, or
+**Cost.** LAN traffic at a join, for those blocks only. That includes what an office's last machines could not repair in the
+evening, once they start again. While any is owed, a keeper goes through its records every second, or
 for a twentieth of its time at most. A crash within that time of a loss forgets it.

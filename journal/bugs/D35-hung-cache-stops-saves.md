@@ -10,4 +10,4 @@ waiting for the cache once that has made no progress for two seconds.
 
 **Test.** `stores::lost_blocks::a_workstation_whose_cache_hangs_*`. Chaos hangs caches, but its saves were too small to show this.
 
-**Cost.** Up to 84 more threads, while they are in use. `pin` fails after ten seconds on a hung cache.
+**Cost.** Up to 84 more threads, while they are in use. `pin` fails after about a minute on a hung cache.

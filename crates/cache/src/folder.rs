@@ -10,9 +10,11 @@
 
 use std::fs::{self, File, TryLockError};
 use std::io::{self, Write};
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
+use parking_lot::Mutex;
 use rushes_format::{BlockId, DiskId, MAX_BLOCK_BYTES, VerifiedBlock, codec};
 use rustix::buffer::spare_capacity;
 use rustix::io::Errno;
@@ -116,6 +118,8 @@ impl Drop for Spare {
 pub(crate) struct Folder {
     path: PathBuf,
     disk_id: DiskId,
+    /// The folder itself, whatever its path leads to now.
+    opened: Mutex<File>,
 }
 
 /// Keeps other processes out of the folder until the files are closed. `None` if one is in it.
@@ -157,7 +161,7 @@ impl Folder {
                 disk_id
             }
         };
-        Ok(Self { path: path.to_owned(), disk_id })
+        Ok(Self { path: path.to_owned(), disk_id, opened: File::open(path)?.into() })
     }
 
     pub fn path(&self) -> &Path {
@@ -246,12 +250,24 @@ impl Folder {
     fn with_folders<T>(&self, call: impl Fn() -> io::Result<T>) -> io::Result<T> {
         match call() {
             Err(error) if error.kind() == io::ErrorKind::NotFound => {
-                make_folders(&self.path)?;
-                sync_folders(&self.path)?;
-                call()
+                self.make_again().and_then(|()| call())
             }
             result => result,
         }
+    }
+
+    /// Never in a bare mount point, where copies would be vouched for and then be covered up.
+    fn make_again(&self) -> io::Result<()> {
+        let mut opened = self.opened.lock();
+        let own = opened.metadata()?;
+        let is_own = |found: fs::Metadata| (found.dev(), found.ino()) == (own.dev(), own.ino());
+        if own.nlink() > 0 && !fs::metadata(&self.path).is_ok_and(is_own) {
+            return Err(io::Error::other("it has been unmounted or moved"));
+        }
+        make_folders(&self.path)?;
+        *opened = File::open(&self.path)?;
+        sync_folders(&self.path)?;
+        write_file(&self.path.join("disk"), &codec::encode(&self.disk_id), true)
     }
 
     /// Removes a copy, but keeps its file for the next one.
@@ -298,7 +314,11 @@ impl Folder {
     }
 
     pub fn write_owed(&self, ids: &[BlockId]) -> io::Result<()> {
-        self.with_folders(|| write_file(&self.path.join("owed"), &codec::encode(ids), true))
+        self.with_folders(|| {
+            // It is missing from a bare mount point.
+            fs::metadata(self.path.join("disk"))?;
+            write_file(&self.path.join("owed"), &codec::encode(ids), true)
+        })
     }
 
     fn block_path(&self, id: BlockId, label: Label) -> PathBuf {

@@ -196,7 +196,6 @@ impl Cache {
             }
             let Some((id, label)) = self.0.mislaid.lock().pop_first() else { break };
             let _stripe = self.stripe(id);
-            // One that was made meanwhile may have been written beneath the mount point.
             let other = self.read_or_discard(id).and_then(|_| self.inventory().label(id));
             let is_needed =
                 other.is_none_or(|it| label.standing.protected && !it.standing.protected);

@@ -230,10 +230,11 @@ fn copies_that_went_with_their_disk_come_back_with_it() {
     fs::rename(&path, &away).unwrap();
     assert!((0..4).all(|number| cache.get(block(number).id()).is_none()));
     assert!(held(&cache, 0..4) == 0 && !cache.find_mislaid());
-    // These land in the bare mount point.
-    put_all(&cache, 1..3, Class::Last);
+    fs::create_dir(&path).unwrap();
+    assert!(cache.protect(&block(5), Class::Last).is_err(), "it wrote in the bare mount point");
 
-    fs::remove_dir_all(&path).and_then(|()| fs::rename(&away, &path)).unwrap();
+    fs::remove_dir(&path).and_then(|()| fs::rename(&away, &path)).unwrap();
+    put_all(&cache, 1..3, Class::Third);
     assert!(cache.find_mislaid() && !cache.has_mislaid());
     assert!((0..4).all(|number| cache.get(block(number).id()) == Some(block(number))));
     assert_eq!((cache.protected().len(), files(&path).len()), (2, 4));
@@ -246,4 +247,16 @@ fn a_cache_whose_folder_has_been_deleted_is_still_in_use() {
     let _first = Cache::open_alone(&path, BLOCK_BYTES).unwrap();
     fs::remove_dir_all(&path).unwrap();
     assert!(matches!(Cache::open_alone(&path, BLOCK_BYTES), Err(CacheError::InUse { .. })));
+}
+
+#[test]
+fn a_cache_that_is_deleted_or_emptied_again_and_again_makes_its_folders_again() {
+    let dir = tempfile::tempdir().unwrap();
+    let path = dir.path().join("cache");
+    let cache = Cache::open(&path, 16 * BLOCK_BYTES).unwrap();
+    for (number, doomed) in (0..).zip(["", "blocks", "", "blocks"]) {
+        fs::remove_dir_all(path.join(doomed)).unwrap();
+        cache.protect(&block(number), Class::Last).unwrap();
+        assert!(cache.find_mislaid(), "it takes its disk to be away");
+    }
 }

@@ -76,7 +76,7 @@ pub enum Kind {
     Starve,
     /// Some of the bucket's objects vanish.
     DeleteBlocks,
-    /// The bucket's disk is unmounted.
+    /// The disk of the bucket, or of a workstation's cache, is unmounted.
     Unmount,
     /// The bucket, or a workstation's cache, turns read-only.
     ReadOnly,
@@ -125,8 +125,8 @@ impl Kind {
             Throttle | Falter => role == Role::Store && has_s3,
             CutUplink | NewAddress | UseUpDescriptors | Congest => role == Role::Workstation,
             // Replicas hold no blocks.
-            Damage | ReadOnly | Hang => role != Role::Hub,
-            DeleteBlocks | Unmount => role == Role::Store,
+            Damage | ReadOnly | Hang | Unmount => role != Role::Hub,
+            DeleteBlocks => role == Role::Store,
             _ => true,
         }
     }

@@ -56,6 +56,7 @@ const DISK_CALLS_AT_ONCE: usize = 64;
 pub const MAX_DISK_THREADS: usize = DISK_CALLS_AT_ONCE + crate::shelf::MAX_THREADS;
 /// A disk that takes longer over one call, a synced write included, is passed over.
 const DISK_PATIENCE: Duration = Duration::from_secs(10);
+const LAST_DISK_PATIENCE: Duration = Duration::from_secs(60);
 const MAX_UNHEARD_LOSSES: usize = 1024;
 
 #[derive(Clone, Debug, Default)]
@@ -195,6 +196,18 @@ impl Swarm {
     ) -> Option<T> {
         let cache = self.cache().clone();
         self.0.upkeep.disk.call(move || call(&cache)).await.ok()
+    }
+
+    /// As [`Self::on_disk`], for work that no other disk can do, so a slow one is given longer.
+    pub async fn on_disk_patiently<T: Send + 'static>(
+        &self,
+        call: impl FnOnce(&Cache) -> T + Send + 'static,
+    ) -> Option<T> {
+        let cache = self.cache().clone();
+        match self.0.upkeep.disk.call(move || call(&cache)).await {
+            Ok(answer) => Some(answer),
+            Err(late) => timeout(LAST_DISK_PATIENCE, late).await.ok(),
+        }
     }
 
     /// Whether this machine's copies should not be counted on, whatever their names say.

@@ -315,7 +315,10 @@ async fn on_disk<T: Send + 'static>(
     swarm: &Swarm,
     call: impl FnOnce(&Cache) -> Result<T, CacheError> + Send + 'static,
 ) -> anyhow::Result<T> {
-    Ok(swarm.on_disk(call).await.context("the disk of this machine's cache does not answer")??)
+    Ok(swarm
+        .on_disk_patiently(call)
+        .await
+        .context("the disk of this machine's cache does not answer")??)
 }
 
 /// Lets the drive forget those of `folders` that no scope needs.
