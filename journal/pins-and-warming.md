@@ -50,7 +50,7 @@ Only the third was built. Its cost is the one that ruled out "every machine" abo
 
 What remains is one feed event to each desk for each save in a warmed folder, and listing the scopes
 again after a restart. Nothing confirms that a desk has its listings: `rushes warm` only waits until every
-desk has had its turn.
+desk has had its turn. A desk that has not reached the hub since the order cannot have them: only the hub knows its rights.
 
 ## Import keeps no record
 

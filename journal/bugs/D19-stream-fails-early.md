@@ -13,3 +13,7 @@ of it is here. The manual now states the two seconds, and chaos excuses a failur
 busy machine.
 
 **Cost.** For that one process, `status` may say offline a moment before its opens fail at once.
+
+**Why a new frame does not wait for 30 s.** Two promises meet there: a stream waits, and on a machine that is offline an uncached file fails
+at `open`. A next frame is both, so no outcome keeps the two. Failing at once is the one that was asked for first. So a machine counts
+as offline only after two seconds of hearing nobody, and until then, or while it hears a peer, the stream waits.
