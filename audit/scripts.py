@@ -125,13 +125,12 @@ def a_late_save_follows_a_slow_one(a: Desk, b: Desk, name: str) -> None:
     a.editor("linger")
     c.editor("close", "f")
     a.editor("open", "f", "create")
-    if name == "taken":
-        b.run("player")("save", "f", "b3")
+    if name == "wanted":
+        b.run("player")("save", "f", "b3", expect="EBUSY")
     a.editor("write", "f", "a1")
     a.editor("close", "f")
     a.editor("delete", "f.old~")
-    histories = {"free": ["restored c1", "side a1"], "taken": ["saved b3", "side a1", "side c1"]}
-    b.editor("history", "f", expect=histories[name])
+    b.editor("history", "f", expect=["saved b1", "saved b2", "deleted ", "saved c1", "side a1"])
 
 
 def a_deleted_backup_meets_a_save(a: Desk, b: Desk, base: str) -> None:
@@ -486,7 +485,7 @@ _VARIED: dict[Callable[[Desk, Desk, str], None], list[str]] = {
     rendered_in_turn: STYLES,
     a_log_is_replaced_before_the_lock: STYLES,
     the_name_looks_temporary: ["f.tmp", "f~"],
-    a_late_save_follows_a_slow_one: ["free", "taken"],
+    a_late_save_follows_a_slow_one: ["free", "wanted"],
     a_deleted_backup_meets_a_save: ["current", "outdated"],
     open_lock_append: list(LOCKS),
     shared_locks: list(LOCKS),

@@ -220,6 +220,21 @@ class SlowSaves(DoctoredRecords):
             with patch.dict(target, doctored):
                 self.expect("one-order")
 
+    def test_a_slow_rename_deletes_only_if_it_leaves_its_authors_copy(self) -> None:
+        slow = self.save("ben", self.second)
+        slow.arguments["style"], slow.error = "rename-away", "EEXIST"
+        self.commit(slow, "side", 40)
+        self.versions[-1]["content"] = None
+        self.expect("one-order")
+        self.begin_file(f"{PATH}.{slow.id}~")
+        self.commit(slow, "saved", 40)
+        copy = self.versions[-1]
+        copy["content"] = self.second
+        self.expect()
+        for target, doctored in ((copy, {"workstation": "cat"}), (vars(slow), {"error": "EBUSY"})):
+            with patch.dict(target, doctored):
+                self.expect("one-order")
+
     def test_a_deleted_backup_is_a_side_only_of_the_save_that_next_fills_its_name(self) -> None:
         slow = self.save("ben", self.second)
         slow.arguments["style"], slow.ended_s = "rename-away", 3

@@ -187,7 +187,7 @@ def _once_each(evidence: Evidence) -> Iterator[str]:
 
 
 def _deletions(evidence: Evidence, history: History) -> Iterator[str]:
-    """Only an unlink that was not soon refilled deletes a file at its name, or tries to."""
+    """Only a save that did not soon refill the name deletes a file there, or tries to."""
     for deletion in history.versions if history.path in layout.COMMON else []:
         if deletion.kind not in ("deleted", "side") or deletion.content or deletion.error:
             continue
@@ -200,6 +200,7 @@ def _deletions(evidence: Evidence, history: History) -> Iterator[str]:
                 continue
             explained |= may_have_vacated(save) and (
                 save.arguments["style"] == "unlink"
+                or _left_a_copy(evidence, save)
                 or _brought_back(evidence, history, deletion, save)
                 or _backup_met_a_save(evidence, history, deletion, save)
             )
@@ -209,6 +210,17 @@ def _deletions(evidence: Evidence, history: History) -> Iterator[str]:
                 explained = False
         if not explained:
             yield f"{deletion} is a deletion that its author did not make"
+
+
+def _left_a_copy(evidence: Evidence, slow: Call) -> bool:
+    """A rename to a backup is a deletion and a copy. A lost disk may have sent only the first."""
+    backup = str(files.backup_of(Path(slow.path), slow.id))
+    firsts = [each.versions[0] for each in evidence.all_histories if each.path == backup]
+    is_lost = slow.disk < evidence.last_disk(slow.machine)
+    return slow.arguments["style"] in files.BACKUP_STYLES and (
+        any(first.content and first.machine == slow.machine for first in firsts)
+        or (is_lost and not firsts)
+    )
 
 
 def _brought_back(evidence: Evidence, history: History, deletion: Version, slow: Call) -> bool:

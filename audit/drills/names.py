@@ -8,7 +8,7 @@ from functools import partial
 from pathlib import Path
 
 from command import report, rushes
-from drills.kit import HUB, KNOWN, LONG, MIB, A, B, Drill, conflicts, drill, names, texts
+from drills.kit import HUB, LONG, MIB, A, B, Drill, conflicts, drill, names, texts
 
 ODD = ["a\nb", "-rf", "\x1b[2Jclear", "bell\a", "\u202etxt.exe", "x" * 255, "\U0001f3ac" * 63]
 NOT_PLAIN = ["\x1b", "\a", "\u202e", "a\nb"]
@@ -48,7 +48,7 @@ def odd_names_stay_plain(d: Drill) -> None:
         d.expect(ascii(words[:2]), found.copy, [])
 
 
-@drill(offices="soho=2", part=KNOWN)
+@drill(offices="soho=2", part=LONG)
 def odd_names_stay_plain_in_logs(d: Drill) -> None:
     odd_names_stay_plain(d)
     for node in (HUB, A, B):
@@ -162,6 +162,6 @@ def refusals_give_their_errno(d: Drill) -> None:
     _expect_reasons(d, [d.b / name for name in ("contested", "reserved/f", "reserved/new")])
 
 
-@drill(offices="soho=2", part=KNOWN)
+@drill(offices="soho=2", part=LONG)
 def every_refusal_has_a_reason(d: Drill) -> None:
     _expect_reasons(d, _refuse(d))

@@ -10,7 +10,7 @@ from pathlib import Path
 
 import files
 from command import report, rushes
-from drills.kit import HUB, KNOWN, LONG, STORE, A, B, C, Drill, conflicts, drill, history, texts
+from drills.kit import HUB, LONG, STORE, A, B, C, Drill, conflicts, drill, history, texts
 
 CRASHES = 5
 
@@ -176,7 +176,7 @@ def a_player_waits_offline(d: Drill) -> None:
         d.expect("the player's exit", player.wait, 0)
 
 
-@drill(offices="soho=2", part=KNOWN)
+@drill(offices="soho=2")
 def a_refill_outlasts_a_restart(d: Drill) -> None:
     (d.a / "f").write_text("a1")
     d.sync()
@@ -192,7 +192,7 @@ def a_refill_outlasts_a_restart(d: Drill) -> None:
     d.expect("the refill", partial((d.a / "f").write_text, "a2"), len("a2"))
 
 
-@drill(part=KNOWN)
+@drill()
 def a_conflict_stays_at_its_name(d: Drill) -> None:
     """An outdated save arrives just after a slow save has renamed the file to its backup."""
     (d.a / "f").write_text("a1")

@@ -142,11 +142,11 @@ def wrong_clocks_keep_a_term(d: Drill) -> None:
     _a_term_is_kept(d, clocks, restarts=["hub-3", "hub-2"] * 2)
 
 
-@drill(offices="soho=2", part=KNOWN, launched=True)
+@drill(offices="soho=2", part=LONG, launched=True)
 def a_lone_replica_runs_ahead(d: Drill) -> None:
     _a_term_is_kept(d, {HUB: "+1d"}, restarts=[])
 
 
-@drill(offices="soho=2", part=KNOWN, launched=True)
+@drill(offices="soho=2", part=LONG, launched=True)
 def a_lone_replica_falls_behind(d: Drill) -> None:
     _a_term_is_kept(d, {HUB: "-1d"}, restarts=[])
