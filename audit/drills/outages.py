@@ -10,9 +10,13 @@ from pathlib import Path
 
 import files
 from command import report, rushes
-from drills.kit import HUB, LONG, STORE, A, B, C, Drill, conflicts, drill, history, texts
+from drills.kit import HUB, LONG, MIB, STORE, A, B, C, Drill, conflicts, drill, history, texts
 
 CRASHES = 5
+
+
+def _size_read(path: Path) -> int:
+    return len(path.read_bytes())
 
 
 def _await_news(d: Drill) -> None:
@@ -170,7 +174,7 @@ def a_player_waits_offline(d: Drill) -> None:
         d.soon("online", lambda: report("status", d.a)["online"], False)
         time.sleep(3)
         started_s = time.monotonic()
-        d.expect("the frame", lambda: len((d.a / at.read_text()).read_bytes()), "EIO")
+        d.expect("the frame", lambda: _size_read(d.a / at.read_text()), "EIO")
         d.expect("at once", lambda: time.monotonic() - started_s < 10, True)
         d.lab("heal", A)
         d.expect("the player's exit", player.wait, 0)
@@ -208,3 +212,31 @@ def a_conflict_stays_at_its_name(d: Drill) -> None:
     (d.a / "f").write_text("a2")
     d.sync()
     d.expect("conflicts", partial(conflicts, d.a), ["f"])
+
+
+@drill(offices="soho=1,leith=1", part=LONG)
+def a_read_waits_for_a_store_and_no_longer(d: Drill) -> None:
+    for name in ("first", "second"):
+        (d.c / name).write_bytes(os.urandom(3 * MIB))
+    d.sync()
+    d.lab("kill", STORE)
+    for name, least_s, most_s in (("first", 28, 40), ("second", 0, 5)):
+        started_s = time.monotonic()
+        d.expect(name, partial(_size_read, d.a / name), "EIO")
+        waited_s = time.monotonic() - started_s
+        d.expect(f"after {waited_s:.1f} s", partial(bool, least_s <= waited_s < most_s), True)
+    d.lab("start", STORE)
+    d.soon("once it is back", partial(_size_read, d.a / "first"), 3 * MIB)
+
+
+@drill(offices="soho=2", part=LONG)
+def spellings_meet_offline(d: Drill) -> None:
+    for top in (d.a, d.b):
+        texts(top)
+    d.lab("stop", HUB)
+    for top, text, spellings in ((d.a, "a1", "Shot caf\u00e9"), (d.b, "b1", "shot cafe\u0301")):
+        for name in spellings.split():
+            (top / name).write_text(text)
+    _return_in_turn(d, A, B)
+    for name in ("Shot", "caf\u00e9"):
+        d.expect(name, partial(history, d.b / name), ["saved a1", "side b1"])
