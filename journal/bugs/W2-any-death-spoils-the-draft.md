@@ -25,5 +25,5 @@ parent comes to rest: only one that ends, or sits in dash's `wait`, had a job (`
 `w2_sigterm_cuts_short_a_subshell_and_…`, fails on 68450a8.
 
 **Cost.** bash waits for a job as it does for a command. So if a bash script in the background stops the job that wrote last, waits for
-it and writes no more, its output is kept as unfinished and its user is told. Counting the shell's wake-ups, or comparing standard inputs,
+it and writes no more, its output is kept as unfinished and its user is told (`known_bug_w2_*`). Counting the shell's wake-ups, or comparing standard inputs,
 would take a pipeline or `< /dev/null` for a job, and publish its half.

@@ -22,6 +22,6 @@ with `statx`, and an ancestor's open counts only if it was inherited. A `close` 
 that process writes again or is killed with the file open. The three tests `cut_short::closes::w4_*` fail on 68450a8.
 
 **Left in doubt.** A process with two opens at one offset, or one that the mount may not inspect. A crash, a `sync` or another
-writer's open before its next write sends that save. Not saving would break the promise of every true `close` that it makes.
+writer's open before its next write sends that save (`known_bug_w4_*`). Not saving would break the promise of every true `close` that it makes.
 
 **Cost.** The `close` of a replacement takes three calls for each descriptor that its process has.

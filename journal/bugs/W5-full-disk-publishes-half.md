@@ -10,6 +10,7 @@ author is told.
 
 **Test.** `cut_short::w5_*`.
 
+A refused `ftruncate` left the file empty for everyone. It now counts as a gap too (`cut_short::closes::w5_*`).
 A write that failed while bytes were being set aside for another writer was not noted as refused. That was found by reading, and has no test.
 
 **Cost.** `close` still succeeds, as S8 asks; `fsync` fails with EIO. A refused `fallocate` does not count, as

@@ -11,4 +11,6 @@ save is removed, and the draft is renamed as a new file is: it is saved at its n
 
 **Test.** `writers::w6_*`, with writes before and after the rename.
 
+The target was still emptied if another program had opened the scratch file, and not yet written. A writer that asked for it empty now counts too.
+
 **Cost.** A file that is patched in place and renamed before it is closed still makes two versions, both whole.

@@ -261,7 +261,7 @@ impl Drive {
         let is_filling = handles.any(|it| match source.has_content() {
             true => replaces && it.unsaved.is_replacing,
             false if it.unsaved.is_written => true,
-            false => replaces && it.is_open_in(&family(caller)),
+            false => replaces && (it.is_filling || it.is_open_in(&family(caller))),
         });
         let is_current = source.saved.is_some() && live.grown_from == source.version();
         (is_filling && is_current && !source.is_local && live.tickets == 0).then_some(id)
@@ -272,7 +272,7 @@ impl Drive {
         for handle in self.drafts.all[&id].live.handles.clone() {
             let Some(it) = self.drafts.handles.get_mut(&handle) else { continue };
             it.unread = None;
-            if it.is_open_in(&family(caller)) {
+            if it.is_filling || it.is_open_in(&family(caller)) {
                 self.note_change(now, handle);
             }
         }

@@ -28,13 +28,13 @@ impl Volume {
             threads.iter().map(|&(_, process)| process).rfind(|process| process.pid == closer.pid);
         let process = known.unwrap_or(ProcessId { pid: closer.pid, started: 0 });
         let is_opener = process == writer.opener.process;
-        let ending = match known {
-            Some(_) if !is_opener => self.ending_of_child(closer).await,
-            _ => closer.ending,
-        };
-        let mut flush = Flush { process, ending, hold: Hold::Unknown };
         // A process that only inherited the descriptor has no say in the save.
         let has_say = known.is_some() || writer.scripts.lock().contains(&closer.pid);
+        let ending = match has_say && !is_opener {
+            true => self.ending_of_child(closer).await,
+            false => closer.ending,
+        };
+        let mut flush = Flush { process, ending, hold: Hold::Unknown };
         let file = self.open_file(handle, writer.access);
         let Some(file) = file.filter(|_| has_say && ending == Ending::None) else {
             return flush;

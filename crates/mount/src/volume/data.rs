@@ -99,10 +99,13 @@ impl Volume {
         match size {
             0 => self.empty(writer, |drive, now| drive.truncated(now, writer.id, by, 0)).await,
             _ => {
-                if size < writer.draft.bytes.len() {
+                let len = writer.draft.bytes.len();
+                if size < len {
                     self.save_others(&handle).await?;
                 }
+                // Room that was refused is a gap, as a refused write is.
                 self.resize(writer, by, size)
+                    .inspect_err(|_| self.note_write(Some(sender), writer, len..size, None))
             }
         }
     }

@@ -238,6 +238,19 @@ fn w6_a_file_that_is_renamed_before_it_is_closed_is_one_version() {
 }
 
 #[test]
+fn w6_a_scratch_file_that_another_program_is_about_to_fill_is_no_empty_version() {
+    let (studio, a) = alone_with_file();
+    a.write("p/scratch", "");
+    let mut job = studio.program();
+    let file = job.open(a.path("p/scratch"), O_WRONLY | O_TRUNC).unwrap();
+    a.shell("mv p/scratch p/f");
+    a.sync();
+    job.write(file, "new").unwrap();
+    job.close(file).unwrap();
+    assert_story(&a, "p/f", &["old", "new"]);
+}
+
+#[test]
 fn w7_the_next_open_sees_what_was_stored_through_a_mapping() {
     const LENGTH: usize = 8 * MIB as usize;
     let (studio, a) = alone_with_file();

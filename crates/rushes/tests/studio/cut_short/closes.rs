@@ -112,3 +112,33 @@ fn w8_a_sync_before_a_jobs_first_write_sends_no_empty_version() {
         assert_story(&a, "p/f", expected);
     }
 }
+
+#[test]
+fn w5_a_replacement_whose_size_is_refused_leaves_the_last_save() {
+    let (_studio, a) = alone_with_file();
+    let file = File::create(a.path("p/f")).unwrap();
+    assert_eq!(errno(file.set_len(1 << 44)), libc::EFBIG);
+    drop(file);
+    a.wait_for_status("open_files", 0);
+    assert_story(&a, "p/f", &["old"]);
+}
+
+#[test]
+#[should_panic(expected = "half became the version")]
+fn known_bug_w4_a_sync_straight_after_a_doubtful_close_sends_no_half() {
+    let (_studio, a) = alone_with_file();
+    let opens = "other, file = os.open(path, os.O_WRONLY), os.open(path, os.O_WRONLY | os.O_TRUNC)";
+    let half = "os.write(file, b'half'); os.lseek(other, 4, 0); os.close(os.dup(file))";
+    python(&a, &format!("{opens}; {half}; {}; {DIE}", send()));
+    a.sync();
+    assert_eq!(a.text("p/f"), "old", "half became the version");
+}
+
+#[test]
+#[should_panic(expected = "its output is unfinished")]
+fn known_bug_w2_a_bash_script_in_the_background_can_stop_its_job_and_wait_for_it() {
+    let (_studio, a) = alone_with_file();
+    a.shell("trap '' INT QUIT; { printf head; sh -c 'printf job; kill $$' & wait; } > p/f");
+    a.sync();
+    assert_eq!(a.text("p/f"), "headjob", "its output is unfinished");
+}
