@@ -21,5 +21,5 @@ One record is undecided: a closed save is in no history, and its write had raced
 Not checked: the console's health, wrong clocks, TLS on the wire, scale and real power cuts.
 
 Of the 207 scripts that showed the bugs, 199 passed at `a885d57`, and A19's has passed since. Those of O31, W18, A13 and T28 show open bugs.
-O27's needs a build of 8cbe9d0, and was not run. H12's needs a reservation to be lost that now returns, and T8's set-up waits for a project
+O27's, which needs a build of 8cbe9d0, has passed since. H12's needs a reservation to be lost that now returns, and T8's set-up waits for a project
 with queued saves to vanish, which it no longer does. Variants of those two pass.

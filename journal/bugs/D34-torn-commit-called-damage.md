@@ -1,7 +1,7 @@
 # D34: a power cut was reported as damage
 
 **Seen.** A last commit that was only partly written raised `set-aside/`. `status` warned of lost saves, and `export-queue` failed,
-though nothing that had been acknowledged was lost.
+though nothing that had been acknowledged was lost. A plain SIGKILL of a busy mount did it too: 3 times in 123, against none in 142 since.
 
 **Cause.** Nothing told a torn commit from one that the disk had damaged afterwards.
 
@@ -15,4 +15,4 @@ damage just after a power cut pass in silence.
 **Test.** `a_commit_that_a_power_cut_tore_*` tries every set of written sectors, and `damage_to_the_last_commit_*` every offset, in the
 journal's `damage_tests`.
 
-**Cost.** The log is written twice, with one more sync for each 256 KiB and for each generation. A commit that 87b3e4c tore is still set aside.
+**Cost.** The log is written twice, with one more sync for each 256 KiB and for each generation. That was not timed on a quiet machine. A commit that 87b3e4c tore is still set aside.

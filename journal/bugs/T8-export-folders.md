@@ -8,6 +8,7 @@ same paths.
 **Fix.** Such a path comes from the folder path that a save recorded when it was queued. With none, it starts at `unknown folder
 ID`, so two folders never merge.
 
-**Test.** `queue_faults::saves_keep_their_paths_*`.
+**Test.** `queue_faults::saves_keep_their_paths_*`, which fails on 87b3e4c. It asks for the same export as the first script, and for the path in
+`status`. That script waits for the whole project to vanish, which it no longer does while saves are queued in it.
 
 **Cost.** None.
