@@ -150,16 +150,18 @@ async fn existed(context: &Context<'_>, file: FileId, at: Time) -> anyhow::Resul
 /// A deleted folder comes back with what was deleted along with it.
 async fn undelete(context: &Context<'_>) -> anyhow::Result<Vec<RestoreStep>> {
     ensure!(!context.path.0.is_empty(), WHOLE_DRIVE);
-    let (deleted, live): (Vec<_>, Vec<_>) =
-        context.occupants().await?.into_iter().partition(|it| it.deleted.is_some());
-    // A folder whose name another has taken stays in the trash, and only gives that one its files.
-    let has_twin =
-        |it: &Located| it.entry.is_folder() && live.iter().any(|it| it.entry.is_folder());
     let mut is_in_trash = false;
-    for located in deleted {
-        let (stays, all) = (has_twin(&located), deleted_with(context, located).await?);
-        if !stays || all.len() > 1 {
-            return Ok(all.into_iter().map(|it| step(it.clone(), it.entry.version)).collect());
+    for located in context.occupants().await?.into_iter().filter(|it| it.deleted.is_some()) {
+        let mut steps = Vec::new();
+        for it in deleted_with(context, located).await? {
+            // A folder whose name another has taken stays in the trash, and only gives that one its files.
+            let has_twin = it.entry.is_folder()
+                && context.stat(&it.path).await?.is_some_and(|(live, _)| live.is_folder());
+            let version = it.entry.version;
+            steps.extend((!has_twin).then(|| step(it, version)));
+        }
+        if !steps.is_empty() {
+            return Ok(steps);
         }
         is_in_trash = true;
     }

@@ -60,15 +60,15 @@ fn t6_a_folder_does_not_hide_the_file_that_had_its_name() {
 fn a_folder_that_was_made_again_gets_each_earlier_ones_files_and_then_no_more() {
     let (_studio, a, _b) = Studio::pair();
     for name in ["older", "newer"] {
-        a.write(format!("p/shots/{name}"), name);
+        a.write(format!("p/shots/010/{name}"), name);
         a.sync();
         a.shell("rm -r p/shots");
         a.sync();
     }
-    a.shell("mkdir p/shots");
+    a.shell("mkdir -p p/shots/010");
     for back in [&["newer"][..], &["newer", "older"]] {
         a.rushes(&["restore", "p/shots"]);
-        assert_eq!(names_in(a.path("p/shots")), back);
+        assert_eq!(names_in(a.path("p/shots/010")), back);
     }
     assert!(a.rushes_fails(&["restore", "p/shots"]).contains("nothing left"));
 }
