@@ -10,6 +10,7 @@
 | 100084994 | The peeked version came back as a side, and was chosen |
 | 100120366 | The appender inherited its user's short read, so its own peek counted as a load |
 | 100060176 | One program's move to an emptied name was a fresh start for every program |
+| 100607158 | The program had moved the file to a name that it found empty, and that miss passed for a load |
 
 **Cause.** The guard let a save through whenever it expected a conflict anyway: if its base was not what the name showed, or led
 back to the version that was known. Queued moves and resolves made such bases current.

@@ -508,10 +508,16 @@ impl Drive {
             }
         };
         let owners = self.owners(&writer);
-        self.bases.update(&place.spot(), &[writer.process], |memory| {
-            for owner in owners {
+        self.bases.update(&place.spot(), &family(&writer), |memory| {
+            // A miss has become a base if the file was moved there, and the save will move that on.
+            let ancestors = writer.ancestors.iter().map(|it| Owner::Process(*it));
+            let has_missed =
+                |it: &Owner| memory.of(*it, now).is_some_and(|it| it.origin == Origin::Missing);
+            for owner in Vec::from_iter(owners.chain(ancestors.filter(has_missed))) {
                 let has_loaded = memory.of(owner, now).is_some_and(|it| {
-                    it.extent == Extent::Most && it.base.version() == Some(version)
+                    it.origin != Origin::Missing
+                        && it.extent == Extent::Most
+                        && it.base.version() == Some(version)
                 });
                 if !has_loaded && !behind.is_local {
                     // How little another had read does not make its own peek a load.

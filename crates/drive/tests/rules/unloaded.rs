@@ -234,3 +234,19 @@ fn o41_a_reader_of_a_backup_that_is_left_out_falls_behind_what_has_its_name() {
     a.sync();
     assert_eq!(hub.history("p/x.tmp"), ["bob"]);
 }
+
+#[test]
+fn o40_moving_a_colleagues_file_to_a_name_is_no_load_of_it() {
+    for is_child in [true, false] {
+        let ((hub, mut a, mut b), editor) = (pair(), process());
+        b.write(&process(), "p/g", "bob");
+        sync(&mut b, &mut a);
+        a.rename(&editor, "p/g", "p/f").unwrap();
+        a.rename(&editor, "p/f", "p/h").unwrap();
+        a.rename(&editor, "p/h", "p/f").unwrap();
+        let appender = if is_child { child_of(&editor, process()) } else { editor.clone() };
+        append(&mut a, &appender, "p/f", "+note");
+        a.write(&editor, "p/f", "ann");
+        assert_kept(&hub, &mut a, "bob+note");
+    }
+}
