@@ -12,6 +12,8 @@ One that the hub lacks proves the loss, and the hub begins a recovery (`NoteLoss
 
 **Tests.** `restored_faults::reservations::h32_*`, `backup::returning::h32_*`, `hub_faults::recovering::the_only_replicas_disk_went_back_and_nobody_knew`.
 
-**Left.** A loss of less than one pulse (0.4 s), or ten seconds if every machine has also restarted, goes unproved. Changes and reservations still return, but a returning reservation can hold a returning save.
+A loss of less than one pulse went unproved, and failed the second test once. Each grant of a reservation now sends a pulse at once.
+
+**Left.** Machines save a milestone every ten seconds, so a shorter loss goes unproved if all of them have restarted too. Changes and reservations still return, but a returning reservation can hold a returning save until it is released.
 
 **Costs.** Reservation numbers have 16 digits. Every node writes its roster up to once in ten seconds while the hub commits.

@@ -140,6 +140,16 @@ impl Service {
                 for (deed, outcome) in deeds.into_iter().zip(&mut outcomes) {
                     self.seals.seal_outcome(deed, outcome);
                 }
+                // A grant is soon built on, so machines get the milestone that proves it at once.
+                let is_grant = |it: &ledger::Outcome| {
+                    matches!(
+                        it,
+                        ledger::Outcome::Decided { verdict: ledger::Verdict::Reserved(_), .. }
+                    )
+                };
+                if outcomes.iter().any(is_grant) {
+                    self.directory.ring();
+                }
                 Ok(Response::Outcomes { position, outcomes })
             }
             (_, other) => unreachable!("submissions were answered with {other:?}"),

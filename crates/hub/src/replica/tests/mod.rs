@@ -283,3 +283,19 @@ async fn l7_an_idle_hub_ends_a_reservation_on_time_across_a_change_of_leader() {
         .await;
     assert!(asked.elapsed() >= term - Duration::from_millis(50));
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_leader_that_dies_just_after_a_replacement_is_succeeded() {
+    let mut hub = Hub::of(3).await;
+    hub.kill(0).await;
+    hub.leader().await;
+    hub.join(Some(0)).await;
+    let leader = hub.leader().await;
+    eventually("the replacement to vote", async || {
+        let status = hub.replica(leader).status();
+        (status.voters == ["hub-2", "hub-3", "hub-4"] && status.learners.is_empty()).then_some(())
+    })
+    .await;
+    hub.kill(leader).await;
+    hub.leader().await;
+}
