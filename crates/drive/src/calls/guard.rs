@@ -295,9 +295,11 @@ impl Drive {
             return (None, false);
         };
         let Some(behind) = behind else {
-            // What it knew in a former folder says nothing of what has been missed in this one.
+            // What it knew in a former folder, or of another version, hides nothing that was missed.
+            let is_other = replaced.is_some()
+                || record.is_some_and(|it| it.base.version() != Some(seen.version));
             let users = self.bases.get(&seen.at.spot(), &[]).behind_of(Owner::User(caller.uid));
-            let missed = users.filter(|it| replaced.is_some() && it.base() != seen.version);
+            let missed = users.filter(|it| is_other && it.base() != seen.version);
             return (missed.map(|it| it.base()), false);
         };
         let is_lock = self.settings.is_lock(&seen.at.name);
@@ -509,11 +511,11 @@ impl Drive {
         };
         let owners = self.owners(&writer);
         self.bases.update(&place.spot(), &family(&writer), |memory| {
-            // A miss has become a base if the file was moved there, and the save will move that on.
+            // The save will move the bases of its ancestors too.
             let ancestors = writer.ancestors.iter().map(|it| Owner::Process(*it));
-            let has_missed =
-                |it: &Owner| memory.of(*it, now).is_some_and(|it| it.origin == Origin::Missing);
-            for owner in Vec::from_iter(owners.chain(ancestors.filter(has_missed))) {
+            let ancestors = ancestors.filter(|it| memory.of(*it, now).is_some());
+            for owner in Vec::from_iter(owners.chain(ancestors)) {
+                // A miss becomes a base when a file is moved to its name.
                 let has_loaded = memory.of(owner, now).is_some_and(|it| {
                     it.origin != Origin::Missing
                         && it.extent == Extent::Most

@@ -96,3 +96,17 @@ fn o38_a_slow_save_is_over_once_its_new_file_is_renamed_away() {
     assert_eq!(hub.conflicts(), ["/p/f"]);
     assert_eq!(a.open_empty(&editor, "p/f").map(drop), Err(Errno::Busy));
 }
+
+#[test]
+fn o37_a_rewrite_that_passes_over_a_missed_version_tells_its_author() {
+    let ((_hub, mut a, mut b), editor) = (behind_at("p/g", &process()), process());
+    a.write(&process(), "p/f", "v1");
+    a.sync();
+    a.read(&editor, "p/f");
+    let opened = a.open_empty(&editor, "p/f").unwrap();
+    a.put(&opened, "half");
+    a.rename(&editor, "p/f", "p/g").unwrap();
+    a.rename(&editor, "p/g", "p/f").unwrap();
+    sync(&mut a, &mut b);
+    assert!(b.was_told("deleted"), "{:?}", b.status().notices);
+}

@@ -250,3 +250,16 @@ fn o40_moving_a_colleagues_file_to_a_name_is_no_load_of_it() {
         assert_kept(&hub, &mut a, "bob+note");
     }
 }
+
+#[test]
+fn o40_a_childs_append_gives_no_base_to_a_parent_that_had_not_loaded_the_file() {
+    let ((hub, mut a, mut b), editor) = (pair_with_file(), process());
+    b.write(&process(), "p/g", "bob");
+    b.unlink("p/f").unwrap();
+    a.read(&editor, "p/f");
+    sync(&mut b, &mut a);
+    a.rename(&process(), "p/g", "p/f").unwrap();
+    append(&mut a, &child_of(&editor, process()), "p/f", "+note");
+    a.write(&editor, "p/f", "ann");
+    assert_kept(&hub, &mut a, "bob+note");
+}
