@@ -64,7 +64,9 @@ def restore(lab: Lab) -> Strike:
     """Every replica is lost, and a backup is restored."""
     hubs, key = lab.named("hub"), lab.folder / "recovery-key"
     key.write_text(lab.on(hubs[0], "hub", "recovery-key"))
-    number = lab.on(hubs[0], "hub", "backup").split()[2]
+    answers: list[str] = []
+    eventually(lambda: answers.append(lab.on(hubs[0], "hub", "backup")))
+    number = answers[0].split()[2]
 
     def strike() -> None:
         lab.lab("wipe", *hubs)

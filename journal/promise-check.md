@@ -1,25 +1,60 @@
-# The promises, checked after the first fixes
+# The promises, checked from outside
 
-A checker that was written apart from the code ran studios under load and faults, each node its own process, and held the record of
-every call to the 109 promises of 87b3e4c. There were twelve runs at `a885d57` and one at `dd24090`, on fresh seeds, with wiped
-workstations, a wiped or rolled-back replica, `hub restore` and `hub override --alone`. The check was not clean.
+A checker that was written apart from the code runs a studio under load and faults for a minute, each node its own process, and holds the
+record of every call to the 109 promises of 87b3e4c. Each seed adds one disaster. The latest check is not quite clean: see [what is left](#what-is-left).
 
-| Broken | Now |
+## Runs
+
+| Commit | Seeds | Broken |
+|---|---|---|
+| `68450a8` | 7100 to 7106 | P34 in all seven, and P21 once |
+| `e88b2ba`, `68020f4`, `9fcfbda` | 7107 to 7116 | P34 in nine of ten. P2 and P6 once, by two writers at once |
+| `90648be`, `649a01d` | 7117 to 7120 | None |
+| `17cd49e` | 7121, 7122 | P34 once, by a race |
+
+The first two rows each have every disaster: two workstations destroyed, a replica wiped or put back, `hub restore` and `hub override --alone`.
+So do the last two together. The checker's 39 scripted cases held at `68450a8` and `90648be`. No run overwrote a colleague's save, lost one to
+a fault, or left a queue stuck.
+
+The checker also flagged four things that were traced, and are not counted as bugs:
+
+| Flag | Seeds | Why not |
+|---|---|---|
+| P52 | 7101, 7107, 7109, 7111, 7121 | A new frame failed at once after 2 s offline. P49 requires that (D19) |
+| P100 | 7100 | A save went with its open file to a backup's name, as on a local disk. The checker looked for it at the old name |
+| P4 | 7101 | A rename over a file is a save there, and its bytes had been there before |
+| P39 | 7121 | The reader had the file open to write, and so shared another program's draft |
+
+## What it found
+
+Promises that the checker does not reach became [drills](../audit/README.md).
+
+| Promise | Broken by | Now |
+|---|---|---|
+| P34 | A slow save's rename took the history to the backup's name, and an outdated save followed it there (O28) | Fixed: `a_conflict_stays_at_its_name` |
+| P21 | A refill was refused if the mount had restarted since the unlink (O26) | Fixed: `a_refill_outlasts_a_restart` |
+| P2 | One writer's closed save had been overwritten in the shared draft (W30) | Fixed for a writer in place. One that empties the file, and is overwritten before its close, gets no version of its own |
+| P67 | A lone replica's clock, ahead or behind, moved a reservation's end (H22) | Fixed: `a_lone_replica_runs_ahead`, `a_lone_replica_falls_behind` |
+| P82 | A removal within a second of another replica's death was not refused, and stopped the hub | Fixed: `a_removal_follows_a_loss_at_once` |
+| P79 | `status` had no reason for EEXIST, EPERM, EFBIG, EOPNOTSUPP or a change to a side | Fixed: `every_refusal_has_a_reason` |
+| P76 | A right-to-left override in a name reached the log raw | Fixed: `odd_names_stay_plain_in_logs` |
+| P100 | `sync` succeeded after a damaged save (T11) | Fixed: `sync_fails_for_a_damaged_save` |
+
+## What is left
+
+| Promise | What happens |
 |---|---|
-| Silent overwrites after `posix_fadvise`, or a peek and a nearly whole rewrite | Fixed (O5), and confirmed at `dd24090` |
-| Half a file saved after SIGTERM | Fixed for a foreground script (W2), and confirmed |
-| A patch to a rejected side committed over a colleague's version | Fixed (O36) |
-| Queues stuck after a restore, in two of four runs; a folder still hidden nine minutes later | Fixed (H5, H14). One later run drained, which is weak evidence |
-| Reads went back when a new resolve came before a lost one | Fixed for a workstation that saw the lost changes (H33) |
-| A conflict at a slow save's backup | Fixed since (O28) |
-| A moved folder nowhere offline; a slow refill with no conflict; `sync` with a damaged save | Fixed since (V11, O34, T11) |
+| P34 | Once, at seed 7121, a conflict opened at `f~`. One program closed a file in the millisecond in which another, having renamed it to that backup, deleted it. Nothing was lost. The same calls in turn do not show it |
+| P108 | Changes of mode, time and attributes are not in `admin audit`. `attributes_are_logged` fails |
+| P95 | At `e88b2ba` the console served one more page just after a revocation had returned. The drill waits for the sign-out |
+| P3, P29, P40, P52, P85 | The manual still promises less: a program that loads and discards, a late save to a replaced folder, a name empty for 2 s, a new frame offline, and rights and warm orders after a restore |
 
-Three more runs at `83f9752` (restore, override, wipes) lost no save, overwrote nothing and left no queue stuck. Each showed O28, and one a
-slow save that was refused half way (O26). O36's case passed, and so did 128 of the 129 scripts of rank 1; the other is T8's.
+The README's known issues break others. Not checked: real power cuts, more than nine workstations, S3, and requests forged by a member.
 
-One record is undecided: a closed save is in no history, and its write had raced another program's truncation within a millisecond.
-Not checked: the console's health, wrong clocks, TLS on the wire, scale and real power cuts.
+## The audit
 
-Of the 207 scripts that showed the bugs, 199 passed at `a885d57`, and A19's has passed since. Those of O31, W18, A13 and T28 show open bugs.
-O27's, which needs a build of 8cbe9d0, has passed since. H12's needs a reservation to be lost that now returns, and T8's set-up waits for a project
-with queued saves to vanish, which it no longer does. Variants of those two pass.
+It had passed 87b3e4c, where thirty promises were broken. It now fails that release in thirteen new scripted cases, twelve drills, and
+the `sharing` part. The drills named above failed on their bugs. For the rest, only their common check has been seen to fail, on a doctored record.
+
+Two of its expectations changed when a slow save's backup became a copy. The rename may now delete at the file's name, but only beside
+its author's copy. And `a_late_save_follows_a_slow_one` finds the history still at the name.

@@ -12,7 +12,7 @@ from pathlib import Path
 
 from command import report, rushes
 from disasters import await_whole_hub, where
-from drills.kit import HUB, KNOWN, LONG, STORE, A, B, Drill, drill, texts
+from drills.kit import HUB, LONG, STORE, A, B, Drill, drill, texts
 
 BACKUP_WITHIN_S = 60
 TERM_S = 30
@@ -74,7 +74,7 @@ def replicas_change_while_it_serves(d: Drill) -> None:
         d.expect("after the refusal", voters, ["hub-1", "hub-2", "hub-4"])
 
 
-@drill(hubs=3, offices="soho=1", part=KNOWN)
+@drill(hubs=3, offices="soho=1", part=LONG)
 def a_removal_follows_a_loss_at_once(d: Drill) -> None:
     d.lab("kill", "hub-3")
     d.refused("admin", "revoke", "hub-2", node=HUB)
