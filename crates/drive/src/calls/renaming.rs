@@ -194,6 +194,10 @@ impl Drive {
                 true => self.note_placed(caller, &to.spot(), Some(placed)),
                 false => self.note_save(now, caller, &arrived, purpose),
             }
+            // A backup is nobody's work, so another user's may replace it without a word.
+            if is_backup {
+                self.bases.update(&to.spot(), &[], |memory| memory.saved_by = None);
+            }
             if basis.buries_since.is_some() {
                 self.start_afresh(caller, &to.spot());
             }

@@ -139,3 +139,17 @@ fn o17_a_folder_that_is_copied_back_conflicts_with_another_users_save() {
     a.sync();
     assert_eq!(hub.conflicts(), ["/p/cut/f"]);
 }
+
+#[test]
+fn o17_users_who_take_turns_are_told_nothing_of_each_others_backups() {
+    let (_hub, mut a, _b) = pair_with_file();
+    for uid in [1, 2, 1, 2] {
+        let editor = Caller { uid, ..process() };
+        a.read(&editor, "p/f");
+        a.write(&editor, "p/f@", "new");
+        a.rename(&editor, "p/f", "p/f1").unwrap();
+        a.rename(&editor, "p/f@", "p/f").unwrap();
+        a.sync();
+    }
+    assert_eq!(a.status().notices, []);
+}
