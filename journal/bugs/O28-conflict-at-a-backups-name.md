@@ -17,5 +17,9 @@ now expect them to stay. One that is about a real move uses another name.
 
 **Tried.** Keeping the move, and excusing what it carried, case by case. Three cases were left after two attempts, and the history still went.
 
+**Left.** Seen once since, under load, and not traced. One program had the file open and had written in place, while another on the same
+workstation saved as vim does. The first one's `close` and the removal of `f~` came within a millisecond, and `f~` ended in a conflict between that
+save and the deletion. Nothing was lost. Making the calls one after another does not show it.
+
 **Cost.** A program that has read a file and renames it to `.bak` for good leaves its history in the trash, and a colleague's edit then conflicts
 instead of following. `mv f f.bak` is still a move. A slow rename onto someone's real work at such a name is a conflict, as it must be.
