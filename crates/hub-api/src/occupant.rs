@@ -33,7 +33,8 @@ impl Occupant {
         let mut cards = Vec::from_iter(cards.filter_map(|it| fixed_address(&it.path())));
         cards.sort();
         let mut parts = cards.iter().map(digest);
-        Self { run, home: Home { folder, hardware: std::array::from_fn(|_| parts.next()) } }
+        let board = read("sys/class/dmi/id/product_uuid").as_ref().map(digest);
+        Self { run, home: Home { folder, hardware: std::array::from_fn(|_| parts.next()), board } }
     }
 }
 
@@ -88,5 +89,17 @@ mod tests {
         assert!(!home.is_same(&home_with(&[("pci0", "dd", "0\n"), ("usb1", "cc", "0\n")])));
         assert!(home.is_same(&home_with(&[("pci0", "aa", "0\n"), ("pci1", "ee", "0\n")])));
         assert!(home.is_same(&home_with(&[("pci1", "ff", "3\n"), ("usb1", "gg", "0\n")])));
+    }
+
+    #[test]
+    fn a19_one_container_image_has_another_home_on_each_host() {
+        let [one, other] = ["one", "other"].map(|id| {
+            let root = tempfile::tempdir().unwrap();
+            let board = root.path().join("sys/class/dmi/id");
+            fs::create_dir_all(&board).unwrap();
+            fs::write(board.join("product_uuid"), id).unwrap();
+            Occupant::under(root.path(), Path::new("/data")).home
+        });
+        assert!(!one.is_same(&other) && one.is_same(&home_with(&[])));
     }
 }

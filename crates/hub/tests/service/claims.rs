@@ -86,3 +86,38 @@ async fn a_stores_key_revokes_nobody() {
     let reply = unpack(reply.unwrap());
     assert!(matches!(&reply, Ok(Response::Revocations(all)) if all.is_empty()), "{reply:?}");
 }
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "another change has its seal")]
+async fn known_bug_a21_a_seal_is_good_only_for_the_change_that_it_was_given_for() {
+    let mut rig = Rig::start(1).await;
+    let (_, ana) = rig.workstation("ana", true).await;
+    let film = make_project(&ana, "film").await;
+    let (state, copy) = (rig.enrolments[0].folder.join("replica"), tempfile::tempdir().unwrap());
+    let copy_files = |from: &std::path::Path, to: &std::path::Path| {
+        let copying = std::process::Command::new("cp").arg("-aT").arg(from).arg(to).status();
+        assert!(copying.unwrap().success());
+    };
+    rig.stop(0).await;
+    copy_files(&state, copy.path());
+    rig.restart(0).await;
+    ana.wait_for_hub(PATIENCE).await.unwrap();
+    let real = creation(film, "real", Content::Empty);
+    let Outcome::Decided { trace: Some(trace), .. } = outcome(&ana, real.clone()).await else {
+        panic!()
+    };
+    rig.stop(0).await;
+    std::fs::remove_dir_all(&state).unwrap();
+    copy_files(copy.path(), &state);
+    rig.restart(0).await;
+    ana.wait_for_hub(PATIENCE).await.unwrap();
+
+    let (time, mut other) = (trace.time, creation(film, "other", Content::Empty));
+    other.operation.id = real.operation.id;
+    other.resent = Some(
+        Resent { trace, waits_for: Patience::Nobody, refused_by: None, restores: None }.into(),
+    );
+    let Outcome::Decided { verdict, .. } = outcome(&ana, other).await else { panic!() };
+    let saved = ana.locate(verdict.file().unwrap()).await.unwrap().entry;
+    assert!(saved.committed > time, "another change has its seal");
+}

@@ -124,3 +124,19 @@ async fn a19_a_copy_is_kept_out_while_the_original_is_off_with_a_lock() {
     let (_folder, copy) = start_copy(&enrolment);
     assert_eq!(copy.wait_for_hub(PATIENCE).await, Err(HubError::HeldElsewhere));
 }
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "the copy is served")]
+async fn known_bug_a19_a_copy_on_hardware_that_tells_nothing_is_kept_out_too() {
+    let rig = Rig::start(1).await;
+    let term = Duration::from_secs(3600);
+    let (enrolment, _) = holding(&rig, |scope| Change::Reserve { scope, term }).await;
+    let home = Home { folder: Occupant::of(&enrolment.folder).home.folder, ..Home::default() };
+    let occupant = Some((Occupant { run: 1, home }, Reception::NoneYet));
+    let (address, identity) = (rig.enrolments[0].listen.to_string(), enrolment.identity().unwrap());
+    let hub = Expect::Role(rushes_format::Role::Hub);
+    let copy = Connection::<HubProtocol>::connect(&address, &identity, hub).await.unwrap();
+    let attach = Request::Attach { standing: None, milestone: None, occupant };
+    let mut pulses = copy.call(attach, Default::default(), Priority::Waiting);
+    assert!(unpack(pulses.next().await.unwrap()).is_err(), "the copy is served");
+}

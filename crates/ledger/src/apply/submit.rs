@@ -129,6 +129,9 @@ impl<T: TablesMut> Step<'_, T> {
             Change::Succeed { .. } if !result.is_empty() => ("save", result.to_owned()),
             Change::Clear(_) | Change::DeleteFolder { .. } => ("delete", result.to_owned()),
             Change::MakeFolder { .. } => ("mkdir", String::new()),
+            Change::SetAttributes { .. } | Change::SetFolderAttributes { .. } => {
+                ("attributes", String::new())
+            }
             Change::Move { from: Seen { at: from, .. }, .. } | Change::MoveFolder { from, .. } => {
                 ("rename", coming_from(from))
             }

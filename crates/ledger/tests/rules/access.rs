@@ -199,3 +199,15 @@ fn a13_an_editor_of_all_projects_renames_and_deletes_only_those_that_they_made()
     studio.manage(HUB, Action::Grant { user: "bob".into(), project: film.id, access });
     studio.commit(B, delete_of(&film));
 }
+
+#[test]
+fn the_audit_log_lists_changes_of_attributes() {
+    let (mut studio, file) = with_file();
+    let after = studio.totals().last_audit;
+    let patch = AttributePatch { mode: Some(0o444), ..Default::default() };
+    studio.commit(B, Change::SetAttributes { of: seen(&file), patch: patch.clone() });
+    studio.commit(B, Change::SetFolderAttributes { folder: studio.project, patch });
+    let Ok(Answer::Audit(log)) = studio.ask(HUB, Query::Audit { after }) else { panic!() };
+    let log = Vec::from_iter(log.iter().map(|it| [&*it.by.user, &it.action, &it.detail]));
+    assert_eq!(log, [["bob", "attributes", "/film/f"], ["bob", "attributes", "/film"]]);
+}

@@ -3,6 +3,7 @@
 use rushes_format::codec;
 
 use crate::outsiders::{GUEST, grant, with_guest_editor};
+use crate::random::Dice;
 use crate::support::*;
 
 /// The guest edits `/film`, which has `own`. It knows the ids in `/closed`, which has `secret`.
@@ -159,4 +160,32 @@ fn a_page_of_warm_orders_counts_the_paths_that_they_have_now() {
         (count, next) = (count + page.items.len(), page.next);
     }
     assert_eq!(count, 400);
+}
+
+/// The guest was an admin of the project, and is told every id and version.
+#[test]
+fn no_operation_of_a_viewer_a_former_member_or_a_revoked_machine_changes_anything() {
+    for seed in 0..60 {
+        let mut studio = with_guest_editor();
+        let film = studio.project;
+        grant(&mut studio, film, Some(Access::Admin));
+        match seed % 3 {
+            0 => grant(&mut studio, film, Some(Access::Viewer)),
+            1 => grant(&mut studio, film, None),
+            _ => _ = studio.manage(HUB, Action::Revoke(GUEST)),
+        }
+        let mut dice = Dice::new(seed, vec![FileId::ROOT, film]);
+        for _ in 0..150 {
+            let change = dice.change(&mut studio);
+            let _ = studio.attempt(A, change);
+            let (audited, change) = (studio.totals().last_audit, dice.change(&mut studio));
+            let ancestors = if seed % 2 == 0 { dice.ids.clone() } else { Vec::new() };
+            let submissions = vec![Submission { ancestors, ..studio.submission(change.clone()) }];
+            studio.run(Command::Submit { actor: GUEST.into(), submissions });
+            let is_own = |it: &Event| it.audience == Audience::User("guest".into());
+            assert!(studio.events.iter().all(is_own), "seed {seed}: {change:?}");
+            assert_eq!(studio.totals().last_audit, audited, "seed {seed}: {change:?}");
+            dice.ids.retain(|&id| id == FileId::ROOT || studio.ask(HUB, Query::File(id)).is_ok());
+        }
+    }
 }

@@ -196,10 +196,12 @@ fn n5_a_folder_of_100_000_entries_lists_each_once() {
 
 #[test]
 fn a_listing_survives_deletions_and_agrees_with_stat() {
-    let (_studio, a, b) = Studio::pair();
+    let (studio, a, b) = Studio::pair();
     for frame in 0..500 {
         a.write(format!("p/{frame}"), "old");
     }
+    a.sync();
+    studio.administer(&["admin", "grant", &b.user, "p", "admin"]).unwrap();
     sync(&a, &b);
     // A second open version makes the kernel's number for the file differ from its `st_ino`.
     let held = File::open(b.path("p/7")).unwrap();

@@ -115,3 +115,19 @@ fn a19_a_copy_neither_takes_a_reservation_nor_gossips_while_the_original_is_off(
     assert_eq!(b.text("film/cut"), "v2");
     b.wait_for_status("office_machines", 2);
 }
+
+#[test]
+#[should_panic(expected = "the hub has let it back in")]
+fn known_bug_a6_a_revocation_that_nobody_but_the_lost_hub_heard_of_holds() {
+    let (studio, a, b) = Studio::pair();
+    let key_file = save_recovery_key(&studio, "hub-1");
+    succeed(&mut hub_command(&studio, "hub-1", &["backup"]));
+    studio.kill(&[&a.name, &b.name, "store-1"]).unwrap();
+    studio.administer(&["admin", "revoke", &b.name]).unwrap();
+    studio.wipe(&["hub-1"]).unwrap();
+    studio.start(&["store-1"]).unwrap();
+    succeed(&mut restore(&studio, &key_file, &[]));
+    studio.start(&["hub-1"]).unwrap();
+    let machines = studio.administer(&["admin", "machines"]).unwrap();
+    assert!(!machines.contains(&b.name), "the hub has let it back in");
+}
