@@ -17,6 +17,9 @@ query, feed message, store call and console route was read with that in mind. Ea
 | An editor | Backdate a commit with no restore at all, so that `restore --at` kept it. After one, pass or end a colleague's reservation | The hub seals traces and reservations (`hub/src/service/seals.rs`) | `claims::*` in the hub's service tests |
 | A store, or whoever has its disk and any machine | Revoke any workstation for good, as revocations were proved with the receipt key | They have a key that only hubs have | `claims::a_stores_key_*` |
 | A viewer | Make a page of warm orders too large to send, once a folder had moved deeper | Paths count towards the page | `probing::a_page_of_warm_orders_*` |
+| An editor | Change a mode or an attribute with no record | The audit log has it, for one more row each | `access::the_audit_log_lists_*` |
+
+`probing::no_operation_of_*` also sends 9,000 random changes as a viewer, a former member and a revoked machine. None changes anything.
 
 A reservation that 87b3e4c granted has no seal until its holder has listed it from the upgraded hub. If it is lost before that, it is not granted again, and its holder is told.
 
@@ -31,6 +34,8 @@ A reservation that 87b3e4c granted has no seal until its holder has listed it fr
 ## Still so
 
 - Totals, log positions, and the ids of blocks and files in cursors and in news of archiving show how busy the studio is. None opens anything.
-- A seal covers an operation's id and time, and not what it does, since a workstation rewrites the ids of merged folders in it. After a restore, an altered
-  workstation can put another change in the place of one that it really made, in a project that its user may edit.
+- A seal fits another change by the same workstation: [A21](bugs/A21-seal-fits-another-change.md).
+- After a restore the hub takes a viewer's word that a change to a file is on its way. That delays a resolve or a restore of it until an admin gives up.
+- Gossip is authenticated and not TLS. It has ids, addresses and weights, and no content or names of files; a session for each pair would cost every probe a handshake.
+- A store or a peer that hears nothing from the hub cannot know of a revocation. Refusing everyone until it does would end offline work. It gives only encrypted blocks.
 - Giving a project a name that is taken fails, and so tells that project's admin that the name exists.

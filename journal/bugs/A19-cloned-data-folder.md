@@ -11,7 +11,7 @@ turned away once the last has been heard after it came. From then on it needs 20
 hands it the other's locks.
 
 That left a copy that starts while the original is off or cut off, which looks like a reboot. So a workstation also names its *home*, which a
-reboot keeps: a hash of the system's id and the folder's path, and of the built-in network cards' addresses, which clones of an image do not
+reboot keeps: a hash of the system's id and the folder's path, and of the mainboard's id and the built-in network cards' addresses, which clones of an image do not
 share. The ledger records each machine's last home. While the machine has a reservation or a live lock, any other home is turned
 away before it can claim anything (`ledger/src/apply/homes.rs`). A copy that is turned away also stops gossiping.
 
@@ -20,8 +20,9 @@ away before it can claim anything (`ledger/src/apply/homes.rs`). A copy that is 
 **Tried.** On paper, holding back every first pulse until the leader had ruled: in a failover that would take the whole studio offline.
 Refusing every other home would make each new disk or computer wait for an admin, though it takes nothing from anyone.
 
-**What no hub can tell.** Copies that take turns while neither holds anything are one machine, as a disk that was put back is: each save is
-still judged by its base. A copy at the same path, with the same system id, on a computer that shows no fixed card or the same ones, is a reboot in all that it can say.
+**Left.** Copies that take turns while neither holds anything are one machine, as a disk that was put back is: each save is
+still judged by its base. A copy at the same path, with the same system id, on a computer that shows no board or card, or the same ones, is a reboot in all that it can say.
+Telling them apart would take reservations from every machine that reboots. `copies::known_bug_a19_*` shows it.
 
 **Cost.** A submission through a follower takes one more round trip to the leader. A data folder that is moved while it has a reservation
 stays offline until that ends, or its user runs `rushes admin break`.

@@ -18,8 +18,9 @@ workstation until it has read them through a store, or an admin gives up.
 **Rejected.** Believing a workstation's bare list, which would let any revoke any other. Giving back the lost grants too: the
 register of a fork would then be a way in.
 
-**What no hub can know.** A revocation that was made while no store answered, on a hub that was then lost, is only on the workstations
+**Left.** A revocation that was made while no store answered, on a hub that was then lost, is only on the workstations
 that heard it. Waiting for all of those would let one dead laptop stop the studio. The command says so when it happens, and those workstations still bring it.
+Refusing to revoke until a store is back would leave a stolen laptop in for certain. `shut_out::known_bug_a6_*` shows it.
 
 **Costs.** `admin revoke`, `grant` and `user` wait for the bucket, 3 s at most. An overridden hub needs a store before workstations
 can work. A user's lost saves are held if their access was withdrawn in the lost stretch.
