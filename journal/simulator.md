@@ -539,3 +539,46 @@ rules, and most of those have two programs in one draft. One rule for what a sha
 The aborted batch was noticed only because its count was missing. In `crowded` 49097320 a workstation's own move of `b` into `a` was shown
 while its mirror still had `a` inside `b`, so a program that removed the tree recursed until its stack ran out. The simulator now reports
 that. **The fault is not fixed,** and how long the view stays so was not traced.
+
+## The guard's long tail
+
+At `68450a8`, fresh seeds from 100,000,000 failed 18 times in 36,000 of `crowded`, 6 in 22,000 of `editing` and 50 in 66,000 of `calls`.
+In all, 743,800 ran while the rules were being mended, each on the newest commit. The real faults are O33, O37 to O41, H34 and H38 in
+`bugs/`. Most were one mistake: the guard let a save through because it expected the hub to refuse it anyway.
+
+`crowded` 83001601, a needless conflict at `dd24090`, already passed at `68450a8`, and was not traced.
+
+**Speed.** A release build runs about 16 seeds of `editing` or `crowded` in a second of one core, 56 of `calls` and 3.5 of `office`. The profile
+is flat, with nothing quadratic: the ledger takes a quarter, as each entry is applied three times. So a million of the first two take 17 core-hours.
+
+**Checkers made stricter.** The guard's sentence also judges `editing` and `crowded`. A child's append inherits its parent's loads. A turn
+under a lock must give a notice. A read is doubtful only beside an open backup. The leave to open a frozen file ends with the next save there.
+
+**Checkers that allow more,** each for a seed that was traced:
+
+| Case | Seed |
+|---|---|
+| After a rename that moves only a draft, a program that had the last save may replace what the rename might have | `crowded` 82000636 |
+| A rename that makes a version is a save of that content, which a colleague may have made too | `crowded` 100056865 |
+| Anyone may delete a backup whose content a conflict shows | `crowded` 100200806 |
+| A writer's turn needs only that it and its ancestors never read the file, and its lock follows a rename | `calls` 100021728, 100390677 |
+| A peek is a load after an earlier peek, also across a crash (C24) | `calls` 100109029 |
+| A rename of an open file is judged when it is made, and not by the file's first write | `calls` 100020312 |
+
+**`calls` on the old drive.** The scenario and its checker were copied into `87b3e4c`, with reads noted as that mount noted them. Only
+replacements with no notice counted. With whole reads, whole saves and resolves alone, 5,000 seeds passed. Each row adds one kind of call
+to those, and its first failures were read to be that bug.
+
+| Bug | Calls added | Failed |
+|---|---|---|
+| O1 | Renames | 12 of 300 |
+| O2 | Appends | 53 of 149 |
+| O3 | Opens and locks | 3 of 300 |
+| O4 | Opens to append, then truncation | 20 of 300 |
+| O5 | Peeks | 44 of 300 |
+| O6 | Opens, and so reads of a draft | 4 of 5,000 |
+| O7 | Children | 22 of 300 |
+
+**Tried, and not kept.** The stand-in for the mount was made to keep bytes aside for every shared draft. That ended its false halves, and five of
+5,000 `crowded` seeds then failed. One was O40. Three were conflicts after two programs had shared a draft: in two, a program's base moved to the other's
+later save. One, a queued save that was not shown, was not traced. That rate would fail CI by chance.
