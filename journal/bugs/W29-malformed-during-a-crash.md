@@ -20,6 +20,9 @@ for EIO, ERANGE and ENXIO. Its `unixAccess` takes any failure of `stat` to mean 
 All three tests fail on 68450a8. The first cause fits the report best: it needs a killed connection and a crash, and only
 a program that has made many small reads.
 
+**Afterwards.** On a heavily loaded machine, `databases::seeded` ran for ten minutes from seed 105 with no fault: 70 rounds on one workstation
+and 180 on three, 100 of them with a crash. So did `shared_file_model::`. That is too few rounds to show that the report cannot recur.
+
 **Tried.** A cached read of a dead mount was expected to give EIO, as some kernels' `fuse_read_folio` drops the error. Here it gives ENOTCONN.
 
 **Not ruled out.** `fuse_dev_do_read` and `fuse_dev_do_write` fail a request with EIO if copying it fails, which can happen to a process that
