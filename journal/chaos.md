@@ -252,3 +252,14 @@ Each had eight cores to itself. The product has had eight small fixes since `b4b
 
 That short run raised one false alarm at `b4bd2a3`. A save was killed after its rename, and the next created the name half a second later, which
 joins the file. Its backup was then committed first, and the check took the copy for a second landing. `07b78a9` allows just that.
+
+## Hung and unmounted disks
+
+A cache or the bucket hangs under a FUSE mount that reads no request, held by a process that lets go when its input closes. It then
+answers ESTALE, and the kernel finds the real folder. Serving that mount from chaos itself was ruled out: if one of its own threads
+were waiting there, not even SIGKILL could end it. Open files are spared, so a queue's or a replica's disk never hangs.
+
+Seeds 7100 to 7104, 7110 to 7113, 7122, 7123 and 7125 kept every promise, in 55 minutes with 44 hangs, on a busy machine. Three others
+raised false alarms. 7120 and 7121 ran before the audit's check of deletions knew the new rule for slow saves. In 7126 a replica restarted
+while cut off, and the leader was cut before it was healed. The hub rightly had no leader for six seconds, but chaos took the
+replica to have heard the others. That seed has not been run again.

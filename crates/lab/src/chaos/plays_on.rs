@@ -152,8 +152,11 @@ impl<'a> Faults<'a> {
     /// Whether a replica is of no use. One that has restarted cannot trust its disk until it has
     /// heard from a leader or from every other replica.
     fn is_replica_out(&self, replica: &str, at: f64) -> bool {
-        let is_incomplete =
-            |at| self.with_role(Role::Hub).any(|it| it != replica && self.is_away(it, at));
+        let is_incomplete = |at| {
+            self.on(replica)
+                .any(|(kind, it)| kind == Kind::Cut && (it.began..it.ended).contains(&at))
+                || self.with_role(Role::Hub).any(|it| it != replica && self.is_away(it, at))
+        };
         let is_waiting = |(kind, fault): (Kind, &Event)| {
             let has_restarted = kind.ends_the_process() || kind == Kind::FillDisk;
             has_restarted && fault.ended < at && moments(fault.ended, at).all(is_incomplete)
@@ -255,6 +258,10 @@ mod tests {
             (&[(Kill, "soho-1", 17.0), (SilenceDns, "dns", 19.0)], "late once render"),
             (&[(Kill, "hub-1", 14.0), (Cut, "hub-2", 16.5)], "late once render"),
             (&[(Kill, "hub-1", 14.0), (Cut, "hub-2", 18.0)], ""),
+            (
+                &[(Kill, "hub-1", 14.0), (Cut, "hub-1", 15.5), (Cut, "hub-2", 18.0)],
+                "late once render",
+            ),
             (&[uplink], "late once render"),
             (&[uplink, (Kill, "soho-2", 21.0)], "late once render warmed"),
             (&[uplink, (Starve, "soho-2", 21.0)], "late once render"),
