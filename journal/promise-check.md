@@ -10,7 +10,7 @@ record of every call to the 109 promises of 87b3e4c. Each seed adds one disaster
 | `68450a8` | 7100 to 7106 | P34 in all seven, and P21 once |
 | `e88b2ba`, `68020f4`, `9fcfbda` | 7107 to 7116 | P34 in nine of ten. P2 and P6 once, by two writers at once |
 | `90648be`, `649a01d` | 7117 to 7120 | None |
-| `17cd49e` | 7121, 7122 | P34 once, by a race |
+| `17cd49e`, `5355653` | 7121 to 7124 | P34 once, by a race |
 
 The first two rows each have every disaster: two workstations destroyed, a replica wiped or put back, `hub restore` and `hub override --alone`.
 So do the last two together. The checker's 39 scripted cases held at `68450a8` and `90648be`. No run overwrote a colleague's save, lost one to
@@ -20,7 +20,7 @@ The checker also flagged four things that were traced, and are not counted as bu
 
 | Flag | Seeds | Why not |
 |---|---|---|
-| P52 | 7101, 7107, 7109, 7111, 7121 | A new frame failed at once after 2 s offline. P49 requires that (D19) |
+| P52 | 7101, 7107, 7109, 7111, 7121, 7124 | A new frame failed at once after 2 s offline. P49 requires that (D19) |
 | P100 | 7100 | A save went with its open file to a backup's name, as on a local disk. The checker looked for it at the old name |
 | P4 | 7101 | A rename over a file is a save there, and its bytes had been there before |
 | P39 | 7121 | The reader had the file open to write, and so shared another program's draft |
