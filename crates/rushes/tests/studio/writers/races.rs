@@ -22,10 +22,10 @@ fn every_closed_save_is_in_history_whatever_truncation_it_raced_with() {
     for seed in (0..).take_while(|seed| *seed < FILES || Instant::now() < end) {
         let (name, start) = (format!("p/{seed}"), Barrier::new(RACERS as usize));
         a.write(&name, ["", "first "][seed as usize % 2]);
-        let race = |who: u64| {
+        // One that came back without reading what others had saved would rightly get a conflict.
+        let programs = || Vec::from_iter((0..SAVES_EACH).map(|_| studio.program()));
+        let race = |who: u64, mut programs: Vec<Program>| {
             let mut random = StdRng::seed_from_u64(seed * RACERS + who);
-            // One that came back without reading what others had saved would rightly get a conflict.
-            let mut programs = Vec::from_iter((0..SAVES_EACH).map(|_| studio.program()));
             start.wait();
             let saves = programs.iter_mut().enumerate().map(|(save, program)| {
                 let flags = [O_APPEND, O_TRUNC, O_TRUNC | O_APPEND][random.random_range(0..3)];
@@ -39,7 +39,10 @@ fn every_closed_save_is_in_history_whatever_truncation_it_raced_with() {
             Vec::from_iter(saves.flatten())
         };
         let closed: Vec<_> = std::thread::scope(|scope| {
-            let racers = (0..RACERS).map(|who| scope.spawn(move || race(who)));
+            let racers = (0..RACERS).map(|who| {
+                let programs = programs();
+                scope.spawn(move || race(who, programs))
+            });
             Vec::from_iter(racers).into_iter().flat_map(|it| it.join().unwrap()).collect()
         });
         a.wait_for_status("open_files", 0);
