@@ -36,7 +36,7 @@ def history(project: Path, path: Path, live: bool) -> Json:
 
 
 def _resolve_all(project: Path) -> None:
-    """A hub that has lost history waits a minute for the resolves that it lost."""
+    """A hub that has lost history refuses until every workstation has sent its changes again."""
     deadline_s = time.monotonic() + LOST_RESOLVES_S
     while True:
         try:

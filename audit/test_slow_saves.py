@@ -235,6 +235,18 @@ class SlowSaves(DoctoredRecords):
             with patch.dict(target, doctored):
                 self.expect("one-order")
 
+    def test_a_slow_renames_copy_may_be_missing_only_if_that_disk_was_lost(self) -> None:
+        slow = self.save("ben", self.second)
+        slow.arguments["style"], slow.error = "rename-away", "EEXIST"
+        self.commit(slow, "side", 40)
+        self.versions[-1]["content"] = None
+        self.call("ann", "sync", disk=1)
+        self.expect("one-order")
+        self.call("ben", "sync", disk=1)
+        self.expect()
+        with patch.dict(slow.arguments, {"style": "truncate"}):
+            self.expect("one-order")
+
     def test_a_deleted_backup_is_a_side_only_of_the_save_that_next_fills_its_name(self) -> None:
         slow = self.save("ben", self.second)
         slow.arguments["style"], slow.ended_s = "rename-away", 3

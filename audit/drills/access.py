@@ -10,7 +10,7 @@ from functools import partial
 from pathlib import Path
 
 from command import report, rushes
-from drills.kit import HUB, KNOWN, A, B, C, Drill, drill, names, texts
+from drills.kit import HUB, A, B, C, Drill, drill, names, texts
 from record import Json
 
 SECRET = "unannounced"
@@ -229,7 +229,7 @@ def _logs(d: Drill, machine: str, action: str, change: Callable[[], object]) -> 
     d.expect(f"{action}: {entries}", lambda: list(map(is_true, entries)), [True])
 
 
-@drill(offices="soho=1", part=KNOWN)
+@drill(offices="soho=1")
 def attributes_are_logged(d: Drill) -> None:
     _logs(d, A, "save", partial((d.a / "f").write_text, "a1"))
     _logs(d, A, "", partial((d.a / "f").chmod, 0o600))

@@ -16,8 +16,6 @@ from drills.kit import HUB, LONG, STORE, A, B, Drill, drill, texts
 
 BACKUP_WITHIN_S = 60
 TERM_S = 30
-# By then the leader has missed a replica that died.
-NOTICED_S = 4
 # For a loaded machine to act on a time that has come.
 LATENESS_S = 10
 
@@ -69,7 +67,6 @@ def replicas_change_while_it_serves(d: Drill) -> None:
         d.soon("after a replacement", lambda: [serving(), len(voters())], [3, 3])
         d.lab("kill", "hub-3")
         d.soon("after a loss", serving, 2)
-        time.sleep(NOTICED_S)
         d.refused("admin", "revoke", "hub-2", node=HUB)
         d.expect("after the refusal", voters, ["hub-1", "hub-2", "hub-4"])
 
