@@ -270,3 +270,37 @@ fn o41_a_name_that_only_looks_temporary_does_not_replace_a_colleagues_like_it() 
     sync(&mut b, &mut a);
     assert_eq!(hub.history("p/mix.temp.wav"), ["bob"]);
 }
+
+#[test]
+#[should_panic(expected = "a colleague finds no file")]
+fn known_bug_o43_a_slow_save_never_shows_its_file_missing() {
+    let (hub, mut a, mut b) = pair_with_file();
+    let editor = process();
+    a.read(&editor, "p/f");
+    a.rename(&editor, "p/f", "p/f~").unwrap();
+    for second in 1..=3 {
+        hub.pass(Duration::from_secs(1));
+        a.run();
+        b.run();
+        let is_there = b.stat("p/f").is_ok();
+        assert!(is_there || second > 1, "the first step was sent at once");
+        assert!(is_there, "a colleague finds no file");
+    }
+}
+
+#[test]
+#[should_panic(expected = "the edit is in conflict")]
+fn known_bug_o44_an_edit_follows_a_rename_to_a_backups_name_that_is_never_refilled() {
+    let (hub, mut a, mut b) = pair_with_file();
+    let (renamer, editor) = (process(), process());
+    a.read(&renamer, "p/f");
+    b.read(&editor, "p/f");
+    b.disconnect();
+    b.write(&editor, "p/f", "bob");
+    a.rename(&renamer, "p/f", "p/f.old").unwrap();
+    a.sync();
+    b.connect();
+    sync(&mut b, &mut a);
+    assert!(hub.conflicts().is_empty(), "the edit is in conflict");
+    assert_eq!(a.peek("p/f.old"), "bob");
+}

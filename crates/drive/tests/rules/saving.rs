@@ -407,3 +407,23 @@ fn a_renumbered_frame_is_no_backup_and_is_never_dropped() {
         assert_eq!(hub.history(to), ["bob", "side:frame"], "{to}");
     }
 }
+
+/// What the file holds after it is emptied and closed, and the workstation crashes before the release.
+fn emptied_before_a_crash(hold: Hold) -> String {
+    let (_hub, mut a, _b) = pair_with_file();
+    let editor = process();
+    let opened = a.open_empty(&editor, "p/f").unwrap();
+    let flush = Flush { hold, ..Flush::new(editor.process, false) };
+    let ticket = a.drive.flush(a.now(), opened.handle, flush);
+    a.snapshot(ticket);
+    a.restart();
+    a.sync();
+    a.peek("p/f")
+}
+
+#[test]
+#[should_panic(expected = "the old content is back")]
+fn known_bug_w33_an_emptying_survives_a_crash_just_after_a_doubtful_close() {
+    assert_eq!(emptied_before_a_crash(Hold::Nothing), "");
+    assert_eq!(emptied_before_a_crash(Hold::Doubtful), "", "the old content is back");
+}

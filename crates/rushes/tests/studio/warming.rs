@@ -36,3 +36,31 @@ fn r12_warmed_footage_plays_offline_on_a_desk_that_never_listed_it() {
         assert_eq!(errno(fs::read_dir(desk.path("show/edit"))), libc::EIO);
     }
 }
+
+#[test]
+#[should_panic(expected = "nobody carries out some orders")]
+fn known_bug_d39_an_order_goes_on_without_its_machine_though_few_may_see_the_project() {
+    // Each ranks the machines anew. That the desk is always among the first three, or never, has a
+    // chance of one in a billion.
+    const ORDERS: usize = 40;
+    let studio = Studio::with_offices(&[("soho", 6)]);
+    let [asker, desk] = ["soho-1", "soho-2"].map(|name| studio.workstation(name));
+    for outsider in ["soho-3", "soho-4", "soho-5", "soho-6"].map(|name| studio.workstation(name)) {
+        studio.administer(&["admin", "user", &outsider.user, "--all-projects", "off"]).unwrap();
+    }
+    let shots = Vec::from_iter((0..ORDERS).map(|shot| format!("show/{shot}")));
+    shots.iter().for_each(|shot| asker.write(format!("{shot}/1001.exr"), shot));
+    asker.sync();
+    desk.wait_for_status("office_machines", 6);
+    std::thread::scope(|scope| {
+        for shot in &shots {
+            scope.spawn(|| asker.rushes(&["warm", shot]));
+        }
+    });
+    desk.sync();
+
+    studio.kill(&[&asker.name]).unwrap();
+    let taken = || desk.status()["warming"].as_array().unwrap().len();
+    wait_until("the desk stands in", || taken() > 0);
+    assert_eq!(taken(), ORDERS, "nobody carries out some orders");
+}

@@ -1,0 +1,12 @@
+# O43: a slow save shows colleagues no file (open)
+
+**Seen.** A program renames `f` to `f~`, or unlinks it, and takes over two seconds to begin the new `f`. Until that is saved, colleagues find no
+file there. They are promised the old content or the new. Nothing is lost, and the new `f` is judged by its base as usual.
+
+**Cause.** A rename or an unlink waits two seconds to be sent. After that it goes alone.
+
+**Test.** `backups::known_bug_o43_*` in the drive's rules.
+
+**Why it is left.** Until the refill comes, the calls are those of a real deletion or rename, which must reach colleagues. So every wait has a
+save that outlasts it. A longer wait would make that rarer, and delay every deletion by as much. None was tried. [O31](O31-killed-between-steps.md)
+is the same gap when the program dies in it.
