@@ -28,6 +28,8 @@ pub struct Scopes {
     active: BTreeMap<ReservationId, Reservation>,
     /// When each is due to end, or did.
     ends: BTreeMap<Grant, Time>,
+    /// The same in the histories that the hub has lost, where what is sent again was decided.
+    lost_ends: BTreeMap<Grant, Time>,
     /// Contents that have been a version or a side.
     heard: BTreeSet<Bytes>,
     decided: BTreeSet<OpId>,
@@ -43,6 +45,7 @@ pub struct Scopes {
 impl Scopes {
     pub fn note_restore(&mut self, time: Time, lost: Self) {
         (self.restored, self.firsts) = (time, lost.firsts);
+        self.lost_ends = lost.lost_ends.into_iter().chain(lost.ends).collect();
     }
 
     /// Before the operations of an entry are checked.
@@ -216,7 +219,8 @@ impl Scopes {
     /// From the program's side: what it wrote under a reservation, and the hub first hears of after
     /// that has expired, is no version.
     pub fn check_lateness(&mut self, record: &Record, step: &Step) -> Result<(), String> {
-        let time = self.resent.get(&step.op).map_or(step.time, |first| first.time);
+        let first = self.resent.get(&step.op);
+        let time = first.map_or(step.time, |first| first.time);
         // A restore is a person's new choice of something that history already had.
         for turn in step.turns.iter().filter(|_| step.choice.is_none()) {
             let Some(new) = turn.after.as_ref().filter(|it| !self.heard.contains(&it.bytes)) else {
@@ -224,8 +228,9 @@ impl Scopes {
             };
             let is_late = |writing: &&Writing| {
                 writing.reservation.is_some_and(|it| {
+                    let lost = first.and(self.lost_ends.get(&it));
                     !record.released.contains(&it)
-                        && self.ends.get(&it).is_some_and(|end| *end <= time)
+                        && self.ends.get(&it).max(lost).is_some_and(|end| *end <= time)
                 })
             };
             let writings = step.writings(record, &new.bytes, turn);
