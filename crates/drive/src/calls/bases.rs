@@ -295,7 +295,15 @@ impl Drive {
     ) {
         let family = family(caller);
         let mut source = self.bases.get(&left.at.spot(), &family);
+        let missers = source.misses.iter().filter(|it| now.wall_ns < it.1 && !is_backup);
+        let missers = Vec::from_iter(missers.map(|it| Owner::User(it.0)));
         source.bind_misses(now.wall_ns);
+        // Nothing else would put them behind, if the file becomes this workstation's save.
+        for miss in source.records.clone().iter().filter(|it| missers.contains(&it.owner)) {
+            if miss.origin == Origin::Missing && arrived.version != left.version {
+                source.put_behind(Behind::of(miss));
+            }
+        }
         let is_current = |record: &Record| record.base.version() == Some(left.version);
         let callers: Vec<_> = self.owners(caller).collect();
         let outdated =
@@ -308,6 +316,10 @@ impl Drive {
                     let current = Base::Edited(arrived.version);
                     let base = if is_current(record) { current } else { record.base };
                     memory.learn(caller, record.owner, base, record.origin);
+                    // A move saves nothing, so a peek stays a peek.
+                    if arrived.version == left.version {
+                        memory.read_as_little_as(record);
+                    }
                 }
             }
             // Nobody has read a backup, whose name programs clear as they please.
@@ -320,7 +332,8 @@ impl Drive {
                     Some(own) => Behind { is_local: carried.is_local, ..*own },
                     None => Behind { is_reader: carried.is_reader && !is_backup, ..*carried },
                 };
-                memory.put_behind(behind);
+                let is_copied = behind.is_copied || arrived.version != left.version;
+                memory.put_behind(Behind { is_copied, ..behind });
             }
             // It may be its user's, which its own save by renaming must not hide.
             outdated.inspect(|it| memory.learn(caller, callers[0], it.base, it.origin));
@@ -382,6 +395,7 @@ impl Drive {
             memory.departure =
                 is_needed.then_some(Departure::File { wall_ns, version, was_render });
         });
+        self.guard_hidden_drafts(now, left);
     }
 
     /// A save has renamed its scratch file onto its target. The next will write over whatever a killed
@@ -419,12 +433,13 @@ impl Drive {
         });
     }
 
-    /// The hub will know `old` as `new` at that name.
+    /// The hub will know `old` as `new`, a copy, at that name.
     pub(super) fn replace_version(&mut self, spot: &Spot, old: OpId, new: OpId) {
         self.bases.update(spot, &[], |memory| {
             let records = memory.records.iter_mut().filter(|it| it.base.version() == Some(old));
             records.for_each(|record| record.base = Base::Edited(new));
             memory.behind.iter_mut().filter(|it| it.knew == old).for_each(|it| it.knew = new);
+            memory.behind.iter_mut().for_each(|it| it.is_copied = true);
             if let Some(Departure::File { version: Some(version), .. }) = &mut memory.departure
                 && *version == old
             {
@@ -477,7 +492,8 @@ impl Drive {
         if chosen.is_some_and(|it| it.author.machine != self.machine || it.made_by != version) {
             return;
         }
-        let shown = self.shown_at(spot).filter(|it| it.has_content()).and_then(|it| it.version());
+        let shown = self.shown_at(spot).filter(|it| it.purpose != Purpose::Placeholder);
+        let shown = shown.and_then(|it| it.version());
         self.bases.update(spot, &[], |memory| {
             let is_users = |it: &mut Record| matches!(it.owner, Owner::User(_));
             let users = Vec::from_iter(memory.records.extract_if(.., is_users));
@@ -528,6 +544,13 @@ impl Memory {
         self.set(Record { is_preview, ..Record::by(caller, owner, base, origin) });
     }
 
+    fn read_as_little_as(&mut self, old: &Record) {
+        for record in self.records.iter_mut().filter(|it| it.owner == old.owner) {
+            (record.extent, record.had_read) = (old.extent, old.had_read);
+            record.has_caught_up = old.has_caught_up;
+        }
+    }
+
     fn note_users_miss(&mut self, uid: u32, now: Now) {
         // Rounded, so that a program that polls does not write a row each time.
         const SECOND_NS: i64 = 1_000_000_000;
@@ -573,7 +596,7 @@ impl Memory {
 
 impl Departure {
     /// For a program that knows nothing of the name: its save began when the file was taken away.
-    fn base(self, now: Now) -> Base {
+    pub(super) fn base(self, now: Now) -> Base {
         match self {
             Self::File { version: Some(version), .. } if !self.has_expired(now) => {
                 Base::RefilledUnread(version)

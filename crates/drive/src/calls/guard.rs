@@ -66,6 +66,7 @@ impl Drive {
             }
             for behind in memory.behind.iter_mut().filter(|_| is_missed) {
                 (behind.missed_render, behind.is_removed_here) = (missed_render, false);
+                behind.is_copied = false;
             }
             memory.behind.retain(|it| it.knew != version || it.is_unloaded);
             if is_missed {
@@ -228,7 +229,12 @@ impl Drive {
             let buries_since = known.missed_since().filter(|_| leaves_nothing);
             return Basis { base, replaced: None, buries_since, ..basis };
         }
-        let Some(behind) = known.behind else { return known.told(target, reach, basis) };
+        let Some(behind) = known.behind else {
+            return match target {
+                Some(_) => known.told(target, reach, basis),
+                None => self.told_of_refill(now, &known, place, basis),
+            };
+        };
         if target.is_some_and(|it| it.version == behind.knew) {
             self.bases.update(&place.spot(), &family(caller), |memory| {
                 memory.behind.retain(|it| !leaves_nothing || it.knew != behind.knew);
@@ -281,6 +287,22 @@ impl Drive {
         }
     }
 
+    /// A peek at the version that was taken from the name counts for no more than never reading it.
+    fn told_of_refill(&self, now: Now, known: &Knowledge, place: &Place, basis: Basis) -> Basis {
+        let peeked = known.record.filter(|it| it.extent != Extent::Most);
+        let Some(peeked) = peeked.and_then(|it| it.base.version()) else { return basis };
+        let unread = Base::RefilledUnread(peeked);
+        let is_refill = match basis.base {
+            Base::Nothing => self
+                .bases
+                .get(&place.spot(), &[])
+                .departure
+                .is_some_and(|it| it.base(now) == unread),
+            base => base == Base::Refilled(peeked),
+        };
+        if is_refill { Basis { base: unread, ..basis } } else { basis }
+    }
+
     /// The version that was known, if a deletion takes one that was missed; and whether it is judged
     /// by that, as the program itself had loaded it. Otherwise the colleague is only told.
     pub(super) fn guard_deletion(
@@ -329,6 +351,23 @@ impl Drive {
         }
     }
 
+    /// `left` is being taken from its name. A draft that it hid, and whose writers had found no file
+    /// there, must still conflict as it would have with `left`.
+    pub(super) fn guard_hidden_drafts(&mut self, now: Now, left: &Shown) {
+        for id in self.drafts.ids_at(&left.place.spot()) {
+            let draft = &self.drafts.all[&id];
+            if draft.node == left.node || draft.basis.base != Base::Nothing {
+                continue;
+            }
+            let is_render = draft.basis.purpose == Purpose::Render;
+            let writers = draft.live.authors.iter();
+            let mut missed = writers.filter_map(|it| self.knowledge(now, it, &left.place)?.behind);
+            if missed.any(|it| !(it.is_local || (is_render && it.missed_render))) {
+                self.drafts.relink(id, |it| it.basis.base = Base::Refilled(OpId::NONE));
+            }
+        }
+    }
+
     /// Nobody reads a lock in order to replace it. But `Cargo.lock` is no lock, and whoever has read a
     /// file at such a name is held to that.
     pub(super) fn lock_file_basis(
@@ -349,10 +388,12 @@ impl Drive {
     }
 
     /// Writers that take turns under an exclusive lock, and never read the file, build on nothing.
+    /// The hub must be able to tell the colleague whose version a turn buries.
     fn is_turn_under_lock(&self, caller: &Caller, known: &Knowledge, target: Target) -> bool {
         self.locks.is_exclusive_for(target.file, &family(caller))
             && !known.is_reader()
             && !known.is_for_reader
+            && known.behind.is_none_or(|it| it.is_local || !it.is_copied)
     }
 
     /// A save of the draft is being queued. If it buries what its writers had missed, that is over.
@@ -383,6 +424,8 @@ impl Drive {
             if draft.live.grown_from == Some(target.version)
                 && draft.basis.base.version() != Some(target.version)
                 && draft.mark.is_none()
+                // Its base is then the renamer's, which may have read the file.
+                && !draft.live.was_renamed
                 && writers.iter().all(is_blind)
             {
                 let replacers = writers.iter().filter(|_| self.drafts.is_being_replaced(id));

@@ -29,6 +29,9 @@ pub(crate) struct Behind {
     /// It changed the version that it `knew` without loading it, and so has missed that one too.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_unloaded: bool,
+    /// What it missed came here as a copy, so this file's history does not say whose that was.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_copied: bool,
 }
 
 impl Behind {
@@ -44,6 +47,7 @@ impl Behind {
             moved: None,
             is_local: false,
             is_unloaded: false,
+            is_copied: false,
         }
     }
 

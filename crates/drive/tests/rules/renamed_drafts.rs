@@ -110,3 +110,37 @@ fn o37_a_rewrite_that_passes_over_a_missed_version_tells_its_author() {
     sync(&mut a, &mut b);
     assert!(b.was_told("deleted"), "{:?}", b.status().notices);
 }
+
+#[test]
+fn o37_renaming_ones_own_rewrite_over_a_loaded_version_troubles_nobody() {
+    for style in Style::ALL {
+        let ((hub, mut a, mut b), editor) = (pair(), process());
+        ["p/f", "p/g"].iter().for_each(|it| b.write(&process(), it, "bob"));
+        sync(&mut b, &mut a);
+        ["p/f", "p/g"].iter().for_each(|it| _ = a.read(&editor, it));
+        let opened = a.open_empty(&editor, "p/f").unwrap();
+        a.put(&opened, "merged");
+        a.rename(&editor, "p/f", "p/g").unwrap();
+        a.close(&editor, &opened);
+        a.restart();
+        ["p/f", "p/g"].iter().for_each(|it| a.save(&editor, it, "ann", style).unwrap());
+        sync(&mut a, &mut b);
+        assert_eq!((hub.conflicts(), b.status().notices), (Vec::new(), Vec::new()), "{style:?}");
+    }
+}
+
+#[test]
+fn o38_a_slow_save_survives_a_restart_and_a_save_beside_it_and_ends_with_its_own() {
+    let ((hub, mut a, mut b), editor, bobs) = (pair_with_file(), process(), process());
+    b.read(&bobs, "p/f");
+    a.unlink_as(&editor, "p/f").unwrap();
+    a.sync();
+    b.write(&bobs, "p/f", "bob");
+    sync(&mut b, &mut a);
+    a.write(&editor, "p/other", "x");
+    a.restart();
+    a.write(&editor, "p/f", "ann");
+    a.sync();
+    assert_eq!(hub.history("p/f").last().unwrap(), "side:ann");
+    assert_eq!(a.open_empty(&editor, "p/f").map(drop), Err(Errno::Busy));
+}

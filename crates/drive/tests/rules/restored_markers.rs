@@ -129,3 +129,69 @@ fn h38_a_listing_from_before_a_file_returned_does_not_remove_it() {
     a.disconnect();
     assert_eq!(a.names("p"), ["f", "g"]);
 }
+
+#[test]
+fn h34_markers_of_every_kind_wait_across_a_restart_and_other_work_does_not() {
+    let (hub, mut a, mut b) = pair();
+    ["p/d", "p/e"].iter().for_each(|it| _ = a.mkdir(it).unwrap());
+    a.write(&process(), "p/d/f", "v1");
+    sync(&mut a, &mut b);
+    let backup = hub.back_up();
+    b.write(&process(), "p/d/f", "bob");
+    sync(&mut b, &mut a);
+    a.read(&process(), "p/d/f");
+    lose(&hub, backup, [&mut a, &mut b]);
+    come_back(&mut a);
+    a.write(&process(), "p/d/f", "ann");
+    let (waiting, free) = (["p/d/ready", "p/d/a.mhl", "p/DONE"], ["p/d/other", "p/e/DONE"]);
+    let opened = a.open_empty(&shell(), waiting[0]).unwrap();
+    a.release(&opened);
+    waiting[1..].iter().chain(&free).for_each(|it| a.write(&process(), it, "ok"));
+    a.restart();
+    for _ in 0..3 {
+        hub.pass(Duration::from_secs(60));
+        a.sync();
+    }
+    assert_eq!(waiting.map(|it| hub.find(it).is_some()), [false; 3]);
+    assert_eq!(free.map(|it| hub.find(it).is_some()), [true; 2]);
+    come_back(&mut b);
+    settle(&mut a, &mut b);
+    assert_eq!(waiting.map(|it| hub.find(it).is_some()), [true; 3]);
+    assert_eq!(hub.history("p/d/f"), ["v1", "bob", "ann"]);
+}
+
+#[test]
+fn h38_a_passing_file_stays_hidden_across_a_restart_and_later_changes_still_show() {
+    for does_return in [true, false] {
+        let (hub, mut a, mut b) = pair_with_file();
+        a.write(&process(), "p/doomed", "x");
+        a.sync();
+        let (mut c, backup) = (third(&hub), hub.back_up());
+        b.write(&process(), "p/f", "bob");
+        sync(&mut b, &mut a);
+        a.read(&process(), "p/f");
+        a.disconnect();
+        a.write(&process(), "p/g", "ann");
+        a.rename(&process(), "p/g", "p/f").unwrap();
+        hub.pass(Duration::from_secs(60));
+        come_back(&mut a);
+        c.disconnect();
+        lose(&hub, backup, [&mut a, &mut b]);
+        come_back(&mut a);
+        a.disconnect();
+        come_back(&mut c);
+        c.unlink("p/doomed").unwrap();
+        c.write(&process(), "p/new", "cy");
+        c.sync();
+        a.restart();
+        come_back(&mut a);
+        assert_eq!(a.names("p"), ["f", "new"]);
+        match does_return {
+            true => come_back(&mut b),
+            false => hub.pass(2 * PATIENCE),
+        }
+        settle(&mut a, &mut c);
+        assert_eq!(a.names("p"), c.names("p"));
+        assert!(hub.history("p/f").last().unwrap().ends_with("ann"));
+    }
+}

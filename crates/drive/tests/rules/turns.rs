@@ -128,3 +128,95 @@ fn o39_a_child_that_appends_first_does_not_hide_what_its_parent_has_read() {
     a.sync();
     assert_eq!((hub.conflicts(), a.peek("p/f")), (vec!["/p/f".into()], "bob".into()));
 }
+
+#[test]
+fn o51_a_writers_lock_does_not_excuse_the_reader_that_renamed_its_draft() {
+    let (editor, job) = (process(), process());
+    let (hub, mut a, mut b) = pair();
+    a.write(&job, "p/f", "v1");
+    a.write(&job, "p/g", "old");
+    a.read(&editor, "p/f");
+    sync(&mut a, &mut b);
+    b.write(&process(), "p/f", "bob");
+    sync(&mut b, &mut a);
+    let opened = a.open_empty(&job, "p/g").unwrap();
+    a.put(&opened, "ann");
+    a.rename(&editor, "p/g", "p/f").unwrap();
+    lock(&mut a, &opened);
+    a.close(&job, &opened);
+    a.sync();
+    assert_eq!((hub.conflicts(), a.peek("p/f")), (vec!["/p/f".into()], "bob".into()));
+}
+
+#[test]
+fn o52_a_turn_at_a_copy_of_an_unloaded_version_is_a_conflict_and_later_turns_are_not() {
+    let ((hub, mut a, mut b), job) = (pair(), process());
+    a.write(&job, "p/f", "old");
+    b.write(&process(), "p/g", "bob");
+    sync(&mut b, &mut a);
+    append(&mut a, &job, "p/g", "+note");
+    a.rename(&job, "p/g", "p/f").unwrap();
+    take_turn(&mut a, false, "ann");
+    assert_eq!((hub.conflicts(), a.peek("p/f")), (vec!["/p/f".into()], "bob+note".into()));
+
+    crate::unloaded::resolve(&hub, &mut b, false);
+    take_turn(&mut b, false, "bob's turn");
+    a.sync();
+    let opened = begin_turn(&mut a, &job, false, "ann's turn");
+    a.close(&job, &opened);
+    a.sync();
+    assert_eq!((hub.conflicts(), a.peek("p/f")), (Vec::new(), "ann's turn".into()));
+}
+
+#[test]
+fn o33_a_turn_tells_the_author_across_a_crash_an_absence_or_a_restored_hub() {
+    for fault in ["crash", "absence", "restore"] {
+        let ((hub, mut a, mut b), job) = (appended_unread(true), shell());
+        let backup = hub.back_up();
+        let opened = begin_turn(&mut a, &job, false, "ann");
+        a.flush(&job, &opened, false);
+        match fault {
+            "crash" => a.restart(),
+            "absence" => {
+                a.disconnect();
+                a.release(&opened);
+                a.restart();
+                a.connect();
+            }
+            _ => {
+                a.release(&opened);
+                a.sync();
+                b.disconnect();
+                crate::restored::lose(&hub, backup, [&mut a, &mut b]);
+                [&mut a, &mut b].into_iter().for_each(crate::restored::come_back);
+            }
+        }
+        sync(&mut a, &mut b);
+        assert_eq!((hub.conflicts(), b.peek("p/f")), (Vec::new(), "ann".into()), "{fault}");
+        assert!(b.was_told("had not read it"), "{fault}");
+    }
+}
+
+#[test]
+fn l10_turns_that_append_give_no_notice_and_those_that_rewrite_one_each() {
+    for rewrites in [false, true] {
+        let (hub, mut a, mut b) = pair_with_file();
+        let (anns, bobs) = (process(), process());
+        for round in 0..6 {
+            let (station, job) = if round % 2 == 0 { (&mut b, &bobs) } else { (&mut a, &anns) };
+            station.sync();
+            for again in 0..2 {
+                let flags = OpenFlags { truncate: rewrites, append: !rewrites };
+                let opened = station.open(job, "p/f", flags).unwrap();
+                lock(station, &opened);
+                station.put(&opened, &format!("{round}.{again}"));
+                station.close(job, &opened);
+                station.drive.unlock(station.now(), opened.node);
+                station.sync();
+            }
+        }
+        sync(&mut a, &mut b);
+        let notices = [&a, &b].map(|it| it.status().notices.len());
+        assert_eq!((hub.conflicts(), notices), (Vec::new(), [if rewrites { 3 } else { 0 }; 2]));
+    }
+}

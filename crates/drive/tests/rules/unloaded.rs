@@ -6,7 +6,7 @@ use rushes_ledger::{Command, Reply};
 use crate::guard::{PEEK, append, behind_at, child_of, read_part};
 use crate::support::*;
 
-fn resolve(hub: &Hub, station: &mut Station, keeps_side: bool) {
+pub fn resolve(hub: &Hub, station: &mut Station, keeps_side: bool) {
     let entry = hub.entry("p/f");
     let seen = Vec::from_iter(entry.sides.iter().map(|it| it.op));
     let keep = if keeps_side { Keep::Side(seen[0]) } else { Keep::Current };
@@ -262,4 +262,63 @@ fn o40_a_childs_append_gives_no_base_to_a_parent_that_had_not_loaded_the_file() 
     append(&mut a, &child_of(&editor, process()), "p/f", "+note");
     a.write(&editor, "p/f", "ann");
     assert_kept(&hub, &mut a, "bob+note");
+}
+
+#[test]
+fn o48_a_first_peek_does_not_hide_a_slow_save_from_the_author() {
+    for to in [None, Some("p/g"), Some("p/free")] {
+        let (hub, mut a, mut b) = pair();
+        a.write(&process(), "p/g", "old");
+        b.write(&process(), "p/f", "bob");
+        sync(&mut b, &mut a);
+        read_part(&mut a, &shell(), "p/f", PEEK);
+        match to {
+            Some(to) => a.rename(&process(), "p/f", to).unwrap(),
+            None => a.unlink("p/f").unwrap(),
+        }
+        a.sync();
+        a.write(&process(), "p/f", "ann");
+        sync(&mut a, &mut b);
+        assert_eq!((hub.conflicts(), b.peek("p/f")), (Vec::new(), "ann".into()));
+        assert!(b.was_told("had not read it"), "{to:?}");
+    }
+}
+
+#[test]
+fn o49_choosing_ones_own_empty_version_is_still_knowing_the_file() {
+    let ((hub, mut a, mut b), bobs) = (pair_with_file(), process());
+    b.read(&bobs, "p/f");
+    let opened = a.open_empty(&shell(), "p/f").unwrap();
+    a.release(&opened);
+    a.sync();
+    b.write(&bobs, "p/f", "outdated");
+    sync(&mut b, &mut a);
+    resolve(&hub, &mut a, false);
+    b.sync();
+    append(&mut b, &process(), "p/f", "bob");
+    a.sync();
+    a.write(&shell(), "p/f", "ann");
+    assert_kept(&hub, &mut a, "bob");
+}
+
+#[test]
+fn o50_a_save_that_found_no_file_conflicts_though_another_program_deletes_what_it_missed() {
+    let ((hub, mut a, mut b), editor) = (pair(), process());
+    a.look(&editor, "p/f").unwrap_err();
+    b.write(&process(), "p/f", "first");
+    sync(&mut b, &mut a);
+    let opened = a.open_empty(&editor, "p/f").unwrap();
+    a.put(&opened, "ann");
+    b.rename(&process(), "p/f", "p/old").unwrap();
+    b.write(&process(), "p/new", "bob");
+    b.sync();
+    b.unlink("p/old").unwrap();
+    b.sync();
+    b.rename(&process(), "p/new", "p/f").unwrap();
+    sync(&mut b, &mut a);
+    a.unlink("p/f").unwrap();
+    a.sync();
+    a.close(&editor, &opened);
+    a.sync();
+    assert_eq!(hub.conflicts(), ["/p/f"], "{:?}", hub.history("p/f"));
 }

@@ -1,0 +1,204 @@
+//! Every short sequence of steps between hearing of a colleague's version and replacing it.
+
+use std::time::Duration;
+
+use crate::guard::{PEEK, append, child_of, lock, read_part};
+use crate::support::*;
+
+/// How Ann's editor knew the name before Bob saved there.
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Past {
+    Never,
+    Missed,
+    Saved,
+    Read,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Step {
+    Append,
+    Peek,
+    MoveOver,
+    MoveAway,
+    /// And the old name is refilled at once, so that what moved is a copy.
+    MoveAndRefill,
+    Restart,
+    GoOffline,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum End {
+    Save(Style),
+    Turn(Style),
+    SlowRefill,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Who {
+    Editor,
+    Child,
+    Shell,
+}
+
+#[derive(Clone, Copy, Debug)]
+struct Case {
+    past: Past,
+    steps: [Option<Step>; 2],
+    end: End,
+    who: Who,
+}
+
+impl Case {
+    /// Ann renames over her own file one of which she has missed no version. That is her save (C6),
+    /// and she could as well have deleted it without a word (C25).
+    fn adopts_file(&self) -> bool {
+        let is_first_read = self.steps[0] == Some(Step::Peek) && self.who != Who::Editor;
+        self.steps.contains(&Some(Step::MoveOver))
+            && match self.past {
+                Past::Never => self.steps[0] != Some(Step::Append),
+                Past::Missed => is_first_read,
+                Past::Saved | Past::Read => false,
+            }
+    }
+}
+
+fn cases() -> Vec<Case> {
+    use Step::*;
+    let steps = [Append, Peek, MoveOver, MoveAway, MoveAndRefill, Restart, GoOffline].map(Some);
+    let pairs = steps.into_iter().flat_map(|first| steps.map(|second| [first, second]));
+    let styles = [Style::Truncate, Style::Rsync, Style::Vim, Style::Tar];
+    let ends = styles.into_iter().flat_map(|it| [End::Save(it), End::Turn(it)]);
+    let mut all = Vec::new();
+    for steps in pairs.chain(steps.map(|it| [it, None])).chain([[None; 2]]) {
+        for end in ends.clone().chain([End::SlowRefill]) {
+            for past in [Past::Never, Past::Missed, Past::Saved, Past::Read] {
+                all.extend([Who::Editor, Who::Child, Who::Shell].map(|who| Case {
+                    past,
+                    steps,
+                    end,
+                    who,
+                }));
+            }
+        }
+    }
+    all
+}
+
+struct Run {
+    hub: Hub,
+    ann: Station,
+    bob: Station,
+    editor: Caller,
+    /// Where Bob's content is.
+    file: String,
+}
+
+impl Run {
+    fn new(past: Past) -> Self {
+        let ((hub, mut ann, mut bob), editor) = (pair(), process());
+        match past {
+            Past::Never => {}
+            Past::Missed => _ = ann.look(&editor, "p/f").unwrap_err(),
+            Past::Saved => ann.write(&editor, "p/f", "v1"),
+            Past::Read => {
+                ann.write(&process(), "p/f", "v1");
+                ann.read(&editor, "p/f");
+            }
+        }
+        ["p/over0", "p/over1"].iter().for_each(|it| ann.write(&process(), it, "old"));
+        sync(&mut ann, &mut bob);
+        let bobs = process();
+        if bob.stat("p/f").is_ok() {
+            bob.read(&bobs, "p/f");
+        }
+        bob.write(&bobs, "p/f", "bob");
+        sync(&mut bob, &mut ann);
+        Self { hub, ann, bob, editor, file: "p/f".into() }
+    }
+
+    fn caller(&self, who: Who) -> Caller {
+        match who {
+            Who::Editor => self.editor.clone(),
+            Who::Child => child_of(&self.editor, process()),
+            Who::Shell => shell(),
+        }
+    }
+
+    fn step(&mut self, who: Who, step: Step, nth: usize) {
+        let (by, ann) = (self.caller(who), &mut self.ann);
+        match step {
+            Step::Append => append(ann, &by, &self.file, "+note"),
+            Step::Peek => read_part(ann, &by, &self.file, PEEK),
+            Step::Restart => ann.restart(),
+            Step::GoOffline => ann.disconnect(),
+            Step::MoveOver | Step::MoveAway | Step::MoveAndRefill => {
+                let to = format!("p/{}{nth}", if step == Step::MoveOver { "over" } else { "free" });
+                ann.rename(&by, &self.file, &to).unwrap();
+                let from = std::mem::replace(&mut self.file, to);
+                if step == Step::MoveAndRefill {
+                    ann.write(&by, &from, "refill");
+                }
+            }
+        }
+    }
+
+    /// Fails if an earlier step has frozen the file.
+    fn end(&mut self, who: Who, end: End) -> Result<(), Errno> {
+        let (by, ann, file) = (self.caller(who), &mut self.ann, &self.file);
+        match end {
+            End::Save(style) => ann.save(&by, file, "ann", style),
+            End::Turn(style) => {
+                let held = ann.open(&by, file, OpenFlags { truncate: false, append: true })?;
+                lock(ann, &held);
+                ann.save(&by, file, "ann", style)?;
+                ann.close(&by, &held);
+                ann.drive.unlock(ann.now(), held.node);
+                Ok(())
+            }
+            End::SlowRefill => {
+                ann.unlink_as(&by, file)?;
+                self.hub.pass(Duration::from_secs(5));
+                ann.run();
+                ann.save(&by, file, "ann", Style::Truncate)
+            }
+        }
+    }
+
+    /// Whether there is a conflict, and whether Bob has had a notice.
+    fn play(&mut self, Case { steps, end, who, .. }: Case) -> (bool, bool) {
+        for (nth, step) in steps.into_iter().flatten().enumerate() {
+            self.step(who, step, nth);
+        }
+        let ended = self.end(who, end);
+        if steps.contains(&Some(Step::GoOffline)) {
+            self.ann.connect();
+        }
+        // A restart holds a rename back for longer.
+        self.ann.sync();
+        sync(&mut self.ann, &mut self.bob);
+        let is_conflict = !self.hub.conflicts().is_empty();
+        assert!(ended.is_ok() || is_conflict, "{ended:?}");
+        (is_conflict, !self.bob.status().notices.is_empty())
+    }
+}
+
+#[track_caller]
+fn assert_none(failed: Vec<Case>) {
+    assert!(failed.is_empty(), "{} cases, such as {:?}", failed.len(), failed[0]);
+}
+
+#[test]
+fn o48_no_sequence_of_steps_buries_an_unloaded_version_in_silence() {
+    let is_silent = |case: &Case| Run::new(case.past).play(*case) == (false, false);
+    assert_none(cases().into_iter().filter(|it| !it.adopts_file()).filter(is_silent).collect());
+}
+
+#[test]
+fn after_a_load_no_sequence_of_steps_gives_a_conflict_or_a_notice() {
+    let is_noisy = |case: &Case| {
+        let mut run = Run::new(case.past);
+        run.ann.read(&run.editor, "p/f");
+        run.play(*case) != (false, false)
+    };
+    assert_none(cases().into_iter().filter(|it| it.who != Who::Shell).filter(is_noisy).collect());
+}
