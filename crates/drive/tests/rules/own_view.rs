@@ -265,3 +265,21 @@ fn known_bug_v11_a_single_file_that_moved_during_an_absence_can_show_nowhere_off
     a.disconnect();
     assert!(a.stat("p/x/f").is_ok() || a.stat("p/y/f").is_ok(), "the file shows nowhere");
 }
+
+#[test]
+#[should_panic(expected = "its own save is out of reach")]
+fn known_bug_v12_a_queued_save_shows_offline_after_its_folder_has_merged() {
+    let (hub, mut a, mut b) = pair();
+    a.disconnect();
+    a.mkdir("p/d").unwrap();
+    a.write(&process(), "p/d/f", "ann");
+    b.mkdir("p/d").unwrap();
+    b.sync();
+    a.stall_uploads_from = 1;
+    a.slow_listing = Some(hub.entry("p/d").id);
+    a.connect();
+    a.run();
+    a.disconnect();
+    assert!(hub.find("p/d/f").is_none());
+    assert_eq!(a.stat("p/d/f").err(), None, "its own save is out of reach");
+}
