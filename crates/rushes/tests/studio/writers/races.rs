@@ -1,6 +1,6 @@
 //! Saves that race with other programs' truncations. `RUSHES_TEST_SECONDS` goes on for that long.
 
-use std::sync::Barrier;
+use std::sync::{Barrier, RwLock};
 use std::time::{Duration, Instant};
 
 use libc::{O_APPEND, O_TRUNC, O_WRONLY};
@@ -24,8 +24,11 @@ fn every_closed_save_is_in_history_whatever_truncation_it_raced_with() {
         a.write(&name, ["", "first "][seed as usize % 2]);
         // One that came back without reading what others had saved would rightly get a conflict.
         let programs = || Vec::from_iter((0..SAVES_EACH).map(|_| studio.program()));
+        // A set-up that fails poisons this, so no racer is left waiting for one that never started.
+        let setting_up = RwLock::new(());
         let race = |who: u64, mut programs: Vec<Program>| {
             let mut random = StdRng::seed_from_u64(seed * RACERS + who);
+            drop(setting_up.read().unwrap());
             start.wait();
             let saves = programs.iter_mut().enumerate().map(|(save, program)| {
                 let flags = [O_APPEND, O_TRUNC, O_TRUNC | O_APPEND][random.random_range(0..3)];
@@ -39,11 +42,13 @@ fn every_closed_save_is_in_history_whatever_truncation_it_raced_with() {
             Vec::from_iter(saves.flatten())
         };
         let closed: Vec<_> = std::thread::scope(|scope| {
-            let racers = (0..RACERS).map(|who| {
+            let gate = setting_up.write().unwrap();
+            let racers = Vec::from_iter((0..RACERS).map(|who| {
                 let programs = programs();
                 scope.spawn(move || race(who, programs))
-            });
-            Vec::from_iter(racers).into_iter().flat_map(|it| it.join().unwrap()).collect()
+            }));
+            drop(gate);
+            racers.into_iter().flat_map(|it| it.join().unwrap()).collect()
         });
         a.wait_for_status("open_files", 0);
         a.sync();
