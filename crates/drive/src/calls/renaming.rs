@@ -221,7 +221,12 @@ impl Drive {
             if !is_move && !is_backup {
                 self.bases.update(&left.at.spot(), &[], |it| it.finish_with(left.version));
             }
-            self.vacate(now, caller, op, &left.at, !is_scratch);
+            // A save would leave the file at its name, and what was renamed away without its lock.
+            let takes_lock = is_move
+                && !is_backup
+                && !self.settings.is_temporary(&to.name)
+                && self.locks.is_held(source.file);
+            self.vacate(now, caller, op, &left.at, !is_scratch && !takes_lock);
         }
         if is_finished && is_scratch {
             self.forget_scratch(caller, &left.at.spot());

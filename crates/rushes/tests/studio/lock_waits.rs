@@ -215,12 +215,30 @@ fn w27_turns_that_write_through_a_second_handle_do_not_conflict() {
 }
 
 #[test]
+fn w32_a_lock_follows_a_file_that_is_renamed_away_and_replaced() {
+    let (_studio, a, b) = Studio::pair();
+    share(&a, &b, ["p/log"]);
+    let ann = File::open(a.path("p/log")).unwrap();
+    ann.lock().unwrap();
+    fs::rename(a.path("p/log"), a.path("p/log.rotated")).unwrap();
+    a.write("p/log", "new");
+    sync(&a, &b);
+    let bob = File::open(b.path("p/log.rotated")).unwrap();
+    assert!(bob.try_lock().is_err(), "both hold its lock");
+    File::open(b.path("p/log")).unwrap().try_lock().unwrap();
+    assert_eq!(b.text("p/log"), "new");
+    ann.unlock().unwrap();
+    bob.lock().unwrap();
+    assert_no_conflicts(&[&a, &b]);
+}
+
+#[test]
 #[should_panic(expected = "both hold its lock")]
-fn known_bug_w32_a_lock_follows_a_file_that_is_renamed_away_and_replaced() {
+fn known_bug_w32_a_lock_follows_a_file_that_is_renamed_to_a_backup_and_replaced() {
     let (_studio, a, b) = Studio::pair();
     // The two steps are one save only if the second is prompt.
     for attempt in 0.. {
-        let (log, old) = (format!("p/{attempt}"), format!("p/{attempt}.rotated"));
+        let (log, old) = (format!("p/{attempt}"), format!("p/{attempt}.old"));
         share(&a, &b, [&log]);
         let ann = File::open(a.path(&log)).unwrap();
         ann.lock().unwrap();
