@@ -301,7 +301,7 @@ impl Drive {
             let handle = self.drafts.handles.get_mut(&other).expect("its draft lists it");
             let is_held = match part {
                 Part::Whole => handle.aside.is_none() || handle.unsaved.has_only_emptied(),
-                Part::Ground => !handle.unsaved.is_replacing,
+                Part::Ground => !handle.unsaved.is_replacing && handle.aside.is_none(),
                 Part::Own => Some(other) == by,
             };
             if is_held {

@@ -5,7 +5,8 @@
 //!
 //! - The **ground** is the file as if no replacement had begun. Writers that replace nothing write
 //!   there too, and their saves are of that.
-//! - A replacement that another crosses gets bytes of its own.
+//! - A replacement that another crosses gets bytes of its own. So does a writer that is filling the
+//!   file from nothing, if another writes over it.
 //!
 //! When the last replacement is saved, so is the draft. One that is cut short is withdrawn from it.
 
@@ -28,9 +29,9 @@ impl Drive {
             self.spare_unsaved(id, by, &mut routing);
         }
         // Its writes would go to the ground, over whatever others have there.
-        let Handle { is_filling, ref unsaved, .. } = self.drafts.handles[&by];
+        let Handle { is_filling, ref unsaved, aside, .. } = self.drafts.handles[&by];
         if is_filling
-            && !unsaved.has_data
+            && (!unsaved.has_data || aside.is_some())
             && touch != Touch::Emptying
             && self.drafts.is_being_replaced(id)
         {
@@ -41,9 +42,13 @@ impl Drive {
             self.keep_ground(id, by, &mut routing);
             self.drop_aside(by);
         } else if !self.drafts.handles[&by].unsaved.is_replacing {
-            if !others.is_empty() {
-                routing.also = Some(self.change_ground(id, &mut routing));
+            if touch == Touch::Overwriting {
+                self.spare_fillers(id, by, &mut routing);
             }
+            routing.also = match others.is_empty() {
+                true => self.drafts.handles[&by].aside,
+                false => Some(self.change_ground(id, &mut routing)),
+            };
             return routing;
         }
         for other in others {
@@ -134,6 +139,22 @@ impl Drive {
             self.drafts.handles.entry(filler).and_modify(|it| it.unsaved.is_replacing = true);
         }
         self.begin_replacing(by, routing);
+    }
+
+    /// `by` is about to write in place over content that others mean to be the whole file. A program
+    /// that patches its own output, or its script's, is only finishing that.
+    fn spare_fillers(&mut self, id: DraftId, by: HandleId, routing: &mut Routing) {
+        let (handles, is_replaced) = (&self.drafts.handles, self.drafts.is_being_replaced(id));
+        let family = family(&handles[&by].opener);
+        let fillers = self.drafts.all[&id].live.handles.iter().copied().filter(|it| {
+            let Handle { is_filling, unsaved, opener, .. } = &handles[it];
+            // Beside a replacement, the ground has what the rest have written.
+            let is_whole = unsaved.is_replacing || (*is_filling && !is_replaced);
+            is_whole && unsaved.has_data && !family.contains(&opener.process)
+        });
+        for filler in Vec::from_iter(fillers) {
+            self.set_aside(filler, &mut routing.copies);
+        }
     }
 
     /// For a writer that was filling an empty file, in which others have since written.

@@ -3,8 +3,10 @@
 //! User ids mean nothing across machines, so none is stored. Every file belongs to whoever
 //! mounted the drive, and everyone whom the mount admits is judged by the owner's bits.
 
+use std::collections::BTreeSet;
 use std::ffi::OsStr;
 use std::os::unix::ffi::OsStrExt;
+use std::sync::Arc;
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use fuser::{Errno, FileAttr, FileHandle, FileType, INodeNo, SetAttr, TimeOrNow, XattrFlags};
@@ -13,7 +15,7 @@ use rushes_ledger::{AttributePatch, Attributes};
 use rushes_workstation::control::SOCKET_XATTR;
 use serde_bytes::ByteBuf;
 
-use super::{Locked, Volume};
+use super::{Handle, Locked, Volume};
 use crate::failure::{Failure, Result, found};
 use crate::inodes::Shows;
 use crate::process::Sender;
@@ -175,10 +177,26 @@ impl Volume {
             }),
             ..AttributePatch::default()
         };
+        if patch.modified_ns.is_some() {
+            self.write_back_stores(number).await?;
+        }
         if patch != AttributePatch::default() {
             self.patch(number, &patch, |_| Ok(())).await?;
         }
         self.attributes(number).await
+    }
+
+    /// Stores through a mapping stamp the file only as they arrive, which would undo a time that
+    /// was set after they were made.
+    async fn write_back_stores(&self, number: INodeNo) -> Result<()> {
+        let node = self.inodes.lock().get(number)?.node;
+        let may_map = |it: &&Arc<Handle>| it.writer().is_ok_and(|it| it.access == libc::O_RDWR);
+        let inodes =
+            BTreeSet::from_iter(self.writers_of(node).iter().filter(may_map).map(|it| it.inode.0));
+        for inode in inodes {
+            self.kernel().drop_pages(INodeNo(inode)).await;
+        }
+        Ok(())
     }
 
     pub async fn access(&self, sender: Sender, number: INodeNo, wanted: i32) -> Result<()> {

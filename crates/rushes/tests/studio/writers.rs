@@ -8,7 +8,7 @@ use std::os::unix::fs::OpenOptionsExt;
 use std::process::{Child, Command, Stdio};
 use std::time::{Duration, UNIX_EPOCH};
 
-use libc::{O_APPEND, O_RDONLY, O_RDWR, O_TRUNC, O_WRONLY};
+use libc::{O_APPEND, O_CREAT, O_RDONLY, O_RDWR, O_TRUNC, O_WRONLY};
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
@@ -106,6 +106,65 @@ fn w30_a_writer_that_fills_a_file_from_nothing_spares_what_others_go_on_to_close
         filler.close(filled).unwrap();
         other.close(file).unwrap();
         assert_story(&a, name, expected);
+    }
+}
+
+#[test]
+fn w34_a_file_that_is_filled_from_nothing_is_a_version_though_another_writes_over_it_in_place() {
+    let (studio, a) = alone_with_file();
+    a.write("p/empty", "");
+    for (name, closes_first, expected) in [
+        ("p/f", false, &["old", "YYd", "xxZ", "YYZ"][..]),
+        ("p/f", true, &["old", "YYd", "xxZ", "YYZ", "YYZ", "xxZ", "YYZ"]),
+        ("p/empty", false, &["", "xxZ", "YYZ"]),
+        ("p/new", true, &["YY", "xxZ", "YYZ"]),
+    ] {
+        let (mut filler, mut patcher) = (studio.program(), studio.program());
+        let filled = filler.open(a.path(name), O_WRONLY | O_CREAT | O_TRUNC).unwrap();
+        filler.write(filled, "xx").unwrap();
+        let patched = patcher.open(a.path(name), O_WRONLY).unwrap();
+        patcher.write(patched, "YY").unwrap();
+        if closes_first {
+            patcher.close(patched).unwrap();
+        }
+        filler.write(filled, "Z").unwrap();
+        filler.close(filled).unwrap();
+        if !closes_first {
+            patcher.close(patched).unwrap();
+        }
+        // The file ends as it does on a local disk.
+        assert_story(&a, name, expected);
+    }
+    assert_no_conflicts(&[&a]);
+}
+
+#[test]
+#[should_panic(expected = "a version that no program wrote")]
+fn known_bug_w39_a_script_that_reopens_its_own_output_makes_one_version() {
+    let (_studio, a) = alone_with_file();
+    a.shell("{ printf head; printf + >> /dev/stdout; } > p/f");
+    a.wait_for_status("open_files", 0);
+    a.sync();
+    assert_eq!(story(&a, "p/f"), ["old", "head+"], "a version that no program wrote");
+}
+
+#[test]
+fn w36_a_time_that_is_set_after_stores_through_a_mapping_stays() {
+    let (_studio, a) = alone_with_file();
+    let time = UNIX_EPOCH + Duration::from_secs(7);
+    for (content, stores_later) in [("one", false), ("two", true)] {
+        let file = read_write(&a, "p/f");
+        let mut mapping = Mapping::writable(&file, 3);
+        mapping.store(0, b"one");
+        file.set_modified(time).unwrap();
+        if stores_later {
+            mapping.store(0, b"two");
+        }
+        drop((mapping, file));
+        a.wait_for_status("open_files", 0);
+        a.sync();
+        assert_eq!(a.text("p/f"), content);
+        assert_eq!(fs::metadata(a.path("p/f")).unwrap().modified().unwrap() != time, stores_later);
     }
 }
 
