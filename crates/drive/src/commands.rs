@@ -191,6 +191,13 @@ impl Drive {
         }
     }
 
+    /// The saves that [`Self::hurry`] leaves: emptyings that a running program may yet fill.
+    pub fn emptyings_left(&self, under: FileId) -> Vec<DrivePath> {
+        let left = self.drafts.all.values().filter(|it| it.mark.is_some() && self.awaits_child(it));
+        let left = left.filter(|it| self.is_draft_under(it, under));
+        left.map(|it| self.path_to(&it.place)).collect()
+    }
+
     fn is_draft_under(&self, draft: &Draft, under: FileId) -> bool {
         let is_under = [FileId::ROOT, draft.file].contains(&under)
             || self.lineage(draft.place.folder).contains(&under);

@@ -19,10 +19,12 @@ const MIN_CHECK_INTERVAL: Duration = Duration::from_millis(2);
 /// How long a command that reports waits for this machine's own saves to show in its answer.
 const SETTLE_TIMEOUT: Duration = Duration::from_secs(3);
 
-/// Returns a complaint for each save under the path that has left the queue refused or damaged.
+/// Returns a complaint for each save under the path that has left the queue refused or damaged,
+/// or that could not be sent yet.
 pub(super) async fn sync(context: &Context<'_>, archived: bool) -> anyhow::Result<Vec<String>> {
     let (local, mut under) = (&context.parts.local, nearest_existing(context).await);
-    let mark = local.with_drive(|drive, now| drive.hurry(now, under));
+    let (mark, emptied) =
+        local.with_drive(|drive, now| (drive.hurry(now, under), drive.emptyings_left(under)));
     loop {
         let drained = drain(context, under).await;
         match follow::catch_up(context.parts).await {
@@ -51,7 +53,13 @@ pub(super) async fn sync(context: &Context<'_>, archived: bool) -> anyhow::Resul
     if archived {
         wait_for_archive(context).await;
     }
-    Ok(unsent(context))
+    let emptied = emptied.iter().filter(|path| is_within(path, &context.path)).map(|path| {
+        format!(
+            "{path} is empty on this workstation only, as a running program may yet fill it; \
+             sync again when that has written or ended"
+        )
+    });
+    Ok(emptied.chain(unsent(context)).collect())
 }
 
 fn unsent(context: &Context<'_>) -> Vec<String> {

@@ -103,12 +103,16 @@ ctypes.memset(address, ord('h'), 2); {DIE}"
 }
 
 #[test]
-fn w8_a_sync_before_a_jobs_first_write_sends_no_empty_version() {
+fn w8_w35_a_sync_before_a_jobs_first_write_sends_no_empty_version_and_says_so() {
     let (_studio, a) = alone_with_file();
     for (script, expected) in [("printf job", &["old", "job"][..]), ("true", &["old", "job", ""])] {
         let mut job = heir(&File::create(a.path("p/f")).unwrap(), script);
-        a.sync();
+        let complaint = a.rushes_fails(&["sync", "p"]);
+        assert!(complaint.contains("p/f is empty on this workstation only"), "{complaint}");
+        a.write("p/other", script);
+        a.rushes(&["sync", "p/other"]);
         job.wait().unwrap();
+        a.wait_for_status("open_files", 0);
         assert_story(&a, "p/f", expected);
     }
 }
@@ -136,7 +140,7 @@ fn known_bug_w4_a_sync_straight_after_a_doubtful_close_sends_no_half() {
 
 #[test]
 #[should_panic(expected = "its output is unfinished")]
-fn known_bug_w2_a_bash_script_in_the_background_can_stop_its_job_and_wait_for_it() {
+fn known_bug_w2_a_bash_script_in_the_background_has_a_job_that_it_waited_for_from_the_start() {
     let (_studio, a) = alone_with_file();
     a.shell("trap '' INT QUIT; { printf head; sh -c 'printf job; kill $$' & wait; } > p/f");
     a.sync();
