@@ -1,14 +1,103 @@
 //! What a process has started, and whether it is waiting for that, from `/proc`.
 
+use std::collections::VecDeque;
 use std::fs;
+use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
-use crate::process::{Closer, read_text, signals_of, status_of};
-use rushes_drive::Ending;
+use parking_lot::Mutex;
+use rushes_drive::{Ending, ProcessId};
+
+use crate::descriptors::QUICK_LOOK_DESCRIPTORS;
+use crate::process::{Closer, parent_of, program_of, read_text, signals_of, status_of};
 
 /// A shell gets this long to come to rest.
 const MAX_SETTLING_TIME: Duration = Duration::from_secs(2);
 const SETTLING_INTERVAL: Duration = Duration::from_millis(1);
+/// And this long while its child waits to write.
+const MAX_SETTLING_TIME_AT_WRITE: Duration = Duration::from_millis(20);
+const MAX_REMEMBERED_JOBS: usize = 1024;
+/// Where Linux has a shell sleep in `read`, or as it opens a named pipe.
+const READING_WAITS: [&str; 6] =
+    ["pipe_read", "wait_for_partner", "fifo_open", "wait_woken", "poll", "select"];
+/// Others, such as zsh, wait in `sigsuspend` for a command too.
+const SHELLS_THAT_SUSPEND_FOR_JOBS: [&str; 3] = ["dash", "ash", "busybox"];
+
+/// The processes whose script was seen to have gone on without them. Latest first.
+#[derive(Default)]
+pub(crate) struct Jobs(Mutex<VecDeque<Job>>);
+
+#[derive(Clone)]
+pub(crate) struct Job {
+    process: ProcessId,
+    /// Its descriptors that are pipes, and which.
+    pipes: Vec<(PathBuf, PathBuf)>,
+}
+
+impl Jobs {
+    /// For a process that is waiting for its first write. bash waits for a job as it does for a
+    /// command, so by the time that it has stopped one, nothing tells them apart.
+    pub fn note_writer(&self, process: ProcessId) {
+        if let Some(job) = Job::recognise(process) {
+            let mut jobs = self.0.lock();
+            jobs.truncate(MAX_REMEMBERED_JOBS - 1);
+            jobs.push_front(job);
+        }
+    }
+
+    pub fn find(&self, process: ProcessId) -> Option<Job> {
+        self.0.lock().iter().find(|it| it.process == process).cloned()
+    }
+}
+
+impl Job {
+    fn recognise(process: ProcessId) -> Option<Self> {
+        let has = |pid, field, signal| signals_of(pid, field).is_some_and(|it| it.has(signal));
+        let pid = Some(process.pid).filter(|it| has(*it, "SigIgn:", libc::SIGINT))?;
+        let parent = parent_of(pid)?;
+        let may_be_script =
+            has(parent, "SigIgn:", libc::SIGINT) && has(parent, "SigCgt:", libc::SIGCHLD);
+        if !may_be_script || !has_gone_on(parent, pid) {
+            return None;
+        }
+        let mut pipes = Vec::new();
+        for (count, entry) in fs::read_dir(format!("/proc/{pid}/fd")).ok()?.enumerate() {
+            let entry = entry.ok().filter(|_| count < QUICK_LOOK_DESCRIPTORS)?;
+            let link = fs::read_link(entry.path()).unwrap_or_default();
+            if link.to_str().is_some_and(|it| it.starts_with("pipe:")) {
+                pipes.push((entry.file_name().into(), link));
+            }
+        }
+        Some(Self { process, pipes })
+    }
+
+    /// A shell also goes on from the start of a pipeline, and reads from `$(command)`. But it makes
+    /// those a pipe of their own. It blocks.
+    fn has_only_pipes_of(&self, parent: u32) -> bool {
+        let descriptors = format!("/proc/{parent}/fd");
+        self.pipes.iter().all(|(number, pipe)| {
+            fs::read_link(Path::new(&descriptors).join(number)).is_ok_and(|it| it == *pipe)
+        })
+    }
+}
+
+/// Whether a shell has started another child since, or is reading. False if in doubt.
+fn has_gone_on(shell: u32, child: u32) -> bool {
+    let began = Instant::now();
+    loop {
+        let is_running = status_of(shell, "State:").is_some_and(|it| it.starts_with('R'));
+        let waits_in = read_text(&format!("/proc/{shell}/wchan")).unwrap_or_default();
+        // Linux lists them oldest first.
+        if children_of(shell).split_last().is_some_and(|(_, older)| older.contains(&child))
+            || READING_WAITS.iter().any(|it| waits_in.contains(it))
+        {
+            return true;
+        } else if !is_running || began.elapsed() > MAX_SETTLING_TIME_AT_WRITE {
+            return false;
+        }
+        std::thread::sleep(SETTLING_INTERVAL);
+    }
+}
 
 /// Whether a process of that name is being killed just now. Nothing says whose fork it is, as it has
 /// given up its memory.
@@ -31,13 +120,17 @@ pub(crate) fn children_of(pid: u32) -> Vec<u32> {
 
 /// For a dying child of `parent` that ignores SIGINT and SIGQUIT, as POSIX has a script's background
 /// jobs do. But if the script is itself in the background, all its commands do. The child is then
-/// known for a job only if the script does not wait for it as for a command. False if in doubt.
-/// It blocks.
-pub(crate) fn is_background_job(parent: u32) -> bool {
+/// known for a job only if the script was `seen` to go on, or does not wait for it as for a command.
+/// False if in doubt. It blocks.
+pub(crate) fn is_background_job(parent: u32, seen: Option<Job>) -> bool {
     match signals_of(parent, "SigIgn:") {
         Some(ignored) if !ignored.has(libc::SIGINT) => return true,
         Some(_) => {}
         None => return false,
+    }
+    let program = program_of(parent).unwrap_or_default();
+    if program == "bash" && seen.is_some_and(|it| it.has_only_pipes_of(parent)) {
+        return true;
     }
     // The child cannot end before it has its answer, so a command's shell is sure to come to wait.
     let began = Instant::now();
@@ -48,8 +141,8 @@ pub(crate) fn is_background_job(parent: u32) -> bool {
         if shell.is_exiting {
             return shell.ending == Ending::None;
         } else if is_asleep && waits_in != "0" {
-            // As in dash's `wait`.
-            return waits_in.contains("sigsuspend");
+            return waits_in.contains("sigsuspend")
+                && SHELLS_THAT_SUSPEND_FOR_JOBS.contains(&program.as_str());
         }
         std::thread::sleep(SETTLING_INTERVAL);
     }

@@ -18,6 +18,7 @@ use parking_lot::Mutex;
 use rushes_drive::{Caller, Ending, ProcessId};
 
 use crate::failure::Result;
+use crate::jobs::Jobs;
 use crate::kernel_waits;
 
 const MAX_REMEMBERED_THREADS: usize = 1024;
@@ -39,6 +40,7 @@ pub(crate) struct Sender {
 pub(crate) struct Callers {
     by_thread: Mutex<HashMap<u32, (Incarnation, Arc<Caller>)>>,
     held: Mutex<VecDeque<Held>>,
+    pub jobs: Jobs,
 }
 
 /// One of the latest callers. Reading its name again is several times quicker than reading `stat`,

@@ -31,7 +31,7 @@ impl Volume {
         // A process that only inherited the descriptor has no say in the save.
         let has_say = known.is_some() || writer.scripts.lock().contains(&closer.pid);
         let ending = match has_say && !is_opener {
-            true => self.ending_of_child(closer).await,
+            true => self.ending_of_child(closer, process).await,
             false => closer.ending,
         };
         let mut flush = Flush { process, ending, hold: Hold::Unknown };
@@ -93,12 +93,13 @@ impl Volume {
     }
 
     /// A shell goes on after a command that SIGTERM stopped, and after a subshell too.
-    async fn ending_of_child(&self, closer: Closer) -> Ending {
+    async fn ending_of_child(&self, closer: Closer, process: ProcessId) -> Ending {
         let Ending::Stopped { is_fork, is_background } = closer.ending else {
             return closer.ending;
         };
         let parent = parent_of(closer.pid).unwrap_or_default();
-        let is_background = is_background && look(move || is_background_job(parent)).await;
+        let seen = self.callers.jobs.find(process);
+        let is_background = is_background && look(move || is_background_job(parent, seen)).await;
         let program = look(move || program_of(parent)).await.unwrap_or_default();
         let is_subshell =
             self.workstation.with_drive(|drive, _| drive.settings().is_shell(&program));

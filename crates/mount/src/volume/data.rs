@@ -64,6 +64,9 @@ impl Volume {
     ) -> Result<impl FnOnce()> {
         let handle = self.handle(handle)?;
         let writer = handle.writer()?;
+        if let Some(child) = sender.and_then(|it| writer.new_child(it.thread)) {
+            self.callers.jobs.note_writer(child);
+        }
         let len = data.len() as u64;
         let overwrite = offset.map(|offset| match sender {
             Some(_) => Overwrite::Written { offset, len },
@@ -246,6 +249,14 @@ impl Volume {
 }
 
 impl Writer {
+    /// The thread's process, if that is not the opener and has not written yet.
+    fn new_child(&self, thread: u32) -> Option<ProcessId> {
+        if self.threads.lock().iter().any(|(known, _)| *known == thread) {
+            return None;
+        }
+        self.process_of(thread).filter(|it| *it != self.opener.process)
+    }
+
     fn process_of(&self, thread: u32) -> Option<ProcessId> {
         let mut threads = self.threads.lock();
         if let Some(&(_, process)) = threads.iter().find(|(known, _)| *known == thread) {

@@ -238,6 +238,49 @@ fn a_script_in_the_background_can_stop_its_job_as_it_ends() {
 }
 
 #[test]
+fn w2_a_bash_script_in_the_background_can_stop_a_job_that_it_went_on_from_and_wait_for_it() {
+    let (_studio, a) = alone_with_file();
+    let mut expected = vec!["old"];
+    a.shell("mkfifo ../go ../ready");
+    for (before, meanwhile, outcome) in [
+        ("read < ../go", "sh -c 'echo > ../go; read line < ../ready'", "head+command"),
+        ("until [[ $(< /proc/$$/stat) == *') S '* ]]; do :; done", "read < ../ready", "head+read"),
+    ] {
+        let job = format!("({before}; printf {}; echo > ../ready; exec sleep 60)", &outcome[4..]);
+        a.shell(&format!(
+            "trap '' INT QUIT; {{ printf head; {job} & {meanwhile}; kill $!; wait; }} > p/f"
+        ));
+        expected.push(outcome);
+        assert_story(&a, "p/f", &expected);
+    }
+}
+
+#[test]
+fn w2_a_script_in_the_background_has_no_job_in_a_pipeline_a_substitution_or_a_suspended_wait() {
+    let (_studio, a) = alone_with_file();
+    let mut expected = vec!["old".to_owned()];
+    let stopped = "sh -c 'until grep -q \"^State:.S\" /proc/$PPID/status; do :; done
+        printf half >&3; kill $$'";
+    // As zsh waits for a command.
+    let suspender = "python3 -c 'import ctypes, os, signal, sys
+signal.signal(signal.SIGCHLD, lambda *_: os._exit(0))
+os.spawnvp(os.P_NOWAIT, \"sh\", sys.argv[1:]); ctypes.CDLL(None).sigsuspend(bytes(128))'";
+    for (number, command) in [
+        format!("{stopped} | cat"),
+        format!("said=$({stopped})"),
+        format!("sleep 0 & {stopped} < /dev/null"),
+        format!("{suspender} {stopped}"),
+    ]
+    .iter()
+    .enumerate()
+    {
+        a.shell(&format!("trap '' INT QUIT; {{ printf {number}; {command} || true; }} > p/f 3>&1"));
+        expected.push(format!("unfinished:{number}half"));
+        assert_story(&a, "p/f", &Vec::from_iter(expected.iter().map(String::as_str)));
+    }
+}
+
+#[test]
 fn w13_a_kill_is_noticed_by_a_mount_that_may_not_inspect_its_writer() {
     let (_program, spec) = without_inspection(Studio::spec(&[("soho", 1)]));
     let studio = Studio::up(&spec);
@@ -252,6 +295,23 @@ fn w13_a_kill_is_noticed_by_a_mount_that_may_not_inspect_its_writer() {
         expected.push(outcome);
         assert_story(&a, "p/f", &expected);
     }
+}
+
+#[test]
+#[should_panic(expected = "its work is unfinished")]
+fn known_bug_w41_such_a_mount_does_not_take_an_exit_from_a_second_thread_for_a_kill() {
+    let (_program, spec) = without_inspection(Studio::spec(&[("soho", 1)]));
+    let studio = Studio::up(&spec);
+    let a = studio.workstation("soho-1");
+    a.write("p/f", "old");
+    python(
+        &a,
+        "import threading; os.write(os.open(path, os.O_WRONLY | os.O_TRUNC), b'whole')
+threading.Thread(target=os._exit, args=[0]).start(); signal.pause()",
+    );
+    a.wait_for_status("open_files", 0);
+    a.sync();
+    assert_eq!(a.text("p/f"), "whole", "its work is unfinished");
 }
 
 /// Mounts that see as little of other programs as one that does not run as root sees of another
