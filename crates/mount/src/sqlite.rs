@@ -24,10 +24,31 @@ pub(crate) const FIRST_READ: (u64, u32) = (0, 100);
 
 const ROLLBACK_MAGIC: [u8; 8] = [0xd9, 0xd5, 0x05, 0xf9, 0x20, 0xa1, 0x63, 0xd7];
 const ROLLBACK_HEADER_BYTES: u64 = 28;
+/// After the path of a super-journal: that path's length and checksum, and the magic.
+const SUPER_JOURNAL_TAIL_BYTES: u64 = 16;
+/// `-mj` and nine hexadecimal digits, most of them random.
+const SUPER_JOURNAL_SUFFIX_BYTES: usize = 12;
 /// Its lowest bit is set if the checksums take words as big-endian.
 const LOG_MAGIC: u32 = 0x377f_0682;
 const LOG_HEADER_BYTES: u64 = 32;
 const FRAME_HEADER_BYTES: u64 = 24;
+
+pub(crate) const MIN_PAGE_BYTES: u32 = 512;
+
+/// What a database begins with.
+pub(crate) const DATABASE_MAGIC: &[u8] = b"SQLite format 3\0";
+
+/// A transaction over several databases has one, and commits by removing it. It is known by the end
+/// of its name, as its connection may know the drive by any path.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) struct SuperJournal([u8; SUPER_JOURNAL_SUFFIX_BYTES]);
+
+impl SuperJournal {
+    pub fn named(name: &[u8]) -> Option<Self> {
+        let suffix: &[u8; SUPER_JOURNAL_SUFFIX_BYTES] = name.last_chunk()?;
+        suffix.strip_prefix(b"-mj")?.iter().all(u8::is_ascii_hexdigit).then_some(Self(*suffix))
+    }
+}
 
 /// The pages of a journal that make its database whole.
 #[derive(Clone, Default)]
@@ -93,6 +114,14 @@ impl<'a> Journal<'a> {
         let is_sound =
             |it: &Vec<u8>| is_size(word(it, 20), 32..=65536) && is_page_size(word(it, 24));
         Ok(header.filter(is_sound).map(|it| word(&it, 12)))
+    }
+
+    /// For a rollback journal whose transaction spans several databases, once that begins to commit.
+    pub async fn super_journal(&self) -> Result<Option<SuperJournal>> {
+        let len = SUPER_JOURNAL_SUFFIX_BYTES as u64 + SUPER_JOURNAL_TAIL_BYTES;
+        let Some(offset) = self.bytes.len().checked_sub(len) else { return Ok(None) };
+        let end = self.read(offset, len).await?.filter(|it| it.ends_with(&ROLLBACK_MAGIC));
+        Ok(end.and_then(|it| SuperJournal::named(&it[..SUPER_JOURNAL_SUFFIX_BYTES])))
     }
 
     /// The pages as they were before that transaction. There must be one.
@@ -211,7 +240,7 @@ fn pair(bytes: &[u8], at: usize) -> [u32; 2] {
 }
 
 fn is_page_size(bytes: u32) -> bool {
-    is_size(bytes, 512..=65536)
+    is_size(bytes, MIN_PAGE_BYTES..=65536)
 }
 
 fn is_size(bytes: u32, bounds: RangeInclusive<u32>) -> bool {

@@ -44,13 +44,20 @@ impl Volume {
         }
         let followed = handle.followed.lock().clone();
         let reader = followed.as_deref().unwrap_or(&handle.reader);
-        let is_first = is_call && (offset, len) == sqlite::FIRST_READ;
-        let is_sqlites = handle.is_sqlites.fetch_or(is_first, Ordering::Relaxed) || is_first;
-        match reader.read(self.workstation.readers(), offset, len.into()).await {
+        let parts = match reader.read(self.workstation.readers(), offset, len.into()).await {
             // SQLite would report a damaged database, which programs then delete or rebuild.
-            Err(Errno::EIO) if is_sqlites => Err(Errno::from_i32(libc::EREMOTEIO)),
-            read => read,
+            Err(Errno::EIO) if handle.is_sqlites.load(Ordering::Relaxed) => {
+                return Err(Errno::from_i32(libc::EREMOTEIO));
+            }
+            read => read?,
+        };
+        // Before Linux 6.6 a writer's reads go through the cache, which hides their sizes.
+        let is_hidden = handle.writer.is_some() && handle.direct_reads.get().is_none();
+        if (is_call && (offset, len) == sqlite::FIRST_READ) || (is_hidden && offset == 0) {
+            let head = parts.iter().flatten().take(sqlite::DATABASE_MAGIC.len());
+            handle.is_sqlites.fetch_or(head.eq(sqlite::DATABASE_MAGIC), Ordering::Relaxed);
         }
+        Ok(parts)
     }
 
     /// No `offset` appends. No `sender` is the kernel, writing mapped pages back. Once the program

@@ -2,7 +2,7 @@
 //! ended, and with those that are committed only in its write-ahead log. The drive keeps the
 //! journals themselves on this workstation.
 
-use std::collections::{BTreeSet, HashMap};
+use std::collections::{BTreeSet, HashMap, VecDeque};
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -17,7 +17,7 @@ use super::{Handle, Locked, Volume};
 use crate::body::{Body, OpenDraft};
 use crate::failure::{Failure, Result, disk_errno};
 use crate::inodes::Shows;
-use crate::sqlite::{Journal, Log};
+use crate::sqlite::{Journal, Log, SuperJournal};
 
 /// A commit that SQLite does not sync is saved after this long.
 const UNSYNCED_COMMIT_DELAY: Duration = Duration::from_secs(1);
@@ -25,8 +25,15 @@ const UNSYNCED_COMMIT_DELAY: Duration = Duration::from_secs(1);
 /// A snapshot is taken again if it straddles two transactions.
 const MAX_SNAPSHOT_ATTEMPTS: usize = 100;
 
+/// One matters only until its transaction's journals go, a moment later.
+const MAX_REMOVED_SUPER_JOURNALS: usize = 4096;
+
 #[derive(Default)]
-pub(super) struct Databases(Mutex<HashMap<NodeId, Arc<Database>>>);
+pub(super) struct Databases {
+    open: Mutex<HashMap<NodeId, Arc<Database>>>,
+    /// Latest first.
+    removed_super_journals: Mutex<VecDeque<SuperJournal>>,
+}
 
 /// One draft of a database.
 struct Database {
@@ -72,7 +79,23 @@ struct Moment<'a> {
 
 impl Databases {
     fn get(&self, node: NodeId) -> Option<Arc<Database>> {
-        self.0.lock().get(&node).cloned()
+        self.open.lock().get(&node).cloned()
+    }
+
+    /// Call it when a name has been unlinked.
+    pub fn note_removal(&self, name: &[u8]) {
+        if let Some(super_journal) = SuperJournal::named(name) {
+            let mut removed = self.removed_super_journals.lock();
+            removed.truncate(MAX_REMOVED_SUPER_JOURNALS - 1);
+            removed.push_front(super_journal);
+        }
+    }
+
+    /// The transaction that SQLite would undo with a rollback journal.
+    async fn undone_by(&self, journal: &Journal<'_>) -> Result<Option<u32>> {
+        let Some(transaction) = journal.open_transaction().await? else { return Ok(None) };
+        let is_removed = |it| self.removed_super_journals.lock().contains(&it);
+        Ok((!journal.super_journal().await?.is_some_and(is_removed)).then_some(transaction))
     }
 
     fn written_by(&self, handle: &Handle) -> Option<Arc<Database>> {
@@ -115,7 +138,7 @@ impl Volume {
         let node = handle.node;
         locked.drive.enter_database(locked.now, node, seen)?;
         let Some(draft) = locked.drive.draft_of_database(node) else {
-            self.databases.0.lock().remove(&node);
+            self.databases.open.lock().remove(&node);
             return Ok(());
         };
         let database =
@@ -123,7 +146,7 @@ impl Volume {
                 let (progress, is_save_due, processes, unlocked) = Default::default();
                 Database { draft, progress, is_save_due, processes, unlocked }.into()
             });
-        self.databases.0.lock().insert(node, database.clone());
+        self.databases.open.lock().insert(node, database.clone());
         let Some(writer) = &handle.writer else { return Ok(()) };
         if has_lock {
             locked.drive.trust_connection(writer.id);
@@ -145,7 +168,7 @@ impl Volume {
     /// The file has no lock here.
     pub(super) fn leave_database(&self, locked: &mut Locked, node: NodeId) {
         if locked.drive.leave_database(locked.now, node) {
-            self.databases.0.lock().remove(&node);
+            self.databases.open.lock().remove(&node);
         }
     }
 
@@ -277,7 +300,7 @@ impl Volume {
     async fn open_transaction(&self, node: NodeId) -> Result<Option<u32>> {
         let [journal, _] = self.journals(node);
         let Some(journal) = journal? else { return Ok(None) };
-        journal.open_transaction().await
+        self.databases.undone_by(&journal).await
     }
 
     async fn whole(
@@ -315,7 +338,7 @@ impl Volume {
         let Progress { log, committing, .. } = progress;
         let [rollback, ahead] = self.journals(node);
         if let Some(journal) = rollback?
-            && let Some(transaction) = journal.open_transaction().await?
+            && let Some(transaction) = self.databases.undone_by(&journal).await?
             && Some(transaction) != *committing
         {
             let (adds, generation) = (Journalled::Rollback(transaction), Some([transaction, 0]));

@@ -45,7 +45,10 @@ impl Volume {
             let is_stranded = look(move || has_on_dead_mount(pid, stem.as_bytes())).await;
             return if is_stranded { Err(Errno::ENOTCONN) } else { Ok(None) };
         }
-        own.retain(|it| it.is_sqlites.load(Ordering::Relaxed));
+        own.retain(|it| {
+            it.is_sqlites.load(Ordering::Relaxed)
+                || it.writer().is_ok_and(|it| it.remains.lock().may_be_sqlites)
+        });
         let is_known = own.iter().any(|it| self.is_connection(it));
         let Some(handle) = own.pop().filter(|_| !is_known) else { return Ok(None) };
         self.ask(|locked| self.enter_database_unlocked(locked, &handle)).await?;

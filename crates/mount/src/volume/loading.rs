@@ -16,6 +16,7 @@ use crate::failure::Result;
 use crate::kernel_waits;
 use crate::process::{Sender, lack_of_descriptors};
 use crate::ranges::Ranges;
+use crate::sqlite;
 
 /// A look at a process's mappings can wait for the very read that asks for it.
 const MAX_WAIT_FOR_MAPPINGS: Duration = Duration::from_secs(2);
@@ -62,6 +63,9 @@ pub(super) struct Remains {
     is_appender: bool,
     /// It has called `read`, as opposed to touching a mapped page.
     has_read: bool,
+    /// It has made SQLite's first read, of a file that is a whole number of pages. A new or
+    /// encrypted database has no header to be known by.
+    pub may_be_sqlites: bool,
     /// The drive has heard that most are lost.
     is_over: bool,
 }
@@ -69,7 +73,8 @@ pub(super) struct Remains {
 impl Remains {
     pub fn new(bytes: u64, is_appender: bool) -> Self {
         let met = Ranges::default();
-        Self { bytes, met, lost_unread: 0, is_appender, has_read: false, is_over: false }
+        let (has_read, may_be_sqlites, is_over) = (false, false, false);
+        Self { bytes, met, lost_unread: 0, is_appender, has_read, may_be_sqlites, is_over }
     }
 
     /// Returns how many of those bytes it had not met before.
@@ -131,6 +136,9 @@ impl Volume {
         let is_fault = !is_call && handle.writer.is_some() && handle.direct_reads.get().is_some();
         if let Some(writer) = handle.writer.as_ref().filter(|_| !is_fault) {
             let mut remains = writer.remains.lock();
+            remains.may_be_sqlites |= is_call
+                && (offset, len) == (sqlite::FIRST_READ.0, sqlite::FIRST_READ.1.into())
+                && writer.draft.bytes.len().is_multiple_of(sqlite::MIN_PAGE_BYTES.into());
             remains.has_read = true;
             remains.meet(offset, len);
         }

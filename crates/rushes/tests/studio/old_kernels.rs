@@ -12,7 +12,7 @@ use tempfile::TempDir;
 use crate::support::*;
 
 /// The folder holds the program that the studio runs.
-fn on_an_old_kernel() -> (TempDir, Studio, Workstation, Workstation) {
+pub fn on_an_old_kernel() -> (TempDir, Studio, Workstation, Workstation) {
     let folder = TempDir::new_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
     let [source, mask, program] = ["mask.c", "mask.so", "rushes"].map(|it| folder.path().join(it));
     fs::write(&source, include_str!("support/old_kernel.c")).unwrap();

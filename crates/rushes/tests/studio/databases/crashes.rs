@@ -15,18 +15,83 @@ fn alone_with_database() -> (Studio, Workstation) {
     (studio, a)
 }
 
-#[test]
-fn w29_a_connection_whose_mount_dies_as_it_looks_for_a_journal_reads_nothing_half_written() {
-    let (studio, a) = alone_with_database();
-    let [source, library, pause] =
-        ["pause.c", "pause.so", "pause"].map(|it| studio.scratch().join(it));
+/// A shell whose `sqlite3` stops where `pause.c` is told to.
+fn pausing(studio: &Studio) -> Command {
+    let [source, library] = ["pause.c", "pause.so"].map(|it| studio.scratch().join(it));
     fs::write(&source, include_str!("pause.c")).unwrap();
     succeed(Command::new("cc").args(["-shared", "-fPIC", "-o"]).args([&library, &source]));
     let mut shell = Command::new("sh");
-    shell.env("LD_PRELOAD", library).env("PAUSE", &pause);
+    shell.env("LD_PRELOAD", library);
+    shell
+}
+
+fn wait_for_pause(connection: &Connection) {
+    let state = || fs::read_to_string(format!("/proc/{}/status", connection.pid())).unwrap();
+    wait_until("it pauses", || state().contains("T (stopped)"));
+}
+
+/// Ends a commit over two databases as it is about to remove `name`. Returns the rows of each.
+fn cut_joint_commit(studio: &Studio, folder: &str, name: &str, crashes: bool) -> [String; 2] {
+    let a = studio.workstation("soho-1");
+    let files = ["one", "two"].map(|it| a.path(folder).join(it));
+    files.iter().for_each(|it| create(it, "delete"));
+    let mut shell = pausing(studio);
+    shell.env("PAUSE_AT", name);
+    let mut connection = Connection::start(shell, "-batch", &files[0]);
+    connection.send(&format!(
+        "attach '{}' as two; begin; update t set who = 'new'; update two.t set who = 'new'; commit",
+        files[1].display()
+    ));
+    wait_for_pause(&connection);
+    if crashes {
+        studio.crash_and_restart(&a.name);
+    }
+    drop(connection);
+    a.wait_for_status("open_files", 0);
+    files.map(|it| sql(&it, CHECK))
+}
+
+#[test]
+fn w37_a_commit_over_attached_databases_that_is_killed_is_in_all_or_none() {
+    let (studio, _a) = alone_with_database();
+    for (number, (name, rows)) in
+        [("one-mj", "ok\nfirst"), ("two-journal", "ok\nnew"), ("one-journal", "ok\nnew")]
+            .into_iter()
+            .enumerate()
+    {
+        assert_eq!(cut_joint_commit(&studio, &format!("p/{number}"), name, false), [rows; 2]);
+    }
+}
+
+#[test]
+#[should_panic(expected = "it is in one database only")]
+fn known_bug_w37_a_commit_over_attached_databases_is_in_all_or_none_after_a_crash() {
+    let (studio, _a) = alone_with_database();
+    let [one, two] = cut_joint_commit(&studio, "p/joint", "two-journal", true);
+    assert_eq!(one, two, "it is in one database only");
+}
+
+#[test]
+fn w29_a_connection_whose_mount_dies_as_it_looks_for_a_journal_reads_nothing_half_written() {
+    let answer = read_as_the_mount_dies(0);
+    assert!(answer.contains("disk I/O error"), "{answer}");
+}
+
+#[test]
+#[should_panic(expected = "it read a killed transaction's rows")]
+fn known_bug_w29_nor_does_one_that_has_mapped_its_database() {
+    let answer = read_as_the_mount_dies(10 * MIB);
+    assert!(!answer.contains("half"), "it read a killed transaction's rows");
+}
+
+fn read_as_the_mount_dies(mmap_size: u64) -> String {
+    let (studio, a) = alone_with_database();
+    let (mut shell, pause) = (pausing(&studio), studio.scratch().join("pause"));
+    shell.env("PAUSE", &pause);
     // By now the drive knows `sqlite3` for a program of small reads.
     assert_eq!(sql(&a.path("p/db"), CHECK), "ok\nfirst");
     let mut reader = Connection::start(shell, "-batch", &a.path("p/db"));
+    reader.run(&format!("pragma mmap_size = {mmap_size}"));
     assert_eq!(reader.run("pragma cache_size = 10; select count(*) from t"), "400");
     let mut killed = Connection::open(&a.path("p/db"));
     assert_eq!(killed.run(BEGIN_LARGE_UPDATE), "");
@@ -37,18 +102,21 @@ fn w29_a_connection_whose_mount_dies_as_it_looks_for_a_journal_reads_nothing_hal
         while open.read(&mut [0; 512]).unwrap() > 0 {}
         open
     });
+    let length = open.metadata().unwrap().len() as usize;
+    let mapping = (mmap_size > 0).then(|| Mapping::new(&open, length));
+    std::hint::black_box(mapping.as_ref().map(|it| it.bytes().to_vec()));
     open.metadata().unwrap();
 
     fs::write(&pause, "").unwrap();
     reader.send("select group_concat(distinct who) from t");
-    let state = || fs::read_to_string(format!("/proc/{}/status", reader.pid())).unwrap();
-    wait_until("it has its lock", || state().contains("T (stopped)"));
+    wait_for_pause(&reader);
     studio.kill(&[&a.name]).unwrap();
     succeed(Command::new("sh").args(["-c", &format!("kill -CONT {}", reader.pid())]));
     let answer = reader.answer();
-    assert!(answer.contains("disk I/O error"), "{answer}");
+    drop(mapping);
     studio.start(&[&a.name]).unwrap();
     assert_eq!(sql(&a.path("p/db"), CHECK), "ok\nfirst");
+    answer
 }
 
 #[test]

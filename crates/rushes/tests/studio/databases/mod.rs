@@ -198,6 +198,16 @@ fn files_that_are_only_named_like_journals_are_shared() {
 }
 
 #[test]
+fn w40_so_are_those_of_a_program_that_happens_to_read_as_much_as_sqlite_does() {
+    let (_studio, a, b) = Studio::pair();
+    share(&a, &b, ["p/travel"]);
+    a.shell("exec 3<> p/travel; head -c 100 <&3; echo diary > p/travel-journal");
+    a.wait_for_status("open_files", 0);
+    sync(&a, &b);
+    assert_eq!(names_in(b.path("p")), ["travel", "travel-journal"]);
+}
+
+#[test]
 fn w9_a_journal_is_read_as_it_is_so_a_copy_of_an_idle_database_with_its_log_is_whole() {
     let (studio, a, _b) = Studio::pair();
     create(&a.path("p/db"), "wal");

@@ -1,4 +1,5 @@
-/* Preloaded into sqlite3, this stops it as it looks for a journal, while the file $PAUSE exists. */
+/* Preloaded into sqlite3, this stops it as it looks for a journal, while the file $PAUSE exists,
+   and just before it removes a file with $PAUSE_AT in its name. */
 #define _GNU_SOURCE
 #include <fcntl.h>
 #include <signal.h>
@@ -8,8 +9,15 @@
 #include <unistd.h>
 
 int stat64(const char *path, struct stat64 *found) {
-    if (strstr(path, "-journal") && unlink(getenv("PAUSE")) == 0) {
+    if (strstr(path, "-journal") && getenv("PAUSE") && unlink(getenv("PAUSE")) == 0) {
         raise(SIGSTOP);
     }
     return fstatat64(AT_FDCWD, path, found, 0);
+}
+
+int unlink(const char *path) {
+    if (getenv("PAUSE_AT") && strstr(path, getenv("PAUSE_AT"))) {
+        raise(SIGSTOP);
+    }
+    return unlinkat(AT_FDCWD, path, 0);
 }

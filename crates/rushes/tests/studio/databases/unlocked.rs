@@ -4,6 +4,7 @@ use std::path::PathBuf;
 
 use super::connection::{Connection, sql, sql_on_copy};
 use super::{BEGIN_LARGE_UPDATE, CHECK, create, insert};
+use crate::old_kernels::on_an_old_kernel;
 use crate::support::*;
 
 fn address(on: &Workstation, file: &str, style: &str) -> PathBuf {
@@ -95,4 +96,32 @@ fn w9_a_journal_that_a_start_finds_in_the_queue_is_folded_into_its_database() {
             conflicts[0]["sides"][0]["file"].as_str().map(|it| sql_on_copy(it.as_ref(), CHECK));
         assert_eq!(found.as_deref(), side, "{name}");
     }
+}
+
+/// What a colleague has of a database whose connection is killed in mid-transaction.
+fn names_after_a_kill_on_an_old_kernel(is_new: bool) -> Vec<String> {
+    let (_program, _studio, a, b) = on_an_old_kernel();
+    create(&a.path("p/old/db"), "delete");
+    let folder = if is_new { "p" } else { "p/old" };
+    let mut ann = Connection::open(&address(&a, &format!("{folder}/db"), "nolock=1"));
+    let work = if is_new { "begin; create table t(who)" } else { BEGIN_LARGE_UPDATE };
+    assert_eq!(ann.run(work), "");
+    drop(ann);
+    a.wait_for_status("open_files", 0);
+    sync(&a, &b);
+    if !is_new {
+        assert_eq!(sql_on_copy(&b.path("p/old/db"), CHECK), "ok\nfirst");
+    }
+    Vec::from_iter(names_in(b.path(folder)).into_iter().filter(|it| it != "old"))
+}
+
+#[test]
+fn w38_a_connection_that_takes_no_lock_keeps_its_journal_here_before_linux_6_6() {
+    assert_eq!(names_after_a_kill_on_an_old_kernel(false), ["db"]);
+}
+
+#[test]
+#[should_panic(expected = "its journal was sent")]
+fn known_bug_w38_so_does_the_one_that_creates_its_database() {
+    assert_eq!(names_after_a_kill_on_an_old_kernel(true), ["db"], "its journal was sent");
 }
