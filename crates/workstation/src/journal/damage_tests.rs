@@ -229,6 +229,13 @@ fn around_a_commit(logs: &LogFiles, folder: &Path, earlier: Option<usize>) -> [V
     [before, image()]
 }
 
+/// `written` has a bit for each sector that reached the disk.
+fn tear(before: &[u8], after: &[u8], written: u32) -> Vec<u8> {
+    let sectors = before.chunks(SECTOR_BYTES).zip(after.chunks(SECTOR_BYTES)).enumerate();
+    let torn = sectors.map(|(at, (old, new))| if written >> at & 1 == 1 { new } else { old });
+    Vec::from_iter(torn).concat()
+}
+
 /// In place, since a file system may flush a file that is emptied and written again.
 fn overwrite(folder: &Path, bytes: &[u8]) {
     let log = fs::File::options().write(true).open(folder.join("queue.log1")).unwrap();
@@ -243,10 +250,7 @@ fn a_commit_that_a_power_cut_tore_is_no_damage() {
     for earlier in (400..480).map(Some).chain([None]) {
         let [before, after] = around_a_commit(&logs, folder.path(), earlier);
         for written in 0..1 << 5 {
-            let sectors = before.chunks(SECTOR_BYTES).zip(after.chunks(SECTOR_BYTES)).enumerate();
-            let torn =
-                sectors.map(|(at, (old, new))| if written >> at & 1 == 1 { new } else { old });
-            overwrite(folder.path(), &Vec::from_iter(torn).concat());
+            overwrite(folder.path(), &tear(&before, &after, written));
             let replay = logs.replay(3, 4).unwrap();
             assert!(replay.damaged.is_none(), "after {earlier:?}, sectors {written:b}");
             assert!(replay.writes.len() >= earlier.iter().count());
@@ -274,6 +278,26 @@ fn damage_to_the_last_commit_never_passes_for_a_tear() {
             let replay = logs.replay(3, 4).unwrap();
             let is_all_there = replay.writes.len() == earlier.iter().count() + 1;
             assert!(is_all_there || replay.damaged.is_some(), "after {earlier:?}, at {at}");
+        }
+    }
+}
+
+#[test]
+fn a_torn_commit_never_hides_damage_to_the_one_before() {
+    const EARLIER_BYTES: usize = 600;
+    let folder = TempDir::new().unwrap();
+    let logs = LogFiles::create(folder.path(), 7).unwrap();
+    let [before, after] = around_a_commit(&logs, folder.path(), Some(EARLIER_BYTES));
+    // Every bit of the header, and some of the body in each sector.
+    let bits = Vec::from_iter((0..24 * 8).chain([100 * 8, EARLIER_BYTES * 8]));
+    for written in 0..1 << 5 {
+        for bit in &bits {
+            let mut bytes = tear(&before, &after, written);
+            bytes[bit / 8] ^= 1 << (bit % 8);
+            overwrite(folder.path(), &bytes);
+            let replay = logs.replay(3, 4).unwrap();
+            let is_noticed = !replay.writes.is_empty() || replay.damaged.is_some();
+            assert!(is_noticed, "bit {bit}, sectors {written:b}");
         }
     }
 }

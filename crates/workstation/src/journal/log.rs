@@ -4,7 +4,7 @@
 //! file `n % 2`, and overwrites generation `n - 2`, which the database has taken in by then.
 //!
 //! ```text
-//! generation u64 | body length u64 | checksum u64 | body
+//! generation u64 | body length u40 | check of the length u24 | checksum u64 | body
 //! ```
 //! The checksum is salted, so that neither an older frame nor a saved file's bytes can pass for one.
 //!
@@ -29,6 +29,9 @@ use super::database::{MAX_WRITE_BYTES, checksum};
 use super::headroom::reserve;
 
 const HEADER_BYTES: usize = 24;
+
+/// The rest of its eight bytes are its check, which earlier releases left zero.
+const LENGTH_MASK: u64 = (1 << 40) - 1;
 
 /// The size of an end mark and of a blank. They and frames start at multiples of it, so that no
 /// mark, and no frame's generation and length, is in two sectors.
@@ -153,14 +156,16 @@ impl LogFiles {
     fn is_torn(&self, bytes: &[u8], start: usize, generation: u64) -> bool {
         let blanks = Blanks::new(self.salt, generation);
         let is_blank = |at| bytes.get(at..at + CELL_BYTES) == Some(&blanks.at(at as u64));
+        // Only its own blanks count. Those beyond are of a later commit, or follow every log.
         let stated_end = || {
-            let len = bytes.get(start..)?.strip_prefix(&generation.to_le_bytes())?.first_chunk()?;
-            let len = u64::from_le_bytes(*len) as usize;
-            (len < bytes.len()).then(|| (start + HEADER_BYTES + len).next_multiple_of(CELL_BYTES))
+            let field =
+                bytes.get(start..)?.strip_prefix(&generation.to_le_bytes())?.first_chunk()?;
+            let len = u64::from_le_bytes(*field) & LENGTH_MASK;
+            let is_sound = *field == length_field(self.salt, generation, start as u64, len)
+                && len < bytes.len() as u64;
+            is_sound.then(|| (start + HEADER_BYTES + len as usize).next_multiple_of(CELL_BYTES))
         };
-        // A damaged length could reach past the mark, to the blanks that follow every log.
-        let end = stated_end().map(|it| self.marked_end(bytes, start, generation).unwrap_or(it));
-        (start..=end.unwrap_or(start)).step_by(CELL_BYTES).any(is_blank)
+        (start..=stated_end().unwrap_or(start)).step_by(CELL_BYTES).any(is_blank)
     }
 
     fn starts_soundly(&self, bytes: &[u8]) -> bool {
@@ -200,7 +205,7 @@ impl LogFiles {
     fn body_at<'a>(&self, bytes: &'a [u8], offset: usize, generation: u64) -> Option<&'a [u8]> {
         let (len, rest) = bytes.get(offset + size_of_val(&generation)..)?.split_first_chunk()?;
         let (expected, rest) = rest.split_first_chunk()?;
-        let body = rest.get(..u64::from_le_bytes(*len) as usize)?;
+        let body = rest.get(..(u64::from_le_bytes(*len) & LENGTH_MASK) as usize)?;
         (frame_checksum(self.salt, generation, offset as u64, body) == *expected).then_some(body)
     }
 
@@ -217,7 +222,7 @@ impl Log {
         let marked_end = end.next_multiple_of(CELL_BYTES as u64);
         let frame = [
             &self.generation.to_le_bytes()[..],
-            &(body.len() as u64).to_le_bytes(),
+            &length_field(self.salt, self.generation, start, body.len() as u64),
             &frame_checksum(self.salt, self.generation, start, &body),
             &body,
             &[0; CELL_BYTES][..(marked_end - end) as usize],
@@ -282,6 +287,12 @@ impl Blanks {
 /// Its first byte is never that of a frame of the same generation.
 fn end_mark(salt: u64, generation: u64, offset: u64) -> Vec<u8> {
     [(!generation).to_le_bytes(), frame_checksum(salt, !generation, offset, &[])].concat()
+}
+
+/// A torn frame fails its checksum, so its length needs one of its own.
+fn length_field(salt: u64, generation: u64, offset: u64, len: u64) -> [u8; 8] {
+    let check = u64::from_le_bytes(frame_checksum(salt, generation, offset, &len.to_le_bytes()));
+    (check & !LENGTH_MASK | len).to_le_bytes()
 }
 
 fn frame_checksum(salt: u64, generation: u64, offset: u64, body: &[u8]) -> [u8; 8] {

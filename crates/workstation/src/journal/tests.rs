@@ -161,8 +161,13 @@ fn a_stored_log_still_reads() {
     let mut log = logs.start(1).unwrap();
     log.write(&writes).unwrap();
     let written = fs::read(folder.path().join("queue.log1")).unwrap();
-    assert_eq!(hex::encode(&written[..log.len as usize]), STORED_LOG);
+    let mut stored = hex::decode(STORED_LOG).unwrap();
     assert_eq!(logs.replay(1, 4).unwrap().writes, writes);
+    fs::write(folder.path().join("queue.log1"), &stored).unwrap();
+    assert_eq!(logs.replay(1, 1).unwrap().writes, writes);
+    // Only the check of the length is new.
+    stored[13..16].copy_from_slice(&[0xfa, 0x46, 0xc8]);
+    assert_eq!(written[..log.len as usize], stored);
 }
 
 #[test]
