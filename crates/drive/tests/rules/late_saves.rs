@@ -250,6 +250,10 @@ fn c13_late_saves_follow_a_rename_and_are_judged_there() {
 
 #[test]
 fn c2_a_refill_is_judged_against_the_file_that_its_queued_rename_really_moved() {
+    ["p/earlier", "p/f.bak"].into_iter().for_each(refill_after_a_queued_rename);
+}
+
+fn refill_after_a_queued_rename(to: &str) {
     for (style, refills_first) in REFILLS.map(|it| [(it, false), (it, true)]).concat() {
         let (hub, mut a, mut b, editor) = replaced();
         a.lose_next_reply = true;
@@ -257,7 +261,7 @@ fn c2_a_refill_is_judged_against_the_file_that_its_queued_rename_really_moved() 
         a.disconnect();
         keep_current(&hub, &mut b);
         b.write(&process(), "p/f", "unseen");
-        a.rename(&editor, "p/f", "p/earlier").unwrap();
+        a.rename(&editor, "p/f", to).unwrap();
         if refills_first {
             hub.pass(Duration::from_secs(3));
             a.save(&editor, "p/f", "again", style).unwrap();
@@ -269,11 +273,17 @@ fn c2_a_refill_is_judged_against_the_file_that_its_queued_rename_really_moved() 
         a.answer_only_first();
         a.sync();
         if !refills_first {
-            a.save(&editor, "p/f", "again", style).unwrap();
+            // A backup's rename has become a conflict by now, and Blender begins with another (C10).
+            let is_frozen = (to, style) == ("p/f.bak", Style::Blender);
+            let saved = a.save(&editor, "p/f", "again", style);
+            assert_eq!(saved, if is_frozen { Err(Errno::Busy) } else { Ok(()) }, "{to} {style:?}");
+            if is_frozen {
+                a.rename(&editor, "p/f@", "p/f").unwrap();
+            }
         }
         sync(&mut a, &mut b);
-        assert_eq!(b.peek("p/f"), "unseen", "{style:?} {refills_first}");
-        assert_eq!(b.sides("p"), ["again"], "{style:?} {refills_first}");
+        assert_eq!(b.peek("p/f"), "unseen", "{to} {style:?} {refills_first}");
+        assert_eq!(b.sides("p"), ["again"], "{to} {style:?} {refills_first}");
     }
 }
 

@@ -76,6 +76,16 @@ fn h30_a_command_that_was_never_answered_does_not_pass_a_reservation() {
 }
 
 #[test]
+fn h30_nor_does_one_that_never_reached_the_hub() {
+    let (hub, mut a, mut b, backup) = failed_restore();
+    reserve(&hub, &mut b, "p/f", DAY);
+    lose(&hub, backup, [&mut a, &mut b]);
+    [&mut b, &mut a].into_iter().for_each(come_back);
+    settle(&mut a, &mut b);
+    assert_eq!((hub.history("p/f"), a.status().queued), (vec!["v1".into(), "v2".into()], 0));
+}
+
+#[test]
 fn h33_a_command_is_refused_while_the_hub_lacks_changes_to_its_file() {
     let (hub, mut a, mut b) = pair_with_file();
     b.disconnect();
