@@ -6,10 +6,11 @@ use anyhow::Result;
 use bytesize::ByteSize;
 use jiff::Timestamp;
 use jiff::tz::TimeZone;
+use rushes_drive::REFUSAL;
 use rushes_terminal::{inert, print, print_table};
 use rushes_workstation::control::reports::{
-    Conflict, Copies, Flow, Kept, Pull, Purpose, Reservation, Reserved, Restored, Side, Status,
-    Trashed, Uplink, Version, count,
+    Conflict, Copies, Flow, Kept, Notice, Pull, Purpose, Reservation, Reserved, Restored, Side,
+    Status, Trashed, Uplink, Version, count,
 };
 
 /// Of each list in `status`, which has to fit on a screen.
@@ -75,10 +76,13 @@ pub fn status(status: Status) -> Result<()> {
     }
     if !status.notices.is_empty() {
         lines.push("Lately:".into());
-        let newest = status.notices.iter().rev();
-        lines.extend(first_few(
-            newest.map(|n| format!("  {} {} {}", local(n.time), n.path, n.text)),
-        ));
+        // One copy can be refused something for every file, and must not hide what became of a save.
+        let (refusals, others): (Vec<_>, Vec<_>) =
+            status.notices.iter().rev().partition(|it| it.text.starts_with(REFUSAL));
+        for newest in [others, refusals] {
+            let line = |n: &&Notice| format!("  {} {} {}", local(n.time), n.path, n.text);
+            lines.extend(first_few(newest.iter().map(line)));
+        }
     }
     lines.push(match status.safe_to_shut_down {
         true => "It is safe to shut down".into(),

@@ -30,6 +30,7 @@ mod view;
 
 pub use api::*;
 pub use drive::Drive;
+pub use notices::REFUSAL;
 pub use pruning::Pruning;
 pub use settings::Settings;
 pub use state::read_only::side_name;

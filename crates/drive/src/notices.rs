@@ -14,7 +14,8 @@ const MAX_NOTICES_ALIKE: usize = 10_000;
 const MAX_REFUSALS: usize = 100;
 /// Some wordings hold a name or a path, so there is no end to those.
 const MAX_NOTICES: usize = 50_000;
-const REFUSAL: &str = "was not changed: ";
+/// How the notice of a refused change begins.
+pub const REFUSAL: &str = "was not changed: ";
 /// Said of the folder that holds everything whose notices have had to go.
 const OVERFLOW: &str = "holds files with more notices than can be listed; see `rushes history`";
 /// One `rm -r` can be refused thousands of times, and the desktop should show that once.
@@ -115,6 +116,15 @@ impl Drive {
     /// With no popup.
     pub(crate) fn list_refusal(&mut self, now: Now, path: DrivePath, reason: &str) {
         self.notices.add(refusal(now, path, reason));
+    }
+
+    pub(crate) fn unlist_refusal(&mut self, path: &DrivePath, reason: &str) {
+        let Notices { recent, alike, .. } = &self.notices;
+        let is_it = |it: &Notice| it.path == *path && it.text.strip_prefix(REFUSAL) == Some(reason);
+        let refusals = alike.get(REFUSAL).into_iter().flatten().copied();
+        for number in Vec::from_iter(refusals.filter(|it| recent.get(it).is_some_and(is_it))) {
+            self.notices.remove(number);
+        }
     }
 
     /// The mount has refused a change, as it could not tell which program asked.

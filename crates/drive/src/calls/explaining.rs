@@ -32,4 +32,10 @@ impl Drive {
             self.list_refusal(now, path, reason);
         }
     }
+
+    /// The change to `name` that was refused for `reason` has been made in another way.
+    pub fn note_way_round(&mut self, folder: NodeId, name: Name, reason: &str) {
+        let folder = self.file_id(folder).unwrap_or(FileId::ROOT);
+        self.unlist_refusal(&self.path_to(&Place { folder, name }), reason);
+    }
 }

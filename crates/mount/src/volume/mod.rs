@@ -39,6 +39,7 @@ use self::loading::{Load, Remains};
 pub(crate) use self::locks::LockRequest;
 use self::locks::Locks;
 pub(crate) use self::names::KernelName;
+use self::refusals::RefusedNames;
 use crate::body::{BodyReader, OpenDraft};
 use crate::descriptors::Device;
 use crate::failure::{Failure, Result, disk_errno};
@@ -66,6 +67,7 @@ pub(crate) struct Volume {
     owner: Owner,
     callers: Callers,
     savers: Savers,
+    refused_names: RefusedNames,
     databases: Databases,
     drafts: Mutex<HashMap<DraftId, Arc<OpenDraft>>>,
     handles: RwLock<HashMap<FileHandle, Arc<Handle>>>,
@@ -137,6 +139,7 @@ impl Volume {
             owner,
             callers: Callers::default(),
             savers: Savers::default(),
+            refused_names: RefusedNames::default(),
             databases: Databases::default(),
             drafts: Mutex::default(),
             handles: RwLock::default(),

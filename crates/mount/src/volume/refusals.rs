@@ -1,9 +1,11 @@
 //! Gives `rushes status` the reason for each refused change that the drive's rules have not told of.
 
-use std::ffi::OsStr;
+use std::collections::VecDeque;
+use std::ffi::{OsStr, OsString};
 use std::os::unix::ffi::OsStrExt;
 
 use fuser::{Errno, INodeNo};
+use parking_lot::Mutex;
 use rushes_ledger::Name;
 
 use super::Volume;
@@ -15,15 +17,31 @@ pub(crate) type Subject<'a> = (INodeNo, Option<&'a OsStr>);
 /// That of an access list which says no more than a mode does. `cp -p` tries one on every file.
 const PLAIN_ACL_BYTES: usize = 28;
 
+/// A program goes round a refusal at once, so this need only cover those that work side by side.
+const MAX_REFUSED_NAMES: usize = 64;
+
+/// The latest names that were refused, each with its folder and the reason. Git tries a link for
+/// every object and then renames it, which is nothing to tell anyone of.
+#[derive(Default)]
+pub(super) struct RefusedNames(Mutex<VecDeque<(INodeNo, OsString, &'static str)>>);
+
 impl Volume {
     /// For a refusal whose reason only its caller knows.
-    pub fn refuse(&self, subject: Subject, errno: Errno, reason: &str) -> Errno {
+    pub fn refuse(&self, subject: Subject, errno: Errno, reason: &'static str) -> Errno {
         self.note_refusal(subject, Some(reason));
+        if let (folder, Some(name)) = subject {
+            let mut names = self.refused_names.0.lock();
+            names.truncate(MAX_REFUSED_NAMES - 1);
+            names.push_front((folder, name.into(), reason));
+        }
         errno
     }
 
     /// Passes on the result of a change to `subject`.
     pub fn explained<T>(&self, subject: Subject, result: Result<T>) -> Result<T> {
+        if let ((folder, Some(name)), Ok(_)) = (subject, &result) {
+            self.note_way_round(folder, name);
+        }
         result.inspect_err(|errno| {
             let reason = match *errno {
                 Errno::EEXIST | Errno::EACCES => None,
@@ -57,6 +75,21 @@ impl Volume {
             }
             result => self.explained((inode, None), result),
         }
+    }
+
+    fn note_way_round(&self, folder: INodeNo, name: &OsStr) {
+        let refused = {
+            let mut names = self.refused_names.0.lock();
+            let at = names.iter().position(|it| it.0 == folder && it.1 == name);
+            at.and_then(|at| names.remove(at))
+        };
+        let Some((.., reason)) = refused else { return };
+        self.locked(|locked| {
+            if let (Ok(folder), Ok(name)) = (locked.inodes.node(folder), Name::new(name.as_bytes()))
+            {
+                locked.drive.note_way_round(folder, name, reason);
+            }
+        });
     }
 
     fn note_refusal(&self, (inode, name): Subject, reason: Option<&str>) {

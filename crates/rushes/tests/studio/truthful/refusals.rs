@@ -32,3 +32,31 @@ fn t32_status_has_the_reason_for_each_kind_of_refusal() {
         assert!(last["text"].as_str().unwrap().contains(words), "{script}: {last}");
     }
 }
+
+#[test]
+fn t32_a_link_that_its_program_went_round_is_not_listed() {
+    let (_studio, a, b) = Studio::pair();
+    share(&a, &b, ["p/cut"]);
+    a.shell("cd p; if ln cut link; then exit 1; fi");
+    let notices = a.status()["notices"].take();
+    assert_eq!(notices.as_array().unwrap().len(), 1);
+    // Git renames each new object when it cannot link it, and a clone copies them.
+    a.shell(
+        "git init -q p/repo; cd p/repo; for n in $(seq 20); do echo $n > $n; done; git add .
+         git -c user.name=t -c user.email=t@example.com commit -qm all; git clone -q . ../clone",
+    );
+    assert_eq!(a.status()["notices"], notices);
+}
+
+#[test]
+fn t32_refusals_leave_room_on_the_screen_for_other_notices() {
+    let (_studio, a, b) = Studio::pair();
+    a.write("p/cut", "ann");
+    sync(&a, &b);
+    b.shell("echo bob > p/cut");
+    sync(&b, &a);
+    assert_told(&a, "had not read it");
+    a.shell("cd p; for n in $(seq 20); do mkfifo $n || true; done");
+    let status = a.rushes(&["status"]);
+    assert!(status.contains("had not read it") && status.contains("pipes"), "{status}");
+}
