@@ -9,6 +9,10 @@ though nothing that had been acknowledged was lost. A plain SIGKILL of a busy mo
 damage can make one. Frames start at multiples of 16 bytes, so that a mark is never in two sectors. A new generation first puts a mark
 at the start of its file, so that overwriting the old one cannot look like damage either.
 
+**Mended in review.** If the commit before a torn one was damaged, the torn one's blanks passed for its own, and an acknowledged commit was dropped
+in silence. The two share a sector, so one power cut can do both. A frame's length now has a check of its own, and only blanks within that length
+count. `a_torn_commit_never_hides_damage_*` failed before.
+
 **Not taken.** A second sync for each commit would double what a small save waits for. An unsynced "confirmed" mark would let
 damage just after a power cut pass in silence.
 

@@ -11,4 +11,8 @@ try a link and go on. Nothing is listed for what any disk refuses, such as a nam
 
 **Test.** `truthful::refusals::*`.
 
-**Cost.** Work with git leaves such notices. Refusals are bounded apart, so they push out no other.
+**Mended in review.** Git tries a link for every object. One commit left 100 notices that files which had been written were "not changed". They
+pushed out every real refusal, and the five lines of `status` no longer showed that a save had been replaced. A refusal is now withdrawn when its
+name is made in another way, and `status` gives refusals five lines of their own.
+
+**Cost.** Refusals share one bound of 100, so a copy of many files with access lists can still push out the reason for an earlier one.
