@@ -24,6 +24,8 @@ those that then go back. Reads go on working, as the store has the blocks.
 
 **Tests** of those two: `restored_faults::seen::h14_*`.
 
-**Left.** Only the last 65,536 deletions are hidden. A save on a version that never returns becomes a conflict, beside the older version.
+Only the last 65,536 deletions were remembered, so a file deleted before a large clean-up came back. Each now stays until a backup covers it, and that many besides (`h14_no_deletion_*`).
 
-**Costs.** A row for each deletion seen, and a question to the hub each minute while something is missing. Forgetting a folder writes its entries. A deleter that is gone for good needs `admin give-up`, unless it is revoked and all the others have been heard.
+**Left.** A save on a version that never returns becomes a conflict, beside the older version.
+
+**Costs.** A row for each deletion seen, also in memory, which grows while backups fail, and a question to the hub each minute while something is missing. Forgetting a folder writes its entries. A deleter that is gone for good needs `admin give-up`, unless it is revoked and all the others have been heard.

@@ -313,7 +313,9 @@ impl Drive {
 
     pub(super) fn take_updates(&mut self, now: Now, index: u64, updates: Vec<Update>) {
         let updates = self.believable(now, updates);
-        self.noting_departures(updates, |drive, updates| drive.apply_updates(now, index, updates));
+        self.noting_departures(index, updates, |drive, updates| {
+            drive.apply_updates(now, index, updates)
+        });
     }
 
     pub(super) fn abandon_listings(&mut self) {

@@ -147,6 +147,7 @@ impl Drive {
     /// Runs what takes in `updates`, and notes the files that it removes.
     pub(crate) fn noting_departures(
         &mut self,
+        index: u64,
         updates: Vec<Update>,
         apply: impl FnOnce(&mut Self, Vec<Update>),
     ) {
@@ -168,7 +169,7 @@ impl Drive {
             let was_let_go = self.recovery.doubts.let_go.remove(&file);
             match (seen.filter(|_| !was_let_go), self.mirror.entry(file)) {
                 (_, Some(_)) => self.recovery.doubts.forget_departure(file),
-                (Some(seen), None) => self.recovery.doubts.note_departure(file, seen),
+                (Some(seen), None) => self.recovery.doubts.note_departure(file, seen, index),
                 (None, None) => {}
             }
         }

@@ -364,7 +364,9 @@ impl Drive {
 
     /// Whether [`Self::handle_backed_up`] could forget anything.
     pub fn remembers_much(&self) -> bool {
-        self.has_many_commits() || self.recovery.evicted.is_large()
+        self.has_many_commits()
+            || self.recovery.evicted.is_large()
+            || self.recovery.doubts.has_many_departures()
     }
 
     fn has_many_commits(&self) -> bool {
@@ -375,7 +377,9 @@ impl Drive {
     /// A backup has the hub's history up to `covered`, and that is the history of
     /// [`Self::position`]. Call it again while it returns `true`.
     pub fn handle_backed_up(&mut self, covered: Position) -> bool {
-        if self.recovery.evicted.forget_some(covered.index) {
+        if self.recovery.evicted.forget_some(covered.index)
+            || self.recovery.doubts.forget_some_departures(covered.index)
+        {
             return true;
         }
         if !self.has_many_commits() {

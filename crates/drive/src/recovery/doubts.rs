@@ -9,8 +9,10 @@ use serde::{Deserialize, Serialize};
 use crate::state::table::Table;
 use crate::{Row, StoredRows};
 
-/// An earlier deletion than these can show undone until its author has sent it again.
-const MAX_DEPARTURES: usize = 65_536;
+/// Kept even when the newest backup has them, as an earlier one may be restored.
+const MIN_DEPARTURES: usize = 65_536;
+/// A step holds the drive's lock, so it must be too short for playback to notice.
+const DEPARTURES_PER_STEP: usize = 1024;
 
 /// The last that was seen of a file.
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
@@ -24,12 +26,22 @@ pub(super) struct Sighting {
     /// The highest number that it showed in its history.
     #[serde(default)]
     pub versions: u64,
+    /// A log index that includes its leaving.
+    #[serde(default)]
+    left_by: u64,
 }
 
 impl Sighting {
     pub fn of(entry: &Entry) -> Self {
         let versions = entry.sides.iter().map(|side| side.version).fold(entry.version, u64::max);
-        Self { age: entry.age(), place: entry.place(), has_left: false, is_told: false, versions }
+        Self {
+            age: entry.age(),
+            place: entry.place(),
+            has_left: false,
+            is_told: false,
+            versions,
+            left_by: 0,
+        }
     }
 
     pub fn is_ahead_of(&self, entry: &Entry) -> bool {
@@ -49,7 +61,7 @@ pub(super) struct Doubts {
     pub at_hub: BTreeMap<FileId, Age>,
     /// Those of the active ones that the hub has not confirmed since.
     pub reservations: Table<b'v', ReservationId, ()>,
-    /// Kept at all times, each with its number in the order.
+    /// Kept until a backup covers them, each with its number in the order.
     pub departures: Table<b'g', FileId, (u64, Sighting)>,
     departure_order: BTreeMap<u64, FileId>,
     /// Files of the mirror that are no longer awaited. If they go now, nobody need have deleted them.
@@ -113,16 +125,25 @@ impl Doubts {
         next.is_some_and(|(next, _)| next == spot)
     }
 
-    pub fn note_departure(&mut self, file: FileId, seen: Sighting) {
+    pub fn note_departure(&mut self, file: FileId, seen: Sighting, left_by: u64) {
         self.forget_departure(file);
         let number = self.departure_order.last_key_value().map_or(0, |(last, _)| last + 1);
         self.departure_order.insert(number, file);
-        self.departures.insert(file, (number, Sighting { has_left: true, ..seen }));
-        if self.departures.len() > MAX_DEPARTURES
-            && let Some((_, oldest)) = self.departure_order.pop_first()
-        {
-            self.departures.remove(&oldest);
-        }
+        self.departures.insert(file, (number, Sighting { has_left: true, left_by, ..seen }));
+    }
+
+    pub fn has_many_departures(&self) -> bool {
+        self.departures.len() > MIN_DEPARTURES
+    }
+
+    /// Returns whether there were any to forget.
+    pub fn forget_some_departures(&mut self, covered: u64) -> bool {
+        let spare = self.departures.len().saturating_sub(MIN_DEPARTURES);
+        let oldest = self.departure_order.values().copied().take(spare.min(DEPARTURES_PER_STEP));
+        let is_covered = |file: &FileId| self.departures[file].1.left_by <= covered;
+        let files = Vec::from_iter(oldest.take_while(is_covered));
+        files.iter().for_each(|file| self.forget_departure(*file));
+        !files.is_empty()
     }
 
     pub fn forget_departure(&mut self, file: FileId) {

@@ -71,3 +71,31 @@ fn h31_two_reservations_that_a_lost_move_kept_apart_both_return_in_any_order() {
         assert!(matches!(all, Ok(Answer::Reservations(page)) if page.items.len() == 2));
     }
 }
+
+#[test]
+#[should_panic(expected = "two workstations hold it")]
+fn known_bug_h41_a_lost_reservation_that_only_absent_workstations_know_is_not_granted_again() {
+    let (hub, mut a, mut b) = pair_with_file();
+    let backup = hub.back_up();
+    b.disconnect();
+    let held = reserve(&hub, &mut a, "p/f", DAY);
+    lose(&hub, backup, [&mut a, &mut b]);
+    come_back(&mut b);
+    let verdict = b.request(Change::Reserve { scope: held.scope, term: DAY });
+    assert!(a.drive.reservations().any(|it| it.id == held.id));
+    assert!(!matches!(verdict, Verdict::Reserved(_)), "two workstations hold it");
+}
+
+#[test]
+#[should_panic(expected = "the broken reservation is back")]
+fn known_bug_h42_an_admins_change_comes_back_after_a_restore() {
+    let (hub, mut a, mut b) = pair_with_file();
+    let held = reserve(&hub, &mut a, "p/f", DAY);
+    let backup = hub.back_up();
+    hub.manage(Action::BreakReservation(held.id));
+    sync(&mut a, &mut b);
+    lose(&hub, backup, [&mut a, &mut b]);
+    [&mut a, &mut b].into_iter().for_each(come_back);
+    let verdict = b.request(Change::Reserve { scope: held.scope, term: DAY });
+    assert!(matches!(verdict, Verdict::Reserved(_)), "the broken reservation is back");
+}

@@ -187,3 +187,27 @@ fn h39_a_file_that_is_back_outlasts_a_listing_from_before_that() {
     b.disconnect();
     assert_eq!(b.names("p"), ["f", "g"]);
 }
+
+#[test]
+fn h14_no_deletion_is_forgotten_that_no_backup_has() {
+    let (hub, mut a, mut b) = pair_with_file();
+    a.mkdir("p/d").unwrap();
+    let frames = || (0..66_000).map(|number| format!("p/d/{number}"));
+    frames().for_each(|frame| drop(a.symlink(&frame, "x").unwrap()));
+    sync(&mut a, &mut b);
+    assert_eq!((b.names("p").len(), b.names("p/d").len()), (2, frames().count()));
+    let backup = hub.back_up();
+    a.unlink("p/f").unwrap();
+    sync(&mut a, &mut b);
+    frames().for_each(|frame| a.unlink(&frame).unwrap());
+    sync(&mut a, &mut b);
+    let later = hub.position();
+    while b.drive.handle_backed_up(backup.position()) {}
+    lose(&hub, backup, [&mut a, &mut b]);
+    come_back(&mut b);
+    assert_eq!(b.names("p"), ["d"], "the deleted file is back");
+
+    assert!(b.drive.remembers_much());
+    while b.drive.handle_backed_up(later) {}
+    assert!(!b.drive.remembers_much());
+}
