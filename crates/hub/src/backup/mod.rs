@@ -7,6 +7,7 @@
 mod key;
 mod registers;
 mod restore;
+mod schedule;
 mod shelf;
 
 use std::sync::Arc;
@@ -24,17 +25,12 @@ use tokio::sync::watch;
 
 pub use key::RecoveryKey;
 pub use restore::{Recovery, Source};
+use schedule::{CHECK_INTERVAL, Covered};
 pub use shelf::Manifest;
 use shelf::{Access, Shelf};
 
 use crate::replica::{Replica, store_addresses};
 
-const CHECK_INTERVAL: Duration = Duration::from_secs(2);
-/// A change of members is backed up sooner: no workstation can resubmit a join or a revocation.
-const INTERVAL: Duration = Duration::from_secs(60);
-/// A large hub rests between backups, until they have come to this rate. How long one took is no
-/// measure of its cost: most of that may have been waiting for the bucket.
-const MAX_BYTES_PER_SECOND: f64 = (4 << 20) as f64;
 const RETRY_INTERVAL: Duration = Duration::from_secs(10);
 const STORE_CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
 const FOLLOWER_CHECK_INTERVAL: Duration = Duration::from_millis(200);
@@ -59,14 +55,6 @@ pub struct Backups {
     one_at_a_time: tokio::sync::Mutex<()>,
     registering: tokio::sync::Mutex<()>,
     status: Mutex<BackupStatus>,
-}
-
-/// What the last scheduled backup covered, and when the next may start.
-struct Covered {
-    position: Position,
-    members: Vec<Member>,
-    finished: Instant,
-    rest: Duration,
 }
 
 impl Backups {
@@ -104,15 +92,16 @@ impl Backups {
             // A failure is tried again even if nothing has changed, so that its report ends.
             covered = covered.filter(|_| self.status().failure.is_none());
             let position = view.position();
-            if covered.as_ref().is_some_and(|last| {
-                last.position == position || last.finished.elapsed() < last.rest
-            }) {
+            if covered
+                .as_ref()
+                .is_some_and(|last| last.position == position || Instant::now() < last.rested_at())
+            {
                 continue;
             }
             let members = members(&view);
             drop(view);
             let can_wait =
-                |last: &Covered| last.members == members && last.finished.elapsed() < INTERVAL;
+                |last: &Covered| last.members == members && Instant::now() < last.due_at();
             if store_addresses(&members).is_empty() {
                 self.status.lock().failure = Some(NO_STORE.into());
                 continue;
@@ -120,10 +109,11 @@ impl Backups {
             if covered.as_ref().is_some_and(can_wait) {
                 continue;
             }
+            let began = Instant::now();
             match self.back_up().await {
                 Ok(Manifest { position, bytes, .. }) => {
-                    let rest = Duration::from_secs_f64(bytes as f64 / MAX_BYTES_PER_SECOND);
-                    covered = Some(Covered { position, members, finished: Instant::now(), rest });
+                    let finished = Instant::now();
+                    covered = Some(Covered { position, members, began, finished, bytes });
                 }
                 Err(_) => tokio::time::sleep(RETRY_INTERVAL).await,
             }
