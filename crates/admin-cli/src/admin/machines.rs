@@ -3,7 +3,7 @@
 use anyhow::{Context, Result, bail};
 use rushes_format::Role;
 use rushes_hub_api::Token;
-use rushes_ledger::{Action, Invitation, InvitationId, Query, is_same_label};
+use rushes_ledger::{Action, Invitation, InvitationId, Member, Query, is_same_label};
 use rushes_terminal::say;
 use serde_json::json;
 
@@ -33,13 +33,7 @@ pub async fn list(session: &Session, output: Output) -> Result<()> {
 
 pub async fn revoke(session: &Session, name: &str) -> Result<()> {
     let members = session.members().await?;
-    // A hub that is being replaced shares its name with the newcomer, and is the one meant.
-    let named = members
-        .iter()
-        .filter(|member| is_same_label(name, &member.name) || member.id.to_string() == name);
-    let member = named.min_by_key(|member| member.joined);
-    let member = member
-        .with_context(|| format!("no machine is named {name:?}; see `rushes admin machines`"))?;
+    let member = only_one_named(&members, name)?;
     let open =
         invitations(session).await.with_context(|| format!("cannot revoke {}", member.name))?;
     let revoked = session.hub.revoke(member.id).await;
@@ -58,6 +52,23 @@ pub async fn revoke(session: &Session, name: &str) -> Result<()> {
         )?;
     }
     Ok(())
+}
+
+/// A replica that is being replaced shares its name with the newcomer, and either may be meant.
+fn only_one_named<'a>(members: &'a [Member], name: &str) -> Result<&'a Member> {
+    let is_meant = |it: &&Member| is_same_label(name, &it.name) || it.id.to_string() == name;
+    match Vec::from_iter(members.iter().filter(is_meant))[..] {
+        [] => bail!("no machine is named {name:?}; see `rushes admin machines`"),
+        [member] => Ok(member),
+        ref several => {
+            let describe = |it: &&Member| {
+                let address = it.address.as_deref().unwrap_or("no address");
+                format!("\n  {}  at {address}, joined {}", it.id, it.joined)
+            };
+            let choices = String::from_iter(several.iter().map(describe));
+            bail!("{name:?} names a replica and its replacement; give one of these ids:{choices}")
+        }
+    }
 }
 
 async fn invitations(session: &Session) -> Result<Vec<Invitation>> {

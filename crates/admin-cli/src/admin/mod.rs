@@ -37,7 +37,7 @@ enum Task {
     Machines,
     /// Shut a machine out for good. The hub, the store and its peers all refuse it
     Revoke {
-        /// As in `rushes admin machines`
+        /// Its name in `rushes admin machines`, or its id there with `--json`
         machine: String,
     },
     /// Change where this workstation or store listens, or is dialled

@@ -147,9 +147,20 @@ impl<T: TablesMut> Step<'_, T> {
         self.withdraw_invitations_of_machine(by, member.id);
         if self.named(&member.name).is_some_and(|named| named.id == member.id) {
             self.tables.delete(&keys::member_named(&member.name));
+            self.give_name_back(&member);
         }
         self.end_reservations_of(member.id);
         self.put_member(Member { revoked: Some(self.now()), ..member });
+    }
+
+    /// A replica gives its name up when its replacement joins, and that one may never take over.
+    fn give_name_back(&mut self, replacement: &Member) {
+        let predecessor = |it: &Member| member(self.tables, it.replaces?);
+        let old = std::iter::successors(predecessor(replacement), predecessor)
+            .find(|it| it.revoked.is_none());
+        if let Some(old) = old.filter(|it| self.named(&it.name).is_none()) {
+            self.tables.put_row(&keys::member_named(&old.name), &old.id);
+        }
     }
 
     pub(super) fn set_address(&mut self, caller: &Caller, address: &str) -> Result<(), Refusal> {

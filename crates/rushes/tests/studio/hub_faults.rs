@@ -332,3 +332,26 @@ fn h36_a_removal_just_after_another_replica_has_died_is_refused() {
     assert!(refusal.contains("too few voters"), "{refusal}");
     commit(&a, "film/cut");
 }
+
+#[test]
+fn a_name_that_a_replica_shares_with_its_replacement_revokes_neither() {
+    let (studio, a, _) = studio_with_three_hubs();
+    let invite = ["invite", "--role", "hub", "--replace", "hub-3"];
+    let token = studio.administer(&invite).unwrap();
+    let mut join = rushes(&["join", token.trim(), "--name", "hub-3", "--listen", "127.0.0.1:1"]);
+    succeed(join.arg("--data").arg(studio.scratch().join("never-run")));
+    let data = studio.node("hub-1").unwrap().data;
+    let revoke = |machine| {
+        let mut command = rushes(&["admin", "revoke", machine, "--data"]);
+        command.arg(&data);
+        command
+    };
+    let refusal = fail(&mut revoke("hub-3"));
+    let newcomer = refusal.lines().find(|line| line.contains("127.0.0.1:1,")).expect(&refusal);
+    succeed(&mut revoke(newcomer.split_whitespace().next().unwrap()));
+
+    // The replica that was to be replaced votes still, and has its name back.
+    studio.administer(&invite).unwrap();
+    studio.kill(&["hub-2"]).unwrap();
+    commit(&a, "film/cut");
+}
