@@ -9,7 +9,7 @@ The workstations themselves keep running, also in the row for a power cut.
 |---|---|
 | A false notice that a deletion had come back in another order | Fixed ([H35](bugs/H35-false-alarm-of-another-order.md)) |
 | A reservation whose release was lost shows again until its holder is back | The hub does enforce it, so the manual says so |
-| No leader, once, after a kill just after a replacement | Open ([H40](bugs/H40-no-leader-after-a-replacement.md)) |
+| No leader, once, after a kill just after a replacement | Fixed ([H40](bugs/H40-no-leader-after-a-replacement.md)) |
 
 No run lost a save or changed an order.
 
@@ -23,7 +23,7 @@ No run lost a save or changed an order.
 | H17 | Overriding the survivor that status favours, with the last save's author gone | Held |
 | H18 | A store that freezes during a backup | It fails at once, and the next succeeds |
 | H19 | A mount that starts while it reaches only followers, then reserves, releases and syncs | Held |
-| H20 | Revoking by name while a replacement waits; two more replacements; starting the abandoned one | The voters end right. Of two replicas with one name, `admin revoke` took the older |
+| H20 | Revoking by name while a replacement waits; two more replacements; starting the abandoned one | The voters end right. Of two replicas with one name, `admin revoke` took the older ([H44](bugs/H44-two-replicas-with-one-name.md)) |
 | H21 | Giving `override --lost` to the learner | Held |
 | H22 | A clock that jumps ahead or back while running, across a restart, and at an override | Failed, and is [fixed](bugs/H22-wrong-clock-freezes-time.md) |
 | H23 | A restore onto a full disk, run again with room | Held |

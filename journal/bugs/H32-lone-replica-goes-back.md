@@ -14,6 +14,9 @@ One that the hub lacks proves the loss, and the hub begins a recovery (`NoteLoss
 
 A loss of less than one pulse went unproved, and failed the second test once. Each grant of a reservation now sends a pulse at once.
 
-**Left.** Machines save a milestone every ten seconds, so a shorter loss goes unproved if all of them have restarted too. Changes and reservations still return, but a returning reservation can hold a returning save until it is released.
+Machines save a milestone every ten seconds, so a shorter loss went unproved if all of them had restarted too, and a returning reservation held a returning save.
+A sealed verdict or grant that the hub has no record of now proves the loss as well (`replica/losses.rs`, `h32_what_comes_back_*`). Saving every milestone was rejected: it only shortens the gap.
+
+**Left.** Until a machine shows some proof, the replica is one that has met nobody who knows better: see [H9](H9-old-replicas-go-on-serving.md).
 
 **Costs.** Reservation numbers have 16 digits. Every node writes its roster up to once in ten seconds while the hub commits.

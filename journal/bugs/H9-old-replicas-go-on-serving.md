@@ -20,6 +20,9 @@ first one's replica is not told of the second's; the machines that follow the se
 **Narrowed.** A replica that had just started or thawed confirmed while it was still asking. It now answers nothing unless a round of asking that began in the last 3.5 s, by either clock, has ended,
 and checks that again after each commit (`hub_faults::outdated::h9_*`). That costs up to two seconds after a start or a stall, if a store is silent.
 
+A store that took over a second to answer counted as silent, which is likeliest just after a stall. A replica that has stalled now waits up to ten seconds for one store
+(`h9_*_waits_for_a_slow_store`). If every store is silent, it serves that much later. After a start it still waits only one second.
+
 **Left.** A replica that reaches no machine that knows better still confirms (`known_bug_h9_*`, `known_bug_h10_*`). Its workstations send those changes again, but a scope can be reserved on both sides.
 Everything that such a replica can observe is the same as for the true hub with its stores down, or with stores that have heard of no other. Stopping the one stops the other, and commits must go on
 without a store. A lease from the stores would not close it either, as a restore from the bucket goes on without them too.

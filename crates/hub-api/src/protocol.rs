@@ -191,6 +191,9 @@ pub struct HubStatus {
     /// Only the leader's is current.
     #[serde(default)]
     pub backup: BackupStatus,
+    /// Of the replica that answered. A voter that it is to replace may have the same name.
+    #[serde(default)]
+    pub is_learner: bool,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::Contact;
 
-const EXCHANGE_TIMEOUT: Duration = Duration::from_secs(1);
+pub const EXCHANGE_TIMEOUT: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Standing {
@@ -71,12 +71,13 @@ pub async fn exchange(
     role: Role,
     identity: &Identity,
     own: Option<Standing>,
+    patience: Duration,
 ) -> Option<Standing> {
     let asking = async {
         let other = Connection::<StandingProtocol>::connect(address, identity, Expect::Role(role));
         other.await?.ask(own, Bytes::new(), Priority::Waiting).await
     };
-    tokio::time::timeout(EXCHANGE_TIMEOUT, asking).await.ok()?.ok()?.head
+    tokio::time::timeout(patience, asking).await.ok()?.ok()?.head
 }
 
 /// `answer` is given each caller's standing, and returns this machine's.

@@ -58,6 +58,9 @@ pub async fn show(folder: Option<&Path>, output: Output) -> Result<()> {
     }
     say!("Leader: {}", status.leader.as_deref().unwrap_or("none"))?;
     say!("Voters: {}", status.voters.join(", "))?;
+    if !status.learners.is_empty() {
+        say!("Not voting yet: {}", status.learners.join(", "))?;
+    }
     say!("Backup: {}\n", backup.map_or("only a leader knows".into(), describe_backup))?;
     output.table(&["replica", "address", "term", "position", "state"], rows)
 }
@@ -92,7 +95,7 @@ fn state_of(status: &HubStatus) -> String {
     match &status.waiting_for {
         Some(what) => format!("waiting for {what}"),
         None if leads(status) => "leading".into(),
-        None if status.voters.contains(&status.replica) => "following".into(),
-        None => "catching up".into(),
+        None if status.is_learner => "catching up".into(),
+        None => "following".into(),
     }
 }

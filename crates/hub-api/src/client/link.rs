@@ -339,7 +339,8 @@ async fn attach(
         None => match HubConnection::connect(address, identity, Expect::Role(Role::Hub)).await {
             // A revoked replica may not know it, and be serving those who do not know either.
             Err(revoked @ rushes_wire::Error::Untrusted(_)) => {
-                standing::exchange(address, Role::Hub, identity, known).await;
+                standing::exchange(address, Role::Hub, identity, known, standing::EXCHANGE_TIMEOUT)
+                    .await;
                 return Err(revoked.into());
             }
             connected => connected?,

@@ -40,7 +40,7 @@ impl Replica {
     }
 }
 
-async fn handle(
+pub(super) async fn handle(
     shared: Arc<Shared>,
     peer: Arc<Peer>,
     message: Message<Call>,

@@ -13,6 +13,7 @@ mod files;
 mod handler;
 mod links;
 mod log_store;
+mod losses;
 mod membership;
 mod network;
 mod occupancy;
@@ -35,7 +36,7 @@ mod upkeep;
 use std::collections::BTreeSet;
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::sync::atomic::AtomicU64;
+use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
@@ -130,6 +131,8 @@ struct Shared {
     standing_key: [u8; 32],
     /// The highest that a revoked replica has shown, so that the log tells of it once.
     ignored_rank: AtomicU64,
+    /// Since this start. Every later claim is then of that same loss.
+    has_noted_loss: AtomicBool,
     needs_restart: SetOnce<()>,
 }
 
@@ -175,6 +178,7 @@ impl Replica {
             failure: SetOnce::new(),
             standing_key,
             ignored_rank: AtomicU64::default(),
+            has_noted_loss: AtomicBool::default(),
             needs_restart: SetOnce::new(),
         });
         let tasks = [

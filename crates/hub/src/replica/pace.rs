@@ -9,7 +9,7 @@ use rushes_ledger::{Command, Time};
 
 use super::{Replica, Shared};
 
-/// Less than this behind the clock is no reason to wait.
+/// Log time makes up this much without a witness, and so nothing waits for one.
 const NEGLIGIBLE_LAG: Duration = Duration::from_secs(1);
 /// Long enough for a new leader to hear the workstations.
 const MAX_WITNESS_WAIT: Duration = Duration::from_secs(5);
@@ -74,18 +74,24 @@ impl Shared {
             && rushes_ledger::next_deadline(&view).is_some();
         let (logged, now) = (rushes_ledger::time(&view), Instant::now());
         let mut state = self.pace.0.lock();
-        if is_guarded {
-            state.raise(logged, now);
-        } else {
+        state.raise(logged, now);
+        if !is_guarded {
             state.reached = Some((clocks, now));
+        } else if clocks.since(state.limit(now)) <= NEGLIGIBLE_LAG {
+            state.raise(clocks, now);
         }
         state.limit(now)
     }
 
     /// After a start, the clock may well be right. No change is judged at a time that is long past
-    /// before the workstations have had their say.
+    /// before the workstations have had their say. One that is sent again is a witness too: it
+    /// bears the hub's own word that its time had come, and must not count earlier now.
     pub(super) async fn wait_for_witnesses(&self, commands: &[Command]) {
         let began = Instant::now();
+        if let Some(reached) = last_old_time(commands) {
+            let reached = reached.min(self.majority_time());
+            self.pace.0.lock().raise(reached, began);
+        }
         while commands.iter().any(|it| matches!(it, Command::Submit { .. }))
             && !self.pace.has_witnesses()
             && self.majority_time().since(self.next_log_time()) > NEGLIGIBLE_LAG
@@ -94,4 +100,13 @@ impl Shared {
             tokio::time::sleep(WITNESS_CHECK_INTERVAL).await;
         }
     }
+}
+
+fn last_old_time(commands: &[Command]) -> Option<Time> {
+    let submissions = commands.iter().flat_map(|command| match command {
+        Command::Submit { submissions, .. } => &submissions[..],
+        _ => &[],
+    });
+    let resent = submissions.filter_map(|it| it.resent.as_ref()).filter(|it| it.was_answered());
+    resent.map(|it| it.trace.time).max()
 }

@@ -17,12 +17,14 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::Result;
+use futures::StreamExt;
 use futures::executor::block_on;
 use futures::future::join_all;
+use futures::stream::FuturesUnordered;
 use rushes_format::{MachineId, Role};
-use rushes_hub_api::standing::exchange;
-use rushes_hub_api::{Contact, Milestone, Standing};
-use rushes_ledger::{Action, Command, Member};
+use rushes_hub_api::standing::{EXCHANGE_TIMEOUT, exchange};
+use rushes_hub_api::{Contact, Standing};
+use rushes_ledger::Member;
 
 use super::log_store::{Header, LogStore};
 use super::state::{self, State};
@@ -32,6 +34,8 @@ use super::{Replica, Shared, Unavailable, admission, files, recovery};
 const ASKING_INTERVAL: Duration = Duration::from_secs(1);
 /// Longer than two rounds that both wait for a silent machine, so only a stall lets it run out.
 const MAX_UNASKED: Duration = Duration::from_millis(3500);
+/// After a stall this machine or its network may be slow, so silence takes longer to believe.
+const PATIENCE_AFTER_STALL: Duration = Duration::from_secs(10);
 const SUPERSEDED: &str = "an administrator: the hub was restored or overridden without this \
     replica. Erase it and join it again or, if that other hub is gone, see `rushes hub override --help`";
 const FORKED: &str = "this replica to restart: its disk is from when it was the only voter";
@@ -57,31 +61,13 @@ impl Replica {
         self.shared.hear(theirs).await
     }
 
-    pub fn milestone(&self) -> Option<Milestone> {
-        let (view, generation) = (self.local_view(), self.shared.log.header().generation?);
-        let time = rushes_ledger::time(&view);
-        Some(Milestone::new(&self.shared.standing_key, generation, view.position(), time))
-    }
-
-    /// Begins a recovery if this generation once got that far, and no longer has it.
-    pub async fn check_milestone(&self, theirs: Option<Milestone>) -> Result<(), Unavailable> {
-        let shared = &self.shared;
-        if let Some((theirs, generation)) = theirs.zip(shared.log.header().generation)
-            && theirs.is_of(&shared.standing_key, generation)
-            && self.reach(theirs.position).await?.is_none()
-        {
-            tracing::warn!("the hub had got as far as {}, and has lost that", theirs.time);
-            let (actor, action) = (MachineId(shared.id).into(), Action::NoteLoss(theirs.time));
-            self.propose(Command::Manage { actor, action }).await?;
-        }
-        Ok(())
-    }
-
     /// Whether any of the stores at these addresses takes this generation for the studio's hub.
     pub async fn is_followed_by(&self, stores: &[String]) -> bool {
         let shared = &self.shared;
-        let answers =
-            join_all(stores.iter().map(|store| shared.compare_with(store, Role::Store))).await;
+        let answers = join_all(
+            stores.iter().map(|store| shared.compare_with(store, Role::Store, EXCHANGE_TIMEOUT)),
+        )
+        .await;
         let Header { generation, .. } = shared.log.header();
         shared.outdated().is_none()
             && answers.into_iter().flatten().any(|it| Some(it.generation) == generation)
@@ -199,10 +185,25 @@ impl Shared {
         }))
     }
 
-    async fn compare_with(&self, address: &str, role: Role) -> Option<Standing> {
-        let theirs = exchange(address, role, self.links.identity(), self.standing()).await;
+    async fn compare_with(
+        &self,
+        address: &str,
+        role: Role,
+        patience: Duration,
+    ) -> Option<Standing> {
+        let theirs =
+            exchange(address, role, self.links.identity(), self.standing(), patience).await;
         let _told_where_it_matters = self.hear(theirs.clone()).await;
         theirs
+    }
+
+    /// Returns once one has answered, or none will.
+    async fn wait_for_a_store(&self) {
+        let stores = store_addresses(&rushes_ledger::members(&self.state.view()));
+        let asked =
+            stores.iter().map(|it| self.compare_with(it, Role::Store, PATIENCE_AFTER_STALL));
+        let mut answers = FuturesUnordered::from_iter(asked);
+        while let Some(None) = answers.next().await {}
     }
 
     /// Asks the stores, and wherever there should be a replica that is not answering as one of these.
@@ -222,7 +223,9 @@ impl Shared {
             .map(|it| (it, Role::Hub))
             .chain(stores.iter().map(|it| (it, Role::Store)));
         join_all(
-            others.map(|(address, role)| self.compare_with(address, role)).collect::<Vec<_>>(),
+            others
+                .map(|(address, role)| self.compare_with(address, role, EXCHANGE_TIMEOUT))
+                .collect::<Vec<_>>(),
         )
         .await;
         self.asked.send_replace(Some(round));
@@ -231,6 +234,10 @@ impl Shared {
 
 pub async fn keep_asking(shared: Arc<Shared>) -> Result<()> {
     loop {
+        let has_stalled = shared.asked.borrow().is_some_and(|round| !round.is_recent());
+        if has_stalled {
+            shared.wait_for_a_store().await;
+        }
         shared.ask_around().await;
         tokio::time::sleep(ASKING_INTERVAL).await;
     }

@@ -10,7 +10,7 @@ use rushes_ledger::Time;
 use serde::{Deserialize, Serialize};
 
 use super::clock::wall_clock_ms;
-use super::types::{LogId, Membership, Raft, ReplicaId, Types};
+use super::types::{LogId, Membership, Raft, ReplicaId, Seat, Types};
 use super::{Replica, Shared, Unavailable, config};
 
 /// The leader counts a replica as up if it answered this lately.
@@ -24,8 +24,10 @@ pub struct Status {
     pub name: String,
     pub leader: Option<String>,
     pub leader_address: Option<String>,
+    /// A change shows only once its last step is committed. Until then the old voters are needed.
     pub voters: Vec<String>,
     pub learners: Vec<String>,
+    pub is_learner: bool,
     /// Completes "waiting for …". `None` while the replica serves clients.
     pub waiting_for: Option<String>,
     /// Of the last entry that it has applied or, while it waits, that its log holds: an override
@@ -58,14 +60,16 @@ impl Replica {
             .filter(|_| shared.hears_leader())
             .and_then(|id| membership.get_node(&id));
         let leads = self.is_leader();
-        let (waiting_for, applied) = (shared.waiting_for(), shared.state.view().progress.applied);
+        let (waiting_for, progress) = (shared.waiting_for(), shared.state.view().progress);
+        let (applied, committed) = (progress.applied, progress.membership.membership());
+        let votes = |id| committed.get_joint_config().first().is_some_and(|it| it.contains(&id));
         let last = shared.log.last_log_id().max(applied);
         let last_index = last.map_or(0, |last| last.index);
-        let describe = |(&id, seat): (&ReplicaId, &super::Seat)| ReplicaStatus {
+        let describe = |(&id, seat): (&ReplicaId, &Seat)| ReplicaStatus {
             id: MachineId(id),
             name: seat.name.clone(),
             address: seat.address.clone(),
-            voter: membership.voter_ids().contains(&id),
+            voter: votes(id),
             up: leads.then(|| shared.is_up(id)),
             entries_behind: leads.then(|| {
                 last_index.saturating_sub(shared.matched(id).map_or(0, |last| last.index))
@@ -77,8 +81,8 @@ impl Replica {
                 .filter(|_| leads))
             .map(|clock_ms| clock_ms.wrapping_sub(wall_clock_ms()) as i64),
         };
-        let replicas =
-            membership.nodes().map(describe).sorted_by(|a, b| a.name.cmp(&b.name)).collect_vec();
+        let seats = membership.nodes().chain(committed.nodes()).unique_by(|(id, _)| **id);
+        let replicas = seats.map(describe).sorted_by(|a, b| a.name.cmp(&b.name)).collect_vec();
         let names =
             |voter| replicas.iter().filter(|r| r.voter == voter).map(|r| r.name.clone()).collect();
         Status {
@@ -87,6 +91,7 @@ impl Replica {
             leader_address: leader.map(|seat| seat.address.clone()),
             voters: names(true),
             learners: names(false),
+            is_learner: !votes(shared.id),
             index: if waiting_for.is_some() { last } else { applied }.map_or(0, |it| it.index),
             term: last.map_or(0, |last| last.leader_id.term),
             waiting_for,
@@ -163,8 +168,16 @@ impl Shared {
             return None;
         }
         let membership = self.membership();
-        let voters = membership.voter_ids().filter_map(|id| membership.get_node(&id));
-        let voters = voters.map(|seat| &seat.name).sorted().join(", ");
+        let name = |id: &ReplicaId| {
+            let name = &membership.get_node(id)?.name;
+            let is_namesake =
+                |seat: &Seat| seat.name == *name && seat.replaces == Some(MachineId(*id));
+            let has_namesake = membership.nodes().any(|(_, seat)| is_namesake(seat));
+            Some(if has_namesake { format!("the old {name}") } else { name.clone() })
+        };
+        let halves = membership.get_joint_config().iter();
+        let voters =
+            halves.map(|it| it.iter().filter_map(name).sorted().join(", ")).join(", and of ");
         Some(format!(
             "a leader, which needs a majority of {voters} to be up and to reach each other"
         ))

@@ -135,7 +135,9 @@ impl Service {
             deeds.push(ledger::Deed { machine: actor.machine, op: submission.operation.id });
         }
         metrics::counter!("rushes_hub_submissions_total").increment(submissions.len() as u64);
-        match self.propose(Command::Submit { actor, submissions }).await? {
+        let command = Command::Submit { actor, submissions };
+        self.replica.check_claims(&command).await?;
+        match self.propose(command).await? {
             (position, ledger::Reply::Outcomes(mut outcomes)) => {
                 for (deed, outcome) in deeds.into_iter().zip(&mut outcomes) {
                     self.seals.seal_outcome(deed, outcome);
@@ -262,6 +264,7 @@ impl Service {
             position: status.index,
             term: status.term,
             backup: self.backups.status(),
+            is_learner: status.is_learner,
         }
     }
 

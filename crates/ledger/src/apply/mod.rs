@@ -42,6 +42,7 @@ use std::rc::Rc;
 pub use bucket::bucket_record;
 pub use homes::{holds_elsewhere, home};
 pub use read_ahead::read_ahead;
+pub use recovery::{last_unknown_claim, loss_noted_at};
 pub use registers::{awaits_registers, is_unheeded, register};
 pub use reservations::next_deadline;
 

@@ -11,8 +11,8 @@ use crate::limits::{MAX_LISTED_IDS, MAX_RESERVATION_TERM, MAX_RESERVATIONS};
 use crate::rows::{Rows, RowsMut};
 use crate::tree::{Stored, Tree};
 use crate::{
-    Access, Age, Deed, Fate, FileId, Invitation, Recollection, Refusal, Reservation, ReservationId,
-    TablesMut, Time, Verdict, keys,
+    Access, Age, Change, Deed, Fate, FileId, Invitation, Recollection, Refusal, Reservation,
+    ReservationId, Submission, Tables, TablesMut, Time, Verdict, keys,
 };
 
 /// More than any hub grants, so numbers that start from the time are above every earlier one.
@@ -28,6 +28,35 @@ pub(super) struct Recovery {
     /// When the loss was last noted. Zero if there has been none.
     #[serde(default)]
     pub began: Time,
+}
+
+/// When the hub last noted that it had lost history.
+pub fn loss_noted_at(tables: &impl Tables) -> Time {
+    tables.row::<Recovery>(keys::RECOVERY).unwrap_or_default().began
+}
+
+/// When the last verdict or grant was given that `sent` brings back, and that the hub has no record
+/// of. A claim that the hub did not seal must have been dated [`Time::NEVER`].
+pub fn last_unknown_claim(
+    tables: &impl Tables,
+    sender: MachineId,
+    sent: &Submission,
+) -> Option<Time> {
+    let is_unknown = |key: keys::Key| tables.get(&key).is_none();
+    let verdict = sent.resent.as_ref().map(|it| it.trace.time);
+    let verdict = verdict.filter(|_| is_unknown(keys::verdict(sender, sent.operation.id)));
+    let recalled = match &sent.operation.change {
+        Change::Recall(all) => &all[..],
+        _ => &[],
+    };
+    let grants = recalled.iter().filter_map(|it| match *it {
+        Recollection::Reservation { id, holder, granted, .. } => {
+            let records = [keys::reservation(id), keys::ended_reservation(id, holder)];
+            records.into_iter().all(is_unknown).then_some(granted)
+        }
+        _ => None,
+    });
+    grants.chain(verdict).filter(|time| *time != Time::NEVER).max()
 }
 
 impl<T: TablesMut> Step<'_, T> {

@@ -9,17 +9,20 @@ use rushes_ledger::{
     Place, Tables, Time,
 };
 use rushes_wire::testing::TestStudio;
-use rushes_wire::{Listener, Server};
+use rushes_wire::{Listener, Message, Server};
 use tempfile::TempDir;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::tcp::{OwnedReadHalf, OwnedWriteHalf};
 use tokio::net::{TcpListener, TcpStream};
 
+use crate::replica::protocol::Call;
 use crate::replica::*;
 
 const PATIENCE: Duration = Duration::from_secs(30);
 /// Small enough that a test's commits push a replica that is down out of the log.
 const KEPT_LOG_BYTES: u64 = 16 << 10;
+
+type Filter = Box<dyn Fn(&Request) -> bool + Send>;
 
 pub struct Node {
     pub id: MachineId,
@@ -28,6 +31,8 @@ pub struct Node {
     listen: SocketAddr,
     pub dir: TempDir,
     running: Option<(Replica, Listener)>,
+    /// Calls for which this is true are lost on their way here.
+    pub loses: Arc<Mutex<Option<Filter>>>,
 }
 
 pub struct Hub {
@@ -140,11 +145,18 @@ impl Hub {
         ));
         let seat = Seat { name: format!("hub-{number}"), address, replaces };
         let dir = tempfile::tempdir().unwrap();
-        self.nodes.push(Node { id: MachineId(number), seat, listen, dir, running: None });
+        let (id, loses) = (MachineId(number), Arc::default());
+        self.nodes.push(Node { id, seat, listen, dir, running: None, loses });
         self.nodes.last().unwrap()
     }
 
     pub async fn join(&mut self, replaces: Option<usize>) -> usize {
+        let node = self.enrol(replaces).await;
+        self.start(node).await;
+        node
+    }
+
+    pub async fn enrol(&mut self, replaces: Option<usize>) -> usize {
         let applicant = applicant(self.new_node(replaces.map(|node| self.nodes[node].id)));
         let invitation = Invitation {
             id: InvitationId(rand::random()),
@@ -164,7 +176,6 @@ impl Hub {
         })
         .await;
         self.commit(|_| join.clone()).await;
-        self.start(self.nodes.len() - 1).await;
         self.nodes.len() - 1
     }
 
@@ -177,6 +188,14 @@ impl Hub {
             Options { dir, identity: identity.clone(), seat, hubs, standing_key: [1; 32] };
         let replica = Replica::open_keeping(options, KEPT_LOG_BYTES).await.unwrap();
         let server = replica.add_to(Server::bind(node.listen, &identity).unwrap());
+        let (shared, loses) = (replica.shared.clone(), node.loses.clone());
+        let answer = move |peer, message: Message<Call>, responder| {
+            let is_lost = loses.lock().as_ref().is_some_and(|loses| loses(&message.head.request));
+            let handled =
+                (!is_lost).then(|| handler::handle(shared.clone(), peer, message, responder));
+            futures::future::OptionFuture::from(handled).map(drop)
+        };
+        let server = server.serve_on(replica.runtime.handle().clone(), answer);
         node.running = Some((replica, server.start()));
     }
 

@@ -1,8 +1,10 @@
 //! Replicas that die, return, join and leave.
 
+mod changing;
 mod damage;
 mod fixture;
 mod storage;
+mod timing;
 
 use rushes_format::{MachineId, Role};
 use rushes_ledger::{Change, FileId, InvitationId};

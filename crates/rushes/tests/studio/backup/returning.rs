@@ -202,3 +202,36 @@ fn h32_a_lone_replica_that_went_back_unknowingly_recovers_as_if_overridden() {
     assert_eq!(b.json(&["reservations", "film"])[0]["number"], held);
     assert!(fail(&mut join("second")).contains("invitation"));
 }
+
+#[test]
+fn h32_what_comes_back_proves_a_loss_that_no_machine_has_a_milestone_of() {
+    let (studio, a, b) = Studio::pair();
+    commit(&a, "film/cut");
+    studio.stop(&["hub-1"]).unwrap();
+    studio.back_up_disk("hub-1").unwrap();
+    let machines = [&*a.name, &*b.name, "store-1"];
+    let rosters = machines.map(|name| studio.node(name).unwrap().data.join("roster"));
+    let rosters = rosters.map(|path| (fs::read(&path).unwrap(), path));
+    studio.start(&["hub-1"]).unwrap();
+    b.sync();
+    b.read("film/cut");
+    b.write("film/cut", "v2");
+    sync(&b, &a);
+    let held = a.json(&["reserve", "film", "--for", "1h"])["number"].take();
+    a.read("film/cut");
+    a.write("film/cut", "v3");
+    sync(&a, &b);
+
+    // A power cut, before any machine has saved its roster again.
+    studio.kill(&[&machines[..], &["hub-1"]].concat()).unwrap();
+    rosters.iter().for_each(|(bytes, path)| fs::write(path, bytes).unwrap());
+    studio.roll_back_disk("hub-1").unwrap();
+    studio.start(&["hub-1", "store-1", &a.name]).unwrap();
+    wait_until("the reservation is back", || {
+        studio.administer(&["admin", "audit"]).is_ok_and(|it| it.contains("reserve"))
+    });
+    studio.start(&[&b.name]).unwrap();
+    [&b, &a, &b].iter().for_each(|desk| desk.sync());
+    assert_eq!(story(&b, "film/cut"), ["film/cut", "v2", "v3"]);
+    assert_eq!(b.json(&["reservations", "film"])[0]["number"], held);
+}

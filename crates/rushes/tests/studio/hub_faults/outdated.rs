@@ -145,9 +145,17 @@ fn a_replacement_that_is_itself_replaced_leaves_no_dead_voter() {
     commit(&a, "film/cut");
 }
 
+#[derive(PartialEq)]
+enum Store {
+    Up,
+    /// It answers only after several ordinary rounds of asking would have given up.
+    Slow,
+    Down,
+}
+
 /// The only replica freezes with a save in its socket, and is restored elsewhere. It then thaws
 /// with only the store to tell it, if that. Returns whether it logged the save.
-fn confirms_on_thawing(is_store_up: bool) -> bool {
+fn confirms_on_thawing(store_is: Store) -> bool {
     let (studio, a, b) = Studio::pair();
     let (key_file, data) = (save_recovery_key(&studio, "hub-1"), studio.scratch().join("restored"));
     // Machines look for the hub at the address of a replica that has joined.
@@ -174,12 +182,18 @@ fn confirms_on_thawing(is_store_up: bool) -> bool {
         rushes(&["hub", "backup", "--data"]).arg(&data).output().unwrap().status.success()
     });
     drop(restored);
-    if !is_store_up {
-        studio.kill(&["store-1"]).unwrap();
+    match store_is {
+        Store::Up => {}
+        Store::Slow => studio.pause(&["store-1"]).unwrap(),
+        Store::Down => studio.kill(&["store-1"]).unwrap(),
     }
     // A replica that has been still for longer than this asks before it confirms.
     std::thread::sleep(SEVERAL_ELECTIONS);
     studio.resume(&["hub-1"]).unwrap();
+    if store_is == Store::Slow {
+        std::thread::sleep(Duration::from_secs(3));
+        studio.resume(&["store-1"]).unwrap();
+    }
     let log = studio.node("hub-1").unwrap().log;
     wait_until("it has confirmed the save, or been told", || {
         fs::read_to_string(&log).unwrap().contains("overridden without") || position() != before
@@ -189,13 +203,18 @@ fn confirms_on_thawing(is_store_up: bool) -> bool {
 
 #[test]
 fn h9_a_replica_that_was_frozen_asks_the_stores_before_it_confirms_anything() {
-    assert!(!confirms_on_thawing(true));
+    assert!(!confirms_on_thawing(Store::Up));
+}
+
+#[test]
+fn h9_a_replica_that_was_frozen_waits_for_a_slow_store() {
+    assert!(!confirms_on_thawing(Store::Slow));
 }
 
 #[test]
 #[should_panic(expected = "an outdated replica has confirmed a change")]
 fn known_bug_h9_an_outdated_replica_that_reaches_nobody_who_knows_confirms_nothing() {
-    assert!(!confirms_on_thawing(false), "an outdated replica has confirmed a change");
+    assert!(!confirms_on_thawing(Store::Down), "an outdated replica has confirmed a change");
 }
 
 #[test]

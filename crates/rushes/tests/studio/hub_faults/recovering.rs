@@ -103,7 +103,6 @@ fn one_replicas_disk_is_gone() {
         studio.wipe(&["hub-1"]).unwrap();
         start_and_wait(&studio, "hub-1");
         wait_for_voters(&studio, &HUBS);
-        load.take_turns();
         studio.kill(&["hub-2"]).unwrap();
     });
 }
