@@ -24,6 +24,12 @@ So did any stopped subshell. Now that counts only if the parent does not ignore 
 parent comes to rest: only one that ends, or sits in dash's `wait`, had a job (`mount/src/jobs.rs`). The test,
 `w2_sigterm_cuts_short_a_subshell_and_…`, fails on 68450a8.
 
-**Cost.** bash waits for a job as it does for a command. So if a bash script in the background stops the job that wrote last, waits for
-it and writes no more, its output is kept as unfinished and its user is told (`known_bug_w2_*`). Counting the shell's wake-ups, or comparing standard inputs,
-would take a pipeline or `< /dev/null` for a job, and publish its half.
+**bash's jobs.** bash waits for a job as it does for a command, so that fix kept `job & sleep 5; kill $!; wait` as unfinished. Now the mount
+looks at the script when a child first writes. If the script has started a later child, or is reading, that is a job, unless it has a pipe that the script
+lacks, as in a pipeline or `$(command)`. And any parent in `sigsuspend` had passed for dash, though zsh waits for a command so.
+`w2_a_bash_script_in_the_background_*` and `w2_a_script_in_the_background_has_no_job_*` both failed before.
+
+**Cost.** A child's first write can wait 20 ms for a busy script in the background.
+
+**Left.** If bash was already waiting at the job's first write, nothing tells the job from `command < /dev/null`. Its output is kept as unfinished and
+its user is told (`known_bug_w2_*`). The other guess would publish half a file.

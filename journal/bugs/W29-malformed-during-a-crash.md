@@ -15,7 +15,7 @@ for EIO, ERANGE and ENXIO. Its `unixAccess` takes any failure of `stat` to mean 
 |---|---|---|---|
 | The mount dies between a connection's lock and its look for a hot journal. The kernel still serves the draft's cached pages | A wrong read: rows of a killed transaction. Nothing stored was wrong | Handles that can write never use the page cache (`read_mode.rs`) | `w29_a_connection_whose_mount_dies_…` |
 | A connection from before a restart still believes in its lock, and opens the journal by name on the new mount | **Corrupt stored data:** it wrote over a later connection's journal, whose half became the version | A process that has the database open on a dead mount gets ENOTCONN for its journal (`volume/journals.rs`) | `w29_a_connection_from_before_a_restart_…` |
-| A live mount answers EIO, for a page that is not cached while it is offline | "malformed" for a sound database | A handle that SQLite has read or locked gets EREMOTEIO | `w29_a_database_that_cannot_be_read_offline_…` |
+| A live mount answers EIO, for a page that is not cached while it is offline | "malformed" for a sound database | A handle that SQLite has locked, or has read a database's header through, gets EREMOTEIO | `w29_a_database_that_cannot_be_read_offline_…` |
 
 All three tests fail on 68450a8. The first cause fits the report best: it needs a killed connection and a crash, and only
 a program that has made many small reads.
@@ -26,7 +26,7 @@ and 180 on three, 100 of them with a crash. So did `shared_file_model::`. That i
 **Tried.** A cached read of a dead mount was expected to give EIO, as some kernels' `fuse_read_folio` drops the error. Here it gives ENOTCONN.
 
 **Not ruled out.** `fuse_dev_do_read` and `fuse_dev_do_write` fail a request with EIO if copying it fails, which can happen to a process that
-is being killed. That was never seen, and no mount can prevent it. Before Linux 6.6, and with `mmap_size`, pages are still cached.
+is being killed. That was never seen, and no mount can prevent it. Before Linux 6.6, and with `mmap_size`, pages are still cached, so the first cause remains (`known_bug_w29_*`).
 
 **Cost.** Each small read through a handle that can write is a request. Opening a journal's name to write, without its database,
 lists that process's descriptors.

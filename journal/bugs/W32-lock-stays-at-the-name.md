@@ -1,11 +1,15 @@
-# W32: a lock stays at the name when its file is renamed away and replaced (open, rank 2)
+# W32: a lock stayed at the name when its file was renamed away and replaced (open for backups' names)
 
 **How it showed.** Ann locks `log`, renames it, and makes a new `log` within two seconds. A colleague can lock the renamed file.
 
-**Cause.** The two steps are one save, so the file and its lock stay at the name, and what was renamed away is a new file.
+**Cause.** The two steps were one save, so the file and its lock stayed at the name, and what was renamed away was a new file.
 
-**Not fixed.** Sending the rename as a move would keep the lock with it. But then every save of that style under a lock would leave the name
-empty for a time, and take its history away. Asking for a second lock leaves a gap. The hub would have to grant it in the step that makes
-the new file. That was not attempted. The base check still turns a clash into a conflict.
+**Fix.** Renaming a locked file is a move that no refill takes back, unless the new name is a backup's or a temporary one.
 
-**Test.** `lock_waits::known_bug_w32_*`.
+**Test.** `lock_waits::w32_*`, which failed before.
+
+**Cost.** Colleagues can find the name empty between the two steps, and the history goes with the renamed file.
+
+**Left.** `log.1`, `log.old` and `log~` are how programs save (`known_bug_w32_*`). As moves, every such save under a lock would leave the name
+empty and unlocked for a time. A second lock would have to be granted in the step that makes the backup, which needs a new rule at the hub. The base
+check still turns a clash into a conflict.

@@ -12,7 +12,7 @@ one replacement.
 **Test.** `writers::w8_*`.
 
 **A sync before the job's first write** sent the empty file. The mount now looks whether a child has the file, beyond the moment of its
-`execve`. If so, `sync` passes over the emptying, as over any open file. `cut_short::closes::w8_*` fails on 68450a8.
+`execve`. If so, `sync` passes over the emptying, and fails (W35). `cut_short::closes::w8_*` fails on 68450a8.
 
 **Cost.** Between the launcher's `close` and the job's first write, programs here see the file empty. An emptying that an idle child
 holds is sent when that ends, or when the file is next opened to write.
