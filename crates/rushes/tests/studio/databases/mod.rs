@@ -199,12 +199,22 @@ fn files_that_are_only_named_like_journals_are_shared() {
 
 #[test]
 fn w40_so_are_those_of_a_program_that_happens_to_read_as_much_as_sqlite_does() {
+    assert_diary_is_shared_beside("notes");
+}
+
+#[test]
+#[should_panic(expected = "the diary has gone")]
+fn known_bug_w40_even_beside_a_file_of_whole_pages() {
+    assert_diary_is_shared_beside(&"x".repeat(512));
+}
+
+fn assert_diary_is_shared_beside(content: &str) {
     let (_studio, a, b) = Studio::pair();
-    share(&a, &b, ["p/travel"]);
+    a.write("p/travel", content);
     a.shell("exec 3<> p/travel; head -c 100 <&3; echo diary > p/travel-journal");
     a.wait_for_status("open_files", 0);
     sync(&a, &b);
-    assert_eq!(names_in(b.path("p")), ["travel", "travel-journal"]);
+    assert_eq!(names_in(b.path("p")), ["travel", "travel-journal"], "the diary has gone");
 }
 
 #[test]
