@@ -7,19 +7,18 @@ backup got EBUSY. After a first fix, every run of the promise check still showed
 backup's name: its history, a colleague's newer save, and the edits that follow it there and conflict. Removing a backup that had been left out
 also counted as deleting the colleague's.
 
-**Fix.** A rename to a backup's name is the first step of a save if its process has read or saved the file, or if the name is a temporary one
-such as `f~`. It goes as a copy of the version that was seen, and a deletion at the file's own name. So history and conflicts stay there, as when
+**Fix.** A rename to a backup's name is the first step of a save if the name is a temporary one such as `f~`, or if its process has read or
+saved the file and O44 does not except it. It goes as a copy of the version that was seen, and a deletion at the file's own name. So history and conflicts stay there, as when
 a program unlinks and creates. The hub lets a backup replace an earlier backup of its file. An outdated deletion does nothing if the file there is
 a backup, or if the version that it saw was refused.
 
-**Tests.** `o28_*` in `crates/drive/tests/rules/sibling_names.rs`. Four tests that expected the history to leave the name, or a conflict at `f~`,
-now expect them to stay. One that is about a real move uses another name.
+**Tests.** `o28_*` in `crates/drive/tests/rules/sibling_names.rs`. The next case's is in `sibling_names/first_steps.rs`.
 
 **Tried.** Keeping the move, and excusing what it carried, case by case. Three cases were left after two attempts, and the history still went.
 
-**Left.** Seen once since, under load, and not traced. One program had the file open and had written in place, while another on the same
-workstation saved as vim does. The first one's `close` and the removal of `f~` came within a millisecond, and `f~` ended in a conflict between that
-save and the deletion. Nothing was lost. Making the calls one after another does not show it.
+**A second cause** looked like a race between a `close` and the removal of `f~`, and was none. A program's outdated save had carried its base to
+`f~`, as a reader's. Once a colleague's backup had passed through that name, the program counted as having missed it, and its later removals of
+`f~` were judged by the old version. So its own backup stayed, or conflicted if another program had written to it. Now a process that makes a
+backup is no longer a reader of that name. Random runs of three programs showed it 49 times in 12,000.
 
-**Cost.** A program that has read a file and renames it to `.bak` for good leaves its history in the trash, and a colleague's edit then conflicts
-instead of following. `mv f f.bak` is still a move. A slow rename onto someone's real work at such a name is a conflict, as it must be.
+**Cost.** See O44. `mv f f.bak` is still a move. A slow rename onto someone's real work at such a name is a conflict, as it must be.

@@ -7,8 +7,12 @@
 **Fix.** When a process renames a file that it has read or saved to a backup's name, the mount holds a pidfd for it (`mount/src/savers.rs`).
 If a signal ends it while that step still waits, the file stays at its last save, the backup stays too, and the user is told. The same happens at
 the next start if the workstation crashes. Only a process's latest such rename counts, so a killed batch does not get all its files back.
+Nor does one whose backup has since been changed, moved or deleted (O46).
 
-**Tests.** `bystanders::o31_*` through mounts, and `sibling_names::o31_*`, which also has the crash.
+At first the step went after two seconds, whether or not the mount had looked, so a slow mount missed the death. Now it waits for the mount's
+word, for up to 30 seconds.
+
+**Tests.** `bystanders::o31_*` through mounts, and `o31_*` under `sibling_names`, which also has the crash.
 
 **What no rule can mend.** `unlink` and then death is, call for call, a worker that has finished with a file, or a database that has committed by
 removing its journal. The gap in a save lasts microseconds and the wait two seconds, so nearly every such death follows a real deletion, which

@@ -1,12 +1,22 @@
-# O44: an edit does not follow a rename to a backup's name (open)
+# O44: a rename to `.bak` or `.old` that was meant for good was taken for a save (partly fixed)
 
-**Seen.** A program reads `f` and renames it to `f.old` for good, while a colleague is editing `f`. Both should apply. Instead the edit brings `f`
-back, in conflict with a deletion, and `f.old` has the earlier content. Nothing is lost.
+**Seen.** A program read a file and renamed it to `f.old` while a colleague edited it. The edit conflicted at `f`, where both should apply, and
+the history went to the trash. A file manager's preview counted as such a read. 87b3e4c did not have this.
 
-**Cause.** The fix for [O28](O28-conflict-at-a-backups-name.md). Such a rename is taken for the first step of a save, so it goes as a copy and
-a deletion. `mv` reads nothing, so its renames are followed, unless the new name ends in `~`.
+**Cause.** The fix for O28 took every rename to a backup's name, by a process that had read or saved the file, for the first step of a save.
 
-**Test.** `backups::known_bug_o44_*` in the drive's rules.
+**Fix.** People choose the endings that are words, too. Such a rename is now a move, unless its process has just saved a scratch file for that
+name. A preview is no read. A refill within two seconds still makes one save, and a kill still leaves the file (O31).
 
-**Why it is left.** The rename cannot be told from a slow save's until the name is refilled. Following it put colleagues' edits into backups that
-were about to be deleted, which is worse than this conflict.
+**Tests.** `o44_*` in `crates/drive/tests/rules/sibling_names/first_steps.rs`. Three tests of slow saves through `f.bak` again expect what they
+did before O28 was fixed.
+
+**Left.** When the wait ends, a rename for good and the first step of a slow save are the same calls, so the name has to decide. Each wrong
+guess has a `known_bug_o44_*` test, and neither loses content.
+
+- A rename for good to a name that ends in `~`, or by a reader to one that ends in a number, goes as a copy and a deletion.
+- A program that renames to `.bak`, and only creates the new file over two seconds later, moves its history there, as `mv` does.
+
+Sending every such rename as a move was tried for O28, and froze backups.
+
+**Cost.** The second of those.

@@ -6,15 +6,15 @@
 use std::collections::HashMap;
 use std::os::fd::{AsRawFd, OwnedFd};
 use std::sync::Arc;
-use std::time::Duration;
 
 use parking_lot::Mutex;
-use rushes_drive::{Ending, ProcessId};
+use rushes_drive::{Drive, Ending, ProcessId};
 use rushes_ledger::OpId;
 use rushes_workstation::Workstation;
 use rustix::process::{Pid, PidfdFlags, pidfd_open};
 use tokio::io::Interest;
 use tokio::io::unix::AsyncFd;
+use tokio::task::AbortHandle;
 use tokio::time::timeout;
 
 use crate::kernel_waits;
@@ -22,44 +22,37 @@ use crate::process::Closer;
 
 /// Each takes a descriptor.
 const MAX_SAVERS: usize = 64;
-/// Longer than the drive holds a first step back.
-const MAX_WAIT: Duration = Duration::from_secs(3);
 
-/// The latest first step of each process.
+/// The latest first step of each process, and the task that watches for its end.
 #[derive(Default)]
-pub(crate) struct Savers(Arc<Mutex<HashMap<ProcessId, OpId>>>);
+pub(crate) struct Savers(Arc<Mutex<HashMap<ProcessId, (OpId, AbortHandle)>>>);
 
 impl Savers {
-    /// Call it before the process is answered, so that its number is still its own.
+    /// Call it before the process is answered, so that its number is still its own. The drive holds
+    /// the step until it has heard, so a mount that is slow to look still sees a death.
     pub fn follow(&self, workstation: &Workstation, process: ProcessId, step: OpId) {
-        let (savers, workstation) = (self.0.clone(), workstation.clone());
+        let (all, workstation) = (self.0.clone(), workstation.clone());
         let end = move |step, is_killed| {
             workstation.with_drive(|drive, now| drive.handle_end_of_saver(now, step, is_killed))
         };
-        let earlier = savers.lock().insert(process, step);
-        if let Some(earlier) = earlier {
-            return end(earlier, false);
+        let earlier = self.0.lock().remove(&process);
+        if let Some((earlier, watch)) = earlier {
+            watch.abort();
+            end(earlier, false);
         }
-        let has_room = savers.lock().len() <= MAX_SAVERS;
-        let Some(pidfd) = has_room.then(|| open(process)).flatten() else {
-            savers.lock().remove(&process);
-            return;
+        let mut savers = self.0.lock();
+        let Some(pidfd) = (savers.len() < MAX_SAVERS).then(|| open(process)).flatten() else {
+            drop(savers);
+            return end(step, false);
         };
-        tokio::spawn(async move {
-            let mut awaited = step;
-            while timeout(MAX_WAIT, pidfd.readable()).await.is_err() {
-                let mut savers = savers.lock();
-                if savers[&process] == awaited {
-                    savers.remove(&process);
-                    return;
-                }
-                awaited = savers[&process];
-            }
+        let watch = tokio::spawn(async move {
+            _ = timeout(Drive::SAVER_WAIT, pidfd.readable()).await;
             let look = kernel_waits::PROCESSES.run(move || was_killed(process, pidfd.get_ref()));
             let is_killed = look.await.unwrap_or(false);
-            let last = savers.lock().remove(&process);
-            last.into_iter().for_each(|step| end(step, is_killed));
+            all.lock().retain(|_, (it, _)| *it != step);
+            end(step, is_killed);
         });
+        savers.insert(process, (step, watch.abort_handle()));
     }
 }
 

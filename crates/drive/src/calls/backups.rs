@@ -7,33 +7,72 @@ use std::time::Duration;
 
 use rushes_ledger::{Base, Name, OpId, Place, SaveKind, Spot};
 
-use super::joining::delay;
-use crate::state::bases::{Departure, Origin, Owner};
-use crate::state::queue::{Action, Put, Turn};
+use super::joining::{JOIN_WINDOW, delay};
+use crate::state::bases::{Departure, Origin, Owner, Record};
+use crate::state::queue::{Action, Op, Progress, Put, Turn};
 use crate::{Caller, Drive, NodeId, Now};
 
 /// A backup goes alone if the new content takes longer than this to write, since moves and releases
 /// of the folders above it wait for it.
 const MAX_WAIT_FOR_SAVE: Duration = Duration::from_secs(30);
+/// A step that is followed goes after this, though nothing has been heard of its program.
+const MAX_WAIT_FOR_SAVER: Duration = Duration::from_secs(30);
+/// How many of a folder's latest changes are searched for a save's scratch file.
+const MAX_CHANGES_SINCE_SCRATCH: usize = 16;
 
 impl Drive {
+    /// How long the mount follows a program after a first step.
+    pub const SAVER_WAIT: Duration = JOIN_WINDOW;
+
     /// Whether renaming `from` to `to` is taken for the first step of a save, however long the second
     /// is in coming. The file then keeps its name and its history, and the backup is a copy.
+    ///
+    /// People too rename files to `.old` or `.bak`, for good, so such a name proves nothing by itself.
     pub(super) fn begins_save(&self, now: Now, caller: &Caller, from: &Place, to: &Place) -> bool {
+        let is_numbered = to.name.as_bytes().last().is_some_and(u8::is_ascii_digit);
         is_backup_place(to, from)
-            && (self.settings.is_temporary(&to.name) || self.has_had(now, caller, from))
+            && (self.settings.is_temporary(&to.name)
+                || (self.has_had(now, caller, from)
+                    && (is_numbered || self.has_replacement(caller, from))))
     }
 
-    /// Whether the process itself has read or saved the file, as `mv` has not.
+    /// Whether the process itself has read or saved the file, as `mv` and a file manager have not.
     fn has_had(&self, now: Now, caller: &Caller, at: &Place) -> bool {
         let memory = self.bases.get(&at.spot(), &[caller.process]);
         memory
             .of(Owner::Process(caller.process), now)
-            .is_some_and(|it| it.origin != Origin::Missing)
+            .is_some_and(|it| it.origin != Origin::Missing && !it.is_preview)
     }
 
-    /// Call it after a rename from that name. If that was the first step of a save, say how its
-    /// process ends to [`Self::handle_end_of_saver`], for as long as a step waits.
+    /// Whether the process has just saved a scratch file for `at`, which is still there.
+    fn has_replacement(&self, caller: &Caller, at: &Place) -> bool {
+        let latest = self.queue.index.within.all(&at.folder).rev().take(MAX_CHANGES_SINCE_SCRATCH);
+        latest.map(|turn| &self.queue.ops[&turn]).any(|op| {
+            op.progress.saved_by.contains(&caller.process)
+                && op.put().is_some_and(|it| self.is_scratch_for(&it.at.name, &at.name))
+                && self.is_still_shown(op)
+        })
+    }
+
+    /// Whether the file that `op` has left at a name is there, unchanged.
+    fn is_still_shown(&self, op: &Op) -> bool {
+        op.filling().is_some_and(|(at, version, _)| {
+            self.shown_at(&at.spot()).is_some_and(|it| it.version() == Some(version))
+        })
+    }
+
+    /// The caller has put a backup at `spot`, and may remove that whatever it had read there before.
+    pub(super) fn note_backup_made(&mut self, caller: &Caller, spot: &Spot) {
+        let own = Owner::Process(caller.process);
+        self.bases.update(spot, &[caller.process], |memory| {
+            let read = |it: &&mut Record| it.owner == own && it.origin == Origin::Reading;
+            memory.records.iter_mut().filter(read).for_each(|it| it.origin = Origin::Saving);
+            memory.behind.iter_mut().for_each(|it| it.is_reader &= it.owner != own);
+        });
+    }
+
+    /// Call it after a rename from that name. If that may be the first step of a save, it waits until
+    /// [`Self::handle_end_of_saver`] has been told what became of its process.
     pub fn follow_saver(
         &mut self,
         now: Now,
@@ -43,33 +82,51 @@ impl Drive {
     ) -> Option<OpId> {
         let from = Place { folder: self.nodes.file(folder)?, name: name.clone() };
         let turn = self.joinable(now, &from)?;
-        let to = &self.queue.ops[&turn].put()?.at;
-        let is_save = is_backup_place(to, &from) && self.has_had(now, caller, &from);
-        self.mark_followed(is_save.then_some(turn)?, true)
+        let (step, (to, ..)) = (self.queue.ops[&turn].id, self.queue.ops[&turn].filling()?);
+        if !is_backup_place(to, &from) || !self.has_had(now, caller, &from) {
+            return None;
+        }
+        self.queue.rewrite(turn, |op| {
+            op.is_followed = true;
+            op.progress.not_before.iter_mut().for_each(|it| *it = now.steady + MAX_WAIT_FOR_SAVER);
+        });
+        Some(step)
     }
 
-    /// With `is_killed` false, the process has exited or gone on to another file.
+    /// With `is_killed` false, the process has exited, gone on to another file, or outlived the wait.
     pub fn handle_end_of_saver(&mut self, now: Now, step: OpId, is_killed: bool) {
         match self.queue.turn_of(step) {
             Some(turn) if is_killed => self.put_back(now, turn, "its program was killed"),
-            Some(turn) => _ = self.mark_followed(turn, false),
+            Some(turn) => self.stop_following(turn),
             None => {}
         }
     }
 
-    fn mark_followed(&mut self, turn: Turn, is_followed: bool) -> Option<OpId> {
-        let op = self.queue.ops.edit(&turn)?;
-        let Action::Put(put) = &mut op.action else { return None };
-        put.is_followed = is_followed;
-        Some(op.id)
+    /// The step is left with the wait that any has.
+    fn stop_following(&mut self, turn: Turn) {
+        if self.queue.ops[&turn].is_followed {
+            self.queue.rewrite(turn, |op| {
+                op.is_followed = false;
+                let Progress { not_before: Some(due), delayed_at: Some(since), .. } =
+                    &mut op.progress
+                else {
+                    return;
+                };
+                *due = (*due).min(*since + JOIN_WINDOW);
+            });
+        }
     }
 
-    /// The save that began with the step at `turn` will never end, so its file stays as it was.
+    /// The save that began with the step at `turn` will never end, so its file stays as it was. But
+    /// whoever has since changed, moved or deleted the backup has taken it for the file.
     pub(super) fn put_back(&mut self, now: Now, turn: Turn, cause: &str) {
-        let Some(from) = self.queue.ops[&turn].taken().map(|it| it.at.clone()) else { return };
-        if self.joinable(now, &from) != Some(turn) || self.shown_at(&from.spot()).is_some() {
-            return;
-        }
+        let op = &self.queue.ops[&turn];
+        let from = op.taken().map(|it| it.at.clone()).filter(|from| {
+            self.joinable(now, from) == Some(turn)
+                && self.shown_at(&from.spot()).is_none()
+                && self.is_still_shown(op)
+        });
+        let Some(from) = from else { return self.stop_following(turn) };
         self.observing(now.wall_ns, vec![from.clone()], |drive| {
             drive.rejoin(now, &Caller::default(), &from);
             // The old node has gone to the backup.
@@ -77,12 +134,17 @@ impl Drive {
             drive.show_beneath(&from, node);
             drive.queue.hasten(turn);
         });
-        let text = format!("stays at its last save: {cause} just after renaming it to a backup");
-        self.tell(now, self.path_to(&from), text);
+        // A colleague may have moved or deleted it meanwhile.
+        if self.shown_at(&from.spot()).is_some() {
+            let text =
+                format!("stays at its last save: {cause} just after renaming it to a backup");
+            self.tell(now, self.path_to(&from), text);
+        }
     }
 
     /// Has the rename at `turn` leave its source where it is.
     pub(super) fn leave_copy(&mut self, now: Now, turn: Turn) {
+        self.stop_following(turn);
         let original = self.queue.ops[&turn].taken().cloned();
         self.turn_move_into_put(now, turn);
         let (Some(original), Some(put)) = (original, self.queue.ops[&turn].put()) else { return };
@@ -99,7 +161,10 @@ impl Drive {
                 put.kind = Some(SaveKind::Backup);
                 if !is_temporary {
                     op.backup_of = Some(original.at.spot());
-                    op.progress.not_before = Some(now.steady + MAX_WAIT_FOR_SAVE);
+                    // After a restart it cannot be moved behind the save, so it need not wait for it.
+                    if op.progress.never_sent {
+                        op.progress.not_before = Some(now.steady + MAX_WAIT_FOR_SAVE);
+                    }
                 }
             }
         });

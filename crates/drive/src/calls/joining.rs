@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use rushes_ledger::{Base, Place, Purpose, Seen, Spot};
 
+use super::backups::is_backup_place;
 use super::bases::Target;
 use crate::state::bases::Emptier;
 use crate::state::queue::{Action, Op, Turn};
@@ -15,7 +16,7 @@ use crate::view::same_spelling;
 use crate::{Caller, Drive, Now};
 
 /// How long a step that may be part of a larger save stays unsent.
-const JOIN_WINDOW: Duration = Duration::from_secs(2);
+pub(super) const JOIN_WINDOW: Duration = Duration::from_secs(2);
 /// How long after a start a program's first call may still be waiting to hear of the hub.
 const START_ALLOWANCE: Duration = Duration::from_secs(2);
 
@@ -46,6 +47,9 @@ impl Drive {
             op.awaits_refill = true;
             delay(&mut op, now);
         }
+        if let Some((to, ..)) = op.filling().filter(|(to, ..)| is_backup_place(to, from)) {
+            self.note_backup_made(caller, &to.spot());
+        }
         self.touch(from.folder, now.wall_ns);
         let emptier = Emptier { process: caller.process, had: [removed, known] };
         self.note_emptier(&from.spot(), Some(emptier));
@@ -61,7 +65,7 @@ impl Drive {
                 op.progress.delayed_at = Some(now.steady);
                 op.progress.not_before = Some(now.steady + START_ALLOWANCE + JOIN_WINDOW);
             });
-            if self.queue.ops[&turn].put().is_some_and(|put| put.is_followed) {
+            if self.queue.ops[&turn].is_followed {
                 self.put_back(now, turn, "this workstation stopped");
             }
         }

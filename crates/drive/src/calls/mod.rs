@@ -41,6 +41,7 @@ impl Drive {
             one_above: Vec::new(),
             backup_of: None,
             awaits_refill: false,
+            is_followed: false,
             taken_back: Vec::new(),
             folder_path: None,
             outdated_base: None,

@@ -289,8 +289,7 @@ fn known_bug_o43_a_slow_save_never_shows_its_file_missing() {
 }
 
 #[test]
-#[should_panic(expected = "the edit is in conflict")]
-fn known_bug_o44_an_edit_follows_a_rename_to_a_backups_name_that_is_never_refilled() {
+fn o44_an_edit_follows_a_rename_to_a_backups_name_that_is_never_refilled() {
     let (hub, mut a, mut b) = pair_with_file();
     let (renamer, editor) = (process(), process());
     a.read(&renamer, "p/f");

@@ -191,8 +191,7 @@ fn r3_a_queued_save_shows_at_its_name_though_a_colleagues_slow_save_has_put_anot
         assert_eq!(a.peek("p/f"), "queued", "{is_open}");
         a.stall_uploads_from = u64::MAX;
         sync(&mut a, &mut b);
-        let all = ["v1", "v2", "deleted", "v2", "side:bob", "side:queued"];
-        assert_eq!(hub.history("p/f"), all, "{is_open}");
+        assert_eq!(hub.history("p/f"), ["v2", "side:bob", "side:queued"], "{is_open}");
         assert_eq!(a.names("p"), b.names("p"));
     }
 }
@@ -250,7 +249,7 @@ fn c13_late_saves_follow_a_rename_and_are_judged_there() {
 
 #[test]
 fn c2_a_refill_is_judged_against_the_file_that_its_queued_rename_really_moved() {
-    ["p/earlier", "p/f.bak"].into_iter().for_each(refill_after_a_queued_rename);
+    ["p/earlier", "p/f.bak", "p/f.1"].into_iter().for_each(refill_after_a_queued_rename);
 }
 
 fn refill_after_a_queued_rename(to: &str) {
@@ -274,7 +273,7 @@ fn refill_after_a_queued_rename(to: &str) {
         a.sync();
         if !refills_first {
             // A backup's rename has become a conflict by now, and Blender begins with another (C10).
-            let is_frozen = (to, style) == ("p/f.bak", Style::Blender);
+            let is_frozen = (to, style) == ("p/f.1", Style::Blender);
             let saved = a.save(&editor, "p/f", "again", style);
             assert_eq!(saved, if is_frozen { Err(Errno::Busy) } else { Ok(()) }, "{to} {style:?}");
             if is_frozen {

@@ -88,7 +88,7 @@ fn c13_a_slow_save_by_renaming_conflicts_with_an_edit_that_it_had_not_heard_of()
     a.write(&editor, "p/f", "ann");
     a.connect();
     a.sync();
-    assert_eq!(hub.history("p/f"), ["v1", "bob", "side:deleted", "side:ann"]);
+    assert_eq!(hub.history("p/f"), ["bob", "side:ann"]);
     assert_eq!((hub.entry("p/f").sides.len(), a.sides("p")), (1, vec!["ann".into()]));
 }
 
@@ -114,7 +114,7 @@ fn c6_a_slow_refill_never_conflicts_with_its_own_workstations_saves() {
     empty(&mut a, &editor, true);
     a.write(&process(), "p/f.bak", "edited");
     a.write(&editor, "p/f", "new");
-    assert_eq!(hub.history("p/f"), ["v1", "deleted", "new"]);
+    assert_eq!(hub.history("p/f"), ["new"]);
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]

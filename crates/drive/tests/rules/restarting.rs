@@ -1,5 +1,7 @@
 //! Saves that a crash or a killed program interrupts between their steps.
 
+mod lone_writer;
+
 use std::time::Duration;
 
 use crate::support::*;

@@ -1,5 +1,7 @@
 //! A name's pattern may decide when a change is sent, and never whether it is checked or kept.
 
+mod first_steps;
+
 use crate::support::*;
 
 fn resolve(hub: &Hub, station: &mut Station, file: &str) {

@@ -104,6 +104,23 @@ fn o31_a_program_killed_between_the_steps_of_a_save_leaves_the_last_save() {
 }
 
 #[test]
+fn o31_a_mount_that_is_slow_to_see_the_kill_still_leaves_the_last_save() {
+    let (studio, a, b) = Studio::pair();
+    share(&a, &b, ["p/shot.blend"]);
+    let mount = studio.node(&a.name).unwrap().pid.unwrap();
+    let steps = format!(
+        "import os, signal; f = '{}'; open(f).read(); os.rename(f, f + '1'); \
+         os.kill({mount}, signal.SIGSTOP); os.kill(os.getpid(), signal.SIGKILL)",
+        a.path("p/shot.blend").display()
+    );
+    // Longer than a first step waits for a refill.
+    a.shell(&format!("cd /; python3 -c \"{steps}\" || sleep 3; kill -CONT {mount}"));
+    wait_until("the file is back", || a.path("p/shot.blend").exists());
+    converge(&a, &b);
+    assert_eq!(story(&b, "p/shot.blend"), ["v1"]);
+}
+
+#[test]
 #[should_panic(expected = "the file is missing")]
 fn known_bug_o31_a_program_killed_after_its_first_step_was_sent_leaves_no_file() {
     let (studio, a, b) = Studio::pair();

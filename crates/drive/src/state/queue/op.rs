@@ -31,6 +31,9 @@ pub(crate) struct Op {
     /// operation is sent, so a restart can tell which were still waiting.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub awaits_refill: bool,
+    /// It may be the first step of a save, and its program has not been seen to end.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_followed: bool,
     /// As in [`rushes_ledger::Submission`].
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub taken_back: Vec<OpId>,
@@ -131,9 +134,6 @@ pub(crate) struct Put {
     /// Likewise.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub attributes_seen: Option<Attributes>,
-    /// It is the first step of a save, and its program has not been seen to end.
-    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-    pub is_followed: bool,
 }
 
 impl Put {
@@ -152,7 +152,6 @@ impl Put {
             buries_since: None,
             path_from: None,
             attributes_seen: None,
-            is_followed: false,
         }
     }
 
