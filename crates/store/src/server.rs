@@ -22,7 +22,7 @@ use crate::meter::Meter;
 use crate::protocol::{Condition, MAX_IDS, Referral, Request, Response, Rigour, Store, TransferId};
 use crate::transfer::{Fate, Progress, Transfer, prime};
 use crate::uplink::Uplink;
-use crate::walk::{self, Walk};
+use crate::walk;
 use crate::wanted::Wanted;
 use crate::{Bucket, Siblings, siblings};
 
@@ -190,7 +190,7 @@ impl Service {
             Request::Missing { ids } => {
                 ensure!(ids.len() <= MAX_IDS, "{} ids is over the limit of {MAX_IDS}", ids.len());
                 Box::pin(self.bucket.epoch()).await?;
-                let lacking = Walk::new(&self.bucket).lacking(ids).await?;
+                let lacking = Box::pin(walk::lacking(&self.bucket, ids)).await?;
                 Box::pin(self.bucket.confirm()).await?;
                 Some(Response::Blocks(lacking))
             }

@@ -3,6 +3,9 @@
 //! Every block is looked for, however little of the file has changed, since a bucket can lose any.
 //! A tree is walked a level at a time, so a walk takes a few of the bucket's round trips however
 //! wide the file is.
+//!
+//! Only a few walks at once are wide. The rest creep on meanwhile, which is enough for a small file.
+//! Whatever is seen after a walk was asked for counts for it, so saves of one file share lookups.
 
 use std::collections::HashSet;
 use std::time::Instant;
@@ -15,12 +18,15 @@ use tokio::sync::Semaphore;
 use crate::Bucket;
 use crate::protocol::{MAX_IDS, Rigour};
 
-/// For one walk, so that a huge file's never holds up a small one's.
+/// Every walk has these, so that a huge file's never holds up a small one's.
+const OWN_REQUESTS_AT_ONCE: usize = 8;
+/// For a wide walk.
 const REQUESTS_AT_ONCE: usize = 128;
+pub(crate) const MAX_WIDE_WALKS: usize = 4;
 /// A movie with much sound has an index block for each frame, and this is a day of them.
 const MAX_INDEXES_WALKED: usize = 1 << 21;
 
-pub struct Walk<'a> {
+struct Walk<'a> {
     bucket: &'a Bucket,
     /// Reads and hashes every block, and believes nothing that is remembered.
     is_thorough: bool,
@@ -37,19 +43,20 @@ struct Opened {
 
 /// Up to [`MAX_IDS`] missing blocks. If there are none, the bucket itself has just said so.
 pub async fn missing(bucket: &Bucket, root: BlockId, rigour: Rigour) -> Result<Vec<BlockId>> {
-    let mut walk = Walk::new(bucket);
-    if rigour == Rigour::Sound {
-        walk.is_thorough = true;
+    let asked_at = Some(Instant::now());
+    let missing = if rigour == Rigour::Sound {
+        // It can take hours, so it takes no turn from saves.
+        let room = Semaphore::new(REQUESTS_AT_ONCE);
+        Walk { is_thorough: true, room, ..Walk::new(bucket, asked_at) }.missing(root).await?
     } else {
         // A file that is being archived is asked about often, and memory can say that it is not in.
-        let since = walk.since.take();
-        let missing = walk.missing(root).await?;
+        let [by_memory, afresh] = [None, asked_at].map(|since| Walk::new(bucket, since));
+        let missing = by_memory.widening(by_memory.missing(root)).await?;
         if !missing.is_empty() {
             return Ok(missing);
         }
-        walk.since = since;
-    }
-    let missing = walk.missing(root).await?;
+        afresh.widening(afresh.missing(root)).await?
+    };
     bucket.confirm().await?;
     if !missing.is_empty() {
         bucket.handle_lost(&missing);
@@ -57,10 +64,29 @@ pub async fn missing(bucket: &Bucket, root: BlockId, rigour: Rigour) -> Result<V
     Ok(missing)
 }
 
+/// Which of `ids` the bucket lacks, in the order given.
+pub async fn lacking(bucket: &Bucket, ids: Vec<BlockId>) -> Result<Vec<BlockId>> {
+    let walk = Walk::new(bucket, Some(Instant::now()));
+    walk.widening(walk.lacking(ids)).await
+}
+
 impl<'a> Walk<'a> {
-    pub fn new(bucket: &'a Bucket) -> Self {
-        let (since, room) = (Some(Instant::now()), Semaphore::new(REQUESTS_AT_ONCE));
-        Self { bucket, is_thorough: false, since, room }
+    fn new(bucket: &'a Bucket, since: Option<Instant>) -> Self {
+        Self { bucket, is_thorough: false, since, room: Semaphore::new(OWN_REQUESTS_AT_ONCE) }
+    }
+
+    /// Makes this a wide walk, once its turn has come, for the rest of `work`.
+    async fn widening<T>(&self, work: impl Future<Output = T>) -> T {
+        let widen = async {
+            let _turn = self.bucket.wide_walks.acquire().await;
+            self.room.add_permits(REQUESTS_AT_ONCE - OWN_REQUESTS_AT_ONCE);
+            std::future::pending().await
+        };
+        tokio::select! {
+            biased;
+            done = work => done,
+            never = widen => never,
+        }
     }
 
     /// What lies under a missing index block cannot be seen.
@@ -86,8 +112,7 @@ impl<'a> Walk<'a> {
         Ok(missing)
     }
 
-    /// Which of `ids` the bucket lacks, in the order given.
-    pub async fn lacking(&self, ids: Vec<BlockId>) -> Result<Vec<BlockId>> {
+    async fn lacking(&self, ids: Vec<BlockId>) -> Result<Vec<BlockId>> {
         let is_unsure =
             |id: &BlockId| self.is_thorough || self.bucket.recall(*id, self.since) != Some(true);
         let check = |id| async move {

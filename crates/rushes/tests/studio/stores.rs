@@ -1,6 +1,7 @@
 //! R10: several stores over one bucket. B3, for every place that keeps blocks, is in the modules.
 
 mod false_comfort;
+mod huge_files;
 mod lost_blocks;
 
 use std::fs::File;

@@ -36,7 +36,7 @@ use quick_cache::sync::Cache;
 use records::Records;
 use rushes_format::{BlockId, BlockKind, Child, VerifiedBlock};
 pub use stamps::{OlderCopy, Stamp, StampFile};
-use tokio::sync::broadcast;
+use tokio::sync::{Semaphore, broadcast};
 use tokio_util::task::AbortOnDropHandle;
 
 /// A terabyte of blocks.
@@ -70,6 +70,7 @@ pub struct Bucket {
     children: Cache<BlockId, Arc<[Child]>, ByChildren>,
     records: Arc<Records>,
     arrivals: broadcast::Sender<Arrival>,
+    pub(crate) wide_walks: Semaphore,
     _watching: AbortOnDropHandle<()>,
 }
 
@@ -114,6 +115,7 @@ impl Bucket {
             children: Cache::with_weighter(4096, BLOCKS_REMEMBERED as u64, ByChildren),
             records,
             arrivals: broadcast::Sender::new(MAX_UNHEARD_ARRIVALS),
+            wide_walks: Semaphore::new(crate::walk::MAX_WIDE_WALKS),
             _watching: AbortOnDropHandle::new(watching),
         }
     }

@@ -19,7 +19,7 @@ use rushes_format::{BlockId, FileRef, Receipt, Sealer};
 use rushes_staging::Snapshot;
 use rushes_store::StoreError;
 use rushes_swarm::{Cause, FetchError, Publication, PublishError};
-use tokio::sync::{Semaphore, SemaphorePermit};
+use tokio::sync::{MutexGuard, Semaphore, SemaphorePermit};
 use tokio::time::{sleep, timeout};
 use tokio_util::task::AbortOnDropHandle;
 
@@ -34,7 +34,8 @@ const MEDIUM_BYTES: u64 = 64 << 20;
 const MEDIUM_PLACES: usize = 32;
 const MAX_PLACES_EACH: u64 = 16;
 const LARGE_AT_ONCE: usize = 2;
-/// A receipt that takes longer is waiting for another office's blocks, and gives up its place.
+/// A receipt that takes longer is a huge file's, or is waiting for another office's blocks. It gives up
+/// its place, and lets its draft's next save be sealed.
 const USUAL_RECEIPT_TIME: Duration = Duration::from_millis(500);
 
 /// Frames count as one large save while this many bytes of them are waiting, however small each is.
@@ -275,7 +276,7 @@ async fn attempt(
         Source::Blocks(_) => Vec::new(),
     };
     // Boxed, so that a save which is still waiting for its lane takes little memory.
-    Box::pin(seal(parts, &snapshot, &earlier_roots, publication, lane))
+    Box::pin(seal(parts, &snapshot, &earlier_roots, publication, (lane, shared)))
         .await
         .inspect_err(|_| snapshot.forget_sealed())
 }
@@ -285,7 +286,7 @@ async fn seal(
     snapshot: &Snapshot,
     earlier_roots: &[BlockId],
     publication: Publication,
-    mut lane: SemaphorePermit<'_>,
+    (mut lane, sealing): (SemaphorePermit<'_>, MutexGuard<'_, Option<Publication>>),
 ) -> io::Result<(FileRef, Receipt)> {
     let (publisher, fetcher) = (&parts.publisher, Fetcher(&parts.swarm));
     let mut sink = Sink { publication: &publication, publisher };
@@ -295,7 +296,7 @@ async fn seal(
     drop(lane.split(lane.num_permits() - 1));
     let mut finishing = std::pin::pin!(publication.finish(file.root));
     let prompt = timeout(USUAL_RECEIPT_TIME, &mut finishing).await;
-    drop(lane);
+    drop((lane, sealing));
     let receipt = match prompt {
         Ok(receipt) => receipt,
         Err(_) => finishing.await,

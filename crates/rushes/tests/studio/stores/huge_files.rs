@@ -1,0 +1,75 @@
+//! A receipt looks for every block, and a huge file has many.
+
+use std::collections::BTreeSet;
+use std::fs::File;
+use std::os::unix::fs::FileExt;
+use std::sync::mpsc;
+use std::time::{Duration, Instant};
+
+use rushes_lab::studio::s3::{AT_ONCE, S3, Treatment};
+
+use crate::support::*;
+
+#[test]
+fn s9_many_small_edits_of_a_huge_file_do_not_flood_the_bucket() {
+    const BLOCK_COUNT: u64 = 200;
+    const SAVE_COUNT: u64 = 32;
+    let s3 = S3::start().unwrap();
+    let studio = Studio::up(&Studio::spec(&[("soho", 1)]).over_s3(s3.proxy.address));
+    let author = studio.workstation("soho-1");
+    author.write("show/reel.mov", "");
+    let open = || File::options().write(true).open(author.path("show/reel.mov")).unwrap();
+    let file = open();
+    // Sparse, with no two blocks alike.
+    for number in 0..BLOCK_COUNT {
+        file.write_all_at(&random_bytes(number, 20_000), number * 16 * MIB + 100_000).unwrap();
+    }
+    drop(file);
+    author.rushes(&["sync", ".", "--archived"]);
+
+    let (latency, (asking, asked_at)) = (Duration::from_millis(700), mpsc::channel());
+    s3.proxy.set(move |request| {
+        if !request.starts_with("HEAD /footage/v1/blocks/") {
+            return AT_ONCE;
+        }
+        let _ = asking.send(Instant::now());
+        Treatment::Delay(latency)
+    });
+    for number in 0..SAVE_COUNT {
+        open().write_all_at(&random_bytes(number, 8), 10).unwrap();
+    }
+    author.sync();
+    let asked_at = Vec::from_iter(asked_at.try_iter());
+    let open_with = |first| asked_at[first..].partition_point(|it| *it < asked_at[first] + latency);
+    let most_open = (0..asked_at.len()).map(open_with).max().unwrap();
+    assert!(most_open < 1200, "{most_open} lookups were open at once");
+}
+
+#[test]
+fn a_slow_receipt_does_not_hold_up_the_next_saves_of_an_open_file() {
+    const SAVE_COUNT: usize = 6;
+    /// The store gives a request up after half as long again.
+    const LIMIT: Duration = Duration::from_secs(20);
+    let s3 = S3::start().unwrap();
+    let studio = Studio::up(&Studio::spec(&[("soho", 1)]).over_s3(s3.proxy.address));
+    let author = studio.workstation("soho-1");
+    author.write("show/notes", "");
+    author.sync();
+    let (storing, stored) = mpsc::channel();
+    s3.proxy.set(move |request| {
+        if request.starts_with("PUT /footage/v1/blocks/") {
+            let _ = storing.send(request.to_owned());
+        }
+        let is_lookup = request.starts_with("HEAD /footage/v1/blocks/");
+        if is_lookup { Treatment::Delay(PATIENCE) } else { AT_ONCE }
+    });
+    let file = File::options().write(true).open(author.path("show/notes")).unwrap();
+    for number in 0..SAVE_COUNT as u64 {
+        file.write_all_at(&random_bytes(number, 50 * KIB), 0).unwrap();
+        file.sync_all().unwrap();
+    }
+    let mut blocks = BTreeSet::new();
+    while blocks.len() < SAVE_COUNT {
+        blocks.insert(stored.recv_timeout(LIMIT).expect("a save waits for the last one's receipt"));
+    }
+}
