@@ -11,6 +11,7 @@ use std::sync::{Arc, Weak};
 use parking_lot::Mutex;
 
 use crate::change_log;
+use crate::held::Share;
 use crate::spares::{self, Spares};
 use crate::spool::{Spool, SpoolName};
 use crate::{Draft, Retained, Snapshot};
@@ -39,6 +40,7 @@ pub(crate) struct Folder {
     pub path: PathBuf,
     pub handle: File,
     pub spares: Spares,
+    pub held: Share,
     spools: Mutex<BTreeMap<SpoolName, Weak<Spool>>>,
     may_delete: AtomicBool,
     full: AtomicBool,
@@ -51,6 +53,7 @@ impl Staging {
             path: path.to_owned(),
             handle: File::open(path)?,
             spares: Spares::default(),
+            held: Share::default(),
             spools: Mutex::default(),
             may_delete: false.into(),
             full: false.into(),

@@ -15,6 +15,7 @@ mod descriptors;
 mod draft;
 mod early;
 mod extents;
+mod held;
 mod memo;
 mod plan;
 mod released;
@@ -25,7 +26,7 @@ mod spool;
 mod stored;
 
 pub use area::Staging;
-pub use draft::{Draft, MAX_FILE_BYTES, Spooling};
+pub use draft::{Draft, MAX_FILE_BYTES, MAX_INLINE_BYTES, Spooling};
 pub use extents::Piece;
 pub use seal::BlockSink;
 pub use snapshot::{Retained, Snapshot};

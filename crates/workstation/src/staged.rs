@@ -119,7 +119,11 @@ impl Staged {
 
     /// Takes a snapshot and puts its record in the journal, ahead of whatever will refer to it.
     pub fn record(&self, open: &OpenDraft) -> io::Result<Content> {
-        let snapshot = open.draft.snapshot()?;
+        let leave = self.journal.headroom().leave_to_carry();
+        let snapshot = match &leave {
+            Some(_) => open.draft.snapshot()?,
+            None => open.draft.snapshot_by_reference()?,
+        };
         if snapshot.is_empty() {
             return Ok(Content::Empty);
         }

@@ -24,6 +24,15 @@ fn pair_after(give_disk: impl FnOnce(&Lab)) -> (Studio, Workstation, Workstation
     (studio, a, b)
 }
 
+fn give_btrfs(lab: &Lab) {
+    let disk = lab.node("soho-1").unwrap().disk().to_owned();
+    let image = disk.with_extension("btrfs");
+    fs::create_dir_all(&disk).unwrap();
+    File::create_new(&image).unwrap().set_len(200 * MIB).unwrap();
+    succeed(Command::new("mkfs.btrfs").arg("-q").arg(&image));
+    succeed(Command::new("mount").args(["-o", "loop"]).args([image, disk]));
+}
+
 /// Another program, which fills a workstation's small disk and takes whatever is freed on it.
 struct Hog {
     file: PathBuf,
@@ -108,6 +117,97 @@ fn rides_out_a_hog((studio, a, b): (Studio, Workstation, Workstation)) {
 
     hog.end();
     wait_until("saves work again", || fs::write(a.path("p/later"), [1; 1 << 20]).is_ok());
+}
+
+/// Opens many small files, whose bytes together pass the journal's room, and writes what it may.
+fn write_many(workstation: &Workstation, round: u64) -> Vec<(u64, File)> {
+    let write = |number| {
+        let path = workstation.path(format!("p/{number}"));
+        let mut file = File::options().append(true).create(true).open(path)?;
+        let bytes = if round == 0 { 200 * KIB } else { 1 };
+        file.write_all(&random_bytes(number, bytes)).map(|()| (number, file))
+    };
+    let refused = |error: &std::io::Error| assert_eq!(error.raw_os_error(), Some(libc::ENOSPC));
+    (0..150).filter_map(|number| write(number).inspect_err(refused).ok()).collect()
+}
+
+/// All at once. Returns their numbers.
+fn close_all(files: Vec<(u64, File)>) -> Vec<u64> {
+    let close = |(number, file)| thread::spawn(move || nix::unistd::close(file).map(|()| number));
+    let closing = Vec::from_iter(files.into_iter().map(close));
+    let closed = Vec::from_iter(closing.into_iter().map(|it| it.join().unwrap()));
+    assert!(closed.iter().all(Result::is_ok), "a file that was written cannot be closed");
+    closed.into_iter().flatten().collect()
+}
+
+#[test]
+fn s8_many_small_files_that_are_open_on_a_full_disk_can_all_be_closed() {
+    for (fills_first, are_queued) in [(false, false), (true, false), (true, true)] {
+        let (studio, a, b) = with_a_small_disk(128 * MIB);
+        a.write("p/first", "one");
+        a.sync();
+        studio.go_offline(&a);
+        // The cache gives way on a full disk, so offline only a queued save is sure to be readable.
+        a.write("p/queued", "two");
+        if are_queued {
+            (0..150).for_each(|it| a.write(format!("p/{it}"), random_bytes(it, 200 * KIB)));
+        }
+        let early_hog = fills_first.then(|| Hog::start(&a));
+        let open = write_many(&a, are_queued.into());
+        let hog = early_hog.unwrap_or_else(|| Hog::start(&a));
+        let closed = close_all(open);
+        assert_eq!(a.text("p/queued"), "two");
+
+        studio.crash_and_restart(&a.name);
+        studio.go_online(&a);
+        sync(&a, &b);
+        for number in closed {
+            let appended = random_bytes(number, are_queued.into());
+            assert!(
+                b.read(format!("p/{number}"))
+                    == [random_bytes(number, 200 * KIB), appended].concat()
+            );
+        }
+        hog.end();
+    }
+}
+
+#[test]
+fn s14_on_btrfs_a_full_disk_stops_neither_closes_nor_reads_nor_a_restart() {
+    let (studio, a, b) = pair_after(give_btrfs);
+    b.write("p/plate", "cold");
+    sync(&b, &a);
+    names_in(a.path("p"));
+    studio.go_offline(&a);
+    let hog = Hog::start(&a);
+    // This is slow, since a full btrfs looks for space before each write.
+    let saved = save_until_refused(&a, 50 * KIB);
+    assert!(saved > 0);
+
+    studio.crash_and_restart(&a.name);
+    studio.go_online(&a);
+    sync(&a, &b);
+    assert_eq!(a.text("p/plate"), "cold");
+    assert!((0..saved).all(|it| b.read(format!("p/{it}")) == random_bytes(it, 50 * KIB)));
+    hog.end();
+}
+
+#[test]
+#[should_panic(expected = "a file that was written cannot be closed")]
+#[allow(non_snake_case)]
+fn known_bug_D41_a_file_can_be_closed_on_a_full_disk_of_which_there_is_a_snapshot() {
+    let (studio, a, _) = pair_after(give_btrfs);
+    a.write("p/first", "one");
+    a.sync();
+    let mut program = studio.program();
+    let file = program.open(a.path("p/open"), libc::O_WRONLY | libc::O_CREAT).unwrap();
+    program.write(file, random_bytes(1, 200 * KIB)).unwrap();
+    let (hog, disk) = (Hog::start(&a), a.data.parent().unwrap());
+    succeed(Command::new("btrfs").args(["subvolume", "snapshot"]).arg(disk).arg(disk.join("then")));
+    let closed = program.close(file);
+    hog.end();
+    drop((program, studio));
+    assert!(closed.is_ok(), "a file that was written cannot be closed");
 }
 
 #[test]

@@ -17,6 +17,7 @@ use crate::area::Folder;
 use crate::change_log::{Change, ChangeLog};
 use crate::cutting::Content;
 use crate::extents::{Extent, Extents, Piece, Source};
+use crate::held::Share;
 use crate::memo::Memo;
 use crate::snapshot::Snapshot;
 pub use writing::Spooling;
@@ -30,7 +31,7 @@ pub const MAX_FILE_BYTES: u64 = 8 << 40;
 pub(crate) const MAX_EXTENTS: usize = 1 << 21;
 
 /// Up to this many unsynced bytes ride in the snapshot's record, so a small save costs one sync.
-pub(crate) const MAX_INLINE_BYTES: u64 = 256 << 10;
+pub const MAX_INLINE_BYTES: u64 = 256 << 10;
 
 /// A cheap handle: clones share one content. Calls block on the local disk and nothing else.
 #[derive(Clone)]
@@ -53,6 +54,10 @@ struct State {
     held: VecDeque<(u64, Bytes)>,
     /// A caller has been asked to spool them, and no snapshot has taken them since.
     is_spooling_due: bool,
+    /// How much of its base was in that snapshot's record, and is in no spool either.
+    inherited_bytes: u64,
+    /// Covers both, from the first change on. A stream's held writes have room on the disk instead.
+    share: Share,
     top: Option<Top>,
     next_layer: u64,
     log: Option<ChangeLog>,
@@ -63,6 +68,7 @@ struct State {
 impl Draft {
     pub(crate) fn new(folder: &Arc<Folder>, id: u64, extents: Extents, revision: u64) -> Self {
         let mut state = State::default();
+        (state.inherited_bytes, state.share) = (inline_bytes(&extents), folder.held.sibling());
         (state.is_plain, state.extents, state.revision) = (extents.len() == 0, extents, revision);
         let (folder, state) = (folder.clone(), Mutex::new(state));
         Self(Arc::new(Shared {
@@ -106,6 +112,7 @@ impl Draft {
         state.extents.set_len(len);
         if len == 0 {
             state.leave_top();
+            state.inherited_bytes = 0;
         }
         Ok(())
     }
@@ -122,6 +129,7 @@ impl Draft {
         state.leave_top();
         // The next change starts a log from these extents.
         (state.extents, state.log, state.is_plain) = (base.extents.as_ref().clone(), None, false);
+        state.inherited_bytes = inline_bytes(&state.extents);
         state.revision += 1;
         Some(state.revision)
     }
@@ -174,16 +182,25 @@ impl Draft {
 
     /// The content as it is now. It survives a power cut once its record does.
     pub fn snapshot(&self) -> io::Result<Snapshot> {
+        self.snapshot_carrying(MAX_INLINE_BYTES)
+    }
+
+    /// The same, for when the journal is short of room: bytes that have a spool stay there.
+    pub fn snapshot_by_reference(&self) -> io::Result<Snapshot> {
+        self.snapshot_carrying(0)
+    }
+
+    fn snapshot_carrying(&self, max_inline_bytes: u64) -> io::Result<Snapshot> {
         let (turn, mut state) = (self.0.spooling.lock(), self.0.state.lock());
         let loose_bytes: u64 = state.extents.iter().filter(|e| is_loose(e)).map(|e| e.len).sum();
-        if loose_bytes > MAX_INLINE_BYTES {
+        if loose_bytes > max_inline_bytes {
             self.spool_or_keep_held(&mut state);
         }
         let (mut extents, revision) = (state.extents.clone(), state.revision);
         // From here on a change must be logged, or recovery could not tell that there was one.
         state.is_plain = false;
         state.is_spooling_due = false;
-        if loose_bytes <= MAX_INLINE_BYTES {
+        if loose_bytes <= max_inline_bytes {
             for extent in extents.iter_mut().filter(|extent| is_loose(extent)) {
                 extent.check()?;
                 if let Piece::Bytes(bytes) = extent.read()? {
@@ -255,6 +272,10 @@ fn is_loose(extent: &Extent) -> bool {
         Source::Inline(_) => true,
         Source::Spooled { spool, offset } => !spool.is_durable_below(offset + extent.len),
     }
+}
+
+fn inline_bytes(extents: &Extents) -> u64 {
+    extents.iter().filter(|it| matches!(it.source, Source::Inline(_))).map(|it| it.len).sum()
 }
 
 fn sync_spools(extents: &Extents) -> io::Result<()> {

@@ -95,7 +95,23 @@ impl Draft {
     pub(super) fn lock_to_change(&self) -> io::Result<(MutexGuard<'_, ()>, MutexGuard<'_, State>)> {
         let (turn, mut state) = (self.0.spooling.lock(), self.0.state.lock());
         self.spool_all_held(&mut state)?;
+        let inherited_bytes = state.inherited_bytes;
+        if !state.share.resize(inherited_bytes) {
+            self.spool_inherited(&mut state)?;
+        }
         Ok((turn, state))
+    }
+
+    fn spool_inherited(&self, state: &mut State) -> io::Result<()> {
+        for extent in state.extents.clone().iter() {
+            if let Source::Inline(bytes) = &extent.source {
+                let reserved = self.top_for(state, extent.start)?.write(extent.start, bytes)?;
+                self.note_spooled(state, extent.start..extent.end(), reserved)?;
+            }
+        }
+        state.inherited_bytes = 0;
+        state.share.resize(0);
+        Ok(())
     }
 
     pub(super) fn write_locked(
@@ -132,6 +148,10 @@ impl Draft {
             }
         };
         if !fits || range.is_empty() || state.held.len() == MAX_HELD_WRITES {
+            return Ok(None);
+        }
+        let share_bytes = state.inherited_bytes + held_bytes + data.len() as u64;
+        if spooling == Spooling::Soon && !state.share.resize(share_bytes) {
             return Ok(None);
         }
         self.note_write(state, &range)?;
@@ -178,6 +198,10 @@ impl Draft {
         };
         let spooled = spool_each();
         state.is_spooling_due = false;
+        if spooled.is_ok() {
+            let inherited_bytes = state.inherited_bytes;
+            state.share.resize(inherited_bytes);
+        }
         spooled
     }
 

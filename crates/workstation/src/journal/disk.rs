@@ -19,7 +19,7 @@ use super::headroom::Headroom;
 use super::log::{Log, LogFiles};
 use super::pages::Pages;
 use super::reading::DriveRows;
-use super::{Write, salvage, set_aside};
+use super::{Write, in_place, salvage, set_aside};
 
 /// Bounds what a start must replay, and what a fold holds in memory.
 const FOLD_AT_BYTES: u64 = 2 << 20;
@@ -58,12 +58,14 @@ impl Disk {
             for name in ["queue.db", "queue.db-wal", "queue.log0", "queue.log1"] {
                 rushes_disk::read_afresh(&folder.join(name))?;
             }
+            in_place::ensure(folder, &["queue.db", "queue.db-wal"]);
             let pages = salvage::open_sound(folder)?;
             let database = &pages.database;
             let (salt, folded) = database.log_state()?;
             let has_logs =
                 ["queue.log0", "queue.log1"].iter().all(|name| folder.join(name).exists());
             ensure!(has_logs || folded == 0, "queue.log0 or queue.log1 is missing");
+            in_place::ensure(folder, &["queue.log0", "queue.log1"]);
             let logs = LogFiles::create(folder, salt)?;
             ensure!(
                 logs.newest_generation()? <= folded + 2,
@@ -96,6 +98,7 @@ impl Disk {
             disk.pages.lock().checkpoint()?;
             disk.try_fold_through(folded + 2)?;
             disk.logs.mark_unused()?;
+            in_place::pad(folder, &["queue.log0", "queue.log1"])?;
             disk.pages.lock().database.finish_upgrade()?;
             disk.restore_room();
             let log = disk.logs.start(folded + 3)?;
@@ -151,6 +154,7 @@ impl Disk {
         };
         if is_written {
             log.sync().unwrap_or_else(|error| self.stop(error));
+            self.headroom.note_committed(writes);
             self.unfolded.lock().push_back((log.generation, std::mem::take(writes).into()));
         }
         is_written

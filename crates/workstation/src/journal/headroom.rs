@@ -11,7 +11,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 
-use rushes_staging::Staging;
+use rushes_staging::{MAX_INLINE_BYTES, Staging};
 use rustix::fs::{FallocateFlags, fallocate, statvfs};
 use rustix::io::Errno;
 
@@ -26,6 +26,9 @@ const MAX_HEADROOM_BYTES: u64 = 256 << 20;
 
 /// More in one commit might not fit in a log's own room.
 const MAX_OWNED_COMMIT_BYTES: u64 = 2 << 20;
+
+/// With this much free, a disk does not fill between a save and its commit.
+const AMPLE_FREE_BYTES: u64 = 256 << 20;
 
 /// What wants room. As it runs out, they are refused in this order, after new drafts.
 #[derive(Clone, Copy)]
@@ -42,11 +45,23 @@ pub(crate) struct Headroom {
     /// What the database could take in without growing, as of its last change.
     owned_bytes: AtomicU64,
     unfolded_bytes: AtomicU64,
+    /// Those of them that the next commit must take at once.
+    uncommitted_bytes: AtomicU64,
+}
+
+/// Counts a record that is still being made.
+pub(crate) struct Leave<'a>(&'a Headroom);
+
+impl Drop for Leave<'_> {
+    fn drop(&mut self) {
+        self.0.note_settled(MAX_INLINE_BYTES);
+    }
 }
 
 impl Headroom {
     pub(super) fn new(folder: &Path, staging: Arc<Staging>) -> Self {
-        Self { folder: folder.into(), staging, owned_bytes: 0.into(), unfolded_bytes: 0.into() }
+        let (owned_bytes, unfolded_bytes, uncommitted_bytes) = Default::default();
+        Self { folder: folder.into(), staging, owned_bytes, unfolded_bytes, uncommitted_bytes }
     }
 
     /// Whether some has been used and not replaced. No new draft is accepted meanwhile.
@@ -66,13 +81,32 @@ impl Headroom {
             || 2 * needed <= self.free_bytes()
     }
 
+    /// Whether a small save's record may carry its bytes. Many files can be closed at once, so keep
+    /// it until the record has been appended.
+    pub fn leave_to_carry(&self) -> Option<Leave<'_>> {
+        let earlier_bytes = self.uncommitted_bytes.fetch_add(MAX_INLINE_BYTES, SeqCst);
+        let fits =
+            earlier_bytes < MAX_OWNED_COMMIT_BYTES / 2 || self.free_bytes() >= AMPLE_FREE_BYTES;
+        Some(Leave(self)).filter(|_| fits && !self.is_spent())
+    }
+
     /// On the disk, for anyone to take.
     pub fn free_bytes(&self) -> u64 {
         statvfs(&self.folder).map_or(0, |disk| disk.f_bavail * disk.f_frsize)
     }
 
     pub(super) fn note_appended(&self, writes: &[Write]) {
-        self.unfolded_bytes.fetch_add(writes.iter().map(Write::bytes).sum(), SeqCst);
+        let bytes = writes.iter().map(Write::bytes).sum();
+        self.unfolded_bytes.fetch_add(bytes, SeqCst);
+        self.uncommitted_bytes.fetch_add(bytes, SeqCst);
+    }
+
+    pub(super) fn note_committed(&self, writes: &[Write]) {
+        self.note_settled(writes.iter().map(Write::bytes).sum());
+    }
+
+    fn note_settled(&self, bytes: u64) {
+        self.uncommitted_bytes.update(SeqCst, SeqCst, |it| it.saturating_sub(bytes));
     }
 
     pub(super) fn note_folded(&self, writes: &[Write]) {

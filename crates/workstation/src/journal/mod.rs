@@ -10,6 +10,7 @@ mod damage_tests;
 mod database;
 mod disk;
 mod headroom;
+mod in_place;
 mod log;
 mod pages;
 mod reading;

@@ -1,0 +1,11 @@
+# D41: a full disk that cannot write in place fails `close` (open)
+
+**Seen.** On a full btrfs of which a snapshot had just been taken, `close` got ENOSPC. The save stays in memory until there is space.
+ZFS never writes in place, so it should do the same. It was not tried.
+
+**Cause.** The snapshot shares every block that the journal owns, so each write needs a new one.
+
+**Why it is left.** No file can own room there. Deleting a spare file frees nothing while a snapshot has it, and on ZFS it frees room for
+whatever filled the disk. A ZFS dataset with a `reservation` keeps other programs out, but only an administrator can make one.
+
+**Test.** `full_machine::known_bug_D41_*`.
