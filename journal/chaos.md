@@ -262,4 +262,5 @@ were waiting there, not even SIGKILL could end it. Open files are spared, so a q
 Seeds 7100 to 7104, 7110 to 7113, 7122, 7123 and 7125 kept every promise, in 55 minutes with 44 hangs, on a busy machine. Three others
 raised false alarms. 7120 and 7121 ran before the audit's check of deletions knew the new rule for slow saves. In 7126 a replica restarted
 while cut off, and the leader was cut before it was healed. The hub rightly had no leader for six seconds, but chaos took the
-replica to have heard the others. That seed has not been run again.
+replica to have heard the others. That is the rule for restarts in `docs/hub.md`: by the logs, a leader was elected a second after the
+cut ended. No voter changed, so it is not H40. That seed has not been run again.
