@@ -9,11 +9,10 @@ clock, so whatever was believed can be outbid.
 
 The key changes with each workstation that is revoked, and comes in the roster (`hub-api/src/gossip.rs`). A machine that missed the change,
 and starts with the hub away, would be cut off from its office's caches. So it asks a neighbour for the key over TLS, where revoked machines are refused.
-It does not know whom to distrust, so the keys are a chain of hashes, and it checks that the new one leads to its own. It passes on no key that it got that way.
+It does not know whom to distrust, so the keys are a chain of hashes, and it checks that the new one leads to its own. [A22](A22-office-splits-over-its-key.md) has how the key goes further.
 
 **Rejected.** Signing each datagram: a certificate is a third of one, and would cost a signature check for every probe.
 
 **Tests.** `an_office_recovers_from_false_generations_however_high_and_however_told` in `office`, and `shut_out::a11_*`.
 
-**Cost.** Each SWIM message is decoded twice. Machines change key a moment apart, and do not hear each other meanwhile. In a studio
-that has revoked a workstation, each machine must reach the upgraded hub once before it can gossip with those that have. After 262,143 revocations the key stays.
+**Cost.** Each SWIM message is decoded twice. Machines change key a moment apart, and do not hear each other meanwhile. After 262,143 revocations the key stays.

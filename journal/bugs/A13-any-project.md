@@ -9,4 +9,4 @@ program gets EACCES at once. The hub refuses such a change and does not hold it,
 
 **Tests.** `access::a13_*` in the ledger's rules, and `lost_access::a13_*` in the drive's.
 
-**Cost.** Tidying away a colleague's project needs a grant of `admin`. A folder that is moved to the top is its maker's, not its mover's.
+**Cost.** Tidying away a colleague's project needs a grant of `admin`.

@@ -14,7 +14,7 @@ use axum_extra::extract::cookie::{Cookie, SameSite};
 use parking_lot::Mutex;
 use rushes_format::MachineId;
 use rushes_hub_api::{HubClient, HubError, Pass};
-use rushes_ledger::{Answer, Position, Query, Refusal, Totals, User};
+use rushes_ledger::{Answer, Member, Position, Query, Refusal, Totals, User};
 use tokio::time::timeout;
 
 use crate::Shared;
@@ -160,6 +160,12 @@ impl FromRequestParts<Shared> for Visitor {
 
     async fn from_request_parts(request: &mut Parts, site: &Shared) -> PageResult<Self> {
         let session: Arc<Session> = request.extensions.get().cloned().ok_or(Refusal::Forbidden)?;
+        // The guard goes by the roster, which hears of a revocation a moment after its admin does.
+        let members = site.hub.query_pages::<Member>(usize::MAX, |from| Query::Members { from });
+        if members.await?.iter().any(|it| it.id == session.machine() && it.revoked.is_some()) {
+            site.sessions.close(&session);
+            return Err(PageError::new(StatusCode::UNAUTHORIZED, "your session has ended"));
+        }
         let user = session.pass.user.as_ref();
         let hub = user.map_or_else(|| site.hub.clone(), |user| site.hub.acting_as(user));
         let Answer::Rights(rights) = hub.query(Query::Rights, Position::default()).await?.value

@@ -7,11 +7,11 @@ use std::fmt;
 use std::time::Duration;
 
 use bytes::Bytes;
-use rushes_format::Role;
+use rushes_format::{MachineId, Role};
 use rushes_wire::{Connection, Expect, Identity, Priority, Protocol, Server};
 use serde::{Deserialize, Serialize};
 
-use crate::{Contact, GossipKey};
+use crate::{GossipKey, Roster};
 
 /// Further revocations leave the key as it is.
 const CHAIN_LENGTH: usize = 1 << 18;
@@ -55,36 +55,55 @@ impl fmt::Debug for Epoch {
     }
 }
 
+/// An epoch, and who must not be given it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Keyring {
+    pub epoch: Epoch,
+    revoked: Vec<MachineId>,
+}
+
+impl Keyring {
+    pub fn of(roster: &Roster) -> Option<Self> {
+        Some(Self { epoch: roster.gossip?, revoked: roster.revoked.clone() })
+    }
+
+    /// A machine that has not met the hub since its upgrade has nothing to check it against.
+    pub fn replaces(&self, own: Option<&Self>) -> bool {
+        own.map_or((1..CHAIN_LENGTH).contains(&self.epoch.number), |own| {
+            self.epoch.follows(&own.epoch)
+        })
+    }
+}
+
 struct EpochProtocol;
 
 impl Protocol for EpochProtocol {
     const NAME: &'static str = "rushes-gossip-key/1";
     const MAX_PAYLOAD_BYTES: usize = 0;
-    const MAX_HEAD_BYTES: usize = 1 << 10;
     const CALLERS: &'static [Role] = &[Role::Workstation];
 
     type Request = ();
-    type Response = Option<Epoch>;
+    type Response = Option<Keyring>;
 }
 
-/// A neighbour's epoch, if it answers. It may be false: see [`Epoch::follows`].
-pub async fn ask(neighbour: &Contact, identity: &Identity) -> Option<Epoch> {
+/// A neighbour's, if it answers. It may be false: see [`Keyring::replaces`].
+pub async fn ask(address: &str, identity: &Identity) -> Option<Keyring> {
     let asking = async {
-        let (address, expect) = (&*neighbour.address, Expect::Machine(neighbour.id));
+        let expect = Expect::Role(Role::Workstation);
         let neighbour = Connection::<EpochProtocol>::connect(address, identity, expect).await?;
         neighbour.ask((), Bytes::new(), Priority::Waiting).await
     };
     tokio::time::timeout(ASK_TIMEOUT, asking).await.ok()?.ok()?.head
 }
 
-/// `own` must give only what came from the hub, with the revocations that it stands for.
 pub fn serve(
     server: Server,
     identity: Identity,
-    own: impl Fn() -> Option<Epoch> + Send + Sync + 'static,
+    own: impl Fn() -> Option<Keyring> + Send + Sync + 'static,
 ) -> Server {
     server.serve_at_once::<EpochProtocol>(move |caller, _, responder| {
-        let own = own().filter(|_| !identity.is_revoked(caller.id));
+        let own =
+            own().filter(|it| !it.revoked.contains(&caller.id) && !identity.is_revoked(caller.id));
         responder.finish(own, Bytes::new(), Priority::Waiting)
     })
 }

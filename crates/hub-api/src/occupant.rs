@@ -1,10 +1,11 @@
 //! Telling apart two computers that run from copies of one data folder, and so are one machine to
 //! the ledger. The hub's leader serves one of them at a time.
 
+use std::collections::BTreeSet;
 use std::fs;
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::MetadataExt;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use rushes_format::codec;
 use rushes_ledger::Home;
@@ -20,10 +21,10 @@ pub struct Occupant {
 
 impl Occupant {
     pub fn of(folder: &Path) -> Self {
-        Self::under(Path::new("/"), folder)
+        Self::under(Path::new("/"), folder, rushes_office::is_virtual())
     }
 
-    fn under(root: &Path, folder: &Path) -> Self {
+    fn under(root: &Path, folder: &Path, is_virtual: bool) -> Self {
         let read = |path| fs::read_to_string(root.join(path)).ok();
         let run = read("proc/sys/kernel/random/boot_id").zip(folder.metadata().ok());
         let run = run.map_or_else(rand::random, |(boot, it)| digest(&(boot, it.dev(), it.ino())));
@@ -34,8 +35,25 @@ impl Occupant {
         cards.sort();
         let mut parts = cards.iter().map(digest);
         let board = read("sys/class/dmi/id/product_uuid").as_ref().map(digest);
-        Self { run, home: Home { folder, hardware: std::array::from_fn(|_| parts.next()), board } }
+        // Clones of a virtual machine can have the same made-up numbers.
+        let disks = Some(disk_serials(root)).filter(|all| !all.is_empty() && !is_virtual);
+        let (hardware, disks) = (std::array::from_fn(|_| parts.next()), disks.as_ref().map(digest));
+        Self { run, home: Home { folder, hardware, board, disks } }
     }
+}
+
+/// Of the NVMe and SATA disks inside it. Any other kind may be shared with other computers.
+fn disk_serials(root: &Path) -> BTreeSet<String> {
+    let all = |class| fs::read_dir(root.join(class)).into_iter().flatten().flatten();
+    let is_inside = |it: &PathBuf| {
+        fs::read_to_string(it.join("transport")).is_ok_and(|kind| kind.trim() == "pcie")
+    };
+    let is_sata = |it: &PathBuf| it.iter().any(|part| part.as_bytes().starts_with(b"ata"));
+    let nvme = all("sys/class/nvme").map(|it| it.path()).filter(is_inside);
+    let sata = all("sys/class/scsi_disk").flat_map(|it| it.path().join("device").canonicalize());
+    let files =
+        nvme.map(|it| it.join("serial")).chain(sata.filter(is_sata).map(|it| it.join("wwid")));
+    files.flat_map(fs::read_to_string).filter(|serial| !serial.trim().is_empty()).collect()
 }
 
 /// The address that a network card was made with, if it is built in. Each clone of a virtual
@@ -79,7 +97,7 @@ mod tests {
             fs::write(card.join("address"), address).unwrap();
             fs::write(card.join("addr_assign_type"), kind).unwrap();
         }
-        Occupant::under(root.path(), Path::new("/data")).home
+        Occupant::under(root.path(), Path::new("/data"), false).home
     }
 
     #[test]
@@ -98,8 +116,33 @@ mod tests {
             let board = root.path().join("sys/class/dmi/id");
             fs::create_dir_all(&board).unwrap();
             fs::write(board.join("product_uuid"), id).unwrap();
-            Occupant::under(root.path(), Path::new("/data")).home
+            Occupant::under(root.path(), Path::new("/data"), false).home
         });
         assert!(!one.is_same(&other) && one.is_same(&home_with(&[])));
+    }
+
+    #[test]
+    fn a25_a_real_computer_with_a_new_card_is_known_by_the_disks_inside_it() {
+        let home = |card: u64, (class, bus, file): (&str, &str, &str), serial, is_virtual| {
+            let root = tempfile::tempdir().unwrap();
+            let (disk, device) = (root.path().join(class).join("0"), root.path().join(bus));
+            [&disk, &device].iter().for_each(|it| fs::create_dir_all(it).unwrap());
+            std::os::unix::fs::symlink(device, disk.join("device")).unwrap();
+            fs::write(disk.join("transport"), bus).unwrap();
+            fs::write(disk.join(file), serial).unwrap();
+            let home = Occupant::under(root.path(), Path::new("/data"), is_virtual).home;
+            Home { hardware: [Some(card); 4], ..home }
+        };
+        for (disk, is_inside) in [
+            (("sys/class/nvme", "pcie", "serial"), true),
+            (("sys/class/nvme", "tcp", "serial"), false),
+            (("sys/class/scsi_disk", "ata1", "device/wwid"), true),
+            (("sys/class/scsi_disk", "session1", "device/wwid"), false),
+        ] {
+            let before = home(1, disk, "one", false);
+            assert_eq!(before.is_same(&home(2, disk, "one", false)), is_inside, "{disk:?}");
+            assert!(!before.is_same(&home(2, disk, "other", false)));
+            assert!(!home(1, disk, "one", true).is_same(&home(2, disk, "one", true)));
+        }
     }
 }

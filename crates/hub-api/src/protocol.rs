@@ -191,6 +191,9 @@ pub struct HubStatus {
     /// Only the leader's is current.
     #[serde(default)]
     pub backup: BackupStatus,
+    /// It has lost history, and serves no workstation until it has read the bucket's registers.
+    #[serde(default)]
+    pub awaits_bucket: bool,
     /// Of the replica that answered. A voter that it is to replace may have the same name.
     #[serde(default)]
     pub is_learner: bool,

@@ -1,6 +1,6 @@
 //! The thread that gives [`Membership`] and [`Nearness`] a socket and a clock, and publishes the roster.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io::{self, IoSliceMut};
 use std::net::SocketAddr;
 use std::os::fd::AsRawFd;
@@ -8,7 +8,9 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
-use nix::sys::socket::{ControlMessageOwned, MsgFlags, recvmsg, setsockopt, sockopt};
+use nix::sys::socket::{
+    ControlMessageOwned, MsgFlags, SockaddrStorage, recvmsg, setsockopt, sockopt,
+};
 use nix::sys::time::TimeSpec;
 use rushes_format::MachineId;
 use tokio::io::Interest;
@@ -33,6 +35,9 @@ const MAX_DATAGRAMS_PER_TURN: usize = 512;
 /// Absent peers are remembered too, to rejoin a divided office, until there are this many.
 const MAX_REMEMBERED_ABSENT: usize = 256;
 
+/// Of those whose datagrams could not be opened. Others are noted once these have been taken.
+const MAX_STRANGERS: usize = 4;
+
 struct Gossip {
     membership: Membership,
     nearness: Nearness,
@@ -41,6 +46,7 @@ struct Gossip {
     socket: UdpSocket,
     office: String,
     key: Option<OfficeKey>,
+    strangers: watch::Sender<BTreeSet<SocketAddr>>,
     started: Instant,
     roster: watch::Sender<Arc<Roster>>,
     roster_is_stale: bool,
@@ -75,6 +81,7 @@ pub(crate) fn spawn(config: OfficeConfig, socket: std::net::UdpSocket) -> io::Re
         awaiting_survey: Vec::new(),
         socket,
         key: Some(OfficeKey::new(&config.gossip_key, &config.office)),
+        strangers: watch::Sender::default(),
         office: config.office,
         started: Instant::now(),
         roster,
@@ -87,6 +94,7 @@ pub(crate) fn spawn(config: OfficeConfig, socket: std::net::UdpSocket) -> io::Re
         saving: None,
     };
     let remembered_others = gossip.remembered.keys().any(|other| *other != id);
+    let strangers = gossip.strangers.clone();
     std::thread::Builder::new()
         .name("gossip".into())
         .spawn(move || runtime.block_on(gossip.run(command_receiver)))?;
@@ -97,6 +105,7 @@ pub(crate) fn spawn(config: OfficeConfig, socket: std::net::UdpSocket) -> io::Re
         enrolled: enrolled_sender,
         commands,
         remembered_others,
+        strangers,
     })
 }
 
@@ -105,16 +114,27 @@ fn wall_clock() -> Duration {
     SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default()
 }
 
-/// Returns a datagram's length and when it reached this machine, however late this thread has run.
-fn receive_stamped(socket: &UdpSocket, buffer: &mut [u8]) -> io::Result<(usize, Duration)> {
+/// Returns a datagram's length, its sender, and when it reached this machine, however late this thread has run.
+fn receive_stamped(
+    socket: &UdpSocket,
+    buffer: &mut [u8],
+) -> io::Result<(usize, Option<SocketAddr>, Duration)> {
     let (mut parts, mut control) = ([IoSliceMut::new(buffer)], nix::cmsg_space!(TimeSpec));
-    let message =
-        recvmsg::<()>(socket.as_raw_fd(), &mut parts, Some(&mut control), MsgFlags::empty())?;
+    let message = recvmsg::<SockaddrStorage>(
+        socket.as_raw_fd(),
+        &mut parts,
+        Some(&mut control),
+        MsgFlags::empty(),
+    )?;
     let arrived_at = match message.cmsgs()?.next() {
         Some(ControlMessageOwned::ScmTimestampns(time)) => time.into(),
         _ => wall_clock(),
     };
-    Ok((message.bytes, arrived_at))
+    let sender = message.address.and_then(|it| match it.as_sockaddr_in() {
+        Some(old) => Some((*old).into()),
+        None => Some((*it.as_sockaddr_in6()?).into()),
+    });
+    Ok((message.bytes, sender, arrived_at))
 }
 
 impl Gossip {
@@ -187,7 +207,8 @@ impl Gossip {
         let mut buffer = [0; MAX_DATAGRAM_BYTES];
         for _ in 0..MAX_DATAGRAMS_PER_TURN {
             let receive = || receive_stamped(&self.socket, &mut buffer);
-            let Ok((length, arrived_at)) = self.socket.try_io(Interest::READABLE, receive) else {
+            let Ok((length, sender, arrived_at)) = self.socket.try_io(Interest::READABLE, receive)
+            else {
                 break;
             };
             match self.key.as_ref().and_then(|key| key.open(&buffer[..length])) {
@@ -195,7 +216,12 @@ impl Gossip {
                     self.nearness.handle(from, sounding, arrived_at, self.started.elapsed());
                 }
                 Some(datagram) => self.membership.handle_datagram(datagram, self.started.elapsed()),
-                None => metrics::counter!("rushes_gossip_refused_total").increment(1),
+                None => {
+                    metrics::counter!("rushes_gossip_refused_total").increment(1);
+                    self.strangers.send_modify(|all| {
+                        all.extend(sender.filter(|_| all.len() < MAX_STRANGERS))
+                    });
+                }
             }
         }
     }

@@ -44,7 +44,7 @@ fn hash(text: &str) -> DiskId {
     DiskId(u64::from_le_bytes(*hash.as_bytes().first_chunk().expect("it is longer")))
 }
 
-fn is_virtual() -> bool {
+pub fn is_virtual() -> bool {
     let read = |path| fs::read_to_string(path).unwrap_or_default();
     let firmware = read("/sys/class/dmi/id/sys_vendor") + &read("/sys/class/dmi/id/product_name");
     read("/proc/cpuinfo").split_whitespace().any(|flag| flag == "hypervisor")

@@ -21,7 +21,7 @@ use std::sync::Arc;
 use rushes_format::{DiskId, MachineId};
 use tokio::sync::{mpsc, oneshot, watch};
 
-pub use host::{guest, host_disks, is_guest};
+pub use host::{guest, host_disks, is_guest, is_virtual};
 pub use nearness::{Switch, Switches};
 pub use roster::{MAX_MEMBERS, Member, RANKED_COUNT, Roster, SLOT_COUNT, Slot, weight_for_cache};
 
@@ -79,6 +79,7 @@ pub struct Office {
     enrolled: watch::Sender<Enrolled>,
     commands: mpsc::Sender<Command>,
     remembered_others: bool,
+    strangers: watch::Sender<BTreeSet<SocketAddr>>,
 }
 
 impl Office {
@@ -127,6 +128,11 @@ impl Office {
     /// Gossips under another key from now on. With none it neither speaks nor listens.
     pub async fn set_key(&self, key: Option<[u8; 32]>) {
         let _ = self.commands.send(Command::SetKey(key)).await;
+    }
+
+    /// A few of the addresses that have gossiped under another key since the last call.
+    pub fn take_strangers(&self) -> BTreeSet<SocketAddr> {
+        self.strangers.send_replace(BTreeSet::new())
     }
 
     /// Which machines have been found to be near each other. Empty until a trunk has filled.

@@ -11,6 +11,7 @@ mod desktop;
 mod export;
 mod first_reads;
 mod follow;
+mod gossip_key;
 mod handle;
 mod journal;
 mod lifecycle;

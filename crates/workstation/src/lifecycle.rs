@@ -9,6 +9,7 @@ use std::time::Duration;
 use anyhow::{Context, bail};
 use rushes_drive::{Notice, Task};
 use rushes_format::Sealer;
+use rushes_hub_api::gossip::Keyring;
 use rushes_hub_api::{Enrolment, HubClient};
 use rushes_ledger::FileId;
 use rushes_reader::Readers;
@@ -62,7 +63,8 @@ impl Workstation {
         let identity = enrolment.identity()?;
         let hub = HubClient::for_node(enrolment, &identity);
         let feed = hub.follow(local.peek(|drive| drive.position()));
-        let (swarm, stores) = network::join_swarm(&config, identity.clone(), hub.roster())?;
+        let keyring = tokio::sync::watch::Sender::new(Keyring::of(&hub.roster().borrow()));
+        let (swarm, stores) = network::join_swarm(&config, identity.clone(), keyring.subscribe())?;
         let control_socket = data.join(control::SOCKET_NAME);
         let listener = control::server::bind(&control_socket)
             .with_context(|| format!("cannot listen on {}", control_socket.display()))?;
@@ -101,7 +103,7 @@ impl Workstation {
         parts.spawn(archive::run(parts.clone()));
         parts.spawn(network::follow_roster(parts.clone(), stores));
         parts.spawn(network::follow_address(parts.clone(), enrolment.clone()));
-        parts.spawn(network::follow_gossip_key(parts.clone(), enrolment.clone(), identity));
+        parts.spawn(crate::gossip_key::follow(parts.clone(), enrolment.clone(), identity, keyring));
         parts.spawn(report::run(parts.clone()));
         parts.spawn(space::run(parts.clone()));
         parts.spawn(desktop::run(notice_receiver));

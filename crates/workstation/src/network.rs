@@ -7,7 +7,7 @@ use std::time::Duration;
 use anyhow::Context;
 use futures::future::join_all;
 use rushes_cache::Cache;
-use rushes_hub_api::gossip::{self, Epoch};
+use rushes_hub_api::gossip::{self, Epoch, Keyring};
 use rushes_hub_api::{ADDRESS_CHECK_INTERVAL, Contact, Enrolment, Roster};
 use rushes_office::{Office, OfficeConfig, Switch, host_disks, is_guest, weight_for_cache};
 use rushes_store::StoreClient;
@@ -21,13 +21,12 @@ use crate::{Config, Parts};
 /// A name that takes longer is left for the next round, so that it holds up no revocation.
 const NAME_PATIENCE: Duration = Duration::from_millis(500);
 const NAME_REFRESH_AGE: Duration = Duration::from_secs(10);
-const KEY_CHECK_INTERVAL: Duration = Duration::from_millis(500);
 
 /// Returns the swarm, and the way to tell it of the stores' addresses.
 pub(crate) fn join_swarm(
     config: &Config,
     identity: Identity,
-    rosters: watch::Receiver<Arc<Roster>>,
+    keyring: watch::Receiver<Option<Keyring>>,
 ) -> anyhow::Result<(Swarm, watch::Sender<Vec<String>>)> {
     let Enrolment { folder, member, secrets, listen, .. } = &config.enrolment;
     let cache = Cache::open_alone(&config.cache_folder, config.cache_bytes)?;
@@ -41,7 +40,7 @@ pub(crate) fn join_swarm(
         );
     }
     let first_key = secrets.gossip.as_ref().context("the enrolment has no gossip key")?;
-    let gossip_key = Epoch::key(rosters.borrow().gossip.as_ref(), first_key);
+    let gossip_key = Epoch::key(keyring.borrow().as_ref().map(|it| &it.epoch), first_key);
     let office = Office::start(OfficeConfig {
         id: member.id,
         office: member
@@ -67,7 +66,7 @@ pub(crate) fn join_swarm(
         store,
         settings,
     };
-    let tell_key = |server| gossip::serve(server, identity, move || rosters.borrow().gossip);
+    let tell_key = |server| gossip::serve(server, identity, move || keyring.borrow().clone());
     let swarm = Swarm::start_beside(parts, tell_key)?;
     Ok((swarm, stores))
 }
@@ -87,37 +86,6 @@ pub(crate) async fn follow_roster(parts: Arc<Parts>, stores: watch::Sender<Vec<S
         tokio::select! {
             changed = rosters.changed() => if changed.is_err() { return },
             () = sleep(ADDRESS_CHECK_INTERVAL), if is_short => {}
-        }
-    }
-}
-
-/// With the hub away, a neighbour who is not heard may have a later key. A copy that the hub has
-/// turned away keeps quiet, or the office would take it for the machine that it was copied from.
-pub(crate) async fn follow_gossip_key(parts: Arc<Parts>, enrolment: Enrolment, identity: Identity) {
-    let Some(first) = enrolment.secrets.gossip else { return };
-    let (office, mut rosters) = (parts.swarm.office(), parts.hub.roster());
-    let (mut epoch, mut in_use) = (rosters.borrow().gossip, None);
-    for turn in 0.. {
-        let roster = rosters.borrow_and_update().clone();
-        if parts.hub.is_online() {
-            epoch = roster.gossip;
-        }
-        let is_copy = parts.hub.offline_reason().is_some_and(|it| it.is_for_a_copy());
-        let key = (!is_copy).then(|| Epoch::key(epoch.as_ref(), &first));
-        if in_use.replace(key) != Some(key) {
-            office.set_key(key).await;
-        }
-        let present = office.roster();
-        let absent =
-            Vec::from_iter(roster.peers.iter().filter(|it| present.member(it.id).is_none()));
-        let asking = async {
-            sleep(KEY_CHECK_INTERVAL).await;
-            parts.hub.offline_reason().filter(|it| !it.is_shut_out())?;
-            gossip::ask(absent.get(turn % absent.len().max(1))?, &identity).await
-        };
-        tokio::select! {
-            Ok(()) = rosters.changed() => {}
-            theirs = asking => epoch = theirs.filter(|it| epoch.is_some_and(|own| it.follows(&own))).or(epoch),
         }
     }
 }

@@ -50,6 +50,7 @@ pub async fn show(folder: Option<&Path>, output: Output) -> Result<()> {
             "voters": status.voters,
             "learners": status.learners,
             "waiting_for": status.waiting_for,
+            "awaits_bucket": status.awaits_bucket,
             "position": status.position,
             "last_backup": backup.and_then(|backup| Some(backup.newest?.to_string())),
             "backup_failure": backup.and_then(|backup| backup.failure.as_ref()),
@@ -60,6 +61,12 @@ pub async fn show(folder: Option<&Path>, output: Output) -> Result<()> {
     say!("Voters: {}", status.voters.join(", "))?;
     if !status.learners.is_empty() {
         say!("Not voting yet: {}", status.learners.join(", "))?;
+    }
+    if status.awaits_bucket {
+        say!(
+            "No workstation is served until a store and its bucket can say who was revoked in the \
+             lost history. If they are gone, run `rushes admin give-up` on a replica."
+        )?;
     }
     say!("Backup: {}\n", backup.map_or("only a leader knows".into(), describe_backup))?;
     output.table(&["replica", "address", "term", "position", "state"], rows)

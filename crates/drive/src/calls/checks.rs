@@ -153,9 +153,10 @@ impl Drive {
     fn project_objection(&self, project: Option<FileId>) -> Option<Objection> {
         let rights = self.standing.rights.as_ref()?;
         let is_admin = project.is_some_and(|it| rights.access(it) == Some(Access::Admin));
-        // One that the hub does not have yet was made here.
+        // One that the hub does not have at the top yet was made here.
         let existing = project.filter(|it| self.parent_of(*it) == Some(FileId::ROOT));
-        let is_allowed = match existing.and_then(|it| self.mirror.entry(it)) {
+        let existing = existing.and_then(|it| self.mirror.entry(it));
+        let is_allowed = match existing.filter(|it| it.parent == FileId::ROOT) {
             Some(entry) => rights.controls(entry),
             None => rights.may_create_projects() || is_admin,
         };

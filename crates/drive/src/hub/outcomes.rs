@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use rushes_format::{FileRef, Receipt};
+use rushes_ledger::limits::MAX_FOLDER_DEPTH;
 use rushes_ledger::{
     Attributes, Change, FileId, Hold, Keep, Name, OpId, Outcome, Place, Position, Refusal,
     SaveKind, Spot, Submission, Update, Verdict,
@@ -322,10 +323,16 @@ impl Drive {
         }
         let place =
             self.place_of(folder).or_else(|| self.listings.former_places.get(&folder).cloned());
-        let place = place.unwrap_or_else(|| Place {
-            folder: FileId::ROOT,
+        let recovered_in = |above| Place {
+            folder: above,
             name: Name::new(format!("recovered {folder}")).expect("a valid name"),
-        });
+        };
+        let place = place.unwrap_or_else(|| recovered_in(FileId::ROOT));
+        let place = match self.lineage(place.folder)[..] {
+            // A colleague's move has left no room for it, and the hub would refuse it again.
+            ref way @ [.., project, _] if way.len() > MAX_FOLDER_DEPTH => recovered_in(project),
+            _ => place,
+        };
         let attributes =
             Attributes { mode: 0o755, modified_ns: now.wall_ns, ..Attributes::default() };
         let op = self.new_op(now, folder, Action::MakeFolder { place: place.clone(), attributes });

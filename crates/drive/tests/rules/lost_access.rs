@@ -186,3 +186,78 @@ fn a13_renaming_or_deleting_a_colleagues_project_fails_at_once() {
     sync(&mut a, &mut b);
     assert_eq!(a.names(""), ["bobs", "p", "reel"]);
 }
+
+#[test]
+fn a23_an_editor_is_told_of_a_change_to_a_project_that_is_no_longer_theirs_to_make() {
+    let (hub, mut a, mut b) = with_closed_project();
+    b.mkdir("empty").unwrap();
+    b.sync();
+    let grant_both = |access| ["p", "empty"].map(|project| grant(&hub, project, Some(access)));
+    grant_both(Access::Admin);
+    a.connect();
+    a.sync();
+    a.names("empty");
+    a.disconnect();
+    a.rename(&process(), "p", "renamed").unwrap();
+    a.write(&process(), "renamed/shots/one/cut", "v2");
+    a.rmdir("empty").unwrap();
+    grant_both(Access::Editor);
+    a.connect();
+    sync(&mut a, &mut b);
+    assert_eq!(a.status().queued, 0);
+    assert_eq!(a.names(""), ["empty", "p"]);
+    assert!(a.was_told("was not moved") && a.was_told("was not changed"));
+    assert_eq!(b.peek("p/shots/one/cut"), "v2");
+}
+
+#[test]
+fn a23_whoever_moves_a_colleagues_folder_to_the_top_can_move_it_back() {
+    for is_sent in [false, true] {
+        let (_hub, mut a, mut b) = pair();
+        a.mkdir("p/reel").unwrap();
+        sync(&mut a, &mut b);
+        b.names("p");
+        b.disconnect();
+        b.rename(&process(), "p/reel", "reel").unwrap();
+        if is_sent {
+            b.connect();
+            b.sync();
+        }
+        b.rename(&process(), "reel", "p/back").unwrap();
+        b.connect();
+        sync(&mut a, &mut b);
+        assert_eq!(a.names("p"), ["back"]);
+    }
+}
+
+#[test]
+fn t33_work_that_was_queued_offline_survives_going_past_the_depth_limit() {
+    let (_hub, mut a, mut b) = pair();
+    let mut deep = String::from("p/deep");
+    for folder in ["p/above", "p/above/two", "p/old", "p/old/reel", "p/old/reel/one", &deep] {
+        a.mkdir(folder).unwrap();
+    }
+    for _ in 4..rushes_ledger::limits::MAX_FOLDER_DEPTH {
+        deep += "/d";
+        a.mkdir(&deep).unwrap();
+    }
+    sync(&mut a, &mut b);
+    a.write(&process(), "p/old/reel/one/cut", "v1");
+    a.sync();
+    a.disconnect();
+    a.rename(&process(), "p/old/reel", &format!("{deep}/reel")).unwrap();
+    a.write(&process(), &format!("{deep}/reel/one/cut"), "v2");
+    a.rmdir("p/old").unwrap();
+    a.mkdir(&format!("{deep}/new")).unwrap();
+    a.write(&process(), &format!("{deep}/new/take"), "take");
+    b.rename(&process(), "p/deep", "p/above/two/deep").unwrap();
+    b.sync();
+    a.connect();
+    sync(&mut a, &mut b);
+    assert_eq!(b.peek("p/old/reel/one/cut"), "v2");
+    assert!(a.was_told("was not moved"));
+    sync(&mut a, &mut b);
+    assert_eq!(a.status().queued, 0, "the save is stranded");
+    let recovered = b.names("p").into_iter().find(|it| it.starts_with("recovered")).unwrap();
+    assert_eq!(b.peek(&format!("p/{recovered}/take")), "take");
+}

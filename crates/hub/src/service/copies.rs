@@ -117,7 +117,7 @@ impl Service {
 
     async fn move_in(&self, machine: MachineId, occupant: Occupant) -> Result<(), HubError> {
         let last = ledger::home(&self.replica.local_view(), machine);
-        if last.is_some_and(|it| it.is_same(&occupant.home)) {
+        if last == Some(occupant.home.after(last)) {
             return Ok(());
         }
         let action = Action::MoveIn(occupant.home);

@@ -101,7 +101,7 @@ impl Service {
                 // Orders for a feed are queued before this closure returns, to keep their order.
                 match message.head {
                     request if service.must_wait(&peer, &request) => {
-                        let what = "a store, to learn who was revoked in the history that it lost";
+                        let what = "a store and its bucket, to learn who was revoked in the history that it lost";
                         let waiting = Unavailable::Waiting(what.into()).into();
                         finish(responder, &Err(waiting), Priority::Waiting);
                         async {}.boxed()

@@ -264,6 +264,7 @@ impl Service {
             position: status.index,
             term: status.term,
             backup: self.backups.status(),
+            awaits_bucket: ledger::awaits_registers(&self.replica.local_view()),
             is_learner: status.is_learner,
         }
     }

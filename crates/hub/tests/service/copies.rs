@@ -126,6 +126,42 @@ async fn a19_a_copy_is_kept_out_while_the_original_is_off_with_a_lock() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a25_a_computer_keeps_its_reservation_while_its_parts_are_replaced_one_by_one() {
+    let rig = Rig::start(1).await;
+    let term = Duration::from_secs(3600);
+    let (enrolment, _) = holding(&rig, |scope| Change::Reserve { scope, term }).await;
+    let own = Occupant::of(&enrolment.folder).home;
+    let (address, identity) = (rig.enrolments[0].listen.to_string(), enrolment.identity().unwrap());
+    let hub = Expect::Role(rushes_format::Role::Hub);
+    let hub = Connection::<HubProtocol>::connect(&address, &identity, hub).await.unwrap();
+    let submit_from = async |card, disks| {
+        let mut home = Home { disks: Some(disks), ..own };
+        home.hardware =
+            [Some(card), own.hardware[0].filter(|_| card == 1 && disks == 1), None, None];
+        let submit = Request::Submit {
+            submissions: Vec::new(),
+            at_least: Position::default(),
+            user: None,
+            occupant: Some(Occupant { home, ..Occupant::of(&enrolment.folder) }),
+        };
+        // It takes over once the last run has been silent for a while.
+        loop {
+            let reply = hub.ask(submit.clone(), Default::default(), Priority::Waiting).await;
+            match unpack(reply.unwrap()) {
+                Err(HubError::Unavailable(_)) => {
+                    tokio::time::sleep(Duration::from_millis(50)).await
+                }
+                answer => return answer.map(drop),
+            }
+        }
+    };
+    for (card, disks) in [(1, 1), (2, 1), (2, 2)] {
+        assert_eq!(patiently(submit_from(card, disks)).await, Ok(()), "card {card}, disks {disks}");
+    }
+    assert_eq!(patiently(submit_from(3, 3)).await, Err(HubError::HeldElsewhere));
+}
+
+#[tokio::test(flavor = "multi_thread")]
 #[should_panic(expected = "the copy is served")]
 async fn known_bug_a19_a_copy_on_hardware_that_tells_nothing_is_kept_out_too() {
     let rig = Rig::start(1).await;

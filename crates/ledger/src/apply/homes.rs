@@ -32,7 +32,8 @@ impl<T: TablesMut> Step<'_, T> {
             self.end_leases_of(caller);
             self.audit(&caller.author, "move", "runs from another computer or folder".into());
         }
-        self.tables.put_row(&keys::home(machine), here);
+        let here = here.after(home(self.tables, machine));
+        self.tables.put_row(&keys::home(machine), &here);
         Ok(())
     }
 }

@@ -164,6 +164,10 @@ impl<T: TablesMut> Step<'_, T> {
         {
             self.note_former_place(entry.id, entry.place());
         }
+        if entry.is_folder() && entry.parent != FileId::ROOT && stored.entry.parent == FileId::ROOT
+        {
+            stored.entry.author = op.caller.author.clone();
+        }
         self.store(Some(&old), &stored);
         Ok(Verdict::Committed { file: entry.id })
     }

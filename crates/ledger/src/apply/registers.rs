@@ -82,9 +82,9 @@ impl<T: TablesMut> Step<'_, T> {
 
     fn confine(&mut self, caller: &Caller, later: &User) {
         let Some(before) = self.tables.row::<User>(&keys::user(&later.name)) else { return };
-        let kept = later.projects.iter().filter_map(|(&project, &access)| {
+        let kept = before.projects.keys().chain(later.projects.keys()).filter_map(|&project| {
             let exists = project == crate::FileId::ROOT || self.tables.stored(project).is_some();
-            Some((project, before.access(project).filter(|_| exists)?.min(access)))
+            Some((project, before.access(project).min(later.access(project)).filter(|_| exists)?))
         });
         let user = User {
             name: before.name.clone(),

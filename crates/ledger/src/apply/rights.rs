@@ -117,9 +117,6 @@ impl<T: TablesMut> Step<'_, T> {
                 self.find_source(op, seen, known)?
             }
             Change::MoveFolder { folder, to, .. } if self.may_write_in(op, *folder) => {
-                if !self.may_control(op, *folder, Some(to)) {
-                    return Err(Hold::Forbidden.into());
-                }
                 to.folder = self.stand_in(op, to.folder, known)?;
             }
             Change::MoveFolder { folder, .. }
@@ -150,32 +147,21 @@ impl<T: TablesMut> Step<'_, T> {
         self.notify(&op.caller.author, &[&op.caller.author.user], &about.entry, kind);
     }
 
+    /// Whoever may still write there has lost no access, so a change to the project itself is left to
+    /// its own rule, which refuses it. Nobody would think of granting the right that it waited for.
     fn is_allowed(&mut self, op: &Op, change: &Change) -> bool {
-        let is_controlled = match change {
-            Change::MakeFolder { place, .. } if place.folder == FileId::ROOT => return true,
-            Change::MoveFolder { folder, to, .. } => self.may_control(op, *folder, Some(to)),
-            Change::DeleteFolder { folder, .. } => self.may_control(op, *folder, None),
-            _ => true,
-        };
+        if matches!(change, Change::MakeFolder { place, .. } if place.folder == FileId::ROOT) {
+            return true;
+        }
         let is_of_folder = subject(change).is_some();
         let folders = places(change).map(|it| it.folder);
         let folders = folders.filter(|it| !is_of_folder || *it != FileId::ROOT);
-        is_controlled && folders.chain(subject(change)).all(|it| self.may_write_in(op, it))
+        folders.chain(subject(change)).all(|it| self.may_write_in(op, it))
     }
 
     /// An unknown folder is left to the change's own rule.
     fn may_write_in(&mut self, op: &Op, folder: FileId) -> bool {
         self.site(folder).ok().is_none_or(|site| op.caller.may(Access::Editor, site.file_project()))
-    }
-
-    /// Whether the sender may move `folder` to `to`, or delete it, if that makes or ends a project.
-    fn may_control(&self, op: &Op, folder: FileId, to: Option<&Place>) -> bool {
-        self.tables.stored(folder).is_none_or(|stored| {
-            let becomes_project = to.is_some_and(|to| to.folder == FileId::ROOT);
-            // An editor of all projects has lost no access, so the change's own rule refuses it.
-            (self.require_project_control(op, &stored).is_ok() || op.caller.user.all_projects)
-                && (!becomes_project || op.caller.may(Access::Editor, stored.entry.id))
-        })
     }
 
     /// Where the sender knew `folder`. It is held unless that was in another project, its own still.

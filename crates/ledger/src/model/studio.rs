@@ -105,7 +105,7 @@ impl User {
         self.admin || self.all_projects
     }
 
-    /// Whether they may rename or delete a project. Whoever brings one back has made it.
+    /// Whether they may rename or delete a project. Whoever brings one back, or to the top, has made it.
     pub fn controls(&self, project: &Entry) -> bool {
         self.access(project.id) == Some(Access::Admin)
             || (self.may_create_projects() && project.author.user == self.name)

@@ -41,3 +41,16 @@ fn a6_a_lost_historys_register_only_takes_away_and_only_once() {
     heed(&mut restored, &[pages, own].concat());
     assert_eq!(access(&restored, GUEST), Ok(Some(Access::Admin)));
 }
+
+#[test]
+fn a24_access_that_both_histories_give_stays_whichever_right_gave_it() {
+    let mut restored = with_guest_editor();
+    let (mut lost, film) = (restored.clone(), restored.project);
+    let all_projects = Some(true);
+    lost.manage(HUB, Action::SetUser { user: "guest".into(), admin: None, all_projects });
+    grant(&mut lost, film, None);
+    restored.manage(HUB, Action::BeginRecovery);
+    heed(&mut restored, &register(&lost.tables));
+    let guest = rights(&restored.tables, &GUEST.into()).unwrap();
+    assert_eq!((guest.access(film), guest.all_projects), (Some(Access::Editor), false));
+}

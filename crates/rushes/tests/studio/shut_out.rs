@@ -3,7 +3,7 @@
 use std::fs;
 use std::process::Command;
 
-use rushes_hub_api::Enrolment;
+use rushes_hub_api::{Enrolment, Roster};
 
 use crate::backup::{restore, save_recovery_key};
 use crate::hub_faults::{commit, hub_command};
@@ -59,8 +59,11 @@ fn a6_an_overridden_hub_serves_no_workstation_until_it_has_read_the_bucket() {
         assert_eq!(status["online"], false);
         status["offline_reason"].to_string().contains("waiting for a store")
     });
+    let status = || studio.administer(&["admin", "status"]).unwrap();
+    assert!(status().contains("No workstation is served until a store"), "{}", status());
     studio.start(&["store-1"]).unwrap();
     commit(&a, "film/cut");
+    assert!(!status().contains("No workstation"), "{}", status());
     wait_until("it is refused", || is_revoked(&b));
 }
 
@@ -80,11 +83,51 @@ fn a11_gossip_leaves_out_a_revoked_machine_and_takes_in_one_that_missed_the_news
     revoked.wait_for_status("office_machines", 1);
 }
 
+#[test]
+fn a22_the_new_key_passes_from_hand_to_hand_and_never_to_the_revoked_machine() {
+    let studio = Studio::with_offices(&[("soho", 4)]);
+    let [first, second, third, revoked] =
+        ["soho-1", "soho-2", "soho-3", "soho-4"].map(|name| studio.workstation(name));
+    studio.kill(&[&second.name, &third.name, &revoked.name]).unwrap();
+    studio.administer(&["admin", "revoke", &revoked.name]).unwrap();
+    wait_until("it has the key", || roster_of(&first).gossip.is_some_and(|it| it.number == 1));
+    studio.kill(&["hub-1"]).unwrap();
+    first.wait_for_status("office_machines", 1);
+    studio.start(&[&second.name]).unwrap();
+    second.wait_for_status("office_machines", 2);
+    studio.kill(&[&first.name]).unwrap();
+    second.wait_for_status("office_machines", 1);
+
+    studio.start(&[&third.name, &revoked.name]).unwrap();
+    [&second, &third].iter().for_each(|desk| desk.wait_for_status("office_machines", 2));
+    revoked.wait_for_status("office_machines", 1);
+    third.wait_for_status("office_machines", 2);
+}
+
+#[test]
+fn a22_a_machine_that_was_never_told_of_a_key_or_of_its_neighbour_joins_it() {
+    let studio = Studio::with_offices(&[("soho", 3)]);
+    let [a, away] = ["soho-1", "soho-2"].map(|name| studio.workstation(name));
+    studio.kill(&[&away.name, "soho-3"]).unwrap();
+    studio.administer(&["admin", "revoke", "soho-3"]).unwrap();
+    wait_until("it has the key", || roster_of(&a).gossip.is_some_and(|it| it.number == 1));
+    studio.kill(&["hub-1"]).unwrap();
+    // As 87b3e4c leaves it, in an office whose first peers are all off.
+    let roster = Roster { gossip: None, peers: Vec::new(), ..roster_of(&away) };
+    Enrolment::load(&away.data).unwrap().save_roster(&roster).unwrap();
+    studio.start(&[&away.name]).unwrap();
+    away.wait_for_status("office_machines", 2);
+}
+
+fn roster_of(desk: &Workstation) -> Roster {
+    Enrolment::load(&desk.data).unwrap().last_roster()
+}
+
 /// Gives a stopped machine the identity of another, and nothing of its own but its address.
 fn make_copy(of: &Workstation, on: &Workstation) {
     let Enrolment { folder, listen, advertise, .. } = Enrolment::load(&on.data).unwrap();
     let original = Enrolment::load(&of.data).unwrap();
-    let roster = Enrolment::load(&on.data).unwrap().last_roster();
+    let roster = roster_of(on);
     fs::remove_dir_all(&folder).unwrap();
     Enrolment::prepare_folder(&folder).unwrap();
     let copy = Enrolment { folder, listen, advertise, ..original };

@@ -327,7 +327,7 @@ fn a_person_sees_and_does_only_what_their_access_allows() {
     visit.wait_for_text("do not have the access");
 
     studio.administer(&["admin", "revoke", &b.name]).unwrap();
-    wait_until("the browser is signed out", || visit.status_of("/files", None, true) == 401);
+    assert_eq!(visit.status_of("/files", None, true), 401);
     visit.sign_in_from("soho-1");
     visit.open("/conflicts", "/film/cut");
     visit.click("/film/cut");
