@@ -9,6 +9,8 @@ A change that is sent again counts no later than log time, so it got an earlier 
 
 **Fix.** A lag too short to wait for is made up at once. A change that is sent again brings log time up to its sealed time, as far as the replica's own clock agrees (`replica/pace.rs`).
 
-**Tests.** `replica::tests::timing::h45_*`.
+**Tests.** `replica::tests::timing::h45_*`. Real processes that were rolled back within half a second raised the alarm four times in five before the fix, and in none of five after it.
+
+**Left.** If the restored hub's own clock is behind the lost changes, the alarm is still raised (`known_bug_h45_*`). Letting them count later than log time should end it, and was not tried.
 
 **Cost.** A lone replica follows a jump of its clock of up to a second with no witness.

@@ -211,3 +211,21 @@ fn h14_no_deletion_is_forgotten_that_no_backup_has() {
     while b.drive.handle_backed_up(later) {}
     assert!(!b.drive.remembers_much());
 }
+
+#[test]
+#[should_panic(expected = "a false alarm")]
+fn known_bug_h45_a_hub_restored_under_a_slow_clock_raises_no_alarm() {
+    let (hub, mut a, mut b) = pair_with_file();
+    let backup = hub.back_up();
+    hub.pass(DAY);
+    a.write(&process(), "p/f", "v2");
+    sync(&mut a, &mut b);
+    [&mut a, &mut b].into_iter().for_each(Station::disconnect);
+    hub.0.borrow_mut().elapsed -= DAY;
+    hub.restore(backup);
+    [&mut a, &mut b].into_iter().for_each(Station::restart);
+    [&mut b, &mut a].into_iter().for_each(come_back);
+    settle(&mut a, &mut b);
+    assert_eq!((hub.history("p/f").len(), b.peek("p/f")), (2, "v2".into()));
+    assert!(!a.was_told("gone back") && !b.was_told("gone back"), "a false alarm");
+}
