@@ -39,3 +39,9 @@ A reservation that 87b3e4c granted has no seal until its holder has listed it fr
 - Gossip is authenticated and not TLS. It has ids, addresses and weights, and no content or names of files; a session for each pair would cost every probe a handshake.
 - A store or a peer that hears nothing from the hub cannot know of a revocation. Refusing everyone until it does would end offline work. It gives only encrypted blocks.
 - Giving a project a name that is taken fails, and so tells that project's admin that the name exists.
+
+## What these fixes did to ordinary work
+
+They were then tried with machines off, parts replaced, rights changed in mid-absence and a studio upgraded from 87b3e4c. That found A22 to A26 and T33, in [bugs](bugs).
+The upgraded studio kept its reservation, its revoked machine and its queued saves. Each old project was its maker's to rename. A colleague's
+queued rename and deletion of one were refused with notices, and the saves behind them committed.

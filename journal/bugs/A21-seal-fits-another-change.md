@@ -6,8 +6,14 @@ the right to edit there, is judged by its base, and is in the audit log at its t
 
 **Cause.** The seal covers the operation's id, time and predecessors, and not its change.
 
-**Tried,** on paper. The service cannot seal the change that it is sent, since a repeat is answered with the first trace whatever it carries.
-The ledger would have to keep a digest. But a workstation rewrites the ids of merged folders in what it remembers, so an honest change would
-fail that check and lose its place in the order. A digest without folder ids would narrow this and not end it.
+**Tried.** The service cannot seal the change that it is sent, since a repeat is answered with the first trace whatever it carries.
+So the ledger must keep a digest, and a workstation rewrites the ids of merged folders in what it remembers.
+
+A prototype put two things in the trace: a digest of the change without its folders' ids, and those ids. A change that is sent again
+must have that digest, and each of its folders must be the one listed or have merged with it. It only counted mismatches, and enforced nothing.
+In 1,858 simulated runs of `editing` and `crowded`, 16,608 changes were sent again, with 9 rewritten ids. None failed the check.
+
+**Left.** The design looks sound, and is not built. The seal must cover both fields, and a mismatch must count from now. `Resent::restores` and
+`Submission::folder_path` are outside the change, and would still let an altered workstation choose a restore's content or a save's place. They need the same.
 
 **Test.** `claims::known_bug_a21_*` in the hub's service tests.
