@@ -61,7 +61,6 @@ REQUIRED_IN_PART = {
     ],
     "drills": ["drills expect"],
     "long-drills": ["drills expect"],
-    "known-bugs": ["drills expect"],
     "upgrade": ["drills expect"],
     "screening": ["viewer view", "viewer waited"],
     "full": ["failed full save", "failed full hold", "full final-read-back"],

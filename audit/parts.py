@@ -12,7 +12,7 @@ import footage
 import outsider
 from drill import play_all
 from drills import DRILLS
-from drills.kit import KNOWN, LONG, QUICK, UPGRADE
+from drills.kit import LONG, QUICK, UPGRADE
 from full import MOUNT_DESCRIPTORS
 from lab import STORES, UNDO, Lab
 from sharing import sharing
@@ -169,6 +169,6 @@ PARTS: dict[str, Callable[[Lab, float], None]] = {
     "screening": screening,
     "full": full,
     "sharing": sharing,
-    **{part: _drills_of(part) for part in (QUICK, LONG, UPGRADE, KNOWN)},
+    **{part: _drills_of(part) for part in (QUICK, LONG, UPGRADE)},
 }
 USUAL = ["work", "cases", "screening", "full", QUICK]

@@ -11,16 +11,17 @@ record of every call to the 109 promises of 87b3e4c. Each seed adds one disaster
 | `e88b2ba`, `68020f4`, `9fcfbda` | 7107 to 7116 | P34 in nine of ten. P2 and P6 once, by two writers at once |
 | `90648be`, `649a01d` | 7117 to 7120 | None |
 | `17cd49e`, `5355653` | 7121 to 7124 | P34 once, by a race |
+| `4c95fb4`, `af49702` | 8200 to 8206 | P42 once (V12) |
 
-The first two rows each have every disaster: two workstations destroyed, a replica wiped or put back, `hub restore` and `hub override --alone`.
-So do the last two together. The checker's 39 scripted cases held at `68450a8` and `90648be`. No run overwrote a colleague's save, lost one to
+The first two rows and the last each have every disaster: two workstations destroyed, a replica wiped or put back, `hub restore` and `hub override --alone`.
+So do the other two together. The checker's 39 scripted cases held at `68450a8` and `90648be`. No run overwrote a colleague's save, lost one to
 a fault, or left a queue stuck.
 
 The checker also flagged four things that were traced, and are not counted as bugs:
 
 | Flag | Seeds | Why not |
 |---|---|---|
-| P52 | 7101, 7107, 7109, 7111, 7121, 7124 | A new frame failed at once after 2 s offline. P49 requires that (D19) |
+| P52 | 7101, 7107, 7109, 7111, 7121, 7124, 8200, 8201, 8203, 8204 | A new frame failed at once after 2 s offline. P49 requires that (D19) |
 | P100 | 7100 | A save went with its open file to a backup's name, as on a local disk. The checker looked for it at the old name |
 | P4 | 7101 | A rename over a file is a save there, and its bytes had been there before |
 | P39 | 7121 | The reader had the file open to write, and so shared another program's draft |
@@ -33,21 +34,32 @@ Promises that the checker does not reach became [drills](../audit/README.md).
 |---|---|---|
 | P34 | A slow save's rename took the history to the backup's name, and an outdated save followed it there (O28) | Fixed: `a_conflict_stays_at_its_name` |
 | P21 | A refill was refused if the mount had restarted since the unlink (O26) | Fixed: `a_refill_outlasts_a_restart` |
+| P34 | Once, at seed 7121, a `close` raced the removal of `f~` | See [O28](bugs/O28-conflict-at-a-backups-name.md). Not seen since |
 | P2 | One writer's closed save had been overwritten in the shared draft (W30) | Fixed for a writer in place. One that empties the file, and is overwritten before its close, gets no version of its own |
 | P67 | A lone replica's clock, ahead or behind, moved a reservation's end (H22) | Fixed: `a_lone_replica_runs_ahead`, `a_lone_replica_falls_behind` |
 | P82 | A removal within a second of another replica's death was not refused, and stopped the hub | Fixed: `a_removal_follows_a_loss_at_once` |
 | P79 | `status` had no reason for EEXIST, EPERM, EFBIG, EOPNOTSUPP or a change to a side | Fixed: `every_refusal_has_a_reason` |
 | P76 | A right-to-left override in a name reached the log raw | Fixed: `odd_names_stay_plain_in_logs` |
 | P100 | `sync` succeeded after a damaged save (T11) | Fixed: `sync_fails_for_a_damaged_save` |
+| P108 | Changes of mode and attributes were not in `admin audit` | Fixed: `attributes_are_logged` |
+| P95 | The console served a page just after a revocation had returned (A26). A drill that waited for the sign-out hid it | Fixed: `a_revocation_signs_out_at_once`, in which 9 of 16 browsers got in at `4c95fb4` |
 
 ## What is left
 
-| Promise | What happens |
-|---|---|
-| P34 | Once, at seed 7121, a conflict opened at `f~`. One program closed a file in the millisecond in which another, having renamed it to that backup, deleted it. Nothing was lost. The same calls in turn do not show it |
-| P108 | Changes of mode, time and attributes are not in `admin audit`. `attributes_are_logged` fails |
-| P95 | At `e88b2ba` the console served one more page just after a revocation had returned. The drill waits for the sign-out |
-| P3, P29, P40, P52, P85 | The manual still promises less: a program that loads and discards, a late save to a replaced folder, a name empty for 2 s, a new frame offline, and rights and warm orders after a restore |
+The manual promises less than these promises do. Each place is either a known issue or meant to be so.
+
+| Promise | The manual allows | Which |
+|---|---|---|
+| P1 | A crash to undo an emptying whose `close` was in doubt | W33 |
+| P3, P99 | A program or an SMB preview to load a version, discard it, and then replace it | Meant: the calls are those of a true reload |
+| P29 | A late save to follow a replaced folder untold, if the new one lacks its name | Meant: the rename and the edit both apply |
+| P29 | An edit not to follow a rename to a backup's name | O44 |
+| P40 | A name to show empty if its save leaves it so for over 2 s | O43 |
+| P52 | A new frame to fail after 2 s offline | Meant: P49 |
+| P56 | A desk that was offline to miss a warm order's listings | Meant |
+| P56 | A warm order to stop while its machine is off | D39 |
+| P85, P87 | Rights and warm orders to be lost in a restore; a large hub to back up less often | H42, H43 |
+| P93 | Gossip to go unencrypted | Meant: it is authenticated, and has no content or file names |
 
 The README's known issues break others. Not checked: real power cuts, more than nine workstations, S3, and requests forged by a member.
 
@@ -58,3 +70,15 @@ the `sharing` part. The drills named above failed on their bugs. For the rest, o
 
 Two of its expectations changed when a slow save's backup became a copy. The rename may now delete at the file's name, but only beside
 its author's copy. And `a_late_save_follows_a_slow_one` finds the history still at the name.
+
+## The scripts
+
+At `4c95fb4`, 201 of the 207 scripts that first showed the bugs passed, on a heavily loaded machine.
+
+| Script of | Result | Why |
+|---|---|---|
+| W18 | Shows its bug | It is open |
+| H12 | Shows a bug | It expects a restore to forget a three-day reservation, which now comes back. It passes if that is released first |
+| D5 | No set-up | It needs `sync` to succeed after a loss. Without that it passes |
+| T8 | No set-up | It waits for a project with queued saves to vanish. Without that it passes |
+| H2, both | Out of time | They send 100,000 changes. At `af49702` one passed, and the other did once its `sync` had over a minute. That took 66 s, against 85 s at `68450a8` beside it |

@@ -9,7 +9,7 @@ from urllib.parse import urlsplit
 
 from command import rushes
 from drills.access import SECRET, busy_project
-from drills.kit import HUB, KNOWN, LONG, STORE, A, B, C, Drill, drill
+from drills.kit import HUB, LONG, STORE, A, B, C, Drill, drill
 
 CONSOLE = "--hub-arg=--console=127.0.0.1:0"
 MARKUP = "<img src=x>\"'&"
@@ -83,10 +83,10 @@ def a_browser_has_its_users_rights(d: Drill) -> None:
         d.admin("user", f"user-{B}", f"--admin={rights}")
         d.expect(f"as admin {rights}", partial(browser.is_admitted, "/audit"), rights == "on")
     d.admin("revoke", B)
-    d.soon("once its machine is revoked", browser.is_admitted, False)
+    d.expect("once its machine is revoked", browser.is_admitted, False)
 
 
-@drill(CONSOLE, offices="soho=16", part=KNOWN)
+@drill(CONSOLE, offices="soho=16", part=LONG)
 def a_revocation_signs_out_at_once(d: Drill) -> None:
     """Many times, as a console that hears of it a moment late is right more often than not."""
     for machine in d.host.named("workstation"):

@@ -140,7 +140,7 @@ class Plan:
 
 
 DRILLS: dict[str, Plan] = {}
-QUICK, LONG, UPGRADE, KNOWN = "drills", "long-drills", "upgrade", "known-bugs"
+QUICK, LONG, UPGRADE = "drills", "long-drills", "upgrade"
 # The variable that names the release from which an upgrade starts.
 EARLIER = "RUSHES_AUDIT_EARLIER"
 
