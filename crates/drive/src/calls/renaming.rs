@@ -268,7 +268,8 @@ impl Drive {
         let live = &self.drafts.all[&id].live;
         let mut handles = live.handles.iter().map(|it| &self.drafts.handles[it]);
         let is_filling = handles.any(|it| match source.has_content() {
-            true => replaces && it.unsaved.is_replacing,
+            // One that has been crossed began before another replacement, which may be the last save.
+            true => replaces && it.unsaved.is_replacing && it.aside.is_none(),
             false if it.unsaved.is_written => true,
             false => replaces && (it.is_filling || it.is_open_in(&family(caller))),
         });

@@ -144,3 +144,32 @@ fn o38_a_slow_save_survives_a_restart_and_a_save_beside_it_and_ends_with_its_own
     assert_eq!(hub.history("p/f").last().unwrap(), "side:ann");
     assert_eq!(a.open_empty(&editor, "p/f").map(drop), Err(Errno::Busy));
 }
+
+/// As when one scene is open twice, and both programs save through `f@`.
+#[test]
+fn w42_a_save_that_crossed_anothers_at_a_scratch_name_is_renamed_into_place() {
+    for is_killed in [true, false] {
+        let ((hub, mut a, _b), slow, quick) = (pair_with_file(), process(), process());
+        a.write(&process(), "p/f@", "left over");
+        a.sync();
+        let first = a.open_empty(&slow, "p/f@").unwrap();
+        a.put(&first, "slow");
+        let second = a.open(&quick, "p/f@", OpenFlags { truncate: false, append: false }).unwrap();
+        for (aside, start) in a.drive.route_change(second.handle, Touch::Emptying).copies {
+            let Start::Draft(from) = start else { panic!("{start:?}") };
+            a.disk.drafts.insert(aside, a.disk.drafts[&from].clone());
+        }
+        a.drive.truncate_at_open(a.now(), second.handle);
+        a.put(&second, "quick");
+        a.close(&quick, &second);
+        a.rename(&quick, "p/f@", "p/f").unwrap();
+        a.sync();
+        assert_eq!(hub.history("p/f"), ["v1", "quick"]);
+        a.flush(&slow, &first, is_killed);
+        a.release(&first);
+        a.sync();
+        assert_eq!(a.peek("p/f"), "quick");
+        assert_eq!(hub.history("p/f").contains(&"slow".into()), !is_killed);
+        assert_eq!((hub.conflicts(), a.names("p")), (Vec::new(), vec!["f".into()]));
+    }
+}

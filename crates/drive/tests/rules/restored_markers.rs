@@ -195,3 +195,28 @@ fn h38_a_passing_file_stays_hidden_across_a_restart_and_later_changes_still_show
         assert!(hub.history("p/f").last().unwrap().ends_with("ann"));
     }
 }
+
+#[test]
+#[should_panic(expected = "the marker came first")]
+fn known_bug_h46_a_marker_waits_for_a_save_that_an_earlier_restore_made_a_side() {
+    const LARGE: &str = "a long checksum";
+    let (hub, mut a, mut b) = pair_with_file();
+    let backups = [hub.back_up(), hub.back_up()];
+    b.disconnect();
+    a.write(&process(), "p/f", "ann");
+    a.write(&process(), "p/DONE", LARGE);
+    a.sync();
+    let [first, second] = backups;
+    lose(&hub, first, [&mut a, &mut b]);
+    come_back(&mut b);
+    b.write(&process(), "p/f", "bob");
+    a.stall_uploads_from = LARGE.len() as u64;
+    come_back(&mut a);
+    a.stall_uploads_from = u64::MAX;
+    settle(&mut a, &mut b);
+    assert_eq!((hub.conflicts(), hub.history("p/DONE")), (vec!["/p/f".into()], vec![LARGE.into()]));
+    lose(&hub, second, [&mut a, &mut b]);
+    come_back(&mut a);
+    assert_eq!(hub.history("p/f"), ["v1"]);
+    assert!(hub.find("p/DONE").is_none(), "the marker came first");
+}
