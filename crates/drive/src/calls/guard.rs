@@ -23,7 +23,7 @@ pub(super) struct Knowledge {
     pub owner: Owner,
     pub record: Option<Record>,
     pub behind: Option<Behind>,
-    /// An ancestor has read the file. Or its user has, and it has only found the name missing.
+    /// An ancestor has read the file. Or its user has, and it has neither read nor saved there.
     is_for_reader: bool,
     /// The folder that it was learnt in, if another has taken its path.
     replaced: Option<FileId>,
@@ -185,11 +185,11 @@ impl Drive {
                     (at > 0).then(|| self.replaced_folder(&formers, &place.name)).flatten();
                 let has_read =
                     |it| memory.of(it, now).is_some_and(|it| it.origin == Origin::Reading);
-                let is_miss = record.is_some_and(|it| it.origin == Origin::Missing);
+                let has_no_base = record.is_none_or(|it| it.origin == Origin::Missing);
                 let is_for_reader = self.deciders(caller).any(|it| {
                     has_read(it)
                         && self.speaks_for(it, caller, memory)
-                        && (is_miss || matches!(it, Owner::Process(_)))
+                        && (has_no_base || matches!(it, Owner::Process(_)))
                 });
                 (is_known && self.speaks_for(owner, caller, memory)).then_some(Knowledge {
                     owner,

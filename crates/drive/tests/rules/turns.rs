@@ -220,3 +220,16 @@ fn l10_turns_that_append_give_no_notice_and_those_that_rewrite_one_each() {
         assert_eq!((hub.conflicts(), notices), (Vec::new(), [if rewrites { 3 } else { 0 }; 2]));
     }
 }
+
+#[test]
+fn o53_an_unsaved_change_in_place_does_not_hide_what_its_user_has_read() {
+    let ((hub, mut a, _b), job) = (behind_at("p/f", &process()), process());
+    crate::guard::read_part(&mut a, &process(), "p/f", crate::guard::PEEK);
+    let held = a.open(&job, "p/f", OpenFlags { truncate: false, append: false }).unwrap();
+    a.put(&held, "bob, patched");
+    lock(&mut a, &held);
+    a.write(&job, "p/f", "ann");
+    a.close(&job, &held);
+    a.sync();
+    assert_eq!((hub.conflicts(), a.peek("p/f")), (vec!["/p/f".into()], "bob".into()));
+}
