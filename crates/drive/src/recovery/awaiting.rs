@@ -135,6 +135,13 @@ impl Drive {
         }
     }
 
+    /// The save that made `file` has been sent again, and has not made it. So it goes without anyone
+    /// deleting it, and the next restore must not wait for a deletion.
+    pub(super) fn note_unmade(&mut self, file: FileId) {
+        self.recovery.doubts.forget_departure(file);
+        self.recovery.doubts.let_go.extend(self.mirror.entry(file).map(|it| it.id));
+    }
+
     /// Asks again for what was not believed, if a wait has ended since.
     pub(super) fn list_disbelieved(&mut self) {
         if std::mem::take(&mut self.recovery.doubts.has_settled) {
@@ -161,7 +168,9 @@ impl Drive {
         // Those of an unfinished listing are never doubted, so they also go when the hub has lost them.
         let is_listed =
             |it: &Entry| self.mirror.listings.get(&it.parent).is_some_and(|it| it.complete);
-        let is_noted = |it: &&Entry| !is_project(it) && is_listed(it);
+        // One that is still to be made again has only lost its name, and no deletion will follow.
+        let is_resent = |it: &Entry| self.recovery.resending.has_work_at(&it.place().spot());
+        let is_noted = |it: &&Entry| !is_project(it) && is_listed(it) && !is_resent(it);
         let seen = |file| self.mirror.entry(file).filter(is_noted).map(Sighting::of);
         let before = Vec::from_iter(files.into_iter().map(|file| (file, seen(file))));
         apply(self, updates);

@@ -230,11 +230,17 @@ impl Drive {
             None => self.resend_later(now, number, None, MIN_RETRY),
             Some((_, Outcome::Held(hold))) => self.hold_resent(now, number, hold),
             Some((at, Outcome::Decided { verdict, updates, trace })) => {
-                let change = &resending.window[&number].commit.submission.operation.change;
+                let commit = &resending.window[&number].commit;
+                let change = &commit.submission.operation.change;
+                let unmade = commit.verdict.as_ref().and_then(Verdict::file).filter(|file| {
+                    matches!(change, Change::Put(put) if put.new_file == *file)
+                        && verdict.file() != Some(*file)
+                });
                 if let (&Change::MakeFolder { folder, .. }, Some(into)) = (change, verdict.file()) {
                     self.merge_resent_folder(now, at, folder, into);
                 }
                 self.show_updates(now, at.index, updates);
+                unmade.into_iter().for_each(|file| self.note_unmade(file));
                 self.settle_resent(now, number, at, verdict, trace);
             }
         }

@@ -220,3 +220,33 @@ fn known_bug_h46_a_marker_waits_for_a_save_that_an_earlier_restore_made_a_side()
     assert_eq!(hub.history("p/f"), ["v1"]);
     assert!(hub.find("p/DONE").is_none(), "the marker came first");
 }
+
+#[test]
+fn h47_a_file_that_lost_its_name_after_one_restore_shows_when_the_next_brings_it_back() {
+    for name in ["p/g", "p/g.lck"] {
+        let (hub, mut a, mut b) = pair_with_file();
+        let [first, second] = [hub.back_up(), hub.back_up()];
+        b.disconnect();
+        let opened = a.open_empty(&process(), name).unwrap();
+        if name == "p/g" {
+            a.put(&opened, "ann");
+        }
+        a.release(&opened);
+        a.sync();
+        lose(&hub, first, [&mut a, &mut b]);
+        come_back(&mut b);
+        b.write(&process(), name, "bob");
+        come_back(&mut a);
+        settle(&mut a, &mut b);
+        assert_eq!(a.peek(name), "bob");
+        lose(&hub, second, [&mut a, &mut b]);
+        come_back(&mut a);
+        come_back(&mut b);
+        settle(&mut a, &mut b);
+        hub.pass(2 * PATIENCE);
+        settle(&mut a, &mut b);
+        assert_eq!(a.names("p"), b.names("p"), "{name}");
+        assert_eq!(a.stat(name).map(drop), Ok(()), "{name}");
+        assert!(!a.was_told("is hidden"), "{name}");
+    }
+}
