@@ -582,3 +582,19 @@ to those, and its first failures were read to be that bug.
 **Tried, and not kept.** The stand-in for the mount was made to keep bytes aside for every shared draft. That ended its false halves, and five of
 5,000 `crowded` seeds then failed. One was O40. Three were conflicts after two programs had shared a draft: in two, a program's base moved to the other's
 later save. One, a queued save that was not shown, was not traced. That rate would fail CI by chance.
+
+## The seeds that were left
+
+Twelve were traced on `5bd5b80`, where they still failed. Three were faults of the rules: O48 to O51. One was the reservations' checker, which
+judged a resent save by the restored hub's term, and now takes the term from the history that first had it. One is the stand-in's false half.
+The other seven ask too much, and [the manual](../docs/testing.md#the-simulator) lists them. Their checkers were not loosened.
+
+`crowded` 100376992, a lone writer that was resent out of order, is **not traced.** It passes, with traces of one length, on each of five commits
+from `3a2deee` to `4ca0745`, and on `5bd5b80`. The build that failed was not found.
+
+The stand-in that keeps bytes aside was run again, and failed 5 of 6,000 `crowded` seeds from 100,612,600. Two were W42. In the other three,
+100614468, 100615365 and 100618312, an appender shared a draft with an outdated program that then emptied it. A draft has one base, so the
+append became a side too, as the manual says. The stand-in can be kept once the checker allows that.
+
+Fresh seeds then found O53, H46 and H47. Trying every short sequence of steps found more than seeds did: it showed three variants of O48
+in 14 seconds.

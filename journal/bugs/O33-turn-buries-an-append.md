@@ -13,5 +13,4 @@ colleague's version since then. The writer and its user catch up only when that 
 
 **Cost.** One optional field in a save. A conflict would have been simpler, but L10 forbids it.
 
-**Limit.** The hub looks in the history of the file that is replaced. If the appended file was first renamed over another, the
-notice goes to that file's last colleague, or to nobody.
+**Later.** The notice went astray if the appended file was first renamed over another. That is O52.

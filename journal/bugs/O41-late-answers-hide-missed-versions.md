@@ -15,5 +15,5 @@
 **Test.** `unloaded::o41_*` and `backups::o41_*`. The tests of the twin and of the backup that is left out were not seen to fail
 without their fixes. Their seeds were.
 
-**Left.** A file that is renamed to a temporary name, while its own is refilled, still counts as a backup when a colleague deletes it
+**Not a fault.** A file that is renamed to a temporary name, while its own is refilled, still counts as a backup when a colleague deletes it
 (`calls` 100346118). Its author is not told, as C25 allows for backups.
