@@ -1,4 +1,4 @@
-# W40: a read of 100 bytes made any file a database (open for a file of whole pages)
+# W40: a read of 100 bytes made any file a database
 
 **How it showed.** A program read 100 bytes of `travel` through a handle that could write, and then wrote `travel-journal`. That was never sent, and
 was deleted when `travel` was closed. And after `head -c 100` of a clip, a failed read gave EREMOTEIO in place of EIO.
@@ -8,7 +8,13 @@ was deleted when `travel` was closed. And after `head -c 100` of a clip, a faile
 **Fix.** EREMOTEIO needs a database's header, or SQLite's locks. For its journal to stay here, the file may also be a whole number of pages, as a
 new or encrypted database has no header. SQLite reports a failure of that first read as a "disk I/O error" already.
 
-**Test.** `databases::w40_*` and `outages::r10_with_no_store_*`, which failed before.
+That is still a guess, so the journal's content has the last word. SQLite writes the first eight bytes in one piece: the rollback magic, zeros, or
+the log's magic. Any other write or copy there makes the file an ordinary new one at once, so a crash after its `close` loses nothing. And a
+shared file that begins otherwise is not adopted as a journal when a program with no lock opens it to write.
 
-**Left.** The same three steps on a file that is empty, or a multiple of 512 bytes (`known_bug_w40_*`). To ask for the header there would send the
-journals of new and encrypted databases, which can corrupt a colleague's commit. Looking at what the journal comes to hold was not attempted.
+**Test.** `databases::w40_*` and `outages::r10_with_no_store_*`. All were seen to fail before, except `w40_however_*`, which was written with the fix.
+
+**Cost.** One more look at the drive for each write to a file's first eight bytes, and for each `copy_file_range`.
+
+**Left.** After the same three steps, a file that is empty or begins with eight zero bytes still passes for a journal, and goes with it.
+If a program writes over the head of a journal that SQLite is using, that file is shared from then on.

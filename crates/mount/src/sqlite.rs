@@ -22,6 +22,9 @@ pub(crate) const READ_LOCK_BYTES: RangeInclusive<u64> = 123..=127;
 /// The offset and length of a connection's first read, which it makes before it takes any lock.
 pub(crate) const FIRST_READ: (u64, u32) = (0, 100);
 
+/// How many of its first bytes tell a journal or a log from another file.
+pub(crate) const JOURNAL_MARK_BYTES: u64 = 8;
+
 const ROLLBACK_MAGIC: [u8; 8] = [0xd9, 0xd5, 0x05, 0xf9, 0x20, 0xa1, 0x63, 0xd7];
 const ROLLBACK_HEADER_BYTES: u64 = 28;
 /// After the path of a super-journal: that path's length and checksum, and the magic.
@@ -102,6 +105,12 @@ impl<'a> Journal<'a> {
     async fn rollback_header(&self, offset: u64) -> Result<Option<Vec<u8>>> {
         let header = self.read(offset, ROLLBACK_HEADER_BYTES).await?;
         Ok(header.filter(|it| it.starts_with(&ROLLBACK_MAGIC)))
+    }
+
+    /// Whether it is neither empty nor begins as a journal does.
+    pub async fn is_foreign(&self) -> Result<bool> {
+        let head = self.read(0, self.bytes.len().min(JOURNAL_MARK_BYTES)).await?;
+        Ok(head.is_some_and(|it| is_foreign_to_journals(0, &it)))
     }
 
     pub async fn is_log(&self) -> Result<bool> {
@@ -217,6 +226,15 @@ impl Log {
 /// Whether a database's header says that it has a write-ahead log.
 pub(crate) async fn is_logged(database: &BodyReader, readers: &Readers) -> bool {
     database.read(readers, 18, 2).await.is_ok_and(|versions| versions.concat() == [2, 2])
+}
+
+/// Whether SQLite would never write this to a journal. It writes a header's first bytes in one
+/// piece, and leaves them plain in an encrypted database too.
+pub(crate) fn is_foreign_to_journals(offset: u64, data: &[u8]) -> bool {
+    let is_header =
+        |it: &[u8; 8]| *it == ROLLBACK_MAGIC || *it == [0; 8] || word(it, 0) & !1 == LOG_MAGIC;
+    let is_at_head = offset < JOURNAL_MARK_BYTES && !data.is_empty();
+    is_at_head && !(offset == 0 && data.first_chunk().is_some_and(is_header))
 }
 
 fn is_log_header(header: &[u8]) -> bool {

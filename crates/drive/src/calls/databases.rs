@@ -12,6 +12,7 @@ use std::ops::Range;
 use rushes_ledger::{Name, OpId, Place, Spot};
 
 use super::bases::family;
+use crate::state::drafts::Attachment;
 use crate::state::queue::{Action, Put};
 use crate::view::Shown;
 use crate::{Caller, DraftId, Drive, Errno, HandleId, Locker, NodeId, Now, Reach, Stat, Stop};
@@ -190,6 +191,33 @@ impl Drive {
             self.queue.push(clear);
             self.queue.push(copy);
         }
+    }
+
+    /// The handle has written what no journal holds. If its file was taken for one, that becomes
+    /// an ordinary new file, and what it held as a journal is never sent.
+    pub fn note_not_journal(&mut self, now: Now, handle: HandleId) {
+        let Some(own) = self.drafts.handles.get(&handle) else { return };
+        let draft = &self.drafts.all[&own.draft];
+        if !draft.is_local || draft.is_detached() || !self.is_journal(&draft.place) {
+            return;
+        }
+        let (caller, node, place) = (own.opener.clone(), draft.node, draft.place.clone());
+        self.send_marks(now, &place.spot());
+        let last = self.queue.last_at(&place.spot());
+        if let Some(turn) = last.filter(|it| self.queue.ops[it].is_local()) {
+            self.queue.remove(turn);
+        }
+        let basis = self.basis(now, &caller, &place, None);
+        for id in self.drafts.ids_of(node) {
+            self.drafts.relink(id, |draft| {
+                (draft.is_local, draft.basis) = (false, basis);
+                draft.attachment = Attachment::Introduces { has_lost_file: false };
+                let live = &mut draft.live;
+                (live.grown_from, live.grew_from_content) = (None, false);
+                (live.marked_by, live.emptied) = (None, None);
+            });
+        }
+        self.note_change(now, handle);
     }
 
     /// Whether a file there that stays on this workstation is a database's journal.

@@ -87,6 +87,7 @@ impl Volume {
         let write = |bytes: &Draft| self.workstation.write(bytes, start(bytes), data);
         let written = turn.as_ref().map_err(|errno| *errno).and_then(|turn| turn.change(write));
         if written.is_ok() {
+            self.check_journal_write(writer, range.start, data);
             overwrite.into_iter().for_each(|it| self.note_overwrite(writer, it));
         } else if sender.is_none() {
             writer.draft.has_stray_pages.store(true, Ordering::Relaxed);
@@ -211,11 +212,17 @@ impl Volume {
         if len == 0 {
             return Ok(0);
         }
+        let mut head = Vec::new();
+        if self.workstation.with_drive(|it, _| it.database_of_journal(target.node)).is_some() {
+            let (readers, len) = (self.workstation.readers(), len.min(sqlite::JOURNAL_MARK_BYTES));
+            head = source.reader.read(readers, from.1, len).await?.concat();
+        }
         {
             let turn = self.take_turn(writer, |len| Touch::at(to.1, len));
             let copy = |bytes: &Draft| bytes.copy_from(&excerpt, offset, to.1, len);
             let copied = turn.as_ref().map_err(|errno| *errno).and_then(|turn| turn.change(copy));
             if copied.is_ok() {
+                self.check_journal_write(writer, to.1, &head);
                 self.note_overwrite(writer, Overwrite::Written { offset: to.1, len });
             }
             self.note_write(

@@ -354,7 +354,7 @@ impl Volume {
         })
     }
 
-    fn journals(&self, node: NodeId) -> [Result<Option<Journal<'_>>>; 2] {
+    pub(super) fn journals(&self, node: NodeId) -> [Result<Option<Journal<'_>>>; 2] {
         self.locked(|locked| {
             locked.drive.journals_of(node).map(|it| it.map(|it| self.journal(&it)).transpose())
         })

@@ -8,9 +8,10 @@ use rushes_drive::{Caller, NodeId, Stat};
 use rushes_ledger::Name;
 
 use super::closers::look;
-use super::{Handle, Volume};
+use super::{Handle, Volume, Writer};
 use crate::descriptors::has_on_dead_mount;
 use crate::failure::Result;
+use crate::sqlite;
 
 impl Volume {
     /// For a file that has been opened to write. It may be a journal that the hub has too.
@@ -21,9 +22,23 @@ impl Volume {
             Some(it)
                 if self.workstation.with_drive(|drive, _| drive.has_shared_journal(it.node)) =>
             {
+                for journal in self.journals(it.node) {
+                    if let Some(journal) = journal?
+                        && journal.is_foreign().await?
+                    {
+                        return Ok(());
+                    }
+                }
                 self.adopt_journals(&it).await
             }
             _ => Ok(()),
+        }
+    }
+
+    /// Any program can read as SQLite does, so what it writes has the last word.
+    pub(super) fn check_journal_write(&self, writer: &Writer, offset: u64, data: &[u8]) {
+        if sqlite::is_foreign_to_journals(offset, data) {
+            self.workstation.with_drive(|drive, now| drive.note_not_journal(now, writer.id));
         }
     }
 

@@ -203,8 +203,7 @@ fn w40_so_are_those_of_a_program_that_happens_to_read_as_much_as_sqlite_does() {
 }
 
 #[test]
-#[should_panic(expected = "the diary has gone")]
-fn known_bug_w40_even_beside_a_file_of_whole_pages() {
+fn w40_even_beside_a_file_of_whole_pages() {
     assert_diary_is_shared_beside(&"x".repeat(512));
 }
 
@@ -215,6 +214,35 @@ fn assert_diary_is_shared_beside(content: &str) {
     a.wait_for_status("open_files", 0);
     sync(&a, &b);
     assert_eq!(names_in(b.path("p")), ["travel", "travel-journal"], "the diary has gone");
+    assert_eq!(b.text("p/travel-journal"), "diary\n");
+}
+
+#[test]
+fn w40_however_the_diary_is_written_and_though_the_workstation_crashes() {
+    let (studio, a, b) = Studio::pair();
+    // What is there before, how it is written, and what it then holds.
+    let cases = [
+        ("", "echo diary > x-wal", "x-wal", "diary\n"),
+        ("", ": > x-journal; echo diary >> x-journal", "x-journal", "diary\n"),
+        ("", "cp ../diary x-journal", "x-journal", "diary\n"),
+        ("touch x-wal", "echo diary >> x-wal", "x-wal", "diary\n"),
+        ("echo old > x-journal", "echo diary >> x-journal", "x-journal", "old\ndiary\n"),
+    ];
+    a.write("p/diary", "diary\n");
+    for (at, (before, ..)) in cases.iter().enumerate() {
+        a.shell(&format!("mkdir p/{at}; cd p/{at}; touch x; {before}"));
+    }
+    sync(&a, &b);
+    for (at, (_, write, ..)) in cases.iter().enumerate() {
+        a.shell(&format!("cd p/{at}; exec 3<> x; head -c 100 <&3; {write}"));
+    }
+    studio.crash_and_restart(&a.name);
+    sync(&a, &b);
+    for (at, (_, write, name, text)) in cases.into_iter().enumerate() {
+        assert_eq!(names_in(b.path(format!("p/{at}"))), ["x", name], "{write}");
+        assert_eq!(b.text(format!("p/{at}/{name}")), text, "{write}");
+    }
+    assert_no_conflicts(&[&a, &b]);
 }
 
 #[test]
