@@ -218,13 +218,24 @@ fn assert_diary_is_shared_beside(content: &str) {
 }
 
 #[test]
+#[should_panic(expected = "the zeros have gone")]
+fn known_bug_w40_so_is_a_file_that_begins_as_a_spent_journal_does() {
+    let (_studio, a, b) = Studio::pair();
+    a.write("p/x", "");
+    a.shell("exec 3<> p/x; head -c 100 <&3; exec > p/x-journal; head -c 512 /dev/zero");
+    a.wait_for_status("open_files", 0);
+    sync(&a, &b);
+    assert_eq!(names_in(b.path("p")), ["x", "x-journal"], "the zeros have gone");
+}
+
+#[test]
 fn w40_however_the_diary_is_written_and_though_the_workstation_crashes() {
     let (studio, a, b) = Studio::pair();
     // What is there before, how it is written, and what it then holds.
     let cases = [
         ("", "echo diary > x-wal", "x-wal", "diary\n"),
         ("", ": > x-journal; echo diary >> x-journal", "x-journal", "diary\n"),
-        ("", "cp ../diary x-journal", "x-journal", "diary\n"),
+        ("", ": > x-journal; cp ../diary x-journal", "x-journal", "diary\n"),
         ("touch x-wal", "echo diary >> x-wal", "x-wal", "diary\n"),
         ("echo old > x-journal", "echo diary >> x-journal", "x-journal", "old\ndiary\n"),
     ];
