@@ -115,11 +115,14 @@ fn one_changed_byte_of_a_huge_file_costs_a_lookup_for_each_block_and_they_run_in
     assert!(span < latency * BLOCK_COUNT as u32 / 4, "the lookups took {span:?}");
     // A late request is made twice.
     let requests = s3.proxy.take_answered().into_iter().map(|answer| answer.request);
-    let requests = BTreeSet::from_iter(requests.filter(|it| it.contains("/v1/blocks/")));
-    let (lookups, others): (Vec<_>, Vec<_>) =
+    let (requests, rest): (Vec<_>, Vec<_>) = requests.partition(|it| it.contains("/v1/blocks/"));
+    let (lookups, others): (BTreeSet<_>, BTreeSet<_>) =
         requests.iter().partition(|it| it.starts_with("HEAD"));
     assert!(lookups.len() as u64 >= BLOCK_COUNT, "it looked for {} blocks", lookups.len());
     assert!(others.len() <= 8, "{others:#?}");
+    assert!(requests.len() <= 2 * (lookups.len() + others.len()), "{} requests", requests.len());
+    // Probes go by the time that this takes, and nothing else may go by the file's size.
+    assert!(rest.len() as u64 <= BLOCK_COUNT / 4, "{rest:#?}");
 }
 
 /// Some services ignore `If-None-Match`, and the write would give the bucket another id.
