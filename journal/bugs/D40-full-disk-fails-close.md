@@ -12,6 +12,10 @@ in place (`workstation/src/journal/in_place.rs`). A start converts those of an e
 
 **What failed.** The mark alone. An unused log has 16 bytes, which btrfs keeps among its metadata, even over blocks that were set aside. So logs are padded.
 
+The first fix also kept a draft's share until the draft was dropped, which can be well after its save. Quick small saves then went to
+spools, and got ENOSPC with half the room unused: `commands::s8_small_saves_*` failed 12 runs of 12 on a busy machine. A share now
+ends when the journal has the record, and that test passed 12 of 12 (`d40_drafts_that_linger_*`).
+
 **Test.** `full_machine::s8_many_small_files_*` and `s14_on_btrfs_*`.
 
 **Cost.** While room is short, a small save takes three syncs and not one. On btrfs the journal's files have only their own checksums, so

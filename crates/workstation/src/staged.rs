@@ -136,7 +136,7 @@ impl Staged {
             return Err(Errno::FBIG.into());
         }
         let (retained, size) = (snapshot.retain(), snapshot.len());
-        let spooled = retained.has_spools();
+        let (spooled, revision) = (retained.has_spools(), snapshot.revision());
         let (resident, publication) = (Some((snapshot, record.len())), open.publication.clone());
 
         let mut snapshots = self.snapshots.lock();
@@ -148,6 +148,7 @@ impl Staged {
         drop(snapshots);
 
         self.journal.append([Write::PutSnapshot { id: id.0, spooled, record }]);
+        open.draft.note_recorded(revision);
         if is_over_budget {
             let snapshots = self.snapshots.clone();
             self.journal.afterwards(move || snapshots.lock().evict(id));
@@ -314,6 +315,18 @@ mod tests {
         drop(staged);
         while journal.strong_count() > 0 {
             std::thread::yield_now();
+        }
+    }
+
+    #[test]
+    fn d40_drafts_that_linger_after_their_saves_leave_the_next_its_place_in_the_journal() {
+        let data = tempfile::tempdir().unwrap();
+        let staged = start(data.path());
+        let drafts =
+            Vec::from_iter((1..30).map(|id| staged.staging.draft(id, &Snapshot::default())));
+        for draft in &drafts {
+            assert_eq!(draft.accept(0, &[1; 100_000]).unwrap(), rushes_staging::Spooling::Soon);
+            staged.record(&draft.clone().into()).unwrap();
         }
     }
 

@@ -190,6 +190,14 @@ impl Draft {
         self.snapshot_carrying(0)
     }
 
+    /// The journal has the snapshot's record, so until its next change the draft needs no room there.
+    pub fn note_recorded(&self, revision: u64) {
+        let mut state = self.0.state.lock();
+        if state.revision == revision {
+            state.share.resize(0);
+        }
+    }
+
     fn snapshot_carrying(&self, max_inline_bytes: u64) -> io::Result<Snapshot> {
         let (turn, mut state) = (self.0.spooling.lock(), self.0.state.lock());
         let loose_bytes: u64 = state.extents.iter().filter(|e| is_loose(e)).map(|e| e.len).sum();
