@@ -1,7 +1,7 @@
 # The promises, checked from outside
 
 A checker that was written apart from the code runs a studio under load and faults for a minute, each node its own process, and holds the
-record of every call to the 109 promises of 87b3e4c. Each seed adds one disaster. The latest check is not quite clean: see [what is left](#what-is-left).
+record of every call to the 109 promises of 87b3e4c. Each seed adds one disaster. The latest check is not clean: see [what is left](#what-is-left).
 
 ## Runs
 
@@ -12,19 +12,21 @@ record of every call to the 109 promises of 87b3e4c. Each seed adds one disaster
 | `90648be`, `649a01d` | 7117 to 7120 | None |
 | `17cd49e`, `5355653` | 7121 to 7124 | P34 once, by a race |
 | `4c95fb4`, `af49702` | 8200 to 8206 | P42 once (V12) |
+| `90b403e` | 8300 to 8304 | None |
+| `2076771` | 8400, 8402 | P41 seven times and P43 once, in the restore (H48) |
 
-The first two rows and the last each have every disaster: two workstations destroyed, a replica wiped or put back, `hub restore` and `hub override --alone`.
-So do the other two together. The checker's 39 scripted cases held at `68450a8` and `90648be`. No run overwrote a colleague's save, lost one to
+The first two rows, the fifth and the sixth each have every disaster: two workstations destroyed, a replica wiped or put back, `hub restore` and `hub override --alone`.
+So do the third and fourth together. The checker's 39 scripted cases held at `68450a8` and `90648be`. No run overwrote a colleague's save, lost one to
 a fault, or left a queue stuck.
 
 The checker also flagged four things that were traced, and are not counted as bugs:
 
 | Flag | Seeds | Why not |
 |---|---|---|
-| P52 | 7101, 7107, 7109, 7111, 7121, 7124, 8200, 8201, 8203, 8204 | A new frame failed at once after 2 s offline. P49 requires that (D19) |
+| P52 | 7101, 7107, 7109, 7111, 7121, 7124, 8200, 8201, 8203, 8204, 8302, 8304 | A new frame failed at once after 2 s offline. P49 requires that (D19) |
 | P100 | 7100 | A save went with its open file to a backup's name, as on a local disk. The checker looked for it at the old name |
 | P4 | 7101 | A rename over a file is a save there, and its bytes had been there before |
-| P39 | 7121 | The reader had the file open to write, and so shared another program's draft |
+| P39 | 7121, 8301 | The reader had the file open to write, and so shared another program's draft |
 
 ## What it found
 
