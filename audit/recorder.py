@@ -268,6 +268,8 @@ class Recorder:
 
 def main() -> None:
     flags = parser(__doc__)
+    # Gains races with slow saves sooner; the gain was not measured alone. Off so that most rounds
+    # keep an ordinary mix. Every third seed turns it on. See journal/independent-check.md.
     flags.add_argument("--slow-heavy", action="store_true", help="eight times the slow saves")
     given = flags.parse_args()
     log = Log(given.records, given.machine, given.disk)

@@ -131,9 +131,15 @@ pub struct Invite {
     #[arg(long)]
     user: Option<String>,
     /// Let the user create projects, and write in all of them
+    // Gains work in every project with no grants; there is no figure to measure. Off so that a
+    // token opens no project by itself. Turn it on for staff who may see them all. See
+    // journal/bugs/A2-revoked-machine-returns.md.
     #[arg(long)]
     all_projects: bool,
     /// Let the user run the studio
+    // Gains the right to invite, grant and revoke; there is no figure to measure. Off because
+    // whoever holds the token gets it. Turn it on for someone who runs the studio. See
+    // journal/bugs/A1-name-gives-rights.md.
     #[arg(long)]
     admin: bool,
     /// How many machines may join with the token

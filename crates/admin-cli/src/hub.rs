@@ -28,6 +28,9 @@ pub struct Run {
     #[command(flatten)]
     data: DataFolder,
     /// Serve the web console here. Any address but a loopback one needs a certificate
+    // Gains the studio's state in a browser; there is no figure to measure. Off because it opens a
+    // port, which needs a certificate beyond loopback. Turn it on where people should see that
+    // state without a terminal. See journal/console.md.
     #[arg(long, env = "RUSHES_CONSOLE", value_name = "IP:PORT")]
     console: Option<SocketAddr>,
     /// The console's HTTPS certificate chain, in PEM

@@ -67,6 +67,9 @@ pub struct Override {
     #[arg(long, value_name = "NAME", value_delimiter = ',', required_unless_present = "alone")]
     lost: Vec<String>,
     /// Make this replica the only one, and revoke the others. It must be stopped
+    // Gains a hub again from one replica; the time was not measured. Off because it drops what only
+    // the others had, and splits the studio if they run. Turn it on, with its confirmation below,
+    // when they are gone for good. See journal/bugs/H9-old-replicas-go-on-serving.md.
     #[arg(long, conflicts_with = "lost")]
     alone: bool,
     /// Confirm that no other replica is running, or will be started again

@@ -31,6 +31,9 @@ pub struct Run {
     bucket: BucketOptions,
     /// Make the bucket with this id the studio's although it had another, or accept an older copy
     /// of it; a start without this shows the id. Files whose blocks are only in the old one become unreadable
+    // Gains a working store after the bucket is lost or put back; there is no figure to measure.
+    // Off because an unmounted folder or an old copy would pass for the bucket. Give it for the one
+    // start that replaces the bucket. See journal/bugs/D22-copy-passes-for-bucket.md.
     #[arg(long, value_name = "ID")]
     new_bucket: Option<String>,
 }

@@ -42,6 +42,9 @@ pub enum Command {
         #[command(flatten)]
         target: Target,
         /// Also wait until they are in the store
+        // Gains the assurance that saves outlive the whole office. Off because it waits for the
+        // uplink, which was not measured for this command. Turn it on before retiring the source of
+        // a copy. See journal/bugs/T9-sync-archived-after-copy.md.
         #[arg(long)]
         archived: bool,
         /// Give up after this long, as in 30s

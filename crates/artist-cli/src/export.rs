@@ -22,6 +22,9 @@ pub struct ExportQueue {
     #[arg(long, value_name = "DIR", value_parser = PathBufValueParser::new().try_map(at_home))]
     cache_folder: Option<PathBuf>,
     /// Also the committed saves that it remembers, for when the hub is gone
+    // Gains the saves that only a lost hub recorded; there is no figure to measure. Off because a
+    // living hub has them all. Turn it on when the hub cannot be restored. See
+    // journal/bugs/H2-forgotten-commits.md.
     #[arg(long)]
     committed: bool,
     /// Print JSON, for scripts

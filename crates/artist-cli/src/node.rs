@@ -28,6 +28,8 @@ pub struct MountCommand {
     #[arg(value_name = "DIR")]
     folder: PathBuf,
     /// Let every local user use the drive as this workstation's user, as a Samba server needs
+    // Gains a mount that Samba can share; there is no figure to measure. Off because every local
+    // user could then act as this workstation's. Turn it on for a gateway. See journal/samba.md.
     #[arg(long)]
     allow_other: bool,
     #[command(flatten)]

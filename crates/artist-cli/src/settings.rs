@@ -36,9 +36,15 @@ pub struct Settings {
     #[serde(deserialize_with = "number_in_file")]
     pub weight: Option<u32>,
     /// Any name that the machines on this one's network switch share [default: learnt from transfers]
+    // Gains fewer copies over the trunks in a first crowd: 1.29 on the busiest, against 3.04 when
+    // learnt. Off because someone has to keep the names true. Set it where trunks are little faster
+    // than the uplink. See journal/nearness.md.
     #[arg(long, value_name = "NAME")]
     pub switch: Option<String>,
     /// Any name that the virtual machines on this one's computer share, with that computer itself
+    // Gains LAN-first commits on virtual machines; that gain was not measured on them. Off because
+    // they cannot tell what they run on, and a wrong name counts one computer twice. Set it on each
+    // that stays on one computer. See journal/bugs/D8-holders-on-one-computer.md.
     #[arg(long, value_name = "NAME", env = "RUSHES_COMPUTER")]
     pub computer: Option<String>,
     /// Fetch new versions in folders lately read from, on idle uplink [default: on]
@@ -50,10 +56,16 @@ pub struct Settings {
     #[serde(deserialize_with = "switch_in_file")]
     pub lan_first: Option<bool>,
     /// The most that this machine sends to the store, as in 200mbit [default: no limit]
+    // Gains room on the uplink for other traffic; that was not measured. Off because saves then
+    // reach the store later. Set it on a link that is shared with other work. journal/lan-first.md
+    // has how it orders uploads.
     #[arg(long, value_name = "RATE", value_parser = typed::bits_per_second)]
     #[serde(deserialize_with = "rate_in_file")]
     pub upload_limit: Option<u64>,
     /// The most that this machine spends on repair and warming [default: no limit]
+    // Gains a cap on what repair and warming take of the network; that was not measured. Off
+    // because lost copies then come back later. Set it where machines come and go enough to fill a
+    // switch. See journal/placement-and-repair.md.
     #[arg(long, value_name = "RATE", value_parser = typed::bits_per_second)]
     #[serde(deserialize_with = "rate_in_file")]
     pub background_limit: Option<u64>,

@@ -15,6 +15,9 @@ const LIBRARY_LOG_FILTER: &str = "openraft=off,fuser=error,foca=error,object_sto
 #[command(next_help_heading = "Monitoring, for commands that run a node")]
 pub struct Observation {
     /// Serve Prometheus metrics at this address, as in 127.0.0.1:9400
+    // Gains a node's counters for monitoring; neither gain nor cost was measured. Off because it
+    // opens a port that asks for no credentials. Turn it on, at a private address, where something
+    // collects them. No journal entry covers it.
     #[arg(
         long,
         global = true,

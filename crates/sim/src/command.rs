@@ -31,6 +31,8 @@ pub struct Arguments {
     #[arg(long, conflicts_with_all = ["seeds", "json"])]
     trace: bool,
     /// Plant a bug, to see a checker catch it
+    // Gains proof that a checker can fail; there is no figure to measure. Off because the rules are
+    // then wrong on purpose. Turn it on after changing a checker. See journal/planted-bugs.md.
     #[arg(long, conflicts_with = "scenario")]
     bug: Option<Bug>,
     /// How many seeds to run at once [default: one for each core]

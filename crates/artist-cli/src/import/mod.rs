@@ -50,6 +50,9 @@ pub struct Import {
     #[arg(long, default_value = "8", value_name = "N")]
     jobs: NonZero<u8>,
     /// Replace files in the drive that differ from the source. Their versions stay in history
+    // Gains a drive that matches the source; there is no figure to measure. Off because it replaces
+    // colleagues' edits. Turn it on when the source is known to be the newer. See
+    // journal/bugs/T4-import-overwrite-silent.md.
     #[arg(long)]
     overwrite: bool,
     /// Print JSON, for scripts

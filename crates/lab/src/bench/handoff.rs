@@ -40,6 +40,9 @@ pub struct Arguments {
     #[arg(long, value_parser = humantime::parse_duration, value_name = "TIME")]
     rtt: Option<Duration>,
     /// Keep the office's disks in memory, when one disk cannot stand in for all of theirs
+    // Gains a handover that one shared disk does not limit: a movie took 4.83 to 4.89 s, against
+    // 8.50 s. Off because every copy takes memory. Turn it on when one disk holds every node. See
+    // journal/measurements.md.
     #[arg(long)]
     tmpfs: bool,
     #[command(flatten)]

@@ -41,6 +41,9 @@ pub struct Arguments {
     #[arg(long, default_value_t = 5_000)]
     files: u64,
     /// Keep the servers' disks in memory, so that the workstations have the disk to themselves
+    // Gains workstation timings without the servers' disk traffic; that was not measured. Off
+    // because the servers' syncs then cost nothing. Turn it on when one disk holds every node.
+    // journal/measurements.md has this benchmark's runs.
     #[arg(long)]
     tmpfs: bool,
     #[command(flatten)]

@@ -46,12 +46,20 @@ pub struct Spec {
     #[arg(long, value_name = "NAME")]
     pub congestion: Option<String>,
     /// Give each workstation a tmpfs of this size in place of a folder on disk (needs root)
+    // Gains disks that can be filled, and that do not share one device; this flag's gain was not
+    // measured. Off because it takes memory and cannot show a missing sync. Turn it on for full
+    // disks or many machines. See journal/chaos.md.
     #[arg(long = "tmpfs", value_parser = parse_size, value_name = "SIZE")]
     pub tmpfs_bytes: Option<u64>,
     /// Let offices warm new versions by themselves
+    // Gains what a real mount does by default; that was not measured. Off because its fetches would
+    // make cold reads warm and add to the bytes counted. Turn it on to test warming.
+    // journal/pins-and-warming.md has how warming works.
     #[arg(long)]
     pub auto_warm: bool,
     /// Have each node serve Prometheus metrics, at the address given in lab.json
+    // Gains each node's own counters; neither gain nor cost was measured. Off because a real node
+    // serves none unasked. Turn it on when a run reads them. No journal entry covers it.
     #[arg(long)]
     pub node_metrics: bool,
     /// An extra argument for every `rushes mount`, such as --mount-arg=--lan-first=off
@@ -68,6 +76,9 @@ pub struct Spec {
     pub environment: Vec<(String, String)>,
     /// Servers are known by name, and workstations use whichever address they are given. The
     /// names resolve for as long as the process that started the lab lives.
+    // Gains tests of servers that move and of silent DNS; there is no figure to measure. Off
+    // because the names last only as long as that process. Turn it on in such tests. See
+    // journal/names-and-addresses.md.
     #[arg(skip)]
     #[serde(default)]
     pub dns_and_dhcp: bool,
@@ -89,6 +100,8 @@ pub struct Links {
     #[arg(long, value_parser = parse_duration, value_name = "TIME")]
     pub rtt: Option<Duration>,
     /// Use network namespaces even if nothing is shaped, to count each machine's bytes
+    // Gains each machine's byte counts; there is no figure to measure. Off because it needs root.
+    // Turn it on to count traffic on links that are not shaped. See journal/lab-network.md.
     #[arg(long)]
     pub namespaces: bool,
 }

@@ -23,6 +23,8 @@ pub struct Wiring {
     #[arg(long, value_name = "RATE", requires = "switches")]
     pub trunk: Option<Rate>,
     /// Tell each machine which switch it is on, instead of leaving it to find out
+    // Gains what the mount's `switch` setting does, where the figures are. Off because real
+    // machines learn by default. Turn it on to compare the two. See journal/nearness.md.
     #[arg(long, requires = "switches")]
     pub name_switches: bool,
     /// Give slow ports to the first office's last N workstations

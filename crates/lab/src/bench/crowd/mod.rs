@@ -73,6 +73,8 @@ pub struct Arguments {
     #[arg(long = "cache", value_parser = parse_size, value_name = "SIZE")]
     cache_bytes: Option<u64>,
     /// Keep the room's caches in memory, when one disk cannot stand in for all of theirs
+    // Gains a run that one shared disk does not limit; that was not measured for a crowd. Off
+    // because every cache takes memory. Turn it on for large rooms. See journal/measurements.md.
     #[arg(long)]
     tmpfs: bool,
     #[command(flatten)]

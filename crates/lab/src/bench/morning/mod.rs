@@ -43,6 +43,9 @@ pub struct Arguments {
     #[arg(long, value_name = "N")]
     lose: Option<usize>,
     /// Do without ffmpeg and oiiotool, which some people in `mixed` run
+    // Gains a run that needs neither program; its effect on the figures was not measured. Off
+    // because they are part of a real room's load. Turn it on where they are missing. See
+    // journal/rooms.md.
     #[arg(long)]
     no_tools: bool,
     /// How many times to measure each case, each time with the next seed
@@ -57,6 +60,8 @@ pub struct Arguments {
     #[arg(long = "cache", default_value = "1GiB", value_parser = parse_size, value_name = "SIZE")]
     cache_bytes: u64,
     /// Keep the room's caches in memory, when one disk cannot stand in for all of theirs
+    // Gains a run that one shared disk does not limit; that was not measured for a morning. Off
+    // because every cache takes memory. Turn it on for large rooms. See journal/rooms.md.
     #[arg(long)]
     tmpfs: bool,
     /// Give slow disks to the last N workstations: idle ones first, if there are any

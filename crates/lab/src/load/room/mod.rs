@@ -89,6 +89,8 @@ pub struct Brief {
     #[arg(long, default_value_t = 1)]
     pub seed: u64,
     /// Have a quarter of the people also run ffmpeg or oiiotool
+    // Gains real programs' reads in the load; their effect was not measured alone. Off because both
+    // must be installed. Turn it on where they are. See journal/rooms.md.
     #[arg(long)]
     pub tools: bool,
     #[command(flatten)]
