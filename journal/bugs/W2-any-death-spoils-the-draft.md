@@ -32,4 +32,9 @@ lacks, as in a pipeline or `$(command)`. And any parent in `sigsuspend` had pass
 **Cost.** A child's first write can wait 20 ms for a busy script in the background.
 
 **Left.** If bash was already waiting at the job's first write, nothing tells the job from `command < /dev/null`. Its output is kept as unfinished and
-its user is told (`known_bug_w2_*`). The other guess would publish half a file.
+its user is told (`known_bug_w2_*`). In both, the child ignores SIGINT and SIGQUIT and has an open of `/dev/null` of its own, and bash sleeps in `wait4(-1)` with the
+same signals blocked and caught. The difference is only in bash's memory. And a script that has waited since before that write has not stopped the job itself, so its
+output may well be half.
+
+**The case that `w2_sigterm_cuts_a_shells_command_*` avoids** by resetting signals is this one, and no other: without the reset, a test run in the background is such a script.
+Both halves are tested with the signals ignored, in `w2_sigterm_cuts_short_a_subshell_*` and `known_bug_w2_*`.

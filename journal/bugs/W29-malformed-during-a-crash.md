@@ -26,7 +26,12 @@ and 180 on three, 100 of them with a crash. So did `shared_file_model::`. That i
 **Tried.** A cached read of a dead mount was expected to give EIO, as some kernels' `fuse_read_folio` drops the error. Here it gives ENOTCONN.
 
 **Not ruled out.** `fuse_dev_do_read` and `fuse_dev_do_write` fail a request with EIO if copying it fails, which can happen to a process that
-is being killed. That was never seen, and no mount can prevent it. Before Linux 6.6, and with `mmap_size`, pages are still cached, so the first cause remains (`known_bug_w29_*`).
+is being killed. That was never seen, and no mount can prevent it.
+
+**Mapped databases.** Before Linux 6.6, and with `mmap_size`, pages are cached whatever the mount does. So now the half is gone before anyone can lock the
+database: when a process exits with SQLite's exclusive lock and an open transaction, the mount undoes that in the draft and drops the cached pages, and only
+then ends the lock. The journal stays, and applying it again changes nothing. `w29_nor_does_one_that_has_mapped_*` failed before. A database that was
+copied in with a hot journal has the half in its version, until a connection applies that journal.
 
 **Cost.** Each small read through a handle that can write is a request. Opening a journal's name to write, without its database,
 lists that process's descriptors.

@@ -1,4 +1,4 @@
-# W33: a crash can undo an emptying whose `close` was in doubt (open)
+# W33: a crash can undo an emptying whose `close` was in doubt (open for a process that the mount may not inspect)
 
 **Seen.** A process opens a file twice, empties it through one open, and closes that. The mount is killed as `close` returns. After the restart the
 file has its old content.
@@ -7,7 +7,11 @@ file has its old content.
 ([W8](W8-emptying-is-no-save.md)). With two opens at one offset, or a process that the mount may not inspect, it is not sure. The save then
 waits for the kernel's release, which comes just after `close` has returned.
 
-**Test.** `saving::known_bug_w33_*` in the drive's rules.
+**Fix.** The mount now counts a process's opens exactly, and knows which of the others it still has ([W4](W4-fragment-becomes-the-version.md)). If those account
+for all its descriptors, the `close` was the last, and the emptying is saved before it returns.
 
-**Why it is left.** Saving at such a `close` would let a crash or a `sync` publish an empty file in the middle of `command > f`, as
-[W4](W4-fragment-becomes-the-version.md) does with half of one. Keeping the old content is the safer mistake. No fix was tried.
+**Test.** `cut_short::closes::w33_*`, which failed before.
+
+**Left.** If the mount may not inspect the process, it has seen the same at the moment of the crash in two cases: an open with `O_TRUNC`, and one flush. That is
+`: > f`, which must leave the file empty, and the start of `command > f`, which must leave its content. What tells them apart comes after the answer to that flush.
+Keeping the old content is the safer mistake (`saving::known_bug_w33_*` in the drive's rules).

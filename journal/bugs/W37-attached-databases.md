@@ -1,4 +1,4 @@
-# W37: a commit over attached databases could be in only some (fixed for a kill, open for a crash)
+# W37: a commit over attached databases could be in only some (open for a crash with a database on another disk)
 
 **How it showed.** SQLite was killed between removing one database's journal and the other's. The first had the transaction, and the second
 did not. On a local disk both have it.
@@ -10,8 +10,20 @@ the name: the path may mean something else to the mount, and a wrong "missing" w
 
 **Test.** `databases::crashes::w37_*`, which failed before.
 
-**Left.** Each database is saved as its own lock ends, so a crash between two still splits the commit (`known_bug_w37_*`). So can a kill, if
-the main database is not on the drive, as the super-journal is beside that. Mending the first needs one record on disk for the saves of several
-files, which the queue lacks. That was not attempted.
+**A crash.** Each database was saved as its own lock ended, so a crash between two split the commit. Now the super-journal's removal takes a snapshot of
+each, and gives them to the drive in one call, which is one record on disk (`volume/joint_commits.rs`). Nothing else can save them in between.
 
-**Cost.** One more small read of a journal at each look.
+**No locks.** A connection with `nolock=1` had each database saved at its `fsync`, before the commit, so even a kill published a transaction that SQLite
+would have undone. That `fsync` now saves nothing if the journal names a super-journal.
+
+**A main database on another disk.** The super-journal is then there too. The mount opens it through `/proc/PID/root` while its program waits in `fsync`,
+and takes a link count of zero for the commit. If it cannot, the transaction is undone, as before.
+
+The other three `w37_*` tests failed before.
+
+**Left.** If the mount crashes in mid-commit, the drive's databases can differ from one on another disk (`known_bug_w37_*`). Keeping the prepared save, and looking
+for the super-journal at the next start, cannot work. SQLite removes that file to commit. It also removes it after a rollback, once it finds no journal
+that names it, and on a dead mount it finds none. So "missing" stands for both outcomes. The drive's copy stays whole at its last commit.
+
+**Cost.** One more small read of a journal at each look. A joint commit waits for all its snapshots at once. A removed super-journal on another disk stays
+open until its database is closed or makes another.

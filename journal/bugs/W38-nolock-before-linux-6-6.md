@@ -1,4 +1,4 @@
-# W38: before Linux 6.6, the journal of a connection with `nolock=1` was sent (open for a new database)
+# W38: before Linux 6.6, the journal of a connection with `nolock=1` was sent
 
 **How it showed.** With the kernel's newer abilities hidden from the mount, a killed transaction's half and its journal reached a colleague.
 
@@ -8,5 +8,6 @@
 
 **Test.** `databases::unlocked::w38_*`, which failed before.
 
-**Left.** A connection that creates its database reads no header (`known_bug_w38_*`). To go by the journal's name alone would keep any
-program's `travel-journal` on its workstation, and then delete it.
+**New databases.** A connection that creates its database reads no header, nor does one that encrypts it. Since [W40](W40-ordinary-file-taken-for-a-journal.md)
+a wrong guess costs nothing, so there any handle counts that was opened as SQLite does it (`O_RDWR | O_NOFOLLOW`, and no `O_TRUNC`, `O_EXCL` or `O_APPEND`)
+on a whole number of pages. `w38_so_does_the_one_that_creates_*` failed before.

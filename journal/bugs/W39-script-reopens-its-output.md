@@ -1,11 +1,16 @@
-# W39: a script that reopens its own output makes a version that nobody wrote (open)
+# W39: a script that reopens its own output makes a version that nobody wrote
 
 **How it showed.** `{ printf head; printf + >> /dev/stdout; } > f` gives `old+`, and then `head+`.
 
 **Cause.** The second open is a writer of its own. It closes while the first is replacing the file, so its version is the last save
 with its line.
 
-**Not fixed.** It could be taken as part of its ancestor's replacement. But so would every job that appends to the log of a service
-that has emptied it. Their closed saves would wait for the service, and be unfinished if it were killed. An extra version loses nothing.
+**Fix.** Opening a descriptor again, through `/dev/stdout` or `/dev/fd`, joins the writer that is replacing the file (`volume/reopening.rs`). The kernel does not say how
+a file was reached, so a write-only open by that writer's family is refused once with ESTALE. The kernel tries again, and looks the name up first only if there was one.
 
-**Test.** `writers::known_bug_w39_*`.
+**Tried.** Taking every descendant's open as part of the replacement would catch each job that appends to a service's log by name. Their closed saves would wait
+for the service, and be unfinished if it were killed.
+
+**Test.** `writers::w39_*`, which failed before.
+
+**Cost.** Such an open takes one or two more requests.

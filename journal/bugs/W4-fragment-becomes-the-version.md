@@ -21,7 +21,12 @@ An ancestor that merely had the file open was enough. Now a replacement's `close
 with `statx`, and an ancestor's open counts only if it was inherited. A `close` that is still in doubt is a save, which is taken back if
 that process writes again or is killed with the file open. The three tests `cut_short::closes::w4_*` fail on 68450a8.
 
-**Left in doubt.** A process with two opens at one offset, or one that the mount may not inspect. A crash, a `sync` or another
-writer's open before its next write sends that save (`known_bug_w4_*`). Not saving would break the promise of every true `close` that it makes.
+**Two opens at one offset.** `/proc` shows them alike, and an open that the process had given away was still counted as its own. Now `kcmp` tells duplicates from
+other opens, and the mount keeps track of which of its own and its ancestors' opens a process still has. `w4_closing_a_duplicate_is_no_save_beside_*` failed before.
+
+**Left in doubt.** A process that the mount may not inspect, or one with two opens where `kcmp` is forbidden. A crash, a `sync` or another
+writer's open before its next write sends that save (`known_bug_w4_*`). No rule can be right there. Closing a duplicate sends the mount one flush and no release.
+So does closing the last descriptor while a child has the file, and that must be a save. The flush names no descriptor, and `fdinfo`, `kcmp` and `pidfd_getfd`
+all need the right that is lacking. Waiting for the release cannot help with a crash either: Linux sends it only after the flush has been answered.
 
 **Cost.** The `close` of a replacement takes three calls for each descriptor that its process has.

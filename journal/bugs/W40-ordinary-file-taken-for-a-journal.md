@@ -1,4 +1,4 @@
-# W40: a read of 100 bytes made any file a database (open for content that a journal could have)
+# W40: a read of 100 bytes made any file a database
 
 **How it showed.** A program read 100 bytes of `travel` through a handle that could write, and then wrote `travel-journal`. That was never sent, and
 was deleted when `travel` was closed. And after `head -c 100` of a clip, a failed read gave EREMOTEIO in place of EIO.
@@ -16,5 +16,9 @@ shared file that begins otherwise is not adopted as a journal when a program wit
 
 **Cost.** One more look at the drive for each write to a file's first eight bytes, and for each `copy_file_range`.
 
-**Left.** After the same three steps, a file that is empty or begins with eight zero bytes still passes for a journal, and is deleted (`known_bug_w40_*`).
+**Zeros and empty files.** After the same three steps, a file that was empty or began with eight zero bytes was still deleted. Now a file has to
+prove that it is a journal: SQLite writes a whole header, with its sector and page sizes, before anything else. Any earlier write makes the file ordinary.
+If its database has shown neither a header nor SQLite's locks, so does its `close`, or the end of that database. Only the journal that is opened
+is then taken from the hub. `w40_so_is_a_file_*` and `w40_a_file_that_never_had_*` failed before.
+
 If a program writes over the head of a journal that SQLite is using, that file is shared from then on.

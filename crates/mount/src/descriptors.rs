@@ -3,6 +3,7 @@
 //! The links in `/proc/PID/fd` may wait while that process is inside `execve`, as `stat` does. So
 //! ask only about a process that is known to be outside it, or on a thread that may block.
 
+use std::cmp::Ordering;
 use std::collections::BTreeSet;
 use std::fs::{self, File};
 use std::io::{BufRead, BufReader, Read};
@@ -39,14 +40,51 @@ pub(crate) struct OpenFile {
 
 /// One descriptor of an [`OpenFile`].
 pub(crate) struct Descriptor {
+    number: i32,
     /// Duplicates share their flags and offset.
-    open: (i32, String),
+    looks: (i32, String),
     pub survives_exec: bool,
 }
 
-/// At least how many opens these belong to.
-pub(crate) fn count_opens(descriptors: &[Descriptor]) -> usize {
-    BTreeSet::from_iter(descriptors.iter().map(|it| &it.open)).len()
+/// A number of opens, as nearly as it is known.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(crate) struct Opens {
+    pub least: usize,
+    pub most: usize,
+}
+
+/// How many opens a thread's descriptors belong to.
+pub(crate) fn count_opens(thread: u32, descriptors: &[Descriptor]) -> Opens {
+    let (mut opens, mut is_exact) = (Vec::new(), true);
+    for Descriptor { number, .. } in descriptors {
+        let place = opens.binary_search_by(|it| {
+            let order = compare_opens(thread, *it, *number);
+            is_exact &= order.is_some();
+            order.unwrap_or(Ordering::Equal)
+        });
+        if let Err(place) = place {
+            opens.insert(place, *number);
+        }
+    }
+    let unlike = || BTreeSet::from_iter(descriptors.iter().map(|it| &it.looks)).len();
+    match is_exact {
+        true => Opens { least: opens.len(), most: opens.len() },
+        false => Opens { least: unlike(), most: descriptors.len() },
+    }
+}
+
+/// Equal for duplicates. `None` if either has gone, or `kcmp` is missing or forbidden.
+#[allow(unsafe_code)]
+fn compare_opens(thread: u32, one: i32, other: i32) -> Option<Ordering> {
+    const KCMP_FILE: libc::c_long = 0;
+    let [thread, one, other] = [thread.cast_signed(), one, other].map(libc::c_long::from);
+    // SAFETY: for this kind of comparison, every argument is a plain number.
+    match unsafe { libc::syscall(libc::SYS_kcmp, thread, thread, KCMP_FILE, one, other) } {
+        0 => Some(Ordering::Equal),
+        1 => Some(Ordering::Less),
+        2 => Some(Ordering::Greater),
+        _ => None,
+    }
 }
 
 impl OpenFile {
@@ -72,8 +110,13 @@ impl OpenFile {
                 && field("ino:").and_then(|it| it.parse().ok()).is_none_or(is_ours)
                 && identity_of(&link()).is_some_and(|it| it.0 == self.device && is_ours(it.1))
             {
-                let open = (flags & !libc::O_CLOEXEC, field("pos:")?.to_owned());
-                found.push(Descriptor { open, survives_exec: flags & libc::O_CLOEXEC == 0 });
+                let number = entry.file_name().to_str()?.parse().ok()?;
+                let looks = (flags & !libc::O_CLOEXEC, field("pos:")?.to_owned());
+                found.push(Descriptor {
+                    number,
+                    looks,
+                    survives_exec: flags & libc::O_CLOEXEC == 0,
+                });
             }
         }
         Some(found)

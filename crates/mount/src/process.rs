@@ -177,6 +177,8 @@ pub(crate) struct Closer {
     pub is_exiting: bool,
     /// It is inside `execve`.
     pub is_starting: bool,
+    /// Its `ending` is a guess, which an exit from a second thread would also give.
+    pub may_have_exited: bool,
 }
 
 impl Closer {
@@ -191,9 +193,10 @@ impl Closer {
         let code = sizes.as_ref().and_then(|sizes| sizes.split(' ').nth(3));
         let is_starting = !is_exiting && code.is_none_or(|pages| pages == "0");
         let stat = is_exiting.then(|| Stat::of_process(thread)).flatten();
-        let ending = stat.map_or(Ending::None, |stat| match fatal_signal(pid, thread, &stat) {
-            0 => Ending::None,
-            libc::SIGTERM => Ending::Stopped {
+        let signal = stat.as_ref().map_or(Some(0), |stat| fatal_signal(pid, thread, stat));
+        let ending = stat.map_or(Ending::None, |stat| match signal {
+            Some(0) => Ending::None,
+            Some(libc::SIGTERM) => Ending::Stopped {
                 is_fork: stat.flags & FORKED_WITHOUT_EXEC != 0,
                 // POSIX has a script's background jobs ignore it.
                 is_background: [libc::SIGINT, libc::SIGQUIT]
@@ -202,14 +205,15 @@ impl Closer {
             },
             _ => Ending::Killed,
         });
-        Self { pid, ending, is_exiting, is_starting }
+        Self { pid, ending, is_exiting, is_starting, may_have_exited: signal.is_none() }
     }
 }
 
 /// The signal that is ending a thread, or zero. Linux gives its number only to root and to the
 /// process's own user. Anyone else sees that the main thread did not end of its own will, and that
-/// a SIGTERM was never handled.
-fn fatal_signal(pid: u32, thread: u32, stat: &Stat) -> i32 {
+/// a signal for the process was never handled. Without one, `None`: it has crashed, or another of
+/// its threads has called `exit`.
+fn fatal_signal(pid: u32, thread: u32, stat: &Stat) -> Option<i32> {
     const SIGNAL_BITS: u32 = 0x7f;
     const SIGNALLED: u32 = libc::PF_SIGNALED as u32;
     let is_hidden = || {
@@ -217,13 +221,12 @@ fn fatal_signal(pid: u32, thread: u32, stat: &Stat) -> i32 {
         folder.is_err_and(|error| error.kind() == ErrorKind::PermissionDenied)
     };
     if stat.flags & SIGNALLED == 0 || stat.wait_status != 0 || !is_hidden() {
-        (stat.wait_status & SIGNAL_BITS) as i32
+        Some((stat.wait_status & SIGNAL_BITS) as i32)
     } else if Stat::of_process(pid).is_some_and(|main| main.flags & SIGNALLED == 0) {
-        0
-    } else if signals_of(thread, "ShdPnd:").is_some_and(|it| it.has(libc::SIGTERM)) {
-        libc::SIGTERM
+        Some(0)
     } else {
-        libc::SIGKILL
+        let pending = signals_of(thread, "ShdPnd:")?;
+        [libc::SIGTERM, libc::SIGKILL].into_iter().find(|it| pending.has(*it))
     }
 }
 

@@ -4,8 +4,10 @@
 //! ended, and since Linux 6.15 also how. Before that only `/proc` does, until its parent has waited.
 
 use std::collections::HashMap;
+use std::io;
 use std::os::fd::{AsRawFd, OwnedFd};
 use std::sync::Arc;
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use rushes_drive::{Drive, Ending, ProcessId};
@@ -15,7 +17,7 @@ use rustix::process::{Pid, PidfdFlags, pidfd_open};
 use tokio::io::Interest;
 use tokio::io::unix::AsyncFd;
 use tokio::task::AbortHandle;
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
 use crate::kernel_waits;
 use crate::process::Closer;
@@ -56,10 +58,39 @@ impl Savers {
     }
 }
 
+/// The end of a process that is exiting. Linux tells anyone how it ended once its parent has waited.
+pub(crate) struct Exit(OwnedFd);
+
+impl Exit {
+    pub const MAX_WAIT: Duration = Duration::from_secs(2);
+
+    /// Call it before the process is answered, so that its number is still its own.
+    pub fn follow(pid: u32) -> Option<Self> {
+        pidfd_of(pid).map(Self)
+    }
+
+    /// Whether no signal ended it. False if in doubt.
+    pub async fn was_willing(self) -> bool {
+        const INTERVAL: Duration = Duration::from_millis(1);
+        let status = async {
+            loop {
+                match wait_status(&self.0) {
+                    Ok(None) => sleep(INTERVAL).await,
+                    status => break status.ok().flatten(),
+                }
+            }
+        };
+        timeout(Self::MAX_WAIT, status).await.ok().flatten().is_some_and(|it| libc::WIFEXITED(it))
+    }
+}
+
+fn pidfd_of(pid: u32) -> Option<OwnedFd> {
+    pidfd_open(Pid::from_raw(pid.try_into().ok()?)?, PidfdFlags::empty()).ok()
+}
+
 #[allow(unsafe_code)]
 fn open(process: ProcessId) -> Option<AsyncFd<OwnedFd>> {
-    let pid = Pid::from_raw(process.pid.try_into().ok()?)?;
-    let pidfd = pidfd_open(pid, PidfdFlags::empty()).ok()?;
+    let pidfd = pidfd_of(process.pid)?;
     // SAFETY: the descriptor is owned, so it stays open and the same until this is dropped.
     unsafe { AsyncFd::register_with_interest(pidfd, Interest::READABLE) }.ok()
 }
@@ -67,16 +98,19 @@ fn open(process: ProcessId) -> Option<AsyncFd<OwnedFd>> {
 /// `/proc` knows until the parent has waited, and the pidfd from then on.
 fn was_killed(process: ProcessId, pidfd: &OwnedFd) -> bool {
     let in_proc = Closer::inspect(process.pid, Some(process.pid)).ending != Ending::None;
-    wait_status(pidfd).map_or(in_proc, |status| libc::WIFSIGNALED(status))
+    wait_status(pidfd).ok().flatten().map_or(in_proc, |status| libc::WIFSIGNALED(status))
 }
 
 #[allow(unsafe_code)]
-fn wait_status(pidfd: &OwnedFd) -> Option<i32> {
+fn wait_status(pidfd: &OwnedFd) -> io::Result<Option<i32>> {
     let wanted = u64::from(libc::PIDFD_INFO_EXIT);
     // SAFETY: the struct has only integers, so zeros are valid.
     let mut info: libc::pidfd_info = unsafe { std::mem::zeroed() };
     info.mask = wanted;
     // SAFETY: the request carries the struct's size, and the kernel writes no more than that.
     let result = unsafe { libc::ioctl(pidfd.as_raw_fd(), libc::PIDFD_GET_INFO, &raw mut info) };
-    (result == 0 && info.mask & wanted != 0).then_some(info.exit_code)
+    match result {
+        0 => Ok((info.mask & wanted != 0).then_some(info.exit_code)),
+        _ => Err(io::Error::last_os_error()),
+    }
 }

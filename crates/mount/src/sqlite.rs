@@ -23,7 +23,9 @@ pub(crate) const READ_LOCK_BYTES: RangeInclusive<u64> = 123..=127;
 pub(crate) const FIRST_READ: (u64, u32) = (0, 100);
 
 /// How many of its first bytes tell a journal or a log from another file.
-pub(crate) const JOURNAL_MARK_BYTES: u64 = 8;
+pub(crate) const JOURNAL_HEAD_BYTES: u64 = LOG_HEADER_BYTES;
+/// A magic number's, or the zeros that stand for one.
+const JOURNAL_MARK_BYTES: u64 = 8;
 
 const ROLLBACK_MAGIC: [u8; 8] = [0xd9, 0xd5, 0x05, 0xf9, 0x20, 0xa1, 0x63, 0xd7];
 const ROLLBACK_HEADER_BYTES: u64 = 28;
@@ -113,6 +115,10 @@ impl<'a> Journal<'a> {
         Ok(head.is_some_and(|it| is_foreign_to_journals(0, &it)))
     }
 
+    pub async fn has_header(&self) -> Result<bool> {
+        Ok(self.read(0, JOURNAL_HEAD_BYTES).await?.is_some_and(|it| is_journal_header(&it)))
+    }
+
     pub async fn is_log(&self) -> Result<bool> {
         Ok(self.read(0, LOG_HEADER_BYTES).await?.is_some_and(|it| is_log_header(&it)))
     }
@@ -120,9 +126,7 @@ impl<'a> Journal<'a> {
     /// For a rollback journal: the random number of the transaction that it would undo, if any.
     pub async fn open_transaction(&self) -> Result<Option<u32>> {
         let header = self.rollback_header(0).await?;
-        let is_sound =
-            |it: &Vec<u8>| is_size(word(it, 20), 32..=65536) && is_page_size(word(it, 24));
-        Ok(header.filter(is_sound).map(|it| word(&it, 12)))
+        Ok(header.filter(|it| has_sound_sizes(it)).map(|it| word(&it, 12)))
     }
 
     /// For a rollback journal whose transaction spans several databases, once that begins to commit.
@@ -131,6 +135,16 @@ impl<'a> Journal<'a> {
         let Some(offset) = self.bytes.len().checked_sub(len) else { return Ok(None) };
         let end = self.read(offset, len).await?.filter(|it| it.ends_with(&ROLLBACK_MAGIC));
         Ok(end.and_then(|it| SuperJournal::named(&it[..SUPER_JOURNAL_SUFFIX_BYTES])))
+    }
+
+    /// Where its connection knows that super-journal to be. There must be one.
+    pub async fn super_journal_path(&self) -> Result<Option<Vec<u8>>> {
+        let end = self.bytes.len() - SUPER_JOURNAL_TAIL_BYTES;
+        let len = self.read(end, 4).await?.map_or(0, |it| word(&it, 0).into());
+        match end.checked_sub(len).filter(|_| len <= libc::PATH_MAX as u64) {
+            Some(start) => self.read(start, len).await,
+            None => Ok(None),
+        }
     }
 
     /// The pages as they were before that transaction. There must be one.
@@ -235,6 +249,25 @@ pub(crate) fn is_foreign_to_journals(offset: u64, data: &[u8]) -> bool {
         |it: &[u8; 8]| *it == ROLLBACK_MAGIC || *it == [0; 8] || word(it, 0) & !1 == LOG_MAGIC;
     let is_at_head = offset < JOURNAL_MARK_BYTES && !data.is_empty();
     is_at_head && !(offset == 0 && data.first_chunk().is_some_and(is_header))
+}
+
+/// Whether it begins with what SQLite writes to a journal before anything else. A rollback journal's
+/// header gets its magic only when it is synced.
+pub(crate) fn is_journal_header(data: &[u8]) -> bool {
+    let is_rollback = || data.starts_with(&ROLLBACK_MAGIC) || data.starts_with(&[0; 12]);
+    data.len() as u64 >= JOURNAL_HEAD_BYTES
+        && (is_log_header(data) || (is_rollback() && has_sound_sizes(data)))
+}
+
+fn has_sound_sizes(rollback_header: &[u8]) -> bool {
+    is_size(word(rollback_header, 20), 32..=65536) && is_page_size(word(rollback_header, 24))
+}
+
+/// Whether a connection opens its database so. A program that copies one does not.
+pub(crate) fn is_opened_so(flags: i32) -> bool {
+    let telling =
+        libc::O_ACCMODE | libc::O_NOFOLLOW | libc::O_TRUNC | libc::O_EXCL | libc::O_APPEND;
+    flags & telling == libc::O_RDWR | libc::O_NOFOLLOW
 }
 
 fn is_log_header(header: &[u8]) -> bool {

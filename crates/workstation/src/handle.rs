@@ -110,14 +110,6 @@ impl Workstation {
         self.0.local.save(ticket)
     }
 
-    /// As [`Self::save`], with other bytes in place of the draft's.
-    pub fn save_as(&self, ticket: SnapshotTicket, bytes: &Snapshot) -> io::Result<Content> {
-        let content = self.stage(ticket.draft, bytes);
-        let recorded = content.as_ref().ok().cloned();
-        self.with_drive(|drive, now| drive.handle_snapshot(now, ticket, recorded));
-        content
-    }
-
     /// Keeps bytes for a save that the drive is about to be given.
     pub fn stage(&self, draft: DraftId, bytes: &Snapshot) -> io::Result<Content> {
         let staged = &self.0.local.staged;

@@ -143,6 +143,25 @@ impl Drive {
         ticket
     }
 
+    /// Its opener's death may prove to be an exit within `wait`, so readers wait for its release.
+    pub fn doubt_death(&mut self, now: Now, handle: HandleId, wait: Duration) {
+        if let Some(id) = self.drafts.handles.get(&handle).map(|it| it.draft) {
+            self.keep_readers_waiting(id, now.steady + wait);
+        }
+    }
+
+    /// It was an exit, so what it had written itself is whole.
+    pub fn take_back_death(&mut self, handle: HandleId) {
+        let Some(handle) = self.drafts.handles.get_mut(&handle) else { return };
+        let Some(before) = handle.cut_before_opener.take() else { return };
+        if handle.unsaved.cut.is_some() {
+            handle.unsaved.cut = before;
+        }
+        if let Some(draft) = self.drafts.all.edit_volatile(&handle.draft) {
+            draft.live.killed.take_if(|it| *it == handle.opener.process && before.is_none());
+        }
+    }
+
     /// Whether the handle has changes that no `fsync` can save.
     pub fn is_cut_short(&self, handle: HandleId) -> bool {
         self.drafts.handles.get(&handle).is_some_and(|it| it.unsaved.is_cut_short())

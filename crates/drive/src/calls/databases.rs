@@ -174,8 +174,9 @@ impl Drive {
     }
 
     /// Takes such journals from the hub, and keeps them here. Save the whole database first.
-    pub fn adopt_journals(&mut self, now: Now, node: NodeId) {
-        for shown in self.shown_journals(node).into_iter().flatten().filter(|it| !it.is_local) {
+    pub fn adopt_journals(&mut self, now: Now, node: NodeId, only: Option<NodeId>) {
+        let is_wanted = |it: &Shown| !it.is_local && only.is_none_or(|only| only == it.node);
+        for shown in self.shown_journals(node).into_iter().flatten().filter(is_wanted) {
             self.send_marks(now, &shown.place.spot());
             let (Some(seen), Some(filling)) = (shown.seen(), shown.filling()) else { continue };
             let mut clear = self.new_op(now, shown.file, Action::Clear(seen));

@@ -5,11 +5,14 @@ use std::sync::atomic::Ordering;
 use rushes_drive::{Ending, Flush, Hold, ProcessId};
 
 use super::{Handle, Volume, Writer};
-use crate::descriptors::{OpenFile, QUICK_LOOK_DESCRIPTORS, count_opens, has_lost_its_client};
+use crate::descriptors::{
+    OpenFile, Opens, QUICK_LOOK_DESCRIPTORS, count_opens, has_lost_its_client,
+};
 use crate::jobs::{children_of, ending_of_fork, is_background_job};
 use crate::kernel_waits;
 use crate::process::{Closer, Sender, parent_of, program_of, status_of};
 use crate::read_mode::SAMBA;
+use crate::savers::Exit;
 
 /// How deep the scripts that share one redirection may be nested.
 const MAX_SCRIPTS_PER_HANDLE: usize = 16;
@@ -35,6 +38,16 @@ impl Volume {
             false => closer.ending,
         };
         let mut flush = Flush { process, ending, hold: Hold::Unknown };
+        if is_opener {
+            *writer.is_with_opener.lock() = None;
+            if closer.may_have_exited
+                && self.workstation.with_drive(|it, _| it.is_replacing(writer.id))
+            {
+                *writer.doubtful_death.lock() = Exit::follow(closer.pid);
+            }
+        } else if !closer.is_exiting {
+            self.note_inherited_close(handle, closer).await;
+        }
         let file = self.open_file(handle, writer.access);
         let Some(file) = file.filter(|_| has_say && ending == Ending::None) else {
             return flush;
@@ -53,13 +66,21 @@ impl Volume {
         flush.hold = match closer {
             Closer { is_starting: true, .. } => Hold::Doubtful,
             Closer { is_exiting: true, .. } => Hold::Nothing,
-            _ => hold_of(file, thread, others, is_replacing).await,
+            _ => {
+                let (hold, is_held) = hold_of(file, thread, others, is_replacing).await;
+                if is_opener {
+                    *writer.is_with_opener.lock() = is_held;
+                }
+                // Counting can race with other threads, and a doubtful save can be taken back. But
+                // in doubt an emptying is no save at all.
+                if is_held == Some(false) && has_only_emptied { Hold::Nothing } else { hold }
+            }
         };
         if flush.hold == Hold::Descriptor {
             return flush;
         }
         // Beside another open, the mapping may be that one's.
-        let may_be_mapped = flush.hold == Hold::Nothing || others == 0 || is_replacing;
+        let may_be_mapped = flush.hold == Hold::Nothing || others.most == 0 || is_replacing;
         if may_be_mapped
             && !closer.is_exiting
             && !closer.is_starting
@@ -73,7 +94,8 @@ impl Volume {
             && is_replacing
             && let Some(pid) = parent_of(thread).filter(|it| *it != writer.opener.process.pid)
             && look(move || {
-                file.descriptors_of(pid, usize::MAX).is_some_and(|it| count_opens(&it) > others)
+                file.descriptors_of(pid, usize::MAX)
+                    .is_some_and(|it| count_opens(pid, &it).least > others.most)
             })
             .await
         {
@@ -113,46 +135,106 @@ impl Volume {
 
     /// As a writer's open ends. Its process may or may not have its family's opens of the file.
     pub(super) async fn note_inherited(&self, handle: &Handle, writer: &Writer) {
-        let pid = writer.opener.process.pid;
-        if writer.draft.is_shared.load(Ordering::SeqCst)
-            && self.other_opens(handle, writer, pid) > 0
-            && let Some(file) = self.open_file(handle, writer.access)
-            && let Some(held) = look(move || file.descriptors_of(pid, QUICK_LOOK_DESCRIPTORS)).await
-        {
-            writer.inherited.get_or_init(|| held.len());
+        if writer.draft.is_shared.load(Ordering::SeqCst) {
+            self.count_inherited(handle, writer, Some(false)).await;
         }
     }
 
-    /// How many other opens of the file the process may hold, which `/proc` would show alike.
-    fn other_opens(&self, handle: &Handle, writer: &Writer, pid: u32) -> usize {
+    /// A process has closed a descriptor of another's open, perhaps the last that it had inherited.
+    async fn note_inherited_close(&self, closed: &Handle, closer: Closer) {
+        let writers = self.writers_of(closed.node);
+        for handle in writers.iter().filter(|it| it.opener.pid == closer.pid) {
+            let Some(writer) = &handle.writer else { continue };
+            if writer.inherited.lock().take().is_some() && !closer.is_starting {
+                let is_held = *writer.is_with_opener.lock();
+                self.count_inherited(handle, writer, is_held).await;
+            }
+        }
+    }
+
+    /// `is_held` says whether the writer itself is among its opener's descriptors.
+    async fn count_inherited(&self, handle: &Handle, writer: &Writer, is_held: Option<bool>) {
+        let pid = writer.opener.process.pid;
+        let (own, ancestors) = self.opens_of_family(handle, writer, pid);
+        let count = move |file: OpenFile| {
+            Some(count_opens(pid, &file.descriptors_of(pid, QUICK_LOOK_DESCRIPTORS)?))
+        };
+        if ancestors > 0
+            && let Some(file) = self.open_file(handle, writer.access)
+            && let Some(held) = look(move || count(file)).await
+        {
+            let own = with_open(own, is_held);
+            let (least, most) =
+                (held.least.saturating_sub(own.most), held.most.saturating_sub(own.least));
+            *writer.inherited.lock() = Some(Opens { least, most });
+        }
+    }
+
+    /// How many other opens of the file the process holds, which `/proc` would show alike.
+    fn other_opens(&self, handle: &Handle, writer: &Writer, pid: u32) -> Opens {
+        let (own, ancestors) = self.opens_of_family(handle, writer, pid);
+        let inherited = writer.inherited.lock().unwrap_or(Opens { least: 0, most: ancestors });
+        let surely = if pid == handle.opener.pid { inherited.least.min(ancestors) } else { 0 };
+        Opens { least: own.least + surely, most: own.most + inherited.most.min(ancestors) }
+    }
+
+    /// Those others that the process or the writer's opener has made or written through, and how many
+    /// more that opener's ancestors have made.
+    fn opens_of_family(&self, handle: &Handle, writer: &Writer, pid: u32) -> (Opens, usize) {
         let handles = self.handles.read();
         let others = handles.values().filter(|it| it.node == handle.node);
         let others = others.filter_map(|it| it.writer.as_ref());
-        let others = others.filter(|it| it.id != writer.id && it.access == writer.access);
-        let is_own = |other: &&Writer| {
+        let (mut own, mut ancestors) = (Opens::default(), 0);
+        for other in others.filter(|it| it.id != writer.id && it.access == writer.access) {
             let opener = other.opener.process;
-            opener.pid == pid
-                || opener == writer.opener.process
+            if opener.pid == pid {
+                own = with_open(own, *other.is_with_opener.lock());
+            } else if opener == writer.opener.process
                 || other.threads.lock().iter().any(|(_, it)| it.pid == pid)
-        };
-        let (own, rest): (Vec<_>, Vec<_>) = others.partition(is_own);
-        let ancestors =
-            rest.iter().filter(|it| writer.opener.ancestors.contains(&it.opener.process));
-        own.len() + ancestors.count().min(writer.inherited.get().copied().unwrap_or(usize::MAX))
+            {
+                own = with_open(own, None);
+            } else if writer.opener.ancestors.contains(&opener) {
+                ancestors += 1;
+            }
+        }
+        (own, ancestors)
+    }
+
+    /// Before a release. How its opener ended may be known once that has been waited for.
+    pub(super) async fn review_death(&self, writer: &Writer) {
+        let Some(exit) = writer.doubtful_death.lock().take() else { return };
+        if exit.was_willing().await {
+            self.workstation.with_drive(|drive, _| drive.take_back_death(writer.id));
+        }
     }
 }
 
-/// What a thread that lives on still holds. It may have `others` opens that look alike.
-async fn hold_of(file: OpenFile, thread: u32, others: usize, is_replacing: bool) -> Hold {
-    let held = match file.descriptors_of(thread, QUICK_LOOK_DESCRIPTORS) {
+/// `is_held` is `None` if that is not known.
+fn with_open(opens: Opens, is_held: Option<bool>) -> Opens {
+    Opens {
+        least: opens.least + usize::from(is_held == Some(true)),
+        most: opens.most + usize::from(is_held != Some(false)),
+    }
+}
+
+/// What a thread that lives on still holds, and whether counting shows this open to be among that.
+async fn hold_of(
+    file: OpenFile,
+    thread: u32,
+    others: Opens,
+    is_replacing: bool,
+) -> (Hold, Option<bool>) {
+    let count = move |limit| Some(count_opens(thread, &file.descriptors_of(thread, limit)?));
+    let held = match count(QUICK_LOOK_DESCRIPTORS) {
         // Only then can a wrong guess publish half a file.
-        None if is_replacing => look(move || file.descriptors_of(thread, usize::MAX)).await,
+        None if is_replacing => look(move || count(usize::MAX)).await,
         held => held,
     };
-    match held.as_deref().map(count_opens) {
-        Some(0) => Hold::Nothing,
-        Some(held) if held > others => Hold::Descriptor,
-        _ => Hold::Doubtful,
+    match held {
+        Some(held) if held.most == 0 => (Hold::Nothing, Some(false)),
+        Some(held) if held.least > others.most => (Hold::Descriptor, Some(true)),
+        Some(held) if held.most <= others.least => (Hold::Doubtful, Some(false)),
+        _ => (Hold::Doubtful, None),
     }
 }
 

@@ -214,7 +214,7 @@ impl Volume {
         }
         let mut head = Vec::new();
         if self.workstation.with_drive(|it, _| it.database_of_journal(target.node)).is_some() {
-            let (readers, len) = (self.workstation.readers(), len.min(sqlite::JOURNAL_MARK_BYTES));
+            let (readers, len) = (self.workstation.readers(), len.min(sqlite::JOURNAL_HEAD_BYTES));
             head = source.reader.read(readers, from.1, len).await?.concat();
         }
         {

@@ -2,22 +2,25 @@
 //! ended, and with those that are committed only in its write-ahead log. The drive keeps the
 //! journals themselves on this workstation.
 
-use std::collections::{BTreeSet, HashMap, VecDeque};
+use std::collections::{BTreeSet, HashMap};
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
-use fuser::Errno;
+use fuser::{Errno, LockOwner};
 use parking_lot::Mutex;
-use rushes_drive::{DraftId, Locker, NodeId, ProcessId, SnapshotTicket, Stat};
+use rushes_drive::{Content, DraftId, Drive, Locker, NodeId, Now, ProcessId, SnapshotTicket, Stat};
 use rushes_staging::Snapshot;
 
-use super::{Handle, Locked, Volume};
+use super::joint_commits::SuperJournals;
+use super::{Handle, Locked, Volume, Writer};
 use crate::body::{Body, OpenDraft};
 use crate::failure::{Failure, Result, disk_errno};
 use crate::inodes::Shows;
-use crate::sqlite::{Journal, Log, SuperJournal};
+use crate::lock_table::Lock;
+use crate::process::Closer;
+use crate::sqlite::{Journal, LOCK_BYTES, Log};
 
 /// A commit that SQLite does not sync is saved after this long.
 const UNSYNCED_COMMIT_DELAY: Duration = Duration::from_secs(1);
@@ -25,14 +28,10 @@ const UNSYNCED_COMMIT_DELAY: Duration = Duration::from_secs(1);
 /// A snapshot is taken again if it straddles two transactions.
 const MAX_SNAPSHOT_ATTEMPTS: usize = 100;
 
-/// One matters only until its transaction's journals go, a moment later.
-const MAX_REMOVED_SUPER_JOURNALS: usize = 4096;
-
 #[derive(Default)]
 pub(super) struct Databases {
     open: Mutex<HashMap<NodeId, Arc<Database>>>,
-    /// Latest first.
-    removed_super_journals: Mutex<VecDeque<SuperJournal>>,
+    pub super_journals: SuperJournals,
 }
 
 /// One draft of a database.
@@ -68,6 +67,13 @@ enum Journalled {
     Commits([u32; 2]),
 }
 
+/// A whole database, ready for the drive.
+struct Staged {
+    content: Content,
+    adds: Journalled,
+    revision: u64,
+}
+
 /// The journal that matters, at one instant.
 #[derive(Default)]
 struct Moment<'a> {
@@ -82,20 +88,18 @@ impl Databases {
         self.open.lock().get(&node).cloned()
     }
 
-    /// Call it when a name has been unlinked.
-    pub fn note_removal(&self, name: &[u8]) {
-        if let Some(super_journal) = SuperJournal::named(name) {
-            let mut removed = self.removed_super_journals.lock();
-            removed.truncate(MAX_REMOVED_SUPER_JOURNALS - 1);
-            removed.push_front(super_journal);
-        }
+    pub fn nodes(&self) -> BTreeSet<NodeId> {
+        self.open.lock().keys().copied().collect()
     }
 
-    /// The transaction that SQLite would undo with a rollback journal.
-    async fn undone_by(&self, journal: &Journal<'_>) -> Result<Option<u32>> {
+    /// The transaction that SQLite would undo with a database's rollback journal.
+    async fn undone_by(&self, node: NodeId, journal: &Journal<'_>) -> Result<Option<u32>> {
         let Some(transaction) = journal.open_transaction().await? else { return Ok(None) };
-        let is_removed = |it| self.removed_super_journals.lock().contains(&it);
-        Ok((!journal.super_journal().await?.is_some_and(is_removed)).then_some(transaction))
+        let is_committed = match journal.super_journal().await? {
+            Some(named) => self.super_journals.is_removed(node, named).await,
+            None => false,
+        };
+        Ok((!is_committed).then_some(transaction))
     }
 
     fn written_by(&self, handle: &Handle) -> Option<Arc<Database>> {
@@ -168,6 +172,7 @@ impl Volume {
     /// The file has no lock here.
     pub(super) fn leave_database(&self, locked: &mut Locked, node: NodeId) {
         if locked.drive.leave_database(locked.now, node) {
+            self.databases.super_journals.forget(node);
             self.databases.open.lock().remove(&node);
         }
     }
@@ -186,9 +191,9 @@ impl Volume {
     }
 
     /// For a connection that has found journals on the hub.
-    pub(super) async fn adopt_journals(&self, handle: &Handle) -> Result<()> {
+    pub(super) async fn adopt_journals(&self, handle: &Handle, only: Option<NodeId>) -> Result<()> {
         self.save_database(handle).await?;
-        self.locked(|locked| locked.drive.adopt_journals(locked.now, handle.node));
+        self.locked(|locked| locked.drive.adopt_journals(locked.now, handle.node, only));
         Ok(())
     }
 
@@ -216,7 +221,9 @@ impl Volume {
             let Some(transaction) = self.open_transaction(handle.node).await? else {
                 return self.save_database(handle).await.map(|()| false);
             };
-            if database.unlocked.lock().contains(&handle.opener) {
+            if self.follow_super_journal(handle).await? {
+                return Ok(false);
+            } else if database.unlocked.lock().contains(&handle.opener) {
                 // It has written the whole of its transaction, or undone it.
                 database.progress.lock().await.committing = Some(transaction);
                 let saved = self.publish(handle).await;
@@ -265,42 +272,113 @@ impl Volume {
         if is_replaced || ticket.draft != database.draft {
             return Ok(Some(ticket));
         }
-        let (draft, mut progress) = (&writer.draft, database.progress.lock().await);
-        let (whole, adds) = match self.whole(handle.node, draft, &mut progress).await {
-            Ok(whole) => whole,
-            Err(errno) => {
-                self.workstation.with_drive(|drive, now| drive.handle_snapshot(now, ticket, None));
-                return Err(errno);
-            }
-        };
-        let (workstation, revision) = (self.workstation.clone(), whole.revision());
-        let content = blocking(move || workstation.save_as(ticket, &whole)).await?;
-        (progress.saved, progress.deferred) = (adds, None);
+        let mut progress = database.progress.lock().await;
+        let staged = self.stage_database(handle, &mut progress).await;
+        let outcome = staged.as_ref().map(|_| None).map_err(|errno| *errno);
         self.workstation.with_drive(|drive, now| {
-            let saved = drive.stat(now, handle.node).ok().and_then(|stat| stat.saved);
-            let version = saved.filter(|it| it.content == content).map(|it| it.version);
-            drive.note_database_saved(handle.node, version);
-            if let (Some(version), Journalled::Nothing) = (version, adds) {
-                *draft.equal_to.lock() = Some((version, revision));
-            }
+            hand_over(drive, now, handle, ticket, staged.ok(), &mut progress)
         });
-        Ok(None)
+        outcome
     }
 
-    /// Through a connection of `committer`'s, as that cannot go meanwhile; or else through any.
-    async fn save_commits(&self, node: NodeId, committer: Option<ProcessId>) -> Result<()> {
-        let handles = self.writers_of(node).into_iter().filter(|it| self.is_connection(it));
-        let is_own = |it: &Arc<Handle>| it.writer.as_ref().map(|it| it.opener.process) == committer;
-        match handles.max_by_key(is_own) {
+    /// Saves several databases in one step, so that a crash leaves all of the saves or none. Hold
+    /// each draft's `saving`. One that cannot be saved now is tried again when it is unlocked.
+    pub(super) async fn save_together(&self, connections: &[Arc<Handle>]) {
+        let databases =
+            connections.iter().filter_map(|it| Some((it, self.databases.written_by(it)?)));
+        let (databases, mut saves) = (Vec::from_iter(databases), Vec::new());
+        for (handle, database) in &databases {
+            let Some(writer) = &handle.writer else { continue };
+            let ticket = self.ask_for_save(writer, |drive, now| {
+                // Another program's `close` may have saved it just now, less this transaction.
+                drive.wrote(now, writer.id, Some(writer.opener.process));
+                drive.sync(now, writer.id)
+            });
+            match ticket {
+                Some(ticket) if ticket.draft == database.draft && ticket.next.is_none() => {
+                    let mut progress = database.progress.lock().await;
+                    let staged = self.stage_database(handle, &mut progress).await.ok();
+                    saves.push((handle, ticket, staged, progress));
+                }
+                // Another program is copying over it.
+                ticket => _ = self.take_snapshots(handle, ticket).await,
+            }
+        }
+        self.workstation.with_drive(|drive, now| {
+            for (handle, ticket, staged, mut progress) in saves {
+                hand_over(drive, now, handle, ticket, staged, &mut progress);
+            }
+        });
+    }
+
+    async fn stage_database(&self, handle: &Handle, progress: &mut Progress) -> Result<Staged> {
+        let draft = &handle.writer()?.draft;
+        let (whole, adds) = self.whole(handle.node, draft, progress).await?;
+        let (workstation, id, revision) = (self.workstation.clone(), draft.id, whole.revision());
+        let content = blocking(move || workstation.stage(id, &whole)).await?;
+        Ok(Staged { content, adds, revision })
+    }
+
+    /// Before a `close` ends a process's locks. If it is exiting in mid-transaction, that is undone
+    /// now. The next connection would do the same, unless the mount died first: it would then find
+    /// no journal, and read whatever pages the kernel has cached.
+    pub(super) async fn undo_abandoned_transaction(
+        &self,
+        node: NodeId,
+        thread: u32,
+        owner: LockOwner,
+    ) {
+        let Some(database) = self.databases.get(node) else { return };
+        let is_to_write = |it: &Lock| {
+            let is_own = it.owner.id == owner.0 && it.is_within(LOCK_BYTES);
+            is_own && it.exclusive && it.last == *LOCK_BYTES.end()
+        };
+        if !self.locks.on(node).iter().any(is_to_write) || !Closer::inspect(thread, None).is_exiting
+        {
+            return;
+        }
+        let Some(handle) = self.connection(node, None) else { return };
+        let Some(Writer { draft, .. }) = &handle.writer else { return };
+        let (saving, mut progress) = (draft.saving.lock().await, database.progress.lock().await);
+        let revision = draft.bytes.revision();
+        if let Ok((whole, Journalled::Rollback(_))) = self.whole(node, draft, &mut progress).await {
+            let _changing = draft.changing.lock();
+            let writers = self.writers_of(node);
+            let mut writers = writers.iter().filter_map(|it| it.writer.as_ref());
+            if !self.workstation.with_drive(|drive, _| writers.any(|it| drive.is_replacing(it.id)))
+            {
+                draft.bytes.start_over(revision, &whole);
+            }
+        }
+        drop((progress, saving));
+        self.kernel().drop_pages(handle.inode).await;
+    }
+
+    pub(super) async fn save_commits(
+        &self,
+        node: NodeId,
+        committer: Option<ProcessId>,
+    ) -> Result<()> {
+        match self.connection(node, committer) {
             Some(handle) => self.save_database(&handle).await,
             None => Ok(()),
         }
     }
 
+    /// One of `committer`'s, as that cannot go meanwhile; or else any.
+    pub(super) fn connection(
+        &self,
+        node: NodeId,
+        committer: Option<ProcessId>,
+    ) -> Option<Arc<Handle>> {
+        let handles = self.writers_of(node).into_iter().filter(|it| self.is_connection(it));
+        handles.max_by_key(|it| it.writer.as_ref().map(|it| it.opener.process) == committer)
+    }
+
     async fn open_transaction(&self, node: NodeId) -> Result<Option<u32>> {
         let [journal, _] = self.journals(node);
         let Some(journal) = journal? else { return Ok(None) };
-        self.databases.undone_by(&journal).await
+        self.databases.undone_by(node, &journal).await
     }
 
     async fn whole(
@@ -338,7 +416,7 @@ impl Volume {
         let Progress { log, committing, .. } = progress;
         let [rollback, ahead] = self.journals(node);
         if let Some(journal) = rollback?
-            && let Some(transaction) = self.databases.undone_by(&journal).await?
+            && let Some(transaction) = self.databases.undone_by(node, &journal).await?
             && Some(transaction) != *committing
         {
             let (adds, generation) = (Journalled::Rollback(transaction), Some([transaction, 0]));
@@ -370,6 +448,28 @@ impl Volume {
             None => Snapshot::default(),
         };
         Ok(Journal::new(bytes, self.workstation.readers()))
+    }
+}
+
+fn hand_over(
+    drive: &mut Drive,
+    now: Now,
+    handle: &Handle,
+    ticket: SnapshotTicket,
+    staged: Option<Staged>,
+    progress: &mut Progress,
+) {
+    drive.handle_snapshot(now, ticket, staged.as_ref().map(|it| it.content.clone()));
+    let Some((Staged { content, adds, revision }, writer)) = staged.zip(handle.writer.as_ref())
+    else {
+        return;
+    };
+    (progress.saved, progress.deferred) = (adds, None);
+    let saved = drive.stat(now, handle.node).ok().and_then(|stat| stat.saved);
+    let version = saved.filter(|it| it.content == content).map(|it| it.version);
+    drive.note_database_saved(handle.node, version);
+    if let (Some(version), Journalled::Nothing) = (version, adds) {
+        *writer.draft.equal_to.lock() = Some((version, revision));
     }
 }
 

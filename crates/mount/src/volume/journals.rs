@@ -9,36 +9,76 @@ use rushes_ledger::Name;
 
 use super::closers::look;
 use super::{Handle, Volume, Writer};
+use crate::body::AsJournal;
 use crate::descriptors::has_on_dead_mount;
 use crate::failure::Result;
-use crate::sqlite;
+use crate::sqlite::{self, JOURNAL_HEAD_BYTES, Journal};
 
 impl Volume {
     /// For a file that has been opened to write. It may be a journal that the hub has too.
     pub(super) async fn check_if_journal(&self, handle: &Handle, caller: &Caller) -> Result<()> {
         let place = self.workstation.with_drive(|drive, _| drive.place_of_journal(handle.node));
         let Some((folder, name)) = place else { return Ok(()) };
-        match self.admit_to_journal(caller, folder, &name).await? {
-            Some(it)
-                if self.workstation.with_drive(|drive, _| drive.has_shared_journal(it.node)) =>
+        if let Some(it) = self.admit_to_journal(caller, folder, &name).await? {
+            self.adopt_unless_foreign(&it, handle.node).await?;
+        }
+        let database = self.workstation.with_drive(|it, _| it.database_of_journal(handle.node));
+        let Some(database) = database else { return Ok(()) };
+        let is_sure =
+            |it: &Arc<Handle>| it.node == database && it.is_sqlites.load(Ordering::Relaxed);
+        let is_guess = !self.handles.read().values().any(is_sure);
+        let draft = &handle.writer()?.draft;
+        let journal =
+            Journal::new(draft.bytes.excerpt(0, JOURNAL_HEAD_BYTES), self.workstation.readers());
+        // Only what has come from the hub can be unreadable, and the hub keeps that.
+        let has_header = journal.has_header().await.unwrap_or(true);
+        let signs = &mut *draft.as_journal.lock();
+        *signs = AsJournal { has_name: true, is_guess, has_header: has_header || signs.has_header };
+        Ok(())
+    }
+
+    async fn adopt_unless_foreign(&self, database: &Handle, opened: NodeId) -> Result<()> {
+        if !self.workstation.with_drive(|drive, _| drive.has_shared_journal(database.node)) {
+            return Ok(());
+        }
+        for journal in self.journals(database.node) {
+            if let Some(journal) = journal?
+                && journal.is_foreign().await?
             {
-                for journal in self.journals(it.node) {
-                    if let Some(journal) = journal?
-                        && journal.is_foreign().await?
-                    {
-                        return Ok(());
-                    }
-                }
-                self.adopt_journals(&it).await
+                return Ok(());
             }
-            _ => Ok(()),
+        }
+        let is_guess = !database.is_sqlites.load(Ordering::Relaxed);
+        self.adopt_journals(database, is_guess.then_some(opened)).await
+    }
+
+    /// Any program can read as SQLite does, so what it writes has the last word. SQLite writes
+    /// nothing to a journal before its header.
+    pub(super) fn check_journal_write(&self, writer: &Writer, offset: u64, data: &[u8]) {
+        let mut signs = writer.draft.as_journal.lock();
+        signs.has_header |= offset == 0 && sqlite::is_journal_header(data);
+        let lacks_header = signs.has_name && !signs.has_header;
+        drop(signs);
+        if lacks_header || sqlite::is_foreign_to_journals(offset, data) {
+            self.workstation.with_drive(|drive, now| drive.note_not_journal(now, writer.id));
         }
     }
 
-    /// Any program can read as SQLite does, so what it writes has the last word.
-    pub(super) fn check_journal_write(&self, writer: &Writer, offset: u64, data: &[u8]) {
-        if sqlite::is_foreign_to_journals(offset, data) {
+    /// For its opener's `close`. A guess that no header has borne out by then was wrong.
+    pub(super) fn check_journal_close(&self, writer: &Writer) {
+        let signs = *writer.draft.as_journal.lock();
+        if signs.is_guess && !signs.has_header {
             self.workstation.with_drive(|drive, now| drive.note_not_journal(now, writer.id));
+        }
+    }
+
+    /// Before the release of a handle. A database's journals go with its last, even open ones.
+    pub(super) fn check_open_journals(&self, node: NodeId) {
+        if self.may_be_database(node) && self.writers_of(node).is_empty() {
+            let journals = self.workstation.with_drive(|drive, _| drive.journals_of(node));
+            for handle in journals.iter().flatten().flat_map(|it| self.writers_of(it.node)) {
+                handle.writer.iter().for_each(|it| self.check_journal_close(it));
+            }
         }
     }
 
@@ -50,6 +90,7 @@ impl Volume {
         folder: NodeId,
         name: &Name,
     ) -> Result<Option<Arc<Handle>>> {
+        self.databases.super_journals.note_creation(name.as_bytes());
         let stem = self.workstation.with_drive(|drive, _| drive.stem_of_journal(folder, name));
         let Some(Stat { node, name: stem, .. }) = stem else { return Ok(None) };
         let mut own = self.writers_of(node);
@@ -60,13 +101,23 @@ impl Volume {
             let is_stranded = look(move || has_on_dead_mount(pid, stem.as_bytes())).await;
             return if is_stranded { Err(Errno::ENOTCONN) } else { Ok(None) };
         }
-        own.retain(|it| {
-            it.is_sqlites.load(Ordering::Relaxed)
-                || it.writer().is_ok_and(|it| it.remains.lock().may_be_sqlites)
-        });
+        own.retain(|it| it.may_be_connection());
         let is_known = own.iter().any(|it| self.is_connection(it));
         let Some(handle) = own.pop().filter(|_| !is_known) else { return Ok(None) };
         self.ask(|locked| self.enter_database_unlocked(locked, &handle)).await?;
         Ok(Some(handle))
+    }
+}
+
+impl Handle {
+    fn may_be_connection(&self) -> bool {
+        let Some(writer) = &self.writer else { return false };
+        // Before Linux 6.6 the page cache hides its first read, so only its open can tell.
+        let has_hidden_reads = self.direct_reads.get().is_none();
+        let has_whole_pages =
+            writer.draft.bytes.len().is_multiple_of(sqlite::MIN_PAGE_BYTES.into());
+        self.is_sqlites.load(Ordering::Relaxed)
+            || writer.remains.lock().may_be_sqlites
+            || (has_hidden_reads && writer.is_opened_as_database && has_whole_pages)
     }
 }

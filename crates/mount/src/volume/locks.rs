@@ -329,7 +329,7 @@ impl Volume {
         }
         match decision {
             Ok(Attempt::Granted) if has_shared_journal => {
-                let adopted = self.adopt_journals(handle).await;
+                let adopted = self.adopt_journals(handle, None).await;
                 adopted.map(|()| Attempt::Granted).inspect_err(|_| {
                     self.locked(|_| file.table.lock().unlock(lock.owner, lock.first, lock.last))
                 })

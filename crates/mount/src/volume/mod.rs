@@ -10,6 +10,7 @@ mod data;
 mod databases;
 mod deadlocks;
 mod holes;
+mod joint_commits;
 mod journals;
 mod listing;
 mod loading;
@@ -17,12 +18,13 @@ mod locks;
 mod names;
 mod opening;
 mod refusals;
+mod reopening;
 mod saving;
 mod second_attempt;
 mod viewers;
 
 use std::collections::HashMap;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
@@ -41,13 +43,13 @@ use self::locks::Locks;
 pub(crate) use self::names::KernelName;
 use self::refusals::RefusedNames;
 use crate::body::{BodyReader, OpenDraft};
-use crate::descriptors::Device;
+use crate::descriptors::{Device, Opens};
 use crate::failure::{Failure, Result, disk_errno};
 use crate::inodes::Inodes;
 use crate::invalidation::KernelCache;
 use crate::process::Callers;
 use crate::read_mode::{DirectReads, ReadModes};
-use crate::savers::Savers;
+use crate::savers::{Exit, Savers};
 
 /// Changes are pushed to the kernel as they happen, so this only bounds the harm of a lost race.
 pub(crate) const CACHE_TIME: Duration = Duration::from_secs(60);
@@ -103,8 +105,14 @@ struct Writer {
     opener: Caller,
     /// The processes that have run commands which wrote through it, latest first.
     scripts: Mutex<Vec<u32>>,
-    /// How many descriptors of the file its opener already had, if that had to be found out.
-    inherited: OnceLock<usize>,
+    /// How many of its ancestors' opens of the file its opener has, if that had to be found out.
+    inherited: Mutex<Option<Opens>>,
+    /// Whether its opener still has a descriptor of it, if that is known.
+    is_with_opener: Mutex<Option<bool>>,
+    /// Its opener was taken for killed, and may only have exited from a second thread.
+    doubtful_death: Mutex<Option<Exit>>,
+    /// How many handles stand for it: see [`reopening`].
+    handles: Arc<AtomicUsize>,
     /// The `close` that left a mapping behind, and what Linux called its process.
     mapper: Mutex<Option<(Flush, String)>>,
     /// `O_WRONLY`, `O_RDWR`, or `O_RDONLY` for an open that only truncates.
@@ -113,6 +121,7 @@ struct Writer {
     /// Its `O_TRUNC` has yet to be carried out.
     must_empty: AtomicBool,
     only_appends: bool,
+    is_opened_as_database: bool,
     remains: Mutex<Remains>,
     has_written: AtomicBool,
     /// When another machine last kept it from writing to its database.

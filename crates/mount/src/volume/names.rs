@@ -181,11 +181,12 @@ impl Volume {
             let (folder, name) = locked.place_to_change(sender, folder, name)?;
             let node = locked.drive.lookup(locked.now, folder, &name)?.node;
             locked.drive.unlink(locked.now, &caller, folder, &name)?;
-            self.databases.note_removal(name.as_bytes());
+            self.databases.super_journals.note_removal(name.as_bytes());
             locked.inodes.note_unlinked(node);
             locked.inodes.uncache_name(folder, &name);
             Ok(node)
         });
+        let node = self.commit_by(caller.process, name.as_bytes(), node);
         // The kernel lowers the link count of only the inode that the name led to.
         self.drop_attributes(node.await?, None);
         Ok(())

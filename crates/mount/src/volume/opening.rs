@@ -5,7 +5,7 @@ use std::sync::atomic::Ordering;
 use std::sync::{Arc, OnceLock};
 
 use fuser::{Errno, FileHandle, FopenFlags, INodeNo};
-use rushes_drive::{Caller, Content, NodeId, OpenFlags, Opened, Stat, Watch};
+use rushes_drive::{Caller, Content, HandleId, NodeId, OpenFlags, Opened, Stat, Watch};
 use rushes_ledger::{Name, OpId};
 use rushes_reader::Place;
 
@@ -18,6 +18,7 @@ use crate::failure::{Failure, Result, disk_errno, found};
 use crate::inodes::{Attempt, Intent, Shows};
 use crate::process::{Sender, doomed, unless_doomed};
 use crate::read_mode::DirectReads;
+use crate::sqlite;
 
 /// The kernel's mark on the open that `execve` makes.
 const OPEN_TO_EXECUTE: i32 = 0x20;
@@ -159,7 +160,9 @@ impl Volume {
             return self.finish_open(handle, caller).await.map(|flags| (handle, flags));
         }
         if self.inodes.lock().attempt(sender.thread, number) == Attempt::Reopened {
-            self.await_releases(|| self.can_be_reopened(number)).await;
+            let has_replacer =
+                || self.locked(|it| self.replacer_to_reopen(it, caller, number, flags)).is_some();
+            self.await_releases(|| self.can_be_reopened(number) || has_replacer()).await;
         }
         let handle = self
             .ask(|locked| {
@@ -173,6 +176,18 @@ impl Volume {
                     return Err(refuse(locked).into());
                 };
                 check_permission(sender, stat.attributes.mode, wanted_access(flags))?;
+                if let Some(replacer) = self.replacer_to_reopen(locked, caller, number, flags) {
+                    match locked.inodes.attempt(sender.thread, number) {
+                        Attempt::First => return Err(refuse(locked).into()),
+                        Attempt::Reopened => {
+                            if let Some(it) = self.reopen(locked, sender, caller, &replacer, flags)
+                            {
+                                return Ok(it);
+                            }
+                        }
+                        Attempt::Directed => {}
+                    }
+                }
                 let is_current = Shows::last_save(&stat) == Some(shows);
                 let suits = match locked.drive.check_write(locked.now, caller, node)? {
                     Some(draft) => shows == Shows::Draft(draft),
@@ -363,7 +378,7 @@ impl Volume {
         })?;
         let new = || {
             let equal_to = base.map(|version| (version, bytes.revision())).into();
-            let (saving, changing, is_shared, has_stray_pages) = Default::default();
+            let (saving, changing, is_shared, has_stray_pages, as_journal) = Default::default();
             Arc::new(OpenDraft {
                 id,
                 bytes,
@@ -372,27 +387,11 @@ impl Volume {
                 is_shared,
                 has_stray_pages,
                 equal_to,
+                as_journal,
             })
         };
         let draft = self.drafts.lock().entry(id).or_insert_with(new).clone();
-        let threads = vec![(sender.thread, caller.process)].into();
-        let remains = Remains::new(draft.bytes.len(), flags & libc::O_APPEND != 0).into();
-        Ok(Writer {
-            id: opened.handle,
-            draft,
-            threads,
-            opener: caller.clone(),
-            scripts: Default::default(),
-            inherited: OnceLock::new(),
-            mapper: Default::default(),
-            access: flags & libc::O_ACCMODE,
-            is_synchronous: flags & libc::O_DSYNC != 0,
-            must_empty: false.into(),
-            only_appends: only_appends(flags),
-            remains,
-            has_written: false.into(),
-            refused_at: Default::default(),
-        })
+        Ok(Writer::new(opened.handle, draft, sender.thread, caller, flags))
     }
 
     /// Whether no open handle would be harmed if a writer took the inode over.
@@ -482,6 +481,37 @@ impl Volume {
             folder: folder.0,
             name: stat.name.as_bytes().into(),
             siblings: Arc::new(siblings),
+        }
+    }
+}
+
+impl Writer {
+    pub(super) fn new(
+        id: HandleId,
+        draft: Arc<OpenDraft>,
+        thread: u32,
+        opener: &Caller,
+        flags: i32,
+    ) -> Self {
+        Self {
+            id,
+            remains: Remains::new(draft.bytes.len(), flags & libc::O_APPEND != 0).into(),
+            draft,
+            threads: vec![(thread, opener.process)].into(),
+            opener: opener.clone(),
+            scripts: Default::default(),
+            inherited: Default::default(),
+            is_with_opener: Some(true).into(),
+            doubtful_death: Default::default(),
+            handles: Arc::new(1.into()),
+            mapper: Default::default(),
+            access: flags & libc::O_ACCMODE,
+            is_synchronous: flags & libc::O_DSYNC != 0,
+            must_empty: false.into(),
+            only_appends: only_appends(flags),
+            is_opened_as_database: sqlite::is_opened_so(flags),
+            has_written: false.into(),
+            refused_at: Default::default(),
         }
     }
 }

@@ -7,11 +7,12 @@ use std::sync::atomic::Ordering;
 use fuser::{Errno, FileHandle, INodeNo, LockOwner};
 use rushes_drive::{Drive, Ending, HandleId, NodeId, Now, SnapshotTicket};
 
-use super::{Handle, Locked, Volume};
+use super::{Handle, Locked, Volume, Writer};
 use crate::body::OpenDraft;
 use crate::failure::{Result, disk_errno};
 use crate::inodes::Shows;
 use crate::process::Sender;
+use crate::savers::Exit;
 
 /// A snapshot of a draft this small only reads it, which is quicker than changing threads.
 const MAX_INLINE_SNAPSHOT_BYTES: u64 = 256 << 10;
@@ -32,13 +33,20 @@ impl Volume {
         if let Some(writer) = &handle.writer {
             let flush = self.describe_flush(&handle, writer, sender).await;
             killed = flush.ending != Ending::None;
+            if flush.process == writer.opener.process {
+                self.check_journal_close(writer);
+            }
             saved = self.save(&handle, |drive, now| drive.flush(now, writer.id, flush)).await;
+            if killed && writer.doubtful_death.lock().is_some() {
+                self.workstation
+                    .with_drive(|it, now| it.doubt_death(now, writer.id, Exit::MAX_WAIT));
+            }
+            saved = saved.and(self.save_commit_made_elsewhere(handle.node, writer).await);
             saved = saved.and(self.durable().await);
         }
-        match owner {
-            Some(owner) => saved.and(self.unlock_on_close(&handle, owner, killed).await),
-            None => saved,
-        }
+        let Some(owner) = owner else { return saved };
+        self.undo_abandoned_transaction(handle.node, sender.thread, owner).await;
+        saved.and(self.unlock_on_close(&handle, owner, killed).await)
     }
 
     /// `fsync` covers the whole file, even through a descriptor that cannot write. But a replacement
@@ -82,12 +90,14 @@ impl Volume {
         let Some(handle) = self.handles.write().remove(&number) else { return };
         // First, so that the inode is free for the next writer by the time the draft has gone.
         self.inodes.lock().released(handle.inode);
-        if let Some(writer) = &handle.writer {
+        if let Some(writer) = handle.writer.as_ref().filter(|it| it.lose_handle()) {
+            self.review_death(writer).await;
             // A failure has been logged, and the drive knows of it.
             if let Some(death) = writer.death_of_mapper() {
                 self.save(&handle, |drive, now| drive.flush(now, writer.id, death)).await.ok();
             }
             self.withdraw(&handle, writer).await;
+            self.check_open_journals(handle.node);
             self.save(&handle, |drive, now| drive.release(now, writer.id)).await.ok();
             self.locked(|locked| self.retire(locked, handle.inode, &writer.draft));
         }
@@ -109,12 +119,26 @@ impl Volume {
         handle: &Handle,
         event: impl FnOnce(&mut Drive, Now) -> Option<SnapshotTicket>,
     ) -> Result<()> {
-        let draft = &handle.writer()?.draft;
-        let _saving = draft.saving.lock().await;
-        let mut next = {
-            let _changing = draft.changing.lock();
-            self.workstation.with_drive(event)
-        };
+        let writer = handle.writer()?;
+        let _saving = writer.draft.saving.lock().await;
+        self.take_snapshots(handle, self.ask_for_save(writer, event)).await
+    }
+
+    /// Hold the draft's `saving` from before this until the drive has its snapshots.
+    pub(super) fn ask_for_save(
+        &self,
+        writer: &Writer,
+        event: impl FnOnce(&mut Drive, Now) -> Option<SnapshotTicket>,
+    ) -> Option<SnapshotTicket> {
+        let _changing = writer.draft.changing.lock();
+        self.workstation.with_drive(event)
+    }
+
+    pub(super) async fn take_snapshots(
+        &self,
+        handle: &Handle,
+        mut next: Option<SnapshotTicket>,
+    ) -> Result<()> {
         let mut saved = Ok(());
         while let Some(mut ticket) = next {
             next = ticket.next.take().map(|it| *it);

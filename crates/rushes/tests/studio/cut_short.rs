@@ -4,6 +4,7 @@ mod closes;
 
 use std::fs::{self, File, Permissions};
 use std::os::unix::fs::PermissionsExt;
+use std::process::Command;
 
 use libc::{O_APPEND, O_RDWR, O_TRUNC, O_WRONLY};
 use tempfile::TempDir;
@@ -298,8 +299,7 @@ fn w13_a_kill_is_noticed_by_a_mount_that_may_not_inspect_its_writer() {
 }
 
 #[test]
-#[should_panic(expected = "its work is unfinished")]
-fn known_bug_w41_such_a_mount_does_not_take_an_exit_from_a_second_thread_for_a_kill() {
+fn w41_such_a_mount_does_not_take_an_exit_from_a_second_thread_for_a_kill() {
     let (_program, spec) = without_inspection(Studio::spec(&[("soho", 1)]));
     let studio = Studio::up(&spec);
     let a = studio.workstation("soho-1");
@@ -311,6 +311,39 @@ threading.Thread(target=os._exit, args=[0]).start(); signal.pause()",
     );
     a.wait_for_status("open_files", 0);
     a.sync();
+    assert_eq!(a.text("p/f"), "whole", "its work is unfinished");
+
+    // Neither of these leaves a signal pending for the process.
+    let mut expected = vec!["old", "whole"];
+    for death in ["os.abort()", "signal.signal(13, signal.SIG_DFL); raise_in_thread(13)"] {
+        python(
+            &a,
+            &format!(
+                "import threading; os.write(os.open(path, os.O_WRONLY | os.O_TRUNC), b'half')
+def raise_in_thread(it): threading.Thread(target=signal.raise_signal, args=[it]).start()
+import resource; resource.setrlimit(resource.RLIMIT_CORE, (0, 0)); {death}; signal.pause()"
+            ),
+        );
+        a.wait_for_status("open_files", 0);
+        expected.push("unfinished:half");
+        assert_story(&a, "p/f", &expected);
+    }
+}
+
+#[test]
+#[should_panic(expected = "its work is unfinished")]
+fn known_bug_w41_nor_if_its_parent_is_slow_to_wait_for_it() {
+    let (_program, spec) = without_inspection(Studio::spec(&[("soho", 1)]));
+    let studio = Studio::up(&spec);
+    let a = studio.workstation("soho-1");
+    a.write("p/f", "old");
+    let program = "import os, signal, sys, threading
+os.write(os.open(sys.argv[1], os.O_WRONLY | os.O_TRUNC), b'whole')
+threading.Thread(target=os._exit, args=[0]).start(); signal.pause()";
+    let mut child =
+        Command::new("python3").args(["-c", program]).arg(a.path("p/f")).spawn().unwrap();
+    wait_until("it has a second entry", || a.history("p/f").len() > 1);
+    child.wait().unwrap();
     assert_eq!(a.text("p/f"), "whole", "its work is unfinished");
 }
 

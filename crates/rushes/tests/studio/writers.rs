@@ -139,13 +139,23 @@ fn w34_a_file_that_is_filled_from_nothing_is_a_version_though_another_writes_ove
 }
 
 #[test]
-#[should_panic(expected = "a version that no program wrote")]
-fn known_bug_w39_a_script_that_reopens_its_own_output_makes_one_version() {
+fn w39_a_script_that_reopens_its_own_output_makes_one_version() {
     let (_studio, a) = alone_with_file();
-    a.shell("{ printf head; printf + >> /dev/stdout; } > p/f");
-    a.wait_for_status("open_files", 0);
-    a.sync();
-    assert_eq!(story(&a, "p/f"), ["old", "head+"], "a version that no program wrote");
+    let mut expected = vec!["old"];
+    for (script, outcome) in [
+        ("printf head; printf + >> /dev/stdout", &["head+"][..]),
+        ("printf head; printf + | tee -a /dev/fd/3 3>&1 > /dev/null", &["head+"]),
+        ("printf head; printf new > /dev/stdout", &["new"]),
+        ("printf a; exec >> /dev/stdout; printf b; printf c >> /dev/stdout", &["abc"]),
+        ("printf half; printf + >> /dev/stdout; kill -9 $$", &["unfinished:half+"]),
+        // By its name, that is another writer's save.
+        ("printf head; printf + >> p/f", &["abc+", "head+"]),
+    ] {
+        a.shell(&format!("bash -c '{script}' > p/f || true"));
+        a.wait_for_status("open_files", 0);
+        expected.extend(outcome);
+        assert_story(&a, "p/f", &expected);
+    }
 }
 
 #[test]

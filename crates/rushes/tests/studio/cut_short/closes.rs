@@ -2,7 +2,7 @@
 
 use std::fs::File;
 
-use super::python;
+use super::{python, without_inspection};
 use crate::support::*;
 use crate::writers::{alone_with_file, assert_story, heir};
 
@@ -128,14 +128,49 @@ fn w5_a_replacement_whose_size_is_refused_leaves_the_last_save() {
 }
 
 #[test]
-#[should_panic(expected = "half became the version")]
-fn known_bug_w4_a_sync_straight_after_a_doubtful_close_sends_no_half() {
+fn w4_closing_a_duplicate_is_no_save_beside_an_open_that_looks_alike_or_has_been_given_away() {
     let (_studio, a) = alone_with_file();
-    let opens = "other, file = os.open(path, os.O_WRONLY), os.open(path, os.O_WRONLY | os.O_TRUNC)";
-    let half = "os.write(file, b'half'); os.lseek(other, 4, 0); os.close(os.dup(file))";
-    python(&a, &format!("{opens}; {half}; {}; {DIE}", send()));
+    let (other, file) = ("os.open(path, os.O_WRONLY)", "os.open(path, os.O_WRONLY | os.O_TRUNC)");
+    let fork = "r, w = os.pipe()\nif not os.fork(): os.close(w); os.read(r, 1); os._exit(0)";
+    let heir = "if os.fork(): os.wait(); os._exit(0)";
+    let mut expected = vec!["old"];
+    for (before, after) in [
+        ("pass", "os.lseek(other, 4, 0)"),
+        (fork, "os.close(other)"),
+        (heir, "os.lseek(other, 4, 0)"),
+        (heir, "os.close(other)"),
+    ] {
+        let half = format!("file = {file}; os.write(file, b'half'); {after}");
+        let end = format!("os.close(os.dup(file)); {}; {DIE}", send());
+        python(&a, &format!("other = {other}\n{before}\n{half}; {end}"));
+        a.wait_for_status("open_files", 0);
+        expected.push("unfinished:half");
+        assert_story(&a, "p/f", &expected);
+    }
+}
+
+#[test]
+#[should_panic(expected = "half became the version")]
+fn known_bug_w4_nor_is_it_to_a_mount_that_may_not_inspect_its_process() {
+    let (_program, spec) = without_inspection(Studio::spec(&[("soho", 1)]));
+    let studio = Studio::up(&spec);
+    let a = studio.workstation("soho-1");
+    a.write("p/f", "old");
+    let half = "file = os.open(path, os.O_WRONLY | os.O_TRUNC); os.write(file, b'half')";
+    python(&a, &format!("{half}; os.close(os.dup(file)); {}; {DIE}", send()));
     a.sync();
     assert_eq!(a.text("p/f"), "old", "half became the version");
+}
+
+#[test]
+fn w33_an_emptying_beside_another_open_is_saved_before_its_close_returns() {
+    let (studio, a) = alone_with_file();
+    let _other = File::options().write(true).open(a.path("p/f")).unwrap();
+    // The job keeps the kernel's release from coming before the crash.
+    let mut job = heir(&File::create(a.path("p/f")).unwrap(), "true");
+    studio.crash_and_restart(&a.name);
+    job.wait().unwrap();
+    assert_story(&a, "p/f", &["old", ""]);
 }
 
 #[test]

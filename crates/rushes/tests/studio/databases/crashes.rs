@@ -2,6 +2,7 @@
 
 use std::fs;
 use std::io::Read;
+use std::path::Path;
 use std::process::Command;
 
 use super::connection::{Connection, sql};
@@ -30,45 +31,66 @@ fn wait_for_pause(connection: &Connection) {
     wait_until("it pauses", || state().contains("T (stopped)"));
 }
 
-/// Ends a commit over two databases as it is about to remove `name`. Returns the rows of each.
-fn cut_joint_commit(studio: &Studio, folder: &str, name: &str, crashes: bool) -> [String; 2] {
+/// Where a commit over two databases is cut, as the name that it is about to remove, and its outcome.
+const CUTS: [(&str, &str); 3] =
+    [("one-mj", "ok\nfirst"), ("two-journal", "ok\nnew"), ("one-journal", "ok\nnew")];
+
+/// Cuts such a commit at each of those. The main database is in `main`, and is opened with `style`.
+fn assert_joint_commits_are_whole(studio: &Studio, main: &Path, style: &str, crashes: bool) {
     let a = studio.workstation("soho-1");
-    let files = ["one", "two"].map(|it| a.path(folder).join(it));
-    files.iter().for_each(|it| create(it, "delete"));
-    let mut shell = pausing(studio);
-    shell.env("PAUSE_AT", name);
-    let mut connection = Connection::start(shell, "-batch", &files[0]);
-    connection.send(&format!(
-        "attach '{}' as two; begin; update t set who = 'new'; update two.t set who = 'new'; commit",
-        files[1].display()
-    ));
-    wait_for_pause(&connection);
-    if crashes {
-        studio.crash_and_restart(&a.name);
+    for (number, (name, rows)) in CUTS.into_iter().enumerate() {
+        let files = [main.join(format!("{number}/one")), a.path(format!("p/{number}/two"))];
+        files.iter().for_each(|it| create(it, "delete"));
+        let [one, two] = files.each_ref().map(|it| format!("file:{}?{style}", it.display()));
+        let mut shell = pausing(studio);
+        shell.env("PAUSE_AT", name);
+        let mut connection = Connection::start(shell, "-batch", one.as_ref());
+        connection.send(&format!(
+            "attach '{two}' as two; begin; update t set who = 'new'; update two.t set who = 'new'; commit"
+        ));
+        wait_for_pause(&connection);
+        if crashes {
+            studio.crash_and_restart(&a.name);
+        }
+        drop(connection);
+        a.wait_for_status("open_files", 0);
+        assert_eq!(files.map(|it| sql(&it, CHECK)), [rows; 2], "it is in one database only");
     }
-    drop(connection);
-    a.wait_for_status("open_files", 0);
-    files.map(|it| sql(&it, CHECK))
 }
 
 #[test]
 fn w37_a_commit_over_attached_databases_that_is_killed_is_in_all_or_none() {
-    let (studio, _a) = alone_with_database();
-    for (number, (name, rows)) in
-        [("one-mj", "ok\nfirst"), ("two-journal", "ok\nnew"), ("one-journal", "ok\nnew")]
-            .into_iter()
-            .enumerate()
-    {
-        assert_eq!(cut_joint_commit(&studio, &format!("p/{number}"), name, false), [rows; 2]);
+    let (studio, a) = alone_with_database();
+    assert_joint_commits_are_whole(&studio, &a.path("p"), "", false);
+}
+
+#[test]
+fn w37_a_commit_over_attached_databases_is_in_all_or_none_after_a_crash() {
+    let (studio, a) = alone_with_database();
+    assert_joint_commits_are_whole(&studio, &a.path("p"), "", true);
+}
+
+#[test]
+fn w37_so_is_that_of_a_connection_that_takes_no_lock() {
+    for crashes in [false, true] {
+        let (studio, a) = alone_with_database();
+        assert_joint_commits_are_whole(&studio, &a.path("p"), "nolock=1", crashes);
+    }
+}
+
+#[test]
+fn w37_so_is_one_that_is_killed_with_its_main_database_on_another_disk() {
+    for style in ["", "nolock=1"] {
+        let (studio, _a) = alone_with_database();
+        assert_joint_commits_are_whole(&studio, &studio.scratch().join("main"), style, false);
     }
 }
 
 #[test]
 #[should_panic(expected = "it is in one database only")]
-fn known_bug_w37_a_commit_over_attached_databases_is_in_all_or_none_after_a_crash() {
+fn known_bug_w37_so_is_one_whose_mount_crashes_with_its_main_database_on_another_disk() {
     let (studio, _a) = alone_with_database();
-    let [one, two] = cut_joint_commit(&studio, "p/joint", "two-journal", true);
-    assert_eq!(one, two, "it is in one database only");
+    assert_joint_commits_are_whole(&studio, &studio.scratch().join("main"), "", true);
 }
 
 #[test]
@@ -78,8 +100,7 @@ fn w29_a_connection_whose_mount_dies_as_it_looks_for_a_journal_reads_nothing_hal
 }
 
 #[test]
-#[should_panic(expected = "it read a killed transaction's rows")]
-fn known_bug_w29_nor_does_one_that_has_mapped_its_database() {
+fn w29_nor_does_one_that_has_mapped_its_database() {
     let answer = read_as_the_mount_dies(10 * MIB);
     assert!(!answer.contains("half"), "it read a killed transaction's rows");
 }

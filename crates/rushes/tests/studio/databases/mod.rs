@@ -218,14 +218,45 @@ fn assert_diary_is_shared_beside(content: &str) {
 }
 
 #[test]
-#[should_panic(expected = "the zeros have gone")]
-fn known_bug_w40_so_is_a_file_that_begins_as_a_spent_journal_does() {
+fn w40_so_is_a_file_that_begins_as_a_spent_journal_does() {
     let (_studio, a, b) = Studio::pair();
     a.write("p/x", "");
     a.shell("exec 3<> p/x; head -c 100 <&3; exec > p/x-journal; head -c 512 /dev/zero");
     a.wait_for_status("open_files", 0);
     sync(&a, &b);
     assert_eq!(names_in(b.path("p")), ["x", "x-journal"], "the zeros have gone");
+}
+
+#[test]
+fn w40_a_file_that_never_had_a_journals_header_is_shared_whatever_it_holds() {
+    let (_studio, a, b) = Studio::pair();
+    let (zeros, old) = ("head -c 8 /dev/zero", "{ head -c 28 /dev/zero; printf old; } > $J");
+    // What is there before, how it is written, and what it then holds after any zeros.
+    let cases = [
+        (":", ": > $J".to_owned(), 0, ""),
+        (":", "touch $J".into(), 0, ""),
+        (":", format!("{{ {zeros}; printf diary; }} > $J"), 8, "diary"),
+        (":", "head -c 28 /dev/zero > $J".into(), 28, ""),
+        (":", "printf diary | dd of=$J bs=64 seek=1 status=none".into(), 64, "diary"),
+        (":", "truncate -s 99 $J".into(), 99, ""),
+        ("touch $J", ": >> $J".into(), 0, ""),
+        (old, ": >> $J".into(), 28, "old"),
+        (old, "printf new >> $J".into(), 28, "oldnew"),
+    ];
+    for name in ["x-journal", "x-wal"] {
+        for (at, (before, write, ..)) in cases.iter().enumerate() {
+            let enter = format!("J={name}; mkdir -p p/{name}{at}; cd p/{name}{at}");
+            a.shell(&format!("{enter}; touch x; {before}"));
+            a.shell(&format!("{enter}; exec 3<> x; head -c 100 <&3; {write}"));
+        }
+        a.wait_for_status("open_files", 0);
+        sync(&a, &b);
+        for (at, (_, write, zeros, text)) in cases.iter().enumerate() {
+            assert_eq!(names_in(b.path(format!("p/{name}{at}"))), ["x", name], "{write}");
+            assert_eq!(b.text(format!("p/{name}{at}/{name}")), "\0".repeat(*zeros) + text);
+        }
+    }
+    assert_no_conflicts(&[&a, &b]);
 }
 
 #[test]

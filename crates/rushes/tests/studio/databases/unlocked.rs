@@ -121,7 +121,6 @@ fn w38_a_connection_that_takes_no_lock_keeps_its_journal_here_before_linux_6_6()
 }
 
 #[test]
-#[should_panic(expected = "its journal was sent")]
-fn known_bug_w38_so_does_the_one_that_creates_its_database() {
+fn w38_so_does_the_one_that_creates_its_database() {
     assert_eq!(names_after_a_kill_on_an_old_kernel(true), ["db"], "its journal was sent");
 }
