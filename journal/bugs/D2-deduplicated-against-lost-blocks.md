@@ -24,3 +24,4 @@ for a bucket that is 20 ms away, where it waited half a second. No content moves
 **Limit.** A receipt does not read blocks that look unchanged. So it misses rot that leaves an object's length and time alone, and an
 object that was spoilt before this store first looked at it. Reads and `admin verify` find both. Reading the whole file for
 each save would still say nothing of the next second.
+Blocks that a save brings itself are read: see [D43](D43-let-go-for-a-rotten-copy.md).

@@ -185,19 +185,23 @@ impl StoreClient {
     /// Returns once the store holds a sound, synced copy. A large block that it already has is not
     /// sent again, and one that it lacks waits for its turn on the office's uplink.
     pub async fn put(&self, block: &VerifiedBlock, due: Due) -> Result<(), StoreError> {
-        let urgency = watch::channel(due).1;
-        let upload = |connections| put(connections, block, urgency.clone(), MAX_UNOFFERED_BYTES);
+        let (urgency, now) = (watch::channel(due).1, std::time::Instant::now());
+        let upload =
+            |connections| put(connections, block, urgency.clone(), MAX_UNOFFERED_BYTES, now);
         self.exchange(UPLOAD_PATIENCE, StoreError::Failed, upload).await
     }
 
     /// As [`Self::put`], for a block that the store is likely to have, and that may become urgent.
+    /// The store need not read a copy that it has written or read since `held_since`.
     pub async fn put_again(
         &self,
         block: &VerifiedBlock,
         urgency: watch::Receiver<Due>,
+        held_since: std::time::Instant,
     ) -> Result<(), StoreError> {
-        let upload =
-            |connections| put(connections, block, urgency.clone(), MAX_UNOFFERED_AGAIN_BYTES);
+        let upload = |connections| {
+            put(connections, block, urgency.clone(), MAX_UNOFFERED_AGAIN_BYTES, held_since)
+        };
         self.exchange(UPLOAD_PATIENCE, StoreError::Failed, upload).await
     }
 

@@ -56,6 +56,8 @@ pub enum Request {
         id: BlockId,
         bytes: u64,
         due: Due,
+        /// How long the sender has been keeping its copy safe.
+        held_for: Duration,
     },
     /// The payload is the block. A small one needs no `Offer` first.
     Put {

@@ -175,9 +175,9 @@ impl Service {
                 unless_cancelled(responder, Box::pin(pulling)).await?
             }
             Request::Prime { .. } => unless_cancelled(responder, prime(transfer())).await?,
-            Request::Offer { id, bytes, .. } => {
-                unless_cancelled(responder, Box::pin(self.offer(peer, id, bytes, transfer())))
-                    .await?
+            Request::Offer { id, bytes, held_for, .. } => {
+                let offering = self.offer(peer, (id, bytes), held_for, transfer());
+                unless_cancelled(responder, Box::pin(offering)).await?
             }
             Request::Put { id, .. } => {
                 let uplink = self.uplink(peer, responder);
@@ -379,8 +379,8 @@ impl Service {
     async fn offer(
         &self,
         peer: &Peer,
-        id: BlockId,
-        bytes: u64,
+        (id, bytes): (BlockId, u64),
+        held_for: Duration,
         mut transfer: Transfer<'_>,
     ) -> Result<Option<Response>> {
         ensure!((1..=MAX_BLOCK_BYTES as u64).contains(&bytes), "no block has {bytes} bytes");
@@ -388,7 +388,7 @@ impl Service {
         let crossing = uplink.uploads.of(id);
         let stored = crossing.next_carried();
         let is_needed = self.wanted.damaged_elsewhere().contains(&id);
-        if !is_needed && self.bucket.has_sound(id, bytes).await? {
+        if !is_needed && self.bucket.has_sound(id, bytes, held_for).await? {
             return Ok(Some(Response::Stored));
         }
         self.bucket.check_writable()?;

@@ -3,6 +3,7 @@
 mod false_comfort;
 mod huge_files;
 mod lost_blocks;
+mod rot;
 
 use std::fs::File;
 use std::io::Read;

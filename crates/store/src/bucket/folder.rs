@@ -42,6 +42,13 @@ impl Folder {
         self.judge(self.read_file(name))
     }
 
+    /// Makes the next read of an object come from the disk. Any fault is left for that read to find.
+    pub fn drop_cached(&self, name: &Path) {
+        if let Ok(file) = self.file(name, OFlags::RDONLY) {
+            let _ = rustix::fs::fadvise(&file, 0, None, Advice::DontNeed);
+        }
+    }
+
     pub fn look_up(&self, name: &Path) -> Result<Option<Outside>> {
         let stat = rustix::fs::statat(&self.0, name, AtFlags::empty());
         self.judge(stat.map(outside).map_err(Into::into))

@@ -29,7 +29,7 @@ use folder::Unreadable;
 use object_store::path::Path;
 pub(crate) use objects::Ailing;
 pub use objects::{Backend, S3Settings};
-use objects::{Objects, Outside};
+use objects::{Depth, Objects, Outside};
 use parking_lot::Mutex;
 use quick_cache::Weighter;
 use quick_cache::sync::Cache;
@@ -44,6 +44,9 @@ const BLOCKS_REMEMBERED: usize = 1 << 20;
 const MAX_DAMAGED_REMEMBERED: usize = 100_000;
 /// Stores tell each other what they store. This covers one that cannot, and a restore by hand.
 const ABSENCE_BELIEVED: Duration = Duration::from_secs(60);
+/// One upload or read answers for the block's other holders, who offer it within seconds.
+const HASH_BELIEVED: Duration = Duration::from_secs(60);
+const HASHES_REMEMBERED: usize = 1 << 16;
 const MAX_UNHEARD_ARRIVALS: usize = 8192;
 const MAX_OBJECT_NAME_BYTES: usize = 200;
 /// After a write has failed, offers are refused for this long, so that no uplink is filled in vain.
@@ -64,6 +67,8 @@ pub struct Bucket {
     present: Cache<BlockId, Instant>,
     /// How each looked when it was written, read or first found. One that has changed is read again.
     outsides: Cache<BlockId, Outside>,
+    /// When each was last written, or read from the bucket's own disk and found sound.
+    hashed_at: Cache<BlockId, Instant>,
     absent_since: Cache<BlockId, Instant>,
     /// Those of which a reader found no sound copy.
     damaged: Mutex<BTreeSet<BlockId>>,
@@ -110,6 +115,7 @@ impl Bucket {
             objects,
             present: Cache::new(BLOCKS_REMEMBERED),
             outsides: Cache::new(BLOCKS_REMEMBERED),
+            hashed_at: Cache::new(HASHES_REMEMBERED),
             absent_since: Cache::new(BLOCKS_REMEMBERED),
             damaged: Mutex::default(),
             children: Cache::with_weighter(4096, BLOCKS_REMEMBERED as u64, ByChildren),
@@ -179,6 +185,7 @@ impl Bucket {
         let id = block.id();
         let written = self.objects.write(&path(id), block.bytes()).await;
         self.outsides.insert(id, written.with_context(|| format!("cannot store block {id}"))?);
+        self.hashed_at.insert(id, Instant::now());
         if let (Ok(BlockKind::Index), Ok(children)) = (block.kind(), block.children()) {
             self.children.insert(id, children.into());
         }
@@ -204,8 +211,12 @@ impl Bucket {
 
     /// `None` if there is no sound copy.
     pub(crate) async fn get(&self, id: BlockId) -> Result<Option<VerifiedBlock>> {
+        self.read(id, Depth::PageCache).await
+    }
+
+    async fn read(&self, id: BlockId, depth: Depth) -> Result<Option<VerifiedBlock>> {
         let began = Instant::now();
-        let block = match self.objects.read(&path(id)).await {
+        let block = match self.objects.read(&path(id), depth).await {
             Ok(None) => {
                 self.record_missing(id, began);
                 return Ok(None);
@@ -247,14 +258,26 @@ impl Bucket {
     }
 
     /// Whether a machine that offers this block, perhaps its last other copy, need not send it.
-    /// A folder's copy is read, since a disk may rot unnoticed. S3 checks its own, and charges for reads.
-    pub(crate) async fn has_sound(&self, id: BlockId, bytes: u64) -> Result<bool> {
+    /// The bucket's copy may have rotted unnoticed, so it must have matched its hash since the
+    /// machine got its own.
+    pub(crate) async fn has_sound(
+        &self,
+        id: BlockId,
+        bytes: u64,
+        held_for: Duration,
+    ) -> Result<bool> {
+        let is_fresh = |at: Instant| at.elapsed() < held_for.min(HASH_BELIEVED);
         self.epoch().await?;
         let is_sound = match self.recall(id, None) {
             _ if self.is_damaged(id) => false,
             Some(false) => false,
-            _ if self.objects.is_folder() => self.get_settled(id).await?.is_some(),
-            _ => self.look_up(id, |found| found == bytes).await?,
+            _ if !self.look_up(id, |found| found == bytes).await? => false,
+            _ if self.hashed_at.get(&id).is_some_and(is_fresh) => {
+                // S3 charges for reads.
+                !self.objects.is_folder() || self.get(id).await?.is_some()
+            }
+            // One that cannot be read is best written again.
+            _ => matches!(self.get_settled(id).await, Ok(Some(_))),
         };
         if is_sound {
             self.confirm().await?;
@@ -264,8 +287,10 @@ impl Bucket {
 
     /// Like [`Self::get`], and the block is on stable storage.
     pub(crate) async fn get_settled(&self, id: BlockId) -> Result<Option<VerifiedBlock>> {
-        let block = self.get(id).await?;
-        self.record_lookup(id, block.is_some()).await?;
+        let (began, block) = (Instant::now(), self.read(id, Depth::Disk).await?);
+        if self.record_lookup(id, block.is_some()).await? {
+            self.hashed_at.insert(id, began);
+        }
         Ok(block)
     }
 
@@ -359,7 +384,7 @@ impl Bucket {
     }
 
     pub async fn get_object(&self, name: &str) -> Result<Option<Bytes>> {
-        let bytes = self.objects.read(&object_path(name)?).await?;
+        let bytes = self.objects.read(&object_path(name)?, Depth::PageCache).await?;
         self.confirm().await.map(|()| bytes)
     }
 

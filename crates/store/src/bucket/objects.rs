@@ -69,6 +69,13 @@ pub struct S3Settings {
 #[error("the bucket failed")]
 pub struct Ailing;
 
+/// Where a folder's bytes may come from. The page cache can hide rot until the next restart.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Depth {
+    PageCache,
+    Disk,
+}
+
 /// What a lookup shows of an object. It changes whenever the object is written.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub struct Outside {
@@ -268,11 +275,17 @@ impl Objects {
         3 * self.lookups.unloaded()
     }
 
-    pub async fn read(&self, path: &Path) -> Result<Option<Bytes>> {
+    pub async fn read(&self, path: &Path, depth: Depth) -> Result<Option<Bytes>> {
         let read = || async {
             let name = name_of(path);
+            let read = move |folder: &Folder| {
+                if depth == Depth::Disk {
+                    folder.drop_cached(&name);
+                }
+                folder.read(&name)
+            };
             match self.is_folder() {
-                true => self.in_folder(move |folder| folder.read(&name)).await,
+                true => self.in_folder(read).await,
                 false => self.read_once(path).await,
             }
         };

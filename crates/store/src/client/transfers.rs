@@ -1,6 +1,7 @@
 //! One try at pulling a block, or at putting one, over one store's connections.
 
 use std::sync::Arc;
+use std::time::Instant;
 
 use bytes::Bytes;
 use futures::FutureExt;
@@ -82,10 +83,12 @@ pub(super) async fn put(
     block: &VerifiedBlock,
     mut urgency: watch::Receiver<Due>,
     max_unoffered_bytes: usize,
+    held_since: Instant,
 ) -> Result<(), Failure> {
     let (transfer, id, bytes) = (rand::random(), block.id(), block.bytes().len());
     let due = *urgency.borrow_and_update();
-    let offer = Request::Offer { transfer, id, bytes: bytes as u64, due };
+    let offer =
+        Request::Offer { transfer, id, bytes: bytes as u64, due, held_for: held_since.elapsed() };
     let is_small = bytes <= max_unoffered_bytes;
     let (connection, _load) = if is_small {
         (connections.first().clone(), None)

@@ -24,6 +24,7 @@ use super::deferring::Deferring;
 use super::messages::Questions;
 use super::placement::archivers_before;
 use crate::Swarm;
+use crate::recent::Recent;
 
 /// Lets a new block reach its other holders before this one asks who is best.
 const PASS_INTERVAL: Duration = Duration::from_millis(250);
@@ -51,9 +52,14 @@ const WANTED: Due = Due::NEXT;
 /// Under an upload limit, a small save does not queue behind a large one.
 const SMALL_BLOCK_BYTES: usize = 160 << 10;
 
-#[derive(Default)]
+/// Room for more blocks than a port takes in while the store believes a hash.
+const PROTECTION_TIMES_BYTES: usize = 16 << 20;
+
 pub(super) struct Archive {
     has_protected: Notify,
+    /// Any block that is not here has been protected for long, or since before this process started.
+    protected_at: Mutex<Recent<BlockId, Instant>>,
+    started_at: Instant,
     uploads: Mutex<HashMap<BlockId, watch::Sender<Due>>>,
     deferring: Mutex<Deferring>,
     /// Each upload that is waiting for the upload limit holds a clone.
@@ -62,13 +68,27 @@ pub(super) struct Archive {
     pub archived_count: AtomicU64,
 }
 
+impl Default for Archive {
+    fn default() -> Self {
+        let (has_protected, uploads, deferring, paced, archived_count) = Default::default();
+        let (protected_at, started_at) =
+            (Recent::new(PROTECTION_TIMES_BYTES).into(), Instant::now());
+        Self { has_protected, protected_at, started_at, uploads, deferring, paced, archived_count }
+    }
+}
+
 impl Archive {
     pub fn is_paced(&self) -> bool {
         Arc::strong_count(&self.paced) > 1
     }
 
-    pub fn handle_protected(&self) {
+    pub fn handle_protected(&self, id: BlockId) {
+        self.protected_at.lock().insert(id, Instant::now(), 0);
         self.has_protected.notify_one();
+    }
+
+    fn protected_since(&self, id: BlockId) -> Instant {
+        self.protected_at.lock().get(&id).copied().unwrap_or(self.started_at)
     }
 }
 
@@ -82,14 +102,15 @@ impl Swarm {
         self.cache().standing(id).is_some_and(|own| own.protected)
     }
 
+    /// `held_since` is for a block that the store is likely to have.
     pub(super) async fn upload(
         &self,
         block: &VerifiedBlock,
         mut urgency: watch::Receiver<Due>,
-        is_likely_stored: bool,
+        held_since: Option<Instant>,
     ) -> Result<(), StoreError> {
         let (pace, bytes) = (&self.0.upkeep.upload_pace, block.bytes().len());
-        if bytes <= SMALL_BLOCK_BYTES && !is_likely_stored {
+        if bytes <= SMALL_BLOCK_BYTES && held_since.is_none() {
             pace.admit(bytes, Due::NOW).await;
         } else if pace.is_limited() && !self.0.store.missing(&[block.id()]).await?.is_empty() {
             let _paced = self.0.upkeep.archive.paced.clone();
@@ -103,9 +124,9 @@ impl Swarm {
             }
         }
         let due = *urgency.borrow();
-        match is_likely_stored {
-            true => self.0.store.put_again(block, urgency).await?,
-            false => self.0.store.put(block, due).await?,
+        match held_since {
+            Some(since) => self.0.store.put_again(block, urgency, since.into()).await?,
+            None => self.0.store.put(block, due).await?,
         }
         self.0.upkeep.uploaded_bytes.fetch_add(bytes as u64, Relaxed);
         Ok(())
@@ -231,7 +252,7 @@ impl Swarm {
             cache.standing(id).filter(|own| own.protected).and_then(|_| cache.peek(id))
         };
         let Some(block) = self.on_disk(protected).await.flatten() else { return Ok(()) };
-        self.upload(&block, urgency, true).await?;
+        self.upload(&block, urgency, Some(self.0.upkeep.archive.protected_since(id))).await?;
         if self.on_disk(move |cache| cache.release(id)).await.is_some() {
             self.0.upkeep.archive.archived_count.fetch_add(1, Relaxed);
             self.0.upkeep.placed.handle_archived(id);
@@ -256,7 +277,7 @@ impl Swarm {
                 }
                 let sources: Vec<_> = copies.into_iter().map(|(machine, _)| machine).collect();
                 if let Some(block) = self.copy_over_lan(id, &sources, WANTED).await
-                    && let Err(error) = self.upload(&block, watch::channel(WANTED).1, false).await
+                    && let Err(error) = self.upload(&block, watch::channel(WANTED).1, None).await
                 {
                     tracing::warn!(%id, %error, "cannot give the store a block that it has lost");
                 }

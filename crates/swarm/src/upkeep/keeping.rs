@@ -55,7 +55,7 @@ impl Upkeep {
         }
         if matches!(change, Change::Added(standing) | Change::Regraded(standing) if standing.protected)
         {
-            self.archive.handle_protected();
+            self.archive.handle_protected(id);
         }
     }
 }

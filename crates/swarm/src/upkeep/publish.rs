@@ -123,7 +123,8 @@ impl Swarm {
                     return Ok(holders);
                 }
             }
-            self.upload(&block, tokio::sync::watch::channel(Due::Save).1, is_seen).await?;
+            let held_since = is_seen.then(tokio::time::Instant::now);
+            self.upload(&block, tokio::sync::watch::channel(Due::Save).1, held_since).await?;
             Ok(Vec::new())
         };
         let keep = async {

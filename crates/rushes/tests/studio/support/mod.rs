@@ -25,7 +25,7 @@ pub use self::files::{
 };
 pub use self::mapping::Mapping;
 pub use self::pairs::{assert_no_conflicts, sync};
-pub use self::power::{cut_power, give_own_disk};
+pub use self::power::{cut_power, give_own_disk, image_of};
 pub use self::steps::SlowSave;
 pub use self::studio::{Studio, Workstation};
 pub use self::thin_disk::ThinDisk;

@@ -47,7 +47,7 @@ pub fn cut_power(lab: &Lab, names: &[&str]) {
     }
 }
 
-fn image_of(disk: &Path) -> PathBuf {
+pub fn image_of(disk: &Path) -> PathBuf {
     disk.with_extension("ext4")
 }
 

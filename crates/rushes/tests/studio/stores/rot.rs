@@ -1,0 +1,81 @@
+//! B3: nobody lets go of good bytes for a copy in the bucket that only looks sound.
+
+use std::fs::{self, File};
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+
+use rushes_lab::studio::folder_s3;
+
+use crate::support::*;
+
+const REEL: &str = "show/reel.mov";
+
+fn archive(author: &Workstation, name: &str, content: &[u8]) {
+    author.write(name, content);
+    author.rushes(&["sync", ".", "--archived"]);
+}
+
+fn large_blocks(bucket: &Path) -> Vec<(PathBuf, Vec<u8>)> {
+    let found = succeed(Command::new("find").arg(bucket.join("v1/blocks")).args(["-size", "+9k"]));
+    let blocks = Vec::from_iter(found.lines().map(|it| (it.into(), fs::read(it).unwrap())));
+    assert!(!blocks.is_empty());
+    blocks
+}
+
+fn are_mended(blocks: &[(PathBuf, Vec<u8>)]) -> bool {
+    blocks.iter().all(|(path, bytes)| fs::read(path).unwrap() == *bytes)
+}
+
+#[test]
+fn saving_a_file_again_mends_objects_that_have_rotted_under_the_same_etag() {
+    // An office of four commits on its own word, and archives afterwards.
+    for machine_count in [1, 4] {
+        let bucket = tempfile::tempdir().unwrap();
+        let s3 = folder_s3::serve(bucket.path().into()).unwrap();
+        let studio = Studio::up(&Studio::spec(&[("soho", machine_count)]).over_s3(s3));
+        let (author, reel) = (studio.workstation("soho-1"), random_bytes(1, 12 * MIB));
+        let save = |name| {
+            archive(&author, name, &reel);
+            for holder in studio.workstations("soho").unwrap() {
+                studio.workstation(&holder.name).wait_for_status("protected_bytes", 0);
+            }
+        };
+        save(REEL);
+        let blocks = large_blocks(bucket.path());
+        for name in ["show/again.mov", REEL] {
+            blocks.iter().for_each(|(path, bytes)| fs::write(path, vec![0; bytes.len()]).unwrap());
+            save(name);
+            assert!(
+                are_mended(&blocks),
+                "{name} is archived over rot, in an office of {machine_count}"
+            );
+        }
+    }
+}
+
+#[test]
+fn saving_a_file_again_mends_rot_that_the_stores_page_cache_hides() {
+    let studio = Studio::up_after(&Studio::spec(&[("soho", 1)]), |lab| {
+        give_own_disk(lab, "store-1");
+        Ok(())
+    });
+    let (author, store) = (studio.workstation("soho-1"), studio.node("store-1").unwrap());
+    let reel = random_bytes(1, 3 * MIB);
+    archive(&author, REEL, &reel);
+    let blocks = large_blocks(&store.bucket());
+    let image = File::options().read(true).write(true).open(image_of(store.disk())).unwrap();
+    let mut page = [0; 4096];
+    let mut rotted_count = 0;
+    for offset in (0..image.metadata().unwrap().len()).step_by(page.len()) {
+        image.read_exact_at(&mut page, offset).unwrap();
+        if blocks.iter().any(|(_, bytes)| bytes.starts_with(&page)) {
+            image.write_all_at(b"rot", offset + 100).unwrap();
+            rotted_count += 1;
+        }
+    }
+    assert_eq!(rotted_count, blocks.len());
+    archive(&author, "show/again.mov", &reel);
+    cut_power(&studio, &["store-1"]);
+    assert!(are_mended(&blocks), "it is archived over rot");
+}
