@@ -1,10 +1,10 @@
-//! What every crate that keeps files must do about the page cache.
+//! What every crate that keeps files must do about the page cache and free space.
 
 use std::fs::File;
 use std::io::{self, ErrorKind};
 use std::path::Path;
 
-use rustix::fs::{Advice, fadvise};
+use rustix::fs::{Advice, fadvise, fstatvfs};
 
 /// Makes later reads of a file, if there is one, show what the disk really holds.
 ///
@@ -20,4 +20,17 @@ pub fn read_afresh(path: &Path) -> io::Result<()> {
     // The first may only report a failure of the last run, which nobody had collected.
     file.sync_data().or_else(|_| file.sync_data())?;
     Ok(fadvise(&file, 0, None, Advice::DontNeed)?)
+}
+
+/// Whether `file`'s disk may have `bytes` free.
+///
+/// Ask before setting room aside. A `fallocate` that is too large takes all that is left before it
+/// fails, and every other write fails meanwhile.
+pub fn may_have_room(file: &File, bytes: u64) -> bool {
+    let Ok(disk) = fstatvfs(file) else { return true };
+    // Root may use the blocks that are kept from others.
+    let free_blocks =
+        if rustix::process::geteuid().is_root() { disk.f_bfree } else { disk.f_bavail };
+    // Some network file systems give no figures.
+    disk.f_blocks == 0 || bytes <= free_blocks.saturating_mul(disk.f_frsize)
 }

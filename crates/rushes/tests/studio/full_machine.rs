@@ -119,6 +119,22 @@ fn rides_out_a_hog((studio, a, b): (Studio, Workstation, Workstation)) {
     wait_until("saves work again", || fs::write(a.path("p/later"), [1; 1 << 20]).is_ok());
 }
 
+#[test]
+fn a_file_that_is_streamed_to_a_nearly_full_disk_leaves_the_rest_to_others() {
+    let (studio, a, _) = pair_after(|lab| give_own_disk(lab, "soho-1"));
+    a.write("p/first", "one");
+    a.sync();
+    studio.go_offline(&a);
+    let spare = a.data.with_file_name("spare");
+    fs::write(&spare, random_bytes(1, 4 * MIB)).unwrap();
+    let mut hog = File::create(a.data.with_file_name("hog")).unwrap();
+    while hog.write_all(&[1; 4096]).is_ok() {}
+    fs::remove_file(&spare).unwrap();
+    nix::unistd::syncfs(&hog).unwrap();
+    a.write("p/frame", random_bytes(2, MIB));
+    fs::write(spare, random_bytes(3, MIB)).expect("a save of one MiB has taken four");
+}
+
 /// Opens many small files, whose bytes together pass the journal's room, and writes what it may.
 fn write_many(workstation: &Workstation, round: u64) -> Vec<(u64, File)> {
     let write = |number| {

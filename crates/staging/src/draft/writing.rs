@@ -245,7 +245,8 @@ impl Top {
         let is_stream = is_append && data.len() >= min_bytes;
         let needs_more = self.reserved.end < end + RESERVED_BYTES * 3 / 4;
         let reserve = || fallocate(&*self.file, FallocateFlags::KEEP_SIZE, end, RESERVED_BYTES);
-        Ok(match is_stream && needs_more && reserve().is_ok() {
+        let can_spare = || rushes_disk::may_have_room(&self.file, 2 * RESERVED_BYTES);
+        Ok(match is_stream && needs_more && can_spare() && reserve().is_ok() {
             true => end..end + RESERVED_BYTES,
             false => self.reserved.clone(),
         })

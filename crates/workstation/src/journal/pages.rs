@@ -6,6 +6,7 @@
 
 use std::fs::File;
 use std::io;
+use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 
 use rusqlite::config::DbConfig;
@@ -56,13 +57,13 @@ impl Pages {
         Ok(Self { main: open(path)?, wal: open(&path.with_extension("db-wal"))?, database })
     }
 
-    /// A transaction that adds about `bytes`.
+    /// A transaction that adds up to about `bytes`. That is a guess, so it leaves as much for others.
     pub fn change(
         &mut self,
         bytes: u64,
         change: impl FnOnce(&Transaction) -> rusqlite::Result<()>,
     ) -> anyhow::Result<()> {
-        self.allow_growth(bytes)?;
+        self.allow_growth(bytes, bytes)?;
         let transaction = self.database.0.transaction()?;
         change(&transaction)?;
         transaction.commit()?;
@@ -89,7 +90,7 @@ impl Pages {
 
     /// Returns whether the headroom is whole.
     pub fn restore_headroom(&mut self) -> anyhow::Result<bool> {
-        reserve(&self.wal, WAL_ROOM_BYTES)?;
+        reserve(&self.wal, WAL_ROOM_BYTES, 0)?;
         let usage = self.usage()?;
         let [wanted, held] = [headroom::wanted_bytes(usage.used_bytes), usage.headroom_bytes]
             .map(|bytes| bytes / HEADROOM_ROW_BYTES);
@@ -100,7 +101,7 @@ impl Pages {
         // A part would only be spent again at the next fold.
         let missing_bytes = wanted.saturating_sub(held) * (HEADROOM_ROW_BYTES + OVERHEAD_BYTES);
         if missing_bytes > usage.free_bytes
-            && !self.allow_growth(missing_bytes - usage.free_bytes)?
+            && !self.allow_growth(missing_bytes - usage.free_bytes, 2 * HEADROOM_ROW_BYTES)?
         {
             return Ok(false);
         }
@@ -121,7 +122,9 @@ impl Pages {
     pub fn shrink(&mut self) -> anyhow::Result<bool> {
         let (usage, connection) = (self.usage()?, &self.database.0);
         if number(connection, "auto_vacuum")? == 0 {
-            if usage.used_bytes < MAX_COPIED_BYTES && self.allow_growth(usage.used_bytes)? {
+            if usage.used_bytes < MAX_COPIED_BYTES
+                && self.allow_growth(usage.used_bytes, usage.used_bytes)?
+            {
                 connection.execute_batch("PRAGMA auto_vacuum = INCREMENTAL; VACUUM")?;
                 self.checkpoint()?;
             }
@@ -135,13 +138,14 @@ impl Pages {
         Ok(usage.free_bytes > 0)
     }
 
-    /// Returns false, and allows no growth, if the disk lacks the room.
-    fn allow_growth(&self, bytes: u64) -> anyhow::Result<bool> {
+    /// Returns false, and allows no growth, unless the disk has the room and `spare_bytes` more.
+    fn allow_growth(&self, bytes: u64, spare_bytes: u64) -> anyhow::Result<bool> {
         let connection = &self.database.0;
         let (pages, page_bytes) =
             (number(connection, "page_count")?, number(connection, "page_size")?);
         let wanted = pages + (bytes + OVERHEAD_BYTES) / page_bytes;
-        let has_room = match reserve(&self.main, wanted * page_bytes).map_err(anyhow::Error::from) {
+        let reserved = reserve(&self.main, wanted * page_bytes, spare_bytes);
+        let has_room = match reserved.map_err(anyhow::Error::from) {
             Err(error) if is_full(&error) => false,
             reserved => reserved.map(|()| true)?,
         };
@@ -171,8 +175,13 @@ impl Pages {
     }
 }
 
-fn reserve(file: &File, end: u64) -> io::Result<()> {
-    let len = file.metadata()?.len();
+fn reserve(file: &File, end: u64, spare_bytes: u64) -> io::Result<()> {
+    let metadata = file.metadata()?;
+    let len = metadata.len();
+    let missing_bytes = end.saturating_sub(len.max(metadata.blocks() * 512));
+    if missing_bytes > 0 && !rushes_disk::may_have_room(file, missing_bytes + spare_bytes) {
+        return Err(io::ErrorKind::StorageFull.into());
+    }
     headroom::reserve(file, end).or_else(|error| file.set_len(len).and(Err(error)))
 }
 
@@ -183,6 +192,7 @@ pub(super) fn number(connection: &Connection, pragma: &str) -> rusqlite::Result<
 #[cfg(test)]
 mod tests {
     use std::fs;
+    use std::process::Command;
 
     use super::*;
     use crate::journal::{Write, database};
@@ -190,6 +200,35 @@ mod tests {
     fn apply(pages: &mut Pages, writes: &[Write]) {
         let bytes: u64 = writes.iter().map(Write::bytes).sum();
         pages.change(2 * bytes, |sql| database::apply(sql, writes)).unwrap();
+    }
+
+    #[test]
+    fn a_guess_at_growth_leaves_room_for_other_writes() {
+        let folder = tempfile::tempdir().unwrap();
+        let run = |program, arguments: &[&str]| {
+            assert!(
+                Command::new(program)
+                    .args(arguments)
+                    .arg(folder.path())
+                    .status()
+                    .unwrap()
+                    .success()
+            );
+        };
+        run("mount", &["-t", "tmpfs", "-o", "size=9m", "none"]);
+        let mut written = Vec::new();
+        let changed = Pages::open(&folder.path().join("queue.db")).and_then(|mut pages| {
+            (1..12).try_for_each(|mebibytes| {
+                pages.change(mebibytes << 20, |_| {
+                    written.push(fs::write(folder.path().join("other"), vec![1; 3 << 20]));
+                    written.push(fs::remove_file(folder.path().join("other")));
+                    Ok(())
+                })
+            })
+        });
+        run("umount", &["--lazy"]);
+        changed.unwrap();
+        assert!(written.iter().all(Result::is_ok), "{written:?}");
     }
 
     #[test]
