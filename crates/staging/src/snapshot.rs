@@ -1,5 +1,6 @@
 //! One immutable content, its stored record, and its claim on spools.
 
+use std::collections::HashSet;
 use std::fs::File;
 use std::io;
 use std::os::unix::fs::FileExt;
@@ -115,6 +116,15 @@ impl Snapshot {
             }
         }
         soundness.map(|()| missing_bytes)
+    }
+
+    /// The stored files from which it takes any bytes.
+    pub fn stored_files(&self) -> HashSet<FileRef> {
+        let stored = self.extents.iter().filter_map(|extent| match extent.source {
+            Source::Stored { file, .. } => Some(file),
+            _ => None,
+        });
+        stored.collect()
     }
 
     /// The stored file that this is an exact copy of, if any.

@@ -6,6 +6,7 @@
 
 mod absence;
 mod canvass;
+mod duties;
 mod fetch;
 mod find;
 mod keeper;
@@ -66,6 +67,7 @@ struct Shared {
     transfers: transfers::Transfers,
     port: port::Port,
     intents: canvass::Intents,
+    duties: duties::Duties,
     keeper: keeper::Keeper,
     tenure: presence::Tenure,
     absence: absence::Absence,
@@ -99,6 +101,7 @@ impl Swarm {
             transfers: transfers::Transfers::default(),
             port: port::Port::default(),
             intents: canvass::Intents::default(),
+            duties: duties::Duties::default(),
             keeper: keeper::Keeper::default(),
             tenure: presence::Tenure::default(),
             absence: absence::Absence::new(),

@@ -61,6 +61,10 @@ pub(crate) enum Request {
     },
     /// How fast is your port? Any payload is there only to be timed.
     PortRate,
+    /// Answered by `Yes` or `No`.
+    Knows {
+        duty: BlockId,
+    },
 }
 
 #[derive(Serialize, Deserialize)]

@@ -37,6 +37,10 @@ impl Swarm {
             Request::Hasten { id, due } => self.handle_hasten(id, due),
             Request::Got { id, block_bytes } => self.handle_got(id, peer.id, block_bytes),
             Request::Has { id } => answer(responder, self.handle_canvass(peer.id, id)),
+            Request::Knows { duty } if self.0.duties.contains(duty) => {
+                answer(responder, Response::Yes)
+            }
+            Request::Knows { .. } => answer(responder, Response::No),
             Request::Ping => answer(responder, Response::Yes),
             Request::PortRate => {
                 answer(responder, Response::PortRate { bytes_per_s: self.0.port.bytes_per_s() });

@@ -38,8 +38,7 @@ fn r12_warmed_footage_plays_offline_on_a_desk_that_never_listed_it() {
 }
 
 #[test]
-#[should_panic(expected = "nobody carries out some orders")]
-fn known_bug_d39_an_order_goes_on_without_its_machine_though_few_may_see_the_project() {
+fn an_order_goes_on_without_its_machine_though_few_may_see_the_project() {
     // Each ranks the machines anew. That the desk is always among the first three, or never, has a
     // chance of one in a billion.
     const ORDERS: usize = 40;
@@ -63,4 +62,61 @@ fn known_bug_d39_an_order_goes_on_without_its_machine_though_few_may_see_the_pro
     let taken = || desk.status()["warming"].as_array().unwrap().len();
     wait_until("the desk stands in", || taken() > 0);
     assert_eq!(taken(), ORDERS, "nobody carries out some orders");
+}
+
+#[test]
+fn a_pin_or_a_warm_order_keeps_what_is_made_again_at_its_name() {
+    let studio = Studio::with_offices(&[("soho", 1), ("leith", 1)]);
+    let (desk, author) = (studio.workstation("soho-1"), studio.workstation("leith-1"));
+    let scopes = [
+        ("pin", "show/a/renders", "show/a/renders", "show/a/renders/1001.exr"),
+        ("pin", "show/b/renders", "show/b", "show/b/renders/1001.exr"),
+        ("warm", "show/c/renders", "show/c/renders", "show/c/renders/1001.exr"),
+        ("warm", "show/d/renders", "show/d", "show/d/renders/1001.exr"),
+    ];
+    scopes.iter().for_each(|(.., frame)| author.write(frame, "the first render"));
+    sync(&author, &desk);
+    scopes.iter().for_each(|(command, scope, ..)| _ = desk.rushes(&[command, scope]));
+    let wait_until_kept = |state: &str| {
+        wait_until("each is ready, with what is there now", || {
+            let status = desk.status();
+            let all = ["pins", "warming"].iter().flat_map(|it| status[it].as_array().unwrap());
+            all.filter(|it| it["state"] == state).count() == scopes.len()
+        });
+    };
+    for seed in 1..=2 {
+        scopes.iter().for_each(|(_, _, gone, _)| fs::remove_dir_all(author.path(gone)).unwrap());
+        sync(&author, &desk);
+        wait_until_kept("ready, 0 B");
+        scopes.iter().for_each(|(.., frame)| author.write(frame, random_bytes(seed, MIB)));
+        sync(&author, &desk);
+        wait_until_kept("ready, 1.0 MiB");
+    }
+    studio.go_offline(&desk);
+    studio.crash_and_restart(&desk.name);
+    assert!(scopes.iter().all(|(.., frame)| desk.read(frame) == random_bytes(2, MIB)));
+}
+
+#[test]
+fn a_pin_keeps_the_blocks_that_a_queued_change_is_built_on() {
+    let spec = Spec { cache_bytes: 32 * MIB, ..Studio::spec(&[("soho", 2), ("leith", 1)]) };
+    let studio = Studio::up(&spec);
+    let [desk, other, author] = ["soho-1", "soho-2", "leith-1"].map(|it| studio.workstation(it));
+    let reel = random_bytes(1, 8 * MIB);
+    author.write("show/edit/reel.mov", &reel);
+    author.write("show/plate.mov", random_bytes(2, 27 * MIB));
+    sync(&author, &desk);
+    other.sync();
+    other.rushes(&["pin", "show/plate.mov"]);
+    desk.rushes(&["pin", "show/edit"]);
+    studio.cut(&["soho"]).unwrap();
+    desk.shell("printf more >> show/edit/reel.mov");
+    studio.crash_and_restart(&desk.name);
+    wait_until("the pin is ready", || desk.status()["pins"][0]["ready"] == true);
+    assert_eq!(desk.status()["pins"][0]["state"], "ready, 8.0 MiB");
+    desk.wait_for_status("office_machines", 2);
+    desk.read("show/plate.mov");
+    studio.kill(&[&other.name]).unwrap();
+    studio.crash_and_restart(&desk.name);
+    assert!(desk.read("show/edit/reel.mov") == [&reel[..], b"more"].concat());
 }

@@ -43,10 +43,10 @@ pub(super) async fn copies(context: &Context<'_>) -> anyhow::Result<Copies> {
     };
     Ok(Copies {
         files: contents.files.len() as u64,
-        queued_files: contents.staged_files,
+        queued_files: contents.staged.len() as u64,
         blocks: blocks.len() as u64,
         min_copies: counts.iter().min().map_or(0, |&count| count as u64),
         blocks_by_copies,
-        archived: archived && contents.staged_files == 0,
+        archived: archived && contents.staged.is_empty(),
     })
 }

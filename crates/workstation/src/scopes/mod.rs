@@ -241,6 +241,16 @@ pub(crate) async fn unpin(parts: &Arc<Parts>, file: FileId) {
     let _ = unpinned.await;
 }
 
+/// The pin then follows the renames of `new`, and needs no hub to find it.
+fn move_pin(parts: &Arc<Parts>, old: FileId, new: FileId, path: &DrivePath) {
+    if old != new && parts.scopes.contains(Owner::Pin(old)) {
+        record_pin(parts, new, Some(path));
+        record_pin(parts, old, None);
+        follow(parts, Owner::Pin(new), new, path);
+        forget(parts, Owner::Pin(old));
+    }
+}
+
 fn record_pin(parts: &Parts, file: FileId, path: Option<&DrivePath>) -> u64 {
     let value = path.map(|path| codec::encode(&(file, path)));
     parts.local.journal.append([Write::Row { table: Table::Pins, key: file.0.into(), value }])

@@ -9,7 +9,7 @@ use bytesize::ByteSize;
 use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use rushes_cache::{Cache, CacheError, Class, PinOwner};
-use rushes_drive::Stat;
+use rushes_drive::{Errno, SnapshotId, Stat};
 use rushes_format::cut::DATA_BLOCK_BYTES;
 use rushes_format::{BlockId, FileRef};
 use rushes_hub_api::HubError;
@@ -19,7 +19,7 @@ use tokio::sync::{broadcast, watch};
 use tokio::time::{sleep, timeout};
 
 use super::walk::{Contents, Manner, walk_as};
-use super::{Owner, Standing, let_go_of_folders, listings, record_pin, watching};
+use super::{Owner, Standing, let_go_of_folders, listings, move_pin, record_pin, watching};
 use crate::control::Progress;
 use crate::control::reports::Kept;
 use crate::{Parts, ask};
@@ -32,6 +32,7 @@ const WARMED_BLOCKS_AT_ONCE: usize = 96;
 /// A folder that is being rendered into changes many times a second.
 const MIN_REST: Duration = Duration::from_millis(200);
 const REST_PER_LISTING_TIME: u32 = 10;
+const MAX_LISTINGS: usize = 3;
 const RETRY_DELAY: Duration = Duration::from_secs(30);
 
 #[derive(Debug)]
@@ -86,6 +87,8 @@ struct Reviewer {
     done: HashMap<FileRef, Vec<BlockId>>,
     /// How many blocks of those the office lacked when it was last asked, if they are warmed.
     unwarmed_count: usize,
+    /// What each queued save of the last review is built on.
+    bases: HashMap<SnapshotId, HashSet<FileRef>>,
     losses: broadcast::Receiver<BlockId>,
     checks: watching::Checks,
     listing_time: Duration,
@@ -107,6 +110,7 @@ pub(super) async fn run(
         scope,
         standing,
         done: HashMap::new(),
+        bases: HashMap::new(),
         listing_time: Duration::ZERO,
     };
     loop {
@@ -202,10 +206,8 @@ impl Reviewer {
             return self.keep_listings().await;
         }
         let started = Instant::now();
-        let files = self.list(Manner::PROMPT).await?.files;
+        let (kept, files) = self.needed_files().await?;
         self.listing_time = started.elapsed();
-        let kept =
-            Kept { files: files.len() as u64, bytes: files.iter().map(|file| file.size).sum() };
 
         let current: HashSet<_> = files.iter().copied().collect();
         let had = self.done.len();
@@ -217,6 +219,30 @@ impl Reviewer {
             None => self.warm(new).await?,
         }
         Ok(kept)
+    }
+
+    /// Those in the scope, and those from which its queued saves take any bytes.
+    async fn needed_files(&mut self) -> anyhow::Result<(Kept, Vec<FileRef>)> {
+        let mut listings_left = MAX_LISTINGS;
+        loop {
+            let Contents { mut files, staged, .. } = self.list(Manner::PROMPT).await?;
+            let sizes = files.iter().map(|file| file.size).chain(staged.iter().map(|it| it.1));
+            let kept = Kept { files: sizes.clone().count() as u64, bytes: sizes.sum() };
+            let mut earlier = std::mem::take(&mut self.bases);
+            let ids = BTreeSet::from_iter(staged.iter().map(|(id, _)| *id));
+            for &id in &ids {
+                let load = || Some(self.parts.local.staged.snapshot(id).ok()?.stored_files());
+                let bases = earlier.remove(&id).or_else(load);
+                self.bases.extend(bases.map(|bases| (id, bases)));
+                tokio::task::consume_budget().await;
+            }
+            // One that is gone has committed since it was listed, unless it is damaged.
+            listings_left -= 1;
+            if self.bases.len() == ids.len() || listings_left == 0 {
+                files.extend(self.bases.values().flatten());
+                return Ok((kept, files));
+            }
+        }
     }
 
     async fn keep_listings(&mut self) -> anyhow::Result<Kept> {
@@ -235,11 +261,10 @@ impl Reviewer {
     /// Also keeps the scope's folders, and those that lead to it, in the drive's view.
     async fn list(&self, manner: Manner) -> anyhow::Result<Contents> {
         let (parts, owner) = (&*self.parts, self.owner);
-        let Some(path) = self.current_path().await? else {
+        let Some((top, chain)) = self.find_top().await? else {
             parts.scopes.edit(owner, |followed| followed.entries = 0);
             return Ok(Contents::default());
         };
-        let (top, chain) = self.locate(&path).await?;
         parts.scopes.edit(owner, |followed| {
             followed.chain.extend(&chain);
             followed.awaits_commit = true;
@@ -256,33 +281,61 @@ impl Reviewer {
         parts.scopes.edit(owner, |followed| {
             before.extend(std::mem::replace(&mut followed.folders, entered.into_inner()));
             before.extend(std::mem::replace(&mut followed.chain, chain));
-            followed.awaits_commit = contents.staged_files > 0;
+            followed.awaits_commit = !contents.staged.is_empty();
             followed.entries = contents.entries;
         });
         let_go_of_folders(parts, before.into_iter());
         Ok(contents)
     }
 
-    /// A scope follows its file through renames. `None` while it is in the trash.
-    async fn current_path(&self) -> anyhow::Result<Option<DrivePath>> {
+    /// A scope follows its file through renames. While that is in the trash, a pin or a warm order
+    /// is for whatever has its name.
+    async fn find_top(&self) -> anyhow::Result<Option<(Stat, HashSet<FileId>)>> {
         let mut path = DrivePath::default();
         self.parts.scopes.edit(self.owner, |followed| path = followed.path.clone());
-        let is_still_there = |(_, chain): (Stat, HashSet<FileId>)| chain.contains(&self.scope);
-        if self.locate(&path).await.is_ok_and(is_still_there) {
-            return Ok(Some(path));
+        if let Ok(found @ (_, chain)) = &self.locate(&path).await
+            && chain.contains(&self.scope)
+        {
+            return Ok(Some(found.clone()));
         }
-        match ask::file(&self.parts, Query::File(self.scope)).await {
-            Ok(located) if located.deleted.is_none() => path = located.path,
-            Ok(_) | Err(HubError::Refused(Refusal::NotFound)) => return Ok(None),
+        let (path, is_deleted) = match ask::file(&self.parts, Query::File(self.scope)).await {
+            Ok(located) => (located.path, located.deleted.is_some()),
+            Err(HubError::Refused(Refusal::NotFound)) => (path, true),
             Err(error) => return Err(error.into()),
-        }
+        };
         self.parts.scopes.edit(self.owner, |followed| {
             followed.path = path.clone();
             if let Owner::Pin(file) = self.owner {
                 record_pin(&self.parts, file, Some(&path));
             }
         });
-        Ok(Some(path))
+        match self.owner {
+            _ if !is_deleted => self.locate(&path).await.map(Some),
+            // The hub moves a reservation itself.
+            Owner::Reservation(_) => Ok(None),
+            _ => self.find_successor(&path).await,
+        }
+    }
+
+    /// If nothing is at `path`, a change in any folder that leads there starts another review.
+    async fn find_successor(
+        &self,
+        path: &DrivePath,
+    ) -> anyhow::Result<Option<(Stat, HashSet<FileId>)>> {
+        let (parts, mut found) = (&self.parts, None);
+        for depth in 0..=path.0.len() {
+            let (top, chain) = match self.locate(&DrivePath(path.0[..depth].to_vec())).await {
+                Err(error) if is_absence(&error) => return Ok(None),
+                located => located?,
+            };
+            let file = parts.local.peek(|drive| drive.file_id(top.node));
+            parts.scopes.edit(self.owner, |followed| followed.folders.extend(file));
+            if let (Owner::Pin(old), Some(new), true) = (self.owner, file, depth == path.0.len()) {
+                move_pin(parts, old, new, path);
+            }
+            found = Some((top, chain));
+        }
+        Ok(found)
     }
 
     /// What is at `path`, and the ids of it and of everything above it.
@@ -416,6 +469,11 @@ impl Reviewer {
             s.progress = Progress { doing: doing.into(), done_bytes, total_bytes }
         });
     }
+}
+
+fn is_absence(error: &anyhow::Error) -> bool {
+    let refusal = error.downcast_ref::<rushes_drive::Refusal>();
+    refusal.is_some_and(|it| matches!(it.errno, Errno::NotFound | Errno::NotFolder))
 }
 
 /// Before compression, and leaving out holes.

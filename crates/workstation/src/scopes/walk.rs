@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use rushes_drive::{Content, Errno, NodeId, Refusal, Stat, Stop};
+use rushes_drive::{Content, Errno, NodeId, Refusal, SnapshotId, Stat, Stop};
 use rushes_format::FileRef;
 use rushes_ledger::FileId;
 use tokio::time::sleep;
@@ -35,8 +35,8 @@ impl Manner {
 #[derive(Default)]
 pub(crate) struct Contents {
     pub files: Vec<FileRef>,
-    /// Files whose latest save is queued, and so has no blocks yet.
-    pub staged_files: u64,
+    /// Queued saves, which have no blocks of their own yet, and their sizes.
+    pub staged: Vec<(SnapshotId, u64)>,
     pub(super) entries: usize,
     pub(super) is_cut_short: bool,
     /// For the hub and in rests, summed over the folders.
@@ -86,7 +86,7 @@ impl Contents {
         match stat.content() {
             Some(Content::Folder) => folders.push_back(stat.node),
             Some(Content::Blocks(file)) => self.files.push(*file),
-            Some(Content::Staged { .. }) => self.staged_files += 1,
+            Some(Content::Staged { snapshot, size }) => self.staged.push((*snapshot, *size)),
             Some(Content::Empty | Content::Symlink(_)) | None => {}
         }
     }
