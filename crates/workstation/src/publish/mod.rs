@@ -23,8 +23,8 @@ use tokio::sync::{MutexGuard, Semaphore, SemaphorePermit};
 use tokio::time::{sleep, timeout};
 use tokio_util::task::AbortOnDropHandle;
 
-use crate::Parts;
 use crate::staged::is_damage;
+use crate::{Parts, ask};
 use blocks::{Fetcher, Sink};
 
 const SMALL_BYTES: u64 = 256 << 10;
@@ -46,6 +46,10 @@ const MAX_RETRY_DELAY: Duration = Duration::from_secs(10);
 
 /// How long a read error, or a block that nobody has, is taken for a passing fault.
 const FAULT_PATIENCE: Duration = Duration::from_secs(15);
+
+/// The same, for the blocks of a version that another office has yet to archive. That office may be
+/// cut off, or switched off overnight. It may also have been destroyed.
+const UNARCHIVED_PATIENCE: Duration = Duration::from_secs(24 * 3600);
 
 /// Why a save cannot be published.
 enum Failure {
@@ -193,6 +197,7 @@ pub(crate) fn start(parts: &Arc<Parts>, source: Source, size: u64) {
 async fn publish(parts: &Parts, source: Source, size: u64) -> Result<(FileRef, Receipt), Failure> {
     let waiting = Waiting::new(&parts.publisher.waiting_frame_bytes, size);
     let (mut delay, mut faulty_since) = (FIRST_RETRY_DELAY, None);
+    let began = Instant::now();
     loop {
         // Sealing a long queue over and over, with nowhere to send it, would cost a core.
         while let news = way_changes(parts)
@@ -210,8 +215,10 @@ async fn publish(parts: &Parts, source: Source, size: u64) -> Result<(FileRef, R
             }
             Err(error) => error,
         };
-        faulty_since = (is_damage(&error) || lacks_blocks(&error))
-            .then(|| faulty_since.unwrap_or_else(Instant::now));
+        let is_lost = lacks_blocks(&error)
+            && (began.elapsed() > UNARCHIVED_PATIENCE || is_built_on_archived(parts, source).await);
+        faulty_since =
+            (is_damage(&error) || is_lost).then(|| faulty_since.unwrap_or_else(Instant::now));
         let is_lasting = faulty_since.is_some_and(|since| since.elapsed() > FAULT_PATIENCE);
         if error.kind() == io::ErrorKind::InvalidData || (is_lasting && is_damage(&error)) {
             return Err(Failure::Damaged(error));
@@ -234,6 +241,20 @@ fn lacks_blocks(error: &io::Error) -> bool {
     })
 }
 
+/// False too if the hub cannot say.
+async fn is_built_on_archived(parts: &Parts, source: Source) -> bool {
+    let files = load(parts, source).map(|snapshot| snapshot.stored_files()).unwrap_or_default();
+    let roots = Vec::from_iter(files.iter().map(|file| file.root));
+    matches!(timeout(MAX_RETRY_DELAY, ask::are_archived(parts, &roots)).await, Ok(Ok(true)))
+}
+
+fn load(parts: &Parts, source: Source) -> io::Result<Snapshot> {
+    match source {
+        Source::Snapshot(id) => parts.local.staged.snapshot(id),
+        Source::Blocks(file) => Ok(Snapshot::stored(file)),
+    }
+}
+
 /// Completes when the store's reach or the office's machines differ from what they are now.
 fn way_changes(parts: &Parts) -> impl Future<Output = ()> + use<> {
     let (mut reach, mut roster) = (parts.swarm.store().reach(), parts.swarm.office().watch());
@@ -254,10 +275,6 @@ async fn attempt(
     waiting: &Waiting<'_>,
 ) -> io::Result<(FileRef, Receipt)> {
     let staged = &parts.local.staged;
-    let load = || match source {
-        Source::Snapshot(id) => staged.snapshot(id),
-        Source::Blocks(file) => Ok(Snapshot::stored(file)),
-    };
     let shared = match source {
         Source::Snapshot(id) => staged.publication_of(id),
         Source::Blocks(_) => SharedPublication::default(),
@@ -265,10 +282,10 @@ async fn attempt(
     let mut shared = shared.lock().await;
     // A small edit of a huge file is small work.
     let is_small = size <= SMALL_BYTES && matches!(source, Source::Snapshot(_));
-    let work_bytes = if is_small { size } else { load()?.bytes_to_seal().min(size) };
+    let work_bytes = if is_small { size } else { load(parts, source)?.bytes_to_seal().min(size) };
     let lane = parts.publisher.enter_lane(work_bytes).await;
 
-    let snapshot = load()?;
+    let snapshot = load(parts, source)?;
     let publication =
         shared.take().unwrap_or_else(|| parts.swarm.publication(waiting.weigh(work_bytes)));
     let earlier_roots = match source {

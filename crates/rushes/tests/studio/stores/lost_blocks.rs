@@ -274,3 +274,23 @@ fn a_copy_or_a_small_edit_of_a_large_file_is_not_archived_over_blocks_that_the_b
         assert!(lost.iter().all(|block| block.exists()), "after `{change}`");
     }
 }
+
+#[test]
+fn a_copy_of_an_unarchived_render_outlasts_a_long_silence_of_its_authors_office() {
+    let studio = Studio::with_offices(&[("soho", 4), ("leith", 1)]);
+    let (author, editor) = (studio.workstation("soho-1"), studio.workstation("leith-1"));
+    let (reel, office) = (random_bytes(1, 12 * MIB), studio.workstations("soho").unwrap());
+    studio.stop(&["store-1"]).unwrap();
+    author.write(REEL, &reel);
+    sync(&author, &editor);
+    studio.pause(&office).and_then(|()| studio.start(&["store-1"])).unwrap();
+    editor.write("show/out.mov", "old");
+    editor.sync();
+    editor.shell(&format!("mv {REEL} show/out.mov; sleep 3; echo new > {REEL}"));
+    wait_until("it is stuck", || editor.status()["changes"].to_string().contains("store"));
+    // The fault itself: twice as long as a lost block is waited for.
+    std::thread::sleep(std::time::Duration::from_secs(35));
+    studio.resume(&office).unwrap();
+    sync(&editor, &author);
+    assert!(author.read("show/out.mov") == reel);
+}
