@@ -92,7 +92,7 @@ impl Drive {
         if let Some(other) = self.mirror.at(&entry.place().spot()).filter(|it| *it != entry.id)
             && let Some(seen) = self.doubted(other, entry.parent)
         {
-            if seen.age.time() + MAX_STAMP_LEAD > entry.age().time() {
+            if seen.age.time() + MAX_STAMP_LEAD > entry.age().first_time() {
                 return Some((other, seen));
             }
             self.stop_awaiting(other);
@@ -104,8 +104,11 @@ impl Drive {
     /// What was seen of a file that the hub speaks of in `folder`, if the hub may be behind that.
     fn doubted(&self, file: FileId, folder: FileId) -> Option<Sighting> {
         let doubts = &self.recovery.doubts;
-        let is_doubted =
-            |it: &&Entry| [it.parent, folder].iter().any(|it| doubts.folders.contains_key(it));
+        // Otherwise each answer about it would begin its folder's listing, and so the doubt, again.
+        let is_settled = self.mirror.is_known_since(file, 0);
+        let is_doubted = |it: &&Entry| {
+            !is_settled && [it.parent, folder].iter().any(|it| doubts.folders.contains_key(it))
+        };
         let known = || self.mirror.entry(file).filter(is_doubted).map(Sighting::of);
         doubts.files.get(&file).cloned().or_else(known)
     }

@@ -43,6 +43,9 @@ pub(super) struct Commit {
     pub is_marker: bool,
     /// What a restore or a resolve left there.
     pub chosen: Option<ledger::Content>,
+    /// The time of its first trace, once it has another.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub first_time: Option<Time>,
 }
 
 impl Commit {
@@ -261,14 +264,7 @@ impl Drive {
         if let Some(commit) = commit.filter(|_| !commits.span[&()].provisional.contains_key(&op.id))
         {
             let last = self.mirror.entry(op.file).and_then(|entry| entry.changed);
-            let follows = Vec::from_iter(last.map(|stamp| stamp.by));
-            let trace = Trace {
-                time: Time::NEVER,
-                follows,
-                was_late: false,
-                is_out_of_order: false,
-                seal: None,
-            };
+            let trace = Trace::unanswered(Vec::from_iter(last.map(|stamp| stamp.by)));
             let span = commits.edit();
             span.provisional.insert(op.id, span.kept.end);
             commits.push(Commit { trace: Some(trace), ..commit });
@@ -355,6 +351,7 @@ impl Drive {
             folders,
             is_marker: op.marker.is_some() || op.drains.is_some(),
             chosen: chosen.map(|entry| entry.content.clone()),
+            first_time: None,
         })
     }
 

@@ -45,8 +45,8 @@ impl Sighting {
     }
 
     pub fn is_ahead_of(&self, entry: &Entry) -> bool {
-        let is_unchanged = entry.age().time() <= self.age.time() && entry.place() == self.place;
-        entry.age().is_behind(self.age) || (self.has_left && is_unchanged)
+        let is_unchanged = !entry.age().is_later(self.age) && entry.place() == self.place;
+        entry.age().may_be_behind(self.age) || (self.has_left && is_unchanged)
     }
 }
 

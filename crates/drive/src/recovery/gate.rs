@@ -156,7 +156,7 @@ impl Drive {
         }
         let is_lacking = |(file, age): &(FileId, Age)| {
             doubts.files.contains_key(file)
-                && doubts.at_hub.get(file).is_none_or(|it| it.is_behind(*age))
+                && doubts.at_hub.get(file).is_none_or(|it| it.may_be_behind(*age))
         };
         let spots = || op.places().map(|it| it.spot()).chain(op.replaced_spot());
         let marks_work = |made_by| {

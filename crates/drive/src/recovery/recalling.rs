@@ -227,14 +227,14 @@ impl Drive {
         if doubts.folders.contains_key(&file) {
             doubts.explained.insert(file);
         }
+        // A listing from before this answer may still be on its way, so another must follow.
+        if let Some(entry) = self.mirror.entry(file).filter(|_| !seen.has_left).cloned() {
+            doubts.disbelieved.insert(entry.parent);
+            self.mirror.present(entry, at.index.saturating_sub(1), None);
+        }
         if fate == Fate::Back {
             // The hub has it, so if it goes now, somebody has deleted it.
             doubts.let_go.remove(&file);
-            // A listing from before it was back may still be on its way, so another must follow.
-            if let Some(entry) = self.mirror.entry(file).filter(|_| !seen.has_left).cloned() {
-                doubts.disbelieved.insert(entry.parent);
-                self.mirror.present(entry, at.index.saturating_sub(1), None);
-            }
         } else {
             doubts.forget_departure(file);
             let text = "may have gone back in time: its last change was lost with the hub's \

@@ -106,7 +106,7 @@ impl Resending {
 struct Pass {
     /// Those that later ones may go behind. One that was held will probably be held again.
     leaders: BTreeSet<OpId>,
-    /// For each folder, what a marker there must go behind, each with its time at the hub.
+    /// For each folder, what a marker there must go behind, each with its first time at the hub.
     marked: BTreeMap<FileId, Vec<(OpId, Option<Time>)>>,
     /// Those that were answered before one that they followed, which may be a marker.
     early: BTreeSet<OpId>,
@@ -203,6 +203,7 @@ impl Drive {
                 receipt: evidence.map(|(_, receipt)| receipt),
                 after: after.into_iter().collect(),
                 resent: commit.resent(waits_for),
+                is_repeat: true,
                 ..commit.submission.clone()
             };
             bytes += codec::encode(&submission).len();
@@ -339,6 +340,8 @@ impl Drive {
         } else if self.patience(now) == Patience::Everyone {
             self.recovery.waiting_since = Some(now.steady);
         }
+        let old_time = commit.trace.as_ref().map(|it| it.time).filter(|it| *it != Time::NEVER);
+        commit.first_time = commit.first_time.or(old_time);
         (commit.index, commit.verdict, commit.trace) =
             (at.index, Some(verdict), trace.or(commit.trace));
         self.recovery.commits.set(number, commit);
@@ -384,7 +387,8 @@ impl Pass {
         if commit.trace.is_none() {
             self.last_untraced = Some(commit.id());
         }
-        let time = commit.trace.as_ref().map(|trace| trace.time);
+        // A save that has been overtaken since is still one that its marker was made after.
+        let time = commit.first_time.or(commit.trace.as_ref().map(|trace| trace.time));
         let own = commit.folders.last().filter(|_| commit.is_marker);
         let own = own.and_then(|folder| self.marked.get_mut(folder));
         // What the hub decided later may be waiting for it, behind a colleague's change.

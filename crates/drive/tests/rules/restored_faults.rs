@@ -2,6 +2,7 @@
 
 mod commands;
 mod reservations;
+mod retimed;
 mod seen;
 
 use rushes_format::MachineId;
@@ -51,13 +52,7 @@ fn l2_with_no_restore_no_claim_of_lost_history_passes_or_ends_a_reservation() {
     b.divert_next_batch = true;
     b.sync();
     let mut save = b.diverted.remove(0);
-    let trace = Trace {
-        time: Time::ZERO,
-        follows: Vec::new(),
-        was_late: false,
-        is_out_of_order: false,
-        seal: None,
-    };
+    let trace = Trace { time: Time::ZERO, ..Trace::unanswered(Vec::new()) };
     save.resent = Some(Box::new(Resent {
         trace,
         waits_for: Patience::Nobody,

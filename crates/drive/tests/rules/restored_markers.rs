@@ -197,8 +197,7 @@ fn h38_a_passing_file_stays_hidden_across_a_restart_and_later_changes_still_show
 }
 
 #[test]
-#[should_panic(expected = "the marker came first")]
-fn known_bug_h46_a_marker_waits_for_a_save_that_an_earlier_restore_made_a_side() {
+fn h46_a_marker_waits_for_a_save_that_an_earlier_restore_made_a_side() {
     const LARGE: &str = "a long checksum";
     let (hub, mut a, mut b) = pair_with_file();
     let backups = [hub.back_up(), hub.back_up()];
@@ -219,6 +218,9 @@ fn known_bug_h46_a_marker_waits_for_a_save_that_an_earlier_restore_made_a_side()
     come_back(&mut a);
     assert_eq!(hub.history("p/f"), ["v1"]);
     assert!(hub.find("p/DONE").is_none(), "the marker came first");
+    come_back(&mut b);
+    settle(&mut a, &mut b);
+    assert_eq!((hub.conflicts(), hub.history("p/DONE")), (vec!["/p/f".into()], vec![LARGE.into()]));
 }
 
 #[test]

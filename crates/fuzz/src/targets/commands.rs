@@ -144,6 +144,7 @@ pub fn requests() -> Vec<Request> {
         taken_back: vec![op(0)],
         outdated_base: Some(op(1)),
         resent: None,
+        is_repeat: true,
         path_from: Some(FileId::ROOT),
         ancestors: vec![FileId::ROOT],
         attributes_seen: Some(Default::default()),

@@ -14,8 +14,8 @@ use crate::limits::MAX_LISTED_IDS;
 use crate::rows::{Rows, RowsMut};
 use crate::tree::{Stored, Tree};
 use crate::{
-    Access, Change, Deed, FileId, Hold, Name, Patience, Resent, Reservation, Stamp, Submission,
-    TablesMut, Time, Trace, keys,
+    Access, Change, Deed, Entry, FileId, Hold, Name, Patience, Resent, Reservation, Stamp,
+    Submission, TablesMut, Time, Trace, keys,
 };
 
 /// A machine that is sending its changes again is heard from far more often than this.
@@ -132,7 +132,11 @@ impl<T: TablesMut> Step<'_, T> {
         let meets = meets.into_iter().map(|it| it.by).collect();
         let answered = submission.resent.as_ref().filter(|it| it.was_answered());
         let first_binding = answered.map_or(0, |_| self.recovery().first_new_reservation);
-        let stamp = Stamp { time, by };
+        let first = match answered.map(|it| &it.trace) {
+            Some(trace) => trace.first.or((time != trace.time).then_some(trace.time)),
+            None => (submission.is_repeat || submission.resent.is_some()).then_some(Time::ZERO),
+        };
+        let stamp = Stamp { time, by, first };
         self.footprint = Some(Footprint {
             stamp,
             changes,
@@ -181,7 +185,8 @@ impl<T: TablesMut> Step<'_, T> {
             has_given_up || submission.resent.as_deref().is_some_and(is_overtaken);
         meets.extend(self.marks(&removals).into_iter().map(|it| it.by));
         let follows = replaced.union(&meets).copied().take(MAX_LISTED_IDS).collect();
-        let trace = Trace { time: stamp.time, follows, was_late, is_out_of_order, seal: None };
+        let Stamp { time, first, .. } = stamp;
+        let trace = Trace { time, first, follows, was_late, is_out_of_order, seal: None };
         self.tables.put_row(&keys::trace(stamp.by.machine, stamp.by.op), &trace);
         changes.union(&removals).for_each(|key| self.tables.put_row(key, &stamp));
     }
@@ -219,10 +224,11 @@ impl<T: TablesMut> Step<'_, T> {
         }
         let last = earlier.as_ref().and_then(|it| it.entry.changed);
         new.entry.changed = last;
+        let first = first_time(stamp, earlier.as_ref().map(|it| &it.entry), &new.entry);
         let is_same = earlier.is_some_and(|it| it.entry == new.entry && it.deleted == new.deleted);
         if (!is_same || footprint.has_failed) && last.is_none_or(|last| last.by != stamp.by) {
             let least = last.map_or(Time::ZERO, |last| last.time + Duration::from_millis(1));
-            new.entry.changed = Some(Stamp { time: stamp.time.max(least), ..stamp });
+            new.entry.changed = Some(Stamp { time: stamp.time.max(least), first, ..stamp });
         }
         new
     }
@@ -248,4 +254,16 @@ impl<T: TablesMut> Step<'_, T> {
     fn mark_at(&mut self, folder: FileId, name: &Name) -> keys::Key {
         keys::mark(self.lineage(folder).ids.last().copied().unwrap_or(folder), name)
     }
+}
+
+/// See [`Stamp::first`]. Only content that is surely new ends the doubt about what came before.
+fn first_time(stamp: Stamp, earlier: Option<&Entry>, new: &Entry) -> Option<Time> {
+    let inherited = earlier.and_then(|it| it.changed?.first);
+    let own = match stamp.first {
+        // If a lost history had it, that was after the content which it has met here.
+        Some(Time::ZERO) => inherited.or(earlier.map(|it| it.committed)).or(stamp.first),
+        known => known,
+    };
+    let has_same_content = earlier.is_some_and(|it| it.made_by == new.made_by);
+    own.into_iter().chain(inherited.filter(|_| has_same_content)).min()
 }

@@ -11,8 +11,8 @@ use crate::limits::{MAX_LISTED_IDS, MAX_RESERVATION_TERM, MAX_RESERVATIONS};
 use crate::rows::{Rows, RowsMut};
 use crate::tree::{Stored, Tree};
 use crate::{
-    Access, Age, Change, Deed, Fate, FileId, Invitation, Recollection, Refusal, Reservation,
-    ReservationId, Submission, Tables, TablesMut, Time, Verdict, keys,
+    Access, Age, Change, Deed, Fate, FileId, Invitation, OpId, Recollection, Refusal, Reservation,
+    ReservationId, Submission, Tables, TablesMut, Time, Trace, Verdict, keys,
 };
 
 /// More than any hub grants, so numbers that start from the time are above every earlier one.
@@ -164,7 +164,7 @@ impl<T: TablesMut> Step<'_, T> {
                 if stored.is_none() && self.tables.stored(file).is_some() {
                     return age.changed.map_or(Fate::Back, |stamp| self.fate_of(stamp.by));
                 }
-                let is_back = stored.is_some_and(|it| !it.entry.age().is_behind(age));
+                let is_back = stored.is_some_and(|it| self.has_reached(&it, age));
                 match age.changed.map_or(Fate::Missing, |stamp| self.fate_of(stamp.by)) {
                     _ if is_back => Fate::Back,
                     // Its change has returned, and has ended otherwise.
@@ -173,18 +173,16 @@ impl<T: TablesMut> Step<'_, T> {
                 }
             }
             Recollection::Departure { file, age, ref from } => {
+                let stored = self.visible(caller, file);
                 let is_still_there = |it: &Stored| {
-                    it.is_live() && it.entry.place() == *from && !is_later(it.entry.age(), age)
+                    let now = it.entry.age();
+                    let has_gone_on =
+                        now.is_later(age) || (!now.is_same(age) && self.is_since(now, age));
+                    it.is_live() && it.entry.place() == *from && !has_gone_on
                 };
                 match age.changed.map_or(Fate::Back, |stamp| self.fate_of(stamp.by)) {
-                    Fate::Back
-                        if self.visible(caller, file).is_some_and(|it| is_still_there(&it)) =>
-                    {
-                        if self.has_survived(file) {
-                            Fate::Over
-                        } else {
-                            Fate::Missing
-                        }
+                    Fate::Back if stored.as_ref().is_some_and(is_still_there) => {
+                        if self.has_survived(file) { Fate::Over } else { Fate::Missing }
                     }
                     fate => fate,
                 }
@@ -220,6 +218,26 @@ impl<T: TablesMut> Step<'_, T> {
                 _ => Fate::Missing,
             },
         }
+    }
+
+    /// Whether the file is as it was at `age`, or has gone on from there.
+    fn has_reached(&self, stored: &Stored, age: Age) -> bool {
+        let had_content = || {
+            let mut history = self.tables.history_backwards(stored);
+            stored.entry.is_folder()
+                || [OpId::NONE, stored.entry.made_by].contains(&age.made_by)
+                || history.any(|it| it.op == age.made_by && it.kind.took_effect())
+        };
+        let now = stored.entry.age();
+        !now.may_be_behind(age)
+            || ((age.changed.is_none() || self.is_since(now, age)) && had_content())
+    }
+
+    /// Whether the change that left `seen` is back, and no later than `now`. It may count at another
+    /// time than it did, and under a slow clock at an earlier one.
+    fn is_since(&self, now: Age, seen: Age) -> bool {
+        let key = seen.changed.map(|stamp| keys::trace(stamp.by.machine, stamp.by.op));
+        key.and_then(|key| self.tables.row::<Trace>(&key)).is_some_and(|it| it.time <= now.time())
     }
 
     fn fate_of(&self, deed: Deed) -> Fate {
@@ -308,8 +326,4 @@ impl<T: TablesMut> Step<'_, T> {
             self.tables.delete(&key);
         }
     }
-}
-
-fn is_later(age: Age, other: Age) -> bool {
-    age.time() > other.time()
 }

@@ -63,6 +63,9 @@ pub struct Submission {
     /// changed since is kept.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub attributes_seen: Option<Attributes>,
+    /// It may have been sent before, so a history that has been lost may have had it.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_repeat: bool,
 }
 
 impl From<Operation> for Submission {
@@ -78,6 +81,7 @@ impl From<Operation> for Submission {
             path_from: None,
             ancestors: Vec::new(),
             attributes_seen: None,
+            is_repeat: false,
         }
     }
 }

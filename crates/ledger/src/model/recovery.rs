@@ -32,6 +32,10 @@ impl From<Deed> for (MachineId, OpId) {
 pub struct Stamp {
     pub time: Time,
     pub by: Deed,
+    /// Set if this change, or the content that it left, was sent again and counts at a new time. A
+    /// lost history can have had it as early as this, and gone on from it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub first: Option<Time>,
 }
 
 /// The hub's signature on something that a workstation may have to give back. The hub's service adds
@@ -44,6 +48,8 @@ pub struct Seal(#[serde(with = "serde_bytes")] pub [u8; 16]);
 pub struct Trace {
     /// The log time at which it counts.
     pub time: Time,
+    /// When it first counted, if that may have been another time. Zero if nobody knows.
+    pub first: Option<Time>,
     /// The last earlier operation at each name that it depended on.
     pub follows: Vec<Deed>,
     /// Its reservation had ended.
@@ -64,6 +70,14 @@ pub struct Resent {
     /// What a restore brought back, since versions may now have other numbers.
     #[serde(default)]
     pub restores: Option<Content>,
+}
+
+impl Trace {
+    /// For an operation of which no answer is known.
+    pub fn unanswered(follows: Vec<Deed>) -> Self {
+        let (was_late, is_out_of_order) = (false, false);
+        Self { time: Time::NEVER, first: None, follows, was_late, is_out_of_order, seal: None }
+    }
 }
 
 impl Resent {
@@ -88,6 +102,7 @@ pub struct Age {
     pub changed: Option<Stamp>,
     /// Of its content.
     pub committed: Time,
+    pub made_by: OpId,
 }
 
 impl Age {
@@ -95,15 +110,35 @@ impl Age {
         self.changed.map_or(self.committed, |stamp| stamp.time)
     }
 
+    /// The earliest time that any history can have given it.
+    pub fn first_time(self) -> Time {
+        self.changed.and_then(|stamp| stamp.first).unwrap_or(Time::NEVER).min(self.time())
+    }
+
+    /// One change left both, with the same content, at whatever times.
+    pub fn is_same(self, other: Self) -> bool {
+        let cause = |it: Self| (it.changed.map(|stamp| stamp.by), it.made_by);
+        cause(self) == cause(other)
+    }
+
     /// A new change to old content is behind too.
     pub fn is_behind(self, other: Self) -> bool {
-        self.time() < other.time() || self.committed < other.committed
+        !self.is_same(other) && (self.time() < other.time() || self.committed < other.committed)
+    }
+
+    /// Only the hub can settle it, since it knows whether the change that left `other` is back.
+    pub fn may_be_behind(self, other: Self) -> bool {
+        self.is_behind(other) || (!self.is_same(other) && self.first_time() < other.time())
+    }
+
+    pub fn is_later(self, other: Self) -> bool {
+        !self.is_same(other) && self.time() > other.time()
     }
 }
 
 impl Entry {
     pub fn age(&self) -> Age {
-        Age { changed: self.changed, committed: self.committed }
+        Age { changed: self.changed, committed: self.committed, made_by: self.made_by }
     }
 }
 

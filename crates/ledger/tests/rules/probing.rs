@@ -91,7 +91,7 @@ fn an_outsider_or_a_viewer_leaves_nothing_in_a_projects_order_or_audit_log() {
 fn recalling_a_file_in_a_closed_project_does_not_tell_when_it_changed() {
     let (mut studio, _, secret) = with_closed_project();
     let [before, after] = [Time::ZERO, studio.now + HOUR].map(|committed| {
-        let age = Age { changed: None, committed };
+        let age = Age { changed: None, committed, made_by: OpId::NONE };
         recall(&mut studio, GUEST, Recollection::File { file: secret.id, age, versions: 0 })
     });
     assert_eq!(before, after);

@@ -80,7 +80,8 @@ impl Queue {
         }
         let (op, (sealed, receipt)) = (&self.ops[&turn], evidence.unzip());
         let after = predecessors.iter().map(|earlier| self.ops[earlier].id).collect();
-        Some(Submission { receipt, after, ..op.submission(sealed)? })
+        let is_repeat = !op.progress.never_sent;
+        Some(Submission { receipt, after, is_repeat, ..op.submission(sealed)? })
     }
 
     /// The operations that must be decided first, or go before it in its batch.

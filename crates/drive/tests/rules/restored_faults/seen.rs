@@ -213,8 +213,7 @@ fn h14_no_deletion_is_forgotten_that_no_backup_has() {
 }
 
 #[test]
-#[should_panic(expected = "a false alarm")]
-fn known_bug_h45_a_hub_restored_under_a_slow_clock_raises_no_alarm() {
+fn h45_a_hub_restored_under_a_slow_clock_raises_no_alarm() {
     let (hub, mut a, mut b) = pair_with_file();
     let backup = hub.back_up();
     hub.pass(DAY);

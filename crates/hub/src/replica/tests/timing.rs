@@ -45,13 +45,7 @@ async fn h45_a_change_that_is_sent_again_counts_at_its_old_time_however_far_log_
     let sent_again = |actor| {
         let mut command = make_folder(actor, 2);
         let Command::Submit { submissions, .. } = &mut command else { unreachable!() };
-        let trace = Trace {
-            time,
-            follows: Vec::new(),
-            was_late: false,
-            is_out_of_order: false,
-            seal: None,
-        };
+        let trace = Trace { time, ..Trace::unanswered(Vec::new()) };
         let waits_for = Patience::Everyone;
         submissions[0].resent =
             Some(Resent { trace, waits_for, refused_by: None, restores: None }.into());
