@@ -20,6 +20,7 @@ impl Drive {
         let doubts = &mut self.recovery.doubts;
         doubts.explained.clear();
         doubts.at_hub.clear();
+        doubts.left_at_hub.clear();
         self.recovery.evicted.doubt_all();
         let listed = self.mirror.listings.iter().filter(|(_, listing)| listing.complete);
         listed.for_each(|(folder, _)| doubts.folders.insert(*folder, ()));
@@ -47,7 +48,7 @@ impl Drive {
                 if let Update::Present(entry) = update
                     && entry.id == file
                 {
-                    self.recovery.doubts.at_hub.insert(file, entry.age());
+                    self.recovery.doubts.note_at_hub(entry);
                 }
                 false
             });

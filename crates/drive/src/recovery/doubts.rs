@@ -59,6 +59,8 @@ pub(super) struct Doubts {
     spots: BTreeSet<(Spot, FileId)>,
     /// How far the hub has got with them, as last heard.
     pub at_hub: BTreeMap<FileId, Age>,
+    /// The names that the hub has had them at, and that they were seen to have left for others.
+    pub left_at_hub: BTreeSet<(Spot, FileId)>,
     /// Those of the active ones that the hub has not confirmed since.
     pub reservations: Table<b'v', ReservationId, ()>,
     /// Kept until a backup covers them, each with its number in the order.
@@ -112,6 +114,9 @@ impl Doubts {
     pub fn stop_awaiting(&mut self, file: FileId) -> Option<Sighting> {
         let seen = self.files.remove(&file)?;
         self.at_hub.remove(&file);
+        if self.files.is_empty() {
+            self.left_at_hub.clear();
+        }
         // A listing that is on its way may be from before the file came back.
         self.disbelieved.insert(seen.place.folder);
         self.has_settled = true;
@@ -123,6 +128,26 @@ impl Doubts {
     pub fn awaits_at(&self, spot: &Spot) -> bool {
         let next = self.spots.range((spot.clone(), FileId::ROOT)..).next();
         next.is_some_and(|(next, _)| next == spot)
+    }
+
+    /// The files that are still to be moved from `spot`.
+    pub fn moving_from(&self, spot: &Spot) -> impl Iterator<Item = FileId> {
+        let here = self.left_at_hub.range((spot.clone(), FileId::ROOT)..);
+        here.take_while(|it| it.0 == *spot).map(|it| it.1).filter(|it| self.files.contains_key(it))
+    }
+
+    pub fn note_at_hub(&mut self, entry: &Entry) {
+        self.at_hub.insert(entry.id, entry.age());
+        let spot = entry.place().spot();
+        if self.files.get(&entry.id).is_some_and(|seen| seen.place.spot() != spot) {
+            self.left_at_hub.insert((spot, entry.id));
+        }
+    }
+
+    /// Whether a file is still to leave `spot` that had left it by the log index `index`.
+    pub fn awaits_departure(&self, spot: &Spot, index: u64) -> bool {
+        let here = self.spots.range((spot.clone(), FileId::ROOT)..).take_while(|it| it.0 == *spot);
+        here.map(|(_, file)| &self.files[file]).any(|it| it.has_left && it.left_by <= index)
     }
 
     pub fn note_departure(&mut self, file: FileId, seen: Sighting, left_by: u64) {

@@ -5,6 +5,7 @@ use std::io;
 use std::time::Duration;
 
 use rushes_ledger::{Age, FileId, Hold, OpId, Patience, Submission, Time};
+use serde::{Deserialize, Serialize};
 
 use crate::state::queue::Op;
 use crate::state::table::Table;
@@ -13,8 +14,14 @@ use crate::{Drive, Now, Row, StoredRows};
 /// Most waits end with some news, and this is for those that end with time.
 const RETRY_AFTER: Duration = Duration::from_secs(1);
 
-/// The files at an operation's names when it was first sent.
-type Met = Vec<(FileId, Age)>;
+/// What had been seen when an operation was first sent.
+#[derive(Serialize, Deserialize)]
+struct Met {
+    /// The files at its names.
+    files: Vec<(FileId, Age)>,
+    /// A log index that includes every file's leaving them.
+    index: u64,
+}
 
 /// The queued operations that the hub may have decided. Most are answered before anything else is
 /// heard, so they are written only together with news that may be their own effect.
@@ -79,7 +86,8 @@ impl Drive {
             }
             let files = op.places().filter_map(|it| self.mirror.entry(self.mirror.at(&it.spot())?));
             if self.recovery.unanswered.get(id).is_none() {
-                let met = files.map(|entry| (entry.id, entry.age())).collect();
+                let files = files.map(|entry| (entry.id, entry.age())).collect();
+                let met = Met { files, index: self.standing.position.index };
                 self.recovery.unanswered.unwritten.insert(id, met);
             }
         }
@@ -169,11 +177,16 @@ impl Drive {
                     // What has been seen there since may be its own effect, or wait for it.
                     Some(met) => {
                         let made = Now { wall_ns: op.queued_ns, ..now }.wall();
-                        met.iter().any(is_lacking) || marks_work(made)
+                        let had_left = |file| met.files.iter().all(|it| it.0 != file);
+                        met.files.iter().any(is_lacking)
+                            || spots().any(|spot| doubts.moving_from(&spot).any(had_left))
+                            || spots().any(|spot| doubts.awaits_departure(&spot, met.index))
+                            || marks_work(made)
                     }
                     None => {
                         doubts.files.contains_key(&op.file)
                             || spots().any(|spot| doubts.awaits_at(&spot))
+                            || spots().any(|spot| doubts.moving_from(&spot).next().is_some())
                             || marks_work(Time::NEVER)
                     }
                 };

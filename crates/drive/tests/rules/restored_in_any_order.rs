@@ -8,7 +8,7 @@ use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use rushes_format::MachineId;
-use rushes_ledger::AttributePatch;
+use rushes_ledger::{AttributePatch, Command, Outcome, Reply};
 
 use crate::support::*;
 
@@ -175,4 +175,60 @@ fn b2_the_tree_and_the_histories_end_as_they_were() {
 #[test]
 fn b2_the_hub_is_restored_again_before_everyone_is_back() {
     trials(true);
+}
+
+/// Ann is cut off before she hears the answer to a save, and the others go on from it. It returns at
+/// a new time, and so does all that followed it.
+fn trial_with_unanswered(seed: u64, order: [usize; 3]) {
+    let (rng, (hub, a, b)) = (&mut StdRng::seed_from_u64(seed), pair());
+    let mut stations = [a, b, third(&hub)];
+    let backup = hub.back_up();
+    for turn in 0..40 {
+        if turn == 15 {
+            let (ann, style) = (&mut stations[0], *Style::ALL.choose(rng).unwrap());
+            ann.disconnect();
+            (0..3).for_each(|_| _ = ann.save(&process(), &any_file(rng), "unanswered", style));
+            hub.pass(Duration::from_secs(60));
+            ann.divert_next_batch = true;
+            ann.connect();
+            ann.run();
+            ann.disconnect();
+            ann.divert_next_batch = false;
+            let submissions = std::mem::take(&mut ann.diverted);
+            ann.drive.handle_unanswered(ann.now(), submissions.iter().map(|it| it.operation.id));
+            let reply = hub.run(Command::Submit { actor: MachineId(1).into(), submissions });
+            // What a reservation held was in no history, and is new work when it arrives.
+            if matches!(reply, Reply::Outcomes(all) if all.iter().any(|it| matches!(it, Outcome::Held(_))))
+            {
+                return;
+            }
+        } else {
+            let number = rng.random_range(usize::from(turn > 15)..3);
+            let station = (MachineId(number as u64 + 1), &mut stations[number]);
+            act(&hub, station, rng, &turn.to_string());
+        }
+        sync_all(&mut stations);
+        stations[usize::from(turn >= 15)..].iter_mut().for_each(|it| drop(view(it, "p")));
+    }
+    let shown = view(&mut stations[1], "p");
+    stations.iter_mut().for_each(Station::disconnect);
+    hub.restore(backup);
+    for (count, next) in order.into_iter().enumerate() {
+        stations[next].connect();
+        for &back in [&order[..=count]; 5].concat().iter() {
+            stations[back].sync();
+            if back > 0 {
+                assert_eq!(view(&mut stations[back], "p"), shown, "seed {seed}, {order:?}");
+            }
+        }
+    }
+}
+
+/// In one further seed of a hundred, such as 370, a save gets ahead of a lost file that had only passed
+/// through its name, and that is a conflict.
+#[test]
+fn h48_no_view_changes_while_unanswered_saves_and_their_successors_return() {
+    for seed in 0..SEEDS {
+        ORDERS.into_iter().for_each(|order| trial_with_unanswered(seed, order));
+    }
 }

@@ -219,3 +219,28 @@ fn h48_a_long_listing_ends_though_it_has_a_file_that_went_back() {
     }
     assert_eq!(b.peek("p/f"), "v1");
 }
+
+#[test]
+fn h48_a_new_file_waits_for_the_lost_change_that_had_freed_its_name() {
+    for (is_moved, was_sent) in [(true, false), (true, true), (false, true)] {
+        let (hub, mut a, mut b) = pair_with_file();
+        let backup = hub.back_up();
+        match is_moved {
+            true => b.rename(&process(), "p/f", "p/g").unwrap(),
+            false => b.unlink("p/f").unwrap(),
+        }
+        sync(&mut b, &mut a);
+        let create = |a: &mut Station| a.write(&process(), "p/f", "ann");
+        if was_sent {
+            unanswered(&hub, &mut a, create);
+        }
+        lose(&hub, backup, [&mut a, &mut b]);
+        if !was_sent {
+            create(&mut a);
+        }
+        [&mut a, &mut b].into_iter().for_each(come_back);
+        settle(&mut a, &mut b);
+        assert_eq!((b.peek("p/f"), hub.conflicts()), ("ann".into(), vec![]), "{is_moved}");
+        assert!(!b.was_told("another order") && !b.was_told("did not take it again"));
+    }
+}
