@@ -1,14 +1,17 @@
-# H46: after a second restore, a marker can pass a side of a conflict
+# H46: after a second restore, a marker passed a side of a conflict
 
-**Open.**
+**Found by.** The simulator, `crowded` 202000110.
 
-**Seen.** `crowded` 202000110. After one restore a frame was sent again and became a side. After the next, it waited for a
+**Seen.** After one restore a frame was sent again and became a side. After the next, it waited for a
 colleague, and its marker went ahead. Nothing was lost.
 
 **Cause.** A save that is overtaken gets a later time. Its marker gets that time too, but only if both are sent in one batch.
-Otherwise the next restore takes the frame for the later of the two.
+Otherwise the next restore took the frame for the later of the two.
 
-**Test.** `restored_markers::known_bug_h46_*`.
+**Fix.** A workstation keeps the time that each change first had, and orders markers by that.
 
-**Left.** No fix has been tried. The marker must name its overtaken saves in `after` even when they have been answered, and across
-a restart. It must not name one that a later restore has lost for good, or it would wait for ever.
+**Rejected.** Naming answered saves in the marker's `after`. One that a later restore had lost for good would hold it for ever.
+
+**Test.** `restored_markers::h46_*`, which was seen to fail.
+
+**Cost.** A marker that had passed a held save, and was then sent again, waits for it at a second restore.

@@ -202,7 +202,7 @@ fn h48_a_save_that_is_really_new_shows_though_a_lost_one_is_away() {
 
 /// The answer to a question about its first page comes before its last.
 #[test]
-fn h48_a_long_listing_ends_though_it_has_a_file_that_went_back() {
+fn h51_a_long_listing_ends_though_it_has_a_file_that_went_back() {
     let (hub, mut a, mut b) = pair_with_file();
     let (backup, folder) = (hub.back_up(), hub.entry("p").id);
     a.write(&process(), "p/f", "v2");
@@ -221,7 +221,7 @@ fn h48_a_long_listing_ends_though_it_has_a_file_that_went_back() {
 }
 
 #[test]
-fn h48_a_new_file_waits_for_the_lost_change_that_had_freed_its_name() {
+fn h50_a_new_file_waits_for_the_lost_change_that_had_freed_its_name() {
     for (is_moved, was_sent) in [(true, false), (true, true), (false, true)] {
         let (hub, mut a, mut b) = pair_with_file();
         let backup = hub.back_up();
