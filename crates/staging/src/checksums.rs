@@ -20,6 +20,16 @@ const CELLS_PER_DOUBLING: u64 = 16;
 /// Bytes written or checked this lately are taken to be still in memory, and are not read twice.
 const TRUST_TIME: Duration = Duration::from_secs(30);
 
+/// Sealing makes any damage a version for good. So it trusts a run only for a time that grows with its
+/// length, which is enough to keep one of many blocks from being read again for each.
+const SEALING_TRUST_BYTES_PER_S: f64 = 16e6;
+
+#[derive(Clone, Copy)]
+pub(crate) enum Purpose {
+    Reading,
+    Sealing,
+}
+
 /// Start, end and CRC-32. A tuple, so that a record does not name the fields of each.
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Run(pub u64, pub u64, pub u32);
@@ -77,14 +87,25 @@ impl Checksums {
     }
 
     /// The runs that touch `range` and are due a check.
-    pub fn doubted(&self, range: Range<u64>) -> Vec<Run> {
-        let is_due =
-            |sound_at: &Option<Instant>| sound_at.is_none_or(|at| at.elapsed() > TRUST_TIME);
-        self.touching(range).filter(|(_, sound_at)| is_due(sound_at)).map(|(run, _)| *run).collect()
+    pub fn doubted(&self, range: Range<u64>, purpose: Purpose) -> Vec<Run> {
+        let is_due = |&&(Run(start, end, _), sound_at): &&(Run, Option<Instant>)| {
+            let trust_time = match purpose {
+                Purpose::Reading => TRUST_TIME,
+                Purpose::Sealing => {
+                    Duration::from_secs_f64((end - start) as f64 / SEALING_TRUST_BYTES_PER_S)
+                }
+            };
+            sound_at.is_none_or(|at| at.elapsed() > trust_time)
+        };
+        self.touching(range).filter(is_due).map(|(run, _)| *run).collect()
     }
 
     pub fn note_sound(&mut self, run: Run) {
         self.by_start.entry(run.0).and_modify(|(_, sound_at)| *sound_at = Some(Instant::now()));
+    }
+
+    pub fn note_unsound(&mut self, run: Run) {
+        self.by_start.entry(run.0).and_modify(|(_, sound_at)| *sound_at = None);
     }
 
     pub fn runs(&self) -> Vec<Run> {

@@ -10,7 +10,7 @@ use rushes_format::FileRef;
 use serde::{Deserialize, Serialize};
 
 use crate::area::Folder;
-use crate::checksums::Run;
+use crate::checksums::{Purpose, Run};
 use crate::spool::{Spool, SpoolName};
 
 /// One stretch of a read.
@@ -103,7 +103,11 @@ impl Extent {
 
     /// See [`Spool::check`].
     pub fn check(&self) -> io::Result<()> {
-        self.spooled().map_or(Ok(()), |(spool, range)| spool.check(range))
+        self.check_for(Purpose::Reading)
+    }
+
+    fn check_for(&self, purpose: Purpose) -> io::Result<()> {
+        self.spooled().map_or(Ok(()), |(spool, range)| spool.check(range, purpose))
     }
 
     pub fn read(&self) -> io::Result<Piece> {
@@ -305,7 +309,7 @@ impl Extents {
 
     /// Every byte, given the stored ones if there are any. See [`Spool::check`].
     pub fn read_checked(&self, stored_bytes: Option<Vec<u8>>) -> io::Result<Vec<u8>> {
-        self.check()?;
+        self.iter().try_for_each(|extent| extent.check_for(Purpose::Sealing))?;
         let mut bytes = stored_bytes.unwrap_or_else(|| vec![0; self.len as usize]);
         self.read_staged(&mut bytes).map(|()| bytes)
     }

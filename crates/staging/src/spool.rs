@@ -16,7 +16,7 @@ use parking_lot::{Mutex, RwLock};
 use serde::{Deserialize, Serialize};
 
 use crate::area::Folder;
-use crate::checksums::{Checksums, Run};
+use crate::checksums::{Checksums, Purpose, Run};
 use crate::descriptors;
 use crate::draft::MAX_INLINE_BYTES;
 
@@ -164,18 +164,24 @@ impl Spool {
     }
 
     /// Fails with `InvalidData` if the disk has altered bytes in or near the range.
-    pub fn check(&self, range: Range<u64>) -> io::Result<()> {
+    pub fn check(&self, range: Range<u64>, purpose: Purpose) -> io::Result<()> {
         let _checking = self.checking.lock();
-        let doubted = self.checksums.lock().doubted(range.clone());
+        let doubted = self.checksums.lock().doubted(range.clone(), purpose);
+        let mut is_sound = true;
         for run in doubted {
-            if self.run_on_disk(run.0..run.1)? == run {
-                self.checksums.lock().note_sound(run);
+            match self.run_on_disk(run.0..run.1)? == run {
+                true => self.checksums.lock().note_sound(run),
+                false => is_sound = false,
             }
+        }
+        if is_sound {
+            return Ok(());
         }
         // A write may have raced with that. This time none can.
         let mut checksums = self.checksums.lock();
-        for run @ Run(start, end, _) in checksums.doubted(range) {
+        for run @ Run(start, end, _) in checksums.doubted(range, purpose) {
             if self.run_on_disk(start..end)? != run {
+                checksums.note_unsound(run);
                 let path = path_of(&self.folder, self.name);
                 let problem = format!(
                     "the disk has altered {} between bytes {start} and {end}",

@@ -370,6 +370,21 @@ async fn a_save_that_the_disk_has_altered_is_not_sealed() {
 }
 
 #[tokio::test]
+async fn a_save_that_is_altered_just_after_it_was_written_is_not_sealed() {
+    let ((folder, staging), store) = (started(), Store::default());
+    let draft = staging.draft(1, &Snapshot::default());
+    draft.write(0, &noise(&mut StdRng::seed_from_u64(4), MIB)).unwrap();
+    let snapshot = draft.snapshot().unwrap();
+    let spool = std::fs::File::options().write(true).open(folder.path().join("1-0.spool"));
+    std::os::unix::fs::FileExt::write_all_at(&spool.unwrap(), b"rot", 5000).unwrap();
+    std::thread::sleep(std::time::Duration::from_millis(50));
+    let sealed = snapshot.seal(&sealer(), &store, &mut store.clone()).await;
+    for failure in [sealed.err(), snapshot.read(0, MIB).err()] {
+        assert_eq!(failure.map(|error| error.kind()), Some(io::ErrorKind::InvalidData));
+    }
+}
+
+#[tokio::test]
 async fn every_one_of_many_scattered_writes_is_checked() {
     let (folder, staging) = started();
     let draft = staging.draft(1, &Snapshot::default());
