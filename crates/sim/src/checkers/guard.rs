@@ -10,7 +10,7 @@ use rushes_drive::{Caller, ProcessId};
 use rushes_format::MachineId;
 use rushes_ledger::{NoticeKind, OpId, Spot};
 
-use super::names::{Step, Turn};
+use super::names::{Shown, Step, Turn};
 use super::require;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -62,6 +62,8 @@ pub struct Guard {
     /// Whose version brought each mark to each name.
     authors: BTreeMap<(Spot, u32), MachineId>,
     told_of_deletion: BTreeSet<String>,
+    /// Copies that saves have left under a temporary name. Like any backup, they just go (C25).
+    backups: BTreeSet<OpId>,
 }
 
 /// The new name of a file that is renamed.
@@ -177,6 +179,7 @@ impl Guard {
                 let inherited = inherited.into_iter().flatten().filter(|it| marks.contains(it));
                 self.loaded.entry(who).or_default().extend(inherited);
             }
+            self.loaded.entry(who).or_default().extend(marks.iter().filter(|_| is_rewritten));
             // Adding to a file does not raise how much was read of it (C24).
             let known = self.known.entry((who, name.clone())).or_default();
             known.has_had_all |= is_rewritten || !known.has_read;
@@ -238,15 +241,31 @@ impl Guard {
             if step.choice.is_some() {
                 self.note_choice(step, turn);
             }
+            self.note_if_backup(step, turn);
+            // Renaming another's copy of a file over it replaces nothing, and is a save of that content.
+            let mut sources = step.turns.iter().filter(|it| it.name != turn.name);
+            let is_copy = |it: &Shown| Some(it.op) == step.taken && it.author != step.machine;
+            let is_taken_over = sources.any(|it| it.before.as_ref().is_some_and(is_copy))
+                && step.conflict.is_none()
+                && turn.before.iter().zip(&turn.after).any(|(old, new)| old.bytes == new.bytes);
             for (mark, author) in
                 turn.after.iter().flat_map(|new| new.bytes.iter().map(|it| (it, new.author)))
             {
-                if turn.before.iter().all(|old| !old.bytes.contains(mark)) {
+                if is_taken_over || turn.before.iter().all(|old| !old.bytes.contains(mark)) {
                     self.authors.insert((spot_of(turn), *mark), author);
                 }
             }
         }
         Ok(())
+    }
+
+    fn note_if_backup(&mut self, step: &Step, turn: &Turn) {
+        let is_left = |new: &&Shown| new.op == step.op && step.taken.is_none();
+        let new = turn.after.as_ref().filter(|it| is_left(it) && turn.name.0.ends_with(b".tmp"));
+        let Some((op, last)) = new.and_then(|it| Some((it.op, it.bytes.last()?))) else { return };
+        if self.authors.keys().any(|(spot, mark)| mark == last && spot.key != turn.name) {
+            self.backups.insert(op);
+        }
     }
 
     /// A side that is chosen has missed nothing that still counts, nor has whoever wrote it.
@@ -274,12 +293,14 @@ impl Guard {
             (Some(new), _) => Deed::Save(new.bytes[0]),
             // A claim on a frame is exempt (C21), and the other checks judge it.
             (None, _) if turn.after.is_some() => return Ok(()),
+            (None, Some(old)) if self.backups.contains(&old.op) => return Ok(()),
             (None, Some(old)) if !step.shown.contains(&old.bytes) => Deed::Deletion(old.op),
             (None, _) => return Ok(()),
         };
-        let Some(all) = self.deeds.get(&(step.machine, spot_of(turn), deed)) else {
-            return Ok(());
-        };
+        // A save that has followed a rename is judged by what its program knew where it saved.
+        let key = step.saved_at.clone().filter(|_| after.is_some_and(|new| new.op == step.op));
+        let spot = Spot { folder: turn.folder, key: key.unwrap_or(turn.name.clone()) };
+        let Some(all) = self.deeds.get(&(step.machine, spot, deed)) else { return Ok(()) };
         let has_notice =
             step.notices.iter().any(|it| matches!(it.kind, NoticeKind::ReplacedUnread { .. }));
         let is_allowed = |grounds: &Option<Grounds>| {

@@ -140,6 +140,9 @@ fn check_turn(record: &Record, step: &Step, turn: &Turn) -> Result<(), String> {
         (Some(old), None) => require!(
             record.removals(step.machine, &turn.name).any(|it| {
                 it.shown.contains(&old.bytes)
+                    || it.to.is_none()
+                        && old.author == step.machine
+                        && it.known.contains(&old.bytes)
                     || it.to.is_some() && step.shown.contains(&old.bytes)
                     || is_contested_backup(record, &turn.name, &old.bytes)
             }),
@@ -309,6 +312,9 @@ fn check_conflict(record: &Record, step: &Step, turn: &Turn) -> Result<(), Strin
     let writings = step.writings(record, bytes, turn);
     // The check of a replaced folder makes the current version itself a side, which is no save on it.
     let is_entitled = side.op != old.op
+        // Nothing lands on what a refused rename has left.
+        && !(record.unmoved.contains(&(step.machine, turn.name.clone(), old.op))
+            && step.conflict == Some(ConflictReason::BothCreated))
         && !writings.is_empty()
         && writings.iter().all(|it| it.name == turn.name && it.entitled == Some(old.op));
     let has_placeholder = [new.op, side.op].iter().any(|op| record.placeholders.contains(op));

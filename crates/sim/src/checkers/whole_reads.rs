@@ -152,13 +152,14 @@ pub fn check_step(record: &Record, step: &Step) -> Result<(), String> {
         let adds =
             |it: &Writing| it.extends.contains(&old.bytes) && new.bytes.starts_with(&old.bytes);
         let is_allowed = |it: &&Writing| match it.is_partial {
-            true => it.is_over_empty && (was_cleared || adds(it)),
+            true => it.is_over_empty && was_cleared || adds(it),
             false => !(it.is_half_new && buries) || adds(it),
         };
         require!(
             old.bytes.is_empty()
                 || writings.is_empty()
                 || old.bytes == new.bytes
+                || record.crossed.contains(&new.bytes)
                 || writings.iter().any(is_allowed),
             "{step}, at {}: {:?} became {:?} in the middle of a save",
             turn.label,

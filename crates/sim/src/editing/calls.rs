@@ -2,6 +2,7 @@
 //!
 //! They follow no style of saving, so only the guard's sentence judges what they replace.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 
 use rushes_drive::{
@@ -34,6 +35,8 @@ struct File {
     /// What it held after the last write through this handle.
     marks: Bytes,
     is_rewritten: bool,
+    /// It was opened to append to an empty file, so its first write replaces nothing.
+    adds_to_empty: bool,
 }
 
 struct Desk {
@@ -44,6 +47,10 @@ struct Desk {
     folder_id: FileId,
     editors: [Caller; 2],
     files: Vec<File>,
+    /// Whatever is written to one of these is part of a turn, until it is saved.
+    locked_drafts: BTreeSet<DraftId>,
+    /// Who has renamed each draft while it was empty, and so replaced what was at its new name.
+    renamers: BTreeMap<DraftId, Caller>,
 }
 
 pub async fn work(run: Rc<Run>) {
@@ -57,7 +64,8 @@ pub async fn work(run: Rc<Run>) {
     };
     let folder_id = run.drive.borrow().file_id(folder).expect("it has just been found");
     let editors = [(); 2].map(|()| Process::new(run.clone(), "editor").caller);
-    let mut desk = Desk { person, run, folder, folder_id, editors, files: Vec::new() };
+    let (files, locked_drafts, renamers) = Default::default();
+    let mut desk = Desk { person, run, folder, folder_id, editors, files, locked_drafts, renamers };
     while !world.is_calm.get() {
         world.pause_ms(if world.chance(0.08) { 0..3_000 } else { 0..120 }).await;
         // Refusals are part of the story.
@@ -218,12 +226,22 @@ impl Desk {
         };
         let (opened, is_new) = self.call(&by, format_args!("opens {at}, {flags:?}"), open).await?;
         let start = opened.starts_as.as_ref().map(|it| self.bytes(it));
+        let adds_to_empty = flags.append && !is_new && start.as_ref().is_some_and(Vec::is_empty);
         if let Some(start) = start.or(flags.truncate.then(Bytes::new)) {
             self.run.machine.disk.borrow_mut().drafts.insert(opened.draft, start);
         }
         let (name, appends) = (Some(at), flags.append);
         let (is_locked, marks, is_rewritten) = (false, Bytes::new(), false);
-        self.files.push(File { by, opened, name, appends, is_locked, marks, is_rewritten });
+        self.files.push(File {
+            by,
+            opened,
+            name,
+            appends,
+            is_locked,
+            marks,
+            is_rewritten,
+            adds_to_empty,
+        });
         if is_new {
             self.write(self.files.len() - 1);
         }
@@ -234,11 +252,13 @@ impl Desk {
         let Opened { draft, handle, .. } = self.files[file].opened;
         self.run.machine.disk.borrow_mut().drafts.insert(draft, Bytes::new());
         self.run.with_drive(|drive, now| drive.truncated(now, handle, None, 0));
+        self.files[file].adds_to_empty = false;
+        self.renamers.remove(&draft);
         self.write(file);
     }
 
     fn write(&mut self, file: usize) {
-        let File { by, opened, name, appends, .. } = &self.files[file];
+        let File { by, opened, name, appends, adds_to_empty, .. } = &self.files[file];
         let mark = self.run.world.next_number();
         let mut disk = self.run.machine.disk.borrow_mut();
         let bytes = disk.drafts.entry(opened.draft).or_default();
@@ -251,8 +271,9 @@ impl Desk {
         );
         let marks = bytes.clone();
         drop(disk);
-        if let Some(at) = name.as_ref().filter(|_| is_first) {
-            self.note_deed(by, at, Deed::Save(mark));
+        let renamer = self.renamers.remove(&opened.draft).filter(|_| *appends);
+        if let Some(at) = name.as_ref().filter(|_| is_first && !adds_to_empty) {
+            self.note_deed(renamer.as_ref().unwrap_or(by), at, Deed::Save(mark));
         }
         self.note(by, |guard, by| guard.note_write(by));
         self.run.with_drive(|drive, now| drive.wrote(now, opened.handle, Some(by.process)));
@@ -268,7 +289,10 @@ impl Desk {
     }
 
     fn note_turn(&self, at: &Name) {
-        if self.files.iter().any(|it| it.is_locked) {
+        let goes_on = |it: &File| {
+            it.name.as_ref() == Some(at) && self.locked_drafts.contains(&it.opened.draft)
+        };
+        if self.files.iter().any(|it| it.is_locked || goes_on(it)) {
             self.run.world.guard.borrow_mut().note_lock(self.run.machine.id, &self.spot(at));
         }
     }
@@ -296,6 +320,7 @@ impl Desk {
             .await;
         // One that was given up may still be granted.
         self.files[file].is_locked = true;
+        self.locked_drafts.insert(self.files[file].opened.draft);
         locked
     }
 
@@ -344,7 +369,7 @@ impl Desk {
 
     async fn rename(&mut self, by: &Caller, from: &Name, to: &Name) -> Result<(), Errno> {
         (from != to).then_some(()).ok_or(Errno::Invalid)?;
-        self.call(by, format_args!("renames {from} to {to}"), |drive, now, told| {
+        let rename = |drive: &mut Drive, now, told: &Caller| {
             let moved = self.lookup(drive, now, told, from)?;
             let is_free = self.lookup(drive, now, told, to).is_err();
             drive.rename(now, told, (self.folder, from), (self.folder, to), true)?;
@@ -360,9 +385,10 @@ impl Desk {
                 guard.note_rename(by, &self.spot(from), onto, marks, &moved.draft)
             });
             self.note_turn(to);
-            Ok(())
-        })
-        .await?;
+            Ok(moved.draft_id.filter(|_| moved.draft.is_empty()))
+        };
+        let empty = self.call(by, format_args!("renames {from} to {to}"), rename).await?;
+        self.renamers.extend(empty.map(|draft| (draft, by.clone())));
         [from, to].into_iter().for_each(|it| self.note_gone(it));
         Ok(())
     }

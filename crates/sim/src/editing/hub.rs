@@ -250,6 +250,13 @@ pub fn submit(
             hub.step_held(machine, submission, outcome);
             continue;
         };
+        match (&operation.change, verdict, &mut *world.record.borrow_mut()) {
+            (Change::Restore { .. }, _, record) => _ = record.restored.insert(operation.id),
+            (Change::Move { from, .. }, Verdict::Refused(_), record) => {
+                record.unmoved.insert((machine, from.at.name.key(), from.version));
+            }
+            _ => {}
+        }
         let step = hub.step(&world.store.borrow(), machine, submission, verdict);
         if hub.decided.insert(operation.id) {
             judge(world, &mut hub, &step, knows_of_hold);

@@ -424,7 +424,8 @@ impl Process {
             self.peek(drive, now, &file.at);
             // After an `fsync` that lost, the name shows a colleague's version.
             let own = &self.run.machine.disk.borrow().drafts[&file.opened.draft];
-            (save, shown.filter(|it| it.bytes == *own).map(|it| it.version))
+            let version = shown.filter(|it| it.bytes == *own).map(|it| it.version);
+            (save, version.filter(|it| !self.world.record.borrow().restored.contains(it)))
         })
     }
 
@@ -457,6 +458,10 @@ impl Process {
     pub async fn abandon(&self, file: File, killed: bool) {
         self.flush(&file, killed);
         self.note_close(&self.run.drive.borrow(), file.opened.handle, killed);
+        if killed && self.run.is_being_written(file.opened.draft) {
+            let bytes = self.run.machine.disk.borrow().drafts[&file.opened.draft].clone();
+            self.world.record.borrow_mut().crossed.insert(bytes);
+        }
         self.release(file).await;
     }
 

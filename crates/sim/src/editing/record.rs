@@ -126,6 +126,8 @@ pub struct Removal {
     pub name: NameKey,
     /// The file's last save and its draft.
     pub shown: Vec<Bytes>,
+    /// What the program itself had last read or saved there.
+    pub known: Vec<Bytes>,
     pub version: Option<OpId>,
     pub time: Duration,
     pub at: Tick,
@@ -200,6 +202,13 @@ pub struct Record {
     pub decided: BTreeSet<OpId>,
     /// Versions that the hub has taken from a name and left it no content, before a restore too.
     pub cleared: BTreeSet<(NameKey, OpId)>,
+    /// What drafts held when one writer died and another was at work. The mount would have saved the
+    /// dead one's own bytes, which its stand-in does not keep aside.
+    pub crossed: BTreeSet<Bytes>,
+    /// Versions that a person's restore has made.
+    pub restored: BTreeSet<OpId>,
+    /// Versions whose rename by each machine the hub has refused, and the names that they stayed at.
+    pub unmoved: BTreeSet<(MachineId, NameKey, OpId)>,
     /// What a conflict has shown at each name.
     pub contested: BTreeSet<(NameKey, Bytes)>,
     /// Reservations that their holder has asked to give back, which makes open files ordinary.
