@@ -220,6 +220,16 @@ impl Follower<'_> {
     }
 }
 
+/// Tells the drive where a file has gone that has left its view.
+pub(crate) async fn locate(parts: Arc<Parts>, file: FileId) {
+    let answer = ask::file(&parts, Query::File(file)).await;
+    parts.local.with_drive(|drive, _| match answer {
+        Ok(it) => drive.handle_located(file, it.deleted.is_none().then_some(it.entry.parent)),
+        Err(HubError::Refused(_)) => drive.handle_located(file, None),
+        Err(_) => drive.handle_unlocated(file),
+    });
+}
+
 /// Asks for the standing facts that only the feed keeps current.
 async fn fill_gap(parts: &Arc<Parts>) -> Result<(), HubError> {
     let Parts { local, hub, .. } = &**parts;

@@ -25,6 +25,9 @@ pub enum Task {
     /// Watch the folder in the feed, and only then list it, at [`crate::Drive::position`] or
     /// later. Give each page to `handle_page`, or the failure to `handle_listing_failed`.
     List(FileId),
+    /// Ask the hub which folder the file is in, at [`crate::Drive::position`] or later. Answer with
+    /// `handle_located` or `handle_unlocated`.
+    Locate(FileId),
     /// Have the feed reach this position soon, and say so to `handle_news` even with no news.
     CatchUp(Position),
     /// The folder has left the view.

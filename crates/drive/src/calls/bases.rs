@@ -254,9 +254,15 @@ impl Drive {
             let is_saver = |it: Owner| matches!(it, Owner::Process(it) if family.contains(&it));
             memory.behind.retain(|it| !(it.is_local && is_saver(it.owner)));
             let ancestors = author.ancestors.iter().map(|id| Owner::Process(*id));
-            let ancestors: Vec<_> = ancestors.filter(|it| memory.of(*it, now).is_some()).collect();
+            // One that only waited for a colleague's file must not hold its children to having missed it.
+            let has_base = |owner: &Owner| {
+                let is_behind = memory.behind_of(*owner).is_some();
+                memory.of(*owner, now).is_some_and(|it| it.origin != Origin::Missing || !is_behind)
+            };
+            let ancestors: Vec<_> = ancestors.filter(has_base).collect();
             owners.chain(ancestors).for_each(|it| memory.learn(author, it, base, Origin::Saving));
         });
+        self.supersede_former_bases(author, &saved.at.spot(), saved.version);
     }
 
     /// The caller has put something there that it has not written, so what it knew no longer applies.
@@ -281,6 +287,9 @@ impl Drive {
             memory.note_filled_for(version, |uid| uid == caller.uid);
             memory.records.retain(|record| is_others(record.owner));
         });
+        if let Some(version) = version.filter(|it| *it != OpId::NONE) {
+            self.supersede_former_bases(caller, spot, version);
+        }
     }
 
     /// Bases go along with a rename, and stay at the old name too. `arrived` is what `left` has

@@ -10,8 +10,8 @@ use rushes_ledger::{Base, Entry, FileId, OpId, Place, Purpose, Seen, Spot};
 
 use super::bases::{Target, family};
 use super::renaming::unread_basis;
-use crate::state::bases::{Departure, Extent, Memory, Origin, Owner, Record};
-use crate::state::behind::Behind;
+use crate::state::bases::{Departure, Extent, Memory, Origin, Owner, Record, has_loaded};
+use crate::state::behind::{Behind, Guarded};
 use crate::state::drafts::{Basis, Draft, Unread};
 use crate::state::queue::Action;
 use crate::state::spot_of;
@@ -45,6 +45,7 @@ impl Drive {
         // A side that only repeats the version, as a rename away and back does, is no load of it.
         let sides = entry.sides.iter().filter(|it| it.content.as_ref() != Some(&entry.content));
         let sides = Vec::from_iter(sides.map(|side| side.op));
+        let is_link = is_missed && matches!(entry.content, rushes_ledger::Content::Symlink(_));
         let is_refilled = is_missed && self.queue.last_at(&spot).is_none();
         self.bases.update_all(&spot, |memory| {
             // No edit follows a rename once a colleague has filled the name again.
@@ -53,6 +54,14 @@ impl Drive {
             {
                 memory.finish_with(left);
             }
+            // Nobody can load a link. Whoever holds no content replaces it unread, and its author is told.
+            let Memory { records, behind, .. } = &mut *memory;
+            records.retain(|it| {
+                !is_link
+                    || it.origin == Origin::Missing
+                    || has_loaded(it.owner, it.origin)
+                    || behind.iter().any(|behind| behind.owner == it.owner)
+            });
             for record in memory.records.clone() {
                 let Some(known) = Some(Behind::of(&record)).filter(|it| it.knew != version) else {
                     continue;
@@ -147,7 +156,16 @@ impl Drive {
             matches!(&op.action, Action::Move { from, to, .. }
                 if to.spot() == *spot && from.version == built_on)
         });
-        let leaves_out_current = entry.is_some_and(|it| !self.is_built_on_here(it));
+        // A resolve can bring a colleague's version back, and a save on that would then commit.
+        let is_made_here = |entry: &Entry| {
+            built_on != version
+                || entry
+                    .sides
+                    .iter()
+                    .any(|it| it.op == version && it.author.machine == self.machine)
+        };
+        let leaves_out_current =
+            entry.is_some_and(|it| is_made_here(it) && !self.is_built_on_here(it));
         Some(built_on) != current && !is_moving_in && (built_on == knew || leaves_out_current)
     }
 
@@ -232,7 +250,7 @@ impl Drive {
         let Some(behind) = known.behind else {
             return match target {
                 Some(_) => known.told(target, reach, basis),
-                None => self.told_of_refill(now, &known, place, basis),
+                None => self.told_of_refill(now, caller, &known, place, basis),
             };
         };
         if target.is_some_and(|it| it.version == behind.knew) {
@@ -287,20 +305,44 @@ impl Drive {
         }
     }
 
-    /// A peek at the version that was taken from the name counts for no more than never reading it.
-    fn told_of_refill(&self, now: Now, known: &Knowledge, place: &Place, basis: Basis) -> Basis {
-        let peeked = known.record.filter(|it| it.extent != Extent::Most);
-        let Some(peeked) = peeked.and_then(|it| it.base.version()) else { return basis };
-        let unread = Base::RefilledUnread(peeked);
-        let is_refill = match basis.base {
-            Base::Nothing => self
-                .bases
-                .get(&place.spot(), &[])
-                .departure
-                .is_some_and(|it| it.base(now) == unread),
-            base => base == Base::Refilled(peeked),
+    /// A peek at the version that was taken from the path, or another program's load of it, counts
+    /// for no more than never reading it.
+    fn told_of_refill(
+        &self,
+        now: Now,
+        caller: &Caller,
+        known: &Knowledge,
+        place: &Place,
+        basis: Basis,
+    ) -> Basis {
+        let spot = spot_of(known.replaced.unwrap_or(place.folder), &place.name);
+        match self.doubted_base(now, caller, &spot, basis.base) {
+            Some(it) => Basis { base: Base::RefilledUnread(it), replaced: known.replaced, ..basis },
+            None => basis,
+        }
+    }
+
+    /// The version that a save on `base` takes the place of, if that was at `spot` and its program may
+    /// not know it.
+    pub(super) fn doubted_base(
+        &self,
+        now: Now,
+        by: &Caller,
+        spot: &Spot,
+        base: Base,
+    ) -> Option<OpId> {
+        let memory = self.bases.get(spot, &family(by));
+        let deciders = self.deciders(by).filter(|it| self.speaks_for(*it, by, &memory));
+        let mut records = deciders.filter_map(|it| memory.of(it, now));
+        let record = records.find(|it| it.origin != Origin::Missing)?;
+        let version = record.base.version()?;
+        let is_refill = match base {
+            Base::Nothing => {
+                memory.departure.is_some_and(|it| it.base(now) == Base::RefilledUnread(version))
+            }
+            base => base == Base::Refilled(version),
         };
-        if is_refill { Basis { base: unread, ..basis } } else { basis }
+        (is_refill && (record.extent != Extent::Most || record.has_caught_up)).then_some(version)
     }
 
     /// The version that was known, if a deletion takes one that was missed; and whether it is judged
@@ -453,8 +495,8 @@ impl Drive {
             return;
         };
         handle.guarded.reach = reach;
-        let (opener, opened, unread) =
-            (handle.opener.clone(), handle.guarded.opened, handle.unread);
+        let (opener, Guarded { opened, appends, .. }, unread) =
+            (handle.opener.clone(), handle.guarded, handle.unread);
         let draft = &self.drafts.all[&handle.draft];
         let Some(version) = draft.live.grown_from.filter(|_| !draft.is_local) else { return };
         let (place, file, node) = (draft.place.clone(), draft.file, draft.node);
@@ -463,6 +505,11 @@ impl Drive {
         let target = Some(Target { file, version, purpose });
         let basis = if opened == Some(version) && shown.is_some() {
             self.basis_for(now, &opener, &place, target, reach)
+        } else if opened == Some(version) && appends {
+            // Nothing was asked at the open, and the hub may yet be left with that version.
+            let basis = self.basis_for(now, &opener, &place, target, reach);
+            let is_known = basis.base.version() == Some(version);
+            Basis { base: if is_known { basis.base } else { Base::Edited(OpId::NONE) }, ..basis }
         } else {
             // Another save has come since the open, so what was known then is all that can be asked.
             let present = Basis::from(Base::Edited(version));

@@ -2,11 +2,12 @@
 
 use std::collections::BTreeSet;
 
-use rushes_ledger::{Base, DrivePath, FileId, Name, Place, Spot};
+use rushes_ledger::{Base, DrivePath, FileId, Name, OpId, Place, Spot};
 
-use crate::state::bases::{Departure, Owner};
+use super::bases::family;
+use crate::state::bases::{Departure, Origin, Owner, Record};
 use crate::state::drafts::Basis;
-use crate::state::queue::Action;
+use crate::state::queue::{Action, Op};
 use crate::state::{spot_of, start_of};
 use crate::{Caller, Drive, Now};
 
@@ -121,6 +122,38 @@ impl Drive {
         })
     }
 
+    /// The caller has put `version` at `spot`. For its family and its user, that comes after what they
+    /// knew of the path in former folders, unless they have missed something there.
+    pub(super) fn supersede_former_bases(&mut self, caller: &Caller, spot: &Spot, version: OpId) {
+        let family = family(caller);
+        let formers = self.former_folders(spot.folder).into_iter();
+        let spots = formers.map(|it| Spot { folder: it.folder, key: spot.key.clone() });
+        let memories = Vec::from_iter(spots.map(|it| self.bases.get(&it, &family)));
+        let is_superseded = |it: &&Record| {
+            let is_callers = match it.owner {
+                Owner::User(uid) => uid == caller.uid,
+                Owner::Process(id) if id == caller.process => true,
+                Owner::Process(id) => {
+                    family.contains(&id) && it.origin != Origin::Missing && !it.is_preview
+                }
+            };
+            is_callers && memories.iter().all(|memory| memory.behind_of(it.owner).is_none())
+        };
+        let old = Vec::from_iter(memories.iter().flat_map(|it| &it.records).filter(is_superseded));
+        if old.is_empty() {
+            return;
+        }
+        self.bases.update(spot, &family, |memory| {
+            for old in old {
+                let origin =
+                    if old.origin == Origin::Reading { old.origin } else { Origin::Saving };
+                if memory.records.iter().all(|it| it.owner != old.owner) {
+                    memory.learn(caller, old.owner, Base::Edited(version), origin);
+                }
+            }
+        });
+    }
+
     /// Whether a file of that name went with a folder that was moved here.
     pub(super) fn took_along(&self, former: Former, name: &Name) -> bool {
         former.wall_ns.is_some() && self.shown_at(&spot_of(former.folder, name)).is_some()
@@ -158,18 +191,22 @@ impl Drive {
                 let mut owners = self.deciders(caller);
                 let base =
                     owners.find_map(|it| self.former_base(now, caller, it, &formers, name, true));
-                let base = base.and_then(Base::version).filter(|_| !self.settings.is_lock(name));
+                let base = base.filter(|_| !self.settings.is_lock(name));
                 let Some((base, replaced)) = base.zip(self.replaced_folder(&formers, name)) else {
                     continue;
                 };
+                let doubted =
+                    self.doubted_base(now, caller, &spot_of(replaced, name), base.staying());
+                let Some(base) = base.version().or(doubted) else { continue };
                 if shown.saved.is_some() {
                     let action = Action::Succeed { at: shown.place, replaced, base };
                     let op = self.new_op(now, shown.file, action);
-                    self.queue.push(op);
+                    self.queue.push(Op { outdated_base: doubted, ..op });
                     continue;
                 }
                 for id in self.drafts.ids_of(shown.node) {
-                    let (base, replaced) = (Base::Refilled(base), Some(replaced));
+                    let base = doubted.map_or(Base::Refilled(base), Base::RefilledUnread);
+                    let replaced = Some(replaced);
                     self.drafts.relink(id, |it| it.basis = Basis { base, replaced, ..it.basis });
                 }
             }

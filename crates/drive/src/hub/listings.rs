@@ -104,6 +104,7 @@ impl Drive {
                 Err(Need::Listing(folder).into())
             }
             (Some(_), _) => Ok(()),
+            (None, _) if self.queue.making(folder).is_some() => Ok(()),
             (None, Some(Failure { is_gone: true, .. })) => {
                 Err(Errno::NotFound.because(Refusal::NotFound.to_string()))
             }
@@ -188,16 +189,21 @@ impl Drive {
         self.list_again(folder);
     }
 
-    /// A folder made here is known to be empty, so programs need not wait for its first listing.
-    pub(super) fn adopt_folder(&mut self, now: Now, folder: FileId) {
+    /// Programs have been using a folder that was made here, so it stays usable offline, though its
+    /// first listing may never come. Online they wait for that only if others may have filled it.
+    pub(super) fn adopt_folder(&mut self, now: Now, folder: FileId, is_merged: bool) {
+        let is_empty = !is_merged && !self.mirror.listings.contains_key(&folder);
         if !self.mirror.listings.contains_key(&folder) {
-            let mut listing = Listing::default();
+            self.mirror.listings.insert(folder, Listing::default());
+        }
+        if !self.mirror.listings[&folder].complete
+            && let Some(listing) = self.mirror.listings.edit(&folder)
+        {
             (listing.complete, listing.used) = (true, Some(now.steady));
             if self.online {
-                listing.freshness = Freshness::Young;
+                listing.freshness = if is_empty { Freshness::Young } else { Freshness::Stale };
                 self.ask_for(folder);
             }
-            self.mirror.listings.insert(folder, listing);
         }
     }
 
@@ -308,7 +314,9 @@ impl Drive {
 
     pub(crate) fn show_updates(&mut self, now: Now, index: u64, updates: Vec<Update>) {
         let places = self.places_of(&updates);
+        let leaving = self.files_that_may_leave(&updates);
         self.observing(now.wall_ns, places, |drive| drive.take_updates(now, index, updates));
+        self.seek_files(leaving);
     }
 
     pub(super) fn take_updates(&mut self, now: Now, index: u64, updates: Vec<Update>) {

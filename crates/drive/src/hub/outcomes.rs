@@ -143,9 +143,10 @@ impl Drive {
             if let (Action::MakeFolder { .. }, Verdict::Committed { .. }) = (&op.action, &verdict) {
                 // A merge renames the operations in flight, whose answers are still about the old id.
                 if landed == op.file {
-                    drive.adopt_folder(now, landed);
+                    drive.adopt_folder(now, landed, false);
                 } else if drive.nodes.merged_into(landed) != op.file {
                     drive.merge_folder(op.file, landed);
+                    drive.adopt_folder(now, landed, true);
                     op.file = landed;
                 }
             }

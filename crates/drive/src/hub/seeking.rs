@@ -1,26 +1,33 @@
-//! Finds where a folder has gone.
+//! Finds where a file or a folder has gone.
 //!
 //! After an absence each listing is stale until it is used, and the feed says nothing of it. A folder
 //! that leaves a fresh listing for a stale one would show nowhere offline. So all the stale ones are
-//! listed then, in the background.
+//! listed then, in the background. Files leave far more often, mostly by being deleted, so the hub is
+//! asked where each is, and only that folder is listed.
 
 use std::collections::BTreeSet;
 
-use rushes_ledger::FileId;
+use rushes_ledger::{Entry, FileId, Update};
 
-use crate::Drive;
-use crate::state::mirror::Freshness;
+use crate::state::mirror::{Freshness, Listing};
+use crate::{Drive, Task};
 
 /// Few, so that a program's own listing does not wait behind them.
-const MAX_LISTINGS_AT_ONCE: usize = 8;
+const MAX_REQUESTS_AT_ONCE: usize = 8;
+/// With more files than this to ask about, every stale folder is listed instead.
+const MAX_UNLOCATED: usize = 4096;
 
 #[derive(Default)]
 pub(super) struct Search {
-    /// The folders that it is for.
+    /// The folders that it is for, or that its files have left.
     sought: BTreeSet<FileId>,
+    /// It takes in every stale folder.
+    is_whole: bool,
     unasked: Vec<FileId>,
     asked: Vec<FileId>,
-    /// The hub has left a listing unanswered, so the next connection searches again.
+    unlocated: Vec<FileId>,
+    locating: Vec<FileId>,
+    /// The hub has left a request unanswered, so the next connection searches again.
     has_gap: bool,
 }
 
@@ -42,14 +49,62 @@ impl Drive {
 
     fn begin_search(&mut self, folders: impl IntoIterator<Item = FileId>) {
         let search = &mut self.listings.search;
-        let is_under_way = !search.sought.is_empty();
         search.sought.extend(folders);
-        if !is_under_way && !search.sought.is_empty() {
-            let all = self.mirror.listings.iter();
-            let stale = all.filter(|(_, it)| it.complete && it.freshness == Freshness::Stale);
+        if !search.is_whole && !search.sought.is_empty() {
+            let stale = self.mirror.listings.iter().filter(|(_, it)| is_stale(it));
             search.unasked = stale.map(|(folder, _)| *folder).collect();
+            (search.is_whole, search.unlocated) = (true, Vec::new());
             self.continue_search();
         }
+    }
+
+    /// The files that `updates` may take from their names, unless that is a program's doing here,
+    /// each with its folder.
+    pub(super) fn files_that_may_leave(&self, updates: &[Update]) -> Vec<(FileId, FileId)> {
+        let files = updates.iter().filter_map(|update| match update {
+            Update::Present(entry) => self.mirror.at(&entry.place().spot()),
+            Update::Absent { file, .. } => Some(*file),
+        });
+        let is_work = |it: &&Entry| {
+            !self.settings.is_temporary(&it.name)
+                && self.queue.last_at(&it.place().spot()).is_none()
+        };
+        let entries = files.filter_map(|file| self.mirror.entry(file)).filter(is_work);
+        entries.map(|it| (it.id, it.parent)).collect()
+    }
+
+    /// Looks for those of them that have left.
+    pub(super) fn seek_files(&mut self, mut files: Vec<(FileId, FileId)>) {
+        files.retain(|(file, _)| self.mirror.entry(*file).is_none());
+        if files.is_empty() || !self.mirror.listings.values().any(is_stale) {
+            return;
+        }
+        for (file, folder) in files {
+            if self.listings.search.sought.insert(folder) {
+                self.mirror.listings.edit(&folder).into_iter().for_each(|it| it.is_sought = true);
+            }
+            let search = &mut self.listings.search;
+            search.unlocated.extend((!search.is_whole).then_some(file));
+        }
+        match self.listings.search.unlocated.len() > MAX_UNLOCATED {
+            true => self.begin_search([]),
+            false => self.continue_search(),
+        }
+    }
+
+    /// Answers [`Task::Locate`] with the file's folder. `None` if it is deleted or out of sight.
+    pub fn handle_located(&mut self, file: FileId, folder: Option<FileId>) {
+        let search = &mut self.listings.search;
+        if search.locating.extract_if(.., |it| *it == file).count() > 0 {
+            search.unasked.extend(folder);
+            self.continue_search();
+        }
+    }
+
+    /// The hub has not answered [`Task::Locate`].
+    pub fn handle_unlocated(&mut self, file: FileId) {
+        self.listings.search.has_gap |= self.listings.search.locating.contains(&file);
+        self.handle_located(file, None);
     }
 
     /// The listing of `folder` has ended.
@@ -63,16 +118,23 @@ impl Drive {
         let mut search = std::mem::take(&mut self.listings.search);
         search.asked.retain(|it| self.listings.is_asked(*it));
         while self.online
-            && search.asked.len() < MAX_LISTINGS_AT_ONCE
+            && search.asked.len() < MAX_REQUESTS_AT_ONCE
             && let Some(folder) = search.unasked.pop()
         {
-            if self.mirror.listings.get(&folder).is_some_and(|it| it.freshness == Freshness::Stale)
-            {
+            if self.mirror.listings.get(&folder).is_some_and(is_stale) {
                 self.ask_for(folder);
                 search.asked.push(folder);
             }
         }
-        if !search.asked.is_empty() || !search.unasked.is_empty() {
+        while self.online
+            && search.locating.len() < MAX_REQUESTS_AT_ONCE
+            && let Some(file) = search.unlocated.pop()
+        {
+            self.tasks.push_back(Task::Locate(file));
+            search.locating.push(file);
+        }
+        let Search { unasked, asked, unlocated, locating, .. } = &search;
+        if [unasked, asked, unlocated, locating].iter().any(|it| !it.is_empty()) {
             self.listings.search = search;
         } else if !search.has_gap {
             for folder in search.sought {
@@ -80,4 +142,8 @@ impl Drive {
             }
         }
     }
+}
+
+fn is_stale(listing: &Listing) -> bool {
+    listing.complete && listing.freshness == Freshness::Stale
 }

@@ -30,6 +30,7 @@ mod restored_markers;
 mod reviving;
 mod saving;
 mod scale;
+mod scripts;
 mod sequences;
 mod sibling_names;
 mod stored;

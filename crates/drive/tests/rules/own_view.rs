@@ -249,37 +249,97 @@ fn v11_a_folder_that_moved_during_an_absence_shows_at_its_new_place_offline() {
     }
 }
 
-#[test]
-#[should_panic(expected = "the file shows nowhere")]
-fn known_bug_v11_a_single_file_that_moved_during_an_absence_can_show_nowhere_offline() {
-    let (_hub, mut a, mut b) = pair_with(&["p/x", "p/y"]);
+/// Bob moves `p/x/f` to `p/y/f`, and Ann's workstation learns only that it has left.
+fn miss_a_move(is_while_away: bool, is_refilled: bool) -> (Hub, Station) {
+    let (hub, mut a, mut b) = pair_with(&["p/x", "p/y", "p/z"]);
     a.write(&process(), "p/x/f", "v1");
     sync(&mut a, &mut b);
     a.disconnect();
+    a.restart();
+    if !is_while_away {
+        a.connect();
+        a.names("p/x");
+    }
     b.rename(&process(), "p/x/f", "p/y/f").unwrap();
     b.sync();
-    a.restart();
-    a.connect();
+    if is_refilled {
+        b.write(&process(), "p/x/f", "new");
+    }
+    b.write(&process(), "p/z/unseen", "v1");
+    if is_while_away {
+        a.connect();
+    }
+    (hub, a)
+}
+
+#[test]
+fn v11_a_single_file_that_moved_during_an_absence_shows_at_its_new_place_offline() {
+    for case in 0..8 {
+        let [is_while_away, is_refilled, is_interrupted] = [1, 2, 4].map(|bit| case & bit != 0);
+        let (hub, mut a) = miss_a_move(is_while_away, is_refilled);
+        a.slow_listing = is_interrupted.then(|| hub.entry("p/y").id);
+        a.names("p/x");
+        a.run();
+        if a.slow_listing.take().is_some() {
+            a.restart();
+        }
+        a.sync();
+        a.disconnect();
+        assert!(a.stat("p/y/f").is_ok(), "the file shows nowhere in case {case}");
+        assert!(is_interrupted || a.names("p/z").is_empty(), "the whole view was listed");
+    }
+}
+
+#[test]
+#[should_panic(expected = "the file shows nowhere")]
+fn known_bug_v11_a_file_shows_nowhere_if_the_link_fails_while_it_is_sought() {
+    let (hub, mut a) = miss_a_move(true, false);
+    a.slow_listing = Some(hub.entry("p/y").id);
     a.names("p/x");
-    a.sync();
     a.disconnect();
     assert!(a.stat("p/x/f").is_ok() || a.stat("p/y/f").is_ok(), "the file shows nowhere");
 }
 
 #[test]
-#[should_panic(expected = "its own save is out of reach")]
-fn known_bug_v12_a_queued_save_shows_offline_after_its_folder_has_merged() {
-    let (hub, mut a, mut b) = pair();
+fn v12_a_folder_made_here_stays_usable_offline_after_it_has_merged() {
+    for is_restarted in [false, true] {
+        let (hub, mut a, mut b) = pair();
+        a.disconnect();
+        a.mkdir("p/d").unwrap();
+        a.write(&process(), "p/d/sent", "ann");
+        a.write(&process(), "p/d/queued", LARGE);
+        b.mkdir("p/d").unwrap();
+        b.write(&process(), "p/d/both", "bob");
+        b.sync();
+        a.stall_uploads_from = LARGE.len() as u64;
+        a.slow_listing = Some(hub.entry("p/d").id);
+        a.connect();
+        a.run();
+        a.disconnect();
+        if is_restarted {
+            a.restart();
+        }
+        assert!(hub.find("p/d/sent").is_some() && hub.find("p/d/queued").is_none());
+        assert_eq!(a.stat("p/d/queued").err(), None, "its own save is out of reach");
+        assert_eq!(a.names("p/d"), ["queued", "sent"]);
+        a.write(&process(), "p/d/both", "ann");
+        (a.stall_uploads_from, a.slow_listing) = (u64::MAX, None);
+        a.connect();
+        sync(&mut a, &mut b);
+        assert_eq!((hub.conflicts(), a.peek("p/d/both")), (vec!["/p/d/both".into()], "bob".into()));
+        assert_eq!(a.names("p/d"), b.names("p/d"));
+    }
+}
+
+#[test]
+fn v12_online_a_merged_folder_shows_the_colleagues_files_at_once() {
+    let (_hub, mut a, mut b) = pair();
     a.disconnect();
     a.mkdir("p/d").unwrap();
-    a.write(&process(), "p/d/f", "ann");
     b.mkdir("p/d").unwrap();
+    b.write(&process(), "p/d/f", "bob");
     b.sync();
-    a.stall_uploads_from = 1;
-    a.slow_listing = Some(hub.entry("p/d").id);
     a.connect();
     a.run();
-    a.disconnect();
-    assert!(hub.find("p/d/f").is_none());
-    assert_eq!(a.stat("p/d/f").err(), None, "its own save is out of reach");
+    assert_eq!(a.names("p/d"), ["f"]);
 }

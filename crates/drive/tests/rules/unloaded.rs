@@ -322,3 +322,52 @@ fn o50_a_save_that_found_no_file_conflicts_though_another_program_deletes_what_i
     a.sync();
     assert_eq!(hub.conflicts(), ["/p/f"], "{:?}", hub.history("p/f"));
 }
+
+#[test]
+fn o54_a_rewrite_of_an_unloaded_version_conflicts_though_a_resolve_brings_that_back() {
+    let ((hub, mut a, mut b), editor, cys) = (pair_with_file(), process(), process());
+    let mut c = third(&hub);
+    a.read(&editor, "p/f");
+    c.read(&cys, "p/f");
+    b.write(&process(), "p/f", "bob");
+    sync(&mut b, &mut a);
+    c.sync();
+    let unloaded = hub.entry("p/f").made_by;
+    let opened = a.open(&editor, "p/f", OpenFlags { truncate: false, append: true }).unwrap();
+    c.rename(&cys, "p/f", "p/g").unwrap();
+    sync(&mut c, &mut b);
+    b.write(&process(), "p/f", "next");
+    sync(&mut b, &mut a);
+    a.drive.truncated(a.now(), opened.handle, None, 0);
+    a.put(&opened, "ann");
+    c.write(&cys, "p/f", "cy");
+    sync(&mut c, &mut b);
+    let entry = hub.entry("p/f");
+    let seen = Vec::from_iter(entry.sides.iter().map(|it| it.op));
+    let (file, current, keep) = (entry.id, entry.made_by, Keep::Side(unloaded));
+    assert_eq!(
+        b.request(Change::Resolve { file, current, seen, keep }),
+        Verdict::Committed { file }
+    );
+    a.close(&editor, &opened);
+    assert_kept(&hub, &mut a, "bob");
+}
+
+#[test]
+fn o54_an_appender_that_empties_a_version_hidden_by_a_losing_save_does_not_replace_it() {
+    let ((hub, mut a, mut b), early, late) = (pair(), shell(), shell());
+    b.write(&process(), "p/f", "first");
+    sync(&mut b, &mut a);
+    let losing = a.open(&early, "p/f", OpenFlags { truncate: false, append: false }).unwrap();
+    b.write(&process(), "p/f", "bob");
+    sync(&mut b, &mut a);
+    let opened = a.open(&late, "p/f", OpenFlags { truncate: false, append: true }).unwrap();
+    a.put(&losing, "loses");
+    a.close(&early, &losing);
+    a.drive.truncated(a.now(), opened.handle, None, 0);
+    a.put(&opened, "ann");
+    sync(&mut a, &mut b);
+    resolve(&hub, &mut b, false);
+    a.close(&late, &opened);
+    assert_kept(&hub, &mut a, "bob");
+}

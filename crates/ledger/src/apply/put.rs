@@ -111,6 +111,11 @@ impl<T: TablesMut> Step<'_, T> {
         if let (Verdict::Committed { file }, Some(since)) = (&verdict, put.buries_since) {
             self.tell_of_burial(op, *file, since, put.base, &item);
         }
+        if let (Verdict::Committed { .. }, Some(replaced), Base::RefilledUnread(base)) =
+            (&verdict, put.replaced, put.base)
+        {
+            self.tell_of_succession(op, replaced, &put.at.name, base, &item);
+        }
         self.note_receipt_of(op, put, receipt, &verdict);
         if let (Verdict::Committed { .. }, Some(original)) = (&verdict, original(put)) {
             self.note_backup(site, &put.at.name, &original.at, op.id);

@@ -61,19 +61,37 @@ impl<T: TablesMut> Step<'_, T> {
         base: OpId,
         content: &Content,
     ) -> Option<Last> {
+        let last = self.last_in_replaced(op, replaced, name)?;
+        let is_missed = last.is_missed_by(base, content) && !self.is_own_since(op, &last, base);
+        is_missed.then_some(Last { emptied_by: Some(op.caller.author.machine), ..last })
+    }
+
+    fn last_in_replaced(&mut self, op: &Op, replaced: FileId, name: &Name) -> Option<Last> {
         let folder = self.tables.stored(replaced)?.entry;
         op.caller.may(Access::Viewer, self.project(&folder)).then_some(())?;
-        let last = match self.tables.child(folder.id, name).filter(|it| !it.entry.is_folder()) {
-            Some(file) => Last {
+        match self.tables.child(folder.id, name).filter(|it| !it.entry.is_folder()) {
+            Some(file) => Some(Last {
                 version: self.tables.version(file.entry.id, file.entry.version)?,
                 origin: file.entry.id,
                 file,
                 emptied_by: None,
-            },
-            None => self.last_in(folder.id, name)?,
-        };
-        let is_missed = last.is_missed_by(base, content) && !self.is_own_since(op, &last, base);
-        is_missed.then_some(Last { emptied_by: Some(op.caller.author.machine), ..last })
+            }),
+            None => self.last_in(folder.id, name),
+        }
+    }
+
+    /// `new` has taken the path of `base`, which its program may not have loaded.
+    pub(super) fn tell_of_succession(
+        &mut self,
+        op: &Op,
+        replaced: FileId,
+        name: &Name,
+        base: OpId,
+        new: &Version,
+    ) -> Option<()> {
+        let last = self.last_in_replaced(op, replaced, name).filter(|it| it.version.op == base)?;
+        self.tell_of_doubt(op, &last.file.entry, &last.version, new);
+        Some(())
     }
 
     /// Whether the sender alone has saved the file since `base`. It has two
@@ -94,6 +112,7 @@ impl<T: TablesMut> Step<'_, T> {
         at: &Place,
         replaced: FileId,
         base: OpId,
+        is_doubted: bool,
     ) -> Result<Verdict, Stop> {
         let site = self.site(at.folder)?;
         let old = self.file_at(&site, &at.name).ok_or(Refusal::NotFound)?;
@@ -105,6 +124,8 @@ impl<T: TablesMut> Step<'_, T> {
         };
         let missed = missed.filter(|it| self.tables.version_made_by(&old, it.version.op).is_none());
         let Some(missed) = missed.map(|last| shown_again(last.version)) else {
+            let own = self.tables.version(old.entry.id, old.entry.version).filter(|_| is_doubted);
+            own.and_then(|own| self.tell_of_succession(op, replaced, &at.name, base, &own));
             return Ok(Verdict::Committed { file: old.entry.id });
         };
         self.require_changeable(op, &old, None)?;

@@ -167,7 +167,9 @@ impl<T: TablesMut> Step<'_, T> {
             }
             Change::DeleteFolder { folder, since } => self.delete_folder(op, *folder, *since),
             Change::SetFolderAttributes { folder, patch } => self.patch(op, *folder, None, patch),
-            Change::Succeed { at, replaced, base } => self.succeed(op, at, *replaced, *base),
+            Change::Succeed { at, replaced, base } => {
+                self.succeed(op, at, *replaced, *base, submission.outdated_base.is_some())
+            }
             Change::Resolve { file, current, seen, keep } => {
                 Ok(self.resolve(op, *file, *current, seen, keep)?)
             }

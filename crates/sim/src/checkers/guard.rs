@@ -230,6 +230,11 @@ impl Guard {
         self.deeds.entry((by.machine, name.clone(), deed)).or_default().push(grounds);
     }
 
+    /// Another program may have begun the same deed, and taken it back.
+    pub fn note_exempt_deed(&mut self, by: Actor, name: &Spot, deed: Deed) {
+        self.deeds.entry((by.machine, name.clone(), deed)).or_default().push(None);
+    }
+
     pub fn check_step(&mut self, step: &Step) -> Result<(), String> {
         let deletions = step.notices.iter().filter(|it| it.kind == NoticeKind::DeletedUnread);
         self.told_of_deletion.extend(deletions.map(|it| it.user.clone()));

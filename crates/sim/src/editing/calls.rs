@@ -371,7 +371,7 @@ impl Desk {
         (from != to).then_some(()).ok_or(Errno::Invalid)?;
         let rename = |drive: &mut Drive, now, told: &Caller| {
             let moved = self.lookup(drive, now, told, from)?;
-            let is_free = self.lookup(drive, now, told, to).is_err();
+            let is_free = !self.lookup(drive, now, told, to).is_ok_and(|it| it.saved.is_some());
             drive.rename(now, told, (self.folder, from), (self.folder, to), true)?;
             let marks = moved.saved.as_ref().map_or(&[][..], |it| &it.1);
             // If only a rewrite moves, its writer has taken away what it was to replace.

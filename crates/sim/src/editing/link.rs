@@ -230,6 +230,19 @@ impl Run {
         self.with_drive(|drive, now| drive.handle_listing_failed(now, folder, refusal));
     }
 
+    pub async fn locate(self: Rc<Self>, file: FileId) {
+        travel(&self.world).await;
+        let folder = match self.world.hub.borrow().ask(self.machine.id, &Query::File(file)) {
+            Ok(Answer::File(it)) => it.deleted.is_none().then_some(it.entry.parent),
+            _ => None,
+        };
+        travel(&self.world).await;
+        match self.delivers() {
+            true => self.with_drive(|drive, _| drive.handle_located(file, folder)),
+            false => self.with_drive(|drive, _| drive.handle_unlocated(file)),
+        }
+    }
+
     pub async fn publish(self: Rc<Self>, source: Source) {
         let world = &self.world;
         travel(world).await;

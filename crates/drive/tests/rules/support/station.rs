@@ -205,6 +205,13 @@ impl Station {
             Task::List(folder) if self.online && self.slow_listing != Some(folder) => {
                 self.list_on_hub(folder)
             }
+            Task::Locate(file) if !self.online => self.drive.handle_unlocated(file),
+            Task::Locate(file) => match self.hub.query(self.machine, Query::File(file)) {
+                Ok(Answer::File(it)) => {
+                    self.drive.handle_located(file, it.deleted.is_none().then_some(it.entry.parent))
+                }
+                _ => self.drive.handle_located(file, None),
+            },
             Task::CatchUp(_) => self.is_lagging = false,
             Task::Unwatch(folder) => drop(self.watched.remove(&folder)),
             Task::Publish { source, size } => self.uploads.push((source, size)),

@@ -56,9 +56,12 @@ impl Process {
 
     pub(super) fn guard_unlink(&self, drive: &Drive, at: &Location, was: &Occupant) {
         let Some(saved) = &was.saved else { return };
-        let deed = Some(Deed::Deletion(saved.version)).filter(|_| !self.is_exempt(at));
+        let (deed, is_exempt) = (Deed::Deletion(saved.version), self.is_exempt(at));
         self.tell_guard(drive, at, |guard, by, at| {
-            deed.into_iter().for_each(|it| guard.note_deed(by, at, it));
+            match is_exempt {
+                true => guard.note_exempt_deed(by, at, deed),
+                false => guard.note_deed(by, at, deed),
+            }
             guard.note_taken(by, at, &saved.bytes);
         });
     }

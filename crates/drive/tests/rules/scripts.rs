@@ -1,0 +1,118 @@
+//! Scripts, whose commands make folders again, take turns, and save what others have read.
+
+use crate::guard::child_of;
+use crate::support::*;
+
+fn remake(a: &mut Station) {
+    a.unlink("p/r/e").unwrap();
+    a.rmdir("p/r").unwrap();
+    a.mkdir("p/r").unwrap();
+}
+
+#[test]
+fn o55_what_a_user_puts_in_a_folder_that_they_made_again_is_theirs_to_replace() {
+    for way in ["link", "moved link", "killed writer"] {
+        let (hub, mut a, _b) = pair();
+        a.mkdir("p/r").unwrap();
+        a.write(&shell(), "p/r/e", "old");
+        remake(&mut a);
+        match way {
+            "link" => _ = a.symlink("p/r/e", "x").unwrap(),
+            "moved link" => {
+                a.symlink("p/link", "x").unwrap();
+                a.rename(&process(), "p/link", "p/r/e").unwrap();
+            }
+            _ => {
+                let writer = process();
+                let opened = a.open_empty(&writer, "p/r/e").unwrap();
+                a.disk.drafts.insert(opened.draft, "half".into());
+                a.drive.wrote(a.now(), opened.handle, Some(writer.process));
+                a.kill(&writer, &opened);
+            }
+        }
+        a.write(&shell(), "p/f", "new");
+        a.rename(&process(), "p/f", "p/r/e").unwrap();
+        a.sync();
+        assert_eq!((hub.conflicts(), a.peek("p/r/e")), (Vec::new(), "new".into()), "{way}");
+    }
+}
+
+#[test]
+fn o55_a_drivers_commands_take_turns_in_a_folder_that_they_made_again() {
+    let ((hub, mut a, _b), driver) = (pair(), process());
+    a.mkdir("p/r").unwrap();
+    a.write(&shell(), "p/r/e", "1");
+    a.read(&driver, "p/r/e");
+    remake(&mut a);
+    a.write(&child_of(&driver, shell()), "p/r/e", "2");
+    a.write(&child_of(&driver, process()), "p/r/e", "3");
+    a.sync();
+    assert_eq!((hub.conflicts(), a.peek("p/r/e")), (Vec::new(), "3".into()));
+}
+
+#[test]
+fn o56_a_drivers_commands_take_turns_at_a_file_that_it_has_waited_for() {
+    let ((hub, mut a, mut b), driver) = (pair(), process());
+    a.look(&driver, "p/f").unwrap_err();
+    b.write(&process(), "p/f", "bob");
+    sync(&mut b, &mut a);
+    let first = child_of(&driver, process());
+    a.read(&first, "p/f");
+    a.save(&first, "p/f", "first", Style::Rsync).unwrap();
+    a.write(&child_of(&driver, process()), "p/f", "second");
+    a.sync();
+    assert_eq!((hub.conflicts(), a.peek("p/f")), (Vec::new(), "second".into()));
+    a.write(&driver, "p/f", "driver");
+    a.sync();
+    assert_eq!(hub.conflicts(), ["/p/f"], "the driver has still loaded nothing");
+}
+
+#[test]
+fn o57_a_save_on_another_programs_load_is_announced_however_the_file_is_replaced() {
+    for way in ["slowly", "remade", "swapped in", "swapped"] {
+        for is_own_load in [false, true] {
+            let (hub, mut a, mut b) = pair();
+            a.mkdir("p/r").unwrap();
+            a.write(&shell(), "p/r/e", "v1");
+            sync(&mut a, &mut b);
+            b.read(&process(), "p/r/e");
+            b.write(&process(), "p/r/e", "bob");
+            sync(&mut b, &mut a);
+            let saver = process();
+            a.read(&if is_own_load { saver.clone() } else { process() }, "p/r/e");
+            if way.starts_with("swapped") {
+                a.mkdir("p/new").unwrap();
+                a.write(&saver, "p/new/e", "ann");
+            }
+            match way {
+                "swapped" => a.rename(&process(), "p/r", "p/old").unwrap(),
+                "remade" => remake(&mut a),
+                _ => a.unlink("p/r/e").unwrap(),
+            }
+            a.sync();
+            match way.starts_with("swapped") {
+                true => a.rename(&saver, "p/new", "p/r").unwrap(),
+                false => a.write(&saver, "p/r/e", "ann"),
+            }
+            sync(&mut a, &mut b);
+            assert_eq!((hub.conflicts(), b.peek("p/r/e")), (Vec::new(), "ann".into()), "{way}");
+            assert_eq!(b.was_told("was replaced"), !is_own_load, "{way}");
+        }
+    }
+}
+
+#[test]
+fn o58_a_colleagues_symlink_stops_only_a_program_that_had_read_the_file() {
+    for is_reader in [false, true] {
+        let ((hub, mut a, mut b), editor) = (pair_with_file(), process());
+        a.read(&editor, "p/f");
+        b.unlink("p/f").unwrap();
+        b.symlink("p/f", "elsewhere").unwrap();
+        sync(&mut b, &mut a);
+        let saver = if is_reader { editor } else { process() };
+        a.save(&saver, "p/f", "ann", Style::Rsync).unwrap();
+        sync(&mut a, &mut b);
+        assert_eq!(hub.conflicts().len(), usize::from(is_reader));
+        assert_eq!(b.was_told("had not read it"), !is_reader);
+    }
+}
