@@ -12,7 +12,11 @@ The folder's row says that it is sought, so a restart goes on with that.
 
 **Tried.** Keeping the folder at its old place until it is found. A deleted folder would then show again.
 
-**Left.** A single file or an empty folder starts no search (`known_bug_v11_*`). A listing cannot tell its move from a deletion, so nearly every start
-would fetch the whole view. The link can also go in mid-search. Offline, the new folder then shows what it held before the absence.
+**Single files.** A listing cannot tell a move from a deletion, so that search would fetch the whole view at nearly every start. Instead the hub
+is asked where each file is that has left, and only that folder is listed. A search that is cut short, or has over 4,096 files, takes in every
+stale folder.
 
-**Cost.** At most one more listing of the view for each absence.
+**Left.** The link can fail in the two round trips that this takes (`known_bug_v11_*`). The workstation then knows that the file has left, and not
+whether it was moved or deleted. Showing it would bring deleted files back, and holding the news until the answer would delay the whole feed.
+
+**Cost.** While any listing is stale, one small question for each file that a colleague removes. At most one more listing of the view for each absence.

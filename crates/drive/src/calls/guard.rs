@@ -358,7 +358,16 @@ impl Drive {
         else {
             return (None, false);
         };
-        let Some(behind) = behind else {
+        // It falls behind a colleague's file that is being moved here only once the hub has that.
+        let is_arriving = self
+            .shown_at(&seen.at.spot())
+            .is_some_and(|it| replaced.is_none() && self.is_colleagues(it.file, seen.version));
+        let loaded = record.filter(|it| {
+            is_arriving
+                && has_loaded(it.owner, it.origin)
+                && it.base.version() != Some(seen.version)
+        });
+        let Some(behind) = behind.or(loaded.as_ref().map(Behind::of)) else {
             // What it knew in a former folder, or of another version, hides nothing that was missed.
             let is_other = replaced.is_some()
                 || record.is_some_and(|it| it.base.version() != Some(seen.version));

@@ -371,3 +371,17 @@ fn o54_an_appender_that_empties_a_version_hidden_by_a_losing_save_does_not_repla
     a.close(&late, &opened);
     assert_kept(&hub, &mut a, "bob");
 }
+
+#[test]
+fn o59_a_reader_may_not_delete_a_colleagues_file_that_is_being_moved_to_its_name() {
+    let ((hub, mut a, mut b), editor) = (pair_with_file(), process());
+    a.read(&editor, "p/f");
+    b.write(&process(), "p/g", "bob");
+    b.unlink("p/f").unwrap();
+    sync(&mut b, &mut a);
+    a.disconnect();
+    a.rename(&shell(), "p/g", "p/f").unwrap();
+    a.unlink_as(&editor, "p/f").unwrap();
+    a.connect();
+    assert_kept(&hub, &mut a, "bob");
+}

@@ -154,6 +154,8 @@ impl Guard {
         marks: &[u32],
         draft: &[u32],
     ) {
+        // A file that moves to a free name takes its rewrite along, which replaces nothing there.
+        let draft = if to.is_free && !marks.is_empty() { &[] } else { draft };
         let firsts = [marks, draft].into_iter().filter_map(|it| it.first());
         firsts.filter(|_| !to.is_exempt).for_each(|it| self.note_deed(by, to.at, Deed::Save(*it)));
         // It has saved that content there, unless it had missed it at the old name.

@@ -206,7 +206,14 @@ fn may_replace(record: &Record, machine: MachineId, writing: &Writing, old: &Sho
         let earlier = record.writings.iter().filter(|((_, bytes), _)| *bytes == old.bytes);
         earlier.flat_map(|(_, all)| all).any(|it| it.is_backup && it.name == writing.name)
     };
+    // Another program here has renamed its scratch file onto the name.
+    let is_own_scratch = || {
+        let mut all = record.writings.get(&(machine, old.bytes.clone())).into_iter().flatten();
+        all.clone().any(|it| it.name == writing.name && it.by != writing.by)
+            && all.any(|it| it.by == writing.by && it.name.0.ends_with(b"@"))
+    };
     old.bytes.is_empty()
+        || (old.author == machine && is_own_scratch())
         || (writing.is_backup && is_earlier_backup())
         || writing.extends.contains(&old.bytes)
         || writing.grounds.iter().any(is_base)

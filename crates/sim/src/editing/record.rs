@@ -94,6 +94,7 @@ pub struct Grounds {
 /// A program put content at a name.
 #[derive(Clone, Debug)]
 pub struct Writing {
+    pub by: ProcessId,
     pub name: NameKey,
     /// Several, if another program renamed or truncated the file while it was open.
     pub grounds: Vec<Grounds>,

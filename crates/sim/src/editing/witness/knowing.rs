@@ -143,6 +143,7 @@ impl Process {
         let merged_in = moved_in.chain(memory.saved_before_merge(drive, at)).collect();
         Writing {
             unread: unread.map(|it| it.version),
+            by: self.caller.process,
             name: at.name.key(),
             grounds: vec![Grounds {
                 own,
