@@ -54,9 +54,11 @@ impl Drive {
         self.touch(source.place.folder, now.wall_ns);
         self.touch(to.folder, now.wall_ns);
         self.send_marks(now, &source.place.spot());
+        let taken = self.last_taken_from(&to.spot());
         if occupant.is_none() && self.undo_move(now, caller, &source.place.spot(), &to) {
+            // The name may show a colleague's later version by now, which no draft is built on.
             let back = self.shown_before(&to.spot(), Turn::MAX);
-            let versions = source.version().zip(back.as_ref().and_then(Shown::version));
+            let versions = source.version().zip(taken);
             self.move_drafts(source.node, back.map_or(source.file, |it| it.file), &to, versions);
             return Ok(());
         }

@@ -173,3 +173,20 @@ fn w42_a_save_that_crossed_anothers_at_a_scratch_name_is_renamed_into_place() {
         assert_eq!((hub.conflicts(), a.names("p")), (Vec::new(), vec!["f".into()]));
     }
 }
+
+#[test]
+fn o60_renaming_an_open_file_away_and_back_gives_it_no_base_on_a_colleagues_save() {
+    for away in ["p/g", "p/f~", "p/f.bak"] {
+        let ((hub, mut a, mut b), editor) = (pair_with_file(), process());
+        a.read(&editor, "p/f");
+        let opened = a.open(&editor, "p/f", OpenFlags { truncate: false, append: false }).unwrap();
+        a.put(&opened, "ann");
+        a.rename(&process(), "p/f", away).unwrap();
+        b.write(&process(), "p/f", "bob");
+        a.run();
+        a.rename(&process(), away, "p/f").unwrap();
+        a.close(&editor, &opened);
+        a.sync();
+        assert_eq!((hub.conflicts(), a.peek("p/f")), (vec!["/p/f".into()], "bob".into()), "{away}");
+    }
+}
