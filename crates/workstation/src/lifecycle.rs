@@ -193,7 +193,7 @@ async fn run_tasks(
         match task {
             Task::CatchUp(position) => parts.following.reach(position),
             Task::List(folder) => parts.following.list(folder),
-            Task::Locate(file) => _ = parts.spawn(follow::locate(parts.clone(), file)),
+            Task::Locate(file) => parts.spawn(follow::locate(parts.clone(), file)),
             Task::Unwatch(folder) => parts.following.unwatch(folder),
             Task::Publish { source, size } => publish::start(&parts, source, size),
             Task::Committed { file, content } => {
