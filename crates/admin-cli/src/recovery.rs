@@ -7,7 +7,7 @@ use anyhow::{Context, Result, ensure};
 use bytesize::ByteSize;
 use indicatif::{ProgressBar, ProgressStyle};
 use rushes_format::Role;
-use rushes_hub::backup::{self, Manifest, Recovery, RecoveryKey, Source};
+use rushes_hub::backup::{self, Manifest, Recovery, RecoveryKey, Restored, Source};
 use rushes_hub::replica::Replica;
 use rushes_hub::service::{replica_folder, seat_of};
 use rushes_terminal::{DataFolder, print, say};
@@ -52,7 +52,7 @@ pub struct Restore {
     /// Only list the backups
     #[arg(long)]
     list: bool,
-    /// The number of the backup to restore [default: the newest]
+    /// Restore this backup, and nothing after it [default: the newest, and the log that follows it]
     #[arg(long, value_name = "NUMBER")]
     backup: Option<u64>,
     #[command(flatten)]
@@ -108,7 +108,12 @@ impl Restore {
         let backups = recovery.backups().await?;
         ensure!(!backups.is_empty(), "that bucket holds no backup that this key opens");
         if self.list {
-            return print(&String::from_iter(backups.iter().map(|backup| describe(backup) + "\n")));
+            print(&String::from_iter(backups.iter().map(|backup| describe(backup) + "\n")))?;
+            let end = recovery.end_of_log(&backups[0]).await?;
+            if end > backups[0].position.index {
+                say!("Without --backup, the log carries the newest on up to position {end}")?;
+            }
+            return Ok(());
         }
         let is_chosen =
             |backup: &Manifest| self.backup.is_none_or(|number| number == backup.number);
@@ -119,8 +124,24 @@ impl Restore {
         let progress = ProgressBar::new(chosen.bytes).with_style(style);
         let folder = data.path(Role::Hub)?;
         let fetched = move |bytes| progress.inc(bytes);
-        recovery.restore(chosen.clone(), &folder, listen, address.clone(), fetched).await?;
+        let follows_log = self.backup.is_none();
+        let restoring = recovery.restore(
+            chosen.clone(),
+            follows_log,
+            &folder,
+            listen,
+            address.clone(),
+            fetched,
+        );
+        let Restored { position, damage, .. } = restoring.await?;
         say!("Restored {} into {}.", describe(&chosen), folder.display())?;
+        if position != chosen.position {
+            say!("The log after it was applied, up to position {}.", position.index)?;
+        }
+        if let Some(damage) = damage {
+            say!("The rest of the log cannot be read: {damage:#}.")?;
+            say!("Check `rushes admin audit`, and repeat any later changes by administrators.")?;
+        }
         if !chosen.hub_addresses.contains(&address) {
             let known = chosen.hub_addresses.join(", ");
             say!(

@@ -157,7 +157,7 @@ impl Command {
                 named.target.ask(
                     "restore",
                     Call::Restore(point.unwrap_or(RestorePoint::Undeleted)),
-                    show::restored,
+                    |all| show::restored(all, version),
                 )
             }
             Self::Trash(target) => target.ask("list the trash of", Call::Trash, show::trash),

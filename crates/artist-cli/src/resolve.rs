@@ -12,7 +12,7 @@ use rushes_workstation::control::{Choice, Command};
 use rustix::fs::OFlags;
 
 use crate::import::copy_user_attributes;
-use crate::session::{self, Link, Session};
+use crate::session::{self, Link, Session, all_sent};
 
 /// Returns the paths resolved.
 pub fn resolve(session: &Session, keep: &Path) -> Result<Vec<String>> {
@@ -57,7 +57,13 @@ fn keep_merged(session: &Session, merged: &Path, copy: &Path) -> Result<Vec<Stri
             merged.display()
         )
     })?;
-    session.call::<Vec<String>>(Command::Sync { archived: false })?;
+    let complaints = session.call(Command::Sync { archived: false })?;
+    // They may be about earlier saves.
+    if !is_saved_since(session, resolved.version)? {
+        all_sent(complaints).with_context(|| {
+            format!("the conflict has ended, but the drive does not have {}", merged.display())
+        })?;
+    }
     let open: Vec<OsString> = session.call(Command::Conflicted)?;
     ensure!(open.is_empty(), "someone saved it meanwhile; see `rushes conflicts`");
     Ok(resolved.paths)
@@ -68,12 +74,15 @@ fn replace(session: &Session, copy: &Path, seen_version: u64) -> Result<()> {
     let mut resolved = File::options().read(true).custom_flags(no_link).open(&session.path)?;
     // Loading the resolved version makes it the base of this save.
     io::copy(&mut resolved, &mut io::sink())?;
-    let history: Vec<Version> = session.call(Command::History)?;
-    let is_newer = |it: &Version| {
-        it.version > seen_version as i64 && matches!(&*it.kind, "saved" | "restored")
-    };
-    ensure!(!history.iter().any(is_newer), "someone has saved it since");
+    ensure!(!is_saved_since(session, seen_version)?, "someone has saved it since");
     copy_user_attributes(&resolved, &File::open(copy)?)?;
     fs::set_permissions(copy, resolved.metadata()?.permissions())?;
     Ok(fs::rename(copy, &session.path)?)
+}
+
+fn is_saved_since(session: &Session, version: u64) -> Result<bool> {
+    let history: Vec<Version> = session.call(Command::History)?;
+    let is_newer =
+        |it: &Version| it.version > version as i64 && matches!(&*it.kind, "saved" | "restored");
+    Ok(history.iter().any(is_newer))
 }

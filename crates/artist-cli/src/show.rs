@@ -191,13 +191,17 @@ pub fn history(mut own: Vec<Version>) -> Result<()> {
     )
 }
 
-pub fn restored(all: Vec<Restored>) -> Result<()> {
+/// An earlier file's versions have negative numbers, but only until it is back.
+pub fn restored(all: Vec<Restored>, asked: Option<i64>) -> Result<()> {
     if all.is_empty() {
         return say([
             "Nothing has changed since then, except for any renames and moves, which stay".into(),
         ]);
     }
     say(all.into_iter().map(|Restored { path, version }| match version {
+        Some(version) if let Some(asked @ ..0) = asked => {
+            format!("Restored {path} from version {asked}, which is now version {version}")
+        }
         Some(version) => format!("Restored {path} from version {version}"),
         None => format!("Moved {path} to the trash"),
     }))

@@ -1,5 +1,6 @@
 //! What the person at this workstation is told. Programs show only an errno, so reasons go here.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
@@ -10,7 +11,7 @@ use crate::{Drive, Notice, Now, Task};
 
 /// Each wording has its own bound, so that a flood of one sort pushes out no other.
 const MAX_NOTICES_ALIKE: usize = 10_000;
-/// Refusals share one, as each has failed a call too.
+/// Refusals share one, as each has failed a call too. The commonest reason makes the room.
 const MAX_REFUSALS: usize = 100;
 /// Some wordings hold a name or a path, so there is no end to those.
 const MAX_NOTICES: usize = 50_000;
@@ -18,6 +19,7 @@ const MAX_NOTICES: usize = 50_000;
 pub const REFUSAL: &str = "was not changed: ";
 /// Said of the folder that holds everything whose notices have had to go.
 const OVERFLOW: &str = "holds files with more notices than can be listed; see `rushes history`";
+const REFUSALS_OVERFLOW: &str = "has had more changes refused than can be listed";
 /// One `rm -r` can be refused thousands of times, and the desktop should show that once.
 const REFUSAL_POPUP_INTERVAL: Duration = Duration::from_secs(10);
 /// Or a quarter of the term, if that is less.
@@ -45,17 +47,27 @@ impl Notices {
             let is_repeat = (&last.path, &last.text) == (&notice.path, &notice.text);
             if is_repeat { *number } else { number + 1 }
         });
-        let limit = if notice.text.starts_with(REFUSAL) { MAX_REFUSALS } else { MAX_NOTICES_ALIKE };
+        let is_refusal = notice.text.starts_with(REFUSAL);
+        let limit = if is_refusal { MAX_REFUSALS } else { MAX_NOTICES_ALIKE };
         let alike = self.alike.entry(wording(&notice)).or_default();
         alike.insert(number);
         self.recent.insert(number, notice);
         let oldest = match alike.len() > limit {
+            true if is_refusal => self.oldest_of_commonest_refusal(),
             true => alike.first().copied(),
             false => self.recent.keys().nth(1).copied().filter(|_| self.recent.len() > MAX_NOTICES),
         };
         if let Some(oldest) = oldest {
             self.fold(oldest);
         }
+    }
+
+    fn oldest_of_commonest_refusal(&self) -> Option<u64> {
+        let mut reasons = BTreeMap::<&str, (usize, Reverse<u64>)>::new();
+        for number in self.alike.get(REFUSAL)? {
+            reasons.entry(&self.recent.get(number)?.text).or_insert((0, Reverse(*number))).0 += 1;
+        }
+        reasons.into_values().max().map(|(_, oldest)| oldest.0)
     }
 
     fn remove(&mut self, number: u64) -> Option<Notice> {
@@ -69,18 +81,16 @@ impl Notices {
 
     /// Has the notice of the overflow stand for one more.
     fn fold(&mut self, number: u64) {
-        let Some(mut notice) = self.remove(number).filter(|it| !it.text.starts_with(REFUSAL))
-        else {
-            return;
-        };
-        let earlier = self.alike.get(OVERFLOW).and_then(|it| it.first().copied());
+        let Some(mut notice) = self.remove(number) else { return };
+        let text = if notice.text.starts_with(REFUSAL) { REFUSALS_OVERFLOW } else { OVERFLOW };
+        let earlier = self.alike.get(text).and_then(|it| it.first().copied());
         let shared = match earlier.and_then(|it| self.remove(it)) {
             Some(it) => it.path.0.iter().zip(&notice.path.0).take_while(|(a, b)| a == b).count(),
             None => notice.path.0.len().saturating_sub(1),
         };
         notice.path.0.truncate(shared);
-        self.alike.entry(OVERFLOW.into()).or_default().insert(number);
-        self.recent.insert(number, Notice { text: OVERFLOW.into(), ..notice });
+        self.alike.entry(text.into()).or_default().insert(number);
+        self.recent.insert(number, Notice { text: text.into(), ..notice });
     }
 }
 
@@ -175,6 +185,19 @@ mod tests {
     }
 
     #[test]
+    fn t36_a_flood_of_refusals_leaves_those_for_other_reasons_and_says_that_it_was_cut() {
+        let mut notices = Notices::default();
+        notices.add(notice("q/f", format!("{REFUSAL}it is reserved")));
+        for it in 0..3 * MAX_REFUSALS {
+            notices.add(notice(&format!("p/{}/{it}", it % 2), format!("{REFUSAL}no access lists")));
+        }
+        assert_eq!(notices.recent.len(), MAX_REFUSALS + 1);
+        let first = notices.recent.values().take(2).map(|it| format!("{} {}", it.path, it.text));
+        let more = "/p has had more changes refused than can be listed";
+        assert!(first.eq([format!("/q/f {REFUSAL}it is reserved"), more.into()]));
+    }
+
+    #[test]
     fn o18_a_flood_pushes_out_only_its_like_and_their_folder_is_still_named() {
         let mut notices = Notices::default();
         notices.add(notice("q/f", "has lost its history".into()));
@@ -182,7 +205,7 @@ mod tests {
             notices.add(notice(&format!("p/shot/{}/f", it % 7), format!("is version {it}")));
             notices.add(notice("p/f", format!("{REFUSAL}{it}")));
         }
-        assert_eq!(notices.recent.len(), 2 + MAX_NOTICES_ALIKE + MAX_REFUSALS);
+        assert_eq!(notices.recent.len(), 3 + MAX_NOTICES_ALIKE + MAX_REFUSALS);
         let first = notices.recent.values().take(2).map(|it| format!("{} {}", it.path, it.text));
         assert!(first.eq(["/q/f has lost its history".into(), format!("/p/shot {OVERFLOW}")]));
     }

@@ -122,6 +122,17 @@ mod tests {
     }
 
     #[test]
+    fn a25_a_system_with_a_new_id_has_another_home() {
+        let root = tempfile::tempdir().unwrap();
+        fs::create_dir(root.path().join("etc")).unwrap();
+        let [one, again, other] = ["one", "one", "other"].map(|id| {
+            fs::write(root.path().join("etc/machine-id"), id).unwrap();
+            Occupant::under(root.path(), Path::new("/data"), true).home
+        });
+        assert!(one.is_same(&again) && !one.is_same(&other));
+    }
+
+    #[test]
     fn a25_a_real_computer_with_a_new_card_is_known_by_the_disks_inside_it() {
         let home = |card: u64, (class, bus, file): (&str, &str, &str), serial, is_virtual| {
             let root = tempfile::tempdir().unwrap();

@@ -211,6 +211,9 @@ pub struct BackupStatus {
     /// This replica's last attempt to put the revocations and rights in the bucket failed.
     #[serde(default)]
     pub is_register_behind: bool,
+    /// The bucket lacks a change that this replica has answered, and that no workstation remembers.
+    #[serde(default)]
+    pub is_log_behind: bool,
 }
 
 /// Drawn at random for each subscription.

@@ -22,6 +22,7 @@ pub const USERS: &[u8] = b"U";
 pub const WARM_ORDERS: &[u8] = b"W";
 pub const UNARCHIVED: &[u8] = b"X";
 pub const RECOVERY: &[u8] = b"Z";
+pub const BROKEN_RESERVATIONS: &[u8] = b"Zb";
 pub const AWAITS_REGISTERS: &[u8] = b"G";
 
 pub fn position(index: u64) -> Key {
@@ -66,6 +67,11 @@ pub fn resending(machine: MachineId) -> Key {
 /// Under its holder, so that nobody else's word can replace it.
 pub fn ended_reservation(id: ReservationId, holder: MachineId) -> Key {
     [RECOVERY, b"r", &id.0.to_be_bytes(), &holder.0.to_be_bytes()].concat()
+}
+
+/// A reservation that was taken from its holder, while its term lasts.
+pub fn broken_reservation(id: ReservationId, holder: MachineId) -> Key {
+    [BROKEN_RESERVATIONS, &id.0.to_be_bytes(), &holder.0.to_be_bytes()].concat()
 }
 
 /// The folders that a reservation's holder says that it is under, while the hub has it elsewhere.

@@ -25,5 +25,5 @@ pub use keys::is_same_label;
 pub use model::*;
 pub use query::{outline, query};
 pub use released::{is_upgraded, replay, upgrade};
-pub use rows::{knows, position, time};
+pub use rows::{knows, position, position_at, time};
 pub use tables::{MemoryTables, Tables, TablesMut, Visitor};

@@ -33,10 +33,14 @@ pub fn time(tables: &impl Tables) -> crate::Time {
     tables.head().totals.time
 }
 
+/// The position that entry `index` led to, if it has been applied.
+pub fn position_at(tables: &impl Tables, index: u64) -> Option<Position> {
+    tables.row(&keys::position(index)).map(|hash| Position { index, hash })
+}
+
 /// Whether `position` is in this hub's history.
 pub fn knows(tables: &impl Tables, position: Position) -> bool {
-    position == Position::default()
-        || tables.row(&keys::position(position.index)) == Some(position.hash)
+    position == Position::default() || position_at(tables, position.index) == Some(position)
 }
 
 pub trait Rows: Tables {

@@ -96,7 +96,9 @@ impl Admin {
             Task::Grant(grant) => withdrawing(session.await?, async |it| grant.run(it).await).await,
             Task::SignIn(sign_in) => sign_in.run(&session.await?).await,
             Task::Reservations => reservations::list(&session.await?, output).await,
-            Task::Break { path } => reservations::end(&session.await?, &path).await,
+            Task::Break { path } => {
+                withdrawing(session.await?, async |it| reservations::end(it, &path).await).await
+            }
             Task::GiveUp => give_up(&session.await?).await,
             Task::Audit(audit) => audit.run(&session.await?, output).await,
             Task::Verify { path } => verify::run(&session.await?, &path, output).await,
@@ -110,7 +112,8 @@ async fn withdrawing(
     task: impl AsyncFnOnce(&Session) -> Result<()>,
 ) -> Result<()> {
     task(&session).await?;
-    if session.hub.status().await.is_ok_and(|status| status.backup.is_register_behind) {
+    let backup = session.hub.status().await.map(|status| status.backup);
+    if backup.is_ok_and(|it| it.is_register_behind || it.is_log_behind) {
         rushes_terminal::say!(
             "No store has recorded this yet. If the hub is restored before one is back, repeat it."
         )?;

@@ -2,13 +2,14 @@
 //!
 //! The hub holds the only keys to the blocks, so without it the store is noise. The leader
 //! therefore exports its whole state whenever it has changed, sealed under the [`RecoveryKey`].
-//! Workstations resubmit what was committed after the last backup.
+//! The log follows between backups, and workstations resubmit what was committed after that.
 
 mod key;
 mod registers;
 mod restore;
 mod schedule;
 mod shelf;
+mod shipping;
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -24,16 +25,20 @@ use rushes_wire::{Connection, Expect, Identity, Priority, Protocol, Server};
 use tokio::sync::watch;
 
 pub use key::RecoveryKey;
-pub use restore::{Recovery, Source};
+pub use restore::{Recovery, Restored, Source};
 use schedule::{CHECK_INTERVAL, Covered};
 pub use shelf::Manifest;
 use shelf::{Access, Shelf};
+use shipping::Shipping;
 
 use crate::replica::{Replica, store_addresses};
 
 const RETRY_INTERVAL: Duration = Duration::from_secs(10);
 const STORE_CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
 const FOLLOWER_CHECK_INTERVAL: Duration = Duration::from_millis(200);
+/// How long an answer to an admin waits for the bucket.
+const PATIENCE: Duration = Duration::from_secs(3);
+const NOT_FOLLOWED: &str = "no store has attached to this hub since it was restored or overridden";
 const NO_STORE: &str = "the studio has no store; join one with `rushes invite --role store`";
 
 /// Asks a replica to back up now.
@@ -54,6 +59,7 @@ pub struct Backups {
     key: RecoveryKey,
     one_at_a_time: tokio::sync::Mutex<()>,
     registering: tokio::sync::Mutex<()>,
+    shipping: Shipping,
     status: Mutex<BackupStatus>,
 }
 
@@ -66,6 +72,7 @@ impl Backups {
             key,
             one_at_a_time: Default::default(),
             registering: Default::default(),
+            shipping: Shipping::default(),
             status: Mutex::default(),
         })
     }
@@ -79,7 +86,9 @@ impl Backups {
     }
 
     pub fn status(&self) -> BackupStatus {
-        self.status.lock().clone()
+        let status = self.status.lock().clone();
+        let failure = status.failure.or_else(|| self.shipping.failure());
+        BackupStatus { failure, is_log_behind: self.shipping.is_behind(), ..status }
     }
 
     pub async fn run(self: Arc<Self>) {
@@ -90,7 +99,7 @@ impl Backups {
                 continue;
             };
             // A failure is tried again even if nothing has changed, so that its report ends.
-            covered = covered.filter(|_| self.status().failure.is_none());
+            covered = covered.filter(|_| self.status.lock().failure.is_none());
             let position = view.position();
             if covered
                 .as_ref()
@@ -122,12 +131,14 @@ impl Backups {
 
     async fn back_up(&self) -> Result<Manifest, String> {
         let _one_at_a_time = self.one_at_a_time.lock().await;
+        let began = Instant::now();
         let outcome = self.write_backup().await.map_err(|error| format!("{error:#}"));
         let mut status = self.status.lock();
         let previous = std::mem::replace(&mut status.failure, outcome.clone().err());
         match &outcome {
             Ok(manifest) => {
                 (status.newest, status.covered) = (Some(manifest.taken), manifest.position);
+                self.shipping.note_level(manifest.position, began);
                 metrics::gauge!("rushes_hub_last_backup_timestamp_seconds")
                     .set(manifest.taken.0 as f64 / 1e3);
                 tracing::debug!("backup {} took {} bytes", manifest.number, manifest.bytes);
@@ -151,10 +162,7 @@ impl Backups {
             }
         };
         let followed = tokio::time::timeout(STORE_CONNECT_TIMEOUT, followed).await;
-        ensure!(
-            followed.is_ok(),
-            "no store has attached to this hub since it was restored or overridden"
-        );
+        ensure!(followed.is_ok(), NOT_FOLLOWED);
         let existing = shelf.list().await?;
         self.status.lock().newest = existing.first().map(|newest| newest.taken);
         // After the listing, so that this backup has all that those do, and knows their writers.

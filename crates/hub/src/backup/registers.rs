@@ -10,14 +10,12 @@ use rushes_ledger::{self as ledger, Action, Command, Event, News, Reply, members
 use tokio::sync::broadcast::error::RecvError;
 use tokio::time::timeout;
 
-use super::{Backups, open_shelf};
+use super::{Backups, PATIENCE, open_shelf};
 use crate::replica::store_addresses;
 
 const CHECK_INTERVAL: Duration = Duration::from_millis(500);
 /// Workstations may be waiting for a new leader to read the bucket.
 const LEAD_CHECK_INTERVAL: Duration = Duration::from_millis(50);
-/// How long an answer to an admin waits for the bucket.
-const PATIENCE: Duration = Duration::from_secs(3);
 /// A store that takes a request and never answers must not stop the next attempt.
 const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(30);
 

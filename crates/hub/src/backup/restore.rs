@@ -1,15 +1,17 @@
 //! Makes a hub from a backup, with nothing but the recovery key and the bucket.
 
+use std::cmp::Reverse;
 use std::net::SocketAddr;
 use std::path::Path;
 
 use anyhow::{Context, Result};
 use rushes_format::{MachineId, Role};
 use rushes_hub_api::Enrolment;
-use rushes_ledger::Applicant;
+use rushes_ledger::{Applicant, Position};
 use rushes_store::{Backend, Bucket};
 use rushes_wire::{Credentials, Identity, Peer};
 
+use super::shelf::Stretch;
 use super::{Access, Manifest, RecoveryKey, Shelf, open_shelf};
 use crate::replica::Replica;
 use crate::service::founding::Founding;
@@ -20,6 +22,14 @@ pub enum Source {
     Store(String),
     /// A store can join only through a hub, so with both gone the bucket is read directly.
     Bucket(Backend),
+}
+
+pub struct Restored {
+    pub enrolment: Enrolment,
+    /// Of the old hub's history.
+    pub position: Position,
+    /// Why the bucket's log was not followed to its end.
+    pub damage: Option<anyhow::Error>,
 }
 
 /// A replica-to-be, in reach of the backups.
@@ -55,15 +65,34 @@ impl Recovery {
         self.shelf.list().await
     }
 
+    /// The index that the bucket's log goes on to from `backup`, as far as its manifests tell.
+    pub async fn end_of_log(&self, backup: &Manifest) -> Result<u64> {
+        let (mut stretches, mut end) = (self.log_after(backup).await?, backup.position);
+        while let Some(next) = take_next(&mut stretches, end) {
+            end = next.manifest.position;
+        }
+        Ok(end.index)
+    }
+
+    /// Newest first: where the log has forked, the later history is the one to follow.
+    async fn log_after(&self, backup: &Manifest) -> Result<Vec<Stretch>> {
+        let mut all = self.shelf.stretches().await?;
+        all.retain(|it| it.manifest.rank == backup.rank);
+        all.sort_by_key(|it| Reverse(it.manifest.taken));
+        Ok(all)
+    }
+
     /// Makes `folder` the data folder of the hub's only replica. `fetched` is told of each part's bytes.
     pub async fn restore(
         self,
         backup: Manifest,
+        follows_log: bool,
         folder: &Path,
         listen: SocketAddr,
         address: String,
         fetched: impl Fn(u64) + Send + 'static,
-    ) -> Result<Enrolment> {
+    ) -> Result<Restored> {
+        let mut stretches = if follows_log { self.log_after(&backup).await? } else { Vec::new() };
         let Self { key, peer, credentials, shelf } = self;
         let last_rank = shelf.list().await?.iter().map(|backup| backup.rank).max().unwrap_or(0);
         let registers = shelf.registers().await?;
@@ -80,10 +109,21 @@ impl Recovery {
             let parts = (0..backup.parts).map(|index| runtime.block_on(shelf.part(&backup, index)));
             let parts =
                 parts.inspect(|part| fetched(part.as_ref().map_or(0, |part| part.len() as u64)));
-            let member = Replica::restore(&dir, applicant, parts, registers)?;
-            Replica::outrank(&dir, member.id, last_rank).map(|()| member)
+            let (mut position, mut unread) = (backup.position, Vec::new());
+            let later = |reached| loop {
+                position = reached;
+                let next = take_next(&mut stretches, reached)?;
+                match runtime.block_on(shelf.excerpt(&next)) {
+                    Ok(excerpt) => break Some(excerpt),
+                    Err(error) => unread.push((next, error)),
+                }
+            };
+            let member = Replica::restore(&dir, applicant, parts, later, registers)?;
+            let damage = unread.into_iter().find(|(it, _)| it.spans(position)).map(|it| it.1);
+            Replica::outrank(&dir, member.id, last_rank).map(|()| (member, position, damage))
         });
-        let member = restoring.await?.with_context(|| format!("cannot restore backup {number}"))?;
+        let (member, position, damage) =
+            restoring.await?.with_context(|| format!("cannot restore backup {number}"))?;
         let enrolment = Enrolment {
             folder: folder.into(),
             member,
@@ -94,6 +134,10 @@ impl Recovery {
             advertise: Some(address),
         };
         founding.finish(&enrolment)?;
-        Ok(enrolment)
+        Ok(Restored { enrolment, position, damage })
     }
+}
+
+fn take_next(stretches: &mut Vec<Stretch>, position: Position) -> Option<Stretch> {
+    stretches.iter().position(|it| it.spans(position)).map(|at| stretches.remove(at))
 }

@@ -50,10 +50,4 @@ mod tests {
     fn h43_a_commit_that_a_backup_just_missed_is_in_the_next_within_a_minute() {
         assert_covers_a_commit_within_a_minute(150 << 20);
     }
-
-    #[test]
-    #[should_panic(expected = "a commit can wait")]
-    fn known_bug_h43_a_large_hub_backs_a_commit_up_within_a_minute() {
-        assert_covers_a_commit_within_a_minute(1 << 30);
-    }
 }

@@ -4,6 +4,8 @@
 //! spoil each other's, however late a write lands. It writes to one whose backup is no longer
 //! kept, reads the parts back, and only then adds the manifest, which puts an older backup out of
 //! those that are kept. A crash or a bad write loses only the backup that was being made.
+//!
+//! A stretch of the log is kept in the same way, in a numbered slot.
 
 use std::cmp::Reverse;
 use std::time::Duration;
@@ -18,7 +20,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use super::key::{Cipher, RecoveryKey};
-use crate::replica::Assembly;
+use crate::replica::{Assembly, Excerpt};
 
 /// Of each kind, one slot is for the backup that is being made.
 const RECENT_SLOTS: [&str; 3] = ["recent-1", "recent-2", "recent-3"];
@@ -28,6 +30,8 @@ const DAILY_SLOTS: [&str; 8] =
 const DAY: Duration = Duration::from_secs(24 * 60 * 60);
 /// It sorts after every part's name, so that a listing need not pass those.
 const MANIFEST_PREFIX: &str = "hub-shelf-";
+const STRETCH_PREFIX: &str = "hub-log-";
+const STRETCH_PART_BYTES: usize = 2 << 20;
 const REGISTER_PREFIX: &str = "hub-register-";
 const MANIFESTS_READ_AT_ONCE: usize = 16;
 
@@ -51,6 +55,20 @@ pub struct Manifest {
     pub bytes: u64,
     /// Where machines look for the hub.
     pub hub_addresses: Vec<String>,
+}
+
+/// Log entries from `after` up to the position of their manifest, whose number is their slot's.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Stretch {
+    pub after: Position,
+    pub manifest: Manifest,
+}
+
+impl Stretch {
+    /// Whether it has the entry after `position`, of that history or of another.
+    pub fn spans(&self, position: Position) -> bool {
+        (self.after.index..self.manifest.position.index).contains(&position.index)
+    }
 }
 
 /// The way to the bucket.
@@ -77,6 +95,32 @@ impl Shelf {
         let mut manifests: Vec<Manifest> = self.records(names).await?;
         manifests.sort_by_key(|manifest| Reverse((manifest.number, manifest.position.index)));
         Ok(manifests)
+    }
+
+    /// Those of every replica, in no order.
+    pub async fn stretches(&self) -> Result<Vec<Stretch>> {
+        self.records(self.access.list(STRETCH_PREFIX).await?).await
+    }
+
+    /// It counts only once it has been read back.
+    pub async fn put_stretch(&self, mut stretch: Stretch, excerpt: &Excerpt) -> Result<()> {
+        for part in excerpt.pack()?.chunks(STRETCH_PART_BYTES) {
+            self.put_part(&mut stretch.manifest, part).await?;
+        }
+        self.excerpt(&stretch).await.context("the log does not read back")?;
+        let Manifest { writer, number, .. } = stretch.manifest;
+        let name = format!("{STRETCH_PREFIX}{:016x}-{number}", writer.map_or(0, |it| it.0));
+        self.access.put(&name, self.cipher.seal(&name, &codec::encode(&stretch))?).await?;
+        ensure!(self.record(name.clone()).await? == Some(stretch), "{name} does not read back");
+        Ok(())
+    }
+
+    pub async fn excerpt(&self, Stretch { manifest, .. }: &Stretch) -> Result<Excerpt> {
+        let mut packed = Vec::new();
+        for index in 0..manifest.parts {
+            packed.extend_from_slice(&self.part(manifest, index).await?);
+        }
+        Excerpt::unpack(&packed)
     }
 
     /// Every page that any replica has left.

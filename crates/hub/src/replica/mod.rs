@@ -9,6 +9,7 @@ mod checksum;
 mod clock;
 mod config;
 mod disk_file;
+mod excerpt;
 mod files;
 mod handler;
 mod links;
@@ -51,6 +52,7 @@ use tokio::sync::{SetOnce, broadcast, mpsc, watch};
 use tokio::task::JoinSet;
 use tokio_util::task::AbortOnDropHandle;
 
+pub use excerpt::Excerpt;
 pub use membership::RemoveError;
 pub use occupancy::{Claim, Ruling};
 pub use standing::store_addresses;

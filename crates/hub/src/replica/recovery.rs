@@ -21,7 +21,7 @@ use super::log_store::LogStore;
 use super::protocol::{Call, ReplicaProtocol, Request};
 use super::state::{self, State};
 use super::types::{Batch, LogEntry, LogId, Membership, Seat, Vote};
-use super::{Replica, View, files, standing};
+use super::{Excerpt, Replica, View, files, standing};
 
 impl Replica {
     /// Makes `dir` the only replica of a new hub, with `genesis` applied.
@@ -50,11 +50,13 @@ impl Replica {
     }
 
     /// Makes `dir` the only replica of the hub whose state [`Replica::export`] gave as `chunks`.
+    /// `later` is then asked for what may follow each position reached, until it has no more.
     /// It enrols anew, since any of the old replicas may have been revoked after the export.
     pub fn restore(
         dir: &Path,
         applicant: Applicant,
         chunks: impl Iterator<Item = Result<Bytes>>,
+        mut later: impl FnMut(Position) -> Option<Excerpt>,
         registers: Vec<Register>,
     ) -> Result<Member> {
         ensure!(!files::log(dir).exists(), "{} already holds a hub replica", dir.display());
@@ -62,14 +64,18 @@ impl Replica {
         let (id, address) =
             (applicant.id, applicant.address.clone().context("a replica needs an address")?);
         let seat = Seat { name: applicant.name.clone(), address, replaces: None };
-        let exported = state::import(&files::state(dir), chunks)?;
+        drop(state::import(&files::state(dir), chunks)?);
+        let (log, state) = open_files(dir, id)?;
+        while let Some(excerpt) = later(state.view().position()) {
+            excerpt.apply_to(&state)?;
+        }
+        let exported = state.view();
         let mut commands =
             [enrol_replica(&exported, applicant)?, leave_old_history(&exported, id)].concat();
         let heeding =
             registers.into_iter().map(Action::Heed).chain([Action::StopAwaitingRegisters]);
         commands.extend(heeding.map(|action| Command::Manage { actor: id.into(), action }));
         drop(exported);
-        let (log, state) = open_files(dir, id)?;
         begin_generation(log, &state, id, seat, &commands)?;
         rushes_ledger::member(&state.view(), id).context("the restored replica was not enrolled")
     }

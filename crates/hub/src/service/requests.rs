@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Instant;
 
+use futures::future::{OptionFuture, join};
 use rushes_format::{BlockId, MachineId, Receipt, Role};
 use rushes_hub_api::activity::OfficeActivity;
 use rushes_hub_api::protocol::{HubProtocol, PULSE_INTERVAL, Pulse, Reply, Request, Response};
@@ -60,7 +61,13 @@ impl Service {
             }
             Request::Report(report) => return self.directory.record_report(peer, *report),
             Request::Submit { submissions, at_least, user, occupant } => {
-                timed("submit", self.submit(actor(user), occupant, submissions, at_least)).await
+                let submitting = self.submit(actor(user), occupant, submissions, at_least);
+                let reply = timed("submit", submitting).await;
+                // The console has no queue to send it from again.
+                if let (Role::Hub, Ok(Response::Outcomes { position, .. })) = (peer.role, &reply) {
+                    self.backups.record(*position).await;
+                }
+                reply
             }
             Request::Query { query, at_least, user } => {
                 timed("query", self.query(actor(user), query, at_least)).await
@@ -189,12 +196,17 @@ impl Service {
         if let Action::Revoke(machine) = action {
             self.unseat(&actor, machine).await?;
         }
+        use Action::{BreakReservation, ConfirmUser, Grant, Revoke, SetUser, Unwarm, Warm};
         let may_take_away =
-            matches!(action, Action::Revoke(_) | Action::SetUser { .. } | Action::Grant { .. });
+            matches!(action, Revoke(_) | SetUser { .. } | Grant { .. } | BreakReservation(_));
+        let must_last =
+            may_take_away || matches!(action, ConfirmUser(_) | Warm { .. } | Unwarm { .. });
         let (position, _) = self.propose(Command::Manage { actor, action }).await?;
-        if may_take_away {
-            self.backups.record_withdrawal().await;
-        }
+        join(
+            OptionFuture::from(may_take_away.then(|| self.backups.record_withdrawal())),
+            OptionFuture::from(must_last.then(|| self.backups.record(position))),
+        )
+        .await;
         Ok(Response::Position(position))
     }
 

@@ -1,4 +1,5 @@
-//! Revocations and withdrawn rights outlast the hub's history, in the [`Register`]s in the bucket.
+//! Revocations, withdrawn rights and broken reservations outlast the hub's history, in the
+//! [`Register`]s in the bucket.
 //!
 //! A register from a history that this hub has lost can only take away. Each is heeded once, so that
 //! what an admin gives back afterwards stays.
@@ -9,7 +10,10 @@ use super::Step;
 use crate::access::{Caller, member, members};
 use crate::rows::{Rows, RowsMut, knows, position};
 use crate::tree::Tree;
-use crate::{Refusal, Register, Registered, Tables, TablesMut, User, keys};
+use crate::{
+    BrokenReservation, Refusal, Register, Registered, Reservation, Tables, TablesMut, Time, User,
+    keys,
+};
 
 /// A page ends with the line that takes it past this. It must fit one object, and one log entry.
 const PAGE_BYTES: usize = 1 << 20;
@@ -20,8 +24,9 @@ pub fn register(tables: &impl Tables) -> Vec<Register> {
     let revoked =
         members(tables).into_iter().filter(|it| it.revoked.is_some() && it.role != Role::Hub);
     let users = tables.all(keys::USERS).into_iter().map(Registered::User);
+    let broken = tables.all(keys::BROKEN_RESERVATIONS).into_iter().map(Registered::Broken);
     let (mut pages, mut bytes) = (Vec::<Register>::new(), PAGE_BYTES);
-    for line in revoked.map(Registered::Revoked).chain(users) {
+    for line in revoked.map(Registered::Revoked).chain(users).chain(broken) {
         if bytes >= PAGE_BYTES {
             pages.push(Register {
                 position: position(tables),
@@ -75,8 +80,33 @@ impl<T: TablesMut> Step<'_, T> {
                 }
                 Registered::Revoked(it) => self.revoke(caller, it.id)?,
                 Registered::User(later) => self.confine(caller, later),
+                Registered::Broken(it) => self.break_again(caller, it)?,
             }
         }
+        Ok(())
+    }
+
+    /// Ends a reservation that its holder has not given back.
+    pub(super) fn take_away(&mut self, reservation: Reservation) {
+        for old in self.tables.all::<BrokenReservation>(keys::BROKEN_RESERVATIONS) {
+            if old.until <= self.now() {
+                self.tables.delete(&keys::broken_reservation(old.id, old.holder));
+            }
+        }
+        let (id, holder, until) = (reservation.id, reservation.holder.machine, reservation.until);
+        let broken = BrokenReservation { id, holder, until };
+        self.tables.put_row(&keys::broken_reservation(id, holder), &broken);
+        self.end_reservation(reservation);
+    }
+
+    fn break_again(&mut self, caller: &Caller, broken: &BrokenReservation) -> Result<(), Refusal> {
+        let BrokenReservation { id, holder, .. } = *broken;
+        if self.reservation(id).is_some_and(|it| it.holder.machine == holder) {
+            self.break_reservation(caller, id)?;
+        }
+        // Its grant may be lost too, and its holder may ask for it again.
+        self.note_end_of(id, holder, Time::NEVER);
+        self.tables.put_row(&keys::broken_reservation(id, holder), broken);
         Ok(())
     }
 

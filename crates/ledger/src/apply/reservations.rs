@@ -214,7 +214,7 @@ impl<T: TablesMut> Step<'_, T> {
         }
         self.notify(&caller.author, &[&holder.user], &scope, NoticeKind::ReservationBroken);
         self.audit(&caller.author, "break", reservation.to_string());
-        self.end_reservation(reservation);
+        self.take_away(reservation);
         Ok(())
     }
 
@@ -232,7 +232,7 @@ impl<T: TablesMut> Step<'_, T> {
             if reservation.holder.user == user.name
                 && user.access(self.project_of(&reservation)) < Some(Access::Editor)
             {
-                self.end_reservation(reservation);
+                self.take_away(reservation);
             }
         }
     }

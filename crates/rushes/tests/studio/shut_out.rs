@@ -160,6 +160,32 @@ fn a19_a_copy_neither_takes_a_reservation_nor_gossips_while_the_original_is_off(
 }
 
 #[test]
+fn a25_a_folder_with_a_new_home_gets_back_in_by_breaking_its_own_reservation() {
+    let (studio, a, b) = Studio::pair();
+    commit(&a, "film/cut");
+    a.rushes(&["reserve", "film", "--for", "1h"]);
+    studio.stop(&["store-1"]).unwrap();
+    a.read("film/cut");
+    a.write("film/cut", "queued");
+    a.write("film/new", "new");
+    studio.kill(&[&a.name]).unwrap();
+    // The path is hashed with the system's id, so this is what a new `machine-id` shows the hub.
+    let moved = a.data.with_file_name("moved");
+    fs::rename(&a.data, &moved).unwrap();
+    std::os::unix::fs::symlink(&moved, &a.data).unwrap();
+    studio.start(&["store-1", &a.name]).unwrap();
+    wait_until("it says what to do", || {
+        a.status()["offline_reason"].to_string().contains("rushes admin break")
+    });
+    succeed(rushes(&["admin", "break", "film", "--data"]).arg(&a.data));
+    a.wait_for_status("online", true);
+    sync(&a, &b);
+    assert_eq!(story(&b, "film/cut"), ["film/cut", "side:queued"]);
+    assert!(b.history("film/new").len() == 1);
+    a.rushes(&["reserve", "film", "--for", "1h"]);
+}
+
+#[test]
 #[should_panic(expected = "the hub has let it back in")]
 fn known_bug_a6_a_revocation_that_nobody_but_the_lost_hub_heard_of_holds() {
     let (studio, a, b) = Studio::pair();

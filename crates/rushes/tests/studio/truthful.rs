@@ -78,6 +78,23 @@ fn a_conflict_stays_open_if_its_merged_file_cannot_be_had() {
 }
 
 #[test]
+fn t34_an_earlier_save_that_was_not_sent_does_not_fail_a_resolve() {
+    let (studio, a, b) = Studio::pair();
+    share(&a, &b, ["p/cut"]);
+    studio.go_offline(&a);
+    crate::queue_faults::damage_a_save(&studio, &a, "p/cut");
+    studio.go_offline(&a);
+    a.shell("cat p/cut; echo -n a > p/cut");
+    b.shell("echo -n b > p/cut");
+    b.sync();
+    studio.go_online(&a);
+    assert!(a.rushes_fails(&["sync", "p/cut"]).contains("was not sent"));
+    a.rushes(&["resolve", "p/cut", "--keep", &outside(&studio, "merged", "merged")]);
+    b.sync();
+    assert_eq!(b.text("p/cut"), "merged");
+}
+
+#[test]
 fn c17_a_resolve_covers_no_side_that_came_after_the_listing() {
     let (_studio, a, b) = Studio::pair();
     share(&a, &b, ["p/cut"]);

@@ -87,14 +87,15 @@ fn known_bug_h41_a_lost_reservation_that_only_absent_workstations_know_is_not_gr
 }
 
 #[test]
-#[should_panic(expected = "the broken reservation is back")]
-fn known_bug_h42_an_admins_change_comes_back_after_a_restore() {
+fn h42_a_broken_reservation_stays_broken_after_a_restore() {
     let (hub, mut a, mut b) = pair_with_file();
     let held = reserve(&hub, &mut a, "p/f", DAY);
     let backup = hub.back_up();
     hub.manage(Action::BreakReservation(held.id));
     sync(&mut a, &mut b);
+    let in_the_bucket = rushes_ledger::register(&hub.0.borrow().log.tables);
     lose(&hub, backup, [&mut a, &mut b]);
+    in_the_bucket.into_iter().for_each(|page| hub.manage(Action::Heed(page)));
     [&mut a, &mut b].into_iter().for_each(come_back);
     let verdict = b.request(Change::Reserve { scope: held.scope, term: DAY });
     assert!(matches!(verdict, Verdict::Reserved(_)), "the broken reservation is back");

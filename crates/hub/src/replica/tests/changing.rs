@@ -17,6 +17,10 @@ impl Replacement {
     async fn up_to_its_last_step(reaches_follower: bool, reaches_newcomer: bool) -> Self {
         let mut hub = Hub::of(3).await;
         hub.kill(0).await;
+        Self::of_hub_1(hub, reaches_follower, reaches_newcomer).await
+    }
+
+    async fn of_hub_1(mut hub: Hub, reaches_follower: bool, reaches_newcomer: bool) -> Self {
         let newcomer = hub.enrol(Some(0)).await;
         let (leader, old) = (hub.leader().await, hub.nodes[0].id.0);
         let is_last_step = move |request: &Request| {
@@ -78,5 +82,25 @@ async fn h40_a_replacement_that_looks_finished_outlives_the_leader_whoever_has_i
         replacement.kill_leader().await;
         let committed = replacement.hub.work(1).await;
         replacement.hub.assert_all_have(committed).await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn h40_a_replacement_outlives_the_leader_at_any_step_if_that_is_the_only_loss() {
+    for (reaches_follower, reaches_newcomer) in [(false, false), (false, true), (true, false)] {
+        let mut hub = Hub::of(3).await;
+        // So that another leads.
+        while hub.leader().await == 0 {
+            hub.kill(0).await;
+            hub.work(1).await;
+            hub.start(0).await;
+            hub.replica(0).started().await;
+        }
+        let mut replacement = Replacement::of_hub_1(hub, reaches_follower, reaches_newcomer).await;
+        replacement.kill_leader().await;
+        let Replacement { mut hub, leader } = replacement;
+        hub.work(1).await;
+        hub.start(leader).await;
+        hub.wait_for_voters(&[1, 2, 3]).await;
     }
 }

@@ -236,9 +236,17 @@ async fn a_restored_hub_knows_which_positions_it_lost() {
     hub.nodes[0].id = MachineId(99);
     let node = &hub.nodes[0];
     assert!(
-        Replica::restore(node.dir.path(), applicant(node), std::iter::empty(), Vec::new()).is_err()
+        Replica::restore(
+            node.dir.path(),
+            applicant(node),
+            std::iter::empty(),
+            |_| None,
+            Vec::new()
+        )
+        .is_err()
     );
-    Replica::restore(node.dir.path(), applicant(node), chunks.into_iter(), Vec::new()).unwrap();
+    Replica::restore(node.dir.path(), applicant(node), chunks.into_iter(), |_| None, Vec::new())
+        .unwrap();
     // The old replicas still run, and call it as one of theirs.
     hub.start(0).await;
     hub.replica(0).started().await;

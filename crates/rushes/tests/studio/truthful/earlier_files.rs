@@ -72,3 +72,17 @@ fn a_folder_that_was_made_again_gets_each_earlier_ones_files_and_then_no_more() 
     }
     assert!(a.rushes_fails(&["restore", "p/shots"]).contains("nothing left"));
 }
+
+#[test]
+fn t35_restoring_an_earlier_files_version_names_the_number_that_was_asked_for() {
+    let (_studio, a, b) = Studio::pair();
+    share(&a, &b, ["p/cut"]);
+    for script in ["rm p/cut", "echo -n second > p/cut"] {
+        b.shell(script);
+        sync(&b, &a);
+    }
+    assert_eq!(lines(&a, "p/cut"), ["-2 v1", "-1 deleted", "1 second"]);
+    let said = a.rushes(&["restore", "p/cut", "--version", "-2"]);
+    assert!(said.contains("from version -2, which is now version 1"), "{said}");
+    assert!(lines(&a, "p/cut").contains(&"1 v1".into()));
+}

@@ -1,0 +1,138 @@
+//! What came after the last backup is in the bucket's log, if nobody else could bring it back in time.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use rushes_lab::studio::s3::{AT_ONCE, S3, Treatment};
+
+use super::{backup_objects, restore, save_recovery_key};
+use crate::hub_faults::{assert_has, commit, hub_command, studio_with_three_hubs};
+use crate::support::*;
+
+fn back_up(studio: &Studio) -> String {
+    succeed(&mut hub_command(studio, "hub-1", &["backup"])).split(' ').nth(2).unwrap().into()
+}
+
+fn lose_hub(studio: &Studio, key_file: &Path, more: &[&str]) -> String {
+    studio.wipe(&["hub-1"]).unwrap();
+    let said = succeed(&mut restore(studio, key_file, more));
+    studio.start(&["hub-1"]).unwrap();
+    said
+}
+
+fn users(studio: &Studio) -> String {
+    studio.administer(&["admin", "users"]).unwrap()
+}
+
+#[test]
+fn h42_grants_breaks_and_warm_orders_come_back_whichever_replica_recorded_them() {
+    let (studio, a, b) = studio_with_three_hubs();
+    let key_file = save_recovery_key(&studio, "hub-1");
+    commit(&a, "film/cut");
+    a.rushes(&["reserve", "film", "--for", "1h"]);
+    back_up(&studio);
+    commit(&a, "advert/cut");
+    studio.administer(&["admin", "grant", "guest", "advert", "viewer"]).unwrap();
+    let leader = studio.hub_status().unwrap()["leader"].take();
+    studio.stop(&[leader.as_str().unwrap()]).unwrap();
+    studio.start(&[leader.as_str().unwrap()]).unwrap();
+    studio.administer(&["admin", "grant", "guest", "film", "editor"]).unwrap();
+    studio.administer(&["admin", "break", "film"]).unwrap();
+    b.sync();
+    b.rushes(&["warm", "advert"]);
+    let before = users(&studio);
+    studio.wipe(&["hub-2", "hub-3", &a.name]).unwrap();
+    studio.kill(&[&b.name]).unwrap();
+    lose_hub(&studio, &key_file, &[]);
+
+    assert_eq!(users(&studio), before);
+    assert!(!studio.administer(&["admin", "reservations"]).unwrap().contains("film"));
+    studio.start(&[&b.name]).unwrap();
+    assert_has(&b, &["advert/cut"]);
+    b.rushes(&["unwarm", "advert"]);
+}
+
+#[test]
+fn h42_a_broken_reservation_stays_broken_whatever_is_restored() {
+    let (studio, a, b) = Studio::pair();
+    let key_file = save_recovery_key(&studio, "hub-1");
+    ["film", "advert"].iter().for_each(|it| commit(&a, &format!("{it}/cut")));
+    a.rushes(&["reserve", "film", "--for", "1h"]);
+    let backup = back_up(&studio);
+    a.rushes(&["reserve", "advert", "--for", "1h"]);
+    // It hears of neither break, and asks the restored hub for both reservations.
+    studio.kill(&[&a.name]).unwrap();
+    for scope in ["film", "advert"] {
+        studio.administer(&["admin", "break", scope]).unwrap();
+    }
+    lose_hub(&studio, &key_file, &["--backup", &backup]);
+    studio.start(&[&a.name]).unwrap();
+    [&a, &b].iter().for_each(|desk| desk.sync());
+    assert_eq!(b.json(&["reservations"]), json!([]));
+    a.wait_for_status("reservations", json!([]));
+}
+
+#[test]
+fn h42_a_damaged_log_is_named_and_costs_only_what_follows_the_damage() {
+    let (studio, a, _) = Studio::pair();
+    let key_file = save_recovery_key(&studio, "hub-1");
+    commit(&a, "film/cut");
+    back_up(&studio);
+    let listed = || backup_objects(&studio).into_iter().map(|it| (fs::read(&it).ok(), it));
+    studio.administer(&["admin", "grant", "first", "film", "viewer"]).unwrap();
+    let before = Vec::from_iter(listed());
+    studio.administer(&["admin", "grant", "second", "film", "viewer"]).unwrap();
+    studio.kill(&["hub-1"]).unwrap();
+    let is_part = |path: &PathBuf| {
+        path.file_name().unwrap().to_string_lossy().contains("-log-")
+            && path.to_string_lossy().ends_with("-000000")
+    };
+    let (_, part) = listed().find(|it| is_part(&it.1) && !before.contains(it)).unwrap();
+    fs::write(part, "rot").unwrap();
+    let said = lose_hub(&studio, &key_file, &[]);
+    // Unless the hub happened to back itself up again meanwhile.
+    assert_eq!(said.contains("is damaged"), !users(&studio).contains("second"), "{said}");
+    assert!(users(&studio).contains("first"));
+}
+
+#[test]
+fn h43_a_commit_reaches_the_bucket_though_a_whole_backup_takes_for_ever() {
+    let s3 = S3::start().unwrap();
+    let studio = Studio::up(&Studio::spec(&[("soho", 2)]).over_s3(s3.proxy.address));
+    let [a, b] = ["soho-1", "soho-2"].map(|name| studio.workstation(name));
+    let key_file = save_recovery_key(&studio, "hub-1");
+    back_up(&studio);
+    s3.proxy.set(|request| match request.starts_with("PUT") && request.contains("-recent-") {
+        true => Treatment::Delay(Duration::from_secs(600)),
+        false => AT_ONCE,
+    });
+    studio.kill(&[&b.name]).unwrap();
+    commit(&a, "film/cut");
+    studio.wipe(&[&a.name]).unwrap();
+    let position = studio.hub_status().unwrap()["position"].as_u64();
+    wait_until("the bucket has it", || {
+        let listing = succeed(&mut restore(&studio, &key_file, &["--list"]));
+        let last = listing.split("up to position ").nth(1);
+        last.and_then(|rest| rest.trim().parse().ok()) >= position
+    });
+    lose_hub(&studio, &key_file, &[]);
+    studio.start(&[&b.name]).unwrap();
+    assert_has(&b, &["film/cut"]);
+}
+
+#[test]
+#[should_panic(expected = "the grant is lost")]
+fn known_bug_h42_a_grant_comes_back_to_a_replica_whose_disk_went_back() {
+    let (studio, a, _) = Studio::pair();
+    commit(&a, "film/cut");
+    studio.stop(&["hub-1"]).unwrap();
+    studio.back_up_disk("hub-1").unwrap();
+    studio.start(&["hub-1"]).unwrap();
+    studio.administer(&["admin", "grant", "guest", "film", "viewer"]).unwrap();
+    a.sync();
+    studio.roll_back_disk("hub-1").unwrap();
+    studio.start(&["hub-1"]).unwrap();
+    a.sync();
+    assert!(users(&studio).contains("guest"), "the grant is lost");
+}
