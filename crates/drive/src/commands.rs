@@ -162,7 +162,20 @@ impl Drive {
         if !self.recovery_progress(under)? {
             return Ok(false);
         }
-        let mut waiting = self.queue.index.under.before(&under, mark).peekable();
+        self.progress_of(self.queue.index.under.before(&under, mark))
+    }
+
+    /// As [`Self::progress`], with the changes that give `under` its path: those that make or move
+    /// a folder above it.
+    pub fn progress_at_path(&self, under: FileId, mark: u64) -> Result<bool, String> {
+        let way = self.lineage(self.nodes.merged_into(under));
+        let placements = way.iter().flat_map(|it| self.queue.index.placements.before(it, mark));
+        let placements = placements.filter(|turn| !self.queue.ops[turn].is_local());
+        Ok(self.progress(under, mark)? && self.progress_of(placements)?)
+    }
+
+    fn progress_of(&self, waiting: impl Iterator<Item = Turn>) -> Result<bool, String> {
+        let mut waiting = waiting.peekable();
         if waiting.peek().is_none() || self.queue.held.is_empty() {
             return Ok(waiting.peek().is_none());
         }

@@ -1,6 +1,7 @@
 //! Signing in with a code from `rushes admin sign-in`, and signing out.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use axum::extract::{Query, State};
 use axum::http::StatusCode;
@@ -15,6 +16,8 @@ use crate::Shared;
 use crate::error::PageResult;
 use crate::sessions::Session;
 use crate::view::layout::{form_nonce, lone_card};
+
+const HUB_PATIENCE: Duration = Duration::from_secs(5);
 
 #[derive(Deserialize)]
 pub struct SignInForm {
@@ -56,6 +59,8 @@ pub async fn submit(
 
 async fn redeem(site: &Shared, code: &str) -> Result<Pass, String> {
     let code = code.parse().map_err(|error| format!("That is not a sign-in code: {error}."))?;
+    // A replica that has just started serves before its own client has attached.
+    let _told_below = site.hub.wait_for_hub(HUB_PATIENCE).await;
     let pass = site.hub.redeem(code).await.map_err(|error| format!("Try again soon: {error}."))?;
     pass.ok_or(
         "That code has been used or has expired, or the hub has a new leader. Make another.".into(),

@@ -4,6 +4,7 @@ mod earlier_files;
 mod importing;
 mod letting_go;
 mod refusals;
+mod syncing;
 mod unseen_sides;
 
 use std::fs;

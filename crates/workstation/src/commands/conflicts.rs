@@ -6,10 +6,10 @@ use std::ffi::{OsStr, OsString};
 use anyhow::{Context as _, bail, ensure};
 use futures::{StreamExt, stream};
 use rushes_drive::side_name;
-use rushes_ledger::{self as ledger, Answer, Change, DrivePath, Entry, FileId, Keep, OpId, Query};
+use rushes_ledger::{self as ledger, Answer, Change, DrivePath, Entry, FileId, Keep, Query};
 
 use super::settling::settle_or_fail;
-use super::shown::sides_of;
+use super::shown::{Contents, contents_of};
 use super::{Context, drive_path};
 use crate::control::Choice;
 use crate::control::reports::{Conflict, Resolved, Side};
@@ -50,8 +50,8 @@ pub(super) async fn count(context: &Context<'_>) -> anyhow::Result<u64> {
 pub(super) async fn list(context: &Context<'_>) -> anyhow::Result<Vec<Conflict>> {
     let (parts, under) = (context.parts, context.file_or_deleted().await?);
     let conflicts = open_under(context, under).await?;
-    let mut shown = Vec::from_iter(conflicts.iter().map(|(_, entry)| sides_of(entry)));
-    shown.extend(is_folder(context).await.then_some((under, Vec::new())));
+    let mut shown = Vec::from_iter(conflicts.iter().map(|(_, entry)| contents_of(entry)));
+    shown.extend(is_folder(context).await.then_some((under, Contents::default())));
     parts.shown_conflicts.note(&parts.local.journal, shown).await;
     Ok(conflicts.iter().map(|(path, entry)| describe(context, path, entry)).collect())
 }
@@ -101,39 +101,44 @@ fn side_file(context: &Context<'_>, entry: &Entry, side: &ledger::Side) -> Strin
     )
 }
 
-/// The sides that the user may know without `rushes conflicts`: those that a folder shows as the
-/// command begins. But to resolve a whole folder that was listed means the conflicts of that list.
-async fn seen_unlisted(context: &Context<'_>) -> anyhow::Result<HashMap<FileId, Vec<OpId>>> {
+/// What the user may know without `rushes conflicts`: what a folder shows as the command begins.
+/// `None` for a whole folder that was listed, which means the conflicts of that list.
+type Unlisted = Option<HashMap<FileId, Contents>>;
+
+async fn seen_unlisted(context: &Context<'_>) -> anyhow::Result<Unlisted> {
     if is_folder(context).await {
         for depth in 0..=context.path.0.len() {
             let above = context.stat(&DrivePath(context.path.0[..depth].into())).await?;
-            if above.is_some_and(|(_, it)| context.parts.shown_conflicts.sides(it).is_some()) {
-                return Ok(HashMap::new());
+            if above.is_some_and(|(_, it)| context.parts.shown_conflicts.get(it).is_some()) {
+                return Ok(None);
             }
         }
     }
     // If it is not there yet, nothing of it was seen. Any other failure is met again afterwards.
-    let Ok(under) = context.file_or_deleted().await else { return Ok(HashMap::new()) };
-    Ok(open_under(context, under).await?.iter().map(|(_, entry)| sides_of(entry)).collect())
+    let Ok(under) = context.file_or_deleted().await else { return Ok(Some(HashMap::new())) };
+    Ok(Some(
+        open_under(context, under).await?.iter().map(|(_, entry)| contents_of(entry)).collect(),
+    ))
 }
 
 /// The conflict with only the sides that were seen, which include this machine's own. If it was
-/// listed, the user chose among those very sides, so it fails if there is any other.
-fn seen_part(
-    context: &Context<'_>,
-    entry: &Entry,
-    unlisted: &HashMap<FileId, Vec<OpId>>,
-) -> anyhow::Result<Entry> {
-    let listed = context.parts.shown_conflicts.sides(entry.id);
-    let ops = listed.as_ref().or(unlisted.get(&entry.id));
+/// listed, the user chose among those very sides, so it fails if there is any other. It fails
+/// too if they chose against another current version.
+fn seen_part(context: &Context<'_>, entry: &Entry, unlisted: &Unlisted) -> anyhow::Result<Entry> {
+    let listed = context.parts.shown_conflicts.get(entry.id);
+    let seen = listed.as_ref().or(unlisted.as_ref().and_then(|all| all.get(&entry.id)));
     let (sides, unseen): (Vec<_>, Vec<_>) = entry.sides.iter().cloned().partition(|side| {
         side.author.machine == context.parts.member.id
-            || ops.is_some_and(|it| it.contains(&side.op))
+            || seen.is_some_and(|it| it.sides.contains(&side.op))
     });
     match unseen.first() {
         Some(side) if listed.is_some() || sides.is_empty() => bail!(
             "a side by {} has arrived meanwhile; look at `rushes conflicts` again",
             side.author.user
+        ),
+        _ if seen.map_or(unlisted.is_none(), |it| it.current != Some(entry.made_by)) => bail!(
+            "a conflict with a version by {} has arrived meanwhile; look at `rushes conflicts` again",
+            entry.author.user
         ),
         _ => Ok(Entry { sides, ..entry.clone() }),
     }
@@ -158,7 +163,7 @@ pub(super) async fn resolve(context: &Context<'_>, choice: &Choice) -> anyhow::R
         let entry = &seen_part(context, entry, unlisted)?;
         refuse_superseded_side(context, entry, file).await?;
         choose(context, path, entry, &Choice::Merged)?;
-        parts.shown_conflicts.note(&parts.local.journal, vec![sides_of(entry)]).await;
+        parts.shown_conflicts.note(&parts.local.journal, vec![contents_of(entry)]).await;
         return Ok(Resolved { paths: Vec::new(), copy_needed: true, version: entry.version });
     }
 
@@ -183,7 +188,7 @@ async fn resolve_one(
 ) -> anyhow::Result<()> {
     let keep =
         choose(context, path, entry, choice)?.context("that file is not one of its sides")?;
-    let (file, seen) = sides_of(entry);
+    let (file, Contents { sides: seen, .. }) = contents_of(entry);
     let verdict = context.request(Change::Resolve { file, current: entry.made_by, seen, keep });
     let file = verdict.await?.file().unwrap_or(file);
     follow::catch_up(context.parts).await?;

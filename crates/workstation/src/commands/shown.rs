@@ -1,4 +1,4 @@
-//! The sides that `rushes conflicts` last showed, so that a resolve covers no others.
+//! The contents that `rushes conflicts` last showed, so that a resolve covers no others.
 //!
 //! They are in the journal before they are shown, unless the disk is full.
 
@@ -6,34 +6,44 @@ use hashlink::LruCache;
 use parking_lot::Mutex;
 use rushes_format::codec;
 use rushes_ledger::{Entry, FileId, OpId};
+use serde::{Deserialize, Serialize};
 
 use crate::journal::{Claim, Journal, Table, Write};
 
 const MAX_REMEMBERED: usize = 100_000;
 
-/// A folder that was listed has a row too, with no sides.
-pub(crate) struct ShownConflicts(Mutex<LruCache<FileId, Vec<OpId>>>);
+/// A folder that was listed has a row too, with no contents.
+pub(crate) struct ShownConflicts(Mutex<LruCache<FileId, Contents>>);
 
-pub(super) fn sides_of(entry: &Entry) -> (FileId, Vec<OpId>) {
-    (entry.id, entry.sides.iter().map(|side| side.op).collect())
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
+pub(super) struct Contents {
+    pub current: Option<OpId>,
+    pub sides: Vec<OpId>,
+}
+
+pub(super) fn contents_of(entry: &Entry) -> (FileId, Contents) {
+    let sides = entry.sides.iter().map(|side| side.op).collect();
+    (entry.id, Contents { current: Some(entry.made_by), sides })
 }
 
 impl ShownConflicts {
     pub(crate) fn load(journal: &Journal) -> anyhow::Result<Self> {
         let mut all = LruCache::new_unbounded();
         for (_, value) in journal.rows(Table::ShownConflicts)? {
-            let (file, sides) = codec::decode(&value)?;
-            all.insert(file, sides);
+            let (file, contents) = codec::decode(&value)?;
+            all.insert(file, contents);
         }
         Ok(Self(all.into()))
     }
 
-    pub(super) async fn note(&self, journal: &Journal, shown: Vec<(FileId, Vec<OpId>)>) {
+    pub(super) async fn note(&self, journal: &Journal, shown: Vec<(FileId, Contents)>) {
         {
             let (mut all, mut writes) = (self.0.lock(), Vec::new());
-            for (file, sides) in shown {
-                let write = row(file, Some(&sides));
-                writes.extend((all.insert(file, sides.clone()) != Some(sides)).then_some(write));
+            for (file, contents) in shown {
+                let write = row(file, Some(&contents));
+                writes.extend(
+                    (all.insert(file, contents.clone()) != Some(contents)).then_some(write),
+                );
             }
             while all.len() > MAX_REMEMBERED {
                 writes.extend(all.remove_lru().map(|(file, _)| row(file, None)));
@@ -54,12 +64,12 @@ impl ShownConflicts {
     }
 
     /// `None` if it has not been listed since it was last resolved here.
-    pub(super) fn sides(&self, file: FileId) -> Option<Vec<OpId>> {
+    pub(super) fn get(&self, file: FileId) -> Option<Contents> {
         self.0.lock().peek(&file).cloned()
     }
 }
 
-fn row(file: FileId, sides: Option<&[OpId]>) -> Write {
-    let value = sides.map(|sides| codec::encode(&(file, sides)));
+fn row(file: FileId, contents: Option<&Contents>) -> Write {
+    let value = contents.map(|contents| codec::encode(&(file, contents)));
     Write::Row { table: Table::ShownConflicts, key: file.0.into(), value }
 }

@@ -1,9 +1,12 @@
 //! `rushes sync`, and the waits that other commands share with it.
 
+use std::collections::HashSet;
 use std::time::Duration;
 
 use anyhow::{anyhow, bail};
-use rushes_ledger::{DrivePath, FileId, Query};
+use rushes_drive::Drive;
+use rushes_format::BlockId;
+use rushes_ledger::{DrivePath, FileId, Located, Query};
 use tokio::time::{sleep, timeout};
 
 use super::{Context, is_within};
@@ -26,7 +29,7 @@ pub(super) async fn sync(context: &Context<'_>, archived: bool) -> anyhow::Resul
     let (mark, emptied) =
         local.with_drive(|drive, now| (drive.hurry(now, under), drive.emptyings_left(under)));
     loop {
-        let drained = drain(context, under).await;
+        let drained = drain_by(context, under, Drive::progress_at_path).await;
         match follow::catch_up(context.parts).await {
             // A hub that has lost history makes the drive queue its recent commits again.
             Ok(follow::CaughtUp::AfterLostHistory) => {}
@@ -34,12 +37,14 @@ pub(super) async fn sync(context: &Context<'_>, archived: bool) -> anyhow::Resul
                 // A colleague's move, only now heard of, may have brought queued saves under the path.
                 under = nearest_existing(context).await;
                 local.with_drive(|drive, _| drive.note_moved_under(under));
-                if local.peek(|drive| drive.progress(under, mark)) == Ok(true) {
+                if local.peek(|drive| drive.progress_at_path(under, mark)) == Ok(true) {
                     break;
                 }
             }
             // Only now is it certain that whatever held a change has not just ended.
-            Ok(follow::CaughtUp::Plainly) => drain(context, under).await?,
+            Ok(follow::CaughtUp::Plainly) => {
+                drain_by(context, under, Drive::progress_at_path).await?
+            }
             Err(_) if let Err(held) = drained => return Err(held),
             Err(error)
                 if error.is_transient() || error == rushes_hub_api::HubError::HistoryLost =>
@@ -87,17 +92,25 @@ fn is_kept_beside(kept: &DrivePath, file: &DrivePath) -> bool {
 
 /// Waits until what is queued under `under` now has been decided. Fails if any of it is held.
 pub(super) async fn drain(context: &Context<'_>, under: FileId) -> anyhow::Result<()> {
+    drain_by(context, under, Drive::progress).await
+}
+
+async fn drain_by(
+    context: &Context<'_>,
+    under: FileId,
+    progress: fn(&Drive, FileId, u64) -> Result<bool, String>,
+) -> anyhow::Result<()> {
     let (local, publisher) = (&context.parts.local, &context.parts.publisher);
     let mark = local.with_drive(|drive, now| drive.hurry(now, under));
     let sent_before = publisher.sent_bytes();
     let decided = async {
         loop {
             let changed = local.changed();
-            if local.peek(|drive| drive.progress(under, mark)).map_err(|held| anyhow!(held))? {
+            if local.peek(|drive| progress(drive, under, mark)).map_err(|held| anyhow!(held))? {
                 return Ok(());
             }
             changed.await;
-            if local.peek(|drive| drive.progress(under, mark)) == Ok(false) {
+            if local.peek(|drive| progress(drive, under, mark)) == Ok(false) {
                 sleep(MIN_CHECK_INTERVAL).await;
             }
         }
@@ -155,8 +168,8 @@ async fn nearest_existing(context: &Context<'_>) -> FileId {
 
 async fn wait_for_archive(context: &Context<'_>) {
     let parts = context.parts;
-    let mut waiting = Vec::new();
-    for (root, files) in parts.archive.committed() {
+    let (committed, mut waiting) = (parts.archive.committed(), Vec::new());
+    for (root, files) in committed.iter().cloned() {
         for file in files {
             let located = ask::file(parts, Query::File(file)).await;
             if !located.is_ok_and(|located| !is_within(&located.path, &context.path)) {
@@ -165,6 +178,23 @@ async fn wait_for_archive(context: &Context<'_>) {
             }
         }
     }
+    // A resolve, or a colleague's copy, can give one of the others to a file that was not saved here.
+    if waiting.len() < committed.len() {
+        let shown = roots_shown(context).await;
+        let roots = committed.iter().map(|(root, _)| *root);
+        waiting.extend(roots.filter(|it| shown.as_ref().map_or(true, |all| all.contains(it))));
+    }
     context.report("waiting for the store to receive what is committed");
     parts.archive.wait_for(&waiting).await;
+}
+
+/// Those of the files that are at or under the path now.
+async fn roots_shown(context: &Context<'_>) -> anyhow::Result<HashSet<BlockId>> {
+    let Some((_, under)) = context.stat(&context.path).await? else { return Ok(HashSet::new()) };
+    let mut all: Vec<Located> =
+        ask::pages(context.parts, |from| Query::Tree { under, from }).await?;
+    if under != FileId::ROOT {
+        all.push(ask::file(context.parts, Query::File(under)).await?);
+    }
+    Ok(all.iter().filter_map(|it| Some(it.entry.content.blocks()?.root)).collect())
 }

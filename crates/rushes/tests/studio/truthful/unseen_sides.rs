@@ -68,3 +68,34 @@ fn t12_a_resolve_leaves_a_side_that_came_while_it_waited() {
     assert!(complaint.contains("has arrived"), "{complaint}");
     assert_eq!(b.conflicts().len(), 1);
 }
+
+#[test]
+fn t40_a_resolve_leaves_a_current_version_that_came_after_the_listing() {
+    let (studio, a, b) = Studio::pair();
+    let open = outdated(&a, &b);
+    save(&open, b"first");
+    sync(&a, &b);
+    assert_eq!(a.conflicts().len(), 1);
+    b.rushes(&["resolve", "p/cut", "--keep", "current"]);
+    b.shell("cat p/cut; echo -n later > p/cut");
+    b.sync();
+    save(&open, b", more");
+    a.sync();
+    for keep in ["mine", &super::outside(&studio, "merged", "merged")] {
+        assert!(a.rushes_fails(&["resolve", "p/cut", "--keep", keep]).contains("has arrived"));
+    }
+    assert_conflict(&[&a], "p/cut", "later", &["first, more"]);
+    a.rushes(&["resolve", "p/cut", "--keep", "mine"]);
+}
+
+#[test]
+fn t40_resolving_a_listed_folder_leaves_a_later_conflict_though_its_side_is_ones_own() {
+    let (studio, a, b) = Studio::pair();
+    share(&a, &b, ["p/shots/listed", "p/shots/later"]);
+    race(&studio, (&a, "echo -n a > p/shots/listed"), (&b, "echo -n b > p/shots/listed"));
+    assert_eq!(a.conflicts().len(), 1);
+    race(&studio, (&a, "echo -n a > p/shots/later"), (&b, "echo -n b > p/shots/later"));
+    assert!(a.rushes_fails(&["resolve", "p/shots", "--keep", "mine"]).contains("has arrived"));
+    assert_conflict(&[&a], "p/shots/later", "b", &["a"]);
+    a.rushes(&["resolve", "p/shots", "--keep", "mine"]);
+}
