@@ -13,4 +13,5 @@ computer. With the very same disks it is the same home, whatever has become of t
 **Tests.** `copies::a25_*` in the hub's service tests, and `occupant::tests::a25_*`. The disks are read from a mock of sysfs; no real one was tried.
 
 **Left.** A virtual machine whose only card gets a new address says just what its clone would. So does a system whose `machine-id` has changed.
-They wait for the reservation to end, or for `rushes admin break`, and lose nothing.
+They wait for the reservation to end, or for `rushes admin break`, and lose nothing. Their own user may run it there, and a queued save is then kept as a side.
+`shut_out::a25_*` follows that way back with a moved folder, which changes the same hash; it passed as the code was.

@@ -15,5 +15,7 @@ The logs of the one failure do not say what each replica held. This is the only 
 
 **What cannot change.** A leader that dies before that commit is the second of three voters to be lost. The hub goes on when it is started again, or after `override --alone`.
 Any way of changing voters has such a moment, before the survivors have heard of the change.
+No promise is broken: three voters tolerate one loss, and no commit is lost. If the leader is the only loss, the hub goes on whoever has the last entry
+(`h40_*_if_that_is_the_only_loss`, which passed as the code was).
 
 **Cost.** None.

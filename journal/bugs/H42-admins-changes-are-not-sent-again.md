@@ -1,10 +1,21 @@
-# H42: a restore loses some administrators' changes (open)
+# H42: a restore lost some administrators' changes (open in part)
 
-**How it shows.** Rights that were given, broken reservations, warm orders, and changes made in the console or through a hub's own folder do not come back if they came after the backup.
-A broken reservation is in force again. The audit log says where history was cut.
+**How it showed.** Rights that were given, broken reservations, warm orders, and changes made in the console did not come back if they came after the backup.
+A broken reservation was in force again, and its holder could take back one whose grant was lost too.
 
-**Cause.** Only what goes through a workstation's queue is remembered there. Revocations and rights that were taken away are kept in the bucket, since losing those lets someone in.
+**Found by.** The check of the promises against the manual.
 
-**Not built.** The same record in the bucket could carry the rest. It was not tried.
+**Cause.** Only what goes through a workstation's queue is remembered there. The bucket's register had only revocations and rights.
 
-**Test.** `restored_faults::reservations::known_bug_h42_*`.
+**Fix.** Such a change is answered once the bucket has the log up to it, and a restore applies that log ([H43](H43-backups-take-over-a-minute.md)). So each
+comes back in its place, after the project or conflict that it names, with no rule for merging. Reservations that were broken, or ended with their holder's access, are also in the register, which holds after every kind of loss.
+
+**Tests.** `backup::later_log::h42_*`, which failed before, and `restored_faults::reservations::h42_*`. None covers a resolve in the console, which takes the same way.
+
+**Left.** The log helps only a hub that goes on from the newest backup. One that is overridden, or whose only disk went back, has written other entries at those positions before it can read the bucket.
+With `--backup` the admin has asked for the earlier state. What was taken away stays away in all of these; what was given must be repeated (`known_bug_h42_*`).
+
+**Rejected.** Giving rights back from the register. Registers of two lost histories have no order, and a replica that went back unknowingly may since have taken a right away, or been told to and found nothing to take.
+Giving would then undo that. A grant that must be repeated is the smaller harm.
+
+**Cost.** Those commands wait for the bucket, and take 3 s while no store answers.

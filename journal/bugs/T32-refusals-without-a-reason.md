@@ -15,4 +15,4 @@ try a link and go on. Nothing is listed for what any disk refuses, such as a nam
 pushed out every real refusal, and the five lines of `status` no longer showed that a save had been replaced. A refusal is now withdrawn when its
 name is made in another way, and `status` gives refusals five lines of their own.
 
-**Cost.** Refusals share one bound of 100, so a copy of many files with access lists can still push out the reason for an earlier one.
+**Cost.** Refusals share one bound of 100: see [T36](T36-refusals-dropped-unseen.md).
