@@ -122,6 +122,11 @@ impl OpenFile {
         Some(found)
     }
 
+    pub fn is_at(&self, thread: u32, descriptor: u32) -> bool {
+        let identity = identity_of(Path::new(&format!("/proc/{thread}/fd/{descriptor}")));
+        identity.is_some_and(|it| it.0 == self.device && self.numbers.contains(&it.1))
+    }
+
     /// Whether the thread has a shared mapping of the file. It waits for the process's other threads
     /// to finish mapping and unmapping, which may need this mount.
     pub fn is_mapped_by(&self, thread: u32) -> bool {

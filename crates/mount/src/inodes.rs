@@ -14,12 +14,13 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use fuser::{Errno, FileAttr, FileHandle, INodeNo};
-use rushes_drive::{Caller, DraftId, NodeId, Stat};
+use rushes_drive::{Caller, Content, DraftId, NodeId, Stat};
 use rushes_ledger::{Name, OpId};
 use tokio::sync::oneshot;
 
 use crate::body::Body;
 use crate::failure::Result;
+use crate::volume::CACHE_TIME;
 
 /// A file's first inode has its `st_ino` for a number. Those are all below this.
 const FIRST_SPARE_NUMBER: u64 = 1 << 63;
@@ -56,6 +57,11 @@ pub(crate) struct Inode {
     pub target: Option<Box<[u8]>>,
     /// Its name was removed or replaced on this workstation.
     pub is_unlinked: bool,
+    /// The kernel has read some of it into the page cache.
+    pub has_pages: bool,
+    /// That of its version, when it was last looked up.
+    pub content: Option<Content>,
+    pub former: Option<Box<Former>>,
     /// It serves only the handles that are open already.
     is_set_aside: bool,
     /// The one process that may read it through the page cache, while it is in use.
@@ -64,6 +70,27 @@ pub(crate) struct Inode {
     handles: u32,
     /// By threads whose second lookup gave it.
     awaited: u32,
+}
+
+/// What an inode showed before Samba's writer took it over, and still shows to Samba's readers.
+#[derive(Clone)]
+pub(crate) struct Former {
+    pub version: OpId,
+    pub attributes: FileAttr,
+    pub content: Option<Content>,
+}
+
+impl Inode {
+    /// Returns whether it has a former version.
+    pub fn keep_former(&mut self, stat: &Stat) -> bool {
+        if let (Shows::Version(version), None) = (self.shows, &self.former) {
+            let current = stat.content().filter(|_| Shows::last_save(stat) == Some(self.shows));
+            let (kept, attributes) = (self.content.take(), self.attributes);
+            self.former =
+                Some(Former { version, attributes, content: current.cloned().or(kept) }.into());
+        }
+        self.former.is_some()
+    }
 }
 
 #[derive(Clone, Debug)]
@@ -134,6 +161,12 @@ impl Inodes {
         Ok(self.get(number)?.node)
     }
 
+    /// For how long the kernel may answer `stat` itself. Not at all, if that depends on who asks.
+    pub fn attributes_time(&self, number: INodeNo) -> Duration {
+        let has_former = self.by_number.get(&number).is_some_and(|it| it.former.is_some());
+        if has_former { Duration::ZERO } else { CACHE_TIME }
+    }
+
     pub fn of_node(&self, node: NodeId) -> &[INodeNo] {
         self.by_node.get(&node).map_or(&[], Vec::as_slice)
     }
@@ -157,6 +190,9 @@ impl Inodes {
                 body: None,
                 target: None,
                 is_unlinked: false,
+                has_pages: false,
+                content: None,
+                former: None,
                 is_set_aside: false,
                 cached_for: None,
                 lookups: 0,
@@ -355,7 +391,10 @@ impl Inodes {
 
     /// Prefers an inode that is open, so that readers of one version share a page cache.
     fn find(&self, node: NodeId, shows: Shows) -> Option<INodeNo> {
-        let suits = |inode: &Inode| inode.shows == shows && !inode.is_set_aside;
+        let suits = |inode: &Inode| {
+            let is_for_writers = inode.former.is_some() && matches!(shows, Shows::Version(_));
+            inode.shows == shows && !inode.is_set_aside && !is_for_writers
+        };
         let suitable = self.of_node(node).iter().filter(|it| suits(&self.by_number[it]));
         suitable.min_by_key(|number| self.by_number[number].handles == 0).copied()
     }

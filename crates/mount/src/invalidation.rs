@@ -54,6 +54,12 @@ impl KernelCache {
         expiring.entry(folder).or_default().insert(name);
     }
 
+    /// It waits for the requests in that folder, so not from one of those.
+    pub async fn forget_name(&self, folder: INodeNo, name: Name) {
+        let kernel = self.clone();
+        kernel_waits::NAMES.run(move || kernel.drop_name(folder, &name)).await.ok();
+    }
+
     fn next_to_expire(&self, folder: INodeNo) -> Option<Name> {
         let mut expiring = self.expiring.lock();
         let next = expiring.get_mut(&folder)?.pop_first();

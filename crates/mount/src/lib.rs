@@ -25,6 +25,7 @@ mod read_mode;
 mod requests;
 mod savers;
 mod solo;
+mod splicing;
 mod sqlite;
 mod volume;
 

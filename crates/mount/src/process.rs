@@ -20,6 +20,7 @@ use rushes_drive::{Caller, Ending, ProcessId};
 use crate::failure::Result;
 use crate::jobs::Jobs;
 use crate::kernel_waits;
+use crate::read_mode::SAMBA;
 
 const MAX_REMEMBERED_THREADS: usize = 1024;
 /// Each takes a descriptor.
@@ -141,7 +142,8 @@ pub(crate) fn has_ended(process: ProcessId) -> bool {
     // Zero stands for every caller that could not be identified.
     let Ok(pid @ 1..) = i32::try_from(process.pid) else { return false };
     kill(Pid::from_raw(pid), None) == Err(nix::Error::ESRCH)
-        || Stat::of_process(process.pid).is_some_and(|stat| stat.started != process.started)
+        || Stat::of_process(process.pid)
+            .is_some_and(|stat| stat.started as u32 != process.started as u32)
 }
 
 /// Completes once a thread that is waiting for an answer has a fatal signal, which Linux records as
@@ -265,7 +267,10 @@ fn inspect(sender: Sender) -> Option<Caller> {
         parent = ancestor.parent;
     }
     let program = program_of(pid).unwrap_or(stat.name);
-    let process = ProcessId { pid, started: stat.started };
+    // One `smbd` serves everyone on a connection. To the drive it is a process for each of them,
+    // which differ in the upper half of their start.
+    let person = if program == SAMBA { u64::from(sender.uid) << u32::BITS } else { 0 };
+    let process = ProcessId { pid, started: stat.started ^ person };
     Some(Caller { uid: sender.uid, process, ancestors, program })
 }
 
@@ -274,6 +279,7 @@ struct Stat {
     name: String,
     parent: u32,
     flags: u32,
+    cpu_ticks: u64,
     started: u64,
     ignored_signals: u64,
     wait_status: u32,
@@ -297,11 +303,17 @@ impl Stat {
             name: name.into(),
             parent: field(4)?.parse().ok()?,
             flags: field(9)?.parse().ok()?,
+            cpu_ticks: field(14)?.parse::<u64>().ok()? + field(15)?.parse::<u64>().ok()?,
             started: field(22)?.parse().ok()?,
             ignored_signals: field(33)?.parse().ok()?,
             wait_status: field(52)?.parse().ok()?,
         })
     }
+}
+
+/// It waits while that process is inside `execve`.
+pub(crate) fn cpu_ticks_of(thread: u32) -> Option<u64> {
+    Some(Stat::read(&format!("/proc/{thread}/task/{thread}/stat"))?.cpu_ticks)
 }
 
 pub(crate) fn parent_of(thread: u32) -> Option<u32> {
@@ -338,8 +350,15 @@ mod tests {
         let stat = Stat::parse(&format!("7 (a) R 9 (b) S {}\n", fields.join(" ")));
         let name = "a) R 9 (b".into();
         let (ignored_signals, wait_status) = (33, 52);
-        let expected =
-            Stat { name, parent: 4, flags: 9, started: 22, ignored_signals, wait_status };
+        let expected = Stat {
+            name,
+            parent: 4,
+            flags: 9,
+            cpu_ticks: 29,
+            started: 22,
+            ignored_signals,
+            wait_status,
+        };
         assert_eq!(stat, Some(expected));
     }
 

@@ -20,7 +20,7 @@ use crate::failure::{Result, disk_errno};
 use crate::lock_table::{self, Family};
 use crate::process::{Sender, unless_doomed};
 use crate::solo::Solo;
-use crate::volume::{CACHE_TIME, KernelName, LockRequest, Volume};
+use crate::volume::{KernelName, LockRequest, Volume};
 
 const STATFS_BLOCK_BYTES: u32 = 4096;
 
@@ -130,8 +130,10 @@ impl Filesystem for Requests {
     }
 
     fn getattr(&self, request: &Request, inode: INodeNo, _: Option<FileHandle>, reply: ReplyAttr) {
+        let sender = sender(request);
         self.run(request, async move |volume| {
-            answer!(reply, volume.attributes(inode).await, found => reply.attr(&CACHE_TIME, &found));
+            let found = volume.attributes_for(sender, inode).await;
+            answer!(reply, found, (attributes, time) => reply.attr(&time, &attributes));
         });
     }
 
@@ -148,7 +150,8 @@ impl Filesystem for Requests {
         self.run(request, async move |volume| {
             let result = volume.set_attributes(sender, inode, handle, changes).await;
             let result = volume.explained((inode, None), result);
-            answer!(reply, result, attributes => reply.attr(&CACHE_TIME, &attributes));
+            let time = volume.inodes.lock().attributes_time(inode);
+            answer!(reply, result, attributes => reply.attr(&time, &attributes));
         });
     }
 

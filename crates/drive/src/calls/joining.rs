@@ -9,7 +9,7 @@ use std::time::Duration;
 use rushes_ledger::{Base, Place, Purpose, Seen, Spot};
 
 use super::backups::is_backup_place;
-use super::bases::Target;
+use super::bases::{Target, family};
 use crate::state::bases::Emptier;
 use crate::state::queue::{Action, Op, Turn};
 use crate::view::same_spelling;
@@ -39,11 +39,11 @@ impl Drive {
                 self.note_deletion_among_users(now, caller, from);
             }
         }
-        if self.settings.is_lock(&from.name) && !matches!(op.action, Action::Move { .. }) {
-            // Whoever takes the lock next must find the saves that it protected.
-            (op.drains, op.awaits_refill) = (Some(from.folder), true);
+        op.drains = self.drains_by_leaving(now, from);
+        if self.is_lock_files_removal(&op) {
+            op.awaits_refill = true;
             self.drain_folder(now, from.folder);
-        } else if may_be_refilled {
+        } else if may_be_refilled && !self.lets_go_of_lock(caller, &op) {
             op.awaits_refill = true;
             delay(&mut op, now);
         }
@@ -56,10 +56,22 @@ impl Drive {
         self.queue.push_save(op);
     }
 
+    /// A lock's holder who unlinks its file begins no save. The lock may pass on before any refill.
+    fn lets_go_of_lock(&self, caller: &Caller, op: &Op) -> bool {
+        matches!(op.action, Action::Clear(_))
+            && self.locks.is_exclusive_for(op.file, &family(caller))
+    }
+
+    /// That has no delay. A move may be the first step of a save, as of `Cargo.lock`.
+    fn is_lock_files_removal(&self, op: &Op) -> bool {
+        op.taken().is_some_and(|it| self.settings.is_lock(&it.at.name))
+            && !matches!(op.action, Action::Move { .. })
+    }
+
     /// Gives a whole wait again to each step that the last run was still holding back.
     pub(super) fn resume_waits(&mut self, now: Now) {
-        let waiting =
-            self.queue.ops.iter().filter(|(_, op)| op.awaits_refill && op.drains.is_none());
+        let is_waiting = |op: &Op| op.awaits_refill && !self.is_lock_files_removal(op);
+        let waiting = self.queue.ops.iter().filter(|(_, op)| is_waiting(op));
         for turn in waiting.map(|(turn, _)| *turn).collect::<Vec<_>>() {
             self.queue.rewrite(turn, |op| {
                 op.progress.delayed_at = Some(now.steady);

@@ -4,17 +4,21 @@
 
 mod guards;
 mod names;
+mod owed;
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use rushes_ledger::limits::{LOCK_LEASE, MAX_LISTED_IDS};
 use rushes_ledger::{
-    Change, FileId, LockMode, OpId, Outcome, Position, Refusal, SaveKind, Spot, Verdict,
+    Base, Change, FileId, LockMode, OpId, Outcome, Position, Refusal, SaveKind, Spot, Verdict,
 };
 
+use self::owed::Owed;
+use super::bases::family;
 use super::databases::Databases;
-use crate::state::drafts::{Mark, Part};
+use crate::state::bases::{Origin, Owner};
+use crate::state::drafts::{Basis, Draft, Mark, Part};
 use crate::state::queue::Action;
 use crate::view::Shown;
 use crate::{Content, Drive, Errno, Locker, Need, NodeId, Now, ProcessId, Saved, Stop, Task};
@@ -40,6 +44,7 @@ pub(crate) struct Locks {
     pub(super) claims: BTreeMap<Spot, Claim>,
     /// Nodes that no program has locked any more, with when their shared lock is given back.
     lingering: BTreeMap<NodeId, Duration>,
+    owed: Owed,
     next_renewal: Option<Duration>,
     /// The last one, and when it was made.
     renewal: Option<(OpId, Duration)>,
@@ -79,6 +84,10 @@ impl Locks {
         self.files.get(&file).is_some_and(|lock| lock.held.is_some())
     }
 
+    pub fn is_exclusive(&self, file: FileId) -> bool {
+        self.files.get(&file).is_some_and(|lock| lock.held == Some(LockMode::Exclusive))
+    }
+
     /// Whether one of these processes has locked it exclusively.
     pub fn is_exclusive_for(&self, file: FileId, family: &[ProcessId]) -> bool {
         let lock = self.files.get(&file).filter(|it| it.held == Some(LockMode::Exclusive));
@@ -86,7 +95,7 @@ impl Locks {
     }
 
     pub fn next_timer(&self) -> Option<Duration> {
-        self.lingering.values().copied().chain(self.next_renewal).min()
+        self.lingering.values().copied().chain(self.next_renewal).chain(self.owed.due).min()
     }
 
     pub fn note_feed(&mut self, index: u64) {
@@ -147,10 +156,7 @@ impl Drive {
         if self.locks.lingering.remove(&node).is_some() && mode == LockMode::Exclusive {
             self.unlock(now, node);
         }
-        if let Some(&asked) = self.locks.nodes.get(&node)
-            && let Some(refusal) = self.locks.files.get_mut(&asked).and_then(|it| it.refusal.take())
-        {
-            self.forget_idle_lock(asked);
+        if let Some(refusal) = self.take_refusal(node) {
             return Err(refusal);
         }
         let Some(shown) = self.shown_as(node) else {
@@ -167,11 +173,23 @@ impl Drive {
         if self.online && !shown.is_local {
             self.lock_on_hub(now, &shown, mode)?;
         }
+        let is_on_hub = self.online && self.locks.is_held(shown.file);
+        if !shown.is_local && !is_on_hub {
+            self.locks.owed.add(node, mode, &takers);
+            self.locks.owed.due = self.online.then_some(now.steady);
+        }
         self.note_takers(node, takers);
         if mode == LockMode::Exclusive {
             self.note_locked(now, &shown);
         }
         Ok(())
+    }
+
+    fn take_refusal(&mut self, node: NodeId) -> Option<Stop> {
+        let asked = *self.locks.nodes.get(&node)?;
+        let refusal = self.locks.files.get_mut(&asked)?.refusal.take()?;
+        self.forget_idle_lock(asked);
+        Some(refusal)
     }
 
     fn lock_on_hub(&mut self, now: Now, shown: &Shown, mode: LockMode) -> Result<(), Stop> {
@@ -255,13 +273,19 @@ impl Drive {
 
     /// A file that was created in order to be locked must exist on the hub first.
     fn announce_if_blank(&mut self, now: Now, node: NodeId) {
-        let blank = self
-            .drafts
-            .of(node)
-            .find(|(_, it)| it.is_new() && it.basis.knows_no_file() && !it.live.written);
+        let blank = self.drafts.of(node).find(|(_, it)| {
+            it.is_new()
+                && !it.live.written
+                && (it.basis.knows_no_file() || !self.has_reader(now, it))
+        });
         let Some((id, draft)) = blank else { return };
         let (modified_ns, changes) = (draft.attributes.modified_ns, draft.live.changes);
         let (spot, creators) = (draft.place.spot(), draft.live.authors.clone());
+        if !self.has_reader(now, draft) {
+            self.drafts.relink(id, |it| {
+                it.basis = Basis { purpose: it.basis.purpose, ..Base::Nothing.into() }
+            });
+        }
         let Some(version) = self.take_save_id(id, changes) else { return };
         creators.iter().for_each(|it| self.note_placed(it, &spot, Some(version)));
         self.settle(id, Part::Whole, None, changes);
@@ -273,8 +297,20 @@ impl Drive {
         }
     }
 
+    /// Whether a program that made the draft has read a file at its name. Otherwise it is taking a turn
+    /// under a lock, which builds on nothing.
+    fn has_reader(&self, now: Now, draft: &Draft) -> bool {
+        draft.live.authors.iter().any(|author| {
+            let memory = self.bases.get(&draft.place.spot(), &family(author));
+            let mut own =
+                family(author).into_iter().filter_map(|it| memory.of(Owner::Process(it), now));
+            own.any(|it| it.origin == Origin::Reading)
+        })
+    }
+
     /// As [`Self::unlock`], by a program that keeps the file open and so may lock it again.
     pub fn unlock_for_now(&mut self, now: Now, node: NodeId) {
+        self.locks.owed.remove(node);
         let lock = self.locks.nodes.get(&node).and_then(|file| self.locks.files.get(file));
         let may_linger = lock.is_some_and(|lock| {
             (lock.held, lock.asking) == (Some(LockMode::Shared), None)
@@ -295,6 +331,9 @@ impl Drive {
 
     pub(crate) fn run_lock_timers(&mut self, now: Now) {
         self.give_back_lingering_locks(now, now.steady);
+        if self.locks.owed.due.is_some_and(|time| time <= now.steady) {
+            self.ask_for_owed_locks(now);
+        }
         if self.locks.next_renewal.is_some_and(|time| time <= now.steady) {
             self.renew_locks(now);
         }
@@ -303,6 +342,7 @@ impl Drive {
     /// This machine's last lock on the file has gone, or a waiter has given up.
     pub fn unlock(&mut self, now: Now, node: NodeId) {
         self.locks.lingering.remove(&node);
+        self.locks.owed.remove(node);
         for id in self.drafts.ids_of(node) {
             self.send_mark(now, id);
         }
@@ -330,12 +370,16 @@ impl Drive {
 
     /// Gets everything that has been saved directly in `folder` moving.
     pub(super) fn drain_folder(&mut self, now: Now, folder: FileId) {
+        self.send_marks_in(now, folder);
+        self.queue.hurry(|op| op.places().any(|place| place.folder == folder));
+    }
+
+    fn send_marks_in(&mut self, now: Now, folder: FileId) {
         let marked = self.drafts.all.iter().filter(|(_, it)| it.mark.is_some());
         let marked = marked.filter(|(_, draft)| draft.place.folder == folder).map(|(id, _)| *id);
         for id in marked.collect::<Vec<_>>() {
             self.send_mark(now, id);
         }
-        self.queue.hurry(|op| op.places().any(|place| place.folder == folder));
     }
 
     pub(crate) fn queue_request(

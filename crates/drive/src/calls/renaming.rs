@@ -97,7 +97,9 @@ impl Drive {
         self.note_placed(caller, &to.spot(), None);
         self.touch(from.folder, now.wall_ns);
         self.touch(to.folder, now.wall_ns);
-        let op = self.new_op(now, folder, Action::MoveFolder { from, to, attributes });
+        let drains = self.drains_by_leaving(now, &from);
+        let mut op = self.new_op(now, folder, Action::MoveFolder { from, to, attributes });
+        op.drains = drains;
         self.queue.push(op);
         Ok(())
     }

@@ -23,6 +23,7 @@ impl Drive {
         self.ask_for_cut_off_folders();
         self.resume_search();
         self.renew_locks(now);
+        self.ask_for_owed_locks(now);
     }
 
     pub fn handle_offline(&mut self, now: Now) {

@@ -1,4 +1,5 @@
 mod releases;
+mod removed;
 
 use std::time::Duration;
 
@@ -225,5 +226,62 @@ fn two_machines_whose_shared_locks_linger_do_not_wait_for_each_other() {
     }
     assert_eq!(lock(&mut a, &anns, LockMode::Exclusive), Err(Errno::Locked));
     hub.pass(Duration::from_millis(1));
+    assert_eq!(lock(&mut b, &bobs, LockMode::Exclusive), Ok(()));
+}
+
+#[test]
+fn w45_a_lock_that_was_taken_offline_keeps_colleagues_out_once_the_hub_is_back() {
+    // One is there already, one has a queued save, and one is made in order to be locked.
+    for (file, is_saved) in [("p/f", false), ("p/f", true), ("p/new", false)] {
+        let (hub, mut a, mut b) = pair_with_file();
+        a.disconnect();
+        let anns = open(&mut a, file);
+        lock(&mut a, &anns, LockMode::Exclusive).unwrap();
+        lock(&mut a, &anns, LockMode::Shared).unwrap();
+        if is_saved {
+            a.put(&anns, "v2");
+            a.fsync(&anns);
+        }
+        a.connect();
+        (0..10).for_each(|_| sync(&mut a, &mut b));
+        let bobs = open(&mut b, file);
+        assert_eq!(lock(&mut b, &bobs, LockMode::Shared), Err(Errno::Locked), "{file}");
+        unlock(&mut a, &anns);
+        assert_eq!(lock(&mut b, &bobs, LockMode::Exclusive), Ok(()));
+        assert!(hub.conflicts().is_empty() && !a.was_told("locked"));
+    }
+}
+
+#[test]
+fn w45_its_holder_is_told_if_a_colleague_was_first_and_one_that_has_ended_is_not_asked_for() {
+    for has_ended in [false, true] {
+        let (_hub, mut a, mut b) = pair_with_file();
+        let (anns, bobs) = (open(&mut a, "p/f"), open(&mut b, "p/f"));
+        a.disconnect();
+        lock(&mut a, &anns, LockMode::Exclusive).unwrap();
+        lock(&mut b, &bobs, LockMode::Exclusive).unwrap();
+        if has_ended {
+            unlock(&mut a, &anns);
+        }
+        a.connect();
+        (0..3).for_each(|_| sync(&mut a, &mut b));
+        assert_eq!(a.was_told("is locked on this workstation only"), !has_ended);
+        unlock(&mut b, &bobs);
+        (0..3).for_each(|_| sync(&mut a, &mut b));
+        assert_eq!(lock(&mut b, &bobs, LockMode::Exclusive), Ok(()));
+    }
+}
+
+#[test]
+fn w45_a_new_file_that_was_written_before_it_was_locked_is_locked_once_it_is_saved() {
+    let (_hub, mut a, mut b) = pair_with_file();
+    let anns = open(&mut a, "p/new");
+    a.put(&anns, "pid");
+    lock(&mut a, &anns, LockMode::Exclusive).unwrap();
+    a.fsync(&anns);
+    (0..3).for_each(|_| sync(&mut a, &mut b));
+    let bobs = open(&mut b, "p/new");
+    assert_eq!(lock(&mut b, &bobs, LockMode::Exclusive), Err(Errno::Locked));
+    unlock(&mut a, &anns);
     assert_eq!(lock(&mut b, &bobs, LockMode::Exclusive), Ok(()));
 }

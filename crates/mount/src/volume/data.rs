@@ -15,6 +15,7 @@ use super::loading::Overwrite;
 use super::{Handle, Volume, Writer};
 use crate::failure::Result;
 use crate::process::{self, Sender};
+use crate::read_mode::SAMBA;
 use crate::sqlite;
 
 const MAX_THREADS_PER_HANDLE: usize = 64;
@@ -31,6 +32,7 @@ impl Volume {
         is_call: bool,
     ) -> Result<Vec<Bytes>> {
         let handle = self.handle(handle)?;
+        let _fill = (!is_call).then(|| self.begin_fill(&handle, thread));
         if is_call || !self.is_only_prefetch(&handle, thread).await {
             self.note_read(&handle, offset, len.into(), is_call);
         }
@@ -276,7 +278,12 @@ impl Writer {
         if let Some(&(_, process)) = threads.iter().find(|(known, _)| *known == thread) {
             return Some(process);
         }
-        let process = process::process_of(thread)?;
+        let (process, opener) = (process::process_of(thread)?, self.opener.process);
+        let process = if self.opener.program == SAMBA && process.pid == opener.pid {
+            opener
+        } else {
+            process
+        };
         if threads.len() == MAX_THREADS_PER_HANDLE {
             // The first is the opener's.
             threads.remove(1);

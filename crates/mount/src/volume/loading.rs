@@ -5,7 +5,8 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use fuser::Errno;
+use fuser::{Errno, INodeNo};
+use parking_lot::Mutex;
 use rushes_drive::{BytesRead, Caller, Reach, Reading};
 use rushes_ledger::OpId;
 
@@ -16,6 +17,8 @@ use crate::failure::Result;
 use crate::kernel_waits;
 use crate::process::{Sender, lack_of_descriptors};
 use crate::ranges::Ranges;
+use crate::read_mode::DirectReads;
+use crate::splicing::is_splicing;
 use crate::sqlite;
 
 /// A look at a process's mappings can wait for the very read that asks for it.
@@ -49,6 +52,21 @@ impl Load {
             told: None,
             doubts_fills: false,
             is_over: false,
+        }
+    }
+}
+
+/// The reads for the page cache that are under way, each with its thread.
+pub(super) type Fills = Arc<Mutex<Vec<(u32, INodeNo)>>>;
+
+/// One of those, until it is dropped.
+pub(super) struct Fill<'a>(&'a Fills, (u32, INodeNo));
+
+impl Drop for Fill<'_> {
+    fn drop(&mut self) {
+        let mut all = self.0.lock();
+        if let Some(at) = all.iter().position(|it| *it == self.1) {
+            all.swap_remove(at);
         }
     }
 }
@@ -114,6 +132,14 @@ impl Volume {
         Err(Errno::EPERM)
     }
 
+    pub(super) fn begin_fill(&self, handle: &Handle, thread: u32) -> Fill<'_> {
+        if let Ok(inode) = self.inodes.lock().get(handle.inode) {
+            inode.has_pages = true;
+        }
+        self.fills.lock().push((thread, handle.inode));
+        Fill(&self.fills, (thread, handle.inode))
+    }
+
     /// Whether the kernel is filling a cache that the program does not read from, as after
     /// `posix_fadvise`. A later mapping of such a handle starts with that cache empty.
     pub(super) async fn is_only_prefetch(&self, handle: &Handle, thread: u32) -> bool {
@@ -123,7 +149,11 @@ impl Volume {
         };
         let numbers = [handle.inode.0, handle.node.inode_number()];
         let file = OpenFile { device, numbers, access: libc::O_RDONLY };
-        let look = kernel_waits::PROCESSES.run(move || file.is_unmapped_by(thread));
+        let (fills, inode) = (self.fills.clone(), handle.inode);
+        let has_other_fills = move || fills.lock().iter().any(|it| it.0 == thread && it.1 != inode);
+        let look = kernel_waits::PROCESSES.run(move || {
+            file.is_unmapped_by(thread) && !is_splicing(thread, file, has_other_fills)
+        });
         let answer = tokio::time::timeout(MAX_WAIT_FOR_MAPPINGS, look).await;
         let is_prefetch = answer.is_ok_and(|it| it.unwrap_or(false));
         handle.load.lock().iter_mut().for_each(|it| it.doubts_fills &= is_prefetch);
@@ -184,8 +214,19 @@ impl Volume {
     }
 
     pub(super) fn note_close(&self, handle: &Handle) {
+        let may_splice =
+            handle.writer.is_none() && !handle.direct_reads.get().is_none_or(DirectReads::is_samba);
+        let has_pages =
+            may_splice && self.inodes.lock().get(handle.inode).is_ok_and(|it| it.has_pages);
         let mut load = handle.load.lock();
-        if load.as_ref().is_some_and(|it| it.told.is_some_and(|told| told < it.read.bytes())) {
+        // `sendfile` may have read it unseen. That is a first base, as any open through the cache is.
+        if let Some(it) =
+            load.as_mut().filter(|it| has_pages && it.told.is_none() && !it.doubts_fills)
+        {
+            it.is_exact = false;
+            self.tell_of_load(handle, &mut load);
+        } else if load.as_ref().is_some_and(|it| it.told.is_some_and(|told| told < it.read.bytes()))
+        {
             self.tell_of_load(handle, &mut load);
         }
     }

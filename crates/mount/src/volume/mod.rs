@@ -19,6 +19,7 @@ mod names;
 mod opening;
 mod refusals;
 mod reopening;
+mod samba;
 mod saving;
 mod second_attempt;
 mod viewers;
@@ -37,7 +38,7 @@ use tokio::sync::Notify;
 pub(crate) use self::attributes::Owner;
 use self::databases::Databases;
 use self::listing::Cursor;
-use self::loading::{Load, Remains};
+use self::loading::{Fills, Load, Remains};
 pub(crate) use self::locks::LockRequest;
 use self::locks::Locks;
 pub(crate) use self::names::KernelName;
@@ -71,6 +72,7 @@ pub(crate) struct Volume {
     savers: Savers,
     refused_names: RefusedNames,
     databases: Databases,
+    fills: Fills,
     drafts: Mutex<HashMap<DraftId, Arc<OpenDraft>>>,
     handles: RwLock<HashMap<FileHandle, Arc<Handle>>>,
     cursors: Mutex<HashMap<FileHandle, Cursor>>,
@@ -83,6 +85,7 @@ struct Handle {
     inode: INodeNo,
     node: NodeId,
     opener: ProcessId,
+    is_sambas: bool,
     /// It has been read or locked as only SQLite does.
     is_sqlites: AtomicBool,
     reader: BodyReader,
@@ -150,6 +153,7 @@ impl Volume {
             savers: Savers::default(),
             refused_names: RefusedNames::default(),
             databases: Databases::default(),
+            fills: Fills::default(),
             drafts: Mutex::default(),
             handles: RwLock::default(),
             cursors: Mutex::default(),

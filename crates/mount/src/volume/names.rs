@@ -27,7 +27,7 @@ pub(crate) struct KernelName {
 impl KernelName {
     /// fuser sends one number as both the inode's and `st_ino`. Where they differ the attributes
     /// are not cached, so `stat` asks again and gets the right one.
-    pub(super) fn new(number: INodeNo, attributes: FileAttr, caches_name: bool) -> Self {
+    fn new(number: INodeNo, attributes: FileAttr, caches_name: bool) -> Self {
         let time = |cached| if cached { CACHE_TIME } else { Duration::ZERO };
         Self {
             attributes: FileAttr { ino: number, ..attributes },
@@ -117,9 +117,12 @@ impl Volume {
         {
             inode.target = Some(target[..].into());
         }
+        if let (Shows::Version(_), Ok(inode)) = (shows, locked.inodes.get(number)) {
+            inode.content = stat.content().filter(|_| inode.target.is_none()).cloned();
+        }
         let caches_name =
             stat.draft.is_none() && locked.inodes.cache_name(folder, name, stat.is_folder());
-        KernelName::new(number, attributes, caches_name)
+        locked.kernel_name(number, attributes, caches_name)
     }
 
     pub fn forget(&self, number: INodeNo, lookups: u64) {
@@ -251,6 +254,19 @@ impl Volume {
 }
 
 impl Locked<'_> {
+    pub(super) fn kernel_name(
+        &self,
+        number: INodeNo,
+        attributes: FileAttr,
+        caches_name: bool,
+    ) -> KernelName {
+        let name = KernelName::new(number, attributes, caches_name);
+        KernelName {
+            attributes_time: name.attributes_time.min(self.inodes.attributes_time(number)),
+            ..name
+        }
+    }
+
     /// A name that the sender may make or remove.
     pub(super) fn place_to_change(
         &mut self,

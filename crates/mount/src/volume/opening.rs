@@ -17,7 +17,7 @@ use crate::body::{Body, BodyReader, OpenDraft};
 use crate::failure::{Failure, Result, disk_errno, found};
 use crate::inodes::{Attempt, Intent, Shows};
 use crate::process::{Sender, doomed, unless_doomed};
-use crate::read_mode::DirectReads;
+use crate::read_mode::{DirectReads, SAMBA};
 use crate::sqlite;
 
 /// The kernel's mark on the open that `execve` makes.
@@ -57,6 +57,10 @@ impl Volume {
                 let inode = locked.inodes.get(number)?;
                 let (node, shows, kept) = (inode.node, inode.shows, inode.body.clone());
                 let last_mode = inode.attributes.perm.into();
+                let (shows, kept) = match caller.program == SAMBA {
+                    true => self.as_samba_found(inode, number, caller, kept),
+                    false => (shows, kept),
+                };
                 let stat = found(locked.drive.stat(locked.now, node))?;
                 let mode = stat.as_ref().map_or(last_mode, |stat| stat.attributes.mode);
                 let wanted = if flags & OPEN_TO_EXECUTE == 0 { libc::R_OK } else { libc::X_OK };
@@ -78,6 +82,13 @@ impl Volume {
                             .into());
                     }
                 };
+                let inode = locked.inodes.get(number)?;
+                if let Some(stat) =
+                    current.filter(|_| inode.shows == shows && matches!(body, Body::Version(_)))
+                {
+                    // Its bytes may have been staged when it was looked up.
+                    inode.content = stat.content().cloned();
+                }
                 let reading = match shows {
                     Shows::Version(version) => locked.drive.reading(node, version),
                     Shows::Draft(draft) => locked.drive.reading_of_draft(draft),
@@ -142,7 +153,12 @@ impl Volume {
             *handle.unfinished_read.lock() = Some(stat);
         }
         let mut flags = FopenFlags::empty();
-        let keeps_cache = is_direct || !matches!(watch, Some(Watch::Exact | Watch::Uncached));
+        let keeps_cache = match watch {
+            // Even a direct handle's `sendfile` reads the cache. But emptying that waits for others' reads.
+            Some(Watch::Exact) => is_direct && !self.workstation.is_online(),
+            Some(Watch::Uncached) => is_direct,
+            _ => true,
+        };
         flags.set(FopenFlags::FOPEN_KEEP_CACHE, keeps_cache);
         flags.set(FopenFlags::FOPEN_DIRECT_IO, is_direct);
         Ok((handle_number, flags))
@@ -164,6 +180,7 @@ impl Volume {
                 || self.locked(|it| self.replacer_to_reopen(it, caller, number, flags)).is_some();
             self.await_releases(|| self.can_be_reopened(number) || has_replacer()).await;
         }
+        let mut taken_from = None;
         let handle = self
             .ask(|locked| {
                 let inode = locked.inodes.get(number)?;
@@ -204,6 +221,10 @@ impl Volume {
                 let writer = self.join_draft(locked, sender, caller, &stat, flags)?;
                 let draft = Shows::Draft(writer.draft.id);
                 if shows != draft {
+                    if caller.program == SAMBA && locked.inodes.get(number)?.keep_former(&stat) {
+                        let folder = locked.inodes.of_node(stat.parent).first();
+                        taken_from = folder.map(|it| (*it, stat.name.clone()));
+                    }
                     self.take_over(locked, number, &stat, draft)?;
                 }
                 Ok(self.add_handle(
@@ -216,6 +237,10 @@ impl Volume {
                 ))
             })
             .await?;
+        // Once this is saved, the name must not lead to the former version.
+        if let Some((folder, name)) = taken_from {
+            self.kernel().forget_name(folder, name).await;
+        }
         self.finish_open(handle, caller).await.map(|flags| (handle, flags))
     }
 
@@ -279,7 +304,7 @@ impl Volume {
                 let body = Body::Draft(writer.draft.clone());
                 let handle =
                     self.add_handle(locked, &caller, number, stat.node, body, Some(writer));
-                Ok((KernelName::new(number, attributes, false), handle))
+                Ok((locked.kernel_name(number, attributes, false), handle))
             })
             .await;
         // The unlink or rename that this took back is on the disk, and a crash would send it.
@@ -411,7 +436,8 @@ impl Volume {
         stat: &Stat,
         draft: Shows,
     ) -> Result<()> {
-        locked.inodes.get(number)?.shows = draft;
+        let inode = locked.inodes.get(number)?;
+        (inode.shows, inode.content) = (draft, None);
         self.kernel().drop_attributes(number);
         // Other programs must now be led to the last save.
         self.expire_soon(locked, stat);
@@ -450,6 +476,7 @@ impl Volume {
             inode,
             node,
             opener: caller.process,
+            is_sambas: caller.program == SAMBA,
             is_sqlites: false.into(),
             reader,
             writer,

@@ -41,7 +41,7 @@ impl Volume {
         locked.inodes.direct(sender.thread, number, None);
         locked.inodes.begin_open(sender.thread, BegunOpen { handle, claim });
         tokio::spawn(self.clone().release_unless_claimed(handle, claimed));
-        Ok(KernelName::new(number, attributes, false))
+        Ok(locked.kernel_name(number, attributes, false))
     }
 
     /// The thread may have been killed, or a further lookup may have begun another open.

@@ -206,3 +206,45 @@ fn everyday_tools_take_turns_between_machines_without_a_conflict() {
         assert_no_conflicts(&[here, there]);
     }
 }
+
+/// Copies a file off the drive by `sendfile`, runs `meanwhile`, and then saves the file.
+fn copy_and_save(a: &Workstation, file: &str, before: &str, meanwhile: &str) {
+    a.shell(&format!(
+        r#"python3 -c "import os, subprocess
+def copy():
+    with open('{file}') as file, open('/dev/null', 'w') as out:
+        while os.sendfile(out.fileno(), file.fileno(), None, 1 << 20): pass
+def run(script): subprocess.run(script, shell=True, check=True, capture_output=True)
+{before}; copy(); run('''{meanwhile}'''); open('{file}', 'w').write('ann')""#
+    ));
+}
+
+#[test]
+fn w46_a_read_by_sendfile_is_a_load_whether_or_not_the_kernel_has_the_pages() {
+    let (_studio, a, b) = Studio::pair();
+    b.shell(&format!(
+        "mkdir p; cd p; for it in plain cached stale stale-cached; do yes | head -c {PAGES} > $it || true; done"
+    ));
+    sync(&b, &a);
+    a.shell("cat p/* > /dev/null");
+    b.shell("for it in p/*; do echo more >> $it; done");
+    sync(&b, &a);
+    let map =
+        |file: &str| format!("python3 -c 'import mmap; mmap.mmap(0, 0, prot=1).read()' < {file}");
+    // Another of Ann's programs then loads that.
+    let bob_saves = |file: &str| {
+        let (there, mount) = (b.path(file), b.mount.display());
+        format!(
+            "echo more >> {}; {RUSHES} sync {mount}; {RUSHES} sync .; {}",
+            there.display(),
+            map(file)
+        )
+    };
+    copy_and_save(&a, "p/plain", "pass", "true");
+    copy_and_save(&a, "p/cached", &format!("copy(); run('''{}''')", bob_saves("p/cached")), "true");
+    copy_and_save(&a, "p/stale", "pass", &bob_saves("p/stale"));
+    a.shell(&map("p/stale-cached"));
+    copy_and_save(&a, "p/stale-cached", "pass", &bob_saves("p/stale-cached"));
+    converge(&a, &b);
+    assert_eq!(conflicted(&b), ["stale", "stale-cached"]);
+}

@@ -192,3 +192,67 @@ fn drop_in_mid_save((gateway, _studio, a, b): (Gateway, Studio, Workstation, Wor
     sync(&a, &b);
     assert_eq!(b.text("p/cut"), "recut");
 }
+
+/// Runs Python as one `smbd` that serves two people, and makes Samba's calls in a chosen order.
+fn as_samba(gateway: &Gateway, a: &Workstation, b: &Workstation, steps: &str) -> String {
+    let program = gateway.folder.join("smbd");
+    fs::copy("/usr/bin/python3", &program).unwrap();
+    let head = format!(
+        "import os, socket, subprocess
+listener = socket.create_server(('127.0.0.1', 0)); client = socket.create_connection(listener.getsockname())
+def act_as(uid): os.seteuid(0); os.seteuid(uid)
+def find(uid): act_as(uid); return os.open('p/f', os.O_PATH)
+def reopen(uid, found, flags): act_as(uid); return os.open(f'/proc/self/fd/{{found}}', flags)
+def size(uid, file): act_as(uid); return os.fstat(file).st_size
+def show(uid, file): act_as(uid); print(size(uid, file), os.read(file, 99).decode()); os.close(file)
+def get(uid): show(uid, reopen(uid, find(uid), os.O_RDONLY))
+def begin(uid, text): file = reopen(uid, find(uid), os.O_RDWR); os.ftruncate(file, 0); os.write(file, text); return file
+def put(uid, text): os.close(begin(uid, text))
+def sync(*mounts): act_as(0); [subprocess.run(['{RUSHES}', 'sync', it], check=True, capture_output=True) for it in mounts]
+ann, bob, here, there = 1, 2, '{}', '{}'",
+        a.mount.display(),
+        b.mount.display()
+    );
+    succeed(Command::new(program).args(["-c", &format!("{head}\n{steps}")]).current_dir(&a.mount))
+}
+
+#[test]
+fn w47_two_people_who_share_a_connection_do_not_share_a_base() {
+    let (gateway, _studio, a, b) = Gateway::up();
+    share(&b, &a, ["p/f"]);
+    as_samba(
+        &gateway,
+        &a,
+        &b,
+        "get(ann); get(bob); put(bob, b'bob'); sync(here); put(ann, b'ann')",
+    );
+    a.wait_for_status("open_files", 0);
+    sync(&a, &b);
+    assert_eq!(b.text("p/f"), "bob");
+    let side = b.conflicts()[0]["sides"][0]["file"].take();
+    assert_eq!(fs::read_to_string(side.as_str().unwrap()).unwrap(), "ann");
+}
+
+#[test]
+fn w48_a_reader_has_one_versions_size_and_bytes_wherever_anothers_save_falls() {
+    let (gateway, _studio, a, b) = Gateway::up();
+    share(&b, &a, ["p/f"]);
+    let said = as_samba(
+        &gateway,
+        &a,
+        &b,
+        "get(ann)
+held, early, late = reopen(bob, find(bob), os.O_RDONLY), find(bob), find(bob)
+saving = begin(ann, b'first half')
+print(size(ann, saving), size(bob, held), size(bob, early)); show(bob, reopen(bob, early, os.O_RDONLY)); get(bob)
+act_as(ann); os.write(saving, b'!'); os.close(saving); get(ann); get(bob); sync(here, there)
+show(bob, held); show(bob, reopen(bob, late, os.O_RDONLY))
+get(bob); found = find(bob); act_as(0)
+subprocess.run('cat f; printf far > f', shell=True, check=True, capture_output=True, cwd=there + '/p'); sync(there, here)
+show(bob, reopen(bob, found, os.O_RDONLY)); get(bob)",
+    );
+    let (old, new) = ("2 v1", "11 first half!");
+    let expected = [old, "10 2 2", old, old, new, new, old, old, new, new, "3 far"];
+    assert_eq!(Vec::from_iter(said.lines()), expected);
+    assert_no_conflicts(&[&a, &b]);
+}

@@ -1,7 +1,7 @@
 //! Folders and symlinks that are made as locks, such as `job.lock`. As with a lock file, the hub
 //! gives the name to one workstation, and the call does not return until it has.
 
-use rushes_ledger::{OpId, Place};
+use rushes_ledger::{FileId, OpId, Place};
 
 use super::MAX_CLAIMS;
 use crate::calls::names::exists;
@@ -37,6 +37,16 @@ impl Drive {
             }
             claims.insert(at.spot(), self.queue.next_turn);
         }
+    }
+
+    /// For an operation that is about to empty a name: the folder whose saves it must follow. A
+    /// colleague can then make a new lock there, and must find the saves that this one protected.
+    pub(crate) fn drains_by_leaving(&mut self, now: Now, from: &Place) -> Option<FileId> {
+        let is_locked =
+            self.shown_at(&from.spot()).is_some_and(|it| self.locks.is_exclusive(it.file));
+        let folder = (is_locked || self.settings.is_lock(&from.name)).then_some(from.folder)?;
+        self.send_marks_in(now, folder);
+        Some(folder)
     }
 
     /// Follow [`Self::make_folder`] and [`Self::symlink`] with this, before anything else happens at

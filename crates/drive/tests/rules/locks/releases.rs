@@ -165,3 +165,41 @@ fn w9_a_refused_save_that_is_named_like_a_journal_outlasts_a_restart() {
     a.restart();
     assert_eq!((a.names("p"), a.drive.saves_kept_here().len()), (kept, 1));
 }
+
+#[test]
+fn w44_a_locks_name_is_emptied_only_after_its_saves_however_that_is_done() {
+    for (name, to) in [
+        ("p/d.lock", Some("p/d.gone")),
+        ("p/f.lock", Some("p/f.lock.old")),
+        ("p/f.lock", Some("p/gone")),
+        ("p/guard", Some("p/gone")),
+        ("p/guard", Some("p/guard.old")),
+        ("p/guard", None),
+    ] {
+        let (_hub, mut a, mut b) = pair_with_guard();
+        let guard = (name == "p/guard").then(|| lock(&mut a, name).unwrap());
+        match name {
+            "p/d.lock" => drop(a.mkdir(name).unwrap()),
+            "p/f.lock" => a.write(&process(), name, ""),
+            _ => {}
+        }
+        sync(&mut a, &mut b);
+        a.stall_uploads_from = 1;
+        // Its release is still to come, so it has not even been queued.
+        let editor = process();
+        let opened = a.open_empty(&editor, "p/f").unwrap();
+        a.put(&opened, "v2");
+        a.flush(&editor, &opened, false);
+        match to {
+            Some(to) => a.rename(&process(), name, to).unwrap(),
+            None => a.unlink(name).unwrap(),
+        }
+        guard.inspect(|it| unlock(&mut a, *it));
+        sync(&mut a, &mut b);
+        assert!(b.stat(name).is_ok(), "{name} is free too soon: {to:?}");
+        a.stall_uploads_from = u64::MAX;
+        sync(&mut a, &mut b);
+        assert!(b.stat(name).is_err(), "{name} is never free: {to:?}");
+        assert_eq!(b.peek("p/f"), "v2");
+    }
+}

@@ -24,11 +24,8 @@ impl Queue {
 
     /// The first turn under the lock that `release` ends. If that is not known, all may have been.
     fn locked_at(&self, release: &Op) -> Turn {
-        let since = match release.places().next() {
-            Some(place) => self.claimed_since.get(&place.spot()),
-            None => self.locked_since.get(&release.file),
-        };
-        since.copied().unwrap_or(0)
+        let claimed = release.places().next().and_then(|it| self.claimed_since.get(&it.spot()));
+        claimed.or_else(|| self.locked_since.get(&release.file)).copied().unwrap_or(0)
     }
 
     /// What must come first for a lock's sake, or a database's, whatever lies between.

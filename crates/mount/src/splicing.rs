@@ -1,0 +1,74 @@
+//! Whether a thread wants the pages that the kernel is asking for. `sendfile` and `splice` always read
+//! through the page cache, with just the requests that `posix_fadvise` makes. But they wait for them.
+//!
+//! All of this blocks, and the request must not be answered meanwhile.
+
+use std::thread::sleep;
+use std::time::{Duration, Instant};
+
+use crate::descriptors::OpenFile;
+use crate::process::{cpu_ticks_of, read_text, status_of};
+
+const MAX_SETTLING_TIME: Duration = Duration::from_millis(1500);
+const SETTLING_INTERVAL: Duration = Duration::from_millis(1);
+/// A thread that runs for this long has gone on without the pages.
+const MAX_SETTLING_TICKS: u64 = 2;
+/// Longer than a local disk takes.
+const LONG_WAIT: Duration = Duration::from_millis(50);
+/// Where Linux has a thread sleep until a page has been read.
+const PAGE_WAITS: [&str; 5] = ["folio_wait", "folio_lock", "page_bit", "lock_page", "filemap"];
+
+/// `has_other_fills` says whether it may be waiting for another of this mount's files.
+pub(crate) fn is_splicing(thread: u32, file: OpenFile, has_other_fills: impl Fn() -> bool) -> bool {
+    if !comes_to_rest(thread) {
+        return false;
+    }
+    match read_text(&format!("/proc/{thread}/syscall")) {
+        Some(call) => source_of(&call).is_some_and(|it| file.is_at(thread, it)),
+        // Yama shows that to root alone.
+        None => !has_other_fills() && waits_long_for_a_page(thread),
+    }
+}
+
+fn comes_to_rest(thread: u32) -> bool {
+    let (began, mut first_ticks) = (Instant::now(), None);
+    while status_of(thread, "State:").is_some_and(|it| it.starts_with('R')) {
+        let Some(ticks) = cpu_ticks_of(thread) else { return false };
+        if ticks >= *first_ticks.get_or_insert(ticks) + MAX_SETTLING_TICKS
+            || began.elapsed() > MAX_SETTLING_TIME
+        {
+            return false;
+        }
+        sleep(SETTLING_INTERVAL);
+    }
+    true
+}
+
+/// The descriptor that a call is copying from, by its number and arguments.
+fn source_of(call: &str) -> Option<u32> {
+    let mut words = call.split_ascii_whitespace();
+    let argument = match words.next()?.parse().ok()? {
+        libc::SYS_splice => words.next(),
+        SYS_SENDFILE => words.nth(1),
+        _ => None,
+    };
+    u32::from_str_radix(argument?.strip_prefix("0x")?, 16).ok()
+}
+
+/// The `libc` crate lacks it for 64-bit Arm.
+#[cfg(target_arch = "aarch64")]
+const SYS_SENDFILE: libc::c_long = 71;
+#[cfg(not(target_arch = "aarch64"))]
+const SYS_SENDFILE: libc::c_long = libc::SYS_sendfile;
+
+fn waits_long_for_a_page(thread: u32) -> bool {
+    let sleep_for_page = || {
+        let waits_in = read_text(&format!("/proc/{thread}/wchan"))?;
+        status_of(thread, "voluntary_ctxt_switches:")
+            .filter(|_| PAGE_WAITS.iter().any(|it| waits_in.contains(it)))
+    };
+    sleep_for_page().is_some_and(|first| {
+        sleep(LONG_WAIT);
+        sleep_for_page() == Some(first)
+    })
+}

@@ -1,0 +1,76 @@
+//! Samba finds a file with `O_PATH`, takes its size, and then opens that descriptor again. It cannot
+//! be led to another inode, so its writer takes over the one that its readers have found. They must
+//! go on seeing the version whose size they took, whatever has been saved since.
+
+use std::time::Duration;
+
+use fuser::{FileAttr, INodeNo};
+use rushes_drive::Caller;
+
+use super::Volume;
+use crate::body::Body;
+use crate::failure::Result;
+use crate::inodes::{Former, Inode, Shows};
+use crate::process::Sender;
+use crate::read_mode::SAMBA;
+
+impl Volume {
+    /// For `stat`, with how long the kernel may rely on the answer.
+    pub async fn attributes_for(
+        &self,
+        sender: Sender,
+        number: INodeNo,
+    ) -> Result<(FileAttr, Duration)> {
+        let attributes = self.attributes(number).await?;
+        let former = self.inodes.lock().get(number)?.former.clone();
+        let time = self.inodes.lock().attributes_time(number);
+        let Some(former) = former else { return Ok((attributes, time)) };
+        let caller = self.callers.identify(sender).await;
+        // The kernel cuts the page cache to the size that it hears, and others may have that mapped.
+        let is_only_sambas =
+            self.handles.read().values().all(|it| it.inode != number || it.is_sambas);
+        let is_reader =
+            caller.program == SAMBA && is_only_sambas && !self.has_draft_open(&caller, number);
+        let Former { attributes: FileAttr { size, blocks, mtime, atime, .. }, .. } = *former;
+        Ok((
+            if is_reader {
+                FileAttr { size, blocks, mtime, atime, ..attributes }
+            } else {
+                attributes
+            },
+            time,
+        ))
+    }
+
+    /// What Samba's reader gets at an inode, and its bytes if the drive has moved on from that.
+    pub(super) fn as_samba_found(
+        &self,
+        inode: &Inode,
+        number: INodeNo,
+        caller: &Caller,
+        kept: Option<Body>,
+    ) -> (Shows, Option<Body>) {
+        if self.has_draft_open(caller, number) {
+            return (inode.shows, kept);
+        }
+        let (shows, content, kept) = match &inode.former {
+            Some(former) => (Shows::Version(former.version), &former.content, None),
+            // Never another's half.
+            None if matches!(inode.shows, Shows::Draft(_)) => return (inode.shows, None),
+            None => (inode.shows, &inode.content, kept),
+        };
+        (
+            shows,
+            kept.or_else(|| self.workstation.bytes_of(content.as_ref()?).ok().map(Body::Version)),
+        )
+    }
+
+    /// Samba does some of a person's work as root.
+    fn has_draft_open(&self, caller: &Caller, number: INodeNo) -> bool {
+        self.handles.read().values().any(|it| {
+            let is_own = it.opener == caller.process
+                || (caller.uid == 0 && it.opener.pid == caller.process.pid);
+            is_own && it.inode == number && matches!(it.reader.body, Body::Draft(_))
+        })
+    }
+}

@@ -1,0 +1,14 @@
+# W44: a lock that was renamed away or unlinked passed on before its saves
+
+**How it showed.** After `mv d.lock d.gone`, `mv j.lock j.lock.old` or `rm` of a flocked file, a colleague took the lock and read the old content of a
+file that was still uploading.
+
+**Found by.** An independent tester of the core promises.
+
+**Cause.** Only an unlock, or a deletion at a lock's name, waited for the saves in its folder.
+
+**Fix.** Whatever empties a lock's name, or that of a file which is locked exclusively here, waits for them.
+
+**Test.** `locks::releases::w44_*` in the drive's rules, which failed before.
+
+**Cost.** Such a rename or deletion shows elsewhere only after those saves.
