@@ -8,7 +8,7 @@ use rushes_ledger::{
 };
 
 use crate::state::drafts::Draft;
-use crate::state::queue::{Action, Turn};
+use crate::state::queue::{Action, Op, Turn};
 use crate::state::read_only::VERSIONS_NAME;
 use crate::{Drive, Errno, NodeId, Now, QueuedChange, QueuedState, Stat, Status, Stop};
 
@@ -257,7 +257,10 @@ impl Drive {
         }
         // Delays are waited out: cutting one short could split a slow program's save in two.
         self.send_marks_under(now, file);
-        if let Some((turn, _)) = self.queue.last_of(file)
+        // Behind an upload, it could come too late for that very save.
+        let is_extension = matches!(change, Change::Reserve { .. })
+            && self.own_reservation_over(&[file]).is_some();
+        if let Some((turn, _)) = self.queue.last_of(file).filter(|_| !is_extension)
             && let stuck = self.queue.behind_holds()
             && let QueuedState::Held(why) = self.describe(turn, &stuck).state
         {
@@ -279,8 +282,17 @@ impl Drive {
             op.reservation = self.own_reservation_over(&self.lineage(file));
         }
         let id = op.id;
-        self.queue.push(op);
+        self.queue.push(Op { goes_first: is_extension, ..op });
         Ok(id)
+    }
+
+    /// The hub's id for this workstation's scope, if that is `file`. One that has been deleted and
+    /// made again has another id here, until the hub has decided that.
+    pub fn own_scope_at(&self, file: FileId) -> Option<FileId> {
+        let spot = self.place_of(file)?.spot();
+        let named = self.reservations.named(&spot).map(|it| it.scope);
+        let named = named.filter(|it| self.place_of(*it).is_none_or(|at| at.spot() == spot));
+        [file].into_iter().chain(named).find(|it| self.own_reservation_over(&[*it]).is_some())
     }
 
     pub fn reservations(&self) -> impl Iterator<Item = &Reservation> {

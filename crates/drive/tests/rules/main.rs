@@ -18,6 +18,7 @@ mod racing;
 mod racing_names;
 mod refilling;
 mod refused_moves;
+mod renamed_aside;
 mod renamed_drafts;
 mod rendering;
 mod resending;

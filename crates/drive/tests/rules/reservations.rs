@@ -263,3 +263,54 @@ fn l5_a_writer_that_joins_a_draft_from_outside_the_scope_is_under_the_reservatio
     a.sync();
     assert_eq!(hub.history("p/f"), ["v1", "v2", "side:late"]);
 }
+
+#[test]
+fn w50_a_scope_follows_a_rename_over_another_file() {
+    let (hub, mut a, mut b) = pair_with_file();
+    a.write(&process(), "p/g", "other");
+    a.sync();
+    reserve(&hub, &mut a, "p/f");
+    a.rename(&process(), "p/f", "p/g").unwrap();
+    sync(&mut a, &mut b);
+    assert_eq!(b.save(&process(), "p/g", "bob", Style::Truncate), Err(Errno::Busy));
+    b.write(&process(), "p/f", "bob");
+}
+
+#[test]
+fn w50_a_scope_does_not_follow_a_backup_or_enter_another_scope() {
+    for to in ["p/f.bak", "p/g"] {
+        let (hub, mut a, mut b) = pair_with_file();
+        a.write(&process(), to, "other");
+        a.write(&process(), "p/g", "other");
+        a.sync();
+        reserve(&hub, &mut a, "p/f");
+        reserve(&hub, &mut a, "p/g");
+        a.rename(&process(), "p/f", to).unwrap();
+        sync(&mut a, &mut b);
+        for file in ["p/f", "p/g"] {
+            assert_eq!(b.save(&process(), file, "bob", Style::Truncate), Err(Errno::Busy));
+        }
+    }
+}
+
+#[test]
+fn w53_an_extension_does_not_wait_for_an_upload() {
+    for is_deleted_first in [false, true] {
+        let (hub, mut a, _b) = pair_with_file();
+        let reservation = reserve(&hub, &mut a, "p/f");
+        if is_deleted_first {
+            a.unlink("p/f").unwrap();
+            a.sync();
+        }
+        a.stall_uploads_from = 10;
+        a.write(&process(), "p/f", "a long render");
+        let node = a.stat("p/f").unwrap().node;
+        let scope = a.drive.own_scope_at(a.drive.file_id(node).unwrap()).unwrap();
+        let verdict = a.request(Change::Reserve { scope, term: 3 * HOUR });
+        assert!(matches!(verdict, Verdict::Reserved(it) if it.id == reservation));
+        hub.pass(2 * HOUR);
+        a.stall_uploads_from = u64::MAX;
+        a.sync();
+        assert_eq!(hub.history("p/f").last().unwrap(), "a long render");
+    }
+}

@@ -129,7 +129,12 @@ impl<T: TablesMut> Step<'_, T> {
                 source.entry.made_by != op.id && !(is_backup && is_side)
             })
         {
-            self.clear_unchecked(op, from);
+            let cleared = self.clear_unchecked(op, from);
+            if let (Verdict::Committed { file: old }, Verdict::Committed { file: new }, false) =
+                (cleared, &verdict, is_backup)
+            {
+                self.follow_replacement(old, *new);
+            }
         }
         Ok(verdict)
     }
@@ -531,9 +536,11 @@ impl Target {
         let is_current = match self {
             Self::Present(Stored { entry, .. }) => {
                 let is_own = entry.author.machine == op.caller.author.machine;
-                put.base.version() == Some(entry.made_by)
-                    && (is_own || !put.base.is_unread())
-                    && !entry.is_conflicted()
+                // In doubt it replaces the file as any save does, and its author is told.
+                let is_unread = matches!(put.base, Base::Unread(_) | Base::RefilledUnread(_));
+                let is_known = put.base.version() == Some(entry.made_by)
+                    && (is_own || !is_unread || entry.content == Content::Empty);
+                (is_known || entry.purpose == Purpose::Placeholder) && !entry.is_conflicted()
             }
             Self::Free(_) => true,
             Self::Followed(_) | Self::Contested(..) => false,

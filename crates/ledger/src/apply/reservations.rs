@@ -157,7 +157,12 @@ impl<T: TablesMut> Step<'_, T> {
                 "a reservation lasts more than no time, and {days} days at most"
             )));
         }
-        let entry = self.live(caller, scope, Access::Editor)?.entry;
+        // Its holder may have deleted it, and be uploading what takes its place.
+        let own = self.reservation_at(&keys::scope(scope)).filter(|it| self.holds(caller, it.id));
+        let entry = match own {
+            Some(own) => self.scope_node(&own).entry,
+            None => self.live(caller, scope, Access::Editor)?.entry,
+        };
         let lineage = self.lineage(entry.parent);
         let until = self.now() + term;
         let above = self.reservations_over(lineage.ids.iter().copied()).next();
@@ -244,6 +249,20 @@ impl<T: TablesMut> Step<'_, T> {
             let new = self.with_entry_at(old.clone(), depth.unwrap_or(old.ancestors.len()), moved);
             self.relocate(old, &new);
         }
+    }
+
+    /// The file `old` has been renamed over `new`. If that is in a scope already, the old name stays
+    /// reserved, as after a deletion.
+    pub(super) fn follow_replacement(&mut self, old: FileId, new: FileId) -> Option<()> {
+        let held = self.reservation_at(&keys::scope(old))?;
+        let entry = self.tables.stored(new)?.entry;
+        let lineage = self.lineage(entry.parent);
+        let mut ids = lineage.ids.iter().chain([&entry.id]);
+        if ids.all(|it| self.reservation_at(&keys::scope(*it)).is_none()) {
+            let moved = self.with_entry_at(held.clone(), held.ancestors.len(), &entry);
+            self.relocate(held, &moved);
+        }
+        Some(())
     }
 
     /// A scope that comes back from the trash may not be where its reservation has gone since.

@@ -85,9 +85,17 @@ pub(super) async fn unwarm(context: &Context<'_>) -> anyhow::Result<()> {
 }
 
 pub(super) async fn reserve(context: &Context<'_>, term: Duration) -> anyhow::Result<Reserved> {
+    let held = || async {
+        let file = context.file().await?;
+        anyhow::Ok((file, context.parts.local.peek(|drive| drive.own_scope_at(file))))
+    };
+    // An extension waits for nothing. If it fails, the second request says why.
+    if let Ok((_, Some(scope))) = held().await {
+        let _ = context.request(Change::Reserve { scope, term }).await;
+    }
     // A save that commits later changes the scope, which is then not ready after all.
     sync::settle(context).await;
-    let scope = context.file().await?;
+    let scope = held().await.map(|(file, held)| held.unwrap_or(file))?;
     let Verdict::Reserved(granted) = context.request(Change::Reserve { scope, term }).await? else {
         bail!("the hub did not grant it; try again");
     };

@@ -50,7 +50,8 @@ pub(crate) struct Op {
     pub drains: Option<FileId>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub marker: Option<Marker>,
-    /// It remakes a folder that the hub has lost. Earlier operations wait for it, so it waits for none.
+    /// Earlier operations need it, so it waits for none: it remakes a folder that the hub has lost, or
+    /// extends a reservation.
     pub goes_first: bool,
     /// When a program made the change, which is also its file's ctime.
     pub queued_ns: i64,
