@@ -29,7 +29,8 @@ def a_draft_is_shared(a: Desk, b: Desk, outdated: str) -> None:
             writer("close", name)
         kind = "saved" if outdated == "neither" else "side"
         # A close beside another's unfinished replacement saves the closer's bytes alone (S15).
-        earlier = [f"{kind} 22"] if name == "f" else []
+        # The replacement that it wrote over is then a version too.
+        earlier = [f"{kind} 22", f"{kind} 1111"] if name == "f" else []
         a.editor.awaits(name, ["saved b1", "saved b2", *earlier, f"{kind} 2211"])
 
 

@@ -13,6 +13,8 @@ a page, with no other read of that thread's under way. An open that could move a
 
 **Tried, on paper.** Failing the doubtful read would make a real reader ask again. But the kernel's second try looks like another handle's first, whose program would get the error.
 
-**Test.** `loading::w46_*`, which failed before.
+**Mended.** One look was not enough under load: with Yama's effect imitated, a stale save got through. The mount now looks until the thread is seen asleep, or has run on.
+
+**Test.** `loading::w46_*`. The first failed before. The second imitates Yama, and was written with that mend.
 
 **Cost.** Reading ahead in a colleague's new version waits for its program to sleep, or to run for 20 ms. The open of such a version waits for others' cached reads of it.

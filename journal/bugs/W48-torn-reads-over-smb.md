@@ -12,6 +12,6 @@ to a new inode. Samba may also open a version that has just been superseded.
 
 **Tried, on paper.** Giving the reader the newest version would not do: Samba reports the size that it took before the open.
 
-**Test.** `smb::w48_*`, which failed before. The tester's race then gave no cut file in 2,000.
+**Mended.** An open was still refused once in 2,000. An unsent version's bytes go when it is committed, which can fall between the two steps. They are now held until ten seconds after the writer's release.
 
-**Left.** An open is still refused if the version that it found was unsent, and is committed and superseded before its second step: once in those 2,000.
+**Test.** `smb::w48_*`, which both failed before. The tester's race then gave no cut file and no refusal in 2,000.

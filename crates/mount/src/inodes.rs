@@ -14,8 +14,10 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use fuser::{Errno, FileAttr, FileHandle, INodeNo};
+use parking_lot::Mutex;
 use rushes_drive::{Caller, Content, DraftId, NodeId, Stat};
 use rushes_ledger::{Name, OpId};
+use rushes_staging::Snapshot;
 use tokio::sync::oneshot;
 
 use crate::body::Body;
@@ -61,7 +63,7 @@ pub(crate) struct Inode {
     pub has_pages: bool,
     /// That of its version, when it was last looked up.
     pub content: Option<Content>,
-    pub former: Option<Box<Former>>,
+    pub former: Option<Arc<Former>>,
     /// It serves only the handles that are open already.
     is_set_aside: bool,
     /// The one process that may read it through the page cache, while it is in use.
@@ -73,21 +75,26 @@ pub(crate) struct Inode {
 }
 
 /// What an inode showed before Samba's writer took it over, and still shows to Samba's readers.
-#[derive(Clone)]
 pub(crate) struct Former {
     pub version: OpId,
     pub attributes: FileAttr,
     pub content: Option<Content>,
+    /// Staged bytes go once they are committed, so they are held for opens that may be under way.
+    pub bytes: Mutex<Option<Snapshot>>,
 }
 
 impl Inode {
     /// Returns whether it has a former version.
-    pub fn keep_former(&mut self, stat: &Stat) -> bool {
+    pub fn keep_former(
+        &mut self,
+        stat: &Stat,
+        bytes_of: impl Fn(&Content) -> Option<Snapshot>,
+    ) -> bool {
         if let (Shows::Version(version), None) = (self.shows, &self.former) {
             let current = stat.content().filter(|_| Shows::last_save(stat) == Some(self.shows));
-            let (kept, attributes) = (self.content.take(), self.attributes);
-            self.former =
-                Some(Former { version, attributes, content: current.cloned().or(kept) }.into());
+            let content = current.cloned().or(self.content.take());
+            let (bytes, attributes) = (content.as_ref().and_then(bytes_of).into(), self.attributes);
+            self.former = Some(Former { version, attributes, content, bytes }.into());
         }
         self.former.is_some()
     }
@@ -422,8 +429,6 @@ impl Inodes {
 
 #[cfg(test)]
 mod tests {
-    use rushes_staging::Snapshot;
-
     use super::*;
     use crate::volume::Owner;
 

@@ -20,28 +20,23 @@ const PAGE_WAITS: [&str; 5] = ["folio_wait", "folio_lock", "page_bit", "lock_pag
 
 /// `has_other_fills` says whether it may be waiting for another of this mount's files.
 pub(crate) fn is_splicing(thread: u32, file: OpenFile, has_other_fills: impl Fn() -> bool) -> bool {
-    if !comes_to_rest(thread) {
-        return false;
-    }
-    match read_text(&format!("/proc/{thread}/syscall")) {
-        Some(call) => source_of(&call).is_some_and(|it| file.is_at(thread, it)),
-        // Yama shows that to root alone.
-        None => !has_other_fills() && waits_long_for_a_page(thread),
-    }
-}
-
-fn comes_to_rest(thread: u32) -> bool {
-    let (began, mut first_ticks) = (Instant::now(), None);
-    while status_of(thread, "State:").is_some_and(|it| it.starts_with('R')) {
-        let Some(ticks) = cpu_ticks_of(thread) else { return false };
-        if ticks >= *first_ticks.get_or_insert(ticks) + MAX_SETTLING_TICKS
-            || began.elapsed() > MAX_SETTLING_TIME
-        {
-            return false;
+    let (began, first_ticks) = (Instant::now(), cpu_ticks_of(thread).unwrap_or(0));
+    loop {
+        let verdict = match read_text(&format!("/proc/{thread}/syscall")) {
+            Some(call) if call.starts_with("running") => None,
+            Some(call) => Some(source_of(&call).is_some_and(|it| file.is_at(thread, it))),
+            // Yama shows that to root alone.
+            None => waits_long_for_a_page(thread).map(|it| it && !has_other_fills()),
+        };
+        let has_gone_on = || {
+            cpu_ticks_of(thread).is_none_or(|it| it >= first_ticks + MAX_SETTLING_TICKS)
+                || began.elapsed() > MAX_SETTLING_TIME
+        };
+        if verdict.is_some() || has_gone_on() {
+            return verdict == Some(true);
         }
         sleep(SETTLING_INTERVAL);
     }
-    true
 }
 
 /// The descriptor that a call is copying from, by its number and arguments.
@@ -61,14 +56,14 @@ const SYS_SENDFILE: libc::c_long = 71;
 #[cfg(not(target_arch = "aarch64"))]
 const SYS_SENDFILE: libc::c_long = libc::SYS_sendfile;
 
-fn waits_long_for_a_page(thread: u32) -> bool {
-    let sleep_for_page = || {
-        let waits_in = read_text(&format!("/proc/{thread}/wchan"))?;
-        status_of(thread, "voluntary_ctxt_switches:")
-            .filter(|_| PAGE_WAITS.iter().any(|it| waits_in.contains(it)))
+/// `None` unless it stays asleep for long. Linux shows no place while it is still on a run queue.
+fn waits_long_for_a_page(thread: u32) -> Option<bool> {
+    let present_sleep = || {
+        let waits_in = read_text(&format!("/proc/{thread}/wchan")).filter(|it| it != "0")?;
+        Some((waits_in, status_of(thread, "voluntary_ctxt_switches:")?))
     };
-    sleep_for_page().is_some_and(|first| {
-        sleep(LONG_WAIT);
-        sleep_for_page() == Some(first)
-    })
+    let first = present_sleep()?;
+    sleep(LONG_WAIT);
+    let (waits_in, _) = present_sleep().filter(|it| *it == first)?;
+    Some(PAGE_WAITS.iter().any(|it| waits_in.contains(it)))
 }

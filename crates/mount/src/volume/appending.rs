@@ -3,11 +3,15 @@
 //! other handle gets `ESTALE`.
 
 use std::sync::atomic::Ordering;
+use std::time::Duration;
 
 use rushes_drive::Saved;
 
 use super::{Handle, Volume, Writer};
 use crate::body::OpenDraft;
+
+/// Only a lock that would otherwise fail waits for this.
+const MAX_WAIT_FOR_CLOSED_HANDLES: Duration = Duration::from_secs(3);
 
 pub(super) fn only_appends(flags: i32) -> bool {
     flags & (libc::O_ACCMODE | libc::O_APPEND | libc::O_TRUNC) == libc::O_WRONLY | libc::O_APPEND
@@ -18,7 +22,18 @@ impl Volume {
     pub(super) async fn move_to_newest(&self, handle: &Handle) -> bool {
         let writer = handle.writer.as_ref().filter(|it| !it.has_written.load(Ordering::Relaxed));
         let Some(draft) = writer.map(|writer| &writer.draft) else { return false };
-        let has_moved = self.locked(|locked| {
+        self.await_closed_handles(handle).await;
+        let has_moved = self.move_unless_seen(handle, draft);
+        if has_moved {
+            self.kernel().drop_pages(handle.inode).await;
+        }
+        has_moved
+    }
+
+    fn move_unless_seen(&self, handle: &Handle, draft: &OpenDraft) -> bool {
+        // So the drive has been told of every change, and none can come meanwhile.
+        let _changing = draft.changing.lock();
+        self.locked(|locked| {
             // Whoever else has the draft open moves with it, and must not be able to tell.
             let is_empty = draft.bytes.is_empty();
             let is_blind = |writer: &Writer| {
@@ -32,19 +47,26 @@ impl Volume {
                 .all(|other| other.writer.as_ref().is_some_and(is_blind));
             let start_over = |newest: &Saved| self.start_over(draft, newest);
             is_unread && locked.drive.move_to_newest(locked.now, handle.node, draft.id, start_over)
-        });
-        if has_moved {
-            self.kernel().drop_pages(handle.inode).await;
-        }
-        has_moved
+        })
     }
 
-    /// Gives up if a write through another handle has come first, which the drive may not know yet.
+    /// `close` returns before the kernel has reported the release.
+    async fn await_closed_handles(&self, handle: &Handle) {
+        let is_going = |it: &Writer| !it.only_appends && *it.is_with_opener.lock() == Some(false);
+        let have_gone = || {
+            let handles = self.handles.read();
+            !handles.values().any(|it| {
+                it.inode == handle.inode
+                    && !std::ptr::eq(&**it, handle)
+                    && it.writer.as_ref().is_some_and(is_going)
+            })
+        };
+        self.await_releases_for(MAX_WAIT_FOR_CLOSED_HANDLES, have_gone).await;
+    }
+
     fn start_over(&self, draft: &OpenDraft, newest: &Saved) -> bool {
-        let Some(_no_append) = draft.changing.try_lock() else { return false };
         let Ok(bytes) = self.workstation.bytes_of(&newest.content) else { return false };
-        let mut equal_to = draft.equal_to.lock();
-        let revision = equal_to.and_then(|(_, revision)| draft.bytes.start_over(revision, &bytes));
-        revision.inspect(|revision| *equal_to = Some((newest.version, *revision))).is_some()
+        let revision = draft.bytes.start_over(draft.bytes.revision(), &bytes);
+        revision.inspect(|it| *draft.equal_to.lock() = Some((newest.version, *it))).is_some()
     }
 }

@@ -39,7 +39,7 @@ impl Volume {
         };
         let mut flush = Flush { process, ending, hold: Hold::Unknown };
         if is_opener {
-            *writer.is_with_opener.lock() = None;
+            *writer.is_with_opener.lock() = closer.is_exiting.then_some(false);
             if closer.may_have_exited
                 && self.workstation.with_drive(|it, _| it.is_replacing(writer.id))
             {

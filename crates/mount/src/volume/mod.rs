@@ -231,6 +231,10 @@ impl Volume {
 
     /// Waits briefly for releases, until `is_clear`.
     async fn await_releases(&self, is_clear: impl Fn() -> bool) {
+        self.await_releases_for(MAX_RELEASE_WAIT, is_clear).await;
+    }
+
+    async fn await_releases_for(&self, limit: Duration, is_clear: impl Fn() -> bool) {
         let wait = async {
             loop {
                 let released = self.handle_released.notified();
@@ -240,7 +244,7 @@ impl Volume {
                 released.await;
             }
         };
-        tokio::time::timeout(MAX_RELEASE_WAIT, wait).await.ok();
+        tokio::time::timeout(limit, wait).await.ok();
     }
 }
 

@@ -221,7 +221,10 @@ impl Volume {
                 let writer = self.join_draft(locked, sender, caller, &stat, flags)?;
                 let draft = Shows::Draft(writer.draft.id);
                 if shows != draft {
-                    if caller.program == SAMBA && locked.inodes.get(number)?.keep_former(&stat) {
+                    let bytes_of = |content: &Content| self.workstation.bytes_of(content).ok();
+                    if caller.program == SAMBA
+                        && locked.inodes.get(number)?.keep_former(&stat, bytes_of)
+                    {
                         let folder = locked.inodes.of_node(stat.parent).first();
                         taken_from = folder.map(|it| (*it, stat.name.clone()));
                     }

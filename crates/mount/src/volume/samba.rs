@@ -10,7 +10,7 @@ use rushes_drive::Caller;
 use super::Volume;
 use crate::body::Body;
 use crate::failure::Result;
-use crate::inodes::{Former, Inode, Shows};
+use crate::inodes::{Former, Inode, MAX_RETRY_WAIT, Shows};
 use crate::process::Sender;
 use crate::read_mode::SAMBA;
 
@@ -54,7 +54,11 @@ impl Volume {
             return (inode.shows, kept);
         }
         let (shows, content, kept) = match &inode.former {
-            Some(former) => (Shows::Version(former.version), &former.content, None),
+            Some(former) => (
+                Shows::Version(former.version),
+                &former.content,
+                former.bytes.lock().clone().map(Body::Version),
+            ),
             // Never another's half.
             None if matches!(inode.shows, Shows::Draft(_)) => return (inode.shows, None),
             None => (inode.shows, &inode.content, kept),
@@ -63,6 +67,17 @@ impl Volume {
             shows,
             kept.or_else(|| self.workstation.bytes_of(content.as_ref()?).ok().map(Body::Version)),
         )
+    }
+
+    /// After a writer's release. The kernel may keep the inode for long.
+    pub(super) fn drop_former_bytes_soon(&self, number: INodeNo) {
+        let former = self.inodes.lock().get(number).ok().and_then(|it| it.former.clone());
+        if let Some(former) = former {
+            tokio::spawn(async move {
+                tokio::time::sleep(MAX_RETRY_WAIT).await;
+                former.bytes.lock().take()
+            });
+        }
     }
 
     /// Samba does some of a person's work as root.

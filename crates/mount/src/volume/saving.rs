@@ -100,6 +100,7 @@ impl Volume {
             self.check_open_journals(handle.node);
             self.save(&handle, |drive, now| drive.release(now, writer.id)).await.ok();
             self.locked(|locked| self.retire(locked, handle.inode, &writer.draft));
+            self.drop_former_bytes_soon(handle.inode);
         }
         self.unlock_on_release(handle.node, number);
         self.workstation.with_drive(|drive, _| drive.keep_file(handle.node, false));

@@ -7,6 +7,7 @@ use std::os::unix::fs::{FileExt, PermissionsExt};
 use nix::fcntl::PosixFadviseAdvice::POSIX_FADV_WILLNEED;
 use nix::fcntl::posix_fadvise;
 
+use crate::old_kernels::with_preloaded;
 use crate::support::*;
 
 const PAGES: usize = 3 << 20;
@@ -222,6 +223,16 @@ def run(script): subprocess.run(script, shell=True, check=True, capture_output=T
 #[test]
 fn w46_a_read_by_sendfile_is_a_load_whether_or_not_the_kernel_has_the_pages() {
     let (_studio, a, b) = Studio::pair();
+    assert_sendfile_loads(a, b);
+}
+
+#[test]
+fn w46_so_it_is_to_a_mount_that_may_not_see_which_call_a_thread_is_in() {
+    let (_program, _studio, a, b) = with_preloaded(include_str!("support/yama.c"));
+    assert_sendfile_loads(a, b);
+}
+
+fn assert_sendfile_loads(a: Workstation, b: Workstation) {
     b.shell(&format!(
         "mkdir p; cd p; for it in plain cached stale stale-cached; do yes | head -c {PAGES} > $it || true; done"
     ));

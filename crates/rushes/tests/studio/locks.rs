@@ -7,6 +7,7 @@ use std::time::Duration;
 use nix::fcntl::{FcntlArg, fcntl};
 
 use crate::support::*;
+use crate::writers::heir;
 
 /// A write lock on one byte, owned by the open file, so that one process can play several.
 fn lock_byte(file: &File, offset: i64) -> io::Result<()> {
@@ -188,6 +189,24 @@ fn l9_only_an_appending_handle_that_has_seen_and_written_nothing_moves_to_the_ne
     for workstation in [&a, &b] {
         assert!(workstation.read("p/fresh") == [&newest[..], b"end"].concat());
     }
+}
+
+#[test]
+fn w54_an_appender_is_not_kept_from_the_newest_version_by_a_handle_that_has_been_closed() {
+    let (_studio, a, b) = Studio::pair();
+    share(&a, &b, ["p/log"]);
+    let mut log = File::options().append(true).open(b.path("p/log")).unwrap();
+    // The job stands for a kernel that is slow to report the release.
+    let mut job = heir(&open(&b, "p/log"), "sleep 0.1");
+    a.write("p/log", "ann");
+    sync(&a, &b);
+    drop(job.stdin.take());
+    log.lock().unwrap();
+    log.write_all(b" bob").unwrap();
+    drop(log);
+    job.wait().unwrap();
+    sync(&b, &a);
+    assert_eq!(a.text("p/log"), "ann bob");
 }
 
 #[test]

@@ -13,9 +13,14 @@ use crate::support::*;
 
 /// The folder holds the program that the studio runs.
 pub fn on_an_old_kernel() -> (TempDir, Studio, Workstation, Workstation) {
+    with_preloaded(include_str!("support/old_kernel.c"))
+}
+
+/// Two workstations whose mounts have this C in front of their library.
+pub fn with_preloaded(text: &str) -> (TempDir, Studio, Workstation, Workstation) {
     let folder = TempDir::new_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
     let [source, mask, program] = ["mask.c", "mask.so", "rushes"].map(|it| folder.path().join(it));
-    fs::write(&source, include_str!("support/old_kernel.c")).unwrap();
+    fs::write(&source, text).unwrap();
     succeed(Command::new("cc").args(["-shared", "-fPIC", "-o"]).args([&mask, &source]));
     let script = format!("#!/bin/sh\nLD_PRELOAD='{}' exec '{RUSHES}' \"$@\"\n", mask.display());
     fs::write(&program, script).unwrap();

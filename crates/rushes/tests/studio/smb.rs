@@ -234,6 +234,23 @@ fn w47_two_people_who_share_a_connection_do_not_share_a_base() {
 }
 
 #[test]
+fn w48_a_reader_can_open_an_unsent_version_that_is_sent_and_replaced_once_it_has_found_it() {
+    let (gateway, studio, a, b) = Gateway::up();
+    share(&b, &a, ["p/f"]);
+    studio.go_offline(&a);
+    let steps = "put(ann, b'unsent'); found = find(bob); saving = begin(ann, b'next')
+act_as(0); open(here + '/../saving', 'w'); sync(here); act_as(ann); os.close(saving)
+show(bob, reopen(bob, found, os.O_RDONLY))";
+    let said = std::thread::scope(|scope| {
+        let samba = scope.spawn(|| as_samba(&gateway, &a, &b, steps));
+        wait_until("Ann is saving", || a.mount.with_file_name("saving").exists());
+        studio.go_online(&a);
+        samba.join().unwrap()
+    });
+    assert_eq!(said, "6 unsent\n");
+}
+
+#[test]
 fn w48_a_reader_has_one_versions_size_and_bytes_wherever_anothers_save_falls() {
     let (gateway, _studio, a, b) = Gateway::up();
     share(&b, &a, ["p/f"]);

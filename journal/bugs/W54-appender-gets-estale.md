@@ -1,0 +1,16 @@
+# W54: open, lock, append could give ESTALE
+
+**How it showed.** Nine appenders on three workstations got ESTALE 3 times in 4,260 turns. One also got it just after another program there had closed the log,
+and always while another had it open to update.
+
+**Found by.** An independent tester of the core promises.
+
+**Cause.** A draft moves to the newest version only if none of its handles could tell, and that counted those whose release had yet to come. By reading, it also gave up if another
+program's `close` held the draft just then, or if its last save had been committed before the mount noted which version that was.
+
+**Fix.** The lock waits up to three seconds for closed handles. It takes the draft's turn instead of trying for it, and no longer needs that note.
+
+**Test.** `locks::w54_*`, which failed before. The other two causes were not reproduced. The tester's load then gave no ESTALE in 3,653 turns.
+
+**By design.** Beside a live handle that can read the draft, the lock still fails with ESTALE, as `locks::l9_only_an_appending_handle_*` requires, and the manual now says so. The two share one
+inode, with one size and one page cache. Moving both would change the bytes under the reader. Moving one would give the appender the old size from `fstat`.
