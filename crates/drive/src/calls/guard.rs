@@ -77,7 +77,15 @@ impl Drive {
                 (behind.missed_render, behind.is_removed_here) = (missed_render, false);
                 behind.is_copied = false;
             }
-            memory.behind.retain(|it| it.knew != version || it.is_unloaded);
+            let is_back = |it: &mut Behind| it.knew == version && !it.is_unloaded;
+            for back in Vec::from_iter(memory.behind.extract_if(.., is_back)) {
+                // A peek since has moved its base to a version that it must not replace.
+                let peeks = memory.records.iter_mut().filter(|it| it.had_read.is_some());
+                for peek in peeks.filter(|it| it.owner == back.owner) {
+                    (peek.base, peek.extent) = (Base::Edited(version), back.had_read);
+                    peek.had_read = None;
+                }
+            }
             if is_missed {
                 (memory.informed, memory.saved_by) = (Vec::new(), None);
             }

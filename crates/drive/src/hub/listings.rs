@@ -315,8 +315,10 @@ impl Drive {
     pub(crate) fn show_updates(&mut self, now: Now, index: u64, updates: Vec<Update>) {
         let places = self.places_of(&updates);
         let leaving = self.files_that_may_leave(&updates);
+        let marked = self.folders_marked_by(&updates);
         self.observing(now.wall_ns, places, |drive| drive.take_updates(now, index, updates));
         self.seek_files(leaving);
+        self.refresh(marked);
     }
 
     pub(super) fn take_updates(&mut self, now: Now, index: u64, updates: Vec<Update>) {

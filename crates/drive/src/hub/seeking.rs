@@ -3,11 +3,11 @@
 //! After an absence each listing is stale until it is used, and the feed says nothing of it. A folder
 //! that leaves a fresh listing for a stale one would show nowhere offline. So all the stale ones are
 //! listed then, in the background. Files leave far more often, mostly by being deleted, so the hub is
-//! asked where each is, and only that folder is listed.
+//! asked where each is, and only that folder is listed. So are the folders beside a new marker.
 
 use std::collections::BTreeSet;
 
-use rushes_ledger::{Entry, FileId, Update};
+use rushes_ledger::{Content, Entry, FileId, Update};
 
 use crate::state::mirror::{Freshness, Listing};
 use crate::{Drive, Task};
@@ -89,6 +89,35 @@ impl Drive {
         match self.listings.search.unlocated.len() > MAX_UNLOCATED {
             true => self.begin_search([]),
             false => self.continue_search(),
+        }
+    }
+
+    /// The stale folders that the markers among `updates` vouch for.
+    pub(super) fn folders_marked_by(&self, updates: &[Update]) -> BTreeSet<FileId> {
+        let is_marker = |it: &Entry| {
+            let is_empty = it.content == Content::Empty && !self.settings.is_media(&it.name);
+            is_empty || self.settings.is_marker(&it.name)
+        };
+        let marked = BTreeSet::from_iter(updates.iter().filter_map(|update| match update {
+            Update::Present(entry) if is_marker(entry) => Some(entry.parent),
+            _ => None,
+        }));
+        let beside = marked.into_iter().flat_map(|it| self.mirror.entries_in(it)).map(|it| it.id);
+        beside.filter(|it| self.mirror.listings.get(it).is_some_and(is_stale)).collect()
+    }
+
+    /// The folders at or under `top` that would show an earlier state offline.
+    pub fn stale_folders(&self, top: FileId) -> Vec<FileId> {
+        let tree = self.mirror.listed_tree(top).into_iter();
+        tree.filter(|it| is_stale(&self.mirror.listings[it])).collect()
+    }
+
+    /// Lists those that are still stale.
+    pub fn refresh(&mut self, folders: impl IntoIterator<Item = FileId>) {
+        for folder in folders {
+            if self.online && self.mirror.listings.get(&folder).is_some_and(is_stale) {
+                self.ask_for(folder);
+            }
         }
     }
 

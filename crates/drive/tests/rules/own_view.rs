@@ -343,3 +343,24 @@ fn v12_online_a_merged_folder_shows_the_colleagues_files_at_once() {
     a.run();
     assert_eq!(a.names("p/d"), ["f"]);
 }
+
+#[test]
+fn v13_a_marker_that_came_during_an_absence_brings_the_folders_beside_it() {
+    for (marker, is_while_away) in [("p/DONE", true), ("p/DONE", false), ("p/ready", true)] {
+        let (_hub, mut a, mut b) = pair_with(&["p/out"]);
+        a.write(&process(), "p/out/f.exr", "old");
+        sync(&mut a, &mut b);
+        a.restart();
+        if !is_while_away {
+            a.names("p");
+        }
+        b.read(&process(), "p/out/f.exr");
+        b.write(&process(), "p/out/f.exr", "new");
+        b.write(&process(), marker, "");
+        b.sync();
+        a.run();
+        a.stat(marker).unwrap();
+        a.disconnect();
+        assert_eq!(a.peek("p/out/f.exr"), "new", "{marker}");
+    }
+}

@@ -385,3 +385,22 @@ fn o59_a_reader_may_not_delete_a_colleagues_file_that_is_being_moved_to_its_name
     a.connect();
     assert_kept(&hub, &mut a, "bob");
 }
+
+#[test]
+fn o63_a_peek_leaves_no_base_once_the_version_that_was_known_is_chosen() {
+    let ((hub, mut a, mut b), editor) = (pair_with_file(), process());
+    a.read(&editor, "p/f");
+    b.write(&process(), "p/f", "bob");
+    b.sync();
+    a.write(&editor, "p/f", "side");
+    a.sync();
+    let side = hub.entry("p/f").sides[0].op;
+    read_part(&mut a, &editor, "p/f", PEEK);
+    sync(&mut a, &mut b);
+    resolve(&hub, &mut b, true);
+    a.sync();
+    assert_eq!(hub.entry("p/f").made_by, side);
+    a.write(&editor, "p/f", "next");
+    a.sync();
+    assert_eq!((hub.conflicts(), a.peek("p/f")), (Vec::new(), "next".into()));
+}

@@ -89,3 +89,17 @@ fn s13_a_marker_does_not_wait_for_a_held_save() {
     wait_until("B sees the marker", || b.path("p/DONE").exists());
     assert_eq!([b.text("p/f.exr"), b.text("p/held/f.exr")], ["v2\n", "v1"]);
 }
+
+#[test]
+fn v13_after_a_start_and_a_sync_the_folders_visited_before_are_current_offline() {
+    let (studio, a, b) = Studio::pair();
+    share(&a, &b, ["p/shot/out/one", "p/shot/out/two"]);
+    assert_eq!(names_in(b.path("p/shot/out")).len(), 2);
+    studio.stop(&[&b.name]).unwrap();
+    a.shell("cd p/shot/out; echo new > new");
+    a.sync();
+    studio.start(&[&b.name]).unwrap();
+    b.sync();
+    studio.go_offline(&b);
+    assert_eq!(names_in(b.path("p/shot/out")).len(), 3, "it shows what it had before the start");
+}
