@@ -7,6 +7,7 @@ use rushes_ledger::{Base, Name, OpId, Purpose, Spot};
 use super::bases::{Target, family};
 use crate::state::bases::{Extent, Memory, Origin, Owner, Record};
 use crate::state::behind::Behind;
+use crate::view::Shown;
 use crate::{BytesRead, Caller, DraftId, Drive, HandleId, NodeId, Now, Reach, Reading, Watch};
 
 /// Enough for the shells between an editor and a command that it runs.
@@ -118,6 +119,9 @@ impl Drive {
             BytesRead { bytes, is_exact: true, .. } => Extent::Bytes(bytes),
             _ => Extent::Unknown,
         };
+        if let Some(loaded) = shown.as_ref().filter(|_| extent == Extent::Most) {
+            self.note_load_of_original(now, caller, loaded);
+        }
         let seen = Seen { version, extent, bytes: if is_rewritten { 0 } else { read.bytes } };
         let (owners, is_previewer) =
             (self.owners(caller), self.settings.is_previewer(&caller.program));
@@ -146,6 +150,34 @@ impl Drive {
         self.bases.first_reads.extend(first.map(|it| (place.spot(), it)));
         if let Some(file) = self.mirror.at(&place.spot()).filter(|_| shown.is_none()) {
             self.fall_behind(file);
+        }
+    }
+
+    /// A filter renames a file away, opens its name to write, and reads the old content under the new
+    /// name. If neither it nor whoever opened that has a base of its own, that is a load (C26).
+    fn note_load_of_original(&mut self, now: Now, caller: &Caller, loaded: &Shown) {
+        let family = family(caller);
+        let handles = self.drafts.handles.values().filter(|it| family.contains(&it.opener.process));
+        let refills = Vec::from_iter(handles.filter_map(|handle| {
+            let draft = &self.drafts.all[&handle.draft];
+            let removed = draft.live.removed_unread.filter(|_| draft.live.handles.len() == 1)?;
+            let original = self.shown_at(&draft.place.spot())?.saved?;
+            let goes_by_user = |by: &Caller| {
+                let known = self.knowledge(now, by, &draft.place);
+                known.is_some_and(|it| it.owner == Owner::User(caller.uid))
+            };
+            let is_load = original.version == removed
+                && original.content == loaded.saved.as_ref()?.content
+                && loaded.place.spot() != draft.place.spot()
+                && !draft.live.was_renamed
+                && [caller, &handle.opener].into_iter().all(goes_by_user);
+            is_load.then(|| (handle.draft, draft.place.spot(), removed))
+        }));
+        for (id, spot, removed) in refills {
+            self.drafts.relink(id, |draft| {
+                (draft.basis.base, draft.live.removed_unread) = (Base::Doubted(removed), None);
+            });
+            self.bases.update(&spot, &[], |memory| _ = memory.catch_up(Owner::User(caller.uid)));
         }
     }
 

@@ -1,6 +1,6 @@
 //! Scripts, whose commands make folders again, take turns, and save what others have read.
 
-use crate::guard::child_of;
+use crate::guard::{behind_at, child_of};
 use crate::support::*;
 
 fn remake(a: &mut Station) {
@@ -115,4 +115,55 @@ fn o58_a_colleagues_symlink_stops_only_a_program_that_had_read_the_file() {
         assert_eq!(hub.conflicts().len(), usize::from(is_reader));
         assert_eq!(b.was_told("had not read it"), !is_reader);
     }
+}
+
+#[test]
+fn o64_a_filter_may_load_a_colleagues_version_under_the_name_that_it_was_moved_to() {
+    for moved in ["p/f.bak", "p/f.in"] {
+        for reader in ["filter", "child", "stranger", "nobody", "outdated"] {
+            let editor = process();
+            let (hub, mut a, mut b) = behind_at("p/f", &editor);
+            let writer = match reader {
+                "child" => shell(),
+                "outdated" => editor,
+                _ => process(),
+            };
+            a.rename(&writer, "p/f", moved).unwrap();
+            let opened = a.open_empty(&writer, "p/f").unwrap();
+            match reader {
+                "child" => _ = a.read(&child_of(&writer, process()), moved),
+                "stranger" => _ = a.read(&process(), moved),
+                "nobody" => {}
+                _ => _ = a.read(&writer, moved),
+            }
+            a.put(&opened, "ann");
+            a.close(&writer, &opened);
+            sync(&mut a, &mut b);
+            let has_loaded = ["filter", "child"].contains(&reader);
+            assert_eq!(hub.conflicts().is_empty(), has_loaded, "{moved} {reader}");
+            if has_loaded {
+                assert!(b.was_told("was replaced"));
+                a.write(&shell(), "p/f", "again");
+                a.sync();
+                assert_eq!(hub.history("p/f"), ["v1", "bob", "ann", "again"]);
+            }
+        }
+    }
+}
+
+#[test]
+#[should_panic(expected = "it conflicts")]
+fn known_bug_o64_a_filter_that_reads_a_copy_of_a_colleagues_version_conflicts() {
+    let (hub, mut a, _b) = behind_at("p/f", &process());
+    let (copier, script) = (process(), shell());
+    let copy = a.open_empty(&copier, "p/f.bak").unwrap();
+    let content = a.read(&copier, "p/f");
+    a.put(&copy, &content);
+    a.close(&copier, &copy);
+    let opened = a.open_empty(&script, "p/f").unwrap();
+    a.read(&child_of(&script, process()), "p/f.bak");
+    a.put(&opened, "ann");
+    a.close(&script, &opened);
+    a.sync();
+    assert!(hub.conflicts().is_empty(), "it conflicts");
 }

@@ -22,6 +22,9 @@ const MIN_CHECK_INTERVAL: Duration = Duration::from_millis(2);
 /// How long a command that reports waits for this machine's own saves to show in its answer.
 const SETTLE_TIMEOUT: Duration = Duration::from_secs(3);
 
+/// A program's own listing waits behind these.
+const MAX_LISTINGS_AT_ONCE: usize = 256;
+
 /// Returns a complaint for each save under the path that has left the queue refused or damaged,
 /// or that could not be sent yet.
 pub(super) async fn sync(context: &Context<'_>, archived: bool) -> anyhow::Result<Vec<String>> {
@@ -37,7 +40,9 @@ pub(super) async fn sync(context: &Context<'_>, archived: bool) -> anyhow::Resul
                 // A colleague's move, only now heard of, may have brought queued saves under the path.
                 under = nearest_existing(context).await;
                 local.with_drive(|drive, _| drive.note_moved_under(under));
-                if local.peek(|drive| drive.progress_at_path(under, mark)) == Ok(true) {
+                if local.peek(|drive| drive.progress_at_path(under, mark)) == Ok(true)
+                    && refresh(context, under).await
+                {
                     break;
                 }
             }
@@ -65,6 +70,21 @@ pub(super) async fn sync(context: &Context<'_>, archived: bool) -> anyhow::Resul
         )
     });
     Ok(emptied.chain(unsent(context)).collect())
+}
+
+/// Lists the folders that have not been used since an absence, which would show an earlier state
+/// offline. Returns false if the hub was lost meanwhile.
+async fn refresh(context: &Context<'_>, under: FileId) -> bool {
+    let local = &context.parts.local;
+    for folders in local.peek(|drive| drive.stale_folders(under)).chunks(MAX_LISTINGS_AT_ONCE) {
+        local.with_drive(|drive, _| drive.refresh(folders.iter().copied()));
+        if !matches!(follow::catch_up(context.parts).await, Ok(follow::CaughtUp::Plainly))
+            || !context.parts.hub.is_online()
+        {
+            return false;
+        }
+    }
+    true
 }
 
 fn unsent(context: &Context<'_>) -> Vec<String> {

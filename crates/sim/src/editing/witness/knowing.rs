@@ -92,6 +92,7 @@ impl Process {
             && own.missed.is_none()
             && present.is_some_and(|it| record.rendered.contains(&it.bytes));
         let entitled = match is_rerender {
+            true if self.memory.borrow().has_lost_misses => None,
             true => present.map(|it| it.version).filter(|it| record.renders.contains(it)),
             false => own.version.filter(|_| own.missed.is_none()),
         };

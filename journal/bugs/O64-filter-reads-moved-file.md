@@ -1,0 +1,17 @@
+# O64: a filter that read a colleague's version under another name conflicted (partly fixed)
+
+**Seen.** Ann had once had `f`, and Bob had saved it since. She ran Python's `fileinput` in place, or `mv f f.in; sed … f.in > f`, and `f` was frozen,
+although all of Bob's version had been read.
+
+**Found by.** An independent tester of real programs.
+
+**Cause.** A read counts only at the name where the file is, and a refill's base is fixed when it is opened.
+
+**Fix.** While a prompt refill is open, its opener or a child of that may load the removed version under any name, if neither has a base of its
+own. The colleague is told, once for the folder (C26).
+
+**Tests.** `scripts::o64_*`.
+
+**Left.** A filter that reads a copy, as in `cp f f.bak; sed … f.bak > f` (`known_bug_o64_*`), or that reads before it opens `f`, still conflicts.
+Nothing shows that the copy holds that version until it has been sealed. And before the open, the calls are those of `mv f f.old; gzip f.old; cp stale f`,
+which must conflict. Both contents are kept, and any read of `f` first avoids it.
