@@ -49,9 +49,10 @@ impl Drive {
     pub(super) fn mark(&mut self, now: Now, id: DraftId, content: Content, changes: u64) {
         let Some(version) = self.take_save_id(id, changes) else { return };
         let live = &self.drafts.all[&id].live;
-        if let Some(removed) =
-            live.removed_unread.filter(|_| live.claims_frame && content == Content::Empty)
-        {
+        // Another writer of the draft would go on from the claim, whatever it had missed.
+        let is_lone_claim =
+            live.claims_frame && content == Content::Empty && live.handles.len() <= 1;
+        if let Some(removed) = live.removed_unread.filter(|_| is_lone_claim) {
             self.drafts.relink(id, |draft| draft.basis.base = Base::Unread(removed));
         }
         let draft = &self.drafts.all[&id];

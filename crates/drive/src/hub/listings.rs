@@ -8,6 +8,7 @@ use std::time::Duration;
 use rushes_ledger::limits::MAX_FOLDER_DEPTH;
 use rushes_ledger::{Entry, FileId, Place, Position, Refusal, Update};
 
+use super::readers::DepartedReaders;
 use super::seeking::Search;
 use crate::state::mirror::{Freshness, Listing};
 use crate::{Drive, Errno, Invalidation, Need, NodeId, Now, Stop, Task};
@@ -29,6 +30,7 @@ pub(crate) struct Listings {
     /// Folders whose entries were forgotten, each with its parent. A program may be standing in one.
     evicted: BTreeMap<FileId, FileId>,
     pub(super) search: Search,
+    pub(super) departed_readers: DepartedReaders,
     /// How many times each file is open. Its folder stays, so that it can be locked and looked at.
     open_files: BTreeMap<NodeId, usize>,
     /// The folder that was last found fresh, and when.
@@ -316,6 +318,7 @@ impl Drive {
         let places = self.places_of(&updates);
         let leaving = self.files_that_may_leave(&updates);
         let marked = self.folders_marked_by(&updates);
+        self.note_departing_readers(&updates);
         self.observing(now.wall_ns, places, |drive| drive.take_updates(now, index, updates));
         self.seek_files(leaving);
         self.refresh(marked);

@@ -3,6 +3,7 @@
 mod feed;
 pub(crate) mod listings;
 mod outcomes;
+mod readers;
 mod refused;
 mod seeking;
 mod sight;
@@ -115,6 +116,7 @@ impl Drive {
         if self.mirror.entry(file).map(standing) != before {
             self.fall_behind(file);
         }
+        self.note_arriving_readers(file);
         self.keep_apart(node);
     }
 

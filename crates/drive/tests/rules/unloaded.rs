@@ -404,3 +404,53 @@ fn o63_a_peek_leaves_no_base_once_the_version_that_was_known_is_chosen() {
     a.sync();
     assert_eq!((hub.conflicts(), a.peek("p/f")), (Vec::new(), "next".into()));
 }
+
+#[test]
+fn o65_a_reader_stays_behind_a_file_that_a_colleague_has_renamed() {
+    for to in ["p/f_v2", "p/unvisited/f_v2"] {
+        for case in 0..8 {
+            let [is_edit_first, is_away, is_loaded] = [1, 2, 4].map(|bit| case & bit != 0);
+            let ((hub, mut a, mut b), editor) = (pair_with_file(), process());
+            a.read(&editor, "p/f");
+            if is_away {
+                a.disconnect();
+            }
+            b.mkdir("p/unvisited").unwrap();
+            if is_edit_first {
+                b.write(&process(), "p/f", "bob");
+            }
+            b.rename(&process(), "p/f", to).unwrap();
+            sync(&mut b, &mut a);
+            b.symlink("p/f", &to[2..]).unwrap();
+            if !is_edit_first {
+                b.write(&process(), to, "bob");
+            }
+            b.sync();
+            if is_away {
+                a.connect();
+            }
+            a.sync();
+            if is_loaded {
+                a.read(&editor, to);
+            }
+            // The kernel follows the link.
+            a.write(&editor, to, "ann");
+            a.sync();
+            assert_eq!(hub.conflicts().is_empty(), is_loaded, "{to} {case}");
+        }
+    }
+}
+
+#[test]
+fn o66_a_renderers_claim_gives_no_base_to_an_outdated_program_that_shares_its_draft() {
+    let (editor, renderer) = (process(), Caller { program: "blender".into(), ..process() });
+    let (hub, mut a, _b) = behind_at("p/f.exr", &editor);
+    a.unlink("p/f.exr").unwrap();
+    let claim = a.open_empty(&renderer, "p/f.exr").unwrap();
+    let opened = a.open_empty(&editor, "p/f.exr").unwrap();
+    a.close(&renderer, &claim);
+    a.put(&opened, "ann");
+    a.close(&editor, &opened);
+    a.sync();
+    assert_eq!(hub.conflicts(), ["/p/f.exr"]);
+}

@@ -27,6 +27,8 @@ struct Acquaintance {
     has_loaded: bool,
     /// It has had all of a version, so a peek at the next is no load.
     has_had_all: bool,
+    /// Its last save was an append or a change to a part.
+    has_only_added: bool,
 }
 
 /// Who made a change, if they knew its name, and the marks that they had loaded by then.
@@ -192,6 +194,7 @@ impl Guard {
             // Adding to a file does not raise how much was read of it (C24).
             let known = self.known.entry((who, name.clone())).or_default();
             known.has_had_all |= is_rewritten || !known.has_read;
+            known.has_only_added = !is_rewritten;
         }
     }
 
@@ -286,6 +289,14 @@ impl Guard {
     fn note_choice(&mut self, step: &Step, turn: &Turn) {
         if let Some(new) = &turn.after {
             self.authors.extend(new.bytes.iter().map(|it| ((spot_of(turn), *it), new.author)));
+            // A user whose only save has lost, and who never read the file, has had none of it.
+            for side in turn.before.iter().flat_map(|old| &old.sides).filter(|it| it.op != new.op) {
+                let known = self.known.get_mut(&(Who::User(side.author), spot_of(turn)));
+                known
+                    .filter(|it| !it.has_read && it.has_only_added)
+                    .into_iter()
+                    .for_each(|it| it.has_had_all = false);
+            }
             if new.author == step.machine {
                 self.known.remove(&(Who::User(step.machine), spot_of(turn)));
             }

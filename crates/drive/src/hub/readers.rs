@@ -1,0 +1,71 @@
+//! Programs that have read a file stay behind it when a colleague renames it. Otherwise a link at the
+//! old name would lead their saves to a file that they seemed never to have known.
+
+use std::collections::BTreeMap;
+
+use rushes_ledger::{FileId, Place, Update};
+
+use crate::Drive;
+use crate::state::bases::{Owner, has_loaded};
+use crate::state::behind::Behind;
+
+/// Most are deleted files, which never arrive anywhere.
+const MAX_DEPARTED: usize = 65_536;
+
+/// The readers of files that have left their names, and have not been seen at another.
+#[derive(Default)]
+pub(super) struct DepartedReaders(BTreeMap<FileId, (Place, Vec<Behind>)>);
+
+impl Drive {
+    /// Call it before `updates` are taken in.
+    pub(super) fn note_departing_readers(&mut self, updates: &[Update]) {
+        let moved = updates.iter().flat_map(|update| match update {
+            Update::Present(entry) => {
+                let spot = entry.place().spot();
+                let occupant = self.mirror.at(&spot);
+                [Some(entry.id), occupant].map(|it| it.filter(|_| occupant != Some(entry.id)))
+            }
+            Update::Absent { file, .. } => [Some(*file), None],
+        });
+        let entries = moved.flatten().filter_map(|it| self.mirror.entry(it));
+        let files = entries.filter(|it| !it.is_folder()).map(|it| (it.id, it.place()));
+        for (file, from) in Vec::from_iter(files) {
+            let (spot, mut readers) = (from.spot(), Vec::new());
+            if self.queue.last_at(&spot).is_some()
+                || self.bases.get(&spot, &[]) == Default::default()
+            {
+                continue;
+            }
+            self.bases.update_all(&spot, |memory| {
+                let loaded = memory.records.iter();
+                let loaded = loaded.filter(|it| has_loaded(it.owner, it.origin) && !it.is_preview);
+                let behind = memory.behind.iter().copied();
+                let behind =
+                    behind.filter(|it| it.is_reader && matches!(it.owner, Owner::Process(_)));
+                readers.extend(behind.chain(loaded.map(Behind::of)));
+            });
+            let departed = &mut self.listings.departed_readers.0;
+            if !readers.is_empty()
+                && departed.insert(file, (from, readers)).is_none()
+                && departed.len() > MAX_DEPARTED
+            {
+                departed.pop_first();
+            }
+        }
+    }
+
+    /// The hub has said where `file` is.
+    pub(super) fn note_arriving_readers(&mut self, file: FileId) {
+        let Some(to) = self.mirror.entry(file).map(|it| it.place()) else { return };
+        let Some((from, readers)) = self.listings.departed_readers.0.remove(&file) else { return };
+        // Anyone may replace a backup.
+        let is_backup = to.name.is_backup_of(&from.name) || self.settings.is_temporary(&to.name);
+        if from.spot() != to.spot() && !is_backup {
+            self.bases.update_all(&to.spot(), |memory| {
+                for reader in readers {
+                    memory.put_behind(Behind { is_removed_here: false, moved: None, ..reader });
+                }
+            });
+        }
+    }
+}
