@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use rushes_ledger::{Base, FileId, Name, OpId, Place, Purpose, Seen, Spot};
 
-use crate::state::bases::{Departure, Memory, Origin, Owner, Record, has_loaded};
+use crate::state::bases::{Departure, Extent, Memory, Origin, Owner, Record, has_loaded};
 use crate::state::behind::Behind;
 use crate::state::drafts::Basis;
 use crate::state::queue::Action;
@@ -341,8 +341,11 @@ impl Drive {
                     Some(own) => Behind { is_local: carried.is_local, ..*own },
                     None => Behind { is_reader: carried.is_reader && !is_backup, ..*carried },
                 };
-                let is_copied = behind.is_copied || arrived.version != left.version;
-                memory.put_behind(Behind { is_copied, ..behind });
+                let is_save = arrived.version != left.version;
+                let is_copied = behind.is_copied || is_save;
+                // A peek at the source says nothing of how much was had of the file that it is saved as.
+                let had_read = if is_save { Extent::Most } else { behind.had_read };
+                memory.put_behind(Behind { is_copied, had_read, ..behind });
             }
             // It may be its user's, which its own save by renaming must not hide.
             outdated.inspect(|it| memory.learn(caller, callers[0], it.base, it.origin));

@@ -51,7 +51,7 @@ impl Drive {
         let live = &self.drafts.all[&id].live;
         // Another writer of the draft would go on from the claim, whatever it had missed.
         let is_lone_claim =
-            live.claims_frame && content == Content::Empty && live.handles.len() <= 1;
+            live.claims_frame && content == Content::Empty && live.authors.len() <= 1;
         if let Some(removed) = live.removed_unread.filter(|_| is_lone_claim) {
             self.drafts.relink(id, |draft| draft.basis.base = Base::Unread(removed));
         }

@@ -454,3 +454,22 @@ fn o66_a_renderers_claim_gives_no_base_to_an_outdated_program_that_shares_its_dr
     a.sync();
     assert_eq!(hub.conflicts(), ["/p/f.exr"]);
 }
+
+#[test]
+fn o67_a_peek_at_one_file_does_not_make_a_peek_enough_at_the_name_that_it_is_renamed_over() {
+    let (hub, mut a, mut b) = pair();
+    a.write(&shell(), "p/f", "v1");
+    b.write(&process(), "p/g", "g1");
+    sync(&mut b, &mut a);
+    read_part(&mut a, &shell(), "p/g", PEEK);
+    b.write(&process(), "p/g", "g2");
+    sync(&mut b, &mut a);
+    a.rename(&shell(), "p/g", "p/f").unwrap();
+    sync(&mut a, &mut b);
+    b.read(&process(), "p/f");
+    b.write(&process(), "p/f", "bob");
+    sync(&mut b, &mut a);
+    read_part(&mut a, &shell(), "p/f", PEEK);
+    a.write(&shell(), "p/f", "ann");
+    assert_kept(&hub, &mut a, "bob");
+}

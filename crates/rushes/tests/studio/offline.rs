@@ -113,9 +113,11 @@ fn r3_a_version_that_was_seen_is_not_taken_back_by_a_crash_or_a_lagging_replica(
 #[test]
 fn what_an_unchecked_folder_showed_while_the_hub_was_away_is_put_right_when_it_returns() {
     let (studio, a, b) = Studio::pair();
-    share(&b, &a, ["p/d/edited", "p/d/deleted", "p/d/renamed", "p/d/locked"]);
+    share(&b, &a, ["p/d/edited", "p/d/deleted", "p/d/renamed", "p/d/locked", "q/f"]);
     studio.crash_and_restart(&a.name);
-    a.sync();
+    // A sync would check the folders under its path.
+    let reach_the_hub = || a.rushes(&["sync", "q"]);
+    reach_the_hub();
     b.shell(
         "cd p/d; echo new > new; echo more >> edited; rm deleted; mv renamed to; chmod 400 locked",
     );
@@ -125,7 +127,7 @@ fn what_an_unchecked_folder_showed_while_the_hub_was_away_is_put_right_when_it_r
     studio.go_offline(&a);
     assert_ne!(a.shell(survey), b.shell(survey));
     studio.go_online(&a);
-    a.sync();
+    reach_the_hub();
     assert_eq!(a.shell(survey), b.shell(survey));
 }
 

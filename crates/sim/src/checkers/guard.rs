@@ -66,6 +66,8 @@ pub struct Guard {
     told_of_deletion: BTreeSet<String>,
     /// Copies that saves have left under a temporary name. Like any backup, they just go (C25).
     backups: BTreeSet<OpId>,
+    /// The marks that names other than those have shown, in a version or in a side.
+    originals: BTreeSet<u32>,
 }
 
 /// The new name of a file that is renamed.
@@ -277,11 +279,15 @@ impl Guard {
     }
 
     fn note_if_backup(&mut self, step: &Step, turn: &Turn) {
-        let is_left = |new: &&Shown| new.op == step.op && step.taken.is_none();
-        let new = turn.after.as_ref().filter(|it| is_left(it) && turn.name.0.ends_with(b".tmp"));
-        let Some((op, last)) = new.and_then(|it| Some((it.op, it.bytes.last()?))) else { return };
-        if self.authors.keys().any(|(spot, mark)| mark == last && spot.key != turn.name) {
-            self.backups.insert(op);
+        let Some(new) = &turn.after else { return };
+        if !turn.name.0.ends_with(b".tmp") {
+            let sides = new.sides.iter().flat_map(|it| &it.bytes);
+            self.originals.extend(sides.chain([&new.bytes]).flatten());
+        } else if new.op == step.op
+            && step.taken.is_none()
+            && new.bytes.last().is_some_and(|it| self.originals.contains(it))
+        {
+            self.backups.insert(new.op);
         }
     }
 
