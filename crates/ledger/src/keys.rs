@@ -133,6 +133,11 @@ pub fn trash(folder: FileId, name: &Name, child: FileId) -> Key {
     [&trash_named(folder, name), &child.0[..]].concat()
 }
 
+/// The deletion that a folder was last restored from.
+pub fn undone_deletion(folder: FileId) -> Key {
+    [b"K", &folder.0[..]].concat()
+}
+
 /// What an empty name last held.
 pub fn departed(folder: FileId, name: &Name) -> Key {
     [b"d", &folder.0[..], &name.key().0].concat()

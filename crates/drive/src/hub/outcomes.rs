@@ -248,7 +248,7 @@ impl Drive {
             // The hub itself tells people of refused moves and of folders that were kept.
             Action::Move { .. } | Action::MoveFolder { .. } => {}
             _ if matches!(refusal, Refusal::NotFound | Refusal::NotEmpty) => {}
-            _ => self.tell(now, path, format!("was not changed: {refusal}")),
+            _ => self.tell(now, path, format!("was not changed, as the hub refused: {refusal}")),
         }
     }
 

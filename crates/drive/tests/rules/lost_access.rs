@@ -206,7 +206,7 @@ fn a23_an_editor_is_told_of_a_change_to_a_project_that_is_no_longer_theirs_to_ma
     sync(&mut a, &mut b);
     assert_eq!(a.status().queued, 0);
     assert_eq!(a.names(""), ["empty", "p"]);
-    assert!(a.was_told("was not moved") && a.was_told("was not changed"));
+    assert!(a.was_told("was not moved") && a.was_told("was not changed, as the hub"));
     assert_eq!(b.peek("p/shots/one/cut"), "v2");
 }
 

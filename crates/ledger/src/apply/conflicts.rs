@@ -4,10 +4,11 @@ use std::collections::BTreeSet;
 
 use super::{Op, Step, invalid};
 use crate::limits::MAX_SIDES;
+use crate::rows::RowsMut;
 use crate::tree::{Stored, Tree};
 use crate::{
     Access, ConflictReason, FileId, Hold, Keep, KeptSide, NoticeKind, OpId, Place, Refusal, Side,
-    TablesMut, Verdict, Version, VersionKind,
+    TablesMut, Verdict, Version, VersionKind, keys,
 };
 
 /// The author's own side that a change on `base` carries on.
@@ -206,6 +207,9 @@ impl<T: TablesMut> Step<'_, T> {
             return Err(Refusal::Stale);
         }
 
+        if let Some(deletion) = old.deleted.as_ref().filter(|_| is_folder) {
+            self.tables.put_row(&keys::undone_deletion(id), deletion);
+        }
         let folder = self.revive_quietly(op, &site);
         let mut stored = old.clone();
         let item = self.item(op, VersionKind::Restored(version), item.content, &item.attributes);

@@ -35,6 +35,8 @@ pub enum Query {
     /// [`Answer::Files`], in one page: all that has a path or was deleted from it, in any folder that
     /// has or had the path above. The live one is first, and then the last deleted.
     Occupants(DrivePath),
+    /// [`Answer::Deletion`]: the one that a folder was last restored from.
+    UndoneDeletion(FileId),
     /// Oldest first.
     History {
         file: FileId,
@@ -115,6 +117,7 @@ pub enum Answer {
     List(Page<Entry>),
     File(Box<Located>),
     Files(Page<Located>),
+    Deletion(Option<Deletion>),
     History(Page<Version>),
     RestorePlan(Page<RestoreStep>),
     Reservations(Page<Reservation>),

@@ -33,6 +33,9 @@ pub fn query(tables: &impl Tables, asker: &Actor, query: &Query) -> Result<Answe
             let items = Some(view.occupants(path)).filter(|all| !all.is_empty());
             Answer::Files(Page { items: items.ok_or(Refusal::NotFound)?, next: None })
         }
+        Query::UndoneDeletion(folder) => {
+            Answer::Deletion(tables.row(&keys::undone_deletion(view.start(*folder)?)))
+        }
         Query::History { file, from } => {
             Answer::History(tables.page(&keys::histories(view.start(*file)?), from))
         }

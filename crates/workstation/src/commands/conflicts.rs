@@ -167,6 +167,7 @@ pub(super) async fn resolve(context: &Context<'_>, choice: &Choice) -> anyhow::R
         return Ok(Resolved { paths: Vec::new(), copy_needed: true, version: entry.version });
     }
 
+    context.see_through();
     let results = stream::iter(conflicts).map(|(path, entry)| async move {
         let resolving = async {
             resolve_one(context, &path, &seen_part(context, &entry, unlisted)?, choice).await

@@ -15,6 +15,7 @@ use std::ffi::OsStr;
 use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use anyhow::{Context as _, anyhow, bail};
 use rushes_drive::{Errno, Stat, Stop};
@@ -33,15 +34,21 @@ struct Context<'a> {
     parts: &'a Arc<Parts>,
     path: DrivePath,
     progress: &'a watch::Sender<Progress>,
+    must_finish: &'a AtomicBool,
 }
 
-/// Returns the encoded reply.
+/// Returns the encoded reply. Once it has set `must_finish`, it goes on even if its caller has gone.
 pub(crate) async fn run(
     parts: &Arc<Parts>,
     request: Request,
     progress: &watch::Sender<Progress>,
+    must_finish: &AtomicBool,
 ) -> anyhow::Result<Vec<u8>> {
-    let context = &Context { parts, path: drive_path(parts, &request.path)?, progress };
+    let context =
+        &Context { parts, path: drive_path(parts, &request.path)?, progress, must_finish };
+    if matches!(request.command, Command::Release | Command::Unwarm) {
+        context.see_through();
+    }
     match request.command {
         Command::Status => Ok(done(status::status(context).await)),
         Command::Sync { archived } => sync::sync(context, archived).await.map(done),
@@ -80,6 +87,11 @@ fn drive_path(parts: &Parts, absolute: &OsStr) -> anyhow::Result<DrivePath> {
 impl Context<'_> {
     fn report(&self, doing: impl Into<String>) {
         self.progress.send_replace(Progress { doing: doing.into(), ..Progress::default() });
+    }
+
+    /// For work that must not be left half done.
+    fn see_through(&self) {
+        self.must_finish.store(true, Relaxed);
     }
 
     fn absolute(&self, path: &DrivePath) -> String {

@@ -6,10 +6,12 @@ use anyhow::{Context as _, bail, ensure};
 use futures::{StreamExt, stream};
 use jiff::{SignedDuration, Timestamp};
 use rushes_ledger::{
-    self as ledger, Change, FileId, Located, Query, Refusal, RestoreStep, Seen, Time, Verdict,
+    self as ledger, Answer, Change, FileId, Located, Query, Refusal, RestoreStep, Seen, Time,
+    Verdict,
 };
 
 use super::Context;
+use super::conflicts::open_under;
 use super::history::{deleted_under, earlier_items};
 use super::settling::settle_or_fail;
 use crate::control::RestorePoint;
@@ -28,6 +30,8 @@ pub(super) async fn restore(
     point: RestorePoint,
 ) -> anyhow::Result<Vec<Restored>> {
     settle_or_fail(context, &context.path).await?;
+    // No sooner: a restore that is left waiting could undo saves that are made hours later.
+    context.see_through();
     let steps = match point {
         RestorePoint::At(time) => plan(context, on_hubs_clock(context, time, false).await?).await?,
         RestorePoint::Ago(time) => plan(context, on_hubs_clock(context, time, true).await?).await?,
@@ -39,6 +43,7 @@ pub(super) async fn restore(
     let (clears, restores): (Vec<_>, _) =
         steps.into_iter().partition(|step| matches!(step.change, Change::Clear(_)));
     let mut decided = Vec::new();
+    let clears = without_conflicts(context, clears, &mut decided).await?;
     for steps in [clears, restores] {
         let results = stream::iter(steps).map(|step| request(context, step));
         decided.extend(results.buffered(RESTORES_AT_ONCE).collect::<Vec<_>>().await);
@@ -46,6 +51,22 @@ pub(super) async fn restore(
     follow::catch_up(context.parts).await.context("what was restored cannot be checked")?;
     let results = stream::iter(decided).map(|step| async { check(context, step?).await });
     super::all_or_first_error(results.buffered(RESTORES_AT_ONCE).collect().await)
+}
+
+/// The hub would take the deletion of a file in conflict as one more side, in this user's name.
+async fn without_conflicts<T>(
+    context: &Context<'_>,
+    mut clears: Vec<RestoreStep>,
+    refused: &mut Vec<anyhow::Result<T>>,
+) -> anyhow::Result<Vec<RestoreStep>> {
+    if !clears.is_empty() {
+        let open = open_under(context, context.file_or_deleted().await?).await?;
+        let open = BTreeSet::from_iter(open.into_iter().map(|(path, _)| path));
+        for RestoreStep { path, .. } in clears.extract_if(.., |it| open.contains(&it.path)) {
+            refused.push(Err(Refusal::Conflicted).context(format!("{path} was not restored")));
+        }
+    }
+    Ok(clears)
 }
 
 async fn request(
@@ -151,9 +172,20 @@ async fn existed(context: &Context<'_>, file: FileId, at: Time) -> anyhow::Resul
 async fn undelete(context: &Context<'_>) -> anyhow::Result<Vec<RestoreStep>> {
     ensure!(!context.path.0.is_empty(), WHOLE_DRIVE);
     let mut is_in_trash = false;
-    for located in context.occupants().await?.into_iter().filter(|it| it.deleted.is_some()) {
+    for located in context.occupants().await? {
+        if located.deleted.is_none() {
+            let steps = left_behind(context, located).await?;
+            if !steps.is_empty() {
+                return Ok(steps);
+            }
+            continue;
+        }
         let mut steps = Vec::new();
-        for it in deleted_with(context, located).await? {
+        let below = match located.entry.is_folder() {
+            true => deleted_under(context, located.entry.id).await?,
+            false => Vec::new(),
+        };
+        for it in deleted_with(located, below) {
             // A folder whose name another has taken stays in the trash, and only gives that one its files.
             let has_twin = it.entry.is_folder()
                 && context.stat(&it.path).await?.is_some_and(|(live, _)| live.is_folder());
@@ -172,13 +204,33 @@ async fn undelete(context: &Context<'_>) -> anyhow::Result<Vec<RestoreStep>> {
     bail!("it is not in the trash; choose what to restore with --version or --at")
 }
 
-/// It, and then all that went with it.
-async fn deleted_with(context: &Context<'_>, located: Located) -> anyhow::Result<Vec<Located>> {
+/// What a restore of this folder has yet to bring back, if it was cut short.
+async fn left_behind(context: &Context<'_>, folder: Located) -> anyhow::Result<Vec<RestoreStep>> {
+    let under = folder.entry.id;
+    let Some(folder) = as_last_deleted(context, folder).await? else { return Ok(Vec::new()) };
+    let mut all = deleted_under(context, under).await?;
+    let last = folder.deleted.as_ref().map(|it| it.committed);
+    all.retain(|it| it.deleted.as_ref().map(|it| it.committed) <= last);
+    let live: Vec<Located> = ask::pages(context.parts, |from| Query::Tree { under, from }).await?;
+    let taken = BTreeSet::from_iter(live.iter().chain([&folder]).map(|it| it.path.clone()));
+    for inner in live.into_iter().filter(|it| it.entry.is_folder()) {
+        all.extend(as_last_deleted(context, inner).await?);
+    }
+    let left = deleted_with(folder, all).into_iter().filter(|it| !taken.contains(&it.path));
+    Ok(left.map(|it| (it.entry.version, it)).map(|(version, it)| step(it, version)).collect())
+}
+
+/// A folder as it was in the trash, if it has been restored from there.
+async fn as_last_deleted(context: &Context<'_>, live: Located) -> anyhow::Result<Option<Located>> {
+    match ask::one(context.parts, Query::UndoneDeletion(live.entry.id)).await? {
+        Answer::Deletion(deleted) => Ok(deleted.is_some().then_some(Located { deleted, ..live })),
+        _ => bail!(rushes_hub_api::HubError::wrong_reply()),
+    }
+}
+
+/// It, and then those of `all`, which are below it, that went with it.
+fn deleted_with(located: Located, mut all: Vec<Located>) -> Vec<Located> {
     let file = located.entry.id;
-    let mut all = match located.entry.is_folder() {
-        true => deleted_under(context, file).await?,
-        false => Vec::new(),
-    };
     // Parents first, so that each file is judged by a folder that is coming back.
     all.sort_by_key(|inside| inside.path.0.len());
     let mut folders = BTreeMap::from([(file, located.deleted.clone())]);
@@ -194,8 +246,10 @@ async fn deleted_with(context: &Context<'_>, located: Located) -> anyhow::Result
     all.reverse();
     let mut paths = BTreeSet::new();
     all.retain(|inside| paths.insert(inside.path.clone()));
+    // A folder that only a file has brought back leaves no record for `left_behind`.
+    all.sort_by_key(|inside| inside.path.0.len());
     all.insert(0, located);
-    Ok(all)
+    all
 }
 
 fn step(Located { entry, path, deleted }: Located, version: u64) -> RestoreStep {

@@ -6,6 +6,7 @@ use hashlink::LruCache;
 use parking_lot::Mutex;
 use rushes_format::codec;
 use rushes_ledger::{Entry, FileId, OpId};
+use serde::de::IgnoredAny;
 use serde::{Deserialize, Serialize};
 
 use crate::journal::{Claim, Journal, Table, Write};
@@ -30,7 +31,7 @@ impl ShownConflicts {
     pub(crate) fn load(journal: &Journal) -> anyhow::Result<Self> {
         let mut all = LruCache::new_unbounded();
         for (_, value) in journal.rows(Table::ShownConflicts)? {
-            let (file, contents) = codec::decode(&value)?;
+            let (file, contents) = read(&value)?;
             all.insert(file, contents);
         }
         Ok(Self(all.into()))
@@ -72,4 +73,24 @@ impl ShownConflicts {
 fn row(file: FileId, contents: Option<&Contents>) -> Write {
     let value = contents.map(|contents| codec::encode(&(file, contents)));
     Write::Row { table: Table::ShownConflicts, key: file.0.into(), value }
+}
+
+/// A listing of another shape counts as one that showed nothing, so a resolve asks for a new one.
+fn read(row: &[u8]) -> anyhow::Result<(FileId, Contents)> {
+    let (file, IgnoredAny) = codec::decode(row)?;
+    Ok(codec::decode(row).unwrap_or((file, Contents::default())))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_listing_of_sides_alone_opens_and_covers_nothing() {
+        let file = FileId::new(1, 2);
+        for sides in 0..4 {
+            let row = codec::encode(&(file, vec![OpId { incarnation: 1, sequence: 3 }; sides]));
+            assert!(read(&row).unwrap() == (file, Contents::default()));
+        }
+    }
 }

@@ -5,6 +5,7 @@ use std::io;
 use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
@@ -64,21 +65,32 @@ async fn converse(parts: Arc<Parts>, stream: UnixStream) -> anyhow::Result<()> {
     let (mut replies, mut hung_up) = frames.split();
 
     let (progress, mut shown) = watch::channel(Progress::default());
+    let must_finish = AtomicBool::new(false);
     let work = async {
         let request: Request = codec::decode(&frame)
             .context("this mount runs another release of Rushes than the command; restart it")?;
-        commands::run(&parts, request, &progress).await
+        commands::run(&parts, request, &progress, &must_finish).await
     };
     let mut work = std::pin::pin!(work);
     let last = loop {
         tokio::select! {
-            result = &mut work => break result,
-            _ = hung_up.next() => return Ok(()),
+            result = &mut work => break Some(result),
+            _ = hung_up.next() => break None,
             () = sleep(PROGRESS_INTERVAL) => if shown.has_changed()? {
                 let message = Message::<()>::Progress(shown.borrow_and_update().clone());
-                replies.send(Bytes::from(codec::encode(&message))).await?;
+                if replies.send(Bytes::from(codec::encode(&message))).await.is_err() {
+                    break None;
+                }
             },
         }
+    };
+    let Some(last) = last else {
+        if must_finish.load(Relaxed)
+            && let Err(error) = work.await
+        {
+            tracing::warn!("a command that was left to finish has failed: {error:#}");
+        }
+        return Ok(());
     };
     let failed = |error| codec::encode(&Message::<()>::Failed(format!("{error:#}")));
     Ok(replies.send(last.unwrap_or_else(failed).into()).await?)
