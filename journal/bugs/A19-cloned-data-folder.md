@@ -24,5 +24,9 @@ Refusing every other home would make each new disk or computer wait for an admin
 still judged by its base. A copy at the same path, with the same system id, on a computer that shows no board or card, or the same ones, is a reboot in all that it can say.
 Telling them apart would take reservations from every machine that reboots. `copies::known_bug_a19_*` shows it.
 
+**Why no fix exists.** A copy that was taken after the original's last write has every byte that the original has, on a computer that reports the same. Whatever the rebooted original can say, it can say too,
+and the original must get its reservations back (P57, P68). An earlier copy could be told by a token that the hub changes at each grant. That was worked through, and rejected: a disk that
+was put back (S7) lacks the token too, and would be kept out until its reservation ended or was broken, which makes conflicts of its saves (P12). A rolled-back virtual machine is the likelier of the two.
+
 **Cost.** A submission through a follower takes one more round trip to the leader. A data folder that is moved while it has a reservation
 stays offline until that ends, or its user runs `rushes admin break`.

@@ -22,5 +22,9 @@ register of a fork would then be a way in.
 that heard it. Waiting for all of those would let one dead laptop stop the studio. The command says so when it happens, and those workstations still bring it.
 Refusing to revoke until a store is back would leave a stolen laptop in for certain. `shut_out::known_bug_a6_*` shows it.
 
+**Why no fix exists.** If no surviving disk that the restored hub can reach has the revocation, that hub sees exactly what it would had there been none, and then it must serve the machine (P85).
+So a revocation lasts only if a survivor holds it. It is already given to every machine in reach and to the bucket, and the leader goes on trying. What remains is when to say that it is done: the command
+cannot wait for a store without end, so it revokes at once and says that no store has it. Sending [the log](H43-backups-take-over-a-minute.md) does not help, as that needs the same store.
+
 **Costs.** `admin revoke`, `grant` and `user` wait for the bucket, 3 s at most. An overridden hub needs a store before workstations
 can work. A user's lost saves are held if their access was withdrawn in the lost stretch.

@@ -24,7 +24,19 @@ A store that took over a second to answer counted as silent, which is likeliest 
 (`h9_*_waits_for_a_slow_store`). If every store is silent, it serves that much later. After a start it still waits only one second.
 
 **Left.** A replica that reaches no machine that knows better still confirms (`known_bug_h9_*`, `known_bug_h10_*`). Its workstations send those changes again, but a scope can be reserved on both sides.
-Everything that such a replica can observe is the same as for the true hub with its stores down, or with stores that have heard of no other. Stopping the one stops the other, and commits must go on
-without a store. A lease from the stores would not close it either, as a restore from the bucket goes on without them too.
+
+**Why no fix exists.** Take two runs. In one, a majority of the replicas and some workstations are cut off from the stores and from everyone else, and nothing else happens. In the other, an admin
+beyond the cut also restores or overrides the hub. No message crosses the cut, so those replicas see the same in both, and act alike.
+In the first they must commit: a majority does so with no store (P57, P58). In the second the new hub must commit too, since it cannot tell replicas that are cut off from
+replicas that are destroyed (P85, B1). So both commit. Each way out gives up one of the two:
+
+| Rule | Gives up |
+|---|---|
+| Commit only on a lease from a store | Every commit while the stores or their uplink are down |
+| Commit only while most workstations are attached | Every commit at night |
+| A new generation first hears from a majority of the old voters | Recovery, in just the case that needs it |
+| A new generation waits for a while | Nothing, and gains nothing: the old replicas hold no lease that could run out |
+
+Only the admin can know which run it is, which is what `--others-are-gone` asks. A longer wait for a silent store moves the line and closes nothing.
 
 **Rejected.** Having a restored hub tell the old replicas or the stores by itself: a restore that is only a drill would then stop the real hub.
