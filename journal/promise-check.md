@@ -60,7 +60,7 @@ The manual promises less than these promises do. Each place is either a known is
 | P52 | A new frame to fail after 2 s offline | Meant: P49 |
 | P56 | A desk that was offline to miss a warm order's listings | Meant |
 | P56 | A warm order to stop while its machine is off | D39 |
-| P85, P87 | Rights and warm orders to be lost in a restore; a large hub to back up less often | H42, H43 |
+| P85 | Rights and warm orders to be lost in an override, or with a chosen backup | H42 |
 | P93 | Gossip to go unencrypted | Meant: it is authenticated, and has no content or file names |
 
 The README's known issues break others. Not checked: real power cuts, more than nine workstations, S3, and requests forged by a member.

@@ -10,7 +10,7 @@ A broken reservation was in force again, and its holder could take back one whos
 **Fix.** Such a change is answered once the bucket has the log up to it, and a restore applies that log ([H43](H43-backups-take-over-a-minute.md)). So each
 comes back in its place, after the project or conflict that it names, with no rule for merging. Reservations that were broken, or ended with their holder's access, are also in the register, which holds after every kind of loss.
 
-**Tests.** `backup::later_log::h42_*`, which failed before, and `restored_faults::reservations::h42_*`. None covers a resolve in the console, which takes the same way.
+**Tests.** `backup::later_log::h42_*`, which failed before, `console::honest::h42_*` and `restored_faults::reservations::h42_*`.
 
 **Left.** The log helps only a hub that goes on from the newest backup. One that is overridden, or whose only disk went back, has written other entries at those positions before it can read the bucket.
 With `--backup` the admin has asked for the earlier state. What was taken away stays away in all of these; what was given must be repeated (`known_bug_h42_*`).

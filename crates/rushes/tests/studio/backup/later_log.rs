@@ -88,12 +88,39 @@ fn h42_a_damaged_log_is_named_and_costs_only_what_follows_the_damage() {
         path.file_name().unwrap().to_string_lossy().contains("-log-")
             && path.to_string_lossy().ends_with("-000000")
     };
-    let (_, part) = listed().find(|it| is_part(&it.1) && !before.contains(it)).unwrap();
-    fs::write(part, "rot").unwrap();
+    for (_, part) in listed().filter(|it| is_part(&it.1) && !before.contains(it)) {
+        fs::write(part, "rot").unwrap();
+    }
     let said = lose_hub(&studio, &key_file, &[]);
     // Unless the hub happened to back itself up again meanwhile.
     assert_eq!(said.contains("is damaged"), !users(&studio).contains("second"), "{said}");
     assert!(users(&studio).contains("first"));
+}
+
+#[test]
+fn h43_a_log_of_many_stretches_comes_back_in_slots_that_were_used_before() {
+    let (studio, a, b) = Studio::pair();
+    let key_file = save_recovery_key(&studio, "hub-1");
+    commit(&a, "film/cut");
+    studio.kill(&[&b.name]).unwrap();
+    for round in 0..2 {
+        back_up(&studio);
+        for number in 0..700 {
+            let link = a.path(format!("film/{round}-{number}"));
+            std::os::unix::fs::symlink("x".repeat(4000), link).unwrap();
+        }
+        a.sync();
+        wait_until("the bucket has the log", || {
+            let grant = ["admin", "grant", &format!("guest-{round}"), "film", "viewer"];
+            !studio.administer(&grant).unwrap().contains("No store")
+        });
+    }
+    studio.wipe(&[&a.name]).unwrap();
+    lose_hub(&studio, &key_file, &[]);
+    studio.start(&[&b.name]).unwrap();
+    b.sync();
+    assert_eq!(names_in(b.path("film")).len(), 1401);
+    assert!(users(&studio).contains("guest-1"));
 }
 
 #[test]

@@ -195,3 +195,24 @@ fn t22_revoking_warns_when_the_other_store_does_not_answer() {
     visit.open_revoking("store-1");
     visit.wait_for_text("No other store is serving");
 }
+
+#[test]
+fn h42_a_resolve_in_the_console_outlasts_a_restore() {
+    let visit = Visit::start();
+    let Visit { studio, a, .. } = &visit;
+    let key_file = crate::backup::save_recovery_key(studio, "hub-1");
+    visit.make_conflict("film/cut");
+    visit.sign_in_from("hub-1");
+    visit.open("/conflicts", "leith-1");
+    visit.click("cut");
+    visit.wait_for_text("History");
+    succeed(&mut crate::hub_faults::hub_command(studio, "hub-1", &["backup"]));
+    visit.click("Keep this one");
+    visit.wait_for_text("chosen in a conflict");
+    studio.wipe(&["hub-1"]).unwrap();
+    let mut restore = crate::backup::restore(studio, &key_file, &[]);
+    studio.inside("hub-1", || Ok(succeed(&mut restore))).unwrap();
+    studio.start(&["hub-1"]).unwrap();
+    a.sync();
+    assert_eq!((a.conflicts().len(), a.text("film/cut")), (0, "from B".into()));
+}

@@ -83,5 +83,7 @@ fn t43_a_restore_to_an_earlier_time_adds_no_deletion_to_a_conflict() {
     race(&studio, (&a, "echo -n a > p/cut"), (&b, "echo -n b > p/cut"));
     assert!(a.rushes_fails(&["restore", "p", "--at", &then]).contains("conflict"));
     assert!(!a.path("p/new").exists());
-    assert_conflict(&[&a], "p/cut", "b", &["a"]);
+    assert_eq!(story(&a, "p/cut"), ["v1", "b", "side:a"]);
+    a.rushes(&["resolve", "p/cut", "--keep", "mine"]);
+    assert_eq!(a.text("p/cut"), "a");
 }
