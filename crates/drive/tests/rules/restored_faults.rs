@@ -1,6 +1,7 @@
 //! B2: what is sent again does no more than it did the first time.
 
 mod commands;
+mod earlier;
 mod reservations;
 mod retimed;
 mod seen;

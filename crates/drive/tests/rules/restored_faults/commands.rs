@@ -275,3 +275,29 @@ fn h33_an_old_conflict_can_be_resolved_seconds_after_all_who_ever_saved_are_back
     let resolved = a.request(Change::Resolve { file: f.id, current: f.made_by, seen, keep });
     assert_eq!(resolved, Verdict::Committed { file: f.id });
 }
+
+#[test]
+fn h54_an_unanswered_resolve_returns_if_a_colleague_saw_it_delete_the_file() {
+    for has_arrived in [true, false] {
+        let (hub, mut a, mut b) = pair_with_file();
+        b.disconnect();
+        a.write(&process(), "p/f", "ann");
+        b.unlink("p/f").unwrap();
+        a.sync();
+        come_back(&mut b);
+        a.sync();
+        let (backup, f) = (hub.back_up(), hub.entry("p/f"));
+        sync(&mut a, &mut b);
+        let (seen, keep) = (vec![f.sides[0].op], Keep::Side(f.sides[0].op));
+        ask_in_vain(&mut a, Change::Resolve { file: f.id, current: f.made_by, seen, keep });
+        if has_arrived {
+            arrive(&hub, &mut a);
+        }
+        b.sync();
+        lose(&hub, backup, [&mut a, &mut b]);
+        [&mut a, &mut b].into_iter().for_each(come_back);
+        settle(&mut a, &mut b);
+        assert_eq!(hub.find("p/f").unwrap().deleted.is_some(), has_arrived);
+        assert_eq!(a.names("p"), b.names("p"));
+    }
+}
