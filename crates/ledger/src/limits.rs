@@ -21,6 +21,8 @@ pub const MAX_PROJECTS_PER_USER: usize = 4096;
 pub const MAX_SUBMISSIONS: usize = 1024;
 /// Ids that one operation or query lists.
 pub const MAX_LISTED_IDS: usize = 1024;
+/// The earlier enrolments of one data folder under which its operations are known again.
+pub const MAX_FORMER_IDS: usize = 16;
 /// Further sides wait in their authors' queues until the conflict is resolved.
 pub const MAX_SIDES: usize = 1024;
 

@@ -7,11 +7,11 @@ use std::io;
 use std::ops::Range;
 use std::sync::Arc;
 
-use rushes_format::FileRef;
-use rushes_ledger::limits::MAX_FOLDER_DEPTH;
+use rushes_format::{FileRef, MachineId};
+use rushes_ledger::limits::{MAX_FOLDER_DEPTH, MAX_FORMER_IDS};
 use rushes_ledger::{
-    self as ledger, Change, DrivePath, FileId, OpId, Outcome, Patience, Place, Position, Refusal,
-    Resent, Spot, Submission, Time, Trace, Update, Verdict,
+    self as ledger, Change, DrivePath, FileId, Keep, OpId, Outcome, Patience, Place, Position,
+    Recollection, Refusal, Resent, Spot, Submission, Time, Trace, Update, Verdict,
 };
 use serde::{Deserialize, Serialize};
 
@@ -123,6 +123,9 @@ pub(super) struct Span {
     /// are sent again only if some workstation saw them take effect.
     #[serde(default)]
     doubtful: BTreeMap<OpId, u64>,
+    /// The ids under which this data folder has been enrolled, the latest first.
+    #[serde(default)]
+    machines: Vec<MachineId>,
 }
 
 pub(super) struct Commits {
@@ -197,6 +200,17 @@ impl Commits {
         self.span[&()].doubtful.keys().copied()
     }
 
+    pub fn doubtful_questions(&self) -> impl Iterator<Item = Recollection> {
+        self.span[&()].doubtful.iter().map(|(&op, &number)| {
+            match self.among(number..number + 1).next().map(|it| it.1.submission.operation.change) {
+                Some(Change::Resolve { file, keep: Keep::Side(side), .. }) => {
+                    Recollection::Choice { op, file, side }
+                }
+                _ => Recollection::Command(op),
+            }
+        })
+    }
+
     pub fn is_doubtful(&self, id: OpId) -> bool {
         self.span[&()].doubtful.contains_key(&id)
     }
@@ -234,6 +248,17 @@ impl Commits {
 
     pub fn settle_forgotten(&mut self) {
         self.edit().is_forgotten_in_doubt = false;
+    }
+
+    /// Notes that this data folder has the id `machine`, and returns those that it had before.
+    pub fn enrol(&mut self, machine: MachineId) -> Vec<MachineId> {
+        if self.span[&()].machines.first() != Some(&machine) {
+            let all = &mut self.edit().machines;
+            all.retain(|it| *it != machine);
+            all.truncate(MAX_FORMER_IDS);
+            all.insert(0, machine);
+        }
+        self.span[&()].machines[1..].to_vec()
     }
 
     fn edit(&mut self) -> &mut Span {

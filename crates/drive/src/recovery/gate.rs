@@ -91,7 +91,7 @@ impl Drive {
                 self.recovery.unanswered.unwritten.insert(id, met);
             }
         }
-        batch
+        self.with_former_ids(batch)
     }
 
     fn hold_back(&mut self, now: Now, batch: &mut Vec<Submission>) {

@@ -25,7 +25,7 @@ use evicted::Evicted;
 use gate::Unanswered;
 use recalling::Recalling;
 use resending::Resending;
-use rushes_ledger::{DrivePath, OpId, Outcome, Patience, Position, Submission};
+use rushes_ledger::{Change, DrivePath, OpId, Outcome, Patience, Position, Submission};
 
 use crate::state::queue::Turn;
 use crate::{Drive, Now, Row, StoredRows};
@@ -123,6 +123,7 @@ impl Drive {
 
     pub(crate) fn resume_recovery(&mut self, now: Now) {
         self.recovery.is_forgotten = false;
+        self.recovery.commits.enrol(self.machine);
         let recovery = &mut self.recovery;
         let away = recovery.offline_since.take().map(|since| now.steady.saturating_sub(since));
         let since = recovery.waiting_since.map(|since| since + away.unwrap_or_default());
@@ -140,10 +141,22 @@ impl Drive {
 
     pub(crate) fn recovery_batch(&mut self, now: Now) -> Vec<Submission> {
         self.list_ignored();
-        match self.take_recall(now) {
+        let batch = match self.take_recall(now) {
             Some(recall) => vec![recall],
             None => self.take_resent(now),
+        };
+        self.with_former_ids(batch)
+    }
+
+    /// The hub knows a repeat by its machine, and a data folder that joins again is a new one.
+    fn with_former_ids(&mut self, mut batch: Vec<Submission>) -> Vec<Submission> {
+        let former = self.recovery.commits.enrol(self.machine);
+        for sent in &mut batch {
+            if sent.is_repeat || matches!(sent.operation.change, Change::Recall(_)) {
+                sent.formerly.clone_from(&former);
+            }
         }
+        batch
     }
 
     /// For an operation that is not in the queue. `None` if the hub did not answer.

@@ -103,10 +103,11 @@ impl Drive {
             holder: it.holder.machine,
             seal: it.seal,
         });
-        let commands = self.dropped_requests().chain(self.recovery.commits.doubtful());
+        let commands = self.dropped_requests().map(Recollection::Command);
+        let commands = commands.chain(self.recovery.commits.doubtful_questions());
         let forgotten = self.recovery.commits.forgotten_in_doubt().map(Recollection::Operation);
         // They are asked from the end.
-        let own = commands.map(Recollection::Command).chain(forgotten);
+        let own = commands.chain(forgotten);
         files.chain(own).chain(reservations).collect()
     }
 
@@ -166,7 +167,9 @@ impl Drive {
             self.patience(now) < Patience::Nobody || self.recovery.resending.is_moving();
         for (recollection, fate) in fates {
             match (recollection, fate) {
-                (Recollection::Command(id), _) => self.settle_command(at, id, fate, is_patient),
+                (Recollection::Command(id) | Recollection::Choice { op: id, .. }, _) => {
+                    self.settle_command(at, id, fate, is_patient)
+                }
                 (Recollection::Departure { file, .. }, Fate::Unclaimed) if !is_patient => {
                     self.settle_file(now, at, file, Fate::Over)
                 }

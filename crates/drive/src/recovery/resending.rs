@@ -182,9 +182,8 @@ impl Drive {
                 break;
             }
             let follows = commit.trace.iter().flat_map(|trace| &trace.follows);
-            let own = follows.filter(|it| it.machine == self.machine).map(|it| it.op);
-            let mut after =
-                BTreeSet::from_iter(own.filter(|it| resending.numbers.contains_key(it)));
+            let own = follows.map(|it| it.op).filter(|it| resending.numbers.contains_key(it));
+            let mut after = BTreeSet::from_iter(own);
             after.extend(pass.last_untraced);
             if after.iter().any(|it| resending.numbers[it] > number || pass.early.contains(it)) {
                 pass.early.insert(commit.id());
@@ -204,6 +203,7 @@ impl Drive {
                 after: after.into_iter().collect(),
                 resent: commit.resent(waits_for),
                 is_repeat: true,
+                awaits_versions: commit.trace.is_none() && waits_for == Patience::Everyone,
                 ..commit.submission.clone()
             };
             bytes += codec::encode(&submission).len();
@@ -233,6 +233,9 @@ impl Drive {
             Some((at, Outcome::Decided { verdict, updates, trace })) => {
                 let commit = &resending.window[&number].commit;
                 let change = &commit.submission.operation.change;
+                // The hub has it under an earlier enrolment, where it ended as it is remembered.
+                let is_former = verdict == Verdict::Done && trace.is_none();
+                let verdict = commit.verdict.clone().filter(|_| is_former).unwrap_or(verdict);
                 let unmade = commit.verdict.as_ref().and_then(Verdict::file).filter(|file| {
                     matches!(change, Change::Put(put) if put.new_file == *file)
                         && verdict.file() != Some(*file)
@@ -306,8 +309,10 @@ impl Drive {
         verdict: Verdict,
         trace: Option<Trace>,
     ) {
+        let is_patient = self.patience(now) == Patience::Everyone;
         let resending = &mut self.recovery.resending;
-        let mut commit = resending.window.remove(&number).expect("it was in flight").commit;
+        let Pending { mut commit, hold, .. } =
+            resending.window.remove(&number).expect("it was in flight");
         resending.numbers.remove(&commit.id());
         commit.spots.iter().for_each(|spot| _ = resending.spots.remove(&(spot.clone(), number)));
         resending.is_stalled = false;
@@ -322,8 +327,10 @@ impl Drive {
         if let Change::Release { reservation } = commit.submission.operation.change {
             self.end_reservation(now, reservation, at);
         }
-        let is_out_of_order =
-            trace != commit.trace && trace.as_ref().is_some_and(|it| it.is_out_of_order);
+        let is_out_of_order = match commit.trace {
+            None => !is_patient && matches!(hold, Some(Hold::Awaits(_))),
+            _ => trace != commit.trace && trace.as_ref().is_some_and(|it| it.is_out_of_order),
+        };
         let is_refused = matches!(verdict, Verdict::Refused(_));
         if is_out_of_order || commit.verdict.as_ref().map_or(is_refused, |first| *first != verdict)
         {
@@ -337,7 +344,7 @@ impl Drive {
                 ),
             };
             self.tell(now, commit.path.clone(), text);
-        } else if self.patience(now) == Patience::Everyone {
+        } else if is_patient {
             self.recovery.waiting_since = Some(now.steady);
         }
         let old_time = commit.trace.as_ref().map(|it| it.time).filter(|it| *it != Time::NEVER);

@@ -145,6 +145,8 @@ pub fn requests() -> Vec<Request> {
         outdated_base: Some(op(1)),
         resent: None,
         is_repeat: true,
+        formerly: vec![rushes_format::MachineId(1)],
+        awaits_versions: false,
         path_from: Some(FileId::ROOT),
         ancestors: vec![FileId::ROOT],
         attributes_seen: Some(Default::default()),

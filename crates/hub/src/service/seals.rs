@@ -44,7 +44,15 @@ impl Seals {
     }
 
     fn of_trace(&self, deed: Deed, trace: &Trace) -> Seal {
-        self.of(&("trace", deed, trace.time, &trace.follows, trace.was_late))
+        self.of(&(
+            "trace",
+            deed,
+            trace.time,
+            trace.first,
+            &trace.follows,
+            trace.was_late,
+            trace.digest,
+        ))
     }
 
     fn of_grant(

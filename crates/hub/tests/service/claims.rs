@@ -88,8 +88,7 @@ async fn a_stores_key_revokes_nobody() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "another change has its seal")]
-async fn known_bug_a21_a_seal_is_good_only_for_the_change_that_it_was_given_for() {
+async fn a21_a_seal_is_good_only_for_the_change_that_it_was_given_for() {
     let mut rig = Rig::start(1).await;
     let (_, ana) = rig.workstation("ana", true).await;
     let film = make_project(&ana, "film").await;

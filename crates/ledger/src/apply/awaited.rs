@@ -2,17 +2,18 @@
 
 use std::time::Duration;
 
-use rushes_format::Role;
+use rushes_format::{MachineId, Role};
 use serde::de::IgnoredAny;
 use serde::{Deserialize, Serialize};
 
 use super::{Step, invalid};
 use crate::access::{Caller, members};
+use crate::limits::{MAX_FORMER_IDS, MAX_LISTED_IDS};
 use crate::rows::{Rows, RowsMut};
 use crate::tree::Tree;
 use crate::{
-    Change, Content, Deed, Fate, FileId, Member, Recollection, Refusal, Submission, TablesMut,
-    Time, keys,
+    Access, Change, Content, Deed, Fate, FileId, Hold, Member, OpId, Place, Recollection, Refusal,
+    Seen, Submission, TablesMut, Time, Verdict, keys,
 };
 
 /// As long as a workstation waits, by default, for a change that its own followed.
@@ -55,6 +56,62 @@ impl<T: TablesMut> Step<'_, T> {
     /// A machine that only caches, or only reads, is never heard.
     fn has_ever_submitted(&self, member: &Member) -> bool {
         self.tables.first::<IgnoredAny>(&keys::verdicts(member.id)).is_some()
+    }
+
+    /// For the operations that `sent` is or asks about, if its sender had them decided under another id.
+    pub(super) fn adopt_former_verdicts(&mut self, sender: MachineId, sent: &Submission) {
+        let recalled = match &sent.operation.change {
+            Change::Recall(all) => &all[..],
+            _ => &[],
+        };
+        let asked = recalled.iter().take(MAX_LISTED_IDS).filter_map(|it| match *it {
+            Recollection::Operation(op) => Some(op),
+            _ => None,
+        });
+        for op in asked.chain([sent.operation.id]) {
+            let is_decided = |&machine: &MachineId| self.has_decided(Deed { machine, op });
+            // Nothing proves the claim, so the verdict itself is not told.
+            if sent.formerly.iter().take(MAX_FORMER_IDS).any(is_decided) && !is_decided(&sender) {
+                self.tables.put_row(&keys::verdict(sender, op), &Verdict::Done);
+            }
+        }
+    }
+
+    /// See [`Submission::awaits_versions`].
+    pub(super) fn await_versions(
+        &mut self,
+        caller: &Caller,
+        sent: &Submission,
+    ) -> Result<(), Hold> {
+        if !sent.awaits_versions || self.recovery().is_given_up {
+            return Ok(());
+        }
+        fn named(seen: &Seen) -> (&Place, OpId) {
+            (&seen.at, seen.version)
+        }
+        let versions = match &sent.operation.change {
+            Change::Put(put) => {
+                let base = put.base.version().filter(|_| put.replaced.is_none());
+                [base.map(|base| (&put.at, base)), put.from.as_ref().map(named)]
+            }
+            Change::Clear(seen)
+            | Change::Move { from: seen, .. }
+            | Change::SetAttributes { of: seen, .. } => [Some(named(seen)), None],
+            _ => [None, None],
+        };
+        for (at, op) in versions.into_iter().flatten() {
+            let Ok(site) = self.site(at.folder) else {
+                return Err(Hold::Awaits("the maker of its folder".into()));
+            };
+            let is_back = op == OpId::NONE
+                || self.has_decided(Deed { machine: caller.author.machine, op })
+                || self.find_seen(&site, at, op).is_some();
+            // A hold would tell an outsider what the name has had.
+            if !is_back && caller.may(Access::Viewer, site.file_project()) {
+                return Err(Hold::Awaits("the author of the version before it".into()));
+            }
+        }
+        Ok(())
     }
 
     pub(super) fn want(&mut self, deed: Deed) {
@@ -105,6 +162,15 @@ impl<T: TablesMut> Step<'_, T> {
                 self.touch(Some(&stored), &stored);
             }
         }
+    }
+
+    /// Whether the file was seen to go when it was as it is now, which choosing `side` would do.
+    pub(super) fn awaits_deletion_by(&mut self, caller: &Caller, file: FileId, side: OpId) -> bool {
+        let Some(entry) = self.visible(caller, file).map(|it| it.entry) else { return false };
+        let awaited = self.tables.row::<Awaited>(&keys::awaited(entry.id));
+        let latest = awaited.filter(|it| it.began == self.recovery().began).map(|it| it.latest);
+        entry.sides.iter().any(|it| it.op == side && it.content.is_none())
+            && matches!(latest, Some(Recollection::Departure { age, .. }) if age.is_same(entry.age()))
     }
 
     pub(super) fn has_survived(&self, file: FileId) -> bool {

@@ -10,6 +10,7 @@ mod clear;
 mod conflicts;
 mod copies;
 mod depth;
+mod digests;
 mod folders;
 mod homes;
 mod invitations;

@@ -14,7 +14,7 @@ use crate::limits::MAX_LISTED_IDS;
 use crate::rows::{Rows, RowsMut};
 use crate::tree::{Stored, Tree};
 use crate::{
-    Access, Change, Deed, Entry, FileId, Hold, Name, Patience, Resent, Reservation, Stamp,
+    Access, Change, Deed, Digest, Entry, FileId, Hold, Name, Patience, Resent, Reservation, Stamp,
     Submission, TablesMut, Time, Trace, keys,
 };
 
@@ -168,7 +168,13 @@ impl<T: TablesMut> Step<'_, T> {
     }
 
     /// Leaves the operation's marks, and records what it followed.
-    pub(super) fn leave_marks(&mut self, caller: &Caller, submission: &Submission, was_late: bool) {
+    pub(super) fn leave_marks(
+        &mut self,
+        caller: &Caller,
+        submission: &Submission,
+        was_late: bool,
+        digest: Option<Digest>,
+    ) {
         let Some(Footprint { stamp, changes, removals, mut meets, has_given_up, .. }) =
             self.footprint.take()
         else {
@@ -186,7 +192,7 @@ impl<T: TablesMut> Step<'_, T> {
         meets.extend(self.marks(&removals).into_iter().map(|it| it.by));
         let follows = replaced.union(&meets).copied().take(MAX_LISTED_IDS).collect();
         let Stamp { time, first, .. } = stamp;
-        let trace = Trace { time, first, follows, was_late, is_out_of_order, seal: None };
+        let trace = Trace { time, first, follows, was_late, is_out_of_order, digest, seal: None };
         self.tables.put_row(&keys::trace(stamp.by.machine, stamp.by.op), &trace);
         changes.union(&removals).for_each(|key| self.tables.put_row(key, &stamp));
     }

@@ -217,6 +217,12 @@ impl<T: TablesMut> Step<'_, T> {
                 deed if self.is_wanted(deed) => Fate::Wanted,
                 _ => Fate::Missing,
             },
+            Recollection::Choice { op, file, side } => {
+                match self.fate(caller, &Recollection::Command(op)) {
+                    Fate::Missing if self.awaits_deletion_by(caller, file, side) => Fate::Wanted,
+                    fate => fate,
+                }
+            }
         }
     }
 

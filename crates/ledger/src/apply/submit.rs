@@ -1,5 +1,6 @@
 //! Judging a batch of operations: repeats first, then waits, then each change's own rule.
 
+use super::digests::discounted;
 use super::waiting::Waiting;
 use super::{Op, Step, Stop, invalid};
 use crate::access::Caller;
@@ -58,6 +59,7 @@ impl<T: TablesMut> Step<'_, T> {
         waiting: &Waiting,
     ) -> Result<Verdict, Hold> {
         let (operation, sender) = (&submission.operation, caller.author.machine);
+        self.adopt_former_verdicts(sender, submission);
         let key = keys::verdict(sender, operation.id);
         if let Some(first) = self.tables.row(&key) {
             return Ok(first);
@@ -70,13 +72,17 @@ impl<T: TablesMut> Step<'_, T> {
             return Err(Hold::Behind(earlier));
         }
 
+        self.await_versions(caller, submission)?;
         let is_late = match &submission.resent {
             Some(resent) => {
                 self.await_predecessors(caller, resent).map(|()| resent.trace.was_late)?
             }
             None => operation.reservation.is_some_and(|id| !self.holds(caller, id)),
         };
-        if operation.change.lasts(&Verdict::Done) {
+        let digest =
+            operation.change.lasts(&Verdict::Done).then(|| self.digest_of(caller, submission));
+        let submission = &*discounted(submission, digest);
+        if digest.is_some() {
             self.begin_footprint(caller, submission);
         }
         let op = Op { id: operation.id, caller, is_late, made: operation.made };
@@ -86,7 +92,7 @@ impl<T: TablesMut> Step<'_, T> {
             Err(Stop::Held(hold)) => return Err(hold),
         };
         if operation.change.lasts(&verdict) {
-            self.leave_marks(caller, submission, is_late);
+            self.leave_marks(caller, submission, is_late, digest);
         } else if submission.resent.as_ref().is_some_and(|it| it.was_answered()) {
             self.stamp_survivors(caller, &operation.change);
         } else if self.footprint.is_some() {

@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use rushes_format::Receipt;
+use rushes_format::{MachineId, Receipt};
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -66,6 +66,14 @@ pub struct Submission {
     /// It may have been sent before, so a history that has been lost may have had it.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_repeat: bool,
+    /// The ids that the sender's data folder had before it was enrolled again. What the hub decided
+    /// under one of them is answered as a repeat that did nothing.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub formerly: Vec<MachineId>,
+    /// An earlier release had it decided, and kept no trace. It is held until the hub has the
+    /// versions that it names.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub awaits_versions: bool,
 }
 
 impl From<Operation> for Submission {
@@ -82,6 +90,8 @@ impl From<Operation> for Submission {
             ancestors: Vec::new(),
             attributes_seen: None,
             is_repeat: false,
+            formerly: Vec::new(),
+            awaits_versions: false,
         }
     }
 }

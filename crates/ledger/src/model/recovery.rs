@@ -43,6 +43,10 @@ pub struct Stamp {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Seal(#[serde(with = "serde_bytes")] pub [u8; 16]);
 
+/// Tells one operation's change from any other.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Digest(#[serde(with = "serde_bytes")] pub [u8; 16]);
+
 /// Where an operation stood in the hub's order. Its author keeps this, to give it back.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Trace {
@@ -56,6 +60,8 @@ pub struct Trace {
     pub was_late: bool,
     /// It was sent again, and did not meet what it had followed the first time.
     pub is_out_of_order: bool,
+    /// Of the change that it was given for.
+    pub digest: Option<Digest>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub seal: Option<Seal>,
 }
@@ -76,7 +82,15 @@ impl Trace {
     /// For an operation of which no answer is known.
     pub fn unanswered(follows: Vec<Deed>) -> Self {
         let (was_late, is_out_of_order) = (false, false);
-        Self { time: Time::NEVER, first: None, follows, was_late, is_out_of_order, seal: None }
+        Self {
+            time: Time::NEVER,
+            first: None,
+            follows,
+            was_late,
+            is_out_of_order,
+            digest: None,
+            seal: None,
+        }
     }
 }
 
@@ -167,6 +181,8 @@ pub enum Recollection {
     Operation(OpId),
     /// One of the sender's own that was never answered. It is back only if it took effect.
     Command(OpId),
+    /// As `Command`, for a resolve that chose `side`. Whoever saw that delete the file saw no stamp.
+    Choice { op: OpId, file: FileId, side: OpId },
 }
 
 /// What has become of a [`Recollection`].
