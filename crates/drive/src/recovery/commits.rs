@@ -159,6 +159,10 @@ impl Commits {
             .take_while(move |it| it.0 < numbers.end)
     }
 
+    pub fn has_any(&self) -> bool {
+        !self.span[&()].kept.is_empty()
+    }
+
     pub fn oldest(&self) -> Option<Commit> {
         self.among(self.span[&()].kept.clone()).next().map(|(_, commit)| commit)
     }

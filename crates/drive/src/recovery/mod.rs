@@ -123,7 +123,10 @@ impl Drive {
 
     pub(crate) fn resume_recovery(&mut self, now: Now) {
         self.recovery.is_forgotten = false;
-        self.recovery.commits.enrol(self.machine);
+        // An earlier release did not note under which id it made its changes.
+        if self.recovery.commits.has_any() {
+            self.recovery.commits.enrol(self.machine);
+        }
         let recovery = &mut self.recovery;
         let away = recovery.offline_since.take().map(|since| now.steady.saturating_sub(since));
         let since = recovery.waiting_since.map(|since| since + away.unwrap_or_default());
@@ -150,10 +153,10 @@ impl Drive {
 
     /// The hub knows a repeat by its machine, and a data folder that joins again is a new one.
     fn with_former_ids(&mut self, mut batch: Vec<Submission>) -> Vec<Submission> {
-        let former = self.recovery.commits.enrol(self.machine);
         for sent in &mut batch {
+            let former = self.recovery.commits.enrol(self.machine);
             if sent.is_repeat || matches!(sent.operation.change, Change::Recall(_)) {
-                sent.formerly.clone_from(&former);
+                sent.formerly = former;
             }
         }
         batch

@@ -223,3 +223,33 @@ fn h39_a_marker_stays_behind_a_frame_that_was_overtaken_at_an_earlier_restore() 
     settle(&mut a, &mut b);
     assert_eq!(hub.history("p/DONE"), ["ann"]);
 }
+
+#[test]
+fn h55_a_file_from_the_trash_gets_its_spare_name_again_in_a_folder_that_was_made_anew() {
+    for (depth, is_taken) in [(1, true), (2, true), (2, false)] {
+        let (hub, mut a, mut b) = pair();
+        let folders = &["p/d", "p/d/e"][..depth];
+        let name = format!("{}/f", folders[depth - 1]);
+        folders.iter().for_each(|it| drop(a.mkdir(it).unwrap()));
+        a.write(&process(), &name, "old");
+        a.sync();
+        let (backup, file) = (hub.back_up(), hub.entry(&name).id);
+        a.unlink(&name).unwrap();
+        folders.iter().rev().for_each(|it| a.rmdir(it).unwrap());
+        sync(&mut a, &mut b);
+        folders.iter().for_each(|it| drop(b.mkdir(it).unwrap()));
+        if is_taken {
+            b.write(&process(), &name, "new");
+        }
+        sync(&mut b, &mut a);
+        a.request(Change::Restore { file, version: 1, base: None });
+        let before = hub.everything();
+        lose(&hub, backup, [&mut a, &mut b]);
+        b.stall_uploads_from = 0;
+        [&mut a, &mut b].into_iter().for_each(come_back);
+        settle(&mut a, &mut b);
+        b.stall_uploads_from = u64::MAX;
+        settle(&mut a, &mut b);
+        assert!(hub.everything() == before, "{depth} {is_taken}");
+    }
+}

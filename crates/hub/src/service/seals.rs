@@ -51,7 +51,7 @@ impl Seals {
             trace.first,
             &trace.follows,
             trace.was_late,
-            trace.digest,
+            &trace.digest,
         ))
     }
 

@@ -11,8 +11,7 @@ use crate::tree::Tree;
 use crate::{Change, Digest, FileId, Operation, Submission, TablesMut, Time};
 
 impl<T: TablesMut> Step<'_, T> {
-    /// Of what the operation would do now. A workstation rewrites the ids of folders that have merged,
-    /// and sends a save's path and a restore's content beside the change, so those are resolved first.
+    /// A save's path and a restore's content are sent beside the change, so they are resolved first.
     pub(super) fn digest_of(&mut self, caller: &Caller, sent: &Submission) -> Digest {
         let Operation { id, reservation, made, mut change } = sent.operation.clone();
         let mut restored = None;
@@ -35,24 +34,34 @@ impl<T: TablesMut> Step<'_, T> {
             }
             _ => {}
         }
-        for folder in folders_mut(&mut change) {
-            *folder = self.lineage(*folder).ids.last().copied().unwrap_or(*folder);
-        }
-        let mut digest = Digest([0; 16]);
+        let take = |folder: &mut FileId| std::mem::replace(folder, FileId::ROOT);
+        let folders = folders_mut(&mut change).into_iter().map(take).collect();
+        let mut hash = [0; 16];
         let bytes = codec::encode(&(reservation, made, change, restored));
-        blake3::Hasher::new().update(&bytes).finalize_xof().fill(&mut digest.0);
-        digest
+        blake3::Hasher::new().update(&bytes).finalize_xof().fill(&mut hash);
+        Digest { hash, folders }
     }
-}
 
-/// With another change's trace, it counts from now like one that was never answered.
-pub(super) fn discounted(sent: &Submission, digest: Option<Digest>) -> Cow<'_, Submission> {
-    let mut sent = Cow::Borrowed(sent);
-    if sent.resent.as_ref().is_some_and(|it| it.was_answered() && it.trace.digest != digest) {
-        eprintln!("MISMATCH {:?}", sent.operation); // DBG
-        sent.to_mut().resent.iter_mut().for_each(|it| it.trace.time = Time::NEVER);
+    /// With another change's trace, it counts from now like one that was never answered.
+    pub(super) fn discounted<'s>(
+        &self,
+        sent: &'s Submission,
+        digest: Option<&Digest>,
+    ) -> Cow<'s, Submission> {
+        let merged = |id: &FileId| self.tables.stored(*id).map_or(*id, |it| it.entry.id);
+        let is_same = |(old, new): (&Digest, &Digest)| {
+            old.hash == new.hash
+                && (old.folders == new.folders
+                    || old.folders.iter().map(merged).eq(new.folders.iter().map(merged)))
+        };
+        let mut sent = Cow::Borrowed(sent);
+        let answered = sent.resent.as_ref().filter(|it| it.was_answered());
+        if answered.is_some_and(|it| !it.trace.digest.as_ref().zip(digest).is_some_and(is_same)) {
+            eprintln!("MISMATCH {:?}", sent.operation); // DBG
+            sent.to_mut().resent.iter_mut().for_each(|it| it.trace.time = Time::NEVER);
+        }
+        sent
     }
-    sent
 }
 
 fn folders_mut(change: &mut Change) -> Vec<&mut FileId> {

@@ -104,6 +104,15 @@ impl<T: TablesMut> Step<'_, T> {
             }
             _ => {}
         }
+        // What is meant for a folder in the trash goes to the one that has taken its path.
+        for folder in folders.clone() {
+            let Some(heir) = self.site(folder).ok().map(|it| it.folder()) else { continue };
+            if heir != folder {
+                let here = names.iter().filter(|it| it.0 == folder).map(|it| (heir, it.1));
+                names.extend(Vec::from_iter(here));
+                folders.insert(heir);
+            }
+        }
         // A mark tells that its name was used, and makes colleagues wait for its author.
         names.retain(|&(folder, name)| self.may_mark_at(caller, folder, name));
         folders.retain(|&folder| self.may_mark_in(caller, folder));
@@ -212,6 +221,11 @@ impl<T: TablesMut> Step<'_, T> {
         let named = places(change).filter_map(|it| self.tables.child(it.folder, &it.name));
         let ids = Vec::from_iter(named.map(|it| it.entry.id).chain(subject(change)));
         ids.into_iter().filter_map(|id| self.live(caller, id, Access::Editor).ok()).collect()
+    }
+
+    /// Whether the operation in hand gets a spare name depends on what is at this one.
+    pub(super) fn note_name_tried(&mut self, folder: FileId, name: &Name) {
+        self.footprint.iter_mut().for_each(|it| _ = it.changes.insert(keys::mark(folder, name)));
     }
 
     /// `new` as it is to be stored in place of `old`.

@@ -129,6 +129,7 @@ impl<T: TablesMut> Step<'_, T> {
         let (user, wanted) = (&op.caller.author.user, stored.entry.name.clone());
         stored.entry.parent = folder;
         stored.entry.name = self.free_name(op, folder, &wanted);
+        self.note_name_tried(folder, &wanted);
         self.store(old, stored);
         if old.is_some() {
             self.follow_return(&stored.entry);

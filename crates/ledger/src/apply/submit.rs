@@ -1,6 +1,5 @@
 //! Judging a batch of operations: repeats first, then waits, then each change's own rule.
 
-use super::digests::discounted;
 use super::waiting::Waiting;
 use super::{Op, Step, Stop, invalid};
 use crate::access::Caller;
@@ -81,7 +80,7 @@ impl<T: TablesMut> Step<'_, T> {
         };
         let digest =
             operation.change.lasts(&Verdict::Done).then(|| self.digest_of(caller, submission));
-        let submission = &*discounted(submission, digest);
+        let submission = &*self.discounted(submission, digest.as_ref());
         if digest.is_some() {
             self.begin_footprint(caller, submission);
         }

@@ -44,8 +44,13 @@ pub struct Stamp {
 pub struct Seal(#[serde(with = "serde_bytes")] pub [u8; 16]);
 
 /// Tells one operation's change from any other.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Digest(#[serde(with = "serde_bytes")] pub [u8; 16]);
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Digest {
+    /// Of all but its folders' ids, which a workstation rewrites when they merge.
+    #[serde(with = "serde_bytes")]
+    pub hash: [u8; 16],
+    pub folders: Vec<FileId>,
+}
 
 /// Where an operation stood in the hub's order. Its author keeps this, to give it back.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

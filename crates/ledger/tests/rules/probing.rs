@@ -18,7 +18,12 @@ fn with_closed_project() -> (Studio, Entry, Entry) {
 fn last_outcome(studio: &Studio, changes: Vec<Change>) -> Outcome {
     let mut studio = studio.clone();
     let batch = Vec::from_iter(changes.into_iter().map(|change| studio.submission(change)));
-    studio.submit(GUEST, &batch).pop().unwrap()
+    let mut outcome = studio.submit(GUEST, &batch).pop().unwrap();
+    // It is a hash of what the guest sent, so any two names give two.
+    if let Outcome::Decided { trace: Some(Trace { digest: Some(digest), .. }), .. } = &mut outcome {
+        digest.hash = Default::default();
+    }
+    outcome
 }
 
 fn recall(studio: &mut Studio, who: MachineId, it: Recollection) -> Fate {

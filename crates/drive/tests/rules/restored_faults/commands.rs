@@ -301,3 +301,40 @@ fn h54_an_unanswered_resolve_returns_if_a_colleague_saw_it_delete_the_file() {
         assert_eq!(a.names("p"), b.names("p"));
     }
 }
+
+/// Ann's workstation is altered, and changes what it sends beside its operation.
+#[test]
+fn a21_a_restore_with_other_content_or_a_save_with_another_path_counts_from_now() {
+    for (is_restore, is_altered) in [(true, true), (false, true), (true, false), (false, false)] {
+        let (hub, mut a, _b) = pair_with_file();
+        a.mkdir("p/d").unwrap();
+        ["p/f", "p/d/f"].iter().for_each(|it| a.write(&process(), it, "v2"));
+        a.sync();
+        let (backup, f) = (hub.back_up(), hub.entry("p/f"));
+        let restore = Change::Restore { file: f.id, version: 1, base: Some(f.made_by) };
+        a.divert_next_batch = true;
+        match is_restore {
+            true => ask_in_vain(&mut a, restore),
+            false => a.write(&process(), "p/f", "v3"),
+        }
+        a.sync();
+        let mut sent = a.diverted.remove(0);
+        let trace_of = |sent| {
+            let actor = MachineId(1).into();
+            match hub.run(Command::Submit { actor, submissions: vec![sent] }) {
+                Reply::Outcomes(all) => match &all[0] {
+                    Outcome::Decided { trace, .. } => trace.clone().unwrap(),
+                    held => panic!("{held:?}"),
+                },
+                other => panic!("{other:?}"),
+            }
+        };
+        let trace = trace_of(sent.clone());
+        hub.restore(backup);
+        let (time, restores) = (trace.time, is_altered.then(|| f.content.clone()));
+        let waits_for = Patience::Nobody;
+        sent.resent = Some(Resent { trace, waits_for, refused_by: None, restores }.into());
+        sent.folder_path = is_altered.then(|| path("p/d"));
+        assert_eq!(trace_of(sent).time > time, is_altered, "{is_restore}");
+    }
+}
