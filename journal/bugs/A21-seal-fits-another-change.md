@@ -1,19 +1,19 @@
 # A21: a trace's seal fits another change
 
-**Seen.** In the second review of access, as what the seals leave. After a restore, an altered workstation sends a different change under the id
+**Found by.** The second review of access.
+
+**Seen.** After a restore, an altered workstation sends a different change under the id
 and trace of one that it really made in the lost stretch. It counts at that time, and passes reservations from before the restore. It needs
 the right to edit there, is judged by its base, and is in the audit log at its true time.
 
-**Cause.** The seal covers the operation's id, time and predecessors, and not its change.
+**Cause.** The seal covered the operation's id, time and predecessors, and not its change.
 
-**Tried.** The service cannot seal the change that it is sent, since a repeat is answered with the first trace whatever it carries.
-So the ledger must keep a digest, and a workstation rewrites the ids of merged folders in what it remembers.
+**Fix.** The service cannot seal the change that it is sent, since a repeat is answered with the first trace whatever it carries. So the ledger puts a digest of the change in the trace,
+and the seal covers that. The ids of its folders are listed beside the digest, since a workstation rewrites them when folders merge. A restore's content and the folder that a save's path leads to are
+part of it. A change that does not match counts from now, and passes no reservation.
 
-A prototype put two things in the trace: a digest of the change without its folders' ids, and those ids. A change that is sent again
-must have that digest, and each of its folders must be the one listed or have merged with it. It only counted mismatches, and enforced nothing.
-In 1,858 simulated runs of `editing` and `crowded`, 16,608 changes were sent again, with 9 rewritten ids. None failed the check.
+**What failed.** One hash over the ids as merged. Folders can merge the other way round the second time, and 49 honest changes in the drive's tests did not match.
 
-**Left.** The design looks sound, and is not built. The seal must cover both fields, and a mismatch must count from now. `Resent::restores` and
-`Submission::folder_path` are outside the change, and would still let an altered workstation choose a restore's content or a save's place. They need the same.
+**Tests.** `claims::a21_*` in the hub's service tests, which had been expected to fail, and `restored_faults::commands::a21_*`.
 
-**Test.** `claims::known_bug_a21_*` in the hub's service tests.
+**Cost.** About 40 bytes in each trace, and a hash for each operation.

@@ -253,3 +253,30 @@ fn h55_a_file_from_the_trash_gets_its_spare_name_again_in_a_folder_that_was_made
         assert!(hub.everything() == before, "{depth} {is_taken}");
     }
 }
+
+#[test]
+fn h55_a_late_save_keeps_its_place_among_the_changes_to_the_file_that_had_left_its_name() {
+    for is_saver_last in [false, true] {
+        let (hub, mut a, mut b) = pair_with_file();
+        let (mut c, editor) = (third(&hub), process());
+        b.read(&editor, "p/f");
+        let backup = hub.back_up();
+        b.disconnect();
+        b.write(&editor, "p/f", "bob");
+        a.rename(&process(), "p/f", "p/g").unwrap();
+        sync(&mut a, &mut c);
+        c.unlink("p/g").unwrap();
+        c.sync();
+        come_back(&mut b);
+        let (file, version) = (hub.entry("p/g").id, 1);
+        c.request(Change::Restore { file, version, base: None });
+        let before = hub.everything();
+        c.disconnect();
+        lose(&hub, backup, [&mut a, &mut b]);
+        come_back(&mut a);
+        come_back(if is_saver_last { &mut c } else { &mut b });
+        come_back(if is_saver_last { &mut b } else { &mut c });
+        settle(&mut b, &mut c);
+        assert!(hub.everything() == before, "{is_saver_last}");
+    }
+}

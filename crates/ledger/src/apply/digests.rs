@@ -57,7 +57,6 @@ impl<T: TablesMut> Step<'_, T> {
         let mut sent = Cow::Borrowed(sent);
         let answered = sent.resent.as_ref().filter(|it| it.was_answered());
         if answered.is_some_and(|it| !it.trace.digest.as_ref().zip(digest).is_some_and(is_same)) {
-            eprintln!("MISMATCH {:?}", sent.operation); // DBG
             sent.to_mut().resent.iter_mut().for_each(|it| it.trace.time = Time::NEVER);
         }
         sent

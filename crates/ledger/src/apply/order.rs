@@ -14,8 +14,8 @@ use crate::limits::MAX_LISTED_IDS;
 use crate::rows::{Rows, RowsMut};
 use crate::tree::{Stored, Tree};
 use crate::{
-    Access, Change, Deed, Digest, Entry, FileId, Hold, Name, Patience, Resent, Reservation, Stamp,
-    Submission, TablesMut, Time, Trace, keys,
+    Access, Change, Deed, Digest, Entry, FileId, Hold, Name, Patience, Place, Purpose, Resent,
+    Reservation, Stamp, Submission, TablesMut, Time, Trace, keys,
 };
 
 /// A machine that is sending its changes again is heard from far more often than this.
@@ -81,7 +81,8 @@ impl<T: TablesMut> Step<'_, T> {
         let change = &submission.operation.change;
         let (mut names, mut folders) = (Vec::new(), BTreeSet::new());
         let own = subject(change).and_then(|id| self.tables.stored(id)).map(|it| it.entry.place());
-        for place in places(change).chain(&own) {
+        let gone = self.places_gone_to(change);
+        for place in places(change).chain(&own).chain(&gone) {
             names.push((place.folder, &place.name));
             folders.insert(place.folder);
         }
@@ -156,6 +157,21 @@ impl<T: TablesMut> Step<'_, T> {
             has_failed: false,
             first_binding,
         });
+    }
+
+    /// A change to a version that has left its name goes by what has become of that file.
+    fn places_gone_to(&mut self, change: &Change) -> Vec<Place> {
+        let at = match change {
+            Change::Put(put) if put.base.version().is_some() => &put.at,
+            Change::Move { from: seen, .. } | Change::SetAttributes { of: seen, .. } => &seen.at,
+            _ => return Vec::new(),
+        };
+        let is_filled = |it: Stored| it.entry.purpose != Purpose::Placeholder;
+        let site = self.site(at.folder).ok();
+        let site = site.filter(|site| !self.file_at(site, &at.name).is_some_and(is_filled));
+        let Some(last) = site.and_then(|site| self.last_at(&site, at)) else { return Vec::new() };
+        let files = self.tables.stored(last.origin).into_iter().chain([last.file]);
+        files.map(|it| it.entry.place()).collect()
     }
 
     /// The log time at which the operation in hand counts.
