@@ -21,3 +21,6 @@ very change is back, and its content has taken effect. The trace carries the tim
 reaches the restored hub first, the two conflict, and the hub cannot know to wait. Until then the reader has nothing newer to show.
 
 **Cost.** While a lost change is away, those who saw it also do not see a new save of that file which was sent twice, or had waited across a restart. They are told that the file is shown as it was.
+
+**Found again** by an independent tester, with a queued `chmod` that overtakes, and by the simulator. In `crowded` 310089161 a lone writer's disk had been put back, so its changes returned at new times,
+and it read its own earlier save. That run was read and not repeated, since its rules were not those of any commit. It fits the report of `crowded` 100376992, whose build was never found.

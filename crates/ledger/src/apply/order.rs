@@ -81,7 +81,7 @@ impl<T: TablesMut> Step<'_, T> {
         let change = &submission.operation.change;
         let (mut names, mut folders) = (Vec::new(), BTreeSet::new());
         let own = subject(change).and_then(|id| self.tables.stored(id)).map(|it| it.entry.place());
-        let gone = self.places_gone_to(change);
+        let gone = self.places_gone_to(caller, change);
         for place in places(change).chain(&own).chain(&gone) {
             names.push((place.folder, &place.name));
             folders.insert(place.folder);
@@ -160,14 +160,14 @@ impl<T: TablesMut> Step<'_, T> {
     }
 
     /// A change to a version that has left its name goes by what has become of that file.
-    fn places_gone_to(&mut self, change: &Change) -> Vec<Place> {
+    fn places_gone_to(&mut self, caller: &Caller, change: &Change) -> Vec<Place> {
         let at = match change {
             Change::Put(put) if put.base.version().is_some() => &put.at,
             Change::Move { from: seen, .. } | Change::SetAttributes { of: seen, .. } => &seen.at,
             _ => return Vec::new(),
         };
         let is_filled = |it: Stored| it.entry.purpose != Purpose::Placeholder;
-        let site = self.site(at.folder).ok();
+        let site = self.site(at.folder).ok().filter(|_| self.may_mark_in(caller, at.folder));
         let site = site.filter(|site| !self.file_at(site, &at.name).is_some_and(is_filled));
         let Some(last) = site.and_then(|site| self.last_at(&site, at)) else { return Vec::new() };
         let files = self.tables.stored(last.origin).into_iter().chain([last.file]);
