@@ -11,6 +11,8 @@ a moment later, and the spool never did.
 
 **Test.** `a_guess_at_growth_*` in `pages.rs`, and `full_machine::a_file_that_is_streamed_*`. Both were seen to fail.
 
-**Cost.** A disk counts as full up to a mebibyte sooner, and needs two more free to count as well again.
+**What failed.** The first fix left room beside small changes too. A disk then counted as full sooner, and `s8_small_saves_*` fitted too few.
+
+**Cost.** More folds go in parts on a nearly full disk.
 
 **Limit.** A user's quota does not show in what is free, so under one the old behaviour remains.

@@ -57,13 +57,14 @@ impl Pages {
         Ok(Self { main: open(path)?, wal: open(&path.with_extension("db-wal"))?, database })
     }
 
-    /// A transaction that adds up to about `bytes`. That is a guess, so it leaves as much for others.
+    /// A transaction that adds up to about `bytes`. A large figure is a guess, so it leaves about
+    /// as much for others.
     pub fn change(
         &mut self,
         bytes: u64,
         change: impl FnOnce(&Transaction) -> rusqlite::Result<()>,
     ) -> anyhow::Result<()> {
-        self.allow_growth(bytes, bytes)?;
+        self.allow_growth(bytes, bytes.saturating_sub(HEADROOM_ROW_BYTES))?;
         let transaction = self.database.0.transaction()?;
         change(&transaction)?;
         transaction.commit()?;
@@ -101,7 +102,7 @@ impl Pages {
         // A part would only be spent again at the next fold.
         let missing_bytes = wanted.saturating_sub(held) * (HEADROOM_ROW_BYTES + OVERHEAD_BYTES);
         if missing_bytes > usage.free_bytes
-            && !self.allow_growth(missing_bytes - usage.free_bytes, 2 * HEADROOM_ROW_BYTES)?
+            && !self.allow_growth(missing_bytes - usage.free_bytes, 0)?
         {
             return Ok(false);
         }
