@@ -9,4 +9,6 @@
 **Fix.** `restore` and `resolve` run to their end once this workstation's saves are sent, and `release` and `unwarm` always do. Before that the first two have changed nothing, and stop:
 left waiting, they could undo work that is done hours later. The hub keeps the deletion that a folder was restored from, so a second `restore` brings what is still in the trash of it.
 
+**Mended in review.** A second tester found that a `release` that was left waiting then ended a reservation that had been renewed since. A `reserve` of the scope now calls it off.
+
 **Tests.** `truthful::stopping::t42_*`.

@@ -51,6 +51,8 @@ struct Parts {
     archive: publish::archive::Archive,
     scopes: scopes::Scopes,
     shown_conflicts: commands::ShownConflicts,
+    /// Those that a `release` is to end once their saves are sent, unless a `reserve` comes first.
+    to_release: parking_lot::Mutex<std::collections::BTreeSet<rushes_ledger::ReservationId>>,
     stopped: CancellationToken,
     _data_lock: std::fs::File,
 }

@@ -78,6 +78,7 @@ impl Workstation {
             data,
             control_socket,
             shown_conflicts: ShownConflicts::load(&local.journal)?,
+            to_release: Default::default(),
             local,
             hub,
             following: Following::new(&feed),

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use anyhow::{Context as _, anyhow, bail, ensure};
 use jiff::Timestamp;
-use rushes_ledger::{self as ledger, Action, Change, Query, Verdict, WarmOrder};
+use rushes_ledger::{self as ledger, Action, Change, FileId, Query, Verdict, WarmOrder};
 
 use super::settling::settle_or_fail;
 use super::{Context, is_within, sync};
@@ -91,12 +91,12 @@ pub(super) async fn reserve(context: &Context<'_>, term: Duration) -> anyhow::Re
     };
     // An extension waits for nothing. If it fails, the second request says why.
     if let Ok((_, Some(scope))) = held().await {
-        let _ = context.request(Change::Reserve { scope, term }).await;
+        let _ = request_reservation(context, scope, term).await;
     }
     // A save that commits later changes the scope, which is then not ready after all.
     sync::settle(context).await;
     let scope = held().await.map(|(file, held)| held.unwrap_or(file))?;
-    let Verdict::Reserved(granted) = context.request(Change::Reserve { scope, term }).await? else {
+    let Verdict::Reserved(granted) = request_reservation(context, scope, term).await? else {
         bail!("the hub did not grant it; try again");
     };
     // The scope is pinned as it stood when it was granted, or later.
@@ -105,6 +105,18 @@ pub(super) async fn reserve(context: &Context<'_>, term: Duration) -> anyhow::Re
     let ready = wait_until_ready(context, Owner::Reservation(granted.id)).await;
     let not_ready_offline = ready.err().map(|error| format!("{error:#}"));
     Ok(Reserved { reservation: describe(context, &granted), not_ready_offline })
+}
+
+async fn request_reservation(
+    context: &Context<'_>,
+    scope: FileId,
+    term: Duration,
+) -> anyhow::Result<Verdict> {
+    let others: Vec<_> = context.parts.local.peek(|drive| {
+        drive.reservations().filter(|it| it.scope != scope).map(|it| it.id).collect()
+    });
+    context.parts.to_release.lock().retain(|id| others.contains(id));
+    context.request(Change::Reserve { scope, term }).await
 }
 
 pub(super) async fn release(context: &Context<'_>) -> anyhow::Result<()> {
@@ -126,13 +138,22 @@ pub(super) async fn release(context: &Context<'_>) -> anyhow::Result<()> {
     if let Some(reason) = parts.hub.offline_reason() {
         bail!("{reason}; release it when you are online, or let it run out");
     }
+    parts.to_release.lock().extend(inside.iter().map(|(reservation, ..)| reservation));
+    let mut kept = None;
     for (reservation, scope, path) in inside {
         sync::drain(context, scope).await?;
         // If the scope was deleted, whatever has been put at its name since is the scope.
         settle_or_fail(context, &path).await?;
+        if !parts.to_release.lock().contains(&reservation) {
+            kept = Some(path);
+            continue;
+        }
         context.request(Change::Release { reservation }).await?;
     }
     let _ = follow::catch_up(parts).await;
+    if let Some(path) = kept {
+        bail!("{path} has ended or been reserved again meanwhile; see `rushes reservations`");
+    }
     Ok(())
 }
 

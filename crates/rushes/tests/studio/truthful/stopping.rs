@@ -75,6 +75,24 @@ fn t42_a_release_that_is_stopped_goes_on() {
 }
 
 #[test]
+fn t42_a_release_that_is_still_waiting_leaves_a_reservation_that_was_renewed() {
+    let (studio, a, b) = Studio::pair();
+    share(&a, &b, ["p/cut"]);
+    a.rushes(&["reserve", "p", "--for", "1h"]);
+    studio.stop(&["store-1"]).unwrap();
+    a.write("p/cut", "v2");
+    let mut release = rushes(&["release", "p"]).current_dir(&a.mount).spawn().unwrap();
+    a.rushes_fails(&["sync", "--timeout", "5s"]);
+    let first = b.json(&["reservations"])[0]["until"].take();
+    let mut renewal =
+        rushes(&["reserve", "p", "--for", "8h"]).current_dir(&a.mount).spawn().unwrap();
+    wait_until("it is renewed", || b.json(&["reservations"])[0]["until"] != first);
+    studio.start(&["store-1"]).unwrap();
+    assert!(renewal.wait().unwrap().success() && !release.wait().unwrap().success());
+    assert_eq!(b.json(&["reservations"]).as_array().unwrap().len(), 1);
+}
+
+#[test]
 fn t43_a_restore_to_an_earlier_time_adds_no_deletion_to_a_conflict() {
     let (studio, a, b) = Studio::pair();
     share(&a, &b, ["p/old"]);
