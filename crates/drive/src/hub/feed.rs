@@ -60,8 +60,12 @@ impl Drive {
             match item {
                 News::File(update) if position.index >= self.listings.floor => updates.push(update),
                 News::Reserved(reservation) => self.note_reservation(now, *reservation, position),
-                News::ReservationEnded(reservation) => {
-                    self.end_reservation(now, reservation.id, position)
+                News::ReservationEnded(ended) => {
+                    // A restored hub ends the term that it has, before it is given the longer one.
+                    let known = self.reservations.active.get(&ended.id);
+                    if known.is_none_or(|it| it.until <= ended.until) {
+                        self.end_reservation(now, ended.id, position)
+                    }
                 }
                 News::Unlocked(file) if self.mirror.entries.contains_key(&file) => {
                     let shown = self.place_of(file).and_then(|it| self.shown_at(&it.spot()));

@@ -184,6 +184,8 @@ impl Drive {
             let follows = commit.trace.iter().flat_map(|trace| &trace.follows);
             let own = follows.map(|it| it.op).filter(|it| resending.numbers.contains_key(it));
             let mut after = BTreeSet::from_iter(own);
+            // Traces from two lost histories can follow each other, so this wait must end too.
+            after.retain(|it| waits_for == Patience::Everyone || resending.numbers[it] < number);
             after.extend(pass.last_untraced);
             if after.iter().any(|it| resending.numbers[it] > number || pass.early.contains(it)) {
                 pass.early.insert(commit.id());
@@ -211,7 +213,9 @@ impl Drive {
             pass.leaders.extend(hold.is_none().then(|| commit.id()));
         }
         let later = resending.window.values().map(|it| it.not_before).filter(|it| *it > now.steady);
-        resending.next_retry = later.chain(resending.retry_all_at).min();
+        let is_stuck = batch.is_empty() && !pass.early.is_empty();
+        let again = is_stuck.then_some(now.steady + MAX_AWAITING_RETRY);
+        resending.next_retry = later.chain(resending.retry_all_at).chain(again).min();
         resending.in_flight = batch.iter().map(|it| it.operation.id).collect();
         resending.may_send = false;
         if batch.is_empty() {
@@ -394,16 +398,19 @@ impl Pass {
         if commit.trace.is_none() {
             self.last_untraced = Some(commit.id());
         }
-        // A save that has been overtaken since is still one that its marker was made after.
-        let time = commit.first_time.or(commit.trace.as_ref().map(|trace| trace.time));
+        // One that was answered early may have followed a marker, even of its own millisecond.
+        let is_early = self.early.contains(&commit.id());
+        // Any other that has been overtaken since is still one that its marker was made after.
+        let time = commit
+            .first_time
+            .filter(|_| !is_early)
+            .or(commit.trace.as_ref().map(|trace| trace.time));
         let own = commit.folders.last().filter(|_| commit.is_marker);
         let own = own.and_then(|folder| self.marked.get_mut(folder));
         // What the hub decided later may be waiting for it, behind a colleague's change.
         let is_earlier = |it: &(OpId, Option<Time>)| time.is_none() || it.1 <= time;
         let earlier =
             Vec::from_iter(own.iter().flat_map(|it| it.iter().copied().filter(is_earlier)));
-        // One that was answered early may have followed a marker of its own millisecond.
-        let is_early = self.early.contains(&commit.id());
         let counts_from = time.map(|it| Time(it.0.saturating_add(is_early.into())));
         own.into_iter().filter(|_| !is_early).for_each(|all| all.retain(|it| !is_earlier(it)));
         for folder in commit.folders.iter().rev().take(2).filter(|_| !is_early || time.is_some()) {

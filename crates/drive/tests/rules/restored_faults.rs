@@ -280,3 +280,64 @@ fn h55_a_late_save_keeps_its_place_among_the_changes_to_the_file_that_had_left_i
         assert!(hub.everything() == before, "{is_saver_last}");
     }
 }
+
+/// Two restores can decide two changes in both orders, and a crash can lose one of the new traces.
+#[test]
+fn h56_changes_whose_traces_follow_each_other_go_once_the_wait_is_over() {
+    let (hub, mut a, mut b) = pair();
+    let backup = hub.back_up();
+    a.names("p");
+    a.disconnect();
+    ["p/f", "p/g"].iter().for_each(|it| a.write(&process(), it, "ann"));
+    a.divert_next_batch = true;
+    come_back(&mut a);
+    let submissions = std::mem::take(&mut a.diverted);
+    let ids = Vec::from_iter(submissions.iter().map(|it| it.operation.id));
+    let reply = hub.run(Command::Submit { actor: MachineId(1).into(), submissions });
+    let Reply::Outcomes(mut outcomes) = reply else { panic!("{reply:?}") };
+    for (outcome, &op) in outcomes.iter_mut().zip(ids.iter().rev()) {
+        let Outcome::Decided { trace: Some(trace), .. } = outcome else { panic!("{outcome:?}") };
+        trace.follows.push((MachineId(1), op).into());
+    }
+    a.drive.handle_outcomes(a.now(), hub.position(), ids.into_iter().zip(outcomes));
+    lose(&hub, backup, [&mut a, &mut b]);
+    come_back(&mut a);
+    assert!(a.drive.next_timer().is_some());
+    hub.pass(PATIENCE);
+    (0..3).for_each(|_| a.sync());
+    assert_eq!(a.status().queued, 0, "they wait for each other");
+    assert_eq!([hub.history("p/f"), hub.history("p/g")], [["ann"]; 2]);
+}
+
+#[test]
+fn h56_a_marker_does_not_wait_for_an_earlier_save_that_has_since_followed_it() {
+    let (hub, mut a, mut b) = pair();
+    let backup = hub.back_up();
+    ["p/f", "p/DONE"].iter().for_each(|it| a.write(&process(), it, "ann"));
+    a.sync();
+    let marker = hub.entry("p/DONE").made_by;
+    lose(&hub, backup.clone(), [&mut a, &mut b]);
+    a.connect();
+    for _ in 0..8 {
+        a.divert_next_batch = true;
+        a.sync();
+        let submissions = std::mem::take(&mut a.diverted);
+        let ids = Vec::from_iter(submissions.iter().map(|it| it.operation.id));
+        let reply = hub.run(Command::Submit { actor: MachineId(1).into(), submissions });
+        let Reply::Outcomes(mut outcomes) = reply else { panic!("{reply:?}") };
+        for (outcome, id) in outcomes.iter_mut().zip(&ids) {
+            if let Outcome::Decided { trace: Some(trace), .. } = outcome
+                && hub.find("p/f").is_some_and(|it| it.entry.made_by == *id)
+            {
+                trace.time = hub.time();
+                trace.follows.push((MachineId(1), marker).into());
+            }
+        }
+        a.drive.handle_outcomes(a.now(), hub.position(), ids.into_iter().zip(outcomes));
+    }
+    a.divert_next_batch = false;
+    assert_eq!(a.status().queued, 0);
+    lose(&hub, backup, [&mut a, &mut b]);
+    come_back(&mut a);
+    assert_eq!(a.status().queued, 0, "they wait for each other");
+}

@@ -100,3 +100,20 @@ fn h42_a_broken_reservation_stays_broken_after_a_restore() {
     let verdict = b.request(Change::Reserve { scope: held.scope, term: DAY });
     assert!(matches!(verdict, Verdict::Reserved(_)), "the broken reservation is back");
 }
+
+#[test]
+fn h57_the_end_of_a_term_whose_extension_was_lost_does_not_end_the_extension() {
+    let (hub, mut a, mut b) = pair_with_file();
+    reserve(&hub, &mut a, "p/f", PATIENCE);
+    let backup = hub.back_up();
+    let longer = reserve(&hub, &mut a, "p/f", DAY);
+    lose(&hub, backup, [&mut a, &mut b]);
+    a.connect();
+    a.is_lagging = true;
+    hub.pass(PATIENCE);
+    a.sync();
+    a.is_lagging = false;
+    a.sync();
+    assert!(a.drive.reservations().map(|it| it.until).eq([longer.until]), "it has ended here");
+    assert!(!a.was_told("no longer reserved"));
+}
