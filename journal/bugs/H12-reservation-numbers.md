@@ -16,4 +16,7 @@ for eight seconds. The three days now come back ([H11](H11-lost-reservations.md)
 it is to jump every old file's numbers past any that a lost history could have reached. One backup can be restored twice, so they would have to come from the clock, and people type them.
 Bases do not depend on numbers, and the lost version's author is told when it returns. The numbers of notices and audit records also go on from the backup; no rule depends on them.
 
+**Tried.** While any workstation is not back, an old file's next version skipped 1,000 numbers. The test then passed, and the drive's other tests of restores did too. It was not kept:
+a second restore of that backup gives out the same numbers, as does a file with more lost versions than that. And with one laptop in a drawer, every file in the studio would go from version 3 to 1004.
+
 **Costs.** Long reservation numbers, gaps in a history where versions never returned, and one more row read for each save of an existing file.

@@ -5,8 +5,10 @@ Both show it as theirs until the first returns, and is told. Its saves are then 
 
 **Cause.** Nothing that the hub can reach has a record of the grant.
 
-**Not built.** There are two ways, and neither was tried.
-- Grant nothing after a restore until every workstation is back. One laptop in a drawer would stop all reservations for their longest term.
-- Put each grant in the bucket before answering. No reservation could then be made while the stores are down.
+**Tried.** Refusing every grant for ten minutes after a restore, unless all who have ever sent a change are back. The test then passed, and one that requires such a scope to be granted, and its first holder told, failed.
+It was not kept. A holder who is away for longer still meets the bug, and one laptop in a drawer stops all reservations just when people are repairing their work.
+
+**Why no rule ends it.** The restored hub is in the same state whether the grant was made or not. So it must refuse in both cases until that workstation is back, for up to 90 days, or grant in both.
+The only other way is to have each grant in the bucket before it is answered. No reservation could then be made while the stores are down, and an override still would not have it. That was not built.
 
 **Test.** `restored_faults::reservations::known_bug_h41_*`.

@@ -313,8 +313,10 @@ fn h56_changes_whose_traces_follow_each_other_go_once_the_wait_is_over() {
 fn h56_a_marker_does_not_wait_for_an_earlier_save_that_has_since_followed_it() {
     let (hub, mut a, mut b) = pair();
     let backup = hub.back_up();
-    ["p/f", "p/DONE"].iter().for_each(|it| a.write(&process(), it, "ann"));
-    a.sync();
+    for name in ["p/f", "p/DONE"] {
+        a.write(&process(), name, "ann");
+        a.sync();
+    }
     let marker = hub.entry("p/DONE").made_by;
     lose(&hub, backup.clone(), [&mut a, &mut b]);
     a.connect();
