@@ -319,25 +319,22 @@ fn h56_a_marker_does_not_wait_for_an_earlier_save_that_has_since_followed_it() {
     }
     let marker = hub.entry("p/DONE").made_by;
     lose(&hub, backup.clone(), [&mut a, &mut b]);
-    a.connect();
-    for _ in 0..8 {
-        a.divert_next_batch = true;
-        a.sync();
-        let submissions = std::mem::take(&mut a.diverted);
-        let ids = Vec::from_iter(submissions.iter().map(|it| it.operation.id));
-        let reply = hub.run(Command::Submit { actor: MachineId(1).into(), submissions });
-        let Reply::Outcomes(mut outcomes) = reply else { panic!("{reply:?}") };
-        for (outcome, id) in outcomes.iter_mut().zip(&ids) {
-            if let Outcome::Decided { trace: Some(trace), .. } = outcome
-                && hub.find("p/f").is_some_and(|it| it.entry.made_by == *id)
-            {
-                trace.time = hub.time();
-                trace.follows.push((MachineId(1), marker).into());
-            }
-        }
-        a.drive.handle_outcomes(a.now(), hub.position(), ids.into_iter().zip(outcomes));
-    }
-    a.divert_next_batch = false;
+    a.stall_uploads_from = 0;
+    come_back(&mut a);
+    a.stall_uploads_from = u64::MAX;
+    a.run();
+    hub.pass(std::time::Duration::from_millis(100));
+    a.divert_next_batch = true;
+    a.run();
+    let submissions = std::mem::take(&mut a.diverted);
+    let ids = Vec::from_iter(submissions.iter().map(|it| it.operation.id));
+    assert_eq!(ids[1..], [marker]);
+    let reply = hub.run(Command::Submit { actor: MachineId(1).into(), submissions });
+    let Reply::Outcomes(mut outcomes) = reply else { panic!("{reply:?}") };
+    let Outcome::Decided { trace: Some(trace), .. } = &mut outcomes[0] else { panic!() };
+    trace.time = hub.time();
+    trace.follows.push((MachineId(1), marker).into());
+    a.drive.handle_outcomes(a.now(), hub.position(), ids.into_iter().zip(outcomes));
     assert_eq!(a.status().queued, 0);
     lose(&hub, backup, [&mut a, &mut b]);
     come_back(&mut a);
