@@ -20,6 +20,7 @@ use crate::failure::{Result, disk_errno};
 use crate::lock_table::{self, Family};
 use crate::process::{Sender, unless_doomed};
 use crate::solo::Solo;
+use crate::sqlite;
 use crate::volume::{KernelName, LockRequest, Volume};
 
 const STATFS_BLOCK_BYTES: u32 = 4096;
@@ -375,6 +376,11 @@ impl Filesystem for Requests {
         // After a write that bypasses its cache the kernel sends no `fsync`, even for `O_SYNC`.
         if let Some(sender) = sender.filter(|_| flags.0 & libc::O_DSYNC != 0) {
             self.start(async move |volume| answer!(reply, volume.sync(sender, handle).await, () => reply.written(len)));
+        } else if sqlite::ends_super_journal_name(offset, data) {
+            self.start(async move |volume| {
+                volume.follow_named_super_journal(handle).await;
+                reply.written(len);
+            });
         } else {
             reply.written(len);
         }

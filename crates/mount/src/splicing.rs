@@ -18,36 +18,44 @@ const LONG_WAIT: Duration = Duration::from_millis(50);
 /// Where Linux has a thread sleep until a page has been read.
 const PAGE_WAITS: [&str; 5] = ["folio_wait", "folio_lock", "page_bit", "lock_page", "filemap"];
 
-/// `has_other_fills` says whether it may be waiting for another of this mount's files.
-pub(crate) fn is_splicing(thread: u32, file: OpenFile, has_other_fills: impl Fn() -> bool) -> bool {
+/// How many bytes the thread is asking for, if any. `has_other_fills` says whether it may be waiting for another of this mount's files.
+pub(crate) fn spliced_bytes(
+    thread: u32,
+    file: OpenFile,
+    has_other_fills: impl Fn() -> bool,
+) -> Option<u64> {
     let (began, first_ticks) = (Instant::now(), cpu_ticks_of(thread).unwrap_or(0));
     loop {
         let verdict = match read_text(&format!("/proc/{thread}/syscall")) {
             Some(call) if call.starts_with("running") => None,
-            Some(call) => Some(source_of(&call).is_some_and(|it| file.is_at(thread, it))),
+            Some(call) => {
+                Some(source_of(&call).filter(|it| file.is_at(thread, it.0)).map(|it| it.1))
+            }
             // Yama shows that to root alone.
-            None => waits_long_for_a_page(thread).map(|it| it && !has_other_fills()),
+            None => waits_long_for_a_page(thread)
+                .map(|it| (it && !has_other_fills()).then_some(u64::MAX)),
         };
         let has_gone_on = || {
             cpu_ticks_of(thread).is_none_or(|it| it >= first_ticks + MAX_SETTLING_TICKS)
                 || began.elapsed() > MAX_SETTLING_TIME
         };
         if verdict.is_some() || has_gone_on() {
-            return verdict == Some(true);
+            return verdict.flatten();
         }
         sleep(SETTLING_INTERVAL);
     }
 }
 
-/// The descriptor that a call is copying from, by its number and arguments.
-fn source_of(call: &str) -> Option<u32> {
-    let mut words = call.split_ascii_whitespace();
-    let argument = match words.next()?.parse().ok()? {
-        libc::SYS_splice => words.next(),
-        SYS_SENDFILE => words.nth(1),
-        _ => None,
+/// The descriptor that a call is copying from, and how many bytes, by its number and arguments.
+fn source_of(call: &str) -> Option<(u32, u64)> {
+    let words = Vec::from_iter(call.split_ascii_whitespace());
+    let argument = |at: usize| u64::from_str_radix(words.get(at)?.strip_prefix("0x")?, 16).ok();
+    let (descriptor, len) = match words.first()?.parse().ok()? {
+        libc::SYS_splice => (1, 5),
+        SYS_SENDFILE => (2, 4),
+        _ => return None,
     };
-    u32::from_str_radix(argument?.strip_prefix("0x")?, 16).ok()
+    Some((argument(descriptor)?.try_into().ok()?, argument(len)?))
 }
 
 /// The `libc` crate lacks it for 64-bit Arm.

@@ -259,6 +259,11 @@ pub(crate) fn is_journal_header(data: &[u8]) -> bool {
         && (is_log_header(data) || (is_rollback() && has_sound_sizes(data)))
 }
 
+/// Whether this write to a rollback journal may be the last piece of its super-journal's name.
+pub(crate) fn ends_super_journal_name(offset: u64, data: &[u8]) -> bool {
+    offset > 0 && data == ROLLBACK_MAGIC
+}
+
 fn has_sound_sizes(rollback_header: &[u8]) -> bool {
     is_size(word(rollback_header, 20), 32..=65536) && is_page_size(word(rollback_header, 24))
 }

@@ -520,7 +520,11 @@ impl Drive {
         let shown = self.shown_as(node).filter(|it| it.version() == Some(version));
         let purpose = shown.as_ref().map_or(Purpose::Edit, |it| it.purpose);
         let target = Some(Target { file, version, purpose });
-        let basis = if opened == Some(version) && shown.is_some() {
+        // It was outdated at its open, but has since been given the lock, and builds on nothing.
+        let is_late_turn = unread.is_some_and(|it| it.current.is_none())
+            && (self.knowledge(now, &opener, &place).zip(target))
+                .is_some_and(|(known, target)| self.is_turn_under_lock(&opener, &known, target));
+        let basis = if (opened == Some(version) || is_late_turn) && shown.is_some() {
             self.basis_for(now, &opener, &place, target, reach)
         } else if opened == Some(version) && appends {
             // Nothing was asked at the open, and the hub may yet be left with that version.

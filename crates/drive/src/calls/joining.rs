@@ -6,7 +6,7 @@
 
 use std::time::Duration;
 
-use rushes_ledger::{Base, Place, Purpose, Seen, Spot};
+use rushes_ledger::{Base, FileId, Place, Purpose, Seen, Spot};
 
 use super::backups::is_backup_place;
 use super::bases::{Target, family};
@@ -56,10 +56,19 @@ impl Drive {
         self.queue.push_save(op);
     }
 
-    /// A lock's holder who unlinks its file begins no save. The lock may pass on before any refill.
+    /// A holder who unlinks an empty file is only letting go of it. Not even another of its
+    /// threads may take that back.
     fn lets_go_of_lock(&self, caller: &Caller, op: &Op) -> bool {
-        matches!(op.action, Action::Clear(_))
-            && self.locks.is_exclusive_for(op.file, &family(caller))
+        let Action::Clear(Seen { at, .. }) = &op.action else { return false };
+        self.locks.is_exclusive_for(op.file, &family(caller))
+            && self.shown_at(&at.spot()).is_some_and(|it| !it.has_content())
+    }
+
+    /// The file's lock is passing on. If it was unlinked under that, a later refill is a new file.
+    pub(super) fn confirm_removal(&mut self, file: FileId) {
+        let is_waiting = |op: &Op| op.awaits_refill && matches!(op.action, Action::Clear(_));
+        let turn = self.queue.index.files.all(&file).rfind(|it| is_waiting(&self.queue.ops[it]));
+        turn.into_iter().for_each(|it| self.queue.hasten(it));
     }
 
     /// That has no delay. A move may be the first step of a save, as of `Cargo.lock`.
@@ -113,8 +122,15 @@ impl Drive {
     /// Takes back the operation that emptied `place`, so that its file is there to be replaced.
     pub(super) fn rejoin(&mut self, now: Now, caller: &Caller, place: &Place) -> Option<Target> {
         let (turn, spot) = (self.joinable(now, place)?, place.spot());
-        let version = self.queue.ops[&turn].taken()?.version;
+        let (version, file) = (self.queue.ops[&turn].taken()?.version, self.queue.ops[&turn].file);
+        let is_locked_by_another =
+            self.locks.is_exclusive(file) && !self.locks.is_exclusive_for(file, &family(caller));
         match self.queue.ops[&turn].action {
+            // It is the next in line for the lock, and no part of its holder's save.
+            Action::Clear(_) if is_locked_by_another => {
+                self.queue.hasten(turn);
+                return None;
+            }
             Action::Clear(_) => drop(self.queue.take_back(turn)),
             _ => self.leave_copy(now, turn),
         }

@@ -17,11 +17,14 @@ use rushes_ledger::{
 use self::owed::Owed;
 use super::bases::family;
 use super::databases::Databases;
-use crate::state::bases::{Origin, Owner};
+use crate::state::bases::{Departure, Origin};
+use crate::state::behind::Guarded;
 use crate::state::drafts::{Basis, Draft, Mark, Part};
 use crate::state::queue::Action;
 use crate::view::Shown;
-use crate::{Content, Drive, Errno, Locker, Need, NodeId, Now, ProcessId, Saved, Stop, Task};
+use crate::{
+    Content, Drive, Errno, Locker, Need, NodeId, Now, ProcessId, Reach, Saved, Stop, Task,
+};
 
 /// Several renewals can be lost before a lease lapses.
 const RENEWAL_INTERVAL: Duration = LOCK_LEASE.checked_div(4).unwrap();
@@ -273,21 +276,26 @@ impl Drive {
 
     /// A file that was created in order to be locked must exist on the hub first.
     fn announce_if_blank(&mut self, now: Now, node: NodeId) {
-        let blank = self.drafts.of(node).find(|(_, it)| {
-            it.is_new()
-                && !it.live.written
-                && (it.basis.knows_no_file() || !self.has_reader(now, it))
-        });
+        let blank = self.drafts.of(node).find(|(_, it)| it.is_new() && !it.live.written);
         let Some((id, draft)) = blank else { return };
         let (modified_ns, changes) = (draft.attributes.modified_ns, draft.live.changes);
         let (spot, creators) = (draft.place.spot(), draft.live.authors.clone());
-        if !self.has_reader(now, draft) {
+        let is_outdated = !draft.basis.knows_no_file() && self.has_outdated_reader(now, draft);
+        if draft.basis.base != Base::Nothing {
             self.drafts.relink(id, |it| {
                 it.basis = Basis { purpose: it.basis.purpose, ..Base::Nothing.into() }
             });
         }
         let Some(version) = self.take_save_id(id, changes) else { return };
-        creators.iter().for_each(|it| self.note_placed(it, &spot, Some(version)));
+        if is_outdated {
+            // It has the name and the lock. But what it writes is checked, as at any file.
+            let guarded = Guarded { opened: Some(version), appends: false, reach: Reach::Nothing };
+            for handle in self.drafts.all[&id].live.handles.clone() {
+                self.drafts.handles.entry(handle).and_modify(|it| it.guarded = guarded);
+            }
+        } else {
+            creators.iter().for_each(|it| self.note_placed(it, &spot, Some(version)));
+        }
         self.settle(id, Part::Whole, None, changes);
         let mark = Mark::edit(Saved { version, content: Content::Empty }, modified_ns);
         self.queue_draft(now, id, mark, SaveKind::Exclusive);
@@ -297,14 +305,17 @@ impl Drive {
         }
     }
 
-    /// Whether a program that made the draft has read a file at its name. Otherwise it is taking a turn
-    /// under a lock, which builds on nothing.
-    fn has_reader(&self, now: Now, draft: &Draft) -> bool {
+    /// Whether a program that made the draft, or its user, has read a file at its name that a colleague
+    /// has since changed or removed. Otherwise it is taking a turn under a lock, which builds on nothing.
+    fn has_outdated_reader(&self, now: Now, draft: &Draft) -> bool {
         draft.live.authors.iter().any(|author| {
             let memory = self.bases.get(&draft.place.spot(), &family(author));
-            let mut own =
-                family(author).into_iter().filter_map(|it| memory.of(Owner::Process(it), now));
-            own.any(|it| it.origin == Origin::Reading)
+            let is_removed_here = matches!(memory.departure, Some(Departure::File { .. }));
+            self.deciders(author).any(|owner| {
+                let has_read = memory.of(owner, now).is_some_and(|it| it.origin == Origin::Reading);
+                (has_read && !is_removed_here)
+                    || memory.behind_of(owner).is_some_and(|it| it.is_reader)
+            })
         })
     }
 
@@ -354,6 +365,7 @@ impl Drive {
         let (held, asking) = (lock.held.take(), lock.asking.take());
         lock.refusal = None;
         if held.is_some() || asking.is_some() {
+            self.confirm_removal(file);
             // The next holder must find everything that was saved under the lock.
             let folder = self.position_of(file).map(|(folder, _)| folder);
             let drains = folder.filter(|_| held == Some(LockMode::Exclusive));

@@ -8,6 +8,7 @@ use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
 use std::sync::Arc;
 
+use fuser::FileHandle;
 use parking_lot::Mutex;
 use rushes_drive::{NodeId, ProcessId};
 
@@ -85,6 +86,16 @@ impl Volume {
         let Some(file) = look(open).await else { return Ok(false) };
         all.elsewhere.lock().insert(handle.node, (named, file.into()));
         Ok(true)
+    }
+
+    /// For a write that may have named one. With `synchronous=OFF` no `fsync` follows.
+    pub async fn follow_named_super_journal(&self, journal: FileHandle) {
+        let Ok(journal) = self.handle(journal) else { return };
+        let database = self.workstation.with_drive(|it, _| it.database_of_journal(journal.node));
+        if let Some(handle) = database.and_then(|it| self.connection(it, Some(journal.opener))) {
+            // The transaction is then undone if its program is killed.
+            self.follow_super_journal(&handle).await.ok();
+        }
     }
 
     /// Runs `removal`, which unlinks `name`. If that commits a transaction, its databases are saved

@@ -18,11 +18,15 @@ use crate::kernel_waits;
 use crate::process::{Sender, lack_of_descriptors};
 use crate::ranges::Ranges;
 use crate::read_mode::DirectReads;
-use crate::splicing::is_splicing;
+use crate::splicing::spliced_bytes;
 use crate::sqlite;
 
 /// A look at a process's mappings can wait for the very read that asks for it.
 const MAX_WAIT_FOR_MAPPINGS: Duration = Duration::from_secs(2);
+
+/// Linux answers a first read with up to this many times its pages.
+const READ_AHEAD_FACTOR: u64 = 4;
+const PAGE_BYTES: u64 = 4096;
 
 /// The reads of one open, until they amount to most of its file.
 pub(super) struct Load {
@@ -151,11 +155,21 @@ impl Volume {
         let file = OpenFile { device, numbers, access: libc::O_RDONLY };
         let (fills, inode) = (self.fills.clone(), handle.inode);
         let has_other_fills = move || fills.lock().iter().any(|it| it.0 == thread && it.1 != inode);
-        let look = kernel_waits::PROCESSES.run(move || {
-            file.is_unmapped_by(thread) && !is_splicing(thread, file, has_other_fills)
+        let wanted_bytes = move || match file.is_unmapped_by(thread) {
+            true => spliced_bytes(thread, file, has_other_fills),
+            false => Some(u64::MAX),
+        };
+        let answer =
+            tokio::time::timeout(MAX_WAIT_FOR_MAPPINGS, kernel_waits::PROCESSES.run(wanted_bytes))
+                .await;
+        let wanted = answer.ok().and_then(|it| it.ok()).unwrap_or(Some(u64::MAX));
+        // What the kernel reads ahead must not make a load of a short call.
+        let file_bytes = handle.load.lock().as_ref().map_or(0, |it| it.file_bytes);
+        let peek = wanted.filter(|it| {
+            *it < file_bytes / 2 && file_bytes / 2 <= READ_AHEAD_FACTOR * it.max(&PAGE_BYTES)
         });
-        let answer = tokio::time::timeout(MAX_WAIT_FOR_MAPPINGS, look).await;
-        let is_prefetch = answer.is_ok_and(|it| it.unwrap_or(false));
+        peek.inspect(|len| self.note_read(handle, 0, *len, false));
+        let is_prefetch = wanted.is_none() || peek.is_some();
         handle.load.lock().iter_mut().for_each(|it| it.doubts_fills &= is_prefetch);
         is_prefetch
     }

@@ -104,7 +104,7 @@ struct Writer {
     id: HandleId,
     draft: Arc<OpenDraft>,
     /// The threads that have opened or written through the handle, latest last.
-    threads: Mutex<Vec<(u32, ProcessId)>>,
+    threads: Arc<Mutex<Vec<(u32, ProcessId)>>>,
     opener: Caller,
     /// The processes that have run commands which wrote through it, latest first.
     scripts: Mutex<Vec<u32>>,

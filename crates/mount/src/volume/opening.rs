@@ -155,7 +155,10 @@ impl Volume {
         let mut flags = FopenFlags::empty();
         let keeps_cache = match watch {
             // Even a direct handle's `sendfile` reads the cache. But emptying that waits for others' reads.
-            Some(Watch::Exact) => is_direct && !self.workstation.is_online(),
+            Some(Watch::Exact) => {
+                let is_being_filled = || self.fills.lock().iter().any(|it| it.1 == number);
+                is_direct && !self.workstation.is_online() && is_being_filled()
+            }
             Some(Watch::Uncached) => is_direct,
             _ => true,
         };
@@ -527,7 +530,7 @@ impl Writer {
             id,
             remains: Remains::new(draft.bytes.len(), flags & libc::O_APPEND != 0).into(),
             draft,
-            threads: vec![(thread, opener.process)].into(),
+            threads: Arc::new(vec![(thread, opener.process)].into()),
             opener: opener.clone(),
             scripts: Default::default(),
             inherited: Default::default(),

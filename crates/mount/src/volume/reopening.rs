@@ -49,7 +49,7 @@ impl Volume {
         first: &Handle,
         flags: i32,
     ) -> Option<FileHandle> {
-        let Writer { id, draft, opener, handles, .. } = first.writer.as_ref()?;
+        let Writer { id, draft, opener, handles, threads, .. } = first.writer.as_ref()?;
         handles
             .fetch_update(Ordering::SeqCst, Ordering::SeqCst, |it| (it > 0).then_some(it + 1))
             .ok()?;
@@ -57,6 +57,7 @@ impl Volume {
             opener: opener.clone(),
             is_with_opener: None.into(),
             handles: handles.clone(),
+            threads: threads.clone(),
             must_empty: (flags & libc::O_TRUNC != 0).into(),
             ..Writer::new(*id, draft.clone(), sender.thread, caller, flags)
         };

@@ -259,3 +259,34 @@ fn assert_sendfile_loads(a: Workstation, b: Workstation) {
     converge(&a, &b);
     assert_eq!(conflicted(&b), ["stale", "stale-cached"]);
 }
+
+#[test]
+fn w46_a_short_sendfile_is_no_load_though_the_kernel_reads_the_whole_file() {
+    let (_studio, a, b) = Studio::pair();
+    assert_short_sendfile_is_no_load(a, b);
+}
+
+#[test]
+#[should_panic(expected = "Bob's save was replaced")]
+fn known_bug_w46_nor_is_it_to_a_mount_that_may_not_see_which_call_a_thread_is_in() {
+    let (_program, _studio, a, b) = with_preloaded(include_str!("support/yama.c"));
+    assert_short_sendfile_is_no_load(a, b);
+}
+
+fn assert_short_sendfile_is_no_load(a: Workstation, b: Workstation) {
+    b.shell("mkdir p; seq 1000 > p/f");
+    sync(&b, &a);
+    let bob_saves = format!(
+        "cd {}; echo bob >> p/f; {RUSHES} sync .; {RUSHES} sync {}",
+        b.mount.display(),
+        a.mount.display()
+    );
+    a.shell(&format!(
+        r#"python3 -c "import os
+open('p/f').read(); os.system('{bob_saves}')
+os.sendfile(os.open('/dev/null', os.O_WRONLY), os.open('p/f', os.O_RDONLY), 0, 100)
+open('p/f', 'w').write('stale')""#
+    ));
+    converge(&a, &b);
+    assert_eq!(conflicted(&b), ["f"], "Bob's save was replaced");
+}

@@ -148,10 +148,14 @@ fn w39_a_script_that_reopens_its_own_output_makes_one_version() {
         ("printf head; printf new > /dev/stdout", &["new"]),
         ("printf a; exec >> /dev/stdout; printf b; printf c >> /dev/stdout", &["abc"]),
         ("printf half; printf + >> /dev/stdout; kill -9 $$", &["unfinished:half+"]),
+        ("printf half >> /dev/stdout; kill -9 $$", &["unfinished:half"]),
         // By its name, that is another writer's save.
         ("printf head; printf + >> p/f", &["abc+", "head+"]),
     ] {
-        a.shell(&format!("bash -c '{script}' > p/f || true"));
+        a.shell(&match script.starts_with("printf half >>") {
+            true => format!("{{ bash -c '{script}' || true; }} > p/f"),
+            false => format!("bash -c '{script}' > p/f || true"),
+        });
         a.wait_for_status("open_files", 0);
         expected.extend(outcome);
         assert_story(&a, "p/f", &expected);

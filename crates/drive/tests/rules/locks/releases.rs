@@ -203,3 +203,19 @@ fn w44_a_locks_name_is_emptied_only_after_its_saves_however_that_is_done() {
         assert_eq!(b.peek("p/f"), "v2");
     }
 }
+
+#[test]
+fn w44_renaming_a_file_that_is_only_named_like_a_lock_waits_for_no_held_save() {
+    let (hub, mut a, mut b) = pair_with_file();
+    b.write(&process(), "p/yarn.lock", "pins");
+    sync(&mut b, &mut a);
+    a.names("p");
+    a.disconnect();
+    a.write(&process(), "p/f", "held");
+    b.request(Change::Reserve { scope: hub.entry("p/f").id, term: Duration::from_secs(3600) });
+    a.connect();
+    a.sync();
+    a.rename(&process(), "p/yarn.lock", "p/kept").unwrap();
+    sync(&mut a, &mut b);
+    assert_eq!(b.names("p"), ["f", "kept"]);
+}

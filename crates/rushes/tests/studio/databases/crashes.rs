@@ -87,6 +87,27 @@ fn w37_so_is_one_that_is_killed_with_its_main_database_on_another_disk() {
 }
 
 #[test]
+fn w37_so_is_one_that_never_syncs_its_database_on_the_drive() {
+    let (studio, a) = alone_with_database();
+    let files = [studio.scratch().join("one"), a.path("p/two"), studio.scratch().join("three")];
+    files.iter().for_each(|it| create(it, "delete"));
+    let mut shell = pausing(&studio);
+    shell.env("PAUSE_AT", "one-journal");
+    let mut connection = Connection::start(shell, "-batch", &files[0]);
+    let updates = ["main", "two", "three"].map(|it| format!("update {it}.t set who = 'new';"));
+    connection.send(&format!(
+        "attach '{}' as two; attach '{}' as three; pragma two.synchronous = off; begin; {} commit",
+        files[1].display(),
+        files[2].display(),
+        updates.concat()
+    ));
+    wait_for_pause(&connection);
+    drop(connection);
+    a.wait_for_status("open_files", 0);
+    assert_eq!(files.map(|it| sql(&it, CHECK)), ["ok\nnew"; 3]);
+}
+
+#[test]
 #[should_panic(expected = "it is in one database only")]
 fn known_bug_w37_so_is_one_whose_mount_crashes_with_its_main_database_on_another_disk() {
     let (studio, _a) = alone_with_database();

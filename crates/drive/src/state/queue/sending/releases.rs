@@ -25,7 +25,10 @@ impl Queue {
     /// The first turn under the lock that `release` ends. If that is not known, all may have been.
     fn locked_at(&self, release: &Op) -> Turn {
         let claimed = release.places().next().and_then(|it| self.claimed_since.get(&it.spot()));
-        claimed.or_else(|| self.locked_since.get(&release.file)).copied().unwrap_or(0)
+        let since = claimed.or_else(|| self.locked_since.get(&release.file));
+        // What is renamed, and was not made here, may only be named like a lock.
+        let is_rename = release.places().count() > 1;
+        since.copied().unwrap_or(if is_rename { Turn::MAX } else { 0 })
     }
 
     /// What must come first for a lock's sake, or a database's, whatever lies between.
