@@ -1,22 +1,27 @@
-# D37: two very slow peers are waited out in turn
+# D37: two very slow peers were waited out in turn
 
-**Seen.** `r7_a_room_reads_on_when_serving_peers_are_very_slow` allows a wait of one second. It failed 2 runs of 33 on a loaded machine,
-at 1.004 and 1.008 s. The usual longest wait is 0.5 s, and about one run in five passes 0.7 s.
+**Found by.** `r7_a_room_reads_on_when_serving_peers_are_very_slow`, which allows a wait of one second. It failed 2 runs of 33 on a loaded machine.
 
 **Cause.** Traced with `rushes_swarm::find=trace`. A throttled peer answers promptly until it first sends a block, so two of them turn slow
-at different moments. One pulls a block and cannot send it. Its stand-in is the other, which turns slow half a second later. Each
-then takes 400 ms to be overdue, and a canvass waits as long for whichever is not yet silent. Starvation is not needed.
+at different moments. There were two ways to wait 400 ms for the second, after the first had been overdue.
 
-With two studios on one core there is a second way. The office takes three slow sources for a full LAN, and its patience is then 1.6 s.
+- The canvass just before a pull waited for it. This was in all of eight long waits that were traced.
+- It stood in for the first, pulled the block, and could not send it either.
 
-**What failed.**
+**Fix.** A canvass that only repeats one that found nobody ends soon after half have answered. It looks for a pull that has just been made,
+and the store knows of those too. And once a waiting program has had one peer overdue, the next is given 100 ms. That one is not passed over for it.
 
-| Tried | Runs | Over a second |
-|---|---|---|
-| A canvass does not wait for a peer that is passed over, and every probe is timed | 16 | 1 |
-| Nor for a keeper that is being asked; and once the holder is overdue, a slow keeper counts as overdue | 9 | 2, one of them 2 s |
+| The first half of that test, at a load of about 80 | Runs | Over 0.7 s | Longest | Copies, median |
+|---|---|---|---|---|
+| Before | 21 | 6 | 0.99 s | 1.03 |
+| The brief canvass, and 200 ms for the second peer | 40 | 5 | 0.97 s | 1.03 |
+| With 100 ms | 60 | 2 | 0.94 s | 1.04 |
 
-Neither was kept. In the second, the stand-in that had to pull had only asks open, so the rule did not reach it. Counting any overdue
-peer would, but that same patience keeps a starved office from pulling twice. It needs a hundred runs of this test and of `r11_*`.
+**What failed.** Not waiting in a canvass for peers that are passed over, or being asked, left 3 runs of 25 over a second. The peer that holds it up is neither yet.
 
-**Test.** `known_bug_d37_*` in `swarm/src/rules/search.rs`.
+**Test.** `a_waiting_program_does_not_wait_out_*` in `swarm/src/rules/search.rs`, which was expected to fail. The canvass's shorter wait has only the studio test.
+
+**Cost.** A slow holder may be missed, and its block pulled again. In ten runs each of the `r11_*` tests behind a full switch and starved of CPU, the worst
+was 1.055 copies, against 1.054 before.
+
+**Limit.** The wait of 0.94 s was not traced. An office that takes three slow sources for a full LAN still gives each 1.6 s.

@@ -60,6 +60,9 @@ pub(crate) struct Canvass {
     pub id: BlockId,
     /// Otherwise only the slot's own machines: this one's directory knows the holders.
     pub whole_office: bool,
+    /// Once half have answered, the rest are not waited out. It is for finding a pull that has just
+    /// been made, of which the store knows too.
+    pub is_brief: bool,
     pub tried: Vec<MachineId>,
     pub asking: Vec<MachineId>,
 }
@@ -142,6 +145,11 @@ impl Canvass {
             likely_left -= usize::from(is_likely(peer.id));
             if likely_left == 0 && answers.len() <= asked_count / STRAGGLER_DIVISOR {
                 deadline.get_or_insert(began + 2 * began.elapsed());
+            }
+            let heard_count =
+                asked_count - answers.len() - silent_count - usize::from(answer.is_none());
+            if self.is_brief && 2 * heard_count >= asked_count {
+                deadline.get_or_insert(began + SLOW_SILENCE + 2 * began.elapsed());
             }
             match answer {
                 Some(Response::Yes) => return Some(Finding::Source(peer)),

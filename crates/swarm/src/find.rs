@@ -374,7 +374,8 @@ impl<'a> Finder<'a> {
             Attempt::Canvass => {
                 let (tried, asking) = (self.search.tried().to_vec(), self.search.asking());
                 let whole_office = self.is_thorough && !self.is_settled;
-                Canvass { id, whole_office, tried, asking }.run(swarm).boxed()
+                let is_brief = self.search.is_last_look() && swarm.0.store.is_reachable();
+                Canvass { id, whole_office, is_brief, tried, asking }.run(swarm).boxed()
             }
             // Two starved machines would each be too slow for the store to hold the other back.
             Attempt::Relieve if swarm.0.links.has_had_a_false_alarm() => {

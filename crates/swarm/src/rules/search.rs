@@ -19,6 +19,7 @@ pub const SLOW_SILENCE: Duration = Duration::from_millis(50);
 /// Past this, it no longer keeps a block from being pulled a second time.
 pub const OVERDUE_SILENCE: Duration = Duration::from_millis(400);
 pub const FAILED_SILENCE: Duration = Duration::from_millis(1200);
+const LATE_SILENCE: Duration = Duration::from_millis(100);
 const MIN_SLOW_TRANSFER: Duration = Duration::from_millis(80);
 /// Multiples of this machine's usual transfer time, so that a busy LAN is not taken for a bad peer.
 const SLOW_TRANSFER_FACTOR: u32 = 3;
@@ -67,6 +68,8 @@ pub enum Intent {
 enum Pace {
     Prompt,
     Slow,
+    /// Silent for long enough, if another has been overdue already.
+    Late,
     Overdue,
 }
 
@@ -84,6 +87,8 @@ pub struct Search {
     is_pressing: bool,
     may_relieve: bool,
     was_referred: bool,
+    has_waited_one_out: bool,
+    is_last_look: bool,
 }
 
 impl Search {
@@ -103,6 +108,8 @@ impl Search {
             is_pressing: false,
             may_relieve: true,
             was_referred: false,
+            has_waited_one_out: false,
+            is_last_look: false,
         }
     }
 
@@ -162,6 +169,7 @@ impl Search {
     pub fn handle_return(&mut self, now: Instant) -> bool {
         self.running.values_mut().for_each(|state| *state = (now, Pace::Prompt));
         (self.may_canvass, self.has_just_canvassed) = (true, false);
+        self.has_waited_one_out = false;
         self.running.contains_key(&Attempt::Pull) || self.transfer_count() > 0
     }
 
@@ -190,6 +198,11 @@ impl Search {
             self.tried.retain(|source| *source != holder);
             self.named.push_back(holder);
         }
+    }
+
+    /// Whether the canvass only repeats one that found nobody, in case that has changed.
+    pub fn is_last_look(&self) -> bool {
+        self.is_last_look
     }
 
     pub fn was_referred(&self) -> bool {
@@ -242,7 +255,9 @@ impl Search {
             };
             let before = std::mem::replace(pace, Pace::Prompt);
             if exceeds(OVERDUE_SILENCE * patience, OVERDUE_TRANSFER_FACTOR) {
-                *pace = Pace::Overdue;
+                (*pace, self.has_waited_one_out) = (Pace::Overdue, true);
+            } else if silent_for > LATE_SILENCE * patience {
+                *pace = Pace::Late;
             } else if exceeds(SLOW_SILENCE, SLOW_TRANSFER_FACTOR) {
                 *pace = Pace::Slow;
             }
@@ -263,7 +278,7 @@ impl Search {
         match attempt {
             Attempt::Get(source) => self.tried.push(source),
             Attempt::Canvass => {
-                self.may_canvass = false;
+                self.is_last_look = !std::mem::take(&mut self.may_canvass);
                 self.canvass_count += 1;
             }
             Attempt::Relieve => self.may_relieve = false,
@@ -301,7 +316,10 @@ impl Search {
                 return Some(Attempt::Canvass);
             }
         }
-        let office_has_failed = self.running.values().all(|(_, pace)| *pace == Pace::Overdue);
+        // Peers that turn slow one after another would add up their waits.
+        let limit =
+            if self.is_pressing && self.has_waited_one_out { Pace::Late } else { Pace::Overdue };
+        let office_has_failed = self.running.values().all(|(_, pace)| *pace >= limit);
         if !self.may_pull || self.is_own_port_slow() {
             return None;
         } else if !office_has_failed {
@@ -383,8 +401,10 @@ mod tests {
         expect(&mut search, now, &[Canvass]);
         search.handle_failed(Canvass);
         expect(&mut search, now, &[]);
+        assert!(!search.is_last_look());
         search.handle_tick(now, USUAL, 1, |_| Duration::from_millis(500));
         expect(&mut search, now, &[Canvass]);
+        assert!(search.is_last_look());
         search.handle_failed(Canvass);
         expect(&mut search, now, &[Pull]);
     }
@@ -403,8 +423,7 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "it waits out the second peer too")]
-    fn known_bug_d37_a_waiting_program_waits_out_two_slow_peers_in_turn() {
+    fn a_waiting_program_does_not_wait_out_two_slow_peers_in_turn() {
         let (mut search, now) = (Search::new(vec![A, B], vec![], true), Instant::now());
         search.handle_pressing();
         for (a, b) in [(0, 0), (100, 0), (500, 0), (800, 300)] {
