@@ -63,6 +63,6 @@ On a starved machine, a test's loader had the whole link for three seconds. Its 
 The five seconds' grace now needs a stream to have rested longer than it waited, and the test no longer works between reads. Ten copies then
 passed at a load of 125, and all ten failed at 197. With thirty copies at a load of 240, the store sent over 40 MiB as to a player in eleven.
 
-**That is not mended.** Such a loader goes before other loaders, which keep their sixteenth. A test that discounted those bytes (`b893a6d`)
+A test that discounted those bytes (`b893a6d`)
 was withdrawn, since it passed the very fault. The original runs with no other test beside it. The kernel knows whether a program slept or only queued for a
-processor (`/proc/PID/schedstat`), which would settle it.
+processor, and [that mended it](bugs/D38-starved-loader-taken-for-a-player.md).

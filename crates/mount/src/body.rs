@@ -104,6 +104,13 @@ impl BodyReader {
         Ok(parts)
     }
 
+    /// See [`FileReader::note_caller`].
+    pub fn note_caller(&self, thread: u32) {
+        if let Some((_, reader)) = self.readers.lock().first() {
+            reader.note_caller(thread);
+        }
+    }
+
     /// Opens a stored file's reader, unless this handle has one.
     pub async fn reader(
         &self,

@@ -6,12 +6,14 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Instant;
 
 use bytes::Bytes;
+use parking_lot::Mutex;
 use rushes_format::{FileRef, IndexEntry, Target};
 use rushes_wire::Due;
 
 use crate::activity::Tally;
 use crate::outage::Stream;
 use crate::pattern::{FrameName, Runs, STREAM_BYTES, Sequence, Served};
+use crate::stalls::Stalls;
 use crate::subject::{Subject, Subjects};
 use crate::tree::Part;
 use crate::{Blocks, ReadError};
@@ -32,6 +34,8 @@ pub struct FileReader {
     tally: Option<Tally>,
     stream: Arc<Stream>,
     bytes_read: AtomicU64,
+    /// Measured only once it has needed the uplink, where it matters who goes first.
+    stalls: Mutex<Option<Stalls>>,
 }
 
 /// A read that is under way. Dropping it tells the patterns, even if its program was killed.
@@ -56,11 +60,24 @@ impl FileReader {
             (sequence, visit)
         });
         let runs = subjects.file(file);
-        Self { blocks, subjects, file, runs, frame, stream, tally, bytes_read: 0.into() }
+        let (bytes_read, stalls) = Default::default();
+        Self { blocks, subjects, file, runs, frame, stream, tally, bytes_read, stalls }
     }
 
     pub fn file(&self) -> FileRef {
         self.file
+    }
+
+    /// A program's thread has just asked this one for a read. Time in which either was waiting for a
+    /// processor is then not taken for the program's rest.
+    pub fn note_caller(&self, thread: u32) {
+        let Some(stall) = self.stalls.lock().as_mut().map(|it| it.measure(thread)) else { return };
+        let now = Instant::now();
+        tracing::trace!(file = ?self.file.root, ?stall, "it has waited for a processor");
+        self.runs.pattern.lock().handle_stall(now, stall);
+        if let Some((sequence, visit)) = &self.frame {
+            sequence.pattern.lock().handle_stall(now, *visit, stall);
+        }
     }
 
     /// The bytes at `offset`, in order. They total `length`, unless the file ends first.
@@ -74,6 +91,9 @@ impl FileReader {
             self.stream.ride_out(&self.blocks, self.file.root, || self.gather(&range, due)).await?;
         tracing::trace!(file = ?self.file.root, ?range, ?due, took = ?began.elapsed(), "read");
         reading.served = Served { bytes: range.end - range.start, was_pulled };
+        if was_pulled {
+            self.stalls.lock().get_or_insert_default();
+        }
         if let Some(tally) = &self.tally {
             self.blocks.activity.record(tally, range, was_pulled);
         }

@@ -14,6 +14,7 @@ mod lookahead;
 mod opened;
 mod outage;
 mod pattern;
+mod stalls;
 mod subject;
 mod tree;
 

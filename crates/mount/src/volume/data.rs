@@ -46,6 +46,9 @@ impl Volume {
         }
         let followed = handle.followed.lock().clone();
         let reader = followed.as_deref().unwrap_or(&handle.reader);
+        if is_call {
+            reader.note_caller(thread);
+        }
         let parts = match reader.read(self.workstation.readers(), offset, len.into()).await {
             // SQLite would report a damaged database, which programs then delete or rebuild.
             Err(Errno::EIO) if handle.is_sqlites.load(Ordering::Relaxed) => {

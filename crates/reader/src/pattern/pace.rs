@@ -117,6 +117,10 @@ impl Pace {
         self.played_at = Some(self.changed_at);
     }
 
+    pub fn skip_to(&mut self, now: Instant) {
+        self.changed_at = now;
+    }
+
     pub fn handle_read(&mut self, now: Instant, bytes: u64) {
         if !self.is_waiting()
             && now - self.changed_at >= MIN_REST.max(self.longest_rest / PAUSES_PER_REST)
@@ -144,6 +148,15 @@ impl Pace {
             true => COLD_MEMORY_BYTES,
             false => self.cold_bytes_left.saturating_sub(served.bytes),
         };
+    }
+
+    /// This much of the time since its last read went in waiting for a processor, which is no rest.
+    pub fn handle_stall(&mut self, now: Instant, stall: Duration) {
+        if !self.is_waiting() {
+            self.reads_under_way = 1;
+            self.advance(now.min(self.changed_at + stall).max(self.changed_at));
+            self.reads_under_way = 0;
+        }
     }
 
     fn advance(&mut self, now: Instant) {
@@ -375,6 +388,20 @@ mod tests {
         assert_eq!(pace.due(at.now), Due::NEXT);
         read(&mut pace, &mut at, 250, Duration::ZERO, MIN_REST);
         assert_eq!(pace.due(at.now), Due::by(at.now));
+    }
+
+    #[test]
+    fn pauses_make_a_player_only_if_they_are_not_waits_for_a_processor() {
+        for (stall, is_playing) in [(FRAME_TIME, false), (FRAME_TIME / 2, true)] {
+            let mut at = start();
+            let mut pace = Pace::new(at.now);
+            for _ in 0..50 {
+                read(&mut pace, &mut at, 1, Duration::ZERO, FRAME_TIME);
+                pace.handle_stall(at.now, stall);
+            }
+            pace.handle_read(at.now, MIB);
+            assert_eq!(pace.due(at.now) != Due::NEXT, is_playing);
+        }
     }
 
     #[test]

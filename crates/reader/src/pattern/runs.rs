@@ -86,6 +86,13 @@ impl Runs {
         }
     }
 
+    /// It counts for the run that was read last.
+    pub fn handle_stall(&mut self, now: Instant, stall: Duration) {
+        if let Some(run) = self.runs.front_mut() {
+            run.pace.handle_stall(now, stall);
+        }
+    }
+
     /// Whether `read` goes on from a brief run that seemed to have ended.
     pub fn is_next_turn(&self, now: Instant, read: &Range<u64>) -> bool {
         self.runs.front().is_some_and(|run| run.has_had_a_turn(now) && run.span.end == read.start)

@@ -193,6 +193,10 @@ impl Sequence {
     /// Returns when the read is due, if the whole of this file is being read ahead.
     pub fn handle_read(&mut self, now: Instant, visit: u64, read: &Range<u64>) -> Option<Due> {
         let (player, index) = self.find(visit)?;
+        if player.visits.len() == 1 && player.visits[index].bytes_read == 0 {
+            // The time that a program takes to get ready says nothing of its pace.
+            player.pace.skip_to(now);
+        }
         player.pace.handle_read(now, read.end - read.start);
         let is_newest = index + 1 == player.visits.len();
         let visit = &mut player.visits[index];
@@ -213,6 +217,12 @@ impl Sequence {
     pub fn handle_served(&mut self, now: Instant, visit: u64, served: Served) {
         if let Some((player, _)) = self.find(visit) {
             player.pace.handle_served(now, served);
+        }
+    }
+
+    pub fn handle_stall(&mut self, now: Instant, visit: u64, stall: Duration) {
+        if let Some((player, _)) = self.find(visit) {
+            player.pace.handle_stall(now, stall);
         }
     }
 
@@ -391,6 +401,15 @@ mod tests {
             let next = |forecast: Forecast| forecast.spans.iter().take(2).map(number).collect();
             self.sequence.predict(self.at).into_iter().map(next).collect()
         }
+    }
+
+    #[test]
+    fn a_pause_before_its_first_read_does_not_make_a_program_a_player() {
+        let mut rig = Rig::new("shot.0001.dpx");
+        let visit = rig.sequence.handle_open(rig.at.now, &rig.name, file(1, 80 * MIB));
+        rig.at.now += Duration::from_millis(300);
+        let dues = (0..60).map(|at| rig.read(visit, at * MIB..(at + 1) * MIB));
+        assert_eq!(Vec::from_iter(dues)[59], Some(Due::NEXT));
     }
 
     #[test]
