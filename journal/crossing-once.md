@@ -125,5 +125,11 @@ On a machine with a load of 50 to 150, the three tests of the first section pass
   cause is a sample whose receiver was not running. Not fixed.
 - **Nearly every ask was hedged,** 12,000 times in one crowd, because keepers waited over 50 ms for a processor. Not fixed.
 
-So on those two cores it still failed 2 runs of 7. Two other such tests are [D37](bugs/D37-slow-peers-waited-out-in-turn.md) and
+So on those two cores it still failed 2 runs of 7. Later, at nice 6 and a load of 80 to 170, it failed 3 runs of 30 before the fixes of D37 and D38,
+1 of 18 after them, and 3 of 12 with a part of them. All but one of those were on the trunk's crossings.
+
+**Tried, and not kept:** four times the patience while a machine's own timers run over 40 ms late. On one core, three runs then passed on the uplink's
+copies, which had been 1.2 to 1.8, and all failed on crossings instead. It would also make one hiccup lengthen the wait for a dead peer to 1.6 s.
+
+Two other such tests were [D37](bugs/D37-slow-peers-waited-out-in-turn.md) and
 [D38](bugs/D38-starved-loader-taken-for-a-player.md).

@@ -15,4 +15,5 @@ second program's small reads of a file that another has open are several times s
 **Left.** A mapping always uses the page cache, and so does every read before Linux 6.6. A program that uses it can still wait
 behind a player that does too. The kernel passes on neither the second read nor the fact of a mapping, and any answer
 to the first read ends it. An inode for each process would part them, and share no page between two runs of one program.
+Failing the player's read would free the other, but a failed page of a mapping is SIGBUS, and R11 promises that a player waits.
 Test: `known_bug_D20_*`.
