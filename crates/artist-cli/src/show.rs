@@ -172,10 +172,13 @@ pub fn resolved(paths: Vec<String>) -> Result<()> {
 pub fn history(mut own: Vec<Version>) -> Result<()> {
     let earlier = own.first_mut().map(|first| std::mem::take(&mut first.earlier));
     let all = [earlier.unwrap_or_default(), own].concat();
+    let whole_seconds =
+        jiff::TimestampRound::new().smallest(jiff::Unit::Second).mode(jiff::RoundMode::Ceil);
     let row = |v: Version| {
         [
             v.version.to_string(),
-            local(v.time),
+            // Rounded up, so that `restore --at` with it means this version and not the one before.
+            local(v.time.round(whole_seconds).unwrap_or(v.time)),
             v.kind,
             v.user,
             v.workstation,

@@ -56,14 +56,16 @@ pub async fn run(session: &Session, path: &DrivePath, output: Output) -> Result<
     progress.enable_steady_tick(Duration::from_millis(200));
     let mut verifier = Verifier { session, store, progress, findings: Findings::default() };
 
-    let top = if path.0.is_empty() { None } else { Some(session.locate(path).await?) };
-    match top {
-        Some(file) if !file.entry.is_folder() => verifier.check_files(vec![file]).await?,
-        folder => {
-            let under = folder.map_or(FileId::ROOT, |folder| folder.entry.id);
-            verifier.check_pages(|from| Query::Tree { under, from }).await?;
-            verifier.check_pages(|from| Query::Trash { under, from }).await?;
-        }
+    let mut folders = vec![FileId::ROOT];
+    if !path.0.is_empty() {
+        let asked = session.hub.query_pages(usize::MAX, |_| Query::Occupants(path.clone())).await;
+        let all: Vec<Located> = asked.with_context(|| format!("cannot find {path}"))?;
+        folders = all.iter().filter(|it| it.entry.is_folder()).map(|it| it.entry.id).collect();
+        verifier.check_files(all).await?;
+    }
+    for under in folders {
+        verifier.check_pages(|from| Query::Tree { under, from }).await?;
+        verifier.check_pages(|from| Query::Trash { under, from }).await?;
     }
     verifier.progress.finish_and_clear();
     verifier.findings.report(output)

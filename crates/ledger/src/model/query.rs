@@ -37,6 +37,11 @@ pub enum Query {
     Occupants(DrivePath),
     /// [`Answer::Deletion`]: the one that a folder was last restored from.
     UndoneDeletion(FileId),
+    /// As [`Query::Trash`], without the files whose names have since been left by others.
+    LastInTrash {
+        under: FileId,
+        from: Cursor,
+    },
     /// Oldest first.
     History {
         file: FileId,

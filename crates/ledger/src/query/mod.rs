@@ -45,6 +45,14 @@ pub fn query(tables: &impl Tables, asker: &Actor, query: &Query) -> Result<Answe
                 |stored: Stored| stored.deleted.is_some().then(|| view.locate(stored)).flatten();
             Answer::Files(walk(&view, view.start(*under)?, Reach::Trash, from, trashed)?)
         }
+        Query::LastInTrash { under, from } => {
+            let last = |it: Stored| {
+                let departed = tables.departed(it.entry.parent, &it.entry.name);
+                let is_last = departed.is_none_or(|last| last.file == it.entry.id);
+                (it.deleted.is_some() && is_last).then(|| view.locate(it)).flatten()
+            };
+            Answer::Files(walk(&view, view.start(*under)?, Reach::Trash, from, last)?)
+        }
         Query::Tree { under, from } => {
             let located = |stored| view.locate(stored);
             Answer::Files(walk(&view, view.start(*under)?, Reach::Live, from, located)?)

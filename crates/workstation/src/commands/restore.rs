@@ -208,11 +208,14 @@ async fn undelete(context: &Context<'_>) -> anyhow::Result<Vec<RestoreStep>> {
 async fn left_behind(context: &Context<'_>, folder: Located) -> anyhow::Result<Vec<RestoreStep>> {
     let under = folder.entry.id;
     let Some(folder) = as_last_deleted(context, folder).await? else { return Ok(Vec::new()) };
-    let mut all = deleted_under(context, under).await?;
-    let last = folder.deleted.as_ref().map(|it| it.committed);
-    all.retain(|it| it.deleted.as_ref().map(|it| it.committed) <= last);
+    let deleted_at = |it: &Located| it.deleted.as_ref().map(|it| it.committed);
+    let mut all: Vec<Located> =
+        ask::pages(context.parts, |from| Query::LastInTrash { under, from }).await?;
+    all.sort_by_key(deleted_at);
+    let later = all.split_off(all.partition_point(|it| deleted_at(it) <= deleted_at(&folder)));
     let live: Vec<Located> = ask::pages(context.parts, |from| Query::Tree { under, from }).await?;
-    let taken = BTreeSet::from_iter(live.iter().chain([&folder]).map(|it| it.path.clone()));
+    let taken =
+        BTreeSet::from_iter(live.iter().chain(&later).chain([&folder]).map(|it| it.path.clone()));
     for inner in live.into_iter().filter(|it| it.entry.is_folder()) {
         all.extend(as_last_deleted(context, inner).await?);
     }

@@ -86,3 +86,31 @@ fn t35_restoring_an_earlier_files_version_names_the_number_that_was_asked_for() 
     assert!(said.contains("from version -2, which is now version 1"), "{said}");
     assert!(lines(&a, "p/cut").contains(&"1 v1".into()));
 }
+
+#[test]
+fn t45_a_time_as_history_prints_it_restores_that_version() {
+    let (_studio, a, b) = Studio::pair();
+    share(&a, &b, ["p/cut"]);
+    let listing = a.rushes(&["history", "p/cut"]);
+    let words = Vec::from_iter(listing.lines().nth(1).unwrap().split_whitespace());
+    // So that the next version is in another second.
+    std::thread::sleep(std::time::Duration::from_millis(1100));
+    a.write("p/cut", "v2");
+    a.rushes(&["restore", "p/cut", "--at", &words[1..3].join(" ")]);
+    assert_eq!(a.text("p/cut"), "v1");
+}
+
+#[test]
+fn t46_verify_covers_everything_that_has_had_its_path() {
+    let (studio, a, _b) = Studio::pair();
+    for seed in 0..2 {
+        a.shell("rm -rf p/renders");
+        a.sync();
+        a.write("p/renders/frame", random_bytes(seed, MIB));
+        a.sync();
+    }
+    for path in ["p/renders", "p/renders/frame"] {
+        let report = studio.administer(&["admin", "verify", path, "--json"]).unwrap();
+        assert_eq!(serde_json::from_str::<Value>(&report).unwrap()["versions"], 2, "{path}");
+    }
+}

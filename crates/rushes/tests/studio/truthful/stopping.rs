@@ -60,6 +60,25 @@ fn t42_a_restore_that_was_cut_short_is_finished_by_running_it_again() {
 }
 
 #[test]
+fn t42_a_restore_that_has_finished_leaves_no_superseded_file_to_bring_back() {
+    let (_studio, a, _b) = Studio::pair();
+    // One process, so that every deletion counts as part of the folder's.
+    for text in ["old", "new"] {
+        for name in ["p/d/deleted", "p/d/renamed"] {
+            _ = std::fs::remove_file(a.path(name));
+            a.sync();
+            a.write(name, text);
+            a.sync();
+        }
+    }
+    std::fs::remove_dir_all(a.path("p/d")).unwrap();
+    a.rushes(&["restore", "p/d"]);
+    assert_eq!(a.text("p/d/deleted"), "new");
+    a.shell("rm p/d/deleted; mv p/d/renamed p/away");
+    assert!(a.rushes_fails(&["restore", "p/d"]).contains("not in the trash"));
+}
+
+#[test]
 fn t42_a_release_that_is_stopped_goes_on() {
     let (studio, a, b) = Studio::pair();
     share(&a, &b, ["p/cut"]);
