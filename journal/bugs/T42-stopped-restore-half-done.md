@@ -10,5 +10,6 @@
 left waiting, they could undo work that is done hours later. The hub keeps the deletion that a folder was restored from, so a second `restore` brings what is still in the trash of it.
 
 **Mended in review.** A second tester found that a `release` that was left waiting then ended a reservation that had been renewed since. A `reserve` of the scope now calls it off.
+A second `restore` also brought back a file that the first had rightly left, once its successor had gone. It now takes only what its name last held.
 
 **Tests.** `truthful::stopping::t42_*`.
