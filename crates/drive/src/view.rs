@@ -354,7 +354,10 @@ impl Drive {
                 &self.mirror.kept.all[&file].place
             }
             (None, Some(entry)) => return Some((entry.parent, &entry.name)),
-            (None, None) => self.queue.last_of(file)?.1.filling()?.0,
+            (None, None) => {
+                let mut ops = self.queue.index.files.all(&file).map(|turn| &self.queue.ops[&turn]);
+                ops.rfind(|it| !it.is_request())?.filling()?.0
+            }
         };
         Some((place.folder, &place.name))
     }

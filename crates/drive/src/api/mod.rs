@@ -10,7 +10,8 @@ mod writing;
 
 pub use caller::{Caller, Now, ProcessId};
 pub use node::{
-    Content, DraftId, HandleId, Listed, Locker, NodeId, OpenFlags, Opened, Saved, SnapshotId, Stat,
+    Content, DraftId, HandleId, Listed, Locker, NodeId, OpenFlags, Opened, RenameClaim, Saved,
+    SnapshotId, Stat,
 };
 pub use reading::{BytesRead, Reach, Reading, Watch};
 pub use runtime::{

@@ -151,3 +151,12 @@ pub enum Locker {
     Version(OpId),
     Draft(DraftId),
 }
+
+/// A rename to a lock's name, which the hub may give to another workstation.
+#[derive(Clone, Debug)]
+pub struct RenameClaim {
+    pub(crate) step: OpId,
+    pub(crate) node: NodeId,
+    pub(crate) from: rushes_ledger::Place,
+    pub(crate) to: rushes_ledger::Place,
+}

@@ -5,8 +5,9 @@
 mod guards;
 mod names;
 mod owed;
+mod sharing;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use rushes_ledger::limits::{LOCK_LEASE, MAX_LISTED_IDS};
@@ -14,7 +15,7 @@ use rushes_ledger::{
     Base, Change, FileId, LockMode, OpId, Outcome, Position, Refusal, SaveKind, Spot, Verdict,
 };
 
-use self::owed::Owed;
+use self::owed::{Cause, Owed};
 use super::bases::family;
 use super::databases::Databases;
 use crate::state::bases::{Departure, Origin};
@@ -39,9 +40,13 @@ const MAX_CLAIMS: usize = 4096;
 #[derive(Default)]
 pub(crate) struct Locks {
     files: BTreeMap<FileId, Lock>,
-    /// The file that each locked node was showing when it was locked. A save by renaming gives
+    /// The file that was last asked for on behalf of each locked node. A save by renaming gives
     /// a file another node, so several may share one lock.
     nodes: BTreeMap<NodeId, FileId>,
+    /// The files that they were before a rename, whose locks they keep.
+    left: BTreeSet<(NodeId, FileId)>,
+    /// Those on which a program has an exclusive lock.
+    exclusive: BTreeSet<NodeId>,
     pub(super) databases: Databases,
     /// Lock files that a process has asked the hub for.
     pub(super) claims: BTreeMap<Spot, Claim>,
@@ -78,6 +83,8 @@ struct Lock {
     unlocking: Option<OpId>,
     /// What that gives up, unless it has been lost since.
     given_up: Option<LockMode>,
+    /// The last request to make it shared.
+    sharing: Option<OpId>,
     /// Who opened the handles that hold it exclusively.
     takers: Vec<ProcessId>,
 }
@@ -95,6 +102,21 @@ impl Locks {
     pub fn is_exclusive_for(&self, file: FileId, family: &[ProcessId]) -> bool {
         let lock = self.files.get(&file).filter(|it| it.held == Some(LockMode::Exclusive));
         lock.is_some_and(|it| family.iter().any(|id| it.takers.contains(id)))
+    }
+
+    fn bind(&mut self, node: NodeId, file: FileId) {
+        self.left.extend(self.nodes.insert(node, file).map(|old| (node, old)));
+        self.left.remove(&(node, file));
+    }
+
+    fn files_of(&self, node: NodeId) -> Vec<FileId> {
+        let left = self.left.iter().filter(|it| it.0 == node).map(|it| it.1);
+        self.nodes.get(&node).copied().into_iter().chain(left).collect()
+    }
+
+    fn holders(&self, file: FileId) -> impl Iterator<Item = NodeId> {
+        let all = self.nodes.iter().map(|(node, file)| (*node, *file));
+        all.chain(self.left.iter().copied()).filter(move |it| it.1 == file).map(|it| it.0)
     }
 
     pub fn next_timer(&self) -> Option<Duration> {
@@ -178,11 +200,11 @@ impl Drive {
         }
         let is_on_hub = self.online && self.locks.is_held(shown.file);
         if !shown.is_local && !is_on_hub {
-            self.locks.owed.add(node, mode, &takers);
-            self.locks.owed.due = self.online.then_some(now.steady);
+            self.locks.owed.add(node, Cause::Unasked, &takers);
         }
         self.note_takers(node, takers);
         if mode == LockMode::Exclusive {
+            self.locks.exclusive.insert(node);
             self.note_locked(now, &shown);
         }
         Ok(())
@@ -197,6 +219,9 @@ impl Drive {
 
     fn lock_on_hub(&mut self, now: Now, shown: &Shown, mode: LockMode) -> Result<(), Stop> {
         let (node, file, spot) = (shown.node, shown.file, shown.place.spot());
+        if mode == LockMode::Exclusive {
+            self.take_back_sharing(now, file);
+        }
         self.take_back_unlock(now, file, mode);
         let lock = self.locks.files.get(&file);
         let (held, asking) = lock.map_or((None, None), |lock| (lock.held, lock.asking));
@@ -205,7 +230,7 @@ impl Drive {
         {
             return Err(Need::Decision(grant).into());
         } else if held >= Some(mode) {
-            self.locks.nodes.insert(node, file);
+            self.locks.bind(node, file);
             return Ok(());
         } else if let Some(asking) = asking {
             return Err(self.wait_to_lock(asking));
@@ -215,16 +240,17 @@ impl Drive {
         let Some(version) = self.shown_as(node).and_then(|it| it.version()) else { return Ok(()) };
         self.queue.hurry(|op| op.file == file);
         self.queue.unmark(&spot);
-        // Locks go by id, and only the hub can say which one a new file gets.
-        if let Some(turn) = self.queue.last_at(&spot).filter(|_| self.mirror.entry(file).is_none())
-        {
+        // Locks go by id, and only the hub can say which one a new file gets. One that is held
+        // already must not leave a gap, so it tries the likely id.
+        let is_unknown = self.mirror.entry(file).is_none() && !self.locks.owed.is_renamed(node);
+        if let Some(turn) = self.queue.last_at(&spot).filter(|_| is_unknown) {
             return Err(self.wait_to_lock(self.queue.ops[&turn].id));
         }
         let base = (!shown.is_folder()).then_some(version);
         let id = self.queue_request(now, file, Change::Lock { file, mode, base }, None);
         let lock = self.locks.files.entry(file).or_default();
         (lock.asking, lock.asked_at) = (Some(id), now.steady);
-        self.locks.nodes.insert(node, file);
+        self.locks.bind(node, file);
         Err(Need::Decision(id).into())
     }
 
@@ -322,6 +348,7 @@ impl Drive {
     /// As [`Self::unlock`], by a program that keeps the file open and so may lock it again.
     pub fn unlock_for_now(&mut self, now: Now, node: NodeId) {
         self.locks.owed.remove(node);
+        self.locks.exclusive.remove(&node);
         let lock = self.locks.nodes.get(&node).and_then(|file| self.locks.files.get(file));
         let may_linger = lock.is_some_and(|lock| {
             (lock.held, lock.asking) == (Some(LockMode::Shared), None)
@@ -357,10 +384,20 @@ impl Drive {
         for id in self.drafts.ids_of(node) {
             self.send_mark(now, id);
         }
-        let Some(file) = self.locks.nodes.remove(&node) else { return };
-        if self.locks.nodes.values().any(|locked| *locked == file) {
-            return;
+        let files = self.locks.files_of(node);
+        self.locks.nodes.remove(&node);
+        self.locks.left.retain(|it| it.0 != node);
+        self.locks.exclusive.remove(&node);
+        for file in files {
+            let is_wanted = self.locks.holders(file).next().is_some();
+            match is_wanted {
+                true => self.share_if_unwanted(now, file),
+                false => self.give_up_lock(now, file),
+            }
         }
+    }
+
+    fn give_up_lock(&mut self, now: Now, file: FileId) {
         let Some(lock) = self.locks.files.get_mut(&file) else { return };
         let (held, asking) = (lock.held.take(), lock.asking.take());
         lock.refusal = None;
@@ -463,6 +500,7 @@ impl Drive {
                 Some(_) => {
                     (lock.held, lock.granted_by, lock.renewed_by) = (Some(*mode), Some(id), None);
                     (lock.granted_at, lock.sure_until) = (now.steady, lock.asked_at + LOCK_LEASE);
+                    lock.refusal = None;
                     if *mode == LockMode::Exclusive {
                         self.queue.locked_since.insert(*file, self.queue.next_turn);
                     }
@@ -482,9 +520,15 @@ impl Drive {
         let Some(lock) = lock else { return };
         lock.given_up = None;
         if lock.held.take().is_some() {
+            // A colleague may have had a turn meanwhile, so nobody is taking one under it now.
+            for node in Vec::from_iter(self.locks.holders(file)) {
+                if !self.locks.lingering.contains_key(&node) {
+                    self.locks.owed.add(node, Cause::Lost, &[]);
+                }
+            }
             self.forget_idle_lock(file);
-            let text = "is no longer locked: the lock lapsed while the hub was out of reach, or \
-                        the right to it was withdrawn";
+            let text = "was no longer locked at the hub: the lock had lapsed or been lost, or the \
+                        right to it was withdrawn. It is locked again only if it is still free";
             self.tell(now, self.path_of(file), text);
         }
     }
@@ -498,6 +542,7 @@ impl Drive {
             self.locks.files.remove(&file);
             self.queue.locked_since.remove(&file);
             self.locks.nodes.retain(|_, locked| *locked != file);
+            self.locks.left.retain(|it| it.1 != file);
         }
     }
 }

@@ -70,7 +70,7 @@ impl Drive {
         };
         // Taking a step back can give the source another version.
         let source = self.shown_at(&source.place.spot()).unwrap_or(source);
-        self.rename_file(now, caller, source, to, target);
+        self.rename_file(now, caller, source, to, target, replace);
         Ok(())
     }
 
@@ -121,6 +121,7 @@ impl Drive {
         source: Shown,
         to: Place,
         target: Option<Target>,
+        replace: bool,
     ) {
         let is_respelt = source.place.spot() == to.spot();
         let mut basis = match source.saved.as_ref().map(|it| &it.content) {
@@ -142,8 +143,13 @@ impl Drive {
             }
             return self.rename_draft(&source, &to, target, (!is_respelt).then_some(basis));
         };
-        let is_placeholder =
-            source.purpose == Purpose::Placeholder && target.is_none() && basis.knows_no_file();
+        // Its program counts on being told if the name is taken, as one that creates a lock does.
+        let is_claim = !(replace || is_respelt || source.is_local || self.has_local_name(&to))
+            && (target.is_none() && basis.base == Base::Nothing)
+            && self.is_contested_lock(&to);
+        let is_placeholder = source.purpose == Purpose::Placeholder
+            && (target.is_none() && basis.knows_no_file())
+            && !is_claim;
         filling.purpose = if is_placeholder { source.purpose } else { basis.purpose };
         let purpose = filling.purpose;
 
@@ -156,7 +162,7 @@ impl Drive {
         let is_local = target.is_none()
             && (self.has_local_name(&to) || self.stays_a_journal(source.node, &to));
         let unsent = self.unsent_scratch(now, caller, &left.at, &to);
-        let unsent = unsent.filter(|_| !is_respelt || source.is_local);
+        let unsent = unsent.filter(|_| (!is_respelt || source.is_local) && !is_claim);
         // A file that comes back to its name as it left is no new version of anything.
         let is_free = target.is_none() && basis.base.version().is_none_or(|it| it == left.version);
         // Others may have written a scratch file too, and a move would bring theirs or be refused.
@@ -167,14 +173,19 @@ impl Drive {
         let is_copy = basis.base == Base::Nothing
             && source.purpose != Purpose::Placeholder
             && self.begins_save(now, caller, &left.at, &to);
-        let is_move = is_free && unsent.is_none() && !is_local && !is_shared_scratch && !is_copy;
+        // The hub may leave a backup out, and would then have nothing to move.
+        let made_by = self.queue.turn_of(left.version).map(|turn| &self.queue.ops[&turn]);
+        let may_be_left_out = !is_respelt && made_by.is_some_and(|it| it.is_kind(SaveKind::Backup));
+        let is_save = is_local || is_shared_scratch || is_copy || is_claim || may_be_left_out;
+        let is_move = is_free && unsent.is_none() && !is_save;
 
         let (file, action) = if is_move {
             let is_back = self.last_taken_from(&to.spot()) == Some(left.version);
             (source.file, Action::Move { from: left.clone(), to: to.clone(), filling, is_back })
         } else {
             let from = (unsent.is_none() && !is_local).then(|| left.clone());
-            let put = Put { from, ..put_over(&to, filling, basis, target, is_local) };
+            let mut put = Put { from, ..put_over(&to, filling, basis, target, is_local) };
+            put.kind = if is_claim { Some(SaveKind::Exclusive) } else { put.kind };
             let own = unsent.as_ref().map(|_| source.file);
             let file = target.map(|it| it.file).or(own).unwrap_or_else(|| self.new_file_id());
             (file, Action::Put(put))
@@ -183,8 +194,11 @@ impl Drive {
         if unsent.is_some() {
             op.id = left.version;
             op.reservation = self.written_under(&left.at, &to).or(op.reservation);
-        } else if let (Action::Put(put), true) = (&mut op.action, is_backup) {
+        } else if let Action::Put(put) = &mut op.action
+            && (is_backup && !matches!(put.base, Base::Doubted(_)))
+        {
             // The name may lead to the file that this is a backup of, if a move there was refused.
+            // The hub must know of a doubt, and keeps such a backup at its name itself.
             put.stay_at_name();
         }
         let version = if is_move { left.version } else { op.id };
@@ -230,7 +244,7 @@ impl Drive {
                 && !is_backup
                 && !self.settings.is_temporary(&to.name)
                 && self.locks.is_held(source.file);
-            self.vacate(now, caller, op, &left.at, !is_scratch && !takes_lock);
+            self.vacate(now, caller, op, &left.at, !is_scratch && !takes_lock && !is_claim);
         }
         if is_finished && is_scratch {
             self.forget_scratch(caller, &left.at.spot());
@@ -341,6 +355,7 @@ impl Drive {
         renamed: Option<(OpId, OpId)>,
     ) {
         let is_local = self.shown_at(&to.spot()).is_some_and(|it| it.is_local);
+        self.carry_lock(node, file);
         for id in self.drafts.ids_of(node) {
             self.drafts.relink(id, |draft| {
                 (draft.file, draft.place, draft.is_local) = (file, to.clone(), is_local);

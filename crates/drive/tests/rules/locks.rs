@@ -285,3 +285,35 @@ fn w45_a_new_file_that_was_written_before_it_was_locked_is_locked_once_it_is_sav
     unlock(&mut a, &anns);
     assert_eq!(lock(&mut b, &bobs, LockMode::Exclusive), Ok(()));
 }
+
+#[test]
+fn w56_a_lock_whose_grant_the_hub_has_lost_is_taken_again() {
+    let (hub, mut a, mut b) = pair_with_file();
+    let backup = hub.back_up();
+    let (anns, bobs) = (open(&mut a, "p/f"), open(&mut b, "p/f"));
+    lock(&mut a, &anns, LockMode::Exclusive).unwrap();
+    [&mut a, &mut b].into_iter().for_each(Station::disconnect);
+    hub.restore(backup);
+    [&mut a, &mut b].into_iter().for_each(Station::connect);
+    (0..3).for_each(|_| sync(&mut a, &mut b));
+    assert_eq!(lock(&mut b, &bobs, LockMode::Exclusive), Err(Errno::Locked));
+    assert!(a.was_told("no longer locked"));
+    unlock(&mut a, &anns);
+    assert_eq!(lock(&mut b, &bobs, LockMode::Exclusive), Ok(()));
+}
+
+#[test]
+fn w32_a_backup_is_locked_from_the_step_that_shows_it() {
+    let (hub, mut a, mut b) = pair_with_file();
+    let anns = open(&mut a, "p/f");
+    lock(&mut a, &anns, LockMode::Exclusive).unwrap();
+    a.rename(&process(), "p/f", "p/f.old").unwrap();
+    a.write(&process(), "p/f", "new");
+    a.run();
+    b.run();
+    assert_eq!(hub.history("p/f"), ["v1", "new"]);
+    let bobs = [open(&mut b, "p/f.old"), open(&mut b, "p/f")];
+    bobs.iter().for_each(|it| assert_eq!(lock(&mut b, it, LockMode::Shared), Err(Errno::Locked)));
+    unlock(&mut a, &anns);
+    bobs.iter().for_each(|it| assert_eq!(lock(&mut b, it, LockMode::Exclusive), Ok(())));
+}

@@ -22,3 +22,42 @@ fn o61_a_file_that_is_renamed_over_an_empty_one_stays_there_when_its_name_is_ref
         }
     }
 }
+
+/// Ann has `p/f` and `p/k`, and Bob has changed her `p/f.old`.
+fn beside_a_colleagues_backup() -> (Hub, Station, Station) {
+    let (hub, mut a, mut b) = pair_with_file();
+    a.write(&shell(), "p/k", "k");
+    a.write(&shell(), "p/f.old", "old");
+    sync(&mut a, &mut b);
+    b.write(&process(), "p/f.old", "bob");
+    sync(&mut b, &mut a);
+    (hub, a, b)
+}
+
+#[test]
+fn o61_files_are_swapped_through_a_backups_name_whose_file_was_read() {
+    let (hub, mut a, mut b) = beside_a_colleagues_backup();
+    a.read(&process(), "p/f.old");
+    a.rename(&process(), "p/f", "p/f.old").unwrap();
+    a.rename(&process(), "p/k", "p/f").unwrap();
+    a.sync();
+    a.rename(&process(), "p/f.old", "p/k").unwrap();
+    sync(&mut a, &mut b);
+    assert_eq!(b.names("p"), ["f", "k"]);
+    assert_eq!([b.peek("p/f"), b.peek("p/k")], ["k", "v1"]);
+    assert_eq!(hub.conflicts(), [""; 0]);
+}
+
+#[test]
+fn o61_a_backup_that_is_renamed_on_arrives_though_it_was_left_out() {
+    let (hub, mut a, mut b) = beside_a_colleagues_backup();
+    a.disconnect();
+    a.rename(&process(), "p/f", "p/f.old").unwrap();
+    a.write(&shell(), "p/f", "new");
+    a.rename(&process(), "p/f.old", "p/kept").unwrap();
+    a.connect();
+    sync(&mut a, &mut b);
+    assert_eq!(b.names("p"), ["f", "f.old", "k", "kept"]);
+    assert_eq!([b.peek("p/f"), b.peek("p/f.old"), b.peek("p/kept")], ["new", "bob", "v1"]);
+    assert_eq!(hub.conflicts(), [""; 0]);
+}

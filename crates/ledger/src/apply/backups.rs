@@ -53,7 +53,10 @@ impl<T: TablesMut> Step<'_, T> {
                 self.backup_at(site, &put.at.name, last).map(|_| Base::Nothing)
             }
         });
-        Some(Put { kind, base: over_earlier.unwrap_or(put.base), ..put.clone() })
+        // A backup never follows a rename.
+        let is_empty = self.file_at(site, &put.at.name).is_none();
+        let base = if is_empty && named.is_some() { put.base.staying() } else { put.base };
+        Some(Put { kind, base: over_earlier.unwrap_or(base), ..put.clone() })
     }
 
     /// A base that replaces `stored`, if that is a backup of the file at `of`.

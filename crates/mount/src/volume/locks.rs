@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 
 use fuser::{Errno, FileHandle, LockOwner, LockType};
 use parking_lot::Mutex;
-use rushes_drive::{DraftId, Locker, NodeId, ProcessId};
+use rushes_drive::{DraftId, Locker, NodeId, ProcessId, Stop};
 use rushes_ledger::LockMode;
 use tokio::sync::Notify;
 use tokio_util::sync::CancellationToken;
@@ -154,6 +154,10 @@ impl Volume {
             self.admit_writer_beside_viewer(thread, handle.node, lock).await?;
             self.refresh_viewer(handle.node, lock.owner).await?;
         }
+        if self.is_downgrade(handle.node, &lock) {
+            // Whoever is let in finds what was written under the exclusive lock.
+            self.publish(&handle).await?;
+        }
         let file = self.locks.of_file(handle.node);
         let (mut first_refused, mut _waiting) = (None, None);
         loop {
@@ -202,6 +206,22 @@ impl Volume {
                     }
                 }
             }
+        }
+    }
+
+    /// Whether it only makes its owner's exclusive lock a shared one. SQLite does that at every commit,
+    /// and then lets go.
+    fn is_downgrade(&self, node: NodeId, lock: &Lock) -> bool {
+        !lock.exclusive
+            && !lock.is_within(sqlite::LOCK_BYTES)
+            && self.locks.on(node).iter().any(|it| it.exclusive && it.covers(lock))
+    }
+
+    /// A database's connections may need the file to themselves under a shared lock.
+    fn share_if_unwritten(&self, locked: &mut Locked, node: NodeId, table: &LockTable) {
+        let is_plain = |it: &Lock| !it.exclusive && !it.is_within(sqlite::LOCK_BYTES);
+        if !table.is_empty() && table.all().iter().all(is_plain) && !self.may_be_database(node) {
+            locked.drive.share_lock(locked.now, node);
         }
     }
 
@@ -347,6 +367,7 @@ impl Volume {
         lock: Lock,
         mode: LockMode,
     ) -> Result<Attempt, Failure> {
+        let is_downgrade = self.is_downgrade(handle.node, &lock);
         let mut table = file.table.lock();
         if let Some(obstacle) = table.obstacle(&lock) {
             return Ok(Attempt::HeldHere(obstacle));
@@ -362,18 +383,29 @@ impl Volume {
         };
         let mut takers = self.takers(table.all().iter().filter(|it| !lock.covers(it)));
         takers.extend((mode == LockMode::Exclusive).then_some(handle.opener));
-        // Nobody else can reach a file that was unlinked here.
-        if !is_unlinked || found(locked.drive.stat(locked.now, handle.node))?.is_some() {
+        if is_downgrade {
+            // That cannot be refused, though the handle's version may be an old one by now.
+            locked.drive.note_takers(handle.node, takers);
+        } else if !is_unlinked || found(locked.drive.stat(locked.now, handle.node))?.is_some() {
+            // Nobody else can reach a file that was unlinked here.
             let answer = locked.drive.lock_for(locked.now, handle.node, seen, mode, takers);
-            if let Some(writer) = &handle.writer {
-                locked.drive.note_lock_answer(writer.id, &answer);
-            }
-            answer?;
-            if lock.is_within(sqlite::LOCK_BYTES) {
-                self.enter_database(locked, handle, seen)?;
+            // A turn that has begun must be able to end: SQLite locks again after its commit point.
+            let is_mid_turn = locked.drive.is_locked_as(handle.node, mode)
+                && table.all().iter().any(|it| (it.owner, it.handle) == (lock.owner, lock.handle));
+            if !(is_mid_turn
+                && matches!(&answer, Err(Stop::Refused(it)) if it.errno == rushes_drive::Errno::Stale))
+            {
+                if let Some(writer) = &handle.writer {
+                    locked.drive.note_lock_answer(writer.id, &answer);
+                }
+                answer?;
+                if lock.is_within(sqlite::LOCK_BYTES) {
+                    self.enter_database(locked, handle, seen)?;
+                }
             }
         }
         table.grant(lock);
+        self.share_if_unwritten(locked, handle.node, &table);
         drop(table);
         self.locks.held.lock().insert(handle.node, file.clone());
         // The grant may have turned an exclusive lock into a shared one.
@@ -441,6 +473,7 @@ impl Volume {
         let table = file.table.lock();
         locked.drive.note_takers(node, self.takers(table.all()));
         if !table.is_empty() {
+            self.share_if_unwritten(locked, node, &table);
             return false;
         }
         drop(table);

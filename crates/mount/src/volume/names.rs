@@ -37,6 +37,10 @@ impl KernelName {
     }
 }
 
+/// A rename to a lock's name follows the saves of what it moves, and the kernel keeps both folders
+/// locked meanwhile. If the store takes longer than this, the rename fails.
+const MAX_WAIT_TO_CLAIM: Duration = Duration::from_secs(10);
+
 impl Volume {
     pub async fn look_up(
         self: &Arc<Self>,
@@ -219,7 +223,7 @@ impl Volume {
             return Err(Errno::EINVAL);
         }
         let caller = self.identify_writer(sender).await?;
-        let first_step = self.change(|locked| {
+        let renamed = self.change(|locked| {
             let (old_folder, old_name) = locked.place_to_change(sender, from.0, from.1)?;
             let (folder, name) = locked.place_to_change(sender, to.0, to.1)?;
             let moved = locked.drive.lookup(locked.now, old_folder, &old_name)?;
@@ -235,14 +239,33 @@ impl Volume {
             // The kernel moves its cached entry to the new name.
             locked.inodes.uncache_name(old_folder, &old_name);
             if !locked.inodes.cache_name(folder, &name, moved.is_folder()) {
-                self.kernel().expire_name_soon(to.0, name);
+                self.kernel().expire_name_soon(to.0, name.clone());
             }
-            Ok(locked.drive.follow_saver(locked.now, &caller, old_folder, &old_name))
+            let claim = locked.drive.rename_claim(locked.now, folder, &name);
+            let step = locked.drive.follow_saver(locked.now, &caller, old_folder, &old_name);
+            Ok((step, claim.map(|it| (it, old_name, name))))
         });
-        if let Some(step) = first_step.await? {
+        let (step, claim) = renamed.await?;
+        if let Some(step) = step {
             self.savers.follow(&self.workstation, caller.process, step);
         }
-        Ok(())
+        let Some((claim, old_name, name)) = claim else { return Ok(()) };
+        let confirm = |is_patient| {
+            let claim = &claim;
+            let ask = move |locked: &mut Locked| {
+                Ok(locked.drive.confirm_rename(locked.now, claim, is_patient)?)
+            };
+            self.ask_until(doomed(sender.thread), ask)
+        };
+        let confirmed = match tokio::time::timeout(MAX_WAIT_TO_CLAIM, confirm(true)).await {
+            Ok(confirmed) => confirmed,
+            Err(_) => confirm(false).await,
+        };
+        confirmed.inspect_err(|_| {
+            // The kernel leaves its cached entries where they were.
+            self.kernel().expire_name_soon(from.0, old_name);
+            self.kernel().expire_name_soon(to.0, name);
+        })
     }
 
     /// Has the kernel look the file's name up again.

@@ -5,7 +5,7 @@ use std::io;
 use std::os::unix::fs::symlink;
 use std::path::Path;
 
-use nix::fcntl::{FcntlArg, fcntl};
+use nix::fcntl::{AT_FDCWD, FcntlArg, RenameFlags, fcntl, renameat2};
 
 use crate::support::*;
 
@@ -233,8 +233,7 @@ fn w32_a_lock_follows_a_file_that_is_renamed_away_and_replaced() {
 }
 
 #[test]
-#[should_panic(expected = "both hold its lock")]
-fn known_bug_w32_a_lock_follows_a_file_that_is_renamed_to_a_backup_and_replaced() {
+fn w32_a_lock_follows_a_file_that_is_renamed_to_a_backup_and_replaced() {
     let (_studio, a, b) = Studio::pair();
     // The two steps are one save only if the second is prompt.
     for attempt in 0.. {
@@ -247,7 +246,123 @@ fn known_bug_w32_a_lock_follows_a_file_that_is_renamed_to_a_backup_and_replaced(
         sync(&a, &b);
         if a.history(&log).len() > 1 {
             let bob = File::open(b.path(&old)).unwrap();
-            return assert!(bob.try_lock().is_err(), "both hold its lock");
+            assert!(bob.try_lock().is_err(), "both hold its lock");
+            ann.unlock().unwrap();
+            return bob.lock().unwrap();
         }
     }
+}
+
+#[test]
+fn w49_a_lock_follows_a_file_that_is_renamed_over_another() {
+    let (_studio, a, b) = Studio::pair();
+    share(&a, &b, ["p/new", "p/pid"]);
+    let [old, ann] = ["p/pid", "p/new"].map(|it| File::open(a.path(it)).unwrap());
+    old.lock().unwrap();
+    ann.lock().unwrap();
+    fs::rename(a.path("p/new"), a.path("p/pid")).unwrap();
+    drop(old);
+    sync(&a, &b);
+    let bob = File::open(b.path("p/pid")).unwrap();
+    assert!(bob.try_lock_shared().is_err(), "both hold its lock");
+    ann.lock_shared().unwrap();
+    bob.lock_shared().unwrap();
+    assert!(ann.try_lock().is_err(), "both hold its lock");
+    drop(ann);
+    bob.lock().unwrap();
+}
+
+#[test]
+fn w51_a_lock_that_is_made_shared_admits_a_colleague_who_finds_its_saves() {
+    let (_studio, a, b) = Studio::pair();
+    share(&a, &b, ["p/f", "p/count"]);
+    let [ann, bob] = [&a, &b].map(|it| File::open(it.path("p/f")).unwrap());
+    ann.lock().unwrap();
+    a.write("p/count", "2");
+    ann.lock_shared().unwrap();
+    wait_until("the lock is shared", || bob.try_lock_shared().is_ok());
+    assert_eq!(b.text("p/count"), "2");
+    assert!(bob.try_lock().is_err());
+    ann.lock().unwrap();
+    assert!(bob.try_lock_shared().is_err());
+}
+
+#[test]
+fn w51_a_file_is_shared_once_its_last_exclusive_range_is_unlocked() {
+    let (_studio, a, b) = Studio::pair();
+    share(&a, &b, ["p/f"]);
+    let ann = File::options().read(true).write(true).open(a.path("p/f")).unwrap();
+    let set = |kind, l_start| {
+        let range = libc::flock { l_start, l_len: 1, ..whole_file(kind) };
+        fcntl(&ann, FcntlArg::F_OFD_SETLKW(&range)).unwrap();
+    };
+    set(libc::F_WRLCK, 0);
+    set(libc::F_RDLCK, 1);
+    a.sync();
+    let bob = File::open(b.path("p/f")).unwrap();
+    assert!(bob.try_lock_shared().is_err());
+    set(libc::F_UNLCK, 0);
+    wait_until("the lock is shared", || bob.try_lock_shared().is_ok());
+}
+
+#[test]
+fn w52_one_workstation_wins_a_locks_name_by_renaming_to_it() {
+    let (_studio, a, b) = Studio::pair();
+    share(&a, &b, ["p/f"]);
+    for round in 0..6 {
+        let (lock, is_folder) = (format!("p/{round}.lock"), round % 2 == 0);
+        let rivals = [(&a, format!("p/ann{round}")), (&b, format!("p/bob{round}"))];
+        let inside = if is_folder { "/owner" } else { "" };
+        for (station, own) in &rivals {
+            station.write(format!("{own}{inside}"), own);
+        }
+        converge(&a, &b);
+        let start = std::sync::Barrier::new(2);
+        let take = |(station, own): &(&Workstation, String)| {
+            let flags =
+                if is_folder { RenameFlags::empty() } else { RenameFlags::RENAME_NOREPLACE };
+            start.wait();
+            renameat2(AT_FDCWD, &station.path(own), AT_FDCWD, &station.path(&lock), flags).is_ok()
+        };
+        let won = std::thread::scope(|threads| {
+            rivals.each_ref().map(|it| threads.spawn(|| take(it))).map(|it| it.join().unwrap())
+        });
+        assert_ne!(won[0], won[1], "{lock} has two holders, or none");
+        converge(&a, &b);
+        let [winner, loser] = [won[1], won[0]].map(|it| &rivals[usize::from(it)]);
+        assert_eq!(loser.0.text(format!("{lock}{inside}")), winner.1);
+        assert_eq!(loser.0.text(format!("{}{inside}", loser.1)), loser.1);
+    }
+    assert_no_conflicts(&[&a, &b]);
+}
+
+#[test]
+fn w49_a_lock_follows_a_scratch_file_that_is_renamed_before_it_is_saved() {
+    let (_studio, a, b) = Studio::pair();
+    share(&a, &b, ["p/pid"]);
+    let mut ann = File::create_new(a.path("p/pid.tmp")).unwrap();
+    ann.lock().unwrap();
+    io::Write::write_all(&mut ann, b"ann").unwrap();
+    fs::rename(a.path("p/pid.tmp"), a.path("p/pid")).unwrap();
+    ann.sync_all().unwrap();
+    sync(&a, &b);
+    let bob = File::open(b.path("p/pid")).unwrap();
+    assert!(bob.try_lock().is_err(), "both hold its lock");
+    drop(ann);
+    bob.lock().unwrap();
+}
+
+#[test]
+fn w52_a_rename_to_a_locks_name_is_undone_if_the_store_stays_away() {
+    let (studio, a, b) = Studio::pair();
+    share(&a, &b, ["p/f"]);
+    studio.kill(&["store-1"]).unwrap();
+    a.write("p/own/owner", "ann");
+    assert_eq!(errno(fs::rename(a.path("p/own"), a.path("p/job.lock"))), libc::EBUSY);
+    assert_eq!(names_in(a.path("p")), ["f", "own"]);
+    studio.start(&["store-1"]).unwrap();
+    converge(&a, &b);
+    fs::rename(a.path("p/own"), a.path("p/job.lock")).unwrap();
+    sync(&a, &b);
+    assert_eq!(b.text("p/job.lock/owner"), "ann");
 }

@@ -1,12 +1,12 @@
-//! Folders and symlinks that are made as locks, such as `job.lock`. As with a lock file, the hub
-//! gives the name to one workstation, and the call does not return until it has.
+//! Folders and symlinks that are made as locks, such as `job.lock`, and renames to such a name. As
+//! with a lock file, the hub gives the name to one workstation, and the call does not return until it has.
 
-use rushes_ledger::{FileId, OpId, Place};
+use rushes_ledger::{FileId, Name, OpId, Place, SaveKind};
 
 use super::MAX_CLAIMS;
 use crate::calls::names::exists;
 use crate::state::queue::{Action, Op};
-use crate::{Drive, Errno, Need, Now, Stat, Stop};
+use crate::{Drive, Errno, Need, NodeId, Now, RenameClaim, Stat, Stop};
 
 impl Drive {
     pub(crate) fn is_contested_lock(&self, place: &Place) -> bool {
@@ -22,7 +22,7 @@ impl Drive {
             return;
         };
         let begins = match &op.action {
-            Action::MakeFolder { .. } => true,
+            Action::MakeFolder { .. } | Action::MoveFolder { .. } => true,
             Action::Put(put) => put.is_creation,
             Action::Clear(_) | Action::DeleteFolder { .. } => {
                 let version = self.shown_at(&at.spot()).and_then(|it| it.version());
@@ -59,7 +59,66 @@ impl Drive {
         if !self.is_contested_lock(&place) {
             return Ok(());
         }
-        self.await_name(now, &place, saved.version)
+        self.await_name(now, &place, saved.version)?;
+        let shown = self.shown_at(&place.spot());
+        if shown.is_some_and(|it| it.version() == Some(saved.version)) {
+            Ok(())
+        } else {
+            Err(exists())
+        }
+    }
+
+    /// Call it just after a rename to that name. If that is a claim, follow it with
+    /// [`Self::confirm_rename`], before anything else happens at either name.
+    pub fn rename_claim(&mut self, now: Now, folder: NodeId, name: &Name) -> Option<RenameClaim> {
+        let to = Place { folder: self.nodes.file(folder)?, name: name.clone() };
+        let op = &self.queue.ops[&self.queue.last_at(&to.spot())?];
+        let is_claim =
+            op.is_kind(SaveKind::Exclusive) || matches!(op.action, Action::MoveFolder { .. });
+        let from = op.places().next().filter(|it| it.spot() != to.spot())?.clone();
+        let (step, moved) = (op.id, self.shown_at(&to.spot())?);
+        if !is_claim || !self.is_contested_lock(&to) {
+            return None;
+        }
+        // It follows the saves of what it moves.
+        self.send_marks_under(now, moved.file);
+        self.queue.hurry(|op| {
+            op.ancestors.contains(&moved.file) || op.places().any(|it| it.spot() == from.spot())
+        });
+        Some(RenameClaim { step, node: moved.node, from, to })
+    }
+
+    /// `Exists` if another workstation got there first. Unless `is_patient`, `Busy` if the hub has yet
+    /// to be asked. Nothing has then been renamed.
+    pub fn confirm_rename(
+        &mut self,
+        now: Now,
+        claim: &RenameClaim,
+        is_patient: bool,
+    ) -> Result<(), Stop> {
+        let RenameClaim { step, node, from, to } = claim;
+        let turn = self.queue.turn_of(*step);
+        let held = match turn {
+            Some(_) if !self.online => return Ok(()),
+            Some(turn) if !is_patient && self.queue.ops[&turn].progress.never_sent => {
+                self.observing(now.wall_ns, vec![from.clone(), to.clone()], |drive| {
+                    drive.queue.remove(turn);
+                });
+                Some(Errno::Busy.because("its saves have yet to be stored; see `rushes status`"))
+            }
+            _ => match self.await_name(now, to, *step) {
+                Err(Stop::Need(need)) => return Err(need.into()),
+                decided => decided.err(),
+            },
+        };
+        if self.shown_at(&to.spot()).is_some_and(|it| it.node == *node) {
+            return Ok(());
+        }
+        let back = self.shown_at(&from.spot()).filter(|it| !it.is_folder());
+        if let Some(back) = back.and_then(|_| self.show_beneath(from, *node)) {
+            self.move_drafts(*node, back.file, from, back.version().map(|it| (*step, it)));
+        }
+        Err(held.unwrap_or_else(exists))
     }
 
     fn await_name(&mut self, now: Now, place: &Place, making: OpId) -> Result<(), Stop> {
@@ -74,7 +133,6 @@ impl Drive {
                 Errno::Busy.because("the hub is holding changes there; see `rushes status`")
             );
         }
-        let is_won = self.shown_at(&place.spot()).is_some_and(|it| it.version() == Some(making));
-        if is_won { Ok(()) } else { Err(exists()) }
+        Ok(())
     }
 }

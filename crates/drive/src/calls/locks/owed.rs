@@ -1,10 +1,9 @@
-//! Locks that were granted without the hub: it was out of reach, or the file was new and unsaved.
-//! Those that programs still hold are asked for as soon as they can be.
+//! Locks that programs hold and the hub does not know of. They are asked for as soon as they can be.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use rushes_ledger::LockMode;
+use rushes_ledger::{FileId, LockMode};
 
 use crate::{Drive, NodeId, Now, ProcessId};
 
@@ -13,44 +12,100 @@ const RETRY_INTERVAL: Duration = Duration::from_millis(100);
 
 #[derive(Default)]
 pub(super) struct Owed {
-    /// With who opened the handles that hold each exclusively.
-    nodes: BTreeMap<NodeId, (LockMode, Vec<ProcessId>)>,
+    nodes: BTreeMap<NodeId, Debt>,
     pub due: Option<Duration>,
 }
 
+#[derive(Clone)]
+struct Debt {
+    /// Who opened the handles that hold it exclusively.
+    takers: Vec<ProcessId>,
+    cause: Cause,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Cause {
+    /// The hub was out of reach, or the file was new and unsaved.
+    Unasked,
+    /// A rename that is a save has made the node another file.
+    Renamed,
+    /// The hub has lost the lease, and the user has been told.
+    Lost,
+}
+
 impl Owed {
-    pub fn add(&mut self, node: NodeId, mode: LockMode, takers: &[ProcessId]) {
-        let strongest = self.nodes.get(&node).map_or(mode, |it| it.0.max(mode));
-        self.nodes.insert(node, (strongest, takers.to_vec()));
+    pub fn add(&mut self, node: NodeId, cause: Cause, takers: &[ProcessId]) {
+        self.nodes.insert(node, Debt { takers: takers.to_vec(), cause });
+        self.due = Some(Duration::ZERO);
     }
 
     pub fn remove(&mut self, node: NodeId) {
         self.nodes.remove(&node);
     }
+
+    pub fn share(&mut self, node: NodeId) {
+        self.nodes.entry(node).and_modify(|it| it.takers.clear());
+    }
+
+    pub fn is_renamed(&self, node: NodeId) -> bool {
+        self.nodes.get(&node).is_some_and(|it| it.cause == Cause::Renamed)
+    }
 }
 
 impl Drive {
+    /// The node is now `file`. It keeps its old lock too, which may be that of a name in mid-save.
+    pub(crate) fn carry_lock(&mut self, node: NodeId, file: FileId) {
+        let held = self.locks.files_of(node).into_iter().find(|it| self.locks.is_held(*it));
+        let Some(old) = held.filter(|it| *it != file && !self.locks.lingering.contains_key(&node))
+        else {
+            return;
+        };
+        self.locks.owed.add(node, Cause::Renamed, &self.locks.files[&old].takers);
+        // Whoever has locked the file that was replaced may let go next.
+        if self.locks.is_held(file) {
+            self.locks.bind(node, file);
+        }
+    }
+
+    /// Call it before each batch too, so that a renamed file and its lock reach the hub together.
     pub(crate) fn ask_for_owed_locks(&mut self, now: Now) {
-        let wanted = self.locks.owed.nodes.clone();
-        for (node, (mode, takers)) in wanted.into_iter().filter(|_| self.online).collect::<Vec<_>>()
-        {
-            // Nobody can lock a file that has gone.
-            let Some(shown) = self.shown_as(node) else {
-                self.locks.owed.remove(node);
-                continue;
-            };
-            if self.take_refusal(node).is_some() {
-                self.locks.owed.remove(node);
-                let text = "is locked on this workstation only: a colleague had locked or saved it \
-                            by the time that the hub could be asked";
-                self.tell(now, self.path_to(&shown.place), text);
-            } else if self.lock_on_hub(now, &shown, mode).is_ok() && self.locks.is_held(shown.file)
-            {
-                self.locks.owed.remove(node);
-                self.note_takers(node, takers);
+        if self.online {
+            for (node, debt) in self.locks.owed.nodes.clone() {
+                if self.settle_debt(now, node, debt) {
+                    self.locks.owed.remove(node);
+                }
             }
         }
         let is_waiting = self.online && !self.locks.owed.nodes.is_empty();
         self.locks.owed.due = is_waiting.then(|| now.steady + RETRY_INTERVAL);
+    }
+
+    /// Returns whether it is over.
+    fn settle_debt(&mut self, now: Now, node: NodeId, Debt { takers, cause }: Debt) -> bool {
+        let asked = self.locks.nodes.get(&node).copied();
+        let is_refused = self.take_refusal(node).is_some();
+        // Nobody else can lock a file that has gone, or that stays here.
+        let Some(shown) = self.shown_as(node).filter(|it| !it.is_local) else { return true };
+        if is_refused && asked == Some(shown.file) {
+            if cause != Cause::Lost {
+                let text = "is locked on this workstation only: a colleague had locked or saved it \
+                            by the time that the hub could be asked";
+                self.tell(now, self.path_to(&shown.place), text);
+            }
+            return true;
+        }
+        // The rename may be half of a save, which a lock would hurry.
+        let last = self.queue.last_at(&shown.place.spot()).map(|turn| &self.queue.ops[&turn]);
+        if cause == Cause::Renamed && last.is_some_and(|it| it.progress.not_before.is_some()) {
+            return false;
+        }
+        let is_exclusive = self.locks.exclusive.contains(&node);
+        let mode = if is_exclusive { LockMode::Exclusive } else { LockMode::Shared };
+        let is_held = self.lock_on_hub(now, &shown, mode).is_ok() && self.locks.is_held(shown.file);
+        if is_held {
+            self.note_takers(node, takers);
+            self.share_if_unwanted(now, shown.file);
+        }
+        is_held
     }
 }

@@ -356,3 +356,19 @@ fn a_database_that_is_renamed_while_it_is_open_keeps_its_journal() {
         assert_eq!(names_in(b.path(folder)), ["new"]);
     }
 }
+
+#[test]
+fn w55_a_commit_succeeds_though_a_colleague_has_renamed_the_database() {
+    let (_studio, a, b) = Studio::pair();
+    create(&a.path("p/db"), "delete");
+    sync(&a, &b);
+    let mut ann = Connection::open(&a.path("p/db"));
+    assert_eq!(ann.run(BEGIN_LARGE_UPDATE), "");
+    b.shell("mv p/db p/new");
+    sync(&b, &a);
+    assert_eq!(ann.run("commit"), "");
+    drop(ann);
+    a.wait_for_status("open_files", 0);
+    sync(&a, &b);
+    assert_eq!(sql_on_copy(&b.path("p/new"), CHECK), "ok\nhalf");
+}
