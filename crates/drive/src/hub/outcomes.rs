@@ -47,6 +47,7 @@ impl Drive {
         if !batch.is_empty() {
             return batch;
         }
+        self.ask_for_owed_locks(now);
         let batch = self.queue.take_batch(now.steady);
         self.let_through(now, batch)
     }
@@ -128,7 +129,7 @@ impl Drive {
         places.extend(op.places().cloned().chain(self.place_of(op.file)));
         let sealed = op.content().and_then(|content| self.queue.uploads.sealed(content));
         let takes_lock = op.is_kind(SaveKind::Exclusive)
-            || matches!(&op.action, Action::MakeFolder { place, .. } if self.is_contested_lock(place));
+            || op.placement().flatten().is_some_and(|place| self.is_contested_lock(place));
         if takes_lock && matches!(verdict, Verdict::Committed { .. }) {
             self.await_feed(op.id, at);
         }
@@ -278,10 +279,12 @@ impl Drive {
         self.finish_request(now, op.id, &change, Some(outcome));
     }
 
-    /// Nobody waits for the hub to come back, except that a lock must still be given up.
+    /// Nobody waits for the hub to come back, except that a lock must still be given up, or shared.
     pub(super) fn drop_requests(&mut self, now: Now) {
         for turn in self.queue.requests.clone() {
-            if !matches!(self.queue.ops[&turn].action, Action::Request(Change::Unlock { .. }))
+            let Op { action, drains, .. } = &*self.queue.ops[&turn];
+            if !matches!(action, Action::Request(Change::Unlock { .. }))
+                && drains.is_none()
                 && let Some(op) = self.queue.remove(turn)
                 && let Action::Request(change) = &op.action
             {
