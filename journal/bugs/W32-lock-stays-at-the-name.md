@@ -1,4 +1,4 @@
-# W32: a lock stayed at the name when its file was renamed away and replaced (open for backups' names)
+# W32: a lock stayed at the name when its file was renamed away and replaced
 
 **How it showed.** Ann locks `log`, renames it, and makes a new `log` within two seconds. A colleague can lock the renamed file.
 
@@ -10,6 +10,6 @@
 
 **Cost.** Colleagues can find the name empty between the two steps, and the history goes with the renamed file.
 
-**Left.** `log.1`, `log.old` and `log~` are how programs save (`known_bug_w32_*`). As moves, every such save under a lock would leave the name
-empty and unlocked for a time. A second lock would have to be granted in the step that makes the backup, which needs a new rule at the hub. The base
-check still turns a clash into a conflict.
+**Backups' names.** `log.1`, `log.old` and `log~` are how programs save. As moves, every such save under a lock would leave the name empty and
+unlocked for a time. So the backup is still a copy, and its holder has both locks: the name's, and by [W49](W49-lock-lost-by-a-rename-over-a-file.md)'s rule
+the backup's, from the step that shows it. The second `lock_waits::w32_*` failed before.

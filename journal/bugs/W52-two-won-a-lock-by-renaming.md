@@ -1,0 +1,16 @@
+# W52: two workstations both won a lock's name by renaming to it
+
+**How it showed.** Both run `mv -T mine job.lock` on a folder, and both succeed. So did `RENAME_NOREPLACE` of a file, which ended in a conflict.
+
+**Found by.** An independent tester of the promises.
+
+**Cause.** Only creations at a lock's name waited for the hub.
+
+**Fix.** Such a rename returns when the hub has decided it, with EEXIST if it lost. A file goes as an exclusive save, which the hub refuses instead of making a conflict.
+
+**Test.** `lock_waits::w52_*`. The race was seen to fail before.
+
+**Cost.** The rename waits for the store to have what it moves, and fails with EBUSY after ten seconds of that. A file that is renamed so leaves its history
+in the trash at its old name; `mv` tries `RENAME_NOREPLACE` first. The loser of a race between folders also gets a notice.
+
+**Limit.** A file with content that is still unsaved is saved at its new name later, and judged then.
