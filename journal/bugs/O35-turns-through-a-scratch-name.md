@@ -1,4 +1,4 @@
-# O35: turns through one scratch name conflicted (partly fixed)
+# O35: turns through one scratch name conflicted
 
 **Seen.** Two people in turn wrote `out` and renamed it to `f`. The third turn conflicted at `out`.
 
@@ -10,7 +10,7 @@ That is at once for a rename over a file, whose source the hub checks as it does
 
 **Test.** `refilling::o35_*`.
 
-**Left.** After a move to a new name, a workstation that was away while the colleague's `out` came and went still conflicts
-(`known_bug_o35_*`). It cannot tell that from an edit that followed its move, which must conflict.
+**After an absence.** A workstation that was away while the colleague's `out` came and went cannot tell that from an edit that followed its move.
+The hub can, and does since [O62](O62-a-colleagues-file-came-and-went.md).
 
 **Cost.** None.

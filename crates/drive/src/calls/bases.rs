@@ -54,7 +54,13 @@ impl Drive {
     ) -> Basis {
         self.bases.steps.observe(now);
         let basis = self.recalled_basis(now, caller, place, target);
-        self.guarded(now, caller, place, target, reach, basis)
+        let basis = self.guarded(now, caller, place, target, reach, basis);
+        let (Base::Refilled(version), None) = (basis.base, target) else { return basis };
+        let holds_nothing = self.knowledge(now, caller, place).is_some_and(|known| {
+            known.behind.is_none()
+                && known.record.is_some_and(|it| !has_loaded(it.owner, it.origin))
+        });
+        if holds_nothing { Basis { base: Base::Vacated(version), ..basis } } else { basis }
     }
 
     pub(super) fn recalled_basis(

@@ -173,7 +173,8 @@ impl Draft {
     }
 
     fn agree_on_base(&mut self, Unread { basis, current }: Unread) {
-        let (Base::Edited(known) | Base::Refilled(known)) = self.basis.base else {
+        let (Base::Edited(known) | Base::Refilled(known) | Base::Vacated(known)) = self.basis.base
+        else {
             self.basis = if current.is_none() { basis } else { self.basis };
             return;
         };

@@ -501,7 +501,6 @@ fn o35_people_take_quick_turns_through_one_plain_scratch_name() {
 }
 
 #[test]
-#[should_panic(expected = "the scratch name is in conflict")]
-fn known_bug_o35_turns_that_move_a_scratch_file_to_new_names_conflict_after_an_absence() {
+fn o35_turns_that_move_a_scratch_file_to_new_names_do_not_conflict_after_an_absence() {
     take_turns_through_a_scratch_name(true, true);
 }

@@ -61,3 +61,50 @@ fn o61_a_backup_that_is_renamed_on_arrives_though_it_was_left_out() {
     assert_eq!([b.peek("p/f"), b.peek("p/f.old"), b.peek("p/kept")], ["new", "bob", "v1"]);
     assert_eq!(hub.conflicts(), [""; 0]);
 }
+
+/// Ann renames `p/r/f` or its folder. Bob's file then comes and goes at that path, in a new folder.
+fn conflicts_at_a_path_that_was_reused(is_folder: bool, author: &Caller, reads: bool) -> usize {
+    let (hub, mut a, mut b) = pair();
+    a.mkdir("p/r").unwrap();
+    a.write(author, "p/r/f", "1");
+    if reads {
+        a.read(author, "p/r/f");
+    }
+    a.sync();
+    let (from, to) = if is_folder { ("p/r", "p/old") } else { ("p/r/f", "p/g") };
+    a.rename(&process(), from, to).unwrap();
+    sync(&mut a, &mut b);
+    if !is_folder {
+        b.rmdir("p/r").unwrap();
+    }
+    b.mkdir("p/r").unwrap();
+    b.write(&shell(), "p/r/f", "2");
+    b.sync();
+    b.unlink("p/r/f").unwrap();
+    sync(&mut b, &mut a);
+    a.write(author, "p/r/f", "3");
+    a.sync();
+    hub.conflicts().len()
+}
+
+#[test]
+fn o62_a_colleagues_file_that_came_and_went_conflicts_only_with_a_reader() {
+    for is_folder in [true, false] {
+        assert_eq!(conflicts_at_a_path_that_was_reused(is_folder, &shell(), false), 0);
+        assert_eq!(conflicts_at_a_path_that_was_reused(is_folder, &process(), true), 1);
+    }
+}
+
+#[test]
+fn o62_nor_with_one_who_renamed_a_file_unread() {
+    let (hub, mut a, mut b) = pair_with_file();
+    b.rename(&process(), "p/f", "p/g").unwrap();
+    sync(&mut b, &mut a);
+    a.write(&shell(), "p/f", "2");
+    a.sync();
+    a.unlink("p/f").unwrap();
+    a.sync();
+    b.write(&shell(), "p/f", "3");
+    sync(&mut b, &mut a);
+    assert_eq!((a.peek("p/f"), hub.conflicts().len()), ("3".into(), 0));
+}

@@ -178,7 +178,8 @@ impl<T: TablesMut> Step<'_, T> {
             && put.base.version() != Some(entry.made_by)
         {
             let base = put.base.version().filter(|base| !self.is_placeholder(&stored, *base));
-            let refill = Put { base: base.map_or(Base::Nothing, Base::Refilled), ..put.clone() };
+            let refilled = if put.base.may_start_afresh() { Base::Vacated } else { Base::Refilled };
+            let refill = Put { base: base.map_or(Base::Nothing, refilled), ..put.clone() };
             if let Target::Contested(last, _) = self.target_if_empty(op, site, &refill) {
                 return Target::Contested(last, Some(Box::new(stored)));
             }
@@ -188,7 +189,7 @@ impl<T: TablesMut> Step<'_, T> {
 
     fn target_if_empty(&mut self, op: &Op, site: &Site, put: &Put) -> Target {
         let Some(base) = put.base.version() else { return Target::Free(None) };
-        let last = self.last_at(site, &put.at);
+        let last = self.last_at(site, &put.at).filter(|it| !self.has_come_and_gone(op, put, it));
         if let Some(replaced) = put.replaced {
             let since = last.filter(|last| last.is_missed_by(base, &put.content));
             let missed =
@@ -218,6 +219,19 @@ impl<T: TablesMut> Step<'_, T> {
         } else {
             Target::Contested(last, None)
         }
+    }
+
+    /// Whether `last` is another file than the one that `put` is built on, and a colleague has taken
+    /// it away. Only a program that holds the old content must hear of that.
+    fn has_come_and_gone(&self, op: &Op, put: &Put, last: &Last) -> bool {
+        let Some(base) = put.base.version().filter(|_| put.base.may_start_afresh()) else {
+            return false;
+        };
+        let has_base = |file: &Stored| self.tables.version_made_by(file, base).is_some();
+        last.emptied_by.is_some()
+            && !last.is_emptied_by(op)
+            && !has_base(&last.file)
+            && !self.tables.stored(last.origin).is_some_and(|it| has_base(&it))
     }
 
     /// Whether the name's file has been moved to a project where the sender may not write.

@@ -241,6 +241,9 @@ pub enum Base {
     /// As `Unread`, but its program or its user may have loaded it. That is so of whole folders at a
     /// time, so its author is told once for the folder.
     Doubted(OpId),
+    /// As `Refilled`, but its program has not loaded that version. So another file that a colleague
+    /// has put at the name since, and taken away again, is nothing to it.
+    Vacated(OpId),
 }
 
 impl Base {
@@ -251,12 +254,18 @@ impl Base {
             | Self::Unread(version)
             | Self::Doubted(version)
             | Self::Refilled(version)
+            | Self::Vacated(version)
             | Self::RefilledUnread(version) => Some(version),
         }
     }
 
     pub fn is_unread(self) -> bool {
         matches!(self, Self::Unread(_) | Self::RefilledUnread(_) | Self::Doubted(_))
+    }
+
+    /// Whether its program found the name empty, and holds no content from there.
+    pub fn may_start_afresh(self) -> bool {
+        matches!(self, Self::Vacated(_) | Self::RefilledUnread(_))
     }
 
     pub fn may_follow(self) -> bool {
