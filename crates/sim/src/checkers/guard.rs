@@ -165,8 +165,12 @@ impl Guard {
         marks: &[u32],
         draft: &[u32],
     ) {
-        // A file that moves to a free name takes its rewrite along, which replaces nothing there.
-        let draft = if to.is_free && !marks.is_empty() { &[] } else { draft };
+        // A file that moves to a free name takes its rewrite along, which replaces nothing there
+        // unless it began there.
+        let began_there =
+            |it: &u32| self.deeds.contains_key(&(by.machine, to.at.clone(), Deed::Save(*it)));
+        let is_taken_along = to.is_free && !marks.is_empty() && !draft.iter().any(began_there);
+        let draft = if is_taken_along { &[] } else { draft };
         let firsts = [marks, draft].into_iter().filter_map(|it| it.first());
         firsts.filter(|_| !to.is_exempt).for_each(|it| self.note_deed(by, to.at, Deed::Save(*it)));
         // It has saved that content there, unless it had missed it at the old name.
