@@ -154,7 +154,7 @@ impl Drive {
     }
 
     /// A filter renames a file away, opens its name to write, and reads the old content under the new
-    /// name. If neither it nor whoever opened that has a base of its own, that is a load (C26).
+    /// name before it writes. If neither it nor whoever opened that has a base of its own, that is a load (C26).
     fn note_load_of_original(&mut self, now: Now, caller: &Caller, loaded: &Shown) {
         let family = family(caller);
         let handles = self.drafts.handles.values().filter(|it| family.contains(&it.opener.process));
@@ -167,6 +167,8 @@ impl Drive {
                 known.is_some_and(|it| it.owner == Owner::User(caller.uid))
             };
             let is_load = original.version == removed
+                && !draft.live.written
+                && self.is_colleagues(draft.file, removed)
                 && original.content == loaded.saved.as_ref()?.content
                 && loaded.place.spot() != draft.place.spot()
                 && !draft.live.was_renamed

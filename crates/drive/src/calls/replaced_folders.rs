@@ -123,10 +123,22 @@ impl Drive {
     }
 
     /// The caller has put `version` at `spot`. For its family and its user, that comes after what they
-    /// knew of the path in former folders, unless they have missed something there.
+    /// knew of the path in former folders, unless a colleague may have had a file there since.
     pub(super) fn supersede_former_bases(&mut self, caller: &Caller, spot: &Spot, version: OpId) {
         let family = family(caller);
-        let formers = self.former_folders(spot.folder).into_iter();
+        let is_own = |folder: FileId| {
+            let is_unsent =
+                self.queue.making(folder).is_some() && !self.mirror.listings.contains_key(&folder);
+            let spot = Spot { folder, key: spot.key.clone() };
+            let mut queued = self.queue.index.names.all(&spot).map(|turn| &self.queue.ops[&turn]);
+            (is_unsent || self.listings.own_folders.contains(&folder))
+                && !queued
+                    .any(|op| op.taken().is_some_and(|it| self.is_colleagues(op.file, it.version)))
+        };
+        let mut later = spot.folder;
+        let formers = self.former_folders(spot.folder).into_iter().take_while(|former| {
+            former.wall_ns.is_some() && is_own(std::mem::replace(&mut later, former.folder))
+        });
         let spots = formers.map(|it| Spot { folder: it.folder, key: spot.key.clone() });
         let memories = Vec::from_iter(spots.map(|it| self.bases.get(&it, &family)));
         let is_superseded = |it: &&Record| {

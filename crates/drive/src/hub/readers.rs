@@ -1,12 +1,12 @@
-//! Programs that have read a file stay behind it when a colleague renames it. Otherwise a link at the
+//! Programs that have read or saved a file stay behind it when a colleague renames it. Otherwise a link at the
 //! old name would lead their saves to a file that they seemed never to have known.
 
 use std::collections::BTreeMap;
 
-use rushes_ledger::{FileId, Place, Update};
+use rushes_ledger::{FileId, OpId, Place, Update};
 
 use crate::Drive;
-use crate::state::bases::{Owner, has_loaded};
+use crate::state::bases::{Origin, Owner};
 use crate::state::behind::Behind;
 
 /// Most are deleted files, which never arrive anywhere.
@@ -37,11 +37,13 @@ impl Drive {
                 continue;
             }
             self.bases.update_all(&spot, |memory| {
-                let loaded = memory.records.iter();
-                let loaded = loaded.filter(|it| has_loaded(it.owner, it.origin) && !it.is_preview);
+                let is_process = |owner| matches!(owner, Owner::Process(_));
+                let loaded = memory.records.iter().filter(|it| {
+                    let has_content = matches!(it.origin, Origin::Reading | Origin::Saving);
+                    is_process(it.owner) && has_content && !it.is_preview
+                });
                 let behind = memory.behind.iter().copied();
-                let behind =
-                    behind.filter(|it| it.is_reader && matches!(it.owner, Owner::Process(_)));
+                let behind = behind.filter(|it| is_process(it.owner) && it.knew != OpId::NONE);
                 readers.extend(behind.chain(loaded.map(Behind::of)));
             });
             let departed = &mut self.listings.departed_readers.0;

@@ -1,6 +1,6 @@
 //! Scripts, whose commands make folders again, take turns, and save what others have read.
 
-use crate::guard::{behind_at, child_of};
+use crate::guard::{append, behind_at, child_of};
 use crate::support::*;
 
 fn remake(a: &mut Station) {
@@ -166,4 +166,77 @@ fn known_bug_o64_a_filter_that_reads_a_copy_of_a_colleagues_version_conflicts() 
     a.close(&script, &opened);
     a.sync();
     assert!(hub.conflicts().is_empty(), "it conflicts");
+}
+
+#[test]
+fn o55_a_childs_save_does_not_make_up_for_a_colleagues_file_in_the_new_folder() {
+    for way in ["theirs", "remade here", "moved in", "moved on"] {
+        let ((hub, mut a, mut b), editor) = (pair(), process());
+        a.mkdir("p/r").unwrap();
+        a.write(&shell(), "p/r/e", "v1");
+        a.read(&editor, "p/r/e");
+        sync(&mut a, &mut b);
+        let remaker = if ["theirs", "moved on"].contains(&way) { &mut b } else { &mut a };
+        remaker.rename(&process(), "p/r", "p/old").unwrap();
+        remaker.mkdir("p/r").unwrap();
+        sync(&mut a, &mut b);
+        b.write(&process(), if way == "moved in" { "p/g" } else { "p/r/e" }, "bob");
+        sync(&mut b, &mut a);
+        let child = child_of(&editor, shell());
+        match way {
+            "moved in" => a.rename(&shell(), "p/g", "p/r/e").unwrap(),
+            "moved on" => {
+                a.rename(&child, "p/r", "p/aside").unwrap();
+                a.mkdir("p/r").unwrap();
+                a.rename(&child, "p/aside/e", "p/r/e").unwrap();
+            }
+            _ => {}
+        }
+        a.sync();
+        if hub.conflicts().is_empty() {
+            append(&mut a, &child, "p/r/e", "+note");
+            a.write(&editor, "p/r/e", "ann");
+            a.sync();
+        }
+        assert_eq!(hub.conflicts(), ["/p/r/e"], "{way}");
+    }
+}
+
+#[test]
+fn o58_o65_a_link_lets_no_outdated_save_replace_a_colleagues_file() {
+    for (is_link_replaced, is_editor) in [(true, true), (true, false), (false, true)] {
+        let ((hub, mut a, mut b), editor) = (pair(), process());
+        a.write(&editor, "p/f", "v1");
+        sync(&mut a, &mut b);
+        b.rename(&process(), "p/f", "p/v2").unwrap();
+        sync(&mut b, &mut a);
+        b.symlink("p/f", "v2").unwrap();
+        sync(&mut b, &mut a);
+        let name = if is_link_replaced { "p/f" } else { "p/v2" };
+        b.save(&process(), name, "bob", Style::Rsync).unwrap();
+        sync(&mut b, &mut a);
+        a.write(&if is_editor { editor } else { process() }, name, "ann");
+        a.sync();
+        assert_eq!(hub.conflicts(), [format!("/{name}")], "{is_editor}");
+    }
+}
+
+#[test]
+fn o64_a_backup_that_is_read_after_the_writing_or_an_append_is_no_load() {
+    for is_appended in [false, true] {
+        let ((hub, mut a, _b), writer) = (behind_at("p/f", &process()), process());
+        if is_appended {
+            append(&mut a, &shell(), "p/f", "+note");
+        }
+        a.rename(&writer, "p/f", "p/f.bak").unwrap();
+        let opened = a.open_empty(&writer, "p/f").unwrap();
+        if !is_appended {
+            a.put(&opened, "stale");
+        }
+        a.read(&writer, "p/f.bak");
+        a.put(&opened, "stale");
+        a.close(&writer, &opened);
+        a.sync();
+        assert_eq!(hub.conflicts(), ["/p/f"], "{is_appended}");
+    }
 }

@@ -120,13 +120,6 @@ impl Guard {
         }
     }
 
-    /// A save that is under way may go by what its writer, or a child of that, has loaded since.
-    pub fn note_late_load(&mut self, machine: MachineId, name: &Spot, first: u32, marks: &[u32]) {
-        let all = self.deeds.get_mut(&(machine, name.clone(), Deed::Save(first)));
-        let users = all.into_iter().flatten().flatten().filter(|it| it.by == Who::User(machine));
-        users.for_each(|it| it.loaded.extend(marks));
-    }
-
     /// It may or may not count as a read.
     pub fn note_doubtful_read(&mut self, by: Actor, name: &Spot, marks: &[u32]) {
         for who in by.selves() {

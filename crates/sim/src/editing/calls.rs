@@ -209,17 +209,6 @@ impl Desk {
                 it.name.as_ref().is_none_or(|it| it.as_bytes().ends_with(BACKUP.as_bytes()))
             });
             trace!(self.run.world, "{} finds {marks:?} in {at}", self.run.machine.id.0);
-            let is_family =
-                |it: &&File| it.by.process == by.process || by.ancestors.contains(&it.by.process);
-            for file in self.files.iter().filter(is_family).filter(|_| is_whole) {
-                let name = file.name.as_ref().filter(|it| *it != at);
-                if let Some((name, first)) = name.zip(file.marks.first()) {
-                    let spot = self.spot(name);
-                    self.note(by, |guard, by| {
-                        guard.note_late_load(by.machine, &spot, *first, &marks)
-                    });
-                }
-            }
             self.note(by, |guard, by| match has_backup || is_unsaved {
                 true => guard.note_doubtful_read(by, &self.spot(at), &marks),
                 false => guard.note_read(by, &self.spot(at), &marks, is_whole),
