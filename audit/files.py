@@ -3,10 +3,9 @@
 import os
 import time
 from collections.abc import Callable, Iterator
-from contextlib import contextmanager, suppress
+from contextlib import contextmanager
 from pathlib import Path
 
-from command import CommandError, rushes
 from layout import BACKUP_SUFFIX, TEMPORARY_SUFFIXES
 from record import Call
 
@@ -106,10 +105,6 @@ def save(
         case "rename-away":
             path.rename(backup_of(path, name))
             time.sleep(vacant_s)
-            if vacant_s > REFILL_S:
-                # A rename to a backup waits longer while its program lives, but not past a sync.
-                with suppress(CommandError):
-                    rushes("sync", path, "--timeout=1s")
             write(path, new)
         case "unlink":
             path.unlink()

@@ -66,11 +66,6 @@ class Calls:
     def linger(self, _: Path) -> None:
         time.sleep(files.REFILL_S + 0.5)
 
-    def outlast_backup(self, folder: Path) -> None:
-        """A rename to a backup waits longer for a program that lives on, but not past a sync."""
-        self.linger(folder)
-        rushes("sync", folder)
-
     def rename(self, path: Path, name: str) -> None:
         path.rename(path.with_name(name))
 

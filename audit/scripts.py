@@ -105,7 +105,7 @@ def a_third_desk_creates_the_name_first(a: Desk, b: Desk) -> None:
     c = Desk(a.stage, "c")
     _falls_behind(a, b)
     a.editor("rename", "f", "f.old~")
-    a.editor("outlast_backup")
+    a.editor("linger")
     a.editor("open", "f", "create")
     c.editor("save", "f", "c1")
     a.editor("write", "f", "a1")
@@ -122,7 +122,7 @@ def a_late_save_follows_a_slow_one(a: Desk, b: Desk, name: str) -> None:
     c.editor("open", "f", "create")
     c.editor("write", "f", "c1")
     a.editor("rename", "f", "f.old~")
-    a.editor("outlast_backup")
+    a.editor("linger")
     c.editor("close", "f")
     a.editor("open", "f", "create")
     if name == "wanted":
@@ -140,7 +140,7 @@ def a_deleted_backup_meets_a_save(a: Desk, b: Desk, base: str) -> None:
     if base == "outdated":
         a.editor("save", "f", "unread")
     a.editor("rename", "f", "f.old~")
-    a.editor("outlast_backup")
+    a.editor("linger")
     a.editor("open", "f", "create")
     a.editor("write", "f", "a2")
     a.editor("delete", "f.old~")

@@ -16,13 +16,13 @@ use crate::{Caller, Drive, NodeId, Now};
 /// of the folders above it wait for it.
 const MAX_WAIT_FOR_SAVE: Duration = Duration::from_secs(30);
 /// A step that is followed goes after this, though nothing has been heard of its program.
-const MAX_WAIT_FOR_SAVER: Duration = Duration::from_secs(60);
+const MAX_WAIT_FOR_SAVER: Duration = Duration::from_secs(30);
 /// How many of a folder's latest changes are searched for a save's scratch file.
 const MAX_CHANGES_SINCE_SCRATCH: usize = 16;
 
 impl Drive {
-    /// How long the mount follows a program after a first step, which waits while that lives.
-    pub const SAVER_WAIT: Duration = Duration::from_secs(30);
+    /// How long the mount follows a program after a first step.
+    pub const SAVER_WAIT: Duration = JOIN_WINDOW;
 
     /// Whether renaming `from` to `to` is taken for the first step of a save, however long the second
     /// is in coming. The file then keeps its name and its history, and the backup is a copy.

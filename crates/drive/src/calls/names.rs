@@ -3,6 +3,7 @@
 use rushes_ledger::limits::{MAX_FOLDER_DEPTH, MAX_SYMLINK_BYTES};
 use rushes_ledger::{Attributes, Base, Name, Place, Purpose, SaveKind, Spot};
 
+use super::backups::is_backup_place;
 use super::joining::is_delayed;
 use super::reading::not_found;
 use super::renaming::{put_over, unread_basis};
@@ -54,7 +55,12 @@ impl Drive {
             return Err(Errno::NameTooLong.because("the link's target is too long"));
         }
         let place = self.free_place(now, folder, name)?;
-        let replaced = self.rejoin(now, caller, &place);
+        // A link where a file has just been moved from is no new version of it, so that stays a move.
+        let is_moved = self.joinable(now, &place).is_some_and(|turn| {
+            matches!(&self.queue.ops[&turn].action, Action::Move { to, .. }
+                if !is_backup_place(to, &place) && !self.settings.is_temporary(&to.name))
+        });
+        let replaced = if is_moved { None } else { self.rejoin(now, caller, &place) };
         if replaced.is_none() {
             self.check(now, &place, None)?;
         }

@@ -116,10 +116,10 @@ impl Drive {
         } else if let Some(old) = patched {
             self.follow_attributes(file, &old);
         }
+        self.note_arriving_readers(file);
         if self.mirror.entry(file).map(standing) != before {
             self.fall_behind(file);
         }
-        self.note_arriving_readers(file);
         self.keep_apart(node);
     }
 

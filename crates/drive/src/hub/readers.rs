@@ -1,12 +1,12 @@
-//! Programs that have read or saved a file stay behind it when a colleague renames it. Otherwise a link at the
+//! Programs that have read or saved a file keep that base when a colleague renames it. Otherwise a link at the
 //! old name would lead their saves to a file that they seemed never to have known.
 
 use std::collections::BTreeMap;
 
-use rushes_ledger::{FileId, OpId, Place, Update};
+use rushes_ledger::{FileId, Place, Update};
 
 use crate::Drive;
-use crate::state::bases::{Origin, Owner};
+use crate::state::bases::{Origin, Owner, Record};
 use crate::state::behind::Behind;
 
 /// Most are deleted files, which never arrive anywhere.
@@ -14,7 +14,9 @@ const MAX_DEPARTED: usize = 65_536;
 
 /// The readers of files that have left their names, and have not been seen at another.
 #[derive(Default)]
-pub(super) struct DepartedReaders(BTreeMap<FileId, (Place, Vec<Behind>)>);
+pub(super) struct DepartedReaders(BTreeMap<FileId, (Place, Vec<Reader>)>);
+
+type Reader = (Record, Option<Behind>);
 
 impl Drive {
     /// Call it before `updates` are taken in.
@@ -37,14 +39,13 @@ impl Drive {
                 continue;
             }
             self.bases.update_all(&spot, |memory| {
-                let is_process = |owner| matches!(owner, Owner::Process(_));
-                let loaded = memory.records.iter().filter(|it| {
-                    let has_content = matches!(it.origin, Origin::Reading | Origin::Saving);
-                    is_process(it.owner) && has_content && !it.is_preview
-                });
-                let behind = memory.behind.iter().copied();
-                let behind = behind.filter(|it| is_process(it.owner) && it.knew != OpId::NONE);
-                readers.extend(behind.chain(loaded.map(Behind::of)));
+                let has_content = |it: &Record| {
+                    matches!(it.owner, Owner::Process(_))
+                        && matches!(it.origin, Origin::Reading | Origin::Saving)
+                        && !it.is_preview
+                };
+                let records = memory.records.iter().copied().filter(has_content);
+                readers.extend(records.map(|it| (it, memory.behind_of(it.owner))));
             });
             let departed = &mut self.listings.departed_readers.0;
             if !readers.is_empty()
@@ -64,8 +65,13 @@ impl Drive {
         let is_backup = to.name.is_backup_of(&from.name) || self.settings.is_temporary(&to.name);
         if from.spot() != to.spot() && !is_backup {
             self.bases.update_all(&to.spot(), |memory| {
-                for reader in readers {
-                    memory.put_behind(Behind { is_removed_here: false, moved: None, ..reader });
+                for (record, behind) in readers {
+                    if memory.records.iter().all(|it| it.owner != record.owner) {
+                        memory.set(record);
+                    }
+                    if let Some(behind) = behind {
+                        memory.put_behind(Behind { is_removed_here: false, moved: None, ..behind });
+                    }
                 }
             });
         }

@@ -184,7 +184,7 @@ fn o55_a_childs_save_does_not_make_up_for_a_colleagues_file_in_the_new_folder() 
         sync(&mut b, &mut a);
         let child = child_of(&editor, shell());
         match way {
-            "moved in" => a.rename(&shell(), "p/g", "p/r/e").unwrap(),
+            "moved in" => a.rename(&Caller { uid: 1001, ..shell() }, "p/g", "p/r/e").unwrap(),
             "moved on" => {
                 a.rename(&child, "p/r", "p/aside").unwrap();
                 a.mkdir("p/r").unwrap();
@@ -239,4 +239,45 @@ fn o64_a_backup_that_is_read_after_the_writing_or_an_append_is_no_load() {
         a.sync();
         assert_eq!(hub.conflicts(), ["/p/f"], "{is_appended}");
     }
+}
+
+#[test]
+fn o65_a_link_that_follows_a_rename_at_once_leads_an_outdated_save_to_a_conflict() {
+    let editor = process();
+    let (hub, mut a, mut b) = behind_at("p/f", &editor);
+    b.rename(&process(), "p/f", "p/g").unwrap();
+    b.symlink("p/f", "g").unwrap();
+    sync(&mut b, &mut a);
+    a.write(&editor, "p/g", "ann");
+    a.sync();
+    assert_eq!((hub.conflicts(), a.peek("p/g")), (vec!["/p/g".into()], "bob".into()));
+}
+
+#[test]
+fn o65_a_colleagues_rename_alone_puts_nobody_behind() {
+    for names in [&["p/f", "p/g"][..], &["p/f", "p/g", "p/f"]] {
+        let ((hub, mut a, mut b), editor) = (pair_with_file(), process());
+        a.read(&editor, "p/f");
+        for pair in names.windows(2) {
+            b.rename(&process(), pair[0], pair[1]).unwrap();
+            sync(&mut b, &mut a);
+        }
+        append(&mut a, &editor, names[names.len() - 1], "+note");
+        a.write(&editor, names[names.len() - 1], "ann");
+        a.sync();
+        assert_eq!(hub.conflicts(), [""; 0]);
+    }
+}
+
+#[test]
+#[should_panic(expected = "the edit is replaced")]
+fn known_bug_o65_a_link_to_a_backups_name_leads_an_outdated_save_over_a_colleagues() {
+    let editor = process();
+    let (hub, mut a, mut b) = behind_at("p/f", &editor);
+    b.rename(&process(), "p/f", "p/f2").unwrap();
+    b.symlink("p/f", "f2").unwrap();
+    sync(&mut b, &mut a);
+    a.write(&editor, "p/f2", "ann");
+    a.sync();
+    assert_eq!(hub.conflicts(), ["/p/f2"], "the edit is replaced");
 }

@@ -121,30 +121,6 @@ fn o31_a_mount_that_is_slow_to_see_the_kill_still_leaves_the_last_save() {
 }
 
 #[test]
-fn o31_o43_o44_a_program_may_take_its_time_between_the_steps_of_a_save() {
-    let (studio, a, b) = Studio::pair();
-    let names = ["p/killed", "p/saved"];
-    share(&a, &b, ["p/killed", "p/saved", "p/clock"]);
-    let [killed, mut saver] = names.map(|name| {
-        let mut program = studio.program();
-        program.read(a.path(name)).unwrap();
-        program.rename(a.path(name), a.path(format!("{name}.bak"))).unwrap();
-        program
-    });
-    // A deletion made after those renames arrives once its two seconds are over.
-    a.shell("rm p/clock");
-    wait_until("the deletion has arrived", || !b.path("p/clock").exists());
-    assert!(names.iter().all(|it| b.path(it).exists()), "a colleague finds no file");
-    killed.kill().unwrap();
-    let file = saver.open(a.path("p/saved"), REPLACE).unwrap();
-    saver.write(file, "v2").unwrap();
-    saver.close(file).unwrap();
-    wait_until("the file is back", || a.path("p/killed").exists());
-    converge(&a, &b);
-    assert_eq!([story(&b, "p/killed"), story(&b, "p/saved")], [&["v1"][..], &["v1", "v2"]]);
-}
-
-#[test]
 #[should_panic(expected = "the file is missing")]
 fn known_bug_o31_a_program_killed_after_its_first_step_was_sent_leaves_no_file() {
     let (studio, a, b) = Studio::pair();
