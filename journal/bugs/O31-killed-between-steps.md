@@ -10,14 +10,16 @@ the next start if the workstation crashes. Only a process's latest such rename c
 Nor does one whose backup has since been changed, moved or deleted (O46).
 
 At first the step went after two seconds, whether or not the mount had looked, so a slow mount missed the death. Now it waits for the mount's
-word. The mount follows the program for up to 30 seconds ([O43](O43-slow-save-shows-no-file.md)).
+word, for up to 30 seconds.
 
 **Tests.** `bystanders::o31_*` through mounts, and `o31_*` under `sibling_names`, which also has the crash.
 
 **What no rule can mend.** `unlink` and then death is, call for call, a worker that has finished with a file, or a database that has committed by
 removing its journal. The gap in a save lasts microseconds and the wait two seconds, so nearly every such death follows a real deletion, which
-must hold once it has returned. That file stays in the trash. Once the step has been sent, colleagues have been shown the name empty, and a
+must hold once it has returned. That file stays in the trash. After the two seconds, colleagues have been shown the name empty, and a
 later death says little about a rename (`known_bug_o31_*`).
 
-**Cost.** A descriptor for each such process for up to 30 seconds, and 64 at most. A program that meant its rename, and is killed within that time, leaves both
+**Cost.** A descriptor for each such process for a few seconds, up to 64. A program that meant its rename, and is killed at once, leaves both
 names. Before Linux 6.15 the signal is known only if the mount looks before the parent has waited.
+
+**Tried, and undone.** Following the program for 30 seconds; see [O43](O43-slow-save-shows-no-file.md).

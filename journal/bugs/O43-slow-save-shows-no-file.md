@@ -1,17 +1,16 @@
-# O43: a slow save shows colleagues no file (partly fixed)
+# O43: a slow save shows colleagues no file (open)
 
 **Seen.** A program renames `f` to `f~`, or unlinks it, and takes over two seconds to begin the new `f`. Until that is saved, colleagues find no
 file there. They are promised the old content or the new. Nothing is lost, and the new `f` is judged by its base as usual.
 
 **Cause.** A rename or an unlink waits two seconds to be sent. After that it goes alone.
 
-**Fix.** A program that has read or saved a file, and renames it to a backup's name, is followed by the mount ([O31](O31-killed-between-steps.md)).
-That step now waits for as long as the program lives, up to 30 seconds.
+**Test.** `backups::known_bug_o43_*` in the drive's rules.
 
-**Tests.** `bystanders::o31_o43_o44_*` through mounts. `backups::known_bug_o43_*`, in the drive's rules, has a step that is not followed.
+**Why it is left.** Until the refill comes, the calls are those of a real deletion or rename, which must reach colleagues. So every wait has a
+save that outlasts it. A longer wait would make that rarer, and delay every deletion by as much. [O31](O31-killed-between-steps.md)
+is the same gap when the program dies in it.
 
-**Why the rest is left.** Until the refill comes, an unlink or an `mv` is, call for call, a real deletion or rename, which must reach colleagues
-although its program lives on. So every wait has a save that outlasts it, and a longer one would delay every deletion by as much.
-
-**Cost.** A program that means such a rename, and goes on running, shows it to colleagues after 30 seconds, or at `rushes sync`. Moves of the folders
-above it wait too.
+**Tried, and undone.** The rename to a backup of a program that had read the file waited while that program lived, up to 30 seconds. Through mounts, a
+slow save then showed no gap, kept its history, and survived a kill. But an independent tester showed what it did to renames that were meant: one
+outlasted its reservation and was refused, markers came 30 seconds late, and a Ctrl-C long afterwards brought the old name back. Those are worse than the gap.

@@ -6,7 +6,7 @@ the history went to the trash. A file manager's preview counted as such a read. 
 **Cause.** The fix for O28 took every rename to a backup's name, by a process that had read or saved the file, for the first step of a save.
 
 **Fix.** People choose the endings that are words, too. Such a rename is now a move, unless its process has just saved a scratch file for that
-name. A preview is no read. A refill during the wait still makes one save, and a kill still leaves the file (O31).
+name. A preview is no read. A refill within two seconds still makes one save, and a kill still leaves the file (O31).
 
 **Tests.** `o44_*` in `crates/drive/tests/rules/sibling_names/first_steps.rs`. Three tests of slow saves through `f.bak` again expect what they
 did before O28 was fixed.
@@ -15,9 +15,10 @@ did before O28 was fixed.
 guess has a `known_bug_o44_*` test, and neither loses content.
 
 - A rename for good to a name that ends in `~`, or by a reader to one that ends in a number, goes as a copy and a deletion.
-- A program that renames to `.bak`, and only creates the new file after the wait, moves its history there, as `mv` does. For one that has
-  read the file, that wait is now 30 seconds ([O43](O43-slow-save-shows-no-file.md)).
+- A program that renames to `.bak`, and only creates the new file over two seconds later, moves its history there, as `mv` does.
 
 Sending every such rename as a move was tried for O28, and froze backups.
 
 **Cost.** The second of those.
+
+**Tried, and undone.** A longer wait, which would have made the second rarer; see [O43](O43-slow-save-shows-no-file.md).

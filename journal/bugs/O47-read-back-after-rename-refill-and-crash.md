@@ -15,3 +15,6 @@ is what keeps a file whose program backs it up under an unlisted name. Without t
 **Found on the way.** After a crash between a save's two steps, its backup waited 30 seconds for a save that had already gone. It no longer does.
 
 **Tests.** `o47_*` in `crates/drive/tests/rules/restarting/lone_writer.rs`.
+
+**Since.** The simulator's lone writers, with crashes, ran in over 300,000 more seeds. The one wrong read followed a restore of the hub
+(`crowded` 310089161), which this sighting is not known to have had. It is still neither reproduced nor shown to be the check's fault.

@@ -6,7 +6,9 @@
 
 **Cause.** The link put her behind, and nothing loads a link.
 
-**Fix.** A colleague's link ends the bases of those who hold none of the file's content and have missed nothing else. They replace it unread,
-and its author is told. A program that had read the file still conflicts.
+**Fix.** While the name holds a colleague's link, a program with no base of its own replaces that unread, and its author is told.
+A program that had read or saved the file still conflicts.
 
-**Test.** `scripts::o58_*`.
+**What failed.** The first fix ended those bases when the link arrived. An independent tester showed that they were then gone for the colleague's next file too.
+
+**Tests.** `scripts::o58_*`.
