@@ -598,3 +598,30 @@ append became a side too, as the manual says. The stand-in can be kept once the 
 
 Fresh seeds then found O53, H46 and H47. Trying every short sequence of steps found more than seeds did: it showed three variants of O48
 in 14 seconds.
+
+## The first million
+
+Fresh seeds from 300,000,000 ran for an hour and a half, each batch on the newest rules. The real faults are O54, O59, O60, O63, O66 and O67 in `bugs/`. All six
+were overwrites, and all but O60 and O66 came from `calls`. `crowded` 310089161 is a lone writer whose changes were sent again out of order, which had been
+seen once before and lost.
+
+**Checkers that allow more,** each for a seed that was traced. Every planted bug is still caught.
+
+| Case | Seed |
+|---|---|
+| A save's copy under a temporary name is deleted with no notice (C25) | `calls` 100346118, 201021705, 300407242 |
+| An append to a draft that was renamed while empty is the renamer's deed | `calls` 100608420 |
+| A turn lasts while a draft that was locked is open | `calls` 100480831 |
+| Renaming another's identical copy over a file makes it one's own, and a writer has loaded what it rewrote | `calls` 100601819, 201023390 |
+| An append to an empty version replaces nothing | `calls` 300003141 |
+| A name that has only an unsaved draft is free | `calls` 300109298 |
+| A rewrite that moves with its file to a free name replaces nothing there, unless it began there | `calls` 300132224, 300480354 |
+| A user who only appended, and lost, has not had the file | `calls` 300337656 |
+| A save that follows a rename is judged where it was saved | `crowded` 100663996 |
+| A colleague's restore is no render, and a renderer may have had a miss that the witness has forgotten | `crowded` 100583905, 310089443 |
+| A new file conflicts with what a refused rename left | `crowded` 100689101 |
+| A program may delete its workstation's version that it had itself, and replace its own scratch content | `crowded` 202008739, 310054721 |
+| Putting the same content back needs no notice | `crowded` 310015975 |
+| The stand-in for the mount publishes a half when one of a draft's two writers is killed | `crowded` 100714997, 212004251, 310002856 |
+| An exempt deletion is not blamed on an earlier one that was taken back | `editing` 320025781 |
+| A file that is opened under two reservations may outlast either | `editing` 320027348 |

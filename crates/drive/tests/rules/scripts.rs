@@ -281,3 +281,21 @@ fn known_bug_o65_a_link_to_a_backups_name_leads_an_outdated_save_over_a_colleagu
     a.sync();
     assert_eq!(hub.conflicts(), ["/p/f2"], "the edit is replaced");
 }
+
+#[test]
+#[should_panic(expected = "it is replaced silently")]
+fn known_bug_o68_an_outdated_folder_replaces_one_that_a_colleague_had_put_in_its_place() {
+    let (hub, mut a, mut b) = pair();
+    a.mkdir("p/r").unwrap();
+    a.write(&shell(), "p/r/e", "v1");
+    sync(&mut a, &mut b);
+    b.rename(&process(), "p/r", "p/old").unwrap();
+    b.mkdir("p/r").unwrap();
+    b.write(&process(), "p/r/e", "bob");
+    sync(&mut b, &mut a);
+    remake(&mut a);
+    a.write(&process(), "p/r/e", "v1, edited");
+    sync(&mut a, &mut b);
+    let is_noticed = !hub.conflicts().is_empty() || !b.status().notices.is_empty();
+    assert!(is_noticed, "it is replaced silently");
+}
