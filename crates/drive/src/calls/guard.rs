@@ -45,7 +45,6 @@ impl Drive {
         // A side that only repeats the version, as a rename away and back does, is no load of it.
         let sides = entry.sides.iter().filter(|it| it.content.as_ref() != Some(&entry.content));
         let sides = Vec::from_iter(sides.map(|side| side.op));
-        let is_link = is_missed && matches!(entry.content, rushes_ledger::Content::Symlink(_));
         let is_refilled = is_missed && self.queue.last_at(&spot).is_none();
         self.bases.update_all(&spot, |memory| {
             // No edit follows a rename once a colleague has filled the name again.
@@ -54,14 +53,6 @@ impl Drive {
             {
                 memory.finish_with(left);
             }
-            // Nobody can load a link. Whoever holds no content replaces it unread, and its author is told.
-            let Memory { records, behind, .. } = &mut *memory;
-            records.retain(|it| {
-                !is_link
-                    || it.origin == Origin::Missing
-                    || has_loaded(it.owner, it.origin)
-                    || behind.iter().any(|behind| behind.owner == it.owner)
-            });
             for record in memory.records.clone() {
                 let Some(known) = Some(Behind::of(&record)).filter(|it| it.knew != version) else {
                     continue;
@@ -247,7 +238,8 @@ impl Drive {
                 shown == Some(target.version)
             });
         if let Some(target) = target
-            && self.is_turn_under_lock(caller, &known, target)
+            && (self.is_turn_under_lock(caller, &known, target)
+                || self.is_over_link(&known, target))
         {
             let is_known = basis.base.version() == Some(target.version);
             let base = if is_known { basis.base } else { Base::Unread(target.version) };
@@ -453,6 +445,14 @@ impl Drive {
             && !known.is_reader()
             && !known.is_for_reader
             && known.behind.is_none_or(|it| it.is_local || !it.is_copied)
+    }
+
+    /// Nobody can load a link, so a program with no base of its own replaces a colleague's unread.
+    fn is_over_link(&self, known: &Knowledge, target: Target) -> bool {
+        let entry = self.mirror.entry(target.file);
+        matches!(known.owner, Owner::User(_))
+            && self.is_colleagues(target.file, target.version)
+            && entry.is_some_and(|it| matches!(it.content, rushes_ledger::Content::Symlink(_)))
     }
 
     /// A save of the draft is being queued. If it buries what its writers had missed, that is over.
