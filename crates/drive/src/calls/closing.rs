@@ -330,12 +330,15 @@ impl Drive {
                 self.drop_aside(other);
             }
         }
-        match self.drafts.ground_mut(id).filter(|_| part == Part::Ground) {
-            Some(ground) => {
+        let is_being_replaced = self.drafts.is_being_replaced(id);
+        match self.drafts.ground_mut(id) {
+            Some(ground) if part == Part::Ground => {
                 ground.change.take_if(|it| *it <= changes);
                 ground.is_wiped = false;
             }
-            None => self.drop_ground(id),
+            // That change came while the snapshot was being taken, and a replacer may yet write over it.
+            Some(ground) if is_being_replaced && ground.change > Some(changes) => {}
+            _ => self.drop_ground(id),
         }
         is_shared
     }

@@ -207,8 +207,8 @@ fn w44_a_locks_name_is_emptied_only_after_its_saves_however_that_is_done() {
 #[test]
 fn w44_renaming_a_file_that_is_only_named_like_a_lock_waits_for_no_held_save() {
     let (hub, mut a, mut b) = pair_with_file();
-    b.write(&process(), "p/yarn.lock", "pins");
-    sync(&mut b, &mut a);
+    a.write(&process(), "p/yarn.lock", "pins");
+    sync(&mut a, &mut b);
     a.names("p");
     a.disconnect();
     a.write(&process(), "p/f", "held");

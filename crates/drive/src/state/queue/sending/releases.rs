@@ -24,11 +24,14 @@ impl Queue {
 
     /// The first turn under the lock that `release` ends. If that is not known, all may have been.
     fn locked_at(&self, release: &Op) -> Turn {
-        let claimed = release.places().next().and_then(|it| self.claimed_since.get(&it.spot()));
-        let since = claimed.or_else(|| self.locked_since.get(&release.file));
-        // What is renamed, and was not made here, may only be named like a lock.
-        let is_rename = release.places().count() > 1;
-        since.copied().unwrap_or(if is_rename { Turn::MAX } else { 0 })
+        let mut places = release.places();
+        let claimed = places.next().and_then(|it| self.claimed_since.get(&it.spot()));
+        let locked = self.locked_since.get(&release.file);
+        match places.next() {
+            // What is renamed may only be named like a lock, as `yarn.lock` is.
+            Some(_) => locked.copied().unwrap_or(Turn::MAX),
+            None => claimed.or(locked).copied().unwrap_or(0),
+        }
     }
 
     /// What must come first for a lock's sake, or a database's, whatever lies between.
