@@ -1,4 +1,4 @@
-# W49: a lock did not follow a rename over another file
+# W49: a lock did not follow a rename over another file (partly fixed)
 
 **How it showed.** Ann locks `new` and renames it over `pid`. Bob's `flock -n pid` succeeds.
 
@@ -10,4 +10,6 @@
 
 **Test.** `lock_waits::w49_*`. The first was seen to fail before.
 
-**Limit.** A colleague who has locked the replaced file keeps the name's lock, as there is one for each file and not for each version. The renamer is told.
+**Left.** A colleague who has locked the replaced file keeps the name's lock, and the renamer's then holds on its own workstation only (`known_bug_w49_*`). The renamer is told.
+The hub has one lock for each file, which is what keeps a name locked while its holder saves by renaming. Taking it from the colleague would only turn the fault round, and asking again would race with the next waiter.
+Locks by version would be needed, in the hub and in every grant that a workstation makes by itself. The base check still turns a clash into a conflict.

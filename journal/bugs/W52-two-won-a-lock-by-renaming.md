@@ -1,4 +1,4 @@
-# W52: two workstations both won a lock's name by renaming to it
+# W52: two workstations both won a lock's name by renaming to it (partly fixed)
 
 **How it showed.** Both run `mv -T mine job.lock` on a folder, and both succeed. So did `RENAME_NOREPLACE` of a file, which ended in a conflict.
 
@@ -13,4 +13,5 @@
 **Cost.** The rename waits for the store to have what it moves, and fails with EBUSY after ten seconds of that. A file that is renamed so leaves its history
 in the trash at its old name; `mv` tries `RENAME_NOREPLACE` first. The loser of a race between folders also gets a notice.
 
-**Limit.** A file with content that is still unsaved is saved at its new name later, and judged then.
+**Left.** A new file that is renamed before its first save has no version to send, so both succeed, and their saves conflict (`known_bug_w52_*`).
+Claiming the name with an empty file would close that, but would show colleagues a lock with no owner in it, which the idiom exists to prevent. That was not tried.

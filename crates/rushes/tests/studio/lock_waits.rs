@@ -366,3 +366,32 @@ fn w52_a_rename_to_a_locks_name_is_undone_if_the_store_stays_away() {
     sync(&a, &b);
     assert_eq!(b.text("p/job.lock/owner"), "ann");
 }
+
+#[test]
+#[should_panic(expected = "both hold its lock")]
+fn known_bug_w49_a_lock_follows_a_rename_over_a_file_that_a_colleague_has_locked() {
+    let (_studio, a, b) = Studio::pair();
+    share(&a, &b, ["p/new", "p/pid"]);
+    let [old, ann] = [b.path("p/pid"), a.path("p/new")].map(|it| File::open(it).unwrap());
+    old.lock().unwrap();
+    ann.lock().unwrap();
+    fs::rename(a.path("p/new"), a.path("p/pid")).unwrap();
+    sync(&a, &b);
+    assert_told(&a, "locked on this workstation only");
+    old.unlock().unwrap();
+    assert!(File::open(b.path("p/pid")).unwrap().try_lock().is_err(), "both hold its lock");
+}
+
+#[test]
+#[should_panic(expected = "both hold the name")]
+fn known_bug_w52_one_workstation_wins_a_locks_name_with_a_file_that_is_unsaved() {
+    let (_studio, a, b) = Studio::pair();
+    share(&a, &b, ["p/f"]);
+    let taken = [&a, &b].map(|station| {
+        let (own, lock) = (station.path("p/own.tmp"), station.path("p/job.lock"));
+        let mut file = File::create_new(&own).unwrap();
+        io::Write::write_all(&mut file, b"pid").unwrap();
+        (renameat2(AT_FDCWD, &own, AT_FDCWD, &lock, RenameFlags::RENAME_NOREPLACE).is_ok(), file)
+    });
+    assert!(!(taken[0].0 && taken[1].0), "both hold the name");
+}
