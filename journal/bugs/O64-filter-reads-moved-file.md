@@ -16,4 +16,4 @@ own. The colleague is told, once for the folder (C26).
 
 **Left.** A filter that reads a copy, as in `cp f f.bak; sed … f.bak > f` (`known_bug_o64_*`), or that reads before it opens `f`, or writes before it has read half, still conflicts.
 Nothing shows that the copy holds that version until it has been sealed. And before the open, the calls are those of `mv f f.old; gzip f.old; cp stale f`,
-which must conflict. Both contents are kept, and any read of `f` first avoids it.
+which must conflict. Through mounts `fileinput` still conflicts too, which was not traced. Both contents are kept, and any read of `f` first avoids it.

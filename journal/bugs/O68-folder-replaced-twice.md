@@ -1,7 +1,8 @@
 # O68: an outdated folder silently replaces one that a colleague had put in its place (open)
 
 **Seen.** Ann has had `d/f`. Bob runs `mv d old; mv n d`, with a new `d/f` that nobody of hers reads. She then runs `rm -r d; mv m d`, or makes `d` again and
-copies into it. There is no conflict and no notice, and Bob's file is only in the trash. Her `rm d/f` tells nobody either. A plain `cp` over it conflicts.
+copies into it. There is no conflict and no notice, and Bob's file is only in the trash. Her `rm d/f` tells nobody either. Nor does an outdated editor that renames the new file away and back, and then saves.
+A plain `cp` over it conflicts.
 
 **Found by.** An independent tester of the guard's fixes.
 
