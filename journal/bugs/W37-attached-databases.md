@@ -16,10 +16,12 @@ each, and gives them to the drive in one call, which is one record on disk (`vol
 **No locks.** A connection with `nolock=1` had each database saved at its `fsync`, before the commit, so even a kill published a transaction that SQLite
 would have undone. That `fsync` now saves nothing if the journal names a super-journal.
 
-**A main database on another disk.** The super-journal is then there too. The mount opens it through `/proc/PID/root` while its program waits in `fsync`,
+**A main database on another disk.** The super-journal is then there too. The mount opens it through `/proc/PID/root` as its name is written to the journal,
 and takes a link count of zero for the commit. If it cannot, the transaction is undone, as before.
 
-The other three `w37_*` tests failed before.
+It was first opened at the `fsync`, and an independent tester showed that `synchronous=OFF` has none.
+
+The other four `w37_*` tests failed before. Under three connections with random kills and crashes, 7 of 69 rounds went wrong before, some losing a commit that had returned, and 0 of 67 after.
 
 **Left.** If the mount crashes in mid-commit, the drive's databases can differ from one on another disk (`known_bug_w37_*`). Keeping the prepared save, and looking
 for the super-journal at the next start, cannot work. SQLite removes that file to commit. It also removes it after a rollback, once it finds no journal

@@ -11,6 +11,11 @@ a file was reached, so a write-only open by that writer's family is refused once
 **Tried.** Taking every descendant's open as part of the replacement would catch each job that appends to a service's log by name. Their closed saves would wait
 for the service, and be unfinished if it were killed.
 
+**Mended.** An independent tester killed a script that had written only through the second open, and its half was saved. The two opens now share their list of writers.
+
+**Left.** An open to read and write, or one beside a second writer of the same family, is a writer of its own, as by name (`known_bug_w39_*`). The mount finds a writer's
+last descriptor by its access mode, so with two modes it would take a `close` in the middle for the last, and publish half. With two writers nothing says which was reopened.
+
 **Test.** `writers::w39_*`, which failed before.
 
 **Cost.** Such an open takes one or two more requests.

@@ -8,9 +8,16 @@ conflicted, and every later `open` gave EBUSY.
 **Cause.** The unlink waited two seconds for a refill, so its program's next `open` took it back, though the lock had passed on. And a new file kept
 whatever base its program had at that name. With one, it was not claimed on the hub, so it was not locked there either. The seeded test found two holders that way.
 
-**Fix.** An unlink by a file's exclusive holder is final, and is sent at once. A file that is locked while new and blank claims its name afresh, unless
-its program has read a file there.
+**Fix.** Only the holder's own programs can take its unlink back, and only until the lock passes on. If the file is empty, nobody can. A file that is locked while new and
+blank always claims its name. If its program or user had read an older file there, what it writes is still checked, so it must read the new one first.
 
-**Test.** `locks::removed::w43_*` in the drive's rules: seeded turns, with and without a pid in the file. It failed on about one seed in six, and now passes 3,000.
+**What failed.** The first fix made every unlink by a holder final, and forgot the base of any process that had not itself read. An independent tester showed that
+`flock f` around `rm f; write f` then lost the file's history, published a killed half, and let a stale save through. It also left a reader's new file unlocked.
 
-**Cost.** A program that saves by unlinking and recreating the very file that it has locked leaves the name empty in between.
+**Also found,** by the seeded test with two workers on one workstation: a writer that was outdated at its `open`, and waited for the lock while its neighbour saved,
+kept that base, and conflicted. Its turn is now judged at its first write.
+
+**Test.** `locks::removed::w43_*` in the drive's rules, each seen to fail. The seeded one failed on about one seed in six, and now passes 2,000.
+
+**Cost.** A program that unlinks and refills an empty file that it has locked leaves the name empty in between. The conflict of an outdated reader that locks
+its new file is with that empty file, where it was with the deletion.

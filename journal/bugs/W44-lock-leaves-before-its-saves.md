@@ -9,6 +9,8 @@ file that was still uploading.
 
 **Fix.** Whatever empties a lock's name, or that of a file which is locked exclusively here, waits for them.
 
-**Test.** `locks::releases::w44_*` in the drive's rules, which failed before.
+**Mended.** An independent tester found that renaming a colleague's `yarn.lock` then waited for held saves. A rename now does so only for a file that is locked here. So one at a lock's name still passes a save that is held, as it did before this fix.
+
+**Test.** `locks::releases::w44_*` in the drive's rules, which both failed before.
 
 **Cost.** Such a rename or deletion shows elsewhere only after those saves.

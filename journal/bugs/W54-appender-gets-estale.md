@@ -12,5 +12,5 @@ program's `close` held the draft just then, or if its last save had been committ
 
 **Test.** `locks::w54_*`, which failed before. The other two causes were not reproduced. The tester's load then gave no ESTALE in 3,653 turns.
 
-**By design.** Beside a live handle that can read the draft, the lock still fails with ESTALE, as `locks::l9_only_an_appending_handle_*` requires, and the manual now says so. The two share one
+**Left** (`known_bug_w54_*`). Beside a live handle that can read the draft, the lock still fails with ESTALE, as `locks::l9_only_an_appending_handle_*` requires, and the manual now says so. The two share one
 inode, with one size and one page cache. Moving both would change the bytes under the reader. Moving one would give the appender the old size from `fstat`.

@@ -31,9 +31,8 @@ pub(crate) fn spliced_bytes(
             Some(call) => {
                 Some(source_of(&call).filter(|it| file.is_at(thread, it.0)).map(|it| it.1))
             }
-            // Yama shows that to root alone.
-            None => waits_long_for_a_page(thread)
-                .map(|it| (it && !has_other_fills()).then_some(u64::MAX)),
+            // Yama shows that to root alone. It is then safest to suppose the shortest call.
+            None => waits_long_for_a_page(thread).map(|it| (it && !has_other_fills()).then_some(1)),
         };
         let has_gone_on = || {
             cpu_ticks_of(thread).is_none_or(|it| it >= first_ticks + MAX_SETTLING_TICKS)

@@ -26,6 +26,8 @@ const MAX_WAIT_FOR_MAPPINGS: Duration = Duration::from_secs(2);
 
 /// Linux answers a first read with up to this many times its pages.
 const READ_AHEAD_FACTOR: u64 = 4;
+/// And is never further ahead than two of its windows.
+const MAX_READ_AHEAD_BYTES: u64 = 256 << 10;
 const PAGE_BYTES: u64 = 4096;
 
 /// The reads of one open, until they amount to most of its file.
@@ -165,10 +167,14 @@ impl Volume {
         let wanted = answer.ok().and_then(|it| it.ok()).unwrap_or(Some(u64::MAX));
         // What the kernel reads ahead must not make a load of a short call.
         let file_bytes = handle.load.lock().as_ref().map_or(0, |it| it.file_bytes);
-        let peek = wanted.filter(|it| {
-            *it < file_bytes / 2 && file_bytes / 2 <= READ_AHEAD_FACTOR * it.max(&PAGE_BYTES)
-        });
-        peek.inspect(|len| self.note_read(handle, 0, *len, false));
+        let most_read =
+            |len: u64| (READ_AHEAD_FACTOR * len.max(PAGE_BYTES)).min(len + MAX_READ_AHEAD_BYTES);
+        let peek = wanted.filter(|len| *len < file_bytes / 2 && file_bytes / 2 <= most_read(*len));
+        if let Some(len) = peek {
+            // Its later calls will find the pages cached.
+            handle.load.lock().iter_mut().for_each(|it| it.is_exact = false);
+            self.note_read(handle, 0, len, false);
+        }
         let is_prefetch = wanted.is_none() || peek.is_some();
         handle.load.lock().iter_mut().for_each(|it| it.doubts_fills &= is_prefetch);
         is_prefetch

@@ -267,13 +267,24 @@ fn w46_a_short_sendfile_is_no_load_though_the_kernel_reads_the_whole_file() {
 }
 
 #[test]
-#[should_panic(expected = "Bob's save was replaced")]
-fn known_bug_w46_nor_is_it_to_a_mount_that_may_not_see_which_call_a_thread_is_in() {
+fn w46_nor_is_it_to_a_mount_that_may_not_see_which_call_a_thread_is_in() {
     let (_program, _studio, a, b) = with_preloaded(include_str!("support/yama.c"));
     assert_short_sendfile_is_no_load(a, b);
 }
 
+#[test]
+#[should_panic(expected = "a needless conflict")]
+fn known_bug_w46_a_whole_copy_of_a_small_file_is_a_load_to_such_a_mount() {
+    let (_program, _studio, a, b) = with_preloaded(include_str!("support/yama.c"));
+    assert!(conflicts_after_sendfile(a, b, MIB).is_empty(), "a needless conflict");
+}
+
 fn assert_short_sendfile_is_no_load(a: Workstation, b: Workstation) {
+    assert_eq!(conflicts_after_sendfile(a, b, 100), ["f"], "Bob's save was replaced");
+}
+
+/// A program that has loaded a small file asks for `len` bytes of Bob's version, and saves.
+fn conflicts_after_sendfile(a: Workstation, b: Workstation, len: u64) -> Vec<String> {
     b.shell("mkdir p; seq 1000 > p/f");
     sync(&b, &a);
     let bob_saves = format!(
@@ -284,9 +295,9 @@ fn assert_short_sendfile_is_no_load(a: Workstation, b: Workstation) {
     a.shell(&format!(
         r#"python3 -c "import os
 open('p/f').read(); os.system('{bob_saves}')
-os.sendfile(os.open('/dev/null', os.O_WRONLY), os.open('p/f', os.O_RDONLY), 0, 100)
+os.sendfile(os.open('/dev/null', os.O_WRONLY), os.open('p/f', os.O_RDONLY), 0, {len})
 open('p/f', 'w').write('stale')""#
     ));
     converge(&a, &b);
-    assert_eq!(conflicted(&b), ["f"], "Bob's save was replaced");
+    conflicted(&b)
 }

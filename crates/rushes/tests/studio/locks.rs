@@ -292,3 +292,26 @@ fn l9_a_reader_can_lock_a_file_whose_last_writer_has_only_just_closed() {
         files.iter().for_each(|file| _ = scope.spawn(|| lock_in_turn(file)))
     });
 }
+
+#[test]
+#[should_panic(expected = "its lock was refused")]
+fn known_bug_w54_nor_by_one_that_is_open_to_update() {
+    let (_studio, a, b) = Studio::pair();
+    share(&a, &b, ["p/log"]);
+    let log = File::options().append(true).open(b.path("p/log")).unwrap();
+    let _updater = open(&b, "p/log");
+    a.write("p/log", "ann");
+    sync(&a, &b);
+    assert!(log.lock().is_ok(), "its lock was refused");
+}
+
+#[test]
+#[should_panic(expected = "both hold its lock")]
+fn known_bug_w45_a_new_file_that_is_written_and_then_locked_keeps_a_colleague_out_at_once() {
+    let (_studio, a, b) = Studio::pair();
+    share(&a, &b, ["p/other"]);
+    let mut ann = File::create(a.path("p/pid")).unwrap();
+    ann.write_all(b"ann").unwrap();
+    ann.lock().unwrap();
+    assert!(File::create(b.path("p/pid")).unwrap().try_lock().is_err(), "both hold its lock");
+}

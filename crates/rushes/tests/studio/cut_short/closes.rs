@@ -181,3 +181,13 @@ fn known_bug_w2_a_bash_script_in_the_background_has_a_job_that_it_waited_for_fro
     a.sync();
     assert_eq!(a.text("p/f"), "headjob", "its output is unfinished");
 }
+
+#[test]
+#[should_panic(expected = "a version that no program wrote")]
+fn known_bug_w39_a_script_that_reopens_its_own_output_to_read_and_write_makes_one_version() {
+    let (_studio, a) = alone_with_file();
+    a.shell("{ printf head; printf + 1<> /dev/stdout; } > p/f");
+    a.wait_for_status("open_files", 0);
+    a.sync();
+    assert_eq!(story(&a, "p/f"), ["old", "+ead"], "a version that no program wrote");
+}
