@@ -624,4 +624,4 @@ seen once before and lost.
 | Putting the same content back needs no notice | `crowded` 310015975 |
 | The stand-in for the mount publishes a half when one of a draft's two writers is killed | `crowded` 100714997, 212004251, 310002856 |
 | An exempt deletion is not blamed on an earlier one that was taken back | `editing` 320025781 |
-| A file that is opened under two reservations may outlast either | `editing` 320027348 |
+| A file that is opened under two reservations may outlast the shorter | `editing` 320027348 |

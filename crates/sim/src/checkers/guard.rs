@@ -189,12 +189,16 @@ impl Guard {
                 let inherited = inherited.into_iter().flatten().filter(|it| marks.contains(it));
                 self.loaded.entry(who).or_default().extend(inherited);
             }
-            self.loaded.entry(who).or_default().extend(marks.iter().filter(|_| is_rewritten));
             // Adding to a file does not raise how much was read of it (C24).
             let known = self.known.entry((who, name.clone())).or_default();
             known.has_had_all |= is_rewritten || !known.has_read;
             known.has_only_added = !is_rewritten;
         }
+    }
+
+    /// It has emptied a file and written all of these itself.
+    pub fn note_rewritten(&mut self, by: Actor, marks: &[u32]) {
+        by.selves().for_each(|who| self.loaded.entry(who).or_default().extend(marks));
     }
 
     /// The next in the family after `who` that knows the name, or else the user.

@@ -159,7 +159,7 @@ pub fn check_step(record: &Record, step: &Step) -> Result<(), String> {
             old.bytes.is_empty()
                 || writings.is_empty()
                 || old.bytes == new.bytes
-                || record.crossed.contains(&new.bytes)
+                || record.crossed.contains(&(step.machine, turn.name.clone(), new.bytes.clone()))
                 || writings.iter().any(is_allowed),
             "{step}, at {}: {:?} became {:?} in the middle of a save",
             turn.label,

@@ -320,7 +320,9 @@ impl Desk {
             .await;
         // One that was given up may still be granted.
         self.files[file].is_locked = true;
-        self.locked_drafts.insert(self.files[file].opened.draft);
+        if matches!(locked, Ok(()) | Err(Errno::Busy)) {
+            self.locked_drafts.insert(self.files[file].opened.draft);
+        }
         locked
     }
 
@@ -340,6 +342,9 @@ impl Desk {
         let is_plain = |at: &&Name| !at.as_bytes().ends_with(b".tmp");
         if let Some(at) = name.as_ref().filter(|it| !marks.is_empty() && is_plain(it)) {
             self.note(by, |guard, by| guard.note_saved(by, &self.spot(at), marks, *is_rewritten));
+            if *is_rewritten {
+                self.note(by, |guard, by| guard.note_rewritten(by, marks));
+            }
         }
     }
 

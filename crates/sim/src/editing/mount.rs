@@ -460,7 +460,8 @@ impl Process {
         self.note_close(&self.run.drive.borrow(), file.opened.handle, killed);
         if killed && self.run.is_being_written(file.opened.draft) {
             let bytes = self.run.machine.disk.borrow().drafts[&file.opened.draft].clone();
-            self.world.record.borrow_mut().crossed.insert(bytes);
+            let crossed = (self.run.machine.id, file.at.name.key(), bytes);
+            self.world.record.borrow_mut().crossed.insert(crossed);
         }
         self.release(file).await;
     }

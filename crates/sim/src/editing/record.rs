@@ -205,7 +205,7 @@ pub struct Record {
     pub cleared: BTreeSet<(NameKey, OpId)>,
     /// What drafts held when one writer died and another was at work. The mount would have saved the
     /// dead one's own bytes, which its stand-in does not keep aside.
-    pub crossed: BTreeSet<Bytes>,
+    pub crossed: BTreeSet<(MachineId, NameKey, Bytes)>,
     /// Versions that a person's restore has made.
     pub restored: BTreeSet<OpId>,
     /// Versions whose rename by each machine the hub has refused, and the names that they stayed at.
