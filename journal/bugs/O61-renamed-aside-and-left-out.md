@@ -11,8 +11,8 @@ way to anything, and took a base in doubt for an unread one. A later rename of t
 **Fix.** A backup replaces an empty file, and one that its user has read. The doubt reaches the hub, so the colleague is told as for any save.
 Renaming a backup that the hub has yet to decide is a save, which carries the content.
 
-**Test.** `renamed_aside::o61_*`, all three of which failed before.
+**Test.** `renamed_aside::o61_*`, which failed before.
 
-**Cost.** A user's peek at a colleague's `f.old` now lets a backup replace it, with a notice, as it lets any save.
+**What failed.** The first fix let any doubt through, so a one-byte peek was enough to replace a colleague's `f.old`. A tester of the fix found that. It now takes a load (`o61_a_peek_*`).
 
 **As designed.** A backup is still left out, with a notice, where the name holds a colleague's unread work. A program that comes back to that name later finds the colleague's file.

@@ -5,7 +5,7 @@ use rushes_ledger::{Base, FileId, Name, OpId, Place, Purpose, ReservationId, Sav
 use super::backups::{extends, is_backup_place};
 use super::bases::{Target, family};
 use super::names::exists;
-use crate::state::bases::Emptier;
+use crate::state::bases::{Emptier, Extent};
 use crate::state::drafts::{Attachment, Basis};
 use crate::state::queue::{Action, Filling, Put, Turn};
 use crate::view::{Shown, same_spelling};
@@ -190,15 +190,17 @@ impl Drive {
             let file = target.map(|it| it.file).or(own).unwrap_or_else(|| self.new_file_id());
             (file, Action::Put(put))
         };
+        let known = is_backup.then(|| self.knowledge(now, caller, &to)?.record).flatten();
+        let is_loaded = known.is_some_and(|it| it.extent == Extent::Most);
         let mut op = self.new_op(now, file, action);
         if unsent.is_some() {
             op.id = left.version;
             op.reservation = self.written_under(&left.at, &to).or(op.reservation);
         } else if let Action::Put(put) = &mut op.action
-            && (is_backup && !matches!(put.base, Base::Doubted(_)))
+            && (is_backup && !(is_loaded && matches!(put.base, Base::Doubted(_))))
         {
             // The name may lead to the file that this is a backup of, if a move there was refused.
-            // The hub must know of a doubt, and keeps such a backup at its name itself.
+            // If the doubt is only which program loaded it, the hub must know, and sees to that itself.
             put.stay_at_name();
         }
         let version = if is_move { left.version } else { op.id };

@@ -108,3 +108,31 @@ fn o62_nor_with_one_who_renamed_a_file_unread() {
     sync(&mut b, &mut a);
     assert_eq!((a.peek("p/f"), hub.conflicts().len()), ("3".into(), 0));
 }
+
+#[test]
+fn o61_a_peek_does_not_let_a_backup_replace_a_colleagues_work() {
+    let (hub, mut a, mut b) = pair_with_file();
+    b.write(&process(), "p/f.old", "bob");
+    sync(&mut b, &mut a);
+    crate::guard::read_part(&mut a, &process(), "p/f.old", crate::guard::PEEK);
+    a.rename(&process(), "p/f", "p/f.old").unwrap();
+    a.write(&shell(), "p/f", "new");
+    sync(&mut a, &mut b);
+    assert_eq!(hub.history("p/f.old"), ["bob"]);
+    assert!(a.was_told("left out"));
+}
+
+#[test]
+#[should_panic(expected = "it has the placeholder's mode")]
+fn known_bug_o69_an_empty_file_keeps_its_mode_in_place_of_a_colleagues_placeholder() {
+    let (hub, mut a, mut b) = pair();
+    b.write(&process(), "p/f", "");
+    sync(&mut b, &mut a);
+    a.unlink("p/f").unwrap();
+    let (maker, folder, name) = (process(), a.stat("p").unwrap().node, Name::new("f").unwrap());
+    let opened = a.call(|drive, now| drive.create(now, &maker, folder, &name, 0o600)).unwrap();
+    a.disk.drafts.insert(opened.draft, String::new());
+    a.close(&maker, &opened);
+    a.sync();
+    assert_eq!(hub.entry("p/f").attributes.mode, 0o600, "it has the placeholder's mode");
+}
