@@ -17,4 +17,4 @@ part of it. A change that does not match counts from now, and passes no reservat
 **Tests.** `claims::a21_*` in the hub's service tests, which had been expected to fail, and `restored_faults::commands::a21_*`.
 
 **Cost.** About 40 bytes in each trace, and a hash for each operation.
-Of 4,800 simulated runs, one had an honest save that did not match. It was not traced.
+Of 4,800 simulated runs, one had an honest save that did not match. See [H60](H60-honest-save-fails-its-digest.md).

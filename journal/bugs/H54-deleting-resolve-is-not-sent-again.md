@@ -1,6 +1,6 @@
 # H54: an unanswered resolve that had deleted its file was not sent again
 
-**Found by.** The simulator, `crowded` 310044249.
+**Found by.** The simulator, `crowded` 310044249. The trace of 310191295, on rules from before the fix, reads the same.
 
 **Seen.** A resolve chose a deletion, and its workstation crashed before the answer. After a restore the hub had the file, and colleagues hid it for twenty minutes. Then it came back, with a notice.
 

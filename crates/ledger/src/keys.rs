@@ -58,6 +58,15 @@ pub fn removal_mark(folder: FileId, machine: MachineId) -> Key {
     [&removal_marks(folder)[..], &machine.0.to_be_bytes()].concat()
 }
 
+pub fn heir_marks(folder: FileId) -> Key {
+    [RECOVERY, b"h", &folder.0[..]].concat()
+}
+
+/// A machine's last operation to reach a folder by its name, in place of one in the trash.
+pub fn heir_mark(folder: FileId, machine: MachineId) -> Key {
+    [&heir_marks(folder)[..], &machine.0.to_be_bytes()].concat()
+}
+
 /// When a machine last sent a change again, or was first heard after history was lost.
 pub fn resending(machine: MachineId) -> Key {
     [RECOVERY, b"m", &machine.0.to_be_bytes()].concat()

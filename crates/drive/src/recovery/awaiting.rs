@@ -194,6 +194,10 @@ impl Drive {
         let is_open = doubts.files.contains_key(&folder)
             || (doubts.folders.contains_key(&folder) && !doubts.explained.contains(&folder));
         let Some(seen) = self.mirror.entry(folder).filter(|_| is_open).map(Sighting::of) else {
+            // Its files go with it, though they may only be away.
+            if doubts.folders.contains_key(&folder) {
+                self.recovery.doubts.let_go.extend(self.mirror.entries_in(folder).map(|it| it.id));
+            }
             self.stop_doubting(folder);
             return false;
         };

@@ -281,6 +281,34 @@ fn h55_a_late_save_keeps_its_place_among_the_changes_to_the_file_that_had_left_i
     }
 }
 
+#[test]
+fn h58_a_late_save_in_a_folder_that_was_made_anew_goes_with_its_later_move() {
+    for (depth, moved) in [(1, "p/d"), (2, "p/d"), (2, "p/d/e")] {
+        let (hub, mut a, mut b) = pair();
+        let folders = &["p/d", "p/d/e"][..depth];
+        folders.iter().for_each(|it| drop(a.mkdir(it).unwrap()));
+        sync(&mut a, &mut b);
+        b.names(folders[depth - 1]);
+        let backup = hub.back_up();
+        b.disconnect();
+        folders.iter().rev().for_each(|it| a.rmdir(it).unwrap());
+        a.sync();
+        folders.iter().for_each(|it| drop(a.mkdir(it).unwrap()));
+        a.sync();
+        b.write(&process(), &format!("{}/f", folders[depth - 1]), "bob");
+        come_back(&mut b);
+        a.sync();
+        a.rename(&process(), moved, "p/z").unwrap();
+        sync(&mut a, &mut b);
+        let before = hub.everything();
+        lose(&hub, backup, [&mut a, &mut b]);
+        [&mut a, &mut b].into_iter().for_each(come_back);
+        settle(&mut a, &mut b);
+        assert!(hub.everything() == before, "{depth} {moved}");
+        assert!(!a.was_told("another order") && !b.was_told("another order"));
+    }
+}
+
 /// Two restores can decide two changes in both orders, and a crash can lose one of the new traces.
 #[test]
 fn h56_changes_whose_traces_follow_each_other_go_once_the_wait_is_over() {

@@ -37,7 +37,8 @@ impl<T: TablesMut> Step<'_, T> {
         let take = |folder: &mut FileId| std::mem::replace(folder, FileId::ROOT);
         let folders = folders_mut(&mut change).into_iter().map(take).collect();
         let mut hash = [0; 16];
-        let bytes = codec::encode(&(reservation, made, change, restored));
+        // `made` decides nothing, and an old copy of a disk repeats a save with another.
+        let bytes = codec::encode(&(reservation, change, restored));
         blake3::Hasher::new().update(&bytes).finalize_xof().fill(&mut hash);
         Digest { hash, folders }
     }

@@ -26,9 +26,9 @@ pub(super) struct Footprint {
     stamp: Stamp,
     /// The marks that it takes over.
     changes: BTreeSet<keys::Key>,
-    /// Its machine's marks in the folders that it takes something from. They order only a later
-    /// deletion of the folder, so another removal that has come first has not overtaken it.
-    removals: BTreeSet<keys::Key>,
+    /// Its machine's marks in the folders that it takes something from, or reaches by name. They order
+    /// only a later deletion or move of the folder, so another that has come first has not overtaken it.
+    in_folders: BTreeSet<keys::Key>,
     /// The marks that it only depends on.
     meets: BTreeSet<Deed>,
     has_given_up: bool,
@@ -98,7 +98,13 @@ impl<T: TablesMut> Step<'_, T> {
                 folders.insert(*replaced);
             }
             // Two moves of folders can each be legal only after the other.
-            Change::MoveFolder { to, .. } => folders.extend(&self.lineage(to.folder).ids),
+            Change::MoveFolder { folder, to, .. } => {
+                folders.extend(&self.lineage(to.folder).ids);
+                if self.may_mark_in(caller, *folder) {
+                    let folder = self.lineage(*folder).ids.last().copied().unwrap_or(*folder);
+                    meets.extend(self.tables.all::<Stamp>(&keys::heir_marks(folder)));
+                }
+            }
             Change::DeleteFolder { folder, .. } if self.may_mark_in(caller, *folder) => {
                 let folder = self.lineage(*folder).ids.last().copied().unwrap_or(*folder);
                 meets.extend(self.tables.all::<Stamp>(&keys::removal_marks(folder)));
@@ -106,8 +112,11 @@ impl<T: TablesMut> Step<'_, T> {
             _ => {}
         }
         // What is meant for a folder in the trash goes to the one that has taken its path.
+        let mut heirs = Vec::new();
         for folder in folders.clone() {
-            let Some(heir) = self.site(folder).ok().map(|it| it.folder()) else { continue };
+            let Ok(site) = self.site(folder) else { continue };
+            let (heir, own) = (site.folder(), self.lineage(folder));
+            heirs.extend(site.ancestors.into_iter().filter(|it| !own.ids.contains(it)));
             if heir != folder {
                 let here = names.iter().filter(|it| it.0 == folder).map(|it| (heir, it.1));
                 names.extend(Vec::from_iter(here));
@@ -117,6 +126,7 @@ impl<T: TablesMut> Step<'_, T> {
         // A mark tells that its name was used, and makes colleagues wait for its author.
         names.retain(|&(folder, name)| self.may_mark_at(caller, folder, name));
         folders.retain(|&folder| self.may_mark_in(caller, folder));
+        heirs.retain(|&folder| self.may_mark_in(caller, folder));
         let changes = names.into_iter().map(|(folder, name)| self.mark_at(folder, name)).collect();
         for folder in folders {
             let lineage = self.lineage(folder);
@@ -150,7 +160,7 @@ impl<T: TablesMut> Step<'_, T> {
         self.footprint = Some(Footprint {
             stamp,
             changes,
-            removals: BTreeSet::new(),
+            in_folders: heirs.into_iter().map(|it| keys::heir_mark(it, by.machine)).collect(),
             meets,
             has_given_up,
             is_in_order,
@@ -200,7 +210,7 @@ impl<T: TablesMut> Step<'_, T> {
         was_late: bool,
         digest: Option<Digest>,
     ) {
-        let Some(Footprint { stamp, changes, removals, mut meets, has_given_up, .. }) =
+        let Some(Footprint { stamp, changes, in_folders, mut meets, has_given_up, .. }) =
             self.footprint.take()
         else {
             return;
@@ -214,12 +224,12 @@ impl<T: TablesMut> Step<'_, T> {
             |first: &Resent| replaced.iter().any(|it| !first.trace.follows.contains(it));
         let is_out_of_order =
             has_given_up || submission.resent.as_deref().is_some_and(is_overtaken);
-        meets.extend(self.marks(&removals).into_iter().map(|it| it.by));
+        meets.extend(self.marks(&in_folders).into_iter().map(|it| it.by));
         let follows = replaced.union(&meets).copied().take(MAX_LISTED_IDS).collect();
         let Stamp { time, first, .. } = stamp;
         let trace = Trace { time, first, follows, was_late, is_out_of_order, digest, seal: None };
         self.tables.put_row(&keys::trace(stamp.by.machine, stamp.by.op), &trace);
-        changes.union(&removals).for_each(|key| self.tables.put_row(key, &stamp));
+        changes.union(&in_folders).for_each(|key| self.tables.put_row(key, &stamp));
     }
 
     /// The operation in hand was sent again, and is now refused. Workstations that saw it succeed
@@ -255,7 +265,7 @@ impl<T: TablesMut> Step<'_, T> {
             footprint.changes.insert(keys::mark(old.parent, &old.name));
             // The folder's deletion must follow everything that emptied it.
             if !new.is_live() || old.parent != entry.parent {
-                footprint.removals.insert(keys::removal_mark(old.parent, stamp.by.machine));
+                footprint.in_folders.insert(keys::removal_mark(old.parent, stamp.by.machine));
             }
         }
         let last = earlier.as_ref().and_then(|it| it.entry.changed);

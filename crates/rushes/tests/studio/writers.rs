@@ -110,6 +110,25 @@ fn w30_a_writer_that_fills_a_file_from_nothing_spares_what_others_go_on_to_close
 }
 
 #[test]
+#[should_panic(expected = "one save made two versions")]
+fn known_bug_w58_a_save_that_writes_over_all_of_anothers_patch_is_one_version() {
+    let (studio, a) = alone_with_file();
+    let (mut filler, mut patcher) = (studio.program(), studio.program());
+    let filled = filler.open(a.path("p/f"), O_WRONLY | O_TRUNC).unwrap();
+    filler.write(filled, "x").unwrap();
+    let patched = patcher.open(a.path("p/f"), O_WRONLY).unwrap();
+    patcher.write(patched, "xY").unwrap();
+    patcher.close(patched).unwrap();
+    filler.write(filled, "ZZ").unwrap();
+    filler.close(filled).unwrap();
+    wait_until("it is closed", || a.status()["open_files"] == 0);
+    a.sync();
+    let versions = story(&a, "p/f");
+    assert_eq!(versions[..3], ["old", "xYd", "xZZ"]);
+    assert_eq!(versions[3..], [""; 0], "one save made two versions");
+}
+
+#[test]
 fn w34_a_file_that_is_filled_from_nothing_is_a_version_though_another_writes_over_it_in_place() {
     let (studio, a) = alone_with_file();
     a.write("p/empty", "");

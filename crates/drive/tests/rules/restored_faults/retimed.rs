@@ -244,3 +244,117 @@ fn h50_a_new_file_waits_for_the_lost_change_that_had_freed_its_name() {
         assert!(!b.was_told("another order") && !b.was_told("did not take it again"));
     }
 }
+
+#[test]
+#[should_panic(expected = "a needless conflict")]
+fn known_bug_h59_a_new_file_waits_for_a_lost_one_that_had_passed_through_its_name() {
+    let (hub, mut a, mut b) = pair();
+    let backup = hub.back_up();
+    b.write(&process(), "p/f", "bob");
+    sync(&mut b, &mut a);
+    b.rename(&process(), "p/f", "p/g").unwrap();
+    sync(&mut b, &mut a);
+    assert_eq!(a.names("p"), ["g"]);
+    lose(&hub, backup, [&mut a, &mut b]);
+    a.write(&process(), "p/f", "ann");
+    [&mut a, &mut b].into_iter().for_each(come_back);
+    settle(&mut a, &mut b);
+    assert!(hub.conflicts().is_empty(), "a needless conflict");
+}
+
+#[test]
+fn h60_a_save_that_an_old_disk_has_repeated_still_passes_a_later_reservation() {
+    let (hub, mut a, mut b) = pair_with_file();
+    let (backup, editor) = (hub.back_up(), process());
+    let opened = a.open_empty(&editor, "p/f").unwrap();
+    a.put(&opened, "ann");
+    a.flush(&editor, &opened, false);
+    a.record();
+    let disk = a.disk.clone();
+    a.release(&opened);
+    sync(&mut a, &mut b);
+    a.disk = disk;
+    a.start();
+    a.sync();
+    reserve(&hub, &mut b, "p/f", DAY);
+    let before = hub.entry("p/f").committed;
+    lose(&hub, backup, [&mut a, &mut b]);
+    [&mut b, &mut a].into_iter().for_each(come_back);
+    settle(&mut a, &mut b);
+    assert_eq!(hub.history("p/f"), ["v1", "ann"]);
+    assert_eq!(hub.entry("p/f").committed, before);
+}
+
+#[test]
+fn h61_a_file_that_was_only_away_is_not_hidden_after_the_next_restore() {
+    let (hub, mut a, mut b, mut c) = trio();
+    a.mkdir("p/d").unwrap();
+    sync(&mut a, &mut b);
+    c.sync();
+    [&mut a, &mut b, &mut c].into_iter().for_each(|it| drop(it.names("p/d")));
+    let backup = hub.back_up();
+    [&mut b, &mut c].into_iter().for_each(Station::disconnect);
+    b.write(&process(), "p/d/f", "bob");
+    c.write(&process(), "p/d/g", "cy");
+    a.rmdir("p/d").unwrap();
+    a.sync();
+    // Bob's file keeps the folder.
+    lose(&hub, backup.clone(), [&mut a, &mut b]);
+    [&mut b, &mut a].into_iter().for_each(come_back);
+    assert_eq!(a.names("p/d"), ["f"]);
+    // Now Ann's deletion is first, and Cy's file brings the folder back without Bob's.
+    lose(&hub, backup.clone(), [&mut a, &mut b]);
+    let folder = hub.entry("p/d").id;
+    a.slow_listing = Some(folder);
+    come_back(&mut a);
+    a.drive.handle_listing_failed(a.now(), folder, Some(rushes_ledger::Refusal::NotFound));
+    a.slow_listing = None;
+    come_back(&mut c);
+    settle(&mut a, &mut c);
+    assert_eq!(a.names("p/d"), ["g"]);
+    c.disconnect();
+    lose(&hub, backup, [&mut a, &mut b]);
+    [&mut b, &mut a, &mut c].into_iter().for_each(come_back);
+    settle(&mut a, &mut c);
+    settle(&mut a, &mut b);
+    assert_eq!(b.names("p/d"), ["f", "g"]);
+    assert_eq!(a.names("p/d"), ["f", "g"], "it is hidden");
+}
+
+#[test]
+#[should_panic(expected = "it still shows the lost file")]
+fn known_bug_h62_a_file_that_will_not_come_back_goes_at_once() {
+    let (hub, mut a, mut b) = pair();
+    let backup = hub.back_up();
+    a.write(&process(), "p/f", "ann");
+    sync(&mut a, &mut b);
+    assert_eq!(b.names("p"), ["f"]);
+    lose(&hub, backup, [&mut a, &mut b]);
+    come_back(&mut b);
+    (0..10).for_each(|_| b.sync());
+    hub.manage(Action::GiveUpRecovery);
+    b.sync();
+    let soon = b.names("p");
+    (0..21).for_each(|_| b.sync());
+    assert_eq!(b.names("p"), [""; 0]);
+    assert_eq!(soon, [""; 0], "it still shows the lost file");
+}
+
+#[test]
+#[should_panic(expected = "a committed save does not show")]
+fn known_bug_h62_a_new_save_that_was_sent_twice_shows_while_a_lost_one_is_away() {
+    let (hub, mut a, mut b, mut c) = trio();
+    let backup = hub.back_up();
+    c.disconnect();
+    a.write(&process(), "p/f", "ann");
+    sync(&mut a, &mut b);
+    assert_eq!(b.peek("p/f"), "ann");
+    lose(&hub, backup, [&mut a, &mut b]);
+    come_back(&mut b);
+    c.write(&process(), "p/f", "cy");
+    c.restart();
+    come_back(&mut c);
+    (0..5).for_each(|_| settle(&mut b, &mut c));
+    assert_eq!(hub.history("p/f"), ["v1", "cy"]);
+    assert_eq!(b.peek("p/f"), "cy", "a committed save does not show");
+}
