@@ -1,6 +1,6 @@
 //! Scripts, whose commands make folders again, take turns, and save what others have read.
 
-use crate::guard::{append, behind_at, child_of};
+use crate::guard::{PEEK, append, behind_at, child_of, read_part};
 use crate::support::*;
 
 fn remake(a: &mut Station) {
@@ -298,4 +298,24 @@ fn known_bug_o68_an_outdated_folder_replaces_one_that_a_colleague_had_put_in_its
     sync(&mut a, &mut b);
     let is_noticed = !hub.conflicts().is_empty() || !b.status().notices.is_empty();
     assert!(is_noticed, "it is replaced silently");
+}
+
+#[test]
+fn o72_a_peek_at_a_file_in_a_colleagues_new_folder_is_no_load() {
+    for read in [PEEK, BytesRead::ALL] {
+        let ((hub, mut a, mut b), editor) = (pair(), process());
+        a.mkdir("p/r").unwrap();
+        a.write(&shell(), "p/r/e", "v1");
+        a.read(&editor, "p/r/e");
+        sync(&mut a, &mut b);
+        b.rename(&process(), "p/r", "p/old").unwrap();
+        b.mkdir("p/r").unwrap();
+        b.write(&process(), "p/r/e", "bob");
+        sync(&mut b, &mut a);
+        a.read(&process(), "p/r/e");
+        read_part(&mut a, &editor, "p/r/e", read);
+        a.write(&editor, "p/r/e", "ann");
+        a.sync();
+        assert_eq!(hub.conflicts().is_empty(), read.is_most());
+    }
 }
