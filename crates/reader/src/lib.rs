@@ -18,7 +18,7 @@ mod stalls;
 mod subject;
 mod tree;
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::ops::ControlFlow::{Break, Continue};
 use std::ops::Range;
 use std::sync::Arc;
@@ -163,13 +163,39 @@ impl Readers {
                 }
             }
             // A file may repeat one subtree any number of times.
-            let mut seen = std::collections::HashSet::new();
+            let mut seen = HashSet::new();
             level.retain(|reference| seen.insert(reference.id()));
         }
         indexes.append(&mut data);
-        let mut seen = std::collections::HashSet::new();
+        let mut seen = HashSet::new();
         indexes.retain(|id| seen.insert(*id));
         Ok(indexes)
+    }
+
+    /// As [`Self::blocks`], but only those that reading `ranges` takes.
+    pub async fn blocks_in(
+        &self,
+        file: FileRef,
+        ranges: &[Range<u64>],
+        due: Due,
+    ) -> Result<Vec<BlockId>, ReadError> {
+        let mut opened = HashMap::new();
+        loop {
+            let (mut unread, mut data) = (HashSet::new(), Vec::new());
+            for range in ranges {
+                for (_, part) in tree::parts(file, range, |it| opened.get(it).cloned()) {
+                    unread.extend(part.unread());
+                    if let Part::Entry(IndexEntry { target: Target::Data { id, .. }, .. }) = part {
+                        data.push(id);
+                    }
+                }
+            }
+            if unread.is_empty() {
+                let (all, mut seen) = (opened.keys().map(IndexRef::id).chain(data), HashSet::new());
+                return Ok(all.filter(|id| seen.insert(*id)).collect());
+            }
+            opened.extend(self.blocks.indexes(Vec::from_iter(unread), due).await?);
+        }
     }
 }
 

@@ -1,8 +1,9 @@
 //! One immutable content, its stored record, and its claim on spools.
 
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
 use std::fs::File;
 use std::io;
+use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
@@ -120,11 +121,18 @@ impl Snapshot {
 
     /// The stored files from which it takes any bytes.
     pub fn stored_files(&self) -> HashSet<FileRef> {
-        let stored = self.extents.iter().filter_map(|extent| match extent.source {
-            Source::Stored { file, .. } => Some(file),
-            _ => None,
-        });
-        stored.collect()
+        self.stored_ranges().into_keys().collect()
+    }
+
+    /// The bytes that it takes from each stored file.
+    pub fn stored_ranges(&self) -> HashMap<FileRef, Vec<Range<u64>>> {
+        let mut taken = HashMap::<_, Vec<_>>::new();
+        for extent in self.extents.iter() {
+            if let Source::Stored { file, offset } = extent.source {
+                taken.entry(file).or_default().push(offset..offset + extent.len);
+            }
+        }
+        taken
     }
 
     /// The stored file that this is an exact copy of, if any.

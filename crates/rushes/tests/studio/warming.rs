@@ -1,6 +1,7 @@
 //! Warmed footage on the desks that did not ask for it.
 
 use std::fs;
+use std::process::Command;
 
 use crate::support::*;
 
@@ -119,4 +120,63 @@ fn a_pin_keeps_the_blocks_that_a_queued_change_is_built_on() {
     studio.kill(&[&other.name]).unwrap();
     studio.crash_and_restart(&desk.name);
     assert!(desk.read("show/edit/reel.mov") == [&reel[..], b"more"].concat());
+}
+
+fn wait_for_pin(desk: &Workstation, state: &str, what: &str) {
+    wait_until(what, || desk.status()["pins"][0]["state"] == state);
+}
+
+#[test]
+fn a_pin_returns_to_its_folder_when_that_is_restored() {
+    let (studio, desk, author) = Studio::pair();
+    author.write("p/edit/cut.mov", random_bytes(1, MIB));
+    sync(&author, &desk);
+    desk.rushes(&["pin", "p/edit"]);
+    fs::remove_dir_all(author.path("p/edit")).unwrap();
+    sync(&author, &desk);
+    author.write("p/edit/autosave", "xx");
+    sync(&author, &desk);
+    wait_for_pin(&desk, "ready, 2 B", "it keeps what has its name");
+    author.shell("mv p/edit p/junk");
+    author.rushes(&["restore", "p/edit"]);
+    author.write("p/edit/next.mov", random_bytes(2, MIB));
+    sync(&author, &desk);
+    wait_for_pin(&desk, "ready, 2.0 MiB", "it keeps the restored folder");
+
+    fs::remove_dir_all(author.path("p/edit")).unwrap();
+    author.write("p/edit/again", "xx");
+    sync(&author, &desk);
+    wait_for_pin(&desk, "ready, 2 B", "it keeps what has its name again");
+    studio.go_offline(&desk);
+    studio.crash_and_restart(&desk.name);
+    wait_for_pin(&desk, "ready, 2 B", "it finds that without a hub");
+}
+
+#[test]
+fn a_pin_keeps_only_what_a_queued_clip_takes_from_a_reel_larger_than_the_cache() {
+    let spec = Spec { cache_bytes: 16 * MIB, ..Studio::spec(&[("soho", 1), ("leith", 1)]) };
+    let studio =
+        Studio::up_after(&spec, |lab| lab.set_arguments("soho-1", &["--upload-limit=1mbit"]));
+    let (desk, author) = (studio.workstation("soho-1"), studio.workstation("leith-1"));
+    let (reel, tail) = (random_bytes(1, 32 * MIB), random_bytes(2, 8 * MIB));
+    author.write("p/reel", &reel);
+    author.write("p/edit/notes", "notes");
+    sync(&author, &desk);
+    desk.rushes(&["pin", "p/edit"]);
+    let (from, to) = (desk.path("p/reel"), desk.path("p/edit/clip"));
+    let script = "import os, sys
+reel, clip = open(sys.argv[1], 'rb'), open(sys.argv[2], 'wb', 0)
+for at in 3, 20: assert os.copy_file_range(reel.fileno(), clip.fileno(), 2 << 20, at << 20) == 2 << 20
+clip.write(open(sys.argv[3], 'rb').read()); clip.close()";
+    let local = tempfile::NamedTempFile::new().unwrap();
+    fs::write(&local, &tail).unwrap();
+    succeed(Command::new("python3").args(["-c", script]).args([&from, &to, local.path()]));
+    author.write("p/edit/more notes", "notes");
+    author.sync();
+    wait_for_pin(&desk, "ready, 12.0 MiB", "the pin is ready");
+    studio.go_offline(&desk);
+    studio.crash_and_restart(&desk.name);
+    assert_ne!(desk.status()["queued"], 0);
+    let taken = |at: u64| &reel[(at * MIB) as usize..((at + 2) * MIB) as usize];
+    assert!(desk.read("p/edit/clip") == [taken(3), taken(20), &tail].concat());
 }

@@ -52,6 +52,7 @@ pub(crate) struct Scopes {
 }
 
 struct Followed {
+    /// For a pin whose file is in the trash, what last had its name.
     scope: FileId,
     path: DrivePath,
     /// The folders in the scope, in which any change matters.
@@ -194,9 +195,9 @@ impl Scopes {
 
 /// Takes up the pins and reservations of the last run, and drops the cache's pins of any others.
 pub(crate) fn start(parts: &Arc<Parts>) -> anyhow::Result<()> {
-    for (_, value) in parts.local.journal.rows(Table::Pins)? {
-        let (file, path): (FileId, DrivePath) = codec::decode(&value)?;
-        follow(parts, Owner::Pin(file), file, &path);
+    for (key, value) in parts.local.journal.rows(Table::Pins)? {
+        let (kept, path): (FileId, DrivePath) = codec::decode(&value)?;
+        follow(parts, Owner::Pin(FileId(key[..].try_into()?)), kept, &path);
     }
     follow_reservations(parts);
     let wanted: HashSet<_> =
@@ -230,7 +231,7 @@ pub(crate) fn handle_news(parts: &Arc<Parts>, news: News) {
 }
 
 pub(crate) async fn pin(parts: &Arc<Parts>, file: FileId, path: &DrivePath) {
-    let mark = record_pin(parts, file, Some(path));
+    let mark = record_pin(parts, file, Some((file, path)));
     follow(parts, Owner::Pin(file), file, path);
     parts.local.journal.durable(mark).await;
 }
@@ -241,18 +242,9 @@ pub(crate) async fn unpin(parts: &Arc<Parts>, file: FileId) {
     let _ = unpinned.await;
 }
 
-/// The pin then follows the renames of `new`, and needs no hub to find it.
-fn move_pin(parts: &Arc<Parts>, old: FileId, new: FileId, path: &DrivePath) {
-    if old != new && parts.scopes.contains(Owner::Pin(old)) {
-        record_pin(parts, new, Some(path));
-        record_pin(parts, old, None);
-        follow(parts, Owner::Pin(new), new, path);
-        forget(parts, Owner::Pin(old));
-    }
-}
-
-fn record_pin(parts: &Parts, file: FileId, path: Option<&DrivePath>) -> u64 {
-    let value = path.map(|path| codec::encode(&(file, path)));
+/// `kept` is the pinned file, or what has taken its name while it is in the trash, and its path.
+fn record_pin(parts: &Parts, file: FileId, kept: Option<(FileId, &DrivePath)>) -> u64 {
+    let value = kept.map(|kept| codec::encode(&kept));
     parts.local.journal.append([Write::Row { table: Table::Pins, key: file.0.into(), value }])
 }
 

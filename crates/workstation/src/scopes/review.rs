@@ -1,6 +1,7 @@
 //! Bringing one scope up to date: list it, find its blocks, and pin or warm those that are new.
 
 use std::collections::{BTreeSet, HashMap, HashSet};
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -19,7 +20,7 @@ use tokio::sync::{broadcast, watch};
 use tokio::time::{sleep, timeout};
 
 use super::walk::{Contents, Manner, walk_as};
-use super::{Owner, Standing, let_go_of_folders, listings, move_pin, record_pin, watching};
+use super::{Owner, Standing, let_go_of_folders, listings, record_pin, watching};
 use crate::control::Progress;
 use crate::control::reports::Kept;
 use crate::{Parts, ask};
@@ -78,17 +79,31 @@ impl std::fmt::Display for NotInOffice {
     }
 }
 
+/// A stored file, or only the bytes that a queued save takes from it.
+#[derive(Clone, PartialEq, Eq, Hash)]
+struct Needed {
+    file: FileRef,
+    only: Option<Arc<[Range<u64>]>>,
+}
+
+impl Needed {
+    fn size(&self) -> u64 {
+        let sum = |ranges: &[Range<u64>]| ranges.iter().map(|it| it.end - it.start).sum();
+        self.only.as_deref().map_or(self.file.size, sum).min(self.file.size)
+    }
+}
+
 struct Reviewer {
     parts: Arc<Parts>,
     owner: Owner,
     scope: FileId,
     standing: watch::Sender<Standing>,
     /// The files that the last review left in place, with their blocks.
-    done: HashMap<FileRef, Vec<BlockId>>,
+    done: HashMap<Needed, Vec<BlockId>>,
     /// How many blocks of those the office lacked when it was last asked, if they are warmed.
     unwarmed_count: usize,
     /// What each queued save of the last review is built on.
-    bases: HashMap<SnapshotId, HashSet<FileRef>>,
+    bases: HashMap<SnapshotId, Vec<Needed>>,
     losses: broadcast::Receiver<BlockId>,
     checks: watching::Checks,
     listing_time: Duration,
@@ -107,7 +122,7 @@ pub(super) async fn run(
         unwarmed_count: 0,
         parts,
         owner,
-        scope,
+        scope: if let Owner::Pin(file) = owner { file } else { scope },
         standing,
         done: HashMap::new(),
         bases: HashMap::new(),
@@ -209,7 +224,7 @@ impl Reviewer {
         let (kept, files) = self.needed_files().await?;
         self.listing_time = started.elapsed();
 
-        let current: HashSet<_> = files.iter().copied().collect();
+        let current: HashSet<_> = files.iter().cloned().collect();
         let had = self.done.len();
         self.done.retain(|file, _| current.contains(file));
         let new: Vec<_> = files.into_iter().filter(|file| !self.done.contains_key(file)).collect();
@@ -222,16 +237,20 @@ impl Reviewer {
     }
 
     /// Those in the scope, and those from which its queued saves take any bytes.
-    async fn needed_files(&mut self) -> anyhow::Result<(Kept, Vec<FileRef>)> {
+    async fn needed_files(&mut self) -> anyhow::Result<(Kept, Vec<Needed>)> {
         let mut listings_left = MAX_LISTINGS;
         loop {
-            let Contents { mut files, staged, .. } = self.list(Manner::PROMPT).await?;
+            let Contents { files, staged, .. } = self.list(Manner::PROMPT).await?;
             let sizes = files.iter().map(|file| file.size).chain(staged.iter().map(|it| it.1));
             let kept = Kept { files: sizes.clone().count() as u64, bytes: sizes.sum() };
             let mut earlier = std::mem::take(&mut self.bases);
             let ids = BTreeSet::from_iter(staged.iter().map(|(id, _)| *id));
             for &id in &ids {
-                let load = || Some(self.parts.local.staged.snapshot(id).ok()?.stored_files());
+                let load = || {
+                    let taken = self.parts.local.staged.snapshot(id).ok()?.stored_ranges();
+                    let part = |(file, only): (_, Vec<_>)| Needed { file, only: Some(only.into()) };
+                    Some(taken.into_iter().map(part).collect())
+                };
                 let bases = earlier.remove(&id).or_else(load);
                 self.bases.extend(bases.map(|bases| (id, bases)));
                 tokio::task::consume_budget().await;
@@ -239,8 +258,8 @@ impl Reviewer {
             // One that is gone has committed since it was listed, unless it is damaged.
             listings_left -= 1;
             if self.bases.len() == ids.len() || listings_left == 0 {
-                files.extend(self.bases.values().flatten());
-                return Ok((kept, files));
+                let whole = files.into_iter().map(|file| Needed { file, only: None });
+                return Ok((kept, whole.chain(self.bases.values().flatten().cloned()).collect()));
             }
         }
     }
@@ -261,10 +280,12 @@ impl Reviewer {
     /// Also keeps the scope's folders, and those that lead to it, in the drive's view.
     async fn list(&self, manner: Manner) -> anyhow::Result<Contents> {
         let (parts, owner) = (&*self.parts, self.owner);
-        let Some((top, chain)) = self.find_top().await? else {
+        let Some((top, mut chain)) = self.find_top().await? else {
             parts.scopes.edit(owner, |followed| followed.entries = 0);
             return Ok(Contents::default());
         };
+        // It may leave the trash.
+        chain.insert(self.scope);
         parts.scopes.edit(owner, |followed| {
             followed.chain.extend(&chain);
             followed.awaits_commit = true;
@@ -291,30 +312,41 @@ impl Reviewer {
     /// A scope follows its file through renames. While that is in the trash, a pin or a warm order
     /// is for whatever has its name.
     async fn find_top(&self) -> anyhow::Result<Option<(Stat, HashSet<FileId>)>> {
-        let mut path = DrivePath::default();
-        self.parts.scopes.edit(self.owner, |followed| path = followed.path.clone());
-        if let Ok(found @ (_, chain)) = &self.locate(&path).await
-            && chain.contains(&self.scope)
-        {
-            return Ok(Some(found.clone()));
+        let (mut kept, mut path) = (self.scope, DrivePath::default());
+        self.parts.scopes.edit(self.owner, |it| (kept, path) = (it.scope, it.path.clone()));
+        let there = self.locate(&path).await.ok();
+        let holds = |file| there.as_ref().is_some_and(|(_, chain)| chain.contains(&file));
+        if holds(self.scope) {
+            if kept != self.scope {
+                self.remember(self.scope, &path);
+            }
+            return Ok(there);
         }
         let (path, is_deleted) = match ask::file(&self.parts, Query::File(self.scope)).await {
             Ok(located) => (located.path, located.deleted.is_some()),
             Err(HubError::Refused(Refusal::NotFound)) => (path, true),
+            Err(_) if holds(kept) => return Ok(there),
             Err(error) => return Err(error.into()),
         };
-        self.parts.scopes.edit(self.owner, |followed| {
-            followed.path = path.clone();
-            if let Owner::Pin(file) = self.owner {
-                record_pin(&self.parts, file, Some(&path));
-            }
-        });
+        self.remember(if is_deleted { kept } else { self.scope }, &path);
         match self.owner {
             _ if !is_deleted => self.locate(&path).await.map(Some),
             // The hub moves a reservation itself.
             Owner::Reservation(_) => Ok(None),
             _ => self.find_successor(&path).await,
         }
+    }
+
+    fn remember(&self, kept: FileId, path: &DrivePath) {
+        self.parts.scopes.edit(self.owner, |followed| {
+            if let Owner::Pin(file) = self.owner
+                && (followed.scope, &followed.path) != (kept, path)
+            {
+                followed.scope = kept;
+                record_pin(&self.parts, file, Some((kept, path)));
+            }
+            followed.path = path.clone();
+        });
     }
 
     /// If nothing is at `path`, a change in any folder that leads there starts another review.
@@ -330,8 +362,8 @@ impl Reviewer {
             };
             let file = parts.local.peek(|drive| drive.file_id(top.node));
             parts.scopes.edit(self.owner, |followed| followed.folders.extend(file));
-            if let (Owner::Pin(old), Some(new), true) = (self.owner, file, depth == path.0.len()) {
-                move_pin(parts, old, new, path);
+            if let Some(file) = file.filter(|_| depth == path.0.len()) {
+                self.remember(file, path);
             }
             found = Some((top, chain));
         }
@@ -357,18 +389,24 @@ impl Reviewer {
 
     fn blocks_of(
         &self,
-        files: Vec<FileRef>,
+        files: Vec<Needed>,
         due: Due,
-    ) -> impl futures::Stream<Item = anyhow::Result<(FileRef, Vec<BlockId>)>> + use<> {
+    ) -> impl futures::Stream<Item = anyhow::Result<(Needed, Vec<BlockId>)>> + use<> {
         let readers = self.parts.readers.clone();
-        let find = move |file| {
+        let find = move |needed: Needed| {
             let readers = readers.clone();
-            async move { Ok((file, readers.blocks(file, due).await?)) }
+            async move {
+                let blocks = match &needed.only {
+                    Some(ranges) => readers.blocks_in(needed.file, ranges, due).await?,
+                    None => readers.blocks(needed.file, due).await?,
+                };
+                Ok((needed, blocks))
+            }
         };
         stream::iter(files).map(find).buffered(INDEXES_AT_ONCE)
     }
 
-    async fn pin(&mut self, pins: PinOwner, new: Vec<FileRef>) -> anyhow::Result<()> {
+    async fn pin(&mut self, pins: PinOwner, new: Vec<Needed>) -> anyhow::Result<()> {
         let (parts, owner) = (self.parts.clone(), self.owner);
         let room_bytes = parts.swarm.cache().capacity_bytes();
         let mut total_bytes: u64 =
@@ -424,8 +462,8 @@ impl Reviewer {
         Ok(())
     }
 
-    async fn warm(&mut self, new: Vec<FileRef>) -> anyhow::Result<()> {
-        self.report("finding its blocks", 0, new.iter().map(|file| file.size).sum());
+    async fn warm(&mut self, new: Vec<Needed>) -> anyhow::Result<()> {
+        self.report("finding its blocks", 0, new.iter().map(Needed::size).sum());
         let found: Vec<_> = self.blocks_of(new, Due::Warming).try_collect().await?;
         let blocks = weighted_blocks(&found);
         let total_bytes = blocks.iter().map(|(_, bytes)| bytes).sum();
@@ -477,12 +515,12 @@ fn is_absence(error: &anyhow::Error) -> bool {
 }
 
 /// Before compression, and leaving out holes.
-fn stored_bytes(file: &FileRef, blocks: &[BlockId]) -> u64 {
-    file.size.min(blocks.len() as u64 * DATA_BLOCK_BYTES)
+fn stored_bytes(file: &Needed, blocks: &[BlockId]) -> u64 {
+    file.size().min(blocks.len() as u64 * DATA_BLOCK_BYTES)
 }
 
 /// Each block with an equal share of its file's size, which is near enough for progress.
-fn weighted_blocks(files: &[(FileRef, Vec<BlockId>)]) -> Vec<(BlockId, u64)> {
+fn weighted_blocks(files: &[(Needed, Vec<BlockId>)]) -> Vec<(BlockId, u64)> {
     let weighted = files.iter().flat_map(|(file, blocks)| {
         let share = stored_bytes(file, blocks).div_ceil(blocks.len() as u64);
         blocks.iter().map(move |id| (*id, share))
