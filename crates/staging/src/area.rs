@@ -90,7 +90,7 @@ impl Staging {
 
     /// Starts a draft over `base`. `id` must differ from that of every draft before it.
     pub fn draft(&self, id: u64, base: &Snapshot) -> Draft {
-        Draft::new(&self.folder, id, base.extents.as_ref().clone(), 0)
+        Draft::new(&self.folder, id, base.extents.as_ref().clone(), 0, base.staged_since)
     }
 
     /// Reads back what [`Snapshot::encode`] wrote.
@@ -106,7 +106,8 @@ impl Staging {
         if self.folder.path.join(FAILED_SYNC_FILE).exists() {
             recovered.iter_mut().for_each(|(extents, _)| extents.clear_unreadable());
         }
-        Ok(recovered.map(|(extents, revision)| Draft::new(&self.folder, id, extents, revision)))
+        Ok(recovered
+            .map(|(extents, revision)| Draft::new(&self.folder, id, extents, revision, None)))
     }
 
     /// Keeps every spool found at the start, for when a record cannot say which are its own.

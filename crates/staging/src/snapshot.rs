@@ -7,6 +7,7 @@ use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
+use std::time::Instant;
 
 use rushes_format::cut::DATA_BLOCK_BYTES;
 use rushes_format::{FileRef, codec};
@@ -24,6 +25,7 @@ pub struct Snapshot {
     pub(crate) revision: u64,
     pub(crate) memo: Option<Arc<Memo>>,
     pub(crate) is_remains: bool,
+    pub(crate) staged_since: Option<Instant>,
 }
 
 /// Keeps a recorded snapshot's spools on disk. Dropping it keeps them too, for the next start;
@@ -33,6 +35,7 @@ pub struct Retained {
     pub(crate) spools: Vec<Arc<Spool>>,
     revision: u64,
     memo: Option<Arc<Memo>>,
+    staged_since: Option<Instant>,
 }
 
 impl Snapshot {
@@ -55,6 +58,11 @@ impl Snapshot {
     /// Its draft's revision when it was taken.
     pub fn revision(&self) -> u64 {
         self.revision
+    }
+
+    /// When its draft was begun, or the first that this is built on, if that was in this run.
+    pub fn staged_since(&self) -> Option<Instant> {
+        self.staged_since
     }
 
     /// What is left of a save that is known to be damaged, and is shown as such. It reads as the
@@ -90,7 +98,7 @@ impl Snapshot {
             }
         }
         extents.set_len(len.min(crate::MAX_FILE_BYTES));
-        Self::detached(extents)
+        Self { staged_since: self.staged_since, ..Self::detached(extents) }
     }
 
     /// Copies the content into an empty file. Stored bytes that `source` cannot supply are left
@@ -180,7 +188,12 @@ impl Snapshot {
         for spool in &spools {
             spool.retained.fetch_add(1, SeqCst);
         }
-        Retained { spools, revision: self.revision, memo: self.memo.clone() }
+        Retained {
+            spools,
+            revision: self.revision,
+            memo: self.memo.clone(),
+            staged_since: self.staged_since,
+        }
     }
 }
 
@@ -192,7 +205,8 @@ impl Retained {
 
     /// Reunites the snapshot, decoded from its record, with the blocks that its draft has sealed.
     pub fn attach(&self, decoded: Snapshot) -> Snapshot {
-        Snapshot { revision: self.revision, memo: self.memo.clone(), ..decoded }
+        let (revision, staged_since) = (self.revision, self.staged_since);
+        Snapshot { revision, memo: self.memo.clone(), staged_since, ..decoded }
     }
 
     /// Call this once the record's deletion is durable.

@@ -2,6 +2,7 @@
 
 use std::fs;
 use std::process::Command;
+use std::time::Duration;
 
 use crate::support::*;
 
@@ -152,8 +153,8 @@ fn a_pin_returns_to_its_folder_when_that_is_restored() {
     wait_for_pin(&desk, "ready, 2 B", "it finds that without a hub");
 }
 
-#[test]
-fn a_pin_keeps_only_what_a_queued_clip_takes_from_a_reel_larger_than_the_cache() {
+/// Queues a clip of 12 MiB in the pinned `p/edit`, 4 of them from a reel larger than the cache.
+fn queue_clip() -> (Studio, Workstation, Workstation, Vec<u8>) {
     let spec = Spec { cache_bytes: 16 * MIB, ..Studio::spec(&[("soho", 1), ("leith", 1)]) };
     let studio =
         Studio::up_after(&spec, |lab| lab.set_arguments("soho-1", &["--upload-limit=1mbit"]));
@@ -171,12 +172,68 @@ clip.write(open(sys.argv[3], 'rb').read()); clip.close()";
     let local = tempfile::NamedTempFile::new().unwrap();
     fs::write(&local, &tail).unwrap();
     succeed(Command::new("python3").args(["-c", script]).args([&from, &to, local.path()]));
+    let taken = |at: u64| &reel[(at * MIB) as usize..((at + 2) * MIB) as usize];
+    let clip = [taken(3), taken(20), &tail].concat();
+    (studio, desk, author, clip)
+}
+
+#[test]
+#[should_panic(expected = "it is called ready without the clip")]
+fn known_bug_t50_a_pin_covers_a_save_as_soon_as_it_is_queued() {
+    let (_studio, desk, ..) = queue_clip();
+    assert!(soon_shows(&desk, "ready, 12.0 MiB"), "it is called ready without the clip");
+}
+
+#[test]
+fn a_pin_keeps_only_what_a_queued_clip_takes_from_a_reel_larger_than_the_cache() {
+    let (studio, desk, author, clip) = queue_clip();
     author.write("p/edit/more notes", "notes");
     author.sync();
     wait_for_pin(&desk, "ready, 12.0 MiB", "the pin is ready");
     studio.go_offline(&desk);
     studio.crash_and_restart(&desk.name);
     assert_ne!(desk.status()["queued"], 0);
-    let taken = |at: u64| &reel[(at * MIB) as usize..((at + 2) * MIB) as usize];
-    assert!(desk.read("p/edit/clip") == [taken(3), taken(20), &tail].concat());
+    assert!(desk.read("p/edit/clip") == clip);
+}
+
+/// Pins `scope` in `p`, and gives the pin a few seconds to cover the 1 MiB that `then` leaves.
+fn assert_pin_follows(scope: &str, then: impl Fn(&Workstation, &Workstation), failure: &str) {
+    let (_studio, desk, author) = Studio::pair();
+    ["p/cut.mov", "p/new.mov", "p/edit/notes"].iter().for_each(|name| author.write(name, name));
+    sync(&author, &desk);
+    desk.rushes(&["pin", scope]);
+    then(&desk, &author);
+    sync(&author, &desk);
+    assert!(soon_shows(&desk, "ready, 1.0 MiB"), "{failure}");
+}
+
+fn soon_shows(desk: &Workstation, state: &str) -> bool {
+    let shown = rushes_lab::parallel::retry(Duration::from_secs(3), || {
+        anyhow::ensure!(desk.status()["pins"][0]["state"] == state);
+        Ok(())
+    });
+    shown.is_ok()
+}
+
+#[test]
+#[should_panic(expected = "the pin stays at the old name")]
+fn known_bug_t49_a_pin_follows_a_file_that_is_renamed_over_another() {
+    let then = |_: &Workstation, author: &Workstation| {
+        author.shell("mv p/new.mov p/cut.mov");
+        author.write("p/cut.mov", random_bytes(1, MIB));
+    };
+    assert_pin_follows("p/new.mov", then, "the pin stays at the old name");
+}
+
+#[test]
+#[should_panic(expected = "the pin stays at the old name")]
+fn known_bug_t49_a_pin_follows_a_folder_that_is_made_again_and_renamed() {
+    let then = |desk: &Workstation, author: &Workstation| {
+        author.shell("rm -r p/edit; mkdir p/edit; printf xx > p/edit/notes");
+        sync(author, desk);
+        wait_for_pin(desk, "ready, 2 B", "it keeps what has its name");
+        author.shell("mv p/edit p/final");
+        author.write("p/final/cut.mov", random_bytes(1, MIB));
+    };
+    assert_pin_follows("p/edit", then, "the pin stays at the old name");
 }

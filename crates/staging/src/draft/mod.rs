@@ -9,6 +9,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::io;
 use std::ops::Range;
 use std::sync::Arc;
+use std::time::Instant;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
@@ -44,6 +45,7 @@ struct Shared {
     spooling: Mutex<()>,
     state: Mutex<State>,
     memo: Arc<Memo>,
+    staged_since: Instant,
 }
 
 #[derive(Default)]
@@ -66,7 +68,13 @@ struct State {
 }
 
 impl Draft {
-    pub(crate) fn new(folder: &Arc<Folder>, id: u64, extents: Extents, revision: u64) -> Self {
+    pub(crate) fn new(
+        folder: &Arc<Folder>,
+        id: u64,
+        extents: Extents,
+        revision: u64,
+        staged_since: Option<Instant>,
+    ) -> Self {
         let mut state = State::default();
         (state.inherited_bytes, state.share) = (inline_bytes(&extents), folder.held.sibling());
         (state.is_plain, state.extents, state.revision) = (extents.len() == 0, extents, revision);
@@ -77,6 +85,7 @@ impl Draft {
             spooling: Mutex::default(),
             state,
             memo: Arc::default(),
+            staged_since: staged_since.unwrap_or_else(Instant::now),
         }))
     }
 
@@ -220,7 +229,8 @@ impl Draft {
             drop((turn, state));
             sync_spools(&extents)?;
         }
-        Ok(Snapshot { revision, memo: Some(self.0.memo.clone()), ..Snapshot::detached(extents) })
+        let (memo, staged_since) = (Some(self.0.memo.clone()), Some(self.0.staged_since));
+        Ok(Snapshot { revision, memo, staged_since, ..Snapshot::detached(extents) })
     }
 
     fn slice(&self, offset: u64, len: u64) -> Extents {

@@ -14,6 +14,7 @@ use rushes_format::{BlockId, MachineId, Receipt, VerifiedBlock};
 use rushes_store::{StoreError, Walked};
 use rushes_wire::Due;
 use tokio::sync::Semaphore;
+use tokio::time::Instant;
 use tokio_util::sync::{CancellationToken, DropGuard};
 
 use super::placement::{Cause, RECEIPT_HOLDERS};
@@ -55,6 +56,7 @@ impl From<StoreError> for PublishError {
 pub struct Publication {
     swarm: Swarm,
     size_hint: u64,
+    staged_since: Option<Instant>,
     added_bytes: AtomicU64,
     window: Arc<Semaphore>,
     progress: Arc<Mutex<Progress>>,
@@ -78,6 +80,7 @@ impl Swarm {
         Publication {
             swarm: self.clone(),
             size_hint,
+            staged_since: None,
             added_bytes: AtomicU64::new(0),
             window: Arc::new(Semaphore::new(BLOCKS_AT_ONCE as usize)),
             progress: Arc::default(),
@@ -100,6 +103,7 @@ impl Swarm {
         &self,
         block: VerifiedBlock,
         to_office: bool,
+        staged_since: Option<Instant>,
     ) -> Result<Vec<MachineId>, PublishError> {
         let (id, upkeep) = (block.id(), &self.0.upkeep);
         let _loan = self.lend(&block);
@@ -123,7 +127,7 @@ impl Swarm {
                     return Ok(holders);
                 }
             }
-            let held_since = is_seen.then(tokio::time::Instant::now);
+            let held_since = is_seen.then(|| staged_since.unwrap_or_else(Instant::now));
             self.upload(&block, tokio::sync::watch::channel(Due::Save).1, held_since).await?;
             Ok(Vec::new())
         };
@@ -142,6 +146,12 @@ impl Swarm {
 }
 
 impl Publication {
+    /// Each save of a draft offers the blocks of its earlier saves again. The store need not read
+    /// back those that it has been sent since the draft began.
+    pub fn staged_since(self, since: Option<std::time::Instant>) -> Self {
+        Self { staged_since: since.map(Into::into), ..self }
+    }
+
     /// Waits only for room in the window. Fails if an earlier block had nowhere to go.
     pub async fn add(&self, block: VerifiedBlock) -> Result<(), PublishError> {
         let turn = self.window.clone().acquire_owned().await.expect("the window is never closed");
@@ -152,10 +162,11 @@ impl Publication {
         let bytes = block.bytes().len() as u64;
         let size = self.size_hint.max(self.added_bytes.fetch_add(bytes, Relaxed) + bytes);
         let to_office = self.swarm.may_commit_lan_first(size);
-        let (swarm, progress) = (self.swarm.clone(), self.progress.clone());
+        let (swarm, progress, since) =
+            (self.swarm.clone(), self.progress.clone(), self.staged_since);
         tokio::spawn(self.abandoned.clone().run_until_cancelled_owned(async move {
             let id = block.id();
-            match swarm.deliver(block, to_office).await {
+            match swarm.deliver(block, to_office, since).await {
                 Ok(holders) => drop(progress.lock().delivered.insert(id, holders)),
                 Err(error) => progress.lock().failure = Some(error),
             }

@@ -59,7 +59,7 @@ impl Swarm {
             let mend = |id| async move {
                 Ok::<_, PublishError>((
                     id,
-                    self.deliver(self.fetch_to_publish(id).await?, to_office).await?,
+                    self.deliver(self.fetch_to_publish(id).await?, to_office, None).await?,
                 ))
             };
             let mended = stream::iter(lacking).map(mend).buffer_unordered(MENDED_AT_ONCE);

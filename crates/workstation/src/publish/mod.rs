@@ -288,6 +288,7 @@ async fn attempt(
     let snapshot = load(parts, source)?;
     let publication =
         shared.take().unwrap_or_else(|| parts.swarm.publication(waiting.weigh(work_bytes)));
+    let publication = publication.staged_since(snapshot.staged_since());
     let earlier_roots = match source {
         Source::Snapshot(id) => parts.archive.roots_of(id),
         Source::Blocks(_) => Vec::new(),

@@ -73,3 +73,39 @@ fn a_slow_receipt_does_not_hold_up_the_next_saves_of_an_open_file() {
         blocks.insert(stored.recv_timeout(LIMIT).expect("a save waits for the last one's receipt"));
     }
 }
+
+fn assert_edits_are_not_read_back(machine_count: usize) {
+    const EDIT_COUNT: u64 = 16;
+    let s3 = S3::start().unwrap();
+    let studio = Studio::up(&Studio::spec(&[("soho", machine_count)]).over_s3(s3.proxy.address));
+    let author = studio.workstation("soho-1");
+    author.write("show/reel.mov", random_bytes(1, 2 * EDIT_COUNT * MIB));
+    author.rushes(&["sync", ".", "--archived"]);
+    s3.proxy.take_answered();
+    let file = File::options().write(true).open(author.path("show/reel.mov")).unwrap();
+    for number in 0..EDIT_COUNT {
+        file.write_all_at(b"edit", 2 * number * MIB + 100_000).unwrap();
+        file.sync_all().unwrap();
+        author.rushes(&["sync", ".", "--archived"]);
+        for holder in studio.workstations("soho").unwrap() {
+            studio.workstation(&holder.name).wait_for_status("protected_bytes", 0);
+        }
+    }
+    let reads = s3.proxy.take_answered().into_iter().filter(|it| {
+        it.request.starts_with("GET /footage/v1/blocks/") && it.bytes as u64 > 100 * KIB
+    });
+    // A slow run may read each of them once or twice, as a hash is believed for a minute.
+    let count = reads.count() as u64;
+    assert!(count <= 2 * EDIT_COUNT, "{count} blocks were read back");
+}
+
+#[test]
+fn the_saves_of_an_open_file_do_not_read_its_earlier_edits_back_from_the_bucket() {
+    assert_edits_are_not_read_back(1);
+}
+
+#[test]
+#[should_panic(expected = "blocks were read back")]
+fn known_bug_d49_nor_do_they_when_they_commit_lan_first() {
+    assert_edits_are_not_read_back(4);
+}
