@@ -14,7 +14,7 @@ since then, and within a minute. Otherwise it reads it, past the page cache. One
 
 **Test.** `stores::rot::*`. Both were seen to fail.
 
-**Cost.** Saving content that S3 already has reads it once, from the bucket to the store. Nothing more crosses an uplink.
+**Cost.** Saving content that S3 already has reads it once, from the bucket to the store. Nothing more crosses an uplink. It caused D47 and D49.
 
 **Limit.** A receipt still reads no block that the save only inherits. Nobody has staged those, so nothing is dropped on its word. After a LAN-first
 commit over rot, `sync --archived` can return before the holders have mended it. They keep their copies until they have.

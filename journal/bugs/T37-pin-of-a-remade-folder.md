@@ -6,8 +6,8 @@
 
 **Cause.** A scope was one file's id, and one in the trash counted as empty.
 
-**Fix.** While its file is in the trash, a pin or order is for whatever has that name, and watches the folders that lead there. A pin moves to the new file.
+**Fix.** While its file is in the trash, a pin or order is for whatever has that name, and watches the folders that lead there.
 
 **Test.** `warming::a_pin_or_a_warm_order_keeps_*`, which was seen to fail.
 
-**Limit.** A scope that is renamed and then deleted waits at its last name, as `status` shows. An order does not follow renames of the new folder.
+**Limit.** A scope that is renamed and then deleted waits at its last name, as `status` shows. Neither follows renames of the new folder (T49). A pin did at first, which caused T47.

@@ -10,4 +10,4 @@
 
 **Test.** `warming::a_pin_keeps_the_blocks_*`, which was seen to fail.
 
-**Cost.** Each queued save in a scope is read from the journal once. All of the file that it is built on is kept, however little of it is used.
+**Cost.** Each queued save in a scope is read from the journal once. At first all of the file that it is built on was kept (T48).
