@@ -1,6 +1,22 @@
 # What the fixes since 87b3e4c cost
 
-Each file in [bugs](bugs) names its own cost. [The manual](../docs/performance.md#against-87b3e4c) has their sum at `4c95fb4`. Nothing was tuned.
+Each file in [bugs](bugs) names its own cost. [The manual](../docs/performance.md#against-87b3e4c) has their sum at `daee7d2`. Nothing was tuned.
+
+At `4c95fb4`, from `single --size 1GiB --files 2000` and `crowd --readers 16 --size 256MiB --tmpfs --case file`, with each build in turn:
+
+| | `4c95fb4` | `87b3e4c` |
+|---|---|---|
+| Slowest of 16 readers, over the floor | 1.013, 1.015, 1.014 | 1.013, 1.012, 1.013 |
+| 100 KB save, synced, p50, ms | 2.37, 2.48, 2.40 | 1.59, 2.09, 2.18 |
+| Small save readable on another workstation, p50, ms | 9.3, 8.7, 9.8 | 5.9, 8.9, 7.5 |
+| Small files created a second, synced | 577, 659, 620 | 876, 740, 751 |
+| Large write, synced, GB/s | 0.81, 0.89, 0.88 | 0.43, 0.90, 0.97 |
+| Cold sequential read, GB/s | 1.20, 1.28, 1.24 | 1.26, 1.31, 1.29 |
+| Read from the local cache, GB/s | 1.80, 1.66, 1.57 | 1.85, 1.62, 1.65 |
+| Slowest cold read of 4 KiB, ms | 13.3, 12.5, 12.8 | 7.7, 7.3, 7.5 |
+| Memory, idle, MiB | 32.5, 32.0, 32.0 | 28.3, 28.1, 28.2 |
+
+The disk itself was slow in the first run of `87b3e4c`.
 
 At `dd24090`, made the same way:
 
@@ -24,6 +40,8 @@ An earlier batch at `e8a82da`, made the same way, kept only these figures:
 | Read from the local cache, GB/s | 1.78, 1.91, 1.88 | 1.76, 1.76, 1.85 |
 
 So the tenth that reads lost at `dd24090`, and mostly did not at `4c95fb4`, is either the host's noise, or the change between the two commits that stopped counting
-read-ahead as a load. That has not been traced. In every batch the first large write, always of `87b3e4c`, was slow.
+read-ahead as a load. That has not been traced. At `daee7d2` reads lost 6 to 7%.
+In every batch the first large write, always of `87b3e4c`, was slow.
 
-Not measured: the crowd of 80, the outages, churn, reconnecting, and a large hub's start.
+Not measured: the fixes after `daee7d2`, outages other than a store's restart and a cut uplink, churn at its full size (1,000 workstations for 10 minutes),
+reconnecting, a large hub's start, and the benchmarks other than `single`, `crowd` on noise and `churn`.
