@@ -3,10 +3,13 @@
 //!
 //! All of this blocks, and the request must not be answered meanwhile.
 
+use std::fs::File;
+use std::ops::Range;
+use std::os::unix::fs::FileExt;
 use std::thread::sleep;
 use std::time::{Duration, Instant};
 
-use crate::descriptors::OpenFile;
+use crate::descriptors::{OpenFile, takes_everything};
 use crate::process::{cpu_ticks_of, read_text, status_of};
 
 const MAX_SETTLING_TIME: Duration = Duration::from_millis(1500);
@@ -18,21 +21,30 @@ const LONG_WAIT: Duration = Duration::from_millis(50);
 /// Where Linux has a thread sleep until a page has been read.
 const PAGE_WAITS: [&str; 5] = ["folio_wait", "folio_lock", "page_bit", "lock_page", "filemap"];
 
-/// How many bytes the thread is asking for, if any. `has_other_fills` says whether it may be waiting for another of this mount's files.
-pub(crate) fn spliced_bytes(
+/// What a waiting call will hand on.
+pub(crate) enum Delivery {
+    /// These bytes, as far as the file has them.
+    Sure(Range<u64>),
+    Unsure,
+}
+
+/// `None` if the thread is not copying from the file. `has_other_fills` says whether it may be waiting for another of this mount's files.
+pub(crate) fn delivery_to(
     thread: u32,
     file: OpenFile,
     has_other_fills: impl Fn() -> bool,
-) -> Option<u64> {
+) -> Option<Delivery> {
     let (began, first_ticks) = (Instant::now(), cpu_ticks_of(thread).unwrap_or(0));
     loop {
-        let verdict = match read_text(&format!("/proc/{thread}/syscall")) {
+        let present_call = || read_text(&format!("/proc/{thread}/syscall"));
+        let verdict = match present_call() {
             Some(call) if call.starts_with("running") => None,
-            Some(call) => {
-                Some(source_of(&call).filter(|it| file.is_at(thread, it.0)).map(|it| it.1))
-            }
-            // Yama shows that to root alone. It is then safest to suppose the shortest call.
-            None => waits_long_for_a_page(thread).map(|it| (it && !has_other_fills()).then_some(1)),
+            // It may have gone on to another call while this one was looked into.
+            Some(call) => Some(delivery_of(&call, thread, file))
+                .filter(|_| present_call().is_some_and(|it| it == call)),
+            // Yama shows that to root alone.
+            None => waits_long_for_a_page(thread)
+                .map(|it| (it && !has_other_fills()).then_some(Delivery::Unsure)),
         };
         let has_gone_on = || {
             cpu_ticks_of(thread).is_none_or(|it| it >= first_ticks + MAX_SETTLING_TICKS)
@@ -45,16 +57,34 @@ pub(crate) fn spliced_bytes(
     }
 }
 
-/// The descriptor that a call is copying from, and how many bytes, by its number and arguments.
-fn source_of(call: &str) -> Option<(u32, u64)> {
+/// `call` is a number and its arguments.
+fn delivery_of(call: &str, thread: u32, file: OpenFile) -> Option<Delivery> {
     let words = Vec::from_iter(call.split_ascii_whitespace());
     let argument = |at: usize| u64::from_str_radix(words.get(at)?.strip_prefix("0x")?, 16).ok();
-    let (descriptor, len) = match words.first()?.parse().ok()? {
-        libc::SYS_splice => (1, 5),
-        SYS_SENDFILE => (2, 4),
-        _ => return None,
-    };
-    Some((argument(descriptor)?.try_into().ok()?, argument(len)?))
+    let descriptor = |at: usize| u32::try_from(argument(at)?).ok();
+    let source = |at: usize| descriptor(at).filter(|it| file.is_at(thread, *it));
+    match words.first()?.parse().ok()? {
+        // It ends when its pipe is full.
+        libc::SYS_splice => source(1).map(|_| Delivery::Unsure),
+        SYS_SENDFILE => {
+            let (target, source, len) = (descriptor(1)?, source(2)?, argument(4)?);
+            let start = start_of(thread, source, argument(3)?);
+            let start = start.filter(|_| takes_everything(thread, target));
+            Some(start.map_or(Delivery::Unsure, |it| Delivery::Sure(it..it.saturating_add(len))))
+        }
+        _ => None,
+    }
+}
+
+/// Where a `sendfile` began: the offset at `pointer`, or else the descriptor's. Both move only as it returns.
+fn start_of(thread: u32, source: u32, pointer: u64) -> Option<u64> {
+    if pointer == 0 {
+        let info = read_text(&format!("/proc/{thread}/fdinfo/{source}"))?;
+        return info.lines().find_map(|it| it.strip_prefix("pos:"))?.trim().parse().ok();
+    }
+    let mut offset = [0; 8];
+    File::open(format!("/proc/{thread}/mem")).ok()?.read_exact_at(&mut offset, pointer).ok()?;
+    Some(u64::from_ne_bytes(offset))
 }
 
 /// The `libc` crate lacks it for 64-bit Arm.

@@ -33,8 +33,9 @@ impl Volume {
     ) -> Result<Vec<Bytes>> {
         let handle = self.handle(handle)?;
         let _fill = (!is_call).then(|| self.begin_fill(&handle, thread));
-        if is_call || !self.is_only_prefetch(&handle, thread).await {
-            self.note_read(&handle, offset, len.into(), is_call);
+        match is_call {
+            true => self.note_read(&handle, offset, len.into(), true),
+            false => self.note_fill(&handle, thread, offset, len.into()).await,
         }
         let end = offset.saturating_add(len.into());
         let ends = |stat: &mut Stat| stat.content().is_some_and(|it| it.size() <= end);

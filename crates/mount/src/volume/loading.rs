@@ -18,17 +18,11 @@ use crate::kernel_waits;
 use crate::process::{Sender, lack_of_descriptors};
 use crate::ranges::Ranges;
 use crate::read_mode::DirectReads;
-use crate::splicing::spliced_bytes;
+use crate::splicing::{Delivery, delivery_to};
 use crate::sqlite;
 
 /// A look at a process's mappings can wait for the very read that asks for it.
 const MAX_WAIT_FOR_MAPPINGS: Duration = Duration::from_secs(2);
-
-/// Linux answers a first read with up to this many times its pages.
-const READ_AHEAD_FACTOR: u64 = 4;
-/// And is never further ahead than two of its windows.
-const MAX_READ_AHEAD_BYTES: u64 = 256 << 10;
-const PAGE_BYTES: u64 = 4096;
 
 /// The reads of one open, until they amount to most of its file.
 pub(super) struct Load {
@@ -41,6 +35,8 @@ pub(super) struct Load {
     told: Option<u64>,
     /// What goes to the page cache counts only once the file is known to be mapped.
     pub doubts_fills: bool,
+    /// A call has taken an unknown part through that cache. Later ones are not looked into.
+    is_spliced_blindly: bool,
     /// For a draft, the version that it grew from when `read` was begun.
     grown_from: Option<OpId>,
     /// The drive has heard of most. Only a draft's is kept then, as that can be saved again.
@@ -57,6 +53,7 @@ impl Load {
             read: Ranges::default(),
             told: None,
             doubts_fills: false,
+            is_spliced_blindly: false,
             is_over: false,
         }
     }
@@ -146,38 +143,37 @@ impl Volume {
         Fill(&self.fills, (thread, handle.inode))
     }
 
-    /// Whether the kernel is filling a cache that the program does not read from, as after
-    /// `posix_fadvise`. A later mapping of such a handle starts with that cache empty.
-    pub(super) async fn is_only_prefetch(&self, handle: &Handle, thread: u32) -> bool {
+    /// The kernel may be filling a cache that the program does not read from, as after `posix_fadvise`,
+    /// or reading ahead of a `sendfile`. So only what is sure to reach the program counts. A later
+    /// mapping of such a handle starts with that cache empty.
+    pub(super) async fn note_fill(&self, handle: &Handle, thread: u32, offset: u64, len: u64) {
         let is_doubted = handle.load.lock().as_ref().is_some_and(|it| it.doubts_fills);
         let Some(device) = self.device.get().copied().flatten().filter(|_| is_doubted) else {
-            return false;
+            return self.note_read(handle, offset, len, false);
         };
         let numbers = [handle.inode.0, handle.node.inode_number()];
         let file = OpenFile { device, numbers, access: libc::O_RDONLY };
+        if look_at_process(move || file.is_unmapped_by(thread)).await != Some(true) {
+            handle.load.lock().iter_mut().for_each(|it| it.doubts_fills = false);
+            return self.note_read(handle, offset, len, false);
+        }
+        if handle.load.lock().as_ref().is_none_or(|it| it.is_spliced_blindly) {
+            return;
+        }
         let (fills, inode) = (self.fills.clone(), handle.inode);
         let has_other_fills = move || fills.lock().iter().any(|it| it.0 == thread && it.1 != inode);
-        let wanted_bytes = move || match file.is_unmapped_by(thread) {
-            true => spliced_bytes(thread, file, has_other_fills),
-            false => Some(u64::MAX),
-        };
-        let answer =
-            tokio::time::timeout(MAX_WAIT_FOR_MAPPINGS, kernel_waits::PROCESSES.run(wanted_bytes))
-                .await;
-        let wanted = answer.ok().and_then(|it| it.ok()).unwrap_or(Some(u64::MAX));
-        // What the kernel reads ahead must not make a load of a short call.
-        let file_bytes = handle.load.lock().as_ref().map_or(0, |it| it.file_bytes);
-        let most_read =
-            |len: u64| (READ_AHEAD_FACTOR * len.max(PAGE_BYTES)).min(len + MAX_READ_AHEAD_BYTES);
-        let peek = wanted.filter(|len| *len < file_bytes / 2 && file_bytes / 2 <= most_read(*len));
-        if let Some(len) = peek {
-            // Its later calls will find the pages cached.
-            handle.load.lock().iter_mut().for_each(|it| it.is_exact = false);
-            self.note_read(handle, 0, len, false);
+        let delivery = look_at_process(move || delivery_to(thread, file, has_other_fills)).await;
+        let Some(delivery) = delivery.flatten() else { return };
+        if let Some(it) = handle.load.lock().as_mut() {
+            // Later calls may find their pages cached.
+            it.is_exact = false;
+            it.is_spliced_blindly |= matches!(delivery, Delivery::Unsure);
         }
-        let is_prefetch = wanted.is_none() || peek.is_some();
-        handle.load.lock().iter_mut().for_each(|it| it.doubts_fills &= is_prefetch);
-        is_prefetch
+        let sure = match delivery {
+            Delivery::Sure(it) => it.start.max(offset)..it.end.min(offset.saturating_add(len)),
+            Delivery::Unsure => 0..0,
+        };
+        self.note_read(handle, sure.start, sure.end.saturating_sub(sure.start), false);
     }
 
     /// `is_call` is false where the kernel is filling its cache.
@@ -289,6 +285,13 @@ impl Volume {
         drop(remains);
         self.workstation.with_drive(|drive, now| drive.guard_change(now, writer.id, reach));
     }
+}
+
+/// `None` if it takes too long.
+async fn look_at_process<T: Send + 'static>(
+    look: impl FnOnce() -> T + Send + 'static,
+) -> Option<T> {
+    tokio::time::timeout(MAX_WAIT_FOR_MAPPINGS, kernel_waits::PROCESSES.run(look)).await.ok()?.ok()
 }
 
 impl Load {

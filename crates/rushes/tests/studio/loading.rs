@@ -223,16 +223,19 @@ def run(script): subprocess.run(script, shell=True, check=True, capture_output=T
 #[test]
 fn w46_a_read_by_sendfile_is_a_load_whether_or_not_the_kernel_has_the_pages() {
     let (_studio, a, b) = Studio::pair();
-    assert_sendfile_loads(a, b);
+    assert_eq!(conflicts_after_copies(a, b), ["stale", "stale-cached"]);
 }
 
 #[test]
-fn w46_so_it_is_to_a_mount_that_may_not_see_which_call_a_thread_is_in() {
+fn w46_it_is_a_first_base_to_a_mount_that_may_not_see_which_call_a_thread_is_in() {
     let (_program, _studio, a, b) = with_preloaded(include_str!("support/yama.c"));
-    assert_sendfile_loads(a, b);
+    let mut conflicts = conflicts_after_copies(a, b);
+    // Needless there, as `known_bug_w46_*` shows.
+    conflicts.retain(|it| it != "cached");
+    assert_eq!(conflicts, ["stale", "stale-cached"]);
 }
 
-fn assert_sendfile_loads(a: Workstation, b: Workstation) {
+fn conflicts_after_copies(a: Workstation, b: Workstation) -> Vec<String> {
     b.shell(&format!(
         "mkdir p; cd p; for it in plain cached stale stale-cached; do yes | head -c {PAGES} > $it || true; done"
     ));
@@ -257,7 +260,7 @@ fn assert_sendfile_loads(a: Workstation, b: Workstation) {
     a.shell(&map("p/stale-cached"));
     copy_and_save(&a, "p/stale-cached", "pass", &bob_saves("p/stale-cached"));
     converge(&a, &b);
-    assert_eq!(conflicted(&b), ["stale", "stale-cached"]);
+    conflicted(&b)
 }
 
 #[test]
@@ -274,13 +277,58 @@ fn w46_nor_is_it_to_a_mount_that_may_not_see_which_call_a_thread_is_in() {
 
 #[test]
 #[should_panic(expected = "a needless conflict")]
-fn known_bug_w46_a_whole_copy_of_a_small_file_is_a_load_to_such_a_mount() {
+fn known_bug_w46_a_whole_copy_is_a_load_to_such_a_mount() {
     let (_program, _studio, a, b) = with_preloaded(include_str!("support/yama.c"));
     assert!(conflicts_after_sendfile(a, b, MIB).is_empty(), "a needless conflict");
 }
 
 fn assert_short_sendfile_is_no_load(a: Workstation, b: Workstation) {
     assert_eq!(conflicts_after_sendfile(a, b, 100), ["f"], "Bob's save was replaced");
+}
+
+#[test]
+fn w46_only_what_a_call_is_sure_to_deliver_counts_towards_a_load() {
+    let (_studio, a, b) = Studio::pair();
+    assert_parts_are_no_load(a, b);
+}
+
+#[test]
+fn w46_and_nothing_is_sure_to_a_mount_that_may_not_see_which_call_a_thread_is_in() {
+    let (_program, _studio, a, b) = with_preloaded(include_str!("support/yama.c"));
+    assert_parts_are_no_load(a, b);
+}
+
+/// A program that has loaded each file takes under half of Bob's version, and saves.
+fn assert_parts_are_no_load(a: Workstation, b: Workstation) {
+    let cases = [
+        ("end", 4000, "os.sendfile(null, file, 3900, 1 << 24)"),
+        ("headers", 60_000, "[os.sendfile(null, file, at, 100) for at in (0, 5000)]"),
+        ("pipe", 200_000, "os.sendfile(os.pipe()[1], file, 0, 1 << 24)"),
+        ("seek", 4000, "os.lseek(file, 3900, 0); os.sendfile(null, file, None, 1 << 24)"),
+        ("splice", 200_000, "os.splice(file, os.pipe()[1], 1 << 24)"),
+        ("strides", 2_000_000, "[os.sendfile(null, file, at << 14, 100) for at in range(120)]"),
+        ("tenths", 200_000, "[os.sendfile(null, file, at * 20000, 20000) for at in range(3)]"),
+    ];
+    let mut takes = String::new();
+    for (name, bytes, take) in cases {
+        b.shell(&format!("mkdir -p p; head -c {bytes} /dev/zero > p/{name}"));
+        takes += &format!("file = os.open('p/{name}', os.O_RDONLY); {take}; os.close(file)\n");
+    }
+    sync(&b, &a);
+    let bob_saves = format!(
+        "cd {}; echo bob | tee -a p/* > /dev/null; {RUSHES} sync .; {RUSHES} sync {}",
+        b.mount.display(),
+        a.mount.display()
+    );
+    a.shell(&format!(
+        r#"python3 -c "import glob, os
+paths, null = glob.glob('p/*'), os.open('/dev/null', os.O_WRONLY)
+for it in paths: open(it).read()
+os.system('{bob_saves}')
+{takes}for it in paths: open(it, 'w').write('stale')""#
+    ));
+    converge(&a, &b);
+    assert_eq!(conflicted(&b), cases.map(|it| it.0), "Bob's save was replaced");
 }
 
 /// A program that has loaded a small file asks for `len` bytes of Bob's version, and saves.
