@@ -15,12 +15,15 @@ a page, with no other read of that thread's under way. An open that could move a
 
 **Mended.** One look was not enough under load: with Yama's effect imitated, a stale save got through. The mount now looks until the thread is seen asleep, or has run on.
 
-An independent tester then showed that 100 bytes counted as all of a small file, as the kernel reads ahead. A short call now counts for its own length.
+An independent tester then showed that 100 bytes counted as all of a small file, as the kernel reads ahead. The mend guessed how far it reads ahead of one call. Another
+tester broke that with two calls of 100 bytes, and with a long `splice` that its pipe cut short: a stale save won silently.
 
-**Test.** `loading::w46_*`. The one that imitates Yama was written with its mend; the others failed before.
+So the rule changed: reading ahead never counts. Of each request, only the bytes count that the waiting `sendfile` asks for, by its offset and length, and only if it sends to a
+regular file or `/dev/null`. Anything else is a peek. Taking a fixed allowance off the total would not do, as each of many scattered calls reads ahead.
 
-**Left.** The kernel's request is the same for 100 bytes as for 16 KiB, and later calls are answered from the cache unseen. So a call for less than half of a file is only a peek
-if reading ahead could cover that half: 64 KiB at a time from a file of up to 512 KiB, say. Yama hides the call's length too, so there that holds for any `sendfile` from a file of up to
-32 KiB (`known_bug_w46_*`). A program that had an older version then conflicts needlessly, as it did before. Taking such reads for loads was tried, and let a stale save through.
+**Test.** `loading::w46_*`. The first that imitates Yama was written with its mend; the others failed before. `w46_only_what_*` failed in all its seven cases.
 
-**Cost.** Reading ahead in a colleague's new version waits for its program to sleep, or to run for 20 ms. The open of such a version waits for others' cached reads of it.
+**Left.** Calls that the cache answers are unseen, so a copy in short calls may be only a peek. So is any `splice`, a `sendfile` to a pipe or socket, and any under Yama, which
+hides the call (`known_bug_w46_*`). A program that had an older version then conflicts needlessly, as it did before. Taking such reads for loads was tried twice, and let stale saves through.
+
+**Cost.** Each request of a `sendfile` takes a look in `/proc`, until half is delivered (not measured). Reading ahead in a colleague's new version waits for its program to sleep, or to run for 20 ms. The open of such a version waits for others' cached reads of it.
