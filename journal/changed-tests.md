@@ -15,7 +15,7 @@ The audit's own checks and the hub's recovery drills were reviewed apart. No tim
 | Test | Verdict |
 |---|---|
 | `w2_sigterm_cuts_a_shells_command_*` | It resets signals, which avoids a case that it used to pass. That is a regression, listed as W2 with a known-bug test |
-| `s3::one_changed_byte_*` | The old 12 requests cannot stay, as B3 needs a lookup for each block. But nothing bounds repeated requests now, or those not for blocks |
+| `s3::one_changed_byte_*` | The old 12 requests cannot stay, as B3 needs a lookup for each block. Repeated requests, and those not for blocks, have bounds again |
 | The simulator's turns under a lock | A notice is now required, which is stricter. But a program that has written any file escapes its user's read, which is wider than L10 |
 | The simulator's other new allowances | Each follows a case: peeks C24, placeholders C21, backups C25. None excuses lost content |
 | `plays_on`: a replica that restarted while cut off | It cannot vote, so the hub is away (R4). The other changes there narrow excuses, or are for new faults |
@@ -34,3 +34,33 @@ The audit's own checks and the hub's recovery drills were reviewed apart. No tim
 - `backup::returning::h12_*` has its script's checks, and releases the first reservation, since B2 now brings that back. It fails on `87b3e4c`.
 - Three tests briefly expected `deleted` in a slow save's history (O28), and have their first histories again. The fourth has its conflict at the file's own name (C11).
 - `w8_w35_*` now expects `sync` to fail while a child may fill the file, and still allows no empty version. W32's known-bug test has a backup's name, and a plain test has the old one.
+
+## Changes since `2caa2e4`
+
+A model that had written none of them read these, up to `3b10fde`, and ran nothing. No limit, timeout or seed of an existing test was relaxed, and
+chaos and the test runner's settings did not change.
+
+| Narrowed after the review | What it could hide |
+|---|---|
+| The guard took any save for a load, in `editing` and `crowded` | An append followed by an outdated save (C24) |
+| One killed writer excused the same bytes in every file | Any file's becoming empty in mid-save |
+| A file that was opened under two reservations was held to neither | A commit after both had ended (L5) |
+| A refused lock began a turn | A notice in place of a conflict (L10) |
+
+| Weaker, and left so | Verdict |
+|---|---|
+| The guard's renamed copy, and `adopts_file` in `sequences::` | No case allows them: C8 and C26 ask for a notice. That is now O70. The exempt sequences are not run |
+| An append to an empty version | It follows C8, but the guard would miss one that buried a colleague's later content |
+| A turn lasts while its draft is open | Wider than L10. It still needs a notice, and a writer that never read the file |
+| A half that is saved when one of two writers is killed, or that only adds to another's save | Against S15, and a limit of the stand-in. `shared_file_model::` tests the mount |
+| A copy under `*.tmp` is deleted untold | C25 names only backups, but its last write must have shown at another name |
+| `w46_*` under Yama | It now allows one needless conflict, which W46 lists. The outdated saves must still conflict |
+| The simulator's other allowances | Each follows the manual, or concerns only a workstation's own content or a needless conflict |
+
+- `a_stored_log_still_reads` is stricter. It reads the released bytes, which are unchanged, and pins the three that are new.
+- Each removed `known_bug_` test has a plain one of its case. H43's is on real processes, and H42's hands the hub the bucket's register, as a restore does.
+- `probing::` ignores only a hash of the guest's own request. `what_an_unchecked_folder_*` syncs another folder to keep its case, and `o19_*` waits for a killed mount to exit.
+- The audit's extra version of a shared draft is in the manual. Its slow saves are as they were, since O43's longer wait was undone.
+- A known-bug test of W46 showed an overwrite that no known issue listed. That is now a conflict. The manual promised less than before for W45, W49, W54 and H62,
+  and one seed in a hundred failed `h48_*` (H59). Each now has a known issue and a test.
+- The rename of a lock file no longer waits for held saves that were made under it, which is less than L8. `w44_*` was changed to expect that of `yarn.lock`.
