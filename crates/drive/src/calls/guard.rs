@@ -353,6 +353,11 @@ impl Drive {
         caller: &Caller,
         seen: &Seen,
     ) -> (Option<OpId>, bool) {
+        let (missed, is_outdated) = self.judge_deletion(now, caller, seen);
+        (missed.or_else(|| self.missed_by_path(now, caller.uid, seen)), is_outdated)
+    }
+
+    fn judge_deletion(&self, now: Now, caller: &Caller, seen: &Seen) -> (Option<OpId>, bool) {
         let Some(Knowledge { owner, record, behind, replaced, .. }) =
             self.knowledge(now, caller, &seen.at)
         else {

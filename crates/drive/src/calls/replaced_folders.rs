@@ -2,10 +2,11 @@
 
 use std::collections::BTreeSet;
 
-use rushes_ledger::{Base, DrivePath, FileId, Name, OpId, Place, Spot};
+use rushes_ledger::{Base, DrivePath, FileId, Name, OpId, Place, Seen, Spot};
 
 use super::bases::family;
-use crate::state::bases::{Departure, Origin, Owner, Record};
+use crate::state::bases::{Departure, Extent, Origin, Owner, Record};
+use crate::state::behind::Behind;
 use crate::state::drafts::Basis;
 use crate::state::queue::{Action, Op};
 use crate::state::{spot_of, start_of};
@@ -120,6 +121,26 @@ impl Drive {
             let base = behind.map(|it| Base::Edited(it.knew)).or(memory.base(owner, now, is_empty));
             base.filter(|_| self.speaks_for(owner, caller, &memory))
         })
+    }
+
+    /// What the user had at that path in a former folder, if `seen` is a colleague's file that they
+    /// have not loaded. Nobody falls behind such a file, or turns at `rm -rf out` would conflict.
+    pub(super) fn missed_by_path(&self, now: Now, uid: u32, seen: &Seen) -> Option<OpId> {
+        let shown = self.shown_at(&seen.at.spot())?;
+        let is_work = shown.has_content() && !self.settings.is_lock(&seen.at.name);
+        (is_work && self.is_colleagues(shown.file, seen.version)).then_some(())?;
+        let had_in = |folder| {
+            let memory = self.bases.get(&spot_of(folder, &seen.at.name), &[]);
+            memory.of(Owner::User(uid), now).filter(|it| it.origin != Origin::Missing)
+        };
+        let formers = self.former_folders(seen.at.folder);
+        let old = Behind::of(&formers.iter().find_map(|it| had_in(it.folder))?);
+        let is_load = |it: Record| match (it.extent, old.had_read) {
+            (Extent::Bytes(read), Extent::Bytes(needed)) => read >= needed.max(1),
+            (extent, _) => extent == Extent::Most,
+        };
+        (old.knew != seen.version && !had_in(seen.at.folder).is_some_and(is_load))
+            .then_some(old.knew)
     }
 
     /// The caller has put `version` at `spot`. For its family and its user, that comes after what they

@@ -36,6 +36,7 @@ mod sequences;
 mod sibling_names;
 mod stored;
 mod support;
+mod swept;
 mod telling;
 mod turns;
 mod unloaded;
