@@ -144,6 +144,8 @@ impl Drive {
         if let Some(loaded) = shown.as_ref().filter(|_| extent == Extent::Most) {
             self.note_load_of_original(now, caller, loaded);
         }
+        let named = rushes_ledger::Seen { at: place.clone(), version };
+        let was_missed = shown.is_some() && self.missed_by_path(now, caller.uid, &named).is_some();
         let seen = Seen { version, extent, bytes: if is_rewritten { 0 } else { read.bytes } };
         let (owners, is_previewer) =
             (self.owners(caller), self.settings.is_previewer(&caller.program));
@@ -159,6 +161,9 @@ impl Drive {
                     _ => memory.note_read(now, caller, owner, seen, shown.is_some()),
                 }
             }
+            // Its other programs may still hold what a former folder had.
+            let users = memory.records.iter_mut().filter(|it| it.owner == Owner::User(caller.uid));
+            users.for_each(|it| it.has_caught_up |= was_missed);
             let own = memory.records.iter_mut().filter(|_| is_previewer);
             own.filter(|it| it.owner == Owner::Process(caller.process))
                 .for_each(|it| it.is_preview = true);

@@ -283,8 +283,7 @@ fn known_bug_o65_a_link_to_a_backups_name_leads_an_outdated_save_over_a_colleagu
 }
 
 #[test]
-#[should_panic(expected = "it is replaced silently")]
-fn known_bug_o68_an_outdated_folder_replaces_one_that_a_colleague_had_put_in_its_place() {
+fn o68_a_colleague_hears_that_an_outdated_folder_has_replaced_their_new_one() {
     let (hub, mut a, mut b) = pair();
     a.mkdir("p/r").unwrap();
     a.write(&shell(), "p/r/e", "v1");

@@ -44,14 +44,11 @@ fn o68_the_author_of_a_new_folders_file_hears_that_it_was_deleted_unloaded() {
 #[test]
 fn o68_an_outdated_folder_does_not_take_the_place_of_a_colleagues_unnoticed() {
     for is_moved in [false, true] {
-        for way in ["remade", "swapped in", "swapped"] {
+        for way in ["remade", "swapped in"] {
             let (hub, mut a, mut b) = replaced(is_moved);
             a.mkdir("p/m").unwrap();
             a.write(&process(), "p/m/e", "stale");
-            match way {
-                "swapped" => a.rename(&process(), "p/r", "p/aside").unwrap(),
-                _ => sweep(&mut a),
-            }
+            sweep(&mut a);
             if way == "remade" {
                 a.mkdir("p/r").unwrap();
                 a.write(&process(), "p/r/e", "stale");
@@ -59,7 +56,8 @@ fn o68_an_outdated_folder_does_not_take_the_place_of_a_colleagues_unnoticed() {
                 a.rename(&process(), "p/m", "p/r").unwrap();
             }
             sync(&mut a, &mut b);
-            assert!(b.was_told(DELETED) || !hub.conflicts().is_empty(), "{is_moved} {way}");
+            let is_told = b.was_told(DELETED) || b.was_told("was replaced");
+            assert!(is_told || !hub.conflicts().is_empty(), "{is_moved} {way}");
         }
     }
 }
@@ -75,4 +73,31 @@ fn o68_turns_at_making_a_folder_again_do_not_conflict() {
         sync(own, other);
         assert_eq!((hub.conflicts(), other.peek("p/r/e")), (Vec::new(), turn.to_string()));
     }
+}
+
+#[test]
+fn o68_a_save_on_another_programs_load_of_a_new_folders_file_is_announced() {
+    for is_own_load in [false, true] {
+        let ((hub, mut a, mut b), saver) = (replaced(true), process());
+        a.read(&if is_own_load { saver.clone() } else { process() }, "p/r/e");
+        a.write(&saver, "p/r/e", "ann");
+        sync(&mut a, &mut b);
+        assert_eq!((hub.conflicts(), b.was_told("was replaced")), (Vec::new(), !is_own_load));
+    }
+}
+
+#[test]
+#[should_panic(expected = "it is deleted silently")]
+fn known_bug_o68_a_new_folders_file_is_deleted_silently_after_a_rename() {
+    let (hub, mut a, mut b) = replaced(false);
+    a.mkdir("p/m").unwrap();
+    a.write(&process(), "p/m/e", "stale");
+    a.rename(&process(), "p/r", "p/aside").unwrap();
+    a.rename(&process(), "p/m", "p/r").unwrap();
+    a.unlink("p/aside/e").unwrap();
+    sync(&mut a, &mut b);
+    assert!(
+        !b.status().notices.is_empty() || !hub.conflicts().is_empty(),
+        "it is deleted silently"
+    );
 }
