@@ -14,19 +14,21 @@ record of every call to the 109 promises of 87b3e4c. Each seed adds one disaster
 | `4c95fb4`, `af49702` | 8200 to 8206 | P42 once (V12) |
 | `90b403e` | 8300 to 8304 | None |
 | `2076771` | 8400, 8402 | P41 seven times and P43 once, in the restore (H48) |
+| `70e28c1` | 9000 to 9004, 9007 | P52 in four. P41 once, in the restore (H48) |
+| `f9381f7` | 9100 to 9104 | P52 in three |
 
-The first two rows, the fifth and the sixth each have every disaster: two workstations destroyed, a replica wiped or put back, `hub restore` and `hub override --alone`.
-So do the third and fourth together. The checker's 39 scripted cases held at `68450a8` and `90648be`. No run overwrote a colleague's save, lost one to
+The first two rows, the fifth, the sixth and the last two each have every disaster: two workstations destroyed, a replica wiped or put back, `hub restore` and `hub override --alone`.
+So do the third and fourth together. The checker's 39 scripted cases held at `68450a8`, `90648be` and `70e28c1`. No run overwrote a colleague's save, lost one to
 a fault, or left a queue stuck.
 
-The checker also flagged four things that were traced, and are not counted as bugs:
+The checker also flagged four things that were traced, and are not counted as bugs. From `70e28c1` on, P52 is counted, since its wording is broken.
 
 | Flag | Seeds | Why not |
 |---|---|---|
 | P52 | 7101, 7107, 7109, 7111, 7121, 7124, 8200, 8201, 8203, 8204, 8302, 8304 | A new frame failed at once after 2 s offline. P49 requires that (D19) |
-| P100 | 7100 | A save went with its open file to a backup's name, as on a local disk. The checker looked for it at the old name |
+| P100 | 7100, 9103 | A save went with its open file to a backup's name, as on a local disk. The checker looked for it at the old name |
 | P4 | 7101 | A rename over a file is a save there, and its bytes had been there before |
-| P39 | 7121, 8301 | The reader had the file open to write, and so shared another program's draft |
+| P39 | 7121, 8301, 9101 | The reader had the file open to write, and so shared another program's draft |
 
 ## What it found
 
@@ -45,6 +47,32 @@ Promises that the checker does not reach became [drills](../audit/README.md).
 | P100 | `sync` succeeded after a damaged save (T11) | Fixed: `sync_fails_for_a_damaged_save` |
 | P108 | Changes of mode and attributes were not in `admin audit` | Fixed: `attributes_are_logged` |
 | P95 | The console served a page just after a revocation had returned (A26). A drill that waited for the sign-out hid it | Fixed: `a_revocation_signs_out_at_once`, in which 9 of 16 browsers got in at `4c95fb4` |
+
+## At `70e28c1`
+
+An independent tester added the audit's drills and loads of its own to those runs. Together they broke 18 promises: P2, P17, P22, P37, P41, P42, P47, P52, P57,
+P63, P68 to P73, P85 and P100. P89 was not checked. The rest showed no breach, which leaves out the known issues and other testers' finds.
+
+| Broken by | Bugs |
+|---|---|
+| Saves were set aside as damaged while another office's uplink was cut | D45 |
+| Needless conflicts | O55, O62, W43 |
+| Old frames offline, after `sync` and a marker | V13 |
+| Locks | W44, W45, W49, W51, W52, W54, W56 |
+| Reservations | W50, W53 |
+| Order and reads after lost history | H48, H55 |
+
+Each has a file in [bugs](bugs). Parts of W45, W49, W52 and W54 are still open.
+
+## At `f9381f7`
+
+Another checker, who wrote none of the code, ran five seeds on a heavily loaded machine: 21,795 saves, 55,443 reads and 176 faults. No save was lost or overwritten.
+These runs do not repeat the tester's own loads. Only P52 broke, in two ways:
+
+| Seeds | Seen | Cause |
+|---|---|---|
+| 9101, 9102 | A new frame failed with the cable out for over 2 s | P49 requires that (D19) |
+| 9104 | Just after its mount had restarted, a player's `open` began 0.3 s before an uplink cut, and took 2.2 s. Eight frames played, and the next read failed at once with EIO | By reading, only reads count as streaming, and a wait in `open` does not. Seen once, and not fixed |
 
 ## What is left
 
@@ -84,3 +112,6 @@ At `4c95fb4`, 201 of the 207 scripts that first showed the bugs passed, on a hea
 | D5 | No set-up | It needs `sync` to succeed after a loss. Without that it passes |
 | T8 | No set-up | It waits for a project with queued saves to vanish. Without that it passes |
 | H2, both | Out of time | They send 100,000 changes. At `af49702` one passed, and the other did once its `sync` had over a minute. That took 66 s, against 85 s at `68450a8` beside it |
+
+At `f9381f7`, 202 passed. W18, H12, D5 and T8 failed as above, and the last three passed with those changes. One script of H2 passed, and the other ran out of time
+in a `sync` of 60 s. It passed when given longer.
