@@ -13,7 +13,7 @@ use super::bases::{Target, family};
 use crate::state::bases::Emptier;
 use crate::state::queue::{Action, Op, Turn};
 use crate::view::same_spelling;
-use crate::{Caller, Drive, Now};
+use crate::{Caller, Content, Drive, Now};
 
 /// How long a step that may be part of a larger save stays unsent.
 pub(super) const JOIN_WINDOW: Duration = Duration::from_secs(2);
@@ -144,6 +144,23 @@ impl Drive {
             self.note_taken_back(caller, &spot, version);
         }
         Some(Target { file, version, purpose })
+    }
+
+    /// [`Self::rejoin`] for a file that is yet to be written. Until it is saved its name shows what
+    /// was taken back, and a symlink there would lead other programs to the link's target.
+    pub(super) fn rejoin_for_draft(
+        &mut self,
+        now: Now,
+        caller: &Caller,
+        place: &Place,
+    ) -> Option<Target> {
+        let turn = self.joinable(now, place)?;
+        let left = self.shown_before(&place.spot(), turn).and_then(|it| it.saved);
+        if left.is_some_and(|it| matches!(it.content, Content::Symlink(_))) {
+            self.queue.hasten(turn);
+            return None;
+        }
+        self.rejoin(now, caller, place)
     }
 
     /// A program whose save fails puts the old file back, and then nothing has happened.

@@ -126,7 +126,7 @@ impl Drive {
         if self.changeable_occupant(&place)?.is_some() {
             return Err(exists());
         }
-        let target = self.rejoin(now, caller, &place);
+        let target = self.rejoin_for_draft(now, caller, &place);
         if target.is_none() {
             self.check_save(now, caller, &place, None)?;
         }

@@ -136,3 +136,52 @@ fn known_bug_o69_an_empty_file_keeps_its_mode_in_place_of_a_colleagues_placehold
     a.sync();
     assert_eq!(hub.entry("p/f").attributes.mode, 0o600, "it has the placeholder's mode");
 }
+
+#[test]
+fn o74_a_removed_symlink_does_not_show_while_the_file_that_took_its_name_is_open() {
+    for way in ["unlink", "p/h", "p/f.old", "p/f.tmp"] {
+        for (is_colleagues, is_online) in [(false, true), (false, false), (true, true)] {
+            let (hub, mut a, mut b) = pair();
+            let maker = if is_colleagues { &mut b } else { &mut a };
+            maker.symlink("p/f", "g").unwrap();
+            maker.sync();
+            sync(&mut a, &mut b);
+            a.stat("p/f").unwrap();
+            if !is_online {
+                a.disconnect();
+            }
+            match way {
+                "unlink" => a.unlink("p/f").unwrap(),
+                aside => a.rename(&process(), "p/f", aside).unwrap(),
+            }
+            let writer = shell();
+            let opened = a.open_empty(&writer, "p/f").unwrap();
+            assert_eq!(a.stat("p/f").unwrap().saved, None, "the link is back: {way}");
+            a.put(&opened, "new");
+            a.close(&writer, &opened);
+            if !is_online {
+                a.connect();
+            }
+            sync(&mut a, &mut b);
+            assert_eq!((b.peek("p/f"), hub.conflicts().len()), ("new".into(), 0), "{way}");
+            assert!(way == "unlink" || b.peek(way) == "g");
+        }
+    }
+}
+
+#[test]
+#[should_panic(expected = "nobody is told")]
+fn known_bug_o70_a_colleagues_file_that_was_renamed_over_another_is_not_replaced_silently() {
+    let (hub, mut a, mut b) = pair();
+    a.write(&shell(), "p/f", "ann");
+    b.write(&process(), "p/k", "bob");
+    b.sync();
+    sync(&mut a, &mut b);
+    a.rename(&process(), "p/k", "p/f").unwrap();
+    sync(&mut a, &mut b);
+    assert_eq!(b.peek("p/f"), "bob");
+    a.write(&process(), "p/f", "rewritten");
+    sync(&mut a, &mut b);
+    let is_noticed = !hub.conflicts().is_empty() || !b.status().notices.is_empty();
+    assert!(is_noticed, "nobody is told");
+}
