@@ -6,4 +6,6 @@
 
 **Cause.** A rename over a file is a save, whose author is whoever renamed.
 
-**Left.** No fix was tried, and it has no test. The content stays in the histories of both names.
+**Left.** No fix was tried. The content stays in the histories of both names.
+
+**Test.** `renamed_aside::known_bug_o70_*`.

@@ -1,8 +1,17 @@
-# O71: seven seeds of `calls` take a colleague's unloaded content away with no conflict (open, not traced)
+# O71: seven seeds of `calls` take a colleague's unloaded content away with no conflict (open, traced in part)
 
 **Seen.** Seven of the latest 235,000 seeds, which [the manual](../../docs/testing.md#the-simulator) lists. Three saves had a base that gives a notice.
 Three deletions and one save did not.
 
 **Found by.** The simulator.
 
-**Left.** They were not traced to a cause, so some may be the checker's fault. No fix was tried, and there is no test.
+**Replayed.** Shortly after `2d82e03` only two still failed. The other five passed, which does not show that their causes are gone.
+
+- 300743584 is O70's kind, by its trace. One program renames a colleague's `f.a~` over `f.a`, which makes it this workstation's save.
+  Another appends, renames it to `g` and writes a new `f.a`, which commits on the appended version.
+- 300763597: an editor loads `f.a`, and renames over it a file that it is rewriting and keeps open. A colleague saves `f.a` twice.
+  The editor unlinks it unloaded, and that commits with no conflict or notice. Those steps alone give a conflict in a rules test, so the cause needs more.
+
+**Left.** No fix was tried.
+
+**Test.** `known_bug_o71_*` in the simulator's `seeds.rs` replays 300763597.
