@@ -9,7 +9,10 @@ file that was still uploading.
 
 **Fix.** Whatever empties a lock's name, or that of a file which is locked exclusively here, waits for them.
 
-**Mended.** An independent tester found that renaming a colleague's `yarn.lock` then waited for held saves. A rename now does so only for a file that is locked here. So one at a lock's name still passes a save that is held, as it did before this fix.
+**Mended.** An independent tester found that renaming a colleague's `yarn.lock` then waited for held saves. A rename now does so only for a file that is locked here.
+
+**Left.** So a lock file that is renamed away still passes a held save, as it did before this fix (`known_bug_w44_*`). It makes the same
+calls as a `yarn.lock` that was written here, so waiting for the one brings back the wait for the other. The held save is kept either way.
 
 **Test.** `locks::releases::w44_*` in the drive's rules, which both failed before.
 

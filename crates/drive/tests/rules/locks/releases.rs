@@ -219,3 +219,19 @@ fn w44_renaming_a_file_that_is_only_named_like_a_lock_waits_for_no_held_save() {
     sync(&mut a, &mut b);
     assert_eq!(b.names("p"), ["f", "kept"]);
 }
+
+#[test]
+#[should_panic(expected = "the lock passed on")]
+fn known_bug_w44_a_lock_file_that_is_renamed_away_waits_for_a_save_held_under_it() {
+    let (hub, mut a, mut b) = pair_with_file();
+    a.write(&process(), "p/bin.lck", "ann");
+    sync(&mut a, &mut b);
+    let editor = process();
+    let opened = a.open_empty(&editor, "p/f").unwrap();
+    b.request(Change::Reserve { scope: hub.entry("p/f").id, term: Duration::from_secs(3600) });
+    a.put(&opened, "held");
+    a.close(&editor, &opened);
+    a.rename(&process(), "p/bin.lck", "p/gone").unwrap();
+    sync(&mut a, &mut b);
+    assert!(b.stat("p/bin.lck").is_ok(), "the lock passed on");
+}
