@@ -1,6 +1,6 @@
-//! Deleting what a colleague has put in a new folder at a known path (O68).
+//! Deleting or replacing what a colleague has put in a new folder at a known path (O68).
 
-use crate::guard::{PEEK, read_part};
+use crate::guard::{PEEK, append, child_of, lock, read_part};
 use crate::support::*;
 
 const DELETED: &str = "deleted";
@@ -12,9 +12,14 @@ fn sweep(station: &mut Station) {
 
 /// Ann has had `p/r/e`, and Bob has put another `p/r` there.
 fn replaced(is_moved: bool) -> (Hub, Station, Station) {
+    replaced_after(is_moved, |_| {})
+}
+
+fn replaced_after(is_moved: bool, first: impl FnOnce(&mut Station)) -> (Hub, Station, Station) {
     let (hub, mut a, mut b) = pair();
     a.mkdir("p/r").unwrap();
     a.write(&shell(), "p/r/e", "v1");
+    first(&mut a);
     sync(&mut a, &mut b);
     match is_moved {
         true => b.rename(&process(), "p/r", "p/old").unwrap(),
@@ -100,4 +105,88 @@ fn known_bug_o68_a_new_folders_file_is_deleted_silently_after_a_rename() {
         !b.status().notices.is_empty() || !hub.conflicts().is_empty(),
         "it is deleted silently"
     );
+}
+
+/// `flock p/r/e cp new p/r/e`, or with `install`, which unlinks first.
+fn copy_under_lock(a: &mut Station, flock: &Caller, unlinks: bool) {
+    let held = match a.stat("p/r/e") {
+        Ok(_) => a.open(flock, "p/r/e", OpenFlags::default()).unwrap(),
+        Err(_) => a.open_empty(flock, "p/r/e").unwrap(),
+    };
+    lock(a, &held);
+    let copier = child_of(flock, process());
+    if unlinks {
+        a.unlink_as(&copier, "p/r/e").unwrap();
+    }
+    a.write(&copier, "p/r/e", "ann");
+    a.close(flock, &held);
+    a.drive.unlock(a.now(), held.node);
+    a.sync();
+}
+
+#[test]
+#[should_panic(expected = "read-ahead passes for a load")]
+fn known_bug_o75_a_peek_at_a_new_folders_small_file_is_measured() {
+    let (_hub, mut a, _b) = replaced(true);
+    let stat = a.stat("p/r/e").unwrap();
+    let reading = a.drive.reading(stat.node, stat.saved.unwrap().version).unwrap();
+    let watch = a.drive.watch(a.now(), &process(), &reading);
+    assert!(matches!(watch, rushes_drive::Watch::Exact), "read-ahead passes for a load");
+}
+
+#[test]
+#[should_panic(expected = "the stale save wins")]
+fn known_bug_o76_a_stale_save_after_a_peek_conflicts_in_a_new_folder() {
+    let (hub, mut a, _b) = replaced(true);
+    read_part(&mut a, &process(), "p/r/e", PEEK);
+    a.write(&process(), "p/r/e", "ann");
+    a.sync();
+    assert!(!hub.conflicts().is_empty(), "the stale save wins");
+}
+
+#[test]
+#[should_panic(expected = "the stale save wins")]
+fn known_bug_o76_an_outdated_editors_child_takes_no_turn_in_a_new_folder() {
+    let editor = process();
+    let (hub, mut a, _b) = replaced_after(true, |a| _ = a.read(&editor, "p/r/e"));
+    let flock = child_of(&editor, process());
+    read_part(&mut a, &flock, "p/r/e", BytesRead { bytes: 0, ..PEEK });
+    copy_under_lock(&mut a, &flock, false);
+    assert!(!hub.conflicts().is_empty(), "the stale save wins");
+}
+
+#[test]
+#[should_panic(expected = "the stale save wins")]
+fn known_bug_o76_an_outdated_editor_that_has_appended_takes_no_turn_in_a_new_folder() {
+    let editor = process();
+    let (hub, mut a, _b) = replaced_after(true, |a| _ = a.read(&editor, "p/r/e"));
+    append(&mut a, &editor, "p/r/e", "x");
+    let opened = a.open_empty(&editor, "p/r/e").unwrap();
+    lock(&mut a, &opened);
+    a.put(&opened, "ann");
+    a.close(&editor, &opened);
+    a.sync();
+    assert!(!hub.conflicts().is_empty(), "the stale save wins");
+}
+
+#[test]
+#[should_panic(expected = "the stale save wins")]
+fn known_bug_o76_a_locked_refill_of_a_new_folders_unread_file_conflicts() {
+    let (hub, mut a, _b) = replaced(true);
+    a.unlink("p/r/e").unwrap();
+    a.sync();
+    copy_under_lock(&mut a, &process(), true);
+    assert!(!hub.conflicts().is_empty(), "the stale save wins");
+}
+
+#[test]
+#[should_panic(expected = "a needless conflict")]
+fn known_bug_o77_an_editor_that_has_loaded_a_new_folders_file_may_refill_it_under_a_lock() {
+    let editor = process();
+    let (hub, mut a, _b) = replaced_after(true, |a| _ = a.read(&editor, "p/r/e"));
+    a.read(&editor, "p/r/e");
+    a.rename(&editor, "p/r/e", "p/r/e.bak").unwrap();
+    a.sync();
+    copy_under_lock(&mut a, &child_of(&editor, process()), false);
+    assert!(hub.conflicts().is_empty(), "a needless conflict");
 }
