@@ -10,7 +10,8 @@ Three deletions and one save did not.
 - 300743584 is O70's kind, by its trace. One program renames a colleague's `f.a~` over `f.a`, which makes it this workstation's save.
   Another appends, renames it to `g` and writes a new `f.a`, which commits on the appended version.
 - 300763597: an editor loads `f.a`, and renames over it a file that it is rewriting and keeps open. A colleague saves `f.a` twice.
-  The editor unlinks it unloaded, and that commits with no conflict or notice. Those steps alone give a conflict in a rules test, so the cause needs more.
+  The editor unlinks it unloaded, and that commits with no conflict. The cause was not found: in a rules test those steps gave a conflict
+  with or without a lock's name, a peek, a second handle and a write after the rename.
 
 **Left.** No fix was tried.
 
