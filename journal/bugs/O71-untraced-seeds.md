@@ -12,6 +12,8 @@ Three deletions and one save did not.
 - 300763597: an editor loads `f.a`, and renames over it a file that it is rewriting and keeps open. A colleague saves `f.a` twice.
   The editor unlinks it unloaded, and that commits with no conflict. The cause was not found: in a rules test those steps gave a conflict
   with or without a lock's name, a peek, a second handle and a write after the rename.
+  Printing the guard's inputs showed that the editor is behind, but that its extent is `Unknown`, so `judge_deletion` gives a notice and no
+  conflict. That is the extent of its read of the file that it renamed. Where it replaces the load's was not found; `carry_bases` is a candidate.
 
 **Left.** No fix was tried.
 
