@@ -1,9 +1,13 @@
-# O75: a peek at a small file in a colleague's new folder hides a stale save (open)
+# O75: a peek at a small file in a colleague's new folder hid a stale save
 
 **Seen.** Ann had read `d/f`. Bob replaced `d`, with a 16 KB `f`. A program with no base read one byte of it, and saved stale content. There was no conflict and no notice.
 
 **Found by.** An independent tester of O72's fix.
 
-**Cause.** `watch` does not look at a user's base in a former folder, so the kernel's read-ahead counts as the program's load.
+**Cause.** `watch` did not look at a user's base in a former folder, so the kernel's read-ahead counted as the program's load.
 
-**Test.** `swept::known_bug_o75_*`.
+**Fix.** Reads are followed exactly until the user has loaded the new file, so the author is told. That the save does not conflict is O76.
+
+**Test.** `swept::o75_*`.
+
+**Cost.** Until then, each of those reads reaches the mount.

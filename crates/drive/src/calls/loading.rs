@@ -34,10 +34,16 @@ impl Drive {
         let memory = self.bases.get(&reading.place.spot(), &family(caller));
         let own = memory.of(Owner::Process(caller.process), now);
         let users = memory.of(Owner::User(caller.uid), now);
+        let named = rushes_ledger::Seen { at: reading.place.clone(), version: reading.version };
         match users {
             _ if self.would_move_a_base(now, caller, &memory, reading.version) => Watch::Exact,
             _ if self.behind_by_path(now, caller, reading).is_some() => Watch::Exact,
             _ if own.is_some_and(|it| it.extent == Extent::Most) => Watch::Trusting,
+            _ if !self.settings.is_previewer(&caller.program)
+                && self.missed_by_path(now, caller.uid, &named).is_some() =>
+            {
+                Watch::Exact
+            }
             Some(users) if users.extent != Extent::Most => Watch::Casual,
             Some(users) if !users.has_caught_up => Watch::Trusting,
             _ => Watch::Uncached,

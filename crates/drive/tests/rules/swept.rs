@@ -125,8 +125,7 @@ fn copy_under_lock(a: &mut Station, flock: &Caller, unlinks: bool) {
 }
 
 #[test]
-#[should_panic(expected = "read-ahead passes for a load")]
-fn known_bug_o75_a_peek_at_a_new_folders_small_file_is_measured() {
+fn o75_a_peek_at_a_new_folders_small_file_is_measured() {
     let (_hub, mut a, _b) = replaced(true);
     let stat = a.stat("p/r/e").unwrap();
     let reading = a.drive.reading(stat.node, stat.saved.unwrap().version).unwrap();
