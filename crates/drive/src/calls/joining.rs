@@ -12,7 +12,7 @@ use super::backups::is_backup_place;
 use super::bases::{Target, family};
 use crate::state::bases::Emptier;
 use crate::state::queue::{Action, Op, Turn};
-use crate::view::same_spelling;
+use crate::view::{Shown, same_spelling};
 use crate::{Caller, Content, Drive, Now};
 
 /// How long a step that may be part of a larger save stays unsent.
@@ -155,12 +155,21 @@ impl Drive {
         place: &Place,
     ) -> Option<Target> {
         let turn = self.joinable(now, place)?;
-        let left = self.shown_before(&place.spot(), turn).and_then(|it| it.saved);
-        if left.is_some_and(|it| matches!(it.content, Content::Symlink(_))) {
-            self.queue.hasten(turn);
-            return None;
+        let is_link = |it: &Shown| {
+            it.saved.as_ref().is_some_and(|it| matches!(it.content, Content::Symlink(_)))
+        };
+        let Some(link) = self.shown_before(&place.spot(), turn).filter(is_link) else {
+            return self.rejoin(now, caller, place);
+        };
+        // A backup over another file must still go as one, so the link is removed by a step of its own.
+        let backup = self.queue.ops[&turn].put().filter(|it| is_backup_place(&it.at, place));
+        if let Some(seen) = backup.and_then(|it| it.from.clone()) {
+            self.leave_copy(now, turn);
+            let removal = self.new_op(now, link.file, Action::Clear(seen));
+            self.queue.push_save(removal);
         }
-        self.rejoin(now, caller, place)
+        self.queue.hasten(turn);
+        None
     }
 
     /// A program whose save fails puts the old file back, and then nothing has happened.

@@ -185,3 +185,29 @@ fn known_bug_o70_a_colleagues_file_that_was_renamed_over_another_is_not_replaced
     let is_noticed = !hub.conflicts().is_empty() || !b.status().notices.is_empty();
     assert!(is_noticed, "nobody is told");
 }
+
+#[test]
+fn o78_a_symlinks_backup_leaves_a_colleagues_unread_file() {
+    for is_online in [true, false] {
+        let (hub, mut a, mut b) = pair();
+        a.symlink("p/f", "g").unwrap();
+        sync(&mut a, &mut b);
+        b.write(&process(), "p/f.old", "bob");
+        sync(&mut b, &mut a);
+        if !is_online {
+            a.disconnect();
+        }
+        let cp = process();
+        a.rename(&cp, "p/f", "p/f.old").unwrap();
+        let opened = a.open_empty(&cp, "p/f").unwrap();
+        assert_eq!(a.stat("p/f").unwrap().saved, None, "the link is back");
+        a.put(&opened, "new");
+        a.close(&cp, &opened);
+        if !is_online {
+            a.connect();
+        }
+        sync(&mut a, &mut b);
+        assert_eq!([b.peek("p/f"), b.peek("p/f.old"), a.peek("p/f.old")], ["new", "bob", "bob"]);
+        assert_eq!(hub.conflicts(), [""; 0]);
+    }
+}

@@ -153,3 +153,35 @@ fn o17_users_who_take_turns_are_told_nothing_of_each_others_backups() {
     }
     assert_eq!(a.status().notices, []);
 }
+
+#[test]
+#[should_panic(expected = "nobody is told")]
+fn known_bug_o79_a_stale_save_over_the_file_that_replaced_a_link_is_announced() {
+    let (hub, mut a, mut b) = pair();
+    a.write(&process(), "p/g", "v1");
+    a.symlink("p/f", "g").unwrap();
+    sync(&mut a, &mut b);
+    // The kernel follows the link, so the load arrives under the target's name.
+    let editor = process();
+    a.read(&editor, "p/g");
+    let sed = process();
+    b.read(&sed, "p/g");
+    b.write(&sed, "p/sedAb12Cd", "bob");
+    b.rename(&sed, "p/sedAb12Cd", "p/f").unwrap();
+    sync(&mut b, &mut a);
+    a.read(&process(), "p/f");
+    a.write(&editor, "p/f", "ann");
+    sync(&mut a, &mut b);
+    assert!(!hub.conflicts().is_empty() || !b.status().notices.is_empty(), "nobody is told");
+}
+
+#[test]
+#[should_panic(expected = "read-ahead passes for a load")]
+fn known_bug_o80_a_peek_after_another_programs_load_is_measured() {
+    let (_hub, mut a, _b) = behind_at("p/f", &process());
+    a.read(&process(), "p/f");
+    let stat = a.stat("p/f").unwrap();
+    let reading = a.drive.reading(stat.node, stat.saved.unwrap().version).unwrap();
+    let watch = a.drive.watch(a.now(), &process(), &reading);
+    assert!(matches!(watch, rushes_drive::Watch::Exact), "read-ahead passes for a load");
+}
