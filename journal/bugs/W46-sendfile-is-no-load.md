@@ -18,12 +18,12 @@ a page, with no other read of that thread's under way. An open that could move a
 An independent tester then showed that 100 bytes counted as all of a small file, as the kernel reads ahead. The mend guessed how far it reads ahead of one call. Another
 tester broke that with two calls of 100 bytes, and with a long `splice` that its pipe cut short: a stale save won silently.
 
-So the rule changed: reading ahead never counts. Of each request, only the bytes count that the waiting `sendfile` asks for, by its offset and length, and only if it sends to a
-regular file or `/dev/null`. Anything else is a peek. Taking a fixed allowance off the total would not do, as each of many scattered calls reads ahead.
+The next mend counted only the bytes that a waiting `sendfile` asked for, and only if it sent to a regular file. A third tester broke that with a target on a full disk.
+The mount never learns how much such a call delivered. So that part of the fix was undone: every `sendfile` and `splice` is a peek, which sets a first base and is never a load.
 
-**Test.** `loading::w46_*`. The first that imitates Yama was written with its mend; the others failed before. `w46_only_what_*` failed in all its seven cases.
+**Test.** `loading::w46_*`. The first that imitates Yama was written with its mend; the others failed before. `w46_only_what_*` failed in its seven first cases, and later in `limit`.
 
-**Left.** Calls that the cache answers are unseen, so a copy in short calls may be only a peek. So is any `splice`, a `sendfile` to a pipe or socket, and any under Yama, which
-hides the call (`known_bug_w46_*`). A program that had an older version then conflicts needlessly, as it did before. Taking such reads for loads was tried twice, and let stale saves through.
+**Left.** A program that had an older version, and copies the new one in this way, conflicts needlessly, as it did before (`known_bug_w46_*`).
+Taking such reads for loads was tried three times, and each let stale saves through.
 
-**Cost.** Each request of a `sendfile` takes a look in `/proc`, until half is delivered (not measured). Reading ahead in a colleague's new version waits for its program to sleep, or to run for 20 ms. The open of such a version waits for others' cached reads of it.
+**Cost.** The first request of a `sendfile` takes a look in `/proc` (not measured). Reading ahead in a colleague's new version waits for its program to sleep, or to run for 20 ms. The open of such a version waits for others' cached reads of it.

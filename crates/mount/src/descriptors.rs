@@ -9,7 +9,7 @@ use std::fs::{self, File};
 use std::io::{BufRead, BufReader, Read};
 use std::path::Path;
 
-use rustix::fs::{AtFlags, CWD, FileType, StatxFlags, statx};
+use rustix::fs::{AtFlags, CWD, StatxFlags, statx};
 
 /// A quick look goes no further. Each descriptor takes three calls to inspect.
 pub(crate) const QUICK_LOOK_DESCRIPTORS: usize = 512;
@@ -27,18 +27,6 @@ pub(crate) fn device_of(path: &Path) -> Option<Device> {
 fn identity_of(path: &Path) -> Option<(Device, u64)> {
     let stat = statx(CWD, path, AtFlags::STATX_DONT_SYNC, StatxFlags::empty()).ok()?;
     Some(((stat.stx_dev_major, stat.stx_dev_minor), stat.stx_ino))
-}
-
-/// Whether it takes all that a call sends it. A pipe or socket may end the call early.
-pub(crate) fn takes_everything(thread: u32, descriptor: u32) -> bool {
-    const DEV_NULL: Device = (1, 3);
-    let link = format!("/proc/{thread}/fd/{descriptor}");
-    statx(CWD, link, AtFlags::STATX_DONT_SYNC, StatxFlags::empty()).is_ok_and(|it| {
-        match FileType::from_raw_mode(it.stx_mode.into()) {
-            FileType::CharacterDevice => (it.stx_rdev_major, it.stx_rdev_minor) == DEV_NULL,
-            kind => kind == FileType::RegularFile,
-        }
-    })
 }
 
 /// A file of this mount, as `/proc` shows it.

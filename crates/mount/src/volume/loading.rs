@@ -18,7 +18,7 @@ use crate::kernel_waits;
 use crate::process::{Sender, lack_of_descriptors};
 use crate::ranges::Ranges;
 use crate::read_mode::DirectReads;
-use crate::splicing::{Delivery, delivery_to};
+use crate::splicing::is_copying;
 use crate::sqlite;
 
 /// A look at a process's mappings can wait for the very read that asks for it.
@@ -144,7 +144,7 @@ impl Volume {
     }
 
     /// The kernel may be filling a cache that the program does not read from, as after `posix_fadvise`,
-    /// or reading ahead of a `sendfile`. So only what is sure to reach the program counts. A later
+    /// or serving a `sendfile`, which its target may cut short unseen. So that is only a peek. A later
     /// mapping of such a handle starts with that cache empty.
     pub(super) async fn note_fill(&self, handle: &Handle, thread: u32, offset: u64, len: u64) {
         let is_doubted = handle.load.lock().as_ref().is_some_and(|it| it.doubts_fills);
@@ -162,18 +162,13 @@ impl Volume {
         }
         let (fills, inode) = (self.fills.clone(), handle.inode);
         let has_other_fills = move || fills.lock().iter().any(|it| it.0 == thread && it.1 != inode);
-        let delivery = look_at_process(move || delivery_to(thread, file, has_other_fills)).await;
-        let Some(delivery) = delivery.flatten() else { return };
-        if let Some(it) = handle.load.lock().as_mut() {
-            // Later calls may find their pages cached.
-            it.is_exact = false;
-            it.is_spliced_blindly |= matches!(delivery, Delivery::Unsure);
+        if look_at_process(move || is_copying(thread, file, has_other_fills)).await != Some(true) {
+            return;
         }
-        let sure = match delivery {
-            Delivery::Sure(it) => it.start.max(offset)..it.end.min(offset.saturating_add(len)),
-            Delivery::Unsure => 0..0,
-        };
-        self.note_read(handle, sure.start, sure.end.saturating_sub(sure.start), false);
+        if let Some(it) = handle.load.lock().as_mut() {
+            (it.is_exact, it.is_spliced_blindly) = (false, true);
+        }
+        self.note_read(handle, 0, 0, false);
     }
 
     /// `is_call` is false where the kernel is filling its cache.

@@ -221,9 +221,10 @@ def run(script): subprocess.run(script, shell=True, check=True, capture_output=T
 }
 
 #[test]
-fn w46_a_read_by_sendfile_is_a_load_whether_or_not_the_kernel_has_the_pages() {
+fn w46_a_read_by_sendfile_is_a_first_base_whether_or_not_the_kernel_has_the_pages() {
     let (_studio, a, b) = Studio::pair();
-    assert_eq!(conflicts_after_copies(a, b), ["stale", "stale-cached"]);
+    // The first is needless, as `known_bug_w46_*` shows.
+    assert_eq!(conflicts_after_copies(a, b), ["cached", "stale", "stale-cached"]);
 }
 
 #[test]
@@ -277,8 +278,8 @@ fn w46_nor_is_it_to_a_mount_that_may_not_see_which_call_a_thread_is_in() {
 
 #[test]
 #[should_panic(expected = "a needless conflict")]
-fn known_bug_w46_a_whole_copy_is_a_load_to_such_a_mount() {
-    let (_program, _studio, a, b) = with_preloaded(include_str!("support/yama.c"));
+fn known_bug_w46_a_whole_copy_is_a_load() {
+    let (_studio, a, b) = Studio::pair();
     assert!(conflicts_after_sendfile(a, b, MIB).is_empty(), "a needless conflict");
 }
 
@@ -303,6 +304,7 @@ fn assert_parts_are_no_load(a: Workstation, b: Workstation) {
     let cases = [
         ("end", 4000, "os.sendfile(null, file, 3900, 1 << 24)"),
         ("headers", 60_000, "[os.sendfile(null, file, at, 100) for at in (0, 5000)]"),
+        ("limit", 24_000, "os.sendfile(small, file, 0, 1 << 24)"),
         ("pipe", 200_000, "os.sendfile(os.pipe()[1], file, 0, 1 << 24)"),
         ("seek", 4000, "os.lseek(file, 3900, 0); os.sendfile(null, file, None, 1 << 24)"),
         ("splice", 200_000, "os.splice(file, os.pipe()[1], 1 << 24)"),
@@ -321,10 +323,11 @@ fn assert_parts_are_no_load(a: Workstation, b: Workstation) {
         a.mount.display()
     );
     a.shell(&format!(
-        r#"python3 -c "import glob, os
+        r#"python3 -c "import glob, os, resource
 paths, null = glob.glob('p/*'), os.open('/dev/null', os.O_WRONLY)
 for it in paths: open(it).read()
 os.system('{bob_saves}')
+small = os.memfd_create('small'); resource.setrlimit(resource.RLIMIT_FSIZE, (100, 100))
 {takes}for it in paths: open(it, 'w').write('stale')""#
     ));
     converge(&a, &b);
