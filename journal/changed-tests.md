@@ -64,3 +64,5 @@ chaos and the test runner's settings did not change.
 - A known-bug test of W46 showed an overwrite that no known issue listed. That is now a conflict. The manual promised less than before for W45, W49, W54 and H62,
   and one seed in a hundred failed `h48_*` (H59). Each now has a known issue and a test.
 - The rename of a lock file no longer waits for held saves that were made under it, which is less than L8. `w44_*` was changed to expect that of `yarn.lock`.
+- Since a `sendfile` is never a load, one `w46_*` test requires the needless conflict that W46 lists. An independent check found it as strict as that limit allows.
+- O68's fix dropped the case of a folder that is swapped in, which that check found. It is `known_bug_o68_an_outdated_folder_*` now; that mend was not reviewed.

@@ -16,8 +16,9 @@ record of every call to the 109 promises of 87b3e4c. Each seed adds one disaster
 | `2076771` | 8400, 8402 | P41 seven times and P43 once, in the restore (H48) |
 | `70e28c1` | 9000 to 9004, 9007 | P52 in four. P41 once, in the restore (H48) |
 | `f9381f7` | 9100 to 9104 | P52 in three |
+| `f74f48c` | 9200 to 9204 | P34 in two (O81), P52 in one. Of the scripted cases, P53's failed once (D51) |
 
-The first two rows, the fifth, the sixth and the last two each have every disaster: two workstations destroyed, a replica wiped or put back, `hub restore` and `hub override --alone`.
+The first two rows, the fifth, the sixth and the last three each have every disaster: two workstations destroyed, a replica wiped or put back, `hub restore` and `hub override --alone`.
 So do the third and fourth together. The checker's 39 scripted cases held at `68450a8`, `90648be` and `70e28c1`. No run overwrote a colleague's save, lost one to
 a fault, or left a queue stuck.
 

@@ -107,6 +107,19 @@ fn known_bug_o68_a_new_folders_file_is_deleted_silently_after_a_rename() {
     );
 }
 
+#[test]
+#[should_panic(expected = "it is replaced silently")]
+fn known_bug_o68_an_outdated_folder_is_swapped_in_silently() {
+    let (hub, mut a, mut b) = replaced(false);
+    a.mkdir("p/m").unwrap();
+    a.write(&process(), "p/m/e", "stale");
+    a.rename(&process(), "p/r", "p/aside").unwrap();
+    a.rename(&process(), "p/m", "p/r").unwrap();
+    sync(&mut a, &mut b);
+    let is_noticed = !hub.conflicts().is_empty() || !b.status().notices.is_empty();
+    assert!(is_noticed, "it is replaced silently");
+}
+
 /// `flock p/r/e cp new p/r/e`, or with `install`, which unlinks first.
 fn copy_under_lock(a: &mut Station, flock: &Caller, unlinks: bool) {
     let held = match a.stat("p/r/e") {
