@@ -13,7 +13,7 @@ mod throttle;
 mod view;
 
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
@@ -64,6 +64,8 @@ pub struct State {
     /// it, and not whichever busy thread happens to drop the last old view.
     flushing: Mutex<Option<(Arc<Changes>, StateFile)>>,
     flush_wanted: Notify,
+    /// Why a flush failed. No later one can be trusted.
+    flush_failure: OnceLock<String>,
     throttle: Mutex<Throttle>,
     applied: broadcast::Sender<Arc<Applied>>,
     applied_index: watch::Sender<u64>,
@@ -79,6 +81,7 @@ impl State {
             applying: Mutex::default(),
             flushing: Mutex::default(),
             flush_wanted: Notify::new(),
+            flush_failure: OnceLock::new(),
             throttle: Mutex::default(),
             applied: broadcast::Sender::new(MAX_UNREAD_ENTRIES),
         })
@@ -148,6 +151,9 @@ impl State {
     pub fn flush(&self) -> Result<()> {
         let mut retired = self.flushing.lock();
         *retired = None;
+        if let Some(cause) = self.flush_failure.get() {
+            anyhow::bail!("{cause}");
+        }
         let view = {
             let _applying = self.applying.lock();
             let mut current = self.current.lock();
@@ -166,7 +172,8 @@ impl State {
         self.throttle.lock().flush_began(started);
         let file = (view.flushing)
             .write_to(&view.file)
-            .with_context(|| format!("cannot write {}", self.path.display()))?;
+            .with_context(|| format!("cannot write {}", self.path.display()))
+            .inspect_err(|error| self.stop_flushing(error))?;
         let mut current = self.current.lock();
         (current.flushing, current.file) = (Arc::default(), file);
         drop(current);
@@ -174,6 +181,12 @@ impl State {
         *retired = Some((view.flushing, view.file));
         metrics::histogram!("rushes_hub_flush_seconds").record(started.elapsed());
         Ok(())
+    }
+
+    /// Whoever asked for the flush that failed, [`Self::flush_continually`] returns with its cause.
+    fn stop_flushing(&self, error: &anyhow::Error) {
+        self.flush_failure.get_or_init(|| format!("{error:#}"));
+        self.flush_wanted.notify_one();
     }
 
     /// As if a flush were under way, until the result is dropped.
@@ -237,6 +250,11 @@ fn apply_batch(draft: &mut Draft, index: u64, batch: &Batch) -> Result<rushes_le
 
 #[cfg(test)]
 mod tests {
+    use std::os::fd::AsRawFd;
+
+    use futures::FutureExt;
+    use rustix::fs::{MemfdFlags, SealFlags, fcntl_add_seals, memfd_create};
+
     use super::*;
     use crate::replica::types::{LogId, Vote};
 
@@ -255,5 +273,21 @@ mod tests {
         assert!(applied.recv_timeout(Duration::from_millis(200)).is_err());
         state.current.lock().recent = Arc::default();
         assert!(applied.recv_timeout(Duration::from_secs(30)).unwrap());
+    }
+
+    #[tokio::test]
+    async fn h63_a_flush_that_fails_for_a_backup_stops_the_replica_at_once_with_the_cause() {
+        let disk = memfd_create("state", MemfdFlags::ALLOW_SEALING).unwrap();
+        let path = PathBuf::from(format!("/proc/self/fd/{}", disk.as_raw_fd()));
+        let state = Arc::new(State::open(&path).unwrap());
+        state.view().recent.set(b"row", Some(b"value"), 0);
+        fcntl_add_seals(&disk, SealFlags::WRITE).unwrap();
+        let cause = state.flushed_now().await.err().unwrap().to_string();
+        assert!(cause.contains("os error"), "{cause}");
+
+        assert!(state.flush_wanted.notified().now_or_never().is_some());
+        state.flush_wanted.notify_one();
+        let stop = format!("{:#}", state.flush_continually().await.unwrap_err());
+        assert_eq!(stop, cause);
     }
 }
