@@ -9,11 +9,11 @@ file that was still uploading.
 
 **Fix.** Whatever empties a lock's name, or that of a file which is locked exclusively here, waits for them.
 
-**Mended.** An independent tester found that renaming a colleague's `yarn.lock` then waited for held saves. A rename now does so only for a file that is locked here.
+**Mended.** An independent tester found that renaming a colleague's `yarn.lock` then waited for held saves. The first mend let every rename of a lock file pass them,
+which was less than the promise. Now a rename goes by the same rule as a removal: it waits for the held saves that were made since this workstation made that name. Nothing
+was made under a colleague's lock, or under one that is not known to have been made here.
 
-**Left.** So a lock file that is renamed away still passes a held save, as it did before this fix (`known_bug_w44_*`). It makes the same
-calls as a `yarn.lock` that was written here, so waiting for the one brings back the wait for the other. The held save is kept either way.
+**Test.** `locks::releases::w44_*` in the drive's rules. The first and the last failed before.
 
-**Test.** `locks::releases::w44_*` in the drive's rules, which both failed before.
-
-**Cost.** Such a rename or deletion shows elsewhere only after those saves.
+**Cost.** Such a rename or deletion shows elsewhere only after those saves. A `yarn.lock` that was made here makes the same calls as a lock, so renaming it away
+waits for a later held save beside it, as removing it does.

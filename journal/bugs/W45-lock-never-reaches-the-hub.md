@@ -8,7 +8,9 @@
 
 **Fix.** Such locks are kept as owed, and asked for once the hub is back and has the file (`locks/owed.rs`). If a colleague was first, the holder is told.
 
-**Test.** `locks::w45_*` in the drive's rules. The two about being offline failed before.
+**A new file.** Until its first save the hub did not know it, so a colleague could make and lock one of that name. A lock now claims the name with an empty version, as it does for a
+blank file, and what was written stays unsaved. Saving that instead would show half a file, and make `LOCK_NB` wait for the store. A writer that had read an older file there keeps its base.
 
-**Left.** Until its first save, a new file that has been written is unknown to the hub, so a colleague can make and lock one of that name (`known_bug_w45_*`). Their saves conflict.
-Claiming the name with an empty version, as for a blank file, would show colleagues an empty file in the place of every new one that is written under a lock.
+**Test.** `locks::w45_*` in the drive's rules and in the studio. The two about being offline, and the studio's, failed before.
+
+**Cost.** Colleagues find such a file empty until its first save, as they do when the lock comes first, and its history has that empty version.

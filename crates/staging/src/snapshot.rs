@@ -1,6 +1,6 @@
 //! One immutable content, its stored record, and its claim on spools.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::{BTreeSet, HashMap, HashSet};
 use std::fs::File;
 use std::io;
 use std::ops::Range;
@@ -81,7 +81,24 @@ impl Snapshot {
         slice.read()
     }
 
-    /// The same, cut or grown to `len`, with runs of `source` laid over it by reference. Each is
+    /// Whether the two are known to be equal without fetching anything. It reads as far as they agree.
+    pub fn has_bytes_of(&self, other: &Self) -> io::Result<bool> {
+        let extents = self.extents.iter().chain(other.extents.iter());
+        let edges = BTreeSet::from_iter(extents.flat_map(|it| [it.start, it.end()]));
+        let mut is_equal = self.len() == other.len();
+        for (&start, &end) in edges.iter().zip(edges.iter().skip(1)) {
+            let mut at = start;
+            while is_equal && at < end {
+                let len = (end - at).min(DATA_BLOCK_BYTES);
+                let (own, others) = (self.read(at, len)?, other.read(at, len)?);
+                is_equal = own == others;
+                at = if matches!(own[..], [Piece::Bytes(_)]) { at + len } else { end };
+            }
+        }
+        Ok(is_equal)
+    }
+
+    /// This content, cut or grown to `len`, with runs of `source` laid over it by reference. Each is
     /// `run_bytes` long, and goes from an offset there to one here.
     pub fn patched(
         &self,

@@ -67,6 +67,14 @@ pub struct SnapshotTicket {
     pub(crate) changes: u64,
 }
 
+impl SnapshotTicket {
+    /// Whether it is for a writer's own bytes, and the next is for the draft as all have left it.
+    /// If those are equal, hand the next to [`crate::Drive::handle_repeat`].
+    pub fn may_be_repeated(&self) -> bool {
+        self.part == Part::Own && self.next.as_ref().is_some_and(|it| it.part == Part::Whole)
+    }
+}
+
 /// What a copy starts as.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Start {

@@ -7,6 +7,8 @@
 
 use std::time::Duration;
 
+use rushes_ledger::OpId;
+
 use crate::state::drafts::{Draft, Emptied, Occasion, Part};
 use crate::state::writers::{Cut, DoubtfulClose};
 use crate::{Content, DraftId, Drive, Ending, Flush, HandleId, Hold, Now, SnapshotTicket, Task};
@@ -249,6 +251,21 @@ impl Drive {
         if is_last {
             self.finish_draft(now, id);
         }
+    }
+
+    /// In place of [`Self::handle_snapshot`], for a draft that equals the save just made of it.
+    /// Returns that version, unless it was only kept in history.
+    pub fn handle_repeat(&mut self, now: Now, ticket: SnapshotTicket) -> Option<OpId> {
+        let draft = self.drafts.all.get(&ticket.of).filter(|it| !it.is_detached());
+        let version = draft.and_then(|it| it.live.grown_from);
+        self.take_save_id(ticket.of, ticket.changes);
+        if let Some(draft) = self.drafts.all.edit_volatile(&ticket.of).filter(|it| !it.dirty) {
+            draft.live.authors.clear();
+            draft.live.writers.clear();
+        }
+        // Its changes count as saved now, so this only settles their writers.
+        self.handle_snapshot(now, ticket, Some(Content::Empty));
+        version
     }
 
     /// Asks for the snapshots that save what a writer has done, and nobody's unfinished replacement.

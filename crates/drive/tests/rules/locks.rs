@@ -287,6 +287,37 @@ fn w45_a_new_file_that_was_written_before_it_was_locked_is_locked_once_it_is_sav
 }
 
 #[test]
+fn w45_of_two_that_write_a_new_file_and_then_lock_it_one_is_refused_and_both_are_kept() {
+    let (hub, mut a, mut b) = pair_with_file();
+    let (anns, bobs) = (open(&mut a, "p/new"), open(&mut b, "p/new"));
+    a.put(&anns, "ann");
+    b.put(&bobs, "bob");
+    assert_eq!(lock(&mut a, &anns, LockMode::Exclusive), Ok(()));
+    assert_eq!(lock(&mut b, &bobs, LockMode::Exclusive), Err(Errno::Stale));
+    a.release(&anns);
+    a.sync();
+    b.release(&bobs);
+    sync(&mut b, &mut a);
+    assert_eq!((b.peek("p/new"), hub.conflicts().len()), ("ann".into(), 1));
+}
+
+#[test]
+fn w45_a_lock_does_not_excuse_a_reader_who_has_written_a_deleted_file_again() {
+    let (hub, mut a, mut b) = pair_with_file();
+    let editor = process();
+    a.read(&editor, "p/f");
+    b.write(&process(), "p/f", "v2");
+    b.unlink("p/f").unwrap();
+    sync(&mut b, &mut a);
+    let anns = a.open_empty(&editor, "p/f").unwrap();
+    a.put(&anns, "v1, edited");
+    assert_eq!(lock(&mut a, &anns, LockMode::Exclusive), Ok(()));
+    a.close(&editor, &anns);
+    sync(&mut a, &mut b);
+    assert_eq!(hub.conflicts().len(), 1);
+}
+
+#[test]
 fn w56_a_lock_whose_grant_the_hub_has_lost_is_taken_again() {
     let (hub, mut a, mut b) = pair_with_file();
     let backup = hub.back_up();

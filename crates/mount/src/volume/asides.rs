@@ -4,7 +4,7 @@ use std::io;
 use std::sync::atomic::Ordering;
 
 use parking_lot::MutexGuard;
-use rushes_drive::{DraftId, Start, Touch};
+use rushes_drive::{DraftId, SnapshotTicket, Start, Touch};
 use rushes_staging::{Draft, Snapshot};
 
 use super::{Handle, Volume, Writer};
@@ -91,6 +91,26 @@ impl Volume {
             self.kernel().drop_attributes(handle.inode);
             self.kernel().drop_pages(handle.inode).await;
         }
+    }
+
+    /// The draft's revision, if the ticket is for a writer's own bytes and nothing of the other
+    /// writers' is left in the draft. A database's snapshot is more than its bytes.
+    pub(super) async fn revision_equal_to_aside(
+        &self,
+        handle: &Handle,
+        ticket: &SnapshotTicket,
+    ) -> Option<u64> {
+        if !ticket.may_be_repeated() || self.may_be_database(handle.node) {
+            return None;
+        }
+        let (draft, aside) =
+            (&handle.writer().ok()?.draft, self.workstation.draft(ticket.draft).ok()?);
+        let ([own, whole], revision) = {
+            let _changing = draft.changing.lock();
+            ([&aside, &draft.bytes].map(|it| it.excerpt(0, u64::MAX)), draft.bytes.revision())
+        };
+        let compared = tokio::task::spawn_blocking(move || own.has_bytes_of(&whole)).await;
+        matches!(compared, Ok(Ok(true))).then_some(revision)
     }
 
     fn hold(&self, start: Start) -> io::Result<Held> {

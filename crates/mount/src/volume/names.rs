@@ -223,6 +223,9 @@ impl Volume {
             return Err(Errno::EINVAL);
         }
         let caller = self.identify_writer(sender).await?;
+        if !flags.is_empty() {
+            self.save_before_claim(from, to).await?;
+        }
         let renamed = self.change(|locked| {
             let (old_folder, old_name) = locked.place_to_change(sender, from.0, from.1)?;
             let (folder, name) = locked.place_to_change(sender, to.0, to.1)?;
@@ -266,6 +269,28 @@ impl Volume {
             self.kernel().expire_name_soon(from.0, old_name);
             self.kernel().expire_name_soon(to.0, name);
         })
+    }
+
+    /// The hub gives a lock's name to a version. So a file that is about to claim one, and has no
+    /// content but what its writers have yet to save, is saved first.
+    async fn save_before_claim(
+        &self,
+        from: (INodeNo, &OsStr),
+        to: (INodeNo, &OsStr),
+    ) -> Result<()> {
+        let unsaved = self.ask(|locked| {
+            let (folder, name) = (locked.inodes.node(to.0)?, Name::new(to.1.as_bytes())?);
+            if !locked.drive.needs_claim(folder, &name) {
+                return Ok(None);
+            }
+            let (folder, name) = (locked.inodes.node(from.0)?, Name::new(from.1.as_bytes())?);
+            let moved = locked.drive.lookup(locked.now, folder, &name)?;
+            Ok(moved.content().is_none_or(|it| *it == Content::Empty).then_some(moved.node))
+        });
+        for writer in unsaved.await?.map(|node| self.writers_of(node)).unwrap_or_default() {
+            self.publish(&writer).await?;
+        }
+        Ok(())
     }
 
     /// Has the kernel look the file's name up again.

@@ -142,8 +142,15 @@ impl Volume {
     ) -> Result<()> {
         let mut saved = Ok(());
         while let Some(mut ticket) = next {
+            let equal_at = self.revision_equal_to_aside(handle, &ticket).await;
             next = ticket.next.take().map(|it| *it);
             saved = saved.and(self.snapshot(handle, ticket).await);
+            if let (Some(revision), Ok(()), Ok(writer)) = (equal_at, saved, handle.writer())
+                && let Some(repeat) = next.take()
+            {
+                let version = self.workstation.with_drive(|it, now| it.handle_repeat(now, repeat));
+                *writer.draft.equal_to.lock() = version.map(|it| (it, revision));
+            }
         }
         saved
     }

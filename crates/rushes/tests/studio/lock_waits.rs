@@ -383,15 +383,24 @@ fn known_bug_w49_a_lock_follows_a_rename_over_a_file_that_a_colleague_has_locked
 }
 
 #[test]
-#[should_panic(expected = "both hold the name")]
-fn known_bug_w52_one_workstation_wins_a_locks_name_with_a_file_that_is_unsaved() {
+fn w52_one_workstation_wins_a_locks_name_with_a_file_that_is_unsaved() {
     let (_studio, a, b) = Studio::pair();
     share(&a, &b, ["p/f"]);
-    let taken = [&a, &b].map(|station| {
-        let (own, lock) = (station.path("p/own.tmp"), station.path("p/job.lock"));
-        let mut file = File::create_new(&own).unwrap();
-        io::Write::write_all(&mut file, b"pid").unwrap();
-        (renameat2(AT_FDCWD, &own, AT_FDCWD, &lock, RenameFlags::RENAME_NOREPLACE).is_ok(), file)
-    });
-    assert!(!(taken[0].0 && taken[1].0), "both hold the name");
+    for rivals in [[(&a, "ann"), (&b, "bob")], [(&b, "bob"), (&a, "ann")], [(&a, "a"), (&b, "b")]] {
+        let [(won, held), (lost, kept)] = rivals.map(|(station, who)| {
+            let (own, lock) = (station.path(format!("p/{who}.tmp")), station.path("p/job.lock"));
+            let mut file = File::create_new(&own).unwrap();
+            io::Write::write_all(&mut file, who.as_bytes()).unwrap();
+            (renameat2(AT_FDCWD, &own, AT_FDCWD, &lock, RenameFlags::RENAME_NOREPLACE), file)
+        });
+        assert_eq!((won, lost), (Ok(()), Err(nix::errno::Errno::EEXIST)), "both hold the name");
+        let [(winner, first), (loser, second)] = rivals;
+        assert_eq!(loser.text("p/job.lock"), first);
+        assert_eq!(loser.text(format!("p/{second}.tmp")), second);
+        drop((held, kept));
+        fs::remove_file(loser.path(format!("p/{second}.tmp"))).unwrap();
+        fs::remove_file(winner.path("p/job.lock")).unwrap();
+        converge(&a, &b);
+    }
+    assert_no_conflicts(&[&a, &b]);
 }

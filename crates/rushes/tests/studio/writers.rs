@@ -110,8 +110,7 @@ fn w30_a_writer_that_fills_a_file_from_nothing_spares_what_others_go_on_to_close
 }
 
 #[test]
-#[should_panic(expected = "one save made two versions")]
-fn known_bug_w58_a_save_that_writes_over_all_of_anothers_patch_is_one_version() {
+fn w58_a_save_that_writes_over_all_of_anothers_patch_is_one_version() {
     let (studio, a) = alone_with_file();
     let (mut filler, mut patcher) = (studio.program(), studio.program());
     let filled = filler.open(a.path("p/f"), O_WRONLY | O_TRUNC).unwrap();
@@ -122,10 +121,34 @@ fn known_bug_w58_a_save_that_writes_over_all_of_anothers_patch_is_one_version() 
     filler.write(filled, "ZZ").unwrap();
     filler.close(filled).unwrap();
     wait_until("it is closed", || a.status()["open_files"] == 0);
-    a.sync();
-    let versions = story(&a, "p/f");
-    assert_eq!(versions[..3], ["old", "xYd", "xZZ"]);
-    assert_eq!(versions[3..], [""; 0], "one save made two versions");
+    assert_story(&a, "p/f", &["old", "xYd", "xZZ"]);
+}
+
+#[test]
+fn w58_a_large_replacement_that_was_crossed_is_two_versions_only_if_a_byte_differs() {
+    let (studio, a) = alone_with_file();
+    let (bytes, half) = (random_bytes(1, 3 * MIB), 2 * MIB as usize);
+    for (name, patch_at, versions) in [("p/same", 2 * MIB + 9, 3), ("p/other", 2 * MIB - 1, 4)] {
+        a.write(name, "old");
+        let mut filler = File::create(a.path(name)).unwrap();
+        filler.write_all(&bytes[..half]).unwrap();
+        // A child would only be finishing this process's output.
+        let mut patcher = studio.program();
+        let patched = patcher.open(a.path(name), O_WRONLY | O_TRUNC).unwrap();
+        patcher.write(patched, &bytes[..patch_at as usize]).unwrap();
+        patcher.write(patched, [!bytes[patch_at as usize]]).unwrap();
+        patcher.close(patched).unwrap();
+        filler.write_all(&bytes[half..]).unwrap();
+        filler.sync_all().unwrap();
+        a.sync();
+        assert_eq!(a.history(name).len(), versions, "{name}");
+        assert_eq!(a.read(name) == bytes, versions == 3);
+        // Its next save is built on that one.
+        filler.write_all(b"more").unwrap();
+        drop(filler);
+        assert!(a.read(name).ends_with(b"more"));
+    }
+    assert_no_conflicts(&[&a]);
 }
 
 #[test]

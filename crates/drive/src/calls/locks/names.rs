@@ -1,7 +1,7 @@
 //! Folders and symlinks that are made as locks, such as `job.lock`, and renames to such a name. As
 //! with a lock file, the hub gives the name to one workstation, and the call does not return until it has.
 
-use rushes_ledger::{FileId, Name, OpId, Place, SaveKind};
+use rushes_ledger::{FileId, Name, OpId, Place, SaveKind, Seen};
 
 use super::MAX_CLAIMS;
 use crate::calls::names::exists;
@@ -15,27 +15,36 @@ impl Drive {
             && self.own_reservation_over(&self.lineage(place.folder)).is_none()
     }
 
+    /// Whether the name is a free one that only the hub can give.
+    pub fn needs_claim(&self, folder: NodeId, name: &Name) -> bool {
+        let place = self.nodes.file(folder).map(|folder| Place { folder, name: name.clone() });
+        place.is_some_and(|it| self.is_contested_lock(&it) && self.shown_at(&it.spot()).is_none())
+    }
+
     /// If `op` makes a lock's name, what is queued from now on is made under that lock. If it removes
-    /// a colleague's, nothing here has been.
+    /// a colleague's, or renames that away, nothing here has been.
     pub(crate) fn note_if_lock(&mut self, op: &Op) {
-        let Some(at) = op.places().last().filter(|it| self.settings.is_lock(&it.name)) else {
-            return;
-        };
-        let begins = match &op.action {
-            Action::MakeFolder { .. } | Action::MoveFolder { .. } => true,
-            Action::Put(put) => put.is_creation,
-            Action::Clear(_) | Action::DeleteFolder { .. } => {
-                let version = self.shown_at(&at.spot()).and_then(|it| it.version());
-                version.is_some_and(|it| self.is_colleagues(op.file, it))
+        let (made, left) = match &op.action {
+            Action::MakeFolder { place, .. } => (Some(place), None),
+            Action::MoveFolder { from, to, .. }
+            | Action::Move { from: Seen { at: from, .. }, to, .. } => (Some(to), Some(from)),
+            Action::Put(put) => (put.is_creation.then_some(&put.at), op.taken().map(|it| &it.at)),
+            Action::Clear(Seen { at: from, .. }) | Action::DeleteFolder { from, .. } => {
+                (None, Some(from))
             }
-            _ => false,
+            _ => return,
         };
-        if begins {
+        let is_lock = |place: &&Place| self.settings.is_lock(&place.name);
+        let left = left.filter(is_lock).filter(|place| {
+            let shown = self.shown_at(&place.spot());
+            shown.is_some_and(|it| it.version().is_some_and(|v| self.is_colleagues(it.file, v)))
+        });
+        for place in made.filter(is_lock).into_iter().chain(left) {
             let claims = &mut self.queue.claimed_since;
             if let Some(first) = claims.keys().next().filter(|_| claims.len() >= MAX_CLAIMS) {
                 claims.remove(&first.clone());
             }
-            claims.insert(at.spot(), self.queue.next_turn);
+            claims.insert(place.spot(), self.queue.next_turn);
         }
     }
 

@@ -205,33 +205,59 @@ fn w44_a_locks_name_is_emptied_only_after_its_saves_however_that_is_done() {
 }
 
 #[test]
-fn w44_renaming_a_file_that_is_only_named_like_a_lock_waits_for_no_held_save() {
-    let (hub, mut a, mut b) = pair_with_file();
-    a.write(&process(), "p/yarn.lock", "pins");
-    sync(&mut a, &mut b);
-    a.names("p");
-    a.disconnect();
-    a.write(&process(), "p/f", "held");
-    b.request(Change::Reserve { scope: hub.entry("p/f").id, term: Duration::from_secs(3600) });
-    a.connect();
-    a.sync();
-    a.rename(&process(), "p/yarn.lock", "p/kept").unwrap();
-    sync(&mut a, &mut b);
-    assert_eq!(b.names("p"), ["f", "kept"]);
+fn w44_renaming_a_locks_name_waits_for_no_held_save_that_was_not_made_under_it() {
+    for maker in ["colleague", "colleague after us", "colleague, and we edit", "us, later"] {
+        let (hub, mut a, mut b) = pair_with_file();
+        if maker == "colleague after us" {
+            a.write(&process(), "p/yarn.lock", "first");
+            a.unlink("p/yarn.lock").unwrap();
+            sync(&mut a, &mut b);
+        }
+        if maker != "us, later" {
+            b.write(&process(), "p/yarn.lock", "pins");
+        }
+        sync(&mut b, &mut a);
+        if maker == "colleague, and we edit" {
+            a.write(&process(), "p/yarn.lock", "more pins");
+            a.sync();
+        }
+        a.names("p");
+        a.disconnect();
+        a.write(&process(), "p/f", "held");
+        b.request(Change::Reserve { scope: hub.entry("p/f").id, term: Duration::from_secs(3600) });
+        a.connect();
+        a.sync();
+        if maker == "us, later" {
+            a.write(&process(), "p/yarn.lock", "pins");
+        }
+        a.rename(&process(), "p/yarn.lock", "p/kept").unwrap();
+        sync(&mut a, &mut b);
+        assert_eq!(b.names("p"), ["f", "kept"], "{maker}");
+    }
 }
 
 #[test]
-#[should_panic(expected = "the lock passed on")]
-fn known_bug_w44_a_lock_file_that_is_renamed_away_waits_for_a_save_held_under_it() {
-    let (hub, mut a, mut b) = pair_with_file();
-    a.write(&process(), "p/bin.lck", "ann");
-    sync(&mut a, &mut b);
-    let editor = process();
-    let opened = a.open_empty(&editor, "p/f").unwrap();
-    b.request(Change::Reserve { scope: hub.entry("p/f").id, term: Duration::from_secs(3600) });
-    a.put(&opened, "held");
-    a.close(&editor, &opened);
-    a.rename(&process(), "p/bin.lck", "p/gone").unwrap();
-    sync(&mut a, &mut b);
-    assert!(b.stat("p/bin.lck").is_ok(), "the lock passed on");
+fn w44_a_lock_that_is_renamed_away_waits_for_a_save_held_under_it() {
+    for name in ["p/bin.lck", "p/job.lock", "p/moved.lock"] {
+        let (hub, mut a, mut b) = pair_with_file();
+        a.write(&process(), "p/bin.lck", "ann");
+        a.mkdir("p/job.lock").unwrap();
+        a.write(&process(), "p/own", "ann");
+        sync(&mut a, &mut b);
+        a.rename(&process(), "p/own", "p/moved.lock").unwrap();
+        sync(&mut a, &mut b);
+        let editor = process();
+        let opened = a.open_empty(&editor, "p/f").unwrap();
+        let (scope, term) = (hub.entry("p/f").id, Duration::from_secs(3600));
+        b.request(Change::Reserve { scope, term });
+        a.put(&opened, "held");
+        a.close(&editor, &opened);
+        a.rename(&process(), name, "p/gone").unwrap();
+        sync(&mut a, &mut b);
+        assert!(b.stat(name).is_ok(), "{name} passed on");
+        hub.pass(term);
+        (0..3).for_each(|_| sync(&mut a, &mut b));
+        assert!(b.stat(name).is_err());
+        assert_eq!(b.peek("p/f"), "held");
+    }
 }

@@ -26,12 +26,9 @@ impl Queue {
     fn locked_at(&self, release: &Op) -> Turn {
         let mut places = release.places();
         let claimed = places.next().and_then(|it| self.claimed_since.get(&it.spot()));
-        let locked = self.locked_since.get(&release.file);
-        match places.next() {
-            // What is renamed may only be named like a lock, as `yarn.lock` is.
-            Some(_) => locked.copied().unwrap_or(Turn::MAX),
-            None => claimed.or(locked).copied().unwrap_or(0),
-        }
+        let since = claimed.into_iter().chain(self.locked_since.get(&release.file)).min();
+        // What is renamed, and was not made here, may only be named like a lock, as `yarn.lock` is.
+        since.copied().unwrap_or(if places.next().is_some() { Turn::MAX } else { 0 })
     }
 
     /// What must come first for a lock's sake, or a database's, whatever lies between.
