@@ -74,6 +74,7 @@ impl Drive {
                 }
                 News::Notice(notice) => self.handle_notice(*notice),
                 News::Rights(user) => self.handle_rights(user),
+                News::GivenUp | News::Member(_) => self.recall_soon(now),
                 _ => {}
             }
         }

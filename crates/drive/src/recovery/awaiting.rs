@@ -26,10 +26,14 @@ impl Drive {
         listed.for_each(|(folder, _)| doubts.folders.insert(*folder, ()));
         self.reservations.active.keys().for_each(|id| doubts.reservations.insert(*id, ()));
         // A folder's first listing can have brought one back.
-        let departures = doubts.departures.iter().filter(|it| self.mirror.entry(*it.0).is_none());
-        let departures = departures.map(|(file, (_, seen))| (*file, seen.clone()));
+        let departures = doubts.departures.iter().map(|(file, (_, seen))| (*file, seen.clone()));
         for (file, seen) in Vec::from_iter(departures) {
-            doubts.await_file(file, seen);
+            let last = self.recovery.moves.last_from(&seen.place.spot());
+            match self.mirror.entry(file) {
+                Some(_) if last.is_some_and(|it| it.left_by >= seen.left_by) => {}
+                Some(entry) => self.recovery.moves.note(&seen.place, seen.left_by, entry),
+                None => _ = doubts.await_file(file, seen),
+            }
         }
     }
 
@@ -155,7 +159,7 @@ impl Drive {
         }
     }
 
-    /// Runs what takes in `updates`, and notes the files that it removes.
+    /// Runs what takes in `updates`, and notes the files that it moves or removes.
     pub(crate) fn noting_departures(
         &mut self,
         index: u64,
@@ -181,7 +185,13 @@ impl Drive {
         for (file, seen) in before {
             let was_let_go = self.recovery.doubts.let_go.remove(&file);
             match (seen.filter(|_| !was_let_go), self.mirror.entry(file)) {
-                (_, Some(_)) => self.recovery.doubts.forget_departure(file),
+                (seen, Some(entry)) => {
+                    let Recovery { doubts, moves, .. } = &mut self.recovery;
+                    let earlier = doubts.departures.get(&file).map(|(_, it)| it);
+                    earlier.iter().for_each(|it| moves.note(&it.place, it.left_by, entry));
+                    seen.iter().for_each(|it| moves.note(&it.place, index, entry));
+                    doubts.forget_departure(file)
+                }
                 (Some(seen), None) => self.recovery.doubts.note_departure(file, seen, index),
                 (None, None) => {}
             }

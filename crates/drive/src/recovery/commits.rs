@@ -392,6 +392,7 @@ impl Drive {
     pub fn remembers_much(&self) -> bool {
         self.has_many_commits()
             || self.recovery.evicted.is_large()
+            || self.recovery.moves.is_large()
             || self.recovery.doubts.has_many_departures()
     }
 
@@ -404,6 +405,7 @@ impl Drive {
     /// [`Self::position`]. Call it again while it returns `true`.
     pub fn handle_backed_up(&mut self, covered: Position) -> bool {
         if self.recovery.evicted.forget_some(covered.index)
+            || self.recovery.moves.forget_some(covered.index)
             || self.recovery.doubts.forget_some_departures(covered.index)
         {
             return true;

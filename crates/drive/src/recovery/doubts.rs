@@ -28,7 +28,7 @@ pub(super) struct Sighting {
     pub versions: u64,
     /// A log index that includes its leaving.
     #[serde(default)]
-    left_by: u64,
+    pub left_by: u64,
 }
 
 impl Sighting {

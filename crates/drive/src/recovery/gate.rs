@@ -155,7 +155,15 @@ impl Drive {
             doubts.folders.contains_key(folder)
                 && (is_patient || !doubts.files.contains_key(folder))
         };
-        if let Some(folder) = op.places().map(|it| it.folder).chain(own_folder).find(is_unlisted) {
+        let spots = || op.places().map(|it| it.spot()).chain(op.replaced_spot());
+        let met = self.recovery.unanswered.get(op.id);
+        let moves = || {
+            let all = spots().filter_map(|spot| self.recovery.moves.last_from(&spot));
+            all.filter(|it| met.is_none_or(|met| it.left_by <= met.index))
+        };
+        let moved_to = moves().filter_map(|it| Some(self.mirror.entry(it.file)?.parent));
+        let mut folders = op.places().map(|it| it.folder).chain(own_folder).chain(moved_to);
+        if let Some(folder) = folders.find(is_unlisted) {
             return Some(Obstacle::Unlisted(folder));
         }
         let is_over_it = |scope: &FileId| op.ancestors.contains(scope) || op.file == *scope;
@@ -166,14 +174,14 @@ impl Drive {
             doubts.files.contains_key(file)
                 && doubts.at_hub.get(file).is_none_or(|it| it.may_be_behind(*age))
         };
-        let spots = || op.places().map(|it| it.spot()).chain(op.replaced_spot());
         let marks_work = |made_by| {
             op.marker.is_some() && spots().any(|it| resending.has_work_in(it.folder, made_by))
         };
         let is_built_on_lost =
             op.reservation.is_some_and(|id| doubts.reservations.contains_key(&id))
                 || spots().any(|spot| resending.has_work_at(&spot))
-                || match self.recovery.unanswered.get(op.id) {
+                || moves().any(|it| is_lacking(&(it.file, it.age)))
+                || match met {
                     // What has been seen there since may be its own effect, or wait for it.
                     Some(met) => {
                         let made = Now { wall_ns: op.queued_ns, ..now }.wall();

@@ -4,13 +4,14 @@
 //! hub's old order (`resending`). Those are never shown: the mirror has them already, or something
 //! newer. So the mirror keeps all that the hub now contradicts with something older (`doubts`,
 //! `awaiting`, `evicted`), and asks the hub when that is back (`recalling`). New work that was built on it
-//! waits as long (`gate`).
+//! waits as long (`gate`, `moves`).
 
 mod awaiting;
 mod commits;
 mod doubts;
 mod evicted;
 mod gate;
+mod moves;
 mod recalling;
 mod resending;
 
@@ -23,6 +24,7 @@ use commits::Commits;
 use doubts::Doubts;
 use evicted::Evicted;
 use gate::Unanswered;
+use moves::Moves;
 use recalling::Recalling;
 use resending::Resending;
 use rushes_ledger::{Change, DrivePath, OpId, Outcome, Patience, Position, Submission};
@@ -43,6 +45,7 @@ pub(crate) struct Recovery {
     gated: BTreeSet<Turn>,
     unanswered: Unanswered,
     evicted: Evicted,
+    moves: Moves,
     /// When the wait for other workstations began. Time offline does not count.
     waiting_since: Option<Duration>,
     offline_since: Option<Duration>,
@@ -62,6 +65,7 @@ impl Recovery {
             gated: BTreeSet::new(),
             unanswered: Unanswered::load(&**disk)?,
             evicted: Evicted::load(disk)?,
+            moves: Moves::load(&**disk)?,
             waiting_since: None,
             offline_since: None,
             stirred_at: Duration::ZERO,
@@ -74,6 +78,7 @@ impl Recovery {
         self.doubts.take_rows(out);
         self.unanswered.take_rows(out);
         self.evicted.take_rows(out);
+        self.moves.take_rows(out);
     }
 
     pub fn has_batch(&self) -> bool {

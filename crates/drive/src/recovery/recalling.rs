@@ -73,7 +73,7 @@ impl Drive {
         }
     }
 
-    pub(super) fn recall_soon(&mut self, now: Now) {
+    pub(crate) fn recall_soon(&mut self, now: Now) {
         if self.has_questions() {
             self.recovery.recalling.interval = MIN_INTERVAL;
             self.recovery.recalling.schedule(now.steady + MIN_INTERVAL);

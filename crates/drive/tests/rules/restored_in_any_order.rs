@@ -224,11 +224,8 @@ fn trial_with_unanswered(seed: u64, order: [usize; 3]) {
     }
 }
 
-/// A save gets ahead of a lost file that had only passed through its name, and that is a conflict.
-/// About one seed in a hundred does that.
 #[test]
-#[should_panic(expected = "seed 370, ")]
-fn known_bug_h59_an_unanswered_save_waits_for_a_lost_file_that_had_passed_through_its_name() {
+fn h59_an_unanswered_save_waits_for_a_lost_file_that_had_passed_through_its_name() {
     ORDERS.into_iter().for_each(|order| trial_with_unanswered(370, order));
 }
 

@@ -11,8 +11,8 @@ use crate::limits::{MAX_LISTED_IDS, MAX_RESERVATION_TERM, MAX_RESERVATIONS};
 use crate::rows::{Rows, RowsMut};
 use crate::tree::{Stored, Tree};
 use crate::{
-    Access, Age, Change, Deed, Fate, FileId, Invitation, OpId, Recollection, Refusal, Reservation,
-    ReservationId, Submission, Tables, TablesMut, Time, Trace, Verdict, keys,
+    Access, Age, Audience, Change, Deed, Fate, FileId, Invitation, News, OpId, Recollection,
+    Refusal, Reservation, ReservationId, Submission, Tables, TablesMut, Time, Trace, Verdict, keys,
 };
 
 /// More than any hub grants, so numbers that start from the time are above every earlier one.
@@ -127,7 +127,14 @@ impl<T: TablesMut> Step<'_, T> {
         caller.require_admin()?;
         self.tables.put_row(keys::RECOVERY, &Recovery { is_given_up: true, ..self.recovery() });
         self.audit(&caller.author, "give-up", "on the changes that have not come back".into());
+        self.announce_giving_up();
         Ok(())
+    }
+
+    pub(super) fn announce_giving_up(&mut self) {
+        if self.events.iter().all(|it| it.news != News::GivenUp) {
+            self.announce(Audience::Everyone, News::GivenUp);
+        }
     }
 
     pub(super) fn recall(
@@ -158,13 +165,15 @@ impl<T: TablesMut> Step<'_, T> {
 
     pub(super) fn fate(&mut self, caller: &Caller, recollection: &Recollection) -> Fate {
         match *recollection {
-            Recollection::File { file, age, .. } => {
+            Recollection::File { file, age, versions } => {
                 let stored = self.visible(caller, file);
                 // A file in a closed project must not tell how far it has got.
                 if stored.is_none() && self.tables.stored(file).is_some() {
                     return age.changed.map_or(Fate::Back, |stamp| self.fate_of(stamp.by));
                 }
-                let is_back = stored.is_some_and(|it| self.has_reached(&it, age));
+                let is_back = stored.is_some_and(|it| {
+                    self.has_reached(&it, age) || self.has_passed(&it, age, versions)
+                });
                 match age.changed.map_or(Fate::Missing, |stamp| self.fate_of(stamp.by)) {
                     _ if is_back => Fate::Back,
                     // Its change has returned, and has ended otherwise.
@@ -237,6 +246,16 @@ impl<T: TablesMut> Step<'_, T> {
         let now = stored.entry.age();
         !now.may_be_behind(age)
             || ((age.changed.is_none() || self.is_since(now, age)) && had_content())
+    }
+
+    /// Whether the file has later content, which the lost history cannot have had before `age`:
+    /// its `versions` leave no number for that.
+    fn has_passed(&self, stored: &Stored, age: Age, versions: u64) -> bool {
+        let (now, mut history) = (stored.entry.age(), self.tables.history_backwards(stored));
+        now.made_by != age.made_by
+            && !now.is_behind(age)
+            && history.find(|it| it.committed < age.committed).map(|it| it.number + 1)
+                == Some(versions)
     }
 
     /// Whether the change that left `seen` is back, and no later than `now`. It may count at another
@@ -312,6 +331,8 @@ impl<T: TablesMut> Step<'_, T> {
             until,
             seal: None,
         };
+        // Its shorter term may have run out as this entry began.
+        self.events.retain(|event| !matches!(&event.news, News::ReservationEnded(it) if it.id == id && it.holder.machine == caller.author.machine));
         self.index(&reservation);
         self.note_way(caller, id, ancestors);
         self.audit(&caller.author, "reserve", format!("{} until {until}", reservation.path));

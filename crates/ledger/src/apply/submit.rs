@@ -6,7 +6,7 @@ use crate::access::Caller;
 use crate::limits::{MAX_ANCESTORS, MAX_LISTED_IDS, MAX_SUBMISSIONS};
 use crate::rows::{Rows, RowsMut};
 use crate::{
-    Change, DrivePath, FileId, Hold, Operation, Place, Refusal, Seen, Submission, TablesMut,
+    Change, Deed, DrivePath, FileId, Hold, Operation, Place, Refusal, Seen, Submission, TablesMut,
     Verdict, keys,
 };
 
@@ -90,6 +90,16 @@ impl<T: TablesMut> Step<'_, T> {
             Err(Stop::Refused(refusal)) => Verdict::Refused(refusal),
             Err(Stop::Held(hold)) => return Err(hold),
         };
+        // What returns as it was shows in the feed. Nothing else need reach those who wait for it.
+        let is_as_before = submission.resent.is_some()
+            && self.is_returning_in_order()
+            && operation.change.lasts(&verdict);
+        if !is_as_before
+            && self.footprint.is_some()
+            && self.is_wanted(Deed { machine: sender, op: operation.id })
+        {
+            self.announce_giving_up();
+        }
         if operation.change.lasts(&verdict) {
             self.leave_marks(caller, submission, is_late, digest);
         } else if submission.resent.as_ref().is_some_and(|it| it.was_answered()) {

@@ -1,6 +1,6 @@
 //! Reservations that return to a hub that has lost them, or the moves that kept them apart.
 
-use rushes_ledger::{Answer, Cursor, Query};
+use rushes_ledger::{Answer, Cursor, News, Query};
 
 use super::*;
 
@@ -116,4 +116,19 @@ fn h57_the_end_of_a_term_whose_extension_was_lost_does_not_end_the_extension() {
     a.sync();
     assert!(a.drive.reservations().map(|it| it.until).eq([longer.until]), "it has ended here");
     assert!(!a.was_told("no longer reserved"));
+}
+
+#[test]
+fn h57_no_end_is_announced_of_a_reservation_that_the_same_entry_extends() {
+    let (hub, mut a, mut b) = pair_with_file();
+    reserve(&hub, &mut a, "p/f", PATIENCE);
+    let backup = hub.back_up();
+    reserve(&hub, &mut a, "p/f", DAY);
+    lose(&hub, backup, [&mut a, &mut b]);
+    a.connect();
+    hub.0.borrow_mut().elapsed += PATIENCE;
+    a.sync();
+    let feed = hub.0.borrow().log.feed.clone();
+    let mut events = feed.iter().flat_map(|(_, events)| events);
+    assert!(!events.any(|it| matches!(it.news, News::ReservationEnded(_))));
 }

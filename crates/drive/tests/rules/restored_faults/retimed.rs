@@ -246,8 +246,7 @@ fn h50_a_new_file_waits_for_the_lost_change_that_had_freed_its_name() {
 }
 
 #[test]
-#[should_panic(expected = "a needless conflict")]
-fn known_bug_h59_a_new_file_waits_for_a_lost_one_that_had_passed_through_its_name() {
+fn h59_a_new_file_waits_for_a_lost_one_that_had_passed_through_its_name() {
     let (hub, mut a, mut b) = pair();
     let backup = hub.back_up();
     b.write(&process(), "p/f", "bob");
@@ -260,6 +259,47 @@ fn known_bug_h59_a_new_file_waits_for_a_lost_one_that_had_passed_through_its_nam
     [&mut a, &mut b].into_iter().for_each(come_back);
     settle(&mut a, &mut b);
     assert!(hub.conflicts().is_empty(), "a needless conflict");
+}
+
+#[test]
+fn h59_it_waits_wherever_that_file_has_gone_and_across_a_restart() {
+    for (to, is_deleted) in [("p/g", true), ("p/d/g", false), ("p/unseen/g", false)] {
+        let (hub, mut a, mut b) = pair();
+        ["p/d", "p/unseen"].iter().for_each(|folder| drop(b.mkdir(folder).unwrap()));
+        sync(&mut b, &mut a);
+        a.names("p/d");
+        let backup = hub.back_up();
+        b.write(&process(), "p/f", "bob");
+        sync(&mut b, &mut a);
+        assert_eq!(a.peek("p/f"), "bob");
+        b.rename(&process(), "p/f", to).unwrap();
+        sync(&mut b, &mut a);
+        assert_eq!(a.peek(to), "bob");
+        if is_deleted {
+            b.unlink(to).unwrap();
+            sync(&mut b, &mut a);
+        }
+        lose(&hub, backup, [&mut a, &mut b]);
+        a.write(&process(), "p/f", "ann");
+        a.restart();
+        [&mut a, &mut b].into_iter().for_each(come_back);
+        settle(&mut a, &mut b);
+        assert_eq!((b.peek("p/f"), hub.conflicts()), ("ann".into(), vec![]), "{to}");
+    }
+}
+
+#[test]
+fn h59_it_does_not_wait_if_the_hub_still_has_the_rename() {
+    let (hub, mut a, mut b) = pair_with_file();
+    b.rename(&process(), "p/f", "p/g").unwrap();
+    sync(&mut b, &mut a);
+    let backup = hub.back_up();
+    b.write(&process(), "p/g", "lost");
+    sync(&mut b, &mut a);
+    lose(&hub, backup, [&mut a, &mut b]);
+    a.write(&process(), "p/f", "ann");
+    come_back(&mut a);
+    assert_eq!(a.status().queued, 0);
 }
 
 #[test]
@@ -322,8 +362,7 @@ fn h61_a_file_that_was_only_away_is_not_hidden_after_the_next_restore() {
 }
 
 #[test]
-#[should_panic(expected = "it still shows the lost file")]
-fn known_bug_h62_a_file_that_will_not_come_back_goes_at_once() {
+fn h62_a_file_that_will_not_come_back_goes_at_once() {
     let (hub, mut a, mut b) = pair();
     let backup = hub.back_up();
     a.write(&process(), "p/f", "ann");
@@ -341,14 +380,44 @@ fn known_bug_h62_a_file_that_will_not_come_back_goes_at_once() {
 }
 
 #[test]
-#[should_panic(expected = "a committed save does not show")]
-fn known_bug_h62_a_new_save_that_was_sent_twice_shows_while_a_lost_one_is_away() {
+fn h62_so_does_one_whose_author_is_revoked_or_whose_save_ends_otherwise() {
+    for is_revoked in [true, false] {
+        let (hub, mut a, mut b, mut c) = trio();
+        let backup = hub.back_up();
+        a.write(&process(), "p/new", "ann");
+        sync(&mut a, &mut b);
+        assert_eq!(b.names("p"), ["f", "new"]);
+        lose(&hub, backup, [&mut a, &mut b]);
+        come_back(&mut b);
+        (0..10).for_each(|_| b.sync());
+        if is_revoked {
+            hub.manage(Action::Revoke(MachineId(1)));
+        } else {
+            c.disconnect();
+            come_back(&mut c);
+            c.mkdir("p/new").unwrap();
+            c.sync();
+            c.rmdir("p/new").unwrap();
+            c.sync();
+            come_back(&mut a);
+        }
+        b.sync();
+        let soon = b.names("p");
+        (0..21).for_each(|_| b.sync());
+        assert_eq!(soon, b.names("p"), "{is_revoked}");
+    }
+}
+
+/// Bob has seen Ann's `lost` saves. Cy had not, and has restarted with a save of his own queued.
+fn shown_to_bob_after(lost: &[&str]) -> String {
     let (hub, mut a, mut b, mut c) = trio();
     let backup = hub.back_up();
     c.disconnect();
-    a.write(&process(), "p/f", "ann");
-    sync(&mut a, &mut b);
-    assert_eq!(b.peek("p/f"), "ann");
+    for text in lost {
+        a.write(&process(), "p/f", text);
+        sync(&mut a, &mut b);
+        assert_eq!(b.peek("p/f"), *text);
+    }
     lose(&hub, backup, [&mut a, &mut b]);
     come_back(&mut b);
     c.write(&process(), "p/f", "cy");
@@ -356,5 +425,16 @@ fn known_bug_h62_a_new_save_that_was_sent_twice_shows_while_a_lost_one_is_away()
     come_back(&mut c);
     (0..5).for_each(|_| settle(&mut b, &mut c));
     assert_eq!(hub.history("p/f"), ["v1", "cy"]);
-    assert_eq!(b.peek("p/f"), "cy", "a committed save does not show");
+    b.peek("p/f")
+}
+
+#[test]
+fn h62_a_new_save_that_was_sent_twice_shows_while_a_lost_one_is_away() {
+    assert_eq!(shown_to_bob_after(&["ann"]), "cy", "a committed save does not show");
+}
+
+#[test]
+#[should_panic(expected = "a committed save does not show")]
+fn known_bug_h62_so_it_does_while_two_lost_ones_are_away() {
+    assert_eq!(shown_to_bob_after(&["ann", "again"]), "cy", "a committed save does not show");
 }
