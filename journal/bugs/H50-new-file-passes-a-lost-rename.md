@@ -10,6 +10,6 @@
 
 **Test.** `restored_faults::retimed::h50_*`, which was seen to fail.
 
-**Limit.** Nobody remembers a file that only passed through a name. A new or unanswered save that gets there before it is a conflict, and both authors are told: see [H59](H59-new-file-passes-a-passing-one.md).
+**Limit.** For a file that only passed through a name, see [H59](H59-new-file-passes-a-passing-one.md).
 
 **Cost.** Such a save waits up to `resend-wait-seconds` for a colleague who is away.

@@ -8,7 +8,8 @@
 
 **Fix.** The end of a shorter term than the one that a workstation knows is ignored.
 
-**Test.** `restored_faults::reservations::h57_*`, which was seen to fail. The hub still announces that end, and the simulator's checker still objects to it.
-The old term did end, and the news of the extension follows. A colleague who gets in before its holder is back is H41.
+The hub no longer announces an end that the same log entry undoes, which is what the simulator's checker objected to.
+
+**Tests.** `restored_faults::reservations::h57_*`, both of which were seen to fail. If the old term ran out earlier, its end is announced, and the extension later. A colleague who gets in before its holder is back is H41.
 
 **Cost.** None.
