@@ -264,3 +264,7 @@ raised false alarms. 7120 and 7121 ran before the audit's check of deletions kne
 while cut off, and the leader was cut before it was healed. The hub rightly had no leader for six seconds, but chaos took the
 replica to have heard the others. That is the rule for restarts in `docs/hub.md`: by the logs, a leader was elected a second after the
 cut ended. No voter changed, so it is not H40. That seed has not been run again.
+
+Seed 31001 found [H63](bugs/H63-replica-stopped-late-without-its-cause.md), and on its next run never finished an episode. An unrelated program had made a
+mount namespace during a hang. That copied the mount, so its holder lived on, and chaos waited for it. The lab now waits only for the unmount
+(`lab::a_hang_ends_although_*`, which was seen to fail).

@@ -7,7 +7,7 @@
 
 use std::ffi::{CString, OsStr};
 use std::fs::File;
-use std::io::{self, Read};
+use std::io::{self, Read, Write};
 use std::os::fd::AsRawFd;
 use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
@@ -36,11 +36,12 @@ impl Lab {
         command.args(["lab", "hang"]).arg(folder).stdin(Stdio::piped()).stdout(Stdio::piped());
         let log = self.logs().join("hung-disks.log");
         let mut holder = process::spawn_logging_to(&mut command, &log)?;
-        let began = holder.stdout.take().expect("it is piped").read_exact(&mut [0]);
-        let result = began.map(|()| meanwhile());
-        // Waiting closes its input first.
-        let status = holder.wait()?;
-        let result = result.ok().filter(|_| status.success());
+        let mut reports = holder.stdout.take().expect("it is piped");
+        let result = reports.read_exact(&mut [0]).map(|()| meanwhile());
+        drop(holder.stdin.take());
+        let result = reports.read_exact(&mut [0]).and(result);
+        // A mount namespace that was made meanwhile has a copy, which it serves for as long as that lasts.
+        std::thread::spawn(move || holder.wait());
         result.with_context(|| format!("cannot hang a disk: {}", process::log_tail(&log)))
     }
 }
@@ -54,6 +55,7 @@ pub fn run(Arguments { folder }: Arguments) -> Result<()> {
     println!();
     let waited = io::copy(&mut io::stdin(), &mut io::sink());
     mount::unmount(&folder, UnmountFlags::DETACH)?;
+    let _parent_may_be_gone = writeln!(io::stdout());
     Ok(session.run().and(waited).map(drop)?)
 }
 

@@ -286,3 +286,26 @@ fn a_hung_folder_holds_calls_up_and_lets_them_go_however_the_hang_ends() {
         assert_eq!(read, Ok((!is_killed).then(|| "whole".to_owned())));
     }
 }
+
+#[test]
+fn a_hang_ends_although_a_new_mount_namespace_has_copied_it() {
+    use std::io::Read;
+    use std::process::Stdio;
+
+    let studio = Studio::with_offices(&[("soho", 1)]);
+    let folder = studio.dir().join("hung");
+    fs::create_dir(&folder).unwrap();
+    let start_bystander = || {
+        let mut unshare = Command::new("unshare");
+        unshare.args(["--mount", "sh", "-c", "echo; exec sleep 60"]).stdout(Stdio::piped());
+        let mut bystander = unshare.spawn().unwrap();
+        bystander.stdout.take().unwrap().read_exact(&mut [0]).unwrap();
+        bystander
+    };
+    let mut bystander = studio.hang_folder(&folder, start_bystander).unwrap();
+    let ended = bystander.try_wait().unwrap();
+    bystander.kill().unwrap();
+    bystander.wait().unwrap();
+    assert_eq!(ended, None, "the hang lasted as long as the namespace");
+    assert_eq!(fs::read_dir(&folder).unwrap().count(), 0);
+}
