@@ -1,11 +1,12 @@
-# O69: a new empty file takes the mode of the placeholder that it replaced (open)
+# O69: a new empty file gave way to the placeholder that had been removed for it
 
-**How it showed.** Bob leaves an empty new `f`, mode 644. Ann removes it, and within two seconds runs `umask 077; : > f`. After the sync it is 644.
+**How it showed.** Bob leaves an empty new `f`, mode 644. Ann removes it, and within two seconds runs `umask 077; : > f`. After the sync it was 644.
+Worse, after `rm DONE; touch DONE; rm DONE` Bob's `DONE` came back on both machines, and nobody was told.
 
-**Found by.** An independent tester of the fixes.
+**Found by.** An independent tester of the fixes, and the second effect by an independent tester of clients.
 
-**Cause.** By reading: the refill takes the removal back, and the hub has one placeholder give way to another machine's, attributes and all.
+**Cause.** The refill took the removal back, and was sent with no base. So the hub had it give way to Bob's placeholder, and dropped the deletion of a claim that never took effect.
 
-**Not attempted.** It was found as the round ended. Sending the removal first would mend it, but changes how render nodes claim frames, and that needs the simulator's long runs.
+**Fix.** A placeholder that takes the place of a removed one is based on that one, and so replaces it. If Bob has filled his meanwhile, hers gives way as before.
 
-**Test.** `renamed_aside::known_bug_o69_*`.
+**Tests.** `renamed_aside::o69_*`.

@@ -1,11 +1,15 @@
-# O70: a colleague's file that is renamed over another can then be replaced with no notice (open)
+# O70: a colleague's file that was renamed over another could then be replaced with no notice
 
-**Seen.** `calls` 100601819. A user renamed a colleague's copy over a file, never read it, and later rewrote it. Nobody was told.
+**How it showed.** `calls` 100601819. A user renamed a colleague's copy over a file, never read it, and later rewrote it. Nobody was told.
+In 300743584 and 300684930 an append came between, and the rewrite or the deletion passed in silence too.
 
-**Found by.** The simulator. Its checker was changed to allow that, and an independent review of the change asked for it to be listed.
+**Found by.** The simulator. Its checker was changed to allow the first, and an independent review of the change asked for it to be listed.
 
-**Cause.** A rename over a file is a save, whose author is whoever renamed.
+**Cause.** A rename over a file is a save. So the renamer counted as having all of it, and the hub saw nobody else's work there.
 
-**Left.** No fix was tried. The content stays in the histories of both names.
+**Fix.** For those who had not loaded the source, the rename counts as a peek (`calls/unread_copies.rs`). The hub records who wrote the content,
+and sends them the notices that they would get after a rename to a free name.
 
-**Test.** `renamed_aside::known_bug_o70_*`.
+**Cost.** One small row on the hub for each such rename.
+
+**Tests.** `renamed_unread::o70_*`.

@@ -44,6 +44,11 @@ pub fn trace(sender: MachineId, op: OpId) -> Key {
     [&verdict(sender, op)[..], b"t"].concat()
 }
 
+/// Whose content a machine's save holds, if it renamed a colleague's file over another.
+pub fn renamed_from(sender: MachineId, op: OpId) -> Key {
+    [&verdict(sender, op)[..], b"r"].concat()
+}
+
 /// The last operation at a name.
 pub fn mark(folder: FileId, name: &Name) -> Key {
     [RECOVERY, b"n", &folder.0[..], &name.key().0].concat()

@@ -37,10 +37,3 @@ fn each_planted_bug_breaks_the_promise_that_it_should() {
         assert!(is_caught, "{bug:?} went unnoticed");
     }
 }
-
-/// A change to the rules can send this seed another way. That alone does not mend O71.
-#[test]
-#[should_panic(expected = "away, unloaded")]
-fn known_bug_o71_a_deletion_spares_a_colleagues_unloaded_content() {
-    assert_eq!(Trial::new(Scenario::Calls, 300_763_597).run().violation, None);
-}

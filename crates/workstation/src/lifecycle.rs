@@ -117,6 +117,7 @@ impl Workstation {
     /// Hands this machine's unarchived blocks over, leaves the office and closes the journal.
     pub async fn stop(&self) {
         let Parts { local, swarm, .. } = &*self.0;
+        local.with_drive(|drive, _| drive.end_waits());
         let mark = local.with_drive(|drive, now| drive.hurry(now, FileId::ROOT));
         let last_saves = async {
             while self.0.hub.is_online()

@@ -354,24 +354,35 @@ impl Drive {
                 memory.put_behind(Behind { is_copied, had_read, ..behind });
             }
             // It may be its user's, which its own save by renaming must not hide.
-            outdated.inspect(|it| memory.learn(caller, callers[0], it.base, it.origin));
+            if let Some(outdated) = outdated {
+                memory.learn(caller, callers[0], outdated.base, outdated.origin);
+                let behind = memory.behind_of(outdated.owner);
+                behind.inspect(|it| memory.put_behind(Behind { owner: callers[0], ..*it }));
+            }
         });
     }
 
-    /// Only the draft of `left` goes to `to`, where it has `base`. The file's readers go along: those
-    /// that had its last save stand where the draft does, and the rest stay outdated.
+    /// Only the draft of `left` goes to `to`, where it has `base`. The programs that had the file go
+    /// along: those that had its last save stand where the draft does, and the rest stay outdated.
     pub(super) fn carry_readers(&mut self, caller: &Caller, left: &Shown, to: &Spot, base: Base) {
         let family = family(caller);
         let source = self.bases.get(&left.place.spot(), &family);
-        let readers = source.records.iter().filter(|it| has_loaded(it.owner, it.origin));
+        let readers = source.records.iter().filter(|it| {
+            matches!(it.owner, Owner::Process(_))
+                && matches!(it.origin, Origin::Reading | Origin::Saving)
+        });
         let current = if base == Base::Nothing { Base::Edited(OpId::NONE) } else { base };
         self.bases.update(to, &family, |memory| {
             for reader in readers {
-                let is_known = memory.records.iter().any(|it| it.owner == reader.owner);
+                let own = memory.records.iter().find(|it| it.owner == reader.owner).copied();
                 let is_current = reader.base.version() == left.version();
-                if !is_known || reader.owner == Owner::Process(caller.process) {
+                if own.is_none() || reader.owner == Owner::Process(caller.process) {
                     let base = if is_current { current } else { reader.base };
-                    memory.set(Record { base, ..*reader });
+                    // How little it read of the source says nothing of the file at this name.
+                    let had_read = Some(Extent::Most).filter(|it| *it > reader.extent);
+                    let has_read = own.is_some_and(|it| it.origin == Origin::Reading);
+                    let origin = if has_read { Origin::Reading } else { reader.origin };
+                    memory.set(Record { base, had_read, origin, ..*reader });
                 }
                 source.behind_of(reader.owner).into_iter().for_each(|it| memory.put_behind(it));
             }
@@ -391,7 +402,7 @@ impl Drive {
             return;
         };
         self.bases.steps.observe(now);
-        let is_colleagues = self.is_colleagues(left.file, version);
+        let is_colleagues = self.is_colleagues_work(&left.place.spot(), left.file, version);
         let family = family(caller);
         let is_callers = |it: &&mut Record| match it.owner {
             Owner::Process(process) => family.contains(&process),

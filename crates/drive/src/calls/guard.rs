@@ -575,6 +575,8 @@ impl Drive {
             shown.and_then(|it| it.saved).is_none_or(|it| size < it.content.size())
         };
         if size == Some(0) {
+            // Each emptying begins a replacement, and its writer may have fallen behind since the last.
+            self.drafts.handles.entry(id).and_modify(|it| it.guarded.reach = Reach::Nothing);
             self.guard_change(now, id, Reach::Whole);
         } else {
             let authors = &self.drafts.all[&handle.draft].live.authors;
@@ -614,7 +616,8 @@ impl Drive {
             return;
         };
         let (place, known) = (draft.place.clone(), self.knowledge(now, &writer, &draft.place));
-        let is_colleagues = draft.live.grew_from_content && self.is_colleagues(draft.file, version);
+        let is_colleagues = draft.live.grew_from_content
+            && self.is_colleagues_work(&place.spot(), draft.file, version);
         let behind = match known.map(|it| (it.behind, it.record)) {
             Some((Some(behind), _)) => behind,
             _ if !is_colleagues => return,

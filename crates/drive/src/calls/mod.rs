@@ -23,6 +23,7 @@ mod renaming;
 mod replaced_folders;
 mod saving;
 mod sharing;
+mod unread_copies;
 
 use rushes_ledger::{FileId, Place, ReservationId, Time};
 

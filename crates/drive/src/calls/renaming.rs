@@ -224,6 +224,9 @@ impl Drive {
             if source.purpose != Purpose::Placeholder {
                 self.carry_bases(now, caller, &left, &arrived, is_backup);
             }
+            if source.has_content() && !is_backup {
+                self.note_renamed_work(now, caller, source.file, &left, &arrived);
+            }
         }
         let is_finished = extends(&left.at.name, &to.name);
         if let Some(turns) = unsent {

@@ -5,7 +5,7 @@ use rushes_ledger::{Attributes, Base, OpId, Purpose, SaveKind, Seen, Spot};
 use super::bases::family;
 use super::joining::delay;
 use crate::state::drafts::{Attachment, Basis, Mark, Occasion};
-use crate::state::queue::{Action, Filling, Op, Put};
+use crate::state::queue::{Action, Filling, Op, Put, Turn};
 use crate::view::Shown;
 use crate::{Caller, Content, DraftId, Drive, NodeId, Now, ProcessId, Saved, SnapshotTicket};
 
@@ -183,6 +183,12 @@ impl Drive {
         let draft = &self.drafts.all[&id];
         let (file, reservation, Basis { base, replaced, buries_since, .. }) =
             (draft.file, draft.reservation, draft.basis);
+        // One placeholder gives way to another, unless it takes the place of one that was removed.
+        let is_refill =
+            mark.purpose == Purpose::Placeholder && base == Base::Nothing && !draft.is_new();
+        let removed = (self.shown_before(&draft.place.spot(), Turn::MAX))
+            .filter(|it| is_refill && it.purpose == Purpose::Placeholder);
+        let base = removed.and_then(|it| it.version()).map_or(base, Base::Refilled);
         let filling = Filling {
             node: draft.node,
             content: mark.saved.content,

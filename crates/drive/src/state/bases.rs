@@ -153,6 +153,9 @@ pub(crate) struct Memory {
     pub saved_by: Option<u32>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub emptier: Option<Emptier>,
+    /// The last version that was made here by renaming a colleague's work.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub copy: Option<OpId>,
 }
 
 /// The process that last emptied a name.
@@ -312,6 +315,7 @@ impl Bases {
                 memory.misses.extend(copied.misses);
                 memory.has_spilled |= copied.has_spilled;
                 memory.earlier.extend(copied.earlier);
+                memory.copy = copied.copy.or(memory.copy);
                 memory.emptier = copied.emptier.or(memory.emptier);
                 memory.departure = copied.departure.or(memory.departure);
             });

@@ -303,3 +303,51 @@ fn o44_an_edit_follows_a_rename_to_a_backups_name_that_is_never_refilled() {
     assert!(hub.conflicts().is_empty(), "the edit is in conflict");
     assert_eq!(a.peek("p/f.old"), "bob");
 }
+
+/// Blender's save, with `kept` backups.
+fn save_with_backups(station: &mut Station, blender: &Caller, kept: usize, content: &str) {
+    station.write(blender, "p/s.blend@", content);
+    let name =
+        |n: usize| format!("p/s.blend{}", if n == 0 { String::new() } else { n.to_string() });
+    let shifts = (0..kept).rev().map(|n| (name(n), name(n + 1)));
+    for (from, to) in shifts.chain([("p/s.blend@".into(), name(0))]) {
+        if station.look(blender, &from).is_ok() {
+            if station.look(blender, &to).is_ok() {
+                station.unlink_as(blender, &to).unwrap();
+            }
+            station.rename(blender, &from, &to).unwrap();
+        }
+    }
+}
+
+#[test]
+fn o87_backups_shift_along_as_on_a_local_disk_however_many_saves_a_turn_has() {
+    for (kept, turns, is_prompt) in (1..5).flat_map(|kept| {
+        (0..81).flat_map(move |turns| [false, true].map(|is_prompt| (kept, turns, is_prompt)))
+    }) {
+        let ((hub, mut a, mut b), mut saved) = (pair(), 0);
+        let turns = [1, 3, 9, 27].map(|digit| turns / digit % 3 + 1);
+        for saves in turns {
+            let blender = process();
+            if saved > 0 {
+                a.read(&blender, "p/s.blend");
+            }
+            if !is_prompt {
+                a.stall_uploads_from = 0;
+            }
+            for _ in 0..saves {
+                saved += 1;
+                save_with_backups(&mut a, &blender, kept, &saved.to_string());
+                a.run();
+            }
+            a.stall_uploads_from = u64::MAX;
+            sync(&mut a, &mut b);
+            let found = b.names("p").into_iter().map(|it| b.peek(&format!("p/{it}")));
+            let wanted = (1..=saved).rev().take(kept + 1).map(|it| it.to_string());
+            let case = format!("{kept} {turns:?} {is_prompt}");
+            assert_eq!(Vec::from_iter(found), Vec::from_iter(wanted), "{case}");
+            assert_eq!(hub.conflicts(), [""; 0], "{case}");
+            std::mem::swap(&mut a, &mut b);
+        }
+    }
+}

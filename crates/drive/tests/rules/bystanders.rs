@@ -146,3 +146,37 @@ fn a_save_that_another_program_has_moved_to_a_temporary_name_is_not_its_writers_
     a.sync();
     assert_eq!(hub.history("p/mix.wav~"), ["mix", "deleted"]);
 }
+
+#[test]
+fn o84_a_bystander_does_not_cut_short_the_wait_for_a_refill() {
+    for aside in [None, Some("p/f~"), Some("p/f.old")] {
+        for bystander in ["sync", "unlock", "lock file", "lock folder"] {
+            let ((hub, mut a, mut b), editor, other) = (pair_with_file(), process(), process());
+            a.write(&other, "p/log", "x");
+            a.write(&other, "p/x.lock", "x");
+            a.mkdir("p/y.lock").unwrap();
+            let log = a.open(&other, "p/log", OpenFlags { truncate: false, append: true }).unwrap();
+            crate::guard::lock(&mut a, &log);
+            a.read(&editor, "p/f");
+            match aside {
+                Some(aside) => a.rename(&editor, "p/f", aside).unwrap(),
+                None => a.unlink_as(&editor, "p/f").unwrap(),
+            }
+            match bystander {
+                "sync" => _ = a.drive.hurry(a.now(), FileId::ROOT),
+                "unlock" => a.drive.unlock(a.now(), log.node),
+                "lock file" => a.unlink_as(&other, "p/x.lock").unwrap(),
+                _ => a.rmdir("p/y.lock").unwrap(),
+            }
+            hub.pass(std::time::Duration::from_secs(1));
+            a.run();
+            let opened = a.open_empty(&editor, "p/f").unwrap();
+            a.put(&opened, "half");
+            b.run();
+            assert!(b.stat("p/f").is_ok(), "the name is empty: {aside:?} {bystander}");
+            a.kill(&editor, &opened);
+            sync(&mut a, &mut b);
+            assert_eq!(b.peek("p/f"), "v1", "{aside:?} {bystander}");
+        }
+    }
+}

@@ -20,6 +20,7 @@ mod refilling;
 mod refused_moves;
 mod renamed_aside;
 mod renamed_drafts;
+mod renamed_unread;
 mod rendering;
 mod resending;
 mod reservations;

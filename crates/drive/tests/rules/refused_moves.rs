@@ -73,7 +73,7 @@ fn o22_a_rename_that_a_colleague_has_made_too_brings_no_old_content_back() {
     b.write(&process(), "p/f", "bob");
     b.rename(&process(), "p/f", "p/g").unwrap();
     b.rename(&process(), "p/g", "p/h").unwrap();
-    b.drive.hurry(b.now(), FileId::ROOT);
+    b.drive.end_waits();
     hub.pass(Duration::from_millis(200));
     b.run();
     a.run();

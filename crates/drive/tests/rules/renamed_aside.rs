@@ -123,8 +123,7 @@ fn o61_a_peek_does_not_let_a_backup_replace_a_colleagues_work() {
 }
 
 #[test]
-#[should_panic(expected = "it has the placeholder's mode")]
-fn known_bug_o69_an_empty_file_keeps_its_mode_in_place_of_a_colleagues_placeholder() {
+fn o69_an_empty_file_keeps_its_mode_in_place_of_a_colleagues_placeholder() {
     let (hub, mut a, mut b) = pair();
     b.write(&process(), "p/f", "");
     sync(&mut b, &mut a);
@@ -135,6 +134,30 @@ fn known_bug_o69_an_empty_file_keeps_its_mode_in_place_of_a_colleagues_placehold
     a.close(&maker, &opened);
     a.sync();
     assert_eq!(hub.entry("p/f").attributes.mode, 0o600, "it has the placeholder's mode");
+}
+
+#[test]
+fn o69_a_marker_that_is_removed_made_and_removed_stays_away() {
+    for (is_online, aside) in [(true, None), (false, None), (false, Some("p/was"))] {
+        let (hub, mut a, mut b) = pair();
+        b.write(&process(), "p/DONE", "");
+        sync(&mut b, &mut a);
+        if !is_online {
+            a.disconnect();
+        }
+        match aside {
+            Some(aside) => a.rename(&process(), "p/DONE", aside).unwrap(),
+            None => a.unlink("p/DONE").unwrap(),
+        }
+        let maker = process();
+        let opened = a.open_empty(&maker, "p/DONE").unwrap();
+        a.close(&maker, &opened);
+        a.unlink("p/DONE").unwrap();
+        a.connect();
+        sync(&mut a, &mut b);
+        assert_eq!(b.names("p"), Vec::from_iter(aside.map(|_| "was")), "{is_online} {aside:?}");
+        assert_eq!(hub.conflicts(), [""; 0]);
+    }
 }
 
 #[test]
@@ -167,23 +190,6 @@ fn o74_a_removed_symlink_does_not_show_while_the_file_that_took_its_name_is_open
             assert!(way == "unlink" || b.peek(way) == "g");
         }
     }
-}
-
-#[test]
-#[should_panic(expected = "nobody is told")]
-fn known_bug_o70_a_colleagues_file_that_was_renamed_over_another_is_not_replaced_silently() {
-    let (hub, mut a, mut b) = pair();
-    a.write(&shell(), "p/f", "ann");
-    b.write(&process(), "p/k", "bob");
-    b.sync();
-    sync(&mut a, &mut b);
-    a.rename(&process(), "p/k", "p/f").unwrap();
-    sync(&mut a, &mut b);
-    assert_eq!(b.peek("p/f"), "bob");
-    a.write(&process(), "p/f", "rewritten");
-    sync(&mut a, &mut b);
-    let is_noticed = !hub.conflicts().is_empty() || !b.status().notices.is_empty();
-    assert!(is_noticed, "nobody is told");
 }
 
 #[test]

@@ -190,3 +190,31 @@ fn o60_renaming_an_open_file_away_and_back_gives_it_no_base_on_a_colleagues_save
         assert_eq!((hub.conflicts(), a.peek("p/f")), (vec!["/p/f".into()], "bob".into()), "{away}");
     }
 }
+
+#[test]
+fn o82_a_glance_at_the_rewrite_does_not_undo_a_load_of_the_file_that_it_replaces() {
+    let ((hub, mut a, mut b), editor) = (pair_with_file(), process());
+    a.write(&process(), "p/k", "old");
+    let opened = a.open_empty(&editor, "p/k").unwrap();
+    a.put(&opened, "new");
+    let reading = a.drive.reading_of_draft(opened.draft).unwrap();
+    a.drive.note_read(a.now(), &editor, &reading, BytesRead::ALL);
+    a.read(&editor, "p/f");
+    a.rename(&editor, "p/k", "p/f").unwrap();
+    b.write(&process(), "p/f", "bob");
+    sync(&mut b, &mut a);
+    a.unlink_as(&editor, "p/f").unwrap();
+    a.sync();
+    assert_eq!(hub.conflicts(), ["/p/f"]);
+}
+
+#[test]
+fn o83_a_program_that_only_saved_the_file_keeps_its_base_at_the_new_name() {
+    let ((hub, mut a, _b), editor) = (pair(), process());
+    a.write(&editor, "p/f", "first");
+    let (writer, opened) = rename_in_mid_save(&mut a, &process());
+    a.close(&writer, &opened);
+    a.write(&editor, "p/g", "stale");
+    a.sync();
+    assert_eq!((a.peek("p/g"), hub.conflicts()), ("bob, improved".into(), vec!["/p/g".into()]));
+}

@@ -233,3 +233,20 @@ fn o53_an_unsaved_change_in_place_does_not_hide_what_its_user_has_read() {
     a.sync();
     assert_eq!((hub.conflicts(), a.peek("p/f")), (vec!["/p/f".into()], "bob".into()));
 }
+
+#[test]
+fn o85_each_emptying_of_an_open_file_is_judged_afresh() {
+    let ((hub, mut a, mut b), job) = (pair(), process());
+    a.write(&job, "p/f", "v1");
+    sync(&mut a, &mut b);
+    b.write(&process(), "p/f", "bob");
+    sync(&mut b, &mut a);
+    let opened = begin_turn(&mut a, &job, true, "blind");
+    crate::guard::read_part(&mut a, &job, "p/f", crate::guard::PEEK);
+    a.drive.truncated(a.now(), opened.handle, None, 0);
+    a.put(&opened, "after a peek");
+    a.close(&job, &opened);
+    a.drive.unlock(a.now(), opened.node);
+    a.sync();
+    assert_eq!((a.peek("p/f"), hub.conflicts().len()), ("bob".into(), 1));
+}

@@ -6,6 +6,7 @@
 use serde::{Deserialize, Serialize};
 
 use super::Step;
+use super::copies::originals;
 use super::folders::Site;
 use crate::rows::{Rows, RowsMut};
 use crate::tree::{Stored, Tree};
@@ -68,10 +69,13 @@ impl<T: TablesMut> Step<'_, T> {
         base: Base,
     ) -> Option<Base> {
         let entry = &stored.entry;
-        // A copy, or one that an earlier release recorded, is known only by its content.
+        // A copy, one that was shifted along before it was sent, or one that an earlier release
+        // recorded, is known only by its content. If `of` is a backup too, that is in its file's history.
         let is_copy = || {
             let file = self.file_at(site, &of.name).or_else(|| Some(self.last_at(site, of)?.file));
-            file.filter(|it| it.entry.id != entry.id).is_some_and(|file| {
+            let shifted = originals(&of.name).filter(|it| entry.name.is_backup_of(it));
+            let files = file.into_iter().chain(shifted.filter_map(|it| self.file_at(site, &it)));
+            files.filter(|it| it.entry.id != entry.id).any(|file| {
                 let mut history = self.tables.history_backwards(&file);
                 history.any(|it| it.content.as_ref() == Some(&entry.content))
             })

@@ -40,8 +40,9 @@ impl<T: TablesMut> Step<'_, T> {
                 && it.content.is_some()
                 && !matches!(it.kind, VersionKind::Side(_))
         };
-        let old =
-            self.tables.history_backwards(stored).take(MAX_OWN_VERSIONS).find(is_colleagues)?;
+        let old = (self.tables.history_backwards(stored).take(MAX_OWN_VERSIONS))
+            .map(|it| self.as_written(op, &it))
+            .find(is_colleagues)?;
         let key = keys::deleted_unread(stored.entry.parent, &old.author.user);
         if self.is_first_in_folder(&key, &old) {
             self.notify(by, &[&old.author.user], &stored.entry, NoticeKind::DeletedUnread);

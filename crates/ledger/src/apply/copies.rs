@@ -12,16 +12,19 @@ use crate::{Base, Content, Name, Put, SaveKind, TablesMut};
 /// That of `.backup`.
 const MAX_ENDING_BYTES: usize = 7;
 
+/// The names that give `name` when a backup's ending is added, longest first.
+pub(super) fn originals(name: &Name) -> impl Iterator<Item = Name> {
+    let bytes = name.as_bytes();
+    let ends = (bytes.len().saturating_sub(MAX_ENDING_BYTES)..bytes.len()).rev();
+    ends.filter_map(|end| Name::new(&bytes[..end]).ok()).filter(|it| name.is_backup_of(it))
+}
+
 impl<T: TablesMut> Step<'_, T> {
     /// `put` on a base that commits, if it and what it has missed are such copies.
     pub(super) fn as_copy(&self, site: &Site, put: &Put) -> Option<Put> {
         let name = &put.at.name;
         let known = put.base.version().filter(|_| put.kind == SaveKind::Ordinary)?;
-        let bytes = name.as_bytes();
-        let stems = (bytes.len().saturating_sub(MAX_ENDING_BYTES)..bytes.len()).rev();
-        let mut stems = stems.filter_map(|end| Name::new(&bytes[..end]).ok());
-        let original = stems
-            .find_map(|it| name.is_backup_of(&it).then(|| self.file_at(site, &it)).flatten())?;
+        let original = originals(name).find_map(|it| self.file_at(site, &it))?;
         let (last, old, base) = match self.file_at(site, name).map(|it| it.entry) {
             Some(entry) => (entry.made_by, entry.content, Base::Refilled(entry.made_by)),
             None => {

@@ -95,6 +95,7 @@ impl<T: TablesMut> Step<'_, T> {
             }
             _ => item,
         };
+        self.note_writer(op, put);
         let is_left_behind = matches!(&target, Target::Free(Some(last)) if put.base.may_follow() && self.is_out_of_reach(op, last));
         let verdict = self.land(op, site, put, target, item.clone());
         if let Some(file) =
@@ -364,7 +365,8 @@ impl<T: TablesMut> Step<'_, T> {
             self.settle(op, old.as_ref(), &mut stored, folder);
             return self.add_side(op, &stored, None, item, ConflictReason::ReservationEnded);
         }
-        let is_unread = |it: &Version| put.base.is_unread() && is_news(op, it, &item);
+        let is_unread =
+            |it: &Version| put.base.is_unread() && is_news(op, &self.as_written(op, it), &item);
         let mut replaced = last.map(|last| last.version).filter(is_unread);
         // Its author will look for it at this name, and its history has left with a rename.
         if let Some(replaced) = replaced.as_mut().filter(|_| old.is_none()) {

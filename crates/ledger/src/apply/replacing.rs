@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use super::backups::original;
 use super::conflicts::shown_again;
 use super::folders::Site;
 use super::spots::Last;
@@ -141,6 +142,24 @@ impl<T: TablesMut> Step<'_, T> {
         Ok(self.add_side(op, &stored, None, own, reason))
     }
 
+    /// A rename over a file makes a version of the renamer's, which still holds a colleague's work.
+    pub(super) fn note_writer(&mut self, op: &Op, put: &Put) -> Option<()> {
+        let from = put.from.as_ref().filter(|_| original(put).is_none())?;
+        let site = self.site(from.at.folder).ok()?;
+        let (_, source) = self.find_seen(&site, &from.at, from.version)?;
+        let (machine, writer) = (op.caller.author.machine, self.as_written(op, &source).author);
+        if writer.machine != machine {
+            self.tables.put_row(&keys::renamed_from(machine, op.id), &writer);
+        }
+        Some(())
+    }
+
+    /// `version`, with the colleague who wrote it as its author if the sender has only renamed it.
+    pub(super) fn as_written(&self, op: &Op, version: &Version) -> Version {
+        let writer = self.tables.row(&keys::renamed_from(op.caller.author.machine, version.op));
+        Version { author: writer.unwrap_or_else(|| version.author.clone()), ..version.clone() }
+    }
+
     /// `new` is about to take the place of `old`, a version of `file` that its program never read.
     pub(super) fn tell_of_replacement(
         &mut self,
@@ -149,6 +168,7 @@ impl<T: TablesMut> Step<'_, T> {
         old: &Version,
         new: &Version,
     ) {
+        let old = &self.as_written(op, old);
         let (by, user) = (&op.caller.author, &old.author.user);
         if !is_news(op, old, new) {
             return;
@@ -166,6 +186,7 @@ impl<T: TablesMut> Step<'_, T> {
 
     /// As [`Self::tell_of_replacement`], for a save on [`crate::Base::Doubted`].
     pub(super) fn tell_of_doubt(&mut self, op: &Op, file: &Entry, old: &Version, new: &Version) {
+        let old = &self.as_written(op, old);
         let user = &old.author.user;
         if is_news(op, old, new)
             && self.is_first_in_folder(
@@ -190,7 +211,7 @@ impl<T: TablesMut> Step<'_, T> {
     ) {
         let Some(stored) = self.tables.stored(file) else { return };
         let is_colleagues = |it: &Version| it.author.machine != op.caller.author.machine;
-        let buried = (self.tables.history_backwards(&stored))
+        let buried = (self.tables.history_backwards(&stored).map(|it| self.as_written(op, &it)))
             .find(|it| it.kind.took_effect() && (it.op == since || is_colleagues(it)));
         // The author of an unread base has been told already.
         let is_untold = |it: &&Version| !base.is_unread() || base.version() != Some(it.op);

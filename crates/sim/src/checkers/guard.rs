@@ -40,6 +40,8 @@ struct Grounds {
     has_read: bool,
     /// It was made under a lock by one that had only ever written the file, so a notice will do.
     is_turn: bool,
+    /// It appended to an empty version, and so is no second step of whatever had emptied the name.
+    is_append: bool,
     loaded: BTreeSet<u32>,
 }
 
@@ -239,10 +241,25 @@ impl Guard {
                 is_own_load: is_own_read && known.has_loaded,
                 has_read: known.has_read && !(is_writer && matches!(who, Who::User(_))),
                 is_turn: false,
+                is_append: false,
                 loaded: loaded.clone(),
             })
         });
         self.deeds.entry((by.machine, name.clone(), deed)).or_default().push(grounds);
+    }
+
+    /// An append to an empty version replaces no content, whether or not its program knew the name.
+    pub fn note_first_append(&mut self, by: Actor, name: &Spot, mark: u32) {
+        let grounds = Grounds {
+            by: Who::Process(by.caller.process),
+            is_own_load: false,
+            has_read: true,
+            is_turn: false,
+            is_append: true,
+            loaded: BTreeSet::new(),
+        };
+        let deed = (by.machine, name.clone(), Deed::Save(mark));
+        self.deeds.entry(deed).or_default().push(Some(grounds));
     }
 
     /// Another program may have begun the same deed, and taken it back.
@@ -331,14 +348,20 @@ impl Guard {
         };
         // A save that has followed a rename is judged by what its program knew where it saved.
         let key = step.saved_at.clone().filter(|_| after.is_some_and(|new| new.op == step.op));
-        let spot = Spot { folder: turn.folder, key: key.unwrap_or(turn.name.clone()) };
-        let Some(all) = self.deeds.get(&(step.machine, spot, deed)) else { return Ok(()) };
+        // The folder that it was saved in may have been merged with this one since.
+        let folders = step.saved_in.filter(|_| key.is_some()).into_iter().chain([turn.folder]);
+        let key = key.unwrap_or(turn.name.clone());
+        let mut spots = folders.map(|folder| Spot { folder, key: key.clone() });
+        let Some(all) = spots.find_map(|it| self.deeds.get(&(step.machine, it, deed))) else {
+            return Ok(());
+        };
         let has_notice =
             step.notices.iter().any(|it| matches!(it.kind, NoticeKind::ReplacedUnread { .. }));
         let is_allowed = |grounds: &Option<Grounds>| {
             grounds.as_ref().is_none_or(|it| {
                 let is_told = !it.is_own_load && !self.told_of_deletion.is_empty();
                 it.loaded.contains(mark)
+                    || (it.is_append && before.is_none())
                     || if after.is_none() { is_told } else { it.is_turn && has_notice }
             })
         };

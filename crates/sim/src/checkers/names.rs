@@ -21,6 +21,7 @@ pub struct Step {
     pub conflict: Option<ConflictReason>,
     /// The name that it says a program saved, which a colleague may have taken the file from.
     pub saved_at: Option<NameKey>,
+    pub saved_in: Option<FileId>,
     /// The folder of that name is in the trash, so another at its path may take the save.
     pub has_lost_folder: bool,
     /// The version that it says a program unlinked or renamed.
@@ -258,6 +259,7 @@ impl Names {
             op: operation.id,
             time: applied.time,
             saved_at: put.map(|it| it.at.name.key()),
+            saved_in: put.map(|it| it.at.folder),
             has_lost_folder: put.is_some_and(|it| self.deleted_folders.contains(&it.at.folder)),
             base: put.and_then(|it| it.base.version()),
             content: put.and_then(|it| store.open(&it.content)),

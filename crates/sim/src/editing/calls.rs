@@ -272,8 +272,12 @@ impl Desk {
         let marks = bytes.clone();
         drop(disk);
         let renamer = self.renamers.remove(&opened.draft).filter(|_| *appends);
-        if let Some(at) = name.as_ref().filter(|_| is_first && !adds_to_empty) {
-            self.note_deed(renamer.as_ref().unwrap_or(by), at, Deed::Save(mark));
+        match name.as_ref().filter(|_| is_first) {
+            Some(at) if *adds_to_empty && renamer.is_none() => {
+                self.note(by, |guard, by| guard.note_first_append(by, &self.spot(at), mark))
+            }
+            Some(at) => self.note_deed(renamer.as_ref().unwrap_or(by), at, Deed::Save(mark)),
+            None => {}
         }
         self.note(by, |guard, by| guard.note_write(by));
         self.run.with_drive(|drive, now| drive.wrote(now, opened.handle, Some(by.process)));

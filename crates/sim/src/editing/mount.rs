@@ -314,10 +314,11 @@ impl Process {
                 let has_emptied = {
                     let (record, name) = (self.world.record.borrow(), at.name.key());
                     let here = record.removals(self.run.machine.id, &name);
-                    let here = here.filter(|it| it.folder == at.folder);
+                    let here = here
+                        .filter(|it| at.is(drive, &Location { folder: it.folder, ..at.clone() }));
                     let last = here
                         .filter(|it| {
-                            (it.to_folder, it.to.as_ref()) != (Some(at.folder), Some(&name))
+                            (it.to_folder, it.to.as_ref()) != (Some(it.folder), Some(&name))
                         })
                         .last();
                     last.is_some_and(|it| {

@@ -20,7 +20,8 @@ const PROGRESS_INTERVAL: Duration = Duration::from_millis(250);
 const MIN_CHECK_INTERVAL: Duration = Duration::from_millis(2);
 
 /// How long a command that reports waits for this machine's own saves to show in its answer.
-const SETTLE_TIMEOUT: Duration = Duration::from_secs(3);
+/// An unlink or a rename takes two seconds of that.
+const SETTLE_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// A program's own listing waits behind these.
 const MAX_LISTINGS_AT_ONCE: usize = 256;

@@ -1,0 +1,50 @@
+//! A colleague's file that is renamed over another becomes a version of this workstation's. It is
+//! still their work, and the rename counts for no more than a peek at it.
+
+use rushes_ledger::{Base, FileId, OpId, Seen, Spot};
+
+use super::bases::family;
+use crate::state::bases::{Extent, Origin, Record};
+use crate::{Caller, Drive, Now};
+
+impl Drive {
+    /// Whether a colleague wrote what `version` holds.
+    pub(super) fn is_colleagues_work(&self, spot: &Spot, file: FileId, version: OpId) -> bool {
+        self.is_colleagues(file, version) || self.bases.get(spot, &[]).copy == Some(version)
+    }
+
+    /// Call it once the bases have been carried. `file` was at `left`, and is now `arrived`.
+    pub(super) fn note_renamed_work(
+        &mut self,
+        now: Now,
+        caller: &Caller,
+        file: FileId,
+        left: &Seen,
+        arrived: &Seen,
+    ) {
+        if !self.is_colleagues_work(&left.at.spot(), file, left.version)
+            || self.is_colleagues(file, arrived.version)
+        {
+            return;
+        }
+        let family = family(caller);
+        let source = self.bases.get(&left.at.spot(), &family);
+        let callers = self.knowledge(now, caller, &left.at).and_then(|it| it.record);
+        let is_load = |it: Record| {
+            it.origin != Origin::Missing
+                && it.extent == Extent::Most
+                && it.base == Base::Edited(left.version)
+        };
+        self.bases.update(&arrived.at.spot(), &family, |memory| {
+            memory.copy = Some(arrived.version);
+            for record in &mut memory.records {
+                let is_new_base = record.origin != Origin::Missing
+                    && record.extent == Extent::Most
+                    && record.base == Base::Edited(arrived.version);
+                if is_new_base && !source.of(record.owner, now).or(callers).is_some_and(is_load) {
+                    (record.extent, record.had_read) = (Extent::Unknown, Some(Extent::Most));
+                }
+            }
+        });
+    }
+}
