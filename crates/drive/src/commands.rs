@@ -151,6 +151,24 @@ impl Drive {
         turns.map(|turn| self.queue.ops[&turn].file).collect()
     }
 
+    /// The files and folders at or under which a change has entered or left the queue since the last call.
+    pub fn take_queue_changes(&mut self) -> BTreeSet<FileId> {
+        std::mem::take(&mut self.queue.index.changed)
+    }
+
+    /// The path at which queued changes leave a file or folder, if any concerns it. If they have
+    /// deleted it, something else may have that path.
+    pub fn path_in_queue(&self, file: FileId) -> Option<DrivePath> {
+        let ops = self.queue.index.files.all(&file).map(|turn| &self.queue.ops[&turn]);
+        match ops.rev().find_map(|op| op.places().last().filter(|_| op.is_shown())) {
+            Some(place) => Some(self.path_to(place)),
+            None => {
+                let is_moved = |it: &FileId| self.queue.index.placements.last(it).is_some();
+                self.lineage(file).iter().any(is_moved).then(|| self.path_of(file))
+            }
+        }
+    }
+
     /// How many changes wait for the hub, or stay here.
     pub fn queue_len(&self) -> usize {
         self.queue.ops.len()

@@ -3,7 +3,7 @@
 use rushes_format::BlockId;
 use rushes_hub_api::{HubError, Paged};
 use rushes_ledger::limits::MAX_LISTED_IDS;
-use rushes_ledger::{Answer, Cursor, Located, Query, Time};
+use rushes_ledger::{Answer, Cursor, DrivePath, Located, Query, Time};
 
 use crate::Parts;
 
@@ -30,6 +30,13 @@ pub(crate) async fn pages<T: Paged>(
 pub(crate) async fn file(parts: &Parts, query: Query) -> Result<Located, HubError> {
     match one(parts, query).await? {
         Answer::File(located) => Ok(*located),
+        _ => Err(HubError::wrong_reply()),
+    }
+}
+
+pub(crate) async fn whereabouts(parts: &Parts, path: &DrivePath) -> Result<DrivePath, HubError> {
+    match one(parts, Query::Whereabouts(path.clone())).await? {
+        Answer::Whereabouts(path) => Ok(path),
         _ => Err(HubError::wrong_reply()),
     }
 }

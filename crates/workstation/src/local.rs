@@ -16,7 +16,7 @@ use rushes_drive::{
     Content, Drive, Invalidation, Need, Now, Refusal, SnapshotTicket, Source, Stop, Task,
 };
 use rushes_format::MachineId;
-use rushes_ledger::{OpId, Outcome};
+use rushes_ledger::{FileId, OpId, Outcome};
 use rushes_staging::{Snapshot, Staging};
 use tokio::sync::futures::Notified;
 use tokio::sync::{Notify, mpsc, oneshot, watch};
@@ -173,6 +173,11 @@ impl Local {
         drop(drive);
         self.changed.notify_waiters();
         result
+    }
+
+    /// Unlike [`Self::with_drive`], it wakes nobody.
+    pub fn take_queue_changes(&self) -> BTreeSet<FileId> {
+        self.drive.lock().take_queue_changes()
     }
 
     fn route_tasks(&self, drive: &mut Drive) {

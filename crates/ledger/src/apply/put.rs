@@ -135,6 +135,9 @@ impl<T: TablesMut> Step<'_, T> {
                 (cleared, &verdict, is_backup)
             {
                 self.follow_replacement(old, *new);
+                if let Some(old) = self.tables.stored(old).filter(|it| !it.is_live()) {
+                    self.note_renamed(&old.entry.place(), Some(*new));
+                }
             }
         }
         Ok(verdict)

@@ -174,6 +174,7 @@ impl<T: TablesMut> Step<'_, T> {
 
         if let Some(old) = old.filter(|old| old.is_live() && !stays) {
             self.tables.delete(&keys::child(old.entry.parent, &old.entry.name));
+            self.note_renamed(&old.entry.place(), new.is_live().then_some(entry.id));
         }
         if new.is_live() {
             self.tables.put_row(&keys::child(entry.parent, &entry.name), new);
@@ -201,6 +202,18 @@ impl<T: TablesMut> Step<'_, T> {
             || moved_folder && self.tables.first::<FileId>(&keys::trash_in(entry.id)).is_some()
         {
             self.mark_trash(entry);
+        }
+    }
+
+    /// What had the name `from` is now the file `into`, or else deleted. Only a pin or an order whose own
+    /// file is in the trash asks, so a name without any trash needs no row.
+    pub(super) fn note_renamed(&mut self, from: &Place, into: Option<FileId>) {
+        let key = keys::renamed(from.folder, &from.name);
+        let trash = keys::trash_named(from.folder, &from.name);
+        match into.filter(|_| self.tables.first::<FileId>(&trash).is_some()) {
+            Some(file) => self.tables.put_row(&key, &file),
+            None if self.tables.get(&key).is_some() => self.tables.delete(&key),
+            None => {}
         }
     }
 

@@ -115,6 +115,9 @@ pub enum Query {
     Lock(FileId),
     /// The id of the studio's bucket, and what tells it from a copy.
     Bucket,
+    /// The path itself if something has it. Otherwise, where renames have taken what last had it,
+    /// which may since have been deleted there.
+    Whereabouts(DrivePath),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -140,6 +143,7 @@ pub enum Answer {
     Totals(Totals),
     Lock(Option<LockMode>),
     Bucket(Option<(String, BucketRecord)>),
+    Whereabouts(DrivePath),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

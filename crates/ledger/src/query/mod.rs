@@ -33,6 +33,7 @@ pub fn query(tables: &impl Tables, asker: &Actor, query: &Query) -> Result<Answe
             let items = Some(view.occupants(path)).filter(|all| !all.is_empty());
             Answer::Files(Page { items: items.ok_or(Refusal::NotFound)?, next: None })
         }
+        Query::Whereabouts(path) => Answer::Whereabouts(view.whereabouts(path)),
         Query::UndoneDeletion(folder) => {
             Answer::Deletion(tables.row(&keys::undone_deletion(view.start(*folder)?)))
         }

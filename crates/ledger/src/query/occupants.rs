@@ -8,6 +8,9 @@ use crate::rows::Rows;
 use crate::tree::{Stored, Tree};
 use crate::{DrivePath, FileId, Located, Name, Tables, keys};
 
+/// Renames can lead in a circle.
+const MAX_RENAMES_FOLLOWED: usize = 16;
+
 impl<T: Tables> View<'_, T> {
     /// The live one first, and then the last deleted. At each step only the latest are followed.
     pub(super) fn occupants(&self, path: &DrivePath) -> Vec<Located> {
@@ -19,6 +22,25 @@ impl<T: Tables> View<'_, T> {
             folders = found.iter().map(|stored| stored.entry.id).collect();
         }
         found.into_iter().filter_map(|stored| self.locate(stored)).collect()
+    }
+
+    pub(super) fn whereabouts(&self, path: &DrivePath) -> DrivePath {
+        let trail = std::iter::successors(Some(path.clone()), |path| self.renamed_to(path));
+        trail.take(MAX_RENAMES_FOLLOWED).last().expect("it starts at the path")
+    }
+
+    /// Follows the first name of `path` that is empty, if a rename emptied it.
+    fn renamed_to(&self, path: &DrivePath) -> Option<DrivePath> {
+        let mut folder = FileId::ROOT;
+        for (depth, name) in path.0.iter().enumerate() {
+            let Some(child) = self.tables.child(folder, name) else {
+                let mut moved = self.find(self.tables.row(&keys::renamed(folder, name))?)?.path;
+                moved.0.extend_from_slice(&path.0[depth + 1..]);
+                return self.sees(folder).then_some(moved);
+            };
+            folder = child.entry.id;
+        }
+        None
     }
 
     fn named(&self, folder: FileId, name: &Name) -> impl Iterator<Item = Stored> {

@@ -1,8 +1,8 @@
 //! Warmed footage on the desks that did not ask for it.
 
+use std::collections::BTreeSet;
 use std::fs;
 use std::process::Command;
-use std::time::Duration;
 
 use crate::support::*;
 
@@ -178,10 +178,54 @@ clip.write(open(sys.argv[3], 'rb').read()); clip.close()";
 }
 
 #[test]
-#[should_panic(expected = "it is called ready without the clip")]
-fn known_bug_t50_a_pin_covers_a_save_as_soon_as_it_is_queued() {
-    let (_studio, desk, ..) = queue_clip();
-    assert!(soon_shows(&desk, "ready, 12.0 MiB"), "it is called ready without the clip");
+fn a_pin_covers_a_save_as_soon_as_it_is_queued() {
+    let (studio, desk, _author, clip) = queue_clip();
+    assert_ne!(desk.status()["pins"][0]["state"], "ready, 5 B");
+    wait_for_pin(&desk, "ready, 12.0 MiB", "the pin is ready");
+    studio.go_offline(&desk);
+    assert_ne!(desk.status()["queued"], 0);
+    assert!(desk.read("p/edit/clip") == clip);
+}
+
+#[test]
+fn offline_a_pin_follows_what_is_queued_and_is_not_ready_without_a_file_that_is_moved_in() {
+    let (studio, desk, author) = Studio::pair();
+    for (seed, name) in (1..).zip(["p/a/edit/cut", "p/b.mov", "p/c.mov", "p/d.mov", "p/plate"]) {
+        author.write(name, random_bytes(seed, MIB));
+    }
+    sync(&author, &desk);
+    for scope in ["p/a/edit", "p/b.mov", "p/c.mov", "p/d.mov"] {
+        desk.rushes(&["pin", scope]);
+    }
+    studio.go_offline(&desk);
+    let wait_for_pins = |expected: [(&str, &str); 4]| {
+        let expected =
+            expected.map(|(path, state)| format!("{} {state}", desk.path(path).display()));
+        wait_until("each is ready where it is now", || {
+            let status = desk.status();
+            let pins = status["pins"].as_array().unwrap().iter();
+            let shown =
+                pins.map(|it| ["path", "state"].map(|key| it[key].as_str().unwrap()).join(" "));
+            BTreeSet::from_iter(shown) == BTreeSet::from(expected.clone())
+        });
+    };
+    desk.shell("cd p; mv a z; mv z/edit z/final; mv b.mov e.mov; rm c.mov; printf xx > c.mov");
+    desk.shell("cd p; printf xxx > new; mv new d.mov");
+    wait_for_pins([
+        ("p/z/final", "ready, 1.0 MiB"),
+        ("p/e.mov", "ready, 1.0 MiB"),
+        ("p/c.mov", "ready, 2 B"),
+        ("p/d.mov", "ready, 3 B"),
+    ]);
+    let is_ready =
+        || desk.status()["pins"].as_array().unwrap().iter().all(|it| it["ready"] == true);
+    desk.shell("mv p/plate p/z/final/");
+    assert!(!is_ready());
+    studio.go_online(&desk);
+    desk.sync();
+    wait_until("it has fetched the plate", is_ready);
+    studio.go_offline(&desk);
+    assert!(desk.read("p/z/final/plate") == random_bytes(5, MIB));
 }
 
 #[test]
@@ -196,44 +240,63 @@ fn a_pin_keeps_only_what_a_queued_clip_takes_from_a_reel_larger_than_the_cache()
     assert!(desk.read("p/edit/clip") == clip);
 }
 
-/// Pins `scope` in `p`, and gives the pin a few seconds to cover the 1 MiB that `then` leaves.
-fn assert_pin_follows(scope: &str, then: impl Fn(&Workstation, &Workstation), failure: &str) {
-    let (_studio, desk, author) = Studio::pair();
-    ["p/cut.mov", "p/new.mov", "p/edit/notes"].iter().for_each(|name| author.write(name, name));
-    sync(&author, &desk);
-    desk.rushes(&["pin", scope]);
-    then(&desk, &author);
-    sync(&author, &desk);
-    assert!(soon_shows(&desk, "ready, 1.0 MiB"), "{failure}");
-}
-
-fn soon_shows(desk: &Workstation, state: &str) -> bool {
-    let shown = rushes_lab::parallel::retry(Duration::from_secs(3), || {
-        anyhow::ensure!(desk.status()["pins"][0]["state"] == state);
-        Ok(())
-    });
-    shown.is_ok()
-}
-
 #[test]
-#[should_panic(expected = "the pin stays at the old name")]
-fn known_bug_t49_a_pin_follows_a_file_that_is_renamed_over_another() {
-    let then = |_: &Workstation, author: &Workstation| {
-        author.shell("mv p/new.mov p/cut.mov");
-        author.write("p/cut.mov", random_bytes(1, MIB));
+fn pins_and_orders_follow_a_rename_over_a_file_and_one_of_a_folder_that_was_made_again() {
+    let (studio, desk, author) = Studio::pair();
+    // What is kept, what then happens in its folder, and where that leaves it.
+    let cases = [
+        ("new.mov", "mv new.mov cut.mov", "cut.mov", "cut.mov"),
+        ("new.mov", "mv new.mov cut.mov; mv cut.mov notes", "notes", "notes"),
+        ("a/edit", "rm -r a/edit; mkdir a/edit; mv a/edit final", "final", "final/cut"),
+        ("a/edit", "rm -r a; mkdir -p a/edit; mv a b", "b/edit", "b/edit/cut"),
+    ];
+    let cases = Vec::from_iter(["pin", "warm"].iter().flat_map(|it| cases.map(|case| (*it, case))));
+    for (at, (command, (scope, ..))) in cases.iter().enumerate() {
+        for name in ["cut.mov", "new.mov", "notes", "a/edit/notes"] {
+            author.write(format!("p/{at}/{name}"), name);
+        }
+        sync(&author, &desk);
+        desk.rushes(&[command, &format!("p/{at}/{scope}")]);
+    }
+    // It learns of it all only afterwards.
+    studio.go_offline(&desk);
+    for (at, (_, (_, script, _, file))) in cases.iter().enumerate() {
+        for step in script.split("; ") {
+            author.shell(&format!("cd p/{at}; {step}"));
+            author.sync();
+        }
+        author.write(format!("p/{at}/{file}"), random_bytes(at as u64, MIB));
+    }
+    studio.go_online(&desk);
+    sync(&author, &desk);
+    let wait_until_kept = |at: usize, path: &str, state: &str| {
+        let path = desk.path(format!("p/{at}/{path}"));
+        wait_until(&format!("{} is {state}", path.display()), || {
+            let status = desk.status();
+            let mut all = ["pins", "warming"].iter().flat_map(|it| status[it].as_array().unwrap());
+            all.any(|it| it["path"] == path.to_str().unwrap() && it["state"] == state)
+        });
     };
-    assert_pin_follows("p/new.mov", then, "the pin stays at the old name");
-}
+    let each = || cases.iter().enumerate();
+    each().for_each(|(at, (_, (_, _, path, _)))| wait_until_kept(at, path, "ready, 1.0 MiB"));
+    studio.go_offline(&desk);
+    studio.crash_and_restart(&desk.name);
+    for (at, (command, (_, _, path, file))) in each() {
+        assert!(desk.read(format!("p/{at}/{file}")) == random_bytes(at as u64, MIB));
+        if *command == "pin" {
+            wait_until_kept(at, path, "ready, 1.0 MiB");
+        }
+    }
 
-#[test]
-#[should_panic(expected = "the pin stays at the old name")]
-fn known_bug_t49_a_pin_follows_a_folder_that_is_made_again_and_renamed() {
-    let then = |desk: &Workstation, author: &Workstation| {
-        author.shell("rm -r p/edit; mkdir p/edit; printf xx > p/edit/notes");
-        sync(author, desk);
-        wait_for_pin(desk, "ready, 2 B", "it keeps what has its name");
-        author.shell("mv p/edit p/final");
-        author.write("p/final/cut.mov", random_bytes(1, MIB));
-    };
-    assert_pin_follows("p/edit", then, "the pin stays at the old name");
+    // The name comes first.
+    studio.go_online(&desk);
+    wait_until_kept(4, "cut.mov", "ready, 1.0 MiB");
+    for at in [0, 4] {
+        author.write(format!("p/{at}/new.mov"), "xx");
+        wait_until_kept(at, "new.mov", "ready, 2 B");
+    }
+    desk.rushes(&["unpin", "p/2/final"]);
+    desk.rushes(&["unwarm", "p/6/final"]);
+    let status = desk.status();
+    assert_eq!(["pins", "warming"].map(|it| status[it].as_array().unwrap().len()), [3, 3]);
 }

@@ -72,8 +72,13 @@ pub(super) async fn unwarm(context: &Context<'_>) -> anyhow::Result<()> {
     let mut orders: Vec<WarmOrder> = ask::pages(parts, |from| Query::WarmOrders { from }).await?;
     orders.retain(|order| Some(&order.office) == parts.member.office.as_ref());
     // By path too, since the folder that was ordered may have been deleted and made again.
-    let (inside, outside): (Vec<_>, Vec<_>) =
-        orders.into_iter().partition(|it| it.scope == named || is_within(&it.path, &context.path));
+    let (mut inside, mut outside) = (Vec::new(), Vec::new());
+    for mut order in orders {
+        let is_named = order.scope == named || is_within(&order.path, &context.path);
+        order.path = ask::whereabouts(parts, &order.path).await?;
+        if is_named || is_within(&order.path, &context.path) { &mut inside } else { &mut outside }
+            .push(order);
+    }
     for WarmOrder { scope, .. } in inside {
         parts.hub.manage(Action::Unwarm { office: None, scope }).await?;
     }

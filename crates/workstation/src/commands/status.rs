@@ -62,6 +62,7 @@ pub(super) async fn status(context: &Context<'_>) -> Status {
         not_safe_because.push("the store has not received all of its saves, and too few other machines are known to hold them".into());
     }
 
+    crate::scopes::check_queue(parts);
     let scopes = |wanted: fn(Owner, &Standing) -> bool| {
         let all = parts.scopes.all().into_iter().filter(|(owner, _, it)| wanted(*owner, it));
         all.map(|(_, path, standing)| scope(context.absolute(&path), &standing)).collect()

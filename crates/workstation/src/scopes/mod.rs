@@ -1,10 +1,11 @@
 //! Files and folder trees that are kept current: on this machine for a pin or a reservation, and
 //! in its office for a warm order, whose listings every desk there keeps.
 //!
-//! Each scope has a task that reviews it whenever the feed says that something in it changed.
+//! Each scope has a task that reviews it whenever the feed or the queue says that something in it changed.
 //! Pins are in the journal; reservations and warm orders are the hub's, and are asked for again.
 
 mod automatic;
+mod finding;
 mod listings;
 mod orders;
 mod review;
@@ -13,6 +14,7 @@ mod watching;
 
 use std::collections::{BTreeMap, HashSet};
 use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::Context;
 use parking_lot::Mutex;
@@ -31,6 +33,9 @@ pub(crate) use automatic::Automatic;
 pub(crate) use listings::spreading_time;
 pub(crate) use orders::load as load_warm_orders;
 pub(crate) use walk::{list, walk};
+
+/// A program that saves many files is heard once in this time.
+const QUEUE_CHECK_INTERVAL: Duration = Duration::from_millis(200);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Owner {
@@ -55,6 +60,8 @@ struct Followed {
     /// For a pin whose file is in the trash, what last had its name.
     scope: FileId,
     path: DrivePath,
+    /// What has that path, or else the last folder on the way there. Queued changes under it matter.
+    top: FileId,
     /// The folders in the scope, in which any change matters.
     folders: HashSet<FileId>,
     /// The scope itself and the folders above it, whose own moves matter.
@@ -207,9 +214,31 @@ pub(crate) fn start(parts: &Arc<Parts>) -> anyhow::Result<()> {
     {
         parts.swarm.cache().set_pins(owner, Vec::new())?;
     }
+    parts.spawn(follow_queue(parts.clone()));
     parts.spawn(orders::run(parts.clone()));
     parts.spawn(automatic::run(parts.clone()));
     Ok(())
+}
+
+async fn follow_queue(parts: Arc<Parts>) {
+    loop {
+        let changed = parts.local.changed();
+        check_queue(&parts);
+        changed.await;
+        tokio::time::sleep(QUEUE_CHECK_INTERVAL).await;
+    }
+}
+
+/// Starts a review of each scope in which the queue has changed. Call it before saying that one is ready.
+pub(crate) fn check_queue(parts: &Parts) {
+    // Held throughout, so that another caller cannot find the changes taken and no review asked for.
+    let followed = parts.scopes.followed.lock();
+    let changed = parts.local.take_queue_changes();
+    for (owner, it) in followed.iter() {
+        if !matches!(owner, Owner::Listings(_)) && changed.contains(&it.top) {
+            it.request_review();
+        }
+    }
 }
 
 /// Call it once the drive has heard the news.
@@ -282,6 +311,7 @@ fn follow(parts: &Arc<Parts>, owner: Owner, scope: FileId, path: &DrivePath) {
         Followed {
             scope,
             path: path.clone(),
+            top: scope,
             folders,
             chain,
             awaits_commit: true,

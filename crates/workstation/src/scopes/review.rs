@@ -10,20 +10,20 @@ use bytesize::ByteSize;
 use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use rushes_cache::{Cache, CacheError, Class, PinOwner};
-use rushes_drive::{Errno, SnapshotId, Stat};
+use rushes_drive::SnapshotId;
 use rushes_format::cut::DATA_BLOCK_BYTES;
 use rushes_format::{BlockId, FileRef};
-use rushes_hub_api::HubError;
-use rushes_ledger::{DrivePath, FileId, Query, Refusal};
+use rushes_ledger::FileId;
 use rushes_wire::Due;
 use tokio::sync::{broadcast, watch};
 use tokio::time::{sleep, timeout};
 
+use super::finding::{Finder, Top};
 use super::walk::{Contents, Manner, walk_as};
-use super::{Owner, Standing, let_go_of_folders, listings, record_pin, watching};
+use super::{Owner, Standing, let_go_of_folders, listings, watching};
+use crate::Parts;
 use crate::control::Progress;
 use crate::control::reports::Kept;
-use crate::{Parts, ask};
 
 const INDEXES_AT_ONCE: usize = 32;
 const PINNED_BLOCKS_AT_ONCE: usize = 24;
@@ -280,17 +280,20 @@ impl Reviewer {
     /// Also keeps the scope's folders, and those that lead to it, in the drive's view.
     async fn list(&self, manner: Manner) -> anyhow::Result<Contents> {
         let (parts, owner) = (&*self.parts, self.owner);
-        let Some((top, mut chain)) = self.find_top().await? else {
+        let finder = Finder { parts, owner, scope: self.scope };
+        let Some(Top { stat: top, mut chain, way }) = finder.find().await? else {
             parts.scopes.edit(owner, |followed| followed.entries = 0);
             return Ok(Contents::default());
         };
+        let top_file = parts.local.peek(|drive| drive.file_id(top.node));
         // It may leave the trash.
         chain.insert(self.scope);
         parts.scopes.edit(owner, |followed| {
             followed.chain.extend(&chain);
+            followed.top = top_file.unwrap_or(followed.top);
             followed.awaits_commit = true;
         });
-        let entered = Mutex::new(HashSet::new());
+        let entered = Mutex::new(way);
         let entering = |folder| {
             entered.lock().insert(folder);
             parts.scopes.edit(owner, |followed| _ = followed.folders.insert(folder));
@@ -307,84 +310,6 @@ impl Reviewer {
         });
         let_go_of_folders(parts, before.into_iter());
         Ok(contents)
-    }
-
-    /// A scope follows its file through renames. While that is in the trash, a pin or a warm order
-    /// is for whatever has its name.
-    async fn find_top(&self) -> anyhow::Result<Option<(Stat, HashSet<FileId>)>> {
-        let (mut kept, mut path) = (self.scope, DrivePath::default());
-        self.parts.scopes.edit(self.owner, |it| (kept, path) = (it.scope, it.path.clone()));
-        let there = self.locate(&path).await.ok();
-        let holds = |file| there.as_ref().is_some_and(|(_, chain)| chain.contains(&file));
-        if holds(self.scope) {
-            if kept != self.scope {
-                self.remember(self.scope, &path);
-            }
-            return Ok(there);
-        }
-        let (path, is_deleted) = match ask::file(&self.parts, Query::File(self.scope)).await {
-            Ok(located) => (located.path, located.deleted.is_some()),
-            Err(HubError::Refused(Refusal::NotFound)) => (path, true),
-            Err(_) if holds(kept) => return Ok(there),
-            Err(error) => return Err(error.into()),
-        };
-        self.remember(if is_deleted { kept } else { self.scope }, &path);
-        match self.owner {
-            _ if !is_deleted => self.locate(&path).await.map(Some),
-            // The hub moves a reservation itself.
-            Owner::Reservation(_) => Ok(None),
-            _ => self.find_successor(&path).await,
-        }
-    }
-
-    fn remember(&self, kept: FileId, path: &DrivePath) {
-        self.parts.scopes.edit(self.owner, |followed| {
-            if let Owner::Pin(file) = self.owner
-                && (followed.scope, &followed.path) != (kept, path)
-            {
-                followed.scope = kept;
-                record_pin(&self.parts, file, Some((kept, path)));
-            }
-            followed.path = path.clone();
-        });
-    }
-
-    /// If nothing is at `path`, a change in any folder that leads there starts another review.
-    async fn find_successor(
-        &self,
-        path: &DrivePath,
-    ) -> anyhow::Result<Option<(Stat, HashSet<FileId>)>> {
-        let (parts, mut found) = (&self.parts, None);
-        for depth in 0..=path.0.len() {
-            let (top, chain) = match self.locate(&DrivePath(path.0[..depth].to_vec())).await {
-                Err(error) if is_absence(&error) => return Ok(None),
-                located => located?,
-            };
-            let file = parts.local.peek(|drive| drive.file_id(top.node));
-            parts.scopes.edit(self.owner, |followed| followed.folders.extend(file));
-            if let Some(file) = file.filter(|_| depth == path.0.len()) {
-                self.remember(file, path);
-            }
-            found = Some((top, chain));
-        }
-        Ok(found)
-    }
-
-    /// What is at `path`, and the ids of it and of everything above it.
-    async fn locate(&self, path: &DrivePath) -> anyhow::Result<(Stat, HashSet<FileId>)> {
-        let located = self.parts.local.patiently(|drive, now| {
-            let top = drive.locate(now, path)?;
-            let mut chain: HashSet<_> = drive.file_id(top.node).into_iter().collect();
-            for depth in 0..path.0.len() {
-                let node = drive.locate(now, &DrivePath(path.0[..depth].to_vec()))?.node;
-                if let Some(folder) = drive.file_id(node) {
-                    drive.keep_folder(folder, true);
-                    chain.insert(folder);
-                }
-            }
-            Ok((top, chain))
-        });
-        Ok(located.await?)
     }
 
     fn blocks_of(
@@ -507,11 +432,6 @@ impl Reviewer {
             s.progress = Progress { doing: doing.into(), done_bytes, total_bytes }
         });
     }
-}
-
-fn is_absence(error: &anyhow::Error) -> bool {
-    let refusal = error.downcast_ref::<rushes_drive::Refusal>();
-    refusal.is_some_and(|it| matches!(it.errno, Errno::NotFound | Errno::NotFolder))
 }
 
 /// Before compression, and leaving out holes.

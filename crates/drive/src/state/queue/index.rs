@@ -68,6 +68,8 @@ pub(crate) struct Indexes {
     pub one_below: Index<FileId>,
     /// Changes bound for the hub that are to a file or folder, or anywhere below it.
     pub under: Index<FileId>,
+    /// The keys of `under` at which one has come or gone, until the runtime takes them.
+    pub changed: BTreeSet<FileId>,
     /// The backups of a name.
     pub backups: Index<Spot>,
     /// The files in a folder that stay on this workstation.
@@ -99,6 +101,7 @@ impl Indexes {
             op.one_above.iter().for_each(|folder| self.one_below.set(*folder, turn, present));
             for scope in op.ancestors.iter().chain([&op.file]) {
                 self.under.set(*scope, turn, present);
+                self.changed.insert(*scope);
             }
         }
     }
