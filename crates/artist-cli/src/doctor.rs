@@ -204,6 +204,9 @@ async fn store(enrolment: &Enrolment, addresses: Vec<String>) -> Result<String> 
     let reached =
         tokio::time::timeout(STORE_PATIENCE, reach.wait_for(|reach| *reach == Reach::Reachable))
             .await;
+    if let Some(trouble) = client.bucket_trouble() {
+        anyhow::bail!(trouble);
+    }
     ensure!(
         reached.is_ok(),
         "none answers at {listed}; check that it runs, and that the firewall lets TCP through"

@@ -26,6 +26,8 @@ const SECONDS_PER_DAY: u64 = 24 * 60 * 60;
 
 /// The cache shrinks to leave this much of its disk free, because saves are staged there too.
 const KEEP_FREE_BYTES: u64 = 2 << 30;
+/// And this many inodes, of which a disk that was made for large files has few.
+const KEEP_FREE_FILES: u64 = 100_000;
 const KEEP_FREE_DIVISOR_ON_SMALL_DISKS: u64 = 10;
 
 /// A protected copy's letter is a capital.
@@ -115,6 +117,12 @@ impl Drop for Spare {
     }
 }
 
+/// How much more the disk can spare; negative when the cache should give some back.
+pub(crate) struct Room {
+    pub bytes: i64,
+    pub files: i64,
+}
+
 pub(crate) struct Folder {
     path: PathBuf,
     disk_id: DiskId,
@@ -180,12 +188,21 @@ impl Folder {
         found.is_ok_and(|found| found == Some(self.disk_id))
     }
 
-    /// How much more the disk can spare; negative when the cache should give some back.
-    pub fn room_bytes(&self) -> io::Result<i64> {
+    pub fn room(&self) -> io::Result<Room> {
         let disk = self.with_folders(|| Ok(rustix::fs::statvfs(&self.path)?))?;
-        let size = disk.f_blocks * disk.f_frsize;
-        let keep_free = KEEP_FREE_BYTES.min(size / KEEP_FREE_DIVISOR_ON_SMALL_DISKS);
-        Ok((disk.f_bavail * disk.f_frsize) as i64 - keep_free as i64)
+        let spare = |free: u64, all: u64, kept: u64| {
+            let kept = kept.min(all / KEEP_FREE_DIVISOR_ON_SMALL_DISKS);
+            i64::try_from(free).unwrap_or(i64::MAX) - kept as i64
+        };
+        let [free_bytes, all_bytes] = [disk.f_bavail, disk.f_blocks].map(|it| it * disk.f_frsize);
+        Ok(Room {
+            bytes: spare(free_bytes, all_bytes, KEEP_FREE_BYTES),
+            files: match disk.f_files {
+                // It makes inodes as they are needed.
+                0 => i64::MAX,
+                all => spare(disk.f_favail, all, KEEP_FREE_FILES),
+            },
+        })
     }
 
     /// Every copy. Clears away the writes that a crash interrupted.

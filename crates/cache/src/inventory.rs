@@ -73,6 +73,13 @@ pub(crate) enum Admission {
     Refused,
 }
 
+/// What the cache may hold in all.
+#[derive(Clone, Copy)]
+pub(crate) struct Limit {
+    pub bytes: u64,
+    pub copies: u64,
+}
+
 /// Each copy waits in one queue, least lately used first. The first four are the classes.
 const PINNED: usize = 4;
 const PROTECTED: usize = 5;
@@ -236,6 +243,17 @@ impl Inventory {
         }
         if !ids.is_empty() {
             self.pin_lists.insert(owner, ids);
+        }
+    }
+
+    /// `limit` in bytes alone, for a new copy of `length`: with too many copies, it only just does not fit.
+    pub fn limit_bytes(&self, limit: Limit, length: u32) -> u64 {
+        let Usage { blocks, bytes, .. } = self.usage();
+        match blocks + u64::from(length > 0) > limit.copies {
+            true => {
+                limit.bytes.min((bytes + self.reserved_bytes + footprint(length)).saturating_sub(1))
+            }
+            false => limit.bytes,
         }
     }
 

@@ -23,7 +23,7 @@ use rushes_format::cut::DATA_BLOCK_BYTES;
 use rushes_format::{BlockId, DiskId, VerifiedBlock};
 
 use folder::{Folder, Label, Spare};
-use inventory::{Admission, Inventory};
+use inventory::{Admission, Inventory, Limit};
 pub use inventory::{Class, Standing, Usage, footprint};
 
 /// A smaller file has too few pages to be worth writing over.
@@ -214,7 +214,13 @@ impl Cache {
 
     /// Whether one more block could be protected, so that none is fetched only to be refused.
     pub fn has_room_to_protect(&self) -> bool {
-        self.limit_bytes().is_ok_and(|limit| self.inventory().may_protect(DATA_BLOCK_BYTES, limit))
+        self.limit().is_ok_and(|limit| {
+            let inventory = self.inventory();
+            inventory.may_protect(
+                DATA_BLOCK_BYTES,
+                inventory.limit_bytes(limit, DATA_BLOCK_BYTES as u32),
+            )
+        })
     }
 
     /// The copies with ids in `range`, in order, up to `limit`. Does no I/O.
@@ -354,9 +360,13 @@ impl Cache {
     }
 
     /// The capacity, or less if the disk is nearly full.
-    fn limit_bytes(&self) -> Result<u64, CacheError> {
-        let disk_room = self.0.folder.room_bytes().map_err(|error| self.disk_error(error))?;
-        Ok(self.usage().bytes.saturating_add_signed(disk_room).min(self.0.capacity_bytes))
+    fn limit(&self) -> Result<Limit, CacheError> {
+        let (room, usage) =
+            (self.0.folder.room().map_err(|error| self.disk_error(error))?, self.usage());
+        Ok(Limit {
+            bytes: usage.bytes.saturating_add_signed(room.bytes).min(self.0.capacity_bytes),
+            copies: usage.blocks.saturating_add_signed(room.files),
+        })
     }
 
     /// Evicts until `length` bytes fit, and reserves them. Returns an evicted file to write over.
@@ -366,10 +376,13 @@ impl Cache {
         length: u32,
         standing: Standing,
     ) -> Result<Option<Spare>, CacheError> {
-        let limit = self.limit_bytes()?;
+        let limit = self.limit()?;
         let mut spare = None;
         loop {
-            let admission = self.inventory().admit(id, length, standing, limit, unix_time());
+            let mut inventory = self.inventory();
+            let limit = inventory.limit_bytes(limit, length);
+            let admission = inventory.admit(id, length, standing, limit, unix_time());
+            drop(inventory);
             match admission {
                 Admission::Reserved => return Ok(spare),
                 Admission::Refused => return Err(CacheError::Full { capacity_bytes: limit }),

@@ -122,7 +122,10 @@ impl Filesystem for Requests {
     fn lookup(&self, request: &Request, folder: INodeNo, name: &OsStr, reply: ReplyEntry) {
         let (sender, name) = (sender(request), name.to_owned());
         self.run(request, async move |volume| {
-            send_entry(reply, volume.look_up(sender, folder, &name).await)
+            let began = std::time::Instant::now();
+            let found = volume.look_up(sender, folder, &name).await;
+            volume.workstation.readers().note_call(sender.thread, began);
+            send_entry(reply, found)
         });
     }
 

@@ -71,6 +71,7 @@ pub struct Readers {
 /// Where a file is, which is how its neighbouring frames are found, and who is opening it.
 pub struct Place {
     pub process: u32,
+    pub thread: u32,
     pub folder: u128,
     pub name: Vec<u8>,
     pub siblings: Siblings,
@@ -140,6 +141,12 @@ impl Readers {
             stream,
             tally,
         ))
+    }
+
+    /// A thread is getting the answer to a call that may lead to an open, such as a lookup. A player
+    /// that waited for that was already playing, if an outage began meanwhile.
+    pub fn note_call(&self, thread: u32, began: Instant) {
+        self.streams.note_call(thread, began);
     }
 
     /// What programs have read since the last call.

@@ -35,12 +35,19 @@ const MAX_SPELLS: usize = 32;
 /// About a thousand streams. An open file keeps its own whatever happens here.
 const REMEMBERED_BYTES: usize = 256 << 10;
 
+/// A call that takes longer has waited for something.
+const MAX_PROMPT_CALL: Duration = Duration::from_millis(100);
+
 /// Says whether the hub answers, or may yet.
 pub type HubAnswers = Box<dyn Fn() -> bool + Send + Sync>;
 
 /// One process's reading of one file, or of one sequence.
 #[derive(Default)]
-pub(crate) struct Stream(Mutex<Spells>);
+pub(crate) struct Stream {
+    spells: Mutex<Spells>,
+    /// The wait for its latest open. It counts as reading once a read has followed it.
+    opening: Mutex<Option<Range<Instant>>>,
+}
 
 /// When a stream was reading, latest last. The start of an outage is known only afterwards, and
 /// moves when a second fault follows the first.
@@ -55,6 +62,8 @@ enum Subject {
 
 pub(crate) struct Streams {
     recent: Mutex<Recent<(u32, Subject), Arc<Stream>>>,
+    /// For each thread, its latest run of slow calls.
+    held_up: Mutex<Recent<u32, Range<Instant>>>,
 }
 
 /// The blocks for which reads are waiting out an outage, each with the root of its file.
@@ -84,7 +93,21 @@ impl Drop for Awaiting<'_> {
 
 impl Streams {
     pub fn new() -> Self {
-        Self { recent: Mutex::new(Recent::new(REMEMBERED_BYTES)) }
+        Self {
+            recent: Recent::new(REMEMBERED_BYTES).into(),
+            held_up: Recent::new(REMEMBERED_BYTES).into(),
+        }
+    }
+
+    pub fn note_call(&self, thread: u32, began: Instant) {
+        if began.elapsed() > MAX_PROMPT_CALL {
+            let wait = self.wait_before(thread, began).map_or(began, |it| it.start)..Instant::now();
+            self.held_up.lock().insert(thread, wait, 0);
+        }
+    }
+
+    fn wait_before(&self, thread: u32, moment: Instant) -> Option<Range<Instant>> {
+        self.held_up.lock().get(&thread).filter(|it| it.end + MAX_PAUSE >= moment).cloned()
     }
 
     /// The stream that an open continues. On a machine that hears nobody, every open is a new one.
@@ -104,9 +127,10 @@ impl Streams {
         let stream = streams.get(&key).cloned().unwrap_or_default();
         let silence = blocks.swarm.silence().filter(|silence| *silence >= OFFLINE_SILENCE);
         if let Some(silence) = silence.filter(|_| !(blocks.hub_answers)()) {
-            let was_playing = stream.0.lock().was_reading_at(Instant::now() - silence);
+            let was_playing = stream.spells.lock().was_reading_at(Instant::now() - silence);
             return (Arc::default(), name.is_some() && was_playing && silence < PATIENCE);
         }
+        *stream.opening.lock() = self.wait_before(place.thread, Instant::now());
         streams.insert(key, stream.clone(), 0);
         (stream, false)
     }
@@ -128,14 +152,16 @@ impl Stream {
                     error
                 }
                 Err(ReadError::Fetch(FetchError { cause: Cause::Missing, .. }))
-                    if began.elapsed() < PATIENCE && self.0.lock().was_reading_at(began) =>
+                    if began.elapsed() < PATIENCE && self.spells.lock().was_reading_at(began) =>
                 {
                     sleep(RETRY_INTERVAL).await;
                     continue;
                 }
                 Err(error) => return Err(error),
                 Ok(value) => {
-                    self.0.lock().handle_served(began, Instant::now());
+                    let (opening, mut spells) = (self.opening.lock().take(), self.spells.lock());
+                    opening.into_iter().for_each(|wait| spells.add(wait));
+                    spells.handle_served(began, Instant::now());
                     return Ok(value);
                 }
             };
@@ -144,7 +170,8 @@ impl Stream {
                 let outage_at = blocks.swarm.outage_noticed_at();
                 let stall = blocks.swarm.last_stall();
                 let wait = Wait { began, outage_at: outage_at.unwrap_or(failed_at), stall };
-                if !wait.may_go_on(Instant::now(), &mut self.0.lock(), (blocks.hub_answers)()) {
+                if !wait.may_go_on(Instant::now(), &mut self.spells.lock(), (blocks.hub_answers)())
+                {
                     return Err(error);
                 }
                 sleep(REVIEW_INTERVAL).await;
@@ -159,9 +186,9 @@ impl Stream {
 }
 
 impl Spells {
-    /// A process is reading for as long as it waits, but a short wait may have begun after a cut.
+    /// A process has been reading for as long as it waited.
     fn handle_served(&mut self, began: Instant, now: Instant) {
-        self.add(now.min(began + NOTICE_TIME)..now);
+        self.add(began..now);
     }
 
     fn add(&mut self, mut spell: Range<Instant>) {

@@ -133,6 +133,13 @@ impl StoreClient {
         !self.stores.reach.borrow().is_out()
     }
 
+    /// For a person, if a store answers and requests fail all the same.
+    pub fn bucket_trouble(&self) -> Option<&'static str> {
+        (*self.stores.reach.borrow() == Reach::Away).then_some(
+            "the store answers, but cannot use its bucket; its log, or the console's machines page, says why",
+        )
+    }
+
     /// How long before it is needed a block must be asked for, on an idle uplink: the shortest round
     /// trip seen to the store in use, and its bucket's. Zero if unknown.
     pub fn round_trip(&self) -> Duration {

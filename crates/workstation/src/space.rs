@@ -31,14 +31,23 @@ const SAVES_IN_HEADROOM: usize = 1024;
 
 /// With less than this free, the cache is asked to give way without waiting to be written to.
 const LOW_BELOW_BYTES: u64 = 1 << 30;
+const LOW_BELOW_FILES: u64 = 50_000;
 
 /// With less than this free, all but small saves fail, though the journal still has its own room.
 const FULL_BELOW_BYTES: u64 = 4 << 20;
+const FULL_BELOW_FILES: u64 = 2;
+
+/// Inodes. A file system that makes them as they are needed counts none.
+fn free_files(parts: &Parts) -> u64 {
+    let disk = rustix::fs::statvfs(&parts.data).ok().filter(|disk| disk.f_files > 0);
+    disk.map_or(u64::MAX, |disk| disk.f_favail)
+}
 
 /// Whether saves are being refused for want of room.
 pub(crate) fn is_full(parts: &Parts) -> bool {
     let headroom = parts.local.journal.headroom();
     headroom.free_bytes() < FULL_BELOW_BYTES
+        || free_files(parts) < FULL_BELOW_FILES
         || !can_queue_more(parts)
         || !headroom.allows(Claim::Change)
 }
@@ -63,7 +72,9 @@ pub(crate) async fn run(parts: Arc<Parts>) {
         was_long = saves >= LONG_QUEUE_SAVES || (was_long && !is_empty);
         if has_emptied || parts.local.journal.headroom().is_spent() {
             was_long |= !reclaim(&parts).await && has_emptied;
-        } else if parts.local.journal.headroom().free_bytes() < LOW_BELOW_BYTES {
+        } else if parts.local.journal.headroom().free_bytes() < LOW_BELOW_BYTES
+            || free_files(&parts) < LOW_BELOW_FILES
+        {
             parts.swarm.on_disk(Cache::shrink_to_fit).await;
         }
     }

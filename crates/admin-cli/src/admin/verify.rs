@@ -9,7 +9,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use indicatif::ProgressBar;
 use rushes_format::FileRef;
 use rushes_ledger::{Answer, Cursor, DrivePath, FileId, Located, Query, Time, Version};
-use rushes_store::{StoreClient, Walked};
+use rushes_store::{StoreClient, StoreError, Walked};
 use rushes_terminal::{print_json, say};
 use serde::Serialize;
 use tokio::sync::watch;
@@ -109,7 +109,14 @@ async fn check_file(session: &Session, store: &StoreClient, file: Located) -> Re
         let is_unarchived =
             session.query(Query::UnarchivedAmong(vec![root])).await? != Answer::Roots(Vec::new());
         let age = Time::from(jiff::Timestamp::now()).since(version.committed);
-        match store.verify(root).await.with_context(|| format!("cannot verify {}", file.path))? {
+        let explain =
+            |error: StoreError| store.bucket_trouble().map_or(error.into(), anyhow::Error::msg);
+        match store
+            .verify(root)
+            .await
+            .map_err(explain)
+            .with_context(|| format!("cannot verify {}", file.path))?
+        {
             Walked::Whole(_) => {}
             Walked::Missing(_) if is_unarchived && age < MAX_ARCHIVING_TIME => {
                 findings.unarchived += 1

@@ -52,6 +52,7 @@ impl Volume {
         number: INodeNo,
         flags: i32,
     ) -> Result<(FileHandle, FopenFlags)> {
+        let began = std::time::Instant::now();
         let (handle_number, stat, reading) = self
             .ask(|locked| {
                 let inode = locked.inodes.get(number)?;
@@ -105,8 +106,9 @@ impl Volume {
         if let Body::Version(snapshot) = &handle.reader.body
             && let Some(file) = snapshot.as_stored()
         {
-            let place = stat.as_ref().map(|(stat, _)| self.place(stat, caller));
+            let place = stat.as_ref().map(|(stat, _)| self.place(stat, caller, sender.thread));
             let readers = self.workstation.readers();
+            readers.note_call(sender.thread, began);
             let opening = async {
                 handle.reader.reader(readers, file, place).await?;
                 // The hub's silence is noticed first, as an idle link to the store is not probed.
@@ -498,7 +500,7 @@ impl Volume {
     }
 
     /// Lets the reader find the frames that follow this one.
-    fn place(&self, stat: &Stat, caller: &Caller) -> Place {
+    fn place(&self, stat: &Stat, caller: &Caller, thread: u32) -> Place {
         let (workstation, folder) = (self.workstation.clone(), stat.parent);
         let siblings = move |name: &[u8]| {
             let name = Name::new(name).ok()?;
@@ -511,6 +513,7 @@ impl Volume {
         };
         Place {
             process: caller.process.pid,
+            thread,
             folder: folder.0,
             name: stat.name.as_bytes().into(),
             siblings: Arc::new(siblings),

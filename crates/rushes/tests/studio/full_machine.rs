@@ -120,6 +120,36 @@ fn rides_out_a_hog((studio, a, b): (Studio, Workstation, Workstation)) {
 }
 
 #[test]
+fn the_cache_leaves_inodes_for_saves_and_status_says_when_another_program_has_taken_them() {
+    const INODE_COUNT: u64 = 300;
+    let (_studio, a, b) = pair_after(|lab| {
+        lab.limit_disk("soho-1", 256 * MIB).unwrap();
+        let options = format!("remount,nr_inodes={INODE_COUNT}");
+        succeed(
+            Command::new("mount").args(["-o", &options]).arg(lab.node("soho-1").unwrap().disk()),
+        );
+    });
+    (0..INODE_COUNT).for_each(|it| b.write(format!("p/{it}"), random_bytes(it, 30 * KIB)));
+    sync(&b, &a);
+    (0..INODE_COUNT).for_each(|it| _ = a.read(format!("p/{it}")));
+    let save = || fs::write(a.path("p/edit"), random_bytes(1, MIB));
+    save().expect("the cache has left no inode");
+    a.sync();
+
+    let (hog, mut count) = (a.data.with_file_name("hog"), 0);
+    fs::create_dir(&hog).unwrap();
+    wait_until("the cache has given way, and status says that the disk is full", || {
+        while File::create(hog.join(count.to_string())).is_ok() {
+            count += 1;
+        }
+        let status = a.status();
+        status["cache_bytes"] == 0 && status["notices"].to_string().contains("full disk")
+    });
+    fs::remove_dir_all(hog).unwrap();
+    wait_until("saves work again", || save().is_ok());
+}
+
+#[test]
 fn a_file_that_is_streamed_to_a_nearly_full_disk_leaves_the_rest_to_others() {
     let (studio, a, _) = pair_after(|lab| give_own_disk(lab, "soho-1"));
     a.write("p/first", "one");

@@ -125,6 +125,30 @@ fn one_changed_byte_of_a_huge_file_costs_a_lookup_for_each_block_and_they_run_in
     assert!(rest.len() as u64 <= BLOCK_COUNT / 4, "{rest:#?}");
 }
 
+#[test]
+fn a_bucket_that_refuses_reads_does_not_hold_up_a_save_of_what_it_already_has() {
+    /// The store gives a read up after half as long again.
+    const LIMIT: Duration = Duration::from_secs(20);
+    let s3 = S3::start().unwrap();
+    let studio = Studio::up(&Studio::spec(&[("soho", 1)]).over_s3(s3.proxy.address));
+    let (author, reel) = (studio.workstation("soho-1"), random_bytes(1, 3 * MIB));
+    author.write(REEL, &reel);
+    author.rushes(&["sync", ".", "--archived"]);
+    let (asking, asked) = mpsc::channel();
+    s3.proxy.set(move |request| {
+        let is = |verb| request.starts_with(verb) && request.contains("/v1/blocks/");
+        if is("GET") || is("PUT") {
+            let _ = asking.send(Instant::now());
+        }
+        if is("GET") { Treatment::Throttle } else { AT_ONCE }
+    });
+    author.write("show/again.mov", &reel);
+    author.rushes(&["sync", ".", "--archived"]);
+    let asked_at = Vec::from_iter(asked.try_iter());
+    let span = *asked_at.last().unwrap() - asked_at[0];
+    assert!(span < LIMIT, "the save waited for {span:?}");
+}
+
 /// Some services ignore `If-None-Match`, and the write would give the bucket another id.
 #[test]
 fn a_store_that_restarts_never_writes_the_buckets_id() {

@@ -300,3 +300,25 @@ fn pins_and_orders_follow_a_rename_over_a_file_and_one_of_a_folder_that_was_made
     let status = desk.status();
     assert_eq!(["pins", "warming"].map(|it| status[it].as_array().unwrap().len()), [3, 3]);
 }
+
+#[test]
+fn warmed_footage_outlasts_a_power_cut_of_its_whole_office() {
+    const OFFICE: [&str; 2] = ["soho-1", "soho-2"];
+    let spec = Spec { cache_bytes: 32 * MIB, ..Studio::spec(&[("soho", 2), ("leith", 1)]) };
+    let studio = Studio::up_after(&spec, |lab| {
+        OFFICE.iter().for_each(|name| give_own_disk(lab, name));
+        Ok(())
+    });
+    let (desk, author) = (studio.workstation("soho-1"), studio.workstation("leith-1"));
+    let plates = [1, 2].map(|seed| (format!("p/{seed}/plate"), random_bytes(seed, 4 * MIB)));
+    plates.iter().for_each(|(name, bytes)| author.write(name, bytes));
+    sync(&author, &desk);
+    // The office has this one already, unsynced.
+    desk.read(&plates[0].0);
+    desk.rushes(&["warm", "p"]);
+    studio.kill(&["store-1"]).unwrap();
+    cut_power(&studio, &OFFICE);
+    studio.start(&OFFICE).unwrap();
+    desk.wait_for_status("office_machines", 2);
+    assert!(plates.iter().all(|(name, bytes)| desk.read(name) == *bytes));
+}

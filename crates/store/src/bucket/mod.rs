@@ -37,6 +37,7 @@ use records::Records;
 use rushes_format::{BlockId, BlockKind, Child, VerifiedBlock};
 pub use stamps::{OlderCopy, Stamp, StampFile};
 use tokio::sync::{Semaphore, broadcast};
+use tokio::time::timeout;
 use tokio_util::task::AbortOnDropHandle;
 
 /// A terabyte of blocks.
@@ -46,6 +47,8 @@ const MAX_DAMAGED_REMEMBERED: usize = 100_000;
 const ABSENCE_BELIEVED: Duration = Duration::from_secs(60);
 /// One upload or read answers for the block's other holders, who offer it within seconds.
 const HASH_BELIEVED: Duration = Duration::from_secs(60);
+/// An offer waits this long for the bucket's own copy. Then the block is sent, which is always safe.
+const READ_BACK_PATIENCE: Duration = Duration::from_secs(3);
 const HASHES_REMEMBERED: usize = 1 << 16;
 const MAX_UNHEARD_ARRIVALS: usize = 8192;
 const MAX_OBJECT_NAME_BYTES: usize = 200;
@@ -277,7 +280,7 @@ impl Bucket {
                 !self.objects.is_folder() || self.get(id).await?.is_some()
             }
             // One that cannot be read is best written again.
-            _ => matches!(self.get_settled(id).await, Ok(Some(_))),
+            _ => matches!(timeout(READ_BACK_PATIENCE, self.get_settled(id)).await, Ok(Ok(Some(_)))),
         };
         if is_sound {
             self.confirm().await?;

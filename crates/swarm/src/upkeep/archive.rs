@@ -82,9 +82,17 @@ impl Archive {
         Arc::strong_count(&self.paced) > 1
     }
 
-    pub fn handle_protected(&self, id: BlockId) {
-        self.protected_at.lock().insert(id, Instant::now(), 0);
+    pub fn handle_protected(&self) {
         self.has_protected.notify_one();
+    }
+
+    /// For a block that is about to be protected, with bytes that its author has had since
+    /// `staged_since`, or else only from now. The store's copy must have been sound since the latest such time.
+    pub fn note_held(&self, id: BlockId, staged_since: Option<Instant>) {
+        let (mut times, since) =
+            (self.protected_at.lock(), staged_since.unwrap_or_else(Instant::now));
+        let latest = times.get(&id).map_or(since, |earlier| since.max(*earlier));
+        times.insert(id, latest, 0);
     }
 
     fn protected_since(&self, id: BlockId) -> Instant {

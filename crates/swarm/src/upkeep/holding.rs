@@ -12,6 +12,7 @@ use rushes_format::{BlockId, MachineId, VerifiedBlock};
 use rushes_office::{RANKED_COUNT, Slot};
 use rushes_wire::Due;
 use tokio::sync::Semaphore;
+use tokio::time::Instant;
 
 use super::placement::{Order, Outcome, RECEIPT_HOLDERS, UNARCHIVED_COPIES, class_at};
 use super::{Request, Response};
@@ -75,17 +76,33 @@ impl Swarm {
         }
     }
 
-    pub(super) async fn order(&self, holder: MachineId, order: Order, due: Due) -> Outcome {
-        match self.ask(holder, Request::Hold(order, due)).await.map(|reply| reply.head) {
+    pub(super) async fn order(
+        &self,
+        holder: MachineId,
+        order: Order,
+        due: Due,
+        staged_since: Option<Instant>,
+    ) -> Outcome {
+        let request = Request::Hold(order, due, staged_since.map(|since| since.elapsed()));
+        match self.ask(holder, request).await.map(|reply| reply.head) {
             Some(Response::Outcome(outcome)) => outcome,
             _ => Outcome::Failed,
         }
     }
 
-    pub(super) async fn hold(&self, Order { id, standing, sources }: Order, due: Due) -> Outcome {
+    pub(super) async fn hold(
+        &self,
+        Order { id, standing, sources }: Order,
+        due: Due,
+        staged_since: Option<Instant>,
+    ) -> Outcome {
         let upkeep = &self.0.upkeep;
         if upkeep.is_leaving.load(Relaxed) || self.is_disk_stuck() {
             return Outcome::Declined;
+        }
+        // An order that only changes a protected copy's class brings no new bytes.
+        if standing.protected && (staged_since.is_some() || !self.protects(id)) {
+            upkeep.archive.note_held(id, staged_since);
         }
         let is_enough =
             self.cache().standing(id).is_some_and(|own| own.protected >= standing.protected);
@@ -147,7 +164,12 @@ impl Swarm {
 
     /// Has the best-ranked `count` other machines protect a block that this one can give them.
     /// Returns those that do.
-    pub(super) async fn place(&self, id: BlockId, count: usize) -> Vec<MachineId> {
+    pub(super) async fn place(
+        &self,
+        id: BlockId,
+        count: usize,
+        staged_since: Option<Instant>,
+    ) -> Vec<MachineId> {
         let roster = self.0.office.roster();
         let ranked = roster.ranked(Slot::of(id)).map(|member| member.id).enumerate();
         let mut candidates = ranked
@@ -162,7 +184,9 @@ impl Swarm {
                 let standing = Standing { class: class_at(rank), protected: true };
                 let sources = holders.first().copied().into_iter().chain([self.id()]).collect();
                 let order = Order { id, standing, sources };
-                ordered.push(async move { (machine, self.order(machine, order, Due::Save).await) });
+                ordered.push(async move {
+                    (machine, self.order(machine, order, Due::Save, staged_since).await)
+                });
             }
             match ordered.next().await {
                 Some((machine, Outcome::Held)) => holders.push(machine),
@@ -184,7 +208,7 @@ impl Swarm {
         loop {
             let count_before = left.len();
             let enough = self.other_holder_count().clamp(RECEIPT_HOLDERS, UNARCHIVED_COPIES);
-            let place = |id| async move { (id, self.place(id, enough).await.len()) };
+            let place = |id| async move { (id, self.place(id, enough, None).await.len()) };
             let mut placed =
                 stream::iter(left.clone()).map(place).buffer_unordered(HANDED_OVER_AT_ONCE);
             while let Some((id, holder_count)) = placed.next().await {

@@ -55,7 +55,7 @@ impl Upkeep {
         }
         if matches!(change, Change::Added(standing) | Change::Regraded(standing) if standing.protected)
         {
-            self.archive.handle_protected(id);
+            self.archive.handle_protected();
         }
     }
 }
@@ -191,7 +191,7 @@ impl Swarm {
         let began = Instant::now();
         let mut rosters = self.0.office.watch();
         let outcome = tokio::select! {
-            outcome = self.order(holder.id, order.clone(), due) => outcome,
+            outcome = self.order(holder.id, order.clone(), due, None) => outcome,
             Ok(_) = rosters.wait_for(|roster| roster.suspects().contains(&holder.id)) => Outcome::Failed,
         };
         let (id, class, took_ms) = (order.id, order.standing.class, began.elapsed().as_millis());

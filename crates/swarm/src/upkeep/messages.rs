@@ -13,7 +13,7 @@ use rushes_format::{BlockId, DiskId, MachineId};
 use rushes_office::Member;
 use rushes_wire::{Due, Message, Peer, Priority, Responder};
 use serde::{Deserialize, Serialize};
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 
 use super::placement::{Announcement, Order, Outcome};
 use crate::Swarm;
@@ -38,8 +38,9 @@ pub(crate) enum Request {
     Where(Vec<BlockId>),
     /// To a keeper: bring this block into the office. Answered by `Warmed`.
     Warm { id: BlockId, only_into_spare_room: bool },
-    /// Answered by `Outcome`. A protected copy is synced first.
-    Hold(Order, Due),
+    /// Answered by `Outcome`. A protected copy is synced first. An author says for how long it has
+    /// had the block staged.
+    Hold(Order, Due, Option<Duration>),
     /// Answered by `Block`, from this machine alone, or by `Noted` if it has none.
     Give(BlockId, Due),
     /// Answered by `Checked`.
@@ -192,7 +193,10 @@ impl Swarm {
                 Request::Warm { id, only_into_spare_room } => {
                     Response::Warmed(self.warm_as_keeper(id, only_into_spare_room).await)
                 }
-                Request::Hold(order, due) => Response::Outcome(self.hold(order, due).await),
+                Request::Hold(order, due, staged_for) => {
+                    let since = staged_for.and_then(|time| Instant::now().checked_sub(time));
+                    Response::Outcome(self.hold(order, due, since).await)
+                }
                 Request::Give(id, _) => match self.own_copy(id).await {
                     Some(block) => {
                         payload = block.bytes().clone();

@@ -107,6 +107,10 @@ impl Swarm {
     ) -> Result<Vec<MachineId>, PublishError> {
         let (id, upkeep) = (block.id(), &self.0.upkeep);
         let _loan = self.lend(&block);
+        let staged_since = staged_since.unwrap_or_else(Instant::now);
+        if to_office {
+            upkeep.archive.note_held(id, Some(staged_since));
+        }
         // Each version of a file has many of the last one's blocks, some too small to be offered.
         let is_seen = !to_office && self.cache().standing(id).is_some();
         // The author's own copy is a bonus: a full or hung cache must not stop a save.
@@ -122,12 +126,12 @@ impl Swarm {
         };
         let send = async {
             if to_office {
-                let holders = self.place(id, RECEIPT_HOLDERS).await;
+                let holders = self.place(id, RECEIPT_HOLDERS, Some(staged_since)).await;
                 if holders.len() == RECEIPT_HOLDERS {
                     return Ok(holders);
                 }
             }
-            let held_since = is_seen.then(|| staged_since.unwrap_or_else(Instant::now));
+            let held_since = is_seen.then_some(staged_since);
             self.upload(&block, tokio::sync::watch::channel(Due::Save).1, held_since).await?;
             Ok(Vec::new())
         };

@@ -130,13 +130,23 @@ impl Swarm {
         {
             return Ok(());
         }
-        if upkeep.holders(id).is_empty() {
+        // An order is a promise, so one copy must outlast a power cut. Others may be torn by then.
+        let is_ordered = !only_into_spare_room;
+        let is_kept = match is_ordered {
+            true => matches!(self.on_disk(move |cache| cache.secure(id)).await, Some(Ok(true))),
+            false => !upkeep.holders(id).is_empty(),
+        };
+        if !is_kept {
             let block = self
                 .fetch(id, Due::Warming)
                 .await
                 .map_err(|error| WarmError::Unobtainable(error.cause))?;
             upkeep.background_pace.admit(block.bytes().len(), Due::Warming).await;
-            let kept = self.on_disk(move |cache| cache.put(&block, Class::Last)).await;
+            let keep = move |cache: &rushes_cache::Cache| {
+                cache.put(&block, Class::Last)?;
+                if is_ordered { cache.secure(id).map(drop) } else { Ok(()) }
+            };
+            let kept = self.on_disk(keep).await;
             let kept = kept.ok_or_else(|| WarmError::NoRoom("the disk does not answer".into()))?;
             kept.map_err(|error| WarmError::NoRoom(error.to_string()))?;
             // The announcer would say the same, but too late for the filling below.

@@ -121,7 +121,7 @@ fn full_disk_notice(parts: &Parts) -> Option<Notice> {
     space::is_full(parts).then(|| Notice {
         time: jiff::Timestamp::now(),
         path: parts.data.to_string_lossy().into_owned(),
-        text: "is on a full disk, so saves are refused, and this machine may go offline. Free some space".into(),
+        text: "is on a full disk, so saves are refused, and this machine may go offline. Free some space, or some inodes if `df -i` shows none".into(),
     })
 }
 

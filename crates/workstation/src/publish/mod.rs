@@ -204,7 +204,10 @@ async fn publish(parts: &Parts, source: Source, size: u64) -> Result<(FileRef, R
             && !parts.swarm.may_commit_lan_first(waiting.weigh(size))
             && !parts.swarm.store().is_reachable()
         {
-            parts.publisher.note_problem(StoreError::Unreachable.to_string());
+            let trouble = parts.swarm.store().bucket_trouble();
+            parts
+                .publisher
+                .note_problem(trouble.map_or(StoreError::Unreachable.to_string(), Into::into));
             news.await;
         }
         let news = way_changes(parts);

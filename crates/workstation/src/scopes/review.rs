@@ -129,6 +129,7 @@ pub(super) async fn run(
         listing_time: Duration::ZERO,
     };
     loop {
+        super::check_queue(&reviewer.parts);
         let (mut review, mut is_thorough) = (0, false);
         reviewer.standing.send_modify(|s| {
             (review, is_thorough) = (s.requested, std::mem::take(&mut s.is_thorough))

@@ -90,6 +90,32 @@ fn r11_offline_a_player_stops_between_frames_and_not_inside_one() {
     studio.program().open(&last, libc::O_RDONLY).expect("any other program can read the header");
 }
 
+#[test]
+fn r11_a_player_that_was_waiting_to_open_its_first_frame_waits_out_the_outage() {
+    let (studio, author, readers) = room(2);
+    let (shot, reader) = (frames(60, MIB), &readers[0]);
+    publish(&author, &shot, &readers);
+    reader.rushes(&["pin", &shot[0].0]);
+    reader.rushes(&["unpin", &shot[0].0]);
+    // After a start, a folder is checked with the hub at its first use.
+    studio.crash_and_restart(&reader.name);
+    reader.wait_for_status("office_machines", 2);
+    reader.wait_for_status("online", true);
+    studio.pause(&["hub-1"]).unwrap();
+    let mut player = Command::new("cat")
+        .args([0, 59].map(|it| reader.path(&shot[it].0)))
+        .stdout(Stdio::null())
+        .spawn()
+        .unwrap();
+    let waits_in = format!("/proc/{}/wchan", player.id());
+    wait_until("it waits", || fs::read_to_string(&waits_in).unwrap().contains("request_wait"));
+    studio.kill(&["store-1"]).unwrap();
+    reader.wait_for_status("online", false);
+    sleep(2 * SECOND);
+    studio.resume(&["hub-1"]).and_then(|()| studio.start(&["store-1"])).unwrap();
+    assert!(player.wait().unwrap().success(), "it did not wait");
+}
+
 /// Whether a program that has the file open waits, offline, for what a player is waiting for.
 fn is_held_up_by(play: impl FnOnce(&File) + Send) -> bool {
     let (studio, author, readers) = room(1);

@@ -181,3 +181,20 @@ fn containers_of_one_computer_do_not_commit_a_render_on_each_others_word() {
     }
     author.sync();
 }
+
+#[test]
+fn verify_doctor_and_status_blame_the_bucket_when_the_store_answers() {
+    const BLAME: &str = "cannot use its bucket";
+    let studio = Studio::with_offices(&[("soho", 1)]);
+    let author = studio.workstation("soho-1");
+    author.write(REEL, "one");
+    author.sync();
+    fs::remove_file(studio.node("store-1").unwrap().bucket().join("v1/id")).unwrap();
+    author.wait_for_status("store_reachable", false);
+    let verified = format!("{:#}", studio.administer(&["admin", "verify"]).unwrap_err());
+    assert!(verified.contains(BLAME), "{verified}");
+    let doctor = rushes(&["doctor", "--data"]).arg(&author.data).output().unwrap();
+    assert!(String::from_utf8_lossy(&doctor.stdout).contains(BLAME), "{doctor:?}");
+    author.write(REEL, "two");
+    wait_until("status says why", || author.status()["changes"].to_string().contains(BLAME));
+}

@@ -105,7 +105,6 @@ fn the_saves_of_an_open_file_do_not_read_its_earlier_edits_back_from_the_bucket(
 }
 
 #[test]
-#[should_panic(expected = "blocks were read back")]
-fn known_bug_d49_nor_do_they_when_they_commit_lan_first() {
+fn nor_do_they_when_they_commit_lan_first() {
     assert_edits_are_not_read_back(4);
 }
