@@ -27,6 +27,8 @@ const MAX_UNOFFERED_BYTES: usize = 160 << 10;
 const MAX_UNOFFERED_AGAIN_BYTES: usize = 1400;
 /// Every request is safe to repeat, and is repeated if its connection breaks or its bytes are wrong.
 const MAX_TRIES: usize = 3;
+/// Stores may take turns to answer pings and stall, as when the path drops large packets.
+const MAX_STORES_ABANDONED: usize = 3;
 /// An upload waits out an outage this long, because its failure would start a whole save again.
 const UPLOAD_PATIENCE: Duration = Duration::from_secs(30);
 /// A request that a store's bucket has failed is repeated for this long: time to move to another.
@@ -310,13 +312,20 @@ impl StoreClient {
         let _open = OpenRequest::new(&self.stores.board.open_requests);
         let tries = async {
             let (mut tries_left, mut ailing_since) = (MAX_TRIES, None);
+            let (asked_at, mut abandoned_count) = (Instant::now(), 0);
             loop {
                 let began = Instant::now();
                 let (line, connections) = self.line_in_use().await;
                 let result = tokio::select! {
                     biased;
                     result = attempt(connections) => result,
-                    () = self.abandonment_of(&line) => continue,
+                    () = self.abandonment_of(&line) => {
+                        abandoned_count += 1;
+                        if abandoned_count >= MAX_STORES_ABANDONED && asked_at.elapsed() >= patience {
+                            return Err(StoreError::Unreachable);
+                        }
+                        continue;
+                    }
                 };
                 match result {
                     Err(Failure::Moved) => {}

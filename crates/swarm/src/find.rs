@@ -230,6 +230,9 @@ impl<'a> Finder<'a> {
                         // A keeper that is cut off from the store says nothing of this machine.
                         if reason == Cause::Offline && self.swarm.0.store.is_reachable() {
                             self.search.handle_failed(attempt);
+                            if let Attempt::Ask(keeper) = attempt {
+                                self.swarm.0.transfers.pass_over(keeper);
+                            }
                         } else {
                             self.search.handle_hopeless(attempt);
                         }

@@ -27,6 +27,8 @@ use crate::{Enrolment, HubError, Milestone, Occupant, Reception, Roster, Standin
 const SUSPECT_AFTER: Duration = Duration::from_millis(1000);
 /// How long other replicas get to answer after that. The two add up to under two seconds.
 const SILENT_GRACE: Duration = Duration::from_millis(900);
+/// A timer that is this late shows that the process was not running.
+const MIN_STALL: Duration = Duration::from_millis(200);
 /// How long replicas get to answer at the start, or after a connection has ended.
 const DIAL_GRACE: Duration = Duration::from_millis(1900);
 /// Short, because a fresh attempt beats waiting for the kernel to back off and resend.
@@ -99,8 +101,8 @@ pub(super) struct LinkKeeper {
     spares: HashMap<String, HubConnection>,
     redial_at: Instant,
     redial_delay: Duration,
-    /// Set while no replica is being heard. It counts from when this process noticed, so that
-    /// waking from a pause is not mistaken for an outage.
+    /// Set while no replica is being heard. It counts from when this process noticed, or last woke
+    /// from a pause, which must not be mistaken for an outage.
     give_up_at: Option<Instant>,
     /// The most telling failure since a replica was last heard.
     failure: Option<HubError>,
@@ -146,6 +148,10 @@ impl LinkKeeper {
                 Some(pulse) = pulse => self.handle_pulse(pulse),
                 Some(Ok(dialled)) = self.dials.join_next() => self.handle_dialled(dialled),
                 () = sleep_until(wake_at) => {}
+            }
+            // Answers may be waiting that this process has had no chance to read.
+            if wake_at.elapsed() > MIN_STALL {
+                self.give_up_at = self.give_up_at.map(|at| at.max(Instant::now() + SILENT_GRACE));
             }
         }
     }

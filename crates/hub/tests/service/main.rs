@@ -6,3 +6,4 @@ mod copies;
 mod feed;
 mod members;
 mod rig;
+mod stalls;

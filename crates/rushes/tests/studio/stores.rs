@@ -118,3 +118,29 @@ fn an_unarchived_render_is_read_by_an_office_that_uses_another_store() {
     assert_eq!(author.status()["unarchived"], 1);
     assert_eq!(sent_bytes(&studio, "store-2"), 0);
 }
+
+#[test]
+fn a_keeper_that_gets_no_large_packets_from_either_store_does_not_hang_its_colleagues() {
+    let mut spec = two_stores(Studio::spec(&[("soho", 3), ("leith", 1)]));
+    spec.links.uplink = Some("400mbit".parse().unwrap());
+    let studio = Studio::up(&spec);
+    let (reader, author) = (studio.workstation("soho-1"), studio.workstation("leith-1"));
+    let reel = random_bytes(1, 16 * MIB);
+    author.write("show/reel.mov", &reel);
+    sync(&author, &reader);
+    let deaf = studio.node("soho-3").unwrap();
+    assert!(deaf.netns.is_some());
+    let rules = "add table inet mtu; add chain inet mtu in { type filter hook input priority 0; }; \
+        add rule inet mtu in iif != lo meta length > 1400 drop";
+    studio.run_on(&deaf, Command::new("nft").arg(rules), PATIENCE).unwrap();
+    std::thread::scope(|scope| {
+        let reading = scope.spawn(|| reader.read("show/reel.mov"));
+        let ended = rushes_lab::parallel::retry(PATIENCE, || {
+            anyhow::ensure!(reading.is_finished());
+            Ok(())
+        });
+        studio.kill(&["soho-3"]).unwrap();
+        assert!(ended.is_ok(), "the read hangs");
+        assert!(reading.join().unwrap() == reel);
+    });
+}
