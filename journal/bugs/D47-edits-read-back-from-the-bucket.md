@@ -11,4 +11,4 @@ Two earlier tries missed SQLite, whose saves are patched copies in a draft of th
 
 **Test.** `stores::huge_files::the_saves_of_an_open_file_*`, which was seen to fail.
 
-**Limit.** A hash is believed for a minute, so a file that stays open and keeps being saved has its edited blocks read once a minute. See D49 for LAN-first commits.
+**Limit.** A hash is believed for a minute, so a file that stays open and keeps being saved has its edited blocks read once a minute.

@@ -10,4 +10,4 @@
 
 **Test.** `warming::a_pin_or_a_warm_order_keeps_*`, which was seen to fail.
 
-**Limit.** A scope that is renamed and then deleted waits at its last name, as `status` shows. Neither follows renames of the new folder (T49). A pin did at first, which caused T47.
+**Limit.** A scope that is renamed and then deleted waits at its last name, as `status` shows. A pin at first moved to the new folder for good, which caused T47.

@@ -14,4 +14,4 @@ Its row also says what last had the name, so that it needs no hub to find that.
 
 **Test.** `warming::a_pin_returns_to_its_folder_*`, which was seen to fail.
 
-**Cost.** While its file is in the trash, each review of a pin asks the hub one question. The pin does not follow renames of the new folder (T49).
+**Cost.** While its file is in the trash, each review of a pin asks the hub one question.
