@@ -85,7 +85,9 @@ impl Drive {
         let own = memory.of(Owner::Process(caller.process), now);
         let is_render = self.settings.is_render(&caller.program, &place.name)
             && own.is_none_or(|it| it.origin != Origin::Reading);
-        let recalled = || self.recall(now, caller, place, &memory, target.is_none());
+        let purpose = if is_render { Purpose::Render } else { Purpose::Edit };
+        let refill = target.is_none().then_some(purpose);
+        let recalled = || self.recall(now, caller, place, &memory, refill);
         let (base, replaced) = match (target, memory.departure) {
             // A render is not built on the one that it replaces, unless it found the frame missing.
             (Some(Target { version, purpose: Purpose::Render, .. }), _)
@@ -115,7 +117,6 @@ impl Drive {
                 (None, _) => (departure.map_or(Base::Nothing, |left| left.base(now)), None),
             },
         };
-        let purpose = if is_render { Purpose::Render } else { Purpose::Edit };
         Basis { replaced, purpose, ..base.into() }
     }
 
@@ -126,13 +127,13 @@ impl Drive {
         caller: &Caller,
         place: &Place,
         memory: &Memory,
-        is_empty: bool,
+        refill: Option<Purpose>,
     ) -> Option<(Base, Option<FileId>)> {
-        let formers = self.former_folders(place.folder);
+        let (formers, is_empty) = (self.formers_of(place), refill.is_some());
         self.deciders(caller).find_map(|owner| match memory.base(owner, now, is_empty) {
             Some(base) if self.speaks_for(owner, caller, memory) => Some((base, None)),
             _ => {
-                let base = self.former_base(now, caller, owner, &formers, &place.name, is_empty)?;
+                let base = self.former_base(now, caller, owner, &formers, &place.name, refill)?;
                 Some((base, self.replaced_folder(&formers, &place.name)))
             }
         })

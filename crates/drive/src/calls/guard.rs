@@ -180,7 +180,7 @@ impl Drive {
     }
 
     pub(super) fn knowledge(&self, now: Now, caller: &Caller, place: &Place) -> Option<Knowledge> {
-        let (formers, family) = (self.former_folders(place.folder), family(caller));
+        let (formers, family) = (self.formers_of(place), family(caller));
         let folders = [place.folder].into_iter().chain(formers.iter().map(|it| it.folder));
         let memories =
             Vec::from_iter(folders.map(|it| self.bases.get(&spot_of(it, &place.name), &family)));
@@ -353,11 +353,6 @@ impl Drive {
         caller: &Caller,
         seen: &Seen,
     ) -> (Option<OpId>, bool) {
-        let (missed, is_outdated) = self.judge_deletion(now, caller, seen);
-        (missed.or_else(|| self.missed_by_path(now, caller.uid, seen)), is_outdated)
-    }
-
-    fn judge_deletion(&self, now: Now, caller: &Caller, seen: &Seen) -> (Option<OpId>, bool) {
         let Some(Knowledge { owner, record, behind, replaced, .. }) =
             self.knowledge(now, caller, &seen.at)
         else {

@@ -7,7 +7,6 @@ use rushes_ledger::{Base, Name, OpId, Purpose, Spot};
 use super::bases::{Target, family};
 use crate::state::bases::{Extent, Memory, Origin, Owner, Record};
 use crate::state::behind::Behind;
-use crate::state::spot_of;
 use crate::view::Shown;
 use crate::{BytesRead, Caller, DraftId, Drive, HandleId, NodeId, Now, Reach, Reading, Watch};
 
@@ -34,37 +33,13 @@ impl Drive {
         let memory = self.bases.get(&reading.place.spot(), &family(caller));
         let own = memory.of(Owner::Process(caller.process), now);
         let users = memory.of(Owner::User(caller.uid), now);
-        let named = rushes_ledger::Seen { at: reading.place.clone(), version: reading.version };
         match users {
             _ if self.would_move_a_base(now, caller, &memory, reading.version) => Watch::Exact,
-            _ if self.behind_by_path(now, caller, reading).is_some() => Watch::Exact,
             _ if own.is_some_and(|it| it.extent == Extent::Most) => Watch::Trusting,
-            _ if !self.settings.is_previewer(&caller.program)
-                && self.missed_by_path(now, caller.uid, &named).is_some() =>
-            {
-                Watch::Exact
-            }
             Some(users) if users.extent != Extent::Most => Watch::Casual,
             Some(users) if !users.has_caught_up => Watch::Trusting,
             _ => Watch::Uncached,
         }
-    }
-
-    /// How far behind a colleague's version the process is, if it had that path in a former folder only.
-    fn behind_by_path(&self, now: Now, caller: &Caller, reading: &Reading) -> Option<Behind> {
-        let shown = self.shown_as(reading.node)?;
-        self.is_colleagues(shown.file, reading.version).then_some(())?;
-        let (own, name) = (Owner::Process(caller.process), &shown.place.name);
-        let memory_in = |folder| self.bases.get(&spot_of(folder, name), &[caller.process]);
-        let had = |memory: &Memory| memory.of(own, now).filter(|it| it.origin != Origin::Missing);
-        had(&memory_in(shown.place.folder)).is_none().then_some(())?;
-        let behind = self.former_folders(shown.place.folder).iter().find_map(|former| {
-            let memory = memory_in(former.folder);
-            let record = had(&memory).filter(|it| it.origin != Origin::Copying)?;
-            Some(memory.behind_of(own).unwrap_or(Behind::of(&record)))
-        })?;
-        let behind = Behind { is_local: false, is_removed_here: false, moved: None, ..behind };
-        Some(behind).filter(|it| it.knew != reading.version && shown.has_content())
     }
 
     fn would_move_a_base(&self, now: Now, caller: &Caller, memory: &Memory, to: OpId) -> bool {
@@ -122,9 +97,6 @@ impl Drive {
         if shown.as_ref().is_some_and(|it| it.purpose == Purpose::Placeholder) {
             return self.note_miss(now, caller, &place);
         }
-        if let Some(behind) = self.behind_by_path(now, caller, reading) {
-            self.bases.update(&place.spot(), &[caller.process], |memory| memory.put_behind(behind));
-        }
         let memory = self.bases.get(&place.spot(), &family(caller));
         if self.is_making_backup(caller, &place.name)
             && self.would_move_a_base(now, caller, &memory, version)
@@ -150,8 +122,6 @@ impl Drive {
         if let Some(loaded) = shown.as_ref().filter(|_| extent == Extent::Most) {
             self.note_load_of_original(now, caller, loaded);
         }
-        let named = rushes_ledger::Seen { at: place.clone(), version };
-        let was_missed = shown.is_some() && self.missed_by_path(now, caller.uid, &named).is_some();
         let seen = Seen { version, extent, bytes: if is_rewritten { 0 } else { read.bytes } };
         let (owners, is_previewer) =
             (self.owners(caller), self.settings.is_previewer(&caller.program));
@@ -167,9 +137,6 @@ impl Drive {
                     _ => memory.note_read(now, caller, owner, seen, shown.is_some()),
                 }
             }
-            // Its other programs may still hold what a former folder had.
-            let users = memory.records.iter_mut().filter(|it| it.owner == Owner::User(caller.uid));
-            users.for_each(|it| it.has_caught_up |= was_missed);
             let own = memory.records.iter_mut().filter(|_| is_previewer);
             own.filter(|it| it.owner == Owner::Process(caller.process))
                 .for_each(|it| it.is_preview = true);

@@ -11,6 +11,7 @@ pub(crate) mod databases;
 mod emptiers;
 mod explaining;
 mod guard;
+mod inheriting;
 mod joining;
 mod loading;
 pub(crate) mod locks;

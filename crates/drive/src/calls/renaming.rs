@@ -88,6 +88,7 @@ impl Drive {
         }
         self.check_folder(now, &from, Some(folder))?;
         self.check_folder(now, &to, Some(folder))?;
+        self.list_heirs(now, folder)?;
         if let Some(occupant) = occupant {
             self.delete_folder(now, caller, occupant)?;
         }
@@ -101,6 +102,7 @@ impl Drive {
         let mut op = self.new_op(now, folder, Action::MoveFolder { from, to, attributes });
         op.drains = drains;
         self.queue.push(op);
+        self.follow_paths(now, [folder]);
         Ok(())
     }
 

@@ -2,11 +2,10 @@
 
 use std::collections::BTreeSet;
 
-use rushes_ledger::{Base, DrivePath, FileId, Name, OpId, Place, Seen, Spot};
+use rushes_ledger::{Base, DrivePath, FileId, Name, OpId, Place, Purpose, Spot};
 
 use super::bases::family;
-use crate::state::bases::{Departure, Extent, Origin, Owner, Record};
-use crate::state::behind::Behind;
+use crate::state::bases::{Departure, Origin, Owner, Record};
 use crate::state::drafts::Basis;
 use crate::state::queue::{Action, Op};
 use crate::state::{spot_of, start_of};
@@ -24,7 +23,7 @@ const MAX_PATH_BYTES: usize = 4096;
 pub(super) struct Former {
     pub folder: FileId,
     /// When it lost the path. `None` if that was a colleague's doing.
-    wall_ns: Option<i64>,
+    pub wall_ns: Option<i64>,
 }
 
 impl Drive {
@@ -96,6 +95,7 @@ impl Drive {
         spots().find(|it| !looks_back || was_used(it)).map(|it| it.folder)
     }
 
+    /// `refill` is the purpose of the new content, if the name is empty.
     pub(super) fn former_base(
         &self,
         now: Now,
@@ -103,7 +103,7 @@ impl Drive {
         owner: Owner,
         formers: &[Former],
         name: &Name,
-        is_empty: bool,
+        refill: Option<Purpose>,
     ) -> Option<Base> {
         formers.iter().find_map(|former| {
             let spot = spot_of(former.folder, name);
@@ -115,32 +115,13 @@ impl Drive {
             if let Some(wall_ns) = former.wall_ns.filter(|_| self.took_along(*former, name)) {
                 memory.outlast_file(wall_ns);
             }
-            let behind = memory
-                .behind_of(owner)
-                .filter(|it| is_empty && it.is_removed_here && !it.missed_render);
-            let base = behind.map(|it| Base::Edited(it.knew)).or(memory.base(owner, now, is_empty));
+            let base = match memory.behind_of(owner).filter(|it| it.is_removed_here).zip(refill) {
+                Some((behind, Purpose::Render)) if behind.missed_render => Some(Base::Nothing),
+                Some((behind, _)) => Some(Base::Edited(behind.knew)),
+                None => memory.base(owner, now, refill.is_some()),
+            };
             base.filter(|_| self.speaks_for(owner, caller, &memory))
         })
-    }
-
-    /// What the user had at that path in a former folder, if `seen` is a colleague's file that they
-    /// have not loaded. Nobody falls behind such a file, or turns at `rm -rf out` would conflict.
-    pub(super) fn missed_by_path(&self, now: Now, uid: u32, seen: &Seen) -> Option<OpId> {
-        let shown = self.shown_at(&seen.at.spot())?;
-        let is_work = shown.has_content() && !self.settings.is_lock(&seen.at.name);
-        (is_work && self.is_colleagues(shown.file, seen.version)).then_some(())?;
-        let had_in = |folder| {
-            let memory = self.bases.get(&spot_of(folder, &seen.at.name), &[]);
-            memory.of(Owner::User(uid), now).filter(|it| it.origin != Origin::Missing)
-        };
-        let formers = self.former_folders(seen.at.folder);
-        let old = Behind::of(&formers.iter().find_map(|it| had_in(it.folder))?);
-        let is_load = |it: Record| match (it.extent, old.had_read) {
-            (Extent::Bytes(read), Extent::Bytes(needed)) => read >= needed.max(1),
-            (extent, _) => extent == Extent::Most,
-        };
-        (old.knew != seen.version && !had_in(seen.at.folder).is_some_and(is_load))
-            .then_some(old.knew)
     }
 
     /// The caller has put `version` at `spot`. For its family and its user, that comes after what they
@@ -192,6 +173,30 @@ impl Drive {
         former.wall_ns.is_some() && self.shown_at(&spot_of(former.folder, name)).is_some()
     }
 
+    /// `top`, if it has `formers`, and each folder in view below it that then has some too.
+    pub(super) fn successors(
+        &self,
+        top: FileId,
+        formers: Vec<Former>,
+    ) -> Vec<(FileId, Vec<Former>)> {
+        let (mut next, mut seen, mut found) = (vec![(top, formers)], BTreeSet::new(), Vec::new());
+        while let Some((folder, formers)) = next.pop() {
+            if formers.is_empty() || !seen.insert(folder) {
+                continue;
+            }
+            let mut spot = start_of(folder);
+            while self.next_stat(&mut spot).is_some() {
+                let inner = self.shown_at(&spot).filter(|it| !it.is_local && it.is_folder());
+                next.extend(inner.map(|inner| {
+                    let others = self.formers_within(&formers, &inner.place.name);
+                    (inner.file, others.filter(|it| it.folder != inner.file).collect())
+                }));
+            }
+            found.push((folder, formers));
+        }
+        found
+    }
+
     /// Has the hub judge each file in `folder`, which is about to move to `to`, against the one
     /// that had its path. The move waits for that, so nobody sees an outdated file there.
     pub(super) fn queue_successions(
@@ -201,29 +206,17 @@ impl Drive {
         folder: FileId,
         to: &Place,
     ) {
-        let mut pairs =
-            vec![(folder, self.formers_at(&self.former_folders(to.folder), to, folder))];
-        let mut seen = BTreeSet::new();
-        while let Some((folder, formers)) = pairs.pop() {
-            if !seen.insert(folder) {
-                continue;
-            }
-            if formers.is_empty() {
-                continue;
-            }
+        let formers = self.formers_at(&self.former_folders(to.folder), to, folder);
+        for (folder, formers) in self.successors(folder, formers) {
             let mut spot = start_of(folder);
             while self.next_stat(&mut spot).is_some() {
-                let Some(shown) = self.shown_at(&spot).filter(|it| !it.is_local) else { continue };
+                let shown = self.shown_at(&spot).filter(|it| !it.is_local && !it.is_folder());
+                let Some(shown) = shown else { continue };
                 let name = &shown.place.name;
-                if shown.is_folder() {
-                    let others =
-                        self.formers_within(&formers, name).filter(|it| it.folder != shown.file);
-                    pairs.push((shown.file, others.collect()));
-                    continue;
-                }
-                let mut owners = self.deciders(caller);
+                let formers = self.uninherited(&formers, name, None);
+                let (mut owners, refill) = (self.deciders(caller), Some(shown.purpose));
                 let base =
-                    owners.find_map(|it| self.former_base(now, caller, it, &formers, name, true));
+                    owners.find_map(|it| self.former_base(now, caller, it, &formers, name, refill));
                 let base = base.filter(|_| !self.settings.is_lock(name));
                 let Some((base, replaced)) = base.zip(self.replaced_folder(&formers, name)) else {
                     continue;

@@ -243,13 +243,16 @@ impl Drive {
         if last && let Some(listing) = self.mirror.listings.edit_volatile(&folder) {
             listing.listed_at = begun_at;
         }
+        let mut arrivals = Vec::new();
         for entry in entries {
             if self.mirror.entry(entry.id).map_or(was_shown, |known| *known != entry) {
                 self.show_updates(now, position.index, vec![Update::Present(Box::new(entry))]);
             } else {
-                self.learn_entry(entry, position.index, None);
+                let file = entry.id;
+                arrivals.extend(self.learn_entry(entry, position.index, None).then_some(file));
             }
         }
+        self.follow_paths(now, arrivals);
         self.view_changed = true;
         if is_whole {
             let gone = self.mirror.unconfirmed(folder, begun_at).into_iter();

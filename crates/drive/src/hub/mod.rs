@@ -46,13 +46,18 @@ impl Drive {
     /// Takes in the state of some files at log index `index`.
     fn apply_updates(&mut self, now: Now, index: u64, updates: Vec<Update>) {
         let (mut departed, mut has_lost_folder) = (Vec::new(), false);
+        let mut arrivals = Vec::new();
         let folders = self.folders_displaced_by(&updates);
         // Afterwards, the way from the work up to a folder may have gone too.
         let in_use =
             Vec::from_iter(folders.iter().map(|it| it.1).filter(|it| self.has_work_in(*it)));
         for update in updates {
             match update {
-                Update::Present(entry) => self.learn_entry(*entry, index, Some(now.wall_ns)),
+                Update::Present(entry) => {
+                    let file = entry.id;
+                    let is_news = self.learn_entry(*entry, index, Some(now.wall_ns));
+                    arrivals.extend(is_news.then_some(file));
+                }
                 Update::Absent { folder, file } => {
                     has_lost_folder |= self.is_folder(file);
                     self.mirror.absent(folder, file, index);
@@ -63,6 +68,7 @@ impl Drive {
         for (spot, folder) in folders {
             self.note_if_displaced(&spot, folder);
         }
+        self.follow_paths(now, arrivals);
         for folder in departed {
             if self.mirror.is_deserted(folder)
                 && !in_use.contains(&folder)
@@ -97,7 +103,8 @@ impl Drive {
         folders.map(|entry| (entry.place().spot(), entry.id)).collect()
     }
 
-    pub(crate) fn learn_entry(&mut self, entry: Entry, index: u64, now_ns: Option<i64>) {
+    /// Returns whether its place, version or sides are news.
+    pub(crate) fn learn_entry(&mut self, entry: Entry, index: u64, now_ns: Option<i64>) -> bool {
         self.nodes.unmerge(entry.id);
         if entry.author.machine != self.machine {
             self.listings.own_folders.remove(&entry.parent);
@@ -117,10 +124,12 @@ impl Drive {
             self.follow_attributes(file, &old);
         }
         self.note_arriving_readers(file);
-        if self.mirror.entry(file).map(standing) != before {
+        let is_news = self.mirror.entry(file).map(standing) != before;
+        if is_news {
             self.fall_behind(file);
         }
         self.keep_apart(node);
+        is_news
     }
 
     /// A save that is being written must not undo what a colleague has set since it was opened.

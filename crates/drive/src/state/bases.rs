@@ -18,7 +18,7 @@ use crate::{Caller, ProcessId, Row, StoredRows};
 /// Past this, the records changed longest ago get rows of their own, so that a read stays cheap.
 const MAX_RECORDS_IN_ROW: usize = 64;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) enum Owner {
     Process(ProcessId),
     User(u32),
@@ -142,6 +142,9 @@ pub(crate) struct Memory {
     /// The folders that left the name before that, latest first.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub earlier: Vec<Departure>,
+    /// What was known at this name in that former folder, and in those before it, is known here too.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub inherited: Option<FileId>,
     /// It is apart from the records, so that no rule about those can clear it.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub behind: Vec<Behind>,

@@ -5,6 +5,18 @@ use std::time::Duration;
 use crate::guard::{PEEK, append, child_of, lock, read_part};
 use crate::support::*;
 
+const FILE: &str = "p/r/s/f";
+
+/// How Bob's version came to the path.
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Arrival {
+    Saved,
+    /// `rm -r r; mkdir -p r/s`
+    Remade,
+    /// `mv r old; mv new r`, and Ann had listed `new/s`.
+    Swapped,
+}
+
 /// How Ann's editor knew the name before Bob saved there.
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum Past {
@@ -94,26 +106,44 @@ struct Run {
 }
 
 impl Run {
-    fn new(past: Past) -> Self {
+    fn new(past: Past, arrival: Arrival) -> Self {
         let ((hub, mut ann, mut bob), editor) = (pair(), process());
+        ["p/r", "p/r/s"].iter().for_each(|it| _ = ann.mkdir(it).unwrap());
         match past {
             Past::Never => {}
-            Past::Missed => _ = ann.look(&editor, "p/f").unwrap_err(),
-            Past::Saved => ann.write(&editor, "p/f", "v1"),
+            Past::Missed => _ = ann.look(&editor, FILE).unwrap_err(),
+            Past::Saved => ann.write(&editor, FILE, "v1"),
             Past::Read => {
-                ann.write(&process(), "p/f", "v1");
-                ann.read(&editor, "p/f");
+                ann.write(&process(), FILE, "v1");
+                ann.read(&editor, FILE);
             }
         }
         ["p/over0", "p/over1"].iter().for_each(|it| ann.write(&process(), it, "old"));
         sync(&mut ann, &mut bob);
         let bobs = process();
-        if bob.stat("p/f").is_ok() {
-            bob.read(&bobs, "p/f");
+        if bob.stat(FILE).is_ok() {
+            bob.read(&bobs, FILE);
         }
-        bob.write(&bobs, "p/f", "bob");
+        match arrival {
+            Arrival::Saved => bob.write(&bobs, FILE, "bob"),
+            Arrival::Remade => {
+                _ = bob.unlink_as(&bobs, FILE);
+                ["p/r/s", "p/r"].iter().for_each(|it| bob.rmdir(it).unwrap());
+                ["p/r", "p/r/s"].iter().for_each(|it| _ = bob.mkdir(it).unwrap());
+                bob.write(&bobs, FILE, "bob");
+            }
+            Arrival::Swapped => {
+                ["p/new", "p/new/s"].iter().for_each(|it| _ = bob.mkdir(it).unwrap());
+                bob.write(&bobs, "p/new/s/f", "bob");
+                sync(&mut bob, &mut ann);
+                ann.names("p/new/s");
+                bob.rename(&bobs, "p/r", "p/old").unwrap();
+                bob.rename(&bobs, "p/new", "p/r").unwrap();
+            }
+        }
         sync(&mut bob, &mut ann);
-        Self { hub, ann, bob, editor, file: "p/f".into() }
+        ann.stat(FILE).unwrap();
+        Self { hub, ann, bob, editor, file: FILE.into() }
     }
 
     fn caller(&self, who: Who) -> Caller {
@@ -189,16 +219,34 @@ fn assert_none(failed: Vec<Case>) {
 
 #[test]
 fn o48_no_sequence_of_steps_buries_an_unloaded_version_in_silence() {
-    let is_silent = |case: &Case| Run::new(case.past).play(*case) == (false, false);
+    let is_silent = |case: &Case| Run::new(case.past, Arrival::Saved).play(*case) == (false, false);
     assert_none(cases().into_iter().filter(|it| !it.adopts_file()).filter(is_silent).collect());
 }
 
 #[test]
 fn after_a_load_no_sequence_of_steps_gives_a_conflict_or_a_notice() {
     let is_noisy = |case: &Case| {
-        let mut run = Run::new(case.past);
-        run.ann.read(&run.editor, "p/f");
+        let mut run = Run::new(case.past, Arrival::Saved);
+        run.ann.read(&run.editor, FILE);
         run.play(*case) != (false, false)
     };
     assert_none(cases().into_iter().filter(|it| it.who != Who::Shell).filter(is_noisy).collect());
+}
+
+#[test]
+fn o76_a_version_that_came_in_a_new_folder_is_guarded_like_any_other() {
+    let differs = |case: &Case| {
+        [false, true].into_iter().any(|is_loaded| {
+            let [saved, remade, swapped] =
+                [Arrival::Saved, Arrival::Remade, Arrival::Swapped].map(|it| {
+                    let mut run = Run::new(case.past, it);
+                    if is_loaded {
+                        run.ann.read(&run.editor, FILE);
+                    }
+                    run.play(*case)
+                });
+            saved != remade || saved != swapped
+        })
+    };
+    assert_none(cases().into_iter().filter(|it| it.steps[1].is_none()).filter(differs).collect());
 }

@@ -1,4 +1,6 @@
-//! Deleting or replacing what a colleague has put in a new folder at a known path (O68).
+//! Deleting or replacing what a colleague has put in a new folder at a known path.
+
+use rushes_drive::Watch;
 
 use crate::guard::{PEEK, append, child_of, lock, read_part};
 use crate::support::*;
@@ -67,17 +69,67 @@ fn o68_an_outdated_folder_does_not_take_the_place_of_a_colleagues_unnoticed() {
     }
 }
 
-#[test]
-fn o68_turns_at_making_a_folder_again_do_not_conflict() {
-    let (hub, mut a, mut b) = replaced(false);
+/// Returns the conflicts. Each makes `file` again in turn, and its folder too if `sweeps`.
+fn take_turns(file: &str, program: &str, sweeps: bool, loads: bool) -> Vec<String> {
+    let ((hub, mut a, mut b), folder) = (pair(), file.rsplit_once('/').unwrap().0);
+    a.mkdir(folder).unwrap();
+    a.write(&Caller { program: program.into(), ..process() }, file, "first");
+    sync(&mut a, &mut b);
     for turn in 0..6 {
-        let (own, other) = if turn % 2 == 0 { (&mut a, &mut b) } else { (&mut b, &mut a) };
-        sweep(own);
-        own.mkdir("p/r").unwrap();
-        own.write(&process(), "p/r/e", &turn.to_string());
+        let (own, other) = if turn % 2 == 0 { (&mut b, &mut a) } else { (&mut a, &mut b) };
+        if loads {
+            own.read(&process(), file);
+        }
+        own.unlink(file).unwrap();
+        if sweeps {
+            own.rmdir(folder).unwrap();
+            own.mkdir(folder).unwrap();
+        }
+        own.write(&Caller { program: program.into(), ..process() }, file, &turn.to_string());
         sync(own, other);
-        assert_eq!((hub.conflicts(), other.peek("p/r/e")), (Vec::new(), turn.to_string()));
+        if !hub.conflicts().is_empty() {
+            break;
+        }
+        assert_eq!(other.peek(file), turn.to_string());
     }
+    hub.conflicts()
+}
+
+#[test]
+fn o68_turns_at_making_a_folder_again_are_judged_as_turns_at_its_file() {
+    for sweeps in [false, true] {
+        assert_eq!(take_turns("p/r/e", "cp", sweeps, false), ["/p/r/e"], "{sweeps}");
+        assert_eq!(take_turns("p/r/e", "cp", sweeps, true), [""; 0], "{sweeps}");
+        assert_eq!(take_turns("p/r/1.exr", "blender", sweeps, false), [""; 0], "{sweeps}");
+    }
+}
+
+#[test]
+fn o68_anyone_may_break_a_lock_that_is_a_folder() {
+    assert_eq!(take_turns("p/job.lock/pid", "bash", true, false), [""; 0]);
+}
+
+#[test]
+fn o68_a_new_folder_is_listed_before_it_is_moved_aside() {
+    let (hub, mut a, mut b) = pair();
+    for (station, top, text) in [(&mut a, "p/r", "v1"), (&mut b, "p/n", "bob")] {
+        [top, &format!("{top}/s")].iter().for_each(|it| _ = station.mkdir(it).unwrap());
+        station.write(&process(), &format!("{top}/s/e"), text);
+    }
+    sync(&mut a, &mut b);
+    b.rename(&process(), "p/r", "p/old").unwrap();
+    b.rename(&process(), "p/n", "p/r").unwrap();
+    sync(&mut b, &mut a);
+    a.disconnect();
+    assert_eq!(a.rename(&process(), "p/r", "p/aside"), Err(Errno::Offline));
+    a.connect();
+    a.rename(&process(), "p/r", "p/aside").unwrap();
+    ["p/r", "p/r/s"].iter().for_each(|it| _ = a.mkdir(it).unwrap());
+    a.write(&process(), "p/r/s/e", "stale");
+    a.unlink("p/aside/s/e").unwrap();
+    sync(&mut a, &mut b);
+    assert_eq!(hub.conflicts(), ["/p/r/s/e"]);
+    assert!(b.was_told(DELETED));
 }
 
 #[test]
@@ -92,8 +144,7 @@ fn o68_a_save_on_another_programs_load_of_a_new_folders_file_is_announced() {
 }
 
 #[test]
-#[should_panic(expected = "it is deleted silently")]
-fn known_bug_o68_a_new_folders_file_is_deleted_silently_after_a_rename() {
+fn o68_a_new_folders_file_is_not_deleted_silently_after_a_rename() {
     let (hub, mut a, mut b) = replaced(false);
     a.mkdir("p/m").unwrap();
     a.write(&process(), "p/m/e", "stale");
@@ -108,8 +159,7 @@ fn known_bug_o68_a_new_folders_file_is_deleted_silently_after_a_rename() {
 }
 
 #[test]
-#[should_panic(expected = "it is replaced silently")]
-fn known_bug_o68_an_outdated_folder_is_swapped_in_silently() {
+fn o68_an_outdated_folder_is_not_swapped_in_silently() {
     let (hub, mut a, mut b) = replaced(false);
     a.mkdir("p/m").unwrap();
     a.write(&process(), "p/m/e", "stale");
@@ -137,18 +187,20 @@ fn copy_under_lock(a: &mut Station, flock: &Caller, unlinks: bool) {
     a.sync();
 }
 
-#[test]
-fn o75_a_peek_at_a_new_folders_small_file_is_measured() {
-    let (_hub, mut a, _b) = replaced(true);
+fn watch(a: &mut Station, caller: &Caller) -> Watch {
     let stat = a.stat("p/r/e").unwrap();
     let reading = a.drive.reading(stat.node, stat.saved.unwrap().version).unwrap();
-    let watch = a.drive.watch(a.now(), &process(), &reading);
-    assert!(matches!(watch, rushes_drive::Watch::Exact), "read-ahead passes for a load");
+    a.drive.watch(a.now(), caller, &reading)
 }
 
 #[test]
-#[should_panic(expected = "the stale save wins")]
-fn known_bug_o76_a_stale_save_after_a_peek_conflicts_in_a_new_folder() {
+fn o75_a_peek_at_a_new_folders_small_file_is_measured() {
+    let (_hub, mut a, _b) = replaced(true);
+    assert_eq!(watch(&mut a, &process()), Watch::Exact, "read-ahead passes for a load");
+}
+
+#[test]
+fn o76_a_stale_save_after_a_peek_conflicts_in_a_new_folder() {
     let (hub, mut a, _b) = replaced(true);
     read_part(&mut a, &process(), "p/r/e", PEEK);
     a.write(&process(), "p/r/e", "ann");
@@ -157,19 +209,20 @@ fn known_bug_o76_a_stale_save_after_a_peek_conflicts_in_a_new_folder() {
 }
 
 #[test]
-#[should_panic(expected = "the stale save wins")]
-fn known_bug_o76_an_outdated_editors_child_takes_no_turn_in_a_new_folder() {
+fn o76_an_outdated_editors_child_takes_no_turn_in_a_new_folder() {
     let editor = process();
     let (hub, mut a, _b) = replaced_after(true, |a| _ = a.read(&editor, "p/r/e"));
     let flock = child_of(&editor, process());
-    read_part(&mut a, &flock, "p/r/e", BytesRead { bytes: 0, ..PEEK });
+    // The mount takes an open for a read, unless it measures those.
+    if watch(&mut a, &flock) != Watch::Exact {
+        read_part(&mut a, &flock, "p/r/e", BytesRead { bytes: 0, ..PEEK });
+    }
     copy_under_lock(&mut a, &flock, false);
     assert!(!hub.conflicts().is_empty(), "the stale save wins");
 }
 
 #[test]
-#[should_panic(expected = "the stale save wins")]
-fn known_bug_o76_an_outdated_editor_that_has_appended_takes_no_turn_in_a_new_folder() {
+fn o76_an_outdated_editor_that_has_appended_takes_no_turn_in_a_new_folder() {
     let editor = process();
     let (hub, mut a, _b) = replaced_after(true, |a| _ = a.read(&editor, "p/r/e"));
     append(&mut a, &editor, "p/r/e", "x");
@@ -182,8 +235,7 @@ fn known_bug_o76_an_outdated_editor_that_has_appended_takes_no_turn_in_a_new_fol
 }
 
 #[test]
-#[should_panic(expected = "the stale save wins")]
-fn known_bug_o76_a_locked_refill_of_a_new_folders_unread_file_conflicts() {
+fn o76_a_locked_refill_of_a_new_folders_unread_file_conflicts() {
     let (hub, mut a, _b) = replaced(true);
     a.unlink("p/r/e").unwrap();
     a.sync();
@@ -192,8 +244,7 @@ fn known_bug_o76_a_locked_refill_of_a_new_folders_unread_file_conflicts() {
 }
 
 #[test]
-#[should_panic(expected = "a needless conflict")]
-fn known_bug_o77_an_editor_that_has_loaded_a_new_folders_file_may_refill_it_under_a_lock() {
+fn o77_an_editor_that_has_loaded_a_new_folders_file_may_refill_it_under_a_lock() {
     let editor = process();
     let (hub, mut a, _b) = replaced_after(true, |a| _ = a.read(&editor, "p/r/e"));
     a.read(&editor, "p/r/e");
