@@ -1,4 +1,4 @@
-# O68: an outdated folder silently replaced one that a colleague had put in its place (fixed in part)
+# O68: an outdated folder silently replaced one that a colleague had put in its place
 
 **Seen.** Ann has had `d/f`. Bob runs `mv d old; mv n d`, with a new `d/f` that nobody of hers reads. She then runs `rm -r d; mv m d`, or makes `d` again and
 copies into it. There was no conflict and no notice, and Bob's file was only in the trash. Her `rm d/f` told nobody either, nor did `cat d/f` and then a `cp` over it.
@@ -9,14 +9,14 @@ Since W43's fix, the same went for an unlink under a lock and a refill.
 **Cause.** Nobody falls behind when a colleague's new folder brings another file to a known path. Her base stays in the first folder, and the second
 replacement is checked against that, or is a fresh start.
 
-**Fix.** Deleting a colleague's file tells them if the user had that path in a former folder and has not loaded the new file. Loading it counts as catching up,
-so another program's save tells them too. Nobody is put behind, as machines that take turns at `rm -rf out; mkdir out` would then conflict every time.
+**Fix.** Knowledge follows the path (`calls/inheriting.rs`). When a colleague's file comes to a path in another folder, the bases of the former
+folders pass to it, and their owners fall behind. From there on it is guarded like a file that was saved in place. A folder that has taken a known path
+is listed before it is moved, so that this can happen first. Only programs that have read it are held to a file in a folder with a lock's name.
 
-**Test.** `swept::o68_*` and `scripts::o68_*` in the drive's rules.
+**Test.** `swept::o68_*` and `scripts::o68_*` in the drive's rules. `sequences::o76_*` compares every short sequence with the same at a file that stayed in its folder.
 
-**Cost.** Those machines get a notice for the folder at each turn.
+**Cost.** Machines that take turns at `rm -rf out; mkdir out; cp … out` without loading each other's files now conflict, as turns at `rm f; cp new f` do.
+Renders do not. Moving such a folder waits for its listings, and fails offline if it was never opened.
 
-**Left.** The file must still be the colleague's version, at that path. If Ann renames it or its folder first, she can delete it with no notice
-(`swept::known_bug_o68_*`). By reading, so she can after appending to it. An outdated editor that renames the new file away and back, and then saves, was not tried again.
-
-**What failed.** A notice when her folder moves in after `mv d aside`, by marking the succession as doubted. The test still saw none, and the cause was not found.
+**What failed.** The first fix put nobody behind, to spare those turns, and only told the author of a deletion. It needed a case each for a peek (O72) and for
+read-ahead (O75), and missed renames, appends and locks (O76). A notice when her folder moves in, by marking the succession as doubted, never showed.

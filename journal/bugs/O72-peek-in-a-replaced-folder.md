@@ -7,8 +7,6 @@ with no notice if another of her programs had read the new file.
 
 **Cause.** A read looked only at the new folder, where the editor knew nothing, so it counted as a first read.
 
-**Fix.** A process that had the path in a former folder falls behind a colleague's file in the new one when it first opens that.
+**Fix.** At first, a process that had the path in a former folder fell behind when it opened the new file. O68's second fix replaced that case.
 
 **Test.** `scripts::o72_*`.
-
-**Cost.** Each open of a colleague's file looks up the former folders of its path.

@@ -6,7 +6,7 @@
 
 **Cause.** `watch` did not look at a user's base in a former folder, so the kernel's read-ahead counted as the program's load.
 
-**Fix.** Reads are followed exactly until the user has loaded the new file, so the author is told. That the save does not conflict is O76.
+**Fix.** Reads are followed exactly until the user has loaded the new file. Since O68's second fix that is because they are behind it, and the save conflicts.
 
 **Test.** `swept::o75_*`.
 
