@@ -254,6 +254,7 @@ impl Drive {
         }
         let (owners, base, family) =
             (self.owners(author), Base::Edited(saved.version), family(author));
+        self.follow_filled_path(now, &saved.at);
         self.note_save_among_users(now, author, &saved.at);
         self.bases.update(&saved.at.spot(), &family, |memory| {
             memory.note_filled_for(Some(saved.version), |uid| uid == author.uid);
@@ -269,12 +270,20 @@ impl Drive {
             let ancestors: Vec<_> = ancestors.filter(has_base).collect();
             owners.chain(ancestors).for_each(|it| memory.learn(author, it, base, Origin::Saving));
         });
-        self.supersede_former_bases(author, &saved.at.spot(), saved.version);
     }
 
     /// The caller has put something there that it has not written, so what it knew no longer applies.
-    pub(super) fn note_placed(&mut self, caller: &Caller, spot: &Spot, version: Option<OpId>) {
-        let family = family(caller);
+    pub(super) fn note_placed(
+        &mut self,
+        now: Now,
+        caller: &Caller,
+        place: &Place,
+        version: Option<OpId>,
+    ) {
+        if version.is_some() {
+            self.follow_filled_path(now, place);
+        }
+        let (spot, family) = (&place.spot(), family(caller));
         let replaces_nothing = self
             .mirror
             .at(spot)
@@ -294,9 +303,6 @@ impl Drive {
             memory.note_filled_for(version, |uid| uid == caller.uid);
             memory.records.retain(|record| is_others(record.owner));
         });
-        if let Some(version) = version.filter(|it| *it != OpId::NONE) {
-            self.supersede_former_bases(caller, spot, version);
-        }
     }
 
     /// Bases go along with a rename, and stay at the old name too. `arrived` is what `left` has
@@ -541,6 +547,11 @@ impl Memory {
     pub(super) fn of(&self, owner: Owner, now: Now) -> Option<Record> {
         let record = self.records.iter().find(|record| record.owner == owner);
         record.copied().filter(|record| record.holds_at(now.wall_ns))
+    }
+
+    /// The hub takes the users of a workstation for one author, and would let that save be replaced.
+    pub(super) fn is_saved_by_another(&self, caller: &Caller) -> bool {
+        self.saved_by.is_some_and(|uid| uid != caller.uid)
     }
 
     /// `None` if the owner knows nothing that counts.

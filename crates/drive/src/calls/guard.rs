@@ -114,7 +114,7 @@ impl Drive {
 
     /// Likewise for the deletion of a save that the caller has missed.
     pub(super) fn note_deletion_among_users(&mut self, now: Now, caller: &Caller, at: &Place) {
-        if self.bases.get(&at.spot(), &[]).saved_by.is_some_and(|uid| uid != caller.uid) {
+        if self.bases.get(&at.spot(), &[]).is_saved_by_another(caller) {
             let text = format!(
                 "was deleted by user {} of this workstation, who had not read another's save; see \
                  `rushes trash`",
@@ -193,8 +193,7 @@ impl Drive {
                     record.is_some_and(|it| it.origin != Origin::Missing) || behind.is_some();
                 if let (Some(behind), Some(former)) = (&mut behind, at.checked_sub(1)) {
                     behind.is_removed_here |= self.took_along(formers[former], &place.name);
-                    // The hub lets a workstation replace its own saves in a former folder.
-                    if memory.saved_by.is_some_and(|uid| uid != caller.uid) {
+                    if memory.is_saved_by_another(caller) {
                         behind.knew = OpId::NONE;
                     }
                 }
@@ -272,7 +271,7 @@ impl Drive {
         };
         if is_exempt {
             if leaves_nothing {
-                self.start_afresh(caller, &place.spot());
+                self.start_afresh(now, caller, place);
             }
             return basis;
         }
@@ -281,10 +280,12 @@ impl Drive {
             if let (Owner::User(_), None, None, Some(moved)) =
                 (known.owner, known.record, known.replaced, behind.moved)
             {
-                self.start_afresh(caller, &place.spot());
+                self.start_afresh(now, caller, place);
                 return Basis { base: Base::RefilledUnread(moved), replaced: None, ..basis };
             }
-            let replaced = known.replaced.or(basis.replaced);
+            // The hub may know nothing of this name, if what brought the base here was never sent.
+            let inherited = || self.bases.get(&place.spot(), &[]).inherited;
+            let replaced = known.replaced.or(basis.replaced).or_else(inherited);
             return Basis { base: Base::Refilled(behind.base()), replaced, ..basis };
         };
         let (spot, knew) = (place.spot(), behind.base());
@@ -432,7 +433,7 @@ impl Drive {
         match known.and_then(|it| it.behind) {
             Some(_) => self.guarded(now, caller, place, target, Reach::Whole, unread_basis(target)),
             None => {
-                self.start_afresh(caller, &place.spot());
+                self.start_afresh(now, caller, place);
                 unread_basis(target)
             }
         }
@@ -497,9 +498,10 @@ impl Drive {
     }
 
     /// What the caller had missed at that name is not what it is about to replace.
-    pub(super) fn start_afresh(&mut self, caller: &Caller, spot: &Spot) {
+    pub(super) fn start_afresh(&mut self, now: Now, caller: &Caller, place: &Place) {
+        self.follow_filled_path(now, place);
         let owners = self.deciders(caller);
-        self.bases.update(spot, &family(caller), |memory| {
+        self.bases.update(&place.spot(), &family(caller), |memory| {
             owners.for_each(|owner| _ = memory.catch_up(owner));
         });
     }

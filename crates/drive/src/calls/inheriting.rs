@@ -1,15 +1,24 @@
-//! Programs know paths. So when a colleague's file comes to one in another folder, whoever knew the
-//! path falls behind it there, and the guard goes on as if the folder had stayed.
+//! Programs know paths. So when a file comes to one in another folder, what was known at the path
+//! passes to its name there, and the guard goes on as if the folder had stayed.
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use rushes_ledger::{FileId, Name, Place, Purpose, Spot};
+use rushes_ledger::{FileId, Name, OpId, Place, Purpose, Spot};
 
 use super::replaced_folders::Former;
-use crate::state::bases::{Memory, Origin, Owner, Record};
+use crate::state::bases::{Memory, Origin, Owner};
 use crate::state::behind::Behind;
-use crate::state::spot_of;
-use crate::{Drive, Errno, Now, Stop};
+use crate::state::{spot_of, start_of};
+use crate::{Caller, Drive, Errno, Now, Stop};
+
+/// A version that those who knew its path have not seen.
+#[derive(Clone, Copy)]
+struct Missed {
+    version: OpId,
+    is_render: bool,
+    /// The user who saved it, if that was on this workstation.
+    uid: Option<u32>,
+}
 
 impl Drive {
     /// Each of `arrivals` is new at its path, or has a new version.
@@ -31,9 +40,39 @@ impl Drive {
             let mut formers = self.former_folders(folder);
             formers.retain(|it| self.bases.names.has_group(&it.folder));
             if !formers.is_empty() {
-                self.bases.steps.observe(now);
-                files.into_iter().for_each(|file| _ = self.inherit(now, file, &formers));
+                for file in files {
+                    if let Some((place, missed)) = self.colleagues_work(file) {
+                        self.inherit(now, &place, &formers, Some(missed));
+                    }
+                }
             }
+        }
+    }
+
+    /// The caller has moved `top` to another path.
+    pub(super) fn follow_moved_folder(&mut self, now: Now, caller: &Caller, top: FileId) {
+        for (folder, formers) in self.successors(top, self.former_folders(top)) {
+            let mut spot = start_of(folder);
+            while self.next_stat(&mut spot).is_some() {
+                let shown = self.shown_at(&spot).filter(|it| it.has_content() && !it.is_local);
+                let shown = shown.filter(|it| !it.is_folder());
+                let Some((version, shown)) = shown.and_then(|it| Some((it.version()?, it))) else {
+                    continue;
+                };
+                let saver = self.bases.get(&spot, &[]).saved_by.unwrap_or(caller.uid);
+                let uid = (!self.is_colleagues(shown.file, version)).then_some(saver);
+                let missed = Missed { version, is_render: shown.purpose == Purpose::Render, uid };
+                self.inherit(now, &shown.place, &formers, Some(missed));
+            }
+        }
+    }
+
+    /// A program here is filling `place`.
+    pub(super) fn follow_filled_path(&mut self, now: Now, place: &Place) {
+        let formers = self.formers_of(place);
+        if !formers.is_empty() {
+            let present = self.mirror.at(&place.spot()).and_then(|it| self.colleagues_work(it));
+            self.inherit(now, place, &formers, present.map(|it| it.1));
         }
     }
 
@@ -65,47 +104,42 @@ impl Drive {
         all.filter(|(_, formers)| formers.iter().any(has_bases)).map(|it| it.0).collect()
     }
 
-    fn inherit(&mut self, now: Now, file: FileId, formers: &[Former]) -> Option<()> {
+    fn colleagues_work(&self, file: FileId) -> Option<(Place, Missed)> {
         let entry = self.mirror.entry(file)?;
-        (entry.author.machine != self.machine && entry.content.size() > 0).then_some(())?;
-        let (place, version) = (entry.place(), entry.made_by);
-        let missed_render = entry.purpose == Purpose::Render;
+        let is_render = entry.purpose == Purpose::Render;
+        (entry.author.machine != self.machine && entry.content.size() > 0)
+            .then(|| (entry.place(), Missed { version: entry.made_by, is_render, uid: None }))
+    }
+
+    fn inherit(&mut self, now: Now, place: &Place, formers: &[Former], missed: Option<Missed>) {
+        self.bases.steps.observe(now);
         // Anyone may break a lock, unless they are a program that has read it.
         let is_lock = self.place_of(place.folder).is_some_and(|it| self.settings.is_lock(&it.name));
-        let (mut owners, mut known, mut misses) = (BTreeSet::new(), Vec::new(), Vec::new());
-        for former in &self.uninherited(formers, &place.name, None) {
-            let mut memory = self.whole_memory(&spot_of(former.folder, &place.name));
-            let holds = |it: &(u32, i64)| now.wall_ns < it.1 && !is_lock;
-            let own = memory.misses.iter().copied().filter(holds);
-            misses.extend(own.filter(|it| !owners.contains(&Owner::User(it.0))));
-            if let Some(wall_ns) = former.wall_ns.filter(|_| self.took_along(*former, &place.name))
-            {
+        let (mut known, mut owners, mut was_used) = (Memory::default(), BTreeSet::new(), false);
+        for former in self.uninherited(formers, &place.name, None) {
+            let spot = spot_of(former.folder, &place.name);
+            let mut memory = self.whole_memory(&spot);
+            was_used |= memory != Memory::default() || self.shown_at(&spot).is_some();
+            let misses = memory.misses.iter().filter(|it| now.wall_ns < it.1 && !is_lock);
+            known.misses.extend(misses.filter(|it| !owners.contains(&Owner::User(it.0))));
+            if let Some(wall_ns) = former.wall_ns.filter(|_| self.took_along(former, &place.name)) {
                 memory.outlast_file(wall_ns);
             }
-            let all = memory.records.iter().map(Behind::of);
-            for behind in memory.behind.iter().copied().chain(all) {
-                let record = memory.of(behind.owner, now);
-                let counts = record.is_some() || memory.behind_of(behind.owner).is_some();
-                let is_bound = behind.is_reader && matches!(behind.owner, Owner::Process(_));
-                if owners.insert(behind.owner) && counts && (is_bound || !is_lock) {
-                    known.push((record, Behind { missed_render, ..behind }));
+            let all = memory.behind.iter().copied().chain(memory.records.iter().map(Behind::of));
+            for Behind { owner, is_reader, .. } in all {
+                let is_bound = !is_lock || (is_reader && matches!(owner, Owner::Process(_)));
+                if owners.insert(owner) && is_bound {
+                    known.records.extend(memory.of(owner, now));
+                    known.behind.extend(memory.behind_of(owner));
                 }
             }
         }
-        (!known.is_empty() || !misses.is_empty()).then_some(())?;
-        self.bases.update_all(&place.spot(), |memory| {
-            memory.inherited = Some(formers[0].folder);
-            for miss in misses {
-                let is_new = memory.misses.iter().all(|it| it.0 != miss.0);
-                if is_new && memory.of(Owner::User(miss.0), now).is_none() {
-                    memory.misses.push(miss);
-                }
-            }
-            for (record, behind) in known {
-                memory.inherit(now, record, behind, behind.base() != version);
-            }
-        });
-        Some(())
+        if was_used {
+            self.bases.update_all(&place.spot(), |memory| {
+                memory.inherited = Some(formers[0].folder);
+                memory.inherit(now, &known, missed);
+            });
+        }
     }
 
     /// The former folders that still have something to say of `place`.
@@ -141,18 +175,40 @@ impl Drive {
 }
 
 impl Memory {
-    /// `record` and `behind` are one owner's, from a former folder.
-    fn inherit(&mut self, now: Now, record: Option<Record>, behind: Behind, is_missed: bool) {
-        let own = self.of(behind.owner, now).filter(|it| it.origin != Origin::Missing);
-        if own.is_some_and(|it| it.extent >= behind.had_read || it.had_read.is_some()) {
-            return;
+    /// Takes over `known`, except for owners that know as much here.
+    fn inherit(&mut self, now: Now, known: &Memory, missed: Option<Missed>) {
+        let missed_by = |uid: Option<u32>| {
+            missed.filter(|it| it.uid.is_none_or(|saver| uid.is_some_and(|uid| uid != saver)))
+        };
+        for &(uid, until_ns) in &known.misses {
+            if missed_by(Some(uid)).is_some() == missed.is_some()
+                && self.misses.iter().all(|it| it.0 != uid)
+                && self.of(Owner::User(uid), now).is_none()
+            {
+                self.misses.push((uid, until_ns));
+            }
         }
-        if let Some(record) = record.filter(|_| own.is_none()) {
-            self.set(record);
-        }
-        if is_missed {
-            let (is_removed_here, moved, is_copied) = (false, None, false);
-            self.fall_behind(Behind { is_removed_here, moved, is_copied, ..behind });
+        let current = known.records.iter().filter(|it| known.behind_of(it.owner).is_none());
+        for behind in known.behind.iter().copied().chain(current.map(Behind::of)) {
+            let record = known.of(behind.owner, now);
+            let own = self.of(behind.owner, now).filter(|it| it.origin != Origin::Missing);
+            if own.is_some_and(|it| it.extent >= behind.had_read || it.had_read.is_some()) {
+                continue;
+            }
+            record.filter(|_| own.is_none()).into_iter().for_each(|it| self.set(it));
+            match missed_by(record.and_then(|it| it.user())) {
+                Some(missed) if missed.version == behind.base() => {}
+                Some(missed) => self.fall_behind(Behind {
+                    missed_render: missed.is_render,
+                    is_removed_here: false,
+                    moved: None,
+                    is_copied: false,
+                    ..behind
+                }),
+                None => {
+                    known.behind_of(behind.owner).into_iter().for_each(|it| self.put_behind(it))
+                }
+            }
         }
     }
 }

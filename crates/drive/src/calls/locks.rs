@@ -305,7 +305,7 @@ impl Drive {
     fn announce_if_new(&mut self, now: Now, node: NodeId) {
         let Some((id, draft)) = self.drafts.of(node).find(|(_, it)| it.is_new()) else { return };
         let Draft { basis, live: Live { written, changes, changes_saved, .. }, .. } = *draft;
-        let (spot, creators) = (draft.place.spot(), draft.live.authors.clone());
+        let (place, creators) = (draft.place.clone(), draft.live.authors.clone());
         let modified_ns = draft.attributes.modified_ns;
         let is_outdated = !basis.knows_no_file() && self.has_outdated_reader(now, draft);
         if basis.base != Base::Nothing {
@@ -322,7 +322,7 @@ impl Drive {
                 self.drafts.handles.entry(handle).and_modify(|it| it.guarded = guarded);
             }
         } else {
-            creators.iter().for_each(|it| self.note_placed(it, &spot, Some(version)));
+            creators.iter().for_each(|it| self.note_placed(now, it, &place, Some(version)));
         }
         if !written {
             self.settle(id, Part::Whole, None, changes);

@@ -75,7 +75,7 @@ impl Drive {
             put.kind = Some(SaveKind::Exclusive);
         }
         let op = self.new_op(now, replaced.map_or(new, |it| it.file), Action::Put(put));
-        self.note_placed(caller, &place.spot(), Some(op.id));
+        self.note_placed(now, caller, &place, Some(op.id));
         self.queue_put(now, op);
         self.stat_at(&place.spot()).ok_or_else(not_found)
     }

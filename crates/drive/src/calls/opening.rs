@@ -284,7 +284,7 @@ impl Drive {
                 Errno::Busy.because("the hub is holding changes there; see `rushes status`")
             );
         }
-        self.note_placed(caller, &spot, Some(version));
+        self.note_placed(now, caller, place, Some(version));
         let draft = self.new_draft(now, caller, &shown);
         let draft = self.add_draft(draft);
         let handle = self.add_handle(caller, draft, None);

@@ -95,14 +95,14 @@ impl Drive {
         self.send_marks_under(now, folder);
         self.queue_successions(now, caller, folder, &to);
         self.note_folder_left(&from.spot(), folder, Some(now.wall_ns));
-        self.note_placed(caller, &to.spot(), None);
+        self.note_placed(now, caller, &to, None);
         self.touch(from.folder, now.wall_ns);
         self.touch(to.folder, now.wall_ns);
         let drains = self.drains_by_leaving(now, &from);
         let mut op = self.new_op(now, folder, Action::MoveFolder { from, to, attributes });
         op.drains = drains;
         self.queue.push(op);
-        self.follow_paths(now, [folder]);
+        self.follow_moved_folder(now, caller, folder);
         Ok(())
     }
 
@@ -213,7 +213,7 @@ impl Drive {
             let placed =
                 if self.is_colleagues(source.file, version) { OpId::NONE } else { version };
             match is_move {
-                true => self.note_placed(caller, &to.spot(), Some(placed)),
+                true => self.note_placed(now, caller, &to, Some(placed)),
                 false => self.note_save(now, caller, &arrived, purpose),
             }
             // A backup is nobody's work, so another user's may replace it without a word.
@@ -221,7 +221,7 @@ impl Drive {
                 self.bases.update(&to.spot(), &[], |memory| memory.saved_by = None);
             }
             if basis.buries_since.is_some() {
-                self.start_afresh(caller, &to.spot());
+                self.start_afresh(now, caller, &to);
             }
             if source.purpose != Purpose::Placeholder {
                 self.carry_bases(now, caller, &left, &arrived, is_backup);

@@ -4,8 +4,7 @@ use std::collections::BTreeSet;
 
 use rushes_ledger::{Base, DrivePath, FileId, Name, OpId, Place, Purpose, Spot};
 
-use super::bases::family;
-use crate::state::bases::{Departure, Origin, Owner, Record};
+use crate::state::bases::{Departure, Owner};
 use crate::state::drafts::Basis;
 use crate::state::queue::{Action, Op};
 use crate::state::{spot_of, start_of};
@@ -117,55 +116,12 @@ impl Drive {
             }
             let base = match memory.behind_of(owner).filter(|it| it.is_removed_here).zip(refill) {
                 Some((behind, Purpose::Render)) if behind.missed_render => Some(Base::Nothing),
+                Some(_) if memory.is_saved_by_another(caller) => Some(Base::Edited(OpId::NONE)),
                 Some((behind, _)) => Some(Base::Edited(behind.knew)),
                 None => memory.base(owner, now, refill.is_some()),
             };
             base.filter(|_| self.speaks_for(owner, caller, &memory))
         })
-    }
-
-    /// The caller has put `version` at `spot`. For its family and its user, that comes after what they
-    /// knew of the path in former folders, unless a colleague may have had a file there since.
-    pub(super) fn supersede_former_bases(&mut self, caller: &Caller, spot: &Spot, version: OpId) {
-        let family = family(caller);
-        let is_own = |folder: FileId| {
-            let is_unsent =
-                self.queue.making(folder).is_some() && !self.mirror.listings.contains_key(&folder);
-            let spot = Spot { folder, key: spot.key.clone() };
-            let mut queued = self.queue.index.names.all(&spot).map(|turn| &self.queue.ops[&turn]);
-            (is_unsent || self.listings.own_folders.contains(&folder))
-                && !queued
-                    .any(|op| op.taken().is_some_and(|it| self.is_colleagues(op.file, it.version)))
-        };
-        let mut later = spot.folder;
-        let formers = self.former_folders(spot.folder).into_iter().take_while(|former| {
-            former.wall_ns.is_some() && is_own(std::mem::replace(&mut later, former.folder))
-        });
-        let spots = formers.map(|it| Spot { folder: it.folder, key: spot.key.clone() });
-        let memories = Vec::from_iter(spots.map(|it| self.bases.get(&it, &family)));
-        let is_superseded = |it: &&Record| {
-            let is_callers = match it.owner {
-                Owner::User(uid) => uid == caller.uid,
-                Owner::Process(id) if id == caller.process => true,
-                Owner::Process(id) => {
-                    family.contains(&id) && it.origin != Origin::Missing && !it.is_preview
-                }
-            };
-            is_callers && memories.iter().all(|memory| memory.behind_of(it.owner).is_none())
-        };
-        let old = Vec::from_iter(memories.iter().flat_map(|it| &it.records).filter(is_superseded));
-        if old.is_empty() {
-            return;
-        }
-        self.bases.update(spot, &family, |memory| {
-            for old in old {
-                let origin =
-                    if old.origin == Origin::Reading { old.origin } else { Origin::Saving };
-                if memory.records.iter().all(|it| it.owner != old.owner) {
-                    memory.learn(caller, old.owner, Base::Edited(version), origin);
-                }
-            }
-        });
     }
 
     /// Whether a file of that name went with a folder that was moved here.

@@ -88,7 +88,7 @@ impl Drive {
             let killed = self.drafts.all[&id].live.killed;
             let own = authors.iter().position(|it| Some(it.process) == killed);
             for author in own.map_or(&authors[..], |at| &authors[at..=at]) {
-                self.note_placed(author, &place.spot(), Some(version));
+                self.note_placed(now, author, &place, Some(version));
             }
         } else if !is_local {
             // A claim came first, and its miss still binds: it has yet to render that frame.

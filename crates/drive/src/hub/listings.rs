@@ -20,8 +20,6 @@ const MAX_REFRESHED: usize = 256;
 
 /// Past this, a program that stands in a folder that was forgotten long ago finds it gone.
 const MAX_EVICTED: usize = 1_000_000;
-/// Past this, the folders made longest ago count as shared.
-const MAX_OWN_FOLDERS: usize = 65_536;
 /// A listing that was under way when the feed began again is asked for again, this many times.
 const MAX_OUTDATED_LISTINGS: u32 = 3;
 
@@ -32,8 +30,6 @@ pub(crate) struct Listings {
     /// Folders whose entries were forgotten, each with its parent. A program may be standing in one.
     evicted: BTreeMap<FileId, FileId>,
     pub(super) search: Search,
-    /// Folders that were made here in this run, and in which nothing of a colleague's has been seen.
-    pub own_folders: BTreeSet<FileId>,
     pub(super) departed_readers: DepartedReaders,
     /// How many times each file is open. Its folder stays, so that it can be locked and looked at.
     open_files: BTreeMap<NodeId, usize>,
@@ -199,10 +195,6 @@ impl Drive {
     /// first listing may never come. Online they wait for that only if others may have filled it.
     pub(super) fn adopt_folder(&mut self, now: Now, folder: FileId, is_merged: bool) {
         let is_empty = !is_merged && !self.mirror.listings.contains_key(&folder);
-        if is_empty && self.listings.own_folders.len() >= MAX_OWN_FOLDERS {
-            self.listings.own_folders.pop_first();
-        }
-        self.listings.own_folders.extend(is_empty.then_some(folder));
         if !self.mirror.listings.contains_key(&folder) {
             self.mirror.listings.insert(folder, Listing::default());
         }

@@ -106,9 +106,6 @@ impl Drive {
     /// Returns whether its place, version or sides are news.
     pub(crate) fn learn_entry(&mut self, entry: Entry, index: u64, now_ns: Option<i64>) -> bool {
         self.nodes.unmerge(entry.id);
-        if entry.author.machine != self.machine {
-            self.listings.own_folders.remove(&entry.parent);
-        }
         let node = self.nodes.node(entry.id);
         let file = entry.id;
         let standing = |it: &Entry| (it.place(), it.made_by, it.sides.last().map(|side| side.op));

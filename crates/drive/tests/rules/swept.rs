@@ -253,3 +253,57 @@ fn o77_an_editor_that_has_loaded_a_new_folders_file_may_refill_it_under_a_lock()
     copy_under_lock(&mut a, &child_of(&editor, process()), false);
     assert!(hub.conflicts().is_empty(), "a needless conflict");
 }
+
+/// Ann's `editor` has read `p/r/e`, and `by` has moved that folder to `p/old` and made another.
+fn rotated(editor: &Caller, by: &Caller) -> (Hub, Station) {
+    let (hub, mut a, _b) = pair();
+    a.mkdir("p/r").unwrap();
+    a.write(&shell(), "p/r/e", "v1");
+    a.read(editor, "p/r/e");
+    a.rename(by, "p/r", "p/old").unwrap();
+    a.mkdir("p/r").unwrap();
+    a.write(by, "p/r/e", "v2");
+    a.sync();
+    (hub, a)
+}
+
+#[test]
+fn o88_reading_a_moved_folder_is_no_base_at_its_old_path() {
+    for style in Style::ALL {
+        let (editor, copier) = (process(), process());
+        let (hub, mut a) = rotated(&editor, &shell());
+        a.read(&copier, "p/old/e");
+        a.save(&copier, "p/r/e", "back", style).unwrap();
+        a.sync();
+        assert_eq!((hub.conflicts(), a.peek("p/r/e")), (Vec::new(), "back".into()), "{style:?}");
+        a.save(&editor, "p/r/e", "stale", style).unwrap();
+        a.sync();
+        assert_eq!(hub.conflicts(), ["/p/r/e"], "{style:?}");
+    }
+}
+
+#[test]
+fn o89_a_peek_does_not_let_one_user_replace_anothers_file_in_a_new_folder() {
+    for saver in [process(), shell()] {
+        let (hub, mut a) = rotated(&saver, &Caller { uid: 1001, ..process() });
+        read_part(&mut a, &saver, "p/r/e", PEEK);
+        a.write(&saver, "p/r/e", "stale");
+        a.sync();
+        assert_eq!((hub.conflicts(), a.peek("p/r/e")), (vec!["/p/r/e".into()], "v2".into()));
+    }
+}
+
+#[test]
+fn o89_one_users_outdated_folder_does_not_replace_anothers_save() {
+    let ((hub, mut a, _b), ann) = (pair(), process());
+    ["p/r", "p/new"].iter().for_each(|it| _ = a.mkdir(it).unwrap());
+    a.write(&ann, "p/r/e", "v1");
+    let bob = Caller { uid: 1001, ..process() };
+    a.read(&bob, "p/r/e");
+    a.write(&bob, "p/r/e", "bob");
+    a.write(&ann, "p/new/e", "stale");
+    a.rename(&ann, "p/r", "p/old").unwrap();
+    a.rename(&ann, "p/new", "p/r").unwrap();
+    a.sync();
+    assert_eq!((hub.conflicts(), a.peek("p/r/e")), (vec!["/p/r/e".into()], "bob".into()));
+}
