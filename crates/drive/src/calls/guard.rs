@@ -6,7 +6,7 @@
 
 use std::collections::BTreeSet;
 
-use rushes_ledger::{Base, Entry, FileId, OpId, Place, Purpose, Seen, Spot};
+use rushes_ledger::{Base, Content, Entry, FileId, OpId, Place, Purpose, Seen, Spot};
 
 use super::bases::{Target, family};
 use super::renaming::unread_basis;
@@ -42,6 +42,7 @@ impl Drive {
             && entry.content.size() > 0
             && !self.is_built_on_here(entry);
         let missed_render = entry.purpose == Purpose::Render;
+        let missed_link = matches!(entry.content, Content::Symlink(_));
         // A side that only repeats the version, as a rename away and back does, is no load of it.
         let sides = entry.sides.iter().filter(|it| it.content.as_ref() != Some(&entry.content));
         let sides = Vec::from_iter(sides.map(|side| side.op));
@@ -66,7 +67,7 @@ impl Drive {
             }
             for behind in memory.behind.iter_mut().filter(|_| is_missed) {
                 (behind.missed_render, behind.is_removed_here) = (missed_render, false);
-                behind.is_copied = false;
+                (behind.missed_link, behind.is_copied) = (missed_link, false);
             }
             let is_back = |it: &mut Behind| it.knew == version && !it.is_unloaded;
             for back in Vec::from_iter(memory.behind.extract_if(.., is_back)) {
@@ -276,6 +277,12 @@ impl Drive {
             return basis;
         }
         let Some(Target { version, .. }) = target else {
+            if matches!(known.owner, Owner::User(_)) && behind.missed_link {
+                let link = self.last_taken_from(&place.spot());
+                self.start_afresh(now, caller, place);
+                let base = link.map_or(Base::Nothing, Base::RefilledUnread);
+                return Basis { base, replaced: None, ..basis };
+            }
             // Long after a person has renamed a file, a new one at its name takes nothing away.
             if let (Owner::User(_), None, None, Some(moved)) =
                 (known.owner, known.record, known.replaced, behind.moved)
@@ -453,7 +460,7 @@ impl Drive {
         let entry = self.mirror.entry(target.file);
         matches!(known.owner, Owner::User(_))
             && self.is_colleagues(target.file, target.version)
-            && entry.is_some_and(|it| matches!(it.content, rushes_ledger::Content::Symlink(_)))
+            && entry.is_some_and(|it| matches!(it.content, Content::Symlink(_)))
     }
 
     /// A save of the draft is being queued. If it buries what its writers had missed, that is over.

@@ -3,7 +3,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use rushes_ledger::{FileId, Name, OpId, Place, Purpose, Spot};
+use rushes_ledger::{Content, FileId, Name, OpId, Place, Purpose, Spot};
 
 use super::replaced_folders::Former;
 use crate::state::bases::{Memory, Origin, Owner};
@@ -13,9 +13,10 @@ use crate::{Caller, Drive, Errno, Now, Stop};
 
 /// A version that those who knew its path have not seen.
 #[derive(Clone, Copy)]
-struct Missed {
+pub(crate) struct Missed {
     version: OpId,
     is_render: bool,
+    is_link: bool,
     /// The user who saved it, if that was on this workstation.
     uid: Option<u32>,
 }
@@ -23,25 +24,25 @@ struct Missed {
 impl Drive {
     /// Each of `arrivals` is new at its path, or has a new version.
     pub(crate) fn follow_paths(&mut self, now: Now, arrivals: impl IntoIterator<Item = FileId>) {
-        let mut files = BTreeMap::<FileId, Vec<FileId>>::new();
+        let mut files = BTreeMap::<FileId, Vec<Place>>::new();
         for arrival in arrivals {
             match self.mirror.entry(arrival).filter(|it| !it.is_folder()) {
-                Some(entry) => files.entry(entry.parent).or_default().push(arrival),
+                Some(entry) => files.entry(entry.parent).or_default().push(entry.place()),
                 None if self.mirror.listings.contains_key(&arrival) => {
                     for folder in self.heirs(arrival) {
                         let inner = self.mirror.entries_in(folder).filter(|it| !it.is_folder());
-                        files.entry(folder).or_default().extend(inner.map(|it| it.id));
+                        files.entry(folder).or_default().extend(inner.map(|it| it.place()));
                     }
                 }
                 None => {}
             }
         }
-        for (folder, files) in files {
+        for (folder, places) in files {
             let mut formers = self.former_folders(folder);
             formers.retain(|it| self.bases.names.has_group(&it.folder));
             if !formers.is_empty() {
-                for file in files {
-                    if let Some((place, missed)) = self.colleagues_work(file) {
+                for place in places {
+                    if let Some(missed) = self.colleagues_work_at(&place.spot()) {
                         self.inherit(now, &place, &formers, Some(missed));
                     }
                 }
@@ -54,15 +55,15 @@ impl Drive {
         for (folder, formers) in self.successors(top, self.former_folders(top)) {
             let mut spot = start_of(folder);
             while self.next_stat(&mut spot).is_some() {
-                let shown = self.shown_at(&spot).filter(|it| it.has_content() && !it.is_local);
-                let shown = shown.filter(|it| !it.is_folder());
-                let Some((version, shown)) = shown.and_then(|it| Some((it.version()?, it))) else {
+                let shown = self.shown_at(&spot).filter(|it| !it.is_folder() && !it.is_local);
+                let Some(seen) = shown.filter(|it| it.has_content()).and_then(|it| it.seen())
+                else {
                     continue;
                 };
-                let saver = self.bases.get(&spot, &[]).saved_by.unwrap_or(caller.uid);
-                let uid = (!self.is_colleagues(shown.file, version)).then_some(saver);
-                let missed = Missed { version, is_render: shown.purpose == Purpose::Render, uid };
-                self.inherit(now, &shown.place, &formers, Some(missed));
+                let uid = Some(self.bases.get(&spot, &[]).saved_by.unwrap_or(caller.uid));
+                let own = Missed { version: seen.version, is_render: false, is_link: false, uid };
+                let missed = self.colleagues_work_at(&spot).unwrap_or(own);
+                self.inherit(now, &seen.at, &formers, Some(missed));
             }
         }
     }
@@ -71,8 +72,7 @@ impl Drive {
     pub(super) fn follow_filled_path(&mut self, now: Now, place: &Place) {
         let formers = self.formers_of(place);
         if !formers.is_empty() {
-            let present = self.mirror.at(&place.spot()).and_then(|it| self.colleagues_work(it));
-            self.inherit(now, place, &formers, present.map(|it| it.1));
+            self.inherit(now, place, &formers, self.colleagues_work_at(&place.spot()));
         }
     }
 
@@ -104,11 +104,14 @@ impl Drive {
         all.filter(|(_, formers)| formers.iter().any(has_bases)).map(|it| it.0).collect()
     }
 
-    fn colleagues_work(&self, file: FileId) -> Option<(Place, Missed)> {
-        let entry = self.mirror.entry(file)?;
-        let is_render = entry.purpose == Purpose::Render;
-        (entry.author.machine != self.machine && entry.content.size() > 0)
-            .then(|| (entry.place(), Missed { version: entry.made_by, is_render, uid: None }))
+    pub(crate) fn colleagues_work_at(&self, spot: &Spot) -> Option<Missed> {
+        let entry = self.mirror.entry(self.mirror.at(spot)?)?;
+        (entry.author.machine != self.machine && entry.content.size() > 0).then(|| Missed {
+            version: entry.made_by,
+            is_render: entry.purpose == Purpose::Render,
+            is_link: matches!(entry.content, Content::Symlink(_)),
+            uid: None,
+        })
     }
 
     fn inherit(&mut self, now: Now, place: &Place, formers: &[Former], missed: Option<Missed>) {
@@ -165,7 +168,7 @@ impl Drive {
         formers.iter().copied().take_while(counts).collect()
     }
 
-    fn whole_memory(&mut self, spot: &Spot) -> Memory {
+    pub(crate) fn whole_memory(&mut self, spot: &Spot) -> Memory {
         let mut whole = self.bases.get(spot, &[]);
         if whole.has_spilled {
             self.bases.update_all(spot, |memory| whole = memory.clone());
@@ -176,7 +179,7 @@ impl Drive {
 
 impl Memory {
     /// Takes over `known`, except for owners that know as much here.
-    fn inherit(&mut self, now: Now, known: &Memory, missed: Option<Missed>) {
+    pub(crate) fn inherit(&mut self, now: Now, known: &Memory, missed: Option<Missed>) {
         let missed_by = |uid: Option<u32>| {
             missed.filter(|it| it.uid.is_none_or(|saver| uid.is_some_and(|uid| uid != saver)))
         };
@@ -200,6 +203,7 @@ impl Memory {
                 Some(missed) if missed.version == behind.base() => {}
                 Some(missed) => self.fall_behind(Behind {
                     missed_render: missed.is_render,
+                    missed_link: missed.is_link,
                     is_removed_here: false,
                     moved: None,
                     is_copied: false,

@@ -36,9 +36,11 @@ impl Drive {
         match users {
             _ if self.would_move_a_base(now, caller, &memory, reading.version) => Watch::Exact,
             _ if own.is_some_and(|it| it.extent == Extent::Most) => Watch::Trusting,
+            // Read-ahead would pass for a load, and the author would not hear of a save after a peek.
+            Some(users) if users.has_caught_up => Watch::Exact,
             Some(users) if users.extent != Extent::Most => Watch::Casual,
-            Some(users) if !users.has_caught_up => Watch::Trusting,
-            _ => Watch::Uncached,
+            Some(_) => Watch::Trusting,
+            None => Watch::Uncached,
         }
     }
 

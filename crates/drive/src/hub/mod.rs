@@ -1,6 +1,7 @@
 //! What the hub says, and what is said to it.
 
 mod feed;
+mod links;
 pub(crate) mod listings;
 mod outcomes;
 mod readers;
@@ -68,6 +69,7 @@ impl Drive {
         for (spot, folder) in folders {
             self.note_if_displaced(&spot, folder);
         }
+        arrivals.iter().for_each(|it| self.note_arriving_link(now, *it));
         self.follow_paths(now, arrivals);
         for folder in departed {
             if self.mirror.is_deserted(folder)

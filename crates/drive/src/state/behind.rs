@@ -18,6 +18,9 @@ pub(crate) struct Behind {
     pub has_peeked: bool,
     /// That version is a render.
     pub missed_render: bool,
+    /// Or a symlink.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub missed_link: bool,
     /// This workstation has taken the file from its name, so the empty name is no fresh start.
     pub is_removed_here: bool,
     /// The version that it took, if that was by a rename.
@@ -43,6 +46,7 @@ impl Behind {
             is_reader: record.origin == Origin::Reading,
             has_peeked: false,
             missed_render: false,
+            missed_link: false,
             is_removed_here: false,
             moved: None,
             is_local: false,

@@ -6,6 +6,7 @@ mod bystanders;
 mod conflicts;
 mod guard;
 mod late_saves;
+mod links;
 mod locks;
 mod lost_access;
 mod names;

@@ -270,8 +270,7 @@ fn o65_a_colleagues_rename_alone_puts_nobody_behind() {
 }
 
 #[test]
-#[should_panic(expected = "the edit is replaced")]
-fn known_bug_o65_a_link_to_a_backups_name_leads_an_outdated_save_over_a_colleagues() {
+fn o65_a_link_to_a_backups_name_leads_no_outdated_save_over_a_colleagues() {
     let editor = process();
     let (hub, mut a, mut b) = behind_at("p/f", &editor);
     b.rename(&process(), "p/f", "p/f2").unwrap();

@@ -155,8 +155,7 @@ fn o17_users_who_take_turns_are_told_nothing_of_each_others_backups() {
 }
 
 #[test]
-#[should_panic(expected = "nobody is told")]
-fn known_bug_o79_a_stale_save_over_the_file_that_replaced_a_link_is_announced() {
+fn o79_a_stale_save_over_the_file_that_replaced_a_link_conflicts() {
     let (hub, mut a, mut b) = pair();
     a.write(&process(), "p/g", "v1");
     a.symlink("p/f", "g").unwrap();
@@ -172,12 +171,11 @@ fn known_bug_o79_a_stale_save_over_the_file_that_replaced_a_link_is_announced() 
     a.read(&process(), "p/f");
     a.write(&editor, "p/f", "ann");
     sync(&mut a, &mut b);
-    assert!(!hub.conflicts().is_empty() || !b.status().notices.is_empty(), "nobody is told");
+    assert_eq!(hub.conflicts(), ["/p/f"]);
 }
 
 #[test]
-#[should_panic(expected = "read-ahead passes for a load")]
-fn known_bug_o80_a_peek_after_another_programs_load_is_measured() {
+fn o80_a_peek_after_another_programs_load_is_measured() {
     let (_hub, mut a, _b) = behind_at("p/f", &process());
     a.read(&process(), "p/f");
     let stat = a.stat("p/f").unwrap();
