@@ -11,6 +11,8 @@ save moved only those of its ancestors' bases that were in the new folder.
 **Fix.** Whatever a program puts at a name supersedes what it, its ancestors and its user knew of that path in former folders, unless
 a colleague may have had a file there since. So the new folder must have been made here since the mount started, and hold nothing of anyone else's.
 
+O88's fix has since replaced that: all bases pass to the new folder, where the usual rules move them.
+
 **What failed.** The first fix asked only whether they had missed something in the former folder. An independent tester had a colleague make the new
 one, and a child's append then let an outdated editor replace their file.
 

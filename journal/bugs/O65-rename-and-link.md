@@ -13,8 +13,11 @@ the old name no longer turns the rename into a copy.
 **What failed.** The first fix carried only the guard's record, so a mere rename made an append and a save conflict. It also left out programs that had
 only saved, and the prompt link. An independent tester found all three.
 
-**Tests.** `o65_*` in `unloaded` and `scripts`.
+**Second fix.** That left a link to a backup's name, such as `f2`, or to a copy. Now the bases of processes at a name pass to the target of a link that a
+colleague puts there (`hub/links.rs`). With O79's fix, that also covers a link that is pointed at another file.
 
-**Left.** If the new name is a backup's, such as `f2` or `f.old`, there is only the notice (`known_bug_o65_*`). Carrying bases there would make ordinary saves
-conflict at their backups, and the workstation cannot tell that a save came through a link. The same holds for a link to a copy, and if the mount
-restarts before it has seen the new name.
+**Tests.** `o65_*` in `unloaded`, `scripts` and `links`.
+
+**Left.** A link to a folder that is pointed at another, as in `ln -sfn v2 current` (`links::known_bug_o65_*`), and a target whose folder is not in view yet.
+There the save is one of a file that was never read. The workstation cannot tell that a save came through the link. Taking `v1` for a former folder
+of `v2` would hold everyone who had read `v1/f` to that base at `v2/f`, under its own name too, which is how versioned folders are ordinarily used.
