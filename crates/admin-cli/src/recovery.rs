@@ -174,9 +174,22 @@ impl Override {
             "if another replica is still serving, the studio would split in two, and whatever only \
              the others hold is lost. Stop or erase them, then repeat this with --others-are-gone"
         );
+        let caught_up = backup::catch_up_from_bucket(&enrolment).await;
         let (dir, id) = (replica_folder(&enrolment.folder), enrolment.member.id);
         let position =
             tokio::task::spawn_blocking(move || Replica::continue_alone(&dir, id, seat)).await??;
+        match caught_up {
+            Ok(None) => {}
+            Ok(Some(it)) => {
+                say!("It took the bucket's later history, up to position {}.", it.index)?
+            }
+            Err(error) => {
+                say!("Nothing was taken from the bucket: {error:#}.")?;
+                say!(
+                    "If `rushes hub restore --list` shows a later position, restore that instead."
+                )?
+            }
+        }
         say!(
             "{} is now the hub's only replica, at position {}.",
             enrolment.member.name,

@@ -279,8 +279,8 @@ impl Drive {
             let time = first.map_or(now.wall(), |it| it.submission.operation.made);
             let text = format!(
                 "has lost changes made here before {time}, which cannot be sent again: they were \
-                 forgotten once a backup had them, and an earlier backup was restored. Tell an \
-                 administrator, who can still restore the later one"
+                 forgotten once a backup had them, and the hub has gone back to before that. Tell \
+                 an administrator, who can restore the later backup for a week"
             );
             self.tell(now, DrivePath::default(), text);
         }

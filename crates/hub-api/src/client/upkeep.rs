@@ -12,7 +12,7 @@ use tokio::time::{Instant, sleep};
 
 use super::HubClient;
 use crate::protocol::{Request, Response};
-use crate::{ADDRESS_CHECK_INTERVAL, Enrolment, HubError, Revocation, Roster};
+use crate::{ADDRESS_CHECK_INTERVAL, Contact, Enrolment, HubError, Revocation, Roster};
 
 const RENEWAL_CHECK_INTERVAL: Duration = Duration::from_secs(6 * 60 * 60);
 const RETRY_DELAY: Duration = Duration::from_secs(10);
@@ -114,7 +114,11 @@ async fn keep_current(hub: &HubClient, mut enrolment: Enrolment, identity: &Iden
 /// A hub replica's address is part of the Raft membership, so it is never changed this way.
 async fn announce_address(hub: &HubClient, enrolment: &mut Enrolment) -> Outcome {
     let address = enrolment.advertised_address().await?;
-    if enrolment.member.role == Role::Hub || enrolment.member.address.as_ref() == Some(&address) {
+    // A restored hub may have an earlier one.
+    let is_outdated = |it: &Contact| it.id == enrolment.member.id && it.address != address;
+    let is_known = enrolment.member.address.as_ref() == Some(&address)
+        && !hub.roster().borrow().stores.iter().any(is_outdated);
+    if enrolment.member.role == Role::Hub || is_known {
         return Ok(());
     }
     hub.manage(Action::SetAddress(address.clone())).await?;

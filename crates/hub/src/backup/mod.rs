@@ -4,6 +4,7 @@
 //! therefore exports its whole state whenever it has changed, sealed under the [`RecoveryKey`].
 //! The log follows between backups, and workstations resubmit what was committed after that.
 
+mod catching_up;
 mod key;
 mod registers;
 mod restore;
@@ -19,11 +20,12 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use rushes_format::Role;
 use rushes_hub_api::{BackupStatus, Enrolment, Secrets};
-use rushes_ledger::{Member, Position, Time, members};
+use rushes_ledger::{Member, Position, Time, knows, members};
 use rushes_store::{Reach, StoreClient};
 use rushes_wire::{Connection, Expect, Identity, Priority, Protocol, Server};
 use tokio::sync::watch;
 
+pub use catching_up::catch_up_from_bucket;
 pub use key::RecoveryKey;
 pub use restore::{Recovery, Restored, Source};
 use schedule::{CHECK_INTERVAL, Covered};
@@ -133,6 +135,10 @@ impl Backups {
         let _one_at_a_time = self.one_at_a_time.lock().await;
         let began = Instant::now();
         let outcome = self.write_backup().await.map_err(|error| format!("{error:#}"));
+        // The bucket may have lost it, and its older backups need it.
+        if outcome.is_ok() {
+            self.update_register(PATIENCE).await;
+        }
         let mut status = self.status.lock();
         let previous = std::mem::replace(&mut status.failure, outcome.clone().err());
         match &outcome {
@@ -163,11 +169,14 @@ impl Backups {
         };
         let followed = tokio::time::timeout(STORE_CONNECT_TIMEOUT, followed).await;
         ensure!(followed.is_ok(), NOT_FOLLOWED);
-        let existing = shelf.list().await?;
+        let mut existing = shelf.list().await?;
         self.status.lock().newest = existing.first().map(|newest| newest.taken);
         // After the listing, so that this backup has all that those do, and knows their writers.
-        let members = members(&self.replica.catch_up().await?);
+        let view = self.replica.catch_up().await?;
         let (me, taken) = (self.identity.id(), Time(self.replica.now_ms()));
+        let (members, number) = (members(&view), existing.first().map_or(1, |it| it.number + 1));
+        let stranded = shelf::take_stranded(&mut existing, |it| knows(&view, it), taken);
+        drop(view);
         for old in shelf::surplus(&existing) {
             let is_writer = |it: &Member| Some(it.id) == old.writer && it.revoked.is_none();
             let is_abandoned = !members.iter().any(is_writer);
@@ -176,9 +185,9 @@ impl Backups {
             }
         }
         let mut manifest = Manifest {
-            number: existing.first().map_or(1, |newest| newest.number + 1),
+            number,
             writer: Some(me),
-            slot: shelf::next_slot(&existing, me, taken).into(),
+            slot: shelf::next_slot(&existing, &stranded, me, taken),
             attempt: rand::random(),
             taken,
             position: Position::default(),

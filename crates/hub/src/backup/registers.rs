@@ -21,7 +21,7 @@ const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(30);
 
 impl Backups {
     pub async fn keep_register(self: Arc<Self>) {
-        let (mut changes, mut is_due) = (self.replica.subscribe(), true);
+        let (mut changes, mut is_due, mut epoch) = (self.replica.subscribe(), true, 0);
         loop {
             let is_of_it = |it: &Event| matches!(it.news, News::Member(_) | News::Rights(_));
             let watching = async {
@@ -37,6 +37,9 @@ impl Backups {
             if timeout(pause, watching).await.is_ok() {
                 return;
             }
+            // Another bucket, or an older copy of this one, has no register or an outdated one.
+            let now = ledger::bucket_record(&self.replica.local_view()).epoch;
+            is_due |= std::mem::replace(&mut epoch, now) != now;
             if !self.replica.is_leader() {
                 is_due = true;
             } else if is_due
@@ -54,7 +57,7 @@ impl Backups {
         self.update_register(PATIENCE).await;
     }
 
-    async fn update_register(&self, patience: Duration) {
+    pub(super) async fn update_register(&self, patience: Duration) {
         let outcome = timeout(patience, self.exchange_registers()).await;
         let failure = outcome.unwrap_or_else(|late| Err(late.into())).err();
         self.status.lock().is_register_behind = failure.is_some();

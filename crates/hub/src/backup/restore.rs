@@ -13,7 +13,7 @@ use rushes_wire::{Credentials, Identity, Peer};
 
 use super::shelf::Stretch;
 use super::{Access, Manifest, RecoveryKey, Shelf, open_shelf};
-use crate::replica::Replica;
+use crate::replica::{Excerpt, Replica};
 use crate::service::founding::Founding;
 
 /// Where the backups are read from.
@@ -67,19 +67,7 @@ impl Recovery {
 
     /// The index that the bucket's log goes on to from `backup`, as far as its manifests tell.
     pub async fn end_of_log(&self, backup: &Manifest) -> Result<u64> {
-        let (mut stretches, mut end) = (self.log_after(backup).await?, backup.position);
-        while let Some(next) = take_next(&mut stretches, end) {
-            end = next.manifest.position;
-        }
-        Ok(end.index)
-    }
-
-    /// Newest first: where the log has forked, the later history is the one to follow.
-    async fn log_after(&self, backup: &Manifest) -> Result<Vec<Stretch>> {
-        let mut all = self.shelf.stretches().await?;
-        all.retain(|it| it.manifest.rank == backup.rank);
-        all.sort_by_key(|it| Reverse(it.manifest.taken));
-        Ok(all)
+        Ok(end_of(log_after(&self.shelf, backup).await?, backup))
     }
 
     /// Makes `folder` the data folder of the hub's only replica. `fetched` is told of each part's bytes.
@@ -92,7 +80,8 @@ impl Recovery {
         address: String,
         fetched: impl Fn(u64) + Send + 'static,
     ) -> Result<Restored> {
-        let mut stretches = if follows_log { self.log_after(&backup).await? } else { Vec::new() };
+        let mut stretches =
+            if follows_log { log_after(&self.shelf, &backup).await? } else { Vec::new() };
         let Self { key, peer, credentials, shelf } = self;
         let last_rank = shelf.list().await?.iter().map(|backup| backup.rank).max().unwrap_or(0);
         let registers = shelf.registers().await?;
@@ -110,13 +99,9 @@ impl Recovery {
             let parts =
                 parts.inspect(|part| fetched(part.as_ref().map_or(0, |part| part.len() as u64)));
             let (mut position, mut unread) = (backup.position, Vec::new());
-            let later = |reached| loop {
+            let later = |reached| {
                 position = reached;
-                let next = take_next(&mut stretches, reached)?;
-                match runtime.block_on(shelf.excerpt(&next)) {
-                    Ok(excerpt) => break Some(excerpt),
-                    Err(error) => unread.push((next, error)),
-                }
+                runtime.block_on(read_next(&shelf, &mut stretches, reached, &mut unread))
             };
             let member = Replica::restore(&dir, applicant, parts, later, registers)?;
             let damage = unread.into_iter().find(|(it, _)| it.spans(position)).map(|it| it.1);
@@ -135,6 +120,38 @@ impl Recovery {
         };
         founding.finish(&enrolment)?;
         Ok(Restored { enrolment, position, damage })
+    }
+}
+
+/// Newest first: where the log has forked, the later history is the one to follow.
+pub(super) async fn log_after(shelf: &Shelf, backup: &Manifest) -> Result<Vec<Stretch>> {
+    let mut all = shelf.stretches().await?;
+    all.retain(|it| it.manifest.rank == backup.rank);
+    all.sort_by_key(|it| Reverse(it.manifest.taken));
+    Ok(all)
+}
+
+pub(super) fn end_of(mut stretches: Vec<Stretch>, backup: &Manifest) -> u64 {
+    let mut end = backup.position;
+    while let Some(next) = take_next(&mut stretches, end) {
+        end = next.manifest.position;
+    }
+    end.index
+}
+
+/// The first that follows `position` and can be read. The others are added to `unread`.
+pub(super) async fn read_next(
+    shelf: &Shelf,
+    stretches: &mut Vec<Stretch>,
+    position: Position,
+    unread: &mut Vec<(Stretch, anyhow::Error)>,
+) -> Option<Excerpt> {
+    loop {
+        let next = take_next(stretches, position)?;
+        match shelf.excerpt(&next).await {
+            Ok(excerpt) => return Some(excerpt),
+            Err(error) => unread.push((next, error)),
+        }
     }
 }
 

@@ -22,11 +22,12 @@ use serde::{Deserialize, Serialize};
 use super::key::{Cipher, RecoveryKey};
 use crate::replica::{Assembly, Excerpt};
 
-/// Of each kind, one slot is for the backup that is being made.
-const RECENT_SLOTS: [&str; 3] = ["recent-1", "recent-2", "recent-3"];
+/// A slot's name is its kind and a number.
+const RECENT: &str = "recent-";
+const RECENT_KEPT: usize = 2;
 /// A mistake that goes unnoticed for minutes has reached the recent slots, but not these.
-const DAILY_SLOTS: [&str; 8] =
-    ["daily-1", "daily-2", "daily-3", "daily-4", "daily-5", "daily-6", "daily-7", "daily-8"];
+const DAILY: &str = "daily-";
+const DAILY_KEPT: usize = 7;
 const DAY: Duration = Duration::from_secs(24 * 60 * 60);
 /// It sorts after every part's name, so that a listing need not pass those.
 const MANIFEST_PREFIX: &str = "hub-shelf-";
@@ -91,7 +92,10 @@ impl Shelf {
     /// Newest first. A manifest that is damaged counts as an empty slot.
     pub async fn list(&self) -> Result<Vec<Manifest>> {
         let mut names = self.access.list(MANIFEST_PREFIX).await?;
-        names.extend(RECENT_SLOTS.iter().chain(&DAILY_SLOTS).map(|slot| manifest_name(None, slot)));
+        // Earlier releases shared one slot more than they kept.
+        for (kind, kept) in [(RECENT, RECENT_KEPT), (DAILY, DAILY_KEPT)] {
+            names.extend((1..=kept + 1).map(|it| manifest_name(None, &format!("{kind}{it}"))));
+        }
         let mut manifests: Vec<Manifest> = self.records(names).await?;
         manifests.sort_by_key(|manifest| Reverse((manifest.number, manifest.position.index)));
         Ok(manifests)
@@ -221,25 +225,51 @@ impl Access {
 
 /// Those of `existing`, which is newest first, that are no longer kept.
 pub fn surplus(existing: &[Manifest]) -> Vec<&Manifest> {
-    let beyond = |slots: &'static [&str]| {
-        existing.iter().filter(|it| slots.contains(&&*it.slot)).skip(slots.len() - 1)
-    };
-    beyond(&RECENT_SLOTS).chain(beyond(&DAILY_SLOTS)).collect()
+    let beyond =
+        |(kind, kept)| existing.iter().filter(move |it| it.slot.starts_with(kind)).skip(kept);
+    [(RECENT, RECENT_KEPT), (DAILY, DAILY_KEPT)].into_iter().flat_map(beyond).collect()
+}
+
+/// Takes out the last backup of each history that the hub has lost, to be kept for as long as a daily
+/// one. Workstations may have forgotten what it covers.
+pub fn take_stranded(
+    existing: &mut Vec<Manifest>,
+    is_known: impl Fn(Position) -> bool,
+    now: Time,
+) -> Vec<Manifest> {
+    let mut stranded: Vec<Manifest> = Vec::new();
+    existing.retain(|it| {
+        let is_passed =
+            |last: &Manifest| last.rank == it.rank && last.position.index >= it.position.index;
+        let is_stranded = !is_known(it.position)
+            && is_within(DAY * DAILY_KEPT as u32, it.taken, now)
+            && !stranded.iter().any(is_passed);
+        stranded.extend(is_stranded.then(|| it.clone()));
+        !is_stranded
+    });
+    stranded
+}
+
+/// Either way, as a clock may once have been ahead.
+fn is_within(span: Duration, time: Time, now: Time) -> bool {
+    now.since(time).max(time.since(now)) < span
 }
 
 /// One of `writer`'s with no backup that is kept: a daily one if none is from the last day.
-pub fn next_slot(existing: &[Manifest], writer: MachineId, now: Time) -> &'static str {
+pub fn next_slot(
+    existing: &[Manifest],
+    stranded: &[Manifest],
+    writer: MachineId,
+    now: Time,
+) -> String {
     let surplus = surplus(existing);
     let is_taken = |slot: &str| {
-        let mut own = existing.iter().filter(|it| it.writer == Some(writer));
+        let mut own = existing.iter().chain(stranded).filter(|it| it.writer == Some(writer));
         own.any(|it| it.slot == slot && !surplus.contains(&it))
     };
-    // A clock that was once ahead must not put the next one off.
-    let is_todays = |taken: Time| now.since(taken).max(taken.since(now)) < DAY;
-    let has_daily =
-        existing.iter().any(|it| DAILY_SLOTS.contains(&&*it.slot) && is_todays(it.taken));
-    let slots: &[&str] = if has_daily { &RECENT_SLOTS } else { &DAILY_SLOTS };
-    slots.iter().find(|slot| !is_taken(slot)).expect("there is a slot more than are kept")
+    let is_todays = |it: &Manifest| it.slot.starts_with(DAILY) && is_within(DAY, it.taken, now);
+    let kind = if existing.iter().any(is_todays) { RECENT } else { DAILY };
+    (1..).map(|number| format!("{kind}{number}")).find(|it| !is_taken(it)).expect("one is free")
 }
 
 fn manifest_name(writer: Option<MachineId>, slot: &str) -> String {
@@ -292,7 +322,7 @@ mod tests {
                 let taken = Time::ZERO + DAY / 24 * number;
                 let (number, writer) =
                     (u64::from(number), MachineId(u64::from(number / 5 % replicas)));
-                let (slot, writer) = (next_slot(&kept, writer, taken).to_owned(), Some(writer));
+                let (slot, writer) = (next_slot(&kept, &[], writer, taken), Some(writer));
                 assert!(kept.iter().all(|it| (it.writer, &it.slot) != (writer, &slot)));
                 kept.insert(0, Manifest { number, writer, slot, taken, ..Manifest::default() });
                 let surplus: Vec<_> = surplus(&kept).into_iter().cloned().collect();

@@ -31,6 +31,44 @@ impl Replica {
         begin_generation(log, &state, id, seat, &genesis).map(drop)
     }
 
+    /// How far the log of the stopped replica in `dir` goes, and the stores that it knows.
+    pub fn survey(dir: &Path, id: MachineId) -> Result<(u64, Vec<String>)> {
+        standing::take_back_if_empty(dir, id)?;
+        let (log, state) = open_files(dir, id)?;
+        let view = state.view();
+        let end = log.last_log_id().max(view.progress.applied).map_or(0, |last| last.index);
+        Ok((end, standing::store_addresses(&rushes_ledger::members(&view))))
+    }
+
+    /// Gives the stopped replica in `dir` a later state, from arguments as for [`Replica::restore`].
+    /// It changes nothing unless that state is further on in its own history, and still includes it.
+    pub fn catch_up_from(
+        dir: &Path,
+        id: MachineId,
+        chunks: impl Iterator<Item = Result<Bytes>>,
+        mut later: impl FnMut(Position) -> Option<Excerpt>,
+    ) -> Result<Position> {
+        // The open log keeps `hub run` out meanwhile.
+        let (log, own) = open_files(dir, id)?;
+        let (committed, incoming) = (own.view().position(), files::incoming(dir));
+        let end = log.last_log_id().map_or(committed.index, |it| it.index.max(committed.index));
+        drop((own, state::import(&incoming, chunks)?));
+        let state = State::open(&incoming)?;
+        while let Some(excerpt) = later(state.view().position()) {
+            excerpt.apply_to(&state)?;
+        }
+        let view = state.view();
+        let is_member = rushes_ledger::member(&view, id).is_some_and(|it| it.revoked.is_none());
+        ensure!(is_member, "this replica has been revoked there");
+        ensure!(rushes_ledger::knows(&view, committed), "that is another history");
+        let position = view.position();
+        ensure!(position.index > end, "its log cannot be read beyond position {}", position.index);
+        drop((view, state));
+        std::fs::rename(&incoming, files::state(dir))?;
+        state::sync_folder_of(&incoming)?;
+        Ok(position)
+    }
+
     /// Makes the stopped replica in `dir` the hub's only one, with all that its log holds.
     /// Whatever only the others held is lost, and they can never rejoin with their disks.
     pub fn continue_alone(dir: &Path, id: MachineId, seat: Seat) -> Result<Position> {
@@ -148,7 +186,10 @@ fn create_folder(dir: &Path) -> Result<()> {
 fn enrol_replica(view: &View, applicant: Applicant) -> Result<Vec<Command>> {
     let membership = &view.progress.membership;
     let sponsor = MachineId(membership.voter_ids().next().context("the backup names no voter")?);
-    let name_is_taken = membership.nodes().any(|(_, seat)| seat.name == applicant.name);
+    // A replica gives its name up as soon as its replacement has joined.
+    let replicas = replicas(view);
+    let is_replaced = |old: &Member| replicas.iter().any(|it| it.replaces == Some(old.id));
+    let name_is_taken = replicas.iter().any(|it| it.name == applicant.name && !is_replaced(it));
     let invitation = Invitation {
         id: InvitationId(rand::random()),
         role: Role::Hub,
@@ -164,9 +205,15 @@ fn enrol_replica(view: &View, applicant: Applicant) -> Result<Vec<Command>> {
     Ok(vec![Command::Manage { actor: sponsor.into(), action: Action::Invite(invitation) }, join])
 }
 
+/// With those that have joined and never run.
+fn replicas(view: &View) -> Vec<Member> {
+    let members = rushes_ledger::members(view).into_iter();
+    members.filter(|it| it.role == Role::Hub && it.revoked.is_none()).collect()
+}
+
 /// Revokes the other replicas, and tells the ledger that it may have lost history.
 fn leave_old_history(view: &View, id: MachineId) -> Vec<Command> {
-    let others = view.progress.membership.nodes().map(|(&other, _)| MachineId(other));
+    let others = replicas(view).into_iter().map(|it| it.id);
     let revoke = |other| Command::Manage { actor: id.into(), action: Action::Revoke(other) };
     let action = if keeps_log_time(view) {
         Action::NoteLoss(Time(wall_clock_ms()))

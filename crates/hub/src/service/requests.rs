@@ -158,6 +158,8 @@ impl Service {
                 };
                 if outcomes.iter().any(is_grant) {
                     self.directory.ring();
+                    // Its holder may be away when the hub is restored, and must still be alone in it.
+                    self.backups.record(position).await;
                 }
                 Ok(Response::Outcomes { position, outcomes })
             }

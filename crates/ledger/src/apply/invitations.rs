@@ -111,23 +111,29 @@ impl<T: TablesMut> Step<'_, T> {
         });
     }
 
-    /// Those that a user could no longer make, and those that would give a lost right back.
-    pub(super) fn withdraw_invitations_of_user(&mut self, by: &Author, before: &User, now: &User) {
-        let is_demoted = before.admin && !now.admin;
-        let is_confined = before.all_projects && !now.all_projects;
-        if !is_demoted && !is_confined {
+    /// Those that `user` could no longer make, and those that would give a right that is turned off.
+    pub(super) fn withdraw_invitations_of_user(
+        &mut self,
+        by: &Author,
+        user: &User,
+        admin: Option<bool>,
+        all_projects: Option<bool>,
+    ) {
+        let (is_no_admin, is_confined) = (admin == Some(false), all_projects == Some(false));
+        if !is_no_admin && !is_confined {
             return;
         }
         let machines =
-            members(self.tables).into_iter().filter(|it| it.user.as_ref() == Some(&now.name));
+            members(self.tables).into_iter().filter(|it| it.user.as_ref() == Some(&user.name));
         let joined_with: Vec<InvitationId> =
             machines.filter_map(|it| self.tables.row(&keys::joined_with(it.id))).collect();
         self.withdraw_each(by, |invitation, origin| {
             let is_theirs = joined_with.contains(&invitation.id)
-                || invitation.user.as_ref().is_some_and(|it| is_same_label(it, &now.name));
-            let gives_back =
-                (is_demoted && invitation.admin) || (is_confined && invitation.all_projects);
-            (is_theirs && gives_back) || (is_demoted && origin.is_none_or(|it| it.user == now.name))
+                || invitation.user.as_ref().is_some_and(|it| is_same_label(it, &user.name));
+            let gives =
+                (is_no_admin && invitation.admin) || (is_confined && invitation.all_projects);
+            let is_demoted = user.admin && is_no_admin;
+            (is_theirs && gives) || (is_demoted && origin.is_none_or(|it| it.user == user.name))
         });
     }
 

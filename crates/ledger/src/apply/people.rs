@@ -89,7 +89,7 @@ impl<T: TablesMut> Step<'_, T> {
         let detail =
             format!("{}: admin {}, all projects {}", user.name, user.admin, user.all_projects);
         self.audit(&caller.author, "rights", detail);
-        self.withdraw_invitations_of_user(&caller.author, &before, &user);
+        self.withdraw_invitations_of_user(&caller.author, &before, admin, all_projects);
         self.put_user(user);
         Ok(())
     }

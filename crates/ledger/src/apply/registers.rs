@@ -125,7 +125,9 @@ impl<T: TablesMut> Step<'_, T> {
         if user != before {
             let detail = format!("{}: no more than in the lost history", user.name);
             self.audit(&caller.author, "rights", detail);
-            self.withdraw_invitations_of_user(&caller.author, &before, &user);
+            let admin = (user.admin != before.admin).then_some(user.admin);
+            let all = (user.all_projects != before.all_projects).then_some(user.all_projects);
+            self.withdraw_invitations_of_user(&caller.author, &before, admin, all);
             self.put_user(user);
         }
     }

@@ -136,6 +136,18 @@ fn a2_a_rooms_invitation_does_not_give_back_a_right_that_one_of_its_users_has_lo
 }
 
 #[test]
+fn a28_turning_a_right_off_withdraws_the_invitation_that_has_yet_to_give_it() {
+    for (admin, all_projects) in [(Some(false), None), (None, Some(false))] {
+        let mut studio = Studio::new();
+        let hers = invite(&mut studio, HUB, Invitation { all_projects: true, ..for_maya(1) });
+        invite_as_released(&mut studio, invitation(2));
+        studio.manage(HUB, Action::SetUser { user: "maya".into(), admin, all_projects });
+        assert!(!joins(&mut studio, hers, LAPTOP, "laptop"));
+        assert!(joins(&mut studio, invitation(2).id, LATER, "other"));
+    }
+}
+
+#[test]
 fn a2_a_workstation_cannot_put_its_invitation_down_to_another_machine() {
     let mut studio = with_admins_laptop();
     studio.manage(LAPTOP, Action::InviteFrom { invitation: invitation(2), signed_in_from: HUB });

@@ -1,5 +1,6 @@
 //! Backing the hub up and restoring it.
 
+mod gone_back;
 mod later_log;
 mod restorable;
 mod returning;

@@ -10,11 +10,11 @@ use super::{backup_objects, restore, save_recovery_key};
 use crate::hub_faults::{assert_has, commit, hub_command, studio_with_three_hubs};
 use crate::support::*;
 
-fn back_up(studio: &Studio) -> String {
+pub fn back_up(studio: &Studio) -> String {
     succeed(&mut hub_command(studio, "hub-1", &["backup"])).split(' ').nth(2).unwrap().into()
 }
 
-fn lose_hub(studio: &Studio, key_file: &Path, more: &[&str]) -> String {
+pub fn lose_hub(studio: &Studio, key_file: &Path, more: &[&str]) -> String {
     studio.wipe(&["hub-1"]).unwrap();
     let said = succeed(&mut restore(studio, key_file, more));
     studio.start(&["hub-1"]).unwrap();
@@ -146,6 +146,50 @@ fn h43_a_commit_reaches_the_bucket_though_a_whole_backup_takes_for_ever() {
     lose_hub(&studio, &key_file, &[]);
     studio.start(&[&b.name]).unwrap();
     assert_has(&b, &["film/cut"]);
+}
+
+#[test]
+fn h41_a_reservation_that_only_absent_workstations_know_is_not_granted_again() {
+    let (studio, a, b) = Studio::pair();
+    let key_file = save_recovery_key(&studio, "hub-1");
+    commit(&a, "film/cut");
+    studio.kill(&[&b.name]).unwrap();
+    back_up(&studio);
+    a.rushes(&["reserve", "film", "--for", "1h"]);
+    studio.kill(&[&a.name]).unwrap();
+    lose_hub(&studio, &key_file, &[]);
+    studio.start(&[&b.name]).unwrap();
+    b.sync();
+    let refusal = fail(rushes(&["reserve", "--for", "1h"]).arg(b.path("film")));
+    assert!(refusal.contains(&a.user), "{refusal}");
+}
+
+#[test]
+fn h42_an_override_takes_what_the_bucket_has_beyond_its_replica() {
+    for is_backed_up_since in [false, true] {
+        let (studio, a, b) = Studio::pair();
+        commit(&a, "film/cut");
+        back_up(&studio);
+        studio.stop(&["hub-1"]).unwrap();
+        studio.back_up_disk("hub-1").unwrap();
+        studio.start(&["hub-1"]).unwrap();
+        studio.kill(&[&b.name]).unwrap();
+        commit(&a, "advert/cut");
+        if is_backed_up_since {
+            back_up(&studio);
+        }
+        wait_until("the bucket has the log", || {
+            let grant = ["admin", "grant", "guest", "advert", "viewer"];
+            !studio.administer(&grant).unwrap().contains("No store")
+        });
+        studio.wipe(&[&a.name]).unwrap();
+        studio.roll_back_disk("hub-1").unwrap();
+        succeed(&mut hub_command(&studio, "hub-1", &["override", "--alone", "--others-are-gone"]));
+        studio.start(&["hub-1", &b.name]).unwrap();
+        assert!(users(&studio).contains("guest"), "the grant is lost");
+        assert_has(&b, &["advert/cut"]);
+        commit(&b, "advert/next");
+    }
 }
 
 #[test]

@@ -157,6 +157,21 @@ fn t21_t22_revoking_warns_of_the_last_store_and_confirms_the_consoles_own_replic
 }
 
 #[test]
+fn a29_revoking_says_when_no_store_has_recorded_it() {
+    let visit = Visit::start();
+    visit.sign_in_from("hub-1");
+    visit.studio.kill(&["store-1"]).unwrap();
+    let open_person = || visit.open(&format!("/person?name={}", visit.b.user), "Save rights");
+    open_person();
+    visit.click("Revoke");
+    visit.wait_for_text("for good");
+    visit.click("Revoke leith-1");
+    visit.wait_for_text("No store has recorded");
+    open_person();
+    visit.wait_for_text("No store has recorded");
+}
+
+#[test]
 fn t26_pages_show_inherited_reservations_and_rights_and_name_an_unknown_user() {
     let visit = Visit::with_film();
     visit.a.rushes(&["reserve", "film", "--for", "1h"]);

@@ -1,0 +1,83 @@
+//! A hub goes back to a time when its backups, its replicas or its stores were not as they are now.
+
+use super::later_log::{back_up, lose_hub};
+use super::{restore, save_recovery_key};
+use crate::hub_faults::{assert_has, commit, hub_command};
+use crate::support::*;
+
+#[test]
+fn h68_the_last_backup_of_a_lost_history_outlasts_the_backups_that_follow() {
+    let (studio, a, b) = Studio::pair();
+    let key_file = save_recovery_key(&studio, "hub-1");
+    commit(&a, "film/cut");
+    back_up(&studio);
+    studio.stop(&["hub-1"]).unwrap();
+    studio.back_up_disk("hub-1").unwrap();
+    studio.start(&["hub-1"]).unwrap();
+    commit(&a, "film/only-there");
+    back_up(&studio);
+    studio.wipe(&[&a.name]).unwrap();
+    studio.roll_back_disk("hub-1").unwrap();
+    let listing = succeed(&mut restore(&studio, &key_file, &["--list"]));
+    let last = listing.split(' ').nth(1).unwrap();
+    studio.start(&["hub-1"]).unwrap();
+    b.sync();
+    for round in 0..4 {
+        commit(&b, &format!("film/{round}"));
+        back_up(&studio);
+    }
+    lose_hub(&studio, &key_file, &["--backup", last]);
+    b.sync();
+    assert_has(&b, &["film/only-there", "film/3"]);
+}
+
+#[test]
+fn h69_a_replacement_that_never_ran_neither_stops_a_restore_nor_outlasts_it() {
+    for (name, is_override) in [("hub-1", true), ("hub-1", false), ("other", false)] {
+        let (studio, a, _) = Studio::pair();
+        let key_file = save_recovery_key(&studio, "hub-1");
+        let token = studio.administer(&["invite", "--role", "hub", "--replace", "hub-1"]).unwrap();
+        let mut join = rushes(&["join", token.trim(), "--name", name, "--listen", "127.0.0.1:1"]);
+        succeed(join.arg("--data").arg(studio.scratch().join("never-run")));
+        back_up(&studio);
+        if is_override {
+            studio.stop(&["hub-1"]).unwrap();
+            let alone = ["override", "--alone", "--others-are-gone"];
+            succeed(&mut hub_command(&studio, "hub-1", &alone));
+            studio.start(&["hub-1"]).unwrap();
+        } else {
+            lose_hub(&studio, &key_file, &[]);
+        }
+        commit(&a, "film/cut");
+        let machines = studio.administer(&["admin", "machines", "--json"]).unwrap();
+        let machines: Vec<serde_json::Value> = serde_json::from_str(&machines).unwrap();
+        let replicas = machines.iter().filter(|it| it["role"] == "hub").map(|it| &it["name"]);
+        assert_eq!(Vec::from_iter(replicas), ["hub-1"], "{name} {is_override}");
+    }
+}
+
+#[test]
+fn h70_a_store_that_has_moved_since_the_backup_says_so_again() {
+    let (studio, a, _) = Studio::pair();
+    let (key_file, store) = (save_recovery_key(&studio, "hub-1"), studio.node("store-1").unwrap());
+    let backup = back_up(&studio);
+    let mut address = store.address;
+    address.set_port(address.port() + 1);
+    let address = address.to_string();
+    studio.stop(&["store-1"]).unwrap();
+    succeed(rushes(&["admin", "readdress", "--listen", &address, "--data"]).arg(&store.data));
+    let mut run = rushes(&["store", "run", "--data"]);
+    run.arg(&store.data).arg("--folder").arg(store.bucket());
+    let mut moved = studio.spawn_on(&store, &mut run, "moved-store").unwrap();
+    commit(&a, "film/cut");
+    studio.wipe(&["hub-1"]).unwrap();
+    let hub = studio.node("hub-1").unwrap().address.to_string();
+    let restore = ["restore", "--store", &address, "--listen", &hub, "--backup", &backup];
+    succeed(hub_command(&studio, "hub-1", &restore).arg("--key-file").arg(key_file));
+    studio.start(&["hub-1"]).unwrap();
+    wait_until("the hub has its address", || {
+        studio.administer(&["admin", "machines", "--json"]).unwrap().contains(&address)
+    });
+    commit(&a, "film/next");
+    moved.kill().and_then(|()| moved.wait()).unwrap();
+}
