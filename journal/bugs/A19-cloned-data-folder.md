@@ -30,3 +30,6 @@ was put back (S7) lacks the token too, and would be kept out until its reservati
 
 **Cost.** A submission through a follower takes one more round trip to the leader. A data folder that is moved while it has a reservation
 stays offline until that ends, or its user runs `rushes admin break`.
+
+**Reviewed** by someone who did not write the argument. It holds for a copy of the whole disk. A copy of the folder alone could be told by its inode and birth time, which a reboot keeps.
+But a folder that is put back from a backup has new ones too, so that would keep out the same machines as the token would.

@@ -28,3 +28,6 @@ cannot wait for a store without end, so it revokes at once and says that no stor
 
 **Costs.** `admin revoke`, `grant` and `user` wait for the bucket, 3 s at most. An overridden hub needs a store before workstations
 can work. A user's lost saves are held if their access was withdrawn in the lost stretch.
+
+**Reviewed** by someone who did not write the argument. It holds: with no surviving copy there is nothing to recover from. But it leans on the admin being told, and on the bucket keeping what it was given,
+and both had gaps. The console did not warn ([A29](A29-console-silent-on-an-unrecorded-revocation.md)), and a copy of the bucket kept an outdated register ([A27](A27-register-outdated-in-a-copy.md)). Both are fixed.

@@ -17,3 +17,6 @@ what it confirmed. `known_bug_h10_*` shows it.
 **Why no fix exists.** The disk is byte for byte that of a studio that still has one replica, and has just lost power. If each machine that it reaches is also as it was on that day, nothing differs, and
 that studio must come back with no operator (P57) and no store. Waiting for one witness first was worked through, and adds nothing: every workstation already shows its standing before it is served, so the one that
 asks is the witness. It would only stop commands at the replica itself, which are the way to replace a lost store. Waiting for every member would let one dead laptop stop each restart.
+
+**Reviewed** by someone who did not write the argument. It holds, on its one premise: that a lone replica must serve with no store. Asking the bucket as well as the stores adds nothing,
+because a store that answers has already told it. Marking the disk when a second voter joins cannot reach a copy that was taken before.

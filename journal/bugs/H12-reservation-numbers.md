@@ -20,3 +20,6 @@ Bases do not depend on numbers, and the lost version's author is told when it re
 a second restore of that backup gives out the same numbers, as does a file with more lost versions than that. And with one laptop in a drawer, every file in the studio would go from version 3 to 1004.
 
 **Costs.** Long reservation numbers, gaps in a history where versions never returned, and one more row read for each save of an existing file.
+
+**Reviewed** by someone who did not write the argument. It holds. A number is safe only if a survivor knows it, or if it comes from a clock. Putting every commit in the bucket before its answer would do,
+and would stop saves with the stores. An override now takes the bucket's log ([H68](H68-override-strands-backed-up-work.md)), so it too reuses only the numbers of about the last 30 s.

@@ -1,4 +1,4 @@
-# H41: after a restore, a scope can be reserved twice (open)
+# H41: after a restore, a scope can be reserved twice (open in part)
 
 **How it shows.** A reservation is granted after the last backup, and the hub is restored. Its holder, and every workstation that heard of it, is away. A colleague is granted the scope.
 Both show it as theirs until the first returns, and is told. Its saves are then held or are conflicts; none is overwritten.
@@ -8,7 +8,11 @@ Both show it as theirs until the first returns, and is told. Its saves are then 
 **Tried.** Refusing every grant for ten minutes after a restore, unless all who have ever sent a change are back. The test then passed, and one that requires such a scope to be granted, and its first holder told, failed.
 It was not kept. A holder who is away for longer still meets the bug, and one laptop in a drawer stops all reservations just when people are repairing their work.
 
-**Why no rule ends it.** The restored hub is in the same state whether the grant was made or not. So it must refuse in both cases until that workstation is back, for up to 90 days, or grant in both.
-The only other way is to have each grant in the bucket before it is answered. No reservation could then be made while the stores are down, and an override still would not have it. That was not built.
+**Fix.** A grant is answered once the bucket has the log up to it, or after 3 s. A restore applies that log, and so does an override ([H68](H68-override-strands-backed-up-work.md)).
 
-**Test.** `restored_faults::reservations::known_bug_h41_*`.
+**Left.** A grant that was made while no store answered, or a hub that goes back without the bucket's log, as with `--backup`. That hub is in the same state whether the grant was made or not.
+So it must refuse in both cases until that workstation is back, for up to 90 days, or grant in both.
+
+**Tests.** `backup::later_log::h41_*`, which was seen to fail, and `restored_faults::reservations::known_bug_h41_*`.
+
+**Cost.** `reserve` waits for the bucket, and takes 3 s while no store answers.

@@ -12,8 +12,10 @@ comes back in its place, after the project or conflict that it names, with no ru
 
 **Tests.** `backup::later_log::h42_*`, which failed before, `console::honest::h42_*` and `restored_faults::reservations::h42_*`.
 
-**Left.** The log helps only a hub that goes on from the newest backup. One that is overridden, or whose only disk went back, has written other entries at those positions before it can read the bucket.
-With `--backup` the admin has asked for the earlier state. What was taken away stays away in all of these; what was given must be repeated (`known_bug_h42_*`).
+**Later.** `override --alone`, and a lone replica at every start, take the bucket's backup and log before they write anything of their own ([H68](H68-override-strands-backed-up-work.md)).
+
+**Left.** If no store answers just then, the replica has written other entries at those positions before it can read the bucket. It cannot wait, since the hub must come back with no store.
+With `--backup` the admin has asked for the earlier state. What was taken away stays away in both; what was given must be repeated (`known_bug_h42_*`).
 
 **Rejected.** Giving rights back from the register. Registers of two lost histories have no order, and a replica that went back unknowingly may since have taken a right away, or been told to and found nothing to take.
 Giving would then undo that. A grant that must be repeated is the smaller harm.

@@ -40,3 +40,7 @@ replicas that are destroyed (P85, B1). So both commit. Each way out gives up one
 Only the admin can know which run it is, which is what `--others-are-gone` asks. A longer wait for a silent store moves the line and closes nothing.
 
 **Rejected.** Having a restored hub tell the old replicas or the stores by itself: a restore that is only a drill would then stop the real hub.
+
+**Reviewed** by someone who did not write the argument. It holds. The two runs look alike to the old replicas, and the promises require a commit in each.
+One way round was looked for: having workstations, not replicas, refuse a hub that no store vouches for. Those beyond the cut see the same in both runs too, so that is the table's first row again.
+Fencing through the bucket is too, since replicas reach it only through a store.

@@ -174,7 +174,7 @@ impl Override {
             "if another replica is still serving, the studio would split in two, and whatever only \
              the others hold is lost. Stop or erase them, then repeat this with --others-are-gone"
         );
-        let caught_up = backup::catch_up_from_bucket(&enrolment).await;
+        let caught_up = backup::catch_up_to_override(&enrolment).await;
         let (dir, id) = (replica_folder(&enrolment.folder), enrolment.member.id);
         let position =
             tokio::task::spawn_blocking(move || Replica::continue_alone(&dir, id, seat)).await??;

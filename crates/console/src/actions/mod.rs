@@ -11,6 +11,7 @@ use rushes_hub_api::HubError;
 use rushes_ledger::{Action, Refusal};
 
 use crate::error::PageResult;
+use crate::pages::people::unrecorded;
 use crate::sessions::Visitor;
 use crate::view::layout::{Refresh, frame};
 
@@ -24,8 +25,11 @@ fn drawn_once<const N: usize>(visitor: &Visitor, nonce: &str, choices: &str) -> 
 }
 
 /// Confirms a change after which the visitor may be unable to open any page that would show it.
-fn done(visitor: &Visitor, what: &str) -> Response {
-    let content = html! { p.card.notice.good role="status" { bdi { (what) } } };
+async fn done(visitor: &Visitor, what: &str) -> Response {
+    let content = html! {
+        p.card.notice.good role="status" { bdi { (what) } }
+        (unrecorded(visitor).await)
+    };
     frame(&visitor.session, None, Refresh::Still, content).into_response()
 }
 

@@ -44,7 +44,7 @@ pub async fn set_rights(visitor: Visitor, Form(form): Form<RightsForm>) -> PageR
     let all_projects = changed(form.all_projects, form.had_all_projects);
     visitor.hub.manage(Action::SetUser { user: form.user.clone(), admin, all_projects }).await?;
     Ok(match admin == Some(false) && is_same_label(&form.user, &visitor.rights.name) {
-        true => done(&visitor, "You no longer run the studio."),
+        true => done(&visitor, "You no longer run the studio.").await,
         false => Redirect::to(&person_url(&form.user)).into_response(),
     })
 }
@@ -71,7 +71,7 @@ pub async fn grant(visitor: Visitor, Form(form): Form<GrantForm>) -> PageResult<
         Ok(Answered { value: Answer::Access(now), .. }) => now,
         Ok(_) => return Err(HubError::wrong_reply().into()),
         Err(HubError::Refused(_)) => {
-            return Ok(done(&visitor, "Your own access has been changed."));
+            return Ok(done(&visitor, "Your own access has been changed.").await);
         }
         Err(error) => return Err(error.into()),
     };
@@ -168,5 +168,5 @@ pub async fn revoke(
     visitor.hub.revoke(member.id).await?;
     // It may have been this replica, or the machine that this browser was signed in from.
     let time = member.revoked.unwrap_or(jiff::Timestamp::now().into());
-    Ok(done(&visitor, &format!("{}: {}", member.name, machines::revoked_on(time))))
+    Ok(done(&visitor, &format!("{}: {}", member.name, machines::revoked_on(time))).await)
 }

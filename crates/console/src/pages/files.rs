@@ -66,7 +66,7 @@ pub async fn show(
             @if entry.is_conflicted() { (conflict::form(&visitor, &entry, reserved.is_some())) }
             (warming(&visitor, entry.id, true).await?)
             @if entry.parent == FileId::ROOT && entry.is_folder() && visitor.rights.access(entry.id) == Some(Access::Admin) {
-                @if done.granted { p.card.notice.good role="status" { "Their access has been set." } }
+                @if done.granted { p.card.notice.good role="status" { "Their access has been set." } (people::unrecorded(&visitor).await) }
                 (people::grant_form(&visitor, entry.id))
             }
         }

@@ -80,6 +80,19 @@ pub async fn list(
     Ok(page(&visitor, Section::People, Refresh::Still, content))
 }
 
+/// Warns while a change that may have taken something away is only on the hub.
+pub async fn unrecorded(visitor: &Visitor) -> Markup {
+    let backup = visitor.hub.status().await.map(|status| status.backup);
+    html! {
+        @if backup.is_ok_and(|it| it.is_register_behind) {
+            p.card.notice.warn role="alert" {
+                "No store has recorded the latest revocations and rights. "
+                "If the hub is restored before one is back, repeat them."
+            }
+        }
+    }
+}
+
 pub async fn show(visitor: Visitor, Parameters(Person { name }): Parameters<Person>) -> PageResult {
     let (users, members) = tokio::try_join!(users(&visitor), members(&visitor))?;
     let user = users.iter().find(|it| is_same_label(&name, &it.name)).ok_or(Refusal::NotFound)?;
@@ -97,6 +110,7 @@ pub async fn show(visitor: Visitor, Parameters(Person { name }): Parameters<Pers
     let no_machine = "No workstation belongs to this name. If one should, check the spelling.";
     let content = html! {
         h1.name { bdi { (user.name) } }
+        (unrecorded(&visitor).await)
         form.card.row method="post" action="/person" {
             (form_token(&visitor.session))
             input type="hidden" name="user" value=(user.name);

@@ -1,47 +1,70 @@
-//! Before a replica goes on alone, it takes what the bucket has beyond its own log. No workstation
-//! can bring back an administrator's changes, or those of one that is gone.
+//! A replica that no other can bring up to date takes what the bucket has beyond its own log.
+//!
+//! No workstation can bring back an administrator's changes, those of one that is gone, or those
+//! that it forgot when a backup covered them.
 
 use std::time::Duration;
 
 use anyhow::{Context, Result};
 use rushes_hub_api::Enrolment;
+use rushes_hub_api::standing::EXCHANGE_TIMEOUT;
 use rushes_ledger::Position;
 use tokio::task::spawn_blocking;
+use tokio::time::timeout;
 
 use super::restore::{end_of, log_after, read_next};
 use super::{RecoveryKey, open_shelf};
 use crate::replica::Replica;
 use crate::service::replica_folder;
 
-/// A store that takes a request and never answers must not stop a recovery.
-const LISTING_TIMEOUT: Duration = Duration::from_secs(30);
+/// A store that takes a request and never answers must not stop a start or a recovery.
+const LISTING_TIMEOUT: Duration = Duration::from_secs(5);
 
-/// For a stopped replica. Returns its new position, if the bucket went further. After an error it is
-/// as it was.
-pub async fn catch_up_from_bucket(enrolment: &Enrolment) -> Result<Option<Position>> {
-    let (dir, id) = (replica_folder(&enrolment.folder), enrolment.member.id);
-    let surveyed = dir.clone();
-    let (own_end, stores) = spawn_blocking(move || Replica::survey(&surveyed, id)).await??;
-    if stores.is_empty() {
-        return Ok(None);
+/// For a stopped replica that is about to be overridden. Returns its new position, if the bucket
+/// went further.
+pub async fn catch_up_to_override(enrolment: &Enrolment) -> Result<Option<Position>> {
+    catch_up(enrolment, false).await
+}
+
+/// The only voter's disk may have gone back. Afterwards it is as if it had gone back less far.
+pub async fn catch_up_if_alone(enrolment: &Enrolment) {
+    if enrolment.last_roster().standing.is_some_and(|it| it.voters.len() > 1) {
+        return;
     }
-    let key = RecoveryKey(enrolment.secrets.clone());
-    let shelf = open_shelf(&enrolment.identity()?, stores, &key).await?;
+    match catch_up(enrolment, true).await {
+        Ok(None) => {}
+        Ok(Some(Position { index, .. })) => {
+            tracing::warn!("this disk had gone back; the bucket has brought it to position {index}")
+        }
+        Err(error) => tracing::info!("this replica takes nothing from the bucket: {error:#}"),
+    }
+}
+
+async fn catch_up(enrolment: &Enrolment, to_run: bool) -> Result<Option<Position>> {
+    let (dir, id) = (replica_folder(&enrolment.folder), enrolment.member.id);
+    let (surveyed, stores) = (dir.clone(), enrolment.last_roster().store_addresses());
+    let own = spawn_blocking(move || Replica::survey(&surveyed, id)).await??;
+    let Some((rank, end)) = own.filter(|_| !stores.is_empty()) else { return Ok(None) };
+    let (key, identity) = (RecoveryKey(enrolment.secrets.clone()), enrolment.identity()?);
+    // The hub must come back promptly with no store.
+    let patience = if to_run { EXCHANGE_TIMEOUT } else { Duration::MAX };
+    let shelf = timeout(patience, open_shelf(&identity, stores, &key)).await;
+    let shelf = shelf.context("no store answers")??;
     let listing = async {
-        let Some(newest) = shelf.list().await?.into_iter().next() else { return Ok(None) };
+        let newest = shelf.list().await?.into_iter().next();
+        let Some(newest) = newest.filter(|it| !to_run || it.rank == rank) else { return Ok(None) };
         log_after(&shelf, &newest).await.map(|log| Some((newest, log)))
     };
-    let listed = tokio::time::timeout(LISTING_TIMEOUT, listing).await;
-    let listed = listed.context("the store does not answer")??;
-    let Some((backup, mut log)) = listed.filter(|(it, log)| end_of(log.clone(), it) > own_end)
-    else {
+    let patience = if to_run { LISTING_TIMEOUT } else { 6 * LISTING_TIMEOUT };
+    let listed = timeout(patience, listing).await.context("the bucket does not answer")??;
+    let Some((backup, mut log)) = listed.filter(|(it, log)| end_of(log.clone(), it) > end) else {
         return Ok(None);
     };
     let runtime = tokio::runtime::Handle::current();
     let catching_up = spawn_blocking(move || {
         let parts = (0..backup.parts).map(|index| runtime.block_on(shelf.part(&backup, index)));
         let later = |at| runtime.block_on(read_next(&shelf, &mut log, at, &mut Vec::new()));
-        Replica::catch_up_from(&dir, id, parts, later)
+        Replica::catch_up_from(&dir, id, to_run, parts, later)
     });
     catching_up.await?.map(Some)
 }

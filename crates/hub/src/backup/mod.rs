@@ -25,7 +25,7 @@ use rushes_store::{Reach, StoreClient};
 use rushes_wire::{Connection, Expect, Identity, Priority, Protocol, Server};
 use tokio::sync::watch;
 
-pub use catching_up::catch_up_from_bucket;
+pub use catching_up::{catch_up_if_alone, catch_up_to_override};
 pub use key::RecoveryKey;
 pub use restore::{Recovery, Restored, Source};
 use schedule::{CHECK_INTERVAL, Covered};
@@ -135,10 +135,6 @@ impl Backups {
         let _one_at_a_time = self.one_at_a_time.lock().await;
         let began = Instant::now();
         let outcome = self.write_backup().await.map_err(|error| format!("{error:#}"));
-        // The bucket may have lost it, and its older backups need it.
-        if outcome.is_ok() {
-            self.update_register(PATIENCE).await;
-        }
         let mut status = self.status.lock();
         let previous = std::mem::replace(&mut status.failure, outcome.clone().err());
         match &outcome {
@@ -169,6 +165,8 @@ impl Backups {
         };
         let followed = tokio::time::timeout(STORE_CONNECT_TIMEOUT, followed).await;
         ensure!(followed.is_ok(), NOT_FOLLOWED);
+        // The bucket may have lost it, and its older backups need it.
+        self.update_register(PATIENCE).await;
         let mut existing = shelf.list().await?;
         self.status.lock().newest = existing.first().map(|newest| newest.taken);
         // After the listing, so that this backup has all that those do, and knows their writers.

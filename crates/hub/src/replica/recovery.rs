@@ -31,25 +31,29 @@ impl Replica {
         begin_generation(log, &state, id, seat, &genesis).map(drop)
     }
 
-    /// How far the log of the stopped replica in `dir` goes, and the stores that it knows.
-    pub fn survey(dir: &Path, id: MachineId) -> Result<(u64, Vec<String>)> {
-        standing::take_back_if_empty(dir, id)?;
-        let (log, state) = open_files(dir, id)?;
-        let view = state.view();
-        let end = log.last_log_id().max(view.progress.applied).map_or(0, |last| last.index);
-        Ok((end, standing::store_addresses(&rushes_ledger::members(&view))))
+    /// The rank of the stopped replica in `dir`, and how far its log goes, if it has one.
+    pub fn survey(dir: &Path, id: MachineId) -> Result<Option<(u64, u64)>> {
+        if !files::log(dir).exists() {
+            return Ok(None);
+        }
+        let log = LogStore::open(&files::log(dir), id.0)?;
+        Ok(log.last_log_id().map(|last| (log.header().rank, last.index)))
     }
 
     /// Gives the stopped replica in `dir` a later state, from arguments as for [`Replica::restore`].
     /// It changes nothing unless that state is further on in its own history, and still includes it.
+    /// If it is `to_run` as it is, it must be the only voter both before and after.
     pub fn catch_up_from(
         dir: &Path,
         id: MachineId,
+        to_run: bool,
         chunks: impl Iterator<Item = Result<Bytes>>,
         mut later: impl FnMut(Position) -> Option<Excerpt>,
     ) -> Result<Position> {
+        let may_go_on = |view: &View| !to_run || view.progress.membership.voter_ids().eq([id.0]);
         // The open log keeps `hub run` out meanwhile.
-        let (log, own) = open_files(dir, id)?;
+        let (mut log, own) = open_files(dir, id)?;
+        ensure!(may_go_on(&own.view()), "it is not the only voter");
         let (committed, incoming) = (own.view().position(), files::incoming(dir));
         let end = log.last_log_id().map_or(committed.index, |it| it.index.max(committed.index));
         drop((own, state::import(&incoming, chunks)?));
@@ -61,11 +65,18 @@ impl Replica {
         let is_member = rushes_ledger::member(&view, id).is_some_and(|it| it.revoked.is_none());
         ensure!(is_member, "this replica has been revoked there");
         ensure!(rushes_ledger::knows(&view, committed), "that is another history");
-        let position = view.position();
+        ensure!(may_go_on(&view), "it is not the only voter there");
+        let (position, last) = (view.position(), view.progress.applied.context("it is empty")?);
         ensure!(position.index > end, "its log cannot be read beyond position {}", position.index);
         drop((view, state));
+        block_on(log.update_header(|header| {
+            if header.vote.is_none_or(|it| it.leader_id.term < last.leader_id.term) {
+                header.vote = Some(Vote::new(last.leader_id.term, id.0));
+            }
+        }))?;
         std::fs::rename(&incoming, files::state(dir))?;
         state::sync_folder_of(&incoming)?;
+        block_on(log.purge(last))?;
         Ok(position)
     }
 

@@ -106,6 +106,7 @@ impl Hub {
         }
         let identity = enrolment.identity()?;
         let server = Server::bind(enrolment.listen, &identity)?;
+        crate::backup::catch_up_if_alone(&enrolment).await;
         let authority =
             enrolment.secrets.authority.as_ref().context("this enrolment is not a hub's")?;
         let replica = Replica::open(Options {

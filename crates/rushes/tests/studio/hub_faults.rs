@@ -355,3 +355,18 @@ fn a_name_that_a_replica_shares_with_its_replacement_revokes_neither() {
     studio.kill(&["hub-2"]).unwrap();
     commit(&a, "film/cut");
 }
+
+#[test]
+fn h71_a_leader_that_receives_only_small_packets_hands_over() {
+    let mut spec = Spec { hubs: 3, ..Studio::spec(&[("soho", 1)]) };
+    spec.links.namespaces = true;
+    let studio = Studio::up(&spec);
+    let (desk, leader) = (studio.workstation("soho-1"), studio.leader().unwrap());
+    commit(&desk, "film/cut");
+    let rules = "add table inet hole; \
+                 add chain inet hole input { type filter hook input priority 0; }; \
+                 add rule inet hole input iif != lo meta length > 1400 drop";
+    studio.inside(&leader, || Ok(succeed(std::process::Command::new("nft").arg(rules)))).unwrap();
+    std::os::unix::fs::symlink("x".repeat(4000), desk.path("film/link")).unwrap();
+    wait_until("it commits", || try_sync(&desk));
+}

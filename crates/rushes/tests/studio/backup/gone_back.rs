@@ -1,6 +1,6 @@
 //! A hub goes back to a time when its backups, its replicas or its stores were not as they are now.
 
-use super::later_log::{back_up, lose_hub};
+use super::later_log::{back_up, lose_hub, start_before_the_store};
 use super::{restore, save_recovery_key};
 use crate::hub_faults::{assert_has, commit, hub_command};
 use crate::support::*;
@@ -20,7 +20,7 @@ fn h68_the_last_backup_of_a_lost_history_outlasts_the_backups_that_follow() {
     studio.roll_back_disk("hub-1").unwrap();
     let listing = succeed(&mut restore(&studio, &key_file, &["--list"]));
     let last = listing.split(' ').nth(1).unwrap();
-    studio.start(&["hub-1"]).unwrap();
+    start_before_the_store(&studio);
     b.sync();
     for round in 0..4 {
         commit(&b, &format!("film/{round}"));

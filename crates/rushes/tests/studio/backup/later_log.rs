@@ -21,6 +21,13 @@ pub fn lose_hub(studio: &Studio, key_file: &Path, more: &[&str]) -> String {
     said
 }
 
+/// So that it cannot take anything from the bucket.
+pub fn start_before_the_store(studio: &Studio) {
+    studio.stop(&["store-1"]).unwrap();
+    studio.start(&["hub-1"]).unwrap();
+    studio.start(&["store-1"]).unwrap();
+}
+
 fn users(studio: &Studio) -> String {
     studio.administer(&["admin", "users"]).unwrap()
 }
@@ -192,18 +199,34 @@ fn h42_an_override_takes_what_the_bucket_has_beyond_its_replica() {
     }
 }
 
-#[test]
-#[should_panic(expected = "the grant is lost")]
-fn known_bug_h42_a_grant_comes_back_to_a_replica_whose_disk_went_back() {
+fn grant_outlasts_a_disk_that_went_back(start: fn(&Studio)) {
     let (studio, a, _) = Studio::pair();
     commit(&a, "film/cut");
     studio.stop(&["hub-1"]).unwrap();
     studio.back_up_disk("hub-1").unwrap();
     studio.start(&["hub-1"]).unwrap();
-    studio.administer(&["admin", "grant", "guest", "film", "viewer"]).unwrap();
-    a.sync();
+    wait_until("the bucket has the log", || {
+        let grant = ["admin", "grant", "guest", "film", "viewer"];
+        !studio.administer(&grant).unwrap().contains("No store")
+    });
+    commit(&a, "film/later");
     studio.roll_back_disk("hub-1").unwrap();
-    studio.start(&["hub-1"]).unwrap();
+    start(&studio);
     a.sync();
     assert!(users(&studio).contains("guest"), "the grant is lost");
+    studio.kill(&["hub-1"]).unwrap();
+    studio.start(&["hub-1"]).unwrap();
+    commit(&a, "film/last");
+    assert_has(&a, &["film/cut", "film/later", "film/last"]);
+}
+
+#[test]
+fn h42_a_grant_comes_back_to_a_replica_whose_disk_went_back() {
+    grant_outlasts_a_disk_that_went_back(|studio| studio.start(&["hub-1"]).unwrap());
+}
+
+#[test]
+#[should_panic(expected = "the grant is lost")]
+fn known_bug_h42_so_it_does_if_that_starts_before_any_store() {
+    grant_outlasts_a_disk_that_went_back(start_before_the_store);
 }

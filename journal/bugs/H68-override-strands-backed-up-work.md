@@ -1,0 +1,19 @@
+# H68: an override lost work that a backup had, and then that backup
+
+**Found by.** An independent tester of operations.
+
+**Seen.** A replica that was 11,000 saves behind went on alone. Their workstation had forgotten the first thousand, since a backup covered them, so they never came back.
+Two minutes later the new generation's backups had pushed that backup out. A lone replica that was started on an old disk did the same.
+
+**Cause.** Neither looked at the bucket. And backups were kept by their numbers, whatever history they were of.
+
+**Fix.** `override --alone` first takes the bucket's newest backup and log, if they go further in this replica's own history and it is still a member there. If it cannot look, it says so.
+A lone voter does likewise at every start, within its own generation, and is then like a disk that went back less far.
+The last backup of a history that the hub has lost is kept for a week.
+
+**Tests.** `backup::later_log::h42_an_override_*` and `h42_a_grant_*`, and `backup::gone_back::h68_*`. All were seen to fail.
+
+**Limit.** If no store answers at that moment, it goes on from its own disk. A workstation that has forgotten changes then says so, and an admin has a week to restore that backup.
+
+**Cost.** A lone replica starts a second later if no store answers, and up to five if the bucket hangs. An override waits longer. If the bucket is further on, either takes as long as a restore.
+One more backup is kept after each loss.
