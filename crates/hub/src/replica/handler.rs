@@ -1,6 +1,7 @@
 //! Answers the other replicas, and keeps a waiting replica out of Raft.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 
 use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;
@@ -78,7 +79,12 @@ async fn answer(shared: &Arc<Shared>, peer: &Peer, message: Message<Call>) -> Re
     let raft = || shared.raft.get().context("it is waiting after a start");
     Ok(match request {
         // A replica that is waiting does not count as up.
-        Request::Ping => raft().map(|_| Response::Done)?,
+        Request::Ping => {
+            if !message.payload.is_empty() {
+                shared.unreached_checks.store(0, Relaxed);
+            }
+            raft().map(|_| Response::Done)?
+        }
         Request::Propose(commands) => Response::Decided(shared.propose_here(&commands).await?),
         Request::Claim(claim) => {
             Response::Ruling(shared.rule_on(claim).context("it does not lead")?)

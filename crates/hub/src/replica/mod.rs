@@ -124,6 +124,8 @@ struct Shared {
     incoming: tokio::sync::Mutex<Option<handler::IncomingSnapshot>>,
     changing_membership: tokio::sync::Mutex<()>,
     log_held_until: Mutex<Option<Instant>>,
+    /// How many checks it has led for since a full packet last came from a follower.
+    unreached_checks: AtomicU64,
     time_ahead_since: Mutex<Option<Instant>>,
     pace: pace::Pace,
     asked: watch::Sender<Option<standing::Round>>,
@@ -172,6 +174,7 @@ impl Replica {
             incoming: Default::default(),
             changing_membership: Default::default(),
             log_held_until: Mutex::default(),
+            unreached_checks: AtomicU64::default(),
             time_ahead_since: Mutex::default(),
             pace: Default::default(),
             asked: watch::Sender::default(),
@@ -193,6 +196,7 @@ impl Replica {
             upkeep::reconcile_membership(shared.clone()).boxed(),
             upkeep::purge_log(shared.clone(), kept_log_bytes).boxed(),
             upkeep::keep_links_open(shared.clone()).boxed(),
+            upkeep::step_down_if_unreached(shared.clone()).boxed(),
             upkeep::watch_raft(shared.clone()).boxed(),
         ];
         let background = runtime.handle().spawn(supervise(shared.clone(), tasks.into()));

@@ -1,6 +1,7 @@
 //! Work that a replica does on a timer.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, anyhow};
@@ -16,6 +17,10 @@ use super::{Shared, membership, proposer};
 const LEADER_INTERVAL: Duration = Duration::from_millis(100);
 const PING_INTERVAL: Duration = Duration::from_millis(500);
 const PING_TIMEOUT: Duration = Duration::from_secs(3);
+/// More than one packet holds.
+static PADDING: [u8; 1500] = [0; 1500];
+/// At `PING_INTERVAL`. Counted, so that a stall of this process is only one.
+const MAX_UNREACHED_CHECKS: u64 = 20;
 pub const PURGE_INTERVAL: Duration = Duration::from_secs(1);
 /// A replica that was sent a snapshot needs the log from there on, or it would need another.
 const LOG_HOLD: Duration = Duration::from_secs(60);
@@ -42,14 +47,35 @@ pub async fn tick(shared: Arc<Shared>) -> Result<()> {
 pub async fn keep_links_open(shared: Arc<Shared>) -> Result<()> {
     loop {
         let membership = shared.membership();
+        let leader = shared.with_metrics(|now| now.current_leader).flatten();
         let pings =
             membership.nodes().filter(|(id, _)| **id != shared.id).map(async |(&id, seat)| {
                 let target = Target { id: Some(id), address: seat.address.clone() };
-                shared.links.call(&target, Request::Ping, Bytes::new(), PING_TIMEOUT).await
+                let payload = Bytes::from_static(if leader == Some(id) { &PADDING } else { &[] });
+                shared.links.call(&target, Request::Ping, payload, PING_TIMEOUT).await
             });
         let pings: Vec<_> = pings.collect();
         drop(futures::future::join_all(pings).await);
         tokio::time::sleep(PING_INTERVAL).await;
+    }
+}
+
+/// Raft keeps a leader that hears only short answers, as behind a link that drops full packets. No
+/// batch of saves would reach it.
+pub async fn step_down_if_unreached(shared: Arc<Shared>) -> Result<()> {
+    let raft = shared.raft.wait().await;
+    loop {
+        tokio::time::sleep(PING_INTERVAL).await;
+        if !raft.is_leader() {
+            shared.unreached_checks.store(0, Relaxed);
+        } else if shared.unreached_checks.fetch_add(1, Relaxed) >= MAX_UNREACHED_CHECKS {
+            shared.unreached_checks.store(0, Relaxed);
+            if membership::hand_over(&shared, raft, shared.membership().voter_ids()).await {
+                tracing::warn!(
+                    "no full packet reaches this leader, so it has handed over; check its MTU"
+                );
+            }
+        }
     }
 }
 

@@ -357,7 +357,7 @@ fn a_name_that_a_replica_shares_with_its_replacement_revokes_neither() {
 }
 
 #[test]
-fn h71_a_leader_that_receives_only_small_packets_hands_over() {
+fn h72_a_leader_that_receives_only_small_packets_hands_over() {
     let mut spec = Spec { hubs: 3, ..Studio::spec(&[("soho", 1)]) };
     spec.links.namespaces = true;
     let studio = Studio::up(&spec);

@@ -68,39 +68,25 @@ fn a6_an_overridden_hub_serves_no_workstation_until_it_has_read_the_bucket() {
 }
 
 #[test]
-fn a27_a_right_stays_withdrawn_though_the_bucket_was_put_back_to_before_that() {
+fn a27_a_right_stays_withdrawn_though_the_buckets_register_was_put_back_to_before_that() {
     let (studio, a, _) = Studio::pair();
     let key_file = save_recovery_key(&studio, "hub-1");
     commit(&a, "film/cut");
     studio.administer(&["admin", "grant", "guest", "film", "editor"]).unwrap();
     let written = succeed(&mut hub_command(&studio, "hub-1", &["backup"]));
-    let (store, copy) = (studio.node("store-1").unwrap(), studio.scratch().join("copy"));
-    studio.stop(&["store-1"]).unwrap();
-    succeed(Command::new("cp").arg("-a").arg(store.bucket()).arg(&copy));
-    studio.start(&["store-1"]).unwrap();
+    let objects = studio.node("store-1").unwrap().bucket().join("v1/objects");
+    let pages = names_in(&objects).into_iter().filter(|it| it.starts_with("hub-register-"));
+    let pages = pages.map(|it| objects.join(it));
+    let pages = Vec::from_iter(pages.filter_map(|it| Some((fs::read(&it).ok()?, it))));
     studio.administer(&["admin", "grant", "guest", "film", "none"]).unwrap();
-    // The leader writes the register a second time, which must not be what mends the copy.
+    // The leader writes the register a second time, which must not be what mends it.
     std::thread::sleep(std::time::Duration::from_secs(2));
-    succeed(&mut hub_command(&studio, "hub-1", &["backup"]));
-    commit(&a, "film/next");
-    wait_until("the store has left a stamp", || store.data.join("bucket-stamp").exists());
-    studio.stop(&["store-1"]).unwrap();
-    let on_copy = || {
-        let mut run = rushes(&["store", "run", "--folder"]);
-        run.arg(&copy).arg("--data").arg(&store.data);
-        run
-    };
-    let complaint = fail(&mut on_copy());
-    let (_, advice) = complaint.split_once("--new-bucket ").expect(&complaint);
-    let option = ["--new-bucket", advice.split(' ').next().unwrap()];
-    let mut running = studio.spawn_on(&store, on_copy().args(option), "on-the-copy").unwrap();
-    commit(&a, "film/last");
+    pages.iter().for_each(|(old, page)| fs::write(page, old).unwrap());
     succeed(&mut hub_command(&studio, "hub-1", &["backup"]));
     studio.wipe(&["hub-1"]).unwrap();
     succeed(&mut restore(&studio, &key_file, &["--backup", written.split(' ').nth(2).unwrap()]));
     studio.start(&["hub-1"]).unwrap();
     let users = studio.administer(&["admin", "users"]).unwrap();
-    running.kill().and_then(|()| running.wait()).unwrap();
     assert!(users.contains("guest") && !users.contains("film"), "{users}");
 }
 

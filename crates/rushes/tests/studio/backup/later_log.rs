@@ -25,6 +25,7 @@ pub fn lose_hub(studio: &Studio, key_file: &Path, more: &[&str]) -> String {
 pub fn start_before_the_store(studio: &Studio) {
     studio.stop(&["store-1"]).unwrap();
     studio.start(&["hub-1"]).unwrap();
+    wait_until("it serves", || studio.administer(&["admin", "users"]).is_ok());
     studio.start(&["store-1"]).unwrap();
 }
 
