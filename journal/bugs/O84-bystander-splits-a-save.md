@@ -1,4 +1,4 @@
-# O84: another program's unlock, or `rushes sync`, split a prompt save
+# O84: another program's unlock, or `rushes sync`, splits a prompt save (fixed for `sync`)
 
 **How it showed.** A program unlinked `shot.prj` and opened the new one 0.1 s later. In between, another released a lock on a file beside it, or ran
 `rushes sync`. Colleagues found no file until the save ended, and if its program was killed, the half became the current version.
@@ -7,11 +7,14 @@
 
 **Cause.** Those events cut every delay nearby to 100 ms, also that of a step which awaits a refill.
 
-**Fix.** Such a step keeps its two seconds. Only its own process ends them, by letting go of a lock or removing a lock file, and so does a stop of the mount.
+**Fix.** `sync` and the other commands let such a step keep its two seconds. So they take up to that long after an unlink or a rename.
 
-**Cost.** Up to two seconds after an unlink or a rename: for `rushes sync` and the commands that first wait for this machine's saves, for a lock on the
-renamed file, and for a lock's passing on when another process made the step, as in `flock L mv a b`.
+**Tried, and undone.** For a quarter of an hour a release waited too, unless the step's own process held the lock. An independent tester broke that twice
+with `flock L mv job taken`. A refill within the two seconds took the step back, so the next holder found the old job. And a script that took the lock
+once a second took each release back, and kept colleagues out for good.
 
-**Not kept.** Letting an ancestor's unlock end the wait would spare scripts that. But its child may be in mid-save, as in the tester's own case.
+**Left.** A release must follow the removals made under its lock, and the calls do not show whether a removal is one of those or half of a save: in both
+a child of the holder may have made it. Knowing that the child has exited would tell most apart, but not `rm f; cp g f`. A split needs over 100 ms between the steps,
+and the last save stays in history.
 
-**Test.** `bystanders::o84_*`.
+**Tests.** `bystanders::o84_*` and `known_bug_o84_*`.

@@ -40,10 +40,9 @@ impl Drive {
             }
         }
         op.drains = self.drains_by_leaving(now, from);
-        op.progress.emptier = Some((caller.process, self.locks.exclusive_for(caller.process)));
         if self.is_lock_files_removal(&op) {
             op.awaits_refill = true;
-            self.drain_for_lock_file(now, caller, from.folder);
+            self.drain_folder(now, from.folder);
         } else if may_be_refilled && !self.lets_go_of_lock(caller, &op) {
             op.awaits_refill = true;
             delay(&mut op, now);
@@ -70,7 +69,6 @@ impl Drive {
         let is_waiting = |op: &Op| op.awaits_refill && matches!(op.action, Action::Clear(_));
         let turn = self.queue.index.files.all(&file).rfind(|it| is_waiting(&self.queue.ops[it]));
         turn.into_iter().for_each(|it| self.queue.hasten(it));
-        self.end_waits_under_lock(file);
     }
 
     /// That has no delay. A move may be the first step of a save, as of `Cargo.lock`.
@@ -81,21 +79,7 @@ impl Drive {
 
     /// The mount is stopping, so no name will be refilled.
     pub fn end_waits(&mut self) {
-        self.queue.cut_delays(|_| true);
-    }
-
-    /// A process that lets go of a lock has finished with the names that it emptied under it.
-    pub(super) fn end_waits_under_lock(&mut self, file: FileId) {
-        self.queue.cut_delays(|op| op.progress.emptier.iter().any(|it| it.1.contains(&file)));
-    }
-
-    /// Likewise for one that removes a lock file from `folder`.
-    pub(super) fn drain_for_lock_file(&mut self, now: Now, caller: &Caller, folder: FileId) {
-        self.drain_folder(now, folder);
-        self.queue.cut_delays(|op| {
-            op.progress.emptier.iter().any(|it| it.0 == caller.process)
-                && op.places().any(|place| place.folder == folder)
-        });
+        self.queue.hurry(|_| true);
     }
 
     /// Gives a whole wait again to each step that the last run was still holding back.

@@ -144,7 +144,7 @@ impl Drive {
         self.note_removal(now, caller, &from);
         let since = self.sweeps.finish(folder, caller.process).unwrap_or_else(|| self.new_op_id());
         let drains = Some(from.folder).filter(|_| self.settings.is_lock(&from.name));
-        drains.inspect(|above| self.drain_for_lock_file(now, caller, *above));
+        drains.inspect(|above| self.drain_folder(now, *above));
         let op = self.new_op(now, folder, Action::DeleteFolder { from, since });
         self.queue.push(Op { drains, ..op });
         Ok(())

@@ -2,16 +2,7 @@
 
 use rushes_ledger::{Change, FileId, LockMode};
 
-use super::Locks;
-use crate::{Drive, NodeId, Now, ProcessId};
-
-impl Locks {
-    /// The files that this very process has locked exclusively.
-    pub fn exclusive_for(&self, process: ProcessId) -> Vec<FileId> {
-        let files = self.exclusive.iter().flat_map(|node| self.files_of(*node));
-        files.filter(|it| self.is_exclusive_for(*it, &[process])).collect()
-    }
-}
+use crate::{Drive, NodeId, Now};
 
 impl Drive {
     /// Whether the locks that programs have on the node are at least that strong, if they have any.
@@ -41,7 +32,6 @@ impl Drive {
         }
         let drains = self.position_of(file).map(|(folder, _)| folder);
         drains.inspect(|folder| self.drain_folder(now, *folder));
-        self.end_waits_under_lock(file);
         let change = Change::Lock { file, mode: LockMode::Shared, base: None };
         let id = self.queue_request(now, file, change, drains);
         let lock = self.locks.files.entry(file).or_default();

@@ -174,8 +174,6 @@ pub(crate) struct Progress {
     pub delayed_at: Option<Duration>,
     /// The processes that opened a file at this name and saved it, and their ancestors.
     pub saved_by: Vec<ProcessId>,
-    /// The process that emptied a name by it, and the files that it had locked exclusively.
-    pub emptier: Option<(ProcessId, Vec<FileId>)>,
     /// Why the hub last put it off.
     pub hold: Option<Hold>,
     /// When a save that is ready stops waiting for its backups' receipts.

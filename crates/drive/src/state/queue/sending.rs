@@ -18,7 +18,7 @@ use super::{Action, Op, Progress, Queue, Turn};
 const MAX_BATCH_BYTES: usize = 2 * 1024 * 1024;
 /// More than an operation takes, apart from its extended attributes, its path and a link's target.
 const OPERATION_BYTES: usize = 1536;
-/// Even a hurried delay outlasts the gap between closing a scratch file and renaming it.
+/// Even a hurried delay outlasts the gap between the two halves of another program's save.
 const HURRIED_DELAY: Duration = Duration::from_millis(100);
 
 impl Queue {
@@ -176,13 +176,8 @@ impl Queue {
         }
     }
 
-    /// Cuts short the delays of the new operations that pass the test. One that awaits a refill keeps
-    /// its own, since it may be half of another program's save.
+    /// Cuts short the delays of the new operations that pass the test.
     pub fn hurry(&mut self, test: impl Fn(&Op) -> bool) {
-        self.cut_delays(|op| !op.awaits_refill && test(op));
-    }
-
-    pub fn cut_delays(&mut self, test: impl Fn(&Op) -> bool) {
         let delayed = self.timers.iter().copied().filter(|(_, turn)| test(&self.ops[turn]));
         for (time, turn) in delayed.collect::<Vec<_>>() {
             let progress = &self.ops[&turn].progress;
