@@ -116,8 +116,9 @@ impl Drive {
         self.note_moved_under(under);
         self.hurry_recovery(now);
         self.give_back_lingering_locks(now, Duration::MAX);
-        // Only here: a hurried delay can split a slow program's save in two.
-        self.queue.hurry(|op| op.file == under || op.ancestors.contains(&under));
+        // A step that awaits a refill may be half of another program's save.
+        let is_under = |op: &Op| op.file == under || op.ancestors.contains(&under);
+        self.queue.hurry(|op| is_under(op) && !op.awaits_refill);
         self.queue.next_turn
     }
 
