@@ -159,7 +159,8 @@ fn lock_file(file: File, path: &Path) -> Option<File> {
 
 impl Folder {
     pub fn open(path: &Path) -> io::Result<Self> {
-        make_folders(path)?;
+        fs::create_dir_all(path.join("blocks"))?;
+        or_skip(path, make_folders(path));
         let disk_id = match read_record(&path.join("disk"))? {
             Some(disk_id) => disk_id,
             None => {
@@ -205,24 +206,12 @@ impl Folder {
         })
     }
 
-    /// Every copy. Clears away the writes that a crash interrupted.
-    pub fn list(&self) -> io::Result<Vec<(BlockId, Label)>> {
-        let mut copies = Vec::new();
-        for shelf in shelves(&self.path) {
-            for file in fs::read_dir(&shelf)? {
-                let name = file?.file_name();
-                match name.to_str().and_then(Label::parse) {
-                    Some(copy) => copies.push(copy),
-                    None if name.to_string_lossy().ends_with(UNFINISHED) => {
-                        fs::remove_file(shelf.join(name))?;
-                    }
-                    None => {}
-                }
-            }
-            // A protected copy may have been named, but not synced, when the last process died.
-            File::open(&shelf)?.sync_all()?;
-        }
-        Ok(copies)
+    /// Every copy that can be found. A shelf that cannot be read costs only its own.
+    pub fn list(&self) -> Vec<(BlockId, Label)> {
+        shelves(&self.path)
+            .filter_map(|shelf| or_skip(&shelf, list_shelf(&shelf)))
+            .flatten()
+            .collect()
     }
 
     pub fn has(&self, id: BlockId, label: Label) -> bool {
@@ -304,15 +293,19 @@ impl Folder {
         let _ = fs::remove_file(self.block_path(id, label));
     }
 
-    pub fn pin_lists(&self) -> io::Result<Vec<(PinOwner, Vec<BlockId>)>> {
-        let mut lists = Vec::new();
-        for file in fs::read_dir(self.path.join("pins"))? {
-            let file = file?;
-            if let Ok(owner) = PinOwner::from_str_radix(&file.file_name().to_string_lossy(), 16) {
-                lists.extend(read_record(&file.path())?.map(|ids| (owner, ids)));
-            }
-        }
-        Ok(lists)
+    /// Those that can be read. Each pin writes its list again when it is next reviewed.
+    pub fn pin_lists(&self) -> Vec<(PinOwner, Vec<BlockId>)> {
+        let read = |file: fs::DirEntry| {
+            let owner = PinOwner::from_str_radix(file.file_name().to_str()?, 16).ok()?;
+            Some((owner, or_skip(&file.path(), read_record(&file.path()))??))
+        };
+        let pins = self.path.join("pins");
+        or_skip(&pins, fs::read_dir(&pins))
+            .into_iter()
+            .flatten()
+            .flatten()
+            .filter_map(read)
+            .collect()
     }
 
     pub fn write_pin_list(&self, owner: PinOwner, ids: &[BlockId]) -> io::Result<()> {
@@ -344,7 +337,32 @@ impl Folder {
 }
 
 fn make_folders(path: &Path) -> io::Result<()> {
-    shelves(path).chain([path.join("pins")]).try_for_each(fs::create_dir_all)
+    // One that fails must not keep the others from being made.
+    let made = Vec::from_iter(shelves(path).chain([path.join("pins")]).map(fs::create_dir_all));
+    made.into_iter().collect()
+}
+
+/// Clears away the writes that a crash interrupted, if the disk lets it.
+fn list_shelf(shelf: &Path) -> io::Result<Vec<(BlockId, Label)>> {
+    let mut copies = Vec::new();
+    for file in fs::read_dir(shelf)? {
+        let name = file?.file_name();
+        match name.to_str().and_then(Label::parse) {
+            Some(copy) => copies.push(copy),
+            None if name.to_string_lossy().ends_with(UNFINISHED) => {
+                let _ = fs::remove_file(shelf.join(name));
+            }
+            None => {}
+        }
+    }
+    // A protected copy may have been named, but not synced, when the last process died.
+    File::open(shelf)?.sync_all().map(|()| copies)
+}
+
+fn or_skip<T>(path: &Path, result: io::Result<T>) -> Option<T> {
+    let warn =
+        |error: &_| tracing::warn!(path = %path.display(), %error, "ignoring a part of the cache");
+    result.inspect_err(warn).ok()
 }
 
 /// Protected copies are only as durable as the folders above them.

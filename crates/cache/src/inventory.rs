@@ -139,6 +139,14 @@ impl Inventory {
         self.queues[PROTECTED].by_use.iter().map(|&(_, id)| id)
     }
 
+    /// Latest first. Protected copies are left out.
+    pub fn used_since(&self, since: Duration) -> Vec<BlockId> {
+        let from = (since.as_micros() as u64, BlockId([0; 32]));
+        let queues = self.queues[..PROTECTED].iter();
+        let used = BTreeSet::from_iter(queues.flat_map(|queue| queue.by_use.range(from..)));
+        used.into_iter().rev().map(|&(_, id)| id).collect()
+    }
+
     pub fn pin_owners(&self) -> impl Iterator<Item = PinOwner> {
         self.pin_lists.keys().copied()
     }

@@ -29,6 +29,9 @@ pub use inventory::{Class, Standing, Usage, footprint};
 /// A smaller file has too few pages to be worth writing over.
 const MIN_RECYCLED_BYTES: u32 = 256 << 10;
 
+/// Linux has written older copies out by itself, unless it is set to wait longer.
+const WRITE_BACK_TIME: Duration = Duration::from_secs(60);
+
 /// If the disk never returns, these stay in memory. Any more are found at the next start.
 const MAX_MISLAID: usize = 1 << 20;
 const MISLAID_FOUND_PER_CALL: usize = 256;
@@ -99,11 +102,10 @@ impl Cache {
         let failed = |source| CacheError::Disk { path: path.to_owned(), source };
         let folder = Folder::open(path).map_err(failed)?;
         let mut inventory = Inventory::default();
-        for (owner, ids) in folder.pin_lists().map_err(failed)? {
+        for (owner, ids) in folder.pin_lists() {
             inventory.set_pins(owner, ids);
         }
-        let labels = folder.list().map_err(failed)?;
-        for (id, label) in labels {
+        for (id, label) in folder.list() {
             match inventory.label(id) {
                 // A crash came between writing a protected copy and removing the ordinary one.
                 Some(other) if other.standing.protected => folder.remove(id, label),
@@ -181,6 +183,15 @@ impl Cache {
         let label = self.read_or_discard(id).and_then(|_| self.inventory().label(id));
         let Some(label) = label else { return Ok(false) };
         self.0.folder.sync(id, label).map(|()| true).map_err(|error| self.disk_error(error))
+    }
+
+    /// Puts the copies that a power cut could still tear on stable storage, as far as the disk allows.
+    pub fn sync_recent(&self) {
+        let recent = self.inventory().used_since(unix_time().saturating_sub(WRITE_BACK_TIME));
+        for id in recent {
+            let label = self.inventory().label(id);
+            let _ = label.map(|label| self.0.folder.sync(id, label));
+        }
     }
 
     /// Does no I/O.

@@ -260,3 +260,17 @@ fn a_cache_that_is_deleted_or_emptied_again_and_again_makes_its_folders_again() 
         assert!(cache.find_mislaid(), "it takes its disk to be away");
     }
 }
+
+#[test]
+fn a_shelf_or_a_pin_list_that_cannot_be_read_costs_only_itself() {
+    let (dir, cache) = cache_of(64);
+    put_all(&cache, 0..64, Class::Read);
+    cache.set_pins(1, vec![block(0).id()]).unwrap();
+    drop(cache);
+    let shelf = files(dir.path())[0].parent().unwrap().to_owned();
+    let lost_count = fs::read_dir(&shelf).unwrap().count();
+    fs::remove_dir_all(&shelf).and_then(|()| fs::write(&shelf, "")).unwrap();
+    fs::create_dir(dir.path().join("pins/2")).unwrap();
+    let cache = Cache::open(dir.path(), 64 * BLOCK_BYTES).expect("it opens");
+    assert_eq!((held(&cache, 0..64), cache.pin_owners()), (64 - lost_count, vec![1]));
+}

@@ -152,6 +152,10 @@ impl Drive {
         turns.map(|turn| self.queue.ops[&turn].file).collect()
     }
 
+    pub fn has_queued_under(&self, file: FileId) -> bool {
+        self.queue.index.under.last(&file).is_some()
+    }
+
     /// The files and folders at or under which a change has entered or left the queue since the last call.
     pub fn take_queue_changes(&mut self) -> BTreeSet<FileId> {
         std::mem::take(&mut self.queue.index.changed)

@@ -1,4 +1,5 @@
-//! Getting disk space back: after a long queue has been sent, and while the disk is full.
+//! Looking after the disk: getting space back after a long queue has been sent and while it is full,
+//! and syncing the cache once it is all that this machine has.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -61,6 +62,20 @@ pub(crate) fn can_queue_more(parts: &Parts) -> bool {
 }
 
 pub(crate) async fn run(parts: Arc<Parts>) {
+    tokio::join!(keep_room(parts.clone()), sync_when_offline(&parts));
+}
+
+/// An edit refers to its file's cached blocks, and is unreadable offline if a power cut tears them.
+async fn sync_when_offline(parts: &Parts) {
+    loop {
+        parts.hub.online().await;
+        parts.hub.offline().await;
+        let cache = parts.swarm.cache().clone();
+        let _ = spawn_blocking(move || cache.sync_recent()).await;
+    }
+}
+
+async fn keep_room(parts: Arc<Parts>) {
     // A queue that was recovered may be sent before the first check.
     let mut was_long = parts.local.backlog() >= LONG_QUEUE_SAVES;
     loop {

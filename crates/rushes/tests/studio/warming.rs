@@ -322,3 +322,53 @@ fn warmed_footage_outlasts_a_power_cut_of_its_whole_office() {
     desk.wait_for_status("office_machines", 2);
     assert!(plates.iter().all(|(name, bytes)| desk.read(name) == *bytes));
 }
+
+/// Returns what `p/edit` reads as, if the desk loses power just after `work` and starts offline.
+fn read_after_a_power_cut(work: impl Fn(&Studio, &Workstation)) -> std::io::Result<Vec<u8>> {
+    let spec = Spec { cache_bytes: 32 * MIB, ..Studio::spec(&[("soho", 1), ("leith", 1)]) };
+    let studio = Studio::up_after(&spec, |lab| {
+        give_own_disk(lab, "soho-1");
+        Ok(())
+    });
+    let (desk, author) = (studio.workstation("soho-1"), studio.workstation("leith-1"));
+    author.write("p/edit", random_bytes(1, 400 * KIB));
+    sync(&author, &desk);
+    work(&studio, &desk);
+    cut_power(&studio, &["soho-1"]);
+    studio.cut(&["soho-1"]).and_then(|()| studio.start(&["soho-1"])).unwrap();
+    fs::read(desk.path("p/edit"))
+}
+
+#[test]
+fn a_pinned_save_reads_offline_though_the_power_went_as_it_committed() {
+    let read = read_after_a_power_cut(|studio, desk| {
+        // The pin's review then waits for blocks that nobody has, and so does not reach the save.
+        studio.kill(&["leith-1"]).unwrap();
+        fs::remove_dir_all(studio.node("store-1").unwrap().bucket().join("v1/blocks")).unwrap();
+        let mut pinning = rushes(&["pin"]).arg(desk.path("p")).spawn().unwrap();
+        wait_until("it is pinned", || desk.status()["pins"] != json!([]));
+        desk.write("p/edit", random_bytes(2, 3 * MIB));
+        desk.sync();
+        pinning.kill().and_then(|()| pinning.wait()).unwrap();
+    });
+    assert!(read.unwrap() == random_bytes(2, 3 * MIB));
+}
+
+#[test]
+fn an_offline_edit_of_a_file_that_was_just_read_outlasts_a_power_cut() {
+    let read = read_after_a_power_cut(|studio, desk| {
+        desk.read("p/edit");
+        studio.go_offline(desk);
+        let shelves = fs::read_dir(desk.data.join("cache/blocks")).unwrap();
+        let blocks = shelves.flat_map(|shelf| fs::read_dir(shelf.unwrap().path()).unwrap());
+        let blocks = Vec::from_iter(blocks.map(|it| it.unwrap().path()));
+        // Well short of the time in which Linux writes them out unasked.
+        let _ = rushes_lab::parallel::retry(std::time::Duration::from_secs(15), || {
+            let extents = succeed(Command::new("filefrag").arg("-v").args(&blocks));
+            anyhow::ensure!(!extents.contains("delalloc"));
+            Ok(())
+        });
+        desk.shell("printf more >> p/edit");
+    });
+    assert!(read.unwrap() == [&random_bytes(1, 400 * KIB)[..], b"more"].concat());
+}

@@ -9,6 +9,7 @@ use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
+use futures::{StreamExt, stream};
 use parking_lot::Mutex;
 use rushes_format::{BlockId, MachineId, Receipt, VerifiedBlock};
 use rushes_store::{StoreError, Walked};
@@ -29,6 +30,7 @@ const OWN_COPY_PATIENCE: Duration = Duration::from_secs(2);
 
 /// Each publication has its own window, so a small save never queues behind a large one.
 const BLOCKS_AT_ONCE: u32 = 24;
+const SYNCS_AT_ONCE: usize = 8;
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum PublishError {
@@ -182,6 +184,17 @@ impl Publication {
     /// Returns once no block is on its way, and so none is in memory.
     pub async fn drain(&self) {
         drop(self.window.acquire_many(BLOCKS_AT_ONCE).await);
+    }
+
+    /// Syncs this machine's copies of the blocks that have gone to the store, unless its disk stalls.
+    pub async fn secure_own_copies(&self) {
+        let delivered = self.progress.lock().delivered.clone();
+        let unsynced = delivered.into_iter().filter(|(_, holders)| holders.is_empty());
+        let secure = async |(id, _)| drop(self.swarm.on_disk(move |cache| cache.secure(id)).await);
+        tokio::select! {
+            () = stream::iter(unsynced).for_each_concurrent(SYNCS_AT_ONCE, secure) => {}
+            () = self.swarm.0.upkeep.disk.stall_of(OWN_COPY_PATIENCE) => {}
+        }
     }
 
     /// A receipt for every block under `root`, added here or not.

@@ -314,6 +314,10 @@ async fn seal(
     let file = snapshot.seal_again(earlier_roots, &publisher.sealer, &fetcher, &mut sink).await?;
     // A receipt takes round trips and little memory, so the next frames move meanwhile.
     publication.drain().await;
+    // The commit drops the staged bytes, and a pin's next review may be half a minute away.
+    if crate::scopes::is_queued_in_a_pin(parts) {
+        publication.secure_own_copies().await;
+    }
     drop(lane.split(lane.num_permits() - 1));
     let mut finishing = std::pin::pin!(publication.finish(file.root));
     let prompt = timeout(USUAL_RECEIPT_TIME, &mut finishing).await;

@@ -241,6 +241,13 @@ pub(crate) fn check_queue(parts: &Parts) {
     }
 }
 
+/// Whether any change to what is kept on this machine is waiting for the hub.
+pub(crate) fn is_queued_in_a_pin(parts: &Parts) -> bool {
+    let followed = parts.scopes.followed.lock();
+    let mut pins = followed.iter().filter(|(owner, _)| owner.is_pinning());
+    pins.any(|(_, it)| parts.local.peek(|drive| drive.has_queued_under(it.top)))
+}
+
 /// Call it once the drive has heard the news.
 pub(crate) fn handle_news(parts: &Arc<Parts>, news: News) {
     match news {
