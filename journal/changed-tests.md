@@ -65,4 +65,5 @@ chaos and the test runner's settings did not change.
   and one seed in a hundred failed `h48_*` (H59). Each now has a known issue and a test.
 - The rename of a lock file no longer waits for held saves that were made under it, which is less than L8. `w44_*` was changed to expect that of `yarn.lock`.
 - Since a `sendfile` is never a load, one `w46_*` test requires the needless conflict that W46 lists. An independent check found it as strict as that limit allows.
+  A whole `sendfile` is a load now, and that test again allows no such conflict. The one under Yama, which allowed either outcome, now requires exactly the one that W46 lists.
 - O68's fix dropped the case of a folder that is swapped in, which that check found. It is `known_bug_o68_an_outdated_folder_*` now; that mend was not reviewed.

@@ -1,4 +1,4 @@
-# W49: a lock did not follow a rename over another file (partly fixed)
+# W49: a lock did not follow a rename over another file
 
 **How it showed.** Ann locks `new` and renames it over `pid`. Bob's `flock -n pid` succeeds.
 
@@ -10,6 +10,8 @@
 
 **Test.** `lock_waits::w49_*`. The first was seen to fail before.
 
-**Left.** A colleague who has locked the replaced file keeps the name's lock, and the renamer's then holds on its own workstation only (`known_bug_w49_*`). The renamer is told.
-The hub has one lock for each file, which is what keeps a name locked while its holder saves by renaming. Taking it from the colleague would only turn the fault round, and asking again would race with the next waiter.
-Locks by version would be needed, in the hub and in every grant that a workstation makes by itself. The base check still turns a clash into a conflict.
+**Over a file that a colleague has locked.** The hub refused the renamer, whose lock then held on its own workstation only. Now a lease records the version that it was granted on, and
+the request that follows such a rename passes leases on earlier versions. Both then stand, so the next locker waits for both. A workstation that holds a lock grants no more by itself
+once a colleague's version has come: it asks the hub again. Saving or renaming an unlocked file passes no lock. The studio's test and `locks::w49_a_lock_on_*` in the drive's rules failed before.
+
+**Cost.** One round trip for the first lock after a colleague has saved a file that is locked here.

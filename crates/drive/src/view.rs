@@ -4,12 +4,15 @@
 //! predicted: a queued save stays at its name until the hub has decided it, whatever else is heard.
 
 use rushes_ledger::limits::MAX_FOLDER_DEPTH;
-use rushes_ledger::{Attributes, Base, DrivePath, FileId, Name, OpId, Place, Purpose, Seen, Spot};
+use rushes_ledger::{
+    Attributes, Base, DrivePath, Entry, FileId, Name, OpId, Place, Purpose, Seen, Side, Spot,
+};
 use unicode_normalization::UnicodeNormalization;
 
 use crate::state::drafts::{Attachment, Draft};
-use crate::state::next_key;
 use crate::state::queue::{Action, Filling, Turn};
+use crate::state::read_only::side_names;
+use crate::state::{next_key, spot_of};
 use crate::{Content, Drive, Invalidation, NodeId, Saved, Stat, Task};
 
 /// Past this, the times of some folders fall back to the hub's.
@@ -324,8 +327,19 @@ impl Drive {
     pub(crate) fn stat_at(&self, spot: &Spot) -> Option<Stat> {
         match self.shown_at(spot) {
             Some(shown) => Some(self.stat_of(shown)),
-            None => self.read_only_stat(*self.mirror.read_only.by_name.get(spot)?),
+            None => {
+                let node = self.mirror.read_only.by_name.get(spot)?;
+                let own = self.mirror.read_only.by_node.get(node)?.stands_in_for.as_ref();
+                self.read_only_stat(*node)
+                    .filter(|_| own.is_none_or(|it| self.shown_at(it).is_some()))
+            }
         }
+    }
+
+    /// The name under which a side shows here.
+    pub fn name_of_side(&self, entry: &Entry, side: &Side) -> Name {
+        let [own, spare] = side_names(entry, side);
+        if self.shown_at(&spot_of(entry.parent, &own)).is_some() { spare } else { own }
     }
 
     /// The first name after `spot` in its folder that shows a file. `spot` is left at it.

@@ -151,16 +151,25 @@ impl OpenFile {
     }
 }
 
+/// Each one's descriptor and inode number. `None` if the mount may not inspect the process.
+pub(crate) fn sockets_of(thread: u32) -> Option<Vec<(i32, String)>> {
+    let entries = fs::read_dir(format!("/proc/{thread}/fd")).ok()?.flatten();
+    let links = Vec::from_iter(entries.filter_map(|it| {
+        Some((it.file_name().to_str()?.parse().ok()?, fs::read_link(it.path()).ok()?))
+    }));
+    let sockets = links.iter().filter_map(|(number, link)| {
+        Some((*number, link.to_str()?.strip_prefix("socket:[")?.strip_suffix(']')?.to_owned()))
+    });
+    (!links.is_empty()).then(|| sockets.collect())
+}
+
 /// Whether a server's process is left with no TCP connection. False if in doubt.
 pub(crate) fn has_lost_its_client(thread: u32) -> bool {
     const ESTABLISHED: &str = "01";
-    let Ok(entries) = fs::read_dir(format!("/proc/{thread}/fd")) else { return false };
-    let links: Vec<_> = entries.filter_map(|it| fs::read_link(it.ok()?.path()).ok()).collect();
-    let sockets: BTreeSet<_> = (links.iter())
-        .filter_map(|it| it.to_str()?.strip_prefix("socket:[")?.strip_suffix(']'))
-        .collect();
+    let Some(sockets) = sockets_of(thread) else { return false };
+    let sockets = BTreeSet::from_iter(sockets.iter().map(|(_, inode)| inode.as_str()));
     let tables = ["tcp", "tcp6"].map(|it| File::open(format!("/proc/{thread}/net/{it}")));
-    let is_known = !links.is_empty() && tables[0].is_ok();
+    let is_known = tables[0].is_ok();
     let mut lines = tables.into_iter().flatten().flat_map(|it| BufReader::new(it).lines());
     is_known
         && !lines.any(|line| {

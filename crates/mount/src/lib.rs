@@ -24,6 +24,7 @@ mod ranges;
 mod read_mode;
 mod requests;
 mod savers;
+mod smb_answers;
 mod solo;
 mod splicing;
 mod sqlite;

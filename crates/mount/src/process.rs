@@ -181,6 +181,8 @@ pub(crate) struct Closer {
     pub is_starting: bool,
     /// Its `ending` is a guess, which an exit from a second thread would also give.
     pub may_have_exited: bool,
+    /// Its lack of one is a guess, as a main thread that had left before a crash would give that too.
+    pub may_have_crashed: bool,
 }
 
 impl Closer {
@@ -196,6 +198,8 @@ impl Closer {
         let is_starting = !is_exiting && code.is_none_or(|pages| pages == "0");
         let stat = is_exiting.then(|| Stat::of_process(thread)).flatten();
         let signal = stat.as_ref().map_or(Some(0), |stat| fatal_signal(pid, thread, stat));
+        let may_have_crashed =
+            signal == Some(0) && stat.as_ref().is_some_and(|it| is_end_hidden(thread, it));
         let ending = stat.map_or(Ending::None, |stat| match signal {
             Some(0) => Ending::None,
             Some(libc::SIGTERM) => Ending::Stopped {
@@ -207,29 +211,43 @@ impl Closer {
             },
             _ => Ending::Killed,
         });
-        Self { pid, ending, is_exiting, is_starting, may_have_exited: signal.is_none() }
+        Self {
+            pid,
+            ending,
+            is_exiting,
+            is_starting,
+            may_have_exited: signal.is_none(),
+            may_have_crashed,
+        }
     }
 }
 
 /// The signal that is ending a thread, or zero. Linux gives its number only to root and to the
-/// process's own user. Anyone else sees that the main thread did not end of its own will, and that
-/// a signal for the process was never handled. Without one, `None`: it has crashed, or another of
-/// its threads has called `exit`.
+/// process's own user. Anyone else sees that a signal for the process was never handled, or that the
+/// main thread ended of its own will. With neither, `None`: it has crashed, or another of its threads
+/// has called `exit`.
 fn fatal_signal(pid: u32, thread: u32, stat: &Stat) -> Option<i32> {
     const SIGNAL_BITS: u32 = 0x7f;
-    const SIGNALLED: u32 = libc::PF_SIGNALED as u32;
-    let is_hidden = || {
-        let folder = fs::read_link(format!("/proc/{thread}/cwd"));
-        folder.is_err_and(|error| error.kind() == ErrorKind::PermissionDenied)
-    };
-    if stat.flags & SIGNALLED == 0 || stat.wait_status != 0 || !is_hidden() {
-        Some((stat.wait_status & SIGNAL_BITS) as i32)
-    } else if Stat::of_process(pid).is_some_and(|main| main.flags & SIGNALLED == 0) {
-        Some(0)
-    } else {
-        let pending = signals_of(thread, "ShdPnd:")?;
-        [libc::SIGTERM, libc::SIGKILL].into_iter().find(|it| pending.has(*it))
+    if !is_end_hidden(thread, stat) {
+        return Some((stat.wait_status & SIGNAL_BITS) as i32);
     }
+    let has = |field, signal| signals_of(thread, field).is_some_and(|it| it.has(signal));
+    let pending = [libc::SIGTERM, libc::SIGKILL].into_iter().find(|it| has("ShdPnd:", *it));
+    match Stat::of_process(pid).is_some_and(|main| main.flags & SIGNALLED == 0) {
+        // One that it has blocked or would handle has not ended it.
+        true => pending.filter(|it| !has("SigBlk:", *it) && !has("SigCgt:", *it)).or(Some(0)),
+        false => pending,
+    }
+}
+
+const SIGNALLED: u32 = libc::PF_SIGNALED as u32;
+
+/// Whether the thread was ended by a signal or by another thread, and Linux does not say which.
+fn is_end_hidden(thread: u32, stat: &Stat) -> bool {
+    let folder = || fs::read_link(format!("/proc/{thread}/cwd"));
+    stat.flags & SIGNALLED != 0
+        && stat.wait_status == 0
+        && folder().is_err_and(|error| error.kind() == ErrorKind::PermissionDenied)
 }
 
 pub(crate) struct Signals(u64);

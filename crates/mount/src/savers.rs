@@ -69,8 +69,8 @@ impl Exit {
         pidfd_of(pid).map(Self)
     }
 
-    /// Whether no signal ended it. False if in doubt.
-    pub async fn was_willing(self) -> bool {
+    /// Whether a signal ended it, if that is told in time.
+    pub async fn was_forced(self) -> Option<bool> {
         const INTERVAL: Duration = Duration::from_millis(1);
         let status = async {
             loop {
@@ -80,11 +80,11 @@ impl Exit {
                 }
             }
         };
-        timeout(Self::MAX_WAIT, status).await.ok().flatten().is_some_and(|it| libc::WIFEXITED(it))
+        timeout(Self::MAX_WAIT, status).await.ok().flatten().map(|it| !libc::WIFEXITED(it))
     }
 }
 
-fn pidfd_of(pid: u32) -> Option<OwnedFd> {
+pub(crate) fn pidfd_of(pid: u32) -> Option<OwnedFd> {
     pidfd_open(Pid::from_raw(pid.try_into().ok()?)?, PidfdFlags::empty()).ok()
 }
 

@@ -4,6 +4,7 @@ use std::io;
 use std::path::Path;
 use std::sync::Arc;
 use std::sync::mpsc::Receiver;
+use std::time::Duration;
 
 use rushes_drive::{Content, DraftId, Drive, Need, NodeId, Now, Opened, SnapshotTicket, Stat};
 use rushes_ledger::{Answer, LockMode, Query};
@@ -127,6 +128,32 @@ impl Workstation {
         // An idle hub has not noticed that a dead machine's lock has lapsed.
         self.satisfy(self.with_drive(|drive, now| drive.prompt_hub(now))).await;
         ask().await
+    }
+
+    /// Before a file's first lock here. If this workstation has had its turn and a colleague is waiting,
+    /// it lets them in first.
+    pub async fn offer_lock(&self, node: NodeId) {
+        /// For the saves that the release follows. A call that must not block may wait this long.
+        const MAX_WAIT: Duration = Duration::from_secs(2);
+        /// In which a waiter hears of it and asks, or a program that polls tries again.
+        const HEAD_START: Duration = Duration::from_millis(200);
+        let local = &self.0.local;
+        let Some(file) = local.peek(|drive| drive.lock_to_offer(local.now(), node)) else { return };
+        let has_passed = async {
+            let answer = ask::one(&self.0, Query::WantedLock(file)).await;
+            let is_wanted = matches!(answer, Ok(Answer::Lock(Some(_))));
+            while let changed = local.changed()
+                && is_wanted
+                && local.peek(|drive| drive.is_releasing(file))
+            {
+                changed.await;
+            }
+            is_wanted
+        };
+        if tokio::time::timeout(MAX_WAIT, has_passed).await == Ok(true) {
+            tokio::time::sleep(HEAD_START).await;
+        }
+        self.with_drive(|drive, now| drive.begin_turn(now, file));
     }
 
     /// Does the work of [`Self::durable`] ahead of it, for a thread that may block.

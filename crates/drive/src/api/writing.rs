@@ -43,6 +43,8 @@ pub enum Hold {
     Nothing,
     /// Nothing of that process's, but a program that it has started has the file.
     Child,
+    /// Nothing of that process's, but it may prove to have been killed, or its client to have gone.
+    Provisional,
     /// It may have another descriptor, or none.
     Doubtful,
     Descriptor,

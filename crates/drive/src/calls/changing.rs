@@ -18,6 +18,14 @@ impl Drive {
         self.drafts.handles.entry(handle).and_modify(|it| it.is_filling = true);
     }
 
+    /// The `O_APPEND` of an open that has created its file. That is a log, and no save of an old one.
+    pub fn note_appending(&mut self, handle: HandleId) {
+        let id = self.drafts.handles.get(&handle).map(|it| it.draft);
+        if let Some(draft) = id.and_then(|it| self.drafts.all.edit_volatile(&it)) {
+            draft.live.hides = draft.live.grown_from.filter(|_| draft.live.is_refill);
+        }
+    }
+
     /// Call it after the bytes are in the draft. `by` is `None` for writeback and mapped pages.
     pub fn wrote(&mut self, now: Now, handle: HandleId, by: Option<ProcessId>) {
         self.note_bytes(now, handle, by, true);

@@ -56,7 +56,7 @@ impl Drive {
                 handle.note_script(parent);
                 return None;
             }
-            Hold::Nothing | Hold::Child | Hold::Doubtful | Hold::Unknown => {
+            Hold::Nothing | Hold::Child | Hold::Provisional | Hold::Doubtful | Hold::Unknown => {
                 handle
                     .doubtful_close
                     .take_if(|it| it.process == flush.process && flush.hold != Hold::Doubtful);
@@ -67,8 +67,8 @@ impl Drive {
         let (unsaved, draft) = (&handle.unsaved, &self.drafts.all[&id]);
         unsaved.change?;
         // A descriptor that may have a duplicate proves nothing by being closed unwritten.
-        let has_emptied =
-            unsaved.has_only_emptied() && matches!(flush.hold, Hold::Nothing | Hold::Child);
+        let has_emptied = unsaved.has_only_emptied()
+            && matches!(flush.hold, Hold::Nothing | Hold::Child | Hold::Provisional);
         let is_save = match unsaved.is_cut_short() || draft.is_detached() {
             true => is_opener && is_alive,
             false => {
@@ -79,7 +79,9 @@ impl Drive {
         if is_save {
             let is_alone =
                 draft.mark.is_none() && draft.live.ground.is_none() && handle.aside.is_none();
-            let is_doubtful = flush.hold == Hold::Doubtful && unsaved.is_replacing && is_alone;
+            let is_doubtful = matches!(flush.hold, Hold::Doubtful | Hold::Provisional)
+                && unsaved.is_replacing
+                && is_alone;
             let doubtful_close = (is_doubtful && !unsaved.is_cut_short()).then(|| DoubtfulClose {
                 process: flush.process,
                 unsaved: unsaved.clone(),
@@ -145,8 +147,8 @@ impl Drive {
         ticket
     }
 
-    /// Its opener's death may prove to be an exit within `wait`, so readers wait for its release.
-    pub fn doubt_death(&mut self, now: Now, handle: HandleId, wait: Duration) {
+    /// How its opener ended may prove otherwise within `wait`, so readers wait for its release.
+    pub fn doubt_ending(&mut self, now: Now, handle: HandleId, wait: Duration) {
         if let Some(id) = self.drafts.handles.get(&handle).map(|it| it.draft) {
             self.keep_readers_waiting(id, now.steady + wait);
         }

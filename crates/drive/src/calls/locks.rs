@@ -6,13 +6,15 @@ mod guards;
 mod names;
 mod owed;
 mod sharing;
+mod turns;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use rushes_ledger::limits::{LOCK_LEASE, MAX_LISTED_IDS};
 use rushes_ledger::{
-    Base, Change, FileId, LockMode, OpId, Outcome, Position, Refusal, SaveKind, Spot, Verdict,
+    Base, Change, FileId, LockMode, OpId, Outcome, Position, Refusal, SaveKind, Spot, Submission,
+    Verdict,
 };
 
 use self::owed::{Cause, Owed};
@@ -72,6 +74,8 @@ struct Lock {
     asking: Option<OpId>,
     granted_by: Option<OpId>,
     granted_at: Duration,
+    /// When it was last kept from a colleague, or found to be wanted by none.
+    turn_began: Duration,
     asked_at: Duration,
     /// The hub has promised the lease until then at least.
     sure_until: Duration,
@@ -85,6 +89,11 @@ struct Lock {
     given_up: Option<LockMode>,
     /// The last request to make it shared.
     sharing: Option<OpId>,
+    /// The last request that was made for a locked file which had been renamed over this one.
+    carrying: Option<OpId>,
+    /// Drawn when a colleague's version last came. They may have brought a lock of their own along,
+    /// so no earlier grant covers a new lock.
+    overtaken: Option<OpId>,
     /// Who opened the handles that hold it exclusively.
     takers: Vec<ProcessId>,
 }
@@ -117,6 +126,15 @@ impl Locks {
     fn holders(&self, file: FileId) -> impl Iterator<Item = NodeId> {
         let all = self.nodes.iter().map(|(node, file)| (*node, *file));
         all.chain(self.left.iter().copied()).filter(move |it| it.1 == file).map(|it| it.0)
+    }
+
+    pub fn mark_carried(&self, batch: &mut [Submission]) {
+        for Submission { operation, carries_lock, .. } in batch {
+            if let Change::Lock { file, .. } = &operation.change {
+                *carries_lock =
+                    self.files.get(file).is_some_and(|it| it.carrying == Some(operation.id));
+            }
+        }
     }
 
     pub fn next_timer(&self) -> Option<Duration> {
@@ -225,11 +243,12 @@ impl Drive {
         self.take_back_unlock(now, file, mode);
         let lock = self.locks.files.get(&file);
         let (held, asking) = lock.map_or((None, None), |lock| (lock.held, lock.asking));
+        let is_overtaken = lock.is_some_and(|it| it.overtaken > it.granted_by);
         if let Some(grant) =
             lock.and_then(|it| it.granted_by).filter(|it| self.awaits_decision(*it))
         {
             return Err(Need::Decision(grant).into());
-        } else if held >= Some(mode) {
+        } else if held >= Some(mode) && !is_overtaken {
             self.locks.bind(node, file);
             return Ok(());
         } else if let Some(asking) = asking {
@@ -242,14 +261,17 @@ impl Drive {
         self.queue.unmark(&spot);
         // Locks go by id, and only the hub can say which one a new file gets. One that is held
         // already must not leave a gap, so it tries the likely id.
-        let is_unknown = self.mirror.entry(file).is_none() && !self.locks.owed.is_renamed(node);
+        let is_carried = self.locks.owed.is_renamed(node);
+        let is_unknown = self.mirror.entry(file).is_none() && !is_carried;
         if let Some(turn) = self.queue.last_at(&spot).filter(|_| is_unknown) {
             return Err(self.wait_to_lock(self.queue.ops[&turn].id));
         }
-        let base = (!shown.is_folder()).then_some(version);
+        let (base, mode) =
+            ((!shown.is_folder()).then_some(version), held.unwrap_or(mode).max(mode));
         let id = self.queue_request(now, file, Change::Lock { file, mode, base }, None);
         let lock = self.locks.files.entry(file).or_default();
         (lock.asking, lock.asked_at) = (Some(id), now.steady);
+        lock.carrying = is_carried.then_some(id);
         self.locks.bind(node, file);
         Err(Need::Decision(id).into())
     }
@@ -505,12 +527,12 @@ impl Drive {
                     lock.refusal = Some(Errno::Locked.because(why.to_string()))
                 }
                 Some(_) => {
+                    if *mode == LockMode::Exclusive && lock.held != Some(*mode) {
+                        self.queue.locked_since.insert(*file, self.queue.next_turn);
+                    }
                     (lock.held, lock.granted_by, lock.renewed_by) = (Some(*mode), Some(id), None);
                     (lock.granted_at, lock.sure_until) = (now.steady, lock.asked_at + LOCK_LEASE);
                     lock.refusal = None;
-                    if *mode == LockMode::Exclusive {
-                        self.queue.locked_since.insert(*file, self.queue.next_turn);
-                    }
                     self.locks.next_renewal.get_or_insert(now.steady + RENEWAL_INTERVAL);
                 }
                 None if outcome.is_some() => {

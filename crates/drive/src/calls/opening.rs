@@ -2,7 +2,7 @@
 
 use rushes_ledger::{Attributes, Base, FileId, Name, Place, Purpose, SaveKind};
 
-use super::bases::Target;
+use super::bases::{Target, family};
 use super::locks::Claim;
 use super::names::{exists, new_attributes};
 use super::reading::not_found;
@@ -126,6 +126,8 @@ impl Drive {
         if self.changeable_occupant(&place)?.is_some() {
             return Err(exists());
         }
+        let emptier = self.bases.get(&place.spot(), &[]).emptier;
+        let is_save = emptier.is_some_and(|it| family(caller).contains(&it.process));
         let target = self.rejoin_for_draft(now, caller, &place);
         if target.is_none() {
             self.check_save(now, caller, &place, None)?;
@@ -167,6 +169,7 @@ impl Drive {
             Some(replaced) => replaced.attach(&mut draft),
             None => draft.attachment = Attachment::Introduces { has_lost_file },
         }
+        draft.live.hides = draft.live.grown_from.filter(|_| !is_save);
         let draft = self.add_draft(draft);
         let handle = self.add_handle(caller, draft, None);
         self.note_change(now, handle);

@@ -61,6 +61,7 @@ impl Drive {
         let Some(draft) = self.drafts.all.get(&draft) else { return false };
         let mut handles = draft.live.handles.iter().map(|handle| &self.drafts.handles[handle]);
         (draft.is_new() && draft.mark.is_none())
+            || (draft.live.hides.is_some() && draft.live.hides == draft.live.grown_from)
             // An earlier state of a journal would not fit its database.
             || (draft.is_local && self.is_journal(&draft.place))
             // Once it has closed and all is saved, it gets the save, which later writers cannot alter.

@@ -13,7 +13,8 @@ pub(crate) mod walks;
 
 use rushes_ledger::{Attributes, Entry, FileId, Place, Position, Spot, Update};
 
-use crate::{Drive, Now, Task, side_name};
+use crate::state::read_only::side_names;
+use crate::{Drive, Now, Task};
 
 impl Drive {
     /// The latest position seen. Accept no answer from before it, and on every connection ask
@@ -116,6 +117,10 @@ impl Drive {
         let patched =
             old.filter(|old| old.made_by == entry.made_by && old.attributes != entry.attributes);
         let patched = patched.map(|old| old.attributes.clone());
+        if entry.author.machine != self.machine && old.is_some_and(|it| it.made_by != entry.made_by)
+        {
+            self.doubt_lock(file);
+        }
         self.mirror.present(entry, index, now_ns);
         if self.mirror.entry(file).is_some_and(Entry::is_folder) {
             self.note_if_back(file);
@@ -157,6 +162,6 @@ impl Drive {
 }
 
 fn shown_as(entry: &Entry) -> impl Iterator<Item = Place> {
-    let sides = entry.sides.iter().map(|side| side_name(entry, side));
+    let sides = entry.sides.iter().flat_map(|side| side_names(entry, side));
     sides.chain([entry.name.clone()]).map(|name| Place { folder: entry.parent, name })
 }

@@ -48,7 +48,8 @@ impl Drive {
             return batch;
         }
         self.ask_for_owed_locks(now);
-        let batch = self.queue.take_batch(now.steady);
+        let mut batch = self.queue.take_batch(now.steady);
+        self.locks.mark_carried(&mut batch);
         self.let_through(now, batch)
     }
 

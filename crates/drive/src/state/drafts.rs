@@ -127,6 +127,8 @@ pub(crate) struct Live {
     pub is_spoilt: bool,
     /// It was made to refill a name, so the file that the name shows is not its own.
     pub is_refill: bool,
+    /// That version, if it was removed here and this is no part of a save, but a new file in its place.
+    pub hides: Option<OpId>,
     /// A renderer created it, so while it is empty it is a placeholder, whatever its base.
     pub claims_frame: bool,
     /// The version whose removal it took back, if its user had another. A placeholder removes that.

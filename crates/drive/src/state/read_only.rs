@@ -22,6 +22,8 @@ pub(crate) struct ReadOnlyFile {
     pub attributes: Attributes,
     /// The conflicted file, if this is a side.
     pub side_of: Option<FileId>,
+    /// It shows only while a real file has this name, which is the side's own.
+    pub stands_in_for: Option<Spot>,
 }
 
 #[derive(Default)]
@@ -34,17 +36,18 @@ pub(crate) struct ReadOnlyFiles {
 impl ReadOnlyFiles {
     pub fn add_sides(&mut self, entry: &Entry) {
         for side in &entry.sides {
-            if let Some(content) = &side.content {
-                let place = Place { folder: entry.parent, name: side_name(entry, side) };
-                let saved = Saved { version: side.op, content: content.clone().into() };
-                self.add(place, saved, side.modified_ns, Some(entry.id));
-            }
+            let Some(content) = &side.content else { continue };
+            let [own, spare] =
+                side_names(entry, side).map(|name| Place { folder: entry.parent, name });
+            let saved = Saved { version: side.op, content: content.clone().into() };
+            self.add(spare, saved.clone(), side.modified_ns, Some(entry.id), Some(own.spot()));
+            self.add(own, saved, side.modified_ns, Some(entry.id), None);
         }
     }
 
     pub fn remove_sides(&mut self, entry: &Entry) {
-        for side in &entry.sides {
-            self.remove(&spot_of(entry.parent, &side_name(entry, side)));
+        for name in entry.sides.iter().flat_map(|side| side_names(entry, side)) {
+            self.remove(&spot_of(entry.parent, &name));
         }
     }
 
@@ -63,7 +66,7 @@ impl ReadOnlyFiles {
         let place = Place { folder: VERSIONS_FOLDER, name: name.clone() };
         let spot = place.spot();
         if !self.by_name.contains_key(&spot) {
-            self.add(place, Saved { version, content: content.into() }, modified_ns, None);
+            self.add(place, Saved { version, content: content.into() }, modified_ns, None, None);
             self.versions.push_back(spot);
         }
         if self.versions.len() > MAX_VERSIONS_SHOWN
@@ -74,7 +77,14 @@ impl ReadOnlyFiles {
         name
     }
 
-    fn add(&mut self, place: Place, saved: Saved, modified_ns: i64, side_of: Option<FileId>) {
+    fn add(
+        &mut self,
+        place: Place,
+        saved: Saved,
+        modified_ns: i64,
+        side_of: Option<FileId>,
+        stands_in_for: Option<Spot>,
+    ) {
         let mut hasher = blake3::Hasher::new();
         hasher.update(&place.folder.0).update(place.name.as_bytes());
         let mut id = [0; 16];
@@ -82,7 +92,8 @@ impl ReadOnlyFiles {
         let node = NodeId(u128::from_be_bytes(id));
         let attributes = Attributes { mode: 0o444, modified_ns, ..Attributes::default() };
         self.by_name.insert(place.spot(), node);
-        self.by_node.insert(node, ReadOnlyFile { place, saved, attributes, side_of });
+        self.by_node
+            .insert(node, ReadOnlyFile { place, saved, attributes, side_of, stands_in_for });
     }
 
     fn remove(&mut self, spot: &Spot) {
@@ -97,6 +108,12 @@ impl ReadOnlyFiles {
 /// The time is UTC, so that every workstation gives the same name, and has no colons, which Windows
 /// forbids.
 pub fn side_name(entry: &Entry, side: &Side) -> Name {
+    let [own, _] = side_names(entry, side);
+    own
+}
+
+/// That, and the one that it has while a real file has that.
+pub(crate) fn side_names(entry: &Entry, side: &Side) -> [Name; 2] {
     let second = |side: &Side| side.saved_at().0 / 1000;
     let has_twin = entry.sides.iter().any(|other| {
         other.version < side.version
@@ -105,5 +122,6 @@ pub fn side_name(entry: &Entry, side: &Side) -> Name {
     });
     let number = if has_twin { format!(" #{}", side.version) } else { String::new() };
     let time = side.saved_at().timestamp().strftime("%Y-%m-%d %H.%M.%S");
-    entry.name.with_note(&format!("conflict, {}, {time}{number}", side.author.user))
+    let note = format!("conflict, {}, {time}{number}", side.author.user);
+    [entry.name.with_note(&note), entry.name.with_note(&format!("{note}, side"))]
 }

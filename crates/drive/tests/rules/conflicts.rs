@@ -455,3 +455,22 @@ fn c18_what_was_made_and_deleted_offline_reaches_the_trash() {
     assert_eq!(a.names("p"), ["f"]);
     assert_eq!(hub.history("p/older/f"), ["kept", "deleted"]);
 }
+
+#[test]
+fn w63_a_side_shows_under_another_name_while_a_real_file_has_its_own() {
+    let (hub, mut a, mut b) = pair_with_file();
+    let mut c = third(&hub);
+    c.names("p");
+    c.disconnect();
+    b.write(&process(), "p/f", "bob");
+    a.run();
+    a.write(&process(), "p/f", "ann");
+    sync(&mut a, &mut b);
+    let name = format!("p/{}", a.names("p")[1]);
+    c.write(&process(), &name, "real");
+    c.connect();
+    sync(&mut c, &mut a);
+    assert_eq!(a.sides("p"), ["real", "ann"]);
+    a.unlink(&name).unwrap();
+    assert_eq!((a.sides("p"), a.peek(&name)), (vec!["ann".into()], "ann".into()));
+}

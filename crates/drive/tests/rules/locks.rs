@@ -318,6 +318,43 @@ fn w45_a_lock_does_not_excuse_a_reader_who_has_written_a_deleted_file_again() {
 }
 
 #[test]
+fn w49_a_lock_on_what_a_locked_file_has_replaced_lets_no_other_program_in() {
+    for mode in [LockMode::Shared, LockMode::Exclusive] {
+        let (_hub, mut a, mut b) = pair_with_file();
+        let (editor, old) = (process(), open(&mut b, "p/f"));
+        lock(&mut b, &old, mode).unwrap();
+        a.write(&editor, "p/new", "ann");
+        let anns = open(&mut a, "p/new");
+        lock(&mut a, &anns, LockMode::Exclusive).unwrap();
+        a.rename(&editor, "p/new", "p/f").unwrap();
+        (0..3).for_each(|_| sync(&mut a, &mut b));
+        let new = open(&mut b, "p/f");
+        assert_eq!(lock(&mut b, &new, LockMode::Shared), Err(Errno::Locked));
+        assert!(!a.was_told("locked"));
+        unlock(&mut a, &anns);
+        assert_eq!(lock(&mut b, &new, LockMode::Shared), Ok(()));
+        // Asking again has made it no weaker.
+        let next = open(&mut a, "p/f");
+        assert_eq!(lock(&mut a, &next, LockMode::Shared).is_ok(), mode == LockMode::Shared);
+    }
+}
+
+#[test]
+fn w49_saving_a_file_that_a_colleague_has_locked_gives_no_way_past_their_lock() {
+    for is_renamed in [false, true] {
+        let (_hub, mut a, mut b) = pair_with_file();
+        let (editor, bobs) = (process(), open(&mut b, "p/f"));
+        lock(&mut b, &bobs, LockMode::Exclusive).unwrap();
+        a.write(&editor, if is_renamed { "p/new" } else { "p/f" }, "ann");
+        if is_renamed {
+            a.rename(&editor, "p/new", "p/f").unwrap();
+        }
+        let anns = open(&mut a, "p/f");
+        assert_eq!(lock(&mut a, &anns, LockMode::Shared), Err(Errno::Locked));
+    }
+}
+
+#[test]
 fn w56_a_lock_whose_grant_the_hub_has_lost_is_taken_again() {
     let (hub, mut a, mut b) = pair_with_file();
     let backup = hub.back_up();

@@ -504,3 +504,19 @@ fn o35_people_take_quick_turns_through_one_plain_scratch_name() {
 fn o35_turns_that_move_a_scratch_file_to_new_names_do_not_conflict_after_an_absence() {
     take_turns_through_a_scratch_name(true, true);
 }
+
+#[test]
+fn w61_what_was_removed_here_is_still_read_only_if_its_remover_is_refilling_the_name() {
+    for is_one_save in [false, true] {
+        let (_hub, mut a, mut b) = pair_with_file();
+        let (writer, other) = (process(), process());
+        a.unlink_as(if is_one_save { &writer } else { &other }, "p/f").unwrap();
+        let opened = a.open_empty(&writer, "p/f").unwrap();
+        a.put(&opened, "new");
+        sync(&mut a, &mut b);
+        assert_eq!([a.peek("p/f"), b.peek("p/f")], [if is_one_save { "v1" } else { "new" }, "v1"]);
+        a.fsync(&opened);
+        a.put(&opened, "newer");
+        assert_eq!(a.peek("p/f"), "new");
+    }
+}

@@ -44,6 +44,9 @@ pub(super) fn shown_again(item: Version) -> Version {
     Version { kind: VersionKind::Restored(item.number), ..item }
 }
 
+/// Past this, a side that is kept beside earlier ones gets a spare name.
+const MAX_NUMBERED: u32 = 100;
+
 impl<T: TablesMut> Step<'_, T> {
     /// Whether a change on `base` can be judged now, whether it then commits or is a side.
     pub(super) fn require_changeable(
@@ -168,7 +171,15 @@ impl<T: TablesMut> Step<'_, T> {
         for (item, kept) in items.collect::<Result<Vec<_>, _>>()?.into_iter().zip(kept) {
             if item.content.is_some() {
                 let folder = stored.entry.parent;
-                let mut copy = self.blank(op, kept.file, Place { folder, name: kept.name.clone() });
+                // A spare name would have the resolver's in it, who did not write this.
+                let numbered = (2..MAX_NUMBERED)
+                    .map(|it| stored.entry.name.with_note(&format!("{} {it}", item.author.user)));
+                let name = std::iter::once(kept.name.clone()).chain(numbered).find(|name| {
+                    self.note_name_tried(folder, name);
+                    self.free_name(op, folder, name) == *name
+                });
+                let name = name.unwrap_or_else(|| kept.name.clone());
+                let mut copy = self.blank(op, kept.file, Place { folder, name });
                 self.add_version(&mut copy, Version { kind: VersionKind::Saved, ..item });
                 self.settle(op, None, &mut copy, folder);
             }

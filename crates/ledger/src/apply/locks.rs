@@ -1,6 +1,7 @@
 //! Advisory whole-file locks between machines. They order programs; only bases protect content.
 
 use std::ops::ControlFlow;
+use std::time::Duration;
 
 use rushes_format::MachineId;
 use serde::{Deserialize, Serialize};
@@ -15,6 +16,9 @@ use crate::{
     Time, Verdict, keys,
 };
 
+/// A waiter asks again several times in this.
+const WANTED_FOR: Duration = Duration::from_secs(2);
+
 /// A lapsed lease stays until someone else wants the lock, so a hub outage costs nobody theirs.
 #[derive(Serialize, Deserialize)]
 struct Lease {
@@ -24,6 +28,12 @@ struct Lease {
     /// The request that was last granted. The fourth edition did not record it.
     #[serde(default)]
     granted: Option<OpId>,
+    /// The file's version then. Nor did it record this.
+    #[serde(default)]
+    version: Option<OpId>,
+    /// When it last stood in another machine's way.
+    #[serde(default)]
+    wanted: Option<Time>,
 }
 
 /// The strongest lock that a machine other than the asker's holds on a file, as of log time.
@@ -35,6 +45,13 @@ pub(crate) fn lock_elsewhere(
     let leases: Vec<Lease> = tables.row(&keys::lock(file))?;
     let now = tables.head().totals.time;
     leases.iter().filter(|it| it.binds(asker, now)).map(|it| it.mode).max()
+}
+
+/// The asker's own lock on a file, if another machine has just been refused because of it.
+pub(crate) fn wanted_lock(tables: &impl Tables, asker: &Caller, file: FileId) -> Option<LockMode> {
+    let leases: Vec<Lease> = tables.row(&keys::lock(file))?;
+    let own = leases.into_iter().find(|it| it.is_held_by(asker))?;
+    (tables.head().totals.time.since(own.wanted?) < WANTED_FOR).then_some(own.mode)
 }
 
 fn all_leases(tables: &impl Tables) -> Vec<(FileId, Vec<Lease>)> {
@@ -84,20 +101,39 @@ impl<T: TablesMut> Step<'_, T> {
         file: FileId,
         mode: LockMode,
         base: Option<OpId>,
+        is_carried: bool,
     ) -> Result<Verdict, Refusal> {
         let entry = self.live(op.caller, file, access_for(mode))?.entry;
         let mut leases = self.leases(entry.id);
         leases.retain(|it| it.binds(op.caller, self.now()));
-        if let Some(rival) = leases.iter().find(|it| it.mode.max(mode) == LockMode::Exclusive) {
+        // Those that it passes stay, so the next must wait for both.
+        let is_carried = is_carried && entry.author.machine == op.caller.author.machine;
+        let mut rivals =
+            leases.iter().filter(|it| !is_carried || it.version == Some(entry.made_by));
+        if let Some(rival) = rivals.find(|it| it.mode.max(mode) == LockMode::Exclusive) {
+            self.note_wanted(op.caller, entry.id);
             return Err(Refusal::Locked(rival.holder.clone()));
         }
         if base.is_some_and(|base| base != entry.made_by) {
             return Err(Refusal::Stale);
         }
         let (holder, until) = (op.caller.author.clone(), self.now() + LOCK_LEASE);
-        leases.push(Lease { holder, mode, until, granted: Some(op.id) });
+        leases.push(Lease {
+            holder,
+            mode,
+            until,
+            granted: Some(op.id),
+            version: Some(entry.made_by),
+            wanted: None,
+        });
         self.tables.put_row(&keys::lock(entry.id), &leases);
         Ok(Verdict::Done)
+    }
+
+    fn note_wanted(&mut self, caller: &Caller, file: FileId) {
+        let (mut leases, now) = (self.leases(file), self.now());
+        leases.iter_mut().filter(|it| it.binds(caller, now)).for_each(|it| it.wanted = Some(now));
+        self.tables.put_row(&keys::lock(file), &leases);
     }
 
     pub(super) fn unlock(&mut self, op: &Op, file: FileId) -> Verdict {

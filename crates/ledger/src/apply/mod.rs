@@ -36,7 +36,7 @@ mod unmoved;
 mod updates;
 mod waiting;
 
-pub(crate) use self::locks::lock_elsewhere;
+pub(crate) use self::locks::{lock_elsewhere, wanted_lock};
 use std::collections::BTreeMap;
 use std::rc::Rc;
 

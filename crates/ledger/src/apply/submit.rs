@@ -195,7 +195,9 @@ impl<T: TablesMut> Step<'_, T> {
             }
             Change::Reserve { scope, term } => Ok(self.reserve(op.caller, *scope, *term)?),
             Change::Release { reservation } => Ok(self.release(op.caller, *reservation)),
-            Change::Lock { file, mode, base } => Ok(self.lock(op, *file, *mode, *base)?),
+            Change::Lock { file, mode, base } => {
+                Ok(self.lock(op, *file, *mode, *base, submission.carries_lock)?)
+            }
             Change::Unlock { file } => Ok(self.unlock(op, *file)),
             Change::Recall(all) => Ok(self.recall(op.caller, all)?),
             Change::RenewLocks { files } => Ok(self.renew_locks(op.caller, files)?),

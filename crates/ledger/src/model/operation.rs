@@ -74,6 +74,10 @@ pub struct Submission {
     /// versions that it names.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub awaits_versions: bool,
+    /// For a lock: its base is a locked file that the sender has renamed over this one. Locks on
+    /// what that replaced do not stand in its way.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub carries_lock: bool,
 }
 
 impl From<Operation> for Submission {
@@ -92,6 +96,7 @@ impl From<Operation> for Submission {
             is_repeat: false,
             formerly: Vec::new(),
             awaits_versions: false,
+            carries_lock: false,
         }
     }
 }
@@ -344,7 +349,7 @@ pub enum Keep {
 pub struct KeptSide {
     pub side: OpId,
     pub file: FileId,
-    /// A spare name is used if this one is taken.
+    /// If this is taken, the file is named for its author and numbered.
     pub name: Name,
 }
 

@@ -118,6 +118,8 @@ pub enum Query {
     /// The path itself if something has it. Otherwise, where renames have taken what last had it,
     /// which may since have been deleted there.
     Whereabouts(DrivePath),
+    /// [`Answer::Lock`]: the asker's own lock on a file, if another machine is waiting for it.
+    WantedLock(FileId),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

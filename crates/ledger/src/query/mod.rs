@@ -120,6 +120,9 @@ pub fn query(tables: &impl Tables, asker: &Actor, query: &Query) -> Result<Answe
         Query::Lock(file) => {
             Answer::Lock(crate::apply::lock_elsewhere(tables, caller, view.start(*file)?))
         }
+        Query::WantedLock(file) => {
+            Answer::Lock(crate::apply::wanted_lock(tables, caller, view.start(*file)?))
+        }
         Query::Bucket => {
             Answer::Bucket(tables.row(keys::BUCKET).map(|id| (id, crate::bucket_record(tables))))
         }

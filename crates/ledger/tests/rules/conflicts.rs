@@ -449,3 +449,16 @@ fn c2_a_conflict_shows_what_a_save_removed_unread_also_when_its_base_is_a_side_t
     let file = studio.conflict(A, refill(&first, 5));
     assert!(sides(&file).contains(&Some(bytes(2))), "{:?}", sides(&file));
 }
+
+#[test]
+fn w64_sides_that_are_kept_in_turn_are_numbered_under_their_authors_name() {
+    let (mut studio, mut file) = with_file();
+    for round in 0..3 {
+        studio.commit(A, save_of(&file, 10 + round));
+        let conflict = studio.conflict(B, save_of(&file, 20 + round));
+        let both = Keep::Both(conflict.sides_as_files(|| studio.new_id()));
+        studio.commit(A, resolve_of(&conflict, both));
+        file = studio.file(file.id).entry;
+    }
+    assert_eq!(studio.names(A, studio.project), ["f", "f (bob 2)", "f (bob 3)", "f (bob)"]);
+}

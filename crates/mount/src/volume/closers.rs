@@ -13,9 +13,28 @@ use crate::kernel_waits;
 use crate::process::{Closer, Sender, parent_of, program_of, status_of};
 use crate::read_mode::SAMBA;
 use crate::savers::Exit;
+use crate::smb_answers::Answer;
 
 /// How deep the scripts that share one redirection may be nested.
 const MAX_SCRIPTS_PER_HANDLE: usize = 16;
+
+/// What will show whether a replacement's `close` was its program's own.
+pub(super) enum Doubt {
+    Answer(Answer),
+    Exit(Exit),
+}
+
+impl Doubt {
+    async fn about(closer: Closer, writer: &Writer) -> Option<Self> {
+        if closer.may_have_crashed {
+            Exit::follow(closer.pid).map(Self::Exit)
+        } else if writer.opener.program == SAMBA {
+            look(move || Answer::expect(closer.pid)).await.map(Self::Answer)
+        } else {
+            None
+        }
+    }
+}
 
 impl Volume {
     pub(super) async fn describe_flush(
@@ -105,6 +124,12 @@ impl Volume {
             scripts.retain(|it| *it != pid);
             scripts.truncate(MAX_SCRIPTS_PER_HANDLE - 1);
             scripts.insert(0, pid);
+        } else if is_replacing
+            && is_opener
+            && let Some(doubt) = Doubt::about(closer, writer).await
+        {
+            *writer.doubt.lock() = Some(doubt);
+            flush.hold = if flush.hold == Hold::Nothing { Hold::Provisional } else { flush.hold };
         } else if has_only_emptied
             && flush.hold == Hold::Nothing
             && look(move || is_left_to_child(file, closer.pid)).await
@@ -203,7 +228,7 @@ impl Volume {
     /// Before a release. How its opener ended may be known once that has been waited for.
     pub(super) async fn review_death(&self, writer: &Writer) {
         let Some(exit) = writer.doubtful_death.lock().take() else { return };
-        if exit.was_willing().await {
+        if exit.was_forced().await == Some(false) {
             self.workstation.with_drive(|drive, _| drive.take_back_death(writer.id));
         }
     }
@@ -254,6 +279,16 @@ impl Writer {
         {
             flush.ending = ending_of_fork(name);
         }
+    }
+
+    /// Before a release. What passed for its opener's `close` may have been none.
+    pub(super) async fn late_ending(&self) -> Option<Flush> {
+        let doubt = self.doubt.lock().take()?;
+        let ending = match doubt {
+            Doubt::Answer(it) => it.is_never_given().await.then_some(Ending::Disconnected)?,
+            Doubt::Exit(it) => it.was_forced().await?.then_some(Ending::Killed)?,
+        };
+        Some(Flush { process: self.opener.process, ending, hold: Hold::Unknown })
     }
 
     /// A process that holds only a mapping makes no flush as it dies. But it waits for its pages to

@@ -339,6 +339,13 @@ impl Volume {
             turn = file.asking.lock() => turn,
             () = &mut given_up => return Err(Errno::EINTR),
         };
+        if file.table.lock().is_empty() {
+            tokio::select! {
+                biased;
+                () = self.workstation.offer_lock(handle.node) => {}
+                () = &mut given_up => return Err(Errno::EINTR),
+            }
+        }
         let decide = |locked: &mut Locked| self.decide(locked, handle, file, lock, mode);
         let mut decision = self.ask_until(&mut given_up, decide).await;
         while matches!(decision, Err(Errno::ESTALE)) && self.move_to_newest(handle).await {

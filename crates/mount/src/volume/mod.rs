@@ -36,9 +36,10 @@ use rushes_workstation::Workstation;
 use tokio::sync::Notify;
 
 pub(crate) use self::attributes::Owner;
+use self::closers::Doubt;
 use self::databases::Databases;
 use self::listing::Cursor;
-use self::loading::{Fills, Load, Remains};
+use self::loading::{Fills, Load, Remains, Sendings};
 pub(crate) use self::locks::LockRequest;
 use self::locks::Locks;
 pub(crate) use self::names::KernelName;
@@ -73,6 +74,7 @@ pub(crate) struct Volume {
     refused_names: RefusedNames,
     databases: Databases,
     fills: Fills,
+    sendings: Sendings,
     drafts: Mutex<HashMap<DraftId, Arc<OpenDraft>>>,
     handles: RwLock<HashMap<FileHandle, Arc<Handle>>>,
     cursors: Mutex<HashMap<FileHandle, Cursor>>,
@@ -114,6 +116,8 @@ struct Writer {
     is_with_opener: Mutex<Option<bool>>,
     /// Its opener was taken for killed, and may only have exited from a second thread.
     doubtful_death: Mutex<Option<Exit>>,
+    /// Its replacement was taken for closed, and may have been cut short.
+    doubt: Mutex<Option<Doubt>>,
     /// How many handles stand for it: see [`reopening`].
     handles: Arc<AtomicUsize>,
     /// The `close` that left a mapping behind, and what Linux called its process.
@@ -154,6 +158,7 @@ impl Volume {
             refused_names: RefusedNames::default(),
             databases: Databases::default(),
             fills: Fills::default(),
+            sendings: Sendings::default(),
             drafts: Mutex::default(),
             handles: RwLock::default(),
             cursors: Mutex::default(),

@@ -285,6 +285,8 @@ impl Volume {
                         let node = opened.node;
                         if flags & libc::O_TRUNC != 0 {
                             locked.drive.note_filling(opened.handle);
+                        } else if flags & libc::O_APPEND != 0 {
+                            locked.drive.note_appending(opened.handle);
                         }
                         let writer =
                             self.start_writer(locked, sender, &caller, flags, opened, None)?;
@@ -539,6 +541,7 @@ impl Writer {
             inherited: Default::default(),
             is_with_opener: Some(true).into(),
             doubtful_death: Default::default(),
+            doubt: Default::default(),
             handles: Arc::new(1.into()),
             mapper: Default::default(),
             access: flags & libc::O_ACCMODE,

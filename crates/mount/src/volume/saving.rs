@@ -37,9 +37,9 @@ impl Volume {
                 self.check_journal_close(writer);
             }
             saved = self.save(&handle, |drive, now| drive.flush(now, writer.id, flush)).await;
-            if killed && writer.doubtful_death.lock().is_some() {
+            if (killed && writer.doubtful_death.lock().is_some()) || writer.doubt.lock().is_some() {
                 self.workstation
-                    .with_drive(|it, now| it.doubt_death(now, writer.id, Exit::MAX_WAIT));
+                    .with_drive(|it, now| it.doubt_ending(now, writer.id, Exit::MAX_WAIT));
             }
             saved = saved.and(self.save_commit_made_elsewhere(handle.node, writer).await);
             saved = saved.and(self.durable().await);
@@ -93,7 +93,7 @@ impl Volume {
         if let Some(writer) = handle.writer.as_ref().filter(|it| it.lose_handle()) {
             self.review_death(writer).await;
             // A failure has been logged, and the drive knows of it.
-            if let Some(death) = writer.death_of_mapper() {
+            if let Some(death) = writer.late_ending().await.or_else(|| writer.death_of_mapper()) {
                 self.save(&handle, |drive, now| drive.flush(now, writer.id, death)).await.ok();
             }
             self.withdraw(&handle, writer).await;

@@ -331,6 +331,35 @@ import resource; resource.setrlimit(resource.RLIMIT_CORE, (0, 0)); {death}; sign
 }
 
 #[test]
+fn w65_nor_does_it_take_a_kill_for_an_exit_because_the_main_thread_had_left() {
+    let (_program, spec) = without_inspection(Studio::spec(&[("soho", 1)]));
+    let studio = Studio::up(&spec);
+    let (a, mut expected) = (studio.workstation("soho-1"), vec!["old"]);
+    a.write("p/f", "old");
+    for (end, outcome) in [
+        ("os.kill(os.getpid(), 9)", "unfinished:new"),
+        ("os.kill(os.getpid(), 15)", "unfinished:new"),
+        ("os.abort()", "unfinished:new"),
+        ("os._exit(0)", "new"),
+    ] {
+        python(
+            &a,
+            &format!(
+                "import ctypes, resource, threading, time
+resource.setrlimit(resource.RLIMIT_CORE, (0, 0))
+def work():
+    while 'zombie' not in open('/proc/self/status').read(): time.sleep(0.01)
+    os.write(os.open(path, os.O_WRONLY | os.O_TRUNC), b'new'); {end}; signal.pause()
+threading.Thread(target=work).start(); ctypes.CDLL(None).pthread_exit(None)"
+            ),
+        );
+        a.wait_for_status("open_files", 0);
+        expected.push(outcome);
+        assert_story(&a, "p/f", &expected);
+    }
+}
+
+#[test]
 #[should_panic(expected = "its work is unfinished")]
 fn known_bug_w41_nor_if_its_parent_is_slow_to_wait_for_it() {
     let (_program, spec) = without_inspection(Studio::spec(&[("soho", 1)]));

@@ -223,17 +223,14 @@ def run(script): subprocess.run(script, shell=True, check=True, capture_output=T
 #[test]
 fn w46_a_read_by_sendfile_is_a_first_base_whether_or_not_the_kernel_has_the_pages() {
     let (_studio, a, b) = Studio::pair();
-    // The first is needless, as `known_bug_w46_*` shows.
-    assert_eq!(conflicts_after_copies(a, b), ["cached", "stale", "stale-cached"]);
+    assert_eq!(conflicts_after_copies(a, b), ["stale", "stale-cached"]);
 }
 
 #[test]
 fn w46_it_is_a_first_base_to_a_mount_that_may_not_see_which_call_a_thread_is_in() {
     let (_program, _studio, a, b) = with_preloaded(include_str!("support/yama.c"));
-    let mut conflicts = conflicts_after_copies(a, b);
-    // Needless there, as `known_bug_w46_*` shows.
-    conflicts.retain(|it| it != "cached");
-    assert_eq!(conflicts, ["stale", "stale-cached"]);
+    // The first is needless, as `known_bug_w46_*` shows.
+    assert_eq!(conflicts_after_copies(a, b), ["cached", "stale", "stale-cached"]);
 }
 
 fn conflicts_after_copies(a: Workstation, b: Workstation) -> Vec<String> {
@@ -277,9 +274,30 @@ fn w46_nor_is_it_to_a_mount_that_may_not_see_which_call_a_thread_is_in() {
 }
 
 #[test]
-#[should_panic(expected = "a needless conflict")]
-fn known_bug_w46_a_whole_copy_is_a_load() {
+fn w46_a_whole_copy_is_a_load() {
     let (_studio, a, b) = Studio::pair();
+    assert!(conflicts_after_sendfile(a, b, MIB).is_empty(), "a needless conflict");
+}
+
+#[test]
+fn w46_a_script_can_copy_a_colleagues_version_off_the_drive_and_back_with_shutil() {
+    let (_studio, a, b) = Studio::pair();
+    share(&a, &b, ["p/f"]);
+    let turn = "python3 -c \"import shutil, tempfile
+with tempfile.NamedTemporaryFile() as off:
+    shutil.copyfile('p/f', off.name); open(off.name, 'a').write('x' * 300000); shutil.copyfile(off.name, 'p/f')\"";
+    for (here, there) in [(&a, &b), (&b, &a)].repeat(2) {
+        here.shell(turn);
+        converge(here, there);
+        assert_no_conflicts(&[here, there]);
+    }
+    assert_eq!(a.read("p/f").len(), 1_200_002);
+}
+
+#[test]
+#[should_panic(expected = "a needless conflict")]
+fn known_bug_w46_so_it_is_to_a_mount_that_may_not_see_which_call_a_thread_is_in() {
+    let (_program, _studio, a, b) = with_preloaded(include_str!("support/yama.c"));
     assert!(conflicts_after_sendfile(a, b, MIB).is_empty(), "a needless conflict");
 }
 
@@ -302,6 +320,7 @@ fn w46_and_nothing_is_sure_to_a_mount_that_may_not_see_which_call_a_thread_is_in
 /// A program that has loaded each file takes under half of Bob's version, and saves.
 fn assert_parts_are_no_load(a: Workstation, b: Workstation) {
     let cases = [
+        ("and-more", 4000, "os.sendfile(null, file, 3900, 1 << 24); os.read(zero, 3904)"),
         ("end", 4000, "os.sendfile(null, file, 3900, 1 << 24)"),
         ("headers", 60_000, "[os.sendfile(null, file, at, 100) for at in (0, 5000)]"),
         ("limit", 24_000, "os.sendfile(small, file, 0, 1 << 24)"),
@@ -327,7 +346,7 @@ fn assert_parts_are_no_load(a: Workstation, b: Workstation) {
 paths, null = glob.glob('p/*'), os.open('/dev/null', os.O_WRONLY)
 for it in paths: open(it).read()
 os.system('{bob_saves}')
-small = os.memfd_create('small'); resource.setrlimit(resource.RLIMIT_FSIZE, (100, 100))
+zero, small = os.open('/dev/zero', os.O_RDONLY), os.memfd_create('small'); resource.setrlimit(resource.RLIMIT_FSIZE, (100, 100))
 {takes}for it in paths: open(it, 'w').write('stale')""#
     ));
     converge(&a, &b);

@@ -4,6 +4,9 @@ use std::fs::{self, File};
 use std::io;
 use std::os::unix::fs::symlink;
 use std::path::Path;
+use std::sync::atomic::Ordering::SeqCst;
+use std::sync::atomic::{AtomicBool, AtomicUsize};
+use std::time::Instant;
 
 use nix::fcntl::{AT_FDCWD, FcntlArg, RenameFlags, fcntl, renameat2};
 
@@ -368,8 +371,7 @@ fn w52_a_rename_to_a_locks_name_is_undone_if_the_store_stays_away() {
 }
 
 #[test]
-#[should_panic(expected = "both hold its lock")]
-fn known_bug_w49_a_lock_follows_a_rename_over_a_file_that_a_colleague_has_locked() {
+fn w49_a_lock_follows_a_rename_over_a_file_that_a_colleague_has_locked() {
     let (_studio, a, b) = Studio::pair();
     share(&a, &b, ["p/new", "p/pid"]);
     let [old, ann] = [b.path("p/pid"), a.path("p/new")].map(|it| File::open(it).unwrap());
@@ -377,9 +379,11 @@ fn known_bug_w49_a_lock_follows_a_rename_over_a_file_that_a_colleague_has_locked
     ann.lock().unwrap();
     fs::rename(a.path("p/new"), a.path("p/pid")).unwrap();
     sync(&a, &b);
-    assert_told(&a, "locked on this workstation only");
     old.unlock().unwrap();
-    assert!(File::open(b.path("p/pid")).unwrap().try_lock().is_err(), "both hold its lock");
+    let bob = File::open(b.path("p/pid")).unwrap();
+    assert!(bob.try_lock().is_err(), "both hold its lock");
+    drop(ann);
+    bob.lock().unwrap();
 }
 
 #[test]
@@ -402,5 +406,37 @@ fn w52_one_workstation_wins_a_locks_name_with_a_file_that_is_unsaved() {
         fs::remove_file(winner.path("p/job.lock")).unwrap();
         converge(&a, &b);
     }
+    assert_no_conflicts(&[&a, &b]);
+}
+
+#[test]
+fn w62_a_workstation_that_appends_under_a_lock_without_a_pause_lets_a_waiting_colleague_in() {
+    let (_studio, a, b) = Studio::pair();
+    share(&a, &b, ["p/log"]);
+    let append = |station: &Workstation, line: &str| {
+        let mut log = File::options().append(true).open(station.path("p/log")).unwrap();
+        log.lock().unwrap();
+        io::Write::write_all(&mut log, line.as_bytes()).unwrap();
+        log.unlock().unwrap();
+    };
+    let (is_over, turns) = (AtomicBool::new(false), AtomicUsize::new(0));
+    std::thread::scope(|threads| {
+        threads.spawn(|| {
+            let began = Instant::now();
+            while !is_over.load(SeqCst) {
+                assert!(began.elapsed().as_secs() < 40, "Bob is still waiting");
+                append(&a, "a");
+                turns.fetch_add(1, SeqCst);
+            }
+        });
+        for round in 1..=2 {
+            let before = turns.load(SeqCst);
+            wait_until("Ann is busy", || turns.load(SeqCst) > before + 10);
+            append(&b, &round.to_string());
+        }
+        is_over.store(true, SeqCst);
+    });
+    converge(&a, &b);
+    assert_eq!(b.text("p/log").len(), turns.into_inner() + "v112".len());
     assert_no_conflicts(&[&a, &b]);
 }

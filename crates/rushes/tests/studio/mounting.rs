@@ -173,3 +173,14 @@ fn a_lock_is_free_as_soon_as_its_file_is_closed() {
         assert_eq!(fcntl(&second, FcntlArg::F_OFD_SETLK(&whole_file)), Err(nix::Error::EAGAIN));
     }
 }
+
+#[test]
+#[should_panic(expected = "Operation not permitted")]
+fn known_bug_w66_another_user_can_copy_a_file_with_its_mode() {
+    let mut spec = Studio::spec(&[("soho", 1)]);
+    spec.mount_arguments.push("--allow-other".into());
+    let studio = Studio::up(&spec);
+    let a = studio.workstation("soho-1");
+    a.write("p/f", "v1");
+    a.shell("setpriv --reuid=daemon --regid=daemon --clear-groups cp -a p/f p/g");
+}

@@ -4,7 +4,7 @@ use std::fs::{self, Permissions};
 use std::net::{Ipv4Addr, TcpListener, TcpStream};
 use std::os::unix::fs::PermissionsExt;
 use std::path::PathBuf;
-use std::process::Command;
+use std::process::{Child, Command};
 
 use crate::cut_short::without_inspection;
 use crate::support::*;
@@ -171,7 +171,24 @@ fn w13_so_it_does_on_a_mount_that_may_not_inspect_samba() {
     drop_in_mid_save(Gateway::up_as(spec));
 }
 
-fn drop_in_mid_save((gateway, _studio, a, b): (Gateway, Studio, Workstation, Workstation)) {
+/// Samba does the same when a client comes back as a new one, and names its old session.
+#[test]
+fn w60_so_it_does_if_samba_ends_the_session_while_its_connection_seems_alive() {
+    cut_in_mid_save(Gateway::up(), |gateway, a, _| {
+        let file = gateway.folder.join("smb.conf");
+        a.shell(&format!("smbcontrol -s {} smbd close-share rushes", file.display()));
+        a.wait_for_status("open_files", 0);
+    });
+}
+
+fn drop_in_mid_save(up: (Gateway, Studio, Workstation, Workstation)) {
+    cut_in_mid_save(up, |_, _, client| client.kill().unwrap());
+}
+
+fn cut_in_mid_save(
+    (gateway, _studio, a, b): (Gateway, Studio, Workstation, Workstation),
+    cut: impl FnOnce(&Gateway, &Workstation, &mut Child),
+) {
     a.write("p/cut", "whole");
     let mut client = gateway.client(ANN, "put - p/cut");
     let mut saving = client.stdin(std::process::Stdio::piped()).spawn().unwrap();
@@ -180,6 +197,7 @@ fn drop_in_mid_save((gateway, _studio, a, b): (Gateway, Studio, Workstation, Wor
         let draft = fs::File::options().write(true).open(a.path("p/cut"));
         draft.is_ok_and(|it| it.metadata().unwrap().len() >= MIB)
     });
+    cut(&gateway, &a, &mut saving);
     saving.kill().unwrap();
     saving.wait().unwrap();
 

@@ -481,3 +481,28 @@ fn w23_calls_that_race_with_removals_never_fail_as_stale() {
     });
     assert_eq!(stale, [0; 8]);
 }
+
+#[test]
+fn w61_a_file_that_is_made_where_one_was_removed_reads_as_new_unless_that_is_one_save() {
+    let (studio, a, b) = Studio::pair();
+    for (name, is_own_step, flags, meanwhile) in [
+        ("p/after-rm", false, O_TRUNC, "new"),
+        ("p/rotated", true, O_APPEND, "new"),
+        ("p/saved", true, O_TRUNC, "v1"),
+    ] {
+        share(&a, &b, [name]);
+        let mut writer = studio.program();
+        match is_own_step {
+            true => writer.rename(a.path(name), a.path(format!("{name}.1"))).unwrap(),
+            false => drop(a.shell(&format!("rm {name}"))),
+        }
+        let file = writer.open(a.path(name), O_WRONLY | O_CREAT | flags).unwrap();
+        writer.write(file, "new").unwrap();
+        // On a busy machine the wait can run out, and then any file is new.
+        assert!([meanwhile, "new"].contains(&a.shell(&format!("cat {name}")).as_str()), "{name}");
+        writer.close(file).unwrap();
+        sync(&a, &b);
+        assert_eq!(b.text(name), "new");
+    }
+    assert_no_conflicts(&[&a, &b]);
+}

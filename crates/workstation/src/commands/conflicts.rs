@@ -5,7 +5,6 @@ use std::ffi::{OsStr, OsString};
 
 use anyhow::{Context as _, bail, ensure};
 use futures::{StreamExt, stream};
-use rushes_drive::side_name;
 use rushes_ledger::{self as ledger, Answer, Change, DrivePath, Entry, FileId, Keep, Query};
 
 use super::settling::settle_or_fail;
@@ -270,7 +269,8 @@ fn choose(
                 chosen.and_then(|chosen| chosen.0.split_last()) == Some((name, folder))
             };
             let is_side = |side: &&ledger::Side| {
-                is_beside(&side_name(entry, side)) || *file == *side_file(context, entry, side)
+                is_beside(&context.parts.local.peek(|drive| drive.name_of_side(entry, side)))
+                    || *file == *side_file(context, entry, side)
             };
             match entry.sides.iter().find(is_side) {
                 Some(side) => Keep::Side(side.op),

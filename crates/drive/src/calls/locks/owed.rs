@@ -67,6 +67,14 @@ impl Drive {
         }
     }
 
+    /// A colleague has changed the file, perhaps by renaming a locked one over it.
+    pub(crate) fn doubt_lock(&mut self, file: FileId) {
+        if self.locks.files.contains_key(&file) {
+            let drawn = self.new_op_id();
+            self.locks.files.entry(file).and_modify(|it| it.overtaken = Some(drawn));
+        }
+    }
+
     /// Call it before each batch too, so that a renamed file and its lock reach the hub together.
     pub(crate) fn ask_for_owed_locks(&mut self, now: Now) {
         if self.online {

@@ -1,0 +1,20 @@
+# W60: an SMB client that came back as a new one published half a file
+
+**How it showed.** A client's link fell silent in mid-save. It connected again under another GUID and named its old session. The half became the version, and nobody was told.
+`smbcontrol close-share` did the same.
+
+**Found by.** An independent tester of real clients.
+
+**Cause.** [W13](W13-lost-smb-connection.md) knows a lost client by a closed connection, or by Samba's acting as root. Here the old connection still stands, and Samba closes as its last user.
+A client that keeps its GUID is handed to its old process, which is root by then, so that case was right.
+
+**Fix.** `strace` shows the same calls up to the `close` in both cases. Afterwards Samba either writes an answer to its connection, or leaves the share with none. So its `close` of a
+replacement is provisional: readers wait, and the save is taken back if Samba comes to rest outside the share having written nothing (`mount/src/smb_answers.rs`).
+
+**Tried, on paper.** Going by how long the connection has been idle would call a real save unfinished whenever Samba had stalled.
+
+**Test.** `smb::w60_*`, which fails on the build before, as the tester's script does.
+
+**Limit.** It needs a mount that may inspect Samba, as the manual's set-up has. A crash of the mount in the millisecond between would still send the half.
+
+**Cost.** Each such `close` looks at Samba's sockets, and the next open of the file waits about a millisecond for the answer.
