@@ -112,7 +112,7 @@ fn config(enrolment: Enrolment, settings: Settings, mount: PathBuf) -> Result<Co
 async fn serve(config: Config, options: Option<MountOptions>) -> Result<()> {
     let stop = stop_signal()?;
     let (folder, name) = (config.mount.clone(), config.enrolment.member.name.clone());
-    let workstation = Workstation::start(config, rushes_mount::fold_queued_journals).await?;
+    let workstation = Workstation::start(config, rushes_mount::recover_databases).await?;
     let served = async {
         let Some(options) = options else {
             tracing::info!(name, "serving the office");

@@ -147,8 +147,9 @@ impl Drive {
         drive.queue.rebuild();
         drive.drafts.rebuild();
         drive.reservations.rebuild();
-        for mark in drive.drafts.all.values().filter_map(|draft| draft.mark.as_ref()) {
-            drive.queue.uploads.hold(&mark.saved.content);
+        for draft in drive.drafts.all.values() {
+            draft.mark.iter().for_each(|it| drive.queue.uploads.hold(&it.saved.content));
+            draft.prepared.iter().for_each(|it| drive.queue.uploads.hold(&it.content));
         }
         let queued = drive.queue.ops.values().filter_map(|op| Some(op.filling()?.2.node));
         let in_use = Vec::from_iter(queued.chain(drive.drafts.all.values().map(|it| it.node)));

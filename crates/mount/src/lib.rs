@@ -11,6 +11,7 @@ mod body;
 mod capabilities;
 mod descriptors;
 mod failure;
+mod foreign_commits;
 mod inodes;
 mod invalidation;
 mod jobs;
@@ -40,7 +41,6 @@ use fuser::{Config, MountOption, Session, SessionACL, SessionUnmounter};
 use rushes_workstation::Workstation;
 use tokio_util::sync::CancellationToken;
 
-pub use crate::queued_journals::fold_queued_journals;
 use crate::requests::Requests;
 use crate::solo::Solo;
 use crate::volume::Volume;
@@ -56,6 +56,12 @@ pub struct MountOptions {
     pub allow_other: bool,
     /// How many threads should take requests from the kernel, within this crate's own bounds.
     pub threads: usize,
+}
+
+/// For [`Workstation::start`]: makes whole the databases that the last run left half done.
+pub async fn recover_databases(workstation: &Workstation) {
+    foreign_commits::settle_prepared_commits(workstation).await;
+    queued_journals::fold_queued_journals(workstation).await;
 }
 
 /// A mounted drive.

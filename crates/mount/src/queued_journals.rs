@@ -15,8 +15,7 @@ const MAX_WAIT_FOR_BLOCKS: Duration = Duration::from_secs(2);
 /// That of bytes which were never open.
 const NO_DRAFT: DraftId = DraftId(0);
 
-/// For [`Workstation::start`].
-pub async fn fold_queued_journals(workstation: &Workstation) {
+pub(crate) async fn fold_queued_journals(workstation: &Workstation) {
     for database in workstation.with_drive(|drive, _| drive.files_with_queued_journals()) {
         if let Err(errno) = fold(workstation, &database).await {
             tracing::warn!(name = %database.name, ?errno, "cannot read what may be a database's journal");

@@ -30,9 +30,9 @@ const JOURNAL_MARK_BYTES: u64 = 8;
 const ROLLBACK_MAGIC: [u8; 8] = [0xd9, 0xd5, 0x05, 0xf9, 0x20, 0xa1, 0x63, 0xd7];
 const ROLLBACK_HEADER_BYTES: u64 = 28;
 /// After the path of a super-journal: that path's length and checksum, and the magic.
-const SUPER_JOURNAL_TAIL_BYTES: u64 = 16;
+pub(crate) const SUPER_JOURNAL_TAIL_BYTES: u64 = 16;
 /// `-mj` and nine hexadecimal digits, most of them random.
-const SUPER_JOURNAL_SUFFIX_BYTES: usize = 12;
+pub(crate) const SUPER_JOURNAL_SUFFIX_BYTES: usize = 12;
 /// Its lowest bit is set if the checksums take words as big-endian.
 const LOG_MAGIC: u32 = 0x377f_0682;
 const LOG_HEADER_BYTES: u64 = 32;

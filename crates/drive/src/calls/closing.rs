@@ -395,6 +395,7 @@ impl Drive {
             self.send_mark(now, id);
             self.queue.stop_awaiting_save(&self.drafts.all[&id].place.spot());
             self.drop_ground(id);
+            self.drop_prepared(id);
             self.drafts.remove(id);
             self.tasks.push_back(Task::DropDraft(id));
         }

@@ -4,6 +4,7 @@
 //! this workstation, the mount folds it into each save of its database, and it goes when the draft
 //! that it belongs to does. Every version of a database is then whole, and needs no journal.
 
+mod prepared;
 mod queued;
 
 use std::collections::BTreeMap;

@@ -221,6 +221,7 @@ impl Drive {
             mark: None,
             dirty: false,
             may_be_painted: false,
+            prepared: None,
             live: Live {
                 grown_from: shown.version(),
                 grew_from_content: shown.has_content(),

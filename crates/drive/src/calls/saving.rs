@@ -14,7 +14,7 @@ impl Drive {
     /// refilled, sends the marks, and asks for whatever else the drafts hold.
     ///
     /// After a crash, any of a draft's unsynced bytes may be missing. So they never replace
-    /// content; they are kept as unfinished.
+    /// content; they are kept as unfinished. [`Self::prepared_commits`] are left to the caller.
     pub fn recover_drafts(&mut self, now: Now) -> Vec<SnapshotTicket> {
         self.bases.steps.observe(now);
         self.resume_waits(now);
@@ -26,7 +26,10 @@ impl Drive {
                 self.finish_draft(now, id);
                 continue;
             }
-            let is_blank = self.is_first_content(id) && !databases.contains(&draft.place.spot());
+            let is_prepared = draft.prepared.is_some();
+            let is_blank = !is_prepared
+                && self.is_first_content(id)
+                && !databases.contains(&draft.place.spot());
             if is_blank {
                 self.tell_cut_short(now, id, "this workstation stopped");
             }
@@ -39,15 +42,17 @@ impl Drive {
                 }
                 (draft.live.changes, draft.live.killed) = (1, Some(ProcessId::default()));
             }
-            tickets.extend(
-                self.ticket(id, if is_blank { Occasion::Send } else { Occasion::Unfinished }),
-            );
+            if !is_prepared {
+                let occasion = if is_blank { Occasion::Send } else { Occasion::Unfinished };
+                tickets.extend(self.ticket(id, occasion));
+            }
         }
         tickets
     }
 
     pub(super) fn mark(&mut self, now: Now, id: DraftId, content: Content, changes: u64) {
         let Some(version) = self.take_save_id(id, changes) else { return };
+        self.drop_prepared(id);
         let live = &self.drafts.all[&id].live;
         // Another writer of the draft would go on from the claim, whatever it had missed.
         let is_lone_claim =

@@ -119,6 +119,7 @@ impl<'a> Walk<'a> {
             mark: draft.mark.map(|it| Mark::edit(it.saved, it.modified_ns)),
             dirty: draft.dirty,
             may_be_painted: false,
+            prepared: None,
             live: Live::default(),
         }
     }

@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use super::table::Table;
 use super::writers::{Handle, Unsaved};
-use crate::{Caller, DraftId, HandleId, NodeId, ProcessId, Saved, Settings};
+use crate::{Caller, Content, DraftId, HandleId, NodeId, ProcessId, Saved, Settings};
 
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) struct Draft {
@@ -37,8 +37,18 @@ pub(crate) struct Draft {
     /// A renderer and another program have both had it open.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub may_be_painted: bool,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub prepared: Option<Prepared>,
     #[serde(skip)]
     pub live: Live,
+}
+
+/// A database as it will be if a transaction on another disk commits.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct Prepared {
+    pub content: Content,
+    #[serde(with = "serde_bytes")]
+    pub evidence: Vec<u8>,
 }
 
 /// What the hub is told of how a save came about.

@@ -222,7 +222,7 @@ impl Volume {
                 return self.save_database(handle).await.map(|()| false);
             };
             if self.follow_super_journal(handle).await? {
-                return Ok(false);
+                return self.prepare_commit(handle).await.map(|()| false);
             } else if database.unlocked.lock().contains(&handle.opener) {
                 // It has written the whole of its transaction, or undone it.
                 database.progress.lock().await.committing = Some(transaction);
@@ -473,7 +473,7 @@ fn hand_over(
     }
 }
 
-async fn blocking<T: Send + 'static>(
+pub(super) async fn blocking<T: Send + 'static>(
     work: impl FnOnce() -> io::Result<T> + Send + 'static,
 ) -> Result<T> {
     tokio::task::spawn_blocking(work).await.map_err(|_| Errno::EIO)?.map_err(disk_errno)

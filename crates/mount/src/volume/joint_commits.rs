@@ -13,8 +13,10 @@ use parking_lot::Mutex;
 use rushes_drive::{NodeId, ProcessId};
 
 use super::closers::look;
+use super::databases::blocking;
 use super::{Handle, Volume, Writer};
 use crate::failure::Result;
+use crate::foreign_commits::evidence_of;
 use crate::sqlite::SuperJournal;
 
 /// One matters only until its transaction's journals go, a moment later.
@@ -86,6 +88,25 @@ impl Volume {
         let Some(file) = look(open).await else { return Ok(false) };
         all.elsewhere.lock().insert(handle.node, (named, file.into()));
         Ok(true)
+    }
+
+    /// After that. A commit on another disk does not wait for this mount, so a crash must not lose what
+    /// the `fsync` has confirmed.
+    pub(super) async fn prepare_commit(&self, handle: &Handle) -> Result<()> {
+        let [journal, _] = self.journals(handle.node);
+        let Some(journal) = journal? else { return Ok(()) };
+        let named = journal.super_journal().await?;
+        if named.and_then(|it| self.databases.super_journals.held(handle.node, it)).is_none() {
+            return Ok(());
+        }
+        let path = journal.super_journal_path().await?;
+        let evidence = look(move || evidence_of(&path?)).await.unwrap_or_default();
+        let (draft, workstation) = (handle.writer()?.draft.clone(), self.workstation.clone());
+        let _saving = draft.saving.lock().await;
+        let (id, bytes) = (draft.id, draft.bytes.clone());
+        let content = blocking(move || workstation.stage(id, &bytes.snapshot()?)).await?;
+        self.workstation.with_drive(|drive, _| drive.prepare_commit(id, content, evidence));
+        Ok(())
     }
 
     /// For a write that may have named one. With `synchronous=OFF` no `fsync` follows.

@@ -156,7 +156,7 @@ impl Volume {
         }
         if self.is_downgrade(handle.node, &lock) {
             // Whoever is let in finds what was written under the exclusive lock.
-            self.publish(&handle).await?;
+            self.save_under_lock(&handle).await?;
         }
         let file = self.locks.of_file(handle.node);
         let (mut first_refused, mut _waiting) = (None, None);
@@ -454,7 +454,7 @@ impl Volume {
         let published = match how {
             _ if self.is_connection(handle) => self.save_database(handle).await,
             Unlocking::Killed => Ok(()),
-            _ => self.publish(handle).await,
+            _ => self.save_under_lock(handle).await,
         };
         self.locked(|locked| {
             file.table.lock().unlock(owner, first, last);
@@ -467,6 +467,14 @@ impl Volume {
         });
         file.freed.notify_waiters();
         published
+    }
+
+    /// As any save, it is on this disk before its call returns.
+    async fn save_under_lock(&self, handle: &Handle) -> Result<()> {
+        let Some(writer) = &handle.writer else { return Ok(()) };
+        let is_unsaved = writer.draft.version().is_none();
+        self.publish(handle).await?;
+        if is_unsaved { self.durable().await } else { Ok(()) }
     }
 
     fn leave_if_unlocked(&self, locked: &mut Locked, node: NodeId, file: &FileLocks) {

@@ -292,6 +292,9 @@ with tempfile.NamedTemporaryFile() as off:
         assert_no_conflicts(&[here, there]);
     }
     assert_eq!(a.read("p/f").len(), 1_200_002);
+    for station in [&a, &b] {
+        assert_eq!(station.status()["notices"], serde_json::json!([]), "it was replaced unloaded");
+    }
 }
 
 #[test]

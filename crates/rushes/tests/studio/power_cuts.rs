@@ -53,6 +53,25 @@ fn s2_a_save_survives_a_power_cut_straight_after_close_or_fsync() {
     assert_no_conflicts(&[&a, &b]);
 }
 
+#[test]
+fn w67_so_does_one_that_an_unlock_makes() {
+    let studio = with_own_disks(&Studio::spec(&[("soho", 1)]), &["soho-1"]);
+    let a = studio.workstation("soho-1");
+    a.write("p/f", "old");
+    a.sync();
+    studio.go_offline(&a);
+    for content in ["one", "two", "six"] {
+        let mut program = studio.program();
+        let file = program.open(a.path("p/f"), libc::O_RDWR).unwrap();
+        program.try_lock(file).unwrap();
+        program.write(file, content).unwrap();
+        program.unlock(file).unwrap();
+        cut_power(&studio, &[&a.name]);
+        studio.start(&[&a.name]).unwrap();
+        assert_eq!(a.text("p/f"), content);
+    }
+}
+
 /// Nothing comes between a call and its cut, since anything might sync the journal.
 #[test]
 fn s4_a_power_cut_after_any_call_of_a_save_changes_nothing_that_others_read() {

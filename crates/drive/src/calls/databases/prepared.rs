@@ -1,0 +1,45 @@
+//! A database's part in a transaction that commits on another disk, where a dead mount cannot see it.
+//! It is kept on this disk from before that commit until the database's next save.
+
+use crate::state::drafts::{Occasion, Prepared};
+use crate::{Content, DraftId, Drive, Now};
+
+impl Drive {
+    /// `evidence` is whatever will tell the next start that the transaction has committed.
+    pub fn prepare_commit(&mut self, id: DraftId, content: Content, evidence: Vec<u8>) {
+        self.queue.uploads.hold(&content);
+        self.drop_prepared(id);
+        // Its bytes may be half of what another program is copying over it.
+        let is_whole = self.drafts.all.contains_key(&id) && !self.drafts.is_being_replaced(id);
+        match self.drafts.all.edit(&id).filter(|it| is_whole && it.has_history()) {
+            Some(draft) => draft.prepared = Some(Prepared { content, evidence }),
+            None => self.queue.uploads.let_go(&content),
+        }
+    }
+
+    /// Those that the last run left, each with its evidence. At the start, settle them all.
+    pub fn prepared_commits(&self) -> Vec<(DraftId, Vec<u8>)> {
+        let drafts = self.drafts.all.iter();
+        drafts.filter_map(|(id, it)| Some((*id, it.prepared.as_ref()?.evidence.clone()))).collect()
+    }
+
+    /// Unless it is sure to have committed, it is kept as unfinished.
+    pub fn settle_prepared(&mut self, now: Now, id: DraftId, has_committed: bool) {
+        let Some(draft) = self.drafts.all.edit(&id) else { return };
+        let Some(Prepared { content, .. }) = draft.prepared.take() else { return };
+        draft.live.killed.take_if(|_| has_committed);
+        let occasion = if has_committed { Occasion::Send } else { Occasion::Unfinished };
+        if let Some(ticket) = self.ticket(id, occasion) {
+            self.handle_snapshot(now, ticket, Some(content.clone()));
+        }
+        self.queue.uploads.let_go(&content);
+    }
+
+    pub(crate) fn drop_prepared(&mut self, id: DraftId) {
+        if self.drafts.all.get(&id).is_some_and(|it| it.prepared.is_some())
+            && let Some(prepared) = self.drafts.all.edit(&id).and_then(|it| it.prepared.take())
+        {
+            self.queue.uploads.let_go(&prepared.content);
+        }
+    }
+}
