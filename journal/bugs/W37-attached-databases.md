@@ -1,4 +1,4 @@
-# W37: a commit over attached databases could be in only some (open for a crash with a database on another disk)
+# W37: a commit over attached databases could be in only some (open where a crash leaves no proof of the commit)
 
 **How it showed.** SQLite was killed between removing one database's journal and the other's. The first had the transaction, and the second
 did not. On a local disk both have it.
@@ -23,9 +23,13 @@ It was first opened at the `fsync`, and an independent tester showed that `synch
 
 The other four `w37_*` tests failed before. Under three connections with random kills and crashes, 7 of 69 rounds went wrong before, some losing a commit that had returned, and 0 of 67 after.
 
-**Left.** If the mount crashes in mid-commit, the drive's databases can differ from one on another disk (`known_bug_w37_*`). Keeping the prepared save, and looking
-for the super-journal at the next start, cannot work. SQLite removes that file to commit. It also removes it after a rollback, once it finds no journal
-that names it, and on a dead mount it finds none. So "missing" stands for both outcomes. The drive's copy stays whole at its last commit.
+**A crash, with the main database on another disk.** SQLite commits there without the mount, so the drive's part was lost. Its `fsync` now keeps that part on this disk, and the next
+start decides. A missing super-journal proves nothing, as SQLite also removes it after undoing. But it writes the main database first, and cannot undo without writing that again. So if the
+super-journal has gone, and that database's header, size and time are as they were at the `fsync`, the part becomes the version (`mount/src/foreign_commits.rs`). That test was the known bug's.
+
+**Left.** The main database may have been written again before the start, or be no part of the transaction. A commit and a later change then look like an undoing and a later change, since SQLite
+keeps no record of either. Guessing would publish a transaction that failed. So the part is kept whole in history as unfinished, and its author is told (`known_bug_w37_*`).
 
 **Cost.** One more small read of a journal at each look. A joint commit waits for all its snapshots at once. A removed super-journal on another disk stays
 open until its database is closed or makes another.
+The `fsync` of a database in such a commit takes one more snapshot.

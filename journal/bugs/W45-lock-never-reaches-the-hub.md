@@ -8,9 +8,11 @@
 
 **Fix.** Such locks are kept as owed, and asked for once the hub is back and has the file (`locks/owed.rs`). If a colleague was first, the holder is told.
 
-**A new file.** Until its first save the hub did not know it, so a colleague could make and lock one of that name. A lock now claims the name with an empty version, as it does for a
-blank file, and what was written stays unsaved. Saving that instead would show half a file, and make `LOCK_NB` wait for the store. A writer that had read an older file there keeps its base.
+**Test.** `locks::w45_*` in the drive's rules. The two about being offline failed before.
 
-**Test.** `locks::w45_*` in the drive's rules and in the studio. The two about being offline, and the studio's, failed before.
+**Left.** Until its first save, a new file that has been written is unknown to the hub, so a colleague can make and lock one of that name (`known_bug_w45_*`). Their saves conflict.
 
-**Cost.** Colleagues find such a file empty until its first save, as they do when the lock comes first, and its history has that empty version.
+**Tried, and undone.** The lock claimed the name with an empty version, as it does for a blank file. That kept the colleague out, but an independent tester and the simulator found four worse faults.
+A `DONE` that was locked showed before its frames. The loser's save became a side against the winner's empty claim, which left the file empty. An edit of a deleted file lost
+that file's history, and the deleter was not told. And a refused claim made its user forget what they had known, so a later save replaced a colleague's file.
+Saving the written bytes instead would let any bystander's `flock` publish half a file. What is left to try is a lease on the name itself, which the hub does not have.

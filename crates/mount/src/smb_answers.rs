@@ -37,7 +37,7 @@ impl Answer {
     }
 
     /// False if in doubt.
-    pub async fn is_never_given(self) -> bool {
+    pub async fn is_never_given(&self) -> bool {
         const INTERVAL: Duration = Duration::from_millis(1);
         let outcome = async {
             loop {

@@ -22,7 +22,7 @@ use super::bases::family;
 use super::databases::Databases;
 use crate::state::bases::{Departure, Origin};
 use crate::state::behind::Guarded;
-use crate::state::drafts::{Basis, Draft, Live, Mark, Part};
+use crate::state::drafts::{Basis, Draft, Mark, Part};
 use crate::state::queue::Action;
 use crate::view::Shown;
 use crate::{
@@ -255,7 +255,7 @@ impl Drive {
             return Err(self.wait_to_lock(asking));
         }
         self.send_marks(now, &spot);
-        self.announce_if_new(now, node);
+        self.announce_if_blank(now, node);
         let Some(version) = self.shown_as(node).and_then(|it| it.version()) else { return Ok(()) };
         self.queue.hurry(|op| op.file == file);
         self.queue.unmark(&spot);
@@ -322,20 +322,18 @@ impl Drive {
         }
     }
 
-    /// A new file must exist on the hub to be locked. So it is made there empty, and what has been
-    /// written to it stays unsaved, as if that had come after the lock.
-    fn announce_if_new(&mut self, now: Now, node: NodeId) {
-        let Some((id, draft)) = self.drafts.of(node).find(|(_, it)| it.is_new()) else { return };
-        let Draft { basis, live: Live { written, changes, changes_saved, .. }, .. } = *draft;
+    /// A file that was created in order to be locked must exist on the hub first.
+    fn announce_if_blank(&mut self, now: Now, node: NodeId) {
+        let blank = self.drafts.of(node).find(|(_, it)| it.is_new() && !it.live.written);
+        let Some((id, draft)) = blank else { return };
+        let (modified_ns, changes) = (draft.attributes.modified_ns, draft.live.changes);
         let (place, creators) = (draft.place.clone(), draft.live.authors.clone());
-        let modified_ns = draft.attributes.modified_ns;
-        let is_outdated = !basis.knows_no_file() && self.has_outdated_reader(now, draft);
-        if basis.base != Base::Nothing {
+        let is_outdated = !draft.basis.knows_no_file() && self.has_outdated_reader(now, draft);
+        if draft.basis.base != Base::Nothing {
             self.drafts.relink(id, |it| {
                 it.basis = Basis { purpose: it.basis.purpose, ..Base::Nothing.into() }
             });
         }
-        let changes = if written { changes_saved } else { changes };
         let Some(version) = self.take_save_id(id, changes) else { return };
         if is_outdated {
             // It has the name and the lock. But what it writes is checked, as at any file.
@@ -346,15 +344,10 @@ impl Drive {
         } else {
             creators.iter().for_each(|it| self.note_placed(now, it, &place, Some(version)));
         }
-        if !written {
-            self.settle(id, Part::Whole, None, changes);
-        }
+        self.settle(id, Part::Whole, None, changes);
         let mark = Mark::edit(Saved { version, content: Content::Empty }, modified_ns);
         self.queue_draft(now, id, mark, SaveKind::Exclusive);
         self.attach(id, version);
-        if is_outdated && written {
-            self.drafts.relink(id, |it| it.basis = basis);
-        }
         if let Some(draft) = self.drafts.all.edit_volatile(&id) {
             draft.live.grown_from = Some(version);
         }

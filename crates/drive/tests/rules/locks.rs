@@ -287,18 +287,13 @@ fn w45_a_new_file_that_was_written_before_it_was_locked_is_locked_once_it_is_sav
 }
 
 #[test]
-fn w45_of_two_that_write_a_new_file_and_then_lock_it_one_is_refused_and_both_are_kept() {
-    let (hub, mut a, mut b) = pair_with_file();
-    let (anns, bobs) = (open(&mut a, "p/new"), open(&mut b, "p/new"));
+fn w45_locking_a_new_file_that_has_been_written_shows_colleagues_no_empty_one() {
+    let (_hub, mut a, mut b) = pair_with_file();
+    let anns = open(&mut a, "p/DONE");
     a.put(&anns, "ann");
-    b.put(&bobs, "bob");
     assert_eq!(lock(&mut a, &anns, LockMode::Exclusive), Ok(()));
-    assert_eq!(lock(&mut b, &bobs, LockMode::Exclusive), Err(Errno::Stale));
-    a.release(&anns);
-    a.sync();
-    b.release(&bobs);
-    sync(&mut b, &mut a);
-    assert_eq!((b.peek("p/new"), hub.conflicts().len()), ("ann".into(), 1));
+    sync(&mut a, &mut b);
+    assert_eq!(b.names("p"), ["f"]);
 }
 
 #[test]
@@ -314,7 +309,7 @@ fn w45_a_lock_does_not_excuse_a_reader_who_has_written_a_deleted_file_again() {
     assert_eq!(lock(&mut a, &anns, LockMode::Exclusive), Ok(()));
     a.close(&editor, &anns);
     sync(&mut a, &mut b);
-    assert_eq!(hub.conflicts().len(), 1);
+    assert_eq!((hub.conflicts().len(), b.peek("p/f")), (1, "v2".into()));
 }
 
 #[test]

@@ -306,7 +306,8 @@ fn known_bug_w54_nor_by_one_that_is_open_to_update() {
 }
 
 #[test]
-fn w45_a_new_file_that_is_written_and_then_locked_keeps_a_colleague_out_at_once() {
+#[should_panic(expected = "both hold its lock")]
+fn known_bug_w45_a_new_file_that_is_written_and_then_locked_keeps_a_colleague_out_at_once() {
     let (_studio, a, b) = Studio::pair();
     share(&a, &b, ["p/other"]);
     let mut ann = File::create(a.path("p/pid")).unwrap();
