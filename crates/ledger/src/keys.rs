@@ -152,6 +152,11 @@ pub fn undone_deletion(folder: FileId) -> Key {
     [b"K", &folder.0[..]].concat()
 }
 
+/// The place that a file or folder was last renamed from.
+pub fn last_place(file: FileId) -> Key {
+    [b"Q", &file.0[..]].concat()
+}
+
 /// The file that was last renamed from a name, or that it was renamed over. A deletion there ends it.
 pub fn renamed(folder: FileId, name: &Name) -> Key {
     [b"q", &folder.0[..], &name.key().0].concat()

@@ -175,6 +175,9 @@ impl<T: TablesMut> Step<'_, T> {
         if let Some(old) = old.filter(|old| old.is_live() && !stays) {
             self.tables.delete(&keys::child(old.entry.parent, &old.entry.name));
             self.note_renamed(&old.entry.place(), new.is_live().then_some(entry.id));
+            if has_moved {
+                self.tables.put_row(&keys::last_place(entry.id), &old.entry.place());
+            }
         }
         if new.is_live() {
             self.tables.put_row(&keys::child(entry.parent, &entry.name), new);

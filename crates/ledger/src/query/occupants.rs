@@ -6,7 +6,7 @@ use super::View;
 use crate::limits::MAX_PAGE_ITEMS;
 use crate::rows::Rows;
 use crate::tree::{Stored, Tree};
-use crate::{DrivePath, FileId, Located, Name, Tables, keys};
+use crate::{DrivePath, FileId, Located, Name, Place, Tables, keys};
 
 /// Renames can lead in a circle.
 const MAX_RENAMES_FOLLOWED: usize = 16;
@@ -29,18 +29,27 @@ impl<T: Tables> View<'_, T> {
         trail.take(MAX_RENAMES_FOLLOWED).last().expect("it starts at the path")
     }
 
-    /// Follows the first name of `path` that is empty, if a rename emptied it.
+    /// Follows the first name of `path` that is empty, if a rename emptied it or led to it.
     fn renamed_to(&self, path: &DrivePath) -> Option<DrivePath> {
         let mut folder = FileId::ROOT;
         for (depth, name) in path.0.iter().enumerate() {
             let Some(child) = self.tables.child(folder, name) else {
-                let mut moved = self.find(self.tables.row(&keys::renamed(folder, name))?)?.path;
+                let renamed = self.tables.row(&keys::renamed(folder, name));
+                let mut moved = self.find(renamed.or_else(|| self.swapped_in(folder, name))?)?.path;
                 moved.0.extend_from_slice(&path.0[depth + 1..]);
                 return self.sees(folder).then_some(moved);
             };
             folder = child.entry.id;
         }
         None
+    }
+
+    /// What has taken the former name of the last to be deleted here, as after `mv d old; mv new d; rm -r old`.
+    fn swapped_in(&self, folder: FileId, name: &Name) -> Option<FileId> {
+        let last =
+            self.named(folder, name).max_by_key(|it| it.deleted.as_ref().map(|it| it.committed))?;
+        let former: Place = self.tables.row(&keys::last_place(last.entry.id))?;
+        Some(self.tables.child(former.folder, &former.name)?.entry.id)
     }
 
     fn named(&self, folder: FileId, name: &Name) -> impl Iterator<Item = Stored> {

@@ -372,3 +372,46 @@ fn an_offline_edit_of_a_file_that_was_just_read_outlasts_a_power_cut() {
     });
     assert!(read.unwrap() == [&random_bytes(1, 400 * KIB)[..], b"more"].concat());
 }
+
+#[test]
+fn pins_and_orders_stay_with_a_name_whose_folder_is_swapped() {
+    let (_studio, desk, author) = Studio::pair();
+    ["p/a/in/x", "p/b/in/x", "p/c/in/x"].iter().for_each(|name| author.write(name, "x"));
+    sync(&author, &desk);
+    for arguments in [["pin", "p/a"], ["pin", "p/b/in"], ["warm", "p/c"]] {
+        desk.rushes(&arguments);
+    }
+    for size in 2..4 {
+        for name in ["a", "b", "c"] {
+            author.write("p/new/in/x", vec![0; size]);
+            author.shell(&format!("cd p; mv {name} {name}.old; mv new {name}"));
+            sync(&author, &desk);
+            author.shell(&format!("rm -r p/{name}.old"));
+        }
+        sync(&author, &desk);
+        wait_until("each is ready with the new folder", || {
+            let status = desk.status();
+            let mut all = ["pins", "warming"].iter().flat_map(|it| status[it].as_array().unwrap());
+            all.all(|it| it["state"] == format!("ready, {size} B"))
+        });
+    }
+}
+
+#[test]
+fn offline_a_pin_is_not_ready_at_a_path_that_a_queued_rename_has_taken_from_it() {
+    let (studio, desk, author) = Studio::pair();
+    ["p/d/f", "p/e/x", "p/e/y"].iter().for_each(|name| author.write(name, name));
+    sync(&author, &desk);
+    names_in(desk.path("p/e"));
+    desk.rushes(&["pin", "p/d/f"]);
+    studio.go_offline(&desk);
+    desk.shell("cd p; mv d d2; mkdir d; mv e/x d/f");
+    wait_until("it has followed", || {
+        let pin = desk.status()["pins"][0].take();
+        pin["ready"] == true && pin["path"] == desk.path("p/d2/f").to_str().unwrap()
+    });
+    desk.shell("mv p/d2/f p/e/y");
+    assert_eq!(desk.status()["pins"][0]["ready"], false);
+    studio.go_online(&desk);
+    wait_for_pin(&desk, "ready, 5 B", "it follows once the hub has the rename");
+}

@@ -7,7 +7,7 @@ use std::collections::HashSet;
 
 use rushes_drive::{Errno, Stat};
 use rushes_hub_api::HubError;
-use rushes_ledger::{DrivePath, FileId, Query, Refusal};
+use rushes_ledger::{DrivePath, FileId, Place, Query, Refusal};
 
 use super::{Owner, record_pin};
 use crate::{Parts, ask};
@@ -24,6 +24,7 @@ pub(super) struct Top {
     pub chain: HashSet<FileId>,
     /// The folders outside it in which a change can end its standing in for the scope's own file.
     pub way: HashSet<FileId>,
+    pub places: Vec<Place>,
 }
 
 impl Finder<'_> {
@@ -40,8 +41,9 @@ impl Finder<'_> {
             }
         }
         // The hub does not know yet that it has been replaced here.
-        if queued.is_some()
-            && let Ok(top) = self.locate(&path).await
+        let is_queued = |place| self.parts.local.peek(|drive| !drive.queued_at(place).is_empty());
+        if let Ok(top) = self.locate(&path).await
+            && top.places.iter().any(is_queued)
         {
             return Ok(Some(top));
         }
@@ -117,14 +119,16 @@ impl Finder<'_> {
         let located = self.parts.local.patiently(|drive, now| {
             let stat = drive.locate(now, path)?;
             let mut chain: HashSet<_> = drive.file_id(stat.node).into_iter().collect();
-            for depth in 0..path.0.len() {
+            let mut places = Vec::new();
+            for (depth, name) in path.0.iter().enumerate() {
                 let node = drive.locate(now, &DrivePath(path.0[..depth].to_vec()))?.node;
                 if let Some(folder) = drive.file_id(node) {
                     drive.keep_folder(folder, true);
                     chain.insert(folder);
+                    places.push(Place { folder, name: name.clone() });
                 }
             }
-            Ok(Top { stat, chain, way: HashSet::new() })
+            Ok(Top { stat, chain, way: HashSet::new(), places })
         });
         Ok(located.await?)
     }

@@ -20,7 +20,7 @@ use anyhow::Context;
 use parking_lot::Mutex;
 use rushes_cache::{Cache, CacheError, PinOwner};
 use rushes_format::codec;
-use rushes_ledger::{DrivePath, FileId, News, ReservationId, Update};
+use rushes_ledger::{DrivePath, FileId, News, Place, ReservationId, Update};
 use rushes_swarm::Swarm;
 use tokio::sync::watch;
 use tokio_util::task::AbortOnDropHandle;
@@ -62,6 +62,8 @@ struct Followed {
     path: DrivePath,
     /// What has that path, or else the last folder on the way there. Queued changes under it matter.
     top: FileId,
+    /// The names that make up the path, which queued changes may empty or fill.
+    places: Vec<Place>,
     /// The folders in the scope, in which any change matters.
     folders: HashSet<FileId>,
     /// The scope itself and the folders above it, whose own moves matter.
@@ -233,9 +235,11 @@ async fn follow_queue(parts: Arc<Parts>) {
 pub(crate) fn check_queue(parts: &Parts) {
     // Held throughout, so that another caller cannot find the changes taken and no review asked for.
     let followed = parts.scopes.followed.lock();
-    let changed = parts.local.take_queue_changes();
+    let (changed, names) = parts.local.take_queue_changes();
     for (owner, it) in followed.iter() {
-        if !matches!(owner, Owner::Listings(_)) && changed.contains(&it.top) {
+        let is_touched =
+            changed.contains(&it.top) || it.places.iter().any(|it| names.contains(&it.spot()));
+        if is_touched && !matches!(owner, Owner::Listings(_)) {
             it.request_review();
         }
     }
@@ -319,6 +323,7 @@ fn follow(parts: &Arc<Parts>, owner: Owner, scope: FileId, path: &DrivePath) {
             scope,
             path: path.clone(),
             top: scope,
+            places: Vec::new(),
             folders,
             chain,
             awaits_commit: true,

@@ -282,7 +282,7 @@ impl Reviewer {
     async fn list(&self, manner: Manner) -> anyhow::Result<Contents> {
         let (parts, owner) = (&*self.parts, self.owner);
         let finder = Finder { parts, owner, scope: self.scope };
-        let Some(Top { stat: top, mut chain, way }) = finder.find().await? else {
+        let Some(Top { stat: top, mut chain, way, places }) = finder.find().await? else {
             parts.scopes.edit(owner, |followed| followed.entries = 0);
             return Ok(Contents::default());
         };
@@ -292,6 +292,7 @@ impl Reviewer {
         parts.scopes.edit(owner, |followed| {
             followed.chain.extend(&chain);
             followed.top = top_file.unwrap_or(followed.top);
+            followed.places = places;
             followed.awaits_commit = true;
         });
         let entered = Mutex::new(way);

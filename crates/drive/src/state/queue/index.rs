@@ -70,6 +70,8 @@ pub(crate) struct Indexes {
     pub under: Index<FileId>,
     /// The keys of `under` at which one has come or gone, until the runtime takes them.
     pub changed: BTreeSet<FileId>,
+    /// The same for the names that they fill or empty.
+    pub changed_names: BTreeSet<Spot>,
     /// The backups of a name.
     pub backups: Index<Spot>,
     /// The files in a folder that stay on this workstation.
@@ -93,6 +95,9 @@ impl Indexes {
             self.names.set(place.spot(), turn, present);
             if is_shared {
                 self.within.set(place.folder, turn, present);
+                if op.is_shown() {
+                    self.changed_names.insert(place.spot());
+                }
             } else {
                 self.local.set(place.folder, turn, present);
             }
