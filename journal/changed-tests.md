@@ -14,7 +14,7 @@ The audit's own checks and the hub's recovery drills were reviewed apart. No tim
 
 | Test | Verdict |
 |---|---|
-| `w2_sigterm_cuts_a_shells_command_*` | It resets signals, which avoids a case that it used to pass. That is a regression, listed as W2 with a known-bug test |
+| `w2_sigterm_cuts_a_shells_command_*` | It resets signals, which avoids a case that it used to pass. That is a regression, listed as W2 with a known-bug test. It cannot be put back: the case looks the same as a stopped `command < /dev/null`, whose half must not be saved |
 | `s3::one_changed_byte_*` | The old 12 requests cannot stay, as B3 needs a lookup for each block. Repeated requests, and those not for blocks, have bounds again |
 | The simulator's turns under a lock | A notice is now required, which is stricter. But a program that has written any file escapes its user's read, which is wider than L10 |
 | The simulator's other new allowances | Each follows a case: peeks C24, placeholders C21, backups C25. None excuses lost content |
@@ -65,5 +65,5 @@ chaos and the test runner's settings did not change.
   and one seed in a hundred failed `h48_*` (H59). Each now has a known issue and a test.
 - The rename of a lock file no longer waits for held saves that were made under it, which is less than L8. `w44_*` was changed to expect that of `yarn.lock`.
 - Since a `sendfile` is never a load, one `w46_*` test requires the needless conflict that W46 lists. An independent check found it as strict as that limit allows.
-  A whole `sendfile` is a load now, and that test again allows no such conflict. The one under Yama, which allowed either outcome, now requires exactly the one that W46 lists.
+  The one under Yama, which allowed either outcome, now requires exactly that conflict too. Both passed without it while a whole `sendfile` was a load, which let a stale save through and was undone.
 - O68's fix dropped the case of a folder that is swapped in, which that check found. It is `known_bug_o68_an_outdated_folder_*` now; that mend was not reviewed.

@@ -1,4 +1,4 @@
-# W46: a read by `sendfile` was not counted (needless conflicts are left under Yama, and for `splice`)
+# W46: a read by `sendfile` was not counted (needless conflicts are left)
 
 **How it showed.** Python's `shutil.copy` took a colleague's new version off the drive. Copying it back, edited, was a conflict. And if the colleague had saved
 again and another program had read that, the stale copy replaced it.
@@ -21,12 +21,13 @@ tester broke that with two calls of 100 bytes, and with a long `splice` that its
 The next mend counted only the bytes that a waiting `sendfile` asked for, and only if it sent to a regular file. A third tester broke that with a target on a full disk.
 No request shows how much such a call delivered, so that part of the fix was undone.
 
-Linux does count it, in the thread's `/proc/TID/io`. So a `sendfile` is a peek until its handle is closed or its process makes a change. It is then a load if it asked for the whole file
-or a megabyte, and its thread has since read and written exactly the file's size, in no more calls than that takes. Nothing is guessed: a call that was cut short, or any other read or write, leaves a peek.
+A fourth attempt measured that exactly, from the counts that Linux keeps in `/proc/TID/io`, and took only a copy of the whole file for a load. It passed all of those cases. A fourth tester
+then had an editor run `shutil.copy(f, f.bak)` and save its stale content, which won silently. A copy to a local disk did the same. It was undone too: every `sendfile` and `splice` is a peek.
 
 **Test.** `loading::w46_*`. The first that imitates Yama was written with its mend; the others failed before. `w46_only_what_*` failed in its seven first cases, and later in `limit`.
 
-**Left.** Linux does not count what `splice` delivers. Under Yama the mount cannot see which file a call is on, or what it asked for, so the counts could be another file's.
-In both, a program that had an older version conflicts needlessly (`known_bug_w46_*`). Each guess that was tried let stale saves through.
+**Left, with no fix.** A program that had an older version, and copies the new one in this way, conflicts needlessly, as it did before (`known_bug_w46_*`). Such a call puts nothing in
+its program's memory. One program then edits the copy and saves that, and another has only made a backup and saves what it had. If the copy is off the drive, the mount sees the same calls from both,
+and the second must conflict.
 
 **Cost.** The first request of a `sendfile` takes a look in `/proc` (not measured). Reading ahead in a colleague's new version waits for its program to sleep, or to run for 20 ms. The open of such a version waits for others' cached reads of it.

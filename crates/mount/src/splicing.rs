@@ -15,8 +15,6 @@ const SETTLING_INTERVAL: Duration = Duration::from_millis(1);
 const MAX_SETTLING_TICKS: u64 = 2;
 /// Longer than a local disk takes.
 const LONG_WAIT: Duration = Duration::from_millis(50);
-/// A call that asks for less, of a larger file, is looking at a part.
-const MIN_BULK_BYTES: u64 = 1 << 20;
 /// Where Linux has a thread sleep until a page has been read.
 const PAGE_WAITS: [&str; 5] = ["folio_wait", "folio_lock", "page_bit", "lock_page", "filemap"];
 
@@ -41,55 +39,6 @@ pub(crate) fn is_copying(thread: u32, file: OpenFile, has_other_fills: impl Fn()
             return verdict == Some(true);
         }
         sleep(SETTLING_INTERVAL);
-    }
-}
-
-/// A `sendfile` that is copying a file in bulk. Its target may cut it short, and no request shows
-/// that. But Linux adds what it delivered to its thread's counts of bytes read and written.
-pub(crate) struct Sending {
-    thread: u32,
-    file_bytes: u64,
-    /// Enough for the whole file, and one that finds its end.
-    max_calls: u64,
-    /// While the call was waiting, and so not counted yet.
-    before: Counts,
-}
-
-/// Bytes read, bytes written, and calls that read.
-type Counts = [u64; 3];
-
-fn counts_of(thread: u32) -> Option<Counts> {
-    let text = read_text(&format!("/proc/{thread}/task/{thread}/io"))?;
-    let count = |field| text.lines().find_map(|it| it.strip_prefix(field)?.trim().parse().ok());
-    Some([count("rchar:")?, count("wchar:")?, count("syscr:")?])
-}
-
-impl Sending {
-    /// For a thread that [`is_copying`].
-    pub fn find(thread: u32, file: OpenFile, file_bytes: u64) -> Option<Self> {
-        let present_call = || read_text(&format!("/proc/{thread}/syscall"));
-        let call = present_call()?;
-        let words = Vec::from_iter(call.split_ascii_whitespace());
-        let asked = u64::from_str_radix(words.get(4)?.strip_prefix("0x")?, 16).ok()?;
-        let is_bulk = words[0].parse() == Ok(SYS_SENDFILE)
-            && asked >= file_bytes.clamp(1, MIN_BULK_BYTES)
-            && file.is_at(thread, source_of(&call)?);
-        let before = counts_of(thread)?;
-        let max_calls = file_bytes.div_ceil(asked.max(1)) + 1;
-        (is_bulk && present_call()? == call).then_some(Self {
-            thread,
-            file_bytes,
-            max_calls,
-            before,
-        })
-    }
-
-    /// Whether the thread has since read and written exactly the file's size, in no more calls than
-    /// that takes. `None` until the first has returned.
-    pub fn is_delivered(&self) -> Option<bool> {
-        let Some(now) = counts_of(self.thread) else { return Some(false) };
-        let [read, written, calls] = [0, 1, 2].map(|at| now[at].wrapping_sub(self.before[at]));
-        (calls > 0).then_some(calls <= self.max_calls && [read, written] == [self.file_bytes; 2])
     }
 }
 

@@ -1,8 +1,8 @@
 //! Tells the drive how much each open has read and written over, which decides what a save is
 //! based on.
 
+use std::sync::Arc;
 use std::sync::atomic::Ordering;
-use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use fuser::{Errno, INodeNo};
@@ -18,13 +18,11 @@ use crate::kernel_waits;
 use crate::process::{Sender, lack_of_descriptors};
 use crate::ranges::Ranges;
 use crate::read_mode::DirectReads;
-use crate::splicing::{Sending, is_copying};
+use crate::splicing::is_copying;
 use crate::sqlite;
 
 /// A look at a process's mappings can wait for the very read that asks for it.
 const MAX_WAIT_FOR_MAPPINGS: Duration = Duration::from_secs(2);
-
-const MAX_SENDINGS: usize = 256;
 
 /// The reads of one open, until they amount to most of its file.
 pub(super) struct Load {
@@ -64,10 +62,7 @@ impl Load {
 /// The reads for the page cache that are under way, each with its thread.
 pub(super) type Fills = Arc<Mutex<Vec<(u32, INodeNo)>>>;
 
-/// The handles that a `sendfile` may prove to have loaded, oldest first.
-pub(super) type Sendings = Mutex<Vec<(Weak<Handle>, Sending)>>;
-
-/// One of the [`Fills`], until it is dropped.
+/// One of those, until it is dropped.
 pub(super) struct Fill<'a>(&'a Fills, (u32, INodeNo));
 
 impl Drop for Fill<'_> {
@@ -131,7 +126,6 @@ impl Volume {
     pub(super) async fn identify_writer(&self, sender: Sender) -> Result<Arc<Caller>> {
         let caller = self.callers.identify(sender).await;
         if caller.process.pid != 0 {
-            self.settle_sendings(|it| it.opener == caller.process);
             return Ok(caller);
         }
         if let Some(errno) = lack_of_descriptors(sender) {
@@ -150,10 +144,9 @@ impl Volume {
     }
 
     /// The kernel may be filling a cache that the program does not read from, as after `posix_fadvise`,
-    /// or serving a `sendfile`, which its target may cut short unseen. So that is only a peek, until it
-    /// is known to have delivered everything. A later
+    /// or serving a `sendfile`, which its target may cut short unseen. So that is only a peek. A later
     /// mapping of such a handle starts with that cache empty.
-    pub(super) async fn note_fill(&self, handle: &Arc<Handle>, thread: u32, offset: u64, len: u64) {
+    pub(super) async fn note_fill(&self, handle: &Handle, thread: u32, offset: u64, len: u64) {
         let is_doubted = handle.load.lock().as_ref().is_some_and(|it| it.doubts_fills);
         let Some(device) = self.device.get().copied().flatten().filter(|_| is_doubted) else {
             return self.note_read(handle, offset, len, false);
@@ -172,31 +165,10 @@ impl Volume {
         if look_at_process(move || is_copying(thread, file, has_other_fills)).await != Some(true) {
             return;
         }
-        let file_bytes = handle.load.lock().as_mut().map(|it| {
+        if let Some(it) = handle.load.lock().as_mut() {
             (it.is_exact, it.is_spliced_blindly) = (false, true);
-            it.file_bytes
-        });
-        self.note_read(handle, 0, 0, false);
-        let sending = look_at_process(move || Sending::find(thread, file, file_bytes?)).await;
-        if let Some(sending) = sending.flatten() {
-            let mut all = self.sendings.lock();
-            all.retain(|(it, _)| it.strong_count() > 0);
-            if all.len() < MAX_SENDINGS {
-                all.push((Arc::downgrade(handle), sending));
-            }
         }
-    }
-
-    /// At a close or a change, which is before the thread can do much else.
-    fn settle_sendings(&self, is_due: impl Fn(&Handle) -> bool) {
-        let mut loaded = Vec::new();
-        self.sendings.lock().retain(|(handle, sending)| {
-            let Some(handle) = handle.upgrade() else { return false };
-            let is_delivered = is_due(&handle).then(|| sending.is_delivered()).flatten();
-            loaded.extend((is_delivered == Some(true)).then_some(handle));
-            is_delivered.is_none()
-        });
-        loaded.iter().for_each(|handle| self.note_read(handle, 0, u64::MAX, true));
+        self.note_read(handle, 0, 0, false);
     }
 
     /// `is_call` is false where the kernel is filling its cache.
@@ -253,7 +225,6 @@ impl Volume {
     }
 
     pub(super) fn note_close(&self, handle: &Handle) {
-        self.settle_sendings(|it| std::ptr::eq(it, handle));
         let may_splice =
             handle.writer.is_none() && !handle.direct_reads.get().is_none_or(DirectReads::is_samba);
         let has_pages =

@@ -39,7 +39,7 @@ pub(crate) use self::attributes::Owner;
 use self::closers::Doubt;
 use self::databases::Databases;
 use self::listing::Cursor;
-use self::loading::{Fills, Load, Remains, Sendings};
+use self::loading::{Fills, Load, Remains};
 pub(crate) use self::locks::LockRequest;
 use self::locks::Locks;
 pub(crate) use self::names::KernelName;
@@ -74,7 +74,6 @@ pub(crate) struct Volume {
     refused_names: RefusedNames,
     databases: Databases,
     fills: Fills,
-    sendings: Sendings,
     drafts: Mutex<HashMap<DraftId, Arc<OpenDraft>>>,
     handles: RwLock<HashMap<FileHandle, Arc<Handle>>>,
     cursors: Mutex<HashMap<FileHandle, Cursor>>,
@@ -158,7 +157,6 @@ impl Volume {
             refused_names: RefusedNames::default(),
             databases: Databases::default(),
             fills: Fills::default(),
-            sendings: Sendings::default(),
             drafts: Mutex::default(),
             handles: RwLock::default(),
             cursors: Mutex::default(),
