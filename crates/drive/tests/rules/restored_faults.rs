@@ -44,6 +44,37 @@ fn h29_a_move_that_a_reservation_refused_is_refused_again() {
 }
 
 #[test]
+fn h67_a_folder_that_was_made_after_a_refused_move_stays_apart() {
+    for (is_reserved, is_ann_first) in [(false, false), (false, true), (true, false), (true, true)] {
+        let (hub, mut a, mut b) = pair();
+        a.mkdir("p/d").unwrap();
+        sync(&mut a, &mut b);
+        b.names("p/d");
+        let backup = hub.back_up();
+        b.disconnect();
+        a.mkdir("p/e").unwrap();
+        a.sync();
+        if is_reserved {
+            a.rmdir("p/e").unwrap();
+            a.mkdir("p/d/s").unwrap();
+            a.sync();
+            reserve(&hub, &mut a, "p/d/s", DAY);
+        }
+        b.rename(&process(), "p/d", "p/e").unwrap();
+        b.mkdir("p/d").unwrap();
+        b.write(&process(), "p/d/new", "bob");
+        come_back(&mut b);
+        assert!(hub.find("p/d (bob)/new").is_some());
+        let before = hub.everything();
+        lose(&hub, backup, [&mut a, &mut b]);
+        come_back(if is_ann_first { &mut a } else { &mut b });
+        come_back(if is_ann_first { &mut b } else { &mut a });
+        settle(&mut a, &mut b);
+        assert!(hub.everything() == before, "{is_reserved} {is_ann_first}");
+    }
+}
+
+#[test]
 fn l2_with_no_restore_no_claim_of_lost_history_passes_or_ends_a_reservation() {
     let (hub, mut a, mut b) = pair_with_file();
     b.disconnect();

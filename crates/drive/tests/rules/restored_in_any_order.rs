@@ -235,3 +235,43 @@ fn h48_no_view_changes_while_unanswered_saves_and_their_successors_return() {
         ORDERS.into_iter().for_each(|order| trial_with_unanswered(seed, order));
     }
 }
+
+/// Workstations work offline for some turns, so their changes meet files that have moved or gone.
+fn trial_with_absences(seed: u64) {
+    let (rng, (hub, a, b)) = (&mut StdRng::seed_from_u64(seed), pair());
+    let (mut stations, mut is_away) = ([a, b, third(&hub)], [false; 3]);
+    let (backup, order) = (hub.back_up(), ORDERS[seed as usize % ORDERS.len()]);
+    for turn in 0..50 {
+        let number = rng.random_range(0..3);
+        let station = &mut stations[number];
+        if rng.random_ratio(1, 4) {
+            is_away[number] ^= true;
+            if is_away[number] { station.disconnect() } else { station.connect() }
+        }
+        if rng.random_ratio(1, 4) {
+            let mode = Some(0o600 + turn);
+            let _ = station.set(&any_file(rng), AttributePatch { mode, ..Default::default() });
+        }
+        act(&hub, (MachineId(number as u64 + 1), station), rng, &turn.to_string());
+        sync_all(&mut stations);
+        (0..3).filter(|it| !is_away[*it]).for_each(|it| drop(view(&mut stations[it], "p")));
+    }
+    (0..3).filter(|it| is_away[*it]).for_each(|it| stations[it].connect());
+    hub.pass(Duration::from_secs(200_000));
+    (0..3).for_each(|_| sync_all(&mut stations));
+    let before = hub.everything();
+    stations.iter_mut().for_each(Station::disconnect);
+    hub.restore(backup);
+    for (count, next) in order.into_iter().enumerate() {
+        stations[next].connect();
+        [&order[..=count]; 3].concat().into_iter().for_each(|back| stations[back].sync());
+    }
+    (0..15).for_each(|_| sync_all(&mut stations));
+    assert!(hub.everything() == before, "seed {seed}");
+}
+
+#[test]
+fn h67_work_that_was_done_offline_ends_as_it_did() {
+    let seeds = std::env::var("RUSHES_SEEDS").map_or(SEEDS, |it| it.parse().unwrap());
+    (0..seeds).for_each(trial_with_absences);
+}

@@ -438,3 +438,64 @@ fn h62_a_new_save_that_was_sent_twice_shows_while_a_lost_one_is_away() {
 fn known_bug_h62_so_it_does_while_two_lost_ones_are_away() {
     assert_eq!(shown_to_bob_after(&["ann", "again"]), "cy", "a committed save does not show");
 }
+
+#[test]
+fn h66_a_lost_change_of_mode_does_not_undo_a_newer_one() {
+    let set = |station: &mut Station, mode, name: &str| {
+        let xattrs = [(name.as_bytes().to_vec().into(), Some(b"1".to_vec().into()))].into();
+        station.set("p/f", AttributePatch { mode: Some(mode), xattrs, modified_ns: None }).unwrap();
+        station.sync();
+    };
+    // The second is the mode that the hub has gone back to.
+    for newer in [0o600, 0o644] {
+        let (hub, mut a, mut b) = pair_with_file();
+        let backup = hub.back_up();
+        b.disconnect();
+        [0o666, 0o777].into_iter().for_each(|mode| set(&mut a, mode, "user.ann"));
+        a.write(&process(), "p/f", "ann");
+        a.sync();
+        lose(&hub, backup.clone(), [&mut a, &mut b]);
+        come_back(&mut b);
+        set(&mut b, newer, "user.bob");
+        for _ in 0..2 {
+            [&mut a, &mut b].into_iter().for_each(come_back);
+            settle(&mut a, &mut b);
+            let attributes = hub.entry("p/f").attributes;
+            assert_eq!((attributes.mode, attributes.xattrs.len()), (newer, 2));
+            assert!(a.was_told("another order") && b.peek("p/f") == "ann");
+            lose(&hub, backup.clone(), [&mut a, &mut b]);
+        }
+    }
+}
+
+/// Its trace names only the last change at its name, and that can be one whose answer was lost.
+#[test]
+fn h73_a_save_waits_for_its_own_base_though_its_trace_does_not_lead_there() {
+    let (hub, mut a, mut b) = pair_with_file();
+    let backup = hub.back_up();
+    b.write(&process(), "p/f", "bob");
+    sync(&mut b, &mut a);
+    let editor = process();
+    a.read(&editor, "p/f");
+    a.write(&editor, "p/f", "first");
+    a.sync();
+    a.divert_next_batch = true;
+    a.write(&editor, "p/f", "second");
+    a.sync();
+    let submissions = std::mem::take(&mut a.diverted);
+    let id = submissions[0].operation.id;
+    let reply = hub.run(Command::Submit { actor: MachineId(1).into(), submissions });
+    let Reply::Outcomes(mut outcomes) = reply else { panic!("{reply:?}") };
+    let Outcome::Decided { trace: Some(trace), .. } = &mut outcomes[0] else { panic!("no trace") };
+    trace.follows.clear();
+    a.drive.handle_outcomes(a.now(), hub.position(), [id].into_iter().zip(outcomes));
+    lose(&hub, backup, [&mut a, &mut b]);
+    a.connect();
+    for _ in 0..100 {
+        hub.pass(PATIENCE / 6000);
+        a.run();
+    }
+    come_back(&mut b);
+    settle(&mut a, &mut b);
+    assert_eq!(hub.history("p/f"), ["v1", "bob", "first", "second"]);
+}
