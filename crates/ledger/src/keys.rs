@@ -103,6 +103,11 @@ pub fn survivor(file: FileId) -> Key {
     [RECOVERY, b"s", &file.0].concat()
 }
 
+/// When an extended attribute was last set since history was lost. The mode has the empty name.
+pub fn attribute_set(file: FileId, name: &[u8]) -> Key {
+    [RECOVERY, b"x", &file.0, name].concat()
+}
+
 /// How far workstations have seen a file go that the hub has older.
 pub fn awaited(file: FileId) -> Key {
     [RECOVERY, b"a", &file.0].concat()

@@ -182,7 +182,9 @@ impl Drive {
                 break;
             }
             let follows = commit.trace.iter().flat_map(|trace| &trace.follows);
-            let own = follows.map(|it| it.op).filter(|it| resending.numbers.contains_key(it));
+            // A change whose answer was lost has no trace, so what it followed must be found here.
+            let own = follows.map(|it| it.op).chain(bases(&commit.submission.operation.change));
+            let own = own.filter(|it| *it != commit.id() && resending.numbers.contains_key(it));
             let mut after = BTreeSet::from_iter(own);
             // Traces from two lost histories can follow each other, so this wait must end too.
             after.retain(|it| waits_for == Patience::Everyone || resending.numbers[it] < number);
@@ -390,6 +392,18 @@ impl Drive {
             None => Ok(false),
         }
     }
+}
+
+/// The versions that a change is built on.
+fn bases(change: &Change) -> impl Iterator<Item = OpId> {
+    let versions = match change {
+        Change::Put(put) => [put.base.version(), put.from.as_ref().map(|it| it.version)],
+        Change::Clear(seen)
+        | Change::Move { from: seen, .. }
+        | Change::SetAttributes { of: seen, .. } => [Some(seen.version), None],
+        _ => [None, None],
+    };
+    versions.into_iter().flatten()
 }
 
 impl Pass {

@@ -45,7 +45,8 @@ fn h29_a_move_that_a_reservation_refused_is_refused_again() {
 
 #[test]
 fn h67_a_folder_that_was_made_after_a_refused_move_stays_apart() {
-    for (is_reserved, is_ann_first) in [(false, false), (false, true), (true, false), (true, true)] {
+    for (is_reserved, is_ann_first) in [(false, false), (false, true), (true, false), (true, true)]
+    {
         let (hub, mut a, mut b) = pair();
         a.mkdir("p/d").unwrap();
         sync(&mut a, &mut b);

@@ -1,11 +1,11 @@
 //! Modes, times and extended attributes. They make no version, and the last writer wins.
 
 use super::{Op, Step, Stop, invalid};
-use crate::rows::RowsMut;
+use crate::rows::{Rows, RowsMut};
 use crate::tree::{Stored, Tree};
 use crate::{
-    Access, AttributePatch, Attributes, FileId, Hold, OpId, Refusal, Seen, TablesMut, Verdict,
-    Version, keys,
+    Access, AttributePatch, Attributes, FileId, Hold, OpId, Refusal, Seen, TablesMut, Time,
+    Verdict, Version, keys,
 };
 
 impl<T: TablesMut> Step<'_, T> {
@@ -47,7 +47,7 @@ impl<T: TablesMut> Step<'_, T> {
         let number = side.as_ref().map_or(entry.version, |side| side.version);
         let mut item = self.tables.version(entry.id, number).ok_or(Refusal::Conflicted)?;
         let modified_ns = item.attributes.modified_ns;
-        item.attributes.patch(patch);
+        item.attributes.patch(&self.not_superseded(entry.id, patch));
         if !item.attributes.is_within_limits() {
             return Err(invalid("the file's extended attributes would be too large"));
         }
@@ -60,9 +60,29 @@ impl<T: TablesMut> Step<'_, T> {
                 entry.attributes = item.attributes.clone();
             }
         }
+        self.note_set(stored.entry.id, patch);
         self.tables.put_row(&keys::history(stored.entry.id, number), &item);
         self.store(Some(old), &stored);
         Ok(Verdict::Committed { file: stored.entry.id })
+    }
+
+    /// A lost change can return after a newer one, which is still the last writer's.
+    fn not_superseded(&self, file: FileId, patch: &AttributePatch) -> AttributePatch {
+        let is_last = |name: &[u8]| {
+            !self.tables.row(&keys::attribute_set(file, name)).is_some_and(|it| self.was_before(it))
+        };
+        let mut patch =
+            AttributePatch { mode: patch.mode.filter(|_| is_last(b"")), ..patch.clone() };
+        patch.xattrs.retain(|name, _| is_last(name));
+        patch
+    }
+
+    fn note_set(&mut self, file: FileId, patch: &AttributePatch) {
+        if self.recovery().began != Time::ZERO {
+            let (patch, time) = (self.not_superseded(file, patch), self.earliest_time());
+            let names = patch.xattrs.keys().map(|it| &it[..]).chain(patch.mode.map(|_| &b""[..]));
+            names.for_each(|name| self.tables.put_row(&keys::attribute_set(file, name), &time));
+        }
     }
 }
 

@@ -38,6 +38,8 @@ pub(super) struct Footprint {
     has_failed: bool,
     /// Colleagues' reservations with lower numbers do not bind it.
     first_binding: u64,
+    /// When a lost history had it, at the latest.
+    first_time: Option<Time>,
 }
 
 impl<T: TablesMut> Step<'_, T> {
@@ -152,6 +154,9 @@ impl<T: TablesMut> Step<'_, T> {
         let meets = meets.into_iter().map(|it| it.by).collect();
         let answered = submission.resent.as_ref().filter(|it| it.was_answered());
         let first_binding = answered.map_or(0, |_| self.recovery().first_new_reservation);
+        let first_time = answered.map(|it| &it.trace);
+        let first_time =
+            first_time.map(|it| it.first.filter(|it| *it != Time::ZERO).unwrap_or(it.time));
         let first = match answered.map(|it| &it.trace) {
             Some(trace) => trace.first.or((time != trace.time).then_some(trace.time)),
             None => (submission.is_repeat || submission.resent.is_some()).then_some(Time::ZERO),
@@ -166,6 +171,7 @@ impl<T: TablesMut> Step<'_, T> {
             is_in_order,
             has_failed: false,
             first_binding,
+            first_time,
         });
     }
 
@@ -187,6 +193,16 @@ impl<T: TablesMut> Step<'_, T> {
     /// The log time at which the operation in hand counts.
     pub(super) fn op_time(&self) -> Time {
         self.footprint.as_ref().map_or(self.now(), |it| it.stamp.time)
+    }
+
+    /// The earliest that any history can have had the operation in hand.
+    pub(super) fn earliest_time(&self) -> Time {
+        self.footprint.as_ref().and_then(|it| it.stamp.first).unwrap_or(self.op_time())
+    }
+
+    /// Whether it is sent again, and first counted before `time`.
+    pub(super) fn was_before(&self, time: Time) -> bool {
+        self.footprint.as_ref().and_then(|it| it.first_time).is_some_and(|first| first < time)
     }
 
     pub(super) fn is_returning_in_order(&self) -> bool {

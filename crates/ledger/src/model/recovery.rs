@@ -219,8 +219,8 @@ impl Change {
                 _,
             ) => false,
             (_, Verdict::Refused(Refusal::Invalid(_))) => false,
-            // It leads its author's later saves to the file.
-            (Self::Move { .. }, _) => true,
+            // Even a refused one decides where its author's later work goes.
+            (Self::Move { .. } | Self::MoveFolder { .. }, _) => true,
             _ => !matches!(verdict, Verdict::Refused(_)),
         }
     }
