@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use rushes_hub_api::Enrolment;
 use rushes_hub_api::standing::EXCHANGE_TIMEOUT;
 use rushes_ledger::Position;
@@ -36,15 +36,16 @@ pub async fn catch_up_if_alone(enrolment: &Enrolment) {
         Ok(Some(Position { index, .. })) => {
             tracing::warn!("this disk had gone back; the bucket has brought it to position {index}")
         }
-        Err(error) => tracing::info!("this replica takes nothing from the bucket: {error:#}"),
+        Err(error) => tracing::debug!("this replica takes nothing from the bucket: {error:#}"),
     }
 }
 
 async fn catch_up(enrolment: &Enrolment, to_run: bool) -> Result<Option<Position>> {
     let (dir, id) = (replica_folder(&enrolment.folder), enrolment.member.id);
     let (surveyed, stores) = (dir.clone(), enrolment.last_roster().store_addresses());
-    let own = spawn_blocking(move || Replica::survey(&surveyed, id)).await??;
-    let Some((rank, end)) = own.filter(|_| !stores.is_empty()) else { return Ok(None) };
+    let own = spawn_blocking(move || Replica::survey(&surveyed, id, to_run)).await??;
+    let Some((rank, end)) = own else { return Ok(None) };
+    ensure!(!stores.is_empty(), "this disk knows of no store");
     let (key, identity) = (RecoveryKey(enrolment.secrets.clone()), enrolment.identity()?);
     // The hub must come back promptly with no store.
     let patience = if to_run { EXCHANGE_TIMEOUT } else { Duration::MAX };

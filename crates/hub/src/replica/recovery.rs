@@ -32,7 +32,11 @@ impl Replica {
     }
 
     /// The rank of the stopped replica in `dir`, and how far its log goes, if it has one.
-    pub fn survey(dir: &Path, id: MachineId) -> Result<Option<(u64, u64)>> {
+    /// Unless it is `to_run` as it is, any files that it had set aside are taken back first.
+    pub fn survey(dir: &Path, id: MachineId, to_run: bool) -> Result<Option<(u64, u64)>> {
+        if !to_run {
+            standing::take_back_if_empty(dir, id)?;
+        }
         if !files::log(dir).exists() {
             return Ok(None);
         }

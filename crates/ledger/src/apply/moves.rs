@@ -78,12 +78,16 @@ impl<T: TablesMut> Step<'_, T> {
         from: &Place,
         to: &Place,
         known: &[FileId],
+        refused_by: Option<Box<Reservation>>,
     ) -> Result<Verdict, Stop> {
         let stored = self.tables.stored(folder).filter(|stored| stored.entry.is_folder());
         let stored = stored.ok_or(Refusal::NotFound)?;
         op.caller.require(Access::Viewer, self.project(&stored.entry))?;
         let result = self.site(to.folder).and_then(|site| {
             self.require_project_control(op, &stored)?;
+            if let Some(reservation) = refused_by {
+                return Err(Refusal::Reserved(reservation).into());
+            }
             let is_alias = |id: &FileId| {
                 *id != stored.entry.id
                     && self.tables.stored(*id).is_some_and(|it| it.entry.id == stored.entry.id)

@@ -166,19 +166,19 @@ impl<T: TablesMut> Step<'_, T> {
     }
 
     fn change(&mut self, op: &Op, submission: &Submission) -> Result<Verdict, Stop> {
+        let refused_by = || submission.resent.as_ref().and_then(|it| it.refused_by.clone());
         match &submission.operation.change {
             Change::Put(put) => self.put(op, put, submission),
             Change::Clear(seen) => self.clear(op, seen, submission.outdated_base.is_some()),
             Change::Move { from, to, is_render } => {
-                let refused_by = submission.resent.as_ref().and_then(|it| it.refused_by.clone());
-                self.move_file(op, from, to, *is_render, refused_by)
+                self.move_file(op, from, to, *is_render, refused_by())
             }
             Change::SetAttributes { of, patch } => self.set_attributes(op, of, patch),
             Change::MakeFolder { folder, place, attributes } => {
                 self.make_folder(op, *folder, place, attributes)
             }
             Change::MoveFolder { folder, from, to } => {
-                self.move_folder(op, *folder, from, to, &submission.ancestors)
+                self.move_folder(op, *folder, from, to, &submission.ancestors, refused_by())
             }
             Change::DeleteFolder { folder, since } => self.delete_folder(op, *folder, *since),
             Change::SetFolderAttributes { folder, patch } => self.patch(op, *folder, None, patch),

@@ -32,6 +32,32 @@ fn h68_the_last_backup_of_a_lost_history_outlasts_the_backups_that_follow() {
 }
 
 #[test]
+fn h68_an_override_takes_the_buckets_history_after_the_files_that_were_set_aside() {
+    let (studio, a, b) = Studio::pair();
+    studio.stop(&["hub-1", &b.name]).unwrap();
+    studio.back_up_disk("hub-1").unwrap();
+    studio.start(&["hub-1"]).unwrap();
+    let second = studio.add(Role::Hub, None).unwrap().name;
+    studio.start(&[&second]).unwrap();
+    wait_until("both vote", || {
+        studio.hub_status().is_ok_and(|it| it["voters"].as_array().is_some_and(|it| it.len() == 2))
+    });
+    commit(&a, "film/cut");
+    back_up(&studio);
+    studio.wipe(&[&a.name, &second]).unwrap();
+    studio.roll_back_disk("hub-1").unwrap();
+    studio.start(&["hub-1"]).unwrap();
+    wait_until("it has set its files aside", || {
+        let log = std::fs::read_to_string(studio.node("hub-1").unwrap().log).unwrap();
+        log.contains("set its files aside")
+    });
+    studio.kill(&["hub-1"]).unwrap();
+    succeed(&mut hub_command(&studio, "hub-1", &["override", "--alone", "--others-are-gone"]));
+    studio.start(&["hub-1", &b.name]).unwrap();
+    assert_has(&b, &["film/cut"]);
+}
+
+#[test]
 fn h69_a_replacement_that_never_ran_neither_stops_a_restore_nor_outlasts_it() {
     for (name, is_override) in [("hub-1", true), ("hub-1", false), ("other", false)] {
         let (studio, a, _) = Studio::pair();
