@@ -10,6 +10,9 @@ In 300743584 and 300684930 an append came between, and the rewrite or the deleti
 **Fix.** For those who had not loaded the source, the rename counts as a peek (`calls/unread_copies.rs`). The hub records who wrote the content,
 and sends them the notices that they would get after a rename to a free name.
 
+**A fault of the fix.** A turn under a lock that renamed such a file into place took it for the version that it buried, and told nobody (`calls` 400173585).
+And an independent tester found that `mv g f; mv f g` lost the writer. So an unread save of the very same content now keeps its writer too.
+
 **Cost.** One small row on the hub for each such rename.
 
 **Tests.** `renamed_unread::o70_*`.

@@ -10,4 +10,6 @@ committed with only a notice.
 
 **Fix.** It is asked at each emptying. As ever, its answer can only add a conflict.
 
+**Cost.** A writer under a lock that reads its own unsaved draft through a second open, and empties it again, counts as a reader, and conflicts if it is behind.
+
 **Test.** `turns::o85_*`.

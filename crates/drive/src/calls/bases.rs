@@ -305,6 +305,18 @@ impl Drive {
         });
     }
 
+    /// As [`Self::note_placed`], for an empty file that a colleague's may yet beat to the name. A user
+    /// who knew the name must still know it then.
+    pub(super) fn note_claimed(&mut self, now: Now, caller: &Caller, at: &Place, version: OpId) {
+        let user = Owner::User(caller.uid);
+        let known = self.bases.get(&at.spot(), &[]).of(user, now);
+        self.note_placed(now, caller, at, Some(version));
+        if known.is_some() {
+            let claim = Record::new(user, Base::Edited(version), Origin::Saving);
+            self.bases.update(&at.spot(), &[], |memory| memory.set(claim));
+        }
+    }
+
     /// Bases go along with a rename, and stay at the old name too. `arrived` is what `left` has
     /// become. Nobody works on a backup, so only outdated bases go to one.
     pub(super) fn carry_bases(
@@ -576,12 +588,15 @@ impl Memory {
         had_it.for_each(|it| it.outlasts_file &= has_loaded(it.owner, it.origin));
     }
 
-    /// A process that has once read the file stays a reader.
+    /// A process that has once read the file stays a reader, and a miss does not undo its having had it.
     pub(super) fn learn(&mut self, caller: &Caller, owner: Owner, base: Base, origin: Origin) {
         let old = self.records.iter().find(|it| it.owner == owner);
         let is_reader = old.is_some_and(|it| it.origin == Origin::Reading);
         let is_preview = old.is_some_and(|it| it.is_preview);
-        let origin = if is_reader { Origin::Reading } else { origin };
+        let origin = match old {
+            Some(old) if is_reader || origin == Origin::Missing => old.origin,
+            _ => origin,
+        };
         self.set(Record { is_preview, ..Record::by(caller, owner, base, origin) });
     }
 

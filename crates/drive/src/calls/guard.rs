@@ -38,9 +38,7 @@ impl Drive {
         if memory.records.is_empty() && memory.behind.is_empty() && !memory.has_spilled {
             return;
         }
-        let is_missed = entry.author.machine != self.machine
-            && entry.content.size() > 0
-            && !self.is_built_on_here(entry);
+        let is_missed = self.is_left_out(entry);
         let missed_render = entry.purpose == Purpose::Render;
         let missed_link = matches!(entry.content, Content::Symlink(_));
         // A side that only repeats the version, as a rename away and back does, is no load of it.
@@ -68,6 +66,10 @@ impl Drive {
             for behind in memory.behind.iter_mut().filter(|_| is_missed) {
                 (behind.missed_render, behind.is_removed_here) = (missed_render, false);
                 (behind.missed_link, behind.is_copied) = (missed_link, false);
+                // A rename can leave one behind with no record.
+                if memory.records.iter().all(|it| it.owner != behind.owner) {
+                    (behind.has_peeked, behind.is_local) = (false, false);
+                }
             }
             let is_back = |it: &mut Behind| it.knew == version && !it.is_unloaded;
             for back in Vec::from_iter(memory.behind.extract_if(.., is_back)) {
@@ -82,6 +84,26 @@ impl Drive {
                 (memory.informed, memory.saved_by) = (Vec::new(), None);
             }
         });
+    }
+
+    /// `version` has just been queued. If it leaves out a colleague's, those who now know the name by
+    /// it are behind already, and not only once the hub has answered.
+    pub(super) fn fall_behind_by_saving(&mut self, spot: &Spot, version: OpId) {
+        let entry = self.mirror.at(spot).and_then(|file| self.mirror.entry(file));
+        if entry.is_some_and(|it| self.is_left_out(it)) {
+            self.bases.update(spot, &[], |memory| {
+                let savers = memory.records.iter().filter(|it| it.origin != Origin::Missing);
+                let savers = savers.map(Behind::of).filter(|it| it.knew == version);
+                Vec::from_iter(savers).into_iter().for_each(|it| memory.put_behind(it));
+            });
+        }
+    }
+
+    /// Whether it has a colleague's content, on which nothing here is built.
+    fn is_left_out(&self, entry: &Entry) -> bool {
+        entry.author.machine != self.machine
+            && entry.content.size() > 0
+            && !self.is_built_on_here(entry)
     }
 
     /// The users of one workstation, as behind an SMB gateway, are each other's colleagues. The hub
@@ -621,7 +643,8 @@ impl Drive {
         };
         let (place, known) = (draft.place.clone(), self.knowledge(now, &writer, &draft.place));
         let is_colleagues = draft.live.grew_from_content
-            && self.is_colleagues_work(&place.spot(), draft.file, version);
+            && (draft.live.colleagues == Some(version)
+                || self.is_colleagues_work(&place.spot(), draft.file, version));
         let behind = match known.map(|it| (it.behind, it.record)) {
             Some((Some(behind), _)) => behind,
             _ if !is_colleagues => return,

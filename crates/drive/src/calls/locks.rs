@@ -342,7 +342,7 @@ impl Drive {
                 self.drafts.handles.entry(handle).and_modify(|it| it.guarded = guarded);
             }
         } else {
-            creators.iter().for_each(|it| self.note_placed(now, it, &place, Some(version)));
+            creators.iter().for_each(|it| self.note_claimed(now, it, &place, version));
         }
         self.settle(id, Part::Whole, None, changes);
         let mark = Mark::edit(Saved { version, content: Content::Empty }, modified_ns);

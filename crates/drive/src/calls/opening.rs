@@ -225,6 +225,7 @@ impl Drive {
             live: Live {
                 grown_from: shown.version(),
                 grew_from_content: shown.has_content(),
+                colleagues: shown.version().filter(|it| self.is_colleagues(shown.file, *it)),
                 changed_ns: now.wall_ns,
                 ..Live::default()
             },

@@ -240,7 +240,11 @@ impl Drive {
                 delay(&mut op, now);
             }
         }
+        let (version, is_ordinary) = (op.id, op.is_kind(SaveKind::Ordinary));
         self.queue.push_save(op);
+        if is_ordinary {
+            self.fall_behind_by_saving(&at.spot(), version);
+        }
     }
 
     /// Its name is going. Its handles keep working, and what they write later goes to history, unless

@@ -43,6 +43,8 @@ pub(crate) struct Listings {
     next_eviction_size: usize,
     /// Where folders were when the hub was found to have lost history.
     pub(super) former_places: BTreeMap<FileId, Place>,
+    /// Folders that the hub would not make again at their places.
+    pub(super) too_deep: BTreeSet<FileId>,
 }
 
 struct Asked {

@@ -225,6 +225,9 @@ impl Drive {
 
     fn refused(&mut self, now: Now, op: Op, refusal: &Refusal) {
         let path = op.places().last().map_or_else(|| self.path_of(op.file), |it| self.path_to(it));
+        if op.goes_first && matches!(refusal, Refusal::Invalid(_)) {
+            self.listings.too_deep.insert(op.file);
+        }
         match &op.action {
             // Losing is what a claim is for.
             _ if op.is_kind(SaveKind::Exclusive) => {}
@@ -333,9 +336,12 @@ impl Drive {
             name: Name::new(format!("recovered {folder}")).expect("a valid name"),
         };
         let place = place.unwrap_or_else(|| recovered_in(FileId::ROOT));
+        let is_refused = self.listings.too_deep.remove(&folder);
         let place = match self.lineage(place.folder)[..] {
             // A colleague's move has left no room for it, and the hub would refuse it again.
-            ref way @ [.., project, _] if way.len() > MAX_FOLDER_DEPTH => recovered_in(project),
+            ref way @ [.., project, _] if is_refused || way.len() > MAX_FOLDER_DEPTH => {
+                recovered_in(project)
+            }
             _ => place,
         };
         let attributes =

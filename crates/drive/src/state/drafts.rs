@@ -114,6 +114,8 @@ pub(crate) struct Live {
     pub grown_from: Option<OpId>,
     /// That version is not empty.
     pub grew_from_content: bool,
+    /// The version that it was opened on, if a colleague wrote that.
+    pub colleagues: Option<OpId>,
     pub handles: BTreeSet<HandleId>,
     /// Who has changed it since its last save.
     pub authors: Vec<Caller>,

@@ -232,7 +232,16 @@ fn a23_whoever_moves_a_colleagues_folder_to_the_top_can_move_it_back() {
 
 #[test]
 fn t33_work_that_was_queued_offline_survives_going_past_the_depth_limit() {
-    let (_hub, mut a, mut b) = pair();
+    go_past_the_depth_limit(false);
+}
+
+#[test]
+fn t52_and_so_it_does_after_a_restart_that_has_not_heard_of_the_move() {
+    go_past_the_depth_limit(true);
+}
+
+fn go_past_the_depth_limit(is_restarted: bool) {
+    let (hub, mut a, mut b) = pair();
     let mut deep = String::from("p/deep");
     for folder in ["p/above", "p/above/two", "p/old", "p/old/reel", "p/old/reel/one", &deep] {
         a.mkdir(folder).unwrap();
@@ -252,6 +261,10 @@ fn t33_work_that_was_queued_offline_survives_going_past_the_depth_limit() {
     a.write(&process(), &format!("{deep}/new/take"), "take");
     b.rename(&process(), "p/deep", "p/above/two/deep").unwrap();
     b.sync();
+    if is_restarted {
+        a.restart();
+        a.slow_listing = Some(hub.entry("p").id);
+    }
     a.connect();
     sync(&mut a, &mut b);
     assert_eq!(b.peek("p/old/reel/one/cut"), "v2");

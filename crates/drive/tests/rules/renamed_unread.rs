@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use crate::guard::{PEEK, append, behind_at, read_part};
+use crate::guard::{PEEK, append, behind_at, child_of, lock, read_part};
 use crate::support::*;
 
 /// Ann has `p/f` and `p/g`, and Bob has made `p/k`.
@@ -18,7 +18,7 @@ fn beside_bobs_file() -> (Hub, Station, Station) {
 
 #[test]
 fn o70_its_author_is_told_when_it_is_replaced_unloaded() {
-    let routes: [&[&str]; 3] = [&["p/f"], &["p/g", "p/f"], &["p/g", "p/free"]];
+    let routes: [&[&str]; 4] = [&["p/f"], &["p/g", "p/f"], &["p/g", "p/free"], &["p/f", "p/k"]];
     for (style, route) in Style::ALL.into_iter().flat_map(|it| routes.map(|route| (it, route))) {
         for (is_mover, has_peeked, is_online) in
             [(false, false, true), (true, false, false), (true, true, true)]
@@ -98,4 +98,108 @@ fn o86_a_renamer_that_takes_over_its_users_base_is_as_far_behind() {
         a.sync();
         assert_eq!((a.peek(at), hub.conflicts().len()), ("bob+note+more".into(), 1), "{route:?}");
     }
+}
+
+#[test]
+fn o70_a_turn_that_renames_it_into_place_still_tells_whose_version_it_buries() {
+    let ((hub, mut a, mut b), job) = (beside_bobs_file(), process());
+    b.write(&process(), "p/f", "bob's too");
+    sync(&mut b, &mut a);
+    append(&mut a, &job, "p/f", "+note");
+    let opened = a.open(&job, "p/f", OpenFlags { truncate: false, append: true }).unwrap();
+    lock(&mut a, &opened);
+    a.rename(&job, "p/k", "p/f").unwrap();
+    sync(&mut a, &mut b);
+    assert_eq!((b.peek("p/f"), hub.conflicts().len()), ("bob".into(), 0));
+    assert!(b.was_told("had not read it"));
+}
+
+#[test]
+fn o93_a_miss_at_the_old_name_does_not_free_a_renamers_children() {
+    let ((hub, mut a, mut b), script) = (pair(), process());
+    a.write(&script, "p/f", "ann");
+    assert!(a.look(&script, "p/k").is_err());
+    a.write(&process(), "p/k", "made meanwhile");
+    a.rename(&script, "p/k", "p/f").unwrap();
+    sync(&mut a, &mut b);
+    b.write(&process(), "p/f", "bob");
+    sync(&mut b, &mut a);
+    a.read(&process(), "p/f");
+    a.write(&child_of(&script, process()), "p/f", "stale");
+    a.sync();
+    assert_eq!((a.peek("p/f"), hub.conflicts().len()), ("bob".into(), 1));
+}
+
+#[test]
+fn o94_a_peek_at_a_save_made_here_does_not_excuse_missing_a_colleagues() {
+    let ((_hub, mut a, mut b), editor) = (pair_with_file(), process());
+    a.read(&editor, "p/f");
+    a.write(&process(), "p/f", "v2");
+    read_part(&mut a, &editor, "p/f", PEEK);
+    a.rename(&process(), "p/f", "p/f.old").unwrap();
+    sync(&mut a, &mut b);
+    b.write(&process(), "p/f.old", "bob");
+    sync(&mut b, &mut a);
+    a.unlink_as(&editor, "p/f.old").unwrap();
+    sync(&mut a, &mut b);
+    assert!(b.was_told("deleted"));
+}
+
+#[test]
+fn o95_an_append_is_no_load_of_a_version_that_was_deleted_since_the_open() {
+    let ((hub, mut a, mut b), logger) = (pair(), process());
+    b.write(&process(), "p/f", "bob");
+    sync(&mut b, &mut a);
+    let opened = a.open(&logger, "p/f", OpenFlags { truncate: false, append: true }).unwrap();
+    b.unlink("p/f").unwrap();
+    sync(&mut b, &mut a);
+    a.put(&opened, "bob+note");
+    a.close(&logger, &opened);
+    sync(&mut a, &mut b);
+    crate::unloaded::resolve(&hub, &mut b, false);
+    a.sync();
+    a.write(&process(), "p/f", "ann");
+    a.sync();
+    assert_eq!((a.peek("p/f"), hub.conflicts().len()), ("bob+note".into(), 1));
+}
+
+#[test]
+fn o96_a_user_is_behind_as_soon_as_its_outdated_save_is_queued() {
+    let ((hub, mut a, mut b), [early, late]) = (pair(), [process(), process()]);
+    let update = OpenFlags { truncate: false, append: false };
+    b.write(&process(), "p/f", "v1");
+    sync(&mut b, &mut a);
+    let first = a.open(&early, "p/f", update).unwrap();
+    b.write(&process(), "p/f", "bob");
+    sync(&mut b, &mut a);
+    let second = a.open(&late, "p/f", update).unwrap();
+    a.disconnect();
+    a.drive.truncated(a.now(), first.handle, None, 0);
+    a.put(&first, "outdated");
+    a.close(&early, &first);
+    a.drive.truncated(a.now(), second.handle, None, 0);
+    a.put(&second, "ann");
+    a.connect();
+    sync(&mut a, &mut b);
+    crate::unloaded::resolve(&hub, &mut b, false);
+    a.close(&late, &second);
+    a.sync();
+    assert_eq!((a.peek("p/f"), hub.conflicts().len()), ("bob".into(), 1));
+}
+
+#[test]
+fn o97_a_claim_that_loses_does_not_make_its_user_forget_the_name() {
+    let ((hub, mut a, mut b), locker) = (pair_with_file(), process());
+    a.read(&process(), "p/f");
+    a.unlink("p/f").unwrap();
+    sync(&mut a, &mut b);
+    let opened = a.open(&locker, "p/f", OpenFlags { truncate: false, append: true }).unwrap();
+    b.write(&process(), "p/f", "bob");
+    let seen = Locker::Draft(opened.draft);
+    _ = a.call(|drive, now| drive.lock(now, opened.node, seen, LockMode::Exclusive));
+    a.close(&locker, &opened);
+    sync(&mut a, &mut b);
+    a.write(&process(), "p/f", "ann");
+    a.sync();
+    assert_eq!((a.peek("p/f"), hub.conflicts().len()), ("bob".into(), 1));
 }

@@ -342,6 +342,9 @@ impl<T: TablesMut> Step<'_, T> {
         if base.is_unread()
             && let Some(replaced) = self.tables.version(entry.id, entry.version)
         {
+            if replaced.content == item.content {
+                self.note_written_by(op, &replaced);
+            }
             let replaced = Version { purpose: entry.purpose, ..replaced };
             match base {
                 Base::Doubted(_) => self.tell_of_doubt(op, entry, &replaced, &item),

@@ -147,11 +147,16 @@ impl<T: TablesMut> Step<'_, T> {
         let from = put.from.as_ref().filter(|_| original(put).is_none())?;
         let site = self.site(from.at.folder).ok()?;
         let (_, source) = self.find_seen(&site, &from.at, from.version)?;
-        let (machine, writer) = (op.caller.author.machine, self.as_written(op, &source).author);
+        self.note_written_by(op, &source);
+        Some(())
+    }
+
+    /// The version that `op` makes only repeats `source`.
+    pub(super) fn note_written_by(&mut self, op: &Op, source: &Version) {
+        let (machine, writer) = (op.caller.author.machine, self.as_written(op, source).author);
         if writer.machine != machine {
             self.tables.put_row(&keys::renamed_from(machine, op.id), &writer);
         }
-        Some(())
     }
 
     /// `version`, with the colleague who wrote it as its author if the sender has only renamed it.
@@ -212,6 +217,7 @@ impl<T: TablesMut> Step<'_, T> {
         let Some(stored) = self.tables.stored(file) else { return };
         let is_colleagues = |it: &Version| it.author.machine != op.caller.author.machine;
         let buried = (self.tables.history_backwards(&stored).map(|it| self.as_written(op, &it)))
+            .filter(|it| it.op != new.op)
             .find(|it| it.kind.took_effect() && (it.op == since || is_colleagues(it)));
         // The author of an unread base has been told already.
         let is_untold = |it: &&Version| !base.is_unread() || base.version() != Some(it.op);
