@@ -208,12 +208,10 @@ impl<T: TablesMut> Step<'_, T> {
         }
     }
 
-    /// What had the name `from` is now the file `into`, or else deleted. Only a pin or an order whose own
-    /// file is in the trash asks, so a name without any trash needs no row.
+    /// What had the name `from` is now the file `into`, or else deleted.
     pub(super) fn note_renamed(&mut self, from: &Place, into: Option<FileId>) {
         let key = keys::renamed(from.folder, &from.name);
-        let trash = keys::trash_named(from.folder, &from.name);
-        match into.filter(|_| self.tables.first::<FileId>(&trash).is_some()) {
+        match into {
             Some(file) => self.tables.put_row(&key, &file),
             None if self.tables.get(&key).is_some() => self.tables.delete(&key),
             None => {}

@@ -34,9 +34,11 @@ impl<T: Tables> View<'_, T> {
         let mut folder = FileId::ROOT;
         for (depth, name) in path.0.iter().enumerate() {
             let Some(child) = self.tables.child(folder, name) else {
-                let renamed = self.tables.row(&keys::renamed(folder, name));
-                let mut moved = self.find(renamed.or_else(|| self.swapped_in(folder, name))?)?.path;
-                moved.0.extend_from_slice(&path.0[depth + 1..]);
+                let renamed = self.tables.row(&keys::renamed(folder, name)).map(|it| (depth, it));
+                let swapped = |last| Some((last, self.swapped_in(&path.0[..=last])?));
+                let (last, file) = renamed.or_else(|| (depth..path.0.len()).find_map(swapped))?;
+                let mut moved = self.find(file)?.path;
+                moved.0.extend_from_slice(&path.0[last + 1..]);
                 return self.sees(folder).then_some(moved);
             };
             folder = child.entry.id;
@@ -44,12 +46,12 @@ impl<T: Tables> View<'_, T> {
         None
     }
 
-    /// What has taken the former name of the last to be deleted here, as after `mv d old; mv new d; rm -r old`.
-    fn swapped_in(&self, folder: FileId, name: &Name) -> Option<FileId> {
-        let last =
-            self.named(folder, name).max_by_key(|it| it.deleted.as_ref().map(|it| it.committed))?;
-        let former: Place = self.tables.row(&keys::last_place(last.entry.id))?;
-        Some(self.tables.child(former.folder, &former.name)?.entry.id)
+    /// What took the former name of the last to be deleted at `path`, as after `mv d old; mv new d; rm -r old`.
+    fn swapped_in(&self, path: &[Name]) -> Option<FileId> {
+        let deleted = self.occupants(&DrivePath(path.to_vec())).into_iter().next()?.entry.id;
+        let Place { folder, name } = self.tables.row(&keys::last_place(deleted))?;
+        let there = self.tables.child(folder, &name).map(|it| it.entry.id);
+        there.or_else(|| self.tables.row(&keys::renamed(folder, &name))).filter(|it| *it != deleted)
     }
 
     fn named(&self, folder: FileId, name: &Name) -> impl Iterator<Item = Stored> {

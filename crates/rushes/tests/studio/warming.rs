@@ -398,6 +398,21 @@ fn pins_and_orders_stay_with_a_name_whose_folder_is_swapped() {
 }
 
 #[test]
+fn a_pin_follows_a_swap_through_another_folder_and_a_rename_after_a_swap() {
+    let (_studio, desk, author) = Studio::pair();
+    ["p/a/x", "p/b/x"].iter().for_each(|name| author.write(name, "x"));
+    ["p/new-a/x", "p/new-b/x"].iter().for_each(|name| author.write(name, "xx"));
+    sync(&author, &desk);
+    ["p/a", "p/b"].iter().for_each(|name| _ = desk.rushes(&["pin", name]));
+    author.shell("cd p; mkdir t; mv a t/; mv new-a a; rm -r t");
+    author.shell("cd p; mv b b.old; mv new-b b; rm -r b.old; mv b final");
+    sync(&author, &desk);
+    wait_until("each is ready with the new folder", || {
+        desk.status()["pins"].as_array().unwrap().iter().all(|it| it["state"] == "ready, 2 B")
+    });
+}
+
+#[test]
 fn offline_a_pin_is_not_ready_at_a_path_that_a_queued_rename_has_taken_from_it() {
     let (studio, desk, author) = Studio::pair();
     ["p/d/f", "p/e/x", "p/e/y"].iter().for_each(|name| author.write(name, name));
@@ -414,4 +429,34 @@ fn offline_a_pin_is_not_ready_at_a_path_that_a_queued_rename_has_taken_from_it()
     assert_eq!(desk.status()["pins"][0]["ready"], false);
     studio.go_online(&desk);
     wait_for_pin(&desk, "ready, 5 B", "it follows once the hub has the rename");
+}
+
+/// Warms one new reel after another, in an office where two of five desks have only 3 MiB unpinned.
+fn warm_beside_full_desks(cache_bytes: u64, reel_bytes: u64, reel_count: u64) {
+    let studio = Studio::up(&Spec { cache_bytes, ..Studio::spec(&[("soho", 5), ("leith", 1)]) });
+    let (desk, author) = (studio.workstation("soho-1"), studio.workstation("leith-1"));
+    author.write("p/pinned", random_bytes(0, cache_bytes - 3 * MIB));
+    for full in ["soho-2", "soho-3"].map(|name| studio.workstation(name)) {
+        sync(&author, &full);
+        full.rushes(&["pin", "p/pinned"]);
+    }
+    for seed in 1..=reel_count {
+        let reel = format!("p/{seed}/reel");
+        author.write(&reel, random_bytes(seed, reel_bytes));
+        sync(&author, &desk);
+        let warmed = rushes(&["warm"]).arg(desk.path(&reel)).output().unwrap();
+        assert!(warmed.status.success(), "{}", String::from_utf8_lossy(&warmed.stderr));
+        desk.rushes(&["unwarm", &reel]);
+    }
+}
+
+#[test]
+fn warming_succeeds_though_some_keepers_are_nearly_full_of_pins() {
+    warm_beside_full_desks(80 * MIB, 16 * MIB, 4);
+}
+
+#[test]
+#[should_panic(expected = "on no running machine")]
+fn known_bug_d60_it_does_once_the_other_caches_are_full_of_older_footage_too() {
+    warm_beside_full_desks(32 * MIB, 28 * MIB, 30);
 }

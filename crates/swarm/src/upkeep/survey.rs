@@ -30,6 +30,9 @@ pub enum WarmError {
     Unobtainable(Cause),
     #[error("cannot warm it: on one of the office's machines, {0}")]
     NoRoom(String),
+    /// Only machines tell each other this. The next in rank keeps it instead.
+    #[error("its keeper has had to evict it")]
+    Evicted,
 }
 
 impl Swarm {
@@ -108,15 +111,26 @@ impl Swarm {
             let Some(keeper) = keeper.filter(|_| rank < OFFICE_COPIES) else { break };
             let reply = self.ask(keeper, Request::Warm { id, only_into_spare_room }).await;
             match reply.map(|reply| reply.head) {
-                Some(Response::Warmed(Err(error @ WarmError::NoRoom(_)))) => {
+                Some(Response::Warmed(Err(
+                    error @ (WarmError::NoRoom(_) | WarmError::Evicted),
+                ))) => {
                     (rank, refusal) = (rank + 1, Some(error));
                 }
                 Some(Response::Warmed(result)) => return result,
                 _ => tokio::time::sleep(KEEPER_RETRY_DELAY).await,
             }
         }
-        refusal.map_or(Ok(()), Err)?;
-        self.warm_as_keeper(id, only_into_spare_room).await
+        let outcome = match refusal {
+            Some(refusal) => Err(refusal),
+            None => self.warm_as_keeper(id, only_into_spare_room).await,
+        };
+        // With no room for a synced copy among the first in rank, any copy will have to do.
+        // The order counts its copies afterwards.
+        match outcome {
+            Err(WarmError::Evicted) => Ok(()),
+            Err(WarmError::NoRoom(_)) if self.copies(&[id]).await != [0] => Ok(()),
+            outcome => outcome,
+        }
     }
 
     pub(super) async fn warm_as_keeper(
@@ -132,8 +146,11 @@ impl Swarm {
         }
         // An order is a promise, so one copy must outlast a power cut. Others may be torn by then.
         let is_ordered = !only_into_spare_room;
+        let is_secure = || async move {
+            matches!(self.on_disk(move |cache| cache.secure(id)).await, Some(Ok(true)))
+        };
         let is_kept = match is_ordered {
-            true => matches!(self.on_disk(move |cache| cache.secure(id)).await, Some(Ok(true))),
+            true => is_secure().await,
             false => !upkeep.holders(id).is_empty(),
         };
         if !is_kept {
@@ -142,13 +159,11 @@ impl Swarm {
                 .await
                 .map_err(|error| WarmError::Unobtainable(error.cause))?;
             upkeep.background_pace.admit(block.bytes().len(), Due::Warming).await;
-            let keep = move |cache: &rushes_cache::Cache| {
-                cache.put(&block, Class::Last)?;
-                if is_ordered { cache.secure(id).map(drop) } else { Ok(()) }
-            };
-            let kept = self.on_disk(keep).await;
+            let kept = self.on_disk(move |cache| cache.put(&block, Class::Last)).await;
             let kept = kept.ok_or_else(|| WarmError::NoRoom("the disk does not answer".into()))?;
             kept.map_err(|error| WarmError::NoRoom(error.to_string()))?;
+        }
+        if is_ordered || !is_kept {
             // The announcer would say the same, but too late for the filling below.
             let generation = self.0.office.roster().member(self.id()).map_or(0, |me| me.generation);
             let copies = vec![(id, cache.standing(id), placement::Cause::Routine)];
@@ -163,6 +178,11 @@ impl Swarm {
             );
         }
         self.fill(id).await;
-        Ok(())
+        // In a cache with little room the order's other blocks soon evict it, even before it is passed on.
+        let has_gone = is_ordered && !if is_kept { cache.contains(id) } else { is_secure().await };
+        match has_gone {
+            true => Err(WarmError::Evicted),
+            false => Ok(()),
+        }
     }
 }
