@@ -11,4 +11,4 @@ after a restart, and `status` gave no reason.
 
 **Test.** `full_machine::the_cache_leaves_inodes_*`.
 
-**Limit.** Linux does not show a user's quota as free space, so `--cache` must be set below one. That was not run.
+**Limit.** Linux does not show a user's quota as free space, so `--cache` must be set below one. That was not run, for want of a kernel with quota formats.

@@ -9,7 +9,7 @@
 
 **Cause.** In both, the scope's own file is in the trash, so the scope waited at its name. A rename over a file is a save there and a deletion of the source.
 
-**Fix.** For a name that has trash, the hub keeps which file a rename last took from it. A scope whose name is empty asks where that has gone, at any depth
+**Fix.** For each name, the hub keeps which file a rename last took from it. A scope whose name is empty asks where that has gone, at any depth
 of its path. Nothing depends on what the workstation saw, so it works after time away, and for a machine that stands in for an order.
 
 **Not chosen.** Moving the scope there for good. That lost a restored folder (T47), and a save that first renames its file over a backup would take the pin along.

@@ -1,0 +1,14 @@
+# D60: `warm` can fail beside desks that are nearly full of pins (open)
+
+**Found by.** The author of the fix for D59. The build before D55 does it too.
+
+**Seen.** Two of five desks had 3 MiB unpinned, and the other caches were full of earlier orders that had ended. An order that would fit failed, with
+a block "on no running machine". It says so, and nothing is lost.
+
+**Cause.** By reading: a machine keeps its share of blocks however much of its cache is pinned. A second or third copy never displaces another block's last one, so the
+full desk's copy is the only one, and the rest of its share evicts it.
+
+**Tried.** Since D59 the next in rank keeps a block that its keeper evicts at once. That does not reach one that is evicted later.
+A fix would have to weigh machines by their unpinned room, which moves slots whenever someone pins. That was not tried.
+
+**Test.** `warming::known_bug_d60_*`.
