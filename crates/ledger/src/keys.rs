@@ -22,6 +22,7 @@ pub const USERS: &[u8] = b"U";
 pub const WARM_ORDERS: &[u8] = b"W";
 pub const UNARCHIVED: &[u8] = b"X";
 pub const RECOVERY: &[u8] = b"Z";
+pub const MARKS: &[u8] = b"Zn";
 pub const BROKEN_RESERVATIONS: &[u8] = b"Zb";
 pub const AWAITS_REGISTERS: &[u8] = b"G";
 
@@ -51,7 +52,7 @@ pub fn renamed_from(sender: MachineId, op: OpId) -> Key {
 
 /// The last operation at a name.
 pub fn mark(folder: FileId, name: &Name) -> Key {
-    [RECOVERY, b"n", &folder.0[..], &name.key().0].concat()
+    [MARKS, &folder.0[..], &name.key().0].concat()
 }
 
 pub fn removal_marks(folder: FileId) -> Key {

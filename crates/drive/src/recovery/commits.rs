@@ -167,6 +167,10 @@ impl Commits {
         self.among(self.span[&()].kept.clone()).next().map(|(_, commit)| commit)
     }
 
+    fn get(&self, number: u64) -> Option<Commit> {
+        self.among(number..number + 1).next().map(|(_, commit)| commit)
+    }
+
     pub fn set(&mut self, number: u64, commit: Commit) {
         self.all.insert(((), number), commit);
     }
@@ -194,9 +198,23 @@ impl Commits {
     pub fn settle_provisional(&mut self, id: OpId, index: Option<u64>) {
         let Some(&number) = self.span[&()].provisional.get(&id) else { return };
         self.edit().provisional.remove(&id);
-        match index.and_then(|index| Some((index, self.among(number..number + 1).next()?.1))) {
+        match index.and_then(|index| Some((index, self.get(number)?))) {
             Some((index, commit)) => self.set(number, Commit { index, ..commit }),
             None => drop(self.all.remove(&((), number))),
+        }
+    }
+
+    pub fn question_about(&self, op: OpId) -> Recollection {
+        let commit = self.span[&()].provisional.get(&op).and_then(|number| self.get(*number));
+        Recollection::Dropped { op, sent_at: commit.map_or(u64::MAX, |it| it.index) }
+    }
+
+    pub fn doubt(&mut self, id: OpId) {
+        let span = self.edit();
+        span.doubtful.extend(span.provisional.remove_entry(&id));
+        // What came before it need not be sent again with it.
+        if span.unsent.is_empty() {
+            span.unsent = span.kept.end..span.kept.end;
         }
     }
 
@@ -206,7 +224,7 @@ impl Commits {
 
     pub fn doubtful_questions(&self) -> impl Iterator<Item = Recollection> {
         self.span[&()].doubtful.iter().map(|(&op, &number)| {
-            match self.among(number..number + 1).next().map(|it| it.1.submission.operation.change) {
+            match self.get(number).map(|it| it.submission.operation.change) {
                 Some(Change::Resolve { file, keep: Keep::Side(side), .. }) => {
                     Recollection::Choice { op, file, side }
                 }
@@ -228,9 +246,11 @@ impl Commits {
     }
 
     /// The next question takes it back, so that nobody goes on waiting for it.
-    pub fn withdraw_doubtful(&mut self, id: OpId) {
+    pub fn withdraw_doubtful(&mut self, id: OpId, index: u64) {
         let span = self.edit();
-        span.provisional.extend(span.doubtful.remove_entry(&id));
+        let Some(number) = span.doubtful.remove(&id) else { return };
+        span.provisional.insert(id, number);
+        self.get(number).into_iter().for_each(|it| self.set(number, Commit { index, ..it }));
     }
 
     pub fn is_in_question(&self, id: OpId) -> bool {

@@ -103,7 +103,7 @@ impl Drive {
             holder: it.holder.machine,
             seal: it.seal,
         });
-        let commands = self.dropped_requests().map(Recollection::Command);
+        let commands = self.dropped_requests().map(|it| self.recovery.commits.question_about(it));
         let commands = commands.chain(self.recovery.commits.doubtful_questions());
         let forgotten = self.recovery.commits.forgotten_in_doubt().map(Recollection::Operation);
         // They are asked from the end.
@@ -128,12 +128,8 @@ impl Drive {
             return None;
         }
         let (id, change) = (self.new_op_id(), Change::Recall(asked.clone()));
-        // One that is still on its way must not arrive after it has been forgotten.
-        let is_asked = |it: &OpId| asked.contains(&Recollection::Command(*it));
-        let taken_back = self.dropped_requests().filter(is_asked).collect();
         self.recovery.recalling.asked = Some((id, asked));
-        let operation = Operation { id, reservation: None, made: now.wall(), change };
-        Some(Submission { taken_back, ..operation.into() })
+        Some(Operation { id, reservation: None, made: now.wall(), change }.into())
     }
 
     pub(super) fn recalled(&mut self, now: Now, answer: Option<(Position, Outcome)>) {
@@ -167,9 +163,18 @@ impl Drive {
             self.patience(now) < Patience::Nobody || self.recovery.resending.is_moving();
         for (recollection, fate) in fates {
             match (recollection, fate) {
-                (Recollection::Command(id) | Recollection::Choice { op: id, .. }, _) => {
-                    self.settle_command(at, id, fate, is_patient)
+                // The hub has lost history, though none that this machine had seen.
+                (Recollection::Dropped { op, .. }, Fate::Missing | Fate::Wanted) => {
+                    self.recovery.commits.doubt(op);
+                    self.recovery.waiting_since = Some(now.steady);
+                    self.recall_now();
                 }
+                (
+                    Recollection::Command(id)
+                    | Recollection::Choice { op: id, .. }
+                    | Recollection::Dropped { op: id, .. },
+                    _,
+                ) => self.settle_command(at, id, fate, is_patient),
                 (Recollection::Departure { file, .. }, Fate::Unclaimed) if !is_patient => {
                     self.settle_file(now, at, file, Fate::Over)
                 }
@@ -220,7 +225,7 @@ impl Drive {
                 self.restart_resending();
             }
             Fate::Missing if is_patient => {}
-            _ => commits.withdraw_doubtful(id),
+            _ => commits.withdraw_doubtful(id, at.index),
         }
     }
 

@@ -208,6 +208,7 @@ impl Drive {
                 resent: commit.resent(waits_for),
                 is_repeat: true,
                 awaits_versions: commit.trace.is_none() && waits_for == Patience::Everyone,
+                is_untraced: commit.trace.is_none(),
                 ..commit.submission.clone()
             };
             bytes += codec::encode(&submission).len();

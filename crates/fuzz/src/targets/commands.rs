@@ -147,6 +147,7 @@ pub fn requests() -> Vec<Request> {
         is_repeat: true,
         formerly: vec![rushes_format::MachineId(1)],
         awaits_versions: false,
+        is_untraced: false,
         carries_lock: false,
         path_from: Some(FileId::ROOT),
         ancestors: vec![FileId::ROOT],

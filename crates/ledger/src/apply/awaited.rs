@@ -12,8 +12,8 @@ use crate::limits::{MAX_FORMER_IDS, MAX_LISTED_IDS};
 use crate::rows::{Rows, RowsMut};
 use crate::tree::Tree;
 use crate::{
-    Access, Change, Content, Deed, Fate, FileId, Hold, Member, OpId, Place, Recollection, Refusal,
-    Seen, Submission, TablesMut, Time, Verdict, keys,
+    Change, Content, Deed, Fate, FileId, Member, OpId, Recollection, Refusal, Submission,
+    TablesMut, Time, Verdict, keys,
 };
 
 /// As long as a workstation waits, by default, for a change that its own followed.
@@ -75,43 +75,6 @@ impl<T: TablesMut> Step<'_, T> {
                 self.tables.put_row(&keys::verdict(sender, op), &Verdict::Done);
             }
         }
-    }
-
-    /// See [`Submission::awaits_versions`].
-    pub(super) fn await_versions(
-        &mut self,
-        caller: &Caller,
-        sent: &Submission,
-    ) -> Result<(), Hold> {
-        if !sent.awaits_versions || self.recovery().is_given_up {
-            return Ok(());
-        }
-        fn named(seen: &Seen) -> (&Place, OpId) {
-            (&seen.at, seen.version)
-        }
-        let versions = match &sent.operation.change {
-            Change::Put(put) => {
-                let base = put.base.version().filter(|_| put.replaced.is_none());
-                [base.map(|base| (&put.at, base)), put.from.as_ref().map(named)]
-            }
-            Change::Clear(seen)
-            | Change::Move { from: seen, .. }
-            | Change::SetAttributes { of: seen, .. } => [Some(named(seen)), None],
-            _ => [None, None],
-        };
-        for (at, op) in versions.into_iter().flatten() {
-            let Ok(site) = self.site(at.folder) else {
-                return Err(Hold::Awaits("the maker of its folder".into()));
-            };
-            let is_back = op == OpId::NONE
-                || self.has_decided(Deed { machine: caller.author.machine, op })
-                || self.find_seen(&site, at, op).is_some();
-            // A hold would tell an outsider what the name has had.
-            if !is_back && caller.may(Access::Viewer, site.file_project()) {
-                return Err(Hold::Awaits("the author of the version before it".into()));
-            }
-        }
-        Ok(())
     }
 
     pub(super) fn want(&mut self, deed: Deed) {

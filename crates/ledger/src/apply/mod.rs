@@ -33,6 +33,7 @@ mod spots;
 mod storing;
 mod submit;
 mod unmoved;
+mod untraced;
 mod updates;
 mod waiting;
 

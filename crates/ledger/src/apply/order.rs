@@ -153,7 +153,10 @@ impl<T: TablesMut> Step<'_, T> {
         }
         let meets = meets.into_iter().map(|it| it.by).collect();
         let answered = submission.resent.as_ref().filter(|it| it.was_answered());
-        let first_binding = answered.map_or(0, |_| self.recovery().first_new_reservation);
+        // No seal vouches for an untraced one, so it is believed only where there can be any.
+        let was_decided =
+            answered.is_some() || (submission.is_untraced && self.recovery().spans_upgrade);
+        let first_binding = if was_decided { self.recovery().first_new_reservation } else { 0 };
         let first_time = answered.map(|it| &it.trace);
         let first_time =
             first_time.map(|it| it.first.filter(|it| *it != Time::ZERO).unwrap_or(it.time));
@@ -313,7 +316,7 @@ impl<T: TablesMut> Step<'_, T> {
     }
 
     /// The id of a folder that has merged leads to the same marks.
-    fn mark_at(&mut self, folder: FileId, name: &Name) -> keys::Key {
+    pub(super) fn mark_at(&mut self, folder: FileId, name: &Name) -> keys::Key {
         keys::mark(self.lineage(folder).ids.last().copied().unwrap_or(folder), name)
     }
 }

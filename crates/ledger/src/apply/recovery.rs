@@ -2,6 +2,7 @@
 //! things that they remember.
 
 use rushes_format::MachineId;
+use serde::de::IgnoredAny;
 use serde::{Deserialize, Serialize};
 
 use super::order::PRESENCE;
@@ -28,6 +29,12 @@ pub(super) struct Recovery {
     /// When the loss was last noted. Zero if there has been none.
     #[serde(default)]
     pub began: Time,
+    /// The log index at which it was noted.
+    #[serde(default)]
+    pub index: u64,
+    /// The hub has gone back to a release that kept no order, and may have lost its changes too.
+    #[serde(default)]
+    pub spans_upgrade: bool,
 }
 
 /// When the hub last noted that it had lost history.
@@ -93,8 +100,8 @@ impl<T: TablesMut> Step<'_, T> {
         self.head.last_reservation = self.head.last_reservation.max(lost);
         let recovery = Recovery {
             first_new_reservation: first.unwrap_or(self.head.last_reservation.saturating_add(1)),
-            is_given_up: false,
             began: self.now().max(reached),
+            ..self.recovery()
         };
         self.tables.put_row(keys::RECOVERY, &recovery);
         Ok(())
@@ -110,7 +117,14 @@ impl<T: TablesMut> Step<'_, T> {
         self.require_hub(caller)?;
         self.head.last_reservation = self.highest_number();
         let first_new_reservation = self.head.last_reservation + 1;
-        let recovery = Recovery { first_new_reservation, is_given_up: false, began: self.now() };
+        let has_marks = self.tables.first::<IgnoredAny>(keys::MARKS).is_some();
+        let recovery = Recovery {
+            first_new_reservation,
+            is_given_up: false,
+            began: self.now(),
+            index: self.head.position.index,
+            spans_upgrade: self.head.totals.operations > 0 && !has_marks,
+        };
         self.tables.put_row(keys::RECOVERY, &recovery);
         self.await_registers();
         // The lost history may have withdrawn any of them, or revoked a machine that knows one.
@@ -226,6 +240,17 @@ impl<T: TablesMut> Step<'_, T> {
                 deed if self.is_wanted(deed) => Fate::Wanted,
                 _ => Fate::Missing,
             },
+            Recollection::Dropped { op, sent_at } => {
+                let Recovery { index, is_given_up, .. } = self.recovery();
+                match self.fate(caller, &Recollection::Command(op)) {
+                    Fate::Missing if index <= sent_at || is_given_up => {
+                        let key = keys::verdict(caller.author.machine, op);
+                        self.tables.put_row(&key, &Verdict::Done);
+                        Fate::Over
+                    }
+                    fate => fate,
+                }
+            }
             Recollection::Choice { op, file, side } => {
                 match self.fate(caller, &Recollection::Command(op)) {
                     Fate::Missing if self.awaits_deletion_by(caller, file, side) => Fate::Wanted,

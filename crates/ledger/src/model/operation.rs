@@ -74,6 +74,9 @@ pub struct Submission {
     /// versions that it names.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub awaits_versions: bool,
+    /// It is such a change, whether or not it still waits.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_untraced: bool,
     /// For a lock: its base is a locked file that the sender has renamed over this one. Locks on
     /// what that replaced do not stand in its way.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
@@ -96,6 +99,7 @@ impl From<Operation> for Submission {
             is_repeat: false,
             formerly: Vec::new(),
             awaits_versions: false,
+            is_untraced: false,
             carries_lock: false,
         }
     }

@@ -188,6 +188,9 @@ pub enum Recollection {
     Command(OpId),
     /// As `Command`, for a resolve that chose `side`. Whoever saw that delete the file saw no stamp.
     Choice { op: OpId, file: FileId, side: OpId },
+    /// As `Command`, and if the hub lacks it, it is taken back, so that a slow copy does nothing.
+    /// It stays missing if history has been lost since the log index `sent_at`.
+    Dropped { op: OpId, sent_at: u64 },
 }
 
 /// What has become of a [`Recollection`].

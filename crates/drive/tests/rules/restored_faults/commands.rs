@@ -338,3 +338,42 @@ fn a21_a_restore_with_other_content_or_a_save_with_another_path_counts_from_now(
         assert_eq!(trace_of(sent).time > time, is_altered, "{is_restore}");
     }
 }
+
+/// Ann has seen nothing past the backup, so she never notices the loss.
+#[test]
+fn h71_an_unanswered_resolve_returns_though_its_author_has_lost_nothing_else() {
+    for case in 0..8 {
+        let [is_deletion, has_arrived, is_author_first] = [1, 2, 4].map(|bit| case & bit != 0);
+        let (hub, mut a, mut b) = pair_with_file();
+        b.disconnect();
+        a.write(&process(), "p/f", "ann");
+        if is_deletion {
+            b.unlink("p/f").unwrap()
+        } else {
+            b.write(&process(), "p/f", "bob")
+        }
+        a.sync();
+        come_back(&mut b);
+        hub.pass(DAY);
+        sync(&mut b, &mut a);
+        let (backup, f) = (hub.back_up(), hub.entry("p/f"));
+        let (seen, keep) = (vec![f.sides[0].op], Keep::Side(f.sides[0].op));
+        ask_in_vain(&mut a, Change::Resolve { file: f.id, current: f.made_by, seen, keep });
+        if has_arrived {
+            arrive(&hub, &mut a);
+        }
+        b.sync();
+        let before = (hub.history("p/f"), hub.conflicts());
+        lose(&hub, backup, [&mut a, &mut b]);
+        come_back(if is_author_first { &mut a } else { &mut b });
+        come_back(if is_author_first { &mut b } else { &mut a });
+        for wait in [0, 2, 1] {
+            hub.pass(PATIENCE * wait);
+            settle(&mut a, &mut b);
+            assert_eq!((hub.history("p/f"), hub.conflicts()), before, "{case}");
+            assert_eq!(a.names("p"), b.names("p"));
+        }
+        assert!(!a.was_told("has work to get back") && !b.was_told("gone back"));
+        assert_eq!(a.drive.next_timer(), None, "it is still asking");
+    }
+}

@@ -124,3 +124,89 @@ fn h53_its_author_is_told_if_it_has_waited_in_vain() {
     (0..3).for_each(|_| b.sync());
     assert!(b.was_told("another order") && b.status().queued == 0);
 }
+
+/// An earlier release did not note the last change at each name.
+fn forget_marks(hub: &Hub) {
+    hub.0.borrow_mut().log.tables.retain(|key, _| !key.starts_with(b"Zn"));
+}
+
+#[test]
+fn h64_a_change_after_the_upgrade_waits_for_one_from_before_it() {
+    let (hub, mut a, mut b) = pair_with_file();
+    a.write(&process(), "p/gone", "v1");
+    sync(&mut a, &mut b);
+    forget_marks(&hub);
+    let backup = hub.back_up();
+    untraced(&hub, 1, &mut a, |a| {
+        ["p/f", "p/deleted", "p/renamed"].iter().for_each(|it| a.write(&process(), it, "ann"));
+        a.unlink("p/gone").unwrap();
+    });
+    forget_marks(&hub);
+    b.sync();
+    b.peek("p/deleted");
+    b.unlink("p/deleted").unwrap();
+    b.rename(&process(), "p/renamed", "p/g").unwrap();
+    b.peek("p/f");
+    ["p/f", "p/gone"].iter().for_each(|it| b.write(&process(), it, "bob"));
+    settle(&mut b, &mut a);
+    lose(&hub, backup, [&mut a, &mut b]);
+    [&mut b, &mut a].into_iter().for_each(come_back);
+    settle(&mut a, &mut b);
+    assert_eq!(hub.history("p/f"), ["v1", "ann", "bob"]);
+    assert_eq!([a.names("p"), b.names("p")], [["f", "g", "gone"]; 2]);
+    assert_eq!((a.peek("p/gone"), hub.conflicts()), ("bob".into(), vec![]));
+}
+
+#[test]
+fn h64_so_does_a_change_to_a_folder_and_only_for_so_long() {
+    for is_back in [true, false] {
+        let (hub, mut a, mut b) = pair_with_file();
+        ["p/emptied", "p/old"].iter().for_each(|it| _ = a.mkdir(it).unwrap());
+        a.write(&process(), "p/emptied/f", "v1");
+        sync(&mut a, &mut b);
+        forget_marks(&hub);
+        let backup = hub.back_up();
+        untraced(&hub, 1, &mut a, |a| {
+            a.mkdir("p/new").unwrap();
+            a.unlink("p/emptied/f").unwrap();
+            a.rmdir("p/old").unwrap();
+        });
+        forget_marks(&hub);
+        b.sync();
+        b.rmdir("p/emptied").unwrap();
+        b.rename(&process(), "p/new", "p/old").unwrap();
+        b.write(&process(), "p/free", "bob");
+        settle(&mut b, &mut a);
+        lose(&hub, backup, [&mut a, &mut b]);
+        come_back(&mut b);
+        assert_eq!(hub.history("p/free"), ["bob"]);
+        if is_back {
+            come_back(&mut a);
+            settle(&mut a, &mut b);
+            assert_eq!([a.names("p"), b.names("p")], [["f", "free", "old"]; 2]);
+        } else {
+            hub.pass(PATIENCE);
+            come_back(&mut b);
+        }
+        assert_eq!((b.was_told("did not take it again"), b.status().queued), (!is_back, 0));
+    }
+}
+
+#[test]
+fn h65_a_change_from_before_the_upgrade_passes_a_reservation_that_came_after_it() {
+    for is_from_before in [true, false] {
+        let (hub, mut a, mut b) = pair_with_file();
+        if is_from_before {
+            forget_marks(&hub);
+        }
+        let backup = hub.back_up();
+        untraced(&hub, 1, &mut a, |a| a.write(&process(), "p/f", "ann"));
+        b.sync();
+        reserve(&hub, &mut b, "p", DAY);
+        lose(&hub, backup, [&mut a, &mut b]);
+        [&mut b, &mut a].into_iter().for_each(come_back);
+        settle(&mut a, &mut b);
+        // Nothing proves the claim, so a hub that cannot have lost such changes does not take it.
+        assert_eq!(hub.history("p/f") == ["v1", "ann"], is_from_before);
+    }
+}
