@@ -21,6 +21,7 @@ impl Drive {
         doubts.explained.clear();
         doubts.at_hub.clear();
         doubts.left_at_hub.clear();
+        doubts.settled_at.clear();
         self.recovery.evicted.doubt_all();
         let listed = self.mirror.listings.iter().filter(|(_, listing)| listing.complete);
         listed.for_each(|(folder, _)| doubts.folders.insert(*folder, ()));
@@ -159,6 +160,18 @@ impl Drive {
         }
     }
 
+    /// News that the end of a wait has overtaken may be all that tells where its file has gone.
+    fn list_overtaken(&mut self, index: u64, updates: &[Update]) {
+        for update in updates {
+            let settled_at = &mut self.recovery.doubts.settled_at;
+            match (update, settled_at.get(&update.file())) {
+                (Update::Present(entry), Some(at)) if index < *at => self.list_anew(entry.parent),
+                (Update::Present(entry), Some(_)) => _ = settled_at.remove(&entry.id),
+                _ => {}
+            }
+        }
+    }
+
     /// Runs what takes in `updates`, and notes the files that it moves or removes.
     pub(crate) fn noting_departures(
         &mut self,
@@ -166,6 +179,7 @@ impl Drive {
         updates: Vec<Update>,
         apply: impl FnOnce(&mut Self, Vec<Update>),
     ) {
+        self.list_overtaken(index, &updates);
         let occupants = updates.iter().filter_map(|update| match update {
             Update::Present(entry) => self.mirror.at(&entry.place().spot()),
             Update::Absent { .. } => None,

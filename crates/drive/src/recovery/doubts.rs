@@ -72,6 +72,8 @@ pub(super) struct Doubts {
     pub disbelieved: BTreeSet<FileId>,
     /// Names where the hub has had a file on its way to this machine's later change.
     pub ignored: BTreeSet<Spot>,
+    /// The log index of the answer that ended each wait. The mirror takes no older news of the file.
+    pub settled_at: BTreeMap<FileId, u64>,
     /// A wait has ended since those were last listed.
     pub has_settled: bool,
     /// Folders in doubt whose own fate is known, so that the hub's word on them counts.

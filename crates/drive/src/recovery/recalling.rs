@@ -238,6 +238,7 @@ impl Drive {
         // A listing from before this answer may still be on its way, so another must follow.
         if let Some(entry) = self.mirror.entry(file).filter(|_| !seen.has_left).cloned() {
             doubts.disbelieved.insert(entry.parent);
+            doubts.settled_at.insert(file, at.index);
             self.mirror.present(entry, at.index.saturating_sub(1), None);
         }
         if fate == Fate::Back {

@@ -228,3 +228,23 @@ fn h45_a_hub_restored_under_a_slow_clock_raises_no_alarm() {
     assert_eq!((hub.history("p/f").len(), b.peek("p/f")), (2, "v2".into()));
     assert!(!a.was_told("gone back") && !b.was_told("gone back"), "a false alarm");
 }
+
+#[test]
+fn h74_a_file_that_moves_while_it_is_awaited_shows_though_the_feed_is_behind() {
+    let (hub, mut a, mut b) = pair_with_file();
+    a.mkdir("p/d").unwrap();
+    sync(&mut a, &mut b);
+    let backup = hub.back_up();
+    b.write(&process(), "p/f", "bob");
+    sync(&mut b, &mut a);
+    lose(&hub, backup, [&mut a, &mut b]);
+    come_back(&mut a);
+    assert_eq!((a.peek("p/f"), a.names("p/d")), ("bob".into(), vec![]));
+    come_back(&mut b);
+    b.rename(&process(), "p/f", "p/d/f").unwrap();
+    b.sync();
+    // Her next question is due, and is answered before she reads the feed.
+    hub.pass(PATIENCE / 2);
+    settle(&mut a, &mut b);
+    assert_eq!([a.names("p"), a.names("p/d")], [["d"], ["f"]]);
+}
