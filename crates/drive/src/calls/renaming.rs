@@ -5,7 +5,7 @@ use rushes_ledger::{Base, FileId, Name, OpId, Place, Purpose, ReservationId, Sav
 use super::backups::{extends, is_backup_place};
 use super::bases::{Target, family};
 use super::names::exists;
-use crate::state::bases::{Emptier, Extent};
+use crate::state::bases::{Departure, Emptier, Extent, Owner, Record, has_loaded};
 use crate::state::drafts::{Attachment, Basis};
 use crate::state::queue::{Action, Filling, Put, Turn};
 use crate::view::{Shown, same_spelling};
@@ -54,6 +54,9 @@ impl Drive {
         self.touch(source.place.folder, now.wall_ns);
         self.touch(to.folder, now.wall_ns);
         self.send_marks(now, &source.place.spot());
+        if occupant.is_none() {
+            self.bring_load_back(now, caller, &source, &to);
+        }
         let taken = self.last_taken_from(&to.spot());
         if occupant.is_none() && self.undo_move(now, caller, &source.place.spot(), &to) {
             // The name may show a colleague's later version by now, which no draft is built on.
@@ -72,6 +75,28 @@ impl Drive {
         let source = self.shown_at(&source.place.spot()).unwrap_or(source);
         self.rename_file(now, caller, source, to, target, replace);
         Ok(())
+    }
+
+    /// If `source` is the version that left `to`, a program that has loaded it since knows that name's file.
+    fn bring_load_back(&mut self, now: Now, caller: &Caller, source: &Shown, to: &Place) {
+        let (owner, version) = (Owner::Process(caller.process), source.version());
+        let there = self.bases.get(&source.place.spot(), &[caller.process]);
+        let load = there.of(owner, now).filter(|it| {
+            has_loaded(owner, it.origin)
+                && it.extent == Extent::Most
+                && it.base.version() == version
+                && there.behind_of(owner).is_none()
+        });
+        let left = match self.bases.get(&to.spot(), &[]).departure {
+            Some(Departure::File { version: Some(left), .. }) => left,
+            _ => return,
+        };
+        if let Some(load) = load.filter(|_| version == Some(left)) {
+            self.bases.update(&to.spot(), &[caller.process], |memory| {
+                memory.catch_up(owner);
+                memory.set(Record { outlasts_file: true, ..load });
+            });
+        }
     }
 
     fn move_folder(

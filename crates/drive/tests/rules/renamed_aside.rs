@@ -217,3 +217,36 @@ fn o78_a_symlinks_backup_leaves_a_colleagues_unread_file() {
         assert_eq!(hub.conflicts(), [""; 0]);
     }
 }
+
+#[test]
+fn o101_a_file_that_is_renamed_away_loaded_and_renamed_back_is_only_moved() {
+    for case in 0..8 {
+        let [is_colleagues, is_offline, loads] = [1, 2, 4].map(|bit| case & bit != 0);
+        let ((hub, mut a, mut b), editor) = (pair_with_file(), process());
+        a.write(&editor, "p/f", "v2");
+        sync(&mut a, &mut b);
+        if is_colleagues {
+            b.write(&process(), "p/f", "v1");
+        } else {
+            let f = hub.entry("p/f");
+            a.request(Change::Restore { file: f.id, version: 1, base: Some(f.made_by) });
+        }
+        sync(&mut b, &mut a);
+        if is_offline {
+            a.disconnect();
+        }
+        a.rename(&editor, "p/f", "p/g").unwrap();
+        a.sync();
+        if loads {
+            a.read(&editor, "p/g");
+        }
+        a.rename(&editor, "p/g", "p/f").unwrap();
+        a.write(&editor, "p/f", "v3");
+        a.connect();
+        sync(&mut a, &mut b);
+        if loads {
+            assert_eq!(hub.history("p/f"), ["v1", "v2", "v1", "v3"], "{case}");
+        }
+        assert_eq!(hub.conflicts().is_empty(), loads, "{case}");
+    }
+}
