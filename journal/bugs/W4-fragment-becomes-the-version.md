@@ -29,4 +29,7 @@ writer's open before its next write sends that save (`known_bug_w4_*`). No rule 
 So does closing the last descriptor while a child has the file, and that must be a save. The flush names no descriptor, and `fdinfo`, `kcmp` and `pidfd_getfd`
 all need the right that is lacking. Waiting for the release cannot help with a crash either: Linux sends it only after the flush has been answered.
 
+What anyone may read in `/proc` does not settle it either. The list of children misses a descendant whose parent has gone, and a descriptor that was sent over a socket. The count of
+open descriptors does not say which. Holding the save back until the release would therefore withhold, and lose in a crash, a save that a last `close` had confirmed.
+
 **Cost.** The `close` of a replacement takes three calls for each descriptor that its process has.

@@ -14,4 +14,7 @@
 the request that follows such a rename passes leases on earlier versions. Both then stand, so the next locker waits for both. A workstation that holds a lock grants no more by itself
 once a colleague's version has come: it asks the hub again. Saving or renaming an unlocked file passes no lock. The studio's test and `locks::w49_a_lock_on_*` in the drive's rules failed before.
 
+**Mended.** An independent tester renamed the file before its first save. The request then names the old version, passes nothing, and was not made again. Now it is, with the save
+(`locks::w49_a_lock_that_is_renamed_*`, which failed before). Until then the lock holds on its own workstation only, as in [W45](W45-lock-never-reaches-the-hub.md), and its holder is told.
+
 **Cost.** One round trip for the first lock after a colleague has saved a file that is locked here.

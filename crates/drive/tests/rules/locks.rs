@@ -335,6 +335,29 @@ fn w49_a_lock_on_what_a_locked_file_has_replaced_lets_no_other_program_in() {
 }
 
 #[test]
+fn w49_a_lock_that_is_renamed_over_a_colleagues_before_its_save_is_granted_with_that() {
+    for is_prompt in [false, true] {
+        let (_hub, mut a, mut b) = pair_with_file();
+        let (editor, old) = (process(), open(&mut b, "p/f"));
+        lock(&mut b, &old, LockMode::Exclusive).unwrap();
+        let anns = a.open_empty(&editor, "p/new").unwrap();
+        lock(&mut a, &anns, LockMode::Exclusive).unwrap();
+        a.put(&anns, "ann");
+        a.rename(&editor, "p/new", "p/f").unwrap();
+        if !is_prompt {
+            (0..3).for_each(|_| sync(&mut a, &mut b));
+        }
+        a.fsync(&anns);
+        (0..3).for_each(|_| sync(&mut a, &mut b));
+        unlock(&mut b, &old);
+        let new = open(&mut b, "p/f");
+        assert_eq!(lock(&mut b, &new, LockMode::Exclusive), Err(Errno::Locked), "{is_prompt}");
+        unlock(&mut a, &anns);
+        assert_eq!(lock(&mut b, &new, LockMode::Exclusive), Ok(()));
+    }
+}
+
+#[test]
 fn w49_saving_a_file_that_a_colleague_has_locked_gives_no_way_past_their_lock() {
     for is_renamed in [false, true] {
         let (_hub, mut a, mut b) = pair_with_file();

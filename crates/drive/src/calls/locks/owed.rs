@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use rushes_ledger::{FileId, LockMode};
+use rushes_ledger::{FileId, LockMode, OpId};
 
 use crate::{Drive, NodeId, Now, ProcessId};
 
@@ -21,6 +21,10 @@ struct Debt {
     /// Who opened the handles that hold it exclusively.
     takers: Vec<ProcessId>,
     cause: Cause,
+    /// It was last asked for on this version, which its unsaved draft is to replace. That passes no
+    /// colleague's lock, so after a refusal it is asked for again with the save.
+    beneath: Option<OpId>,
+    is_refused: bool,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -35,7 +39,10 @@ pub(super) enum Cause {
 
 impl Owed {
     pub fn add(&mut self, node: NodeId, cause: Cause, takers: &[ProcessId]) {
-        self.nodes.insert(node, Debt { takers: takers.to_vec(), cause });
+        self.nodes.insert(
+            node,
+            Debt { takers: takers.to_vec(), cause, beneath: None, is_refused: false },
+        );
         self.due = Some(Duration::ZERO);
     }
 
@@ -89,7 +96,8 @@ impl Drive {
     }
 
     /// Returns whether it is over.
-    fn settle_debt(&mut self, now: Now, node: NodeId, Debt { takers, cause }: Debt) -> bool {
+    fn settle_debt(&mut self, now: Now, node: NodeId, debt: Debt) -> bool {
+        let Debt { takers, cause, beneath, is_refused: was_refused } = debt;
         let asked = self.locks.nodes.get(&node).copied();
         let is_refused = self.take_refusal(node).is_some();
         // Nobody else can lock a file that has gone, or that stays here.
@@ -100,7 +108,16 @@ impl Drive {
                             by the time that the hub could be asked";
                 self.tell(now, self.path_to(&shown.place), text);
             }
-            return true;
+            self.locks.owed.nodes.entry(node).and_modify(|it| it.is_refused = true);
+            return beneath.is_none();
+        } else if was_refused && beneath == shown.version() {
+            return false;
+        }
+        let is_unsaved = self.drafts.of(node).any(|(_, it)| it.live.is_refill && it.dirty);
+        let is_asking = self.locks.files.get(&shown.file).is_some_and(|it| it.asking.is_some());
+        if let Some(debt) = self.locks.owed.nodes.get_mut(&node).filter(|_| !is_asking) {
+            debt.beneath = shown.version().filter(|_| cause == Cause::Renamed && is_unsaved);
+            debt.is_refused = false;
         }
         // The rename may be half of a save, which a lock would hurry.
         let last = self.queue.last_at(&shown.place.spot()).map(|turn| &self.queue.ops[&turn]);
