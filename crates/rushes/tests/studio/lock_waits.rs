@@ -390,9 +390,11 @@ fn w49_a_lock_follows_a_rename_over_a_file_that_a_colleague_has_locked() {
 fn w52_one_workstation_wins_a_locks_name_with_a_file_that_is_unsaved() {
     let (_studio, a, b) = Studio::pair();
     share(&a, &b, ["p/f"]);
-    for rivals in [[(&a, "ann"), (&b, "bob")], [(&b, "bob"), (&a, "ann")], [(&a, "a"), (&b, "b")]] {
+    let (ann, bob) = ((&a, "ann"), (&b, "bob"));
+    for (rivals, shared) in [([ann, bob], Some("own")), ([bob, ann], None), ([ann, bob], None)] {
+        let scratch = |who| format!("p/{}.tmp", shared.unwrap_or(who));
         let [(won, held), (lost, kept)] = rivals.map(|(station, who)| {
-            let (own, lock) = (station.path(format!("p/{who}.tmp")), station.path("p/job.lock"));
+            let (own, lock) = (station.path(scratch(who)), station.path("p/job.lock"));
             let mut file = File::create_new(&own).unwrap();
             io::Write::write_all(&mut file, who.as_bytes()).unwrap();
             (renameat2(AT_FDCWD, &own, AT_FDCWD, &lock, RenameFlags::RENAME_NOREPLACE), file)
@@ -400,9 +402,9 @@ fn w52_one_workstation_wins_a_locks_name_with_a_file_that_is_unsaved() {
         assert_eq!((won, lost), (Ok(()), Err(nix::errno::Errno::EEXIST)), "both hold the name");
         let [(winner, first), (loser, second)] = rivals;
         assert_eq!(loser.text("p/job.lock"), first);
-        assert_eq!(loser.text(format!("p/{second}.tmp")), second);
+        assert_eq!(loser.text(scratch(second)), second);
         drop((held, kept));
-        fs::remove_file(loser.path(format!("p/{second}.tmp"))).unwrap();
+        fs::remove_file(loser.path(scratch(second))).unwrap();
         fs::remove_file(winner.path("p/job.lock")).unwrap();
         converge(&a, &b);
     }

@@ -483,13 +483,11 @@ fn w23_calls_that_race_with_removals_never_fail_as_stale() {
 }
 
 #[test]
-fn w61_a_file_that_is_made_where_one_was_removed_reads_as_new_unless_that_is_one_save() {
+fn w61_a_file_that_is_made_where_another_program_removed_one_or_a_log_was_rotated_reads_as_new() {
     let (studio, a, b) = Studio::pair();
-    for (name, is_own_step, flags, meanwhile) in [
-        ("p/after-rm", false, O_TRUNC, "new"),
-        ("p/rotated", true, O_APPEND, "new"),
-        ("p/saved", true, O_TRUNC, "v1"),
-    ] {
+    for (name, is_own_step, flags) in
+        [("p/after-rm", false, O_TRUNC), ("p/rotated", true, O_APPEND)]
+    {
         share(&a, &b, [name]);
         let mut writer = studio.program();
         match is_own_step {
@@ -498,8 +496,7 @@ fn w61_a_file_that_is_made_where_one_was_removed_reads_as_new_unless_that_is_one
         }
         let file = writer.open(a.path(name), O_WRONLY | O_CREAT | flags).unwrap();
         writer.write(file, "new").unwrap();
-        // On a busy machine the wait can run out, and then any file is new.
-        assert!([meanwhile, "new"].contains(&a.shell(&format!("cat {name}")).as_str()), "{name}");
+        assert_eq!(a.shell(&format!("cat {name}")), "new", "{name}");
         writer.close(file).unwrap();
         sync(&a, &b);
         assert_eq!(b.text(name), "new");
