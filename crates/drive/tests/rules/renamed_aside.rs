@@ -250,3 +250,17 @@ fn o101_a_file_that_is_renamed_away_loaded_and_renamed_back_is_only_moved() {
         assert_eq!(hub.conflicts().is_empty(), loads, "{case}");
     }
 }
+
+#[test]
+#[should_panic(expected = "it conflicts with itself")]
+fn known_bug_o101_so_is_one_that_an_outdated_program_has_not_loaded() {
+    let ((hub, mut a, mut b), editor) = (pair_with_file(), process());
+    a.read(&editor, "p/f");
+    b.write(&process(), "p/f", "bob");
+    sync(&mut b, &mut a);
+    for (from, to) in [("p/f", "p/g"), ("p/g", "p/f")] {
+        a.rename(&editor, from, to).unwrap();
+        a.sync();
+    }
+    assert!(hub.conflicts().is_empty(), "it conflicts with itself");
+}

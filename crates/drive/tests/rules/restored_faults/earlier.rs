@@ -210,3 +210,22 @@ fn h65_a_change_from_before_the_upgrade_passes_a_reservation_that_came_after_it(
         assert_eq!(hub.history("p/f") == ["v1", "ann"], is_from_before);
     }
 }
+
+#[test]
+#[should_panic(expected = "a needless conflict")]
+fn known_bug_h64_a_new_file_waits_for_one_that_came_and_went_before_the_upgrade() {
+    let (hub, mut a, mut b) = pair_with_file();
+    forget_marks(&hub);
+    let backup = hub.back_up();
+    untraced(&hub, 1, &mut a, |a| a.write(&process(), "p/g", "ann"));
+    untraced(&hub, 1, &mut a, |a| a.unlink("p/g").unwrap());
+    forget_marks(&hub);
+    b.sync();
+    b.write(&process(), "p/g", "bob");
+    settle(&mut b, &mut a);
+    lose(&hub, backup, [&mut a, &mut b]);
+    [&mut b, &mut a].into_iter().for_each(come_back);
+    settle(&mut a, &mut b);
+    assert_eq!(a.peek("p/g"), "bob");
+    assert!(hub.conflicts().is_empty(), "a needless conflict");
+}
