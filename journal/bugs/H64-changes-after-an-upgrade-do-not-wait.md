@@ -12,7 +12,8 @@ its folders, the versions that it names, a free name, or an empty folder (`ledge
 
 **Tests.** `restored_faults::earlier::h64_*`. The first was seen to fail.
 
-**Limit.** A file that was both made and deleted before the upgrade is not waited for. If a later file has its name first, the two conflict. A change that waited still
+**Limit.** A file that was both made and deleted before the upgrade is not waited for. If a later file has its name first, the two conflict (`known_bug_h64_*`).
+The restored hub shows nothing to wait for there. The trace would have to name the deletion, which costs every new file a lookup. A change that waited still
 tells its author that it came back in another order.
 
 **Cost.** After such a restore, a change that had lost to an older file at its name waits the whole ten minutes.

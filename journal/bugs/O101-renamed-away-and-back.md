@@ -10,6 +10,7 @@
 
 **Test.** `renamed_aside::o101_*`, which was seen to fail. It also checks that without the load the program's next save is still a conflict.
 
-**Limit.** If an outdated program renames the file back without loading it, that is still a save, and a conflict.
+**Limit.** If an outdated program renames the file back without loading it, that is still a save, and a conflict (`known_bug_o101_*`).
+A move there was not tried: it would rest on the outdated base surviving both renames, and a slip would be an overwrite.
 
 **Cost.** None.
