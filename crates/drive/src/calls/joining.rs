@@ -197,7 +197,7 @@ impl Drive {
         self.queue.take_back(turn);
         if purpose != Purpose::Placeholder {
             self.note_taken_back(caller, &to.spot(), back.version);
-            self.carry_bases(now, caller, &left, &back, false);
+            self.carry_bases_back(now, caller, &left, &back);
         }
         self.note_withdrawn(now, Some(caller), from, &[version]);
         self.show_beneath(to, node);

@@ -13,6 +13,34 @@ impl Drive {
         self.is_colleagues(file, version) || self.bases.get(spot, &[]).copy == Some(version)
     }
 
+    /// A rename has been undone. Making a backup of a colleague's work was no load of it either.
+    pub(super) fn carry_bases_back(&mut self, now: Now, caller: &Caller, left: &Seen, back: &Seen) {
+        let (family, spot) = (family(caller), back.at.spot());
+        let [source, before] = [&left.at.spot(), &spot].map(|it| self.bases.get(it, &family));
+        self.carry_bases(now, caller, left, back, false);
+        let file = self.shown_at(&spot).map(|it| it.file);
+        if left.version == back.version
+            || file.is_none_or(|it| !self.is_colleagues_work(&spot, it, back.version))
+        {
+            return;
+        }
+        let has_all = |it: &Record, of: &Seen| {
+            it.origin != Origin::Missing
+                && it.extent == Extent::Most
+                && it.base == Base::Edited(of.version)
+        };
+        self.bases.update(&spot, &family, |memory| {
+            for record in memory.records.iter_mut().filter(|it| has_all(it, back)) {
+                let there = source.of(record.owner, now).filter(|it| it.origin == Origin::Reading);
+                let has_loaded = there.is_some_and(|it| has_all(&it, left))
+                    || before.of(record.owner, now).is_some_and(|it| has_all(&it, back));
+                if !has_loaded {
+                    (record.extent, record.had_read) = (Extent::Unknown, Some(Extent::Most));
+                }
+            }
+        });
+    }
+
     /// Call it once the bases have been carried. `file` was at `left`, and is now `arrived`.
     pub(super) fn note_renamed_work(
         &mut self,

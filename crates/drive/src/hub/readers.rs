@@ -38,11 +38,15 @@ impl Drive {
             {
                 continue;
             }
+            let is_own =
+                self.mirror.entry(file).is_some_and(|it| it.author.machine == self.machine);
             self.bases.update_all(&spot, |memory| {
-                let has_content = |it: &Record| {
-                    matches!(it.owner, Owner::Process(_))
-                        && matches!(it.origin, Origin::Reading | Origin::Saving)
-                        && !it.is_preview
+                let has_content = |it: &Record| match it.owner {
+                    Owner::Process(_) => {
+                        matches!(it.origin, Origin::Reading | Origin::Saving) && !it.is_preview
+                    }
+                    // It has added to a colleague's work unread, which the version does not show.
+                    Owner::User(_) => is_own && memory.behind_of(it.owner).is_some(),
                 };
                 let records = memory.records.iter().copied().filter(has_content);
                 readers.extend(records.map(|it| (it, memory.behind_of(it.owner))));

@@ -203,3 +203,59 @@ fn o97_a_claim_that_loses_does_not_make_its_user_forget_the_name() {
     a.sync();
     assert_eq!((a.peek("p/f"), hub.conflicts().len()), ("bob".into(), 1));
 }
+
+/// Whether Bob hears of it when Ann renames his file to a backup and back, and then replaces it.
+fn is_told_after_a_backup_is_put_back(is_slow: bool, has_loaded: bool) -> bool {
+    let ((_hub, mut a, mut b), editor) = (beside_bobs_file(), process());
+    if has_loaded {
+        a.read(&editor, "p/k");
+    }
+    a.rename(&editor, "p/k", "p/k~").unwrap();
+    if is_slow {
+        a.sync();
+    }
+    a.rename(&editor, "p/k~", "p/k").unwrap();
+    a.write(&editor, "p/k", "ann");
+    sync(&mut a, &mut b);
+    assert_eq!(b.peek("p/k"), "ann");
+    b.was_told("replaced")
+}
+
+#[test]
+fn o102_a_backup_that_is_put_back_at_once_is_no_load() {
+    assert!(is_told_after_a_backup_is_put_back(false, false));
+    assert!(!is_told_after_a_backup_is_put_back(false, true));
+}
+
+#[test]
+#[should_panic(expected = "nobody is told")]
+fn known_bug_o102_nor_is_one_that_is_put_back_later() {
+    assert!(is_told_after_a_backup_is_put_back(true, false), "nobody is told");
+}
+
+#[test]
+fn o103_an_append_is_still_no_load_once_a_colleague_has_renamed_the_file() {
+    let (hub, mut a, mut b) = beside_bobs_file();
+    append(&mut a, &shell(), "p/k", "+note");
+    b.sync();
+    b.rename(&process(), "p/k", "p/moved").unwrap();
+    sync(&mut b, &mut a);
+    a.write(&shell(), "p/moved", "ann");
+    sync(&mut a, &mut b);
+    assert!(!hub.conflicts().is_empty() || b.was_told("replaced"), "nobody is told");
+}
+
+#[test]
+#[should_panic(expected = "nobody is told")]
+fn known_bug_o103_nor_if_the_append_follows_the_rename() {
+    let (hub, mut a, mut b) = beside_bobs_file();
+    a.disconnect();
+    append(&mut a, &shell(), "p/k", "+note");
+    b.rename(&process(), "p/k", "p/moved").unwrap();
+    b.sync();
+    a.connect();
+    sync(&mut a, &mut b);
+    a.write(&shell(), "p/moved", "ann");
+    sync(&mut a, &mut b);
+    assert!(!hub.conflicts().is_empty() || b.was_told("replaced"), "nobody is told");
+}
