@@ -13,6 +13,9 @@ and sends them the notices that they would get after a rename to a free name.
 **A fault of the fix.** A turn under a lock that renamed such a file into place took it for the version that it buried, and told nobody (`calls` 400173585).
 And an independent tester found that `mv g f; mv f g` lost the writer. So an unread save of the very same content now keeps its writer too.
 
+With the exemption for it dropped from `sequences::`, a turn under a lock was still silent. It now gives the notice too.
+The simulator's guard still counts such a rename as its renamer's save, so only the rules' tests check these notices.
+
 **Cost.** One small row on the hub for each such rename.
 
 **Tests.** `renamed_unread::o70_*`.

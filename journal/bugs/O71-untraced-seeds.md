@@ -1,20 +1,27 @@
-# O71: seven seeds of `calls` take a colleague's unloaded content away with no conflict (open, traced in part)
+# O71: rare seeds in which a save that should conflict commits (open for two causes)
 
-**Seen.** Seven of the latest 235,000 seeds, which [the manual](../../docs/testing.md#the-simulator) lists. Three saves had a base that gives a notice.
-Three deletions and one save did not.
+**Seen.** Eleven seeds, most of them not traced, in which a colleague's unloaded content was replaced or deleted.
 
 **Found by.** The simulator.
 
-**Replayed.** Shortly after `2d82e03` only two still failed. The other five passed, which does not show that their causes are gone.
+**Traced.** Each was replayed on a commit where it fails, with the bases printed at every change.
 
-- 300743584 is O70's kind, by its trace. One program renames a colleague's `f.a~` over `f.a`, which makes it this workstation's save.
-  Another appends, renames it to `g` and writes a new `f.a`, which commits on the appended version.
-- 300763597: an editor loads `f.a`, and renames over it a file that it is rewriting and keeps open. A colleague saves `f.a` twice.
-  The editor unlinks it unloaded, and that commits with no conflict. The cause was not found: in a rules test those steps gave a conflict
-  with or without a lock's name, a peek, a second handle and a write after the rename.
-  Printing the guard's inputs showed that the editor is behind, but that its extent is `Unknown`, so `judge_deletion` gives a notice and no
-  conflict. That is the extent of its read of the file that it renamed. Where it replaces the load's was not found; `carry_bases` is a candidate.
+| Seeds | Cause |
+|---|---|
+| `calls` 300743584, 300684930 | O70 |
+| `calls` 300763597 | O82 |
+| `crowded` 310201752, 310252142 | O83 |
+| `calls` 300618622, 300646042 | O85 |
+| `calls` 300567989 | O94 |
+| `crowded` 330010950, 310262094 | The checkers': see [the journal](../simulator.md#the-next-seeds) |
+| `calls` 300665769 | The first that is left, judged from its trace alone |
 
-**Left.** No fix was tried.
+**Left.**
 
-**Test.** `known_bug_o71_*` in the simulator's `seeds.rs` replays 300763597.
+- A program peeks at one file and moves it to a name where a colleague's other file wins. A peek at that one is then "as much as was read of the old",
+  so a load, and its rewrite gives a notice and no conflict. Raising what counts as a load at every move would mend it. It would also make a program
+  that only ever reads headers conflict after any rename, and the author is told as it is.
+- `crowded` 400375917. An editor shares a draft with a renderer's claim on the same frame, and its save is then based on the placeholder. So it brings back
+  a frame that a colleague has just deleted, with no conflict. A colleague's save still conflicts, and nothing is lost. No fix was tried.
+
+**Test.** `renamed_unread::known_bug_o71_*`, for the first.

@@ -8,6 +8,7 @@
 **Cause.** Those events cut every delay nearby to 100 ms, also that of a step which awaits a refill.
 
 **Fix.** `sync` and the other commands let such a step keep its two seconds. So they take up to that long after an unlink or a rename.
+A refill that opens meanwhile takes the step back, as one just before the `sync` always did. Colleagues then see the old file until the new one is saved.
 
 **Tried, and undone.** For a quarter of an hour a release waited too, unless the step's own process held the lock. An independent tester broke that twice
 with `flock L mv job taken`. A refill within the two seconds took the step back, so the next holder found the old job. And a script that took the lock

@@ -267,7 +267,8 @@ impl Drive {
             let base = if is_known { basis.base } else { Base::Unread(target.version) };
             // The caller stays behind until its turn is saved.
             let buries_since = known.missed_since().filter(|_| leaves_nothing);
-            return Basis { base, replaced: None, buries_since, ..basis };
+            let basis = Basis { base, replaced: None, buries_since, ..basis };
+            return known.told(Some(target), reach, basis);
         }
         let Some(behind) = known.behind else {
             return match target {

@@ -21,7 +21,7 @@ fn o70_its_author_is_told_when_it_is_replaced_unloaded() {
     let routes: [&[&str]; 4] = [&["p/f"], &["p/g", "p/f"], &["p/g", "p/free"], &["p/f", "p/k"]];
     for (style, route) in Style::ALL.into_iter().flat_map(|it| routes.map(|route| (it, route))) {
         for (is_mover, has_peeked, is_online) in
-            [(false, false, true), (true, false, false), (true, true, true)]
+            [(false, false, true), (false, false, false), (true, false, false), (true, true, true)]
         {
             // A peek is enough for its own program's change to a part.
             if is_mover && style == Style::InPlace {
@@ -38,7 +38,9 @@ fn o70_its_author_is_told_when_it_is_replaced_unloaded() {
                 a.rename(&mover, std::mem::replace(&mut at, to), to).unwrap();
             }
             a.sync();
-            a.restart();
+            if !is_online {
+                a.restart();
+            }
             a.save(&if is_mover { mover } else { process() }, at, "new", style).unwrap();
             a.connect();
             hub.pass(Duration::from_secs(10));
@@ -258,4 +260,25 @@ fn known_bug_o103_nor_if_the_append_follows_the_rename() {
     a.write(&shell(), "p/moved", "ann");
     sync(&mut a, &mut b);
     assert!(!hub.conflicts().is_empty() || b.was_told("replaced"), "nobody is told");
+}
+
+#[test]
+#[should_panic(expected = "it is no conflict")]
+fn known_bug_o71_a_peek_at_one_file_does_not_make_a_peek_at_another_a_load() {
+    let ((hub, mut a, mut b), editor) = (beside_bobs_file(), process());
+    read_part(&mut a, &editor, "p/k", PEEK);
+    a.unlink("p/f").unwrap();
+    sync(&mut a, &mut b);
+    a.disconnect();
+    a.rename(&editor, "p/k", "p/f").unwrap();
+    b.write(&shell(), "p/f", "bob's other");
+    b.sync();
+    a.connect();
+    sync(&mut a, &mut b);
+    crate::unloaded::resolve(&hub, &mut b, false);
+    a.sync();
+    read_part(&mut a, &editor, "p/f", PEEK);
+    a.write(&editor, "p/f", "ann");
+    a.sync();
+    assert_eq!(hub.conflicts(), ["/p/f"], "it is no conflict");
 }

@@ -60,20 +60,6 @@ struct Case {
     who: Who,
 }
 
-impl Case {
-    /// Ann renames over her own file one of which she has missed no version. That is her save (C6),
-    /// and she could as well have deleted it without a word (C25).
-    fn adopts_file(&self) -> bool {
-        let is_first_read = self.steps[0] == Some(Step::Peek) && self.who != Who::Editor;
-        self.steps.contains(&Some(Step::MoveOver))
-            && match self.past {
-                Past::Never => self.steps[0] != Some(Step::Append),
-                Past::Missed => is_first_read,
-                Past::Saved | Past::Read => false,
-            }
-    }
-}
-
 fn cases() -> Vec<Case> {
     use Step::*;
     let steps = [Append, Peek, MoveOver, MoveAway, MoveAndRefill, Restart, GoOffline].map(Some);
@@ -220,7 +206,7 @@ fn assert_none(failed: Vec<Case>) {
 #[test]
 fn o48_no_sequence_of_steps_buries_an_unloaded_version_in_silence() {
     let is_silent = |case: &Case| Run::new(case.past, Arrival::Saved).play(*case) == (false, false);
-    assert_none(cases().into_iter().filter(|it| !it.adopts_file()).filter(is_silent).collect());
+    assert_none(cases().into_iter().filter(is_silent).collect());
 }
 
 #[test]

@@ -390,8 +390,10 @@ impl Desk {
                 saved.for_each(|it| self.note_deed(&writer.by, from, Deed::Deletion(it.0)));
             }
             // So has its renamer, whatever name it had when it was opened.
-            let left =
-                moved.saved.iter().filter(|it| moved.draft_id.is_some() && it.1 != moved.draft);
+            let left = moved
+                .saved
+                .iter()
+                .filter(|it| moved.draft_id.is_some() && !moved.draft.starts_with(&it.1));
             left.for_each(|it| self.note_deed(by, from, Deed::Deletion(it.0)));
             let onto = Arrival { at: &self.spot(to), is_free, is_exempt: is_exempt(to) };
             self.note(by, |guard, by| {
