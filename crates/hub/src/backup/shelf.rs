@@ -315,6 +315,18 @@ mod tests {
     }
 
     #[test]
+    fn h68_two_lost_histories_of_one_generation_each_keep_their_last_backup() {
+        let backup = |(number, index)| Manifest {
+            number,
+            position: Position { index, hash: number },
+            ..Manifest::default()
+        };
+        let mut existing = Vec::from([(10, 5), (9, 90), (8, 80), (4, 40)].map(backup));
+        let stranded = take_stranded(&mut existing, |it| it.hash == 10, Time::ZERO);
+        assert_eq!(stranded, [(9, 90), (4, 40)].map(backup));
+    }
+
+    #[test]
     fn hourly_backups_leave_a_week_of_days_and_never_overwrite_one_that_is_kept() {
         for replicas in [1, 3] {
             let mut kept: Vec<Manifest> = Vec::new();

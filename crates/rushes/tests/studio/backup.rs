@@ -148,10 +148,13 @@ fn a_wrong_key_or_a_damaged_backup_is_refused_and_an_earlier_one_still_restores(
     fs::write(&cut_short, &fs::read(&key_file).unwrap()[..200]).unwrap();
     assert!(fail(&mut restore(&studio, &cut_short, &[])).contains("not a whole recovery key"));
 
-    let parts = backup_objects(&studio)
-        .into_iter()
-        .filter(|path| path.to_string_lossy().ends_with("000000"));
-    let newest = parts.max_by_key(|path| fs::metadata(path).unwrap().modified().unwrap()).unwrap();
+    // The register, or a backup that was cut short, may have been written since.
+    let manifests = backup_objects(&studio).into_iter().filter(|path| {
+        path.to_string_lossy().ends_with("-manifest") && fs::metadata(path).unwrap().len() > 0
+    });
+    let newest = manifests.max_by_key(|path| fs::metadata(path).unwrap().modified().unwrap());
+    let newest = newest.unwrap().to_string_lossy().replace("hub-shelf-", "hub-");
+    let newest = newest.replace("-manifest", "-000000");
     let mut bytes = fs::read(&newest).unwrap();
     bytes[40] ^= 1;
     fs::write(&newest, bytes).unwrap();
