@@ -14,6 +14,7 @@ The last backup of a history that the hub has lost is kept for a week.
 **Tests.** `backup::later_log::h42_an_override_*` and `h42_a_grant_*`, and `backup::gone_back::h68_*`. All were seen to fail.
 
 **Found again** by the tester of this fix. A replica that had set its files aside took nothing, as the bucket was compared with its new, empty log. It now takes them back first.
+And a second lost history of one generation passed for more of the first, whose last backup then went (`h68_*` in `shelf.rs`).
 
 **Limit.** If no store answers at that moment, it goes on from its own disk. A workstation that has forgotten changes then says so, and an admin has a week to restore that backup.
 

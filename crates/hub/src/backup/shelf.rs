@@ -237,13 +237,17 @@ pub fn take_stranded(
     is_known: impl Fn(Position) -> bool,
     now: Time,
 ) -> Vec<Manifest> {
-    let mut stranded: Vec<Manifest> = Vec::new();
+    let (all, mut stranded) = (existing.clone(), Vec::new());
     existing.retain(|it| {
-        let is_passed =
-            |last: &Manifest| last.rank == it.rank && last.position.index >= it.position.index;
+        // Forks share a rank, so only the very next backup is taken for more of the same history.
+        let goes_on = |next: &Manifest| {
+            (next.number, next.rank) == (it.number + 1, it.rank)
+                && next.position.index >= it.position.index
+                && !is_known(next.position)
+        };
         let is_stranded = !is_known(it.position)
             && is_within(DAY * DAILY_KEPT as u32, it.taken, now)
-            && !stranded.iter().any(is_passed);
+            && !all.iter().any(goes_on);
         stranded.extend(is_stranded.then(|| it.clone()));
         !is_stranded
     });
