@@ -78,3 +78,52 @@ fn c11_an_edit_contests_a_deletion_although_the_file_has_come_back_in_another_fo
     assert_eq!((a.peek("p/d/f"), a.peek("p/e/f")), ("bob".into(), "cy".into()));
     assert!(hub.entry("p/d/f").is_conflicted() && b.was_told("deleted on another"));
 }
+
+/// Ann renames `p/r`. Bob's folder and file then come and go at that path. She makes it again, or
+/// moves another folder into its place.
+fn conflicts_in_a_folder_that_was_reused(is_moved: bool, author: &Caller, reads: bool) -> usize {
+    let (hub, mut a, mut b) = pair();
+    a.mkdir("p/r").unwrap();
+    a.write(author, "p/r/f", "1");
+    if reads {
+        a.read(author, "p/r/f");
+    }
+    a.sync();
+    a.rename(&process(), "p/r", "p/old").unwrap();
+    sync(&mut a, &mut b);
+    b.mkdir("p/r").unwrap();
+    b.write(&shell(), "p/r/f", "2");
+    b.sync();
+    b.unlink("p/r/f").unwrap();
+    b.rmdir("p/r").unwrap();
+    sync(&mut b, &mut a);
+    let folder = if is_moved { "p/new" } else { "p/r" };
+    a.mkdir(folder).unwrap();
+    a.write(author, &format!("{folder}/f"), "3");
+    if is_moved {
+        a.rename(author, folder, "p/r").unwrap();
+    }
+    a.sync();
+    hub.conflicts().len()
+}
+
+#[test]
+fn o92_a_file_that_came_and_went_with_its_folder_conflicts_only_with_a_reader() {
+    assert_eq!(conflicts_in_a_folder_that_was_reused(false, &process(), true), 1);
+    assert_eq!(
+        conflicts_in_a_folder_that_was_reused(false, &shell(), false),
+        0,
+        "a needless conflict"
+    );
+}
+
+#[test]
+#[should_panic(expected = "a needless conflict")]
+fn known_bug_o92_so_it_does_if_a_folder_is_moved_into_its_place() {
+    assert_eq!(conflicts_in_a_folder_that_was_reused(true, &process(), true), 1);
+    assert_eq!(
+        conflicts_in_a_folder_that_was_reused(true, &shell(), false),
+        0,
+        "a needless conflict"
+    );
+}

@@ -37,7 +37,7 @@ const MAX_UNASKED: Duration = Duration::from_millis(3500);
 /// After a stall this machine or its network may be slow, so silence takes longer to believe.
 const PATIENCE_AFTER_STALL: Duration = Duration::from_secs(10);
 const SUPERSEDED: &str = "an administrator: the hub was restored or overridden without this \
-    replica. Erase it and join it again or, if that other hub is gone, see `rushes hub override --help`";
+    replica. Erase it and join it again or, if that other hub is gone, see `rushes hub restore --help`";
 const FORKED: &str = "this replica to restart: its disk is from when it was the only voter";
 
 /// When a round of asking began, by both clocks: the steady one stops while a machine is suspended.

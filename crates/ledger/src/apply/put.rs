@@ -196,8 +196,10 @@ impl<T: TablesMut> Step<'_, T> {
         let last = self.last_at(site, &put.at).filter(|it| !self.has_come_and_gone(op, put, it));
         if let Some(replaced) = put.replaced {
             let since = last.filter(|last| last.is_missed_by(base, &put.content));
-            let missed =
-                since.or_else(|| self.missed_in(op, replaced, &put.at.name, base, &put.content));
+            let former = self.last_in_replaced(op, replaced, &put.at.name);
+            let has_gone = former.is_some_and(|it| self.has_come_and_gone(op, put, &it));
+            let former = self.missed_in(op, replaced, &put.at.name, base, &put.content);
+            let missed = since.or(former.filter(|_| !has_gone));
             return missed.map_or(Target::Free(None), |last| Target::Contested(last, None));
         }
         let Some(mut last) = last else { return Target::Free(None) };

@@ -67,7 +67,12 @@ impl<T: TablesMut> Step<'_, T> {
         is_missed.then_some(Last { emptied_by: Some(op.caller.author.machine), ..last })
     }
 
-    fn last_in_replaced(&mut self, op: &Op, replaced: FileId, name: &Name) -> Option<Last> {
+    pub(super) fn last_in_replaced(
+        &mut self,
+        op: &Op,
+        replaced: FileId,
+        name: &Name,
+    ) -> Option<Last> {
         let folder = self.tables.stored(replaced)?.entry;
         op.caller.may(Access::Viewer, self.project(&folder)).then_some(())?;
         match self.tables.child(folder.id, name).filter(|it| !it.entry.is_folder()) {

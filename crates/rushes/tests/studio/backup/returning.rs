@@ -4,7 +4,7 @@ use std::fs;
 use std::io::{ErrorKind, Read, Write};
 use std::process::Command;
 
-use super::{restore, save_recovery_key};
+use super::{restore, save_recovery_key, start_before_the_store};
 use crate::hub_faults::{assert_has, commit, hub_command};
 use crate::support::*;
 
@@ -132,8 +132,9 @@ fn b2_an_override_after_the_only_replicas_disk_went_back_brings_reservations_and
     studio.kill(&["hub-1", &b.name]).unwrap();
     fs::remove_dir_all(data.join("replica")).unwrap();
     fs::rename(copy, data.join("replica")).unwrap();
+    studio.stop(&["store-1"]).unwrap();
     succeed(&mut hub_command(&studio, "hub-1", &["override", "--alone", "--others-are-gone"]));
-    studio.start(&["hub-1"]).unwrap();
+    start_before_the_store(&studio);
     wait_until("it has noticed", || a.status()["notices"].to_string().contains("lost part"));
     studio.start(&[&b.name]).unwrap();
     [&b, &a, &b].iter().for_each(|desk| desk.sync());
@@ -193,7 +194,7 @@ fn h32_a_lone_replica_that_went_back_unknowingly_recovers_as_if_overridden() {
 
     studio.kill(&[&b.name]).unwrap();
     studio.roll_back_disk("hub-1").unwrap();
-    studio.start(&["hub-1"]).unwrap();
+    start_before_the_store(&studio);
     assert_told(&a, "lost part");
     // Its reservation is back first, and must not hold the save that came before it.
     studio.start(&[&b.name]).unwrap();
@@ -226,7 +227,8 @@ fn h32_what_comes_back_proves_a_loss_that_no_machine_has_a_milestone_of() {
     studio.kill(&[&machines[..], &["hub-1"]].concat()).unwrap();
     rosters.iter().for_each(|(bytes, path)| fs::write(path, bytes).unwrap());
     studio.roll_back_disk("hub-1").unwrap();
-    studio.start(&["hub-1", "store-1", &a.name]).unwrap();
+    start_before_the_store(&studio);
+    studio.start(&[&a.name]).unwrap();
     wait_until("the reservation is back", || {
         studio.administer(&["admin", "audit"]).is_ok_and(|it| it.contains("reserve"))
     });

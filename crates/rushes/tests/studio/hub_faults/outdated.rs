@@ -30,6 +30,7 @@ fn replicas_that_were_overridden_stop_serving_once_a_store_tells_them() {
     studio.resume(&["hub-2", "hub-3", &b.name]).unwrap();
     for hub in ["hub-2", "hub-3"] {
         wait_until_logged(&studio, hub, "was restored or overridden without");
+        wait_until_logged(&studio, hub, "see `rushes hub restore --help`");
     }
     // They remember it with nobody left to tell them.
     studio.kill(&["hub-2", "hub-3", "store-1"]).unwrap();

@@ -6,7 +6,7 @@ use rushes_lab::studio::s3::{self, S3};
 
 use super::load::{spec, under_load};
 use super::*;
-use crate::backup::{restore, save_recovery_key};
+use crate::backup::{restore, save_recovery_key, start_before_the_store};
 
 const ALONE: [&str; 3] = ["override", "--alone", "--others-are-gone"];
 
@@ -52,27 +52,44 @@ fn one_replicas_disk_went_back() {
     });
 }
 
-fn lone_disk_goes_back(is_overridden: bool) {
+/// Without the bucket, all that was lost must come from the workstations.
+fn lone_disk_goes_back(is_overridden: bool, has_bucket: bool) {
     let studio = Studio::up(&spec(1));
     under_load(&studio, |load| {
         snapshot(&studio, "hub-1");
         load.go_on();
         studio.roll_back_disk("hub-1").unwrap();
+        if !has_bucket {
+            studio.stop(&["store-1"]).unwrap();
+        }
         if is_overridden {
             succeed(&mut hub_command(&studio, "hub-1", &ALONE));
         }
-        studio.start(&["hub-1"]).unwrap();
+        match has_bucket {
+            true => studio.start(&["hub-1"]).unwrap(),
+            false => start_before_the_store(&studio),
+        }
     });
 }
 
 #[test]
 fn the_only_replicas_disk_went_back() {
-    lone_disk_goes_back(true);
+    lone_disk_goes_back(true, true);
 }
 
 #[test]
 fn the_only_replicas_disk_went_back_and_nobody_knew() {
-    lone_disk_goes_back(false);
+    lone_disk_goes_back(false, true);
+}
+
+#[test]
+fn the_only_replicas_disk_went_back_while_the_store_was_down() {
+    lone_disk_goes_back(true, false);
+}
+
+#[test]
+fn the_only_replicas_disk_went_back_while_the_store_was_down_and_nobody_knew() {
+    lone_disk_goes_back(false, false);
 }
 
 #[test]
