@@ -10,3 +10,4 @@
 [The runs are here](../crossing-once.md#traced-again).
 
 **Test.** None is expected to fail. It takes a scheduler's delays across 16 processes, and no way was found to make those certain.
+Stopping a third of the machines at a time, for 250 ms each, gave 1.6 crossings in three runs with the switches named, which is within the limit.

@@ -6,9 +6,11 @@
 
 **Cause.** A keeper synced its copy before it passed it on. With little room, the order's other blocks evicted it meanwhile.
 
-**Fix.** It passes the block on first, and syncs afterwards. If its copy has gone by then, the next in rank keeps and syncs one. None of 80 orders then failed.
+**Fix.** It passes the block on first, and syncs afterwards. If its copy has gone by then, the next in rank keeps and syncs one.
+And an order that then lacks up to an eighth of its blocks fetches those again, twice at most.
 
 **What failed.** Only putting the sync last left 1 failure in 40, since a copy can go before it has been passed on.
+With the next in rank too, the tester still saw 2 in 60. With all three, none of 120 failed.
 
 **Test.** `warming::warming_succeeds_though_*`, which was seen to fail.
 

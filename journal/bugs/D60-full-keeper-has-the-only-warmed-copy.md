@@ -8,7 +8,7 @@ a block "on no running machine". It says so, and nothing is lost.
 **Cause.** By reading: a machine keeps its share of blocks however much of its cache is pinned. A second or third copy never displaces another block's last one, so the
 full desk's copy is the only one, and the rest of its share evicts it.
 
-**Tried.** Since D59 the next in rank keeps a block that its keeper evicts at once. That does not reach one that is evicted later.
+**Tried.** Since D59 the next in rank keeps a block that its keeper evicts at once. An order also fetches a few lost blocks again. Neither helps when many are evicted later.
 A fix would have to weigh machines by their unpinned room, which moves slots whenever someone pins. That was not tried.
 
 **Test.** `warming::known_bug_d60_*`.

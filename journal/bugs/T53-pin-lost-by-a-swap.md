@@ -16,4 +16,5 @@ A queued change to any name on a scope's path starts a review too.
 
 **Cost.** The hub keeps two more small rows for a rename.
 
-**Limit.** While a rename of a pinned file over another is only queued, the pin keeps its blocks but is not called ready.
+**Limit.** A pin that was renamed for good, and then deleted, also goes to whatever has taken its former name. `status` shows that.
+While a rename of a pinned file over another is only queued, the pin keeps its blocks but is not called ready.

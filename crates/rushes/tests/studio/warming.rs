@@ -241,6 +241,27 @@ fn a_pin_keeps_only_what_a_queued_clip_takes_from_a_reel_larger_than_the_cache()
 }
 
 #[test]
+fn a_pin_follows_those_renames_as_they_happen() {
+    for (scope, file) in [("p/new.mov", "p/cut.mov"), ("p/edit", "p/final/cut.mov")] {
+        let (_studio, desk, author) = Studio::pair();
+        ["p/cut.mov", "p/new.mov", "p/edit/notes"].iter().for_each(|name| author.write(name, name));
+        sync(&author, &desk);
+        desk.rushes(&["pin", scope]);
+        if scope == "p/edit" {
+            author.shell("rm -r p/edit; mkdir p/edit; printf xx > p/edit/notes");
+            sync(&author, &desk);
+            wait_for_pin(&desk, "ready, 2 B", "it keeps what has its name");
+            author.shell("mv p/edit p/final");
+        } else {
+            author.shell("mv p/new.mov p/cut.mov");
+        }
+        author.write(file, random_bytes(1, MIB));
+        sync(&author, &desk);
+        wait_for_pin(&desk, "ready, 1.0 MiB", "it follows the rename");
+    }
+}
+
+#[test]
 fn pins_and_orders_follow_a_rename_over_a_file_and_one_of_a_folder_that_was_made_again() {
     let (studio, desk, author) = Studio::pair();
     // What is kept, what then happens in its folder, and where that leaves it.
@@ -458,5 +479,5 @@ fn warming_succeeds_though_some_keepers_are_nearly_full_of_pins() {
 #[test]
 #[should_panic(expected = "on no running machine")]
 fn known_bug_d60_it_does_once_the_other_caches_are_full_of_older_footage_too() {
-    warm_beside_full_desks(32 * MIB, 28 * MIB, 30);
+    warm_beside_full_desks(32 * MIB, 28 * MIB, 60);
 }

@@ -29,6 +29,10 @@ const INDEXES_AT_ONCE: usize = 32;
 const PINNED_BLOCKS_AT_ONCE: usize = 24;
 /// Enough that the uplink never idles.
 const WARMED_BLOCKS_AT_ONCE: usize = 96;
+/// If an order lacks only one part in this many, a machine with little room has more likely dropped
+/// that than the office is full. So it is fetched again.
+const REWARMED_DIVISOR: usize = 8;
+const MAX_REWARMINGS: usize = 2;
 
 /// A folder that is being rendered into changes many times a second.
 const MIN_REST: Duration = Duration::from_millis(200);
@@ -405,8 +409,19 @@ impl Reviewer {
         let new = BTreeSet::from_iter(found.iter().flat_map(|(_, blocks)| blocks).copied());
         self.done.extend(found);
         // Its last blocks may have evicted its first.
-        let counted = if self.unwarmed_count == 0 { Vec::from_iter(new) } else { self.blocks() };
-        self.unwarmed_count = watching::count_uncopied(&self.parts.swarm, &counted).await;
+        let counted =
+            if self.unwarmed_count == 0 { Vec::from_iter(new.clone()) } else { self.blocks() };
+        let swarm = &self.parts.swarm;
+        let mut lacking = watching::uncopied(swarm, &counted).await;
+        for _ in 0..MAX_REWARMINGS {
+            let own = Vec::from_iter(lacking.iter().copied().filter(|id| new.contains(id)));
+            if own.is_empty() || own.len() > new.len().div_ceil(REWARMED_DIVISOR) {
+                break;
+            }
+            swarm.warm(&own, false).await?;
+            lacking = watching::uncopied(swarm, &counted).await;
+        }
+        self.unwarmed_count = lacking.len();
         match self.unwarmed_count {
             0 => Ok(()),
             block_count => Err(anyhow::Error::msg(NotInOffice { block_count })),

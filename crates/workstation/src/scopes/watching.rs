@@ -50,10 +50,11 @@ pub(super) async fn not_here(swarm: &Swarm, ids: &[BlockId]) -> HashSet<BlockId>
 pub(super) async fn count_not_in_office(swarm: &Swarm, ids: &[BlockId]) -> usize {
     let listed = swarm.in_office(ids.iter().copied()).await;
     let unlisted = Vec::from_iter(ids.iter().copied().filter(|id| !listed.contains(id)));
-    count_uncopied(swarm, &unlisted).await
+    uncopied(swarm, &unlisted).await.len()
 }
 
-/// The same, on the word of the holders themselves.
-pub(super) async fn count_uncopied(swarm: &Swarm, ids: &[BlockId]) -> usize {
-    swarm.copies(ids).await.into_iter().filter(|copies| *copies == 0).count()
+/// Which they are, on the word of the holders themselves.
+pub(super) async fn uncopied(swarm: &Swarm, ids: &[BlockId]) -> Vec<BlockId> {
+    let copies = ids.iter().zip(swarm.copies(ids).await);
+    copies.filter(|(_, count)| *count == 0).map(|(id, _)| *id).collect()
 }
