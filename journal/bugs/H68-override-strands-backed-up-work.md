@@ -15,6 +15,8 @@ The last backup of a history that the hub has lost is kept for a week.
 
 **Found again** by the tester of this fix. A replica that had set its files aside took nothing, as the bucket was compared with its new, empty log. It now takes them back first.
 And a second lost history of one generation passed for more of the first, whose last backup then went (`h68_*` in `shelf.rs`).
+The fix had also opened a hole. A lone replica that had forked, and died before its next flush, gave up that fork's commits for the bucket's history, since only its flushed state was compared. Now its whole log is.
+The week now runs from the loss too.
 
 **Limit.** If no store answers at that moment, it goes on from its own disk. A workstation that has forgotten changes then says so, and an admin has a week to restore that backup.
 

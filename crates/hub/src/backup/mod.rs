@@ -20,7 +20,7 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use rushes_format::Role;
 use rushes_hub_api::{BackupStatus, Enrolment, Secrets};
-use rushes_ledger::{Member, Position, Time, knows, members};
+use rushes_ledger::{Member, Position, Time, knows, loss_noted_at, members};
 use rushes_store::{Reach, StoreClient};
 use rushes_wire::{Connection, Expect, Identity, Priority, Protocol, Server};
 use tokio::sync::watch;
@@ -173,7 +173,8 @@ impl Backups {
         let view = self.replica.catch_up().await?;
         let (me, taken) = (self.identity.id(), Time(self.replica.now_ms()));
         let (members, number) = (members(&view), existing.first().map_or(1, |it| it.number + 1));
-        let stranded = shelf::take_stranded(&mut existing, |it| knows(&view, it), taken);
+        let stranded =
+            shelf::take_stranded(&mut existing, |it| knows(&view, it), loss_noted_at(&view), taken);
         drop(view);
         for old in shelf::surplus(&existing) {
             let is_writer = |it: &Member| Some(it.id) == old.writer && it.revoked.is_none();

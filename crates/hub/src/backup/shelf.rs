@@ -235,6 +235,7 @@ pub fn surplus(existing: &[Manifest]) -> Vec<&Manifest> {
 pub fn take_stranded(
     existing: &mut Vec<Manifest>,
     is_known: impl Fn(Position) -> bool,
+    lost_at: Time,
     now: Time,
 ) -> Vec<Manifest> {
     let (all, mut stranded) = (existing.clone(), Vec::new());
@@ -246,7 +247,9 @@ pub fn take_stranded(
                 && !is_known(next.position)
         };
         let is_stranded = !is_known(it.position)
-            && is_within(DAY * DAILY_KEPT as u32, it.taken, now)
+            && [it.taken, lost_at]
+                .into_iter()
+                .any(|it| is_within(DAY * DAILY_KEPT as u32, it, now))
             && !all.iter().any(goes_on);
         stranded.extend(is_stranded.then(|| it.clone()));
         !is_stranded
@@ -326,7 +329,10 @@ mod tests {
             ..Manifest::default()
         };
         let mut existing = Vec::from([(10, 5), (9, 90), (8, 80), (4, 40)].map(backup));
-        let stranded = take_stranded(&mut existing, |it| it.hash == 10, Time::ZERO);
+        // They were a month old when they were lost.
+        let [lost_at, now, later] = [30, 36, 38].map(|days| Time::ZERO + DAY * days);
+        assert_eq!(take_stranded(&mut existing, |it| it.hash == 10, lost_at, later), []);
+        let stranded = take_stranded(&mut existing, |it| it.hash == 10, lost_at, now);
         assert_eq!(stranded, [(9, 90), (4, 40)].map(backup));
     }
 

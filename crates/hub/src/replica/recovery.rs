@@ -58,6 +58,14 @@ impl Replica {
         // The open log keeps `hub run` out meanwhile.
         let (mut log, own) = open_files(dir, id)?;
         ensure!(may_go_on(&own.view()), "it is not the only voter");
+        if to_run {
+            // A lone voter has confirmed all of its log, so the later state must include all of it.
+            let next_index = own.view().progress.applied.next_index();
+            for entry in block_on(log.try_get_log_entries(next_index..))? {
+                ensure!(!matches!(entry.payload, EntryPayload::Membership(_)), "its voters change");
+                own.apply(entry)?;
+            }
+        }
         let (committed, incoming) = (own.view().position(), files::incoming(dir));
         let end = log.last_log_id().map_or(committed.index, |it| it.index.max(committed.index));
         drop((own, state::import(&incoming, chunks)?));

@@ -58,6 +58,27 @@ fn h68_an_override_takes_the_buckets_history_after_the_files_that_were_set_aside
 }
 
 #[test]
+fn h68_a_lone_replica_gives_up_nothing_that_it_has_confirmed_for_the_buckets_history() {
+    let (studio, a, b) = Studio::pair();
+    commit(&a, "film/cut");
+    studio.stop(&["hub-1"]).unwrap();
+    studio.back_up_disk("hub-1").unwrap();
+    studio.start(&["hub-1"]).unwrap();
+    (0..20).for_each(|number| commit(&a, &format!("film/{number}")));
+    back_up(&studio);
+    studio.kill(&[&a.name, &b.name, "store-1"]).unwrap();
+    studio.roll_back_disk("hub-1").unwrap();
+    studio.start(&["hub-1"]).unwrap();
+    let invite = ["invite", "--role", "workstation", "--office", "only-in-the-log"];
+    wait_until("it serves", || studio.administer(&invite).is_ok());
+    studio.kill(&["hub-1"]).unwrap();
+    studio.start(&["store-1"]).unwrap();
+    studio.start(&["hub-1"]).unwrap();
+    let audit = wait_for("it serves", || studio.administer(&["admin", "audit"]).ok());
+    assert!(audit.contains("only-in-the-log"), "{audit}");
+}
+
+#[test]
 fn h69_a_replacement_that_never_ran_neither_stops_a_restore_nor_outlasts_it() {
     for (name, is_override) in [("hub-1", true), ("hub-1", false), ("other", false)] {
         let (studio, a, _) = Studio::pair();
