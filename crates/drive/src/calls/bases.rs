@@ -543,13 +543,20 @@ impl Drive {
         let shown = self.shown_at(spot).filter(|it| it.purpose != Purpose::Placeholder);
         let shown = shown.and_then(|it| it.version());
         self.bases.update(spot, &[], |memory| {
-            let is_users = |it: &mut Record| matches!(it.owner, Owner::User(_));
-            let users = Vec::from_iter(memory.records.extract_if(.., is_users));
-            let knew = users.iter().filter(|it| users.len() == 1 || it.base.version() == shown);
-            for (user, version) in knew.flat_map(|it| Some(it).zip(shown)) {
+            let users = memory.records.iter().filter(|it| matches!(it.owner, Owner::User(_)));
+            let users = Vec::from_iter(users.copied());
+            // The others have missed what was chosen, as they would on another workstation.
+            let (knew, others): (Vec<Record>, Vec<Record>) = users
+                .iter()
+                .partition(|it| users.len() == 1 || shown.is_none() || it.base.version() == shown);
+            let is_other = |owner| others.iter().any(|it| it.owner == owner);
+            let stays = |owner| matches!(owner, Owner::Process(_)) || is_other(owner);
+            memory.records.retain(|it| stays(it.owner));
+            memory.behind.retain(|it| stays(it.owner));
+            others.iter().for_each(|it| memory.fall_behind(Behind::of(it)));
+            for (user, version) in knew.iter().flat_map(|it| Some(it).zip(shown)) {
                 memory.set(Record::new(user.owner, Base::Edited(version), user.origin));
             }
-            memory.behind.retain(|behind| matches!(behind.owner, Owner::Process(_)));
             memory.misses.clear();
         });
     }

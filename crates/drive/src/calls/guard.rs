@@ -109,16 +109,9 @@ impl Drive {
     /// The users of one workstation, as behind an SMB gateway, are each other's colleagues. The hub
     /// takes them for one author, so the notice is given here.
     pub(super) fn note_save_among_users(&mut self, now: Now, author: &Caller, at: &Place) {
-        let (family, mut is_unread) = (family(author), false);
-        let is_others = |it: &&Record| {
-            it.user().is_some_and(|uid| uid != author.uid)
-                && !matches!(it.owner, Owner::Process(it) if family.contains(&it))
-        };
-        self.bases.update(&at.spot(), &family, |memory| {
-            let others = Vec::from_iter(memory.records.iter().filter(is_others).map(Behind::of));
-            for other in others {
-                memory.fall_behind(other);
-            }
+        let mut is_unread = false;
+        self.bases.update(&at.spot(), &family(author), |memory| {
+            memory.leave_other_users_behind(author, None);
             let is_new = |memory: &Memory| {
                 memory.of(Owner::User(author.uid), now).is_none()
                     && memory.misses.iter().all(|(uid, _)| *uid != author.uid)
@@ -133,6 +126,15 @@ impl Drive {
             );
             self.tell(now, self.path_to(at), text);
         }
+    }
+
+    /// Likewise for a file of this workstation's that has moved to the free name `to`.
+    pub(super) fn note_move_among_users(&mut self, mover: &Caller, left: &Seen, to: &Spot) {
+        let uid = self.bases.get(&left.at.spot(), &[]).saved_by.unwrap_or(mover.uid);
+        self.bases.update(to, &family(mover), |memory| {
+            memory.leave_other_users_behind(&Caller { uid, ..mover.clone() }, Some(left.version));
+            memory.saved_by = Some(uid);
+        });
     }
 
     /// Likewise for the deletion of a save that the caller has missed.
@@ -160,7 +162,7 @@ impl Drive {
     }
 
     /// Whether `version` is a save made here that can only become a side, as will any built on it.
-    fn is_outdated_save(&self, spot: &Spot, version: OpId, knew: OpId) -> bool {
+    fn is_outdated_save(&self, uid: u32, spot: &Spot, version: OpId, knew: OpId) -> bool {
         let marked = self
             .drafts
             .at(spot)
@@ -169,8 +171,13 @@ impl Drive {
         let queued = ops().filter_map(|op| Some((op.id, op.put()?.base)));
         let entry = self.mirror.at(spot).and_then(|file| self.mirror.entry(file));
         let (current, mut built_on) = (entry.map(|it| it.made_by), version);
+        // Another user's save at an empty name can commit on the very version that the caller knew.
+        let (others, mut is_anothers) = (self.bases.get(spot, &[]).records, false);
+        let others = || others.iter().filter(|it| it.user().is_some_and(|it| it != uid));
         for (save, base) in marked.chain(queued) {
             if save == built_on && Some(save) != current {
+                is_anothers |=
+                    entry.is_none() && others().any(|it| it.base.version() == Some(save));
                 built_on = base.version().unwrap_or(OpId::NONE);
             }
         }
@@ -188,25 +195,28 @@ impl Drive {
         };
         let leaves_out_current =
             entry.is_some_and(|it| is_made_here(it) && !self.is_built_on_here(it));
-        Some(built_on) != current && !is_moving_in && (built_on == knew || leaves_out_current)
+        Some(built_on) != current
+            && !is_moving_in
+            && !is_anothers
+            && (built_on == knew || leaves_out_current)
     }
 
     /// Whether a save on `version` carries on a side of this workstation's, open or still to come.
-    fn is_own_side(&self, spot: &Spot, version: OpId, knew: OpId) -> bool {
+    fn is_own_side(&self, uid: u32, spot: &Spot, version: OpId, knew: OpId) -> bool {
         let entry = self.mirror.at(spot).and_then(|file| self.mirror.entry(file));
         let mut sides = entry.iter().flat_map(|it| &it.sides);
         let is_marked = |it: &Draft| it.mark.as_ref().is_some_and(|it| it.saved.version == version);
         let is_undecided = self.queue.turn_of(version).is_some()
             || self.drafts.at(spot).any(|(_, draft)| is_marked(draft));
         sides.any(|it| it.op == version && it.author.machine == self.machine)
-            || (is_undecided && self.is_outdated_save(spot, version, knew))
+            || (is_undecided && self.is_outdated_save(uid, spot, version, knew))
     }
 
     pub(super) fn knowledge(&self, now: Now, caller: &Caller, place: &Place) -> Option<Knowledge> {
         let (formers, family) = (self.formers_of(place), family(caller));
-        let folders = [place.folder].into_iter().chain(formers.iter().map(|it| it.folder));
-        let memories =
-            Vec::from_iter(folders.map(|it| self.bases.get(&spot_of(it, &place.name), &family)));
+        let memory_in = |folder| self.bases.get(&spot_of(folder, &place.name), &family);
+        let earlier = formers.iter().map(|it| it.narrow(memory_in(it.folder)));
+        let memories = Vec::from_iter([memory_in(place.folder)].into_iter().chain(earlier));
         self.deciders(caller).find_map(|owner| {
             memories.iter().enumerate().find_map(|(at, memory)| {
                 let record = memory.of(owner, now);
@@ -314,17 +324,20 @@ impl Drive {
                 return Basis { base: Base::RefilledUnread(moved), replaced: None, ..basis };
             }
             // The hub may know nothing of this name, if what brought the base here was never sent.
-            let inherited = || self.bases.get(&place.spot(), &[]).inherited;
+            let inherited = || self.bases.get(&place.spot(), &[]).inherited.map(|it| it.0);
             let replaced = known.replaced.or(basis.replaced).or_else(inherited);
             return Basis { base: Base::Refilled(behind.base()), replaced, ..basis };
         };
         let (spot, knew) = (place.spot(), behind.base());
         let (is_safe, base) = match basis.base.version() {
-            Some(base) if base == version => (self.is_outdated_save(&spot, base, knew), knew),
-            // The hub may have that version, or come back to it, whatever the name shows now.
-            Some(base) => {
-                (base == knew || behind.is_local || self.is_own_side(&spot, base, knew), OpId::NONE)
+            Some(base) if base == version => {
+                (self.is_outdated_save(caller.uid, &spot, base, knew), knew)
             }
+            // The hub may have that version, or come back to it, whatever the name shows now.
+            Some(base) => (
+                base == knew || behind.is_local || self.is_own_side(caller.uid, &spot, base, knew),
+                OpId::NONE,
+            ),
             None => return basis,
         };
         if is_safe {
@@ -645,7 +658,8 @@ impl Drive {
         let (place, known) = (draft.place.clone(), self.knowledge(now, &writer, &draft.place));
         let is_colleagues = draft.live.grew_from_content
             && (draft.live.colleagues == Some(version)
-                || self.is_colleagues_work(&place.spot(), draft.file, version));
+                || self.is_colleagues_work(&place.spot(), draft.file, version)
+                || self.bases.get(&place.spot(), &[]).is_saved_by_another(&writer));
         let behind = match known.map(|it| (it.behind, it.record)) {
             Some((Some(behind), _)) => behind,
             _ if !is_colleagues => return,
@@ -676,6 +690,21 @@ impl Drive {
                 }
             }
         });
+    }
+}
+
+impl Memory {
+    /// Except those that `have` that version.
+    fn leave_other_users_behind(&mut self, author: &Caller, have: Option<OpId>) {
+        let family = family(author);
+        let is_others = |it: &&Record| {
+            it.user().is_some_and(|uid| uid != author.uid)
+                && !matches!(it.owner, Owner::Process(it) if family.contains(&it))
+        };
+        let others = self.records.iter().filter(is_others).map(Behind::of);
+        for other in Vec::from_iter(others.filter(|it| Some(it.knew) != have)) {
+            self.fall_behind(other);
+        }
     }
 }
 

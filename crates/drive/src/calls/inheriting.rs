@@ -3,10 +3,10 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use rushes_ledger::{Content, FileId, Name, OpId, Place, Purpose, Spot};
+use rushes_ledger::{Base, Content, FileId, Name, OpId, Place, Purpose, Spot};
 
 use super::replaced_folders::Former;
-use crate::state::bases::{Memory, Origin, Owner};
+use crate::state::bases::{Extent, Memory, Origin, Owner, PathKey, Record};
 use crate::state::behind::Behind;
 use crate::state::{spot_of, start_of};
 use crate::{Caller, Drive, Errno, Now, Stop};
@@ -26,10 +26,11 @@ impl Drive {
     pub(crate) fn follow_paths(&mut self, now: Now, arrivals: impl IntoIterator<Item = FileId>) {
         let mut files = BTreeMap::<FileId, Vec<Place>>::new();
         for arrival in arrivals {
+            self.follow_leads(now, arrival);
             match self.mirror.entry(arrival).filter(|it| !it.is_folder()) {
                 Some(entry) => files.entry(entry.parent).or_default().push(entry.place()),
                 None if self.mirror.listings.contains_key(&arrival) => {
-                    for folder in self.heirs(arrival) {
+                    for folder in self.heirs(arrival, self.former_folders(arrival)) {
                         let inner = self.mirror.entries_in(folder).filter(|it| !it.is_folder());
                         files.entry(folder).or_default().extend(inner.map(|it| it.place()));
                     }
@@ -38,12 +39,14 @@ impl Drive {
             }
         }
         for (folder, places) in files {
-            let mut formers = self.former_folders(folder);
-            formers.retain(|it| self.bases.names.has_group(&it.folder));
-            if !formers.is_empty() {
+            let formers = self.former_folders(folder);
+            for (former, place) in places.iter().filter_map(|it| formers.first().zip(Some(it))) {
+                self.follow_former_link(now, former.folder, place);
+            }
+            if formers.iter().any(|it| self.bases.names.has_group(&it.folder)) {
                 for place in places {
                     if let Some(missed) = self.colleagues_work_at(&place.spot()) {
-                        self.inherit(now, &place, &formers, Some(missed));
+                        self.inherit(now, &place, &formers, Some(missed), None);
                     }
                 }
             }
@@ -63,25 +66,30 @@ impl Drive {
                 let uid = Some(self.bases.get(&spot, &[]).saved_by.unwrap_or(caller.uid));
                 let own = Missed { version: seen.version, is_render: false, is_link: false, uid };
                 let missed = self.colleagues_work_at(&spot).unwrap_or(own);
-                self.inherit(now, &seen.at, &formers, Some(missed));
+                self.inherit(now, &seen.at, &formers, Some(missed), Some(caller));
             }
         }
     }
 
     /// A program here is filling `place`.
     pub(super) fn follow_filled_path(&mut self, now: Now, place: &Place) {
-        let formers = self.formers_of(place);
-        if !formers.is_empty() {
-            self.inherit(now, place, &formers, self.colleagues_work_at(&place.spot()));
+        if !self.formers_of(place).is_empty() {
+            let (formers, missed) =
+                (self.former_folders(place.folder), self.colleagues_work_at(&place.spot()));
+            self.inherit(now, place, &formers, missed, None);
         }
     }
 
-    /// Once `top` has left its path, nothing shows which of its files were missed there.
-    pub(super) fn list_heirs(&mut self, now: Now, top: FileId) -> Result<(), Stop> {
+    /// Once `top` has left its path, nothing shows which of its files were missed there. And those that
+    /// it takes to `to` must not pass for a colleague's doing.
+    pub(super) fn list_heirs(&mut self, now: Now, top: FileId, to: &Place) -> Result<(), Stop> {
         let (mut stop, mut room) = (Ok(()), self.settings.max_view_entries / 2);
-        for folder in self.heirs(top) {
+        let leaving = self.heirs(top, self.former_folders(top)).into_iter().map(|it| (it, true));
+        let arriving =
+            self.heirs(top, self.formers_if_at(top, to)).into_iter().map(|it| (it, false));
+        for (folder, is_needed) in leaving.chain(arriving) {
             match self.visit(now, folder) {
-                Err(Stop::Refused(refusal)) if refusal.errno == Errno::NotFound => {}
+                Err(Stop::Refused(refusal)) if refusal.errno == Errno::NotFound || !is_needed => {}
                 visit => stop = stop.and(visit),
             }
             // Any more would push the first out of the view, and this would never end.
@@ -94,14 +102,15 @@ impl Drive {
     }
 
     /// The folders from `top` down whose paths lead to bases in former ones.
-    fn heirs(&self, top: FileId) -> Vec<FileId> {
-        let has_bases = |former: &Former| {
-            let mut tree =
-                self.mirror.listed_tree(former.folder).into_iter().chain([former.folder]);
-            tree.any(|it| self.bases.names.has_group(&it))
-        };
-        let all = self.successors(top, self.former_folders(top)).into_iter();
+    fn heirs(&self, top: FileId, formers: Vec<Former>) -> Vec<FileId> {
+        let has_bases = |former: &Former| self.has_bases_within(former.folder);
+        let all = self.successors(top, formers).into_iter();
         all.filter(|(_, formers)| formers.iter().any(has_bases)).map(|it| it.0).collect()
+    }
+
+    pub(crate) fn has_bases_within(&self, top: FileId) -> bool {
+        let mut tree = self.mirror.listed_tree(top).into_iter().chain([top]);
+        tree.any(|it| self.bases.names.has_group(&it))
     }
 
     pub(crate) fn colleagues_work_at(&self, spot: &Spot) -> Option<Missed> {
@@ -114,14 +123,22 @@ impl Drive {
         })
     }
 
-    fn inherit(&mut self, now: Now, place: &Place, formers: &[Former], missed: Option<Missed>) {
+    fn inherit(
+        &mut self,
+        now: Now,
+        place: &Place,
+        formers: &[Former],
+        missed: Option<Missed>,
+        mover: Option<&Caller>,
+    ) {
         self.bases.steps.observe(now);
         // Anyone may break a lock, unless they are a program that has read it.
         let is_lock = self.place_of(place.folder).is_some_and(|it| self.settings.is_lock(&it.name));
         let (mut known, mut owners, mut was_used) = (Memory::default(), BTreeSet::new(), false);
-        for former in self.uninherited(formers, &place.name, None) {
+        let path = PathKey::of(&self.path_of(place.folder));
+        for former in self.uninherited(formers, &place.name, path, None) {
             let spot = spot_of(former.folder, &place.name);
-            let mut memory = self.whole_memory(&spot);
+            let mut memory = former.narrow(self.whole_memory(&spot));
             was_used |= memory != Memory::default() || self.shown_at(&spot).is_some();
             let misses = memory.misses.iter().filter(|it| now.wall_ns < it.1 && !is_lock);
             known.misses.extend(misses.filter(|it| !owners.contains(&Owner::User(it.0))));
@@ -137,9 +154,25 @@ impl Drive {
                 }
             }
         }
+        // Whoever moves a folder has missed nothing by that, and as with a file, it counts as a peek.
+        if let Some((mover, Missed { version, .. })) = mover.zip(missed) {
+            let movers = self.deciders(mover).filter(|it| known.behind_of(*it).is_none());
+            let movers = Vec::from_iter(movers);
+            let has_file =
+                |it: &&mut Record| it.origin != Origin::Missing && movers.contains(&it.owner);
+            for record in known.records.iter_mut().filter(has_file) {
+                if record.base != Base::Edited(version) {
+                    record.had_read = record.had_read.or(Some(record.extent));
+                    (record.base, record.extent) = (Base::Edited(version), Extent::Unknown);
+                }
+                record.until_ns = None;
+            }
+        }
+        known.records.iter_mut().for_each(|it| it.inherited_at = Some(path));
+        known.behind.iter_mut().for_each(|it| it.inherited_at = Some(path));
         if was_used {
             self.bases.update_all(&place.spot(), |memory| {
-                memory.inherited = Some(formers[0].folder);
+                memory.inherited = Some((formers[0].folder, path));
                 memory.inherit(now, &known, missed);
             });
         }
@@ -148,7 +181,11 @@ impl Drive {
     /// The former folders that still have something to say of `place`.
     pub(super) fn formers_of(&self, place: &Place) -> Vec<Former> {
         let formers = self.former_folders(place.folder);
-        self.uninherited(&formers, &place.name, Some(place.folder).filter(|_| !formers.is_empty()))
+        if formers.is_empty() {
+            return formers;
+        }
+        let path = PathKey::of(&self.path_of(place.folder));
+        self.uninherited(&formers, &place.name, path, Some(place.folder))
     }
 
     /// Leaves out those whose bases at `name` have passed to `own`, or to a later one of them.
@@ -156,16 +193,20 @@ impl Drive {
         &self,
         formers: &[Former],
         name: &Name,
+        path: PathKey,
         own: Option<FileId>,
     ) -> Vec<Former> {
-        let inherited_by = |folder| self.bases.get(&spot_of(folder, name), &[]).inherited;
+        let inherited_by = |folder| {
+            let (source, at) = self.bases.get(&spot_of(folder, name), &[]).inherited?;
+            (at == path).then_some(source)
+        };
         let mut end = own.and_then(inherited_by);
-        let counts = |it: &Former| {
+        let counts = |it: &&Former| {
             let counts = end != Some(it.folder);
             end = end.or_else(|| inherited_by(it.folder));
             counts
         };
-        formers.iter().copied().take_while(counts).collect()
+        formers.iter().take_while(counts).map(|it| Former { path: Some(path), ..*it }).collect()
     }
 
     pub(crate) fn whole_memory(&mut self, spot: &Spot) -> Memory {

@@ -113,7 +113,7 @@ impl Drive {
         }
         self.check_folder(now, &from, Some(folder))?;
         self.check_folder(now, &to, Some(folder))?;
-        self.list_heirs(now, folder)?;
+        self.list_heirs(now, folder, &to)?;
         if let Some(occupant) = occupant {
             self.delete_folder(now, caller, occupant)?;
         }
@@ -253,6 +253,9 @@ impl Drive {
             }
             if source.has_content() && !is_backup {
                 self.note_renamed_work(now, caller, source.file, &left, &arrived);
+                if is_move && placed != OpId::NONE {
+                    self.note_move_among_users(caller, &left, &to.spot());
+                }
             }
         }
         let is_finished = extends(&left.at.name, &to.name);

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use rushes_ledger::{Base, DrivePath, FileId, Name, OpId, Place, Purpose, Spot};
 
-use crate::state::bases::{Departure, Owner};
+use crate::state::bases::{Departure, Memory, Owner, PathKey};
 use crate::state::drafts::Basis;
 use crate::state::queue::{Action, Op};
 use crate::state::{spot_of, start_of};
@@ -23,6 +23,18 @@ pub(super) struct Former {
     pub folder: FileId,
     /// When it lost the path. `None` if that was a colleague's doing.
     pub wall_ns: Option<i64>,
+    /// Set by [`Drive::uninherited`].
+    pub path: Option<PathKey>,
+}
+
+impl Former {
+    /// The part of one of its names' `memory` that is about the path.
+    pub fn narrow(&self, mut memory: Memory) -> Memory {
+        let counts = |at: Option<PathKey>| at.zip(self.path).is_none_or(|(at, path)| at == path);
+        memory.records.retain(|it| counts(it.inherited_at));
+        memory.behind.retain(|it| counts(it.inherited_at));
+        memory
+    }
 }
 
 impl Drive {
@@ -58,6 +70,11 @@ impl Drive {
         self.lineage(folder).into_iter().rev().fold(Vec::new(), |above, folder| {
             self.place_of(folder).map_or(Vec::new(), |at| self.formers_at(&above, &at, folder))
         })
+    }
+
+    /// Those that `folder` would have at `to`.
+    pub(super) fn formers_if_at(&self, folder: FileId, to: &Place) -> Vec<Former> {
+        self.formers_at(&self.former_folders(to.folder), to, folder)
     }
 
     /// The folders other than `own` that left `place`, or had that name in a former folder `above`.
@@ -106,10 +123,10 @@ impl Drive {
     ) -> Option<Base> {
         formers.iter().find_map(|former| {
             let spot = spot_of(former.folder, name);
-            let mut memory = match owner {
+            let mut memory = former.narrow(match owner {
                 Owner::Process(process) => self.bases.get(&spot, &[process]),
                 Owner::User(_) => self.bases.get(&spot, &[]),
-            };
+            });
             // A file that went with a folder that was moved here has left its path like any other.
             if let Some(wall_ns) = former.wall_ns.filter(|_| self.took_along(*former, name)) {
                 memory.outlast_file(wall_ns);
@@ -162,14 +179,16 @@ impl Drive {
         folder: FileId,
         to: &Place,
     ) {
-        let formers = self.formers_at(&self.former_folders(to.folder), to, folder);
-        for (folder, formers) in self.successors(folder, formers) {
+        let (top, depth) = (self.path_to(to), self.path_of(folder).0.len());
+        for (folder, formers) in self.successors(folder, self.formers_if_at(folder, to)) {
+            let below = self.path_of(folder).0.into_iter().skip(depth);
+            let path = PathKey::of(&DrivePath(top.0.iter().cloned().chain(below).collect()));
             let mut spot = start_of(folder);
             while self.next_stat(&mut spot).is_some() {
                 let shown = self.shown_at(&spot).filter(|it| !it.is_local && !it.is_folder());
                 let Some(shown) = shown else { continue };
                 let name = &shown.place.name;
-                let formers = self.uninherited(&formers, name, None);
+                let formers = self.uninherited(&formers, name, path, None);
                 let (mut owners, refill) = (self.deciders(caller), Some(shown.purpose));
                 let base =
                     owners.find_map(|it| self.former_base(now, caller, it, &formers, name, refill));
@@ -198,7 +217,7 @@ impl Drive {
 
 fn former(departure: Departure) -> Option<Former> {
     match departure {
-        Departure::Folder { folder, wall_ns } => Some(Former { folder, wall_ns }),
+        Departure::Folder { folder, wall_ns } => Some(Former { folder, wall_ns, path: None }),
         Departure::File { .. } => None,
     }
 }

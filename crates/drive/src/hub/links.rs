@@ -1,89 +1,200 @@
-//! What a program reads or saves through a symlink arrives under its target's name. So when a
-//! colleague changes what a link's name leads to, the bases pass from the old target to the new.
+//! What a program reads or saves through a symlink arrives under its target's name. So when a link's
+//! name comes to lead elsewhere, the bases of processes pass from the old target to the new.
 
-use rushes_ledger::{Content, Entry, FileId, Name, Place, Update};
+use std::collections::VecDeque;
 
-use crate::state::bases::{Origin, Owner};
+use rushes_ledger::{Content, Entry, FileId, Name, Place, Spot, Update};
+
+use crate::state::bases::{Departure, Lead, LinkTarget, Memory, Origin, Owner};
 use crate::{Drive, Now};
 
 /// How many links one may lead through.
 const MAX_LINKS: u32 = 8;
+/// Past this, a save through the oldest of those links is one of a file that was never read.
+const MAX_LEADS: usize = 256;
+
+type Parts = VecDeque<Vec<u8>>;
 
 impl Drive {
     /// Call it before `updates` are taken in.
-    pub(super) fn note_departing_links(&mut self, now: Now, updates: &[Update]) {
+    pub(super) fn note_departing_links(&mut self, updates: &[Update]) {
         let changed = updates.iter().flat_map(|update| match update {
-            Update::Present(new) if new.author.machine == self.machine => [None, None],
             Update::Present(new) => [Some(new.id), self.mirror.at(&new.place().spot())].map(|it| {
                 let old = self.mirror.entry(it?)?;
                 Some(old).filter(|it| it.content != new.content || it.place() != new.place())
             }),
             Update::Absent { file, .. } => [self.mirror.entry(*file), None],
         });
-        let links = changed.flatten().filter_map(|it| Some((it.place(), self.target_of(it)?)));
-        for (link, target) in Vec::from_iter(links) {
-            if self.queue.last_at(&link.spot()).is_none() {
-                self.pass_bases(now, &target, &link, |_| true);
+        let links = changed.flatten().filter_map(|it| Some((it.place(), self.old_target(it)?)));
+        for (link, from) in Vec::from_iter(links) {
+            self.leave_lead(&link.spot(), Lead { from, rest: Vec::new() });
+        }
+    }
+
+    /// Passes on the bases that were waiting for something to come to the name of `file`.
+    pub(crate) fn follow_leads(&mut self, now: Now, file: FileId) {
+        let Some(entry) = self.mirror.entry(file) else { return };
+        let (place, is_link) = (entry.place(), matches!(entry.content, Content::Symlink(_)));
+        let is_colleagues = entry.author.machine != self.machine;
+        let memory = self.bases.get(&place.spot(), &[]);
+        let mut leads = memory.leads.clone();
+        if !leads.is_empty() {
+            self.bases.update(&place.spot(), &[], |memory| memory.leads.clear());
+        }
+        // The name may have been a file's or a folder's, and never a link's.
+        let own =
+            (is_colleagues && !memory.records.is_empty()).then(|| LinkTarget::File(place.spot()));
+        let own = own.into_iter().chain(memory.last_folder().map(LinkTarget::Folder));
+        leads.extend(own.filter(|_| is_link).map(|from| Lead { from, rest: Vec::new() }));
+        for Lead { from, rest } in leads {
+            let parts = [place.name.as_bytes().to_vec()].into_iter().chain(rest).collect();
+            let Some((to, rest)) = self.walk_links(place.folder, parts, false) else { continue };
+            match (from, self.folder_at(&to.spot(), false)) {
+                (LinkTarget::File(from), None) if rest.is_empty() => {
+                    // A user's other programs may mean a link's target by its own name.
+                    self.pass_bases(now, &from, &to.spot(), is_colleagues && to == place)
+                }
+                (LinkTarget::Folder(from), Some(to)) => self.pass_folder(now, from, to),
+                (from, None) => self.leave_lead(&to.spot(), Lead { from, rest: rest.into() }),
+                (LinkTarget::File(_), Some(_)) => {}
             }
         }
     }
 
-    /// A user's base stays behind, since their other programs may mean the target by its own name.
-    pub(super) fn note_arriving_link(&mut self, now: Now, file: FileId) {
-        let entry = self.mirror.entry(file).filter(|it| it.author.machine != self.machine);
-        if let Some((link, target)) = entry.and_then(|it| Some((it.place(), self.target_of(it)?))) {
-            self.pass_bases(now, &link, &target, |it| matches!(it, Owner::Process(_)));
+    /// The folder that had the path of `place` may have had a link there.
+    pub(crate) fn follow_former_link(&mut self, now: Now, former: FileId, place: &Place) {
+        let spot = Spot { folder: former, key: place.name.key() };
+        let target = self.mirror.at(&spot).and_then(|it| self.old_target(self.mirror.entry(it)?));
+        let mut leads = self.bases.get(&spot, &[]).leads;
+        leads.extend(target.map(|from| Lead { from, rest: Vec::new() }));
+        if let Some(file) = self.mirror.at(&place.spot()).filter(|_| !leads.is_empty()) {
+            leads.into_iter().for_each(|it| self.leave_lead(&place.spot(), it));
+            self.follow_leads(now, file);
         }
     }
 
-    fn pass_bases(&mut self, now: Now, from: &Place, to: &Place, passes: impl Fn(Owner) -> bool) {
-        let mut known = self.whole_memory(&from.spot());
+    fn leave_lead(&mut self, at: &Spot, lead: Lead) {
+        let has_bases = match &lead.from {
+            LinkTarget::File(spot) => !self.bases.get(spot, &[]).records.is_empty(),
+            LinkTarget::Folder(folder) => self.has_bases_within(*folder),
+        };
+        if has_bases {
+            self.bases.update(at, &[], |memory| {
+                memory.leads.retain(|it| *it != lead);
+                memory.leads.insert(0, lead);
+                memory.leads.truncate(MAX_LEADS);
+            });
+        }
+    }
+
+    fn pass_folder(&mut self, now: Now, from: FileId, to: FileId) {
+        let (mut next, mut seen) = (vec![(from, to)], std::collections::BTreeSet::new());
+        while let Some((from, to)) = next.pop() {
+            if from == to || !seen.insert(from) {
+                continue;
+            }
+            let inner = self.mirror.entries_in(from).filter(|it| it.is_folder());
+            let known = self.bases.names.group(&from).into_iter().map(|it| it.0);
+            for key in Vec::from_iter(inner.map(|it| it.name.key()).chain(known)) {
+                let [from, to] = [from, to].map(|folder| Spot { folder, key: key.clone() });
+                match (self.folder_at(&from, true), self.folder_at(&to, false)) {
+                    (Some(from), Some(to)) => next.push((from, to)),
+                    (Some(from), None) => self
+                        .leave_lead(&to, Lead { from: LinkTarget::Folder(from), rest: Vec::new() }),
+                    (None, _) => self.pass_bases(now, &from, &to, false),
+                }
+            }
+        }
+    }
+
+    fn pass_bases(&mut self, now: Now, from: &Spot, to: &Spot, with_users: bool) {
+        let (mut known, missed) = (self.whole_memory(from), self.colleagues_work_at(to));
+        // A program that publishes version after version must not conflict with its user's work.
+        let is_own = missed.is_none() && self.shown_at(to).is_some_and(|it| it.has_content());
+        let saver = self.bases.get(to, &[]).saved_by;
+        known.records.retain(|it| {
+            !is_own
+                || saver.is_some_and(|uid| it.user() != Some(uid))
+                || known.behind.iter().any(|behind| behind.owner == it.owner)
+        });
         known.misses.clear();
         known.records.retain(|it| {
-            passes(it.owner)
+            (with_users || matches!(it.owner, Owner::Process(_)))
                 && matches!(it.origin, Origin::Reading | Origin::Saving)
                 && it.until_ns.is_none()
                 && !it.is_preview
         });
         known.behind.retain(|it| known.records.iter().any(|record| record.owner == it.owner));
-        if !known.records.is_empty() {
-            let missed = self.colleagues_work_at(&to.spot());
-            self.bases.update_all(&to.spot(), |memory| memory.inherit(now, &known, missed));
+        if !known.records.is_empty() && from != to {
+            self.bases.update_all(to, |memory| memory.inherit(now, &known, missed));
         }
     }
 
-    fn target_of(&self, link: &Entry) -> Option<Place> {
-        let Content::Symlink(target) = &link.content else { return None };
-        self.follow_link(link.parent, target, &mut { MAX_LINKS })
+    fn old_target(&self, link: &Entry) -> Option<LinkTarget> {
+        let Content::Symlink(path) = &link.content else { return None };
+        let (folder, parts) = self.begin_link(link.parent, path);
+        let (place, rest) = self.walk_links(folder, parts, true)?;
+        let folder = self.folder_at(&place.spot(), true);
+        rest.is_empty().then(|| folder.map_or(LinkTarget::File(place.spot()), LinkTarget::Folder))
     }
 
-    /// The drive does not know where it is mounted, so it tries each tail of an absolute path.
-    fn follow_link(&self, folder: FileId, target: &[u8], links: &mut u32) -> Option<Place> {
-        *links = links.checked_sub(1)?;
-        let parts = target.split(|it| *it == b'/').filter(|it| !matches!(*it, b"" | b"."));
-        let parts = Vec::from_iter(parts);
-        match target.starts_with(b"/") {
-            true => (0..parts.len()).find_map(|at| self.follow(FileId::ROOT, &parts[at..], links)),
-            false => self.follow(folder, &parts, links),
+    /// With `is_past`, an empty name has the folder that last left it.
+    fn folder_at(&self, spot: &Spot, is_past: bool) -> Option<FileId> {
+        match self.shown_at(spot) {
+            Some(shown) => shown.is_folder().then_some(shown.file),
+            None => is_past.then(|| self.bases.get(spot, &[]).last_folder())?,
         }
     }
 
-    fn follow(&self, mut folder: FileId, parts: &[&[u8]], links: &mut u32) -> Option<Place> {
-        for (at, part) in parts.iter().enumerate() {
-            if *part == b".." {
+    /// The drive does not know where it is mounted, so an absolute path begins at the first project.
+    fn begin_link(&self, folder: FileId, path: &[u8]) -> (FileId, Parts) {
+        let parts = path.split(|it| *it == b'/').filter(|it| !matches!(*it, b"" | b"."));
+        if !path.starts_with(b"/") {
+            return (folder, parts.map(Vec::from).collect());
+        }
+        let is_project =
+            |name: Name| self.shown_at(&Spot { folder: FileId::ROOT, key: name.key() }).is_some();
+        let parts = parts.skip_while(|it| !Name::new(*it).is_ok_and(is_project));
+        (FileId::ROOT, parts.map(Vec::from).collect())
+    }
+
+    /// Goes as far as the view leads, and returns what is left.
+    fn walk_links(
+        &self,
+        mut folder: FileId,
+        mut parts: Parts,
+        is_past: bool,
+    ) -> Option<(Place, Parts)> {
+        let mut links = MAX_LINKS;
+        loop {
+            let part = parts.pop_front()?;
+            if part == b".." {
                 folder = self.position_of(folder)?.0;
                 continue;
             }
-            let mut place = Place { folder, name: Name::new(*part).ok()? };
+            let place = Place { folder, name: Name::new(part).ok()? };
             let saved = self.shown_at(&place.spot()).and_then(|it| it.saved);
-            if let Some(crate::Content::Symlink(target)) = saved.map(|it| it.content) {
-                place = self.follow_link(folder, &target, links)?;
+            if let Some(crate::Content::Symlink(path)) = saved.map(|it| it.content) {
+                links = links.checked_sub(1)?;
+                let (start, mut first) = self.begin_link(folder, &path);
+                (!first.is_empty() || start == folder).then_some(())?;
+                first.append(&mut parts);
+                (folder, parts) = (start, first);
+                continue;
             }
-            if at + 1 == parts.len() {
-                return Some(place);
+            match self.folder_at(&place.spot(), is_past).filter(|_| !parts.is_empty()) {
+                Some(inner) => folder = inner,
+                None => return Some((place, parts)),
             }
-            folder = self.shown_at(&place.spot()).filter(|it| it.is_folder())?.file;
         }
-        None
+    }
+}
+
+impl Memory {
+    fn last_folder(&self) -> Option<FileId> {
+        match self.departure? {
+            Departure::Folder { folder, .. } => Some(folder),
+            Departure::File { .. } => None,
+        }
     }
 }

@@ -324,7 +324,6 @@ impl Drive {
         let leaving = self.files_that_may_leave(&updates);
         let marked = self.folders_marked_by(&updates);
         self.note_departing_readers(&updates);
-        self.note_departing_links(now, &updates);
         self.observing(now.wall_ns, places, |drive| drive.take_updates(now, index, updates));
         self.seek_files(leaving);
         self.refresh(marked);

@@ -49,6 +49,7 @@ impl Drive {
     fn apply_updates(&mut self, now: Now, index: u64, updates: Vec<Update>) {
         let (mut departed, mut has_lost_folder) = (Vec::new(), false);
         let mut arrivals = Vec::new();
+        self.note_departing_links(&updates);
         let folders = self.folders_displaced_by(&updates);
         // Afterwards, the way from the work up to a folder may have gone too.
         let in_use =
@@ -70,7 +71,6 @@ impl Drive {
         for (spot, folder) in folders {
             self.note_if_displaced(&spot, folder);
         }
-        arrivals.iter().for_each(|it| self.note_arriving_link(now, *it));
         self.follow_paths(now, arrivals);
         for folder in departed {
             if self.mirror.is_deserted(folder)

@@ -7,7 +7,7 @@ mod clock;
 
 use std::sync::Arc;
 
-use rushes_ledger::{Base, FileId, NameKey, OpId, Spot};
+use rushes_ledger::{Base, DrivePath, FileId, NameKey, OpId, Spot};
 use serde::{Deserialize, Serialize};
 
 use self::clock::ClockSteps;
@@ -48,12 +48,26 @@ pub(crate) struct Record {
     /// A previewer read it, which says nothing of the programs that it starts.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_preview: bool,
+    /// It came from a former folder at that path, and says nothing of the others that this one has had.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub inherited_at: Option<PathKey>,
     /// The user that a process was acting for.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub uid: Option<u32>,
     /// Only in a row of its own. Otherwise it is in [`Memory::behind`].
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub spilled_behind: Option<Behind>,
+}
+
+/// Stands for a folder's path.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct PathKey([u8; 8]);
+
+impl PathKey {
+    pub fn of(path: &DrivePath) -> Self {
+        let hash = blake3::hash(&path.to_bytes());
+        Self(*hash.as_bytes().first_chunk().expect("a hash is longer"))
+    }
 }
 
 /// How much of its base an owner has read.
@@ -98,6 +112,7 @@ impl Record {
             had_read: None,
             has_caught_up: false,
             is_preview: false,
+            inherited_at: None,
             uid: None,
             spilled_behind: None,
         }
@@ -144,7 +159,9 @@ pub(crate) struct Memory {
     pub earlier: Vec<Departure>,
     /// What was known at this name in that former folder, and in those before it, is known here too.
     #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub inherited: Option<FileId>,
+    pub inherited: Option<(FileId, PathKey)>,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub leads: Vec<Lead>,
     /// It is apart from the records, so that no rule about those can clear it.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub behind: Vec<Behind>,
@@ -159,6 +176,19 @@ pub(crate) struct Memory {
     /// The last version that was made here by renaming a colleague's work.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub copy: Option<OpId>,
+}
+
+/// A symlink's old target, whose bases go to whatever comes to a name, or to `rest` below that.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Lead {
+    pub from: LinkTarget,
+    pub rest: Vec<Vec<u8>>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum LinkTarget {
+    File(Spot),
+    Folder(FileId),
 }
 
 /// The process that last emptied a name.

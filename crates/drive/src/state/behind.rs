@@ -3,7 +3,7 @@
 use rushes_ledger::OpId;
 use serde::{Deserialize, Serialize};
 
-use super::bases::{Extent, Memory, Origin, Owner, Record};
+use super::bases::{Extent, Memory, Origin, Owner, PathKey, Record};
 use crate::Reach;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -35,6 +35,9 @@ pub(crate) struct Behind {
     /// What it missed came here as a copy, so this file's history does not say whose that was.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_copied: bool,
+    /// As in [`Record`].
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub inherited_at: Option<PathKey>,
 }
 
 impl Behind {
@@ -52,6 +55,7 @@ impl Behind {
             is_local: false,
             is_unloaded: false,
             is_copied: false,
+            inherited_at: record.inherited_at,
         }
     }
 

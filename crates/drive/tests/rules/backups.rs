@@ -351,3 +351,20 @@ fn o87_backups_shift_along_as_on_a_local_disk_however_many_saves_a_turn_has() {
         }
     }
 }
+
+#[test]
+#[should_panic(expected = "the backup's name is frozen")]
+fn known_bug_o81_an_outdated_writer_conflicts_at_its_files_name_and_not_at_the_backups() {
+    let ((hub, mut a, _b), writer, vim) = (pair_with_file(), process(), process());
+    a.read(&writer, "p/f");
+    a.write(&process(), "p/f", "v2");
+    a.read(&vim, "p/f");
+    let opened = a.open_empty(&writer, "p/f").unwrap();
+    a.put(&opened, "outdated");
+    a.rename(&vim, "p/f", "p/f~").unwrap();
+    a.write(&vim, "p/f", "vim");
+    a.close(&writer, &opened);
+    _ = a.unlink_as(&vim, "p/f~");
+    a.sync();
+    assert!(!hub.conflicts().contains(&"/p/f~".into()), "the backup's name is frozen");
+}

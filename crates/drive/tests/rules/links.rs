@@ -56,17 +56,58 @@ fn o65_a_base_follows_a_link_to_its_new_target() {
 }
 
 #[test]
-#[should_panic(expected = "the stale save wins")]
-fn known_bug_o65_a_base_follows_a_link_to_another_folder() {
-    let editor = process();
-    let (hub, mut a, mut b) = linked(&editor, "v1/f");
+fn o91_a_base_follows_a_link_into_another_folder() {
+    // What `p/now` was, and what it becomes.
+    let ways = [("v1", "v2"), ("v1/s/t/f", "v2/s/t/f"), ("", "v2"), ("v1", "")];
+    for (old, new) in ways {
+        for (is_own, reloads) in [(false, false), (true, false), (false, true)] {
+            let ((hub, mut a, mut b), editor) = (pair(), process());
+            let [old_top, new_top] = [(old, "p/v1"), (new, "p/v2")]
+                .map(|(target, top)| if target.is_empty() { "p/now" } else { top });
+            let fill = |b: &mut Station, top: &str, text: &str| {
+                ["", "/s", "/s/t"]
+                    .iter()
+                    .for_each(|it| _ = b.mkdir(&format!("{top}{it}")).unwrap());
+                b.write(&process(), &format!("{top}/s/t/f"), text);
+            };
+            fill(&mut b, old_top, "v1");
+            fill(&mut b, "p/v2", "bob");
+            _ = b.symlink("p/now", if old.is_empty() { "taken" } else { old });
+            sync(&mut b, &mut a);
+            a.read(&editor, &format!("{old_top}/s/t/f"));
+            let linker = if is_own { &mut a } else { &mut b };
+            match old {
+                "" => linker.rename(&process(), "p/now", "p/gone").unwrap(),
+                _ => linker.unlink("p/now").unwrap(),
+            }
+            match new {
+                "" => linker.rename(&process(), "p/v2", "p/now").unwrap(),
+                _ => _ = linker.symlink("p/now", new).unwrap(),
+            }
+            a.sync();
+            sync(&mut b, &mut a);
+            a.restart();
+            let file = format!("{new_top}/s/t/f");
+            a.read(&if reloads { editor.clone() } else { process() }, &file);
+            a.write(&editor, &file, "ann");
+            a.sync();
+            assert_eq!(hub.conflicts().is_empty(), reloads, "{old} {new} {is_own}");
+        }
+    }
+}
+
+#[test]
+fn o91_a_program_that_starts_after_a_link_has_changed_may_copy_between_its_targets() {
+    let (hub, mut a, mut b) = linked(&process(), "v1/f");
     b.write(&process(), "p/v2/f", "bob");
     b.unlink("p/now").unwrap();
     b.symlink("p/now", "v2").unwrap();
     sync(&mut b, &mut a);
-    a.write(&editor, "p/v2/f", "ann");
-    a.sync();
-    assert!(!hub.conflicts().is_empty(), "the stale save wins");
+    let copier = process();
+    a.read(&copier, "p/v1/f");
+    a.write(&copier, "p/v2/f", "v1");
+    sync(&mut a, &mut b);
+    assert!(hub.conflicts().is_empty() && b.was_told("had not read it"));
 }
 
 #[test]
@@ -93,4 +134,69 @@ fn o90_a_colleagues_link_can_be_removed_and_its_name_refilled() {
             assert!(!b.status().notices.is_empty());
         }
     }
+}
+
+#[test]
+fn o91_a_program_that_publishes_through_a_link_may_replace_its_users_files() {
+    let publisher = process();
+    let (hub, mut a, _b) = linked(&publisher, "v1/f");
+    a.write(&process(), "p/v2/f", "template");
+    a.unlink_as(&publisher, "p/now").unwrap();
+    a.symlink("p/now", "v2").unwrap();
+    a.sync();
+    a.write(&publisher, "p/v2/f", "v2");
+    a.sync();
+    assert_eq!(hub.conflicts(), [""; 0]);
+}
+
+#[test]
+fn o91_a_reader_of_a_links_old_target_may_remove_the_link_and_use_its_name() {
+    for is_repointed in [false, true] {
+        let reader = process();
+        let (hub, mut a, mut b) = linked(&reader, "v1/f");
+        b.unlink("p/f").unwrap();
+        is_repointed.then(|| b.symlink("p/f", "v2/f").unwrap());
+        sync(&mut b, &mut a);
+        is_repointed.then(|| a.unlink_as(&reader, "p/f").unwrap());
+        a.write(&reader, "p/f", "ann");
+        a.sync();
+        assert_eq!(hub.conflicts(), [""; 0], "{is_repointed}");
+    }
+}
+
+#[test]
+fn o79_a_link_that_a_colleague_has_moved_away_leaves_its_base() {
+    for (from, to) in [("p/d/f", "p/d/f.old"), ("p/d", "p/old"), ("p/d", "")] {
+        let editor = process();
+        let (hub, mut a, mut b) = linked(&editor, "v1/f");
+        a.mkdir("p/d").unwrap();
+        a.symlink("p/d/f", "../v1/f").unwrap();
+        sync(&mut a, &mut b);
+        match to {
+            "" => b.unlink("p/d/f").and_then(|()| b.rmdir(from)).unwrap(),
+            _ => b.rename(&process(), from, to).unwrap(),
+        }
+        _ = b.mkdir("p/d");
+        b.write(&process(), "p/d/f", "bob");
+        sync(&mut b, &mut a);
+        a.read(&process(), "p/d/f");
+        a.write(&editor, "p/d/f", "stale");
+        a.sync();
+        assert_eq!(hub.conflicts(), ["/p/d/f"], "{from}");
+    }
+}
+
+#[test]
+fn o91_an_outdated_editor_stays_so_when_its_user_leaves_a_link_to_a_copy() {
+    let editor = process();
+    let (hub, mut a, mut b) = linked(&editor, "v1/f");
+    b.write(&process(), "p/v1/f", "bob");
+    sync(&mut b, &mut a);
+    a.write(&process(), "p/v2/f", "bob");
+    a.unlink("p/v1/f").and_then(|()| a.rmdir("p/v1")).unwrap();
+    a.symlink("p/v1", "v2").unwrap();
+    a.sync();
+    a.write(&editor, "p/v2/f", "stale");
+    a.sync();
+    assert_eq!(hub.conflicts(), ["/p/v2/f"]);
 }

@@ -42,3 +42,4 @@ mod swept;
 mod telling;
 mod turns;
 mod unloaded;
+mod users;

@@ -307,3 +307,55 @@ fn o89_one_users_outdated_folder_does_not_replace_anothers_save() {
     a.sync();
     assert_eq!((hub.conflicts(), a.peek("p/r/e")), (vec!["/p/r/e".into()], "bob".into()));
 }
+
+/// `mv p/current p/ASIDE; mv p/FROM p/current`
+fn promote(a: &mut Station, aside: &str, from: &str) {
+    a.rename(&process(), "p/current", &format!("p/{aside}")).unwrap();
+    a.rename(&process(), &format!("p/{from}"), "p/current").unwrap();
+    a.sync();
+}
+
+fn deliver(station: &mut Station, folder: &str, text: &str) {
+    station.mkdir(folder).unwrap();
+    station.write(&process(), &format!("{folder}/f"), text);
+    station.sync();
+}
+
+#[test]
+fn o99_a_colleagues_deliveries_can_be_promoted_and_rolled_back_unread() {
+    for (is_listed, rolls_back) in [(false, false), (true, false), (false, true), (true, true)] {
+        let ((hub, mut a, mut b), editor) = (pair(), process());
+        deliver(&mut a, "p/current", "ann");
+        a.read(&editor, "p/current/f");
+        for round in ["v1", "v2", "v3"] {
+            b.sync();
+            deliver(&mut b, "p/incoming", round);
+            a.sync();
+            is_listed.then(|| a.names("p/incoming"));
+            promote(&mut a, round, "incoming");
+            assert_eq!((hub.conflicts(), a.peek("p/current/f")), (Vec::new(), round.into()));
+        }
+        if rolls_back {
+            promote(&mut a, "incoming", "v1");
+            assert_eq!((hub.conflicts(), a.peek("p/current/f")), (Vec::new(), "ann".into()));
+        } else {
+            read_part(&mut a, &editor, "p/current/f", PEEK);
+            a.write(&editor, "p/current/f", "stale");
+            a.sync();
+            assert_eq!(hub.conflicts(), ["/p/current/f"]);
+        }
+    }
+}
+
+#[test]
+fn o99_what_a_folder_inherits_is_no_base_at_the_path_that_it_came_from() {
+    let ((hub, mut a, _b), editor) = (pair(), process());
+    deliver(&mut a, "p/current", "one");
+    deliver(&mut a, "p/incoming", "two");
+    a.read(&editor, "p/current/f");
+    promote(&mut a, "v1", "incoming");
+    a.mkdir("p/incoming").unwrap();
+    a.write(&editor, "p/incoming/f", "new");
+    a.sync();
+    assert_eq!(hub.conflicts(), [""; 0]);
+}

@@ -1,0 +1,82 @@
+//! The users of one workstation, as behind an SMB gateway, are each other's colleagues.
+
+use rushes_ledger::Change;
+
+use crate::guard::{PEEK, append, read_part};
+use crate::support::*;
+
+fn bob() -> Caller {
+    Caller { uid: 2, ..process() }
+}
+
+#[test]
+fn o98_a_file_that_another_user_has_moved_to_a_known_name_is_guarded() {
+    for is_editor in [false, true] {
+        let ((hub, mut a, _b), editor) = (pair_with_file(), process());
+        a.read(&editor, "p/f");
+        a.write(&bob(), "p/new", "bob");
+        a.unlink_as(&bob(), "p/f").unwrap();
+        a.sync();
+        hub.pass(std::time::Duration::from_secs(if is_editor { 90 } else { 0 }));
+        a.rename(&bob(), "p/new", "p/f").unwrap();
+        a.sync();
+        a.unlink_as(&if is_editor { editor } else { process() }, "p/f").unwrap();
+        a.sync();
+        assert_eq!(hub.conflicts().len(), usize::from(is_editor));
+        assert!(is_editor || a.was_told("was deleted by user 1000"));
+    }
+}
+
+#[test]
+fn o98_an_append_is_no_load_of_another_users_file() {
+    for loads in [false, true] {
+        let (hub, mut a, _b) = pair();
+        a.write(&bob(), "p/f", "bob");
+        if loads {
+            a.read(&process(), "p/f");
+        }
+        append(&mut a, &shell(), "p/f", "+note");
+        a.write(&process(), "p/f", "ann");
+        a.sync();
+        assert_eq!(hub.conflicts().is_empty(), loads);
+    }
+}
+
+#[test]
+fn o98_a_restore_is_no_load_for_the_users_who_had_another_version() {
+    let (hub, mut a, _b) = pair_with_file();
+    a.read(&process(), "p/f");
+    a.read(&bob(), "p/f");
+    for text in ["bob", "slip"] {
+        a.write(&bob(), "p/f", text);
+        a.sync();
+    }
+    let entry = hub.entry("p/f");
+    a.request(Change::Restore { file: entry.id, version: 2, base: Some(entry.made_by) });
+    a.write(&process(), "p/f", "ann");
+    a.sync();
+    assert_eq!((hub.conflicts(), a.peek("p/f")), (vec!["/p/f".into()], "bob".into()));
+}
+
+#[test]
+fn o89_another_users_queued_save_at_an_empty_name_is_guarded() {
+    for (has_read, appends) in [(true, false), (true, true), (false, false), (false, true)] {
+        let ((hub, mut a, _b), editor, bob) = (pair(), process(), bob());
+        a.mkdir("p/d").unwrap();
+        a.write(&editor, "p/d/f", "v1");
+        a.sync();
+        a.disconnect();
+        has_read.then(|| a.read(&bob, "p/d/f"));
+        a.rename(&bob, "p/d", "p/old").unwrap();
+        a.mkdir("p/d").unwrap();
+        a.write(&bob, "p/d/f", "bob");
+        match appends {
+            true => append(&mut a, &editor, "p/d/f", "+note"),
+            false => read_part(&mut a, &editor, "p/d/f", PEEK),
+        }
+        a.write(&editor, "p/d/f", "stale");
+        a.connect();
+        a.sync();
+        assert_eq!(hub.conflicts(), ["/p/d/f"], "{has_read} {appends}");
+    }
+}
