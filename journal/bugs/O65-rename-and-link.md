@@ -1,4 +1,4 @@
-# O65: an outdated save replaced a colleague's edit through the link that they had left at its name (partly fixed)
+# O65: an outdated save replaced a colleague's edit through the link that they had left at its name
 
 **Seen.** Ann's editor had loaded `f`. Bob edited it, and ran `mv f f_v2; ln -s f_v2 f`. Her save followed the link and committed at `f_v2`,
 with only a notice to Bob.
@@ -18,6 +18,4 @@ colleague puts there (`hub/links.rs`). With O79's fix, that also covers a link t
 
 **Tests.** `o65_*` in `unloaded`, `scripts` and `links`.
 
-**Left.** A link to a folder that is pointed at another, as in `ln -sfn v2 current` (`links::known_bug_o65_*`), and a target whose folder is not in view yet.
-There the save is one of a file that was never read. The workstation cannot tell that a save came through the link. Taking `v1` for a former folder
-of `v2` would hold everyone who had read `v1/f` to that base at `v2/f`, under its own name too, which is how versioned folders are ordinarily used.
+A link to a folder is [O91](O91-link-to-another-folder.md).

@@ -7,9 +7,12 @@ There was no conflict and no notice. Without the `cat`, Bob is told. Without the
 
 **Cause.** The load arrives under the target's name, so the editor had no base at the link's.
 
-**Fix.** When a colleague replaces, moves or removes a link, the bases at its target pass to its name (`hub/links.rs`). The mount cannot tell who came
-through the link, so that goes for all who had the target.
+**Fix.** When a link leaves its name, the name keeps a lead to its target (`hub/links.rs`). The bases there pass to a colleague's file that comes to the name. The mount
+does not record who came through the link, so that goes for all who had the target.
 
-**Test.** `telling::o79_*` and `links::o79_*`.
+**What failed.** The first fix passed them as the link left. An independent tester showed that a reader of the target then conflicted on removing the link, or on its own
+user's file at the new target, and that a link which was renamed, or left with its folder, passed nothing.
+
+**Test.** `telling::o79_*`, `links::o79_*` and `links::o91_*`.
 
 **Cost.** Whoever had the target only under its own name must load the new file too, before replacing it.

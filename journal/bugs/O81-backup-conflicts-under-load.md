@@ -5,6 +5,13 @@ overlapped its own save in vim's style. Nothing was lost.
 
 **Found by.** The independent check of the promises (P34).
 
-**Cause.** Not traced. Eleven runs at `70e28c1` and `f9381f7` did not show it, so a later fix may have caused it. Those to backups are O74 and O78.
+**Cause.** Not O74 or O78, which concern only links. An open file goes along with its rename, as on a local disk. So an outdated program that has `f` open while vim
+renames it saves at `f~`, and rightly conflicts, but at that name. vim's deletion of `f~` joins that conflict. Random orders of one writer's and up to three vims' calls
+froze `f~` in 82 of 6,000 runs of the drive's rules. In all but 3 of 20,000, the first side was a program's own save. In those three, two vims on one workstation
+overlapped, and only the deletion was a side. Neither seed showed it again through mounts, so that this is what the check saw is an inference.
 
-**Left.** A simple script showed nothing on either build. No fix was tried, and there is no test.
+**Test.** `backups::known_bug_o81_*`.
+
+**Left.** The save is nowhere else, so it cannot be left out as a backup is. Dropping the deletion's side would quiet the check and leave `f~` frozen. To conflict at `f`, the
+draft would have to stay at one name while its inode shows at another, in every save that vim makes over an open file. That is riskier than a conflict at the
+wrong name, and was not tried.

@@ -10,4 +10,7 @@ behind only those with a base in the same folder.
 
 **Fix.** A swapped folder is judged as O17's saves are. Bases pass to the new folder before a save there puts the other users behind (O88).
 
-**Test.** `swept::o89_*`.
+**What failed.** An independent tester saved while the other user's save was still queued. At an empty name the guard took that for the caller's own outdated save,
+which could only become a side. It now checks whether another user has it.
+
+**Test.** `swept::o89_*` and `users::o89_*`.
