@@ -8,7 +8,9 @@ program of hers had read it.
 **Cause.** The kernel follows the link, so the editor had no base at `v2/f`.
 
 **Fix.** O79's leads hold for folders too. The bases of processes pass once, name by name, from the old target to the new. A lead waits at a name that is not yet in view.
-They do not pass to the user's own files, unless the process was behind, or a tool that publishes versions would conflict with itself.
+They do not pass to the user's own files, or a tool that publishes versions would conflict with itself. Only a process that was behind stays so, where a link has taken its folder's name.
+
+**What failed.** Passing them to empty names at once, and keeping every process behind. An independent tester had one user's own saves conflict by each.
 
 **Test.** `links::o91_*`.
 

@@ -412,6 +412,11 @@ impl Drive {
                 && it.base.version() != Some(seen.version)
         });
         let Some(behind) = behind.or(loaded.as_ref().map(Behind::of)) else {
+            // It came in a folder that the user has moved here, and has had only a peek.
+            let is_unloaded = record.is_some_and(|it| it.had_read.is_some());
+            if is_unloaded && is_arriving {
+                return (Some(OpId::NONE), false);
+            }
             // What it knew in a former folder, or of another version, hides nothing that was missed.
             let is_other = replaced.is_some()
                 || record.is_some_and(|it| it.base.version() != Some(seen.version));

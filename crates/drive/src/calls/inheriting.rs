@@ -155,9 +155,11 @@ impl Drive {
             }
         }
         // Whoever moves a folder has missed nothing by that, and as with a file, it counts as a peek.
-        if let Some((mover, Missed { version, .. })) = mover.zip(missed) {
+        if let Some((mover, Missed { version, uid, .. })) = mover.zip(missed) {
             let movers = self.deciders(mover).filter(|it| known.behind_of(*it).is_none());
-            let movers = Vec::from_iter(movers);
+            // A program may still hold the old content, which must not replace a colleague's.
+            let is_spared = |it: &Owner| uid == Some(mover.uid) || matches!(it, Owner::User(_));
+            let movers = Vec::from_iter(movers.filter(is_spared));
             let has_file =
                 |it: &&mut Record| it.origin != Origin::Missing && movers.contains(&it.owner);
             for record in known.records.iter_mut().filter(has_file) {

@@ -5,7 +5,7 @@ use std::collections::VecDeque;
 
 use rushes_ledger::{Content, Entry, FileId, Name, Place, Spot, Update};
 
-use crate::state::bases::{Departure, Lead, LinkTarget, Memory, Origin, Owner};
+use crate::state::bases::{Departure, Lead, LeadKind, LinkTarget, Memory, Origin, Owner};
 use crate::{Drive, Now};
 
 /// How many links one may lead through.
@@ -27,7 +27,7 @@ impl Drive {
         });
         let links = changed.flatten().filter_map(|it| Some((it.place(), self.old_target(it)?)));
         for (link, from) in Vec::from_iter(links) {
-            self.leave_lead(&link.spot(), Lead { from, rest: Vec::new() });
+            self.leave_lead(&link.spot(), Lead::new(from, LeadKind::Here));
         }
     }
 
@@ -45,17 +45,18 @@ impl Drive {
         let own =
             (is_colleagues && !memory.records.is_empty()).then(|| LinkTarget::File(place.spot()));
         let own = own.into_iter().chain(memory.last_folder().map(LinkTarget::Folder));
-        leads.extend(own.filter(|_| is_link).map(|from| Lead { from, rest: Vec::new() }));
-        for Lead { from, rest } in leads {
+        leads.extend(own.filter(|_| is_link).map(|from| Lead::new(from, LeadKind::Relocated)));
+        for Lead { from, rest, kind } in leads {
             let parts = [place.name.as_bytes().to_vec()].into_iter().chain(rest).collect();
             let Some((to, rest)) = self.walk_links(place.folder, parts, false) else { continue };
+            let is_here = to == place && !self.mirror.entry(file).is_some_and(Entry::is_folder);
+            let kind = if kind == LeadKind::Here && !is_here { LeadKind::Onward } else { kind };
             match (from, self.folder_at(&to.spot(), false)) {
                 (LinkTarget::File(from), None) if rest.is_empty() => {
-                    // A user's other programs may mean a link's target by its own name.
-                    self.pass_bases(now, &from, &to.spot(), is_colleagues && to == place)
+                    self.pass_bases(now, from, &to.spot(), kind)
                 }
-                (LinkTarget::Folder(from), Some(to)) => self.pass_folder(now, from, to),
-                (from, None) => self.leave_lead(&to.spot(), Lead { from, rest: rest.into() }),
+                (LinkTarget::Folder(from), Some(to)) => self.pass_folder(now, from, to, kind),
+                (from, None) => self.leave_lead(&to.spot(), Lead { from, rest: rest.into(), kind }),
                 (LinkTarget::File(_), Some(_)) => {}
             }
         }
@@ -66,7 +67,7 @@ impl Drive {
         let spot = Spot { folder: former, key: place.name.key() };
         let target = self.mirror.at(&spot).and_then(|it| self.old_target(self.mirror.entry(it)?));
         let mut leads = self.bases.get(&spot, &[]).leads;
-        leads.extend(target.map(|from| Lead { from, rest: Vec::new() }));
+        leads.extend(target.map(|from| Lead::new(from, LeadKind::Here)));
         if let Some(file) = self.mirror.at(&place.spot()).filter(|_| !leads.is_empty()) {
             leads.into_iter().for_each(|it| self.leave_lead(&place.spot(), it));
             self.follow_leads(now, file);
@@ -87,7 +88,7 @@ impl Drive {
         }
     }
 
-    fn pass_folder(&mut self, now: Now, from: FileId, to: FileId) {
+    fn pass_folder(&mut self, now: Now, from: FileId, to: FileId, kind: LeadKind) {
         let (mut next, mut seen) = (vec![(from, to)], std::collections::BTreeSet::new());
         while let Some((from, to)) = next.pop() {
             if from == to || !seen.insert(from) {
@@ -99,23 +100,33 @@ impl Drive {
                 let [from, to] = [from, to].map(|folder| Spot { folder, key: key.clone() });
                 match (self.folder_at(&from, true), self.folder_at(&to, false)) {
                     (Some(from), Some(to)) => next.push((from, to)),
-                    (Some(from), None) => self
-                        .leave_lead(&to, Lead { from: LinkTarget::Folder(from), rest: Vec::new() }),
-                    (None, _) => self.pass_bases(now, &from, &to, false),
+                    (Some(from), None) => {
+                        self.leave_lead(&to, Lead::new(LinkTarget::Folder(from), kind))
+                    }
+                    (None, _) => self.pass_bases(now, from, &to, kind),
                 }
             }
         }
     }
 
-    fn pass_bases(&mut self, now: Now, from: &Spot, to: &Spot, with_users: bool) {
-        let (mut known, missed) = (self.whole_memory(from), self.colleagues_work_at(to));
+    fn pass_bases(&mut self, now: Now, from: Spot, to: &Spot, kind: LeadKind) {
+        if from == *to {
+            return;
+        }
+        // Whose file that will be decides what passes.
+        if self.shown_at(to).is_none_or(|it| !it.has_content()) {
+            return self.leave_lead(to, Lead::new(LinkTarget::File(from), kind));
+        }
+        let (mut known, missed) = (self.whole_memory(&from), self.colleagues_work_at(to));
+        let with_users = kind == LeadKind::Here && missed.is_some();
         // A program that publishes version after version must not conflict with its user's work.
-        let is_own = missed.is_none() && self.shown_at(to).is_some_and(|it| it.has_content());
+        let is_own = missed.is_none();
         let saver = self.bases.get(to, &[]).saved_by;
         known.records.retain(|it| {
             !is_own
                 || saver.is_some_and(|uid| it.user() != Some(uid))
-                || known.behind.iter().any(|behind| behind.owner == it.owner)
+                || (kind == LeadKind::Relocated
+                    && known.behind.iter().any(|behind| behind.owner == it.owner))
         });
         known.misses.clear();
         known.records.retain(|it| {
@@ -125,7 +136,7 @@ impl Drive {
                 && !it.is_preview
         });
         known.behind.retain(|it| known.records.iter().any(|record| record.owner == it.owner));
-        if !known.records.is_empty() && from != to {
+        if !known.records.is_empty() {
             self.bases.update_all(to, |memory| memory.inherit(now, &known, missed));
         }
     }
@@ -187,6 +198,12 @@ impl Drive {
                 None => return Some((place, parts)),
             }
         }
+    }
+}
+
+impl Lead {
+    fn new(from: LinkTarget, kind: LeadKind) -> Self {
+        Self { from, rest: Vec::new(), kind }
     }
 }
 

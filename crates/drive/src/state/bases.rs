@@ -183,6 +183,17 @@ pub(crate) struct Memory {
 pub(crate) struct Lead {
     pub from: LinkTarget,
     pub rest: Vec<Vec<u8>>,
+    pub kind: LeadKind,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum LeadKind {
+    /// The link had this very name, so users knew it too.
+    Here,
+    /// It came through a new link. A user's other programs may mean the target by its own name.
+    Onward,
+    /// The target itself had the link's name, so what is there now may be a copy of it.
+    Relocated,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

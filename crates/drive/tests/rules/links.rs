@@ -103,6 +103,7 @@ fn o91_a_program_that_starts_after_a_link_has_changed_may_copy_between_its_targe
     b.unlink("p/now").unwrap();
     b.symlink("p/now", "v2").unwrap();
     sync(&mut b, &mut a);
+    a.names("p/v2");
     let copier = process();
     a.read(&copier, "p/v1/f");
     a.write(&copier, "p/v2/f", "v1");
@@ -199,4 +200,23 @@ fn o91_an_outdated_editor_stays_so_when_its_user_leaves_a_link_to_a_copy() {
     a.write(&editor, "p/v2/f", "stale");
     a.sync();
     assert_eq!(hub.conflicts(), ["/p/v2/f"]);
+}
+
+#[test]
+fn o91_a_tool_may_save_its_users_file_in_a_folder_that_a_link_has_come_to() {
+    for is_link_first in [false, true] {
+        let tool = process();
+        let (hub, mut a, mut b) = linked(&tool, "v1/f");
+        b.write(&process(), "p/v1/f", "bob");
+        sync(&mut b, &mut a);
+        (!is_link_first).then(|| a.write(&process(), "p/v2/f", "one"));
+        a.unlink("p/now").unwrap();
+        a.symlink("p/now", "v2").unwrap();
+        a.sync();
+        is_link_first.then(|| a.write(&process(), "p/v2/f", "one"));
+        a.sync();
+        a.write(&tool, "p/v2/f", "two");
+        a.sync();
+        assert_eq!(hub.conflicts(), [""; 0], "{is_link_first}");
+    }
 }

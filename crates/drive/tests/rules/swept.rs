@@ -359,3 +359,22 @@ fn o99_what_a_folder_inherits_is_no_base_at_the_path_that_it_came_from() {
     a.sync();
     assert_eq!(hub.conflicts(), [""; 0]);
 }
+
+#[test]
+fn o99_promoting_a_colleagues_folder_is_no_load_of_its_files() {
+    for saves in [false, true] {
+        let ((hub, mut a, mut b), editor) = (pair(), process());
+        deliver(&mut a, "p/current", "ann");
+        a.read(&editor, "p/current/f");
+        deliver(&mut b, "p/incoming", "bob");
+        a.sync();
+        a.rename(&editor, "p/current", "p/v1").unwrap();
+        a.rename(&editor, "p/incoming", "p/current").unwrap();
+        match saves {
+            true => a.write(&editor, "p/current/f", "stale"),
+            false => a.unlink("p/current/f").unwrap(),
+        }
+        sync(&mut a, &mut b);
+        assert_eq!((hub.conflicts().len(), b.was_told(DELETED)), (usize::from(saves), !saves));
+    }
+}
