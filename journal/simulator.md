@@ -625,3 +625,23 @@ seen once before and lost.
 | The stand-in for the mount publishes a half when one of a draft's two writers is killed | `crowded` 100714997, 212004251, 310002856 |
 | An exempt deletion is not blamed on an earlier one that was taken back | `editing` 320025781 |
 | A file that is opened under two reservations may outlast the shorter | `editing` 320027348 |
+
+## The next seeds
+
+678,000 fresh seeds from 400,000,000 ran for under two hours on a busy machine, and 32 failed. With the seeds that O71 had left, they showed O82, O83,
+O85, O86, O93 to O97, O102, O103, H73, H74 and H76. Four were a fault of O70's fix, within minutes of it. Printing every change to the bases at one name,
+on the commit where a seed fails, found most causes at a glance.
+
+Four now pass and were not traced to the end: `editing` 400439997 and 400518619 and `crowded` 400577369, each after a restore, and `calls` 400480953, which
+looks like O97. In 400577369 a workstation still showed a lost file 0.14 s after it had given up waiting for it.
+
+**Checkers that were wrong.** With the first two mended and the drive unchanged, their seeds pass and the others still fail.
+
+| Case | Seed |
+|---|---|
+| A save that follows a rename to another folder was judged by a deed at the same name there | `crowded` 330010950 |
+| The last program to empty a name may open its frozen file, also once its folder has merged | `crowded` 310262094 |
+| A rename that moves only a rewrite is its renamer's deletion, and not an earlier one that was taken back | `calls` 400367570 |
+
+**Stricter.** An append to an empty version may replace no content. `calls` seldom makes one, and a planted fault was caught by other deeds first, so this
+check has not been seen to fail.

@@ -1,4 +1,4 @@
-# O71: rare seeds in which a save that should conflict commits (open for two causes)
+# O71: rare seeds in which a save that should conflict commits (three are left)
 
 **Seen.** Eleven seeds, most of them not traced, in which a colleague's unloaded content was replaced or deleted.
 
@@ -23,5 +23,6 @@
   that only ever reads headers conflict after any rename, and the author is told as it is.
 - `crowded` 400375917. An editor shares a draft with a renderer's claim on the same frame, and its save is then based on the placeholder. So it brings back
   a frame that a colleague has just deleted, with no conflict. A colleague's save still conflicts, and nothing is lost. No fix was tried.
+- `calls` 400666141, found last, is not traced. Its author was told.
 
 **Test.** `renamed_unread::known_bug_o71_*`, for the first.

@@ -19,4 +19,7 @@ stale folder.
 **Left.** The link can fail in the two round trips that this takes (`known_bug_v11_*`). The workstation then knows that the file has left, and not
 whether it was moved or deleted. Showing it would bring deleted files back, and holding the news until the answer would delay the whole feed.
 
+A way that was not built: keep the file at its old place, and make online calls on that folder wait, until its new folder has been listed. It needs
+`sync`, locks and the kernel's cache to wait too.
+
 **Cost.** While any listing is stale, one small question for each file that a colleague removes. At most one more listing of the view for each absence.
