@@ -612,3 +612,40 @@ fn o39_a_reader_keeps_its_base_when_a_file_that_it_has_missed_fails_to_replace_t
     a.write(&editor, "p/f", "ann");
     assert_committed(&hub, &mut a, "p/f");
 }
+
+#[test]
+#[should_panic(expected = "nobody is told")]
+fn known_bug_o104_deleting_a_colleagues_file_that_was_renamed_over_a_known_one_is_announced() {
+    let ((hub, mut a, mut b), editor) = (pair_with_file(), process());
+    a.read(&editor, "p/f");
+    b.write(&process(), "p/n", "bob");
+    sync(&mut b, &mut a);
+    a.rename(&child_of(&editor, process()), "p/n", "p/f").unwrap();
+    a.sync();
+    a.unlink_as(&editor, "p/f").unwrap();
+    sync(&mut a, &mut b);
+    assert!(!hub.conflicts().is_empty() || b.was_told("deleted"), "nobody is told");
+}
+
+#[test]
+#[should_panic(expected = "nobody is told")]
+fn known_bug_o106_a_new_file_does_not_replace_a_version_that_a_resolve_has_brought_back() {
+    let ((hub, mut a, mut b), stale, reader) = (pair_with_file(), process(), process());
+    let mut c = third(&hub);
+    c.read(&stale, "p/f");
+    a.read(&process(), "p/f");
+    a.write(&process(), "p/f", "v2");
+    sync(&mut a, &mut b);
+    b.read(&reader, "p/f");
+    a.unlink("p/f").unwrap();
+    sync(&mut a, &mut b);
+    b.disconnect();
+    b.write(&reader, "p/f", "new");
+    c.write(&stale, "p/f", "stale");
+    sync(&mut c, &mut a);
+    keep_current(&hub, &mut a);
+    let told = a.status().notices.len();
+    b.connect();
+    sync(&mut b, &mut a);
+    assert!(!hub.conflicts().is_empty() || a.status().notices.len() > told, "nobody is told");
+}

@@ -80,3 +80,17 @@ fn o89_another_users_queued_save_at_an_empty_name_is_guarded() {
         assert_eq!(hub.conflicts(), ["/p/d/f"], "{has_read} {appends}");
     }
 }
+
+#[test]
+#[should_panic(expected = "the stale save wins")]
+fn known_bug_o105_a_base_follows_another_users_link() {
+    let ((hub, mut a, _b), editor, bob) = (pair_with_file(), process(), bob());
+    a.read(&editor, "p/f");
+    a.write(&bob, "p/z", "bob");
+    a.unlink_as(&bob, "p/f").unwrap();
+    a.symlink("p/f", "z").unwrap();
+    a.sync();
+    a.write(&editor, "p/z", "stale");
+    a.sync();
+    assert!(!hub.conflicts().is_empty(), "the stale save wins");
+}
