@@ -66,4 +66,37 @@ chaos and the test runner's settings did not change.
 - The rename of a lock file no longer waits for held saves that were made under it, which is less than L8. `w44_*` was changed to expect that of `yarn.lock`.
 - Since a `sendfile` is never a load, one `w46_*` test requires the needless conflict that W46 lists. An independent check found it as strict as that limit allows.
   The one under Yama, which allowed either outcome, now requires exactly that conflict too. Both passed without it while a whole `sendfile` was a load, which let a stale save through and was undone.
-- O68's fix dropped the case of a folder that is swapped in, which that check found. It is `known_bug_o68_an_outdated_folder_*` now; that mend was not reviewed.
+- O68's fix dropped the case of a folder that is swapped in, which that check found. It is `swept::o68_an_outdated_folder_is_not_*` now.
+
+## Changes since `474d5d2`
+
+A model that had written none of them read these, up to `290ec36`, and ran nothing. It also read the tests for O75, O78 and O68's swapped folder, which are sound.
+No seed or limit of a passing test was relaxed. The audit, chaos and the test runner's settings did not change.
+
+| Narrowed after the review | What it could hide |
+|---|---|
+| Tests of a lone replica that went back got the lost changes from the bucket | Any fault in the workstations' sending them again. The store is now stopped meanwhile |
+| T49's cases ran only with the desk offline | A pin that had taken a stand-in, and did not follow its rename |
+| The guard took the rename of an appended file for a deletion | Another program's unloaded deletion of that version |
+| `o70_*` always restarted, and `adopts_file` still exempted some sequences | What is kept only in memory, and a turn that buries a renamed-over file |
+| `w52_*` gave the rivals different scratch names | Two unsaved files of one name |
+
+| Changed with the rule | Verdict |
+|---|---|
+| `o68_turns_*` | It now requires the conflict that it forbade, as for a plain file. O68 records that cost |
+| `w44_*` | A lock's name that was made here now waits for a held save (L8). Four other cases must not wait |
+| `o76_an_outdated_editors_child_*` | Its bare open is a read only where the mount takes it for one |
+| `w49_*`, `o22_*` | The lock is granted, so there is no notice. `sync` no longer ends a rename's wait, so the test ends it by another call |
+| `h42_a_grant_comes_back_*` | It waits until a store has the grant. The command says when none has |
+| The simulator's merged folders | A save is judged where it was made, and C10's allowance follows a merge |
+
+| Weaker, and left so | Verdict |
+|---|---|
+| O71's replayed seed is gone | Its cause is `o82_*`, and another of O71's races has a known-bug test |
+| The guard's renamed copy | Still allowed, so only the rules tests check O70 |
+| The guard's first append to an empty version | It is judged now, which is stricter. But it excuses another save of that content at an empty name |
+| `o91_*`, in place of `known_bug_o65_*` | It has more cases, but always restarts before the save |
+| `known_bug_d60_*` | It shows its bug by chance, and its rounds were doubled. A run in which every order succeeds would fail CI |
+
+- Each other removed `known_bug_` test has a plain one of its case. Those for O79, T50 and W52 ask for more.
+- The lab's hung disk lasts as long as before. The test of a damaged backup now picks its part by the manifest, and asserts the same.
