@@ -11,6 +11,6 @@ whole term. So were his later changes from before the upgrade, in any folder, an
 
 **Test.** `restored_faults::earlier::h65_*`, which was seen to fail. It also checks that no other hub does.
 
-**Limit.** If the hub is lost again before Bob is back, and restored from a backup made since, his save is held as before.
+**Limit.** If the hub is lost again before Bob is back, and restored from a backup made since, his save is held as before (`known_bug_h65_*`).
 
 **Cost.** Nothing proves the claim. After such a restore, an altered workstation could pass the reservations that were granted before it.

@@ -12,6 +12,6 @@ that Bob, online, read. Otherwise she went back to the old content.
 
 **Test.** `restored_faults::commands::h71_*`, which was seen to fail.
 
-**Limit.** A lone replica whose disk went back with no override must have learnt that, from a store or another workstation, before Bob asks.
+**Limit.** A lone replica whose disk went back with no override must have learnt that, from a store or another workstation, before Bob asks (`known_bug_h71_*`).
 
 **Cost.** None.

@@ -13,6 +13,7 @@ release through, and gives them 200 ms. It waits at most two seconds, so that an
 
 **Test.** `lock_waits::w62_*`, which fails on the build before.
 
-**Limit.** Saves that always take over two seconds to commit still keep a colleague waiting until their writer pauses.
+**Limit.** Saves that always take over two seconds to commit still keep a colleague waiting until their writer pauses (`locks::releases::known_bug_w62_*`).
+That test of the drive plays the two-second wait of `Workstation::offer_lock` itself, so a fix to that wait must change it too.
 
 **Cost.** One query a second for a busy lock. While a colleague waits, a lock call can take 2.2 seconds longer, even with `LOCK_NB`. A refused lock writes one row at the hub.

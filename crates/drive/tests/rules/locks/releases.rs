@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use rushes_ledger::{Access, Action};
+use rushes_ledger::{Access, Action, Answer, Query};
 
 use crate::support::*;
 
@@ -260,4 +260,48 @@ fn w44_a_lock_that_is_renamed_away_waits_for_a_save_held_under_it() {
         assert!(b.stat(name).is_err());
         assert_eq!(b.peek("p/f"), "held");
     }
+}
+
+/// Ann locks and saves without a pause, while Bob asks for the lock. Before each lock she waits for
+/// her release as `Workstation::offer_lock` does, for two seconds at most.
+fn lets_a_colleague_in(seconds_to_commit: u32) -> bool {
+    let (hub, mut a, mut b) = pair_with_guard();
+    let guard = lock(&mut a, "p/guard").unwrap();
+    for round in 0..10 {
+        a.stall_uploads_from = 0;
+        a.write(&process(), "p/f", &round.to_string());
+        hub.pass(Duration::from_secs(1));
+        unlock(&mut a, guard);
+        assert_eq!(lock(&mut b, "p/guard"), Err(Errno::Locked));
+        let file = a.drive.lock_to_offer(a.now(), guard).unwrap();
+        let wanted = hub.query(rushes_format::MachineId(1), Query::WantedLock(file));
+        assert_eq!(wanted, Ok(Answer::Lock(Some(LockMode::Exclusive))));
+        for second in 1..=seconds_to_commit {
+            hub.pass(Duration::from_secs(1));
+            if second == seconds_to_commit {
+                a.stall_uploads_from = u64::MAX;
+            }
+            a.run();
+            if lock(&mut b, "p/guard").is_ok() {
+                return true;
+            }
+            if second == 2 {
+                a.drive.begin_turn(a.now(), file);
+                lock(&mut a, "p/guard").unwrap();
+            }
+        }
+        assert_eq!(hub.history("p/f").pop(), Some(round.to_string()));
+    }
+    false
+}
+
+#[test]
+fn w62_a_busy_workstation_lets_a_waiting_colleague_in() {
+    assert!(lets_a_colleague_in(1));
+}
+
+#[test]
+#[should_panic(expected = "Bob is still waiting")]
+fn known_bug_w62_so_it_does_if_its_saves_are_slow_to_commit() {
+    assert!(lets_a_colleague_in(3), "Bob is still waiting");
 }

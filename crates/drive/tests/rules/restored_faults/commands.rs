@@ -377,3 +377,43 @@ fn h71_an_unanswered_resolve_returns_though_its_author_has_lost_nothing_else() {
         assert_eq!(a.drive.next_timer(), None, "it is still asking");
     }
 }
+
+/// Only Bob saw Ann's resolve take effect, and then a lone replica's disk went back. Says whether
+/// the resolve returns.
+fn returns_to_a_lone_replica(is_author_first: bool) -> bool {
+    let (hub, mut a, mut b) = pair_with_file();
+    b.disconnect();
+    a.write(&process(), "p/f", "ann");
+    b.write(&process(), "p/f", "bob");
+    a.sync();
+    come_back(&mut b);
+    hub.pass(DAY);
+    sync(&mut b, &mut a);
+    let (disk, f) = (hub.0.borrow().log.clone(), hub.entry("p/f"));
+    let (seen, keep) = (vec![f.sides[0].op], Keep::Side(f.sides[0].op));
+    ask_in_vain(&mut a, Change::Resolve { file: f.id, current: f.made_by, seen, keep });
+    arrive(&hub, &mut a);
+    b.sync();
+    assert_eq!((b.peek("p/f"), hub.conflicts()), ("bob".into(), vec![]));
+    let before = hub.history("p/f");
+    b.disconnect();
+    hub.0.borrow_mut().log = disk;
+    come_back(if is_author_first { &mut a } else { &mut b });
+    come_back(if is_author_first { &mut b } else { &mut a });
+    for wait in [0, 2, 1] {
+        hub.pass(PATIENCE * wait);
+        settle(&mut a, &mut b);
+    }
+    hub.history("p/f") == before && hub.conflicts().is_empty()
+}
+
+#[test]
+fn h71_it_returns_to_a_lone_replica_that_has_learnt_of_its_loss() {
+    assert!(returns_to_a_lone_replica(false));
+}
+
+#[test]
+#[should_panic(expected = "the resolve was taken back")]
+fn known_bug_h71_so_it_does_if_its_author_reaches_the_replica_first() {
+    assert!(returns_to_a_lone_replica(true), "the resolve was taken back");
+}

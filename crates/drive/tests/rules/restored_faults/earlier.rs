@@ -229,3 +229,27 @@ fn known_bug_h64_a_new_file_waits_for_one_that_came_and_went_before_the_upgrade(
     assert_eq!(a.peek("p/g"), "bob");
     assert!(hub.conflicts().is_empty(), "a needless conflict");
 }
+
+#[test]
+#[should_panic(expected = "the reservation holds the save")]
+fn known_bug_h65_a_change_from_before_the_upgrade_passes_a_reservation_after_a_second_restore() {
+    let (hub, mut a, mut b) = pair_with_file();
+    forget_marks(&hub);
+    let backup = hub.back_up();
+    untraced(&hub, 1, &mut a, |a| a.write(&process(), "p/f", "ann"));
+    b.sync();
+    let held = reserve(&hub, &mut b, "p", DAY);
+    lose(&hub, backup, [&mut a, &mut b]);
+    come_back(&mut b);
+    // This leaves a mark, so the next backup does not look like an earlier release's.
+    b.write(&process(), "p/g", "bob");
+    b.sync();
+    assert_eq!(hub.history("p/g"), ["bob"]);
+    lose(&hub, hub.back_up(), [&mut a, &mut b]);
+    [&mut b, &mut a].into_iter().for_each(come_back);
+    hub.pass(PATIENCE * 3);
+    settle(&mut a, &mut b);
+    assert!(a.drive.reservations().map(|it| it.id).eq([held.id]));
+    let found = (hub.history("p/f"), a.status().held);
+    assert_eq!(found, (vec!["v1".into(), "ann".into()], 0), "the reservation holds the save");
+}
