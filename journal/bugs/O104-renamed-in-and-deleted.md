@@ -8,4 +8,4 @@
 
 **Test.** `guard::known_bug_o104_*`.
 
-**Left.** Found as the round ended, and not tried. O99's fix tells the author where the file came in a folder.
+**Left.** No fix has been tried. O99's fix tells the author where the file came in a folder.

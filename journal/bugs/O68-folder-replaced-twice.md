@@ -15,6 +15,8 @@ is listed before it is moved, so that this can happen first. Only programs that 
 
 **Test.** `swept::o68_*` and `scripts::o68_*` in the drive's rules. `sequences::o76_*` compares every short sequence with the same at a file that stayed in its folder.
 
+A tester's lone user had conflicted with their own symlink in a remade folder, after a restart. That was not traced, and no longer shows.
+
 **Cost.** Machines that take turns at `rm -rf out; mkdir out; cp … out` without loading each other's files now conflict, as turns at `rm f; cp new f` do.
 Renders do not. Moving such a folder waits for its listings, and fails offline if it was never opened.
 
