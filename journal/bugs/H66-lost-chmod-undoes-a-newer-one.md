@@ -10,6 +10,6 @@
 
 **Test.** `restored_faults::retimed::h66_*`, which was seen to fail.
 
-**Limit.** It covers changes of attributes, not a save that brings another mode along. Nor does it protect a new change that was sent twice, which the lost history may have had.
+**Limit.** It covers changes of attributes, not a save that brings another mode along. Nor does it protect a new change that was sent twice, which the lost history may have had (`known_bug_h66_*`, one for each).
 
 **Cost.** After a restore, a row for each attribute that is set.

@@ -19,6 +19,7 @@ The fix had also opened a hole. A lone replica that had forked, and died before 
 The week now runs from the loss too.
 
 **Limit.** If no store answers at that moment, it goes on from its own disk. A workstation that has forgotten changes then says so, and an admin has a week to restore that backup.
+`backup::gone_back::known_bug_h68_*` shows this, with a wiped workstation in place of one that has forgotten.
 
 **Cost.** A lone replica starts a second later if no store answers, and up to five if the bucket hangs. An override waits longer. If the bucket is further on, either takes as long as a restore.
 One more backup is kept after each loss.

@@ -10,4 +10,5 @@
 
 **Test.** `restored_faults::retimed::h73_*`, which was seen to fail.
 
-**Limit.** If the base is a colleague's, such a change can still pass it. That is a conflict, and its author is told.
+**Limit.** If the base is a colleague's, such a change can still pass it. That is a conflict, and its author is told (`known_bug_h73_*`).
+Both tests empty the trace themselves, in place of the lost answer.

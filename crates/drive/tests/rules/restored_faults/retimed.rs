@@ -468,17 +468,71 @@ fn h66_a_lost_change_of_mode_does_not_undo_a_newer_one() {
     }
 }
 
-/// Its trace names only the last change at its name, and that can be one whose answer was lost.
+/// The hub loses what Ann does, and Bob then makes `p/f` private. Returns its mode once she is back.
+fn mode_after(lost: fn(&mut Station), is_sent_twice: bool) -> u32 {
+    let (hub, mut a, mut b) = pair_with_file();
+    let backup = hub.back_up();
+    b.disconnect();
+    lost(&mut a);
+    a.sync();
+    assert_eq!(hub.entry("p/f").attributes.mode, 0o777);
+    lose(&hub, backup, [&mut a, &mut b]);
+    come_back(&mut b);
+    if is_sent_twice {
+        b.disconnect();
+        chmod(&mut b);
+        b.restart();
+        come_back(&mut b);
+    } else {
+        chmod(&mut b);
+    }
+    assert_eq!(hub.entry("p/f").attributes.mode, 0o600);
+    come_back(&mut a);
+    settle(&mut a, &mut b);
+    hub.entry("p/f").attributes.mode
+}
+
+fn open_to_all(station: &mut Station, text: &str) {
+    station.set(text, AttributePatch { mode: Some(0o777), ..Default::default() }).unwrap();
+}
+
 #[test]
-fn h73_a_save_waits_for_its_own_base_though_its_trace_does_not_lead_there() {
+fn h66_a_file_that_was_made_private_stays_so() {
+    assert_eq!(mode_after(|a| open_to_all(a, "p/f"), false), 0o600);
+}
+
+#[test]
+#[should_panic(expected = "it is open to all again")]
+fn known_bug_h66_so_it_does_if_that_change_was_sent_twice() {
+    assert_ne!(mode_after(|a| open_to_all(a, "p/f"), true), 0o777, "it is open to all again");
+}
+
+#[test]
+#[should_panic(expected = "it is open to all again")]
+fn known_bug_h66_so_it_does_if_a_lost_save_brings_the_other_mode() {
+    let save = |a: &mut Station| {
+        let editor = process();
+        a.read(&editor, "p/f");
+        a.write(&editor, "p/f.tmp", "ann");
+        open_to_all(a, "p/f.tmp");
+        a.rename(&editor, "p/f.tmp", "p/f").unwrap();
+    };
+    assert_ne!(mode_after(save, false), 0o777, "it is open to all again");
+}
+
+/// Ann saves over Bob's save, and the hub loses it all. The trace of her last save leads nowhere, as
+/// when the last change at its name was one whose answer was lost.
+fn history_with_a_broken_trace(is_base_her_own: bool) -> Vec<String> {
     let (hub, mut a, mut b) = pair_with_file();
     let backup = hub.back_up();
     b.write(&process(), "p/f", "bob");
     sync(&mut b, &mut a);
     let editor = process();
     a.read(&editor, "p/f");
-    a.write(&editor, "p/f", "first");
-    a.sync();
+    if is_base_her_own {
+        a.write(&editor, "p/f", "first");
+        a.sync();
+    }
     a.divert_next_batch = true;
     a.write(&editor, "p/f", "second");
     a.sync();
@@ -497,5 +551,16 @@ fn h73_a_save_waits_for_its_own_base_though_its_trace_does_not_lead_there() {
     }
     come_back(&mut b);
     settle(&mut a, &mut b);
-    assert_eq!(hub.history("p/f"), ["v1", "bob", "first", "second"]);
+    hub.history("p/f")
+}
+
+#[test]
+fn h73_a_save_waits_for_its_own_base_though_its_trace_does_not_lead_there() {
+    assert_eq!(history_with_a_broken_trace(true), ["v1", "bob", "first", "second"]);
+}
+
+#[test]
+#[should_panic(expected = "it passed its base")]
+fn known_bug_h73_so_it_does_for_a_base_that_is_a_colleagues() {
+    assert_eq!(history_with_a_broken_trace(false), ["v1", "bob", "second"], "it passed its base");
 }

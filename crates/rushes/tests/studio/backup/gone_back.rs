@@ -78,6 +78,34 @@ fn h68_a_lone_replica_gives_up_nothing_that_it_has_confirmed_for_the_buckets_his
     assert!(audit.contains("only-in-the-log"), "{audit}");
 }
 
+/// Only a backup has `film/only-there`. Its author is wiped, which stands for having forgotten it.
+fn backed_up_work_outlasts_a_disk_that_went_back(start: fn(&Studio)) {
+    let (studio, a, b) = Studio::pair();
+    commit(&a, "film/cut");
+    studio.stop(&["hub-1", &b.name]).unwrap();
+    studio.back_up_disk("hub-1").unwrap();
+    studio.start(&["hub-1"]).unwrap();
+    commit(&a, "film/only-there");
+    back_up(&studio);
+    studio.wipe(&[&a.name]).unwrap();
+    studio.roll_back_disk("hub-1").unwrap();
+    start(&studio);
+    studio.start(&[&b.name]).unwrap();
+    assert_has(&b, &["film/cut"]);
+    assert_eq!(names_in(b.path("film")), ["cut", "only-there"], "backed-up work is missing");
+}
+
+#[test]
+fn h68_a_lone_replica_whose_disk_went_back_takes_what_only_a_backup_has() {
+    backed_up_work_outlasts_a_disk_that_went_back(|studio| studio.start(&["hub-1"]).unwrap());
+}
+
+#[test]
+#[should_panic(expected = "backed-up work is missing")]
+fn known_bug_h68_so_it_does_if_it_starts_before_any_store() {
+    backed_up_work_outlasts_a_disk_that_went_back(start_before_the_store);
+}
+
 #[test]
 fn h69_a_replacement_that_never_ran_neither_stops_a_restore_nor_outlasts_it() {
     for (name, is_override) in [("hub-1", true), ("hub-1", false), ("other", false)] {
