@@ -378,3 +378,68 @@ fn o99_promoting_a_colleagues_folder_is_no_load_of_its_files() {
         assert_eq!((hub.conflicts().len(), b.was_told(DELETED)), (usize::from(saves), !saves));
     }
 }
+
+#[test]
+#[should_panic(expected = "a needless conflict")]
+fn known_bug_o108_a_tool_that_has_read_a_file_may_roll_back_its_users_promotion() {
+    let ((hub, mut a, _b), tool) = (pair(), process());
+    deliver(&mut a, "p/current", "old");
+    deliver(&mut a, "p/incoming", "new");
+    a.read(&tool, "p/current/f");
+    promote(&mut a, "v1", "incoming");
+    a.rename(&child_of(&tool, process()), "p/current", "p/incoming").unwrap();
+    a.rename(&child_of(&tool, process()), "p/v1", "p/current").unwrap();
+    a.sync();
+    assert!(hub.conflicts().is_empty(), "a needless conflict");
+    assert_eq!(a.peek("p/current/f"), "old");
+}
+
+#[test]
+#[should_panic(expected = "the stale save wins after p/incoming")]
+fn known_bug_o109_a_stale_save_conflicts_though_both_folders_were_staged_under_one_name() {
+    for staged in ["p/other", "p/incoming"] {
+        let ((hub, mut a, mut b), editor) = (pair(), process());
+        deliver(&mut a, "p/incoming", "ann");
+        a.rename(&process(), "p/incoming", "p/current").unwrap();
+        a.read(&editor, "p/current/f");
+        sync(&mut a, &mut b);
+        b.read(&process(), "p/current/f");
+        deliver(&mut b, staged, "bob");
+        a.sync();
+        a.names(staged);
+        promote(&mut b, "v1", &staged[2..]);
+        a.sync();
+        a.unlink_as(&child_of(&editor, process()), "p/current/f").unwrap();
+        a.rmdir("p/current").unwrap();
+        a.mkdir("p/current").unwrap();
+        a.write(&editor, "p/current/f", "stale");
+        a.sync();
+        assert!(!hub.conflicts().is_empty(), "the stale save wins after {staged}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "it is replaced silently after an append")]
+fn known_bug_o110_an_append_does_not_let_an_outdated_folder_replace_another_users_save() {
+    for (appends, after) in [(false, "no append"), (true, "an append")] {
+        let ((hub, mut a, _b), tool) = (pair(), process());
+        deliver(&mut a, "p/current", "v1");
+        a.read(&tool, "p/current/f");
+        let bob = Caller { uid: 1001, ..process() };
+        a.read(&bob, "p/current/f");
+        a.write(&bob, "p/current/f", "bob");
+        a.sync();
+        if appends {
+            append(&mut a, &shell(), "p/current/f", "+note");
+            a.sync();
+        }
+        a.mkdir("p/m").unwrap();
+        a.write(&tool, "p/m/f", "stale");
+        a.unlink_as(&child_of(&tool, process()), "p/current/f").unwrap();
+        a.rmdir("p/current").unwrap();
+        a.rename(&child_of(&tool, process()), "p/m", "p/current").unwrap();
+        a.sync();
+        let is_noticed = !hub.conflicts().is_empty() || !a.status().notices.is_empty();
+        assert!(is_noticed, "it is replaced silently after {after}");
+    }
+}

@@ -1,0 +1,10 @@
+# O109: a stale save commits where two people staged a folder under one name (open)
+
+**Seen.** Ann ran `mv n d`, and her program loaded `d/f`. Bob made another `n`, her workstation listed it, and he ran `mv d p; mv n d`. Her program then removed `d`, made it again
+and saved `d/f`. That committed, and Bob was only told of a deletion. O99's fix caused it.
+
+**Found by.** An independent tester of that fix.
+
+**Cause.** By reading: Bob's folder inherits her bases at `n`. They keep that path when it comes to `d`, and so do not count once it has left `d`.
+
+**Test.** `swept::known_bug_o109_*`.
