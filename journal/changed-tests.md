@@ -70,7 +70,7 @@ chaos and the test runner's settings did not change.
 
 ## Changes since `474d5d2`
 
-A model that had written none of them read these, up to `290ec36`, and ran nothing. It also read the tests for O75, O78 and O68's swapped folder, which are sound.
+A model that had written none of them read these, up to `2ea3ee4`, and ran nothing. It also read the tests for O75, O78 and O68's swapped folder, which are sound.
 No seed or limit of a passing test was relaxed. The audit, chaos and the test runner's settings did not change.
 
 | Narrowed after the review | What it could hide |
@@ -96,7 +96,7 @@ No seed or limit of a passing test was relaxed. The audit, chaos and the test ru
 | The guard's renamed copy | Still allowed, so only the rules tests check O70 |
 | The guard's first append to an empty version | It is judged now, which is stricter. But it excuses another save of that content at an empty name |
 | `o91_*`, in place of `known_bug_o65_*` | It has more cases, but always restarts before the save |
-| `known_bug_d60_*` | It shows its bug by chance, and its rounds were doubled. A run in which every order succeeds would fail CI |
+| `known_bug_d60_*` | It shows its bug by chance, and its rounds went from 30 to 200. A run in which every order succeeds would fail CI |
 
 - Each other removed `known_bug_` test has a plain one of its case. Those for O79, T50 and W52 ask for more.
 - The lab's hung disk lasts as long as before. The test of a damaged backup now picks its part by the manifest, and asserts the same.
