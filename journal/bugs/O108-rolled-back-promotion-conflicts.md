@@ -8,3 +8,8 @@ restored one became a side. There was no notice. O88's fix caused it.
 **Cause.** By reading: the tool's base passes to the promoted folder, and the hub judges the returning file by that base, against the promoted one.
 
 **Test.** `swept::known_bug_o108_*`.
+
+**What failed.** The attempt at O109 ended this conflict where the folders are exchanged twice (`mv d x; mv e d; mv x e`), but not in the roll-back. It also let a stale save through.
+
+**Left.** Sparing a file that comes back with the version that the mover knew was not tried. An outdated tool could then displace a colleague's file unnoticed, unless the rule also
+asked who had saved that, and O110 shows that the workstation can get this wrong.

@@ -8,3 +8,9 @@ and saved `d/f`. That committed, and Bob was only told of a deletion. O99's fix 
 **Cause.** By reading: Bob's folder inherits her bases at `n`. They keep that path when it comes to `d`, and so do not count once it has left `d`.
 
 **Test.** `swept::known_bug_o109_*`.
+
+**What failed.** Giving an owner's inherited base the new path whenever its folder inherits again. That made this save conflict, but let another through. Bob exchanged `d` for his
+own folder (`mv d x; mv e d; mv x e`), and Ann's outdated program exchanged them back and saved `d/f`. That conflicts today, and then committed with no notice, although Bob's file
+stayed in `e`. By reading, passing through `x` took the base away from `d`. It was not kept.
+
+**Left.** A base would have to count for every path at which it was inherited. That was not tried.

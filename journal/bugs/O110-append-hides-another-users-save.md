@@ -8,3 +8,5 @@ There was no conflict and no notice. It is older than the fixes for O88 and O99.
 **Cause.** By reading: the hub takes both users for one author, and the workstation asks only who saved the file last. Her append makes that her.
 
 **Test.** `swept::known_bug_o110_*`.
+
+**Left.** Found as the round ended, and not tried. Without the append, there is a conflict or a notice.
