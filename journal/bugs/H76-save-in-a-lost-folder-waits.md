@@ -1,10 +1,13 @@
-# H76: after a restore, a save in a folder that the hub lost is never sent (open)
+# H76: after a restore, a save in a folder that the hub lost was never sent
 
-**How it showed.** `crowded` 400636462, at `31f7993`. A workstation made a folder, the hub was restored to before it, and a save in it was still waiting two
-minutes after the faults had ended, with its folder unknown. The save is safe on its workstation.
+**Found by.** The simulator: `crowded` 400636462.
 
-**Found by.** The simulator, in its last minutes.
+**Seen.** The hub was restored to before a folder was made. Its workstation, still offline, deleted a file that was open in it, and then the folder.
+Once it was back, the program closed the file. That save stayed queued for good.
 
-**Left.** The folder was made again, and the workstation's own later deletion of it then passed the save, which was never submitted. Why was not traced, and no fix was tried. The seed passes at `66ef9e5`'s rules, which may only mean that it takes another course there.
+**Cause.** After a restore, changes in a folder wait until the hub has listed it again. The deletion was decided first, so the folder left the view
+while still in doubt, and nothing would ever list it. Only eviction ended the doubt of a folder that left.
 
-**Test.** None: `rushes lab sim --scenario crowded --seed 400636462` shows it until the rules change.
+**Fix.** `leave_folder` ends it, whatever the reason for leaving.
+
+**Test.** `restored_faults::seen::h76_*`, which was seen to fail.

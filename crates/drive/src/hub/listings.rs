@@ -431,7 +431,6 @@ impl Drive {
             }
             self.note_eviction(folder);
             self.leave_folder(folder);
-            self.stop_doubting(folder);
             self.invalidate_folder(folder);
         }
         self.listings.next_eviction_size = self.mirror.size() + limit / 10;

@@ -156,6 +156,8 @@ impl Drive {
         self.mirror.drop_listing(folder);
         self.touched_ns.remove(&folder);
         self.listings.forget(folder);
+        // Nothing will list it now, and a file that is still open in it must not wait for that.
+        self.stop_doubting(folder);
         self.walks.give_up(folder);
         self.tasks.push_back(Task::Unwatch(folder));
     }

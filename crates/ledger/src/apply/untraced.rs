@@ -55,10 +55,13 @@ impl<T: TablesMut> Step<'_, T> {
 
     /// What is at a name that the change found free, or in a folder that it found empty.
     fn in_the_way(&mut self, sent: &Submission, trace: &Trace) -> Option<Stored> {
+        let id = sent.operation.id;
         let at = match &sent.operation.change {
             Change::Put(put) => match put.base {
                 Base::Edited(_) | Base::Unread(_) | Base::Doubted(_) => return None,
                 _ if sent.attributes_seen.is_some() => return None,
+                // An earlier release noted no attributes. Only a save that found a file has this id.
+                _ if put.new_file == FileId::new(id.incarnation, id.sequence) => return None,
                 _ => &put.at,
             },
             Change::Move { to, .. } | Change::MoveFolder { to, .. } => to,

@@ -253,3 +253,32 @@ fn known_bug_h65_a_change_from_before_the_upgrade_passes_a_reservation_after_a_s
     let found = (hub.history("p/f"), a.status().held);
     assert_eq!(found, (vec!["v1".into(), "ann".into()], 0), "the reservation holds the save");
 }
+
+#[test]
+fn h77_a_save_that_was_queued_at_the_upgrade_does_not_wait_for_the_file_that_it_replaces() {
+    let (hub, mut a, mut b) = pair_with_file();
+    a.write(&process(), "p/f.tmp", "v1");
+    settle(&mut a, &mut b);
+    hub.pass(DAY);
+    settle(&mut a, &mut b);
+    forget_marks(&hub);
+    let backup = hub.back_up();
+    a.peek("p/f.tmp");
+    a.write(&process(), "p/f.tmp", "v2");
+    settle(&mut a, &mut b);
+    lose(&hub, backup, [&mut a, &mut b]);
+    come_back(&mut b);
+    a.connect();
+    for _ in 0..8 {
+        let mut submissions = a.drive.poll_batch(a.now());
+        // An earlier release did not note these.
+        submissions.iter_mut().for_each(|it| it.attributes_seen = None);
+        let ids = Vec::from_iter(submissions.iter().map(|it| it.operation.id));
+        let reply = hub.run(Command::Submit { actor: MachineId(1).into(), submissions });
+        let Reply::Outcomes(outcomes) = reply else { panic!("{reply:?}") };
+        a.drive.handle_outcomes(a.now(), hub.position(), ids.into_iter().zip(outcomes));
+        hub.pass(Duration::from_secs(3));
+        a.drive.handle_timer(a.now());
+    }
+    assert_eq!(hub.history("p/f.tmp"), ["v1", "v2"]);
+}

@@ -248,3 +248,27 @@ fn h74_a_file_that_moves_while_it_is_awaited_shows_though_the_feed_is_behind() {
     settle(&mut a, &mut b);
     assert_eq!([a.names("p"), a.names("p/d")], [["d"], ["f"]]);
 }
+
+#[test]
+fn h76_a_save_in_a_lost_folder_that_its_workstation_has_deleted_is_sent() {
+    let (hub, mut a, mut b) = pair_with_file();
+    let backup = hub.back_up();
+    a.mkdir("p/d").unwrap();
+    a.sync();
+    a.names("p/d");
+    // The deletion is decided before the folder is listed again.
+    a.slow_listing = Some(hub.entry("p/d").id);
+    lose(&hub, backup, [&mut a, &mut b]);
+    let writer = process();
+    let opened = a.open_empty(&writer, "p/new").unwrap();
+    a.put(&opened, "half");
+    a.rename(&process(), "p/new", "p/d/f").unwrap();
+    a.unlink("p/d/f").unwrap();
+    a.rmdir("p/d").unwrap();
+    [&mut a, &mut b].into_iter().for_each(come_back);
+    a.slow_listing = None;
+    a.put(&opened, "whole");
+    a.close(&writer, &opened);
+    settle(&mut a, &mut b);
+    assert_eq!(a.status().queued, 0);
+}
