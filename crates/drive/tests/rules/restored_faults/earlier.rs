@@ -276,9 +276,12 @@ fn h77_a_save_that_was_queued_at_the_upgrade_does_not_wait_for_the_file_that_it_
         let ids = Vec::from_iter(submissions.iter().map(|it| it.operation.id));
         let reply = hub.run(Command::Submit { actor: MachineId(1).into(), submissions });
         let Reply::Outcomes(outcomes) = reply else { panic!("{reply:?}") };
+        let awaits = |it: &Outcome| matches!(it, Outcome::Held(rushes_ledger::Hold::Awaits(_)));
+        assert!(!outcomes.iter().any(awaits), "{outcomes:?}");
         a.drive.handle_outcomes(a.now(), hub.position(), ids.into_iter().zip(outcomes));
         hub.pass(Duration::from_secs(3));
         a.drive.handle_timer(a.now());
     }
+    settle(&mut a, &mut b);
     assert_eq!(hub.history("p/f.tmp"), ["v1", "v2"]);
 }
