@@ -43,5 +43,17 @@ So the tenth that reads lost at `dd24090`, and mostly did not at `4c95fb4`, is e
 read-ahead as a load. That has not been traced. At `daee7d2` reads lost 6 to 7%.
 In every batch the first large write, always of `87b3e4c`, was slow.
 
-Not measured: the fixes after `daee7d2`, outages other than a store's restart and a cut uplink, churn at its full size (1,000 workstations for 10 minutes),
+The fixes from `474d5d2` to `ddceb0d6` were timed with `rushes lab bench single --size 1GiB --files 2000`, three times each in turn, on an idle 32-core machine.
+
+| Median, and the worst run | `ddceb0d6` | `474d5d2` |
+|---|---|---|
+| 100 KB save, synced, p50, ms | 2.56, 2.56 | 2.37, 2.44 |
+| Small save readable on another workstation, p50, ms | 8.9, 10.3 | 9.1, 9.4 |
+| Small files created a second, synced | 611, 573 | 639, 633 |
+| Large write, synced, GB/s | 0.99, 0.94 | 0.93, 0.40 |
+| Cold sequential read, GB/s | 1.13, 1.11 | 1.16, 1.13 |
+| Read from the local cache, GB/s | 1.69, 1.67 | 1.76, 1.67 |
+| Memory, idle, MiB | 32.9, 32.9 | 32.5, 32.7 |
+
+Not measured: crowds and outages after `daee7d2`, outages other than a store's restart and a cut uplink, churn at its full size (1,000 workstations for 10 minutes),
 reconnecting, a large hub's start, and the benchmarks other than `single`, `crowd` on noise and `churn`.
