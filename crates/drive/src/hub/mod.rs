@@ -13,6 +13,7 @@ pub(crate) mod walks;
 
 use rushes_ledger::{Attributes, Entry, FileId, Place, Position, Spot, Update};
 
+use crate::state::queue::Action;
 use crate::state::read_only::side_names;
 use crate::{Drive, Now, Task};
 
@@ -125,7 +126,7 @@ impl Drive {
         if self.mirror.entry(file).is_some_and(Entry::is_folder) {
             self.note_if_back(file);
         } else if let Some(old) = patched {
-            self.follow_attributes(file, &old);
+            self.follow_attributes(file, old);
         }
         self.note_arriving_readers(file);
         let is_news = self.mirror.entry(file).map(standing) != before;
@@ -137,11 +138,19 @@ impl Drive {
     }
 
     /// A save that is being written must not undo what a colleague has set since it was opened.
-    fn follow_attributes(&mut self, file: FileId, old: &Attributes) {
+    fn follow_attributes(&mut self, file: FileId, mut old: Attributes) {
         let Some(entry) = self.mirror.entry(file) else { return };
-        for id in self.drafts.ids_at(&entry.place().spot()) {
+        let (spot, mut new) = (entry.place().spot(), entry.attributes.clone());
+        // What was set here is no news: each draft has it already, or was made without it.
+        for turn in self.queue.index.names.all(&spot) {
+            if let Action::SetAttributes { patch, .. } = &self.queue.ops[&turn].action {
+                old.patch(patch);
+                new.patch(patch);
+            }
+        }
+        for id in self.drafts.ids_at(&spot) {
             if self.drafts.all[&id].live.grown_from == Some(entry.made_by) {
-                self.drafts.relink(id, |it| it.attributes.take_changes(old, &entry.attributes));
+                self.drafts.relink(id, |it| it.attributes.take_changes(&old, &new));
             }
         }
     }

@@ -129,12 +129,17 @@ impl Drive {
         let mut places = self.places_of(&updates);
         places.extend(op.places().cloned().chain(self.place_of(op.file)));
         let sealed = op.content().and_then(|content| self.queue.uploads.sealed(content));
+        let is_patch = matches!(op.action, Action::SetAttributes { .. });
         let takes_lock = op.is_kind(SaveKind::Exclusive)
             || op.placement().flatten().is_some_and(|place| self.is_contested_lock(place));
         if takes_lock && matches!(verdict, Verdict::Committed { .. }) {
             self.await_feed(op.id, at);
         }
         self.observing(now.wall_ns, places, |drive| {
+            // As if the feed had come first: only while it is queued can it be told from a colleague's.
+            if is_patch {
+                drive.take_updates(now, at.index, updates.clone());
+            }
             let Some(mut op) = drive.queue.remove(turn) else { return };
             let landed = match verdict {
                 Verdict::Committed { file }

@@ -520,3 +520,26 @@ fn w61_what_was_removed_here_is_still_read_only_if_its_remover_is_refilling_the_
         assert_eq!(a.peek("p/f"), "new");
     }
 }
+
+#[test]
+fn w68_a_new_file_does_not_take_the_mode_that_was_set_here_on_the_one_it_replaces() {
+    let names = ["f", "g.lock"].into_iter();
+    for (name, is_feed_first) in names.flat_map(|name| [(name, false), (name, true)]) {
+        let ((hub, mut a, _b), text) = (pair(), format!("p/{name}"));
+        a.write(&process(), &text, "old");
+        a.sync();
+        let (maker, usual) = (process(), hub.entry(&text).attributes.mode);
+        a.disconnect();
+        a.set(&text, rushes_ledger::AttributePatch { mode: Some(0o777), ..Default::default() })
+            .unwrap();
+        a.unlink_as(&maker, &text).unwrap();
+        let opened = a.open_empty(&maker, &text).unwrap();
+        a.put(&opened, "new");
+        a.lose_next_reply = is_feed_first;
+        a.connect();
+        a.run();
+        a.close(&maker, &opened);
+        a.sync();
+        assert_eq!(hub.entry(&text).attributes.mode, usual, "{name} {is_feed_first}");
+    }
+}
