@@ -12,4 +12,4 @@ The save waited the whole of `resend-wait-seconds`, with every workstation prese
 
 **Test.** `restored_faults::earlier::h77_*`, which was seen to fail.
 
-**Not traced.** The tester saw another stall, which is older: a save built on a `rushes restore` that was made under 87b3e4c.
+The tester saw another stall, which is older: [H78](H78-stall-after-an-earlier-releases-restore.md).
