@@ -268,3 +268,4 @@ cut ended. No voter changed, so it is not H40. That seed has not been run again.
 Seed 31001 found [H63](bugs/H63-replica-stopped-late-without-its-cause.md), and on its next run never finished an episode. An unrelated program had made a
 mount namespace during a hang. That copied the mount, so its holder lived on, and chaos waited for it. The lab now waits only for the unmount
 (`lab::a_hang_ends_although_*`, which was seen to fail).
+At `3aeeee8c` that seed kept every promise for 17 minutes on a busy machine: 20 episodes and 8,410 saves.

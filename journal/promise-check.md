@@ -17,19 +17,28 @@ record of every call to the 109 promises of 87b3e4c. Each seed adds one disaster
 | `70e28c1` | 9000 to 9004, 9007 | P52 in four. P41 once, in the restore (H48) |
 | `f9381f7` | 9100 to 9104 | P52 in three |
 | `f74f48c` | 9200 to 9204 | P34 in two (O81), P52 in one. Of the scripted cases, P53's failed once (D51) |
+| `474d5d2` | 11000 to 11005, 11007, 11009; with power cuts, 11101 and 11103 | P52 in three. P40 in two and P6 in one (O84). P18 once (O106) |
+| `6444774` | 11104, with power cuts | None |
+| `3b96e58` | 12000, 12002 | None |
+| `2ea3ee49` | 12100 to 12104 | P52 in two |
+| `311d97b7` | 12105 to 12109 | P52 once. P34 once (O81). Seed 12107's queues did not drain after its restore (P57, P85), and it was stopped unjudged |
 
-The first two rows, the fifth, the sixth and the last three each have every disaster: two workstations destroyed, a replica wiped or put back, `hub restore` and `hub override --alone`.
-So do the third and fourth together. The checker's 39 scripted cases held at `68450a8`, `90648be` and `70e28c1`. No run overwrote a colleague's save, lost one to
-a fault, or left a queue stuck.
+The first two rows, and each later row of five seeds or more, have every disaster: two workstations destroyed, a replica wiped or put back, `hub restore` and `hub override --alone`.
+So do the third and fourth together. The checker's 39 scripted cases held at `68450a8`, `90648be`, `70e28c1` and `474d5d2`. One run replaced a colleague's save
+untold (O106). No judged run lost a save to a fault, or left a queue stuck, but see [seed 12107](#seed-12107).
 
-The checker also flagged four things that were traced, and are not counted as bugs. From `70e28c1` on, P52 is counted, since its wording is broken.
+The checker also flagged these things, which were traced, and are not counted as bugs. From `70e28c1` on, P52 is counted, since its wording is broken.
 
 | Flag | Seeds | Why not |
 |---|---|---|
 | P52 | 7101, 7107, 7109, 7111, 7121, 7124, 8200, 8201, 8203, 8204, 8302, 8304 | A new frame failed at once after 2 s offline. P49 requires that (D19) |
 | P100 | 7100, 9103 | A save went with its open file to a backup's name, as on a local disk. The checker looked for it at the old name |
 | P4 | 7101 | A rename over a file is a save there, and its bytes had been there before |
-| P39 | 7121, 8301, 9101 | The reader had the file open to write, and so shared another program's draft |
+| P39 | 7121, 8301, 9101, 11001, 11005, 12106 | The reader had the file open to write, and so shared another program's draft |
+| P100 | 11104 | The checker counted a version of another file. The read gave the one that was current |
+| P18 | 12100 | The save that seemed replaced had gone with its open file to a backup's name, and is a version there. The later save was on the current version |
+| P2, P6 | 12103; P2 alone in 11005 and 12106 | Two programs on one workstation wrote the same bytes in place at once, and the later write stood. Seed 12103's calls, replayed, give the same three versions at `474d5d2`, and the same last bytes on a local disk |
+| P53 | A scripted case at `2ea3ee49` | The store took 80 s to start, and the read rightly failed after 30 s. Other stores were then seen waiting in `syncfs` on the same busy disk. The case then held 10 times of 10, with starts under 3 s |
 
 ## What it found
 
@@ -75,6 +84,31 @@ These runs do not repeat the tester's own loads. Only P52 broke, in two ways:
 | 9101, 9102 | A new frame failed with the cable out for over 2 s | P49 requires that (D19) |
 | 9104 | Just after its mount had restarted, a player's `open` began 0.3 s before an uplink cut, and took 2.2 s. Eight frames played, and the next read failed at once with EIO | By reading, only reads count as streaming, and a wait in `open` does not. Seen once, and not fixed |
 
+## At `474d5d2`, and after its fixes
+
+An independent tester added the audit's drills and loads of its own, with power cuts that drop unsynced writes. Together they broke 14 promises. P89 was not checked,
+nor P78's folder of 100,000 names. Another checker, who wrote none of the code, ran each case again at `2ea3ee49`.
+
+| Promises | Broken by | At `2ea3ee49` |
+|---|---|---|
+| P6, P40 | Another program's `sync` or unlock split a prompt save (O84) | Holds for `sync`. Still broken by an unlock |
+| P14, P57, P79 | The cache took the disk's last inode (D52) | Holds |
+| P56, P57 | A power cut emptied warmed copies (D55) | Holds |
+| P46, P53 | One workstation that dropped large packets hung its colleagues' reads (D56) | Holds |
+| P1, P42, P55 | After a power cut, a workstation could not read its own save offline (D57) | Holds |
+| P18, P25 | A file made afresh replaced the version that a resolve had kept (O106) | Still broken |
+| P52 | A new frame failed with the cable out for over 2 s (D19) | Still broken |
+
+The ten seeds from 12100 ran on a heavily loaded machine. In several, a killed store took over a minute to start, so fewer faults were made.
+The drills were not repeated, so these were not checked after the fixes, except by the bugs' scripts: P15, P59 to P61, P78, P87 to P91, P93 to P99, P106, P108 and P109.
+
+### Seed 12107
+
+At `311d97b7`, both stores were down for 109 s under load, and the hub was then restored. Four minutes later, with every node up, `sync` still waited.
+Two workstations had about 200 saves each in their queues, and the others had none. All said that the workstation that had changed some files was not back.
+The two may have been waiting for each other's resent changes, which `resend-wait-seconds` ends after ten or twenty minutes. The run was stopped before that.
+It was seen once, and is not traced or fixed. Whether earlier commits do the same is not known.
+
 ## What is left
 
 The manual promises less than these promises do. Each place is either a known issue or meant to be so.
@@ -92,7 +126,7 @@ The manual promises less than these promises do. Each place is either a known is
 | P85 | Rights and warm orders to be lost in an override, or with a chosen backup | H42 |
 | P93 | Gossip to go unencrypted | Meant: it is authenticated, and has no content or file names |
 
-The README's known issues break others. Not checked: real power cuts, more than nine workstations, S3, and requests forged by a member.
+The README's known issues break others. Not checked: power cuts on real hardware, more than nine workstations, S3, and requests forged by a member.
 
 ## The audit
 
@@ -116,3 +150,10 @@ At `4c95fb4`, 201 of the 207 scripts that first showed the bugs passed, on a hea
 
 At `f9381f7`, 202 passed. W18, H12, D5 and T8 failed as above, and the last three passed with those changes. One script of H2 passed, and the other ran out of time
 in a `sync` of 60 s. It passed when given longer.
+
+At `3b96e58`, 201 passed. W18, H12, D5, T8 and one script of H2 failed as above, and do so at `474d5d2` too. The last four passed with those changes.
+O22's `same_renames_bring_back_old_content` no longer sets up: it needs a `sync` after a rename to return within two seconds, which the fix for O84 ended.
+With an unlock to hurry the rename instead, it passes, and shows its bug on 87b3e4c.
+
+At `2ea3ee49`, 196 passed. The same six failed, and five of them passed with the same changes. The other five, of V1 to V3, could not start a lab while the disk was saturated,
+and passed when run again.
