@@ -1,4 +1,4 @@
-# O84: another program's unlock, or `rushes sync`, splits a prompt save (fixed for `sync`)
+# O84: another program's unlock, or `rushes sync`, splits a prompt save (partly fixed)
 
 **How it showed.** A program unlinked `shot.prj` and opened the new one 0.1 s later. In between, another released a lock on a file beside it, or ran
 `rushes sync`. Colleagues found no file until the save ended, and if its program was killed, the half became the current version.
@@ -14,8 +14,21 @@ A refill that opens meanwhile takes the step back, as one just before the `sync`
 with `flock L mv job taken`. A refill within the two seconds took the step back, so the next holder found the old job. And a script that took the lock
 once a second took each release back, and kept colleagues out for good.
 
-**Left.** A release must follow the removals made under its lock, and the calls do not show whether a removal is one of those or half of a save: in both
-a child of the holder may have made it. Knowing that the child has exited would tell most apart, but not `rm f; cp g f`. A split needs over 100 ms between the steps,
-and the last save stays in history.
+**Second fix.** A step is cut short by the release of a `flock` or `fcntl` lock only if its process, or an ancestor, had an exclusive lock when it was made.
+Any other keeps its two seconds, and the release waits behind it. From then on only that very process can take it back: another's refill sends it, as the release would have.
+Both of the tester's scripts pass, the second because a busy workstation now [lets a waiting colleague in](W62-busy-locker-starves-colleagues.md).
 
-**Tests.** `bystanders::o84_*` and `known_bug_o84_*`.
+**Cost.** A lock passes on up to two seconds later if a program without a lock has just removed or renamed a file beside it.
+
+**Left.**
+
+| Case | Why |
+|---|---|
+| The saver or an ancestor has a lock, as in the first tester's script | The calls are those of a worker that takes a job under its parent's lock, and writes the next. The next holder must find the old job gone. Only holding the lock until the refill is saved would serve both, and a file can stay open for days |
+| The release is the removal of a lock file | Nothing says who holds that: `mkdir q.lock; mv job taken; rmdir q.lock` is three strangers. Waiting for every step is what was undone, as the hub does not know who is waiting for a name |
+| Two commands make the save, as in `rm f; cp g f` | The second cannot be told from a stranger's new file |
+| Someone locks the renamed file | The hub locks only what it has |
+
+A split needs over 100 ms between the steps, and the last save stays in history.
+
+**Tests.** `bystanders::o84_*`, of which the two for the second fix failed before it, and `known_bug_o84_*`.

@@ -13,7 +13,10 @@ release through, and gives them 200 ms. It waits at most two seconds, so that an
 
 **Test.** `lock_waits::w62_*`, which fails on the build before.
 
-**Limit.** Saves that always take over two seconds to commit still keep a colleague waiting until their writer pauses (`locks::releases::known_bug_w62_*`).
-That test of the drive plays the two-second wait of `Workstation::offer_lock` itself, so a fix to that wait must change it too.
+**Slow saves.** Those that always took over two seconds to commit still kept a colleague out. A lock call that may block now waits for as long as the colleague keeps asking,
+unless uploads are failing or held. `lock_waits::w62_so_does_*` failed before. One that must not block waits 2.5 seconds, which outlasts an unlink's wait ([O84](O84-bystander-splits-a-save.md)).
 
-**Cost.** One query a second for a busy lock. While a colleague waits, a lock call can take 2.2 seconds longer, even with `LOCK_NB`. A refused lock writes one row at the hub.
+**Left.** A program that uses only `LOCK_NB` or `F_SETLK`, as SQLite does, takes the lock back after that (`locks::releases::known_bug_w62_*`, which plays that wait itself). Nothing was tried there.
+The only other answer is EAGAIN, and then neither workstation could use the database for as long as any large upload beside it lasts.
+
+**Cost.** One query a second for a busy lock. While a colleague waits, a lock call waits for the saves in its folder, or 2.7 seconds with `LOCK_NB`. A refused lock writes one row at the hub.

@@ -154,8 +154,8 @@ impl Filesystem for Requests {
         self.run(request, async move |volume| {
             let result = volume.set_attributes(sender, inode, handle, changes).await;
             let result = volume.explained((inode, None), result);
-            let time = volume.inodes.lock().attributes_time(inode);
-            answer!(reply, result, attributes => reply.attr(&time, &attributes));
+            let result = result.map(|it| volume.lend_ownership(sender, inode, it));
+            answer!(reply, result, (attributes, time) => reply.attr(&time, &attributes));
         });
     }
 

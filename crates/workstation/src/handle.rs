@@ -131,29 +131,33 @@ impl Workstation {
     }
 
     /// Before a file's first lock here. If this workstation has had its turn and a colleague is waiting,
-    /// it lets them in first.
-    pub async fn offer_lock(&self, node: NodeId) {
-        /// For the saves that the release follows. A call that must not block may wait this long.
-        const MAX_WAIT: Duration = Duration::from_secs(2);
+    /// it lets them in first. A call that `may_block` waits as long as they do, unless uploads are failing.
+    pub async fn offer_lock(&self, node: NodeId, may_block: bool) {
+        /// For the changes that the release follows, of which an unlink can take two seconds. A call
+        /// that must not block may wait this long.
+        const MAX_WAIT: Duration = Duration::from_millis(2500);
         /// In which a waiter hears of it and asks, or a program that polls tries again.
         const HEAD_START: Duration = Duration::from_millis(200);
         let local = &self.0.local;
-        let Some(file) = local.peek(|drive| drive.lock_to_offer(local.now(), node)) else { return };
-        let has_passed = async {
-            let answer = ask::one(&self.0, Query::WantedLock(file)).await;
-            let is_wanted = matches!(answer, Ok(Answer::Lock(Some(_))));
-            while let changed = local.changed()
-                && is_wanted
-                && local.peek(|drive| drive.is_releasing(file))
-            {
-                changed.await;
+        while let Some(file) = local.peek(|drive| drive.lock_to_offer(local.now(), node)) {
+            let has_passed = async {
+                let answer = ask::one(&self.0, Query::WantedLock(file)).await;
+                let is_wanted = matches!(answer, Ok(Answer::Lock(Some(_))));
+                while let changed = local.changed()
+                    && is_wanted
+                    && local.peek(|drive| drive.is_releasing(file))
+                {
+                    changed.await;
+                }
+                is_wanted
+            };
+            match tokio::time::timeout(MAX_WAIT, has_passed).await {
+                Ok(true) => tokio::time::sleep(HEAD_START).await,
+                Err(_) if may_block && self.0.publisher.problem().is_none() => continue,
+                _ => {}
             }
-            is_wanted
-        };
-        if tokio::time::timeout(MAX_WAIT, has_passed).await == Ok(true) {
-            tokio::time::sleep(HEAD_START).await;
+            return self.with_drive(|drive, now| drive.begin_turn(now, file));
         }
-        self.with_drive(|drive, now| drive.begin_turn(now, file));
     }
 
     /// Does the work of [`Self::durable`] ahead of it, for a thread that may block.

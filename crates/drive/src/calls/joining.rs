@@ -45,6 +45,8 @@ impl Drive {
             self.drain_folder(now, from.folder);
         } else if may_be_refilled && !self.lets_go_of_lock(caller, &op) {
             op.awaits_refill = true;
+            op.progress.lockless_emptier =
+                Some(caller.process).filter(|_| !self.locks.has_taker_among(&family(caller)));
             delay(&mut op, now);
         }
         if let Some((to, ..)) = op.filling().filter(|(to, ..)| is_backup_place(to, from)) {
@@ -97,6 +99,17 @@ impl Drive {
         }
     }
 
+    /// Call it before filling an empty name. Whoever locks next must find the old file gone, unless the
+    /// process that removed it is saving it.
+    pub(super) fn begin_refill(&mut self, caller: &Caller, place: &Place) {
+        let last = self.queue.last_at(&place.spot()).map(|turn| &*self.queue.ops[&turn]);
+        let is_anothers = |op: &&Op| op.progress.lockless_emptier != Some(caller.process);
+        let step = last.filter(|op| op.progress.delays_release).filter(is_anothers);
+        if let Some(step) = step.map(|op| op.id) {
+            self.queue.hurry(|op| op.id == step);
+        }
+    }
+
     /// The operation that emptied `place`, if it can still be taken back.
     pub(super) fn joinable(&self, now: Now, place: &Place) -> Option<Turn> {
         let spot = place.spot();
@@ -137,6 +150,11 @@ impl Drive {
                 return None;
             }
             Action::Clear(_) => drop(self.queue.take_back(turn)),
+            // No release waits for the save that the copy would go with.
+            _ if self.queue.ops[&turn].progress.delays_release => {
+                self.leave_copy(now, turn);
+                self.queue.hasten(turn);
+            }
             _ => self.leave_copy(now, turn),
         }
         // A colleague may have changed the name meanwhile, which is for the hub to judge.

@@ -113,6 +113,12 @@ impl Locks {
         lock.is_some_and(|it| family.iter().any(|id| it.takers.contains(id)))
     }
 
+    /// Whether one of these processes has any exclusive lock, also one that the hub has yet to hear of.
+    pub fn has_taker_among(&self, family: &[ProcessId]) -> bool {
+        let on_hub = self.files.values().flat_map(|it| &it.takers);
+        on_hub.chain(self.owed.takers()).any(|it| family.contains(it))
+    }
+
     fn bind(&mut self, node: NodeId, file: FileId) {
         self.left.extend(self.nodes.insert(node, file).map(|old| (node, old)));
         self.left.remove(&(node, file));
@@ -429,7 +435,7 @@ impl Drive {
             let folder = self.position_of(file).map(|(folder, _)| folder);
             let drains = folder.filter(|_| held == Some(LockMode::Exclusive));
             if let Some(folder) = drains {
-                self.drain_folder(now, folder);
+                self.drain_for_release(now, folder);
             }
             let id = self.queue_request(now, file, Change::Unlock { file }, drains);
             let lock = self.locks.files.entry(file).or_default();
@@ -443,6 +449,13 @@ impl Drive {
     pub(super) fn drain_folder(&mut self, now: Now, folder: FileId) {
         self.send_marks_in(now, folder);
         self.queue.hurry(|op| op.places().any(|place| place.folder == folder));
+    }
+
+    /// Likewise, but a name that was not emptied under a lock keeps its wait. A lock file's removal
+    /// cannot allow that: the next one here takes it back, whoever is waiting.
+    fn drain_for_release(&mut self, now: Now, folder: FileId) {
+        self.send_marks_in(now, folder);
+        self.queue.hurry_for_release(folder);
     }
 
     fn send_marks_in(&mut self, now: Now, folder: FileId) {

@@ -55,6 +55,7 @@ impl Drive {
             return Err(Errno::NameTooLong.because("the link's target is too long"));
         }
         let place = self.free_place(now, folder, name)?;
+        self.begin_refill(caller, &place);
         // A link where a file has just been moved from is no new version of it, so that stays a move.
         let is_moved = self.joinable(now, &place).is_some_and(|turn| {
             matches!(&self.queue.ops[&turn].action, Action::Move { to, .. }

@@ -128,6 +128,7 @@ impl Drive {
         }
         let emptier = self.bases.get(&place.spot(), &[]).emptier;
         let is_save = emptier.is_some_and(|it| family(caller).contains(&it.process));
+        self.begin_refill(caller, &place);
         let target = self.rejoin_for_draft(now, caller, &place);
         if target.is_none() {
             self.check_save(now, caller, &place, None)?;

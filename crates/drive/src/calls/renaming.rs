@@ -41,6 +41,7 @@ impl Drive {
         if occupant.as_ref().is_some_and(Shown::is_folder) {
             return Err(Errno::IsFolder.because("a file cannot replace a folder"));
         }
+        self.begin_refill(caller, &to);
         // A save whose first step has succeeded must not be left with no file at all.
         let is_refill = occupant.is_none() && self.joinable(now, &to).is_some();
         let is_unsent =

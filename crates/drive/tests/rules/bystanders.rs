@@ -180,9 +180,58 @@ fn o84_sync_does_not_cut_short_the_wait_for_a_refill() {
 }
 
 #[test]
-#[should_panic(expected = "the name is empty")]
-fn known_bug_o84_nor_does_another_programs_unlock() {
+fn o84_nor_does_another_programs_unlock() {
     split_a_save(|a, log| a.drive.unlock(a.now(), log.node));
+    split_a_save(|a, log| a.drive.share_lock(a.now(), log.node));
+}
+
+#[test]
+#[should_panic(expected = "the name is empty")]
+fn known_bug_o84_nor_does_the_removal_of_a_lock_file() {
+    split_a_save(|a, _| {
+        a.write(&process(), "p/x.lock", "x");
+        a.unlink("p/x.lock").unwrap();
+    });
+}
+
+/// A program that has no lock empties `p/f`, and another then releases `p/L`. After half a second
+/// `next` happens. Returns what the next holder finds, and how many tenths of a second it waits.
+fn hand_over(aside: Option<&str>, next: impl Fn(&mut Station, &Caller)) -> (Option<String>, u32) {
+    let ((hub, mut a, mut b), holder, mover) = (pair_with_file(), process(), process());
+    let append = || OpenFlags { truncate: false, append: true };
+    a.write(&holder, "p/L", "x");
+    sync(&mut a, &mut b);
+    let held = a.open(&holder, "p/L", append()).unwrap();
+    crate::guard::lock(&mut a, &held);
+    match aside {
+        Some(aside) => a.rename(&mover, "p/f", aside).unwrap(),
+        None => a.unlink_as(&mover, "p/f").unwrap(),
+    }
+    a.drive.unlock(a.now(), held.node);
+    hub.pass(Duration::from_millis(500));
+    a.run();
+    next(&mut a, &mover);
+    let wanted = b.open(&process(), "p/L", append()).unwrap();
+    let (node, seen) = (wanted.node, Locker::Draft(wanted.draft));
+    for tenths in 0..100 {
+        a.run();
+        if b.call(|drive, now| drive.lock(now, node, seen, LockMode::Exclusive)).is_ok() {
+            return (b.stat("p/f").is_ok().then(|| b.peek("p/f")), tenths);
+        }
+        hub.pass(Duration::from_millis(100));
+    }
+    panic!("the lock never passed on");
+}
+
+#[test]
+fn o84_a_release_waits_for_a_bystanders_step_which_only_its_own_refill_takes_back() {
+    for aside in [None, Some("p/taken"), Some("p/f~"), Some("p/f.old")] {
+        assert_eq!(hand_over(aside, |_, _| {}), (None, 15), "{aside:?}");
+        let by_another = |a: &mut Station, _: &Caller| _ = a.open_empty(&process(), "p/f").unwrap();
+        assert_eq!(hand_over(aside, by_another), (None, 0), "{aside:?}");
+        let begun = |a: &mut Station, it: &Caller| _ = a.open_empty(it, "p/f").unwrap();
+        assert!(matches!(hand_over(aside, begun), (Some(it), 0..=1) if it == "v1"), "{aside:?}");
+    }
 }
 
 #[test]

@@ -186,6 +186,23 @@ impl Volume {
         self.attributes(number).await
     }
 
+    /// What to answer to a change of attributes, and for how long.
+    ///
+    /// `cp -a` sets the times, and then the mode as an access list. It uses `chmod` if that is "not
+    /// supported", but Linux says EPERM to all but the owner that it last heard of. So it hears of the
+    /// sender, in an answer that is out of date at once, and which no `stat` therefore shows.
+    pub fn lend_ownership(
+        &self,
+        sender: Sender,
+        number: INodeNo,
+        attributes: FileAttr,
+    ) -> (FileAttr, Duration) {
+        match [0, u32::MAX, self.owner.uid].contains(&sender.uid) {
+            true => (attributes, self.inodes.lock().attributes_time(number)),
+            false => (FileAttr { uid: sender.uid, ..attributes }, Duration::ZERO),
+        }
+    }
+
     /// Stores through a mapping stamp the file only as they arrive, which would undo a time that
     /// was set after they were made.
     async fn write_back_stores(&self, number: INodeNo) -> Result<()> {

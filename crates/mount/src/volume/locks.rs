@@ -168,7 +168,8 @@ impl Volume {
                     None => self.patience_ends(thread, handle.node).await,
                 }
             };
-            let attempt = self.try_lock(&handle, &file, lock, given_up).await;
+            let attempt =
+                self.try_lock(&handle, &file, lock, interrupted.is_some(), given_up).await;
             if !matches!(attempt, Ok(Attempt::Granted)) {
                 self.locked(|locked| self.leave_if_unlocked(locked, handle.node, &file));
             }
@@ -262,7 +263,8 @@ impl Volume {
         let Some((held, writer)) = held.zip(writer.filter(|it| !self.is_connection(it))) else {
             return Ok(());
         };
-        let attempt = self.try_lock(&writer, &file, held, self.patience_ends(thread, node)).await;
+        let attempt =
+            self.try_lock(&writer, &file, held, false, self.patience_ends(thread, node)).await;
         self.locked(|locked| self.leave_if_unlocked(locked, node, &file));
         if matches!(attempt, Ok(Attempt::Granted)) { Ok(()) } else { Err(Errno::EAGAIN) }
     }
@@ -314,6 +316,7 @@ impl Volume {
         handle: &Handle,
         file: &Arc<FileLocks>,
         lock: Lock,
+        may_block: bool,
         given_up: impl Future<Output = ()>,
     ) -> Result<Attempt> {
         if let Some(obstacle) = file.table.lock().obstacle(&lock) {
@@ -342,7 +345,7 @@ impl Volume {
         if file.table.lock().is_empty() {
             tokio::select! {
                 biased;
-                () = self.workstation.offer_lock(handle.node) => {}
+                () = self.workstation.offer_lock(handle.node, may_block) => {}
                 () = &mut given_up => return Err(Errno::EINTR),
             }
         }

@@ -442,3 +442,33 @@ fn w62_a_workstation_that_appends_under_a_lock_without_a_pause_lets_a_waiting_co
     assert_eq!(b.text("p/log").len(), turns.into_inner() + "v112".len());
     assert_no_conflicts(&[&a, &b]);
 }
+
+#[test]
+fn w62_so_does_one_whose_saves_are_slow_to_commit() {
+    let mut spec = Studio::spec(&[("soho", 2)]);
+    spec.links.namespaces = true;
+    spec.links.uplink = Some("2mbit".parse().unwrap());
+    let studio = Studio::up(&spec);
+    let [a, b] = ["soho-1", "soho-2"].map(|it| studio.workstation(it));
+    share(&a, &b, ["p/L"]);
+    let (is_over, turns) = (AtomicBool::new(false), AtomicUsize::new(0));
+    std::thread::scope(|threads| {
+        threads.spawn(|| {
+            let guard = File::open(a.path("p/L")).unwrap();
+            for turn in (1..).take_while(|_| !is_over.load(SeqCst)) {
+                assert!(turn < 12, "Bob is still waiting");
+                guard.lock().unwrap();
+                // Five seconds of the uplink.
+                a.write(format!("p/{turn}"), random_bytes(turn, 1_250_000));
+                turns.fetch_add(1, SeqCst);
+                std::thread::sleep(std::time::Duration::from_millis(1100));
+                guard.unlock().unwrap();
+            }
+        });
+        wait_until("Ann is busy", || turns.load(SeqCst) > 0);
+        let guard = File::open(b.path("p/L")).unwrap();
+        guard.lock().unwrap();
+        is_over.store(true, SeqCst);
+        assert!(b.path(format!("p/{}", turns.load(SeqCst))).exists());
+    });
+}

@@ -174,13 +174,28 @@ fn a_lock_is_free_as_soon_as_its_file_is_closed() {
     }
 }
 
-#[test]
-#[should_panic(expected = "Operation not permitted")]
-fn known_bug_w66_another_user_can_copy_a_file_with_its_mode() {
+/// Runs the script as a user who did not mount the drive.
+fn as_another_user(script: &str) -> String {
     let mut spec = Studio::spec(&[("soho", 1)]);
     spec.mount_arguments.push("--allow-other".into());
     let studio = Studio::up(&spec);
     let a = studio.workstation("soho-1");
-    a.write("p/f", "v1");
-    a.shell("setpriv --reuid=daemon --regid=daemon --clear-groups cp -a p/f p/g");
+    a.shell("mkdir -p p/d; cd p; echo v1 > d/f; chmod 640 d/f; chmod 750 d");
+    a.shell(&format!(
+        "cd p; setpriv --reuid=daemon --regid=daemon --clear-groups sh -ec '{script}'"
+    ))
+}
+
+#[test]
+fn w66_another_user_can_copy_files_and_folders_with_their_modes() {
+    let said = as_another_user(
+        "cp -a d e; cp -p d/f g; sed -i s/1/2/ g 2>&1; chmod 604 d/f; stat -c %a:%u e e/f g d/f",
+    );
+    assert_eq!(said, "750:0\n640:0\n640:0\n604:0\n");
+}
+
+#[test]
+#[should_panic(expected = "Operation not permitted")]
+fn known_bug_w66_and_can_install_one() {
+    assert_eq!(as_another_user("install -m 755 d/f g; stat -c %a g"), "755\n");
 }

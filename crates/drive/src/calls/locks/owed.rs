@@ -54,6 +54,10 @@ impl Owed {
         self.nodes.entry(node).and_modify(|it| it.takers.clear());
     }
 
+    pub fn takers(&self) -> impl Iterator<Item = &ProcessId> {
+        self.nodes.values().flat_map(|it| &it.takers)
+    }
+
     pub fn is_renamed(&self, node: NodeId) -> bool {
         self.nodes.get(&node).is_some_and(|it| it.cause == Cause::Renamed)
     }

@@ -31,7 +31,7 @@ impl Drive {
             return;
         }
         let drains = self.position_of(file).map(|(folder, _)| folder);
-        drains.inspect(|folder| self.drain_folder(now, *folder));
+        drains.inspect(|folder| self.drain_for_release(now, *folder));
         let change = Change::Lock { file, mode: LockMode::Shared, base: None };
         let id = self.queue_request(now, file, change, drains);
         let lock = self.locks.files.entry(file).or_default();

@@ -174,6 +174,10 @@ pub(crate) struct Progress {
     pub delayed_at: Option<Duration>,
     /// The processes that opened a file at this name and saved it, and their ancestors.
     pub saved_by: Vec<ProcessId>,
+    /// The process that emptied a name by it, unless that or an ancestor had an exclusive lock.
+    pub lockless_emptier: Option<ProcessId>,
+    /// A lock's release is waiting for it to be sent, or taken back by that process.
+    pub delays_release: bool,
     /// Why the hub last put it off.
     pub hold: Option<Hold>,
     /// When a save that is ready stops waiting for its backups' receipts.

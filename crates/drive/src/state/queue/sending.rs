@@ -189,6 +189,19 @@ impl Queue {
         }
     }
 
+    /// As [`Self::hurry`], for the release of a lock in `folder`. A name that was not emptied under a
+    /// lock keeps its wait, as its program may be half way through a save.
+    pub fn hurry_for_release(&mut self, folder: FileId) {
+        let is_within = |op: &Op| op.places().any(|place| place.folder == folder);
+        let is_spared = |op: &Op| op.awaits_refill && op.progress.lockless_emptier.is_some();
+        self.hurry(|op| is_within(op) && !is_spared(op));
+        let delayed = self.timers.iter().map(|(_, turn)| *turn);
+        let spared = delayed.filter(|it| is_within(&self.ops[it]) && is_spared(&self.ops[it]));
+        for turn in Vec::from_iter(spared) {
+            self.update_progress(turn, |progress| progress.delays_release = true);
+        }
+    }
+
     /// Ends the delays of the new operations directly in `folder`.
     pub fn hasten_within(&mut self, folder: FileId) {
         let within = self.index.within.all(&folder);

@@ -263,7 +263,7 @@ fn w44_a_lock_that_is_renamed_away_waits_for_a_save_held_under_it() {
 }
 
 /// Ann locks and saves without a pause, while Bob asks for the lock. Before each lock she waits for
-/// her release as `Workstation::offer_lock` does, for two seconds at most.
+/// her release as `Workstation::offer_lock` does for a call that must not block: under three seconds.
 fn lets_a_colleague_in(seconds_to_commit: u32) -> bool {
     let (hub, mut a, mut b) = pair_with_guard();
     let guard = lock(&mut a, "p/guard").unwrap();
