@@ -15,6 +15,10 @@ replacement is provisional: readers wait, and the save is taken back if Samba co
 
 **Test.** `smb::w60_*`, which fails on the build before, as the tester's script does.
 
-**Limit.** It needs a mount that may inspect Samba, as the manual's set-up has. A crash of the mount in the millisecond between would still send the half.
+**Limit.** It needs a mount that may inspect Samba, as the manual's set-up has.
+
+**Left, with no fix** (`saving::known_bug_w60_*` in the drive's rules). A crash of the mount in the millisecond between still sends the half. Samba shows what it meant only after its `close` has returned,
+and for a real save it shows that by telling the client. So at that `close` the disk must already hold the save, and it holds the same in both cases. Keeping such a save as unfinished
+after a crash would undo one that a client had seen succeed. Nothing was tried in code. The last save stays in history.
 
 **Cost.** Each such `close` looks at Samba's sockets, and the next open of the file waits about a millisecond for the answer.

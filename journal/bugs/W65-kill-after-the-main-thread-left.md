@@ -12,4 +12,7 @@
 
 **Limit.** As with W41, other signals are known only since Linux 6.15, only if the parent waits within two seconds, and only for the process that opened the file.
 
+**Left, with no fix** (`cut_short::known_bug_w65_*`). Beyond that limit the half is still the version. All that such a mount may read is the same as when a threaded program calls `exit`
+in `main` with its output open, which is how most end. Taking the doubt for a crash would keep every such output as unfinished before Linux 6.15. Nothing was tried in code. The last save stays in history.
+
 **Cost.** On such a mount, when another user's threaded program exits with a replacement open, readers wait until its parent has waited, for two seconds at most.

@@ -236,7 +236,7 @@ impl Drive {
         left.map(|it| self.path_to(&it.place)).collect()
     }
 
-    fn is_draft_under(&self, draft: &Draft, under: FileId) -> bool {
+    pub(crate) fn is_draft_under(&self, draft: &Draft, under: FileId) -> bool {
         let is_under = [FileId::ROOT, draft.file].contains(&under)
             || self.lineage(draft.place.folder).contains(&under);
         is_under && !draft.is_local

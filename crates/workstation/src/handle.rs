@@ -37,6 +37,11 @@ impl Workstation {
         self.0.local.satisfy(need).await;
     }
 
+    /// `find` is one of the drive's `late_saves_…`.
+    pub async fn await_late_saves(&self, find: impl FnOnce(&Drive, Now) -> Vec<Need>) {
+        self.0.local.await_late_saves(find).await;
+    }
+
     /// Returns once everything that the drive has been told is on disk. ENOSPC if even the
     /// headroom has run out; it is then written when there is room.
     pub async fn durable(&self) -> io::Result<()> {

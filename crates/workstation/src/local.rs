@@ -234,6 +234,16 @@ impl Local {
         }
     }
 
+    /// Waits for the saves that releases are about to make, of those that `find` gives now.
+    pub async fn await_late_saves(&self, find: impl FnOnce(&Drive, Now) -> Vec<Need>) {
+        for release in self.peek(|drive| find(drive, self.now())) {
+            self.satisfy(release).await;
+            if let Some(snapshot) = self.peek(|drive| drive.snapshot_after(release)) {
+                self.satisfy(snapshot).await;
+            }
+        }
+    }
+
     /// Makes a call again and again until the drive has all that it needs to answer.
     pub async fn patiently<R>(
         &self,

@@ -178,8 +178,8 @@ impl Drive {
         let later = Vec::from_iter(self.queue.index.names.all(&spot).filter(|it| *it > turn));
         let next_save =
             later.iter().copied().find(|it| self.queue.ops[it].is_shown()).unwrap_or(Turn::MAX);
-        let filling = self.shown_before(&spot, next_save).and_then(|it| it.filling());
-        let Some(filling) = filling else { return };
+        let Some(shown) = self.shown_before(&spot, next_save) else { return };
+        let Some(filling) = shown.filling() else { return };
         // Samba sets an attribute after every rename. Those are in the filling now.
         let is_patch =
             |it: &Turn| matches!(self.queue.ops[it].action, Action::SetAttributes { .. });
@@ -191,7 +191,8 @@ impl Drive {
         // A move back would have brought the newest version to its old name. A copy does not.
         let base = if is_back { Base::Refilled(from.version) } else { Base::Nothing };
         let put = Put { base, ..Put::creation(to.clone(), filling, Some(SaveKind::Ordinary)) };
-        let mut op = self.new_op(now, file, Action::Put(put));
+        // To a program it is the same file, so its ctime stays.
+        let mut op = Op { queued_ns: shown.changed_ns, ..self.new_op(now, file, Action::Put(put)) };
         delay(&mut op, now);
         for turn in later {
             self.queue.rewrite(turn, |later| {

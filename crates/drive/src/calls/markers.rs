@@ -1,7 +1,8 @@
 //! Which changes are markers, such as a `DONE` file beside a render.
 
-use rushes_ledger::{FileId, SaveKind};
+use rushes_ledger::{FileId, Name, SaveKind};
 
+use crate::state::drafts::Draft;
 use crate::state::queue::{Action, Marker, Op, Turn};
 use crate::{Content, Drive, Now};
 
@@ -12,12 +13,16 @@ impl Drive {
         self.note_if_lock(op);
         op.marker = self.marker(op);
         let Some(folder) = op.marker.and(op.places().last()).map(|it| it.folder) else { return };
-        let is_near = |it: FileId| it == folder || self.parent_of(it) == Some(folder);
         let closed = self.drafts.all.iter().filter(|(_, draft)| draft.mark.is_some());
-        let near = closed.filter(|(_, draft)| is_near(draft.place.folder)).map(|(id, _)| *id);
+        let near = closed.filter(|(_, draft)| self.is_near(draft, folder)).map(|(id, _)| *id);
         for id in near.collect::<Vec<_>>() {
             self.send_mark(now, id);
         }
+    }
+
+    /// Whether a marker in `folder` follows the draft's saves.
+    pub(super) fn is_near(&self, draft: &Draft, folder: FileId) -> bool {
+        draft.place.folder == folder || self.parent_of(draft.place.folder) == Some(folder)
     }
 
     pub(super) fn parent_of(&self, folder: FileId) -> Option<FileId> {
@@ -34,16 +39,21 @@ impl Drive {
             Action::SetAttributes { of, patch } if patch.modified_ns.is_some() => (&of.at, false),
             _ => return None,
         };
-        if self.settings.is_lock(&at.name) {
+        self.marker_named(&at.name, || {
+            is_empty && !self.shown_before(&at.spot(), Turn::MAX).is_some_and(|it| it.has_content())
+        })
+    }
+
+    /// `is_blank` says whether the file is new and empty.
+    pub(super) fn marker_named(&self, name: &Name, is_blank: impl Fn() -> bool) -> Option<Marker> {
+        if self.settings.is_lock(name) {
             return None;
-        } else if self.settings.is_marker(&at.name) {
+        } else if self.settings.is_marker(name) {
             return Some(Marker::Listed);
         }
         // An empty frame claims that frame for a render, and other machines must hear of it at once.
-        let is_new = is_empty
-            && !self.settings.is_media(&at.name)
-            && !self.settings.is_temporary(&at.name)
-            && !self.shown_before(&at.spot(), Turn::MAX).is_some_and(|it| it.has_content());
+        let is_new =
+            is_blank() && !self.settings.is_media(name) && !self.settings.is_temporary(name);
         is_new.then_some(Marker::Empty)
     }
 }

@@ -13,6 +13,7 @@ mod explaining;
 mod guard;
 mod inheriting;
 mod joining;
+mod late_saves;
 mod loading;
 pub(crate) mod locks;
 mod markers;

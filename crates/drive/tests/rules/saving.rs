@@ -428,6 +428,25 @@ fn known_bug_w33_an_emptying_survives_a_crash_just_after_a_doubtful_close() {
     assert_eq!(emptied_before_a_crash(Hold::Doubtful), "", "the old content is back");
 }
 
+/// Samba closes a replacement, and the mount crashes before it knows whether a client asked for that.
+#[test]
+#[should_panic(expected = "the half is the version")]
+fn known_bug_w60_a_dropped_clients_half_is_no_version_after_a_crash_either() {
+    let after_a_crash = |text: &str| {
+        let ((_hub, mut a, _b), samba) = (pair_with_file(), process());
+        let opened = a.open_empty(&samba, "p/f").unwrap();
+        a.put(&opened, text);
+        let flush = Flush { hold: Hold::Provisional, ..Flush::new(samba.process, false) };
+        let ticket = a.drive.flush(a.now(), opened.handle, flush);
+        a.snapshot(ticket);
+        a.restart();
+        a.sync();
+        a.peek("p/f")
+    };
+    assert_eq!(after_a_crash("whole"), "whole");
+    assert_eq!(after_a_crash("half"), "v1", "the half is the version");
+}
+
 #[test]
 fn w57_a_line_that_is_appended_while_a_crossed_replacement_is_saved_is_still_kept_aside() {
     let (_hub, mut a, _b) = pair_with_file();

@@ -143,6 +143,9 @@ impl Volume {
             } else {
                 // The name may still lead here: a rename can renumber a version, and says nothing.
                 attributes.perm = permissions(&stat.attributes);
+                if attributes.mtime == time_from_ns(stat.attributes.modified_ns) {
+                    attributes.ctime = time_from_ns(stat.changed_ns);
+                }
                 self.expire_soon(locked, stat);
             }
         }
@@ -178,7 +181,9 @@ impl Volume {
             ..AttributePatch::default()
         };
         if patch.modified_ns.is_some() {
-            self.write_back_stores(number).await?;
+            let node = self.inodes.lock().get(number)?.node;
+            self.write_back_stores(&self.writers_of(node)).await;
+            self.follow_saves_if_marker(node).await;
         }
         if patch != AttributePatch::default() {
             self.patch(number, &patch, |_| Ok(())).await?;
@@ -203,17 +208,14 @@ impl Volume {
         }
     }
 
-    /// Stores through a mapping stamp the file only as they arrive, which would undo a time that
-    /// was set after they were made.
-    async fn write_back_stores(&self, number: INodeNo) -> Result<()> {
-        let node = self.inodes.lock().get(number)?.node;
+    /// Stores through a mapping count only as they arrive. That would undo a time that was set after
+    /// they were made, and miss a lock that had ended.
+    pub(super) async fn write_back_stores(&self, writers: &[Arc<Handle>]) {
         let may_map = |it: &&Arc<Handle>| it.writer().is_ok_and(|it| it.access == libc::O_RDWR);
-        let inodes =
-            BTreeSet::from_iter(self.writers_of(node).iter().filter(may_map).map(|it| it.inode.0));
+        let inodes = BTreeSet::from_iter(writers.iter().filter(may_map).map(|it| it.inode.0));
         for inode in inodes {
             self.kernel().drop_pages(INodeNo(inode)).await;
         }
-        Ok(())
     }
 
     pub async fn access(&self, sender: Sender, number: INodeNo, wanted: i32) -> Result<()> {

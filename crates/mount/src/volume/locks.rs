@@ -156,6 +156,7 @@ impl Volume {
         }
         if self.is_downgrade(handle.node, &lock) {
             // Whoever is let in finds what was written under the exclusive lock.
+            self.end_turn(&handle, true).await?;
             self.save_under_lock(&handle).await?;
         }
         let file = self.locks.of_file(handle.node);
@@ -454,6 +455,13 @@ impl Volume {
             let is_closing = how != Unlocking::Asked && self.is_connection(handle);
             return if is_closing { self.save_database(handle).await } else { Ok(()) };
         };
+        let is_ending =
+            |it: &Lock| it.owner == owner && it.exclusive && it.first <= last && first <= it.last;
+        let ended = match how != Unlocking::Killed && file.table.lock().all().iter().any(is_ending)
+        {
+            true => self.end_turn(handle, how == Unlocking::Asked).await,
+            false => Ok(()),
+        };
         let published = match how {
             _ if self.is_connection(handle) => self.save_database(handle).await,
             Unlocking::Killed => Ok(()),
@@ -469,7 +477,30 @@ impl Volume {
             }
         });
         file.freed.notify_waiters();
-        published
+        ended.and(published)
+    }
+
+    /// Before an exclusive lock ends. Its program may have written through a mapping or another open,
+    /// also to files beside this one. Only an unlock that `is_asked` for says that a replacement is whole.
+    pub(super) async fn end_turn(&self, handle: &Handle, is_asked: bool) -> Result<()> {
+        self.workstation.await_late_saves(|it, now| it.late_saves_beside(now, handle.node)).await;
+        if self.may_be_database(handle.node) {
+            return Ok(());
+        }
+        let mut own = self.writers_of(handle.node);
+        own.retain(|it| it.opener == handle.opener);
+        self.write_back_stores(&own).await;
+        for other in own.iter().filter(|it| !std::ptr::eq(&***it, handle)) {
+            let id = other.writer()?.id;
+            let is_due = self.workstation.with_drive(|drive, _| {
+                let is_whole = is_asked && drive.is_replacing(id) && !drive.has_only_emptied(id);
+                !drive.is_cut_short(id) && (is_whole || drive.has_unsaved_edits(id))
+            });
+            if is_due {
+                self.save_under_lock(other).await?;
+            }
+        }
+        Ok(())
     }
 
     /// As any save, it is on this disk before its call returns.

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use fuser::{Errno, FileAttr, INodeNo, RenameFlags};
-use rushes_drive::{Caller, Content, NodeId, Stat};
+use rushes_drive::{Caller, Content, Drive, NodeId, Stat};
 use rushes_ledger::Name;
 
 use super::attributes::check_permission;
@@ -161,6 +161,7 @@ impl Volume {
         target: &[u8],
     ) -> Result<KernelName> {
         let caller = self.identify_writer(sender).await?;
+        self.follow_late_saves((folder, name)).await;
         let made = self.change(|locked| {
             let (folder, name) = locked.place_to_change(sender, folder, name)?;
             self.workstation.check_room()?;
@@ -184,6 +185,7 @@ impl Volume {
 
     pub async fn unlink(&self, sender: Sender, folder: INodeNo, name: &OsStr) -> Result<()> {
         let caller = self.identify_writer(sender).await?;
+        self.follow_late_saves((folder, name)).await;
         let node = self.change(|locked| {
             let (folder, name) = locked.place_to_change(sender, folder, name)?;
             let node = locked.drive.lookup(locked.now, folder, &name)?.node;
@@ -201,6 +203,7 @@ impl Volume {
 
     pub async fn remove_folder(&self, sender: Sender, folder: INodeNo, name: &OsStr) -> Result<()> {
         let caller = self.identify_writer(sender).await?;
+        self.follow_late_saves((folder, name)).await;
         self.change(|locked| {
             let (folder, name) = locked.place_to_change(sender, folder, name)?;
             let removed = locked.drive.lookup(locked.now, folder, &name)?.node;
@@ -223,6 +226,8 @@ impl Volume {
             return Err(Errno::EINVAL);
         }
         let caller = self.identify_writer(sender).await?;
+        self.follow_late_saves(from).await;
+        self.follow_late_saves(to).await;
         if !flags.is_empty() {
             self.save_before_claim(from, to).await?;
         }
@@ -269,6 +274,15 @@ impl Volume {
             self.kernel().expire_name_soon(from.0, old_name);
             self.kernel().expire_name_soon(to.0, name);
         })
+    }
+
+    /// Before a change to a name that colleagues may take as a sign that earlier saves are there.
+    async fn follow_late_saves(&self, (folder, name): (INodeNo, &OsStr)) {
+        let folder = self.inodes.lock().node(folder);
+        if let (Ok(folder), Ok(name)) = (folder, Name::new(name.as_bytes())) {
+            let find = |drive: &Drive, now| drive.late_saves_before_change(now, folder, &name);
+            self.workstation.await_late_saves(find).await;
+        }
     }
 
     /// The hub gives a lock's name to a version. So a file that is about to claim one, and has no

@@ -31,6 +31,7 @@ impl Volume {
         let mut saved = Ok(());
         let mut killed = false;
         if let Some(writer) = &handle.writer {
+            self.follow_saves_if_marker(handle.node).await;
             let flush = self.describe_flush(&handle, writer, sender).await;
             killed = flush.ending != Ending::None;
             if flush.process == writer.opener.process {
@@ -54,6 +55,7 @@ impl Volume {
     pub async fn sync(&self, sender: Sender, number: FileHandle) -> Result<()> {
         let handle = self.handle(number)?;
         if let Some(writer) = &handle.writer {
+            self.follow_saves_if_marker(handle.node).await;
             if self.sync_database(&handle).await? {
                 self.publish(&handle).await?;
             }
@@ -72,6 +74,11 @@ impl Volume {
             self.publish(&other).await?;
         }
         self.durable().await
+    }
+
+    pub(super) async fn follow_saves_if_marker(&self, node: NodeId) {
+        let find = |drive: &Drive, now| drive.late_saves_before_marking(now, node);
+        self.workstation.await_late_saves(find).await;
     }
 
     pub(super) fn writers_of(&self, node: NodeId) -> Vec<Arc<Handle>> {
@@ -101,6 +108,10 @@ impl Volume {
             self.save(&handle, |drive, now| drive.release(now, writer.id)).await.ok();
             self.locked(|locked| self.retire(locked, handle.inode, &writer.draft));
             self.drop_former_bytes_soon(handle.inode);
+        }
+        if self.locks.on(handle.node).iter().any(|it| it.exclusive && it.handle == number.0) {
+            // A failure has been logged, and the drive knows of it.
+            self.end_turn(&handle, false).await.ok();
         }
         self.unlock_on_release(handle.node, number);
         self.workstation.with_drive(|drive, _| drive.keep_file(handle.node, false));

@@ -376,6 +376,26 @@ threading.Thread(target=os._exit, args=[0]).start(); signal.pause()";
     assert_eq!(a.text("p/f"), "whole", "its work is unfinished");
 }
 
+#[test]
+#[should_panic(expected = "its half is the version")]
+fn known_bug_w65_nor_a_crash_for_an_exit_if_its_parent_is_slow_to_wait_for_it() {
+    let (_program, spec) = without_inspection(Studio::spec(&[("soho", 1)]));
+    let studio = Studio::up(&spec);
+    let a = studio.workstation("soho-1");
+    a.write("p/f", "old");
+    let program = "import ctypes, os, resource, sys, threading, time
+resource.setrlimit(resource.RLIMIT_CORE, (0, 0))
+def work():
+    while 'zombie' not in open('/proc/self/status').read(): time.sleep(0.01)
+    os.write(os.open(sys.argv[1], os.O_WRONLY | os.O_TRUNC), b'half'); os.abort()
+threading.Thread(target=work).start(); ctypes.CDLL(None).pthread_exit(None)";
+    let mut child =
+        Command::new("python3").args(["-c", program]).arg(a.path("p/f")).spawn().unwrap();
+    wait_until("it has a second entry", || a.history("p/f").len() > 1);
+    child.wait().unwrap();
+    assert_eq!(a.text("p/f"), "old", "its half is the version");
+}
+
 /// Mounts that see as little of other programs as one that does not run as root sees of another
 /// user's. The folder holds the program that the studio runs.
 pub fn without_inspection(spec: Spec) -> (TempDir, Spec) {

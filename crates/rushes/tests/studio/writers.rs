@@ -1,5 +1,6 @@
 //! Several programs on one workstation that have one file open, and when their work is a save.
 
+mod late_saves;
 mod races;
 
 use std::fs::{self, File};
@@ -502,4 +503,21 @@ fn w61_a_file_that_is_made_where_another_program_removed_one_or_a_log_was_rotate
         assert_eq!(b.text(name), "new");
     }
     assert_no_conflicts(&[&a, &b]);
+}
+
+/// `tar` compares a file's ctime before and after reading it.
+#[test]
+fn w72_a_renamed_file_keeps_its_ctime_when_that_commits() {
+    let (_studio, a) = alone_with_file();
+    a.shell("cd p; for i in g h k; do echo $i > $i; done");
+    a.sync();
+    let times = "stat --cached=never -c '%n %.9Z' p/*";
+    let before = a.shell(&format!(
+        "mv p/g p/h; {times} > /dev/null; mv p/k p/k.bak; echo new > p/k; {times}"
+    ));
+    let at_once = a.shell("mv p/h p/f; stat -c %.9Z p/f");
+    a.sync();
+    assert_eq!(a.shell("stat --cached=never -c %.9Z p/f"), at_once);
+    let backup = |listing: &str| listing.lines().last().map(String::from);
+    assert_eq!(backup(&a.shell(times)), backup(&before));
 }

@@ -30,6 +30,7 @@ const MAX_LISTINGS_AT_ONCE: usize = 256;
 /// or that could not be sent yet.
 pub(super) async fn sync(context: &Context<'_>, archived: bool) -> anyhow::Result<Vec<String>> {
     let (local, mut under) = (&context.parts.local, nearest_existing(context).await);
+    local.await_late_saves(|drive, now| drive.late_saves_under(now, under)).await;
     let (mark, emptied) =
         local.with_drive(|drive, now| (drive.hurry(now, under), drive.emptyings_left(under)));
     loop {
@@ -113,6 +114,7 @@ fn is_kept_beside(kept: &DrivePath, file: &DrivePath) -> bool {
 
 /// Waits until what is queued under `under` now has been decided. Fails if any of it is held.
 pub(super) async fn drain(context: &Context<'_>, under: FileId) -> anyhow::Result<()> {
+    context.parts.local.await_late_saves(|drive, now| drive.late_saves_under(now, under)).await;
     drain_by(context, under, Drive::progress).await
 }
 

@@ -1,0 +1,117 @@
+//! What promises to follow earlier saves also follows stores through a mapping.
+
+use std::fs::{self, File};
+
+use crate::support::*;
+
+fn read_write(station: &Workstation, file: &str) -> File {
+    let mut options = File::options();
+    options.read(true).write(true).create(true).truncate(false).open(station.path(file)).unwrap()
+}
+
+/// Ann opens, maps, closes, fills and unmaps a new `p/ROUND/f`, between `before` and `after`.
+/// When `heard` returns, Bob must have the file.
+fn assert_follows<T>(
+    before: impl Fn(&Workstation, &str) -> T,
+    after: impl Fn(&Workstation, &str, T),
+    heard: impl Fn(&Workstation, &str) -> String,
+) {
+    const LENGTH: usize = 20 * MIB as usize;
+    let (_studio, a, b) = Studio::pair();
+    for round in 1..=4 {
+        let folder = format!("p/{round}");
+        share(&a, &b, [format!("{folder}/L").as_str()]);
+        let begun = before(&a, &folder);
+        let file = read_write(&a, &format!("{folder}/f"));
+        file.set_len(LENGTH as u64).unwrap();
+        let mut mapping = Mapping::writable(&file, LENGTH);
+        drop(file);
+        mapping.store(0, &vec![round; LENGTH]);
+        drop(mapping);
+        after(&a, &folder, begun);
+        let found = fs::read(b.path(heard(&b, &folder)).join("f"));
+        assert_eq!(found.ok().and_then(|it| it.last().copied()), Some(round));
+    }
+}
+
+fn once_there(b: &Workstation, folder: &str, name: &str, is_there: bool) -> String {
+    wait_until("Bob has heard", || b.path(folder).join(name).exists() == is_there);
+    folder.into()
+}
+
+#[test]
+fn w70_a_marker_follows_a_file_that_was_unmapped_just_before() {
+    for name in ["DONE", "ready"] {
+        assert_follows(
+            |_, _| (),
+            |a, folder, ()| a.write(format!("{folder}/{name}"), ""),
+            |b, folder| once_there(b, folder, name, true),
+        );
+    }
+}
+
+#[test]
+fn w70_so_does_the_end_of_a_lock() {
+    let lock = |station: &Workstation, folder: &str| {
+        let guard = File::open(station.path(folder).join("L")).unwrap();
+        guard.lock().unwrap();
+        guard
+    };
+    let next_holder = |b: &Workstation, folder: &str| {
+        lock(b, folder);
+        folder.into()
+    };
+    assert_follows(lock, |_, _, guard| guard.unlock().unwrap(), next_holder);
+    assert_follows(lock, |_, _, guard| drop(guard), next_holder);
+}
+
+#[test]
+fn w70_so_does_the_removal_of_a_lock_file() {
+    assert_follows(
+        |a, folder| a.write(format!("{folder}/x.lock"), "ann"),
+        |a, folder, ()| fs::remove_file(a.path(folder).join("x.lock")).unwrap(),
+        |b, folder| {
+            wait_until("Bob has the lock", || {
+                File::create_new(b.path(folder).join("x.lock")).is_ok()
+            });
+            folder.into()
+        },
+    );
+}
+
+#[test]
+fn w70_so_does_the_rename_of_its_folder() {
+    assert_follows(
+        |_, _| (),
+        |a, folder, ()| fs::rename(a.path(folder), a.path(format!("{folder}-final"))).unwrap(),
+        |b, folder| once_there(b, &format!("{folder}-final"), "L", true),
+    );
+}
+
+#[test]
+fn w71_an_unlock_saves_what_its_program_wrote_through_a_mapping_or_another_open() {
+    let (_studio, a, b) = Studio::pair();
+    share(&a, &b, ["p/mapped", "p/second", "p/closed"]);
+    // The first may open the old version, and get ESTALE.
+    let next_holder_reads =
+        |file: &str| b.shell(&format!("flock {file} cat {file} || flock {file} cat {file}"));
+
+    let file = read_write(&a, "p/mapped");
+    file.lock().unwrap();
+    let mut mapping = Mapping::writable(&file, 2);
+    mapping.store(1, b"2");
+    file.unlock().unwrap();
+    assert_eq!(next_holder_reads("p/mapped"), "v2");
+
+    for name in ["p/second", "p/closed"] {
+        let guard = File::open(a.path(name)).unwrap();
+        guard.lock().unwrap();
+        let mut second = read_write(&a, name);
+        std::io::Write::write_all(&mut second, b"v2").unwrap();
+        match name {
+            "p/second" => guard.unlock().unwrap(),
+            _ => drop(guard),
+        }
+        assert_eq!(next_holder_reads(name), "v2");
+    }
+}
