@@ -3,6 +3,7 @@
 //! No workstation can bring back an administrator's changes, those of one that is gone, or those
 //! that it forgot when a backup covered them.
 
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
@@ -13,7 +14,7 @@ use tokio::task::spawn_blocking;
 use tokio::time::timeout;
 
 use super::restore::{end_of, log_after, read_next};
-use super::{RecoveryKey, open_shelf};
+use super::{Backups, RecoveryKey, Shelf, open_shelf};
 use crate::replica::Replica;
 use crate::service::replica_folder;
 
@@ -40,6 +41,22 @@ pub async fn catch_up_if_alone(enrolment: &Enrolment) {
     }
 }
 
+impl Backups {
+    /// Nothing is written to the bucket before it has been compared with this replica once, since no
+    /// store may have answered at the start.
+    pub(super) async fn shelf_at(&self, stores: Vec<String>) -> Result<Shelf> {
+        let shelf = open_shelf(&self.identity, stores, &self.key).await?;
+        if !self.has_compared.load(Relaxed) {
+            if let Some(newest) = shelf.list().await?.first() {
+                let end = end_of(log_after(&shelf, newest).await?, newest);
+                self.replica.restart_if_short_of(newest.rank, end).await?;
+            }
+            self.has_compared.store(true, Relaxed);
+        }
+        Ok(shelf)
+    }
+}
+
 async fn catch_up(enrolment: &Enrolment, to_run: bool) -> Result<Option<Position>> {
     let (dir, id) = (replica_folder(&enrolment.folder), enrolment.member.id);
     let (surveyed, stores) = (dir.clone(), enrolment.last_roster().store_addresses());
@@ -58,7 +75,8 @@ async fn catch_up(enrolment: &Enrolment, to_run: bool) -> Result<Option<Position
     };
     let patience = if to_run { LISTING_TIMEOUT } else { 6 * LISTING_TIMEOUT };
     let listed = timeout(patience, listing).await.context("the bucket does not answer")??;
-    let Some((backup, mut log)) = listed.filter(|(it, log)| end_of(log.clone(), it) > end) else {
+    let Some((backup, mut log)) = listed.filter(|(it, log)| end_of(log.clone(), it).index > end)
+    else {
         return Ok(None);
     };
     let runtime = tokio::runtime::Handle::current();

@@ -13,6 +13,7 @@ mod shelf;
 mod shipping;
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow, ensure};
@@ -62,6 +63,7 @@ pub struct Backups {
     one_at_a_time: tokio::sync::Mutex<()>,
     registering: tokio::sync::Mutex<()>,
     shipping: Shipping,
+    has_compared: AtomicBool,
     status: Mutex<BackupStatus>,
 }
 
@@ -75,6 +77,7 @@ impl Backups {
             one_at_a_time: Default::default(),
             registering: Default::default(),
             shipping: Shipping::default(),
+            has_compared: AtomicBool::default(),
             status: Mutex::default(),
         })
     }
@@ -156,7 +159,7 @@ impl Backups {
     async fn write_backup(&self) -> Result<Manifest> {
         let stores = store_addresses(&members(&self.replica.catch_up().await?));
         ensure!(!stores.is_empty(), NO_STORE);
-        let shelf = open_shelf(&self.identity, stores.clone(), &self.key).await?;
+        let shelf = self.shelf_at(stores.clone()).await?;
         // Replicas that were given up, or a restore that is only a drill, must not bury the real backups.
         let followed = async {
             while !self.replica.is_followed_by(&stores).await {

@@ -10,7 +10,7 @@ use rushes_ledger::{self as ledger, Action, Command, Event, News, Reply, members
 use tokio::sync::broadcast::error::RecvError;
 use tokio::time::timeout;
 
-use super::{Backups, PATIENCE, open_shelf};
+use super::{Backups, PATIENCE};
 use crate::replica::store_addresses;
 
 const CHECK_INTERVAL: Duration = Duration::from_millis(500);
@@ -75,7 +75,7 @@ impl Backups {
         if stores.is_empty() {
             return Ok(());
         }
-        let shelf = open_shelf(&self.identity, stores.clone(), &self.key).await?;
+        let shelf = self.shelf_at(stores.clone()).await?;
         let mut registers = shelf.registers().await?;
         registers.retain(|it| ledger::is_unheeded(&self.replica.local_view(), it));
         let end = is_awaited.then_some(Action::StopAwaitingRegisters);

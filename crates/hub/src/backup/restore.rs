@@ -67,7 +67,7 @@ impl Recovery {
 
     /// The index that the bucket's log goes on to from `backup`, as far as its manifests tell.
     pub async fn end_of_log(&self, backup: &Manifest) -> Result<u64> {
-        Ok(end_of(log_after(&self.shelf, backup).await?, backup))
+        Ok(end_of(log_after(&self.shelf, backup).await?, backup).index)
     }
 
     /// Makes `folder` the data folder of the hub's only replica. `fetched` is told of each part's bytes.
@@ -131,12 +131,12 @@ pub(super) async fn log_after(shelf: &Shelf, backup: &Manifest) -> Result<Vec<St
     Ok(all)
 }
 
-pub(super) fn end_of(mut stretches: Vec<Stretch>, backup: &Manifest) -> u64 {
+pub(super) fn end_of(mut stretches: Vec<Stretch>, backup: &Manifest) -> Position {
     let mut end = backup.position;
     while let Some(next) = take_next(&mut stretches, end) {
         end = next.manifest.position;
     }
-    end.index
+    end
 }
 
 /// The first that follows `position` and can be read. The others are added to `unread`.

@@ -14,7 +14,7 @@ use tokio::sync::{Notify, watch};
 use tokio::time::timeout;
 
 use super::shelf::{Shelf, Stretch};
-use super::{Backups, Manifest, NOT_FOLLOWED, PATIENCE, open_shelf};
+use super::{Backups, Manifest, NOT_FOLLOWED, PATIENCE};
 use crate::replica::store_addresses;
 
 /// It leaves time for a commit that was just missed to reach the bucket within a minute.
@@ -103,7 +103,7 @@ impl Backups {
             self.shipping.note_level(goal, began);
             return Ok(());
         }
-        let shelf = open_shelf(&self.identity, stores.clone(), &self.key).await?;
+        let shelf = self.shelf_at(stores.clone()).await?;
         ensure!(self.replica.is_followed_by(&stores).await, NOT_FOLLOWED);
         let Some(newest) = shelf.list().await?.into_iter().next() else { return Ok(()) };
         if !knows(&self.replica.catch_up().await?, newest.position) {

@@ -58,6 +58,9 @@ pub struct Header {
     /// Its log is not the hub's, although it is of the hub's generation.
     #[serde(default)]
     pub is_forked: bool,
+    /// It has stopped in order to take the bucket's history.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_short_of_bucket: bool,
     pub vote: Option<Vote>,
     pub purged: Option<LogId>,
 }

@@ -32,6 +32,7 @@ mod status;
 #[cfg(test)]
 mod tests;
 mod types;
+mod unconfirmed;
 mod upkeep;
 
 use std::collections::BTreeSet;
@@ -138,6 +139,8 @@ struct Shared {
     /// Since this start. Every later claim is then of that same loss.
     has_noted_loss: AtomicBool,
     needs_restart: SetOnce<()>,
+    /// See [`unconfirmed::note_start`].
+    unchecked_since: Option<u64>,
 }
 
 impl Replica {
@@ -151,6 +154,7 @@ impl Replica {
         let Options { dir, identity, seat, hubs, standing_key } = options;
         let (id, files_dir) = (identity.id(), dir.clone());
         let (log, state) = on_disk(move || standing::open_unforked(&files_dir, id)).await?;
+        let unchecked_since = unconfirmed::note_start(&log).await?;
         let runtime = Arc::new(OwnRuntime::start()?);
         let (proposals, waiting) = mpsc::channel(proposer::MAX_WAITING_PROPOSALS);
         let shared = Arc::new(Shared {
@@ -185,6 +189,7 @@ impl Replica {
             ignored_rank: AtomicU64::default(),
             has_noted_loss: AtomicBool::default(),
             needs_restart: SetOnce::new(),
+            unchecked_since,
         });
         let tasks = [
             admission::run(shared.clone()).boxed(),

@@ -21,6 +21,7 @@ use super::log_store::LogStore;
 use super::protocol::{Call, ReplicaProtocol, Request};
 use super::state::{self, State};
 use super::types::{Batch, LogEntry, LogId, Membership, Seat, Vote};
+use super::unconfirmed::last_confirmed;
 use super::{Excerpt, Replica, View, files, standing};
 
 impl Replica {
@@ -41,7 +42,11 @@ impl Replica {
             return Ok(None);
         }
         let log = LogStore::open(&files::log(dir), id.0)?;
-        Ok(log.last_log_id().map(|last| (log.header().rank, last.index)))
+        let last = match to_run && log.header().is_short_of_bucket {
+            true => block_on(last_confirmed(&log))?,
+            false => log.last_log_id(),
+        };
+        Ok(last.map(|last| (log.header().rank, last.index)))
     }
 
     /// Gives the stopped replica in `dir` a later state, from arguments as for [`Replica::restore`].
@@ -59,15 +64,21 @@ impl Replica {
         let (mut log, own) = open_files(dir, id)?;
         ensure!(may_go_on(&own.view()), "it is not the only voter");
         if to_run {
-            // A lone voter has confirmed all of its log, so the later state must include all of it.
+            // A lone voter has committed all of its log, whatever has been flushed.
             let next_index = own.view().progress.applied.next_index();
             for entry in block_on(log.try_get_log_entries(next_index..))? {
                 ensure!(!matches!(entry.payload, EntryPayload::Membership(_)), "its voters change");
                 own.apply(entry)?;
             }
         }
-        let (committed, incoming) = (own.view().position(), files::incoming(dir));
-        let end = log.last_log_id().map_or(committed.index, |it| it.index.max(committed.index));
+        let (mut committed, mut kept) = (own.view().position(), log.last_log_id());
+        if to_run && log.header().is_short_of_bucket {
+            kept = block_on(last_confirmed(&log))?;
+            let position = kept.and_then(|it| rushes_ledger::position_at(&own.view(), it.index));
+            committed = position.context("it has confirmed nothing")?;
+        }
+        let end = kept.map_or(committed.index, |it| it.index.max(committed.index));
+        let incoming = files::incoming(dir);
         drop((own, state::import(&incoming, chunks)?));
         let state = State::open(&incoming)?;
         while let Some(excerpt) = later(state.view().position()) {
@@ -86,6 +97,7 @@ impl Replica {
                 header.vote = Some(Vote::new(last.leader_id.term, id.0));
             }
         }))?;
+        block_on(log.truncate_after(kept))?;
         std::fs::rename(&incoming, files::state(dir))?;
         state::sync_folder_of(&incoming)?;
         block_on(log.purge(last))?;

@@ -1,6 +1,6 @@
 //! A hub goes back to a time when its backups, its replicas or its stores were not as they are now.
 
-use super::later_log::{back_up, lose_hub, start_before_the_store};
+use super::later_log::{back_up, lose_hub, start_before_the_store, start_just_before_the_store};
 use super::{restore, save_recovery_key};
 use crate::hub_faults::{assert_has, commit, hub_command};
 use crate::support::*;
@@ -101,8 +101,27 @@ fn h68_a_lone_replica_whose_disk_went_back_takes_what_only_a_backup_has() {
 }
 
 #[test]
+fn h68_so_it_does_if_it_starts_before_any_store() {
+    backed_up_work_outlasts_a_disk_that_went_back(start_just_before_the_store);
+}
+
+#[test]
+fn h68_and_if_it_has_started_so_often_that_its_log_is_the_longer() {
+    backed_up_work_outlasts_a_disk_that_went_back(|studio| {
+        studio.stop(&["store-1"]).unwrap();
+        for _ in 0..8 {
+            studio.start(&["hub-1"]).unwrap();
+            wait_until("it serves", || studio.administer(&["admin", "users"]).is_ok());
+            studio.stop(&["hub-1"]).unwrap();
+        }
+        studio.start(&["store-1"]).unwrap();
+        start_just_before_the_store(studio);
+    });
+}
+
+#[test]
 #[should_panic(expected = "backed-up work is missing")]
-fn known_bug_h68_so_it_does_if_it_starts_before_any_store() {
+fn known_bug_h68_so_it_does_if_it_confirms_something_before_any_store_answers() {
     backed_up_work_outlasts_a_disk_that_went_back(start_before_the_store);
 }
 

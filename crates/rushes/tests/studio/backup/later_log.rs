@@ -21,11 +21,24 @@ pub fn lose_hub(studio: &Studio, key_file: &Path, more: &[&str]) -> String {
     said
 }
 
-/// So that it cannot take anything from the bucket.
+/// It confirms an invitation meanwhile, so that it cannot take anything from the bucket.
 pub fn start_before_the_store(studio: &Studio) {
+    start_alone_until(studio, &["invite", "--role", "workstation", "--office", "meanwhile"]);
+}
+
+/// It confirms nothing meanwhile.
+pub fn start_just_before_the_store(studio: &Studio) {
+    start_alone_until(studio, &["admin", "users"]);
+    wait_until("it has the bucket's history", || {
+        let log = fs::read_to_string(studio.node("hub-1").unwrap().log).unwrap();
+        log.contains("the bucket has brought it") && studio.administer(&["admin", "users"]).is_ok()
+    });
+}
+
+fn start_alone_until(studio: &Studio, command: &[&str]) {
     studio.stop(&["store-1"]).unwrap();
     studio.start(&["hub-1"]).unwrap();
-    wait_until("it serves", || studio.administer(&["admin", "users"]).is_ok());
+    wait_until("it serves", || studio.administer(command).is_ok());
     studio.start(&["store-1"]).unwrap();
 }
 
@@ -227,7 +240,12 @@ fn h42_a_grant_comes_back_to_a_replica_whose_disk_went_back() {
 }
 
 #[test]
+fn h42_so_it_does_if_that_starts_before_any_store() {
+    grant_outlasts_a_disk_that_went_back(start_just_before_the_store);
+}
+
+#[test]
 #[should_panic(expected = "the grant is lost")]
-fn known_bug_h42_so_it_does_if_that_starts_before_any_store() {
+fn known_bug_h42_so_it_does_if_that_confirms_something_before_any_store_answers() {
     grant_outlasts_a_disk_that_went_back(start_before_the_store);
 }
