@@ -109,6 +109,11 @@ pub fn attribute_set(file: FileId, name: &[u8]) -> Key {
     [RECOVERY, b"x", &file.0, name].concat()
 }
 
+/// Up to when a file's changes that had no answer are known to have been in a lost history.
+pub fn undated_followed(file: FileId) -> Key {
+    [RECOVERY, b"u", &file.0].concat()
+}
+
 /// How far workstations have seen a file go that the hub has older.
 pub fn awaited(file: FileId) -> Key {
     [RECOVERY, b"a", &file.0].concat()

@@ -40,6 +40,8 @@ pub(super) struct Footprint {
     first_binding: u64,
     /// When a lost history had it, at the latest.
     first_time: Option<Time>,
+    /// The latest time here of an operation that it followed, and whose own first time is unknown.
+    pub follows_undated: Option<Time>,
 }
 
 impl<T: TablesMut> Step<'_, T> {
@@ -129,6 +131,8 @@ impl<T: TablesMut> Step<'_, T> {
         names.retain(|&(folder, name)| self.may_mark_at(caller, folder, name));
         folders.retain(|&folder| self.may_mark_in(caller, folder));
         heirs.retain(|&folder| self.may_mark_in(caller, folder));
+        let makers = names.iter().filter_map(|&(folder, name)| self.maker_at(folder, name));
+        let makers = Vec::from_iter(makers);
         let changes = names.into_iter().map(|(folder, name)| self.mark_at(folder, name)).collect();
         for folder in folders {
             let lineage = self.lineage(folder);
@@ -151,12 +155,16 @@ impl<T: TablesMut> Step<'_, T> {
                 time = times.fold(trace.time, Time::max).min(time);
             }
         }
-        let meets = meets.into_iter().map(|it| it.by).collect();
+        let meets = meets.into_iter().map(|it| it.by).chain(makers).collect();
         let answered = submission.resent.as_ref().filter(|it| it.was_answered());
         // No seal vouches for an untraced one, so it is believed only where there can be any.
         let was_decided =
             answered.is_some() || (submission.is_untraced && self.recovery().spans_upgrade);
         let first_binding = if was_decided { self.recovery().first_new_reservation } else { 0 };
+        let followed = answered.iter().flat_map(|it| &it.trace.follows);
+        let followed = followed.filter_map(|it| self.tables.row(&keys::trace(it.machine, it.op)));
+        let undated = followed.filter(|it: &Trace| it.first == Some(Time::ZERO));
+        let follows_undated = undated.map(|it| it.time).max();
         let first_time = answered.map(|it| &it.trace);
         let first_time =
             first_time.map(|it| it.first.filter(|it| *it != Time::ZERO).unwrap_or(it.time));
@@ -175,7 +183,21 @@ impl<T: TablesMut> Step<'_, T> {
             has_failed: false,
             first_binding,
             first_time,
+            follows_undated,
         });
+    }
+
+    /// Who left the name's content as it is. The mark may not lead there: a change whose answer is
+    /// lost has no trace, and an earlier release left no mark.
+    fn maker_at(&mut self, folder: FileId, name: &Name) -> Option<Deed> {
+        let mark = self.mark_at(folder, name);
+        let is_marked = self.tables.get(&mark).is_some();
+        let Some(Stored { entry, .. }) = self.tables.child(folder, name) else {
+            return if is_marked { None } else { self.untraced_passer(folder, name) };
+        };
+        let deed = Deed { machine: entry.author.machine, op: entry.made_by };
+        (!entry.is_folder() && self.tables.get(&keys::trace(deed.machine, deed.op)).is_some())
+            .then_some(deed)
     }
 
     /// A change to a version that has left its name goes by what has become of that file.
@@ -196,6 +218,12 @@ impl<T: TablesMut> Step<'_, T> {
     /// The log time at which the operation in hand counts.
     pub(super) fn op_time(&self) -> Time {
         self.footprint.as_ref().map_or(self.now(), |it| it.stamp.time)
+    }
+
+    /// It may have been sent before, and no answer to it is known.
+    pub(super) fn is_undated(&self) -> bool {
+        let is_undated = |it: &Footprint| it.stamp.first.is_some() && it.first_time.is_none();
+        self.footprint.as_ref().is_some_and(is_undated)
     }
 
     /// The earliest that any history can have had the operation in hand.
@@ -277,6 +305,7 @@ impl<T: TablesMut> Step<'_, T> {
     pub(super) fn stamped(&mut self, old: Option<&Stored>, new: &Stored) -> Stored {
         let (mut new, earlier) =
             (new.clone(), old.and_then(|old| self.tables.stored(old.entry.id)));
+        self.note_undated_followed(new.entry.id);
         let Some(footprint) = &mut self.footprint else { return new };
         let (entry, stamp) = (&new.entry, footprint.stamp);
         footprint.changes.insert(keys::mark(entry.parent, &entry.name));

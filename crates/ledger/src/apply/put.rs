@@ -353,6 +353,7 @@ impl<T: TablesMut> Step<'_, T> {
                 _ => self.tell_of_replacement(op, entry, &replaced, &item),
             }
         }
+        let item = self.with_last_attributes(entry, item);
         self.replace_version(op, old, &mut stored, item);
         self.store(Some(old), &stored);
         Verdict::Committed { file: entry.id }

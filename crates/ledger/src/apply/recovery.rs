@@ -33,6 +33,7 @@ pub(super) struct Recovery {
     #[serde(default)]
     pub index: u64,
     /// The hub has gone back to a release that kept no order, and may have lost its changes too.
+    /// They may still be away at the next loss, unless an admin has given up.
     #[serde(default)]
     pub spans_upgrade: bool,
 }
@@ -118,12 +119,14 @@ impl<T: TablesMut> Step<'_, T> {
         self.head.last_reservation = self.highest_number();
         let first_new_reservation = self.head.last_reservation + 1;
         let has_marks = self.tables.first::<IgnoredAny>(keys::MARKS).is_some();
+        let last = self.recovery();
         let recovery = Recovery {
             first_new_reservation,
             is_given_up: false,
             began: self.now(),
             index: self.head.position.index,
-            spans_upgrade: self.head.totals.operations > 0 && !has_marks,
+            spans_upgrade: (self.head.totals.operations > 0 && !has_marks)
+                || (last.spans_upgrade && !last.is_given_up),
         };
         self.tables.put_row(keys::RECOVERY, &recovery);
         self.await_registers();

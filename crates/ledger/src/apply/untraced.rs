@@ -4,13 +4,14 @@
 //! needs it.
 
 use super::Step;
+use super::spots::Last;
 use super::waiting::{places, subject};
 use crate::access::Caller;
 use crate::rows::Rows;
 use crate::tree::{Stored, Tree};
 use crate::{
-    Access, Base, Change, Deed, FileId, Hold, OpId, Patience, Place, Seen, Stamp, Submission,
-    TablesMut, Trace, keys,
+    Access, Base, Change, Deed, FileId, Hold, Name, OpId, Patience, Place, Seen, Stamp, Submission,
+    TablesMut, Time, Trace, VersionKind, keys,
 };
 
 impl<T: TablesMut> Step<'_, T> {
@@ -71,7 +72,23 @@ impl<T: TablesMut> Step<'_, T> {
             _ => return None,
         };
         let site = self.site(at.folder).ok()?;
-        self.occupant(&site, &at.name).filter(|_| !self.follows_last_at(trace, at))
+        // It follows an untraced save only as one that has passed through the name.
+        let key = self.mark_at(at.folder, &at.name);
+        let is_untraced =
+            self.tables.row(&key).is_some_and(|it: Stamp| it.first == Some(Time::ZERO));
+        self.occupant(&site, &at.name).filter(|_| is_untraced || !self.follows_last_at(trace, at))
+    }
+
+    /// For an empty name with no mark: the deletion that emptied it, or else its last save.
+    pub(super) fn untraced_passer(&self, folder: FileId, name: &Name) -> Option<Deed> {
+        let Last { version, file, .. } = self.last_in(folder, name)?;
+        let is_here = file.entry.parent == folder && file.entry.name.key() == name.key();
+        let (author, op) = match file.deleted.filter(|_| is_here) {
+            Some(deletion) => (deletion.author, deletion.op),
+            None if version.kind == VersionKind::Saved => (version.author, version.op),
+            None => return None,
+        };
+        Some(Deed { machine: author.machine, op }).filter(|it| self.has_decided(*it))
     }
 
     /// If so, the name is as the change met it.

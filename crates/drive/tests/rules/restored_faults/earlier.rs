@@ -211,14 +211,19 @@ fn h65_a_change_from_before_the_upgrade_passes_a_reservation_that_came_after_it(
     }
 }
 
-#[test]
-#[should_panic(expected = "a needless conflict")]
-fn known_bug_h64_a_new_file_waits_for_one_that_came_and_went_before_the_upgrade() {
+/// Before the upgrade a file comes to `p/g`, new or by a rename, and is deleted or renamed away.
+fn assert_a_new_file_waits_for_it(is_new: bool, is_deleted: bool) {
     let (hub, mut a, mut b) = pair_with_file();
     forget_marks(&hub);
     let backup = hub.back_up();
-    untraced(&hub, 1, &mut a, |a| a.write(&process(), "p/g", "ann"));
-    untraced(&hub, 1, &mut a, |a| a.unlink("p/g").unwrap());
+    untraced(&hub, 1, &mut a, |a| match is_new {
+        true => a.write(&process(), "p/g", "ann"),
+        false => a.rename(&process(), "p/f", "p/g").unwrap(),
+    });
+    untraced(&hub, 1, &mut a, |a| match is_deleted {
+        true => a.unlink("p/g").unwrap(),
+        false => a.rename(&process(), "p/g", "p/h").unwrap(),
+    });
     forget_marks(&hub);
     b.sync();
     b.write(&process(), "p/g", "bob");
@@ -231,8 +236,20 @@ fn known_bug_h64_a_new_file_waits_for_one_that_came_and_went_before_the_upgrade(
 }
 
 #[test]
-#[should_panic(expected = "the reservation holds the save")]
-fn known_bug_h65_a_change_from_before_the_upgrade_passes_a_reservation_after_a_second_restore() {
+fn h64_a_new_file_waits_for_one_that_came_and_went_before_the_upgrade() {
+    for (is_new, is_deleted) in [(true, true), (true, false), (false, true)] {
+        assert_a_new_file_waits_for_it(is_new, is_deleted);
+    }
+}
+
+#[test]
+#[should_panic(expected = "a needless conflict")]
+fn known_bug_h64_so_it_does_for_one_that_came_and_went_by_renames() {
+    assert_a_new_file_waits_for_it(false, false);
+}
+
+#[test]
+fn h65_a_change_from_before_the_upgrade_passes_a_reservation_after_a_second_restore() {
     let (hub, mut a, mut b) = pair_with_file();
     forget_marks(&hub);
     let backup = hub.back_up();

@@ -502,14 +502,12 @@ fn h66_a_file_that_was_made_private_stays_so() {
 }
 
 #[test]
-#[should_panic(expected = "it is open to all again")]
-fn known_bug_h66_so_it_does_if_that_change_was_sent_twice() {
+fn h66_so_it_does_if_that_change_was_sent_twice() {
     assert_ne!(mode_after(|a| open_to_all(a, "p/f"), true), 0o777, "it is open to all again");
 }
 
 #[test]
-#[should_panic(expected = "it is open to all again")]
-fn known_bug_h66_so_it_does_if_a_lost_save_brings_the_other_mode() {
+fn h66_so_it_does_if_a_lost_save_brings_the_other_mode() {
     let save = |a: &mut Station| {
         let editor = process();
         a.read(&editor, "p/f");
@@ -520,19 +518,87 @@ fn known_bug_h66_so_it_does_if_a_lost_save_brings_the_other_mode() {
     assert_ne!(mode_after(save, false), 0o777, "it is open to all again");
 }
 
+#[test]
+fn h66_and_if_it_was_a_save_that_made_it_private() {
+    let (hub, mut a, mut b) = pair_with_file();
+    let backup = hub.back_up();
+    b.disconnect();
+    open_to_all(&mut a, "p/f");
+    a.sync();
+    lose(&hub, backup, [&mut a, &mut b]);
+    come_back(&mut b);
+    let (editor, private) = (process(), AttributePatch { mode: Some(0o600), ..Default::default() });
+    b.read(&editor, "p/f");
+    b.write(&editor, "p/f.tmp", "bob");
+    b.set("p/f.tmp", private).unwrap();
+    b.rename(&editor, "p/f.tmp", "p/f").unwrap();
+    b.sync();
+    come_back(&mut a);
+    assert_eq!(hub.entry("p/f").attributes.mode, 0o600);
+}
+
+#[test]
+fn h66_a_change_that_had_no_answer_gives_way_to_one_that_followed_it() {
+    for (is_saved_between, is_overtaken) in [(false, false), (true, false), (false, true)] {
+        let (hub, mut a, mut b, mut c) = trio();
+        let backup = hub.back_up();
+        c.disconnect();
+        unanswered(&hub, &mut a, |a| open_to_all(a, "p/f"));
+        b.sync();
+        if is_saved_between {
+            b.write(&process(), "p/f", "bob");
+            b.sync();
+        }
+        chmod(&mut b);
+        lose(&hub, backup.clone(), [&mut b, &mut c]);
+        for _ in 0..2 {
+            [&mut a, &mut c].into_iter().for_each(come_back);
+            if is_overtaken {
+                c.write(&process(), "p/f", "cy");
+                c.sync();
+            }
+            [&mut b, &mut c].into_iter().for_each(come_back);
+            settle(&mut a, &mut b);
+            assert_eq!(
+                hub.entry("p/f").attributes.mode,
+                0o600,
+                "{is_saved_between} {is_overtaken}"
+            );
+            c.disconnect();
+            lose(&hub, backup.clone(), [&mut a, &mut b]);
+        }
+    }
+}
+
+#[test]
+#[should_panic(expected = "it is open to all again")]
+fn known_bug_h66_a_change_that_was_sent_twice_outlasts_a_second_restore() {
+    let (hub, mut a, mut b) = pair_with_file();
+    let backup = hub.back_up();
+    b.disconnect();
+    open_to_all(&mut a, "p/f");
+    a.sync();
+    lose(&hub, backup.clone(), [&mut a, &mut b]);
+    chmod(&mut b);
+    b.restart();
+    [&mut b, &mut a].into_iter().for_each(come_back);
+    assert_eq!(hub.entry("p/f").attributes.mode, 0o600);
+    lose(&hub, backup, [&mut a, &mut b]);
+    [&mut b, &mut a].into_iter().for_each(come_back);
+    assert_eq!(hub.entry("p/f").attributes.mode, 0o600, "it is open to all again");
+}
+
 /// Ann saves over Bob's save, and the hub loses it all. The trace of her last save leads nowhere, as
 /// when the last change at its name was one whose answer was lost.
-fn history_with_a_broken_trace(is_base_her_own: bool) -> Vec<String> {
+fn history_with_a_broken_trace() -> Vec<String> {
     let (hub, mut a, mut b) = pair_with_file();
     let backup = hub.back_up();
     b.write(&process(), "p/f", "bob");
     sync(&mut b, &mut a);
     let editor = process();
     a.read(&editor, "p/f");
-    if is_base_her_own {
-        a.write(&editor, "p/f", "first");
-        a.sync();
-    }
+    a.write(&editor, "p/f", "first");
+    a.sync();
     a.divert_next_batch = true;
     a.write(&editor, "p/f", "second");
     a.sync();
@@ -556,11 +622,28 @@ fn history_with_a_broken_trace(is_base_her_own: bool) -> Vec<String> {
 
 #[test]
 fn h73_a_save_waits_for_its_own_base_though_its_trace_does_not_lead_there() {
-    assert_eq!(history_with_a_broken_trace(true), ["v1", "bob", "first", "second"]);
+    assert_eq!(history_with_a_broken_trace(), ["v1", "bob", "first", "second"]);
 }
 
 #[test]
-#[should_panic(expected = "it passed its base")]
-fn known_bug_h73_so_it_does_for_a_base_that_is_a_colleagues() {
-    assert_eq!(history_with_a_broken_trace(false), ["v1", "bob", "second"], "it passed its base");
+fn h73_so_it_does_for_a_base_that_is_a_colleagues() {
+    let (hub, mut a, mut b, mut c) = trio();
+    let backup = hub.back_up();
+    a.is_lagging = true;
+    b.write(&process(), "p/f", "bob");
+    b.sync();
+    // Ann has not seen Bob's save, so nothing keeps this behind it.
+    unanswered(&hub, &mut a, chmod);
+    c.sync();
+    let editor = process();
+    c.read(&editor, "p/f");
+    c.write(&editor, "p/f", "cy");
+    c.sync();
+    assert_eq!(hub.entry("p/f").attributes.mode, 0o600);
+    lose(&hub, backup, [&mut b, &mut c]);
+    come_back(&mut a);
+    assert_eq!(hub.entry("p/f").attributes.mode, 0o600);
+    [&mut c, &mut b].into_iter().for_each(come_back);
+    settle(&mut b, &mut c);
+    assert_eq!(hub.history("p/f"), ["v1", "bob", "cy"], "it passed its base");
 }
