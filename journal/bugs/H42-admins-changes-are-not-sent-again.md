@@ -14,7 +14,9 @@ comes back in its place, after the project or conflict that it names, with no ru
 
 **Later.** `override --alone`, and a lone replica at every start, take the bucket's backup and log before they write anything of their own ([H68](H68-override-strands-backed-up-work.md)).
 
-**Left.** If no store answers just then, the replica has written other entries at those positions before it can read the bucket. It cannot wait, since the hub must come back with no store.
+A lone replica that started with no store does so when one answers, if it has confirmed nothing since (`h42_so_it_does_*`).
+
+**Left.** If it has, or was overridden with no store, the two histories cannot be joined: H68 has the argument.
 With `--backup` the admin has asked for the earlier state. What was taken away stays away in both; what was given must be repeated (`known_bug_h42_*`).
 
 **Rejected.** Giving rights back from the register. Registers of two lost histories have no order, and a replica that went back unknowingly may since have taken a right away, or been told to and found nothing to take.

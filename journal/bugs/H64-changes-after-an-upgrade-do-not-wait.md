@@ -12,8 +12,11 @@ its folders, the versions that it names, a free name, or an empty folder (`ledge
 
 **Tests.** `restored_faults::earlier::h64_*`. The first was seen to fail.
 
-**Limit.** A file that was both made and deleted before the upgrade is not waited for. If a later file has its name first, the two conflict (`known_bug_h64_*`).
-The restored hub shows nothing to wait for there. The trace would have to name the deletion, which costs every new file a lookup. A change that waited still
-tells its author that it came back in another order.
+**Later.** A new file did not wait for one that had come and gone at its name before the upgrade, and the two conflicted. At an empty name with no mark, a trace now names the deletion that
+emptied it, or else its last save. That costs each new file a lookup. `h64_a_new_file_waits_*` was seen to fail.
+
+**Left.** A file that both came and went by renames (`known_bug_h64_*`). The fix above names its save, which was at another name, so the wait ends too soon.
+That release recorded no operation for a rename at either name, so there is nothing else to name. And the restored hub shows a free name, as for any new file: only holding every
+new file until all workstations are back would cover it. A change that waited still tells its author that it came back in another order.
 
 **Cost.** After such a restore, a change that had lost to an older file at its name waits the whole ten minutes.

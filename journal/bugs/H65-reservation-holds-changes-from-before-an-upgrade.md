@@ -11,6 +11,7 @@ whole term. So were his later changes from before the upgrade, in any folder, an
 
 **Test.** `restored_faults::earlier::h65_*`, which was seen to fail. It also checks that no other hub does.
 
-**Limit.** If the hub is lost again before Bob is back, and restored from a backup made since, his save is held as before (`known_bug_h65_*`).
+**Later.** A second restore, from a backup made since, held the save as before. The hub now goes on counting as one that has gone back to before the upgrade, until an admin gives up.
+`h65_*_after_a_second_restore` was seen to fail.
 
-**Cost.** Nothing proves the claim. After such a restore, an altered workstation could pass the reservations that were granted before it.
+**Cost.** Nothing proves the claim. After such a restore, and after each later one until `admin give-up`, an altered workstation could pass the reservations that were granted before it.

@@ -10,6 +10,11 @@
 
 **Test.** `restored_faults::retimed::h66_*`, which was seen to fail.
 
-**Limit.** It covers changes of attributes, not a save that brings another mode along. Nor does it protect a new change that was sent twice, which the lost history may have had (`known_bug_h66_*`, one for each).
+**Later.** Two ways were left. A save now counts as setting the attributes in which it differs from what it replaces. And a change that was sent twice counts as new,
+unless a returning change of that file shows that it had followed one with no answer. Three more `h66_*` were seen to fail.
+
+**Left.** A change that was sent twice is not protected if the hub is then restored again, to before it (`known_bug_h66_*`). The first restore gave the lost change a new trace,
+which follows the newer one. That is also the trace of a change that really came later, and must win (`h66_a_change_that_had_no_answer_*`), so the second restore cannot tell them apart.
+Traces would have to record which attributes each change left alone. That was not built.
 
 **Cost.** After a restore, a row for each attribute that is set.

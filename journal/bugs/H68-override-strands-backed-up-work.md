@@ -18,8 +18,14 @@ And a second lost history of one generation passed for more of the first, whose 
 The fix had also opened a hole. A lone replica that had forked, and died before its next flush, gave up that fork's commits for the bucket's history, since only its flushed state was compared. Now its whole log is.
 The week now runs from the loss too.
 
-**Limit.** If no store answers at that moment, it goes on from its own disk. A workstation that has forgotten changes then says so, and an admin has a week to restore that backup.
-`backup::gone_back::known_bug_h68_*` shows this, with a wiped workstation in place of one that has forgotten.
+**With no store at the start.** A lone replica also compares itself with the bucket when a store first answers, before it writes there. If the bucket goes further, and nothing
+has been confirmed since they parted, it restarts, drops its own routine entries and takes the bucket's history (`replica/unconfirmed.rs`). The first machine that had seen more
+keeps workstations out until then. `gone_back::h68_so_it_does_if_it_starts_before_any_store` was the expected failure before.
+
+**Left.** It may have confirmed something meanwhile: an admin's command, or a change from a workstation that had seen no more than its disk. Or an admin overrode it with no store, and was warned.
+A workstation that has forgotten changes then says so, and an admin has a week to restore that backup (`known_bug_h68_*`, with a wiped workstation in place of one that has forgotten).
+Two histories then each have confirmed changes that nobody else need remember, and taking either loses the other's. Taking the bucket's regardless is what the earlier fix did by mistake, as told above.
+Until a store answers, such a replica cannot tell its disk from a current one. So only refusing every command after every restart with no store would close it, and replacing a lost store needs the hub.
 
 **Cost.** A lone replica starts a second later if no store answers, and up to five if the bucket hangs. An override waits longer. If the bucket is further on, either takes as long as a restore.
-One more backup is kept after each loss.
+One that finds it later restarts once. One more backup is kept after each loss.

@@ -10,5 +10,6 @@
 
 **Test.** `restored_faults::retimed::h73_*`, which was seen to fail.
 
-**Limit.** If the base is a colleague's, such a change can still pass it. That is a conflict, and its author is told (`known_bug_h73_*`).
-Both tests empty the trace themselves, in place of the lost answer.
+**A colleague's base** could still be passed. A trace now also names whoever made the content at each of its names. `h73_so_it_does_*` loses a real answer, and was seen to fail.
+
+**Cost.** A few more rows are read for each change, and a trace can be one entry longer for each name.
