@@ -106,8 +106,7 @@ The drills were not repeated, so these were not checked after the fixes, except 
 
 At `311d97b7`, both stores were down for 109 s under load, and the hub was then restored. Four minutes later, with every node up, `sync` still waited.
 Two workstations had about 200 saves each in their queues, and the others had none. All said that the workstation that had changed some files was not back.
-The two may have been waiting for each other's resent changes, which `resend-wait-seconds` ends after ten or twenty minutes. The run was stopped before that.
-It was seen once, and is not traced or fixed. Whether earlier commits do the same is not known.
+The run was stopped before `resend-wait-seconds` was over. That was [H79](bugs/H79-queues-stall-after-a-restore.md), and with its fix the run's disks drain.
 
 ## What is left
 

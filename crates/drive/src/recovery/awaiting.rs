@@ -20,6 +20,7 @@ impl Drive {
         let doubts = &mut self.recovery.doubts;
         doubts.explained.clear();
         doubts.at_hub.clear();
+        doubts.earlier.clear();
         doubts.left_at_hub.clear();
         doubts.settled_at.clear();
         self.recovery.evicted.doubt_all();

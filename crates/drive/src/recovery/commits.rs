@@ -294,7 +294,10 @@ impl Drive {
     /// Call it before anything else is done with the outcome of the operation at `turn`.
     pub(crate) fn remember_decided(&mut self, turn: Turn, index: u64, outcome: &Outcome) {
         let id = self.queue.ops[&turn].id;
-        self.recovery.unanswered.remove(id);
+        // A hold does not say that a lost history lacked it.
+        if matches!(outcome, Outcome::Decided { .. }) || self.recovery.doubts.is_empty() {
+            self.recovery.unanswered.remove(id);
+        }
         self.recovery.commits.settle_provisional(id, None);
         if let Outcome::Decided { .. } = outcome {
             let op = &self.queue.ops[&turn];

@@ -59,6 +59,9 @@ pub(super) struct Doubts {
     spots: BTreeSet<(Spot, FileId)>,
     /// How far the hub has got with them, as last heard.
     pub at_hub: BTreeMap<FileId, Age>,
+    /// Earlier states of them that queued operations wait for, each with whether the hub has said
+    /// that it is back. The last state may be such an operation's own effect, and times cannot tell.
+    pub earlier: BTreeMap<FileId, Vec<(Age, bool)>>,
     /// The names that the hub has had them at, and that they were seen to have left for others.
     pub left_at_hub: BTreeSet<(Spot, FileId)>,
     /// Those of the active ones that the hub has not confirmed since.
@@ -116,6 +119,7 @@ impl Doubts {
     pub fn stop_awaiting(&mut self, file: FileId) -> Option<Sighting> {
         let seen = self.files.remove(&file)?;
         self.at_hub.remove(&file);
+        self.earlier.remove(&file);
         if self.files.is_empty() {
             self.left_at_hub.clear();
         }
@@ -125,6 +129,34 @@ impl Doubts {
         self.let_go.extend((!seen.has_left).then_some(file));
         self.spots.remove(&(seen.place.spot(), file));
         Some(seen)
+    }
+
+    /// Whether the hub may not have the file as far as `age`.
+    pub fn lacks(&self, file: FileId, age: Age) -> bool {
+        self.files.contains_key(&file)
+            && self.at_hub.get(&file).is_none_or(|it| it.may_be_behind(age))
+            && self.earlier.get(&file).is_none_or(|all| !all.contains(&(age, true)))
+    }
+
+    /// Whether the question about the file itself is about `age`.
+    pub fn is_last_seen(&self, file: FileId, age: Age) -> bool {
+        self.files.get(&file).is_some_and(|it| !it.has_left && it.age == age)
+    }
+
+    /// Returns whether that is a new question for the hub.
+    pub fn await_earlier(&mut self, file: FileId, age: Age) -> bool {
+        if !self.lacks(file, age) || self.is_last_seen(file, age) {
+            return false;
+        }
+        let all = self.earlier.entry(file).or_default();
+        let is_new = !all.contains(&(age, false));
+        all.extend(is_new.then_some((age, false)));
+        is_new
+    }
+
+    pub fn note_earlier_back(&mut self, file: FileId, age: Age) {
+        let all = self.earlier.get_mut(&file).into_iter().flatten();
+        all.filter(|it| it.0 == age).for_each(|it| it.1 = true);
     }
 
     pub fn awaits_at(&self, spot: &Spot) -> bool {

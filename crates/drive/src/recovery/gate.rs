@@ -67,7 +67,8 @@ enum Obstacle {
     Resending,
     /// Only a listing shows what the hub lacks in this folder.
     Unlisted(FileId),
-    Lost,
+    /// With the states of files that it was built on.
+    Lost(Vec<(FileId, Age)>),
     Held(Hold),
 }
 
@@ -114,7 +115,14 @@ impl Drive {
                         .then(|| self.awaiting(now))
                         .flatten()
                 }
-                Some(Obstacle::Lost) => self.awaiting(now),
+                Some(Obstacle::Lost(states)) => {
+                    for (file, age) in states {
+                        if self.recovery.doubts.await_earlier(file, age) {
+                            self.recall_soon(now);
+                        }
+                    }
+                    self.awaiting(now)
+                }
                 Some(Obstacle::Held(hold)) => Some(hold),
             };
             self.queue.put_back(turn, hold, Some(now.steady + RETRY_AFTER));
@@ -170,24 +178,22 @@ impl Drive {
         if let Some(reservation) = self.lost_reservations().find(|it| is_over_it(&it.scope)) {
             return Some(Obstacle::Held(Hold::Reserved(Box::new(reservation.clone()))));
         }
-        let is_lacking = |(file, age): &(FileId, Age)| {
-            doubts.files.contains_key(file)
-                && doubts.at_hub.get(file).is_none_or(|it| it.may_be_behind(*age))
-        };
+        let states = moves().map(|it| (it.file, it.age));
+        let states = states.chain(met.iter().flat_map(|met| met.files.iter().copied()));
+        let lacking = Vec::from_iter(states.filter(|(file, age)| doubts.lacks(*file, *age)));
         let marks_work = |made_by| {
             op.marker.is_some() && spots().any(|it| resending.has_work_in(it.folder, made_by))
         };
         let is_built_on_lost =
             op.reservation.is_some_and(|id| doubts.reservations.contains_key(&id))
                 || spots().any(|spot| resending.has_work_at(&spot))
-                || moves().any(|it| is_lacking(&(it.file, it.age)))
+                || !lacking.is_empty()
                 || match met {
                     // What has been seen there since may be its own effect, or wait for it.
                     Some(met) => {
                         let made = Now { wall_ns: op.queued_ns, ..now }.wall();
                         let had_left = |file| met.files.iter().all(|it| it.0 != file);
-                        met.files.iter().any(is_lacking)
-                            || spots().any(|spot| doubts.moving_from(&spot).any(had_left))
+                        spots().any(|spot| doubts.moving_from(&spot).any(had_left))
                             || spots().any(|spot| doubts.awaits_departure(&spot, met.index))
                             || marks_work(made)
                     }
@@ -198,6 +204,6 @@ impl Drive {
                             || marks_work(Time::NEVER)
                     }
                 };
-        (is_patient && is_built_on_lost).then_some(Obstacle::Lost)
+        (is_patient && is_built_on_lost).then_some(Obstacle::Lost(lacking))
     }
 }

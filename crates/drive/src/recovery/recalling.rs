@@ -92,6 +92,10 @@ impl Drive {
             true => Recollection::Departure { file, age: seen.age, from: seen.place.clone() },
             false => Recollection::File { file, age: seen.age, versions: seen.versions },
         });
+        let earlier = doubts.earlier.iter().flat_map(|(&file, all)| {
+            let ages = all.iter().filter(|(_, is_back)| !is_back);
+            ages.map(move |&(age, _)| Recollection::File { file, age, versions: 0 })
+        });
         let reservations =
             doubts.reservations.keys().filter_map(|it| self.reservations.active.get(it));
         let reservations = reservations.map(|it| Recollection::Reservation {
@@ -108,7 +112,7 @@ impl Drive {
         let forgotten = self.recovery.commits.forgotten_in_doubt().map(Recollection::Operation);
         // They are asked from the end.
         let own = commands.chain(forgotten);
-        files.chain(own).chain(reservations).collect()
+        files.chain(earlier).chain(own).chain(reservations).collect()
     }
 
     pub(super) fn take_recall(&mut self, now: Now) -> Option<Submission> {
@@ -175,6 +179,14 @@ impl Drive {
                     | Recollection::Dropped { op: id, .. },
                     _,
                 ) => self.settle_command(at, id, fate, is_patient),
+                (Recollection::File { file, age, .. }, _)
+                    if !self.recovery.doubts.is_last_seen(file, age) =>
+                {
+                    if fate != Fate::Missing {
+                        self.recovery.doubts.note_earlier_back(file, age);
+                        self.reopen_gate();
+                    }
+                }
                 (Recollection::Departure { file, .. }, Fate::Unclaimed) if !is_patient => {
                     self.settle_file(now, at, file, Fate::Over)
                 }

@@ -1,6 +1,8 @@
 //! B2, by seeds: three people work in turn, the hub loses that, and their workstations return in
 //! every order. The tree and the histories end as they were, and nobody's view ever changes.
 
+mod unanswered;
+
 use std::collections::BTreeMap;
 use std::time::Duration;
 
