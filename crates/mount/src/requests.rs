@@ -76,11 +76,11 @@ impl Requests {
     }
 
     fn set_lock(&self, request: &Request, lock: LockRequest, waits: bool, reply: ReplyEmpty) {
-        let (id, thread) = (request.request_id(), request.pid());
+        let (id, sender) = (request.request_id(), sender(request));
         let lock_waits = self.lock_waits.clone();
         let interrupted = waits.then(|| lock_waits.lock().entry(id).or_default().clone());
         self.run(request, async move |volume| {
-            let result = volume.set_lock(thread, lock, interrupted).await;
+            let result = volume.set_lock(sender, lock, interrupted).await;
             lock_waits.lock().remove(&id);
             answer!(reply, result);
         });

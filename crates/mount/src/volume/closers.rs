@@ -71,12 +71,8 @@ impl Volume {
         let Some(file) = file.filter(|_| has_say && ending == Ending::None) else {
             return flush;
         };
-        if is_opener && writer.opener.program == SAMBA {
-            // It closes the files of a client that has gone, and no longer acts as that user.
-            let is_tidying = sender.uid == 0 && writer.opener.uid != 0;
-            if is_tidying || look(move || has_lost_its_client(thread)).await {
-                return Flush { ending: Ending::Disconnected, ..flush };
-            }
+        if is_opener && writer.opener.program == SAMBA && writer.has_lost_client(sender).await {
+            return Flush { ending: Ending::Disconnected, ..flush };
         }
         let (is_replacing, has_only_emptied) = (self.workstation).with_drive(|drive, _| {
             (drive.is_replacing(writer.id), drive.has_only_emptied(writer.id))
@@ -271,6 +267,12 @@ fn is_left_to_child(file: OpenFile, pid: u32) -> bool {
 }
 
 impl Writer {
+    /// For one of Samba's. It tidies up after a client that has gone, and no longer acts as that user.
+    pub(super) async fn has_lost_client(&self, sender: Sender) -> bool {
+        let is_tidying = sender.uid == 0 && self.opener.uid != 0;
+        is_tidying || look(move || has_lost_its_client(sender.thread)).await
+    }
+
     /// Pages are being written back. If their mapper has gone, a fork of it has the mapping.
     pub(super) fn note_stores(&self) {
         if self.death_of_mapper().is_none()

@@ -19,7 +19,7 @@ use super::{Handle, Locked, Volume, Writer};
 use crate::failure::{Failure, Result, found};
 use crate::inodes::Shows;
 use crate::lock_table::{Family, Lock, LockTable, Owner};
-use crate::process::doomed;
+use crate::process::{Sender, doomed};
 use crate::sqlite;
 
 const MAX_LOCKS_PER_FILE: usize = 10_000;
@@ -124,10 +124,12 @@ impl LockRequest {
 impl Volume {
     /// A lock that stands in the request's way. Another machine's covers the file, and has no pid.
     pub async fn lock_obstacle(&self, request: LockRequest) -> Result<Option<Lock>> {
-        let (node, wanted) = (self.handle(request.handle)?.node, request.lock());
+        let handle = self.handle(request.handle)?;
+        let (node, wanted) = (handle.node, request.lock());
         let here = self.locks.obstacles(node, &wanted).pop();
         // SQLite asks so whether a journal's writer is alive, and its journals are only here.
-        if here.is_some() || wanted.is_within(sqlite::LOCK_BYTES) {
+        // Samba asks before each write, and would refuse those of a file that it has just emptied.
+        if here.is_some() || wanted.is_within(sqlite::LOCK_BYTES) || handle.is_sambas {
             return Ok(here);
         }
         let elsewhere = self.workstation.lock_elsewhere(node).await;
@@ -139,16 +141,24 @@ impl Volume {
     /// With `interrupted`, waits for the lock until that is cancelled.
     pub async fn set_lock(
         self: &Arc<Self>,
-        thread: u32,
+        sender: Sender,
         request: LockRequest,
         interrupted: Option<CancellationToken>,
     ) -> Result<()> {
-        let (handle, lock) = (self.handle(request.handle)?, request.lock());
+        let (handle, lock, thread) = (self.handle(request.handle)?, request.lock(), sender.thread);
         if request.kind == LockType::Unlock {
             if lock.is_within(sqlite::WRITE_LOCK_BYTES) {
                 self.save_database_soon(handle.node);
             }
-            return self.unlock(&handle, request.owner, request.range(), Unlocking::Asked).await;
+            // Samba ends a lost client's locks before it closes the file.
+            let is_replacing =
+                |it: &&Writer| self.workstation.with_drive(|drive, _| drive.is_replacing(it.id));
+            let how = match handle.writer.as_ref().filter(|_| handle.is_sambas).filter(is_replacing)
+            {
+                Some(writer) if writer.has_lost_client(sender).await => Unlocking::Killed,
+                _ => Unlocking::Asked,
+            };
+            return self.unlock(&handle, request.owner, request.range(), how).await;
         }
         if !lock.exclusive && lock.is_within(sqlite::READ_LOCK_BYTES) {
             self.admit_writer_beside_viewer(thread, handle.node, lock).await?;
@@ -487,6 +497,8 @@ impl Volume {
         if self.may_be_database(handle.node) {
             return Ok(());
         }
+        // Samba may be doing it for a client that has gone.
+        let is_asked = is_asked && !handle.is_sambas;
         let mut own = self.writers_of(handle.node);
         own.retain(|it| it.opener == handle.opener);
         self.write_back_stores(&own).await;

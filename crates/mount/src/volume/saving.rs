@@ -11,7 +11,8 @@ use super::{Handle, Locked, Volume, Writer};
 use crate::body::OpenDraft;
 use crate::failure::{Result, disk_errno};
 use crate::inodes::Shows;
-use crate::process::Sender;
+use crate::lock_table::Lock;
+use crate::process::{Closer, Sender};
 use crate::savers::Exit;
 
 /// A snapshot of a draft this small only reads it, which is quicker than changing threads.
@@ -28,26 +29,66 @@ impl Volume {
         let handle = self.handle(number)?;
         handle.has_been_closed.store(true, Ordering::Relaxed);
         self.note_close(&handle);
-        let mut saved = Ok(());
-        let mut killed = false;
-        if let Some(writer) = &handle.writer {
-            self.follow_saves_if_marker(handle.node).await;
-            let flush = self.describe_flush(&handle, writer, sender).await;
-            killed = flush.ending != Ending::None;
-            if flush.process == writer.opener.process {
-                self.check_journal_close(writer);
-            }
-            saved = self.save(&handle, |drive, now| drive.flush(now, writer.id, flush)).await;
-            if (killed && writer.doubtful_death.lock().is_some()) || writer.doubt.lock().is_some() {
-                self.workstation
-                    .with_drive(|it, now| it.doubt_ending(now, writer.id, Exit::MAX_WAIT));
-            }
-            saved = saved.and(self.save_commit_made_elsewhere(handle.node, writer).await);
-            saved = saved.and(self.durable().await);
-        }
+        let (mut saved, killed) = match &handle.writer {
+            Some(writer) => self.flush_writer(sender, &handle, writer).await,
+            None => (Ok(()), false),
+        };
         let Some(owner) = owner else { return saved };
         self.undo_abandoned_transaction(handle.node, sender.thread, owner).await;
+        saved = saved.and(self.flush_before_exit(sender, handle.node, owner).await);
         saved.and(self.unlock_on_close(&handle, owner, killed).await)
+    }
+
+    /// Also returns whether the process was killed.
+    async fn flush_writer(
+        &self,
+        sender: Sender,
+        handle: &Handle,
+        writer: &Writer,
+    ) -> (Result<()>, bool) {
+        self.follow_saves_if_marker(handle.node).await;
+        let flush = self.describe_flush(handle, writer, sender).await;
+        let killed = flush.ending != Ending::None;
+        if flush.process == writer.opener.process {
+            self.check_journal_close(writer);
+        }
+        let mut saved = self.save(handle, |drive, now| drive.flush(now, writer.id, flush)).await;
+        if (killed && writer.doubtful_death.lock().is_some()) || writer.doubt.lock().is_some() {
+            self.workstation.with_drive(|it, now| it.doubt_ending(now, writer.id, Exit::MAX_WAIT));
+        }
+        saved = saved.and(self.save_commit_made_elsewhere(handle.node, writer).await);
+        (saved.and(self.durable().await), killed)
+    }
+
+    /// An exit closes descriptors by number, so it may end an `fcntl` lock on `node` before it closes
+    /// what was written under that. Those are flushed now, and their own flushes are as a duplicate's.
+    async fn flush_before_exit(
+        &self,
+        sender: Sender,
+        node: NodeId,
+        owner: LockOwner,
+    ) -> Result<()> {
+        let is_ending = |it: &Lock| it.exclusive && it.owner.id == owner.0;
+        if !self.locks.on(node).iter().any(is_ending) || self.may_be_database(node) {
+            return Ok(());
+        }
+        let closer = Closer::inspect(sender.thread, None);
+        let mut own = Vec::from_iter(self.handles.read().iter().filter_map(|(number, it)| {
+            (closer.is_exiting && it.opener.pid == closer.pid).then(|| (number.0, it.clone()))
+        }));
+        own.sort_by_key(|(number, _)| *number);
+        let mut saved = Ok(());
+        for (_, handle) in own {
+            let Some(writer) = &handle.writer else { continue };
+            let is_held =
+                *writer.is_with_opener.lock() != Some(false) || writer.mapper.lock().is_some();
+            let is_sqlites =
+                self.may_be_database(handle.node) || writer.draft.as_journal.lock().has_name;
+            if is_held && writer.has_written.load(Ordering::Relaxed) && !is_sqlites {
+                saved = saved.and(self.flush_writer(sender, &handle, writer).await.0);
+            }
+        }
+        saved
     }
 
     /// `fsync` covers the whole file, even through a descriptor that cannot write. But a replacement

@@ -235,6 +235,54 @@ ann, bob, here, there = 1, 2, '{}', '{}'",
 }
 
 #[test]
+fn w73_a_colleagues_shared_lock_does_not_make_a_save_empty_the_file() {
+    let (gateway, _studio, a, b) = Gateway::up();
+    share(&b, &a, ["p/f"]);
+    let reader = fs::File::open(b.path("p/f")).unwrap();
+    reader.lock_shared().unwrap();
+    gateway.save(ANN, "Ann's", "get p/f fetched; put edited p/f");
+    sync(&a, &b);
+    assert_eq!(b.text("p/f"), "Ann's");
+}
+
+/// Samba ends a lost client's byte-range lock, and then closes its file. `sign` shows that it has gone.
+fn after_a_locked_half(sign: &str) -> String {
+    let (gateway, _studio, a, b) = Gateway::up();
+    share(&b, &a, ["p/f"]);
+    let steps = format!(
+        "import fcntl, time; client.send(b'hello'); get(ann); file = begin(ann, b'half')
+fcntl.lockf(file, fcntl.LOCK_EX); {sign}; fcntl.lockf(file, fcntl.LOCK_UN)
+os.chdir('/'); os.close(file); time.sleep(0.5); sync(here, there)"
+    );
+    as_samba(&gateway, &a, &b, &steps);
+    b.text("p/f")
+}
+
+#[test]
+fn w76_the_end_of_a_lost_clients_lock_saves_nothing() {
+    assert_eq!(after_a_locked_half("act_as(0)"), "v1");
+    assert_eq!(after_a_locked_half("client.close()"), "v1");
+}
+
+#[test]
+#[should_panic(expected = "the half is the version")]
+fn known_bug_w76_nor_if_its_connection_seems_alive() {
+    assert_eq!(after_a_locked_half("pass"), "v1", "the half is the version");
+}
+
+/// Samba puts a client's `close` off until its writes have ended, and is root after a keep-alive.
+#[test]
+#[should_panic(expected = "the save is unfinished")]
+fn known_bug_w74_a_close_that_samba_makes_as_root_and_answers_is_a_save() {
+    let (gateway, _studio, a, b) = Gateway::up();
+    share(&b, &a, ["p/f"]);
+    let steps = "client.send(b'hello'); get(ann); file = begin(ann, b'whole')
+act_as(0); os.close(file); client.send(b'closed'); sync(here, there)";
+    as_samba(&gateway, &a, &b, steps);
+    assert_eq!(b.text("p/f"), "whole", "the save is unfinished");
+}
+
+#[test]
 fn w47_two_people_who_share_a_connection_do_not_share_a_base() {
     let (gateway, _studio, a, b) = Gateway::up();
     share(&b, &a, ["p/f"]);

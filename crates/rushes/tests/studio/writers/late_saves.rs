@@ -115,3 +115,29 @@ fn w71_an_unlock_saves_what_its_program_wrote_through_a_mapping_or_another_open(
         assert_eq!(next_holder_reads(name), "v2");
     }
 }
+
+#[test]
+fn w75_an_fcntl_lock_that_an_exit_ends_follows_the_files_that_the_exit_closes() {
+    let (_studio, a, b) = Studio::pair();
+    share(&a, &b, ["p/L"]);
+    let lock = "import fcntl, os, time
+guard = os.open('p/L', os.O_RDWR); fcntl.lockf(guard, fcntl.LOCK_EX)";
+    let python = |station: &Workstation, rest: &str| {
+        station.shell(&format!("python3 - <<'END' || true\n{lock}\n{rest}\nEND"))
+    };
+    for (round, (mode, end, size)) in [
+        ("O_APPEND", "os._exit(0)", "20000002\n"),
+        ("O_TRUNC", "os._exit(0)", "20000000\n"),
+        ("O_APPEND", "os.kill(os.getpid(), 9)", "20000002\n"),
+        ("O_TRUNC", "os.kill(os.getpid(), 9)", "2\n"),
+    ]
+    .into_iter()
+    .enumerate()
+    {
+        let file = format!("p/{round}");
+        share(&a, &b, [&file]);
+        let open = format!("os.open('{file}', os.O_WRONLY | os.{mode})");
+        python(&a, &format!("os.write({open}, os.urandom(20000000)); {end}"));
+        assert_eq!(python(&b, &format!("print(os.path.getsize('{file}'))")), size, "{mode} {end}");
+    }
+}
