@@ -23,3 +23,6 @@ later death says little about a rename (`known_bug_o31_*`).
 names. Before Linux 6.15 the signal is known only if the mount looks before the parent has waited.
 
 **Tried, and undone.** Following the program for 30 seconds; see [O43](O43-slow-save-shows-no-file.md).
+
+**Over SMB.** An independent tester dropped a client between its rename to a backup and the refill, and the name stayed empty. Samba then exits with no signal, as it does when a client renames a file for good and leaves.
+Taking that exit for a death would bring such files back. Nothing was tried in code.

@@ -147,17 +147,11 @@ impl Volume {
     ) -> Result<()> {
         let (handle, lock, thread) = (self.handle(request.handle)?, request.lock(), sender.thread);
         if request.kind == LockType::Unlock {
+            let is_lost = self.cut_short_if_client_is_lost(sender, &handle).await;
             if lock.is_within(sqlite::WRITE_LOCK_BYTES) {
                 self.save_database_soon(handle.node);
             }
-            // Samba ends a lost client's locks before it closes the file.
-            let is_replacing =
-                |it: &&Writer| self.workstation.with_drive(|drive, _| drive.is_replacing(it.id));
-            let how = match handle.writer.as_ref().filter(|_| handle.is_sambas).filter(is_replacing)
-            {
-                Some(writer) if writer.has_lost_client(sender).await => Unlocking::Killed,
-                _ => Unlocking::Asked,
-            };
+            let how = if is_lost { Unlocking::Killed } else { Unlocking::Asked };
             return self.unlock(&handle, request.owner, request.range(), how).await;
         }
         if !lock.exclusive && lock.is_within(sqlite::READ_LOCK_BYTES) {
@@ -219,6 +213,16 @@ impl Volume {
                 }
             }
         }
+    }
+
+    /// Samba ends a lost client's locks before it closes the file, which must not save half of it.
+    async fn cut_short_if_client_is_lost(&self, sender: Sender, handle: &Handle) -> bool {
+        let Some(writer) = handle.writer.as_ref().filter(|_| handle.is_sambas) else {
+            return false;
+        };
+        self.workstation.with_drive(|drive, _| drive.is_replacing(writer.id))
+            && writer.has_lost_client(sender).await
+            && self.flush_writer(sender, handle, writer).await.1
     }
 
     /// Whether it only makes its owner's exclusive lock a shared one. SQLite does that at every commit,

@@ -40,7 +40,7 @@ impl Volume {
     }
 
     /// Also returns whether the process was killed.
-    async fn flush_writer(
+    pub(super) async fn flush_writer(
         &self,
         sender: Sender,
         handle: &Handle,

@@ -246,12 +246,12 @@ fn w73_a_colleagues_shared_lock_does_not_make_a_save_empty_the_file() {
 }
 
 /// Samba ends a lost client's byte-range lock, and then closes its file. `sign` shows that it has gone.
-fn after_a_locked_half(sign: &str) -> String {
+fn after_a_locked_half(byte: u64, sign: &str) -> String {
     let (gateway, _studio, a, b) = Gateway::up();
     share(&b, &a, ["p/f"]);
     let steps = format!(
         "import fcntl, time; client.send(b'hello'); get(ann); file = begin(ann, b'half')
-fcntl.lockf(file, fcntl.LOCK_EX); {sign}; fcntl.lockf(file, fcntl.LOCK_UN)
+fcntl.lockf(file, fcntl.LOCK_EX, 1, {byte}); {sign}; fcntl.lockf(file, fcntl.LOCK_UN, 1, {byte})
 os.chdir('/'); os.close(file); time.sleep(0.5); sync(here, there)"
     );
     as_samba(&gateway, &a, &b, &steps);
@@ -260,14 +260,15 @@ os.chdir('/'); os.close(file); time.sleep(0.5); sync(here, there)"
 
 #[test]
 fn w76_the_end_of_a_lost_clients_lock_saves_nothing() {
-    assert_eq!(after_a_locked_half("act_as(0)"), "v1");
-    assert_eq!(after_a_locked_half("client.close()"), "v1");
+    // The first is a byte that SQLite locks.
+    assert_eq!(after_a_locked_half(1 << 30, "act_as(0)"), "v1");
+    assert_eq!(after_a_locked_half(0, "client.close()"), "v1");
 }
 
 #[test]
 #[should_panic(expected = "the half is the version")]
 fn known_bug_w76_nor_if_its_connection_seems_alive() {
-    assert_eq!(after_a_locked_half("pass"), "v1", "the half is the version");
+    assert_eq!(after_a_locked_half(0, "pass"), "v1", "the half is the version");
 }
 
 /// Samba puts a client's `close` off until its writes have ended, and is root after a keep-alive.
