@@ -73,9 +73,11 @@ impl Volume {
             return Ok(());
         }
         let closer = Closer::inspect(sender.thread, None);
-        let mut own = Vec::from_iter(self.handles.read().iter().filter_map(|(number, it)| {
-            (closer.is_exiting && it.opener.pid == closer.pid).then(|| (number.0, it.clone()))
-        }));
+        if !closer.is_exiting {
+            return Ok(());
+        }
+        let mut own = Vec::from_iter(self.handles.read().iter().map(|(at, it)| (at.0, it.clone())));
+        own.retain(|(_, it)| it.opener.pid == closer.pid);
         own.sort_by_key(|(number, _)| *number);
         let mut saved = Ok(());
         for (_, handle) in own {
