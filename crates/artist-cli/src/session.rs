@@ -3,11 +3,13 @@
 use std::convert::Infallible;
 use std::ffi::OsStr;
 use std::fs;
+use std::io::ErrorKind::NotFound;
 use std::os::unix::ffi::OsStrExt;
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use anyhow::{Context, Result, anyhow, bail};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use indicatif::{ProgressBar, ProgressStyle};
 use rushes_terminal::inert;
 use rushes_workstation::control::reports::Status;
@@ -144,6 +146,9 @@ pub fn all_sent(complaints: Vec<String>) -> Result<()> {
 pub fn resolve(given: &Path, link: Link) -> Result<PathBuf> {
     let mut absolute =
         std::path::absolute(given).context("the current folder has gone; name a full path")?;
+    if given.is_relative() {
+        require_current_folder()?;
+    }
     for _ in 0..MAX_LINKS {
         let mut existing = absolute.ancestors().skip(1).filter_map(|path| {
             Some((path.canonicalize().ok()?, absolute.strip_prefix(path).ok()?.components()))
@@ -169,6 +174,21 @@ pub fn resolve(given: &Path, link: Link) -> Result<PathBuf> {
         }
     }
     bail!("its symlinks lead round in a circle")
+}
+
+/// After a colleague has moved it, or a folder above it, the kernel goes on giving its old path.
+fn require_current_folder() -> Result<()> {
+    let id = |path: &Path| fs::metadata(path).map(|it| (it.dev(), it.ino()));
+    let (Ok(path), Ok(current)) = (std::env::current_dir(), id(".".as_ref())) else {
+        return Ok(());
+    };
+    let has_moved = id(&path).map_or_else(|it| it.kind() == NotFound, |it| it != current);
+    ensure!(
+        !has_moved,
+        "the current folder is no longer {}; change to where it is now, or name a full path",
+        path.display()
+    );
+    Ok(())
 }
 
 fn socket_of(path: &Path) -> Result<PathBuf, Errno> {

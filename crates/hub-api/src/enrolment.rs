@@ -105,8 +105,12 @@ impl Enrolment {
             io::ErrorKind::NotFound => EnrolmentError::NotEnrolled(folder.into()),
             _ => EnrolmentError::Disk { path: path.clone(), cause },
         })?;
-        let stored: Self = codec::decode(&bytes)
-            .map_err(|cause| EnrolmentError::Damaged { path, cause: cause.to_string() })?;
+        let damaged = |cause| EnrolmentError::Damaged { path: path.clone(), cause };
+        let stored: Self = codec::decode(&bytes).map_err(|cause| damaged(cause.to_string()))?;
+        // Backups would be sealed under another key, and would replace the sound ones.
+        if stored.secrets.authority.as_ref().is_some_and(|it| !it.is_sound()) {
+            return Err(damaged("the studio's key does not match its certificate".into()));
+        }
         // Earlier releases gave a store more, which its next save then leaves out.
         let secrets = stored.secrets.shared_with(stored.member.role);
         Ok(Self { folder: folder.into(), secrets, ..stored })

@@ -3,7 +3,7 @@
 use std::fmt;
 use std::time::{Duration, SystemTime};
 
-use aws_lc_rs::signature::{ED25519, UnparsedPublicKey};
+use aws_lc_rs::signature::{ED25519, Ed25519KeyPair, UnparsedPublicKey};
 use rcgen::{
     BasicConstraints, CertificateParams, DistinguishedName, DnType, IsCa, Issuer, KeyPair,
     PKCS_ED25519,
@@ -54,6 +54,17 @@ impl Authority {
 
     pub fn certificate(&self) -> &Certificate {
         &self.certificate
+    }
+
+    /// Whether its key is, to the last bit, the one that its certificate is for. Other keys are
+    /// derived from those bits.
+    pub fn is_sound(&self) -> bool {
+        let Ok(parsed) = parse(&self.certificate.0) else { return false };
+        let public = &*parsed.public_key().subject_public_key.data;
+        let encoded =
+            Ed25519KeyPair::from_pkcs8(&self.key.0).ok().and_then(|it| it.to_pkcs8().ok());
+        self.key.public().is_ok_and(|it| it.0 == public)
+            && encoded.is_some_and(|it| it.as_ref() == self.key.0)
     }
 
     /// A secret that only this studio's hub replicas can compute, one for each `purpose`.
@@ -186,6 +197,17 @@ impl fmt::Debug for MachineKey {
 mod tests {
     use super::*;
     use crate::testing::TestStudio;
+
+    #[test]
+    fn h86_any_flipped_bit_of_the_authoritys_key_is_noticed() {
+        let sound = Authority::generate().unwrap();
+        assert!(sound.is_sound());
+        for bit in 0..8 * sound.key.0.len() {
+            let mut rotten = sound.clone();
+            rotten.key.0[bit / 8] ^= 1 << (bit % 8);
+            assert!(!rotten.is_sound(), "{bit}");
+        }
+    }
 
     #[test]
     fn a_clock_that_was_reset_finds_a_certificate_valid_already() {

@@ -17,9 +17,11 @@ impl Drive {
         }
     }
 
-    /// Whether a deletion, or a save that could go, waits behind a save of `source`.
+    /// Whether a deletion, or a save that could go, waits behind a save of `source`, or a hub that
+    /// has lost one is to be sent it again.
     pub fn is_in_the_way(&self, source: Source) -> bool {
         self.saves_of(source).into_iter().any(|turn| self.is_superseded(turn))
+            || !self.resent_saves_of(source).is_empty()
     }
 
     /// Ends a [`crate::Task::Publish`] that needs blocks which nobody has. They may yet come back,
@@ -31,6 +33,7 @@ impl Drive {
             self.saves_of(source).into_iter().partition(|turn| self.is_superseded(*turn));
         self.queue.uploads.abandon(source);
         in_the_way.into_iter().for_each(|turn| self.keep_as_damaged(now, turn, why));
+        self.set_aside_resent(now, source);
         if let Some(content) = others.first().and_then(|turn| self.queue.ops[turn].content()) {
             self.queue.uploads.start(&content.clone());
         }
@@ -81,7 +84,7 @@ impl Drive {
     }
 
     /// Makes a save that has left the queue a file of this workstation only, with `note` in its name.
-    pub(super) fn keep_here(&mut self, now: Now, mut op: Op, note: &str, why: &str) {
+    pub(crate) fn keep_here(&mut self, now: Now, mut op: Op, note: &str, why: &str) {
         let Action::Put(Put { at, filling, .. }) = op.action else { return };
         let path = self.path_to(&at);
         let note = format!("{note}, {:x}", op.id.sequence ^ op.id.incarnation);

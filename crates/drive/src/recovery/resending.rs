@@ -12,8 +12,8 @@ use rushes_ledger::{
 };
 
 use super::commits::Commit;
-use crate::state::queue::Turn;
-use crate::{Content, Drive, Now, QueuedChange, QueuedState, Task};
+use crate::state::queue::{Action, Filling, Put, Turn};
+use crate::{Content, Drive, Now, QueuedChange, QueuedState, Source, Task};
 
 /// How many are in memory. Later ones wait for these, so a wait can hold up no earlier change.
 const WINDOW: usize = 4 * MAX_SUBMISSIONS;
@@ -308,6 +308,51 @@ impl Drive {
             (hold, now.steady + wait, wait * 2);
     }
 
+    pub(crate) fn resent_saves_of(&self, source: Source) -> Vec<u64> {
+        let Source::Blocks(file) = source else { return Vec::new() };
+        let is_of_it = |it: &Pending| it.commit.blocks().is_some_and(|it| it.root == file.root);
+        self.recovery.resending.window.iter().filter(|it| is_of_it(it.1)).map(|it| *it.0).collect()
+    }
+
+    /// Nobody has the blocks of `source`. Its saves wait for them as long as for a colleague, and
+    /// then stay on this workstation, as the blocks may yet turn up.
+    pub(crate) fn set_aside_resent(&mut self, now: Now, source: Source) {
+        let why = "was lost with the hub's history, and cannot be sent again: its blocks are neither \
+                   in the store nor in this office";
+        for number in self.resent_saves_of(source) {
+            let resending = &self.recovery.resending;
+            if self.patience(now) == Patience::Everyone
+                || resending.in_flight.contains(&resending.window[&number].commit.id())
+            {
+                continue;
+            }
+            let Change::Put(put) = self.take_pending(number).commit.submission.operation.change
+            else {
+                unreachable!("only a put has blocks")
+            };
+            let (file, content) = (self.new_file_id(), Content::from(put.content));
+            self.queue.uploads.let_go(&content);
+            let (attributes, purpose) = (put.attributes, put.purpose);
+            let filling = Filling { node: file.into(), content, attributes, purpose };
+            let op = self.new_op(now, file, Action::Put(Put::creation(put.at, filling, None)));
+            self.keep_here(now, op, "damaged", why);
+        }
+        self.retry_resending(now);
+        self.reopen_gate();
+    }
+
+    fn take_pending(&mut self, number: u64) -> Pending {
+        let resending = &mut self.recovery.resending;
+        let pending = resending.window.remove(&number).expect("it is in the window");
+        resending.numbers.remove(&pending.commit.id());
+        for spot in &pending.commit.spots {
+            resending.spots.remove(&(spot.clone(), number));
+        }
+        resending.is_stalled = false;
+        self.note_first_unanswered();
+        pending
+    }
+
     fn settle_resent(
         &mut self,
         now: Now,
@@ -317,14 +362,7 @@ impl Drive {
         trace: Option<Trace>,
     ) {
         let is_patient = self.patience(now) == Patience::Everyone;
-        let resending = &mut self.recovery.resending;
-        let Pending { mut commit, hold, .. } =
-            resending.window.remove(&number).expect("it was in flight");
-        resending.numbers.remove(&commit.id());
-        commit.spots.iter().for_each(|spot| _ = resending.spots.remove(&(spot.clone(), number)));
-        resending.is_stalled = false;
-        self.note_first_unanswered();
-
+        let Pending { mut commit, hold, .. } = self.take_pending(number);
         if let Some(content) = commit.blocks() {
             let blocks = Content::Blocks(content);
             let file = verdict.file().filter(|_| self.queue.uploads.sealed(&blocks).is_some());

@@ -35,6 +35,9 @@ const HEADER: TableDefinition<(), &[u8]> = TableDefinition::new("header");
 const ROW_VERSION: u8 = 2;
 
 const SLOW_SYNC: Duration = Duration::from_millis(500);
+/// A candidate, a voter and then the new leader each sync a vote. The range keeps rivals apart.
+const SYNCS_PER_ELECTION: Range<f64> = 4.0..8.0;
+const MAX_ELECTION: Duration = Duration::from_secs(30);
 const PAGE_CACHE_BYTES: usize = 16 << 20;
 /// Flushed entries stay in memory up to this size, for followers and the state machine to read.
 const RECENT_BYTES: usize = 16 << 20;
@@ -73,6 +76,7 @@ struct Tail {
     recent: BTreeMap<u64, LogEntry>,
     recent_bytes: usize,
     appended_bytes: u64,
+    election_ends: Option<Instant>,
 }
 
 enum Write {
@@ -85,6 +89,8 @@ struct Shared {
     database: Database,
     tail: Mutex<Tail>,
     is_only_copy: AtomicBool,
+    #[cfg(test)]
+    sync_delay: Mutex<Duration>,
 }
 
 #[derive(Clone)]
@@ -111,7 +117,13 @@ impl LogStore {
     pub fn open(path: &Path, owner: ReplicaId) -> Result<Self> {
         let database = DiskFile::open(path, false)?.into_database(PAGE_CACHE_BYTES, true)?;
         let tail = Mutex::new(load(&database, owner)?);
-        let shared = Arc::new(Shared { database, tail, is_only_copy: true.into() });
+        let shared = Arc::new(Shared {
+            database,
+            tail,
+            is_only_copy: true.into(),
+            #[cfg(test)]
+            sync_delay: Mutex::default(),
+        });
         let (queue, writes) = mpsc::channel();
         let thread = std::thread::Builder::new().name("hub-log".into()).spawn({
             let shared = shared.clone();
@@ -127,8 +139,18 @@ impl LogStore {
         self.shared.is_only_copy.store(is_only_copy, Relaxed);
     }
 
+    #[cfg(test)]
+    pub fn slow_syncs_by(&self, delay: Duration) {
+        *self.shared.sync_delay.lock() = delay;
+    }
+
     pub fn header(&self) -> Header {
         self.shared.tail.lock().header.clone()
+    }
+
+    /// Whether the election in which it last voted may still be waiting for disks as slow as this.
+    pub fn is_election_syncing(&self) -> bool {
+        self.shared.tail.lock().election_ends.is_some_and(|it| Instant::now() < it)
     }
 
     pub fn generation(&self) -> Option<u64> {
@@ -264,20 +286,20 @@ fn load(database: &Database, owner: ReplicaId) -> Result<Tail> {
 }
 
 impl Shared {
-    /// Ends at the first failure: after a failed sync nothing is known about the file.
+    /// After a failed sync nothing is known about the file, so every later write fails likewise.
     fn write_until_closed(&self, queue: mpsc::Receiver<(Write, IOFlushed<Types>)>) {
         let mut first_kept = self.tail.lock().header.purged.next_index();
+        let mut result = Ok(());
         while let Ok(first) = queue.recv() {
             let (writes, waiting): (Vec<_>, Vec<_>) =
                 [first].into_iter().chain(queue.try_iter()).unzip();
-            let result = self.commit(writes, &mut first_kept).context("cannot write the hub's log");
+            if result.is_ok() {
+                result = self.commit(writes, &mut first_kept).context("cannot write the hub's log");
+            }
             for flushed in waiting {
                 let outcome =
                     result.as_ref().map_err(|error| io::Error::other(format!("{error:#}")));
                 flushed.io_completed(outcome.copied());
-            }
-            if result.is_err() {
-                return;
             }
         }
     }
@@ -311,6 +333,8 @@ impl Shared {
         }
         drop(entries);
         transaction.commit()?;
+        #[cfg(test)]
+        std::thread::sleep(*self.sync_delay.lock());
         metrics::histogram!("rushes_hub_log_sync_seconds").record(started.elapsed());
         if started.elapsed() >= SLOW_SYNC {
             tracing::warn!(
@@ -376,7 +400,11 @@ impl RaftLogStorage<Types> for LogStore {
     }
 
     async fn save_vote(&mut self, vote: &Vote) -> io::Result<()> {
-        self.update_header(|header| header.vote = Some(*vote)).await
+        let began = Instant::now();
+        self.update_header(|header| header.vote = Some(*vote)).await?;
+        let election = began.elapsed().mul_f64(rand::random_range(SYNCS_PER_ELECTION));
+        self.shared.tail.lock().election_ends = Some(Instant::now() + election.min(MAX_ELECTION));
+        Ok(())
     }
 
     async fn append<I>(&mut self, entries: I, flushed: IOFlushed<Types>) -> io::Result<()>

@@ -19,7 +19,7 @@ use super::protocol::{Request, Response};
 use super::state::{self, Snapshot, StateFile};
 use super::types::{ReplicaId, Seat, Types, Vote, io_error};
 
-/// Votes and heartbeats. A later answer is of no use to an election or a lease.
+/// Pre-votes and heartbeats. A later answer is of no use to an election or a lease.
 pub const CONTROL_TIMEOUT: Duration = Duration::from_secs(1);
 /// A follower syncs before it answers, and a busy disk can take seconds.
 const APPEND_TIMEOUT: Duration = Duration::from_secs(10);
@@ -61,11 +61,18 @@ impl Client {
         if !self.shared.is_voter() {
             bail!("this replica has been removed, and stands in no election");
         }
+        let limit = match request {
+            Request::PreVote(_) if self.shared.log.is_election_syncing() => {
+                bail!("the last election may yet succeed")
+            }
+            Request::PreVote(_) => CONTROL_TIMEOUT,
+            _ => APPEND_TIMEOUT,
+        };
         let vote = |response| match response {
             Response::Vote(vote) => Some(vote),
             _ => None,
         };
-        self.call(request, Bytes::new(), CONTROL_TIMEOUT, vote).await
+        self.call(request, Bytes::new(), limit, vote).await
     }
 
     async fn send_snapshot(&self, vote: Vote, file: StateFile) -> Result<SnapshotResponse<Types>> {

@@ -53,6 +53,17 @@ impl<T: TablesMut> Step<'_, T> {
         })
     }
 
+    /// Whether a workstation has been revoked since history was lost, and the others have had time to
+    /// send theirs. Those who saw a file go do not know who deleted it.
+    pub(super) fn is_only_the_revoked_awaited(&self) -> bool {
+        let began = self.recovery().began;
+        let is_revoked = |it: &Member| it.role == Role::Workstation && it.revoked >= Some(began);
+        began != Time::ZERO
+            && members(self.tables).iter().any(is_revoked)
+            && (self.now() >= began + RESOLVE_WAIT
+                || !self.those_not_back(RESENDING_PAUSE).any(|it| self.has_ever_submitted(&it)))
+    }
+
     /// A machine that only caches, or only reads, is never heard.
     fn has_ever_submitted(&self, member: &Member) -> bool {
         self.tables.first::<IgnoredAny>(&keys::verdicts(member.id)).is_some()

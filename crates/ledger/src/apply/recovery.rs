@@ -166,6 +166,7 @@ impl<T: TablesMut> Step<'_, T> {
         let is_departure = |it: &Recollection| matches!(it, Recollection::Departure { .. });
         let is_everyone_back =
             all.iter().any(is_departure) && self.those_not_back(PRESENCE).next().is_none();
+        let is_deleter_revoked = all.iter().any(is_departure) && self.is_only_the_revoked_awaited();
         let fate = |it| {
             let fate = self.fate(caller, it);
             if fate != Fate::Back {
@@ -173,6 +174,7 @@ impl<T: TablesMut> Step<'_, T> {
             }
             match fate {
                 Fate::Missing if is_given_up => Fate::Over,
+                Fate::Missing if is_deleter_revoked && is_departure(it) => Fate::Over,
                 Fate::Missing if is_everyone_back && is_departure(it) => Fate::Unclaimed,
                 fate => fate,
             }

@@ -426,3 +426,22 @@ fn completions_and_manual_pages_cover_every_kind_of_command() {
         assert!(pages.contains(&page.into()), "{pages:?}");
     }
 }
+
+#[test]
+fn t54_a_relative_path_is_refused_once_a_colleague_has_moved_the_current_folder() {
+    for remade in ["true", "mkdir -p p/cut/edit; echo new > p/cut/edit/f"] {
+        let (_studio, a, b) = Studio::pair();
+        a.shell("mkdir -p p/archive p/cut/edit; echo old > p/cut/edit/f");
+        [&a, &b].iter().for_each(|desk| desk.sync());
+        let mut shell = Command::new("bash");
+        shell.args(["-c", r#"read; "$0" history f 2>&1"#]).arg(rushes(&[]).get_program());
+        let piped = std::process::Stdio::piped;
+        shell.current_dir(a.path("p/cut/edit")).stdin(piped()).stdout(piped());
+        let shell = shell.spawn().unwrap();
+        b.shell(&format!("mv p/cut p/archive/cut; {remade}"));
+        [&b, &a].iter().for_each(|desk| desk.sync());
+        let said = String::from_utf8(shell.wait_with_output().unwrap().stdout).unwrap();
+        assert!(said.contains("the current folder is no longer"), "{said}");
+        succeed(rushes(&["history", "f"]).current_dir(a.path("p/archive/cut/edit")));
+    }
+}

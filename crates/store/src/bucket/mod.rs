@@ -386,8 +386,20 @@ impl Bucket {
         self.objects.write(&object_path(name)?, &bytes).await.map(drop)
     }
 
+    /// One that twice cannot be read is damaged, and gives bytes that no seal will pass.
     pub async fn get_object(&self, name: &str) -> Result<Option<Bytes>> {
-        let bytes = self.objects.read(&object_path(name)?, Depth::PageCache).await?;
+        let path = object_path(name)?;
+        let read = match self.objects.read(&path, Depth::PageCache).await {
+            Err(error) if error.is::<Unreadable>() => self.objects.read(&path, Depth::Disk).await,
+            read => read,
+        };
+        let bytes = match read {
+            Err(error) if error.is::<Unreadable>() => {
+                tracing::error!("the bucket's {name} is damaged: {error:#}");
+                Some(Bytes::from_static(b"unreadable"))
+            }
+            read => read?,
+        };
         self.confirm().await.map(|()| bytes)
     }
 

@@ -417,3 +417,60 @@ fn h71_it_returns_to_a_lone_replica_that_has_learnt_of_its_loss() {
 fn known_bug_h71_so_it_does_if_its_author_reaches_the_replica_first() {
     assert!(returns_to_a_lone_replica(true), "the resolve was taken back");
 }
+
+#[test]
+fn h82_revoking_a_workstation_that_is_not_back_ends_the_wait_for_its_deletions() {
+    for is_cy_away in [false, true] {
+        let (hub, mut a, mut b) = pair_with_file();
+        let mut c = third(&hub);
+        c.write(&process(), "p/g", "cy");
+        sync(&mut c, &mut a);
+        b.sync();
+        let backup = hub.back_up();
+        b.unlink("p/f").unwrap();
+        sync(&mut b, &mut a);
+        c.disconnect();
+        lose(&hub, backup, [&mut a, &mut b]);
+        come_back(&mut a);
+        hub.manage(Action::Revoke(MachineId(2)));
+        (0..3).for_each(|_| a.sync());
+        // The deletion may be Cy's.
+        assert_eq!(a.names("p"), ["g"]);
+        if is_cy_away {
+            hub.pass(PATIENCE);
+        } else {
+            c.write(&process(), "p/g", "again");
+            come_back(&mut c);
+        }
+        (0..12).for_each(|_| a.sync());
+        assert_eq!(a.names("p"), ["f", "g"], "{is_cy_away}");
+        assert!(a.was_told("gone back"));
+    }
+}
+
+#[test]
+fn h83_a_lost_save_whose_blocks_are_gone_is_set_aside_in_the_end() {
+    let (hub, mut a, mut b) = pair_with_file();
+    let backup = hub.back_up();
+    a.write(&process(), "p/f", "its blocks are gone");
+    sync(&mut a, &mut b);
+    let source = rushes_drive::Source::Blocks(hub.entry("p/f").content.blocks().unwrap());
+    a.write(&process(), "p/f", "next");
+    a.sync();
+    lose(&hub, backup, [&mut a, &mut b]);
+    a.stall_uploads_from = 10;
+    come_back(&mut a);
+    for is_patient in [true, false] {
+        assert!(a.drive.is_in_the_way(source));
+        a.drive.handle_lost_blocks(a.now(), source);
+        (0..3).for_each(|_| a.sync());
+        assert_eq!(a.status().queued, if is_patient { 2 } else { 0 });
+        hub.pass(PATIENCE);
+    }
+    assert_eq!(hub.history("p/f"), ["v1", "side:next"]);
+    // The blocks may yet turn up, so it stays within reach.
+    let kept = a.names("p").into_iter().find(|it| it.contains("damaged")).unwrap();
+    a.restart();
+    assert_eq!(a.peek(&format!("p/{kept}")), "its blocks are gone");
+    assert!(a.was_told(&kept) && a.status().queued == 0);
+}

@@ -104,3 +104,12 @@ async fn h40_a_replacement_outlives_the_leader_at_any_step_if_that_is_the_only_l
         hub.wait_for_voters(&[1, 2, 3]).await;
     }
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn h85_a_leader_is_elected_though_each_sync_outlasts_an_election() {
+    let mut hub = Hub::of(3).await;
+    let leader = hub.leader().await;
+    (0..3).for_each(|node| hub.replica(node).shared.log.slow_syncs_by(Duration::from_millis(1200)));
+    hub.kill(leader).await;
+    hub.work(1).await;
+}

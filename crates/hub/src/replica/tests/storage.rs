@@ -183,3 +183,18 @@ fn records_of_the_first_release_still_read() {
     let entries = payloads.map(|payload| LogEntry { log_id, payload });
     assert_reads(include_str!("first_release.hex").trim(), &(header, entries, progress));
 }
+
+#[tokio::test]
+async fn h84_every_write_after_a_failed_one_fails_with_its_cause() {
+    use std::os::fd::AsRawFd;
+
+    use rustix::fs::{MemfdFlags, SealFlags, fcntl_add_seals, memfd_create};
+
+    let disk = memfd_create("log", MemfdFlags::ALLOW_SEALING).unwrap();
+    let log = LogStore::open(format!("/proc/self/fd/{}", disk.as_raw_fd()).as_ref(), 1).unwrap();
+    fcntl_add_seals(&disk, SealFlags::WRITE).unwrap();
+    for _ in 0..3 {
+        let cause = log.update_header(|header| header.rank += 1).await.unwrap_err().to_string();
+        assert!(cause.contains("os error"), "{cause}");
+    }
+}

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use rushes_lab::studio::s3::{AT_ONCE, S3, Treatment};
 
-use super::save_recovery_key;
+use super::{restore, save_recovery_key};
 use crate::hub_faults::{assert_has, commit, hub_command, studio_with_three_hubs};
 use crate::support::*;
 
@@ -102,4 +102,34 @@ fn an_init_that_was_killed_can_be_run_again_and_never_erases_a_replica() {
     let state = fs::read(data.join("replica/state.redb")).unwrap();
     assert!(fail(&mut init(data.clone())).contains("empty folder"));
     assert!(fs::read(data.join("replica/state.redb")).unwrap() == state);
+}
+
+#[test]
+fn h81_a_record_that_cannot_be_read_stops_neither_a_backup_nor_a_restore() {
+    let (studio, a, b) = Studio::pair();
+    let key_file = save_recovery_key(&studio, "hub-1");
+    commit(&a, "film/cut");
+    // Reading a folder fails, as reading a bad sector does.
+    let objects = studio.node("store-1").unwrap().bucket().join("v1/objects");
+    std::fs::create_dir_all(objects.join("hub-daily-1-manifest")).unwrap();
+    succeed(&mut hub_command(&studio, "hub-1", &["backup"]));
+    studio.wipe(&["hub-1", &a.name]).unwrap();
+    succeed(&mut restore(&studio, &key_file, &[]));
+    studio.start(&["hub-1"]).unwrap();
+    assert_has(&b, &["film/cut"]);
+}
+
+#[test]
+fn h86_a_replica_whose_copy_of_the_recovery_key_has_rotted_makes_no_backup() {
+    let (studio, _, _) = Studio::pair();
+    studio.stop(&["hub-1"]).unwrap();
+    let path = studio.node("hub-1").unwrap().data.join("enrolment");
+    let mut bytes = fs::read(&path).unwrap();
+    // The last private key there is the authority's.
+    let key = bytes.windows(4).rposition(|it| it == b"\x04\x22\x04\x20").unwrap();
+    bytes[key + 10] ^= 1;
+    fs::write(path, bytes).unwrap();
+    let refusal = fail(&mut hub_command(&studio, "hub-1", &["recovery-key"]));
+    assert!(refusal.contains("is damaged"), "{refusal}");
+    assert!(studio.start(&["hub-1"]).is_err());
 }
