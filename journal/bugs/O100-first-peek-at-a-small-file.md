@@ -1,4 +1,4 @@
-# O100: a first peek at a small file passes for a load (open)
+# O100: a first peek at a small file passes for a load (fixed, except for mappings)
 
 **Seen.** Ann had never had Bob's 12 KB file. A program read one byte of it and replaced it, and Bob was not told. At 120 KB he is.
 So it is for an outdated program that maps a 200 KB version and touches one byte: its stale save commits untold.
@@ -7,8 +7,13 @@ So it is for an outdated program that maps a 200 KB version and touches one byte
 
 **Cause.** A first read goes through the page cache, and so does any mapping. The kernel's read-ahead then covers half of the file.
 
-**Test.** `telling::known_bug_o100_*` shows the inexact watch of a first read. The mapping has no test.
+**Fix.** Until its user has loaded it, a colleague's version of up to 1 MiB is read past the page cache, so the mount counts what `read` asks for. In all else the open is
+as it was: it sets a base, a peek has no size, and a mapping or a `sendfile` counts by the pages that it fetches. So this can only add a notice, or make one of a deletion's conflict, as for a large file.
 
-**Left.** Measuring first reads as O80's are would mend the first. It would also make every first `sendfile` a peek and every bare open no base, for all small files, which
-trades this missing notice for others. That was not tried. Pages that were read ahead into a mapping are touched with no request, so the mount
-cannot tell one byte from all of them.
+**Tests.** `loading::o100_*`, through mounts, which was seen to fail, and `known_bug_o100_*` for the mapping.
+
+**Cost.** Each `read` of such a file is a request until half has been read through one open, and on to that open's end. The next open then fills the cache. Not measured.
+
+**Left, with no fix.** A fault makes the kernel fetch the pages around it too, and those are then touched with no request. So a program that touches one byte of a small
+mapping and one that reads all of it make the same requests. Counting neither as a load would make every save by a program that loads through a mapping a conflict. The same holds for
+a first `sendfile`, for every read before Linux 6.6, and for a larger file when its program has a habit of small reads.

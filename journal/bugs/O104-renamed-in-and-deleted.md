@@ -1,11 +1,13 @@
-# O104: deleting a colleague's file that was renamed over a known one tells nobody (open)
+# O104: deleting a colleague's file that was renamed over a known one tells nobody
 
 **Seen.** Ann's program had loaded `f`. Its child ran `mv n f`, with Bob's unread `n`, and the program then deleted `f`. Bob was not told. His file stays in the trash.
 
 **Found by.** An independent tester of O99's fix, as a control.
 
-**Cause.** By reading: the rename counts as a peek (O70), and a deletion asks only who is behind.
+**Cause.** The rename counts as a peek (O70), and the deletion asked only whether the version was another machine's. A rename over a file makes it this one's.
 
-**Test.** `guard::known_bug_o104_*`.
+**Fix.** It asks whose work the version holds. So the author is told, and if the deleting process had loaded an older version and had no part in the rename, it is a conflict.
 
-**Left.** No fix has been tried. O99's fix tells the author where the file came in a folder.
+**Test.** `guard::o104_*`, which was seen to fail.
+
+**Cost.** None.

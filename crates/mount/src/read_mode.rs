@@ -44,12 +44,13 @@ pub(crate) struct ReadModes {
 /// Follows the reads of one handle that bypasses the cache.
 pub(crate) struct DirectReads {
     program: String,
-    small_in_a_row: AtomicU32,
+    /// `None` if its reads say nothing of how the program reads footage.
+    small_in_a_row: Option<AtomicU32>,
 }
 
 impl DirectReads {
     fn by(program: &str) -> Self {
-        Self { program: program.into(), small_in_a_row: 0.into() }
+        Self { program: program.into(), small_in_a_row: Some(0.into()) }
     }
 
     pub fn is_samba(&self) -> bool {
@@ -72,6 +73,15 @@ impl ReadModes {
         self.direct(program).filter(|_| watch == Some(Watch::Exact))
     }
 
+    /// For a colleague's version that its user has not loaded. The kernel would read most of a small
+    /// file ahead of a peek.
+    pub fn to_count(&self, program: &str, watch: Watch, file_bytes: u64) -> Option<DirectReads> {
+        let is_needed = matches!(watch, Watch::Uncached | Watch::Casual)
+            && (1..=MAX_ALWAYS_CACHED_BYTES).contains(&file_bytes);
+        let reads = self.direct(program).filter(|_| is_needed)?;
+        Some(DirectReads { small_in_a_row: None, ..reads })
+    }
+
     /// `None` if the kernel cannot do without its cache.
     pub fn direct(&self, program: &str) -> Option<DirectReads> {
         self.can_bypass_cache.get().map(|()| DirectReads::by(program))
@@ -84,9 +94,10 @@ impl ReadModes {
     }
 
     pub fn note_read(&self, reads: &DirectReads, len: u32) {
+        let Some(small_in_a_row) = &reads.small_in_a_row else { return };
         if len >= SMALL_READ_BYTES {
-            reads.small_in_a_row.store(0, Relaxed);
-        } else if reads.small_in_a_row.fetch_add(1, Relaxed) == SMALL_READS_IN_A_HABIT {
+            small_in_a_row.store(0, Relaxed);
+        } else if small_in_a_row.fetch_add(1, Relaxed) == SMALL_READS_IN_A_HABIT {
             let mut small_readers = self.small_readers.lock();
             if small_readers.len() >= MAX_HABITS {
                 small_readers.clear();

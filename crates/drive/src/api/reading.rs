@@ -11,6 +11,8 @@ pub struct Reading {
     /// Where it was opened, in case it has no name by the time it is read.
     pub(crate) place: Place,
     pub version: OpId,
+    /// A colleague wrote it, and is told if it is replaced after a peek.
+    pub is_colleagues: bool,
     /// Unsaved writes have replaced some of it, so no read is a load.
     pub(crate) is_rewritten: bool,
 }

@@ -53,6 +53,7 @@ impl Drive {
         reach: Reach,
     ) -> Basis {
         self.bases.steps.observe(now);
+        self.follow_leads_to_user(now, caller, place);
         let basis = self.recalled_basis(now, caller, place, target);
         let basis = self.guarded(now, caller, place, target, reach, basis);
         let (Base::Refilled(version), None) = (basis.base, target) else { return basis };
@@ -553,11 +554,14 @@ impl Drive {
             let stays = |owner| matches!(owner, Owner::Process(_)) || is_other(owner);
             memory.records.retain(|it| stays(it.owner));
             memory.behind.retain(|it| stays(it.owner));
-            others.iter().for_each(|it| memory.fall_behind(Behind::of(it)));
+            for other in others.iter().map(Behind::of) {
+                memory.fall_behind(Behind { missed_user: true, ..other });
+            }
             for (user, version) in knew.iter().flat_map(|it| Some(it).zip(shown)) {
                 memory.set(Record::new(user.owner, Base::Edited(version), user.origin));
             }
-            memory.misses.clear();
+            let saver = memory.saved_by;
+            memory.misses.retain(|(uid, _)| saver.is_some_and(|it| it != *uid));
         });
     }
 }
@@ -569,7 +573,7 @@ impl Memory {
     }
 
     /// The hub takes the users of a workstation for one author, and would let that save be replaced.
-    pub(super) fn is_saved_by_another(&self, caller: &Caller) -> bool {
+    pub(crate) fn is_saved_by_another(&self, caller: &Caller) -> bool {
         self.saved_by.is_some_and(|uid| uid != caller.uid)
     }
 

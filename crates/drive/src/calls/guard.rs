@@ -139,7 +139,10 @@ impl Drive {
 
     /// Likewise for the deletion of a save that the caller has missed.
     pub(super) fn note_deletion_among_users(&mut self, now: Now, caller: &Caller, at: &Place) {
-        if self.bases.get(&at.spot(), &[]).is_saved_by_another(caller) {
+        let behind = self.knowledge(now, caller, at).and_then(|it| it.behind);
+        if behind.is_some_and(|it| it.missed_user)
+            || self.bases.get(&at.spot(), &[]).is_saved_by_another(caller)
+        {
             let text = format!(
                 "was deleted by user {} of this workstation, who had not read another's save; see \
                  `rushes trash`",
@@ -226,7 +229,7 @@ impl Drive {
                     record.is_some_and(|it| it.origin != Origin::Missing) || behind.is_some();
                 if let (Some(behind), Some(former)) = (&mut behind, at.checked_sub(1)) {
                     behind.is_removed_here |= self.took_along(formers[former], &place.name);
-                    if memory.is_saved_by_another(caller) {
+                    if behind.missed_user || memory.is_saved_by_another(caller) {
                         behind.knew = OpId::NONE;
                     }
                 }
@@ -403,16 +406,18 @@ impl Drive {
             return (None, false);
         };
         // It falls behind a colleague's file that is being moved here only once the hub has that.
-        let is_arriving = self
-            .shown_at(&seen.at.spot())
-            .is_some_and(|it| replaced.is_none() && self.is_colleagues(it.file, seen.version));
+        // And one that was renamed over this file is a version of this workstation's.
+        let spot = seen.at.spot();
+        let is_arriving = self.shown_at(&spot).is_some_and(|it| {
+            replaced.is_none() && self.is_colleagues_work(&spot, it.file, seen.version)
+        });
         let loaded = record.filter(|it| {
             is_arriving
                 && has_loaded(it.owner, it.origin)
                 && it.base.version() != Some(seen.version)
         });
         let Some(behind) = behind.or(loaded.as_ref().map(Behind::of)) else {
-            // It came in a folder that the user has moved here, and has had only a peek.
+            // The user has moved it here, or its folder, and has had only a peek.
             let is_unloaded = record.is_some_and(|it| it.had_read.is_some());
             if is_unloaded && is_arriving {
                 return (Some(OpId::NONE), false);
@@ -420,7 +425,7 @@ impl Drive {
             // What it knew in a former folder, or of another version, hides nothing that was missed.
             let is_other = replaced.is_some()
                 || record.is_some_and(|it| it.base.version() != Some(seen.version));
-            let users = self.bases.get(&seen.at.spot(), &[]).behind_of(Owner::User(caller.uid));
+            let users = self.bases.get(&spot, &[]).behind_of(Owner::User(caller.uid));
             let missed = users.filter(|it| is_other && it.base() != seen.version);
             return (missed.map(|it| it.base()), false);
         };
@@ -661,10 +666,11 @@ impl Drive {
             return;
         };
         let (place, known) = (draft.place.clone(), self.knowledge(now, &writer, &draft.place));
+        let missed_user = self.bases.get(&place.spot(), &[]).is_saved_by_another(&writer);
         let is_colleagues = draft.live.grew_from_content
             && (draft.live.colleagues == Some(version)
                 || self.is_colleagues_work(&place.spot(), draft.file, version)
-                || self.bases.get(&place.spot(), &[]).is_saved_by_another(&writer));
+                || missed_user);
         let behind = match known.map(|it| (it.behind, it.record)) {
             Some((Some(behind), _)) => behind,
             _ if !is_colleagues => return,
@@ -672,7 +678,7 @@ impl Drive {
                 let has_peeked = known.and_then(|it| it.1).is_some();
                 let record =
                     Record::new(Owner::User(writer.uid), Base::Edited(version), Origin::Saving);
-                Behind { has_peeked, is_unloaded: true, ..Behind::of(&record) }
+                Behind { has_peeked, missed_user, is_unloaded: true, ..Behind::of(&record) }
             }
         };
         let owners = self.owners(&writer);
@@ -708,7 +714,7 @@ impl Memory {
         };
         let others = self.records.iter().filter(is_others).map(Behind::of);
         for other in Vec::from_iter(others.filter(|it| Some(it.knew) != have)) {
-            self.fall_behind(other);
+            self.fall_behind(Behind { missed_user: true, ..other });
         }
     }
 }

@@ -238,15 +238,20 @@ impl Memory {
         for behind in known.behind.iter().copied().chain(current.map(Behind::of)) {
             let record = known.of(behind.owner, now);
             let own = self.of(behind.owner, now).filter(|it| it.origin != Origin::Missing);
+            let missed = missed_by(record.and_then(|it| it.user()));
+            if missed.is_some_and(|it| it.version != behind.base()) {
+                self.widen(behind.owner, behind.inherited_at);
+            }
             if own.is_some_and(|it| it.extent >= behind.had_read || it.had_read.is_some()) {
                 continue;
             }
             record.filter(|_| own.is_none()).into_iter().for_each(|it| self.set(it));
-            match missed_by(record.and_then(|it| it.user())) {
+            match missed {
                 Some(missed) if missed.version == behind.base() => {}
                 Some(missed) => self.fall_behind(Behind {
                     missed_render: missed.is_render,
                     missed_link: missed.is_link,
+                    missed_user: behind.missed_user || missed.uid.is_some(),
                     is_removed_here: false,
                     moved: None,
                     is_copied: false,
@@ -256,6 +261,16 @@ impl Memory {
                     known.behind_of(behind.owner).into_iter().for_each(|it| self.put_behind(it))
                 }
             }
+        }
+    }
+
+    /// The owner has missed this file at `path`. If it had inherited a base at another, that now counts for
+    /// every path that the folder has had, as its own would.
+    fn widen(&mut self, owner: Owner, path: Option<PathKey>) {
+        let records = self.records.iter_mut().map(|it| (it.owner, &mut it.inherited_at));
+        let behind = self.behind.iter_mut().map(|it| (it.owner, &mut it.inherited_at));
+        for (_, at) in records.chain(behind).filter(|it| it.0 == owner) {
+            at.take_if(|at| path.is_some_and(|path| path != *at));
         }
     }
 }

@@ -8,7 +8,9 @@ use super::bases::{Target, family};
 use crate::state::bases::{Extent, Memory, Origin, Owner, Record};
 use crate::state::behind::Behind;
 use crate::view::Shown;
-use crate::{BytesRead, Caller, DraftId, Drive, HandleId, NodeId, Now, Reach, Reading, Watch};
+use crate::{
+    BytesRead, Caller, DraftId, Drive, HandleId, NodeId, Now, ProcessId, Reach, Reading, Watch,
+};
 
 /// Enough for the shells between an editor and a command that it runs.
 const MAX_INFORMED: usize = 16;
@@ -16,8 +18,9 @@ const MAX_INFORMED: usize = 16;
 impl Drive {
     /// For a read-only open of a version.
     pub fn reading(&self, node: NodeId, version: OpId) -> Option<Reading> {
-        let place = self.shown_as(node).filter(|it| !it.is_local)?.place;
-        Some(Reading { node, place, version, is_rewritten: false })
+        let Shown { place, file, .. } = self.shown_as(node).filter(|it| !it.is_local)?;
+        let is_colleagues = self.is_colleagues_work(&place.spot(), file, version);
+        Some(Reading { node, place, version, is_colleagues, is_rewritten: false })
     }
 
     /// Reading a draft is reading the version that it grew from.
@@ -26,7 +29,8 @@ impl Drive {
         let mut handles = draft.live.handles.iter().map(|it| &self.drafts.handles[it]);
         let is_rewritten = draft.dirty && handles.any(|it| it.guarded.reach > Reach::Nothing);
         let (node, place, version) = (draft.node, draft.place.clone(), draft.live.grown_from?);
-        Some(Reading { node, place, version, is_rewritten })
+        let is_colleagues = self.is_colleagues_work(&place.spot(), draft.file, version);
+        Some(Reading { node, place, version, is_colleagues, is_rewritten })
     }
 
     pub fn watch(&self, now: Now, caller: &Caller, reading: &Reading) -> Watch {
@@ -42,6 +46,12 @@ impl Drive {
             Some(_) => Watch::Trusting,
             None => Watch::Uncached,
         }
+    }
+
+    /// Whether the process itself knew the file, and has yet to load someone else's version of it.
+    pub fn is_behind(&self, process: ProcessId, node: NodeId) -> bool {
+        let memory = self.shown_as(node).map(|it| self.bases.get(&it.place.spot(), &[process]));
+        memory.and_then(|it| it.behind_of(Owner::Process(process))).is_some_and(|it| !it.is_local)
     }
 
     fn would_move_a_base(&self, now: Now, caller: &Caller, memory: &Memory, to: OpId) -> bool {

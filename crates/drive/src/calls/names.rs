@@ -78,6 +78,7 @@ impl Drive {
         let op = self.new_op(now, replaced.map_or(new, |it| it.file), Action::Put(put));
         self.note_placed(now, caller, &place, Some(op.id));
         self.queue_put(now, op);
+        self.follow_users_link(now, caller, &place);
         self.stat_at(&place.spot()).ok_or_else(not_found)
     }
 

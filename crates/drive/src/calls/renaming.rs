@@ -74,7 +74,8 @@ impl Drive {
         };
         // Taking a step back can give the source another version.
         let source = self.shown_at(&source.place.spot()).unwrap_or(source);
-        self.rename_file(now, caller, source, to, target, replace);
+        self.rename_file(now, caller, source, to.clone(), target, replace);
+        self.follow_users_link(now, caller, &to);
         Ok(())
     }
 
@@ -252,9 +253,9 @@ impl Drive {
             if source.purpose != Purpose::Placeholder {
                 self.carry_bases(now, caller, &left, &arrived, is_backup);
             }
-            if source.has_content() && !is_backup {
+            if source.has_content() {
                 self.note_renamed_work(now, caller, source.file, &left, &arrived);
-                if is_move && placed != OpId::NONE {
+                if is_move && !is_backup && placed != OpId::NONE {
                     self.note_move_among_users(caller, &left, &to.spot());
                 }
             }

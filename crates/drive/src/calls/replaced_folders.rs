@@ -4,10 +4,12 @@ use std::collections::BTreeSet;
 
 use rushes_ledger::{Base, DrivePath, FileId, Name, OpId, Place, Purpose, Spot};
 
+use super::bases::family;
 use crate::state::bases::{Departure, Memory, Owner, PathKey};
 use crate::state::drafts::Basis;
 use crate::state::queue::{Action, Op};
 use crate::state::{spot_of, start_of};
+use crate::view::Shown;
 use crate::{Caller, Drive, Now};
 
 /// How many replacements of a folder a base outlasts. After that its save is one of a file that was
@@ -133,7 +135,9 @@ impl Drive {
             }
             let base = match memory.behind_of(owner).filter(|it| it.is_removed_here).zip(refill) {
                 Some((behind, Purpose::Render)) if behind.missed_render => Some(Base::Nothing),
-                Some(_) if memory.is_saved_by_another(caller) => Some(Base::Edited(OpId::NONE)),
+                Some((behind, _)) if behind.missed_user || memory.is_saved_by_another(caller) => {
+                    Some(Base::Edited(OpId::NONE))
+                }
                 Some((behind, _)) => Some(Base::Edited(behind.knew)),
                 None => memory.base(owner, now, refill.is_some()),
             };
@@ -189,9 +193,7 @@ impl Drive {
                 let Some(shown) = shown else { continue };
                 let name = &shown.place.name;
                 let formers = self.uninherited(&formers, name, path, None);
-                let (mut owners, refill) = (self.deciders(caller), Some(shown.purpose));
-                let base =
-                    owners.find_map(|it| self.former_base(now, caller, it, &formers, name, refill));
+                let base = self.succession_base(now, caller, &formers, &shown);
                 let base = base.filter(|_| !self.settings.is_lock(name));
                 let Some((base, replaced)) = base.zip(self.replaced_folder(&formers, name)) else {
                     continue;
@@ -212,6 +214,29 @@ impl Drive {
                 }
             }
         }
+    }
+
+    /// A program that only brings back the version that it had, and has missed nobody's work but its own
+    /// user's, is judged by what that user knows.
+    fn succession_base(
+        &self,
+        now: Now,
+        caller: &Caller,
+        formers: &[Former],
+        arriving: &Shown,
+    ) -> Option<Base> {
+        let (name, refill) = (&arriving.place.name, Some(arriving.purpose));
+        let base_of = |owner| self.former_base(now, caller, owner, formers, name, refill);
+        let (owner, base) = self.deciders(caller).find_map(|it| Some(it).zip(base_of(it)))?;
+        let has_missed = |former: &Former| {
+            let memory = self.bases.get(&spot_of(former.folder, name), &family(caller));
+            memory.behind_of(owner).is_some_and(|it| !it.is_local)
+                || memory.is_saved_by_another(caller)
+        };
+        let is_back = arriving.version().is_some_and(|it| base == Base::Edited(it))
+            && !formers.iter().any(has_missed);
+        let users = is_back.then(|| base_of(Owner::User(caller.uid))).flatten();
+        users.filter(|it| it.version().is_some()).or(Some(base))
     }
 }
 

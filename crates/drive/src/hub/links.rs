@@ -5,8 +5,8 @@ use std::collections::VecDeque;
 
 use rushes_ledger::{Content, Entry, FileId, Name, Place, Spot, Update};
 
-use crate::state::bases::{Departure, Lead, LeadKind, LinkTarget, Memory, Origin, Owner};
-use crate::{Drive, Now};
+use crate::state::bases::{Departure, Lead, LeadKind, LinkTarget, Memory, Origin, Owner, Record};
+use crate::{Caller, Drive, Now};
 
 /// How many links one may lead through.
 const MAX_LINKS: u32 = 8;
@@ -46,10 +46,35 @@ impl Drive {
             (is_colleagues && !memory.records.is_empty()).then(|| LinkTarget::File(place.spot()));
         let own = own.into_iter().chain(memory.last_folder().map(LinkTarget::Folder));
         leads.extend(own.filter(|_| is_link).map(|from| Lead::new(from, LeadKind::Relocated)));
+        self.pass_on(now, &place, self.mirror.entry(file).is_some_and(Entry::is_folder), leads);
+    }
+
+    /// The caller has put something at `place`. To this workstation's other users, a link there is a colleague's.
+    pub(crate) fn follow_users_link(&mut self, now: Now, caller: &Caller, place: &Place) {
+        let saved = self.shown_at(&place.spot()).and_then(|it| it.saved);
+        let is_others = |it: &Record| it.user().is_some_and(|uid| uid != caller.uid);
+        if saved.is_some_and(|it| matches!(it.content, crate::Content::Symlink(_)))
+            && self.whole_memory(&place.spot()).records.iter().any(is_others)
+        {
+            let lead = Lead::new(LinkTarget::File(place.spot()), LeadKind::Relocated);
+            self.pass_on(now, place, false, vec![lead]);
+        }
+    }
+
+    /// Such a link can be made before its target, whose save may wait in the queue.
+    pub(crate) fn follow_leads_to_user(&mut self, now: Now, caller: &Caller, place: &Place) {
+        let memory = self.bases.get(&place.spot(), &[]);
+        if !memory.leads.is_empty() && memory.is_saved_by_another(caller) {
+            self.bases.update(&place.spot(), &[], |memory| memory.leads.clear());
+            self.pass_on(now, place, false, memory.leads);
+        }
+    }
+
+    fn pass_on(&mut self, now: Now, place: &Place, is_folder: bool, leads: Vec<Lead>) {
         for Lead { from, rest, kind } in leads {
             let parts = [place.name.as_bytes().to_vec()].into_iter().chain(rest).collect();
             let Some((to, rest)) = self.walk_links(place.folder, parts, false) else { continue };
-            let is_here = to == place && !self.mirror.entry(file).is_some_and(Entry::is_folder);
+            let is_here = to == *place && !is_folder;
             let kind = if kind == LeadKind::Here && !is_here { LeadKind::Onward } else { kind };
             match (from, self.folder_at(&to.spot(), false)) {
                 (LinkTarget::File(from), None) if rest.is_empty() => {

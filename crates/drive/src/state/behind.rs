@@ -21,6 +21,9 @@ pub(crate) struct Behind {
     /// Or a symlink.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub missed_link: bool,
+    /// It has missed a save by another user of this workstation, whoever has saved since.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub missed_user: bool,
     /// This workstation has taken the file from its name, so the empty name is no fresh start.
     pub is_removed_here: bool,
     /// The version that it took, if that was by a rename.
@@ -50,6 +53,7 @@ impl Behind {
             has_peeked: false,
             missed_render: false,
             missed_link: false,
+            missed_user: false,
             is_removed_here: false,
             moved: None,
             is_local: false,
@@ -84,6 +88,7 @@ impl Memory {
         for it in own {
             (it.has_peeked, it.is_local) = (false, false);
             it.is_reader |= behind.is_reader;
+            it.missed_user |= behind.missed_user;
         }
     }
 

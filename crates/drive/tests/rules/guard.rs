@@ -614,17 +614,27 @@ fn o39_a_reader_keeps_its_base_when_a_file_that_it_has_missed_fails_to_replace_t
 }
 
 #[test]
-#[should_panic(expected = "nobody is told")]
-fn known_bug_o104_deleting_a_colleagues_file_that_was_renamed_over_a_known_one_is_announced() {
-    let ((hub, mut a, mut b), editor) = (pair_with_file(), process());
-    a.read(&editor, "p/f");
-    b.write(&process(), "p/n", "bob");
-    sync(&mut b, &mut a);
-    a.rename(&child_of(&editor, process()), "p/n", "p/f").unwrap();
-    a.sync();
-    a.unlink_as(&editor, "p/f").unwrap();
-    sync(&mut a, &mut b);
-    assert!(!hub.conflicts().is_empty() || b.was_told("deleted"), "nobody is told");
+fn o104_deleting_a_colleagues_file_that_was_renamed_over_a_known_one_is_announced() {
+    for case in 0..16 {
+        let [is_child, is_editor, is_sent, loads] = [1, 2, 4, 8].map(|bit| case & bit != 0);
+        let ((hub, mut a, mut b), editor) = (pair_with_file(), process());
+        a.read(&editor, "p/f");
+        b.write(&process(), "p/n", "bob");
+        sync(&mut b, &mut a);
+        let mover = if is_child { child_of(&editor, process()) } else { process() };
+        a.rename(&mover, "p/n", "p/f").unwrap();
+        if is_sent {
+            a.sync();
+        }
+        if loads {
+            a.read(&editor, "p/f");
+        }
+        a.unlink_as(&if is_editor { editor } else { process() }, "p/f").unwrap();
+        sync(&mut a, &mut b);
+        let is_conflict = is_editor && !is_child && !loads;
+        assert_eq!(hub.conflicts().len(), usize::from(is_conflict), "{case}");
+        assert!(is_conflict || b.was_told("deleted") != loads, "{case}");
+    }
 }
 
 #[test]

@@ -230,9 +230,55 @@ fn o102_a_backup_that_is_put_back_at_once_is_no_load() {
 }
 
 #[test]
-#[should_panic(expected = "nobody is told")]
-fn known_bug_o102_nor_is_one_that_is_put_back_later() {
-    assert!(is_told_after_a_backup_is_put_back(true, false), "nobody is told");
+fn o102_nor_is_one_that_is_put_back_later() {
+    assert!(is_told_after_a_backup_is_put_back(true, false));
+    assert!(!is_told_after_a_backup_is_put_back(true, true));
+}
+
+#[test]
+fn o102_nor_one_that_is_given_a_name_much_later() {
+    for (to, loads) in [("p/k", false), ("p/free", false), ("p/f", false), ("p/k", true)] {
+        let ((hub, mut a, mut b), editor) = (beside_bobs_file(), process());
+        a.rename(&process(), "p/k", "p/k~").unwrap();
+        a.sync();
+        hub.pass(Duration::from_secs(90));
+        if loads {
+            a.read(&editor, "p/k~");
+        }
+        a.rename(&process(), "p/k~", to).unwrap();
+        a.write(&editor, to, "ann");
+        sync(&mut a, &mut b);
+        assert_eq!((b.peek(to), b.was_told("replaced")), ("ann".into(), !loads), "{to}");
+    }
+}
+
+#[test]
+fn o102_turns_at_a_file_tell_nobody_of_its_backups() {
+    const FILE: &str = "p/s.blend";
+    let all = [&["~"][..], &["1"], &["1", "2"], &["1", "2", "3"]];
+    for (endings, is_slow) in all.into_iter().flat_map(|it| [(it, false), (it, true)]) {
+        let (hub, mut a, mut b) = pair();
+        b.write(&process(), FILE, "first");
+        sync(&mut b, &mut a);
+        let names = Vec::from_iter([""].iter().chain(endings).map(|it| format!("{FILE}{it}")));
+        for (round, turn) in "ababaabbaaabbbaaaab".chars().enumerate() {
+            let (own, other) = if turn == 'a' { (&mut a, &mut b) } else { (&mut b, &mut a) };
+            let editor = process();
+            own.read(&editor, FILE);
+            if round % 3 == 0 {
+                _ = own.unlink_as(&editor, &names[endings.len()]);
+            }
+            for pair in names.windows(2).rev() {
+                _ = own.rename(&editor, &pair[0], &pair[1]);
+                is_slow.then(|| own.sync());
+            }
+            own.write(&editor, FILE, &round.to_string());
+            sync(own, other);
+            let case = format!("{endings:?} {is_slow} {round}");
+            assert_eq!(hub.conflicts(), [""; 0], "{case}");
+            assert_eq!([a.status().notices, b.status().notices], [[], []], "{case}");
+        }
+    }
 }
 
 #[test]

@@ -380,8 +380,7 @@ fn o99_promoting_a_colleagues_folder_is_no_load_of_its_files() {
 }
 
 #[test]
-#[should_panic(expected = "a needless conflict")]
-fn known_bug_o108_a_tool_that_has_read_a_file_may_roll_back_its_users_promotion() {
+fn o108_a_tool_that_has_read_a_file_may_roll_back_its_users_promotion() {
     let ((hub, mut a, _b), tool) = (pair(), process());
     deliver(&mut a, "p/current", "old");
     deliver(&mut a, "p/incoming", "new");
@@ -395,8 +394,58 @@ fn known_bug_o108_a_tool_that_has_read_a_file_may_roll_back_its_users_promotion(
 }
 
 #[test]
-#[should_panic(expected = "the stale save wins after p/incoming")]
-fn known_bug_o109_a_stale_save_conflicts_though_both_folders_were_staged_under_one_name() {
+fn o108_a_roll_back_still_conflicts_with_anyone_elses_save_in_the_promoted_folder() {
+    for way in ["seen", "unseen", "another user", "another user and an append"] {
+        let ((hub, mut a, mut b), tool) = (pair(), process());
+        deliver(&mut a, "p/current", "old");
+        deliver(&mut a, "p/incoming", "new");
+        a.read(&tool, "p/current/f");
+        promote(&mut a, "v1", "incoming");
+        if way == "unseen" {
+            a.disconnect();
+        }
+        let is_here = way.starts_with("another user");
+        let (station, uid) = if is_here { (&mut a, 1001) } else { (&mut b, 1000) };
+        let bob = Caller { uid, ..process() };
+        station.sync();
+        station.read(&bob, "p/current/f");
+        station.write(&bob, "p/current/f", "bob");
+        station.sync();
+        a.sync();
+        if way.ends_with("append") {
+            append(&mut a, &shell(), "p/current/f", "+note");
+        }
+        a.rename(&tool, "p/current", "p/incoming").unwrap();
+        a.rename(&tool, "p/v1", "p/current").unwrap();
+        a.connect();
+        a.sync();
+        assert_eq!(hub.conflicts(), ["/p/current/f"], "{way}");
+    }
+}
+
+#[test]
+fn o109_a_base_outlasts_exchanges_of_its_folder_through_a_third_name() {
+    let ((hub, mut a, mut b), editor) = (pair(), process());
+    let exchange = |station: &mut Station, by: &Caller| {
+        for (from, to) in [("p/d", "p/x"), ("p/e", "p/d"), ("p/x", "p/e")] {
+            station.rename(by, from, to).unwrap();
+        }
+    };
+    deliver(&mut a, "p/d", "ann");
+    a.read(&editor, "p/d/f");
+    deliver(&mut b, "p/e", "bob");
+    a.sync();
+    a.names("p/e");
+    exchange(&mut b, &process());
+    sync(&mut b, &mut a);
+    exchange(&mut a, &child_of(&editor, process()));
+    _ = a.save(&editor, "p/d/f", "stale", Style::Truncate);
+    a.sync();
+    assert!(!hub.conflicts().is_empty(), "the stale save wins");
+}
+
+#[test]
+fn o109_a_stale_save_conflicts_though_both_folders_were_staged_under_one_name() {
     for staged in ["p/other", "p/incoming"] {
         let ((hub, mut a, mut b), editor) = (pair(), process());
         deliver(&mut a, "p/incoming", "ann");
@@ -419,8 +468,7 @@ fn known_bug_o109_a_stale_save_conflicts_though_both_folders_were_staged_under_o
 }
 
 #[test]
-#[should_panic(expected = "it is replaced silently after an append")]
-fn known_bug_o110_an_append_does_not_let_an_outdated_folder_replace_another_users_save() {
+fn o110_an_append_does_not_let_an_outdated_folder_replace_another_users_save() {
     for (appends, after) in [(false, "no append"), (true, "an append")] {
         let ((hub, mut a, _b), tool) = (pair(), process());
         deliver(&mut a, "p/current", "v1");
@@ -439,7 +487,7 @@ fn known_bug_o110_an_append_does_not_let_an_outdated_folder_replace_another_user
         a.rmdir("p/current").unwrap();
         a.rename(&child_of(&tool, process()), "p/m", "p/current").unwrap();
         a.sync();
-        let is_noticed = !hub.conflicts().is_empty() || !a.status().notices.is_empty();
-        assert!(is_noticed, "it is replaced silently after {after}");
+        assert_eq!(hub.conflicts(), ["/p/current/f"], "after {after}");
+        assert!(a.was_told("was deleted by user 1000"), "after {after}");
     }
 }

@@ -183,15 +183,3 @@ fn o80_a_peek_after_another_programs_load_is_measured() {
     let watch = a.drive.watch(a.now(), &process(), &reading);
     assert!(matches!(watch, rushes_drive::Watch::Exact), "read-ahead passes for a load");
 }
-
-#[test]
-#[should_panic(expected = "read-ahead passes for a load")]
-fn known_bug_o100_a_first_peek_at_a_small_file_is_measured() {
-    let (_hub, mut a, mut b) = pair();
-    b.write(&process(), "p/f", "bob");
-    sync(&mut b, &mut a);
-    let stat = a.stat("p/f").unwrap();
-    let reading = a.drive.reading(stat.node, stat.saved.unwrap().version).unwrap();
-    let watch = a.drive.watch(a.now(), &process(), &reading);
-    assert!(matches!(watch, rushes_drive::Watch::Exact), "read-ahead passes for a load");
-}

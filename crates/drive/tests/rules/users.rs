@@ -82,15 +82,52 @@ fn o89_another_users_queued_save_at_an_empty_name_is_guarded() {
 }
 
 #[test]
-#[should_panic(expected = "the stale save wins")]
-fn known_bug_o105_a_base_follows_another_users_link() {
-    let ((hub, mut a, _b), editor, bob) = (pair_with_file(), process(), bob());
-    a.read(&editor, "p/f");
-    a.write(&bob, "p/z", "bob");
-    a.unlink_as(&bob, "p/f").unwrap();
-    a.symlink("p/f", "z").unwrap();
-    a.sync();
-    a.write(&editor, "p/z", "stale");
-    a.sync();
-    assert!(!hub.conflicts().is_empty(), "the stale save wins");
+fn o105_a_base_follows_another_users_link() {
+    for case in 0..16 {
+        let [is_renamed, is_offline, is_link_first, loads] =
+            [1, 2, 4, 8].map(|bit| case & bit != 0);
+        let ((hub, mut a, _b), editor, bob) = (pair_with_file(), process(), bob());
+        a.read(&editor, "p/f");
+        if is_offline {
+            a.disconnect();
+        }
+        if !is_link_first {
+            a.write(&bob, "p/z", "bob");
+        }
+        if is_renamed {
+            a.symlink_as(&bob, "p/CuXy12zQ", "z").unwrap();
+            a.rename(&bob, "p/CuXy12zQ", "p/f").unwrap();
+        } else {
+            a.unlink_as(&bob, "p/f").unwrap();
+            a.symlink_as(&bob, "p/f", "z").unwrap();
+        }
+        if is_link_first {
+            a.write(&bob, "p/z", "bob");
+        }
+        a.sync();
+        if loads {
+            a.read(&editor, "p/z");
+        }
+        a.write(&editor, "p/z", "ann");
+        a.connect();
+        a.sync();
+        assert_eq!(hub.conflicts().is_empty(), loads, "{case}");
+    }
+}
+
+#[test]
+fn o105_a_restore_does_not_end_the_miss_of_a_user_whose_file_it_is_not() {
+    for (maker, conflicts) in [(bob(), 1), (process(), 0)] {
+        let (hub, mut a, _b) = pair();
+        assert!(a.look(&shell(), "p/f").is_err());
+        for text in ["first", "slip"] {
+            a.write(&maker, "p/f", text);
+            a.sync();
+        }
+        let entry = hub.entry("p/f");
+        a.request(Change::Restore { file: entry.id, version: 1, base: Some(entry.made_by) });
+        a.write(&process(), "p/f", "ann");
+        a.sync();
+        assert_eq!(hub.conflicts().len(), conflicts);
+    }
 }

@@ -2,7 +2,6 @@
 
 use std::time::Duration;
 
-use super::backups::original;
 use super::conflicts::shown_again;
 use super::folders::Site;
 use super::spots::Last;
@@ -149,7 +148,7 @@ impl<T: TablesMut> Step<'_, T> {
 
     /// A rename over a file makes a version of the renamer's, which still holds a colleague's work.
     pub(super) fn note_writer(&mut self, op: &Op, put: &Put) -> Option<()> {
-        let from = put.from.as_ref().filter(|_| original(put).is_none())?;
+        let from = put.from.as_ref()?;
         let site = self.site(from.at.folder).ok()?;
         let (_, source) = self.find_seen(&site, &from.at, from.version)?;
         self.note_written_by(op, &source);

@@ -140,6 +140,11 @@ impl Volume {
                 (self.read_modes.can_bypass_cache.get().is_some(), draft.bytes.len())
             }
         };
+        // In all else this stays an open through the cache: it sets a base, and a peek has no size.
+        let is_counted = (reading.as_ref())
+            .filter(|(_, it)| it.is_colleagues && !is_direct)
+            .and_then(|(watch, _)| self.read_modes.to_count(&caller.program, *watch, file_bytes))
+            .is_some_and(|reads| handle.direct_reads.set(reads).is_ok());
         if let Some((watch, reading)) = reading {
             let is_trusted = watch == Watch::Trusting && !is_direct;
             let file_bytes = if is_trusted { 0 } else { file_bytes };
@@ -165,7 +170,7 @@ impl Volume {
             _ => true,
         };
         flags.set(FopenFlags::FOPEN_KEEP_CACHE, keeps_cache);
-        flags.set(FopenFlags::FOPEN_DIRECT_IO, is_direct);
+        flags.set(FopenFlags::FOPEN_DIRECT_IO, is_direct || is_counted);
         Ok((handle_number, flags))
     }
 

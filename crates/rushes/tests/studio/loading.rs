@@ -128,6 +128,40 @@ fn o5_asking_the_kernel_to_read_ahead_is_no_load() {
     assert_eq!(conflicted(&b), ["advised"]);
 }
 
+/// Whether Bob is told when this process replaces his small file, which is new to A, after `look`.
+fn is_told_after(look: impl Fn(&std::path::Path)) -> bool {
+    let (studio, a, b) = Studio::pair();
+    fs::create_dir(b.path("p")).unwrap();
+    studio.program().save(b.path("p/f"), vec![b'b'; SMALL], SaveStyle::Truncate).unwrap();
+    sync(&b, &a);
+    look(&a.path("p/f"));
+    a.write("p/f", "ann");
+    converge(&a, &b);
+    assert_no_conflicts(&[&a, &b]);
+    b.status()["notices"] != json!([])
+}
+
+const SMALL: usize = 12_000;
+
+#[test]
+fn o100_first_peeks_at_a_small_file_are_no_load() {
+    let peek = |path: &_| File::open(path).unwrap().read_exact_at(&mut [0], 0).unwrap();
+    assert!(is_told_after(|path| (0..3).for_each(|_| peek(path))));
+    assert!(!is_told_after(|path| {
+        peek(path);
+        fs::read(path).unwrap();
+    }));
+}
+
+#[test]
+#[should_panic(expected = "nobody is told")]
+fn known_bug_o100_nor_is_touching_one_byte_of_its_mapping() {
+    let touch = |path: &_| {
+        assert_eq!(Mapping::new(&File::open(path).unwrap(), 1).bytes(), b"b");
+    };
+    assert!(is_told_after(touch), "nobody is told");
+}
+
 #[test]
 fn o6_a_read_beside_a_handle_that_can_write_sets_a_base() {
     let (studio, a, b) = Studio::pair();
@@ -293,6 +327,22 @@ shutil.copyfile('p/f', 'p/f.bak'); open('p/f', 'w').write('stale')""#
     ));
     converge(&a, &b);
     assert_eq!(conflicted(&b), ["f"], "Bob's save was replaced");
+}
+
+#[test]
+fn w69_nor_does_one_by_copy_file_range() {
+    let (_studio, a, b) = behind(&["p/copied", "p/held", "p/reloaded"]);
+    let copy = |mut from: File, to: &str| {
+        let copied = std::io::copy(&mut from, &mut File::create(a.path(to)).unwrap());
+        assert_eq!(copied.unwrap(), PAGES as u64);
+    };
+    copy(File::open(a.path("p/copied")).unwrap(), "p/one");
+    copy(File::options().read(true).write(true).open(a.path("p/held")).unwrap(), "p/two");
+    copy(File::open(a.path("p/reloaded")).unwrap(), "p/three");
+    a.read("p/reloaded");
+    ["p/copied", "p/held", "p/reloaded"].iter().for_each(|it| a.write(it, "ann"));
+    converge(&a, &b);
+    assert_eq!(conflicted(&b), ["copied", "held"]);
 }
 
 fn assert_short_sendfile_is_no_load(a: Workstation, b: Workstation) {

@@ -233,8 +233,12 @@ impl Station {
     }
 
     pub fn symlink(&mut self, text: &str, target: &str) -> Result<Stat, Errno> {
+        self.symlink_as(&process(), text, target)
+    }
+
+    pub fn symlink_as(&mut self, by: &Caller, text: &str, target: &str) -> Result<Stat, Errno> {
         let (folder, name) = self.split(text)?;
-        self.call(|drive, now| drive.symlink(now, &process(), folder, &name, target.as_bytes()))
+        self.call(|drive, now| drive.symlink(now, by, folder, &name, target.as_bytes()))
     }
 
     pub fn set(&mut self, text: &str, patch: AttributePatch) -> Result<(), Errno> {
