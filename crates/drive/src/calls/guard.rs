@@ -45,6 +45,7 @@ impl Drive {
         let sides = entry.sides.iter().filter(|it| it.content.as_ref() != Some(&entry.content));
         let sides = Vec::from_iter(sides.map(|side| side.op));
         let is_refilled = is_missed && self.queue.last_at(&spot).is_none();
+        let is_shown = self.shown_at(&spot).and_then(|it| it.version()) == Some(version);
         self.bases.update_all(&spot, |memory| {
             // No edit follows a rename once a colleague has filled the name again.
             if is_refilled
@@ -71,7 +72,10 @@ impl Drive {
                     (behind.has_peeked, behind.is_local) = (false, false);
                 }
             }
-            let is_back = |it: &mut Behind| it.knew == version && !it.is_unloaded;
+            // Another user's later save may still be on its way to the hub.
+            let is_back = |it: &mut Behind| {
+                it.knew == version && !it.is_unloaded && (is_shown || !it.missed_user)
+            };
             for back in Vec::from_iter(memory.behind.extract_if(.., is_back)) {
                 // A peek since has moved its base to a version that it must not replace.
                 let peeks = memory.records.iter_mut().filter(|it| it.had_read.is_some());

@@ -131,3 +131,39 @@ fn o105_a_restore_does_not_end_the_miss_of_a_user_whose_file_it_is_not() {
         assert_eq!(hub.conflicts().len(), conflicts);
     }
 }
+
+#[test]
+fn o113_a_user_stays_behind_when_its_own_earlier_save_commits() {
+    for way in ["deletes", "remakes the folder", "peeks"] {
+        let ((hub, mut a, _b), editor, bob) = (pair(), process(), bob());
+        a.mkdir("p/d").unwrap();
+        a.sync();
+        a.disconnect();
+        a.write(&editor, "p/d/f", "ann");
+        a.read(&editor, "p/d/f");
+        a.read(&bob, "p/d/f");
+        let opened = a.open_empty(&bob, "p/d/f").unwrap();
+        a.put(&opened, "bob");
+        a.flush(&bob, &opened, false);
+        a.connect();
+        a.run();
+        a.release(&opened);
+        a.sync();
+        match way {
+            "deletes" => a.unlink_as(&editor, "p/d/f").unwrap(),
+            "peeks" => {
+                read_part(&mut a, &shell(), "p/d/f", PEEK);
+                append(&mut a, &shell(), "p/d/f", "+note");
+                a.write(&shell(), "p/d/f", "stale");
+            }
+            _ => {
+                a.unlink("p/d/f").unwrap();
+                a.rmdir("p/d").unwrap();
+                a.mkdir("p/d").unwrap();
+                a.write(&editor, "p/d/f", "stale");
+            }
+        }
+        a.sync();
+        assert_eq!(hub.conflicts(), ["/p/d/f"], "{way}");
+    }
+}
