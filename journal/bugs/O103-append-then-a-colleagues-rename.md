@@ -1,4 +1,4 @@
-# O103: a colleague's rename made an unread append pass for a load (fixed unless the two cross)
+# O103: a colleague's rename made an unread append pass for a load (fixed)
 
 **How it showed.** `calls` 400486491. A user appended to a colleague's file unread, and the colleague renamed it. The user then replaced it at its new name,
 and nobody was told.
@@ -9,7 +9,7 @@ and nobody was told.
 
 **Fix.** A user who is behind goes along too, if the file's version was made here.
 
-**Left.** The seed's own order: the rename reaches the hub first, and the append follows it. Nothing is carried while a change is queued at the old name. Carrying
-at the verdict would mend that, and was not tried for lack of time. The content stays in history.
+That left the seed's own order, in which the rename reaches the hub first and the append follows it. Nothing is carried while a change is queued at the old name.
+So the same is now done when the last save there is found to have followed its file.
 
-**Tests.** `renamed_unread::o103_*` and `known_bug_o103_*`.
+**Tests.** `renamed_unread::o103_*`.

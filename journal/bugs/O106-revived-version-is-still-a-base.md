@@ -1,12 +1,13 @@
-# O106: a save replaces, untold, the deleted version that a resolve has brought back (open)
+# O106: a new file replaced, untold, the deleted version that a resolve had brought back (fixed)
 
-**Seen.** Bob's program read `f`, and Ann deleted it. Offline, the program made `f` again. A third machine's conflict brought the old version back, and Ann kept it.
-Bob's file then replaced that, with no conflict or notice. It stays in history.
+**How it showed.** Bob's program read `f`, and Ann deleted it. Offline, the program made `f` again. A third machine's conflict brought the old version back, and Ann kept it.
+Bob's file then replaced that, with no conflict or notice. It stayed in history. So it went if Ann renamed `f` away and back.
 
 **Found by.** An independent tester of the core promises.
 
-**Cause.** By reading: a version that a conflict brings back keeps its id, which is still the program's base.
+**Cause.** A version that comes back keeps its id, which was still the program's base. A new id would not do, as saves that are queued behind a conflict rely on the old one.
 
-**Test.** `guard::known_bug_o106_*`.
+**Fix.** The hub already records who last emptied each name. A save whose program found no file, and whose base a colleague took from that name, is judged as a creation
+if that version is there again. A program that finds the version there, or removes it itself, still commits.
 
-**Left.** Not tried. The program had loaded the very version that it replaces. Saves that were queued behind a conflict rely on that id too.
+**Tests.** `come_back::o106_*`.

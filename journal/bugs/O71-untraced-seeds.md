@@ -1,4 +1,4 @@
-# O71: rare seeds in which a save that should conflict commits (three are left)
+# O71: rare seeds in which a save that should conflict commits (fixed)
 
 **Seen.** Eleven seeds, most of them not traced, in which a colleague's unloaded content was replaced or deleted.
 
@@ -14,15 +14,16 @@
 | `calls` 300618622, 300646042 | O85 |
 | `calls` 300567989 | O94 |
 | `crowded` 330010950, 310262094 | The checkers': see [the journal](../simulator.md#the-next-seeds) |
-| `calls` 300665769 | The first that is left, judged from its trace alone |
+| `calls` 300665769 | The first below, judged from its trace alone |
 
-**Left.**
+**The last three.**
 
-- A program peeks at one file and moves it to a name where a colleague's other file wins. A peek at that one is then "as much as was read of the old",
-  so a load, and its rewrite gives a notice and no conflict. Raising what counts as a load at every move would mend it. It would also make a program
-  that only ever reads headers conflict after any rename, and the author is told as it is.
-- `crowded` 400375917. An editor shares a draft with a renderer's claim on the same frame, and its save is then based on the placeholder. So it brings back
-  a frame that a colleague has just deleted, with no conflict. A colleague's save still conflicts, and nothing is lost. No fix was tried.
-- `calls` 400666141, found last, is not traced. Its author was told.
+- A program peeked at one file, and moved it to a name where a colleague's other file won. A peek at that one was then "as much as was read of the old", so a load.
+  Now, once what it read is the side of two creations, it must read half of the other. Raising the measure at every move would have made a program that only reads
+  headers conflict after any rename.
+- `crowded` 400375917. An editor shared a draft with a renderer's claim, and its save was then based on the placeholder. So it brought back a frame that a colleague
+  had just deleted. A draft that both have open now keeps its base when the claim is sent.
+- `calls` 400666141. A program opened a version unread, loaded a later one by its path, and wrote through the old handle. A resolve then chose the first version again,
+  and the save replaced it with only a notice. Such a write now has no base.
 
-**Test.** `renamed_unread::known_bug_o71_*`, for the first.
+**Tests.** `o71_*` in `renamed_unread`, `rendering` and `come_back`.

@@ -6,7 +6,9 @@
 
 use std::collections::BTreeSet;
 
-use rushes_ledger::{Base, Content, Entry, FileId, OpId, Place, Purpose, Seen, Spot};
+use rushes_ledger::{
+    Base, ConflictReason, Content, Entry, FileId, OpId, Place, Purpose, Seen, Spot,
+};
 
 use super::bases::{Target, family};
 use super::renaming::unread_basis;
@@ -44,6 +46,8 @@ impl Drive {
         // A side that only repeats the version, as a rename away and back does, is no load of it.
         let sides = entry.sides.iter().filter(|it| it.content.as_ref() != Some(&entry.content));
         let sides = Vec::from_iter(sides.map(|side| side.op));
+        let rivals = entry.sides.iter().filter(|it| it.reason == ConflictReason::BothCreated);
+        let rivals = Vec::from_iter(rivals.map(|side| side.op));
         let is_refilled = is_missed && self.queue.last_at(&spot).is_none();
         let is_shown = self.shown_at(&spot).and_then(|it| it.version()) == Some(version);
         self.bases.update_all(&spot, |memory| {
@@ -67,6 +71,10 @@ impl Drive {
             for behind in memory.behind.iter_mut().filter(|_| is_missed) {
                 (behind.missed_render, behind.is_removed_here) = (missed_render, false);
                 (behind.missed_link, behind.is_copied) = (missed_link, false);
+                // How little it read of another file says nothing of this one.
+                if rivals.contains(&behind.knew) {
+                    behind.had_read = behind.had_read.max(Extent::Unknown);
+                }
                 // A rename can leave one behind with no record.
                 if memory.records.iter().all(|it| it.owner != behind.owner) {
                     (behind.has_peeked, behind.is_local) = (false, false);
@@ -585,6 +593,14 @@ impl Drive {
                 .is_some_and(|(known, target)| self.is_turn_under_lock(&opener, &known, target));
         let basis = if (opened == Some(version) || is_late_turn) && shown.is_some() {
             self.basis_for(now, &opener, &place, target, reach)
+        } else if shown.is_none()
+            && let Some(Unread { basis, .. }) = unread.filter(|it| it.basis.base.is_unread())
+            && (self.knowledge(now, &opener, &place).and_then(|it| it.record)).is_some_and(|it| {
+                it.origin == Origin::Reading && it.base.version() != Some(version)
+            })
+        {
+            // It has come to know the name by another version, and the hub may yet return to this one.
+            Basis { base: Base::Edited(OpId::NONE), ..basis }
         } else if opened == Some(version) && appends {
             // Nothing was asked at the open, and the hub may yet be left with that version.
             let basis = self.basis_for(now, &opener, &place, target, reach);

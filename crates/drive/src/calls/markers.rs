@@ -12,7 +12,7 @@ impl Drive {
     pub(super) fn note_if_marker(&mut self, now: Now, op: &mut Op) {
         self.note_if_lock(op);
         op.marker = self.marker(op);
-        let Some(folder) = op.marker.and(op.places().last()).map(|it| it.folder) else { return };
+        let Some(folder) = op.marked_folder() else { return };
         let closed = self.drafts.all.iter().filter(|(_, draft)| draft.mark.is_some());
         let near = closed.filter(|(_, draft)| self.is_near(draft, folder)).map(|(id, _)| *id);
         for id in near.collect::<Vec<_>>() {
@@ -22,7 +22,12 @@ impl Drive {
 
     /// Whether a marker in `folder` follows the draft's saves.
     pub(super) fn is_near(&self, draft: &Draft, folder: FileId) -> bool {
-        draft.place.folder == folder || self.parent_of(draft.place.folder) == Some(folder)
+        self.is_marked_from(folder, draft.place.folder)
+    }
+
+    /// Whether a marker in `folder` vouches for the work in `other`.
+    pub(crate) fn is_marked_from(&self, folder: FileId, other: FileId) -> bool {
+        other == folder || self.parent_of(other) == Some(folder)
     }
 
     pub(super) fn parent_of(&self, folder: FileId) -> Option<FileId> {

@@ -49,6 +49,7 @@ impl Drive {
             folder_path: None,
             outdated_base: None,
             is_outdated: false,
+            missing_at: None,
             drains: None,
             marker: None,
             goes_first: false,

@@ -168,10 +168,15 @@ impl Drive {
             return;
         };
         let Saved { version, content } = mark.saved.clone();
+        // A claim does not make up for what an editor that shares it has missed.
+        let draft = &self.drafts.all[&id];
+        let is_shared_claim = mark.purpose == Purpose::Placeholder && draft.may_be_painted;
+        let kept = Some(draft.basis).filter(|it| is_shared_claim && it.base.version().is_some());
         self.finish_turn(id);
         self.queue_draft(now, id, mark, SaveKind::Ordinary);
         self.queue.uploads.let_go(&content);
         self.attach(id, version);
+        kept.into_iter().for_each(|basis| self.drafts.relink(id, |it| it.basis = basis));
     }
 
     /// A save of the draft's file has been queued, and the draft's next one follows it.

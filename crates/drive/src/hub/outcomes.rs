@@ -15,7 +15,7 @@ use crate::{Content, Drive, Invalidation, Now, Source, Task};
 /// Keeps a hub that answers nothing useful from being asked in a tight loop.
 const RESEND_AFTER: Duration = Duration::from_millis(50);
 /// For a hold whose end may not be announced.
-const RETRY_HELD_AFTER: Duration = Duration::from_secs(1);
+pub(super) const RETRY_HELD_AFTER: Duration = Duration::from_secs(1);
 /// For a hold that only a person can end.
 const RETRY_STUCK_AFTER: Duration = Duration::from_secs(60);
 
@@ -49,6 +49,7 @@ impl Drive {
         }
         self.ask_for_owed_locks(now);
         let mut batch = self.queue.take_batch(now.steady);
+        self.hold_untrue_markers(now, &mut batch);
         self.locks.mark_carried(&mut batch);
         self.let_through(now, batch)
     }
@@ -172,12 +173,18 @@ impl Drive {
             {
                 drive.note_deletion_contested(&seen.at.spot());
             }
+            if let (Some(put), Verdict::Committed { file }) = (op.put(), &verdict)
+                && put.base.may_follow()
+            {
+                drive.carry_readers_after_save(*file, &put.at);
+            }
             // Its name may have been read while it hid a colleague's later version.
             let shown = op.filling().and_then(|(at, ..)| drive.mirror.at(&at.spot()));
             shown.into_iter().for_each(|file| drive.fall_behind(file));
             if let Verdict::Refused(refusal) = verdict {
-                return drive.refused(now, *op, &refusal);
+                return drive.refused(now, turn, *op, &refusal);
             }
+            drive.make_up_for_missing_saves(turn, &op);
             for file in named {
                 if !drive.mirror.entries.contains_key(&file) {
                     let released = drive.nodes.node(file);
@@ -228,7 +235,7 @@ impl Drive {
         self.tasks.push_back(Task::Invalidate(Invalidation::Folder(self.nodes.node(from))));
     }
 
-    fn refused(&mut self, now: Now, op: Op, refusal: &Refusal) {
+    fn refused(&mut self, now: Now, turn: Turn, op: Op, refusal: &Refusal) {
         let path = op.places().last().map_or_else(|| self.path_of(op.file), |it| self.path_to(it));
         if op.goes_first && matches!(refusal, Refusal::Invalid(_)) {
             self.listings.too_deep.insert(op.file);
@@ -252,9 +259,13 @@ impl Drive {
             Action::Put(put)
                 if put.filling.content == Content::Empty
                     && matches!(refusal, Refusal::NameTaken | Refusal::Forbidden) => {}
-            Action::Put(_) => {
-                self.keep_here(now, op, "refused", &format!("was refused by the hub: {refusal}"))
-            }
+            Action::Put(_) => self.keep_here(
+                now,
+                turn,
+                op,
+                "refused",
+                &format!("was refused by the hub: {refusal}"),
+            ),
             // The hub itself tells people of refused moves and of folders that were kept.
             Action::Move { .. } | Action::MoveFolder { .. } => {}
             _ if matches!(refusal, Refusal::NotFound | Refusal::NotEmpty) => {}

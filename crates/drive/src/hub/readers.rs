@@ -32,32 +32,43 @@ impl Drive {
         let entries = moved.flatten().filter_map(|it| self.mirror.entry(it));
         let files = entries.filter(|it| !it.is_folder()).map(|it| (it.id, it.place()));
         for (file, from) in Vec::from_iter(files) {
-            let (spot, mut readers) = (from.spot(), Vec::new());
-            if self.queue.last_at(&spot).is_some()
-                || self.bases.get(&spot, &[]) == Default::default()
-            {
-                continue;
-            }
-            let is_own =
-                self.mirror.entry(file).is_some_and(|it| it.author.machine == self.machine);
-            self.bases.update_all(&spot, |memory| {
-                let has_content = |it: &Record| match it.owner {
-                    Owner::Process(_) => {
-                        matches!(it.origin, Origin::Reading | Origin::Saving) && !it.is_preview
-                    }
-                    // It has added to a colleague's work unread, which the version does not show.
-                    Owner::User(_) => is_own && memory.behind_of(it.owner).is_some(),
-                };
-                let records = memory.records.iter().copied().filter(has_content);
-                readers.extend(records.map(|it| (it, memory.behind_of(it.owner))));
-            });
-            let departed = &mut self.listings.departed_readers.0;
-            if !readers.is_empty()
-                && departed.insert(file, (from, readers)).is_none()
-                && departed.len() > MAX_DEPARTED
-            {
-                departed.pop_first();
-            }
+            self.note_readers(file, from);
+        }
+    }
+
+    /// A save made at `from` has been decided. If it has followed `file` elsewhere, so do its readers,
+    /// who were left behind while it was queued.
+    pub(super) fn carry_readers_after_save(&mut self, file: FileId, from: &Place) {
+        if self.mirror.at(&from.spot()).is_none() {
+            self.note_readers(file, from.clone());
+            self.note_arriving_readers(file);
+            self.fall_behind(file);
+        }
+    }
+
+    fn note_readers(&mut self, file: FileId, from: Place) {
+        let (spot, mut readers) = (from.spot(), Vec::new());
+        if self.queue.last_at(&spot).is_some() || self.bases.get(&spot, &[]) == Default::default() {
+            return;
+        }
+        let is_own = self.mirror.entry(file).is_none_or(|it| it.author.machine == self.machine);
+        self.bases.update_all(&spot, |memory| {
+            let has_content = |it: &Record| match it.owner {
+                Owner::Process(_) => {
+                    matches!(it.origin, Origin::Reading | Origin::Saving) && !it.is_preview
+                }
+                // It has added to a colleague's work unread, which the version does not show.
+                Owner::User(_) => is_own && memory.behind_of(it.owner).is_some(),
+            };
+            let records = memory.records.iter().copied().filter(has_content);
+            readers.extend(records.map(|it| (it, memory.behind_of(it.owner))));
+        });
+        let departed = &mut self.listings.departed_readers.0;
+        if !readers.is_empty()
+            && departed.insert(file, (from, readers)).is_none()
+            && departed.len() > MAX_DEPARTED
+        {
+            departed.pop_first();
         }
     }
 

@@ -1,8 +1,12 @@
 //! Saves that the hub refused outright, or that this machine's disk has damaged. Each is kept
 //! nowhere else, so it must stay within reach.
 
-use rushes_ledger::{Name, Place};
+use std::cell::OnceCell;
+use std::collections::BTreeSet;
 
+use rushes_ledger::{Hold, Name, Place, Purpose, SaveKind, Submission};
+
+use super::outcomes::RETRY_HELD_AFTER;
 use crate::state::queue::{Action, Filling, Op, Progress, Put, Turn};
 use crate::{Content, Drive, Now, Source};
 
@@ -73,8 +77,58 @@ impl Drive {
         let places = op.places().cloned().chain(self.place_of(op.file)).collect();
         self.observing(now.wall_ns, places, |drive| {
             let Some(op) = drive.queue.remove(turn) else { return };
-            drive.keep_here(now, *op, "damaged", why);
+            drive.keep_here(now, turn, *op, "damaged", why);
         });
+    }
+
+    /// Puts back the markers of `batch` that would vouch for a save that was set aside, and whatever
+    /// follows them.
+    pub(super) fn hold_untrue_markers(&mut self, now: Now, batch: &mut Vec<Submission>) {
+        let (kept, mut withheld) = (OnceCell::new(), BTreeSet::new());
+        batch.retain(|Submission { operation, after, .. }| {
+            let turn = self.queue.turn_of(operation.id).expect("it was just taken");
+            let unsent = self.queue.ops[&turn].marked_folder().and_then(|folder| {
+                let kept = kept.get_or_init(|| self.places_of_missing_saves());
+                kept.iter().find(|it| self.is_marked_from(folder, it.folder))
+            });
+            let hold = unsent.map(|it| Hold::AfterUnsent(self.queued_path(it)));
+            if hold.is_none() && after.iter().all(|it| !withheld.contains(it)) {
+                return true;
+            }
+            let retry = hold.as_ref().map(|_| now.steady + RETRY_HELD_AFTER);
+            self.queue.put_back(turn, hold, retry);
+            withheld.insert(operation.id);
+            false
+        });
+    }
+
+    fn places_of_missing_saves(&self) -> Vec<Place> {
+        let local = self.queue.index.local.turns().map(|turn| &self.queue.ops[&turn]);
+        local
+            .filter(|op| op.missing_at.is_some())
+            .filter_map(|op| Some(op.put()?.at.clone()))
+            .collect()
+    }
+
+    /// The hub has taken `op`, which was at `turn`. If that saves or deletes a file again, markers
+    /// need not wait for an earlier save of it that was set aside.
+    pub(super) fn make_up_for_missing_saves(&mut self, turn: Turn, op: &Op) {
+        let at = match &op.action {
+            Action::Put(put)
+                if op.is_kind(SaveKind::Ordinary)
+                    && put.filling.purpose != Purpose::Placeholder =>
+            {
+                &put.at
+            }
+            Action::Clear(seen) => &seen.at,
+            _ => return,
+        };
+        let is_earlier = |(name, from): &(Name, Turn)| *from < turn && name.key() == at.name.key();
+        for kept in self.queue.local_files_in(at.folder) {
+            if self.queue.ops[&kept].missing_at.as_ref().is_some_and(is_earlier) {
+                self.queue.ops.edit(&kept).into_iter().for_each(|it| it.missing_at = None);
+            }
+        }
     }
 
     /// Whether [`Self::keep_here`] may have given a save this name.
@@ -84,8 +138,9 @@ impl Drive {
     }
 
     /// Makes a save that has left the queue a file of this workstation only, with `note` in its name.
-    pub(crate) fn keep_here(&mut self, now: Now, mut op: Op, note: &str, why: &str) {
-        let Action::Put(Put { at, filling, .. }) = op.action else { return };
+    pub(crate) fn keep_here(&mut self, now: Now, turn: Turn, mut op: Op, note: &str, why: &str) {
+        let Action::Put(Put { at, filling, kind, .. }) = op.action else { return };
+        op.missing_at = (kind == Some(SaveKind::Ordinary)).then(|| (at.name.clone(), turn));
         let path = self.path_to(&at);
         let note = format!("{note}, {:x}", op.id.sequence ^ op.id.incarnation);
         let at = Place { name: at.name.with_note(&note), ..at };

@@ -335,7 +335,7 @@ impl Drive {
             let (attributes, purpose) = (put.attributes, put.purpose);
             let filling = Filling { node: file.into(), content, attributes, purpose };
             let op = self.new_op(now, file, Action::Put(Put::creation(put.at, filling, None)));
-            self.keep_here(now, op, "damaged", why);
+            self.keep_here(now, 0, op, "damaged", why);
         }
         self.retry_resending(now);
         self.reopen_gate();

@@ -636,26 +636,3 @@ fn o104_deleting_a_colleagues_file_that_was_renamed_over_a_known_one_is_announce
         assert!(is_conflict || b.was_told("deleted") != loads, "{case}");
     }
 }
-
-#[test]
-#[should_panic(expected = "nobody is told")]
-fn known_bug_o106_a_new_file_does_not_replace_a_version_that_a_resolve_has_brought_back() {
-    let ((hub, mut a, mut b), stale, reader) = (pair_with_file(), process(), process());
-    let mut c = third(&hub);
-    c.read(&stale, "p/f");
-    a.read(&process(), "p/f");
-    a.write(&process(), "p/f", "v2");
-    sync(&mut a, &mut b);
-    b.read(&reader, "p/f");
-    a.unlink("p/f").unwrap();
-    sync(&mut a, &mut b);
-    b.disconnect();
-    b.write(&reader, "p/f", "new");
-    c.write(&stale, "p/f", "stale");
-    sync(&mut c, &mut a);
-    keep_current(&hub, &mut a);
-    let told = a.status().notices.len();
-    b.connect();
-    sync(&mut b, &mut a);
-    assert!(!hub.conflicts().is_empty() || a.status().notices.len() > told, "nobody is told");
-}

@@ -3,6 +3,7 @@
 mod backups;
 mod bases;
 mod bystanders;
+mod come_back;
 mod conflicts;
 mod guard;
 mod late_saves;

@@ -294,8 +294,7 @@ fn o103_an_append_is_still_no_load_once_a_colleague_has_renamed_the_file() {
 }
 
 #[test]
-#[should_panic(expected = "nobody is told")]
-fn known_bug_o103_nor_if_the_append_follows_the_rename() {
+fn o103_nor_if_the_append_follows_the_rename() {
     let (hub, mut a, mut b) = beside_bobs_file();
     a.disconnect();
     append(&mut a, &shell(), "p/k", "+note");
@@ -309,8 +308,7 @@ fn known_bug_o103_nor_if_the_append_follows_the_rename() {
 }
 
 #[test]
-#[should_panic(expected = "it is no conflict")]
-fn known_bug_o71_a_peek_at_one_file_does_not_make_a_peek_at_another_a_load() {
+fn o71_a_peek_at_one_file_does_not_make_a_peek_at_another_a_load() {
     let ((hub, mut a, mut b), editor) = (beside_bobs_file(), process());
     read_part(&mut a, &editor, "p/k", PEEK);
     a.unlink("p/f").unwrap();

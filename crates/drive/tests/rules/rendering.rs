@@ -290,3 +290,126 @@ fn c21_a_claim_still_binds_its_renderer_when_another_program_fills_it_before_its
         assert_eq!((b.peek(FRAME), b.sides("p")), expected, "released: {is_released}");
     }
 }
+
+#[test]
+fn o71_an_editor_that_shares_a_claim_still_contests_a_deletion() {
+    for truncate in [true, false] {
+        let (hub, mut a, mut b) = pair();
+        let (anns, painter) = (renderer(), process());
+        b.write(&renderer(), FRAME, "bob");
+        sync(&mut b, &mut a);
+        a.read(&painter, FRAME);
+        a.disconnect();
+        b.unlink(FRAME).unwrap();
+        b.sync();
+        a.unlink_as(&painter, FRAME).unwrap();
+        let claim = a.open_empty(&anns, FRAME).unwrap();
+        // The claim's snapshot is slow.
+        let ticket = a.drive.flush(a.now(), claim.handle, Flush::new(anns.process, false));
+        let paint = a.open(&painter, FRAME, OpenFlags { truncate, append: false }).unwrap();
+        a.snapshot(ticket);
+        a.release(&claim);
+        a.put(&paint, "painted");
+        a.close(&painter, &paint);
+        a.connect();
+        sync(&mut a, &mut b);
+        assert_eq!((hub.conflicts().len(), b.peek(FRAME)), (1, "painted".into()), "{truncate}");
+    }
+}
+
+#[test]
+fn c20_frames_that_were_deleted_are_rendered_again_without_a_conflict() {
+    let mut failed = Vec::new();
+    let cases = Style::ALL.into_iter().flat_map(|style| (0..256).map(move |it| (style, it)));
+    for (style, case) in cases {
+        let [
+            ann_deletes,
+            ann_renders,
+            is_same_process,
+            was_played,
+            waits,
+            claims,
+            whole_folder,
+            was_rerendered,
+        ] = std::array::from_fn(|bit| case >> bit & 1 == 1);
+        let (hub, mut a, mut b) = pair();
+        let (frame, first) = ("p/out/shot.1001.exr", renderer());
+        a.mkdir("p/out").unwrap();
+        a.save(&first, frame, "1", style).unwrap();
+        sync(&mut a, &mut b);
+        if was_played {
+            a.read(&process(), frame);
+            b.read(&process(), frame);
+        }
+        if was_rerendered {
+            let mut c = third(&hub);
+            c.write(&renderer(), frame, "2");
+            sync(&mut c, &mut a);
+            b.sync();
+        }
+        let deleter = if ann_deletes { &mut a } else { &mut b };
+        deleter.unlink(frame).unwrap();
+        if whole_folder {
+            deleter.rmdir("p/out").unwrap();
+            deleter.mkdir("p/out").unwrap();
+        }
+        if waits || ann_deletes != ann_renders {
+            sync(&mut a, &mut b);
+            b.sync();
+        }
+        let again = if is_same_process && ann_renders { first } else { renderer() };
+        let station = if ann_renders { &mut a } else { &mut b };
+        if claims {
+            let claim = station.open_empty(&again, frame).unwrap();
+            station.close(&again, &claim);
+        }
+        let saved = station.save(&again, frame, "again", style);
+        sync(&mut a, &mut b);
+        if saved.is_err() || !hub.conflicts().is_empty() || a.peek(frame) != "again" {
+            failed.push(format!("{style:?} {case:08b}"));
+        }
+    }
+    assert_eq!(failed, [""; 0]);
+}
+
+#[test]
+fn o112_a_marker_waits_until_a_frame_that_was_set_aside_has_been_dealt_with() {
+    let markers = [("p/out/DONE", ""), ("p/DONE", "2 frames"), ("p/out/finished", "")];
+    for ((marker, text), is_late) in markers.into_iter().flat_map(|it| [(it, false), (it, true)]) {
+        let ((hub, mut a, mut b), frame) = (pair(), "p/out/shot.1001.exr");
+        ["p/out", "p/other"].into_iter().for_each(|it| _ = a.mkdir(it).unwrap());
+        a.write(&renderer(), frame, "take 1");
+        a.sync();
+        a.stall_uploads_from = 10;
+        a.write(&renderer(), frame, "take 2, which is damaged");
+        let Content::Staged { snapshot, .. } = a.stat(frame).unwrap().saved.unwrap().content else {
+            panic!("it is queued")
+        };
+        if !is_late {
+            a.write(&process(), marker, text);
+        }
+        a.drive.handle_damaged(a.now(), Source::Snapshot(snapshot), "a byte is altered");
+        if is_late {
+            a.write(&process(), marker, text);
+        }
+        a.write(&process(), "p/other/DONE", "");
+        a.restart();
+        sync(&mut a, &mut b);
+        assert!(b.stat(marker).is_err(), "{marker} vouches for the old frame");
+        assert!(b.stat("p/other/DONE").is_ok());
+        let why = a.drive.progress(hub.entry("p").id, u64::MAX).unwrap_err();
+        assert!(why.contains("(damaged, "), "{why}");
+
+        if is_late {
+            let remains = a.names("p/out").into_iter().find(|it| it.contains("(damaged, "));
+            a.unlink(&format!("p/out/{}", remains.unwrap())).unwrap();
+        } else {
+            a.write(&renderer(), frame, "take 2, once more");
+            sync(&mut a, &mut b);
+            assert!(b.stat(marker).is_err(), "{marker} has passed the new frame");
+            a.stall_uploads_from = u64::MAX;
+        }
+        sync(&mut a, &mut b);
+        assert_eq!(b.peek(marker), text);
+    }
+}

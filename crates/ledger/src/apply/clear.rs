@@ -13,14 +13,21 @@ use crate::{
 const MAX_OWN_VERSIONS: usize = 1024;
 
 impl<T: TablesMut> Step<'_, T> {
+    /// `outdated_base` is as in [`crate::Submission`].
     pub(super) fn clear(
         &mut self,
         op: &Op,
         seen: &Seen,
-        is_unloaded: bool,
+        outdated_base: Option<OpId>,
     ) -> Result<Verdict, Stop> {
         self.require_clearable(op, seen)?;
-        let stored = if is_unloaded { self.source(seen) } else { None };
+        let stored = outdated_base.and_then(|_| self.source(seen));
+        // It was made while the name showed another version, so whoever brought this one back came later.
+        if outdated_base == Some(seen.version)
+            && stored.as_ref().is_some_and(|it| it.entry.made_by == seen.version)
+        {
+            return Ok(self.clear_unchecked(op, &Seen { version: OpId::NONE, ..seen.clone() }));
+        }
         let goes = |it: &Stored| {
             it.entry.made_by == seen.version
                 && objection(op, it, None).is_none()
@@ -73,7 +80,8 @@ impl<T: TablesMut> Step<'_, T> {
             self.discard(op, &stored);
             return Verdict::Committed { file };
         }
-        let is_outdated = seen.version != stored.entry.made_by;
+        let is_outdated =
+            seen.version != stored.entry.made_by && !self.is_side_of_original(&stored.entry, seen);
         // A claim, a backup, or a save that never reached the name: nothing of it is left to delete.
         if is_outdated
             && (self.is_placeholder(&stored, seen.version)

@@ -9,7 +9,8 @@ use crate::limits::MAX_HISTORY_SEARCH;
 use crate::rows::RowsMut;
 use crate::tree::{Departed, Stored, Tree};
 use crate::{
-    Access, Content, Deletion, FileId, Name, OpId, Place, Purpose, Put, TablesMut, Version, keys,
+    Access, Base, Content, Deletion, FileId, Name, OpId, Place, Purpose, Put, SaveKind, TablesMut,
+    Version, keys,
 };
 
 /// What an empty name remembers.
@@ -88,6 +89,17 @@ impl<T: TablesMut> Step<'_, T> {
             let has_emptied_name = content.is_none() && last.emptied_by == Some(author.machine);
             has_emptied_name.then_some(Deletion { op, version, author, committed, since: None })
         })
+    }
+
+    /// `put` on no base, if a colleague had taken its base from the name, and that has come back.
+    /// Its program found no file, and so has chosen to replace nothing.
+    pub(super) fn as_rival_of_returned(&self, op: &Op, site: &Site, put: &Put) -> Option<Put> {
+        let is_creation = put.kind == SaveKind::Ordinary && !put.base.may_follow();
+        let base = put.base.version().filter(|_| is_creation && !put.is_cut_short)?;
+        self.file_at(site, &put.at.name).filter(|it| it.entry.made_by == base)?;
+        let last = self.last_at(site, &put.at).filter(|it| it.version.op == base)?;
+        let is_colleagues_doing = last.emptied_by.is_some() && !last.is_emptied_by(op);
+        is_colleagues_doing.then(|| Put { base: Base::Nothing, ..put.clone() })
     }
 
     /// The file that has, or last had, the name, and its version that `seen` made.

@@ -169,7 +169,7 @@ impl<T: TablesMut> Step<'_, T> {
         let refused_by = || submission.resent.as_ref().and_then(|it| it.refused_by.clone());
         match &submission.operation.change {
             Change::Put(put) => self.put(op, put, submission),
-            Change::Clear(seen) => self.clear(op, seen, submission.outdated_base.is_some()),
+            Change::Clear(seen) => self.clear(op, seen, submission.outdated_base),
             Change::Move { from, to, is_render } => {
                 self.move_file(op, from, to, *is_render, refused_by())
             }

@@ -76,6 +76,11 @@ pub enum Hold {
     TooManySides,
     #[error("it follows a change that the hub has lost, and waits for {0} to send that again")]
     Awaits(String),
+    /// Only a workstation holds a marker so, for a save that it has set aside.
+    #[error(
+        "it would say that the work beside it is finished, but {0} was not sent; save that work again, or delete that file"
+    )]
+    AfterUnsent(DrivePath),
 }
 
 /// Why an operation, an action or a query was turned down.

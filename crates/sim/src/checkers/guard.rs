@@ -267,12 +267,12 @@ impl Guard {
         self.deeds.entry((by.machine, name.clone(), deed)).or_default().push(None);
     }
 
-    pub fn check_step(&mut self, step: &Step) -> Result<(), String> {
+    pub fn check_step(&mut self, step: &Step, renders: &BTreeSet<OpId>) -> Result<(), String> {
         let deletions = step.notices.iter().filter(|it| it.kind == NoticeKind::DeletedUnread);
         self.told_of_deletion.extend(deletions.map(|it| it.user.clone()));
         for turn in &step.turns {
             if step.choice.is_none() && step.conflict.is_none() {
-                self.check_turn(step, turn)
+                self.check_turn(step, turn, renders)
                     .map_err(|it| format!("{step}, at {}: {it}", turn.label))?;
             }
             if step.choice.is_some() {
@@ -327,7 +327,7 @@ impl Guard {
         }
     }
 
-    fn check_turn(&self, step: &Step, turn: &Turn) -> Result<(), String> {
+    fn check_turn(&self, step: &Step, turn: &Turn, renders: &BTreeSet<OpId>) -> Result<(), String> {
         let [before, after] =
             [&turn.before, &turn.after].map(|it| it.as_ref().filter(|it| !it.is_placeholder));
         // A save in two slow steps replaces what its first step took away.
@@ -357,10 +357,15 @@ impl Guard {
         };
         let has_notice =
             step.notices.iter().any(|it| matches!(it.kind, NoticeKind::ReplacedUnread { .. }));
+        // That version gave way to a renderer's claim (C21), and only a program that knew it is bound.
+        let fills_claim = before.is_none()
+            && turn.before.is_some()
+            && turn.emptied.is_some_and(|it| it.is_claim && renders.contains(&it.version));
         let is_allowed = |grounds: &Option<Grounds>| {
             grounds.as_ref().is_none_or(|it| {
                 let is_told = !it.is_own_load && !self.told_of_deletion.is_empty();
                 it.loaded.contains(mark)
+                    || (fills_claim && matches!(it.by, Who::User(_)))
                     || (it.is_append && before.is_none())
                     || if after.is_none() { is_told } else { it.is_turn && has_notice }
             })

@@ -84,6 +84,8 @@ pub struct Emptying {
     pub is_deletion: bool,
     /// By a resolve, and not by a program.
     pub is_chosen: bool,
+    /// A placeholder took its place.
+    pub is_claim: bool,
     /// Its folder has been moved since, so it was no step of a save at the path that it has now.
     pub was_elsewhere: bool,
 }
@@ -350,9 +352,17 @@ impl Names {
         {
             let is_deletion = self.places.get(&self.lasts[&key].0).is_none_or(|it| *it == key);
             let (by, version, author) = (machine, old.op, old.author);
-            let was_elsewhere = false;
-            let emptying =
-                Emptying { by, version, author, seen, is_deletion, is_chosen, was_elsewhere };
+            let (is_claim, was_elsewhere) = (turn.after.is_some(), false);
+            let emptying = Emptying {
+                by,
+                version,
+                author,
+                seen,
+                is_deletion,
+                is_chosen,
+                is_claim,
+                was_elsewhere,
+            };
             self.emptyings.insert(key.clone(), emptying);
         }
         match (self.entries.get(&key), &turn.after) {

@@ -132,7 +132,11 @@ fn check_turn(record: &Record, step: &Step, turn: &Turn) -> Result<(), String> {
             let is_unread = writings.iter().all(|it| it.unread == Some(old.op));
             let is_news = is_unread && old.author != step.machine && !lost.is_empty();
             let has_told = step.notices.iter().any(|it| {
-                it.user == old.user && matches!(it.kind, NoticeKind::ReplacedUnread { .. })
+                it.user == old.user
+                    && matches!(
+                        it.kind,
+                        NoticeKind::ReplacedUnread { .. } | NoticeKind::ReplacedInDoubt { .. }
+                    )
             });
             require!(!is_news || has_told, "nobody was told that {lost:?} was replaced unread");
         }

@@ -272,7 +272,8 @@ pub fn submit(
 fn judge(world: &World, hub: &mut Hub, step: &Step, knows_of_hold: bool) {
     // The guard's checker goes by one history.
     if hub.era == 0 {
-        world.check(Promise::OneOrder, world.guard.borrow_mut().check_step(step));
+        let verdict = world.guard.borrow_mut().check_step(step, &world.record.borrow().renders);
+        world.check(Promise::OneOrder, verdict);
     }
     if world.scenario == Scenario::Calls {
         return;

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 use std::time::Duration;
 
-use rushes_drive::Source;
+use rushes_drive::{QueuedChange, QueuedState, Source};
 use rushes_format::Receipt;
 use rushes_ledger::{
     Answer, Change, Cursor, FileId, Hold, News, OpId, Outcome, Position, Query, Submission,
@@ -268,12 +268,22 @@ impl Run {
                 let batch = run.with_drive(|drive, now| drive.poll_batch(now));
                 if !batch.is_empty() {
                     let era = run.link.era.get();
-                    let knows_of_hold = run.link.note_sent(&batch);
+                    let knows_of_hold = run.link.note_sent(&batch) || run.holds_frame_itself();
                     run.all_synced().await;
                     run.send(batch, era, knows_of_hold).await;
                 }
             });
         }
+    }
+
+    /// A restored hub has lost a reservation, and `status` says that a frame is held for it.
+    fn holds_frame_itself(&self) -> bool {
+        let is_reserved_frame = |it: &QueuedChange| {
+            it.path.to_string().contains(".exr")
+                && matches!(&it.state, QueuedState::Held(why) if why.contains(" is reserved by "))
+        };
+        self.world.hub.borrow().era > 0
+            && self.drive.borrow().status(FileId::ROOT).changes.iter().any(is_reserved_frame)
     }
 
     /// Only the hub of `era` takes it, as any other does not know the position that it carries.

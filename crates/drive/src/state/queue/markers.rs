@@ -31,7 +31,7 @@ impl Queue {
         batch: &BTreeSet<Turn>,
         stuck: &Stuck,
     ) -> Option<Option<Turn>> {
-        let Some(folder) = marked_folder(&self.ops[&turn]) else { return Some(None) };
+        let Some(folder) = self.ops[&turn].marked_folder() else { return Some(None) };
         let stuck = stuck.get_or_init(|| self.behind_holds());
         let counts = |turn: &Turn| {
             let hold = stuck.get(turn).and_then(|held| self.ops[held].progress.hold.as_ref());
@@ -40,7 +40,7 @@ impl Queue {
         let last = [&self.index.within, &self.index.one_below]
             .map(|index| index.before(&folder, turn).rev().find(counts));
         let Some(last) = last.into_iter().flatten().max() else { return Some(None) };
-        if batch.contains(&last) && marked_folder(&self.ops[&last]) == Some(folder) {
+        if batch.contains(&last) && self.ops[&last].marked_folder() == Some(folder) {
             return Some(Some(last));
         }
         self.waiters.set(last, turn, true);
@@ -61,10 +61,15 @@ impl Queue {
         {
             op.marker = None;
             self.candidates.insert(turn);
+            if matches!(op.progress.hold, Some(Hold::AfterUnsent(_))) {
+                self.hasten(turn);
+            }
         }
     }
 }
 
-fn marked_folder(op: &Op) -> Option<FileId> {
-    op.marker.and(op.places().last()).map(|place| place.folder)
+impl Op {
+    pub fn marked_folder(&self) -> Option<FileId> {
+        self.marker.and(self.places().last()).map(|place| place.folder)
+    }
 }

@@ -4,12 +4,12 @@ use std::time::Duration;
 
 use rushes_format::FileRef;
 use rushes_ledger::{
-    self as ledger, AttributePatch, Attributes, Base, Change, DrivePath, FileId, Hold, OpId,
+    self as ledger, AttributePatch, Attributes, Base, Change, DrivePath, FileId, Hold, Name, OpId,
     Operation, Place, Purpose, ReservationId, SaveKind, Seen, Spot, Time,
 };
 use serde::{Deserialize, Serialize};
 
-use super::Marker;
+use super::{Marker, Turn};
 use crate::{Content, NodeId, Now, ProcessId};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -50,6 +50,9 @@ pub(crate) struct Op {
     pub drains: Option<FileId>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub marker: Option<Marker>,
+    /// It is a save that was set aside from this name and turn, and nothing has taken its place.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub missing_at: Option<(Name, Turn)>,
     /// Earlier operations need it, so it waits for none: it remakes a folder that the hub has lost, or
     /// extends a reservation.
     pub goes_first: bool,
