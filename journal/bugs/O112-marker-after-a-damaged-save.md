@@ -14,6 +14,6 @@ the kept file is deleted. `rushes status` and `rushes sync` name that file.
 
 **Cost.** A new empty file counts as a marker, so it is held there too, with whatever is queued behind it.
 
-**Limits.** A lock still passes on after its holder's save was set aside, since the next holder could otherwise wait for good.
+**Limits.** A lock still passes on after its holder's save was set aside (O114). A save that was set aside while it was being sent again to a restored hub holds no marker.
 
 **Test.** `rendering::o112_*`.

@@ -19,7 +19,9 @@ stale folder.
 **Left.** The link can fail in the two round trips that this takes (`known_bug_v11_*`). The workstation then knows that the file has left, and not
 whether it was moved or deleted. Showing it would bring deleted files back, and holding the news until the answer would delay the whole feed.
 
-A way that was not built: keep the file at its old place, and make online calls on that folder wait, until its new folder has been listed. It needs
-`sync`, locks and the kernel's cache to wait too.
+**Tried, and undone.** A listing from which files have gone was left unfinished, with those files still shown, until the hub had said where they were and those folders
+had been listed. A lost link would then leave the earlier state. But listing `x` now waited for `y`, and with `y` slow all three of V11's tests that interrupt the search hung in
+their first `ls`. So an online call would stall on a folder that it never asked for, after any absence in which a file was deleted. It also covered only
+listings: a move that comes by the feed, a name that has been filled again and a marker were as before.
 
 **Cost.** While any listing is stale, one small question for each file that a colleague removes. At most one more listing of the view for each absence.

@@ -305,3 +305,20 @@ fn w62_a_busy_workstation_lets_a_waiting_colleague_in() {
 fn known_bug_w62_so_it_does_if_its_saves_are_slow_to_commit() {
     assert!(lets_a_colleague_in(3), "Bob is still waiting");
 }
+
+#[test]
+#[should_panic(expected = "the next holder finds the old version")]
+fn known_bug_o114_a_lock_does_not_pass_on_without_a_save_that_was_set_aside() {
+    let (_hub, mut a, mut b) = pair_with_guard();
+    let guard = lock(&mut a, "p/guard").unwrap();
+    a.stall_uploads_from = 0;
+    a.write(&process(), "p/f", "v2");
+    let Content::Staged { snapshot, .. } = a.stat("p/f").unwrap().saved.unwrap().content else {
+        panic!("it is queued")
+    };
+    unlock(&mut a, guard);
+    a.drive.handle_damaged(a.now(), Source::Snapshot(snapshot), "a byte is altered");
+    sync(&mut a, &mut b);
+    let is_misled = lock(&mut b, "p/guard").is_ok() && b.peek("p/f") == "v1";
+    assert!(!is_misled, "the next holder finds the old version");
+}
