@@ -32,3 +32,6 @@ Both of the tester's scripts pass, the second because a busy workstation now [le
 A split needs over 100 ms between the steps, and the last save stays in history.
 
 **Tests.** `bystanders::o84_*`, of which the two for the second fix failed before it, and `known_bug_o84_*`.
+
+**`sync` during a refill.** After `mv f g`, while another program is writing a new `f`, `sync` succeeds at once. That was tried for three kinds of rename and for `rm`. Colleagues then have `g` and the old `f`, and the new
+one when it is closed. That is within the promises: the step has become part of a save that is still open, and `sync` sends only what has been saved.

@@ -19,3 +19,6 @@ last descriptor by its access mode, so with two modes it would take a `close` in
 **Test.** `writers::w39_*`, which failed before.
 
 **Cost.** Such an open takes one or two more requests.
+
+**Tried.** Letting an open to read and write join too gave the known bug's test its one version. But `exec 3>f 4<>/dev/fd/3; printf half >&4; exec 3>&-`, a `sync` and a kill then published the half,
+which is unfinished today. That was not kept.

@@ -13,3 +13,4 @@
 **Cost.** One sync for each unlock that follows a write.
 
 The same tester found that `sync -f` does not save open files. Linux does not pass that call to such a mount, and the manual now says so.
+That breaks no promise: only `close`, `fsync` and an unlock say that a file is saved, and saving every open file would publish half-written replacements.

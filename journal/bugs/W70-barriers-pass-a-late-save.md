@@ -15,3 +15,6 @@ removing or renaming a lock or a folder, and the commands. The program waits, an
 **Limit.** As for readers, a release is expected for 25 ms after a `close`, or half a second after the last store arrived.
 
 **Cost.** Such a call waits for that save's snapshot. If no release comes, it loses those 25 ms, or that half second.
+An exit that ends an `fcntl` lock can so wait for its own files, for up to two seconds in [W65](W65-kill-after-the-main-thread-left.md)'s case.
+
+**Mended.** The locked file itself was at first left out of the wait, as the same tester showed with `flock f tool`.

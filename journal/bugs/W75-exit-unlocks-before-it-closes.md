@@ -12,3 +12,7 @@ so a killed replacement stays unfinished. SQLite's files are left to their own r
 **Test.** `writers::late_saves::w75_*`, which failed before.
 
 **Cost.** One look at the process when a `close` ends such a lock, and a second flush of each of those files.
+
+**Mended.** An independent tester showed that the second flush undid [W41](W41-exit-from-a-second-thread.md)'s fix, as a duplicate descriptor always had. A death is now recorded once (`cut_short::w75_*`).
+
+**Limit.** On a mount that does not run as root, how another user's threaded program ended is known only after its exit. So its lock still passes on before a replacement that it left open, which can then conflict.

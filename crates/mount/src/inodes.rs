@@ -138,6 +138,8 @@ pub(crate) struct Inodes {
     /// Kernels before 6.2 can only drop a cached name, which takes their paths away from the open
     /// files and working folders at it. So they may cache only that a name is missing.
     pub can_expire_names: bool,
+    /// Files that a rename has replaced, until it is answered. Their names still lead to them.
+    pub being_replaced: Vec<NodeId>,
     by_number: HashMap<INodeNo, Box<Inode>>,
     by_node: HashMap<NodeId, Vec<INodeNo>>,
     /// The names that the kernel may have cached in each folder.
@@ -150,6 +152,7 @@ impl Inodes {
     pub fn new(root: FileAttr) -> Self {
         let mut inodes = Self {
             can_expire_names: false,
+            being_replaced: Vec::new(),
             by_number: HashMap::new(),
             by_node: HashMap::new(),
             cached_names: HashMap::new(),

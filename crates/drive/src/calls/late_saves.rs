@@ -14,10 +14,12 @@ impl Drive {
         self.late_saves(now, |draft| self.is_draft_under(draft, under))
     }
 
-    /// Before an exclusive lock on the node ends.
-    pub fn late_saves_beside(&self, now: Now, node: NodeId) -> Vec<Need> {
+    /// Before an exclusive lock on the node ends. If that `is_closing` it, its own release cannot come yet.
+    pub fn late_saves_beside(&self, now: Now, node: NodeId, is_closing: bool) -> Vec<Need> {
         let folder = std::cell::LazyCell::new(|| self.shown_as(node).map(|it| it.place.folder));
-        self.late_saves(now, |draft| draft.node != node && Some(draft.place.folder) == *folder)
+        self.late_saves(now, |draft| {
+            !(is_closing && draft.node == node) && Some(draft.place.folder) == *folder
+        })
     }
 
     /// Before the node is saved or given a time, which may make it a marker.

@@ -169,7 +169,9 @@ impl Handle {
         self.writers.remove(&process);
         self.is_closed |= process == self.opener.process;
         if cut.is_some() {
-            self.cut_before_opener = (process == self.opener.process).then_some(self.unsaved.cut);
+            // Each of its descriptors tells of the same death.
+            let before = self.cut_before_opener.unwrap_or(self.unsaved.cut);
+            self.cut_before_opener = (process == self.opener.process).then_some(before);
         }
         // A child that dies after its opener must not make the cut a lighter one.
         if cut.is_some_and(|it| it != Cut::Child) || self.unsaved.cut.is_none() {

@@ -149,7 +149,8 @@ impl Volume {
                 self.expire_soon(locked, stat);
             }
         }
-        attributes.nlink = stat.is_some().into();
+        // Samba takes a file with no link for a missing one.
+        attributes.nlink = (stat.is_some() || locked.inodes.being_replaced.contains(&node)).into();
         locked.inodes.get(number)?.attributes = attributes;
         Ok(attributes)
     }

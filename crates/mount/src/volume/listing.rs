@@ -4,7 +4,8 @@ use std::ffi::OsStr;
 use std::os::unix::ffi::OsStrExt;
 
 use fuser::{Errno, FileHandle, FileType, Generation, INodeNo, ReplyDirectoryPlus};
-use rushes_drive::{Listed, NodeId};
+use indexmap::IndexSet;
+use rushes_drive::{NodeId, Stat};
 use rushes_ledger::NameKey;
 
 use super::attributes::check_permission;
@@ -18,7 +19,10 @@ const DOT_ENTRIES: usize = 2;
 
 /// The keys given out so far, by offset. A listing goes on after a key, so a name that stays in
 /// the folder is listed exactly once, whatever else comes and goes.
-pub(super) type Cursor = Vec<NameKey>;
+pub(super) type Cursor = IndexSet<NameKey>;
+
+/// A listing that starts again keeps its offsets, for `seekdir`, unless it has more than this.
+const MAX_KEPT_OFFSETS: usize = 1 << 18;
 
 impl Volume {
     pub async fn open_folder(&self, sender: Sender, number: INodeNo) -> Result<FileHandle> {
@@ -63,12 +67,13 @@ impl Volume {
             let parent = locked.drive.stat(locked.now, folder)?.parent;
             let mut cursors = self.cursors.lock();
             let cursor = cursors.get_mut(&handle).ok_or(Errno::EBADF)?;
-            let mut given = offset.saturating_sub(DOT_ENTRIES);
-            if given > cursor.len() {
-                return Err(Errno::EINVAL.into());
+            if offset == 0 && cursor.len() > MAX_KEPT_OFFSETS {
+                cursor.clear();
             }
+            let last = offset.checked_sub(DOT_ENTRIES + 1);
+            let after = last.map(|it| cursor.get_index(it).ok_or(Errno::EINVAL)).transpose()?;
             let limit = page.remaining_capacity() / record_bytes(1);
-            let listed = locked.drive.list(locked.now, folder, cursor[..given].last(), limit)?;
+            let listed = locked.drive.list(locked.now, folder, after, limit)?;
 
             for (index, (name, node)) in
                 [(".", folder), ("..", parent)].iter().enumerate().skip(offset)
@@ -76,15 +81,13 @@ impl Volume {
                 let inode = INodeNo(node.inode_number());
                 let _ = page.add_without_attr(inode, index as u64 + 1, FileType::Directory, name);
             }
-            cursor.truncate(given);
             for entry in listed {
                 // Checked first, since an entry counts as a lookup only if it fits.
                 if record_bytes(entry.stat.name.as_bytes().len()) > page.remaining_capacity() {
                     break;
                 }
-                given += 1;
-                self.add(locked, folder, &entry, (DOT_ENTRIES + given) as u64, page);
-                cursor.push(entry.key);
+                let (index, _) = cursor.insert_full(entry.key);
+                self.add(locked, folder, &entry.stat, (DOT_ENTRIES + index + 1) as u64, page);
             }
             Ok(())
         })
@@ -95,7 +98,7 @@ impl Volume {
         &self,
         locked: &mut Locked,
         folder: NodeId,
-        Listed { stat, .. }: &Listed,
+        stat: &Stat,
         next_offset: u64,
         page: &mut ReplyDirectoryPlus,
     ) {

@@ -71,10 +71,12 @@ enum Attempt {
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
-enum Unlocking {
+pub(super) enum Unlocking {
     Asked,
     /// By a close, or by a `flock` that changes its kind.
     Implied,
+    /// By the end of the open file.
+    Released,
     Killed,
 }
 
@@ -160,7 +162,7 @@ impl Volume {
         }
         if self.is_downgrade(handle.node, &lock) {
             // Whoever is let in finds what was written under the exclusive lock.
-            self.end_turn(&handle, true).await?;
+            self.end_turn(&handle, Unlocking::Asked).await?;
             self.save_under_lock(&handle).await?;
         }
         let file = self.locks.of_file(handle.node);
@@ -473,7 +475,7 @@ impl Volume {
             |it: &Lock| it.owner == owner && it.exclusive && it.first <= last && first <= it.last;
         let ended = match how != Unlocking::Killed && file.table.lock().all().iter().any(is_ending)
         {
-            true => self.end_turn(handle, how == Unlocking::Asked).await,
+            true => self.end_turn(handle, how).await,
             false => Ok(()),
         };
         let published = match how {
@@ -495,14 +497,17 @@ impl Volume {
     }
 
     /// Before an exclusive lock ends. Its program may have written through a mapping or another open,
-    /// also to files beside this one. Only an unlock that `is_asked` for says that a replacement is whole.
-    pub(super) async fn end_turn(&self, handle: &Handle, is_asked: bool) -> Result<()> {
-        self.workstation.await_late_saves(|it, now| it.late_saves_beside(now, handle.node)).await;
+    /// also to files beside this one. Only an unlock that was asked for says that a replacement is whole.
+    pub(super) async fn end_turn(&self, handle: &Handle, how: Unlocking) -> Result<()> {
+        let (node, is_closing) = (handle.node, how == Unlocking::Implied);
+        self.workstation
+            .await_late_saves(|it, now| it.late_saves_beside(now, node, is_closing))
+            .await;
         if self.may_be_database(handle.node) {
             return Ok(());
         }
         // Samba may be doing it for a client that has gone.
-        let is_asked = is_asked && !handle.is_sambas;
+        let is_asked = how == Unlocking::Asked && !handle.is_sambas;
         let mut own = self.writers_of(handle.node);
         own.retain(|it| it.opener == handle.opener);
         self.write_back_stores(&own).await;

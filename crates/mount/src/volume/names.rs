@@ -231,6 +231,7 @@ impl Volume {
         if !flags.is_empty() {
             self.save_before_claim(from, to).await?;
         }
+        let mut displaced = None;
         let renamed = self.change(|locked| {
             let (old_folder, old_name) = locked.place_to_change(sender, from.0, from.1)?;
             let (folder, name) = locked.place_to_change(sender, to.0, to.1)?;
@@ -241,7 +242,10 @@ impl Volume {
             locked.drive.rename(locked.now, &caller, old, new, flags.is_empty())?;
             match replaced.filter(|it| it.node != moved.node) {
                 Some(folder) if folder.is_folder() => locked.inodes.bury_folder(folder.node),
-                Some(file) => locked.inodes.note_unlinked(file.node),
+                Some(file) => {
+                    locked.inodes.note_unlinked(file.node);
+                    locked.inodes.being_replaced.push(*displaced.insert(file.node));
+                }
                 None => {}
             }
             // The kernel moves its cached entry to the new name.
@@ -253,7 +257,12 @@ impl Volume {
             let step = locked.drive.follow_saver(locked.now, &caller, old_folder, &old_name);
             Ok((step, claim.map(|it| (it, old_name, name))))
         });
-        let (step, claim) = renamed.await?;
+        let renamed = renamed.await;
+        if let Some(node) = displaced {
+            self.inodes.lock().being_replaced.retain(|it| *it != node);
+            self.drop_attributes(node, None);
+        }
+        let (step, claim) = renamed?;
         if let Some(step) = step {
             self.savers.follow(&self.workstation, caller.process, step);
         }

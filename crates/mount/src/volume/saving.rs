@@ -7,6 +7,7 @@ use std::sync::atomic::Ordering;
 use fuser::{Errno, FileHandle, INodeNo, LockOwner};
 use rushes_drive::{Drive, Ending, HandleId, NodeId, Now, SnapshotTicket};
 
+use super::locks::Unlocking;
 use super::{Handle, Locked, Volume, Writer};
 use crate::body::OpenDraft;
 use crate::failure::{Result, disk_errno};
@@ -86,7 +87,11 @@ impl Volume {
                 *writer.is_with_opener.lock() != Some(false) || writer.mapper.lock().is_some();
             let is_sqlites =
                 self.may_be_database(handle.node) || writer.draft.as_journal.lock().has_name;
-            if is_held && writer.has_written.load(Ordering::Relaxed) && !is_sqlites {
+            // Whether that is whole is known only after the exit.
+            let is_in_doubt = (closer.may_have_exited || closer.may_have_crashed)
+                && self.workstation.with_drive(|drive, _| drive.is_replacing(writer.id));
+            if is_held && writer.has_written.load(Ordering::Relaxed) && !is_sqlites && !is_in_doubt
+            {
                 saved = saved.and(self.flush_writer(sender, &handle, writer).await.0);
             }
         }
@@ -154,7 +159,7 @@ impl Volume {
         }
         if self.locks.on(handle.node).iter().any(|it| it.exclusive && it.handle == number.0) {
             // A failure has been logged, and the drive knows of it.
-            self.end_turn(&handle, false).await.ok();
+            self.end_turn(&handle, Unlocking::Released).await.ok();
         }
         self.unlock_on_release(handle.node, number);
         self.workstation.with_drive(|drive, _| drive.keep_file(handle.node, false));

@@ -331,6 +331,27 @@ import resource; resource.setrlimit(resource.RLIMIT_CORE, (0, 0)); {death}; sign
 }
 
 #[test]
+fn w75_nor_if_it_has_a_lock_or_two_descriptors() {
+    let (_program, spec) = without_inspection(Studio::spec(&[("soho", 1)]));
+    let studio = Studio::up(&spec);
+    let a = studio.workstation("soho-1");
+    a.write("p/f", "old");
+    a.write("p/L", "");
+    for (text, more) in [("locked", "fcntl.lockf(guard, fcntl.LOCK_EX)"), ("twice", "os.dup(out)")]
+    {
+        let program = format!(
+            "import fcntl, threading; guard = os.open('p/L', os.O_RDWR)
+out = os.open(path, os.O_WRONLY | os.O_TRUNC); {more}; os.write(out, b'{text}')
+threading.Thread(target=os._exit, args=[0]).start(); signal.pause()"
+        );
+        python(&a, &program);
+        a.wait_for_status("open_files", 0);
+        a.sync();
+        assert_eq!(a.text("p/f"), text);
+    }
+}
+
+#[test]
 fn w65_nor_does_it_take_a_kill_for_an_exit_because_the_main_thread_had_left() {
     let (_program, spec) = without_inspection(Studio::spec(&[("soho", 1)]));
     let studio = Studio::up(&spec);

@@ -199,3 +199,34 @@ fn w66_another_user_can_copy_files_and_folders_with_their_modes() {
 fn known_bug_w66_and_can_install_one() {
     assert_eq!(as_another_user("install -m 755 d/f g; stat -c %a g"), "755\n");
 }
+
+#[test]
+fn w77_a_file_that_is_being_replaced_keeps_its_link_until_the_rename_is_answered() {
+    let studio = Studio::up_after(&Studio::spec(&[("soho", 1)]), |lab| {
+        give_own_disk(lab, "soho-1");
+        Ok(())
+    });
+    let (a, node) = (studio.workstation("soho-1"), studio.node("soho-1").unwrap());
+    a.write("p/f", "old");
+    a.write("p/g", "new");
+    a.sync();
+    // The rename waits for its sync while the workstation's own disk is frozen.
+    let said = a.shell(&format!(
+        "exec 3< p/f; disk='{}'; links() {{ stat --cached=never -Lc %h /dev/fd/3; }}
+        mountpoint -q $disk; fsfreeze -f $disk; mv p/g p/f & sleep 1
+        links || true; fsfreeze -u $disk; wait; links",
+        node.disk().display()
+    ));
+    assert_eq!(said, "1\n0\n");
+}
+
+#[test]
+fn w78_a_listing_can_go_back_and_then_forward_again() {
+    let (_studio, a) = alone();
+    let said = a.shell(
+        r#"mkdir p; cd p; seq -f %0250g 300 | xargs touch
+        perl -e 'opendir D, "."; $start = telldir D; readdir D for 1..280; $far = telldir D;
+            print scalar readdir D; seekdir D, $start; readdir D; seekdir D, $far; print scalar readdir D'"#,
+    );
+    assert_eq!(said, format!("{:0250}", 279).repeat(2));
+}

@@ -66,6 +66,26 @@ fn w70_so_does_the_end_of_a_lock() {
 }
 
 #[test]
+fn w70_so_does_the_end_of_a_lock_on_that_very_file() {
+    let lock = |station: &Workstation, folder: &str| {
+        let guard = File::open(station.path(folder).join("f")).unwrap();
+        guard.lock().ok().map(|()| guard)
+    };
+    let begin = |a: &Workstation, folder: &str| {
+        a.write(format!("{folder}/f"), "old");
+        lock(a, folder).unwrap()
+    };
+    let next_holder = |b: &Workstation, folder: &str| {
+        b.sync();
+        // One that has opened the old version gets ESTALE.
+        wait_for("Bob has the lock", || lock(b, folder));
+        folder.into()
+    };
+    assert_follows(begin, |_, _, guard| guard.unlock().unwrap(), next_holder);
+    assert_follows(begin, |_, _, guard| drop(guard), next_holder);
+}
+
+#[test]
 fn w70_so_does_the_removal_of_a_lock_file() {
     assert_follows(
         |a, folder| a.write(format!("{folder}/x.lock"), "ann"),
