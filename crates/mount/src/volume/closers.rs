@@ -267,6 +267,11 @@ fn is_left_to_child(file: OpenFile, pid: u32) -> bool {
 }
 
 impl Writer {
+    /// Whether its opener may have a descriptor or a mapping of it.
+    pub(super) fn is_still_its_openers(&self) -> bool {
+        *self.is_with_opener.lock() != Some(false) || self.mapper.lock().is_some()
+    }
+
     /// For one of Samba's. It tidies up after a client that has gone, and no longer acts as that user.
     pub(super) async fn has_lost_client(&self, sender: Sender) -> bool {
         let is_tidying = sender.uid == 0 && self.opener.uid != 0;

@@ -497,7 +497,7 @@ impl Volume {
     }
 
     /// Before an exclusive lock ends. Its program may have written through a mapping or another open,
-    /// also to files beside this one. Only an unlock that was asked for says that a replacement is whole.
+    /// also to files beside this one. Nothing says that a replacement through another open is whole.
     pub(super) async fn end_turn(&self, handle: &Handle, how: Unlocking) -> Result<()> {
         let (node, is_closing) = (handle.node, how == Unlocking::Implied);
         self.workstation
@@ -506,18 +506,14 @@ impl Volume {
         if self.may_be_database(handle.node) {
             return Ok(());
         }
-        // Samba may be doing it for a client that has gone.
-        let is_asked = how == Unlocking::Asked && !handle.is_sambas;
         let mut own = self.writers_of(handle.node);
         own.retain(|it| it.opener == handle.opener);
         self.write_back_stores(&own).await;
         for other in own.iter().filter(|it| !std::ptr::eq(&***it, handle)) {
-            let id = other.writer()?.id;
-            let is_due = self.workstation.with_drive(|drive, _| {
-                let is_whole = is_asked && drive.is_replacing(id) && !drive.has_only_emptied(id);
-                !drive.is_cut_short(id) && (is_whole || drive.has_unsaved_edits(id))
-            });
-            if is_due {
+            let writer = other.writer()?;
+            if writer.is_still_its_openers()
+                && self.workstation.with_drive(|drive, _| drive.has_unsaved_edits(writer.id))
+            {
                 self.save_under_lock(other).await?;
             }
         }

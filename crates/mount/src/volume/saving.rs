@@ -83,8 +83,7 @@ impl Volume {
         let mut saved = Ok(());
         for (_, handle) in own {
             let Some(writer) = &handle.writer else { continue };
-            let is_held =
-                *writer.is_with_opener.lock() != Some(false) || writer.mapper.lock().is_some();
+            let is_held = writer.is_still_its_openers();
             let is_sqlites =
                 self.may_be_database(handle.node) || writer.draft.as_journal.lock().has_name;
             // Whether that is whole is known only after the exit.

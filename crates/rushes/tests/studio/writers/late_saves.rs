@@ -136,6 +136,35 @@ fn w71_an_unlock_saves_what_its_program_wrote_through_a_mapping_or_another_open(
     }
 }
 
+/// Ann locks one open of a file, writes `text` through another that empties it, unlocks, and does `last`.
+fn next_holder_after_a_replacement(text: &str, last: &str) -> String {
+    let (_studio, a, b) = Studio::pair();
+    share(&a, &b, ["p/f"]);
+    let file = b.path("p/f");
+    a.shell(&format!(
+        "python3 - <<'END' || true
+import fcntl, os
+def next_holder(): os.system('flock {0} cat {0} || flock {0} cat {0}')
+guard = open('p/f'); fcntl.flock(guard, fcntl.LOCK_EX)
+os.write(os.open('p/f', os.O_WRONLY | os.O_TRUNC), b'{text}'); fcntl.flock(guard, fcntl.LOCK_UN)
+next_holder(); {last}
+END",
+        file.display()
+    ))
+}
+
+#[test]
+fn w71_but_not_a_replacement_that_may_be_under_way() {
+    assert_eq!(next_holder_after_a_replacement("half", "os.kill(os.getpid(), 9)"), "v1");
+}
+
+#[test]
+#[should_panic(expected = "the next holder has the old version")]
+fn known_bug_w71_unless_that_is_whole() {
+    let found = next_holder_after_a_replacement("whole", "pass");
+    assert_eq!(found, "whole", "the next holder has the old version");
+}
+
 #[test]
 fn w75_an_fcntl_lock_that_an_exit_ends_follows_the_files_that_the_exit_closes() {
     let (_studio, a, b) = Studio::pair();
