@@ -15,6 +15,9 @@ For the second, the hub counts. If what was seen has the very next number after 
 
 **Left.** If two or more versions of the file were lost, the new save may have been one of them, and stays unseen until their author is back (`known_bug_h62_*`). Those who wait are told.
 
+**Tried.** Showing the new save whenever what was seen has any later number. The expected failure then passed, and six tests of H48 failed: a reader went back to an older save.
+The two cases differ only in who wrote a version that neither the hub nor the reader need have seen. Until its author is back, one of them must be wrong, and a view that lags and says so is the smaller harm.
+
 **Rejected.** Having a workstation record that it never sent the save. A disk that was put back says so too, of a save that the lost history went on from, and then reads go back as in H48.
 The save's own time fails likewise, with a clock that was ahead. Naming the authors of a file's last versions in its entry would work, at a cost to every listing. That was not built.
 

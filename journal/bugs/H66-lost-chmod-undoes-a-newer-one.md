@@ -12,6 +12,7 @@
 
 **Later.** Two ways were left. A save now counts as setting the attributes in which it differs from what it replaces. And a change that was sent twice counts as new,
 unless a returning change of that file shows that it had followed one with no answer. Three more `h66_*` were seen to fail.
+An independent tester found that this had changed the shape of a row that builds since 87b3e4c had written, and such a hub then stopped. The new rows have their own key.
 
 **Left.** A change that was sent twice is not protected if the hub is then restored again, to before it (`known_bug_h66_*`). The first restore gave the lost change a new trace,
 which follows the newer one. That is also the trace of a change that really came later, and must win (`h66_a_change_that_had_no_answer_*`), so the second restore cannot tell them apart.

@@ -106,7 +106,7 @@ pub fn survivor(file: FileId) -> Key {
 
 /// When an extended attribute was last set since history was lost. The mode has the empty name.
 pub fn attribute_set(file: FileId, name: &[u8]) -> Key {
-    [RECOVERY, b"x", &file.0, name].concat()
+    [RECOVERY, b"y", &file.0, name].concat()
 }
 
 /// Up to when a file's changes that had no answer are known to have been in a lost history.

@@ -20,6 +20,8 @@ use crate::service::replica_folder;
 
 /// A store that takes a request and never answers must not stop a start or a recovery.
 const LISTING_TIMEOUT: Duration = Duration::from_secs(5);
+/// The store tries one object that never reads for a minute.
+const PATIENT_LISTING_TIMEOUT: Duration = Duration::from_secs(150);
 
 /// For a stopped replica that is about to be overridden. Returns its new position, if the bucket
 /// went further.
@@ -47,7 +49,8 @@ impl Backups {
     pub(super) async fn shelf_at(&self, stores: Vec<String>) -> Result<Shelf> {
         let shelf = open_shelf(&self.identity, stores, &self.key).await?;
         if !self.has_compared.load(Relaxed) {
-            if let Some(newest) = shelf.list().await?.first() {
+            let newest = shelf.list().await?.into_iter().next();
+            if let Some(newest) = newest.as_ref().filter(|it| self.replica.is_alone_in(it.rank)) {
                 let end = end_of(log_after(&shelf, newest).await?, newest);
                 self.replica.restart_if_short_of(newest.rank, end).await?;
             }
@@ -61,11 +64,12 @@ async fn catch_up(enrolment: &Enrolment, to_run: bool) -> Result<Option<Position
     let (dir, id) = (replica_folder(&enrolment.folder), enrolment.member.id);
     let (surveyed, stores) = (dir.clone(), enrolment.last_roster().store_addresses());
     let own = spawn_blocking(move || Replica::survey(&surveyed, id, to_run)).await??;
-    let Some((rank, end)) = own else { return Ok(None) };
+    let Some((rank, end, is_short)) = own else { return Ok(None) };
     ensure!(!stores.is_empty(), "this disk knows of no store");
     let (key, identity) = (RecoveryKey(enrolment.secrets.clone()), enrolment.identity()?);
-    // The hub must come back promptly with no store.
-    let patience = if to_run { EXCHANGE_TIMEOUT } else { Duration::MAX };
+    // The hub must come back promptly with no store, unless it knows that the bucket goes further.
+    let is_hurried = to_run && !is_short;
+    let patience = if is_hurried { EXCHANGE_TIMEOUT } else { Duration::MAX };
     let shelf = timeout(patience, open_shelf(&identity, stores, &key)).await;
     let shelf = shelf.context("no store answers")??;
     let listing = async {
@@ -73,7 +77,7 @@ async fn catch_up(enrolment: &Enrolment, to_run: bool) -> Result<Option<Position
         let Some(newest) = newest.filter(|it| !to_run || it.rank == rank) else { return Ok(None) };
         log_after(&shelf, &newest).await.map(|log| Some((newest, log)))
     };
-    let patience = if to_run { LISTING_TIMEOUT } else { 6 * LISTING_TIMEOUT };
+    let patience = if is_hurried { LISTING_TIMEOUT } else { PATIENT_LISTING_TIMEOUT };
     let listed = timeout(patience, listing).await.context("the bucket does not answer")??;
     let Some((backup, mut log)) = listed.filter(|(it, log)| end_of(log.clone(), it).index > end)
     else {

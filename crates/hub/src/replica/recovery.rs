@@ -32,9 +32,10 @@ impl Replica {
         begin_generation(log, &state, id, seat, &genesis).map(drop)
     }
 
-    /// The rank of the stopped replica in `dir`, and how far its log goes, if it has one.
+    /// The rank of the stopped replica in `dir`, how far its log goes, if it has one, and whether it
+    /// stopped to take the bucket's history.
     /// Unless it is `to_run` as it is, any files that it had set aside are taken back first.
-    pub fn survey(dir: &Path, id: MachineId, to_run: bool) -> Result<Option<(u64, u64)>> {
+    pub fn survey(dir: &Path, id: MachineId, to_run: bool) -> Result<Option<(u64, u64, bool)>> {
         if !to_run {
             standing::take_back_if_empty(dir, id)?;
         }
@@ -42,11 +43,12 @@ impl Replica {
             return Ok(None);
         }
         let log = LogStore::open(&files::log(dir), id.0)?;
-        let last = match to_run && log.header().is_short_of_bucket {
+        let is_short = to_run && log.header().is_short_of_bucket;
+        let last = match is_short {
             true => block_on(last_confirmed(&log))?,
             false => log.last_log_id(),
         };
-        Ok(last.map(|last| (log.header().rank, last.index)))
+        Ok(last.map(|last| (log.header().rank, last.index, is_short)))
     }
 
     /// Gives the stopped replica in `dir` a later state, from arguments as for [`Replica::restore`].

@@ -13,13 +13,17 @@ use super::log_store::LogStore;
 use super::types::{LogEntry, LogId};
 
 impl Replica {
+    /// Whether it is the only voter of the generation of `rank`.
+    pub fn is_alone_in(&self, rank: u64) -> bool {
+        self.shared.log.header().rank == rank
+            && self.local_view().progress.membership.voter_ids().eq([self.shared.id])
+    }
+
     /// The bucket's history ends at `end`, in the generation of `rank`. It fails if this replica must
     /// restart to take that.
     pub async fn restart_if_short_of(&self, rank: u64, end: Position) -> Result<()> {
         let (shared, view) = (&self.shared, self.catch_up().await?);
-        let is_short = view.progress.membership.voter_ids().eq([shared.id])
-            && shared.log.header().rank == rank
-            && !knows(&view, end);
+        let is_short = self.is_alone_in(rank) && !knows(&view, end);
         drop(view);
         if let Some(opened_at) = shared.unchecked_since.filter(|_| is_short)
             && last_confirmed(&shared.log).await?.next_index() <= opened_at.min(end.index)

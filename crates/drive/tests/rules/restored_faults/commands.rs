@@ -474,3 +474,28 @@ fn h83_a_lost_save_whose_blocks_are_gone_is_set_aside_in_the_end() {
     assert_eq!(a.peek(&format!("p/{kept}")), "its blocks are gone");
     assert!(a.was_told(&kept) && a.status().queued == 0);
 }
+
+#[test]
+fn h87_a_lost_folder_whose_place_is_forgotten_is_made_again_in_its_project() {
+    let (hub, mut a, mut b) = pair();
+    let backup = hub.back_up();
+    b.mkdir("p/d").unwrap();
+    sync(&mut b, &mut a);
+    a.stall_uploads_from = 0;
+    a.write(&process(), "p/d/work", "ann");
+    a.sync();
+    a.unlink("p/d/work").unwrap();
+    a.rmdir("p/d").unwrap();
+    a.sync();
+    b.rmdir("p/d").unwrap();
+    sync(&mut b, &mut a);
+    lose(&hub, backup, [&mut a, &mut b]);
+    a.stall_uploads_from = u64::MAX;
+    come_back(&mut a);
+    hub.pass(2 * PATIENCE);
+    come_back(&mut a);
+    assert_eq!(a.status().queued, 0);
+    let paths = Vec::from_iter(hub.everything().into_keys());
+    assert!(paths.iter().any(|it| it.ends_with("/work")), "{paths:?}");
+    assert!(paths.iter().all(|it| it.starts_with("/p")), "{paths:?}");
+}

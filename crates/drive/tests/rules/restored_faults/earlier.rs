@@ -302,3 +302,65 @@ fn h77_a_save_that_was_queued_at_the_upgrade_does_not_wait_for_the_file_that_it_
     settle(&mut a, &mut b);
     assert_eq!(hub.history("p/f.tmp"), ["v1", "v2"]);
 }
+
+/// Ann goes back to `v1` with a command, which an earlier release did not remember. Bob saves over
+/// that, the hub loses both, and both are back.
+fn built_on_an_earlier_releases_restore() -> (Hub, Station, Station) {
+    let (hub, mut a, mut b) = pair_with_file();
+    a.write(&process(), "p/f", "v2");
+    sync(&mut a, &mut b);
+    forget_marks(&hub);
+    let (backup, f) = (hub.back_up(), hub.entry("p/f"));
+    let id = rushes_ledger::OpId { sequence: f.made_by.sequence + 1, ..f.made_by };
+    let change = Change::Restore { file: f.id, version: 1, base: Some(f.made_by) };
+    let restore = Operation { id, reservation: None, made: Time::ZERO, change };
+    hub.run(Command::Submit { actor: MachineId(1).into(), submissions: vec![restore.into()] });
+    untraced(&hub, 1, &mut a, |a| a.write(&process(), "p/later", "ann"));
+    b.sync();
+    let editor = process();
+    assert_eq!(b.read(&editor, "p/f"), "v1");
+    untraced(&hub, 2, &mut b, |b| b.write(&editor, "p/f", "bob"));
+    lose(&hub, backup, [&mut a, &mut b]);
+    [&mut a, &mut b].into_iter().for_each(come_back);
+    settle(&mut a, &mut b);
+    (hub, a, b)
+}
+
+#[test]
+fn h78_a_save_that_was_built_on_an_earlier_releases_restore_is_kept_in_the_end() {
+    let (hub, mut a, mut b) = built_on_an_earlier_releases_restore();
+    hub.pass(PATIENCE);
+    settle(&mut a, &mut b);
+    assert_eq!(hub.history("p/f"), ["v1", "v2", "side:bob"]);
+    assert!(b.was_told("another order") && b.status().queued == 0);
+}
+
+#[test]
+#[should_panic(expected = "it waits for what nobody remembers")]
+fn known_bug_h78_it_does_not_wait_once_everyone_is_back() {
+    let (_hub, _a, b) = built_on_an_earlier_releases_restore();
+    assert_eq!(b.status().queued, 0, "it waits for what nobody remembers");
+}
+
+#[test]
+fn h78_a_save_is_waited_for_though_a_later_id_of_its_workstation_is_back() {
+    let (hub, mut a, mut b) = pair_with_file();
+    forget_marks(&hub);
+    let (backup, editor) = (hub.back_up(), process());
+    let opened = a.open_empty(&editor, "p/f").unwrap();
+    a.put(&opened, "a long export");
+    untraced(&hub, 1, &mut a, |a| a.write(&process(), "p/g", "ann"));
+    untraced(&hub, 1, &mut a, |a| {
+        a.flush(&editor, &opened, false);
+        a.release(&opened);
+    });
+    b.sync();
+    b.read(&editor, "p/f");
+    untraced(&hub, 2, &mut b, |b| b.write(&editor, "p/f", "bob"));
+    lose(&hub, backup, [&mut a, &mut b]);
+    a.stall_uploads_from = 10;
+    [&mut a, &mut b].into_iter().for_each(come_back);
+    a.stall_uploads_from = u64::MAX;
+    settle(&mut a, &mut b);
+    assert_eq!(hub.history("p/f"), ["v1", "a long export", "bob"]);
+}

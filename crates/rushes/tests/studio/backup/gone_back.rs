@@ -1,5 +1,9 @@
 //! A hub goes back to a time when its backups, its replicas or its stores were not as they are now.
 
+use std::time::Duration;
+
+use rushes_lab::studio::s3::{AT_ONCE, S3, Treatment};
+
 use super::later_log::{back_up, lose_hub, start_before_the_store, start_just_before_the_store};
 use super::{restore, save_recovery_key};
 use crate::hub_faults::{assert_has, commit, hub_command};
@@ -174,4 +178,31 @@ fn h70_a_store_that_has_moved_since_the_backup_says_so_again() {
     });
     commit(&a, "film/next");
     moved.kill().and_then(|()| moved.wait()).unwrap();
+}
+
+#[test]
+fn h68_a_lone_replica_waits_for_a_slow_bucket_that_it_knows_to_go_further() {
+    let s3 = S3::start().unwrap();
+    let studio = Studio::up(&Studio::spec(&[("soho", 2)]).over_s3(s3.proxy.address));
+    let [a, b] = ["soho-1", "soho-2"].map(|name| studio.workstation(name));
+    commit(&a, "film/cut");
+    studio.stop(&["hub-1", &b.name]).unwrap();
+    studio.back_up_disk("hub-1").unwrap();
+    studio.start(&["hub-1"]).unwrap();
+    commit(&a, "film/only-there");
+    back_up(&studio);
+    studio.wipe(&[&a.name]).unwrap();
+    studio.roll_back_disk("hub-1").unwrap();
+    s3.proxy.set(|request| match request.starts_with("GET") && request.contains("-manifest") {
+        true => Treatment::Delay(Duration::from_secs(6)),
+        false => AT_ONCE,
+    });
+    studio.start(&["hub-1"]).unwrap();
+    wait_until("it has the bucket's history", || {
+        let log = std::fs::read_to_string(studio.node("hub-1").unwrap().log).unwrap();
+        log.contains("the bucket has brought it")
+    });
+    s3.proxy.set(|_| AT_ONCE);
+    studio.start(&[&b.name]).unwrap();
+    assert_has(&b, &["film/cut", "film/only-there"]);
 }
