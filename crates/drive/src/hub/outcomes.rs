@@ -341,6 +341,16 @@ impl Drive {
         self.remake_folder(now, folder);
     }
 
+    /// The root, unless a change that is queued under `folder` was in just one project.
+    fn project_of_work_in(&self, folder: FileId) -> FileId {
+        let is_project = |it: &&FileId| **it != folder && self.lineage(**it)[1..] == [FileId::ROOT];
+        let project = |turn| {
+            let projects = self.queue.ops[&turn].ancestors.iter().filter(is_project);
+            <[_; 1]>::try_from(Vec::from_iter(projects)).ok().map(|[it]| *it)
+        };
+        self.queue.index.under.all(&folder).find_map(project).unwrap_or(FileId::ROOT)
+    }
+
     fn remake_folder(&mut self, now: Now, folder: FileId) {
         if self.queue.making(folder).is_some() {
             return;
@@ -351,7 +361,7 @@ impl Drive {
             folder: above,
             name: Name::new(format!("recovered {folder}")).expect("a valid name"),
         };
-        let place = place.unwrap_or_else(|| recovered_in(FileId::ROOT));
+        let place = place.unwrap_or_else(|| recovered_in(self.project_of_work_in(folder)));
         let is_refused = self.listings.too_deep.remove(&folder);
         let place = match self.lineage(place.folder)[..] {
             // A colleague's move has left no room for it, and the hub would refuse it again.
