@@ -9,6 +9,6 @@
 **Fix.** It looks there too. A program that had loaded the old file still conflicts.
 
 **Left.** A folder that is moved into place. Its files are judged by `Succeed`, which does not say whether their program had loaded anything; without that, the rule would let a reader through.
-Adding it changes the queue and the protocol, and was not attempted. If Bob renamed his folder away instead, it also conflicts: the hub does not know who moved a folder, and it may have been Ann.
+Adding it changes the queue and the protocol, and was not attempted: it can only take a conflict away, and both contents are kept as it is. If Bob renamed his folder away instead, it also conflicts: the hub does not know who moved a folder, and it may have been Ann.
 
 **Tests.** `reviving::o92_*`, which was seen to fail, and `known_bug_o92_*`.

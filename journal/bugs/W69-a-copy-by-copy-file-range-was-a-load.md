@@ -6,8 +6,14 @@
 
 **Cause.** The mount counted the call as a read, though it puts nothing in its program's memory.
 
-**Fix.** It counts for nothing if its own process is behind someone else's version. For a process with no older base, such as `cp`, it is still a load, so `cp f g`, an edit and `mv g f` commit (C26).
+**Fix.** A process that had the file before someone else's version, or whose ancestor had, keeps that base. It may still delete the version that it copied, as a move does.
+For its user, and for any other process, the copy is a load. So `cp f g`, an edit and `mv g f` commit (C26).
 
-**Test.** `loading::w69_*`, which was seen to fail.
+**What failed.** The first fix ignored the call for a process that was behind. An independent tester showed that a program which moves deliveries away by copying and
+deleting then conflicted at the second, and so did its user's edit of a copy. And it missed a file that was renamed over the old one, and a child's copy.
 
-**Cost.** As for `sendfile` (W46): one long-lived program that had an older version, copies the new one, and later copies that back, conflicts. Its calls at `f` are those of the stale save.
+**Tests.** `loading::w69_*`, which were seen to fail, one before each fix, and `telling::w69_*`, which was written with the second.
+
+**Cost.** As for `sendfile` (W46): one long-lived program that had read, saved or copied an older version, copies a colleague's, and then saves at that name, conflicts. Its calls there are those of the stale save.
+
+**Limit.** A copy of a version that its own user saved is a load, so that one person's tools do not conflict with each other.

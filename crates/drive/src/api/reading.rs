@@ -38,10 +38,12 @@ pub struct BytesRead {
     pub file_bytes: u64,
     /// None can have come from the page cache.
     pub is_exact: bool,
+    /// They went to another file, and not into the program's memory.
+    pub is_copied: bool,
 }
 
 impl BytesRead {
-    pub const ALL: Self = Self { bytes: 1, file_bytes: 1, is_exact: true };
+    pub const ALL: Self = Self { bytes: 1, file_bytes: 1, is_exact: true, is_copied: false };
 
     pub fn is_most(self) -> bool {
         self.bytes >= self.file_bytes.div_ceil(2)

@@ -417,6 +417,9 @@ impl Drive {
         else {
             return (None, false);
         };
+        if record.is_some_and(|it| it.has_copied == Some(seen.version)) {
+            return (None, false);
+        }
         // It falls behind a colleague's file that is being moved here only once the hub has that.
         // And one that was renamed over this file is a version of this workstation's.
         let spot = seen.at.spot();

@@ -8,9 +8,7 @@ use super::bases::{Target, family};
 use crate::state::bases::{Extent, Memory, Origin, Owner, Record};
 use crate::state::behind::Behind;
 use crate::view::Shown;
-use crate::{
-    BytesRead, Caller, DraftId, Drive, HandleId, NodeId, Now, ProcessId, Reach, Reading, Watch,
-};
+use crate::{BytesRead, Caller, DraftId, Drive, HandleId, NodeId, Now, Reach, Reading, Watch};
 
 /// Enough for the shells between an editor and a command that it runs.
 const MAX_INFORMED: usize = 16;
@@ -48,10 +46,15 @@ impl Drive {
         }
     }
 
-    /// Whether the process itself knew the file, and has yet to load someone else's version of it.
-    pub fn is_behind(&self, process: ProcessId, node: NodeId) -> bool {
-        let memory = self.shown_as(node).map(|it| self.bases.get(&it.place.spot(), &[process]));
-        memory.and_then(|it| it.behind_of(Owner::Process(process))).is_some_and(|it| !it.is_local)
+    /// Whether the caller, or an ancestor that it saves for, had the file before someone else's `version`.
+    fn holds_older(&self, now: Now, caller: &Caller, shown: &Shown, version: OpId) -> bool {
+        let Some(known) = self.knowledge(now, caller, &shown.place) else { return false };
+        let has_missed = known.behind.is_some_and(|it| !it.is_local)
+            || (self.is_colleagues_work(&shown.place.spot(), shown.file, version)
+                && known.record.is_some_and(|it| it.base.version() != Some(version)));
+        has_missed
+            && matches!(known.owner, Owner::Process(_))
+            && known.record.is_none_or(|it| it.origin != Origin::Missing)
     }
 
     fn would_move_a_base(&self, now: Now, caller: &Caller, memory: &Memory, to: OpId) -> bool {
@@ -134,6 +137,8 @@ impl Drive {
         if let Some(loaded) = shown.as_ref().filter(|_| extent == Extent::Most) {
             self.note_load_of_original(now, caller, loaded);
         }
+        let stays_outdated = read.is_copied
+            && shown.as_ref().is_some_and(|it| self.holds_older(now, caller, it, version));
         let seen = Seen { version, extent, bytes: if is_rewritten { 0 } else { read.bytes } };
         let (owners, is_previewer) =
             (self.owners(caller), self.settings.is_previewer(&caller.program));
@@ -143,6 +148,10 @@ impl Drive {
                     (Owner::User(_), _) if is_previewer => {}
                     (Owner::Process(_), Some(earlier)) => {
                         memory.learn(caller, owner, earlier, Origin::Copying)
+                    }
+                    (Owner::Process(_), _) if stays_outdated => {
+                        let own = memory.records.iter_mut().filter(|it| it.owner == owner);
+                        own.for_each(|it| it.has_copied = read.is_most().then_some(version));
                     }
                     // An old handle's read must not take back what its program has seen since.
                     _ if shown.is_none() && memory.has_other_version(owner, version, now) => {}

@@ -1,11 +1,13 @@
 //! Renames. A file moves to a free name where its program has no base. Any other rename is a save.
 
-use rushes_ledger::{Base, FileId, Name, OpId, Place, Purpose, ReservationId, SaveKind, Seen};
+use rushes_ledger::{
+    Base, FileId, Name, OpId, Place, Purpose, ReservationId, SaveKind, Seen, Spot,
+};
 
 use super::backups::{extends, is_backup_place};
 use super::bases::{Target, family};
 use super::names::exists;
-use crate::state::bases::{Departure, Emptier, Extent, Owner, Record, has_loaded};
+use crate::state::bases::{Departure, Emptier, Extent, Origin, Owner, Record, has_loaded};
 use crate::state::drafts::{Attachment, Basis};
 use crate::state::queue::{Action, Filling, Put, Turn};
 use crate::view::{Shown, same_spelling};
@@ -97,6 +99,28 @@ impl Drive {
             self.bases.update(&to.spot(), &[caller.process], |memory| {
                 memory.catch_up(owner);
                 memory.set(Record { outlasts_file: true, ..load });
+            });
+        }
+    }
+
+    /// Current bases do not go along to a backup's name. These stayed, if the file is moving back from one.
+    fn left_by_backup(&self, caller: &Caller, left: &Seen, back: &Seen) -> Vec<Record> {
+        if !is_backup_place(&left.at, &back.at) {
+            return Vec::new();
+        }
+        let mut records = self.bases.get(&back.at.spot(), &family(caller)).records;
+        records.retain(|it| it.origin != Origin::Missing && it.base == Base::Edited(back.version));
+        records
+    }
+
+    fn note_backup_put_back(&mut self, caller: &Caller, spot: &Spot, known: Vec<Record>) {
+        for record in known {
+            self.bases.update(spot, &family(caller), |memory| {
+                let mut readers = memory.records.iter().filter(|it| it.origin == Origin::Reading);
+                if readers.all(|it| it.owner != record.owner) {
+                    let outlasts_file = has_loaded(record.owner, record.origin);
+                    memory.set(Record { until_ns: None, outlasts_file, ..record });
+                }
             });
         }
     }
@@ -236,6 +260,7 @@ impl Drive {
         let arrived = Seen { at: to.clone(), version };
 
         if !is_respelt && !is_local {
+            let known = self.left_by_backup(caller, &left, &arrived);
             // Whoever found the name missing has not seen a colleague's file that moves there.
             let placed =
                 if self.is_colleagues(source.file, version) { OpId::NONE } else { version };
@@ -253,6 +278,7 @@ impl Drive {
             if source.purpose != Purpose::Placeholder {
                 self.carry_bases(now, caller, &left, &arrived, is_backup);
             }
+            self.note_backup_put_back(caller, &to.spot(), known);
             if source.has_content() {
                 self.note_renamed_work(now, caller, source.file, &left, &arrived);
                 if is_move && !is_backup && placed != OpId::NONE {

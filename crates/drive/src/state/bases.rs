@@ -45,6 +45,9 @@ pub(crate) struct Record {
     /// A user was behind, and one of its programs has loaded this version. The others may not have.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub has_caught_up: bool,
+    /// A later version that it has only copied to another file. It may delete that, but not save over it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub has_copied: Option<OpId>,
     /// A previewer read it, which says nothing of the programs that it starts.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_preview: bool,
@@ -111,6 +114,7 @@ impl Record {
             extent: Extent::Most,
             had_read: None,
             has_caught_up: false,
+            has_copied: None,
             is_preview: false,
             inherited_at: None,
             uid: None,

@@ -7,7 +7,7 @@ use rushes_ledger::OpId;
 use crate::support::*;
 
 const APPEND: OpenFlags = OpenFlags { truncate: false, append: true };
-pub const PEEK: BytesRead = BytesRead { bytes: 16, file_bytes: 4096, is_exact: true };
+pub const PEEK: BytesRead = BytesRead { bytes: 16, file_bytes: 4096, ..BytesRead::ALL };
 
 /// Ann's `editor` has read `file`, and Bob has saved it since.
 pub fn behind_at(file: &str, editor: &Caller) -> (Hub, Station, Station) {

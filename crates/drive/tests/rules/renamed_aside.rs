@@ -264,3 +264,25 @@ fn known_bug_o101_so_is_one_that_an_outdated_program_has_not_loaded() {
     }
     assert!(hub.conflicts().is_empty(), "it conflicts with itself");
 }
+
+#[test]
+fn o115_a_file_that_is_moved_to_a_backups_name_and_back_is_still_known() {
+    for (is_mover, is_editor, seconds) in
+        [(true, true, 0), (true, false, 0), (false, false, 0), (true, true, 90)]
+    {
+        let ((hub, mut a, mut b), editor) = (pair_with_file(), process());
+        a.read(&editor, "p/f");
+        let mover = if is_mover { crate::guard::child_of(&editor, process()) } else { process() };
+        a.rename(&mover, "p/f", "p/f.old").unwrap();
+        a.sync();
+        hub.pass(std::time::Duration::from_secs(seconds));
+        a.rename(&mover, "p/f.old", "p/f").unwrap();
+        sync(&mut a, &mut b);
+        b.read(&process(), "p/f");
+        b.write(&process(), "p/f", "bob");
+        sync(&mut b, &mut a);
+        a.write(&if is_editor { editor } else { shell() }, "p/f", "stale");
+        a.sync();
+        assert_eq!(hub.conflicts(), ["/p/f"], "{is_mover} {is_editor} {seconds}");
+    }
+}

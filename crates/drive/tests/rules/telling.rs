@@ -1,6 +1,6 @@
 //! Where the calls cannot show what a program knew, the colleague is told, and that is not lost.
 
-use crate::guard::{append, behind_at, read_part};
+use crate::guard::{append, behind_at, child_of, read_part};
 use crate::support::*;
 
 fn notices(station: &Station, words: &str) -> usize {
@@ -21,7 +21,12 @@ fn o10_a_program_that_loaded_an_older_version_contests_what_it_deletes() {
 fn o10_a_program_that_only_peeked_at_an_older_version_is_announced() {
     let (hub, mut a, mut b) = pair_with_file();
     let sweeper = process();
-    read_part(&mut b, &sweeper, "p/f", BytesRead { bytes: 0, file_bytes: 2, is_exact: false });
+    read_part(
+        &mut b,
+        &sweeper,
+        "p/f",
+        BytesRead { bytes: 0, file_bytes: 2, is_exact: false, is_copied: false },
+    );
     a.write(&process(), "p/f", "v2");
     sync(&mut a, &mut b);
     b.unlink_as(&sweeper, "p/f").unwrap();
@@ -61,7 +66,7 @@ fn o10_a_version_that_was_loaded_just_goes() {
 
 #[test]
 fn o11_a_save_on_another_programs_load_or_on_a_peek_is_announced() {
-    let peek = BytesRead { bytes: 16, file_bytes: 4096, is_exact: true };
+    let peek = BytesRead { bytes: 16, file_bytes: 4096, ..BytesRead::ALL };
     for (is_savers, read, expected) in
         [(false, BytesRead::ALL, 1), (true, peek, 1), (true, BytesRead::ALL, 0)]
     {
@@ -182,4 +187,32 @@ fn o80_a_peek_after_another_programs_load_is_measured() {
     let reading = a.drive.reading(stat.node, stat.saved.unwrap().version).unwrap();
     let watch = a.drive.watch(a.now(), &process(), &reading);
     assert!(matches!(watch, rushes_drive::Watch::Exact), "read-ahead passes for a load");
+}
+
+#[test]
+fn w69_a_copy_is_a_load_for_all_but_a_program_that_holds_an_older_version() {
+    const COPY: BytesRead = BytesRead { is_copied: true, ..BytesRead::ALL };
+    for way in ["itself", "renamed over", "its child", "its user", "missed", "new", "own version"] {
+        let ((hub, mut a, mut b), program) = (pair(), process());
+        if way == "missed" {
+            assert!(a.look(&program, "p/f").is_err());
+        } else {
+            a.write(&if way == "new" { process() } else { program.clone() }, "p/f", "v1");
+        }
+        sync(&mut a, &mut b);
+        match way {
+            "own version" => a.write(&process(), "p/f", "v2"),
+            _ => b.write(&process(), if way == "renamed over" { "p/n" } else { "p/f" }, "bob"),
+        }
+        sync(&mut b, &mut a);
+        if way == "renamed over" {
+            a.rename(&process(), "p/n", "p/f").unwrap();
+        }
+        let copier = if way == "its child" { child_of(&program, process()) } else { program };
+        read_part(&mut a, &copier, "p/f", COPY);
+        a.write(&if way == "its user" { process() } else { copier }, "p/f", "ann");
+        a.sync();
+        let is_stale = ["itself", "renamed over", "its child"].contains(&way);
+        assert_eq!(hub.conflicts().len(), usize::from(is_stale), "{way}");
+    }
 }

@@ -212,10 +212,7 @@ impl Volume {
     ) -> Result<u64> {
         let (source, target) = (self.handle(from.0)?, self.handle(to.0)?);
         let writer = target.writer()?;
-        // It puts nothing in its program's memory, so what that has of the file stays outdated.
-        if !self.workstation.with_drive(|it, _| it.is_behind(source.opener, source.node)) {
-            self.note_read(&source, from.1, len, true);
-        }
+        self.note_copied(&source, from.1, len);
         let (excerpt, offset) = source.reader.body.excerpt(from.1, len);
         let len = len.min(excerpt.len().saturating_sub(offset));
         if len == 0 {

@@ -30,6 +30,7 @@ pub(super) struct Load {
     reader: Option<(Arc<Caller>, Reading)>,
     file_bytes: u64,
     is_exact: bool,
+    is_copied: bool,
     read: Ranges,
     /// How many bytes the drive last heard of.
     told: Option<u64>,
@@ -50,6 +51,7 @@ impl Load {
             reader,
             file_bytes,
             is_exact,
+            is_copied: false,
             read: Ranges::default(),
             told: None,
             doubts_fills: false,
@@ -169,6 +171,12 @@ impl Volume {
             (it.is_exact, it.is_spliced_blindly) = (false, true);
         }
         self.note_read(handle, 0, 0, false);
+    }
+
+    /// For the source of a `copy_file_range`.
+    pub(super) fn note_copied(&self, handle: &Handle, offset: u64, len: u64) {
+        handle.load.lock().iter_mut().for_each(|it| it.is_copied = true);
+        self.note_read(handle, offset, len, true);
     }
 
     /// `is_call` is false where the kernel is filling its cache.
@@ -291,6 +299,11 @@ async fn look_at_process<T: Send + 'static>(
 
 impl Load {
     fn bytes_read(&self) -> BytesRead {
-        BytesRead { bytes: self.read.bytes(), file_bytes: self.file_bytes, is_exact: self.is_exact }
+        BytesRead {
+            bytes: self.read.bytes(),
+            file_bytes: self.file_bytes,
+            is_exact: self.is_exact,
+            is_copied: self.is_copied,
+        }
     }
 }

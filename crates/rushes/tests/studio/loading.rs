@@ -345,6 +345,21 @@ fn w69_nor_does_one_by_copy_file_range() {
     assert_eq!(conflicted(&b), ["copied", "held"]);
 }
 
+#[test]
+fn w69_a_program_may_move_deliveries_away_by_copying() {
+    let (studio, a, b) = Studio::pair();
+    fs::create_dir(b.path("p")).unwrap();
+    for round in 0..3 {
+        studio.program().save(b.path("p/f"), version(b'0' + round), SaveStyle::Truncate).unwrap();
+        sync(&b, &a);
+        fs::copy(a.path("p/f"), a.path(&format!("p/take{round}"))).unwrap();
+        fs::remove_file(a.path("p/f")).unwrap();
+        sync(&a, &b);
+    }
+    assert_no_conflicts(&[&a, &b]);
+    assert_eq!(b.status()["notices"], json!([]));
+}
+
 fn assert_short_sendfile_is_no_load(a: Workstation, b: Workstation) {
     assert_eq!(conflicts_after_sendfile(a, b, 100), ["f"], "Bob's save was replaced");
 }

@@ -86,7 +86,7 @@ impl Desk {
         match world.between(0..100) {
             0..14 => self.read(&by, &at, BytesRead::ALL).await?,
             14..19 => {
-                self.read(&by, &at, BytesRead { bytes: 1, file_bytes: 9, is_exact: true }).await?
+                self.read(&by, &at, BytesRead { bytes: 1, file_bytes: 9, ..BytesRead::ALL }).await?
             }
             19..40 => {
                 // A whole save, or a whole append.
