@@ -352,7 +352,7 @@ fn w69_a_program_may_move_deliveries_away_by_copying() {
     for round in 0..3 {
         studio.program().save(b.path("p/f"), version(b'0' + round), SaveStyle::Truncate).unwrap();
         sync(&b, &a);
-        fs::copy(a.path("p/f"), a.path(&format!("p/take{round}"))).unwrap();
+        fs::copy(a.path("p/f"), a.path(format!("p/take{round}"))).unwrap();
         fs::remove_file(a.path("p/f")).unwrap();
         sync(&a, &b);
     }
