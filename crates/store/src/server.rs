@@ -393,7 +393,10 @@ impl Service {
         }
         self.bucket.check_writable()?;
         let due = transfer.due();
-        self.wanted.handle_offered(due);
+        // While writes are failing, only a block that is stored shows progress.
+        if !self.bucket.has_failed_to_write() {
+            self.wanted.handle_offered(due);
+        }
         let receiving = async {
             let (place, claim) =
                 (uplink.up.place(transfer.due()), || crossing.claim(peer.id, |_| true));

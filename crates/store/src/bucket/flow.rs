@@ -7,7 +7,7 @@ use parking_lot::Mutex;
 use tokio::time::Instant;
 
 /// Offices keep to another store for this long, and then try this one again.
-const FAILURE_REMEMBERED: Duration = Duration::from_secs(10);
+pub const FAILURE_REMEMBERED: Duration = Duration::from_secs(10);
 
 #[derive(Default)]
 pub struct Flow(Mutex<State>);

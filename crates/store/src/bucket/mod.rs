@@ -168,6 +168,11 @@ impl Bucket {
         failure.map_or(Ok(()), |cause| Err(anyhow::Error::msg(cause).context(Ailing)))
     }
 
+    /// Within the last few seconds.
+    pub(crate) fn has_failed_to_write(&self) -> bool {
+        self.objects.health.writing.failure_within(flow::FAILURE_REMEMBERED).is_some()
+    }
+
     pub(crate) fn stamp(&self) -> Option<Stamp> {
         self.objects.stamps.own.get()
     }

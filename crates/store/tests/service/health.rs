@@ -79,3 +79,26 @@ async fn a_reader_that_vanishes_with_many_pulls_open_does_not_stall_its_office()
     rig.put(&blocks[..1]).await;
     assert!(timeout(PATIENCE, pull(&rig.client, &blocks[0])).await.expect("it stalls").is_ok());
 }
+
+#[tokio::test]
+async fn offers_that_the_bucket_cannot_take_do_not_keep_a_reader_waiting() {
+    let (rig, (_, blocks)) = (Rig::start().await, file(8 << 20));
+    rig.put(&blocks[..1]).await;
+    let shard = |it: &VerifiedBlock| rig.file_of(it.id()).parent().unwrap().to_owned();
+    let offered = blocks.iter().find(|it| !shard(it).exists()).unwrap();
+    let wanted = blocks[1..].iter().find(|it| shard(it) != shard(offered)).unwrap();
+    fs::create_dir_all(shard(offered).parent().unwrap()).unwrap();
+    // Nothing is found through it, and nothing can be written.
+    std::os::unix::fs::symlink("nowhere", shard(offered)).unwrap();
+    let (_, holder) = rig.machine_in("leith");
+    let offering = async {
+        loop {
+            holder.put(offered, Due::NOW).await.unwrap_err();
+            sleep(Duration::from_millis(100)).await;
+        }
+    };
+    tokio::select! {
+        () = offering => {}
+        pulled = timeout(3 * PATIENCE, rig.pull(wanted.id())) => assert!(pulled.expect("it waits on").is_err()),
+    }
+}
