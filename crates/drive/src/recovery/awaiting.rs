@@ -181,6 +181,7 @@ impl Drive {
         apply: impl FnOnce(&mut Self, Vec<Update>),
     ) {
         self.list_overtaken(index, &updates);
+        self.note_met_before(index, &updates);
         let occupants = updates.iter().filter_map(|update| match update {
             Update::Present(entry) => self.mirror.at(&entry.place().spot()),
             Update::Absent { .. } => None,

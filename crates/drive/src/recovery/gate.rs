@@ -1,13 +1,13 @@
 //! Keeps new work behind the lost changes that it was built on.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::time::Duration;
 
-use rushes_ledger::{Age, FileId, Hold, OpId, Patience, Submission, Time};
+use rushes_ledger::{Age, FileId, Hold, OpId, Patience, Submission, Time, Update};
 use serde::{Deserialize, Serialize};
 
-use crate::state::queue::Op;
+use crate::state::queue::{Op, Turn};
 use crate::state::table::Table;
 use crate::{Drive, Now, Row, StoredRows};
 
@@ -80,19 +80,42 @@ impl Drive {
         }
         for id in batch.iter().map(|submission| submission.operation.id) {
             let turn = self.queue.turn_of(id).expect("it was just taken");
-            let op = &self.queue.ops[&turn];
-            if op.is_request() {
-                self.remember_request(turn);
-                continue;
-            }
-            let files = op.places().filter_map(|it| self.mirror.entry(self.mirror.at(&it.spot())?));
-            if self.recovery.unanswered.get(id).is_none() {
-                let files = files.map(|entry| (entry.id, entry.age())).collect();
-                let met = Met { files, index: self.standing.position.index };
-                self.recovery.unanswered.unwritten.insert(id, met);
+            match self.queue.ops[&turn].is_request() {
+                true => self.remember_request(turn),
+                false => self.note_met(turn, self.standing.position.index),
             }
         }
         self.with_former_ids(batch)
+    }
+
+    fn note_met(&mut self, turn: Turn, index: u64) {
+        let op = &self.queue.ops[&turn];
+        if self.recovery.unanswered.get(op.id).is_none() {
+            let files = op.places().filter_map(|it| self.mirror.entry(self.mirror.at(&it.spot())?));
+            let files = files.map(|entry| (entry.id, entry.age())).collect();
+            self.recovery.unanswered.unwritten.insert(op.id, Met { files, index });
+        }
+    }
+
+    /// Call it before the mirror takes the `updates` of `index`. A crash loses what an operation had
+    /// met only if no news has come since, so the mirror still has that.
+    pub(super) fn note_met_before(&mut self, index: u64, updates: &[Update]) {
+        let new = updates.iter().filter_map(|update| match update {
+            Update::Present(entry) => Some(&**entry),
+            Update::Absent { .. } => None,
+        });
+        let old = updates.iter().filter_map(|it| self.mirror.entry(it.file()));
+        let spots = BTreeSet::from_iter(old.chain(new).map(|it| it.place().spot()));
+        let turns = spots.iter().flat_map(|spot| self.queue.index.names.all(spot));
+        let may_be_decided = |turn: &Turn| {
+            let op = &self.queue.ops[turn];
+            let progress = &op.progress;
+            !(op.is_local() || op.is_request() || progress.never_sent || progress.in_flight)
+                && progress.hold.is_none()
+        };
+        for turn in Vec::from_iter(turns.filter(may_be_decided)) {
+            self.note_met(turn, index.saturating_sub(1));
+        }
     }
 
     fn hold_back(&mut self, now: Now, batch: &mut Vec<Submission>) {

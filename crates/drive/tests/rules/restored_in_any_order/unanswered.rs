@@ -87,6 +87,33 @@ fn h79_nor_does_a_hold() {
     assert_eq!(hub.history("p/f"), ["v1", "ann"]);
 }
 
+#[test]
+fn h79_nor_does_a_crash_after_which_the_save_cannot_be_sent() {
+    for is_followed in [false, true] {
+        let (hub, mut a, mut b) = pair_with_file();
+        let (backup, editor) = (hub.back_up(), process());
+        a.read(&editor, "p/f");
+        send_slowly(&mut a, |a| a.write(&editor, "p/f", "ann"));
+        a.disconnect();
+        arrive(&hub, 1, &mut a);
+        b.sync();
+        if is_followed {
+            b.rename(&process(), "p/f", "p/g").unwrap();
+            b.sync();
+        }
+        let before = hub.history(if is_followed { "p/g" } else { "p/f" });
+        a.stall_uploads_from = 0;
+        a.restart();
+        come_back(&mut a);
+        a.names("p");
+        lose(&hub, backup, [&mut a, &mut b]);
+        a.stall_uploads_from = u64::MAX;
+        [&mut a, &mut b].into_iter().for_each(come_back);
+        settle(&mut a, &mut b);
+        assert_eq!(hub.history(if is_followed { "p/g" } else { "p/f" }), before);
+    }
+}
+
 /// Each workstation may have a batch with no answer. The hub is restored, and all of them return.
 fn restored_with_unanswered(seed: u64) -> (Hub, [Station; 3]) {
     let (rng, (hub, a, b)) = (&mut StdRng::seed_from_u64(seed), pair());
