@@ -18,6 +18,11 @@ The rule dates from `ca840630`, so it is no recent regression. `resend-wait-seco
 **Fix.** The workstation asks the hub whether that earlier state is back, as it already did for the last one. While anything is in doubt, a hold leaves a save as unanswered.
 The run's disks then drained at once.
 
-**Tests.** `restored_in_any_order::unanswered::h79_*`. The three that name a way were seen to fail. The seeded one checks that every wait ends in time.
+**What failed.** That fix missed a fourth way, which an independent tester found. What a save had met is written only with the next news. If a crash came first, and no store
+answered after the restart, the save was not sent again, and nothing noted it afresh. It is now noted just before any news at its name, when the view is still as it was.
+
+**Cost.** A save that was queued across a restart cannot be told from one that was sent. If a colleague's rival save is then seen and lost, theirs can become the conflict instead.
+
+**Tests.** `restored_in_any_order::unanswered::h79_*`. The four that name a way were seen to fail. The seeded one checks that every wait ends in time.
 
 **Left.** H80.

@@ -17,4 +17,5 @@ A queued change to any name on a scope's path starts a review too.
 **Cost.** The hub keeps two more small rows for a rename.
 
 **Limit.** A pin that was renamed for good, and then deleted, also goes to whatever has taken its former name. `status` shows that.
+That is `mv d old; mv new d; rm -r old` again, step for step, so only a time limit could part them. A wrong pin costs cache, and a dropped one fails offline, so it is kept.
 While a rename of a pinned file over another is only queued, the pin keeps its blocks but is not called ready.

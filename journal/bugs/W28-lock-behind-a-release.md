@@ -8,6 +8,9 @@ holds such a lock until it starts its program, as on a local disk.
 
 **Fix.** The wait lasts until its deadline, which is 3 seconds once the release has begun (`mount/src/volume/locks.rs`).
 
-**Test.** The same one. The failure was not reproduced, so neither cause is proved to have been the one.
+**Test.** The same one. It failed three more times under load, with no record of how it was run. On two busy cores, beside the ten other `locks::l9_*`, it fails 4 times in 4 under `cargo test`,
+and passes 4 in 4 under nextest, which gives each test a process. Alone it passed 11 in 11 there. So the forked children are the cause that shows, and CI is not exposed to it.
+
+**Limit.** A release that the mount has not begun within 50 ms cannot be told from a duplicate that is still open. That was not seen.
 
 **Cost.** None.
