@@ -145,6 +145,7 @@ impl Drive {
         drive.listings.floor = drive.standing.position.index;
         drive.mirror.rebuild();
         drive.queue.rebuild();
+        drive.inherit_queue();
         drive.drafts.rebuild();
         drive.reservations.rebuild();
         for draft in drive.drafts.all.values() {

@@ -4,7 +4,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::time::Duration;
 
-use rushes_ledger::{Age, FileId, Hold, OpId, Patience, Submission, Time, Update};
+use rushes_ledger::limits::MAX_SUBMISSIONS;
+use rushes_ledger::{Age, FileId, Hold, OpId, Patience, Spot, Submission, Time, Update};
 use serde::{Deserialize, Serialize};
 
 use crate::state::queue::{Op, Turn};
@@ -13,6 +14,9 @@ use crate::{Drive, Now, Row, StoredRows};
 
 /// Most waits end with some news, and this is for those that end with time.
 const RETRY_AFTER: Duration = Duration::from_secs(1);
+
+/// Later ones cannot have been on their way yet.
+const MAX_UNANSWERED_AT_A_NAME: usize = 4 * MAX_SUBMISSIONS;
 
 /// What had been seen when an operation was first sent.
 #[derive(Serialize, Deserialize)]
@@ -30,6 +34,8 @@ pub(super) struct Unanswered {
     unwritten: BTreeMap<OpId, Met>,
     written: Table<b'U', OpId, Met>,
     has_news: bool,
+    /// The names of those from before the start, until the first news of each.
+    inherited: BTreeSet<Spot>,
 }
 
 impl Unanswered {
@@ -100,22 +106,31 @@ impl Drive {
     /// Call it before the mirror takes the `updates` of `index`. A crash loses what an operation had
     /// met only if no news has come since, so the mirror still has that.
     pub(super) fn note_met_before(&mut self, index: u64, updates: &[Update]) {
+        if self.recovery.unanswered.inherited.is_empty() {
+            return;
+        }
         let new = updates.iter().filter_map(|update| match update {
             Update::Present(entry) => Some(&**entry),
             Update::Absent { .. } => None,
         });
         let old = updates.iter().filter_map(|it| self.mirror.entry(it.file()));
-        let spots = BTreeSet::from_iter(old.chain(new).map(|it| it.place().spot()));
-        let turns = spots.iter().flat_map(|spot| self.queue.index.names.all(spot));
-        let may_be_decided = |turn: &Turn| {
-            let op = &self.queue.ops[turn];
-            let progress = &op.progress;
-            !(op.is_local() || op.is_request() || progress.never_sent || progress.in_flight)
-                && progress.hold.is_none()
-        };
-        for turn in Vec::from_iter(turns.filter(may_be_decided)) {
-            self.note_met(turn, index.saturating_sub(1));
+        let inherited = &mut self.recovery.unanswered.inherited;
+        let spots = old.chain(new).filter_map(|it| inherited.take(&it.place().spot()));
+        for spot in Vec::from_iter(spots) {
+            let turns = self.queue.index.names.all(&spot).take(MAX_UNANSWERED_AT_A_NAME);
+            for turn in Vec::from_iter(turns) {
+                let op = &self.queue.ops[&turn];
+                if !(op.progress.never_sent || op.is_local() || op.is_request()) {
+                    self.note_met(turn, index.saturating_sub(1));
+                }
+            }
         }
+    }
+
+    /// The last run may have sent anything that is queued at the start.
+    pub(crate) fn inherit_queue(&mut self) {
+        let places = self.queue.ops.values().flat_map(|op| op.places());
+        self.recovery.unanswered.inherited = places.map(|it| it.spot()).collect();
     }
 
     fn hold_back(&mut self, now: Now, batch: &mut Vec<Submission>) {
