@@ -7,13 +7,16 @@ of that frame. Only the render node was told. 87b3e4c does the same.
 
 **Cause.** A save that is set aside leaves the queue, and a marker waits only for what is in it.
 
-**Fix.** A marker is held while a damaged or refused save is kept beside it or one folder down, until a later save or deletion at that name has been decided, or
+**Fix.** A marker is held while a damaged or refused save is kept beside it or one folder down, until a later save or deletion at that name has committed, or
 the kept file is deleted. `rushes status` and `rushes sync` name that file.
 
 **Tried.** Holding it until the kept file is deleted. `queue_faults::a_damaged_small_save_lets_later_ones_go` failed, rightly: the work had been saved again.
 
+**Attacked.** A second tester found two ways past it. The frames were moved to another folder with the marker; or the frame was saved again from a shell, whose base was
+the save that was set aside, so that it conflicted. The kept file now remembers where queued moves led, and where it is moved itself. Only a change that commits ends the wait.
+
 **Cost.** A new empty file counts as a marker, so it is held there too, with whatever is queued behind it.
 
-**Limits.** A lock still passes on after its holder's save was set aside (O114). A save that was set aside while it was being sent again to a restored hub holds no marker.
+**Limits.** A lock still passes on after its holder's save was set aside (O114). A save that was set aside while it was being sent again to a restored hub holds no marker. Nor does one whose frames are moved to another folder after the damage was reported, if the kept file is left behind.
 
 **Test.** `rendering::o112_*`.

@@ -49,7 +49,7 @@ impl Drive {
             folder_path: None,
             outdated_base: None,
             is_outdated: false,
-            missing_at: None,
+            missing_at: Vec::new(),
             drains: None,
             marker: None,
             goes_first: false,

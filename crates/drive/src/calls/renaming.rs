@@ -256,6 +256,9 @@ impl Drive {
             // If the doubt is only which program loaded it, the hub must know, and sees to that itself.
             put.stay_at_name();
         }
+        if is_local {
+            self.carry_missing_save(&left.at, &mut op);
+        }
         let version = if is_move { left.version } else { op.id };
         let arrived = Seen { at: to.clone(), version };
 

@@ -184,7 +184,9 @@ impl Drive {
             if let Verdict::Refused(refusal) = verdict {
                 return drive.refused(now, turn, *op, &refusal);
             }
-            drive.make_up_for_missing_saves(turn, &op);
+            if matches!(verdict, Verdict::Committed { .. } | Verdict::Done) {
+                drive.make_up_for_missing_saves(turn, &op);
+            }
             for file in named {
                 if !drive.mirror.entries.contains_key(&file) {
                     let released = drive.nodes.node(file);

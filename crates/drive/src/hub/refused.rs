@@ -1,7 +1,6 @@
 //! Saves that the hub refused outright, or that this machine's disk has damaged. Each is kept
 //! nowhere else, so it must stay within reach.
 
-use std::cell::OnceCell;
 use std::collections::BTreeSet;
 
 use rushes_ledger::{Hold, Name, Place, Purpose, SaveKind, Submission};
@@ -84,14 +83,17 @@ impl Drive {
     /// Puts back the markers of `batch` that would vouch for a save that was set aside, and whatever
     /// follows them.
     pub(super) fn hold_untrue_markers(&mut self, now: Now, batch: &mut Vec<Submission>) {
-        let (kept, mut withheld) = (OnceCell::new(), BTreeSet::new());
+        let mut withheld = BTreeSet::new();
         batch.retain(|Submission { operation, after, .. }| {
             let turn = self.queue.turn_of(operation.id).expect("it was just taken");
             let unsent = self.queue.ops[&turn].marked_folder().and_then(|folder| {
-                let kept = kept.get_or_init(|| self.places_of_missing_saves());
-                kept.iter().find(|it| self.is_marked_from(folder, it.folder))
+                let is_near = |(it, _): &(Place, Turn)| {
+                    self.is_marked_from(folder, self.nodes.merged_into(it.folder))
+                };
+                let mut kept = self.queue.index.missing.turns().map(|it| &self.queue.ops[&it]);
+                kept.find(|it| it.missing_at.iter().any(is_near))?.put()
             });
-            let hold = unsent.map(|it| Hold::AfterUnsent(self.queued_path(it)));
+            let hold = unsent.map(|it| Hold::AfterUnsent(self.queued_path(&it.at)));
             if hold.is_none() && after.iter().all(|it| !withheld.contains(it)) {
                 return true;
             }
@@ -102,33 +104,41 @@ impl Drive {
         });
     }
 
-    fn places_of_missing_saves(&self) -> Vec<Place> {
-        let local = self.queue.index.local.turns().map(|turn| &self.queue.ops[&turn]);
-        local
-            .filter(|op| op.missing_at.is_some())
-            .filter_map(|op| Some(op.put()?.at.clone()))
-            .collect()
-    }
-
-    /// The hub has taken `op`, which was at `turn`. If that saves or deletes a file again, markers
-    /// need not wait for an earlier save of it that was set aside.
+    /// `op`, which was at `turn`, has taken effect. If it fills or deletes a name that lacks an earlier
+    /// save, markers in that folder need not wait for that any more.
     pub(super) fn make_up_for_missing_saves(&mut self, turn: Turn, op: &Op) {
-        let at = match &op.action {
-            Action::Put(put)
-                if op.is_kind(SaveKind::Ordinary)
-                    && put.filling.purpose != Purpose::Placeholder =>
-            {
-                &put.at
-            }
-            Action::Clear(seen) => &seen.at,
+        let (at, source) = match (&op.action, op.filling()) {
+            (Action::Clear(seen), _) => (&seen.at, None),
+            (_, Some((at, _, it))) if it.purpose != Purpose::Placeholder => (at, op.taken()),
             _ => return,
         };
-        let is_earlier = |(name, from): &(Name, Turn)| *from < turn && name.key() == at.name.key();
-        for kept in self.queue.local_files_in(at.folder) {
-            if self.queue.ops[&kept].missing_at.as_ref().is_some_and(is_earlier) {
-                self.queue.ops.edit(&kept).into_iter().for_each(|it| it.missing_at = None);
+        for kept in Vec::from_iter(self.queue.index.missing.turns()) {
+            let names = &self.queue.ops[&kept].missing_at;
+            let is_in = |(it, since): &(Place, Turn), of: &Place| {
+                *since < turn && self.nodes.merged_into(it.folder) == of.folder
+            };
+            let lacks_it = |place: &Place| {
+                names.iter().any(|it| is_in(it, place) && it.0.name.key() == place.name.key())
+            };
+            // A rename from such a name brings only the version before.
+            if lacks_it(at) && source.is_none_or(|it| !lacks_it(&it.at)) {
+                let rest = names.iter().filter(|it| !is_in(it, at)).cloned().collect();
+                self.queue.rewrite(kept, |it| it.missing_at = rest);
             }
         }
+    }
+
+    /// What `op` must remember, as it moves the file that was set aside at `from`. Its neighbours are
+    /// likely to be moving too.
+    pub(crate) fn carry_missing_save(&self, from: &Place, op: &mut Op) {
+        let last = self.queue.last_at(&from.spot()).map(|turn| &self.queue.ops[&turn]);
+        let (Some(last), Some(folder)) = (last, op.put().map(|it| it.at.folder)) else { return };
+        let beside = last
+            .missing_at
+            .iter()
+            .filter(|(it, _)| it.folder == from.folder && folder != from.folder);
+        let moved = beside.map(|(it, _)| (Place { folder, ..it.clone() }, self.queue.next_turn));
+        op.missing_at = last.missing_at.iter().cloned().chain(moved).collect();
     }
 
     /// Whether [`Self::keep_here`] may have given a save this name.
@@ -140,7 +150,13 @@ impl Drive {
     /// Makes a save that has left the queue a file of this workstation only, with `note` in its name.
     pub(crate) fn keep_here(&mut self, now: Now, turn: Turn, mut op: Op, note: &str, why: &str) {
         let Action::Put(Put { at, filling, kind, .. }) = op.action else { return };
-        op.missing_at = (kind == Some(SaveKind::Ordinary)).then(|| (at.name.clone(), turn));
+        if kind == Some(SaveKind::Ordinary) {
+            let moves = self.queue.ops.range(turn..).filter_map(|(turn, it)| match &it.action {
+                Action::Move { from, to, .. } if from.version == op.id => Some((to.clone(), *turn)),
+                _ => None,
+            });
+            op.missing_at = [(at.clone(), turn)].into_iter().chain(moves).collect();
+        }
         let path = self.path_to(&at);
         let note = format!("{note}, {:x}", op.id.sequence ^ op.id.incarnation);
         let at = Place { name: at.name.with_note(&note), ..at };

@@ -83,7 +83,7 @@ impl<'a> Walk<'a> {
             folder_path: None,
             outdated_base: None,
             is_outdated: false,
-            missing_at: None,
+            missing_at: Vec::new(),
             drains,
             goes_first: op.goes_first,
             queued_ns: op.queued_ns,

@@ -413,3 +413,47 @@ fn o112_a_marker_waits_until_a_frame_that_was_set_aside_has_been_dealt_with() {
         assert_eq!(b.peek(marker), text);
     }
 }
+
+#[test]
+fn o112_nor_does_it_go_when_the_frames_are_moved_or_the_new_save_conflicts() {
+    for case in ["moved before", "moved after", "moved after, backwards", "conflicts"] {
+        let ((hub, mut a, mut b), frame) = (pair(), "p/out/shot.1001.exr");
+        ["p/out", "p/final"].into_iter().for_each(|it| _ = a.mkdir(it).unwrap());
+        a.write(&shell(), frame, "take 1");
+        a.sync();
+        a.stall_uploads_from = 10;
+        a.write(&shell(), frame, "take 2, which is damaged");
+        let Content::Staged { snapshot, .. } = a.stat(frame).unwrap().saved.unwrap().content else {
+            panic!("it is queued")
+        };
+        let move_all = |a: &mut Station| {
+            let mut names = a.names("p/out");
+            if case.ends_with("backwards") {
+                names.reverse();
+            }
+            for name in names {
+                a.rename(&shell(), &format!("p/out/{name}"), &format!("p/final/{name}")).unwrap();
+            }
+        };
+        if case == "moved before" {
+            move_all(&mut a);
+        }
+        a.drive.handle_damaged(a.now(), Source::Snapshot(snapshot), "a byte is altered");
+        match case {
+            "conflicts" => a.write(&shell(), frame, "take 2"),
+            "moved before" => {}
+            _ => move_all(&mut a),
+        }
+        let marker = if case == "conflicts" { "p/out/DONE" } else { "p/final/DONE" };
+        a.write(&shell(), marker, "");
+        sync(&mut a, &mut b);
+        assert!(b.stat(marker).is_err(), "{case}: the marker vouches for the frame");
+        if case == "conflicts" {
+            assert_eq!(hub.conflicts(), ["/p/out/shot.1001.exr"]);
+        } else {
+            a.write(&process(), "p/final/shot.1001.exr", "take 2");
+            sync(&mut a, &mut b);
+            assert_eq!(b.stat(marker).is_ok(), hub.conflicts().is_empty(), "{case}");
+        }
+    }
+}

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use rushes_format::FileRef;
 use rushes_ledger::{
-    self as ledger, AttributePatch, Attributes, Base, Change, DrivePath, FileId, Hold, Name, OpId,
+    self as ledger, AttributePatch, Attributes, Base, Change, DrivePath, FileId, Hold, OpId,
     Operation, Place, Purpose, ReservationId, SaveKind, Seen, Spot, Time,
 };
 use serde::{Deserialize, Serialize};
@@ -50,9 +50,9 @@ pub(crate) struct Op {
     pub drains: Option<FileId>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub marker: Option<Marker>,
-    /// It is a save that was set aside from this name and turn, and nothing has taken its place.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub missing_at: Option<(Name, Turn)>,
+    /// It is a save that was set aside. These names have lacked it since those turns.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub missing_at: Vec<(Place, Turn)>,
     /// Earlier operations need it, so it waits for none: it remakes a folder that the hub has lost, or
     /// extends a reservation.
     pub goes_first: bool,
