@@ -457,3 +457,27 @@ fn o112_nor_does_it_go_when_the_frames_are_moved_or_the_new_save_conflicts() {
         }
     }
 }
+
+#[test]
+#[should_panic(expected = "the marker vouches for the old frame")]
+fn known_bug_o112_nor_when_only_the_old_frame_is_moved_afterwards() {
+    let ((_hub, mut a, mut b), frame) = (pair(), "p/out/shot.1001.exr");
+    ["p/out", "p/final"].into_iter().for_each(|it| _ = a.mkdir(it).unwrap());
+    a.write(&renderer(), frame, "take 1");
+    a.sync();
+    a.stall_uploads_from = 10;
+    a.write(&renderer(), frame, "take 2, which is damaged");
+    set_aside(&mut a, frame);
+    a.rename(&process(), frame, "p/final/shot.1001.exr").unwrap();
+    a.write(&process(), "p/final/DONE", "");
+    sync(&mut a, &mut b);
+    assert!(b.stat("p/final/DONE").is_err(), "the marker vouches for the old frame");
+}
+
+fn set_aside(station: &mut Station, file: &str) {
+    let Content::Staged { snapshot, .. } = station.stat(file).unwrap().saved.unwrap().content
+    else {
+        panic!("it is queued")
+    };
+    station.drive.handle_damaged(station.now(), Source::Snapshot(snapshot), "a byte is altered");
+}
