@@ -20,3 +20,4 @@ unless uploads are failing or held. `lock_waits::w62_so_does_*` failed before. O
 The only other answer is EAGAIN, and then neither workstation could use the database for as long as any large upload beside it lasts.
 
 **Cost.** One query a second for a busy lock. While a colleague waits, a lock call waits for the saves in its folder, or 2.7 seconds with `LOCK_NB`. A refused lock writes one row at the hub.
+A store that hangs counts as failing only after about 30 seconds, so a call that may block can wait that long, once.
