@@ -18,7 +18,7 @@ once a second took each release back, and kept colleagues out for good.
 Any other keeps its two seconds, and the release waits behind it. From then on only that very process can take it back: another's refill sends it, as the release would have.
 Both of the tester's scripts pass, the second because a busy workstation now [lets a waiting colleague in](W62-busy-locker-starves-colleagues.md).
 
-**Cost.** A lock passes on up to two seconds later if a program without a lock has just removed or renamed a file beside it.
+**Cost.** A lock passes on up to two seconds later if a program without a lock has just removed or renamed a file beside it. `flock -n` elsewhere fails for that long.
 
 **Left.**
 
@@ -26,6 +26,7 @@ Both of the tester's scripts pass, the second because a busy workstation now [le
 |---|---|
 | The saver or an ancestor has a lock, as in the first tester's script | The calls are those of a worker that takes a job under its parent's lock, and writes the next. The next holder must find the old job gone. Only holding the lock until the refill is saved would serve both, and a file can stay open for days |
 | The release is the removal of a lock file | Nothing says who holds that: `mkdir q.lock; mv job taken; rmdir q.lock` is three strangers. Waiting for every step is what was undone, as the hub does not know who is waiting for a name |
+| The lock is SQLite's | It waited too at first. An independent tester showed that one `rm` beside a database then gave colleagues "database is locked" for two seconds, so that was undone. Passing the step instead would show a row before the rename that it records |
 | Two commands make the save, as in `rm f; cp g f` | The second cannot be told from a stranger's new file |
 | Someone locks the renamed file | The hub locks only what it has |
 

@@ -57,6 +57,7 @@ impl Drive {
     /// its own go now, or it is refused while their connections are still at work.
     pub fn enter_database(&mut self, now: Now, node: NodeId, seen: Locker) -> Result<(), Stop> {
         let Some(shown) = self.shown_as(node).filter(|it| !it.is_local) else { return Ok(()) };
+        self.locks.note_sqlites(shown.file);
         let (version, spot) = (shown.version(), shown.place.spot());
         let draft = match seen {
             Locker::Draft(draft) => Some(draft),

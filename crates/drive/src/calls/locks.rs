@@ -96,6 +96,8 @@ struct Lock {
     overtaken: Option<OpId>,
     /// Who opened the handles that hold it exclusively.
     takers: Vec<ProcessId>,
+    /// A SQLite connection has taken it.
+    is_sqlites: bool,
 }
 
 impl Locks {
@@ -117,6 +119,10 @@ impl Locks {
     pub fn has_taker_among(&self, family: &[ProcessId]) -> bool {
         let on_hub = self.files.values().flat_map(|it| &it.takers);
         on_hub.chain(self.owed.takers()).any(|it| family.contains(it))
+    }
+
+    pub(super) fn note_sqlites(&mut self, file: FileId) {
+        self.files.entry(file).and_modify(|it| it.is_sqlites = true);
     }
 
     fn bind(&mut self, node: NodeId, file: FileId) {
@@ -428,14 +434,18 @@ impl Drive {
     fn give_up_lock(&mut self, now: Now, file: FileId) {
         let Some(lock) = self.locks.files.get_mut(&file) else { return };
         let (held, asking) = (lock.held.take(), lock.asking.take());
+        let is_sqlites = lock.is_sqlites;
         lock.refusal = None;
         if held.is_some() || asking.is_some() {
             self.confirm_removal(file);
             // The next holder must find everything that was saved under the lock.
             let folder = self.position_of(file).map(|(folder, _)| folder);
             let drains = folder.filter(|_| held == Some(LockMode::Exclusive));
-            if let Some(folder) = drains {
-                self.drain_for_release(now, folder);
+            match drains {
+                // A colleague's query would fail, where another program's lock would wait.
+                Some(folder) if is_sqlites => self.drain_folder(now, folder),
+                Some(folder) => self.drain_for_release(now, folder),
+                None => {}
             }
             let id = self.queue_request(now, file, Change::Unlock { file }, drains);
             let lock = self.locks.files.entry(file).or_default();

@@ -235,6 +235,24 @@ fn o84_a_release_waits_for_a_bystanders_step_which_only_its_own_refill_takes_bac
 }
 
 #[test]
+fn o84_a_databases_lock_does_not_wait_for_a_bystanders_step() {
+    let ((hub, mut a, mut b), sqlite) = (pair_with_file(), process());
+    a.write(&sqlite, "p/db", "x");
+    sync(&mut a, &mut b);
+    a.unlink_as(&process(), "p/f").unwrap();
+    let held = a.open(&sqlite, "p/db", OpenFlags::default()).unwrap();
+    crate::guard::lock(&mut a, &held);
+    a.drive.enter_database(a.now(), held.node, Locker::Draft(held.draft)).unwrap();
+    a.drive.leave_database(a.now(), held.node);
+    a.drive.unlock(a.now(), held.node);
+    hub.pass(Duration::from_millis(200));
+    a.run();
+    let next = b.open(&process(), "p/db", OpenFlags::default()).unwrap();
+    crate::guard::lock(&mut b, &next);
+    assert_eq!(b.names("p"), ["db"]);
+}
+
+#[test]
 fn o84_a_scripts_lock_passes_on_at_once_and_without_the_file_that_it_removed() {
     let ((hub, mut a, mut b), flock) = (pair_with_file(), process());
     a.write(&flock, "p/L", "x");
