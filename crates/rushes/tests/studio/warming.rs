@@ -475,7 +475,10 @@ fn warm_beside_full_desks(full_count: usize, is_stocked: bool, reel_bytes: u64, 
         assert!(!warm(reel_count + 1, 6 * cache_bytes).status.success());
     }
     for warmed in (1..=reel_count).map(|seed| warm(seed, reel_bytes)) {
-        assert!(warmed.status.success(), "{}", String::from_utf8_lossy(&warmed.stderr));
+        let error = String::from_utf8_lossy(&warmed.stderr);
+        let reasons = ["on no running machine", "full of copies that matter more"];
+        assert!(!reasons.iter().any(|it| error.contains(it)), "it fails for want of room: {error}");
+        assert!(warmed.status.success(), "{error}");
     }
 }
 
@@ -490,7 +493,7 @@ fn d60_it_does_once_the_other_caches_are_full_of_older_footage_too() {
 }
 
 #[test]
-#[should_panic(expected = "cannot warm")]
+#[should_panic(expected = "for want of room")]
 fn known_bug_d60_and_if_most_of_the_desks_are_full_of_pins() {
     warm_beside_full_desks(4, true, 64 * MIB, 3);
 }

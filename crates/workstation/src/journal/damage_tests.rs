@@ -301,3 +301,26 @@ fn a_torn_commit_never_hides_damage_to_the_one_before() {
         }
     }
 }
+
+/// SQLite gives one answer for such a page and for one that the disk fails to read.
+#[test]
+fn a_save_in_a_page_that_makes_no_sense_is_worth_reading_again() {
+    const SAVES: u64 = 600;
+    let folder = TempDir::new().unwrap();
+    let journal = open(folder.path()).unwrap();
+    for id in 0..SAVES {
+        journal.append([Write::PutSnapshot { id, spooled: false, record: vec![1; 3000] }]);
+    }
+    for _ in 0..3 {
+        journal.durable_blocking(journal.append([put(0, b"row")]));
+        while !journal.reclaim() {}
+    }
+    let path = folder.path().join("queue.db");
+    let (sound, file) = (fs::read(&path).unwrap(), fs::File::options().write(true).open(path));
+    let file = file.unwrap();
+    file.write_all_at(&vec![0; sound.len() - PAGE_BYTES], PAGE_BYTES as u64).unwrap();
+    let errors = Vec::from_iter((0..SAVES).filter_map(|id| journal.snapshot(id).err()));
+    file.write_all_at(&sound, 0).unwrap();
+    assert!(!errors.is_empty());
+    assert!(errors.iter().all(|it| it.kind() != io::ErrorKind::InvalidData), "{}", errors[0]);
+}

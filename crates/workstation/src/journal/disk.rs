@@ -130,7 +130,10 @@ impl Disk {
         let found = self.pages.lock().database.snapshot(id);
         found.and_then(|record| record.context("its record is missing")).map_err(
             |error| match error.downcast_ref().and_then(rusqlite::Error::sqlite_error_code) {
-                Some(rusqlite::ErrorCode::SystemIoFailure) => Errno::IO.into(),
+                // SQLite calls a page that the disk fails to read corrupt, and that may pass.
+                Some(
+                    rusqlite::ErrorCode::SystemIoFailure | rusqlite::ErrorCode::DatabaseCorrupt,
+                ) => Errno::IO.into(),
                 _ => io::Error::new(ErrorKind::InvalidData, error),
             },
         )

@@ -60,6 +60,12 @@ const SNAPSHOTS: Source = Source {
 /// The folder's database, made again if it is damaged.
 pub(super) fn open_sound(folder: &Path) -> anyhow::Result<Pages> {
     let path = folder.join("queue.db");
+    // A read error looks like damage, and may pass.
+    if let Ok(pages) = Pages::open(&path)
+        && matches!(pages.database.verify(), Ok(Ok(())))
+    {
+        return Ok(pages);
+    }
     let name = jiff::Timestamp::now().strftime("%Y%m%d-%H%M%S").to_string();
     let aside = LazyCell::new(|| set_aside::begin(folder, &name));
     let made_again = |damaged| {
