@@ -12,7 +12,9 @@
 
 **Test.** `smb::w76_*`, which failed before.
 
-**Left** (`known_bug_w76_*`). In [W60](W60-smb-client-comes-back-as-a-new-one.md)'s case there is no sign until after the `close`, and the unlock has sent the half by then. The save and the release would have to wait for Samba's answer to
-the client, after the unlock has returned. That was not built. The last save stays in history.
+**Left** (`known_bug_w76_*`). In [W60](W60-smb-client-comes-back-as-a-new-one.md)'s case there is no sign until after the `close`, and the unlock has sent the half by then. The last save stays in history.
+
+**Tried for that.** Samba's unlock left a replacement to its `close`. A real client that came back as a new one then left the last save. But one that merely locked, replaced and unlocked passed the lock on
+without its save: the next holder read the old file, and it conflicted. That needs no fault, so it was not kept. Having both the save and the release wait for Samba's answer to the client might serve both. That was not built.
 
 **Cost.** Each such unlock reads the kernel's table of connections.

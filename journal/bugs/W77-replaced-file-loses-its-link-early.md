@@ -11,6 +11,6 @@
 **Test.** `mounting::w77_*`, which failed before.
 
 **Left.** A reader that finds the old file just before that answer, and asks about it afterwards, still misses it. That is so on a local disk too, but requests take longer here: on a busy machine the tester's script
-had 8 misses in 29 saves, and none on a local disk. The count is then truly zero, so no test shows it. Giving Samba a false one was not tried: it would go on to open a file that has gone.
+had 8 misses in 29 saves, and none on a local disk. The count is then truly zero (`smb::known_bug_w77_*`). Giving Samba a false one was not tried: it would go on to open a file that has gone.
 
 The tester also noted ACCESS_DENIED for up to 0.3% of reads beside saves in place that run flat out. That had no script, and was not traced.

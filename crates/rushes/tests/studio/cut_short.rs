@@ -352,6 +352,26 @@ threading.Thread(target=os._exit, args=[0]).start(); signal.pause()"
 }
 
 #[test]
+#[should_panic(expected = "the next holder has the old version")]
+fn known_bug_w75_and_that_lock_passes_on_after_its_replacement() {
+    let (_program, spec) = without_inspection(Studio::spec(&[("soho", 2)]));
+    let studio = Studio::up(&spec);
+    let [a, b] = ["soho-1", "soho-2"].map(|it| studio.workstation(it));
+    share(&a, &b, ["p/f", "p/L"]);
+    let program = "import fcntl, os, signal, threading
+fcntl.lockf(os.open('p/L', os.O_RDWR), fcntl.LOCK_EX); print(flush=True)
+os.write(os.open('p/f', os.O_WRONLY | os.O_TRUNC), b'whole')
+threading.Thread(target=os._exit, args=[0]).start(); signal.pause()";
+    let mut python = Command::new("python3");
+    python.args(["-c", program]).current_dir(&a.mount).stdout(std::process::Stdio::piped());
+    let mut child = python.spawn().unwrap();
+    std::io::Read::read_exact(child.stdout.as_mut().unwrap(), &mut [0]).unwrap();
+    let found = b.shell("flock p/L cat p/f");
+    child.wait().unwrap();
+    assert_eq!(found, "whole", "the next holder has the old version");
+}
+
+#[test]
 fn w65_nor_does_it_take_a_kill_for_an_exit_because_the_main_thread_had_left() {
     let (_program, spec) = without_inspection(Studio::spec(&[("soho", 1)]));
     let studio = Studio::up(&spec);

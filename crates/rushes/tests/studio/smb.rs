@@ -271,6 +271,17 @@ fn known_bug_w76_nor_if_its_connection_seems_alive() {
     assert_eq!(after_a_locked_half(0, "pass"), "v1", "the half is the version");
 }
 
+/// Samba takes a file that it has found, and that has no link, for a missing one.
+#[test]
+#[should_panic(expected = "Bob is told that it is missing")]
+fn known_bug_w77_a_reader_who_finds_a_file_just_before_it_is_replaced_gets_it() {
+    let (gateway, _studio, a, b) = Gateway::up();
+    share(&b, &a, ["p/f", "p/g"]);
+    let steps = "found = find(bob); act_as(ann); os.rename('p/g', 'p/f')
+act_as(bob); print(os.fstat(found).st_nlink)";
+    assert_eq!(as_samba(&gateway, &a, &b, steps), "1\n", "Bob is told that it is missing");
+}
+
 /// Samba puts a client's `close` off until its writes have ended, and is root after a keep-alive.
 #[test]
 #[should_panic(expected = "the save is unfinished")]
