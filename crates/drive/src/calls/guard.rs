@@ -80,9 +80,11 @@ impl Drive {
                     (behind.has_peeked, behind.is_local) = (false, false);
                 }
             }
-            // Another user's later save may still be on its way to the hub.
+            // A later save of this workstation's may still be on its way to the hub.
             let is_back = |it: &mut Behind| {
-                it.knew == version && !it.is_unloaded && (is_shown || !it.missed_user)
+                it.knew == version
+                    && !it.is_unloaded
+                    && (is_shown || !(it.missed_user || it.is_local))
             };
             for back in Vec::from_iter(memory.behind.extract_if(.., is_back)) {
                 // A peek since has moved its base to a version that it must not replace.

@@ -184,6 +184,8 @@ impl Drive {
         to: &Place,
     ) {
         let (top, depth) = (self.path_to(to), self.path_of(folder).0.len());
+        // What was known at the path has passed to it already, if it was the last to leave.
+        let is_back = self.departed(&to.spot()).next().is_some_and(|it| it.folder == folder);
         for (folder, formers) in self.successors(folder, self.formers_if_at(folder, to)) {
             let below = self.path_of(folder).0.into_iter().skip(depth);
             let path = PathKey::of(&DrivePath(top.0.iter().cloned().chain(below).collect()));
@@ -192,7 +194,7 @@ impl Drive {
                 let shown = self.shown_at(&spot).filter(|it| !it.is_local && !it.is_folder());
                 let Some(shown) = shown else { continue };
                 let name = &shown.place.name;
-                let formers = self.uninherited(&formers, name, path, None);
+                let formers = self.uninherited(&formers, name, path, is_back.then_some(folder));
                 let base = self.succession_base(now, caller, &formers, &shown);
                 let base = base.filter(|_| !self.settings.is_lock(name));
                 let Some((base, replaced)) = base.zip(self.replaced_folder(&formers, name)) else {

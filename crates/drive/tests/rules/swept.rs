@@ -491,3 +491,37 @@ fn o110_an_append_does_not_let_an_outdated_folder_replace_another_users_save() {
         assert!(a.was_told("was deleted by user 1000"), "after {after}");
     }
 }
+
+#[test]
+fn o117_a_folder_that_was_loaded_may_be_renamed_away_and_back() {
+    for (staged, is_stale) in [("incoming", false), ("other", false), ("incoming", true)] {
+        let ((hub, mut a, mut b), editor) = (pair(), process());
+        let turn = |station: &mut Station, uid, staged: &str, aside: &str| {
+            let (by, staged) = (Caller { uid, ..shell() }, format!("p/{staged}"));
+            station.sync();
+            station.read(&by, "p/current/f");
+            station.mkdir(&staged).unwrap();
+            station.write(&by, &format!("{staged}/f"), aside);
+            station.rename(&by, "p/current", aside).unwrap();
+            station.rename(&by, &staged, "p/current").unwrap();
+            station.sync();
+        };
+        deliver(&mut a, "p/current", "first");
+        turn(&mut a, 1000, "incoming", "p/v1");
+        a.read(&editor, "p/current/f");
+        turn(&mut a, 1001, staged, "p/v2");
+        turn(&mut b, 1000, "bobs", "p/v3");
+        a.sync();
+        a.read(&process(), "p/current/f");
+        let mover = if is_stale { editor.clone() } else { process() };
+        a.rename(&mover, "p/current", "p/x").unwrap();
+        if is_stale {
+            a.unlink_as(&child_of(&editor, process()), "p/x/f").unwrap();
+            a.sync();
+            a.write(&editor, "p/x/f", "stale");
+        }
+        a.rename(&mover, "p/x", "p/current").unwrap();
+        a.sync();
+        assert_eq!(hub.conflicts().len(), usize::from(is_stale), "{staged}");
+    }
+}

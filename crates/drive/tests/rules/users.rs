@@ -167,3 +167,24 @@ fn o113_a_user_stays_behind_when_its_own_earlier_save_commits() {
         assert_eq!(hub.conflicts(), ["/p/d/f"], "{way}");
     }
 }
+
+#[test]
+fn o116_a_peek_at_a_later_save_outlasts_the_commit_of_ones_own() {
+    for style in [Style::InPlace, Style::Truncate] {
+        let ((hub, mut a, _b), [first, second]) = (pair_with_file(), [process(), process()]);
+        a.disconnect();
+        a.write(&first, "p/f", "v2");
+        a.stall_uploads_from = 4;
+        a.write(&second, "p/f", "v3, longer");
+        read_part(&mut a, &first, "p/f", PEEK);
+        a.connect();
+        a.run();
+        assert_eq!(hub.history("p/f"), ["v1", "v2"]);
+        a.save(&first, "p/f", "v4", style).unwrap();
+        a.stall_uploads_from = u64::MAX;
+        a.restart();
+        a.sync();
+        assert_eq!(hub.conflicts().is_empty(), style == Style::InPlace, "{style:?}");
+        assert_eq!(hub.history("p/f")[2], "v3, longer");
+    }
+}
