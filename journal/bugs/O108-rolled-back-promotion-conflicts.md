@@ -14,4 +14,7 @@ So a colleague's save that this workstation has yet to hear of is still a confli
 
 **What failed.** The attempt at O109 ended this conflict where the folders are exchanged twice (`mv d x; mv e d; mv x e`), but not in the roll-back. It also let a stale save through.
 
+**A fault of the fix.** An independent tester had a colleague's file renamed into the promoted folder, and the roll-back displaced it with no conflict. Now it conflicts if any colleague's
+file was ever renamed over that one. And another user's file stays theirs when it is renamed over one, as it does when it is moved. The test for this was written with the mend.
+
 **Limit.** If the promoted file was a colleague's, the tool must load it first, as it must to replace it in any other way.

@@ -11,6 +11,7 @@ For its user, and for any other process, the copy is a load. So `cp f g`, an edi
 
 **What failed.** The first fix ignored the call for a process that was behind. An independent tester showed that a program which moves deliveries away by copying and
 deleting then conflicted at the second, and so did its user's edit of a copy. And it missed a file that was renamed over the old one, and a child's copy.
+The second took a real read through the same open for more copying, which made a needless conflict. The two are now counted apart.
 
 **Tests.** `loading::w69_*`, which were seen to fail, one before each fix, and `telling::w69_*`, which was written with the second.
 

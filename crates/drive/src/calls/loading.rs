@@ -271,7 +271,8 @@ impl Memory {
         let extent = old.filter(|_| is_same).map_or(seen.extent, |it| it.extent.max(seen.extent));
         let record = Record::by(caller, owner, Base::Edited(seen.version), Origin::Reading);
         let had_read = needed.filter(|it| *it > extent && !is_load);
-        self.set(Record { extent, had_read, has_caught_up, ..record });
+        let has_copied = old.and_then(|it| it.has_copied).filter(|_| !is_load);
+        self.set(Record { extent, had_read, has_caught_up, has_copied, ..record });
     }
 
     /// A shell that has run a command to load the file does not save for the program that started it.

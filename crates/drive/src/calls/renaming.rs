@@ -286,6 +286,10 @@ impl Drive {
                 self.note_renamed_work(now, caller, source.file, &left, &arrived);
                 if is_move && !is_backup && placed != OpId::NONE {
                     self.note_move_among_users(caller, &left, &to.spot());
+                } else if !is_move && !is_backup {
+                    // Another user's file is still theirs, though it has become this one's save.
+                    let saver = self.bases.get(&left.at.spot(), &[]).saved_by;
+                    self.bases.update(&to.spot(), &[], |it| it.saved_by = saver.or(it.saved_by));
                 }
             }
         }

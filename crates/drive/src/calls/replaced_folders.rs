@@ -234,6 +234,7 @@ impl Drive {
             let memory = self.bases.get(&spot_of(former.folder, name), &family(caller));
             memory.behind_of(owner).is_some_and(|it| !it.is_local)
                 || memory.is_saved_by_another(caller)
+                || memory.copy.is_some()
         };
         let is_back = arriving.version().is_some_and(|it| base == Base::Edited(it))
             && !formers.iter().any(has_missed);

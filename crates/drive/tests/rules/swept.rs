@@ -424,6 +424,29 @@ fn o108_a_roll_back_still_conflicts_with_anyone_elses_save_in_the_promoted_folde
 }
 
 #[test]
+fn o108_so_it_does_with_their_file_that_was_renamed_into_it() {
+    for case in 0..8 {
+        let [is_here, is_staged, is_read] = [1, 2, 4].map(|bit| case & bit != 0);
+        let ((hub, mut a, mut b), tool) = (pair(), process());
+        deliver(&mut a, "p/current", "old");
+        deliver(&mut a, "p/incoming", "new");
+        a.read(&tool, "p/current/f");
+        let (station, uid) = if is_here { (&mut a, 1001) } else { (&mut b, 1000) };
+        station.write(&Caller { uid, ..process() }, "p/t", "bob");
+        sync(&mut b, &mut a);
+        is_staged.then(|| a.rename(&process(), "p/t", "p/incoming/f").unwrap());
+        promote(&mut a, "v1", "incoming");
+        (!is_staged).then(|| a.rename(&process(), "p/t", "p/current/f").unwrap());
+        is_read.then(|| a.read(&process(), "p/current/f"));
+        a.sync();
+        a.rename(&tool, "p/current", "p/incoming").unwrap();
+        a.rename(&tool, "p/v1", "p/current").unwrap();
+        a.sync();
+        assert_eq!(hub.conflicts(), ["/p/current/f"], "{case}");
+    }
+}
+
+#[test]
 fn o109_a_base_outlasts_exchanges_of_its_folder_through_a_third_name() {
     let ((hub, mut a, mut b), editor) = (pair(), process());
     let exchange = |station: &mut Station, by: &Caller| {

@@ -116,6 +116,17 @@ fn o105_a_base_follows_another_users_link() {
 }
 
 #[test]
+fn o105_a_save_through_ones_own_link_to_another_users_file_is_announced() {
+    let ((_hub, mut a, _b), editor) = (pair_with_file(), process());
+    a.read(&editor, "p/f");
+    a.write(&bob(), "p/z", "bob");
+    a.unlink_as(&bob(), "p/f").unwrap();
+    a.symlink("p/f", "z").unwrap();
+    a.write(&editor, "p/z", "stale");
+    assert!(a.was_told("was saved by user 1000"));
+}
+
+#[test]
 fn o105_a_restore_does_not_end_the_miss_of_a_user_whose_file_it_is_not() {
     for (maker, conflicts) in [(bob(), 1), (process(), 0)] {
         let (hub, mut a, _b) = pair();

@@ -30,8 +30,9 @@ pub(super) struct Load {
     reader: Option<(Arc<Caller>, Reading)>,
     file_bytes: u64,
     is_exact: bool,
-    is_copied: bool,
     read: Ranges,
+    /// What has gone straight to other files.
+    copied: Ranges,
     /// How many bytes the drive last heard of.
     told: Option<u64>,
     /// What goes to the page cache counts only once the file is known to be mapped.
@@ -51,7 +52,7 @@ impl Load {
             reader,
             file_bytes,
             is_exact,
-            is_copied: false,
+            copied: Ranges::default(),
             read: Ranges::default(),
             told: None,
             doubts_fills: false,
@@ -175,8 +176,24 @@ impl Volume {
 
     /// For the source of a `copy_file_range`.
     pub(super) fn note_copied(&self, handle: &Handle, offset: u64, len: u64) {
-        handle.load.lock().iter_mut().for_each(|it| it.is_copied = true);
-        self.note_read(handle, offset, len, true);
+        if let Some(writer) = &handle.writer {
+            let mut remains = writer.remains.lock();
+            remains.has_read = true;
+            remains.meet(offset, len);
+        }
+        let mut load = handle.load.lock();
+        let Some(it) = load.as_mut() else { return };
+        if let Body::Draft(draft) = &handle.reader.body {
+            self.follow_saves(draft, it);
+        }
+        let before = it.copied.bytes();
+        it.copied.add(offset..offset.saturating_add(len).min(it.file_bytes));
+        let copied = BytesRead { bytes: it.copied.bytes(), is_copied: true, ..it.bytes_read() };
+        let was_most = BytesRead { bytes: before, ..copied }.is_most();
+        if !it.is_over && (before == 0 || copied.is_most() != was_most) {
+            self.tell_of(handle, it, copied);
+            it.told = it.told.or(Some(0));
+        }
     }
 
     /// `is_call` is false where the kernel is filling its cache.
@@ -221,6 +238,7 @@ impl Volume {
         };
         if load.grown_from.replace(reading.version) != Some(reading.version) {
             (load.file_bytes, load.read) = (draft.bytes.len(), Ranges::default());
+            load.copied = Ranges::default();
             // Having looked before, it sees the others' writes as on a local disk. That is no peek.
             (load.told, load.is_over) = (load.told.map(|_| u64::MAX), false);
             load.reader.iter_mut().for_each(|(_, it)| *it = reading.clone());
@@ -253,13 +271,17 @@ impl Volume {
     fn tell_of_load(&self, handle: &Handle, load: &mut Option<Load>) {
         let Some(it) = load else { return };
         let read = it.bytes_read();
-        self.workstation.with_drive(|drive, now| match (&it.reader, &handle.writer) {
+        self.tell_of(handle, it, read);
+        (it.told, it.is_over) = (Some(read.bytes), read.is_most());
+        load.take_if(|it| it.is_over && matches!(handle.reader.body, Body::Version(_)));
+    }
+
+    fn tell_of(&self, handle: &Handle, load: &Load, read: BytesRead) {
+        self.workstation.with_drive(|drive, now| match (&load.reader, &handle.writer) {
             (Some((caller, reading)), _) => drive.note_read(now, caller, reading, read),
             (None, Some(writer)) => drive.note_read_through(now, writer.id, read),
             (None, None) => {}
         });
-        (it.told, it.is_over) = (Some(read.bytes), read.is_most());
-        load.take_if(|it| it.is_over && matches!(handle.reader.body, Body::Version(_)));
     }
 
     /// Call it before the drive hears of the change.
@@ -303,7 +325,7 @@ impl Load {
             bytes: self.read.bytes(),
             file_bytes: self.file_bytes,
             is_exact: self.is_exact,
-            is_copied: self.is_copied,
+            is_copied: false,
         }
     }
 }

@@ -331,7 +331,7 @@ shutil.copyfile('p/f', 'p/f.bak'); open('p/f', 'w').write('stale')""#
 
 #[test]
 fn w69_nor_does_one_by_copy_file_range() {
-    let (_studio, a, b) = behind(&["p/copied", "p/held", "p/reloaded"]);
+    let (_studio, a, b) = behind(&["p/copied", "p/held", "p/reloaded", "p/reread"]);
     let copy = |mut from: File, to: &str| {
         let copied = std::io::copy(&mut from, &mut File::create(a.path(to)).unwrap());
         assert_eq!(copied.unwrap(), PAGES as u64);
@@ -340,7 +340,10 @@ fn w69_nor_does_one_by_copy_file_range() {
     copy(File::options().read(true).write(true).open(a.path("p/held")).unwrap(), "p/two");
     copy(File::open(a.path("p/reloaded")).unwrap(), "p/three");
     a.read("p/reloaded");
-    ["p/copied", "p/held", "p/reloaded"].iter().for_each(|it| a.write(it, "ann"));
+    let reread = File::open(a.path("p/reread")).unwrap();
+    copy(reread.try_clone().unwrap(), "p/four");
+    reread.read_exact_at(&mut version(0), 0).unwrap();
+    ["p/copied", "p/held", "p/reloaded", "p/reread"].iter().for_each(|it| a.write(it, "ann"));
     converge(&a, &b);
     assert_eq!(conflicted(&b), ["copied", "held"]);
 }
