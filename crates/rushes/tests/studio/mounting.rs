@@ -230,3 +230,16 @@ fn w78_a_listing_can_go_back_and_then_forward_again() {
     );
     assert_eq!(said, format!("{:0250}", 279).repeat(2));
 }
+
+#[test]
+#[should_panic(expected = "the listing goes on")]
+fn known_bug_w80_a_listing_ends_though_each_name_is_renamed_to_a_later_one() {
+    let (_studio, a) = alone();
+    a.write("p/a", "");
+    let mut renames = 0;
+    for entry in fs::read_dir(a.path("p")).unwrap().take(10) {
+        renames += 1;
+        fs::rename(entry.unwrap().path(), a.path(format!("p/z{renames:02}"))).unwrap();
+    }
+    assert_eq!(renames, 1, "the listing goes on");
+}

@@ -190,3 +190,26 @@ guard = os.open('p/L', os.O_RDWR); fcntl.lockf(guard, fcntl.LOCK_EX)";
         assert_eq!(python(&b, &format!("print(os.path.getsize('{file}'))")), size, "{mode} {end}");
     }
 }
+
+#[test]
+#[should_panic(expected = "the counter conflicts")]
+fn known_bug_w79_programs_take_turns_at_a_counter_that_they_only_map() {
+    let (_studio, a) = super::alone_with_file();
+    a.write("p/f", "0");
+    a.shell(
+        "python3 - <<'END' || true
+import fcntl, mmap, os, signal
+def add():
+    with open('p/f', 'r+b') as file:
+        fcntl.flock(file, fcntl.LOCK_EX)
+        with mmap.mmap(file.fileno(), 0) as counter: counter[0] += 1; counter.flush()
+first = os.fork()
+if first == 0: add(); os.kill(os.getpid(), signal.SIGSTOP); add(); os._exit(0)
+os.waitpid(first, os.WUNTRACED)
+if os.fork() == 0: add(); os._exit(0)
+os.wait(); os.kill(first, signal.SIGCONT); os.wait()
+END",
+    );
+    a.sync();
+    assert_eq!((a.text("p/f"), a.conflicts().len()), ("3".into(), 0), "the counter conflicts");
+}
