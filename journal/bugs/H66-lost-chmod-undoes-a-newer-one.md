@@ -14,8 +14,10 @@
 unless a returning change of that file shows that it had followed one with no answer. Three more `h66_*` were seen to fail.
 An independent tester found that this had changed the shape of a row that builds since 87b3e4c had written, and such a hub then stopped. The new rows have their own key.
 
-**Left.** A change that was sent twice is not protected if the hub is then restored again, to before it (`known_bug_h66_*`). The first restore gave the lost change a new trace,
+Another found that a file which was deleted and made again was not covered. A new file now counts as setting its mode (`h66_and_if_it_was_deleted_*`, seen to fail).
+
+**Left.** A change that was sent twice is not protected if the hub is then restored again, to before it (`known_bug_h66_*`), or if the backup was from before the upgrade, where no trace shows the order. The first restore gave the lost change a new trace,
 which follows the newer one. That is also the trace of a change that really came later, and must win (`h66_a_change_that_had_no_answer_*`), so the second restore cannot tell them apart.
 Traces would have to record which attributes each change left alone. That was not built.
 
-**Cost.** After a restore, a row for each attribute that is set.
+**Cost.** After a restore, a row for each new file, and each attribute that is set.

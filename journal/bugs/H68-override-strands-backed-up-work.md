@@ -25,7 +25,9 @@ keeps workstations out until then. `gone_back::h68_so_it_does_if_it_starts_befor
 An independent tester found two faults in that. The start after the restart kept its short limits, so with a slow bucket it took nothing. It now waits as an override does (`h68_a_lone_replica_waits_*`, seen to fail).
 And one unreadable record of the log stopped backups on any hub. Only a lone replica reads those now, and [H81](H81-unreadable-record-stops-backups.md) covers the rest.
 
-**Left.** The store may fail again during that restart, which is tried once. The replica may have confirmed something meanwhile: an admin's command, or a change from a workstation that had seen no more than its disk. Or an admin overrode it with no store, and was warned.
+If the store has dropped out again at that start, the replica compares once more when it is back. Only the tester's script shows that.
+
+**Left.** If the bucket fails while the backup itself is being read, that is not tried again; nothing was tried for that. The replica may have confirmed something meanwhile: an admin's command, or a change from a workstation that had seen no more than its disk. Or an admin overrode it with no store, and was warned.
 A workstation that has forgotten changes then says so, and an admin has a week to restore that backup (`known_bug_h68_*`, with a wiped workstation in place of one that has forgotten).
 Two histories then each have confirmed changes that nobody else need remember, and taking either loses the other's. Taking the bucket's regardless is what the earlier fix did by mistake, as told above.
 Until a store answers, such a replica cannot tell its disk from a current one. So only refusing every command after every restart with no store would close it, and replacing a lost store needs the hub.

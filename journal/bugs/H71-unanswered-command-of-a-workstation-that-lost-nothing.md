@@ -14,4 +14,7 @@ that Bob, online, read. Otherwise she went back to the old content.
 
 **Limit.** A lone replica whose disk went back with no override must have learnt that, from a store or another workstation, before Bob asks (`known_bug_h71_*`).
 
+**Tried.** Every hub at first only barred a slow copy of the command. Its workstation went on asking for twice `resend-wait-seconds`, and then took it back. The expected failure then passed,
+as did the drive's and the ledger's tests and 2,500 simulated seeds. So a fix exists. It was not kept, because it changes what follows every unanswered command, and nobody else had tried to break it.
+
 **Cost.** None.

@@ -8,6 +8,8 @@
 
 **Fix.** Once a workstation has been revoked since the loss, the hub gives up on deletions when the others have sent their changes, or ten minutes after the loss.
 
+An independent tester found that a revocation from before the loss counted too, once the register had brought it back. It no longer does.
+
 **Test.** `restored_faults::commands::h82_*`, which was seen to fail.
 
 **Cost.** A file that another absent workstation had deleted then shows again too, with a notice, until that one is back.

@@ -9,6 +9,10 @@ With 4,096 such saves, nothing later did.
 
 **Fix.** Such a save waits for its blocks for `resend-wait-seconds`. It is then set aside on its workstation as `name (damaged, …)`, with a notice, and the rest go on.
 
-**Test.** `restored_faults::commands::h83_*`, which was seen to fail.
+An independent tester of that fix found that `DONE` then came back without its frames. A marker is now set aside with them. Holding it, as for a queued one, could fill the window again.
 
-**Cost.** If the blocks were only on a machine that is switched off, its author must rename that file once they are back. The next save of the file is a conflict, since the hub lacks its base.
+**Tests.** `restored_faults::commands::h83_*`, both of which were seen to fail.
+
+**Limit.** If the mount restarts between a frame's being set aside and its marker's turn, which takes over 4,096 changes between them, the marker is sent.
+
+**Cost.** If the blocks were only on a machine that is switched off, its author must rename that file once they are back. Any new empty file counts as a marker, and is set aside too. The next save of the file is a conflict, since the hub lacks its base.

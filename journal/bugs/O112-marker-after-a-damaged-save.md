@@ -17,6 +17,6 @@ the save that was set aside, so that it conflicted. The kept file now remembers 
 
 **Cost.** A new empty file counts as a marker, so it is held there too, with whatever is queued behind it.
 
-**Limits.** A lock still passes on after its holder's save was set aside (O114). A save that was set aside while it was being sent again to a restored hub holds no marker. Nor does one whose frames are moved to another folder after the damage was reported, if the kept file is left behind. The author has been told by then, and nothing was tried for that.
+**Limits.** A lock still passes on after its holder's save was set aside (O114). Nor does one whose frames are moved to another folder after the damage was reported, if the kept file is left behind. The author has been told by then, and nothing was tried for that.
 
 **Tests.** `rendering::o112_*` and `known_bug_o112_*`.

@@ -8,7 +8,9 @@
 
 **Fix.** A relative path is refused unless the current folder's path still leads to it.
 
-**Test.** `commands::t54_*`, which was seen to fail.
+An independent tester found that comparing inode numbers also refused a folder that had merged with a colleague's, and a shell at the mount point. The drive's ids are compared now.
+
+**Tests.** `commands::t54_*`, both of which were seen to fail.
 
 **Limit.** Other programs still get the old path from `getcwd`, as on NFS.
 

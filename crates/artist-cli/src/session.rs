@@ -1,11 +1,10 @@
 //! Finding the workstation behind a path, and calling it with progress on the terminal.
 
 use std::convert::Infallible;
+use std::env::current_dir;
 use std::ffi::OsStr;
 use std::fs;
-use std::io::ErrorKind::NotFound;
 use std::os::unix::ffi::OsStrExt;
-use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
@@ -13,7 +12,7 @@ use anyhow::{Context, Result, anyhow, bail, ensure};
 use indicatif::{ProgressBar, ProgressStyle};
 use rushes_terminal::inert;
 use rushes_workstation::control::reports::Status;
-use rushes_workstation::control::{self, Command, Progress, Request, SOCKET_XATTR};
+use rushes_workstation::control::{self, Command, ID_XATTR, Progress, Request, SOCKET_XATTR};
 use rustix::io::Errno;
 use serde::de::DeserializeOwned;
 
@@ -178,11 +177,15 @@ pub fn resolve(given: &Path, link: Link) -> Result<PathBuf> {
 
 /// After a colleague has moved it, or a folder above it, the kernel goes on giving its old path.
 fn require_current_folder() -> Result<()> {
-    let id = |path: &Path| fs::metadata(path).map(|it| (it.dev(), it.ino()));
-    let (Ok(path), Ok(current)) = (std::env::current_dir(), id(".".as_ref())) else {
+    let id = |path: &Path| {
+        let mut id = [0; 16];
+        rustix::fs::getxattr(path, ID_XATTR, &mut id).map(|_| id)
+    };
+    let (Ok(path), Ok(_), Ok(current)) = (current_dir(), fs::metadata("."), id(".".as_ref()))
+    else {
         return Ok(());
     };
-    let has_moved = id(&path).map_or_else(|it| it.kind() == NotFound, |it| it != current);
+    let has_moved = id(&path).map_or_else(|it| it == Errno::NOENT, |it| it != current);
     ensure!(
         !has_moved,
         "the current folder is no longer {}; change to where it is now, or name a full path",

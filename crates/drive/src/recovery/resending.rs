@@ -8,7 +8,8 @@ use std::time::Duration;
 use rushes_format::codec;
 use rushes_ledger::limits::MAX_SUBMISSIONS;
 use rushes_ledger::{
-    Change, FileId, Hold, OpId, Outcome, Patience, Position, Spot, Submission, Time, Trace, Verdict,
+    Change, FileId, Hold, OpId, Outcome, Patience, Position, SaveKind, Spot, Submission, Time,
+    Trace, Verdict,
 };
 
 use super::commits::Commit;
@@ -47,6 +48,8 @@ pub(super) struct Resending {
     /// A repeat needs no receipt, and so no store. This is the first that was not one.
     first_lost: Option<u64>,
     is_stalled: bool,
+    /// For each folder, the first save in it, or one below, whose blocks were lost.
+    first_set_aside: BTreeMap<FileId, u64>,
 }
 
 impl Resending {
@@ -172,6 +175,7 @@ impl Drive {
             return Vec::new();
         }
         self.fill_window();
+        self.set_aside_untrue_markers(now);
         let (waits_for, resending) = (self.patience(now), &mut self.recovery.resending);
         if resending.retry_all_at.take_if(|time| *time <= now.steady).is_some() {
             resending.window.values_mut().for_each(|it| it.not_before = Duration::ZERO);
@@ -220,7 +224,9 @@ impl Drive {
         let again = is_stuck.then_some(now.steady + MAX_AWAITING_RETRY);
         resending.next_retry = later.chain(resending.retry_all_at).chain(again).min();
         resending.in_flight = batch.iter().map(|it| it.operation.id).collect();
-        resending.may_send = false;
+        // Setting markers aside can have made room for more.
+        resending.may_send =
+            batch.is_empty() && resending.window.len() < WINDOW && !resending.unloaded.is_empty();
         if batch.is_empty() {
             self.reopen_gate();
         }
@@ -326,19 +332,48 @@ impl Drive {
             {
                 continue;
             }
-            let Change::Put(put) = self.take_pending(number).commit.submission.operation.change
-            else {
-                unreachable!("only a put has blocks")
-            };
-            let (file, content) = (self.new_file_id(), Content::from(put.content));
-            self.queue.uploads.let_go(&content);
-            let (attributes, purpose) = (put.attributes, put.purpose);
-            let filling = Filling { node: file.into(), content, attributes, purpose };
-            let op = self.new_op(now, file, Action::Put(Put::creation(put.at, filling, None)));
-            self.keep_here(now, 0, op, "damaged", why);
+            let commit = self.take_pending(number).commit;
+            for folder in commit.folders.iter().rev().take(2) {
+                let first =
+                    self.recovery.resending.first_set_aside.entry(*folder).or_insert(number);
+                *first = number.min(*first);
+            }
+            self.keep_resent_here(now, commit, Some(SaveKind::Ordinary), why);
         }
         self.retry_resending(now);
         self.reopen_gate();
+    }
+
+    /// A marker must not vouch for a save that was set aside. Holding it could fill the window.
+    fn set_aside_untrue_markers(&mut self, now: Now) {
+        let Resending { window, first_set_aside, .. } = &self.recovery.resending;
+        let is_untrue = |(number, Pending { commit, .. }): &(&u64, &Pending)| {
+            let first = commit.folders.last().and_then(|it| first_set_aside.get(it));
+            commit.is_marker
+                && first.is_some_and(|first| first < number)
+                && matches!(
+                    commit.submission.operation.change,
+                    Change::Put(_) | Change::Move { .. }
+                )
+        };
+        let why = "was lost with the hub's history, and is not sent again: it would vouch for an \
+                   earlier save whose blocks are lost";
+        for number in Vec::from_iter(window.iter().filter(is_untrue).map(|it| *it.0)) {
+            let commit = self.take_pending(number).commit;
+            self.keep_resent_here(now, commit, None, why);
+        }
+    }
+
+    fn keep_resent_here(&mut self, now: Now, commit: Commit, kind: Option<SaveKind>, why: &str) {
+        commit.blocks().iter().for_each(|it| self.queue.uploads.let_go(&Content::Blocks(*it)));
+        let Change::Put(put) = commit.submission.operation.change else {
+            return self.tell(now, commit.path, why);
+        };
+        let (file, content) = (self.new_file_id(), Content::from(put.content));
+        let (attributes, purpose) = (put.attributes, put.purpose);
+        let filling = Filling { node: file.into(), content, attributes, purpose };
+        let op = self.new_op(now, file, Action::Put(Put::creation(put.at, filling, kind)));
+        self.keep_here(now, 0, op, "damaged", why);
     }
 
     fn take_pending(&mut self, number: u64) -> Pending {

@@ -69,16 +69,27 @@ async fn catch_up(enrolment: &Enrolment, to_run: bool) -> Result<Option<Position
     let (key, identity) = (RecoveryKey(enrolment.secrets.clone()), enrolment.identity()?);
     // The hub must come back promptly with no store, unless it knows that the bucket goes further.
     let is_hurried = to_run && !is_short;
-    let patience = if is_hurried { EXCHANGE_TIMEOUT } else { Duration::MAX };
-    let shelf = timeout(patience, open_shelf(&identity, stores, &key)).await;
-    let shelf = shelf.context("no store answers")??;
-    let listing = async {
-        let newest = shelf.list().await?.into_iter().next();
-        let Some(newest) = newest.filter(|it| !to_run || it.rank == rank) else { return Ok(None) };
-        log_after(&shelf, &newest).await.map(|log| Some((newest, log)))
+    let looking = async {
+        let patience = if is_hurried { EXCHANGE_TIMEOUT } else { Duration::MAX };
+        let shelf = timeout(patience, open_shelf(&identity, stores, &key)).await;
+        let shelf = shelf.context("no store answers")??;
+        let listing = async {
+            let newest = shelf.list().await?.into_iter().next();
+            let Some(newest) = newest.filter(|it| !to_run || it.rank == rank) else {
+                return Ok(None);
+            };
+            log_after(&shelf, &newest).await.map(|log| Some((newest, log)))
+        };
+        let patience = if is_hurried { LISTING_TIMEOUT } else { PATIENT_LISTING_TIMEOUT };
+        let listed = timeout(patience, listing).await.context("the bucket does not answer")??;
+        anyhow::Ok((shelf, listed))
     };
-    let patience = if is_hurried { LISTING_TIMEOUT } else { PATIENT_LISTING_TIMEOUT };
-    let listed = timeout(patience, listing).await.context("the bucket does not answer")??;
+    let looked = looking.await;
+    if looked.is_err() && is_short {
+        let dir = dir.clone();
+        spawn_blocking(move || Replica::postpone_catching_up(&dir, id)).await??;
+    }
+    let (shelf, listed) = looked?;
     let Some((backup, mut log)) = listed.filter(|(it, log)| end_of(log.clone(), it).index > end)
     else {
         return Ok(None);

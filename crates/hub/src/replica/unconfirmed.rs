@@ -3,20 +3,29 @@
 //! By then its log has entries that the bucket's lacks. If none of them confirmed anything to
 //! anyone, it gives them up: it restarts, and takes the bucket's history as any start does.
 
+use std::path::Path;
+
 use anyhow::{Result, bail};
+use futures::executor::block_on;
 use openraft::{EntryPayload, LogIdOptionExt, RaftLogReader};
-use rushes_format::codec;
+use rushes_format::{MachineId, codec};
 use rushes_ledger::{Action, Change, Command, Position, Rules, knows};
 
-use super::Replica;
 use super::log_store::LogStore;
 use super::types::{LogEntry, LogId};
+use super::{Replica, files};
 
 impl Replica {
     /// Whether it is the only voter of the generation of `rank`.
     pub fn is_alone_in(&self, rank: u64) -> bool {
         self.shared.log.header().rank == rank
             && self.local_view().progress.membership.voter_ids().eq([self.shared.id])
+    }
+
+    /// The stopped replica in `dir` could not reach the bucket, so it must compare again as it runs.
+    pub fn postpone_catching_up(dir: &Path, id: MachineId) -> Result<()> {
+        let log = LogStore::open(&files::log(dir), id.0)?;
+        Ok(block_on(log.update_header(|header| header.is_short_of_bucket = false))?)
     }
 
     /// The bucket's history ends at `end`, in the generation of `rank`. It fails if this replica must

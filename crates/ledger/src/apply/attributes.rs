@@ -93,10 +93,12 @@ impl<T: TablesMut> Step<'_, T> {
         patch
     }
 
-    fn note_set(&mut self, file: FileId, patch: &AttributePatch) {
+    pub(super) fn note_set(&mut self, file: FileId, patch: &AttributePatch) {
         if self.recovery().began != Time::ZERO {
             let patch = self.not_superseded(file, patch);
-            let undated = self.is_undated().then(|| self.op_time());
+            // No trace shows what followed an earlier release's changes.
+            let is_undated = self.is_undated() && !self.recovery().spans_upgrade;
+            let undated = is_undated.then(|| self.op_time());
             let setting = Setting { earliest: self.earliest_time(), undated };
             let names = patch.xattrs.keys().map(|it| &it[..]).chain(patch.mode.map(|_| &b""[..]));
             names.for_each(|name| self.tables.put_row(&keys::attribute_set(file, name), &setting));

@@ -6,6 +6,7 @@ use rushes_format::{MachineId, Role};
 use serde::de::IgnoredAny;
 use serde::{Deserialize, Serialize};
 
+use super::recovery::Recovery;
 use super::{Step, invalid};
 use crate::access::{Caller, members};
 use crate::limits::{MAX_FORMER_IDS, MAX_LISTED_IDS};
@@ -56,10 +57,8 @@ impl<T: TablesMut> Step<'_, T> {
     /// Whether a workstation has been revoked since history was lost, and the others have had time to
     /// send theirs. Those who saw a file go do not know who deleted it.
     pub(super) fn is_only_the_revoked_awaited(&self) -> bool {
-        let began = self.recovery().began;
-        let is_revoked = |it: &Member| it.role == Role::Workstation && it.revoked >= Some(began);
-        began != Time::ZERO
-            && members(self.tables).iter().any(is_revoked)
+        let Recovery { began, has_revoked, .. } = self.recovery();
+        has_revoked
             && (self.now() >= began + RESOLVE_WAIT
                 || !self.those_not_back(RESENDING_PAUSE).any(|it| self.has_ever_submitted(&it)))
     }

@@ -179,7 +179,10 @@ impl<'a, T: TablesMut> Step<'a, T> {
                 self.invite(caller, invitation, Some(*signed_in_from))
             }
             Action::CancelInvitation(id) => self.cancel_invitation(caller, *id),
-            Action::Revoke(machine) => self.revoke(caller, *machine),
+            Action::Revoke(machine) => {
+                self.note_revoking(caller, *machine);
+                self.revoke(caller, *machine)
+            }
             Action::SetAddress(address) => self.set_address(caller, address),
             Action::MoveIn(home) => self.move_in(caller, home),
             Action::SetUser { user, admin, all_projects } => {

@@ -13,9 +13,9 @@ use super::{Op, Step, Stop, invalid};
 use crate::limits::MAX_SYMLINK_BYTES;
 use crate::tree::{Departed, Stored, Tree};
 use crate::{
-    Access, Attributes, Base, ConflictReason, Content, Deletion, FileId, Hold, NoticeKind, OpId,
-    Place, Purpose, Put, Refusal, SaveKind, Side, Submission, TablesMut, Verdict, Version,
-    VersionKind,
+    Access, AttributePatch, Attributes, Base, ConflictReason, Content, Deletion, FileId, Hold,
+    NoticeKind, OpId, Place, Purpose, Put, Refusal, SaveKind, Side, Submission, TablesMut, Verdict,
+    Version, VersionKind,
 };
 
 /// What a save meets. Finding it changes nothing.
@@ -384,6 +384,8 @@ impl<T: TablesMut> Step<'_, T> {
         if let Some(replaced) = replaced.as_mut().filter(|_| old.is_none()) {
             replaced.number = self.record(&mut stored, shown_again(replaced.clone())).number;
         }
+        let mode = AttributePatch { mode: Some(item.attributes.mode), ..Default::default() };
+        self.note_set(stored.entry.id, &mode);
         self.add_version(&mut stored, item.clone());
         self.settle(op, old.as_ref(), &mut stored, folder);
         if let Some(replaced) = replaced {

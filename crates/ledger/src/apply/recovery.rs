@@ -1,7 +1,7 @@
 //! A hub that has lost history: its numbers, its reservations, and what it tells workstations of the
 //! things that they remember.
 
-use rushes_format::MachineId;
+use rushes_format::{MachineId, Role};
 use serde::de::IgnoredAny;
 use serde::{Deserialize, Serialize};
 
@@ -12,8 +12,9 @@ use crate::limits::{MAX_LISTED_IDS, MAX_RESERVATION_TERM, MAX_RESERVATIONS};
 use crate::rows::{Rows, RowsMut};
 use crate::tree::{Stored, Tree};
 use crate::{
-    Access, Age, Audience, Change, Deed, Fate, FileId, Invitation, News, OpId, Recollection,
-    Refusal, Reservation, ReservationId, Submission, Tables, TablesMut, Time, Trace, Verdict, keys,
+    Access, Age, Audience, Change, Deed, Fate, FileId, Invitation, Member, News, OpId,
+    Recollection, Refusal, Reservation, ReservationId, Submission, Tables, TablesMut, Time, Trace,
+    Verdict, keys,
 };
 
 /// More than any hub grants, so numbers that start from the time are above every earlier one.
@@ -36,6 +37,9 @@ pub(super) struct Recovery {
     /// They may still be away at the next loss, unless an admin has given up.
     #[serde(default)]
     pub spans_upgrade: bool,
+    /// A workstation has been revoked since, and not just again from the bucket's register.
+    #[serde(default)]
+    pub has_revoked: bool,
 }
 
 /// When the hub last noted that it had lost history.
@@ -123,6 +127,7 @@ impl<T: TablesMut> Step<'_, T> {
         let recovery = Recovery {
             first_new_reservation,
             is_given_up: false,
+            has_revoked: false,
             began: self.now(),
             index: self.head.position.index,
             spans_upgrade: (self.head.totals.operations > 0 && !has_marks)
@@ -146,6 +151,18 @@ impl<T: TablesMut> Step<'_, T> {
         self.audit(&caller.author, "give-up", "on the changes that have not come back".into());
         self.announce_giving_up();
         Ok(())
+    }
+
+    /// Call it before `machine` is revoked.
+    pub(super) fn note_revoking(&mut self, caller: &Caller, machine: MachineId) {
+        let is_live = |it: Member| it.role == Role::Workstation && it.revoked.is_none();
+        let recovery = self.recovery();
+        if recovery.began != Time::ZERO
+            && caller.require_admin().is_ok()
+            && member(self.tables, machine).is_some_and(is_live)
+        {
+            self.tables.put_row(keys::RECOVERY, &Recovery { has_revoked: true, ..recovery });
+        }
     }
 
     pub(super) fn announce_giving_up(&mut self) {

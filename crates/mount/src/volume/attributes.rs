@@ -12,7 +12,7 @@ use std::time::{Duration, SystemTime, UNIX_EPOCH};
 use fuser::{Errno, FileAttr, FileHandle, FileType, INodeNo, SetAttr, TimeOrNow, XattrFlags};
 use rushes_drive::{Content, NodeId, Stat};
 use rushes_ledger::{AttributePatch, Attributes};
-use rushes_workstation::control::SOCKET_XATTR;
+use rushes_workstation::control::{ID_XATTR, SOCKET_XATTR};
 use serde_bytes::ByteBuf;
 
 use super::{Handle, Locked, Volume};
@@ -233,6 +233,13 @@ impl Volume {
         if name == SOCKET_XATTR {
             return Ok(self.workstation.control_socket().as_os_str().as_bytes().into());
         }
+        if name == ID_XATTR {
+            let id = |locked: &mut Locked| {
+                let node = locked.inodes.get(number)?.node;
+                Ok(locked.drive.file_id(node).ok_or(Errno::ENODATA)?.0.to_vec())
+            };
+            return self.ask(id).await;
+        }
         let name = xattr_name(name)?;
         self.ask(|locked| {
             let value = current_attributes(locked, number)?.xattrs.remove(&name);
@@ -314,7 +321,7 @@ fn current_attributes(locked: &mut Locked, number: INodeNo) -> Result<Attributes
 
 /// "Not supported" also stops `ls -l` from asking every file for its label and access list.
 fn xattr_name(name: &OsStr) -> Result<ByteBuf> {
-    match name.as_bytes().starts_with(XATTR_NAMESPACE) && name != SOCKET_XATTR {
+    match name.as_bytes().starts_with(XATTR_NAMESPACE) && name != SOCKET_XATTR && name != ID_XATTR {
         true => Ok(ByteBuf::from(name.as_bytes())),
         false => Err(Errno::EOPNOTSUPP),
     }

@@ -445,3 +445,21 @@ fn t54_a_relative_path_is_refused_once_a_colleague_has_moved_the_current_folder(
         succeed(rushes(&["history", "f"]).current_dir(a.path("p/archive/cut/edit")));
     }
 }
+
+#[test]
+fn t54_a_current_folder_that_has_only_merged_with_a_colleagues_is_taken() {
+    let (studio, a, b) = Studio::pair();
+    a.write("p/f", "");
+    [&a, &b].iter().for_each(|desk| desk.sync());
+    names_in(b.path("p"));
+    studio.go_offline(&b);
+    [&a, &b].iter().for_each(|desk| drop(desk.shell("mkdir -p p/m/n")));
+    a.sync();
+    let mut shell = Command::new("bash");
+    shell.args(["-c", r#"read; "$0" sync"#]).arg(rushes(&[]).get_program());
+    shell.current_dir(b.path("p/m/n")).stdin(std::process::Stdio::piped());
+    let mut shell = shell.spawn().unwrap();
+    studio.go_online(&b);
+    b.sync();
+    assert!(shell.wait().unwrap().success());
+}

@@ -18,6 +18,8 @@ pub use protocol::{Choice, Command, Progress, Request, RestorePoint};
 
 /// Every file and folder of a mount answers this attribute with the socket's path.
 pub const SOCKET_XATTR: &str = "user.rushes.socket";
+/// And this one with its id. Folders that have merged have one id, and two inode numbers.
+pub const ID_XATTR: &str = "user.rushes.id";
 
 pub(crate) const SOCKET_NAME: &str = "control";
 

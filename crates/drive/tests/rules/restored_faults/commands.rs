@@ -499,3 +499,36 @@ fn h87_a_lost_folder_whose_place_is_forgotten_is_made_again_in_its_project() {
     assert!(paths.iter().any(|it| it.ends_with("/work")), "{paths:?}");
     assert!(paths.iter().all(|it| it.starts_with("/p")), "{paths:?}");
 }
+
+#[test]
+fn h83_its_marker_is_set_aside_with_it() {
+    let (hub, mut a, mut b) = pair_with_file();
+    let backup = hub.back_up();
+    a.write(&process(), "p/f", "its blocks are gone");
+    sync(&mut a, &mut b);
+    let source = rushes_drive::Source::Blocks(hub.entry("p/f").content.blocks().unwrap());
+    a.write(&process(), "p/DONE", "");
+    a.write(&process(), "p/other", "sound");
+    settle(&mut a, &mut b);
+    lose(&hub, backup, [&mut a, &mut b]);
+    a.stall_uploads_from = 10;
+    come_back(&mut a);
+    hub.pass(PATIENCE);
+    a.drive.handle_lost_blocks(a.now(), source);
+    (0..6).for_each(|_| a.sync());
+    assert!(hub.find("p/DONE").is_none(), "it vouches for a frame that is not there");
+    assert_eq!((hub.history("p/other"), a.status().queued), (vec!["sound".into()], 0));
+    assert!(a.was_told("DONE (damaged"));
+}
+
+#[test]
+#[should_panic(expected = "it is not in the trash")]
+fn known_bug_t55_an_empty_file_that_was_made_and_deleted_offline_can_be_restored() {
+    let (hub, mut a, _b) = pair();
+    a.disconnect();
+    a.write(&process(), "p/__init__.py", "");
+    hub.pass(DAY);
+    a.unlink("p/__init__.py").unwrap();
+    come_back(&mut a);
+    assert!(hub.everything().contains_key("/p/__init__.py"), "it is not in the trash");
+}

@@ -364,3 +364,21 @@ fn h78_a_save_is_waited_for_though_a_later_id_of_its_workstation_is_back() {
     settle(&mut a, &mut b);
     assert_eq!(hub.history("p/f"), ["v1", "a long export", "bob"]);
 }
+
+#[test]
+fn h66_a_mode_that_was_set_after_the_upgrade_outlasts_the_files_creation_before_it() {
+    let (hub, mut a, mut b) = pair_with_file();
+    forget_marks(&hub);
+    let backup = hub.back_up();
+    untraced(&hub, 1, &mut a, |a| a.write(&process(), "p/g", "ann"));
+    forget_marks(&hub);
+    // Nor did it keep traces.
+    hub.0.borrow_mut().log.tables.retain(|key, _| !(key[0] == b'v' && key.len() == 26));
+    b.sync();
+    let private = rushes_ledger::AttributePatch { mode: Some(0o600), ..Default::default() };
+    b.set("p/g", private).unwrap();
+    settle(&mut b, &mut a);
+    lose(&hub, backup, [&mut a, &mut b]);
+    [&mut a, &mut b].into_iter().for_each(come_back);
+    assert_eq!(hub.entry("p/g").attributes.mode, 0o600);
+}

@@ -538,6 +538,24 @@ fn h66_and_if_it_was_a_save_that_made_it_private() {
 }
 
 #[test]
+fn h66_and_if_it_was_deleted_and_made_again() {
+    let (hub, mut a, mut b) = pair_with_file();
+    let backup = hub.back_up();
+    b.disconnect();
+    open_to_all(&mut a, "p/f");
+    a.sync();
+    lose(&hub, backup, [&mut a, &mut b]);
+    come_back(&mut b);
+    b.unlink("p/f").unwrap();
+    settle(&mut b, &mut a);
+    b.write(&process(), "p/f", "bob");
+    b.sync();
+    let made = hub.entry("p/f").attributes.mode;
+    come_back(&mut a);
+    assert_eq!(hub.entry("p/f").attributes.mode, made);
+}
+
+#[test]
 fn h66_a_change_that_had_no_answer_gives_way_to_one_that_followed_it() {
     for (is_saved_between, is_overtaken) in [(false, false), (true, false), (false, true)] {
         let (hub, mut a, mut b, mut c) = trio();
