@@ -649,13 +649,15 @@ check has not been seen to fail.
 ## The last seeds
 
 The seven seeds that still failed at `31f7993` now pass, and each takes its old course up to the step that broke. Five were faults of the rules: O71, O103 and O111.
-The other two asked too much, as did one fresh seed.
+The other two asked too much, as did three fresh seeds. Others showed O118 and O119.
 
 | The checker now allows | Seed |
 |---|---|
 | After a restore, a marker passes a frame that `status` shows as held for a reservation. It knew only of the hub's holds | `editing` 400398163 |
 | A program that never had a frame fills a renderer's claim, which has already replaced a colleague's render | `editing` 400399552 |
 | The author of a version that is replaced unread is told, in that step, by the notice for a doubted load | `editing` 510000501 |
+| A file that was made while a colleague had its base away from the name conflicts with that version (O106) | `crowded` 610023854 |
+| A rename onto a lock's name is not blamed on an earlier append of the same content | `calls` 610097508 |
 
 Rendering frames again after their deletion was said to give conflicts. It gave none in 1,792 combinations of style, deleter, renderer, claim and delay
 (`rendering::c20_frames_that_were_deleted_*`). A render that races a colleague's deletion does conflict, as any edit does, and a deletion waits two seconds to be sent.

@@ -11,12 +11,14 @@ froze `f~` in 82 of 6,000 runs of the drive's rules. In all but 3 of 20,000, the
 overlapped, and only the deletion was a side. Neither seed showed it again through mounts, so that this is what the check saw is an inference.
 
 **Fix.** The workstation still lets the open file go along. The hub records which file a backup was made of, so an outdated save at `f~` whose base is a version
-of `f` becomes a side of `f`. Deleting that save, as vim then does, deletes the backup.
+of `f` becomes a side of `f`.
 
 **Tried.** The same for every backup's name. `scripts::o65_*` failed: a save at `f2`, which a colleague had renamed `f` to for good, conflicted at `f`. People work on files
 with such names, and the hub cannot tell a save that was carried there from one that was meant for it.
 
-**Left.** Numbered backups and `.bak`. So is a save at `f~` whose writers know different versions, as its base names no file, and one that is sent before `f` is refilled.
+Deleting the backup when vim deletes that save was undone too: `crowded` 610000559 and 610018805 found content removed that the name had not shown.
+
+**Left.** So `f~` stays, unfrozen, until vim's next save. The conflict is still at the backup's name for numbered backups and `.bak`. So is a save at `f~` whose writers know different versions, as its base names no file, and one that is sent before `f` is refilled.
 Nothing was tried for the two vims. Every content is kept, in a conflict at the backup's name.
 
 **Tests.** `backups::o81_*` and `known_bug_o81_*`.

@@ -447,8 +447,9 @@ impl Drive {
             return (missed.map(|it| it.base()), false);
         };
         let is_lock = self.settings.is_lock(&seen.at.name);
-        let is_missed =
-            behind.base() != seen.version && !behind.is_local && (behind.is_reader || !is_lock);
+        let is_missed = behind.base() != seen.version
+            && (!behind.is_local || is_arriving)
+            && (behind.is_reader || !is_lock);
         let has_loaded = behind.is_reader
             && behind.had_read == Extent::Most
             && owner == Owner::Process(caller.process)

@@ -373,7 +373,6 @@ fn o81_an_outdated_writer_conflicts_at_its_files_name_and_not_at_the_backups() {
         a.sync();
         assert_eq!(hub.conflicts(), ["/p/f"]);
         assert_eq!((a.peek("p/f"), a.sides("p")), ("vim".into(), vec!["outdated".into()]));
-        assert!(a.stat("p/f~").is_err());
     }
 }
 

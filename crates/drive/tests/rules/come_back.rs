@@ -133,3 +133,23 @@ fn o71_a_file_that_was_opened_unread_is_not_replaced_by_a_program_that_has_read_
     sync(&mut d, &mut a);
     assert_eq!((a.peek("p/f"), a.sides("p")), ("v2".into(), vec!["di".into()]));
 }
+
+#[test]
+#[should_panic(expected = "it is no conflict")]
+fn known_bug_o119_nor_if_its_user_reads_another_after_the_first_write() {
+    let (editor, stale) = (process(), process());
+    let (hub, mut a, mut b, mut c) = missed(&stale);
+    hub.enrol(&[(4, "di")]);
+    let mut d = Station::new(&hub, 4);
+    let opened = d.open(&editor, "p/f", OpenFlags { truncate: false, append: false }).unwrap();
+    d.put(&opened, "half");
+    refill(&mut d, &mut b, &mut c);
+    assert_eq!(d.read(&process(), "p/f"), "bob");
+    d.put(&opened, "di");
+    c.write(&stale, "p/f", "stale");
+    sync(&mut c, &mut a);
+    choose(&hub, &mut a, "v2");
+    d.close(&editor, &opened);
+    sync(&mut d, &mut a);
+    assert_eq!(hub.conflicts(), ["/p/f"], "it is no conflict");
+}

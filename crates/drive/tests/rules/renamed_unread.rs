@@ -326,3 +326,19 @@ fn o71_a_peek_at_one_file_does_not_make_a_peek_at_another_a_load() {
     a.sync();
     assert_eq!(hub.conflicts(), ["/p/f"], "it is no conflict");
 }
+
+#[test]
+fn o118_a_peek_at_a_save_made_here_does_not_excuse_deleting_a_colleagues_file() {
+    let ((hub, mut a, mut b), editor) = (beside_bobs_file(), process());
+    a.read(&editor, "p/f");
+    a.write(&process(), "p/f", "ann");
+    read_part(&mut a, &editor, "p/f", PEEK);
+    a.unlink("p/f").unwrap();
+    sync(&mut a, &mut b);
+    a.disconnect();
+    a.rename(&process(), "p/k", "p/f").unwrap();
+    a.unlink_as(&editor, "p/f").unwrap();
+    a.connect();
+    sync(&mut a, &mut b);
+    assert_eq!(hub.conflicts(), ["/p/f"]);
+}

@@ -120,12 +120,6 @@ impl<T: TablesMut> Step<'_, T> {
         is_outdated.then(|| Put { at, ..put.clone() })
     }
 
-    /// Whether `seen` is such a save, so that deleting it is deleting the backup.
-    pub(super) fn is_side_of_original(&self, backup: &Entry, seen: &Seen) -> bool {
-        let file = self.original_of(backup).filter(|_| !backup.is_conflicted());
-        file.is_some_and(|it| it.entry.sides.iter().any(|side| side.op == seen.version))
-    }
-
     /// Whether `seen` was made a backup by a move that brought a colleague's newer version instead,
     /// and the save's conflict now shows that one at its own name.
     pub(super) fn is_redundant_backup(&self, entry: &Entry, seen: OpId) -> bool {

@@ -80,8 +80,7 @@ impl<T: TablesMut> Step<'_, T> {
             self.discard(op, &stored);
             return Verdict::Committed { file };
         }
-        let is_outdated =
-            seen.version != stored.entry.made_by && !self.is_side_of_original(&stored.entry, seen);
+        let is_outdated = seen.version != stored.entry.made_by;
         // A claim, a backup, or a save that never reached the name: nothing of it is left to delete.
         if is_outdated
             && (self.is_placeholder(&stored, seen.version)

@@ -167,7 +167,10 @@ impl Guard {
         let is_taken_along = to.is_free && !marks.is_empty() && !draft.iter().any(began_there);
         let draft = if is_taken_along { &[] } else { draft };
         let firsts = [marks, draft].into_iter().filter_map(|it| it.first());
-        firsts.filter(|_| !to.is_exempt).for_each(|it| self.note_deed(by, to.at, Deed::Save(*it)));
+        firsts.for_each(|it| match to.is_exempt {
+            true => self.note_exempt_deed(by, to.at, Deed::Save(*it)),
+            false => self.note_deed(by, to.at, Deed::Save(*it)),
+        });
         // It has saved that content there, unless it had missed it at the old name.
         let knower =
             by.family().into_iter().find(|it| self.known.contains_key(&(*it, from.clone())));

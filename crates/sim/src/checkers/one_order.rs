@@ -321,11 +321,16 @@ fn check_conflict(record: &Record, step: &Step, turn: &Turn) -> Result<(), Strin
     let ([], [side]) = (&old.sides[..], &new.sides[..]) else { return Ok(()) };
     let Some(bytes) = side.bytes.as_ref() else { return Ok(()) };
     let writings = step.writings(record, bytes, turn);
+    // It was made while a colleague had that version away from the name.
+    let is_beside_returned = step.conflict == Some(ConflictReason::BothCreated)
+        && writings.iter().all(|it| it.found_none)
+        && turn.emptied.is_some_and(|it| it.by != step.machine && it.version == old.op);
     // The check of a replaced folder makes the current version itself a side, which is no save on it.
     let is_entitled = side.op != old.op
         // Nothing lands on what a refused rename has left.
         && !(record.unmoved.contains(&(step.machine, turn.name.clone(), old.op))
             && step.conflict == Some(ConflictReason::BothCreated))
+        && !is_beside_returned
         && !writings.is_empty()
         && writings.iter().all(|it| it.name == turn.name && it.entitled == Some(old.op));
     let has_placeholder = [new.op, side.op].iter().any(|op| record.placeholders.contains(op));

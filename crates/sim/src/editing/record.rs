@@ -104,6 +104,8 @@ pub struct Writing {
     pub is_partial: bool,
     /// It was half way through writing at a name that had shown no file.
     pub is_half_new: bool,
+    /// The name showed no file when it began.
+    pub found_none: bool,
     /// The name showed an empty file when it began.
     pub is_over_empty: bool,
     /// It renamed to a free name just what it had known there, and so edited nothing.

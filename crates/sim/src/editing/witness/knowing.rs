@@ -160,6 +160,7 @@ impl Process {
             is_half_new: false,
             is_coming_back: false,
             is_backup: false,
+            found_none: present.is_none(),
             is_over_empty: present.is_some_and(|it| it.bytes.is_empty()),
             entitled,
             reservation: None,
