@@ -6,8 +6,8 @@
 
 **Cause.** A release waits for what is in the queue, and the save has left that.
 
-**Left.** Nothing was tried in code. No fix can show the next holder that save, as its only copy is damaged. The release could be held as O112's markers are, but then
-every colleague waits for a person at the holder's desk. Nor would that keep the lock: its lease lapses when the workstation stops, and a start is where much damage is found.
-The next holder builds on a whole earlier version, as if the holder had lost power before saving.
+**Left.** Not attempted, and a fix is likely possible. Nothing can show the next holder that save, as its only copy is damaged. But the release could be held, as O112's markers
+are, until a person at the holder's desk has dealt with it. That would not cover a workstation that stops, whose lease lapses. Today the next holder builds on a whole earlier
+version, as if the holder had lost power before saving.
 
 **Test.** `locks::releases::known_bug_o114_*`.

@@ -11,8 +11,8 @@ use super::folders::Site;
 use crate::rows::{Rows, RowsMut};
 use crate::tree::{Stored, Tree};
 use crate::{
-    Base, Content, Deletion, Entry, Name, NameKey, OpId, Place, Purpose, Put, SaveKind, Seen,
-    TablesMut, Verdict, keys,
+    Base, Deletion, Entry, Name, NameKey, OpId, Place, Purpose, Put, SaveKind, Seen, TablesMut,
+    Verdict, keys,
 };
 
 /// The last backup that was made at a name.
@@ -91,33 +91,6 @@ impl<T: TablesMut> Step<'_, T> {
     pub(super) fn is_backup(&self, entry: &Entry) -> bool {
         let row = self.tables.row::<Backup>(&keys::backup(entry.parent, &entry.name));
         row.is_some_and(|it| it.version == entry.made_by)
-    }
-
-    /// The file that `entry` was made as a backup of, if its name ends in `~`. People also work on
-    /// files with the other names of backups.
-    fn original_of(&self, entry: &Entry) -> Option<Stored> {
-        entry.name.as_bytes().ends_with(b"~").then_some(())?;
-        let row = self.tables.row::<Backup>(&keys::backup(entry.parent, &entry.name));
-        let of = Name::new(row.filter(|it| it.version == entry.made_by)?.of.0).ok()?;
-        self.tables.child(entry.parent, &of).filter(|it| {
-            matches!(it.entry.content, Content::Blocks(_) | Content::Empty)
-                && it.entry.purpose != Purpose::Placeholder
-        })
-    }
-
-    /// An open file goes along when another program renames it to a backup's name. If its save is
-    /// outdated, it is the original that it has missed, so `put` becomes a side there.
-    pub(super) fn as_side_of_original(&self, site: &Site, put: &Put) -> Option<Put> {
-        let is_edit = put.kind == SaveKind::Ordinary && put.purpose != Purpose::Placeholder;
-        let (Base::Edited(base) | Base::Refilled(base)) = put.base else { return None };
-        let backup = self.file_at(site, &put.at.name).filter(|_| is_edit && put.from.is_none())?;
-        let file = self.original_of(&backup.entry)?;
-        let built_on = self.tables.version_made_by(&file, base)?;
-        // The hub takes two versions with one content for the same base.
-        let is_outdated = built_on.content.as_ref() != Some(&file.entry.content)
-            && self.tables.version_made_by(&backup, base).is_none();
-        let at = Place { name: file.entry.name, ..put.at.clone() };
-        is_outdated.then(|| Put { at, ..put.clone() })
     }
 
     /// Whether `seen` was made a backup by a move that brought a colleague's newer version instead,

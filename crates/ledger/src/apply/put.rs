@@ -48,9 +48,8 @@ impl<T: TablesMut> Step<'_, T> {
         let amended = self.as_refill_of_unmoved(op, site, put).filter(|_| found_none);
         let amended =
             amended.or_else(|| self.as_backup(site, put).or_else(|| self.as_copy(site, put)));
-        let amended = amended
-            .or_else(|| self.as_rival_of_returned(op, site, put).filter(|_| found_none))
-            .or_else(|| self.as_side_of_original(site, put));
+        let amended =
+            amended.or_else(|| self.as_rival_of_returned(op, site, put).filter(|_| found_none));
         let put = amended.as_ref().unwrap_or(put);
         if put.kind == SaveKind::Exclusive && self.occupant(site, &put.at.name).is_some() {
             return Err(Refusal::NameTaken.into());

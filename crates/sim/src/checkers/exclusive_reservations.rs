@@ -61,7 +61,7 @@ impl Scopes {
         applied: &Applied,
     ) -> Result<(), String> {
         self.active.retain(|_, it| it.until > applied.time);
-        let mut is_all_resent = !self.resent.is_empty();
+        let mut is_all_resent = !sent.is_empty() && !self.resent.is_empty();
         if let [Reply::Outcomes(outcomes)] = &applied.replies[..] {
             for (submission, outcome) in sent.iter().zip(outcomes) {
                 if let Outcome::Decided { verdict, .. } = outcome {

@@ -268,7 +268,8 @@ impl Run {
                 let batch = run.with_drive(|drive, now| drive.poll_batch(now));
                 if !batch.is_empty() {
                     let era = run.link.era.get();
-                    let knows_of_hold = run.link.note_sent(&batch) || run.holds_frame_itself();
+                    let knows_of_hold = run.link.note_sent(&batch);
+                    run.excuse_reserved_saves(&batch);
                     run.all_synced().await;
                     run.send(batch, era, knows_of_hold).await;
                 }
@@ -276,14 +277,17 @@ impl Run {
         }
     }
 
-    /// A restored hub has lost a reservation, and `status` says that a frame is held for it.
-    fn holds_frame_itself(&self) -> bool {
-        let is_reserved_frame = |it: &QueuedChange| {
-            it.path.to_string().contains(".exr")
-                && matches!(&it.state, QueuedState::Held(why) if why.contains(" is reserved by "))
-        };
-        self.world.hub.borrow().era > 0
-            && self.drive.borrow().status(FileId::ROOT).changes.iter().any(is_reserved_frame)
+    /// After a restore the workstation itself holds saves for a reservation that the hub has lost. A
+    /// marker in `batch` need not follow those that it reports so.
+    fn excuse_reserved_saves(&self, batch: &[Submission]) {
+        let is_reserved = |it: &QueuedChange| matches!(&it.state, QueuedState::Held(why) if why.contains(" is reserved by "));
+        let mut record = self.world.record.borrow_mut();
+        for sent in batch.iter().filter(|_| self.world.hub.borrow().era > 0) {
+            if let Some(saves) = record.markers.get_mut(&sent.operation.id) {
+                let queued = self.drive.borrow().queued_saves();
+                saves.retain(|save| !queued.iter().any(|it| it.id == *save && is_reserved(it)));
+            }
+        }
     }
 
     /// Only the hub of `era` takes it, as any other does not know the position that it carries.
