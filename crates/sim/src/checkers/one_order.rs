@@ -330,12 +330,12 @@ fn check_conflict(record: &Record, step: &Step, turn: &Turn) -> Result<(), Strin
         // Nothing lands on what a refused rename has left.
         && !(record.unmoved.contains(&(step.machine, turn.name.clone(), old.op))
             && step.conflict == Some(ConflictReason::BothCreated))
-        && !is_beside_returned
         && !writings.is_empty()
         && writings.iter().all(|it| it.name == turn.name && it.entitled == Some(old.op));
     let has_placeholder = [new.op, side.op].iter().any(|op| record.placeholders.contains(op));
     require!(
-        step.conflict == Some(ConflictReason::ReservationEnded) || !is_entitled && !has_placeholder,
+        step.conflict == Some(ConflictReason::ReservationEnded)
+            || (!is_entitled || is_beside_returned) && !has_placeholder,
         "{bytes:?} is in a needless conflict with {:?}",
         old.bytes
     );
