@@ -1,4 +1,4 @@
-# H81: one unreadable record in the bucket stopped every backup or restore
+# H81: one unreadable record in the bucket stopped every backup or restore (open in part)
 
 **Found by.** An independent tester of the promises, with injected errors and on btrfs. 87b3e4c does it too.
 
@@ -8,6 +8,11 @@
 
 **Fix.** An object that twice cannot be read, in a bucket that is otherwise well, is damaged too. The log names it.
 
-**Test.** `backup::restorable::h81_*`, which was seen to fail.
+**Found again** by an independent tester of that fix. A passing error had a sound backup, or the only record of a withdrawn right, written over. A slot whose manifest cannot be read is now passed over.
 
-**Cost.** A fault of one object that outlasts both reads and then passes is taken for damage: a restore may use an older backup, or miss a page of the register.
+**Left.** For the register the fix is undone, since taking it for damaged let someone back in. A page that cannot be read fails a restore, keeps workstations out after an override, and stops withdrawals from being recorded.
+The error names it. No number of reads tells a lasting fault from a passing one, so an admin must decide: remove the object, and repeat recent withdrawals.
+
+**Tests.** `backup::restorable::h81_*`, of which the first was seen to fail, and `known_bug_h81_*`.
+
+**Cost.** If a manifest or a record of the log cannot be read during a restore, that takes an older state, and warns.

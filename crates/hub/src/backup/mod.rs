@@ -189,7 +189,7 @@ impl Backups {
         let mut manifest = Manifest {
             number,
             writer: Some(me),
-            slot: shelf::next_slot(&existing, &stranded, me, taken),
+            slot: shelf.free_slot(&existing, stranded, me, taken).await?,
             attempt: rand::random(),
             taken,
             position: Position::default(),

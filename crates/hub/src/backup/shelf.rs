@@ -34,6 +34,7 @@ const MANIFEST_PREFIX: &str = "hub-shelf-";
 const STRETCH_PREFIX: &str = "hub-log-";
 const STRETCH_PART_BYTES: usize = 2 << 20;
 const REGISTER_PREFIX: &str = "hub-register-";
+const MAX_SLOTS_PASSED: usize = 64;
 const MANIFESTS_READ_AT_ONCE: usize = 16;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -127,9 +128,42 @@ impl Shelf {
         Excerpt::unpack(&packed)
     }
 
-    /// Every page that any replica has left.
+    /// Every page that any replica has left. One that cannot be read just now may be the only record
+    /// of a withdrawal, so that is a failure.
     pub async fn registers(&self) -> Result<Vec<Register>> {
-        self.records(self.access.list(REGISTER_PREFIX).await?).await
+        let read = |name: String| async move {
+            let sealed = self.access.get(&name).await?;
+            ensure!(
+                sealed.as_deref() != Some(Bucket::UNREADABLE),
+                "the bucket's {name} cannot be read"
+            );
+            self.open_record(&name, sealed)
+        };
+        let reads = stream::iter(self.access.list(REGISTER_PREFIX).await?).map(read);
+        let found: Vec<_> = reads.buffered(MANIFESTS_READ_AT_ONCE).try_collect().await?;
+        Ok(found.into_iter().flatten().collect())
+    }
+
+    /// As [`next_slot`]. It passes over one that a listing has missed, which may hold a sound backup.
+    pub async fn free_slot(
+        &self,
+        existing: &[Manifest],
+        mut kept: Vec<Manifest>,
+        writer: MachineId,
+        now: Time,
+    ) -> Result<String> {
+        loop {
+            let slot = next_slot(existing, &kept, writer, now);
+            let name = manifest_name(Some(writer), &slot);
+            let sealed = self.access.get(&name).await?;
+            if sealed.as_deref() != Some(Bucket::UNREADABLE)
+                && self.open_record::<Manifest>(&name, sealed)?.is_none()
+            {
+                return Ok(slot);
+            }
+            ensure!(kept.len() < MAX_SLOTS_PASSED, "the bucket's {name} cannot be read");
+            kept.push(Manifest { writer: Some(writer), slot, ..Manifest::default() });
+        }
     }
 
     pub async fn put_register(&self, writer: MachineId, register: &Register) -> Result<()> {
@@ -144,10 +178,16 @@ impl Shelf {
     }
 
     async fn record<T: DeserializeOwned>(&self, name: String) -> Result<Option<T>> {
-        let Some(sealed) = self.access.get(&name).await?.filter(|it| !it.is_empty()) else {
-            return Ok(None);
-        };
-        let Some(record) = self.cipher.open(&name, &sealed) else {
+        self.open_record(&name, self.access.get(&name).await?)
+    }
+
+    fn open_record<T: DeserializeOwned>(
+        &self,
+        name: &str,
+        sealed: Option<Bytes>,
+    ) -> Result<Option<T>> {
+        let Some(sealed) = sealed.filter(|it| !it.is_empty()) else { return Ok(None) };
+        let Some(record) = self.cipher.open(name, &sealed) else {
             tracing::warn!("the store's {name} is damaged, or is another studio's");
             return Ok(None);
         };
@@ -263,12 +303,7 @@ fn is_within(span: Duration, time: Time, now: Time) -> bool {
 }
 
 /// One of `writer`'s with no backup that is kept: a daily one if none is from the last day.
-pub fn next_slot(
-    existing: &[Manifest],
-    stranded: &[Manifest],
-    writer: MachineId,
-    now: Time,
-) -> String {
+fn next_slot(existing: &[Manifest], stranded: &[Manifest], writer: MachineId, now: Time) -> String {
     let surplus = surplus(existing);
     let is_taken = |slot: &str| {
         let mut own = existing.iter().chain(stranded).filter(|it| it.writer == Some(writer));

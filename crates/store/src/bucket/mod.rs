@@ -391,7 +391,9 @@ impl Bucket {
         self.objects.write(&object_path(name)?, &bytes).await.map(drop)
     }
 
-    /// One that twice cannot be read is damaged, and gives bytes that no seal will pass.
+    /// What an object gives that twice cannot be read. No seal will pass it.
+    pub const UNREADABLE: &[u8] = b"unreadable";
+
     pub async fn get_object(&self, name: &str) -> Result<Option<Bytes>> {
         let path = object_path(name)?;
         let read = match self.objects.read(&path, Depth::PageCache).await {
@@ -400,8 +402,8 @@ impl Bucket {
         };
         let bytes = match read {
             Err(error) if error.is::<Unreadable>() => {
-                tracing::error!("the bucket's {name} is damaged: {error:#}");
-                Some(Bytes::from_static(b"unreadable"))
+                tracing::error!("the bucket's {name} cannot be read: {error:#}");
+                Some(Bytes::from_static(Self::UNREADABLE))
             }
             read => read?,
         };

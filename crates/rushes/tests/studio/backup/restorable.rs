@@ -133,3 +133,41 @@ fn h86_a_replica_whose_copy_of_the_recovery_key_has_rotted_makes_no_backup() {
     assert!(refusal.contains("is damaged"), "{refusal}");
     assert!(studio.start(&["hub-1"]).is_err());
 }
+
+/// Makes the bucket's objects with `part` in their names read as unreadable ones do, and returns them.
+fn make_unreadable(studio: &Studio, part: &str) -> Vec<std::path::PathBuf> {
+    let all = super::backup_objects(studio).into_iter();
+    let all = all.filter(|it| it.file_name().unwrap().to_string_lossy().contains(part));
+    let all = Vec::from_iter(all);
+    assert!(!all.is_empty());
+    all.iter().for_each(|path| fs::write(path, "unreadable").unwrap());
+    all
+}
+
+#[test]
+fn h81_a_record_that_cannot_be_read_just_now_is_not_written_over() {
+    for part in ["daily-1-manifest", "hub-register-"] {
+        let (studio, _, _) = Studio::pair();
+        succeed(&mut hub_command(&studio, "hub-1", &["backup"]));
+        studio.stop(&["hub-1"]).unwrap();
+        let unreadable = make_unreadable(&studio, part);
+        studio.start(&["hub-1"]).unwrap();
+        wait_until("it has backed up", || {
+            hub_command(&studio, "hub-1", &["backup"]).output().unwrap().status.success()
+        });
+        for path in unreadable {
+            assert_eq!(fs::read(path).unwrap(), b"unreadable", "{part}");
+        }
+    }
+}
+
+#[test]
+#[should_panic(expected = "cannot be read")]
+fn known_bug_h81_a_register_that_never_reads_stops_no_restore() {
+    let (studio, _, _) = Studio::pair();
+    let key_file = save_recovery_key(&studio, "hub-1");
+    succeed(&mut hub_command(&studio, "hub-1", &["backup"]));
+    studio.wipe(&["hub-1"]).unwrap();
+    make_unreadable(&studio, "hub-register-");
+    succeed(&mut restore(&studio, &key_file, &[]));
+}
