@@ -13,7 +13,8 @@ use rushes_hub_api::activity::OfficeActivity;
 use rushes_hub_api::gossip::Epoch;
 use rushes_hub_api::protocol::Leader;
 use rushes_hub_api::{
-    Contact, HubError, MAX_SILENCE, MachineStatus, Report, Roster, Standing as HubStanding,
+    Contact, HubError, MAX_SILENCE, MachineStatus, REPORT_INTERVAL, Report, Roster,
+    Standing as HubStanding,
 };
 use rushes_ledger::{self as ledger, Event, Member, News};
 use rushes_wire::{Identity, Peer};
@@ -131,8 +132,11 @@ impl Directory {
 
     pub fn record_report(&self, from: &Peer, mut report: Report) {
         let (jobs, uplinks) = (take(&mut report.jobs), take(&mut report.uplinks));
-        let State { activity, reports, .. } = &mut *self.state.lock();
-        let now = Instant::now();
+        let (now, mut state) = (Instant::now(), self.state.lock());
+        if state.has_later_report(now, from.id, &report) {
+            return;
+        }
+        let State { activity, reports, .. } = &mut *state;
         match from.role {
             Role::Workstation => activity.handle_workstation(
                 now,
@@ -226,6 +230,15 @@ impl Directory {
 }
 
 impl State {
+    /// When a cut ends, a dead connection can still deliver what was reported before it. A clock that
+    /// has been set back looks the same, so this holds only for a moment.
+    fn has_later_report(&self, now: Instant, machine: MachineId, report: &Report) -> bool {
+        self.reports.get(&machine).is_some_and(|(received, last)| {
+            now.saturating_duration_since(*received) < REPORT_INTERVAL * 3 / 2
+                && report.clock.zip(last.clock).is_some_and(|(new, last)| new < last)
+        })
+    }
+
     /// What the stores and workstations that have reported lately take the time to be. The first
     /// to report may share a replica's computer, so none counts until workstations have had their say.
     fn clocks(&self) -> Vec<(Role, ledger::Time)> {
@@ -310,6 +323,16 @@ impl Drop for Presence<'_> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_late_report_does_not_replace_a_newer_one_but_a_clock_can_be_set_back() {
+        let (mut state, now, id) = (State::default(), Instant::now(), MachineId(1));
+        let at = |ms| Report { clock: Some(ledger::Time(ms)), ..Report::default() };
+        state.reports.insert(id, (now, at(9000)));
+        assert!(state.has_later_report(now + REPORT_INTERVAL, id, &at(1000)));
+        assert!(!state.has_later_report(now + REPORT_INTERVAL, id, &at(10_000)));
+        assert!(!state.has_later_report(now + 2 * REPORT_INTERVAL, id, &at(1000)));
+    }
 
     #[test]
     fn l7_no_clock_is_a_witness_until_workstations_have_had_their_say() {

@@ -118,12 +118,18 @@ impl Visit {
 
     #[track_caller]
     fn wait_for_text(&self, expected: &str) -> String {
-        wait_for(&format!("the page shows {expected:?}"), || {
+        let found = rushes_lab::parallel::retry(PATIENCE, || {
             // Until the style sheet has come, a page's text is that of another layout.
             let script = "document.readyState == 'complete' && document.body.innerText";
-            let text = self.evaluate(script)?.as_str()?.to_owned();
-            text.contains(expected).then_some(text)
-        })
+            match self.evaluate(script) {
+                Some(Value::String(text)) if text.contains(expected) => Ok(text),
+                other => anyhow::bail!("{} has {other:?}", self.tab.get_url()),
+            }
+        });
+        match found {
+            Ok(text) => text,
+            Err(last) => panic!("timed out waiting until the page shows {expected:?}: {last:#}"),
+        }
     }
 
     /// Clicks the last link or button with this text.
