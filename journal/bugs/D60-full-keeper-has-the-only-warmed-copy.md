@@ -14,5 +14,7 @@ full desk's copy is the only one, and the rest of its share evicts it. Fetching 
 
 **Cost.** An order that does not fit can pull up to its own size again before it fails, where that was a quarter.
 
-**Left** (`warming::known_bug_d60_*`). If most desks are so full, an order lacks over half, which looks like an office that is too small. Or none of a block's first three has room.
+**Left** (`warming::known_bug_d60_*`). The first workload, 200 orders of 28 MiB in caches of 32 MiB, was run once on the fix. One order still failed, with four blocks
+lacking, and that is not traced. Before, one usually failed within a few tens.
+If most desks are so full, an order lacks over half, which looks like an office that is too small. Or none of a block's first three has room.
 That would take weighing machines by their unpinned room, which moves slots whenever someone pins. It was not tried.
