@@ -14,6 +14,9 @@ as it was: it sets a base, a peek has no size, and a mapping or a `sendfile` cou
 
 **Cost.** Each `read` of such a file is a request until half has been read through one open, and on to that open's end. The next open then fills the cache. Not measured.
 
-**Left, with no fix.** A fault makes the kernel fetch the pages around it too, and those are then touched with no request. So a program that touches one byte of a small
+**Left.** A fault makes the kernel fetch the pages around it too, and those are then touched with no request. So a program that touches one byte of a small
 mapping and one that reads all of it make the same requests. Counting neither as a load would make every save by a program that loads through a mapping a conflict. The same holds for
 a first `sendfile`, for every read before Linux 6.6, and for a larger file when its program has a habit of small reads.
+
+A third course was not tried: letting such a save commit in doubt, so that the author is told once for the folder. That would end the silence, but give a needless notice after every
+save by a program that has loaded a colleague's file through a mapping.

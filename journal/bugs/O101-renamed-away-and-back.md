@@ -14,7 +14,8 @@
 
 **What failed.** Taking every return of the version that left a name for a move. That ended the conflict. But of 17,496 short sequences of calls, 32 then had a weaker outcome than
 without the renames, all through a backup's name: a colleague's later version was replaced with only a notice, or deleted with none. It was undone. The same search found
-[O115](O115-a-move-to-a-backup-and-back-forgot-the-file.md). A move only for a program that is behind a colleague passed the 2,916 sequences that it was given. It was not kept,
+[O115](O115-a-move-to-a-backup-and-back-forgot-the-file.md). On top of that fix, eight were still weaker, a deletion's conflict becoming a notice.
+A move only for a program that is behind a colleague passed the 2,916 sequences that it was given. It was not kept,
 as it is a second special case that leaves the conflict after one's own restore.
 
 **Cost.** None.

@@ -443,7 +443,7 @@ impl Drive {
             let is_other = replaced.is_some()
                 || record.is_some_and(|it| it.base.version() != Some(seen.version));
             let users = self.bases.get(&spot, &[]).behind_of(Owner::User(caller.uid));
-            let missed = users.filter(|it| is_other && it.base() != seen.version);
+            let missed = users.filter(|it| (is_other || is_unloaded) && it.base() != seen.version);
             return (missed.map(|it| it.base()), false);
         };
         let is_lock = self.settings.is_lock(&seen.at.name);
@@ -732,7 +732,7 @@ impl Drive {
 
 impl Memory {
     /// Except those that `have` that version.
-    fn leave_other_users_behind(&mut self, author: &Caller, have: Option<OpId>) {
+    pub(crate) fn leave_other_users_behind(&mut self, author: &Caller, have: Option<OpId>) {
         let family = family(author);
         let is_others = |it: &&Record| {
             it.user().is_some_and(|uid| uid != author.uid)

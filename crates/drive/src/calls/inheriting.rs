@@ -158,7 +158,9 @@ impl Drive {
         if let Some((mover, Missed { version, uid, .. })) = mover.zip(missed) {
             let movers = self.deciders(mover).filter(|it| known.behind_of(*it).is_none());
             // A program may still hold the old content, which must not replace a colleague's.
-            let is_spared = |it: &Owner| uid == Some(mover.uid) || matches!(it, Owner::User(_));
+            let users = self.bases.get(&place.spot(), &[]).behind_of(Owner::User(mover.uid));
+            let is_own = uid == Some(mover.uid) && users.is_none();
+            let is_spared = |it: &Owner| is_own || matches!(it, Owner::User(_));
             let movers = Vec::from_iter(movers.filter(is_spared));
             let has_file =
                 |it: &&mut Record| it.origin != Origin::Missing && movers.contains(&it.owner);

@@ -58,6 +58,7 @@ impl Drive {
         {
             let lead = Lead::new(LinkTarget::File(place.spot()), LeadKind::Relocated);
             self.pass_on(now, place, false, vec![lead]);
+            self.bases.update_all(&place.spot(), |it| it.leave_other_users_behind(caller, None));
         }
     }
 

@@ -548,3 +548,33 @@ fn o117_a_folder_that_was_loaded_may_be_renamed_away_and_back() {
         assert_eq!(hub.conflicts().len(), usize::from(is_stale), "{staged}");
     }
 }
+
+/// Ann appends to Bob's staged file unread, and a tool that had the old one promotes it.
+fn is_noticed_after_an_append_and_a_promotion(then: impl FnOnce(&mut Station, &Caller)) -> bool {
+    let ((hub, mut a, mut b), tool) = (pair(), process());
+    deliver(&mut a, "p/current", "old");
+    a.read(&tool, "p/current/f");
+    deliver(&mut b, "p/incoming", "bob");
+    a.sync();
+    append(&mut a, &shell(), "p/incoming/f", "+note");
+    a.sync();
+    a.rename(&tool, "p/current", "p/v1").unwrap();
+    a.rename(&tool, "p/incoming", "p/current").unwrap();
+    a.sync();
+    then(&mut a, &tool);
+    sync(&mut a, &mut b);
+    !hub.conflicts().is_empty() || !b.status().notices.is_empty()
+}
+
+#[test]
+fn o122_deleting_a_promoted_file_that_was_only_appended_to_is_announced() {
+    assert!(is_noticed_after_an_append_and_a_promotion(|a, tool| {
+        a.unlink_as(tool, "p/current/f").unwrap()
+    }));
+}
+
+#[test]
+fn o122_so_is_replacing_it() {
+    let save = |a: &mut Station, tool: &Caller| a.write(tool, "p/current/f", "stale");
+    assert!(is_noticed_after_an_append_and_a_promotion(save), "nobody is told");
+}

@@ -2,7 +2,7 @@
 
 use rushes_ledger::Change;
 
-use crate::guard::{PEEK, append, read_part};
+use crate::guard::{PEEK, append, child_of, read_part};
 use crate::support::*;
 
 fn bob() -> Caller {
@@ -198,4 +198,51 @@ fn o116_a_peek_at_a_later_save_outlasts_the_commit_of_ones_own() {
         assert_eq!(hub.conflicts().is_empty(), style == Style::InPlace, "{style:?}");
         assert_eq!(hub.history("p/f")[2], "v3, longer");
     }
+}
+
+#[test]
+#[should_panic(expected = "nobody is told")]
+fn known_bug_o120_replacing_another_users_file_after_a_first_peek_is_announced() {
+    let ((hub, mut a, _b), editor) = (pair(), process());
+    a.write(&bob(), "p/f", "bob");
+    read_part(&mut a, &editor, "p/f", PEEK);
+    a.write(&editor, "p/f", "ann");
+    a.sync();
+    assert!(!hub.conflicts().is_empty() || a.was_told("was saved by user"), "nobody is told");
+}
+
+#[test]
+#[should_panic(expected = "the stale save wins")]
+fn known_bug_o121_a_link_that_another_user_has_replaced_is_guarded_before_that_commits() {
+    let ((hub, mut a, _b), editor, bob) = (pair(), process(), bob());
+    a.write(&editor, "p/v1", "v1");
+    a.symlink("p/f", "v1").unwrap();
+    a.sync();
+    a.disconnect();
+    a.unlink_as(&bob, "p/f").unwrap();
+    a.write(&bob, "p/f", "bob");
+    a.write(&editor, "p/f", "stale");
+    a.connect();
+    a.sync();
+    assert!(!hub.conflicts().is_empty(), "the stale save wins");
+}
+
+#[test]
+fn o121_another_users_link_is_guarded_in_a_folder_that_is_made_again() {
+    let ((hub, mut a, _b), editor, bob) = (pair(), process(), bob());
+    a.mkdir("p/d").unwrap();
+    a.write(&bob, "p/d/f", "v1");
+    a.read(&editor, "p/d/f");
+    a.rename(&Caller { uid: 2, ..process() }, "p/d/f", "p/d/f2").unwrap();
+    a.symlink_as(&bob, "p/d/f", "f2").unwrap();
+    a.write(&bob, "p/d/f2", "bob");
+    a.sync();
+    ["p/d/f", "p/d/f2"]
+        .iter()
+        .for_each(|it| a.unlink_as(&child_of(&editor, process()), it).unwrap());
+    a.rmdir("p/d").unwrap();
+    a.mkdir("p/d").unwrap();
+    a.write(&editor, "p/d/f", "stale");
+    a.sync();
+    assert!(!hub.conflicts().is_empty() || a.was_told("by user 1000"), "nobody is told");
 }

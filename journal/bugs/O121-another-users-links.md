@@ -1,0 +1,17 @@
+# O121: between two users of one workstation, symlinks still let stale saves through (open in part)
+
+**Seen.** Bob is another Unix user, and Ann's program had loaded `f`. Each replaced version stays in history.
+
+- `f` was a link, and Bob replaced it with a file. Her save, before his had committed, won with only a notice. If he pointed it at a new file instead, and she peeked and saved under a lock, there was no notice.
+- Bob ran `mv f f2; ln -s f2 f` and saved. Her program removed the folder, made it again and saved `f`. Nobody was told.
+
+**Found by.** An independent tester of O105's fix, with random stories. Both are older than that fix.
+
+**Cause.** Bases leave a link's old target only when the hub reports the change. And making a link puts no other user behind at its name, while no base goes to `f2`, which is a backup's name.
+
+**Fix, of the second.** A link puts the other users who knew its name behind, as a save does.
+
+**Tests.** `users::o121_*`, which was seen to fail, and `known_bug_o121_*` for the first. The case with the lock has none.
+
+**Tried, and not kept.** Leaving the lead as soon as a link is unlinked. That made the first test's save a conflict, and the drive's other rules held, of which those for restores and sequences were not run.
+But it covers neither a rename over the link nor a link that is pointed elsewhere, and those were not tried.
