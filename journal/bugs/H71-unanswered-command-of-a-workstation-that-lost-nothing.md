@@ -12,9 +12,7 @@ that Bob, online, read. Otherwise she went back to the old content.
 
 **Test.** `restored_faults::commands::h71_*`, which was seen to fail.
 
-**Limit.** A lone replica whose disk went back with no override must have learnt that, from a store or another workstation, before Bob asks (`known_bug_h71_*`).
+**Later.** A lone replica whose disk had gone back, and did not know it yet, still took the command back. Now every hub at first only bars a slow copy of it. Its workstation goes on asking
+for twice `resend-wait-seconds`, as after a loss that it had noticed, and then takes it back. `h71_so_it_does_*` was the expected failure before.
 
-**Tried.** Every hub at first only barred a slow copy of the command. Its workstation went on asking for twice `resend-wait-seconds`, and then took it back. The expected failure then passed,
-as did the drive's and the ledger's tests and 2,500 simulated seeds. So a fix exists. It was not kept, because it changes what follows every unanswered command, and nobody else had tried to break it.
-
-**Cost.** None.
+**Cost.** After a command that never reached the hub, its workstation asks about it once a minute for twenty minutes. One more row is read for each change.

@@ -9,6 +9,7 @@
 **Fix.** An object that twice cannot be read, in a bucket that is otherwise well, is damaged too. The log names it.
 
 **Found again** by an independent tester of that fix. A passing error had a sound backup, or the only record of a withdrawn right, written over. A slot whose manifest cannot be read is now passed over.
+That tester then found that a backup made while several could not be read got a low number, and a restore passed it over. So backups fail, and say why, while more than one manifest cannot be read.
 
 **Left.** For the register the fix is undone, since taking it for damaged let someone back in. A page that cannot be read fails a restore, keeps workstations out after an override, and stops withdrawals from being recorded.
 The error names it. No number of reads tells a lasting fault from a passing one, so an admin must decide: remove the object, and repeat recent withdrawals.

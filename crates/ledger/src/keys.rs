@@ -114,6 +114,11 @@ pub fn undated_followed(file: FileId) -> Key {
     [RECOVERY, b"u", &file.0].concat()
 }
 
+/// Marks a command that its workstation has dropped. It can only be sent again, as a lost one.
+pub fn dropped(machine: MachineId, op: OpId) -> Key {
+    [RECOVERY, b"d", &verdict(machine, op)].concat()
+}
+
 /// How far workstations have seen a file go that the hub has older.
 pub fn awaited(file: FileId) -> Key {
     [RECOVERY, b"a", &file.0].concat()

@@ -170,7 +170,7 @@ impl Backups {
         ensure!(followed.is_ok(), NOT_FOLLOWED);
         // The bucket may have lost it, and its older backups need it.
         self.update_register(PATIENCE).await;
-        let mut existing = shelf.list().await?;
+        let mut existing = shelf.list_to_follow().await?;
         self.status.lock().newest = existing.first().map(|newest| newest.taken);
         // After the listing, so that this backup has all that those do, and knows their writers.
         let view = self.replica.catch_up().await?;

@@ -92,19 +92,30 @@ impl Shelf {
 
     /// Newest first. A manifest that is damaged counts as an empty slot.
     pub async fn list(&self) -> Result<Vec<Manifest>> {
+        self.list_missing_at_most(usize::MAX).await
+    }
+
+    /// For numbering a backup. If only the newest is missed the two share a number, and their
+    /// positions decide. With more, the new one could pass for older.
+    pub async fn list_to_follow(&self) -> Result<Vec<Manifest>> {
+        self.list_missing_at_most(1).await
+    }
+
+    async fn list_missing_at_most(&self, limit: usize) -> Result<Vec<Manifest>> {
         let mut names = self.access.list(MANIFEST_PREFIX).await?;
         // Earlier releases shared one slot more than they kept.
         for (kind, kept) in [(RECENT, RECENT_KEPT), (DAILY, DAILY_KEPT)] {
             names.extend((1..=kept + 1).map(|it| manifest_name(None, &format!("{kind}{it}"))));
         }
-        let mut manifests: Vec<Manifest> = self.records(names).await?;
+        let (mut manifests, unreadable) = self.records::<Manifest>(names).await?;
+        ensure!(unreadable.len() <= limit, "the bucket's {} cannot be read", unreadable.join(", "));
         manifests.sort_by_key(|manifest| Reverse((manifest.number, manifest.position.index)));
         Ok(manifests)
     }
 
     /// Those of every replica, in no order.
     pub async fn stretches(&self) -> Result<Vec<Stretch>> {
-        self.records(self.access.list(STRETCH_PREFIX).await?).await
+        Ok(self.records(self.access.list(STRETCH_PREFIX).await?).await?.0)
     }
 
     /// It counts only once it has been read back.
@@ -131,17 +142,9 @@ impl Shelf {
     /// Every page that any replica has left. One that cannot be read just now may be the only record
     /// of a withdrawal, so that is a failure.
     pub async fn registers(&self) -> Result<Vec<Register>> {
-        let read = |name: String| async move {
-            let sealed = self.access.get(&name).await?;
-            ensure!(
-                sealed.as_deref() != Some(Bucket::UNREADABLE),
-                "the bucket's {name} cannot be read"
-            );
-            self.open_record(&name, sealed)
-        };
-        let reads = stream::iter(self.access.list(REGISTER_PREFIX).await?).map(read);
-        let found: Vec<_> = reads.buffered(MANIFESTS_READ_AT_ONCE).try_collect().await?;
-        Ok(found.into_iter().flatten().collect())
+        let (pages, unreadable) = self.records(self.access.list(REGISTER_PREFIX).await?).await?;
+        ensure!(unreadable.is_empty(), "the bucket's {} cannot be read", unreadable.join(", "));
+        Ok(pages)
     }
 
     /// As [`next_slot`]. It passes over one that a listing has missed, which may hold a sound backup.
@@ -171,10 +174,20 @@ impl Shelf {
         self.access.put(&name, self.cipher.seal(&name, &codec::encode(register))?).await
     }
 
-    async fn records<T: DeserializeOwned>(&self, names: Vec<String>) -> Result<Vec<T>> {
-        let reads = stream::iter(names).map(|name| self.record(name));
-        let found: Vec<_> = reads.buffered(MANIFESTS_READ_AT_ONCE).try_collect().await?;
-        Ok(found.into_iter().flatten().collect())
+    /// With the names of those that cannot be read.
+    async fn records<T: DeserializeOwned>(
+        &self,
+        names: Vec<String>,
+    ) -> Result<(Vec<T>, Vec<String>)> {
+        let read = |name: String| async move { anyhow::Ok((self.access.get(&name).await?, name)) };
+        let reads = stream::iter(names).map(read).buffered(MANIFESTS_READ_AT_ONCE);
+        let (mut found, mut unreadable) = (Vec::new(), Vec::new());
+        for (sealed, name) in reads.try_collect::<Vec<_>>().await? {
+            unreadable
+                .extend((sealed.as_deref() == Some(Bucket::UNREADABLE)).then(|| name.clone()));
+            found.extend(self.open_record(&name, sealed)?);
+        }
+        Ok((found, unreadable))
     }
 
     async fn record<T: DeserializeOwned>(&self, name: String) -> Result<Option<T>> {

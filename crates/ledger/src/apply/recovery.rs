@@ -264,7 +264,13 @@ impl<T: TablesMut> Step<'_, T> {
             },
             Recollection::Dropped { op, sent_at } => {
                 let Recovery { index, is_given_up, .. } = self.recovery();
+                let dropped = keys::dropped(caller.author.machine, op);
                 match self.fate(caller, &Recollection::Command(op)) {
+                    // A lone replica may have lost it, and not know yet that it has lost anything.
+                    Fate::Missing if !is_given_up && self.tables.get(&dropped).is_none() => {
+                        self.tables.put_row(&dropped, &());
+                        Fate::Missing
+                    }
                     Fate::Missing if index <= sent_at || is_given_up => {
                         let key = keys::verdict(caller.author.machine, op);
                         self.tables.put_row(&key, &Verdict::Done);

@@ -63,6 +63,10 @@ impl<T: TablesMut> Step<'_, T> {
         if let Some(first) = self.tables.row(&key) {
             return Ok(first);
         }
+        let dropped = keys::dropped(sender, operation.id);
+        if submission.resent.is_none() && self.tables.get(&dropped).is_some() {
+            return Ok(Verdict::Done);
+        }
         let mut after = submission.after.iter().copied();
         let undecided =
             after.find(|&earlier| self.tables.get(&keys::verdict(sender, earlier)).is_none());

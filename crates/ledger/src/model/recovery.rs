@@ -188,8 +188,8 @@ pub enum Recollection {
     Command(OpId),
     /// As `Command`, for a resolve that chose `side`. Whoever saw that delete the file saw no stamp.
     Choice { op: OpId, file: FileId, side: OpId },
-    /// As `Command`, and if the hub lacks it, it is taken back, so that a slow copy does nothing.
-    /// It stays missing if history has been lost since the log index `sent_at`.
+    /// As `Command`, and if the hub lacks it, a slow copy does nothing from then on. It is taken back
+    /// when it is asked about again, unless history has been lost since the log index `sent_at`.
     Dropped { op: OpId, sent_at: u64 },
 }
 

@@ -413,8 +413,7 @@ fn h71_it_returns_to_a_lone_replica_that_has_learnt_of_its_loss() {
 }
 
 #[test]
-#[should_panic(expected = "the resolve was taken back")]
-fn known_bug_h71_so_it_does_if_its_author_reaches_the_replica_first() {
+fn h71_so_it_does_if_its_author_reaches_the_replica_first() {
     assert!(returns_to_a_lone_replica(true), "the resolve was taken back");
 }
 

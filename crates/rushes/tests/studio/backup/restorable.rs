@@ -171,3 +171,15 @@ fn known_bug_h81_a_register_that_never_reads_stops_no_restore() {
     make_unreadable(&studio, "hub-register-");
     succeed(&mut restore(&studio, &key_file, &[]));
 }
+
+#[test]
+fn h81_no_backup_is_numbered_while_several_manifests_cannot_be_read() {
+    let (studio, _, _) = Studio::pair();
+    (0..3).for_each(|_| drop(succeed(&mut hub_command(&studio, "hub-1", &["backup"]))));
+    studio.stop(&["hub-1"]).unwrap();
+    make_unreadable(&studio, "-manifest");
+    studio.start(&["hub-1"]).unwrap();
+    wait_until("it refuses", || {
+        fail(&mut hub_command(&studio, "hub-1", &["backup"])).contains("cannot be read")
+    });
+}
