@@ -100,3 +100,29 @@ No seed or limit of a passing test was relaxed. The audit, chaos and the test ru
 
 - Each other removed `known_bug_` test has a plain one of its case. Those for O79, T50 and W52 ask for more.
 - The lab's hung disk lasts as long as before. The test of a damaged backup now picks its part by the manifest, and asserts the same.
+
+## Changes since `2ea3ee4`
+
+A model that had written none of them read these, up to `5ed9e98`, and ran nothing. No limit, timing or seed of a passing test was relaxed.
+The audit, chaos and the test runner's settings did not change. It also read `f792b9b`, which only shares the ledger's dice, and `6334cde`, which tightened three checks.
+
+| Narrowed after the review | What it could hide |
+|---|---|
+| After a restore, any frame held for a reservation excused all of a marker's saves | A marker that passes a frame which is not held |
+| Since `6334cde`, a tick of the hub could pass for changes that were sent again | A change inside a reservation, as another ends |
+| `o81_*` wrote later than the known-bug test that it replaced | The first order of calls. The fix was undone, and that test is back |
+| `known_bug_d60_*` took any failure of `warm` | Another fault |
+
+| Weaker, and left so | Verdict |
+|---|---|
+| `d60_*` has another workload than the known-bug test that it replaced | The old one was run again, and an order still failed. That is listed, but has no test |
+| `o105_*` has Bob make the link, where Ann did | It follows the bug's story. Her own link has no test |
+| `h73_so_it_does_*` | It loses a real answer, where the known-bug test emptied a trace by hand |
+| The guard lets a program with no base fill a renderer's claim | Only if a render had already given way to that claim (C21) |
+| The guard exempts a rename onto a lock's or a backup's name, or by a renderer | That also excuses the workstation's other saves of the same content there |
+| The simulator takes a doubted load's notice for telling, and allows O106's conflict | The notice must come in the same step. The conflict loses nothing |
+| A marker may pass a save that its workstation reports as held for a reservation | The checker takes the drive's word for that |
+
+- Each other removed `known_bug_` test has a plain one of its case. O100's is now through mounts, and H68's and H42's wait until the replica has the bucket's history.
+- Tests of a replica that starts before its store now have it confirm an invitation, and `r4_*` first loads its file. Both keep their cases from being bypassed by a fix.
+- `known_bug_w62_*` plays the mount's wait itself, and `known_bug_w77_*` asks for a link count that a local disk does not give. Neither need notice a fix.
