@@ -1,4 +1,4 @@
-# H83: a lost save whose blocks were gone held up good ones for ever
+# H83: a lost save whose blocks were gone held up good ones for ever (open in part)
 
 **Found by.** Two independent testers, of operations and of the promises.
 
@@ -12,6 +12,9 @@ With 4,096 such saves, nothing later did.
 An independent tester of that fix found that `DONE` then came back without its frames. A marker is now set aside with them. Holding it, as for a queued one, could fill the window again.
 
 **Tests.** `restored_faults::commands::h83_*`, both of which were seen to fail.
+
+**Left.** A sound later save of that file is a conflict, since the hub lacks its base (`known_bug_h83_*`). A third tester found that, and that later empty files and renames to a marker's name
+are set aside or dropped even if the frame was rendered again. Their author is told, and no content is lost. No fix was tried.
 
 **Limit.** If the mount restarts between a frame's being set aside and its marker's turn, which takes over 4,096 changes between them, the marker is sent.
 

@@ -531,3 +531,22 @@ fn known_bug_t55_an_empty_file_that_was_made_and_deleted_offline_can_be_restored
     come_back(&mut a);
     assert!(hub.everything().contains_key("/p/__init__.py"), "it is not in the trash");
 }
+
+#[test]
+#[should_panic(expected = "a needless conflict")]
+fn known_bug_h83_a_sound_save_over_one_whose_blocks_are_gone_commits() {
+    let (hub, mut a, mut b) = pair_with_file();
+    let backup = hub.back_up();
+    a.write(&process(), "p/f", "its blocks are gone");
+    sync(&mut a, &mut b);
+    let source = rushes_drive::Source::Blocks(hub.entry("p/f").content.blocks().unwrap());
+    a.write(&process(), "p/f", "next");
+    a.sync();
+    lose(&hub, backup, [&mut a, &mut b]);
+    a.stall_uploads_from = 10;
+    come_back(&mut a);
+    hub.pass(PATIENCE);
+    a.drive.handle_lost_blocks(a.now(), source);
+    (0..3).for_each(|_| a.sync());
+    assert!(hub.conflicts().is_empty(), "a needless conflict");
+}
