@@ -17,6 +17,9 @@ the save that was set aside, so that it conflicted. The kept file now remembers 
 
 **Cost.** A new empty file counts as a marker, so it is held there too, with whatever is queued behind it.
 
-**Limits.** A lock still passes on after its holder's save was set aside (O114). Nor does one whose frames are moved to another folder after the damage was reported, if the kept file is left behind. The author has been told by then, and nothing was tried for that.
+**Limits.** A lock still passes on after its holder's save was set aside (O114). A marker does not wait if its frames are moved to another folder after the damage was reported, if the kept file is left behind. The author has been told by then, and nothing was tried for that.
 
-**Tests.** `rendering::o112_*` and `known_bug_o112_*`.
+A new marker does wait beside a save that was set aside while it was being sent again to a restored hub, since [H83](H83-lost-blocks-stop-the-resending.md)'s mend. One that is itself sent again is
+let through if it is over 4,096 changes later and the mount restarts between them: `first_set_aside` is only in memory. Storing it would mend that. Nothing was tried.
+
+**Tests.** `o112_*` and `known_bug_o112_*`, in `rendering` and `restored_faults::commands`.

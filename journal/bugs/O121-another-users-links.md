@@ -11,7 +11,7 @@
 
 **Fix, of the second.** A link puts the other users who knew its name behind, as a save does.
 
-**Tests.** `users::o121_*`, which was seen to fail, and `known_bug_o121_*` for the first. The case with the lock has none.
+**Tests.** `users::o121_*`, which was seen to fail, and `known_bug_o121_*` for both cases of the first. The peek silences the notice with or without the lock.
 
 **Tried, and not kept.** Leaving the lead as soon as a link is unlinked. That made the first test's save a conflict, and the drive's other rules held, of which those for restores and sequences were not run.
 But it covers neither a rename over the link nor a link that is pointed elsewhere, and those were not tried.

@@ -481,3 +481,33 @@ fn set_aside(station: &mut Station, file: &str) {
     };
     station.drive.handle_damaged(station.now(), Source::Snapshot(snapshot), "a byte is altered");
 }
+
+#[test]
+#[should_panic(expected = "the marker is still held")]
+fn known_bug_o128_a_marker_goes_once_the_new_saves_conflict_is_resolved() {
+    let (hub, mut a, mut b) = pair_with_file();
+    a.stall_uploads_from = 10;
+    a.write(&shell(), "p/f", "take 2, which is damaged");
+    set_aside(&mut a, "p/f");
+    a.write(&shell(), "p/f", "take 2");
+    a.write(&shell(), "p/DONE", "");
+    sync(&mut a, &mut b);
+    let entry = hub.entry("p/f");
+    let (side, current) = (entry.sides[0].op, entry.made_by);
+    a.request(Change::Resolve {
+        file: entry.id,
+        current,
+        seen: vec![side],
+        keep: Keep::Side(side),
+    });
+    hub.pass(std::time::Duration::from_secs(3600));
+    sync(&mut a, &mut b);
+    assert_eq!(b.peek("p/f"), "take 2");
+    let has_gone = b.stat("p/DONE").is_ok();
+
+    let remains = a.names("p").into_iter().find(|it| it.contains("(damaged, ")).unwrap();
+    a.unlink(&format!("p/{remains}")).unwrap();
+    sync(&mut a, &mut b);
+    assert!(b.stat("p/DONE").is_ok());
+    assert!(has_gone, "the marker is still held");
+}

@@ -578,3 +578,26 @@ fn o122_so_is_replacing_it() {
     let save = |a: &mut Station, tool: &Caller| a.write(tool, "p/current/f", "stale");
     assert!(is_noticed_after_an_append_and_a_promotion(save), "nobody is told");
 }
+
+#[test]
+#[should_panic(expected = "a visited folder cannot be renamed")]
+fn known_bug_o123_a_new_folder_that_has_been_opened_can_be_renamed_offline() {
+    for has_opened_all in [true, false] {
+        let (_hub, mut a, mut b) = pair();
+        for (station, top) in [(&mut a, "p/r"), (&mut b, "p/n")] {
+            [top, &format!("{top}/s")].iter().for_each(|it| _ = station.mkdir(it).unwrap());
+            station.write(&process(), &format!("{top}/s/e"), top);
+        }
+        sync(&mut a, &mut b);
+        b.rename(&process(), "p/r", "p/old").unwrap();
+        b.rename(&process(), "p/n", "p/r").unwrap();
+        sync(&mut b, &mut a);
+        assert_eq!(a.names("p/r"), ["s"]);
+        has_opened_all.then(|| a.names("p/r/s"));
+        a.disconnect();
+        let renamed = a.rename(&process(), "p/r", "p/aside");
+        let is_refused = !has_opened_all && renamed == Err(Errno::Offline);
+        assert!(!is_refused, "a visited folder cannot be renamed");
+        renamed.unwrap();
+    }
+}

@@ -2,7 +2,7 @@
 
 use rushes_ledger::Change;
 
-use crate::guard::{PEEK, append, child_of, read_part};
+use crate::guard::{PEEK, append, child_of, lock, read_part};
 use crate::support::*;
 
 fn bob() -> Caller {
@@ -245,4 +245,55 @@ fn o121_another_users_link_is_guarded_in_a_folder_that_is_made_again() {
     a.write(&editor, "p/d/f", "stale");
     a.sync();
     assert!(!hub.conflicts().is_empty() || a.was_told("by user 1000"), "nobody is told");
+}
+
+#[test]
+#[should_panic(expected = "nobody is told")]
+fn known_bug_o121_a_link_that_another_user_has_pointed_elsewhere_is_guarded_after_a_peek() {
+    for is_committed in [true, false] {
+        let ((hub, mut a, _b), editor, bob) = (pair(), process(), bob());
+        a.write(&editor, "p/v1", "v1");
+        a.symlink("p/f", "v1").unwrap();
+        a.read(&editor, "p/v1");
+        a.sync();
+        a.disconnect();
+        a.write(&bob, "p/v2", "bob");
+        a.unlink_as(&bob, "p/f").unwrap();
+        a.symlink_as(&bob, "p/f", "v2").unwrap();
+        if is_committed {
+            a.connect();
+            a.sync();
+        }
+        read_part(&mut a, &editor, "p/v2", PEEK);
+        let held = a.open(&editor, "p/v2", OpenFlags::default()).unwrap();
+        lock(&mut a, &held);
+        a.write(&editor, "p/v2", "stale");
+        a.close(&editor, &held);
+        a.drive.unlock(a.now(), held.node);
+        a.connect();
+        a.sync();
+        let is_told = !hub.conflicts().is_empty() || a.was_told("was saved by user");
+        assert!(is_told || is_committed, "nobody is told");
+        assert_eq!(hub.conflicts(), ["/p/v2"]);
+    }
+}
+
+#[test]
+#[should_panic(expected = "nobody is told")]
+fn known_bug_o124_saving_over_another_users_unread_file_after_renaming_it_is_announced() {
+    for is_one_workstation in [false, true] {
+        let ((hub, mut a, mut b), editor) = (pair_with_file(), process());
+        a.read(&editor, "p/f");
+        let bobs = if is_one_workstation { &mut a } else { &mut b };
+        bobs.write(&bob(), "p/g", "bob");
+        sync(&mut b, &mut a);
+        a.rename(&editor, "p/g", "p/f").unwrap();
+        a.write(&editor, "p/f", "ann");
+        sync(&mut a, &mut b);
+        assert_eq!(hub.history("p/f")[1], "bob");
+        let is_told =
+            !hub.conflicts().is_empty() || a.was_told("by user") || b.was_told("was replaced");
+        assert!(is_told || !is_one_workstation, "nobody is told");
+        assert!(is_told);
+    }
 }

@@ -322,3 +322,33 @@ fn known_bug_o114_a_lock_does_not_pass_on_without_a_save_that_was_set_aside() {
     let is_misled = lock(&mut b, "p/guard").is_ok() && b.peek("p/f") == "v1";
     assert!(!is_misled, "the next holder finds the old version");
 }
+
+/// What Bob reads once he has the lock under which Ann made a save that is now held.
+fn next_holder_reads(is_locked_offline: bool) -> Option<String> {
+    let (hub, mut a, mut b) = pair_with_guard();
+    let early = (!is_locked_offline).then(|| lock(&mut a, "p/guard").unwrap());
+    a.disconnect();
+    b.request(Change::Reserve { scope: hub.entry("p/f").id, term: Duration::from_secs(3600) });
+    let guard = early.unwrap_or_else(|| lock(&mut a, "p/guard").unwrap());
+    a.write(&process(), "p/f", "held");
+    a.connect();
+    for _ in 0..3 {
+        hub.pass(Duration::from_secs(3));
+        sync(&mut a, &mut b);
+    }
+    assert_eq!((a.status().held, lock(&mut b, "p/guard")), (1, Err(Errno::Locked)));
+    unlock(&mut a, guard);
+    sync(&mut a, &mut b);
+    lock(&mut b, "p/guard").ok().map(|_| b.peek("p/f"))
+}
+
+#[test]
+#[should_panic(expected = "the next holder finds the old version")]
+fn known_bug_w81_a_lock_that_was_taken_offline_waits_for_a_save_held_under_it() {
+    assert_eq!(next_holder_reads(false), None);
+    assert_ne!(
+        next_holder_reads(true).unwrap_or_default(),
+        "v1",
+        "the next holder finds the old version"
+    );
+}

@@ -550,3 +550,100 @@ fn known_bug_h83_a_sound_save_over_one_whose_blocks_are_gone_commits() {
     (0..3).for_each(|_| a.sync());
     assert!(hub.conflicts().is_empty(), "a needless conflict");
 }
+
+#[test]
+fn o112_a_new_marker_waits_for_a_lost_save_that_was_set_aside() {
+    let (hub, mut a, mut b) = pair_with_file();
+    let backup = hub.back_up();
+    a.write(&process(), "p/f", "its blocks are gone");
+    sync(&mut a, &mut b);
+    let source = rushes_drive::Source::Blocks(hub.entry("p/f").content.blocks().unwrap());
+    lose(&hub, backup, [&mut a, &mut b]);
+    a.stall_uploads_from = 10;
+    come_back(&mut a);
+    hub.pass(PATIENCE);
+    a.drive.handle_lost_blocks(a.now(), source);
+    (0..3).for_each(|_| a.sync());
+    assert!(a.was_told("f (damaged"));
+    assert_eq!(hub.history("p/f"), ["v1"]);
+    a.write(&process(), "p/DONE", "");
+    (0..3).for_each(|_| a.sync());
+    assert!(hub.find("p/DONE").is_none(), "the marker vouches for the old frame");
+    let remains = a.names("p").into_iter().find(|it| it.contains("(damaged, ")).unwrap();
+    a.unlink(&format!("p/{remains}")).unwrap();
+    a.sync();
+    assert!(hub.find("p/DONE").is_some());
+}
+
+#[test]
+#[should_panic(expected = "the marker vouches for the old frame")]
+fn known_bug_o112_so_does_a_much_later_lost_one_after_a_restart() {
+    for restarts in [false, true] {
+        let (hub, mut a, mut b) = pair_with_file();
+        let backup = hub.back_up();
+        a.write(&process(), "p/f", "its blocks are gone");
+        sync(&mut a, &mut b);
+        let source = rushes_drive::Source::Blocks(hub.entry("p/f").content.blocks().unwrap());
+        // These wait for that save, and are more than are sent again at once.
+        for step in 0..4200 {
+            a.set(
+                "p/f",
+                rushes_ledger::AttributePatch {
+                    mode: Some(0o600 + step % 2),
+                    ..Default::default()
+                },
+            )
+            .unwrap();
+            a.sync();
+        }
+        a.write(&process(), "p/DONE", "");
+        a.sync();
+        lose(&hub, backup, [&mut a, &mut b]);
+        a.stall_uploads_from = 10;
+        come_back(&mut a);
+        hub.pass(PATIENCE);
+        a.drive.handle_lost_blocks(a.now(), source);
+        if restarts {
+            a.record();
+            a.restart();
+        }
+        for _ in 0..3 {
+            hub.pass(2 * PATIENCE);
+            (0..6).for_each(|_| a.sync());
+        }
+        assert!(a.was_told("f (damaged"));
+        assert_eq!((hub.history("p/f"), a.status().queued), (vec!["v1".into()], 0));
+        let is_sent = hub.find("p/DONE").is_some();
+        assert!(!(is_sent && restarts), "the marker vouches for the old frame");
+        assert!(!is_sent);
+    }
+}
+
+#[test]
+#[should_panic(expected = "it still shows what the hub lacks")]
+fn known_bug_h88_a_lost_save_that_was_set_aside_no_longer_shows() {
+    for gives_up in [true, false] {
+        let (hub, mut a, mut b) = pair_with_file();
+        let backup = hub.back_up();
+        a.write(&process(), "p/f", "its blocks are gone");
+        a.write(&process(), "p/DONE", "");
+        settle(&mut a, &mut b);
+        let source = rushes_drive::Source::Blocks(hub.entry("p/f").content.blocks().unwrap());
+        lose(&hub, backup, [&mut a, &mut b]);
+        a.stall_uploads_from = 10;
+        come_back(&mut a);
+        come_back(&mut b);
+        hub.pass(PATIENCE);
+        a.drive.handle_lost_blocks(a.now(), source);
+        settle(&mut a, &mut b);
+        assert!(a.was_told("DONE (damaged") && hub.find("p/DONE").is_none());
+        if gives_up {
+            hub.manage(rushes_ledger::Action::GiveUpRecovery);
+        }
+        hub.pass(DAY);
+        settle(&mut a, &mut b);
+        let is_stale = b.stat("p/DONE").is_ok() || b.peek("p/f") != "v1";
+        assert!(!is_stale || gives_up, "it still shows what the hub lacks");
+        assert!(!is_stale);
+    }
+}

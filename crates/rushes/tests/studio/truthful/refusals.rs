@@ -60,3 +60,28 @@ fn t32_refusals_leave_room_on_the_screen_for_other_notices() {
     let status = a.rushes(&["status"]);
     assert!(status.contains("had not read it") && status.contains("pipes"), "{status}");
 }
+
+#[test]
+#[should_panic(expected = "no reason is listed")]
+fn known_bug_t57_status_has_the_reason_for_a_rename_that_was_refused_offline() {
+    let (studio, a, b) = Studio::pair();
+    a.shell("mkdir -p p/cut/s; echo 1 > p/cut/s/g");
+    sync(&a, &b);
+    b.shell("cd p; mkdir -p new/s; echo 2 > new/s/g; mv cut old; mv new cut");
+    sync(&b, &a);
+    assert_eq!(names_in(a.path("p")), ["cut", "old"]);
+    studio.go_offline(&a);
+    assert_eq!(errno(std::fs::rename(a.path("p/cut"), a.path("p/aside"))), libc::EIO);
+    assert!(a.status()["notices"].to_string().contains("was not changed"), "no reason is listed");
+}
+
+#[test]
+#[should_panic(expected = "the reason has gone")]
+fn known_bug_t57_a_reason_stays_when_another_program_makes_that_name() {
+    let (_studio, a, b) = Studio::pair();
+    share(&a, &b, ["p/cut"]);
+    a.shell("cd p; if ln cut link; then exit 1; fi");
+    assert_told(&a, "hard links");
+    a.shell("cp p/cut p/link");
+    assert!(a.status()["notices"].to_string().contains("hard links"), "the reason has gone");
+}
