@@ -3,9 +3,9 @@
 **Seen.** A save was set aside as damaged. Its author saved the file again from a shell, which conflicted, and wrote `DONE`. After a resolve that kept the new save,
 `DONE` was still held. It goes once the `(damaged, …)` file is deleted. Nothing is lost.
 
-**Found by.** The independent check of the promises, whose script takes these steps. The test confirms it.
+**Found by.** The independent check of the promises, on running D13's script again, which now fails. It is a regression from O112's fix.
 
-**Cause.** O112's fix. `make_up_for_missing_saves` ends the wait only for a save or deletion that commits at that name. The side is none, and nor is the resolve.
+**Cause.** `make_up_for_missing_saves` ends the wait only for a save or deletion that commits at that name. The side is none, and nor is the resolve.
 
 **Left.** Ending it at a resolve that keeps that side would mend it. Nothing was tried, as it was found after the last change to the product.
 
