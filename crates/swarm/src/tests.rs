@@ -21,6 +21,8 @@ use tokio::time::timeout;
 use super::*;
 use crate::protocol::{Contact, Peers, Request, Response};
 
+mod offline;
+
 struct Rig {
     studio: TestStudio,
     folder: tempfile::TempDir,
