@@ -7,6 +7,7 @@ mod come_back;
 mod conflicts;
 mod guard;
 mod late_saves;
+mod leftovers;
 mod links;
 mod locks;
 mod lost_access;
