@@ -166,3 +166,26 @@ fn two_spellings_that_meet_when_folders_merge_are_both_kept() {
     sync(&mut a, &mut b);
     assert_eq!(hub.history("p/new/X"), ["first", "side:second"]);
 }
+
+#[test]
+#[should_panic(expected = "he is not told")]
+fn known_bug_o130_a_file_that_an_open_one_is_renamed_over_and_on_does_not_go_untold() {
+    let is_told = ["p/k", "p/f.lock"].map(|name| {
+        let ((hub, mut a, mut b), editor, mover) = (pair(), process(), process());
+        b.write(&process(), name, "bob");
+        a.write(&editor, "p/f", "ann");
+        a.write(&editor, "p/g", "old");
+        b.sync();
+        sync(&mut a, &mut b);
+        let opened = a.open_empty(&editor, "p/f").unwrap();
+        a.put(&opened, "next");
+        a.rename(&mover, "p/f", name).unwrap();
+        a.rename(&mover, name, "p/f").unwrap();
+        a.rename(&editor, "p/f", "p/g").unwrap();
+        a.close(&editor, &opened);
+        sync(&mut a, &mut b);
+        assert_eq!((b.names("p"), hub.conflicts()), (vec!["g".into()], vec![]));
+        b.was_told("deleted") || b.was_told("replaced")
+    });
+    assert_eq!(is_told, [true; 2], "he is not told");
+}

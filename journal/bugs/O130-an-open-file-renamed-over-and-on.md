@@ -1,0 +1,13 @@
+# O130: a colleague's file goes untold when an open file is renamed over it, and on (open)
+
+**Seen.** `calls` 631043609. A file that was being replaced, and was still open, was renamed over a colleague's unread file, back, and then over a third. The colleague's file
+was moved and deleted, and they were not told, as they would be of its replacement. It is in the trash.
+
+**Found by.** The simulator.
+
+**Cause.** From reading the code: the first rename takes only the draft, so the colleague's version becomes the open file's last save. The second moves that along. The third takes
+only the draft again, and `leave_last_save` deletes the last save as if it were the program's own.
+
+**Left.** Nothing was tried.
+
+**Test.** `leftovers::known_bug_o130_*`.
