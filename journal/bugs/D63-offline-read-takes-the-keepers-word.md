@@ -1,4 +1,4 @@
-# D63: offline, a read can fail though a machine in reach has the block (open)
+# D63: offline, a read can fail though a machine in reach has the block (fixed)
 
 **Found by.** Chaos: `rushes lab chaos --seed 41001` at 5ed9e98e, episode 6.
 
@@ -13,7 +13,8 @@ Both are reproduced. That the run met either is inferred, as its logs do not sho
 soho-2 and soho-3, unless soho-6, whose id is not there, came before. soho-2 had restarted 4.3 s earlier, which fits 2, but nothing shows why soho-1 would not have told it by then.
 soho-3 had rejoined 20 ms earlier, and failed a read of its own in 4 ms just after, which fits 1, but nothing shows why soho-6 would have gone past soho-2.
 
-**Tests.** `tests::offline::known_bug_d63_*` in `rushes-swarm`. They put the keeper in each state directly. The test beside them shows the same read succeeding otherwise.
+**Tests.** `tests::offline::d63_*` in `rushes-swarm`, which were seen to fail. They put the keeper in each state directly. The test beside them shows the same read succeeding otherwise.
 
-**Tried.** Having `ask_stragglers` ask every other peer too, for 400 ms at most, in an office of up to 128. Both tests and the crate's others then pass. It came after the freeze.
-Each offline miss would cost a question to every peer, from the reader and from the keeper, and each could wait 400 ms for a peer that has only just gone silent.
+**Fix.** `ask_stragglers` asks every other peer too, for 400 ms at most, in an office of up to 128.
+
+**Cost.** Each offline miss costs a question to every peer, from the reader and from the keeper, and each can wait 400 ms for a peer that has only just gone silent.

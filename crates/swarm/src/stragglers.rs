@@ -1,7 +1,8 @@
 //! The last thing tried before a read fails for want of a store.
 //!
 //! A search does not wait for a peer that answers late, because the store can stand in for it. With
-//! the store out of reach nothing can, so late must not be taken for no.
+//! the store out of reach nothing can, so late must not be taken for no. Nor must a keeper's word: it
+//! may have only just come back, or not have heard of a copy.
 
 use std::time::Duration;
 
@@ -10,11 +11,11 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use rushes_format::{BlockId, VerifiedBlock};
 use rushes_wire::{Due, Priority};
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use crate::Swarm;
 use crate::protocol::{Contact, Request, Response};
-use crate::rules::search::FAILED_SILENCE;
+use crate::rules::search::{FAILED_SILENCE, OVERDUE_SILENCE};
 
 const REVIEW_INTERVAL: Duration = Duration::from_millis(20);
 const PROBE_INTERVAL: Duration = Duration::from_millis(100);
@@ -27,12 +28,16 @@ const PATIENCE: Duration = Duration::from_secs(30);
 
 impl Swarm {
     /// Asks the peers that have lately been slow, and waits for each as long as it is heard at all.
+    /// The others are asked too, but briefly.
     pub(crate) async fn ask_stragglers(&self, id: BlockId, due: Due) -> Option<VerifiedBlock> {
         let (links, roster) = (&self.0.links, self.0.office.roster());
         let late = links.stragglers();
-        let stragglers = self.peers(&roster).filter(|peer| late.contains(&peer.id));
-        let inquire = async |peer| {
-            let answer = self.ask_while_heard(peer, || Request::Has { id }).await?;
+        let asks_all = self.0.tenure.may_canvass_all(&roster);
+        let stragglers = self.peers(&roster).filter(|peer| asks_all || late.contains(&peer.id));
+        let inquire = async |peer: Contact| {
+            let patience = if late.contains(&peer.id) { PATIENCE } else { OVERDUE_SILENCE };
+            let asking = self.ask_while_heard(peer, || Request::Has { id });
+            let answer = timeout(patience, asking).await.ok()??;
             matches!(answer.head, Response::Yes).then_some(peer)
         };
         let mut holders: FuturesUnordered<_> = stragglers.map(inquire).collect();

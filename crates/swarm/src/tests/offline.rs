@@ -35,8 +35,7 @@ async fn a_new_keeper_finds_a_copy_that_it_has_not_heard_of() {
 
 /// A machine whose cable is back takes itself for isolated until its next round of probes.
 #[tokio::test(flavor = "multi_thread", worker_threads = 4)]
-#[should_panic(expected = "nobody asked the holder")]
-async fn known_bug_d63_a_keeper_that_is_just_back_fails_no_read() {
+async fn d63_a_keeper_that_is_just_back_fails_no_read() {
     read_untold_copies(async |keeper, _| {
         keeper.0.tenure.restart(keeper.office().roster());
         keeper.0.absence.isolated.send_replace(true);
@@ -45,8 +44,7 @@ async fn known_bug_d63_a_keeper_that_is_just_back_fails_no_read() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 4)]
-#[should_panic(expected = "nobody asked the holder")]
-async fn known_bug_d63_a_settled_keeper_that_has_not_heard_of_a_copy_fails_no_read() {
+async fn d63_a_settled_keeper_that_has_not_heard_of_a_copy_fails_no_read() {
     read_untold_copies(async |keeper, slot| {
         while !keeper.0.tenure.is_settled(slot, keeper.id()) || keeper.0.tenure.is_contested() {
             tokio::time::sleep(Duration::from_millis(20)).await;
