@@ -619,9 +619,18 @@ impl Drive {
             let basis = Basis { purpose, ..present };
             let guarded = self.guarded(now, &opener, &place, target, reach, basis);
             if guarded.base.version() == Some(version) && guarded.buries_since.is_none() {
-                return;
+                // The base from its open may be a version that it has only peeked at.
+                let behind = self.knowledge(now, &opener, &place).and_then(|it| it.behind);
+                let is_unloaded = |base| behind.is_some_and(|it| !it.is_local && it.base() != base);
+                let other = unread.and_then(|it| it.basis.base.version());
+                if reach < Reach::Whole || !other.is_some_and(|it| it != version && is_unloaded(it))
+                {
+                    return;
+                }
+                Basis { base: Base::Edited(OpId::NONE), ..guarded }
+            } else {
+                guarded
             }
-            guarded
         };
         let is_current = basis.base.version() == Some(version)
             || (purpose == Purpose::Placeholder && basis.knows_no_file());

@@ -57,9 +57,7 @@ fn known_bug_o127_an_outdated_program_does_not_save_on_the_base_of_a_new_file_th
 }
 
 #[test]
-#[should_panic(expected = "it is no conflict")]
-fn known_bug_o125_a_peek_is_no_base_for_replacing_a_rejected_save_once_the_peeked_version_is_back()
-{
+fn o125_a_peek_is_no_base_for_replacing_a_rejected_save_once_the_peeked_version_is_back() {
     let (editor, stale) = (process(), process());
     let (hub, mut a, mut b) = pair_with_file();
     a.read(&editor, "p/f");
