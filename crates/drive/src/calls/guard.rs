@@ -6,9 +6,7 @@
 
 use std::collections::BTreeSet;
 
-use rushes_ledger::{
-    Base, ConflictReason, Content, Entry, FileId, OpId, Place, Purpose, Seen, Spot,
-};
+use rushes_ledger::{Base, Content, Entry, FileId, OpId, Place, Purpose, Seen, Spot};
 
 use super::bases::{Target, family};
 use super::renaming::unread_basis;
@@ -46,8 +44,7 @@ impl Drive {
         // A side that only repeats the version, as a rename away and back does, is no load of it.
         let sides = entry.sides.iter().filter(|it| it.content.as_ref() != Some(&entry.content));
         let sides = Vec::from_iter(sides.map(|side| side.op));
-        let rivals = entry.sides.iter().filter(|it| it.reason == ConflictReason::BothCreated);
-        let rivals = Vec::from_iter(rivals.map(|side| side.op));
+        let rivals = Vec::from_iter(entry.sides.iter().map(|side| side.op));
         let is_refilled = is_missed && self.queue.last_at(&spot).is_none();
         let is_shown = self.shown_at(&spot).and_then(|it| it.version()) == Some(version);
         self.bases.update_all(&spot, |memory| {

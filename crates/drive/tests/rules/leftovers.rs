@@ -8,8 +8,7 @@ use crate::unloaded::resolve;
 const UPDATE: OpenFlags = OpenFlags { truncate: false, append: false };
 
 #[test]
-#[should_panic(expected = "it is no conflict")]
-fn known_bug_o126_a_peek_at_a_file_that_was_renamed_in_and_rejected_is_no_measure_of_a_load() {
+fn o126_a_peek_at_a_file_that_was_renamed_in_and_rejected_is_no_measure_of_a_load() {
     let ((hub, mut a, mut b), editor, stale) = (pair_with_file(), process(), process());
     a.read(&stale, "p/f");
     b.read(&process(), "p/f");
