@@ -22,6 +22,7 @@ record of every call to the 109 promises of 87b3e4c. Each seed adds one disaster
 | `3b96e58` | 12000, 12002 | None |
 | `2ea3ee49` | 12100 to 12104 | P52 in two |
 | `311d97b7` | 12105 to 12109 | P52 once. P34 once (O81). Seed 12107's queues did not drain after its restore (P57, P85), and it was stopped unjudged |
+| `5ed9e98e` | 14000 to 14004 | P31 once, and a flag of P1 once: see [that check](#at-5ed9e98e) |
 
 The first two rows, and each later row of five seeds or more, have every disaster: two workstations destroyed, a replica wiped or put back, `hub restore` and `hub override --alone`.
 So do the third and fourth together. The checker's 39 scripted cases held at `68450a8`, `90648be`, `70e28c1` and `474d5d2`. One run replaced a colleague's save
@@ -107,6 +108,53 @@ The drills were not repeated, so these were not checked after the fixes, except 
 At `311d97b7`, both stores were down for 109 s under load, and the hub was then restored. Four minutes later, with every node up, `sync` still waited.
 Two workstations had about 200 saves each in their queues, and the others had none. All said that the workstation that had changed some files was not back.
 The run was stopped before `resend-wait-seconds` was over. That was [H79](bugs/H79-queues-stall-after-a-restore.md), and with its fix the run's disks drain.
+
+## At `5ed9e98e`
+
+A checker who wrote none of the code ran each disaster once, on a heavily loaded machine: 18,272 saves, 46,307 reads and 177 faults, with no power cuts.
+No save was lost or overwritten in them. Three seeds were clean, and the 39 scripted cases held. So did the audit's `drills`, `cases`, `screening` and `full`,
+and four upgrades from each of 87b3e4c and 8cbe9d0, one of them under load. Nine of the 19 long drills held. The rest did not run, as the next lab did not start
+in two minutes. It was still removing the disks of the one with 100,000 files.
+
+Of the 109 promises, 14 were seen broken, 32 more are broken by what is documented, and 63 held.
+
+| Seen broken | By |
+|---|---|
+| P1, P2 | W74 |
+| P5 | Seed 14001, flagged as P1. A program renamed `f` to `g`, and the mount was killed as it opened a new `f` a second later. Both then had the old content, with a notice. The manual calls that a rewrite, and 87b3e4c does the same |
+| P6, P40 | O31, over SMB |
+| P22, P85 | H83; P85 also by H81 |
+| P31, P47 | Seed 14000. A mount started, and lost the hub after 0.6 s. Two moved folders showed nowhere for 17 s, until the hub was back. That fits V11, but was not proved to be it |
+| P50 | Offline, renaming a folder that took a used one's path gives EIO. It does so even once it has been opened, if a replaced folder in it has not (O123) |
+| P57 | H81. Also D13's script, which passed before O112's second fix: the work is saved again, that conflicts, and `DONE` stays held. Resolving did not free it, and deleting the damaged file did (O128) |
+| P71 | W18 |
+| P72 | A lock passes a held save that was made before it, as L9 allows. It also passes one made under it, if it was taken offline and granted on return. The next holder reads the old file (W81) |
+| P79 | `status` has no reason for P50's EIO. It drops a reason once any program makes that name (T57), and keeps 100 |
+
+| Broken, though not in these runs | By |
+|---|---|
+| P3, P18, P23, P26 | O100; P3 and P18 also by O119 and O121, P3 and P26 by O120, and P23 by O64 and W46. O124 to O126, O129 and O130 add cases |
+| P4; P8; P9; P13; P14 | W39; W4, W60 and W65; W33; W66; D41 |
+| P17; P29; P34; P37 | H12 and H88; O44; O81; O112 and V11 |
+| P32, P104 | H78; P104 also by T55 |
+| P24; P49; P51; P52; P56; P73 | O127; D20; D63; D19; D60 and D63; W54 |
+| P62, P63, P67 | H41; the first two also by A19 |
+| P83, P86; P87; P95; P100 | H9 and H10; H81; A6; H62 |
+| P21, P93, P99 | The manual's limits: a refill by another process, gossip, and previews |
+
+| Held | In |
+|---|---|
+| P19, P20, P28, P35, P36, P38, P39, P41 to P43, P45, P46, P58, P64, P66, P70, P80, P81, P101 to P103, P105 | The five seeds |
+| P7, P10 to P12, P16, P25, P27, P30, P33, P44, P48, P53 to P55, P65, P68, P69, P74 to P77, P84, P92, P107 | The scripted cases |
+| P15, P59 to P61, P78, P82, P88 to P91, P94, P96 to P98, P106, P108, P109 | The audit's drills |
+
+These parts were not checked: P38 with over eight machines, P53's 30 s, P67's wrong clocks, P75 offline, P82's removal just after a loss, P87's timing, and P89's unknown formats.
+
+Of the 207 [scripts](#the-scripts), 199 passed. W18 and D13 show bugs. D5, H12, T8 and O22 failed as before, and passed with the same changes.
+Both of H2 ran out of time, and passed when given longer. One of them took 327 s, against 334 s at `f6ae0411` beside it.
+
+Of 51 runs of the latest testers' scripts, seven failed. Four show W74, O31, H81 and H83. Two need `sync` to succeed while a save whose blocks are gone is set aside,
+and one rejects any `recovered` folder, even in the right project.
 
 ## What is left
 
