@@ -103,3 +103,17 @@ fn o47_a_refill_that_a_crash_cuts_short_leaves_the_last_save_at_both_names() {
         assert_eq!(hub.history("p/f"), history);
     }
 }
+
+#[test]
+#[should_panic(expected = "the old name has the old content again")]
+fn known_bug_o131_a_rename_outlasts_a_crash_while_its_old_name_is_being_filled() {
+    let ((_hub, mut a, mut b), editor) = (pair_with_file(), process());
+    let old = a.read(&editor, "p/f");
+    a.rename(&editor, "p/f", "p/g").unwrap();
+    a.open_empty(&editor, "p/f").unwrap();
+    a.restart();
+    sync(&mut a, &mut b);
+    assert_eq!(b.peek("p/g"), old);
+    let is_back = b.stat("p/f").is_ok() && b.peek("p/f") == old;
+    assert!(!is_back, "the old name has the old content again");
+}

@@ -1,0 +1,13 @@
+# O131: a crash puts a renamed file's content at its old name too (open)
+
+**How it showed.** A program renamed `f` to `g`, and the mount was killed as it opened a new `f` a second later. Both then had the old content, with a notice.
+On a local disk `f` would be empty or missing. Nothing is lost. 87b3e4c does the same.
+
+**Found by.** The independent check of the promises, seed 14001.
+
+**Cause.** A rename and a prompt new file at the old name are taken for a save with a backup, and a save that is cut short leaves the file at its last save.
+
+**Why it is left.** Nothing was tried. An editor's save makes the same calls, and there the last save must stay. Only the new name could tell them apart,
+and a program that keeps its old version under an unlisted name would then lose the file from its own name.
+
+**Test.** `restarting::lone_writer::known_bug_o131_*`.
