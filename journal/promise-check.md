@@ -156,6 +156,10 @@ Both of H2 ran out of time, and passed when given longer. One of them took 327 s
 Of 51 runs of the latest testers' scripts, seven failed. Four show W74, O31, H81 and H83. Two need `sync` to succeed while a save whose blocks are gone is set aside,
 and one rejects any `recovered` folder, even in the right project.
 
+Repeated at `6eeaaec5`, seeds 15000 to 15004 (30,534 saves, 100 faults) lost no save, and the 39 scripted cases held, but no seed was clean. Old content came back in a crash twice (P5: O131, and once after an unlink), and P34 and P52 broke as in O81 and D19.
+Stores took two minutes to restart on the busy machine: streams failed after P53's 30 s, and a `release` and a `resolve` gave no answer in 90 s, probably waiting for saves. One P39 flag was a shared draft.
+Offline, an uncached open fails within 42 ms. Just after another of eight desks froze, all 40 opens took 0.4 to 2 s, against 7 of 40 at `5ed9e98e`, so P49's "at once" does not hold then.
+
 ## What is left
 
 The manual promises less than these promises do. Each place is either a known issue or meant to be so.
