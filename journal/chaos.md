@@ -269,3 +269,6 @@ Seed 31001 found [H63](bugs/H63-replica-stopped-late-without-its-cause.md), and 
 mount namespace during a hang. That copied the mount, so its holder lived on, and chaos waited for it. The lab now waits only for the unmount
 (`lab::a_hang_ends_although_*`, which was seen to fail).
 At `3aeeee8c` that seed kept every promise for 17 minutes on a busy machine: 20 episodes and 8,410 saves.
+
+At `5ed9e98e`, on a heavily loaded machine, seed 41001 failed a read in its sixth episode ([D63](bugs/D63-offline-read-takes-the-keepers-word.md)). Seed 41002 kept every promise for 17 minutes and 19 episodes.
+With D63's fix, seed 41001 kept them for 11 minutes and 12 episodes. Its faults are the same each time, but their timing is not, so that does not prove the cause.

@@ -646,6 +646,14 @@ looks like O97. In 400577369 a workstation still showed a lost file 0.14 s after
 **Stricter.** An append to an empty version may replace no content. `calls` seldom makes one, and a planted fault was caught by other deeds first, so this
 check has not been seen to fail.
 
+The last two columns are the part of that search that ran with the fixes up to O97.
+
+| Scenario | Seeds | Failed | Latest seeds | Failed |
+|---|---|---|---|---|
+| `editing` | 66,000 | 4 | 18,000 | 1 |
+| `crowded` | 136,000 | 8 | 36,000 | 3 |
+| `calls` | 476,000 | 20 | 126,000 | 1 |
+
 ## The last seeds
 
 The seven seeds that still failed at `31f7993` now pass, and each takes its old course up to the step that broke. Five were faults of the rules: O71, O103 and O111.
@@ -661,3 +669,6 @@ The other two asked too much, as did three fresh seeds. Others showed O118 and O
 
 Rendering frames again after their deletion was said to give conflicts. It gave none in 1,792 combinations of style, deleter, renderer, claim and delay
 (`rendering::c20_frames_that_were_deleted_*`). A render that races a colleague's deletion does conflict, as any edit does, and a deletion waits two seconds to be sent.
+
+[The manual](../docs/testing.md#the-simulator) has the last million. `calls` 641020337 passes at `f6ae0411` and fails at `5ed9e98e`. Whether that is a regression, or only another course, is not known.
+Its other three untraced seeds fail on both.

@@ -17,4 +17,6 @@ soho-3 had rejoined 20 ms earlier, and failed a read of its own in 4 ms just aft
 
 **Fix.** `ask_stragglers` asks every other peer too, for 400 ms at most, in an office of up to 128.
 
-**Cost.** Each offline miss costs a question to every peer, from the reader and from the keeper, and each can wait 400 ms for a peer that has only just gone silent.
+**Cost.** Each offline miss costs a question to every peer, from the reader and from the keeper, and waits for a peer that has only just gone silent.
+An independent check froze one desk of eight, five times, and opened eight uncached files at once. All 40 opens took 0.4 to 2 s to fail. Before, 7 took 1.9 s and the rest under 20 ms.
+With every desk up they took at most 42 ms, against 36.

@@ -3,7 +3,7 @@
 **How it showed.** A program renamed `f` to `g`, and the mount was killed as it opened a new `f` a second later. Both then had the old content, with a notice.
 On a local disk `f` would be empty or missing. Nothing is lost. 87b3e4c does the same.
 
-**Found by.** The independent check of the promises, seed 14001.
+**Found by.** The independent check of the promises, seed 14001. Seed 15003 showed it after an unlink.
 
 **Cause.** A rename and a prompt new file at the old name are taken for a save with a backup, and a save that is cut short leaves the file at its last save.
 
