@@ -126,3 +126,5 @@ The audit, chaos and the test runner's settings did not change. It also read `f7
 - Each other removed `known_bug_` test has a plain one of its case. O100's is now through mounts, and H68's and H42's wait until the replica has the bucket's history.
 - Tests of a replica that starts before its store now have it confirm an invitation, and `r4_*` first loads its file. Both keep their cases from being bypassed by a fix.
 - `known_bug_w62_*` plays the mount's wait itself, and `known_bug_w77_*` asks for a link count that a local disk does not give. Neither need notice a fix.
+
+D60's fix was undone after this review, and its tests are again those of `f6ae0411`.

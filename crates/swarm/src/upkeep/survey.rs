@@ -68,15 +68,7 @@ impl Swarm {
     /// Brings blocks into the office, three copies each, as far as its caches hold. No block comes
     /// to this machine unless it is a holder. With `only_into_spare_room`, nothing is evicted.
     pub async fn warm(&self, ids: &[BlockId], only_into_spare_room: bool) -> Result<(), WarmError> {
-        let warm = |id| self.warm_block(id, only_into_spare_room, 0);
-        stream::iter(ids.to_vec()).map(Ok).try_for_each_concurrent(WARMED_AT_ONCE, warm).await
-    }
-
-    /// For ordered blocks that the office has dropped `times` times. Whoever had one would probably
-    /// drop it again, so each time it goes one further down the ranking.
-    pub async fn warm_again(&self, ids: &[BlockId], times: usize) -> Result<(), WarmError> {
-        let first_rank = times % self.0.office.roster().members().len().clamp(1, RANKED_COUNT);
-        let warm = |id| self.warm_block(id, false, first_rank);
+        let warm = |id| self.warm_block(id, only_into_spare_room);
         stream::iter(ids.to_vec()).map(Ok).try_for_each_concurrent(WARMED_AT_ONCE, warm).await
     }
 
@@ -111,17 +103,12 @@ impl Swarm {
         questions
     }
 
-    async fn warm_block(
-        &self,
-        id: BlockId,
-        only_into_spare_room: bool,
-        first_rank: usize,
-    ) -> Result<(), WarmError> {
+    async fn warm_block(&self, id: BlockId, only_into_spare_room: bool) -> Result<(), WarmError> {
         // A keeper whose disk is full, read-only or stuck gives way to the next in rank.
-        let (mut rank, mut refusal) = (first_rank, None);
+        let (mut rank, mut refusal) = (0, None);
         for _ in 0..MAX_KEEPERS_TRIED {
             let keeper = self.0.office.roster().ranked(Slot::of(id)).nth(rank).map(|it| it.id);
-            let Some(keeper) = keeper.filter(|_| rank < first_rank + OFFICE_COPIES) else { break };
+            let Some(keeper) = keeper.filter(|_| rank < OFFICE_COPIES) else { break };
             let reply = self.ask(keeper, Request::Warm { id, only_into_spare_room }).await;
             match reply.map(|reply| reply.head) {
                 Some(Response::Warmed(Err(

@@ -29,9 +29,10 @@ const INDEXES_AT_ONCE: usize = 32;
 const PINNED_BLOCKS_AT_ONCE: usize = 24;
 /// Enough that the uplink never idles.
 const WARMED_BLOCKS_AT_ONCE: usize = 96;
-/// Machines with little room drop their part of an order that the office could hold. So what it
-/// lacks is fetched again, if that is at most half of it, then a quarter, and so on.
-const MAX_REWARMINGS: usize = 8;
+/// If an order lacks only one part in this many, a machine with little room has more likely dropped
+/// that than the office is full. So it is fetched again.
+const REWARMED_DIVISOR: usize = 8;
+const MAX_REWARMINGS: usize = 2;
 
 /// A folder that is being rendered into changes many times a second.
 const MIN_REST: Duration = Duration::from_millis(200);
@@ -412,12 +413,12 @@ impl Reviewer {
             if self.unwarmed_count == 0 { Vec::from_iter(new.clone()) } else { self.blocks() };
         let swarm = &self.parts.swarm;
         let mut lacking = watching::uncopied(swarm, &counted).await;
-        for times in 1..=MAX_REWARMINGS {
+        for _ in 0..MAX_REWARMINGS {
             let own = Vec::from_iter(lacking.iter().copied().filter(|id| new.contains(id)));
-            if own.is_empty() || own.len() > new.len().div_ceil(1 << times) {
+            if own.is_empty() || own.len() > new.len().div_ceil(REWARMED_DIVISOR) {
                 break;
             }
-            swarm.warm_again(&own, times).await?;
+            swarm.warm(&own, false).await?;
             lacking = watching::uncopied(swarm, &counted).await;
         }
         self.unwarmed_count = lacking.len();
