@@ -15,12 +15,15 @@ from checks import (
     never_dropped,
     one_order,
     races,
+    salvaged,
     screening,
     scripted,
     shared_locks,
     sharers,
+    told,
     two_losses,
     whole_reads,
+    witnessed,
 )
 from evidence import Evidence
 from trials import Trials
@@ -47,7 +50,12 @@ TRIAL_CHECKS = {
     "pictures": ("footage", screening.check_bytes),
     "plays-on": ("viewer", screening.check_plays_on),
     "full-disk": ("full", full_disk.check),
+    "witness": (witnessed.WHOLE, witnessed.check),
+    "salvage": (witnessed.OLDER, salvaged.check),
+    "one-holder": ("holder", witnessed.check_holders),
+    "never-untold": ("intruder", told.check),
 }
+CLERKS = ["clerk sync", "clerk look", "clerk reserve", "clerk final-view", "admin revoke"]
 # What each part of a run must have reached, besides.
 REQUIRED_IN_PART = {
     "work": ["owner marker", "walker walk", "racer fill", "frames in conflict", "tally append"],
@@ -59,6 +67,8 @@ REQUIRED_IN_PART = {
         "mover move",
         "mover final-walk",
     ],
+    "witness": [*CLERKS, "holder hold", "intruder final-notices", "replaced unread"],
+    "salvage": CLERKS,
     "drills": ["drills expect"],
     "long-drills": ["drills expect"],
     "upgrade": ["drills expect"],
@@ -122,6 +132,8 @@ def trial_coverage(trials: Trials) -> Counter[str]:
     counts["frames in conflict"] = sum(
         any(version["kind"] == "side" for version in versions) for versions in trials.races.values()
     )
+    if trials.calls("intruder"):
+        counts["replaced unread"] = len(list(told.owed(trials)))
     return +counts
 
 

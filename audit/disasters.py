@@ -1,12 +1,14 @@
-"""Faults that take a hub back to an earlier state, and the manual's way out of each."""
+"""Faults that destroy a hub's disks or take them back, and the manual's way out of each."""
 
+import re
 import shutil
 import subprocess
 from collections.abc import Callable
 from functools import partial
+from pathlib import Path
 
 from command import CommandError
-from lab import STORES, Lab, eventually
+from lab import RECOVERY_S, STORES, Lab, eventually
 
 Strike = Callable[[], None]
 
@@ -44,10 +46,10 @@ def _regrow(lab: Lab) -> None:
     await_whole_hub(lab)
 
 
-def copy_disk(lab: Lab, node: str) -> Strike:
+def copy_disk(lab: Lab, node: str, name: str = "earlier") -> Strike:
     """Returns how to kill the node and put the copy back."""
     data = lab.data(node)
-    copy = data.with_name("earlier")
+    copy = data.with_name(name)
     lab.lab("kill", node)
     subprocess.run(["cp", "-a", "--sparse=always", data, copy], check=True)
     lab.lab("start", node)
@@ -61,20 +63,55 @@ def copy_disk(lab: Lab, node: str) -> Strike:
 
 
 def restore(lab: Lab) -> Strike:
-    """Every replica is lost, and a backup is restored."""
+    """Every replica is lost, and the hub is restored from the bucket."""
     hubs, key = lab.named("hub"), lab.folder / "recovery-key"
     key.write_text(lab.on(hubs[0], "hub", "recovery-key"))
-    answers: list[str] = []
-    eventually(lambda: answers.append(lab.on(hubs[0], "hub", "backup")))
-    number = answers[0].split()[2]
+    eventually(lambda: lab.on(hubs[0], "hub", "backup"))
 
     def strike() -> None:
         lab.lab("wipe", *hubs)
-        source = ["--store", lab.node(STORES[0])["address"], "--backup", number, "--name", hubs[0]]
+        source = ["--store", lab.node(STORES[0])["address"], "--name", hubs[0]]
         lab.on(hubs[0], "hub", "restore", "--key-file", key, *source, *where(lab, hubs[0]))
         _regrow(lab)
 
     return strike
+
+
+def lose_bucket(lab: Lab) -> Strike:
+    """Every replica is lost, and the bucket goes back to a copy. That does lose history."""
+    restore_hub, stores = restore(lab), lab.named("store")
+    bucket = lab.data(STORES[0]).with_name("bucket")
+    copy = bucket.with_name("last-night")
+    lab.lab("pause", *stores)
+    subprocess.run(["cp", "-a", bucket, copy], check=True)
+    lab.lab("resume", *stores)
+
+    def strike() -> None:
+        commands = {
+            store: Path(f"/proc/{lab.node(store)['pid']}/cmdline").read_text().split("\0")[1:-1]
+            for store in stores
+        }
+        lab.lab("kill", *lab.named("hub"), *stores)
+        shutil.rmtree(bucket)
+        copy.rename(bucket)
+        accepting = [_accept_older_bucket(lab, store, commands[store]) for store in stores]
+        restore_hub()
+        for process in accepting:
+            process.terminate()
+        lab.wait(*accepting)
+        lab.lab("start", *stores)
+
+    return strike
+
+
+def _accept_older_bucket(lab: Lab, store: str, words: list[str]) -> subprocess.Popen[bytes]:
+    """Starts a store with the flag that its refusal shows."""
+    command = [*lab.inside(store), "rushes", *words]
+    refusal = subprocess.run(command, capture_output=True, text=True, timeout=RECOVERY_S).stderr
+    flag = re.findall(r"--new-bucket \w+", refusal)[0].split()
+    with Path(lab.node(store)["log"]).open("ab") as log:
+        lab.scripts.append(subprocess.Popen([*command, *flag], stdout=log, stderr=log))
+    return lab.scripts[-1]
 
 
 def override(lab: Lab) -> Strike:
@@ -107,7 +144,7 @@ def roll_back(lab: Lab) -> Strike:
     return strike
 
 
-# Each marks the hub's present state, and returns the fault that takes it back there.
+# Each marks the hub's present state, and returns the fault. None may lose what came between.
 DISASTERS: dict[str, Callable[[Lab], Strike]] = {
     "roll-back": roll_back,
     "restore": restore,

@@ -23,6 +23,7 @@ class DoctoredRecords(unittest.TestCase):
         self.logs: dict[tuple[str, int], list[Call]] = {}
         self.versions: list[Json] = []
         self.path, self.live = PATH, True
+        self.open_sides: list[Json] = []
         self.losses: list[Json] = []
         self.earlier_files: list[Json] = []
         self.verification = {"unarchived": 0, "damaged": 0}
@@ -108,7 +109,7 @@ class DoctoredRecords(unittest.TestCase):
         self.losses = [{"machine": machine, "disk": 0, "kept_s": kept_s, "lost_s": 9}]
 
     def expect(self, *promises: str) -> None:
-        survey = {"histories": [*self.earlier_files, self.history()], "open_sides": []}
+        survey = {"histories": [*self.earlier_files, self.history()], "open_sides": self.open_sides}
         found = violations(
             Evidence(list(self.logs.values()), survey, self.verification, self.losses)
         )

@@ -13,7 +13,7 @@ from studio import HUBS, MACHINES, OFFICES, Studio, machines_of
 def inflict(studio: Studio, seconds: float, chance: random.Random, disaster: str = "") -> None:
     """Outages throughout, with one loss of two office disks and one of a hub's disk among them."""
     start_s = time.monotonic()
-    lose_hub = partial(_lose_history, disaster) if disaster else _lose_hub
+    lose_hub = partial(_strike, disaster) if disaster else _lose_hub
     losses = [(chance.uniform(0.2, 0.8) * seconds, loss) for loss in (_lose_two, lose_hub)]
     while (elapsed_s := time.monotonic() - start_s) < seconds or losses:
         time.sleep(chance.uniform(0.5, 2))
@@ -45,9 +45,9 @@ def _outages(studio: Studio, chance: random.Random) -> None:
 
 
 def _lose_two(studio: Studio, chance: random.Random) -> None:
-    """The stores go first, so that a render is only in the office when its author goes.
+    """The office cannot reach a store, so that a render is only there when its author goes.
 
-    A neighbour reads it before a store is back, and the other office while it is being uploaded.
+    A neighbour reads it with no store up, and the other office while it is being uploaded.
     """
     *machines, neighbour = chance.sample(machines_of("soho"), 3)
 
@@ -58,10 +58,11 @@ def _lose_two(studio: Studio, chance: random.Random) -> None:
             studio.start_recorder(machine)
 
     studio.await_hub()
-    studio.lab("kill", *STORES)
-    studio.kill_recorder(machines[0])
-    committed = commit_render(studio.project(machines[0]), studio.log(machines[0]))
-    studio.wipe(machines)
+    with studio.host.no_route_to_stores(*machines_of("soho")):
+        studio.kill_recorder(machines[0])
+        committed = commit_render(studio.project(machines[0]), studio.log(machines[0]))
+        studio.wipe(machines)
+        studio.lab("kill", *STORES)
     read_on(neighbour)
     studio.lab("start", chance.choice(STORES))
     read_on(chance.choice(machines_of("leith")))
@@ -78,7 +79,7 @@ def _lose_hub(studio: Studio, chance: random.Random) -> None:
     studio.await_hub()
 
 
-def _lose_history(disaster: str, studio: Studio, chance: random.Random) -> None:
+def _strike(disaster: str, studio: Studio, chance: random.Random) -> None:
     studio.await_hub()
     strike = DISASTERS[disaster](studio.host)
     time.sleep(chance.uniform(1, 5))

@@ -5,7 +5,9 @@ import signal
 import subprocess
 import sys
 import time
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterator, Sequence
+from contextlib import contextmanager
+from itertools import product
 from pathlib import Path
 
 from command import CommandError, rushes
@@ -13,6 +15,7 @@ from prepare import prepare
 from record import Json
 
 PROJECT = "film"
+CACHE = "256MiB"
 RECOVERY_S = 120
 STORES = ["store-1", "store-2"]
 UNDO = {"kill": "start", "pause": "resume", "cut": "heal"}
@@ -32,8 +35,8 @@ def eventually(attempt: Callable[[], object]) -> None:
 
 
 class Lab:
-    def __init__(self, folder: Path, seed: int) -> None:
-        self.folder, self.seed = folder / "lab", seed
+    def __init__(self, folder: Path, seed: int, cache: str = CACHE) -> None:
+        self.folder, self.seed, self.cache = folder / "lab", seed, cache
         self.records = folder / "records"
         self.records.mkdir(parents=True, exist_ok=True)
         self.scripts: list[subprocess.Popen[bytes]] = []
@@ -63,6 +66,21 @@ class Lab:
     def inside(self, name: str) -> list[str]:
         netns = self.node(name)["netns"]
         return ["nsenter", f"--net=/run/netns/{netns}"] if netns else []
+
+    @contextmanager
+    def no_route_to_stores(self, *machines: str) -> Iterator[None]:
+        """Their uploads wait, and the hub still commits. The lab needs namespaces."""
+
+        def routes(verb: str) -> None:
+            for machine, store in product(machines, self.named("store")):
+                host = self.node(store)["address"].rpartition(":")[0]
+                words = [*self.inside(machine), "ip", "route", verb, "unreachable", host]
+                subprocess.run(words, check=True)
+
+        assert all(map(self.inside, machines))
+        routes("add")
+        yield
+        routes("del")
 
     def on(self, node: str, *words: object) -> str:
         """Runs a command as that node's administrator would."""

@@ -17,6 +17,7 @@ from full import MOUNT_DESCRIPTORS
 from lab import STORES, UNDO, Lab
 from sharing import sharing
 from studio import Studio
+from witness import salvage, witness
 
 Result = TypeVar("Result")
 AUTHOR = "leith-1"
@@ -169,6 +170,8 @@ PARTS: dict[str, Callable[[Lab, float], None]] = {
     "screening": screening,
     "full": full,
     "sharing": sharing,
+    "witness": witness,
+    "salvage": salvage,
     **{part: _drills_of(part) for part in (QUICK, LONG, UPGRADE)},
 }
-USUAL = ["work", "cases", "screening", "full", QUICK]
+USUAL = ["work", "cases", "screening", "full", "witness", QUICK]

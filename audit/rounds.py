@@ -15,16 +15,18 @@ from disasters import DISASTERS
 from drill import play_all
 from drills import DRILLS
 from drills.kit import EARLIER, QUICK, UPGRADE
-from lab import Lab
+from lab import CACHE, Lab
 from parts import PARTS, USUAL, work_through
 from plants import PLANTS
 from sharing import sharing
+from witness import witness
 
 
-def record_part(part: str, seed: int, seconds: float, plant: str | None) -> Lab:
-    lab = Lab(Path(tempfile.mkdtemp(prefix=f"rushes-audit-{part}-{seed}-")).resolve(), seed)
+def record_part(part: str, seed: int, given: argparse.Namespace) -> Lab:
+    folder = Path(tempfile.mkdtemp(prefix=f"rushes-audit-{part}-{seed}-")).resolve()
+    lab = Lab(folder, seed, given.cache)
     try:
-        (PLANTS[plant][1] if plant else PARTS[part])(lab, seconds)
+        (PLANTS[given.plant][1] if given.plant else PARTS[part])(lab, given.seconds)
     except Exception as error:
         error.add_note(f"its records and logs are in {lab.folder.parent}")
         raise
@@ -33,9 +35,10 @@ def record_part(part: str, seed: int, seconds: float, plant: str | None) -> Lab:
     return lab
 
 
-def run_round(parts: list[str], seed: int, seconds: float, plant: str | None) -> bool:
+def run_round(parts: list[str], seed: int, given: argparse.Namespace) -> bool:
+    plant = given.plant
     with ThreadPoolExecutor(len(parts)) as pool:
-        runs = {part: pool.submit(record_part, part, seed, seconds, plant) for part in parts}
+        runs = {part: pool.submit(record_part, part, seed, given) for part in parts}
     all_passed = True
     for part, run in runs.items():
         print(f"== {part}, seed {seed}")
@@ -64,7 +67,8 @@ def main() -> None:
     flags.add_argument("--seed", type=int, default=1, help="the first round's")
     flags.add_argument("--parts", nargs="+", choices=PARTS, default=USUAL)
     flags.add_argument("--drills", nargs="+", choices=DRILLS, metavar="NAME", help="only these")
-    flags.add_argument("--disaster", choices=DISASTERS, help="strikes in `work` and `sharing`")
+    flags.add_argument("--disaster", choices=DISASTERS, help="in `work`, `sharing` and `witness`")
+    flags.add_argument("--cache", default=CACHE, help="each machine's, in `work` and `sharing`")
     flags.add_argument("--earlier", type=Path, help="the release that `upgrade` starts from")
     flags.add_argument("--plant", choices=PLANTS, help="misbehave, and pass only if it is caught")
     given = flags.parse_args()
@@ -78,11 +82,12 @@ def main() -> None:
     if given.disaster:
         PARTS["work"] = partial(work_through, disaster=given.disaster)
         PARTS["sharing"] = partial(sharing, disaster=given.disaster)
+        PARTS["witness"] = partial(witness, disaster=DISASTERS[given.disaster])
     if given.drills:
         given.parts, PARTS[QUICK] = [QUICK], partial(play_all, given.drills)
     seeds = range(given.seed, given.seed + given.rounds)
     parts = [PLANTS[given.plant][0]] if given.plant else given.parts
-    if failed := [s for s in seeds if not run_round(parts, s, given.seconds, given.plant)]:
+    if failed := [s for s in seeds if not run_round(parts, s, given)]:
         sys.exit(f"seeds {failed} failed; their folders have the records and the nodes' logs")
 
 

@@ -13,12 +13,39 @@ from command import rushes
 from disasters import DISASTERS, await_whole_hub
 from lab import RECOVERY_S, STORES, UNDO, Lab, eventually
 from loner import Loner, crash_order
+from sharer import Member
 
-ROLES = [slots.Counter.ROLE, slots.Counter.ROLE, Loner.ROLE, mover.Mover.ROLE]
 OFFICES = "soho=4,leith=2"
 
 
-def _outage(lab: Lab, chance: Random) -> None:
+class Troupe:
+    """Starts these programs on every workstation."""
+
+    def __init__(self, lab: Lab, *kinds: type[Member]) -> None:
+        places = enumerate(product(lab.named("workstation"), kinds), len(lab.scripts))
+        self.lab = lab
+        self.programs = [
+            (machine, f"--kind={kind.__name__}", f"--number={number}")
+            for number, (machine, kind) in places
+        ]
+        self.running = [lab.start("sharer.py", *program) for program in self.programs]
+
+    def stop(self) -> None:
+        for program in self.running:
+            program.terminate()
+        self.lab.wait(*self.running)
+
+    def finish(self, machines: list[str]) -> None:
+        left = [program for program in self.programs if program[0] in machines]
+        self.lab.wait(*[self.lab.start("sharer.py", *program, "--finish") for program in left])
+
+
+def drain(lab: Lab, machines: list[str]) -> None:
+    for machine in machines * 2:
+        eventually(partial(rushes, "sync", lab.project(machine).parent, "--timeout=20s"))
+
+
+def outage(lab: Lab, chance: Random) -> None:
     machines, hubs = lab.named("workstation"), lab.named("hub")
     nodes = chance.choice([chance.sample(machines, 2), chance.sample(hubs, 1), hubs, STORES])
     verb = chance.choice(list(UNDO))
@@ -50,7 +77,7 @@ def _rot(lab: Lab, chance: Random) -> None:
             file.write(b"rot")
 
 
-FAULTS: list[Callable[[Lab, Random], None]] = [_outage, _outage, _crash_on_return, _rot]
+FAULTS: list[Callable[[Lab, Random], None]] = [outage, outage, _crash_on_return, _rot]
 
 
 def _inflict(lab: Lab, seconds: float, chance: Random) -> None:
@@ -61,24 +88,15 @@ def _inflict(lab: Lab, seconds: float, chance: Random) -> None:
 
 
 def sharing(lab: Lab, seconds: float, disaster: str = "roll-back") -> None:
-    lab.up(OFFICES, "--cache=256MiB", f"--stores={len(STORES)}", "--rtt=20ms")
+    lab.up(OFFICES, f"--cache={lab.cache}", f"--stores={len(STORES)}", "--rtt=20ms")
     machines, chance = lab.named("workstation"), Random(lab.seed)
     top = lab.project(machines[0])
     slots.prepare(top)
     mover.prepare(top)
     for machine in machines:
         (top / machine).mkdir()
-    programs = [
-        partial(lab.start, "sharer.py", machine, f"--role={role}", f"--number={number}")
-        for number, (machine, role) in enumerate(product(machines, ROLES))
-    ]
-
-    def drain() -> None:
-        for machine in machines * 2:
-            eventually(partial(rushes, "sync", lab.project(machine).parent, "--timeout=20s"))
-
-    drain()
-    running = [start() for start in programs]
+    drain(lab, machines)
+    programs = Troupe(lab, slots.Counter, slots.Counter, Loner, mover.Mover)
     _inflict(lab, seconds / 3, chance)
     await_whole_hub(lab)
     strike = DISASTERS[disaster](lab)
@@ -86,8 +104,6 @@ def sharing(lab: Lab, seconds: float, disaster: str = "roll-back") -> None:
     _crash_on_return(lab, chance)
     strike()
     _inflict(lab, seconds / 2, chance)
-    for program in running:
-        program.terminate()
-    lab.wait(*running)
-    drain()
-    lab.wait(*[start("--finish") for start in programs])
+    programs.stop()
+    drain(lab, machines)
+    programs.finish(machines)

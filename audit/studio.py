@@ -29,8 +29,8 @@ class Studio:
     def up(self) -> None:
         offices = ",".join(f"{office}={count}" for office, count in OFFICES.items())
         # A far hub leaves room for a change to cross an answer that is on its way.
-        links = ["--rtt=40ms"] if self.host.seed % 2 == 0 else []
-        self.host.up(offices, "--cache=256MiB", f"--stores={len(STORES)}", *links)
+        links = ["--rtt=40ms"] if self.host.seed % 2 == 0 else ["--namespaces"]
+        self.host.up(offices, f"--cache={self.host.cache}", f"--stores={len(STORES)}", *links)
         for machine in MACHINES:
             self.start_recorder(machine)
 

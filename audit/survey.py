@@ -13,13 +13,12 @@ from pathlib import Path
 
 import content
 import layout
-from command import CommandError, report, rushes
+from command import report, rushes
 from racer import raced_names
 from record import Json
 from recorder import TERM_S
 
 READERS = 8
-LOST_RESOLVES_S = 90
 
 
 def with_content(version: Json) -> Json:
@@ -35,19 +34,6 @@ def history(project: Path, path: Path, live: bool) -> Json:
     return {"path": str(path.relative_to(project)), "live": live, "versions": versions}
 
 
-def _resolve_all(project: Path) -> None:
-    """A hub that has lost history refuses until every workstation has sent its changes again."""
-    deadline_s = time.monotonic() + LOST_RESOLVES_S
-    while True:
-        try:
-            rushes("resolve", project, "--keep", "current")
-            return
-        except CommandError as error:
-            if "lost history" not in str(error) or time.monotonic() > deadline_s:
-                raise
-            time.sleep(1)
-
-
 def survey(project: Path) -> Json:
     # A recorder's last reservation would refuse the resolves below.
     time.sleep(TERM_S + 1)
@@ -58,7 +44,7 @@ def survey(project: Path) -> Json:
     with ThreadPoolExecutor(READERS) as pool:
         histories = list(pool.map(lambda path: history(project, path, live=True), paths))
     if conflicts:
-        _resolve_all(project)
+        rushes("resolve", project, "--keep", "current")
     trash = [Path(entry["path"]) for entry in report("trash", project) if not entry["folder"]]
     for number, path in enumerate(trash):
         if path.exists():

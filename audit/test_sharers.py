@@ -69,6 +69,17 @@ class Loners(Doctored):
         emptying.error = "EBUSY"
         self.expect("own-saves")
 
+    def test_a_removed_file_returns_only_if_its_prompt_refill_is_cut_short(self) -> None:
+        self.call("loner", "ann", "save", "f", leaves={"f": "one"})
+        self.call("loner", "ann", "rename", "f", leaves={"f": MISSING, "g": "one"})
+        refill = self.call("loner", "ann", "save", "f", leaves={"f": "two"})
+        self.read("one")
+        self.expect("own-saves")
+        refill.error = "ENOTCONN"
+        self.expect()
+        refill.started_s = 3
+        self.expect("own-saves")
+
     def test_half_a_save_is_only_for_a_new_file(self) -> None:
         first = self.call("loner", "ann", "save", "f", leaves={"f": "one"})
         self.call("loner", "ann", "save", "f", leaves={"f": "two"}).error = "ENOTCONN"

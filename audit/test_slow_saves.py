@@ -195,6 +195,11 @@ class SlowSaves(DoctoredRecords):
         self.resolve("ann")
         self.resolve("ben", "mine")
         self.expect("one-order")
+        self.open_sides = [{"content": self.side}]
+        self.expect("one-order")
+        self.open_sides = [self.versions[0]]
+        self.expect()
+        self.open_sides = []
         self.resolve("ben")
         self.expect()
         self.versions[0]["kind"] = "saved"

@@ -263,17 +263,18 @@ def _backup_met_a_save(evidence: Evidence, history: History, side: Version, slow
 
 
 def _discards_late_creation(evidence: Evidence, history: History, deletion: Version) -> bool:
-    """Keeping the current content of a file that is only sides puts it in the trash."""
-    return (
-        deletion.kind == "deleted"
-        and history.versions[0].kind == "side"
-        and deletion is history.current[0]
-        and any(
-            (call.machine, call.action, call.path) == (deletion.machine, "resolve", history.path)
-            and "current" in call.arguments["flags"]
-            and (call.result.get("answer") or not call.succeeded)
-            for call in evidence.calls
-        )
+    """Keeping the current content of a file that is only sides puts it in the trash.
+
+    The survey does that too, to each conflict that it has found open.
+    """
+    first = history.versions[0]
+    if (first.kind, deletion.kind) != ("side", "deleted") or deletion is not history.current[0]:
+        return False
+    return any(side["content"] == first.content for side in evidence.open_sides) or any(
+        (call.machine, call.action, call.path) == (deletion.machine, "resolve", history.path)
+        and "current" in call.arguments["flags"]
+        and (call.result.get("answer") or not call.succeeded)
+        for call in evidence.calls
     )
 
 

@@ -6,6 +6,7 @@ from collections.abc import Iterator
 from itertools import pairwise
 
 from content import EMPTY, is_partial
+from files import REFILL_S
 from loner import MISSING, Loner
 from mover import FOLDERS, WALKS, Mover
 from record import Call
@@ -54,10 +55,14 @@ def check_slots(trials: Trials) -> Iterator[str]:
 
 
 def check_loners(trials: Trials) -> Iterator[str]:
-    """A local disk is the model. A call that failed may have happened, and half of a new file."""
+    """A local disk is the model. A call that failed may have happened, and half of a new file.
+
+    A save that is cut short just after its name was emptied may leave what the name had before.
+    """
     for log in trials.logs[Loner.ROLE]:
         possible: dict[str, set[str]] = defaultdict(lambda: {MISSING})
         halves: set[str] = set()
+        removed: dict[str, tuple[float, set[str]]] = {}
         for call in log:
             if call.error and (call.error not in OUTAGES or call.action == "final-read"):
                 yield f"{call.id}: {call.action} of its own {call.path} gave {call.error}"
@@ -69,6 +74,11 @@ def check_loners(trials: Trials) -> Iterator[str]:
                 possible[call.path] = {found}
                 halves.discard(call.path)
             for name, left in call.arguments.get("leaves", {}).items():
+                removed_s, old = removed.pop(name, (0, set()))
+                if left == MISSING:
+                    removed[name] = call.ended_s or 0, set(possible[name])
+                elif not call.succeeded and call.started_s < removed_s + REFILL_S:
+                    possible[name] |= old
                 if call.succeeded:
                     possible[name].clear()
                 elif call.action == "save" and possible[name] & {MISSING, EMPTY}:

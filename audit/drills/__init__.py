@@ -2,11 +2,13 @@
 
 from drills import (
     access,
+    bucket,
     console,
     copies,
     damage,
     gateway,
     names,
+    notices,
     outages,
     recoveries,
     replicas,
@@ -17,7 +19,7 @@ from drills import (
 from drills.kit import DRILLS
 
 TOPICS = [
-    *(access, console, copies, damage, gateway, names),
+    *(access, bucket, console, copies, damage, gateway, names, notices),
     *(outages, recoveries, replicas, tools, upgrade, wire),
 ]
 __all__ = ["DRILLS"]

@@ -159,6 +159,7 @@ def a_revoked_machine_stays_out(d: Drill) -> None:
     d.sync()
     rushes("reserve", d.b / "f", "--for=1h")
     names(d.b)
+    d.expect("before", (d.b / "f").read_text, "a1")
     d.admin("revoke", B)
     d.sync(A)
     d.expect("its reservation", partial(report, "reservations", d.a), [])
@@ -175,7 +176,8 @@ def a_revoked_machine_stays_out(d: Drill) -> None:
         (d.b / "theirs").write_text("b1")
         d.refused("sync", d.b, "--timeout=1s")
         d.expect("a later save", (d.b / "later").exists, False)
-        d.expect("blocks that it never had", lambda: len((d.b / "cold").read_bytes()), "EIO")
+        d.expect("blocks that it never had", lambda: len((d.b / "cold").read_bytes()), "ENOENT")
+        d.expect("blocks that it has", (d.b / "f").read_text, "ENOENT")
     d.sync(A)
     d.expect("the tree", partial(names, d.a), ["cold", "f", "later"])
 

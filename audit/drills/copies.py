@@ -9,7 +9,7 @@ from random import Random
 
 import pictures
 from command import report, rushes
-from drills.kit import LONG, MIB, STORE, Drill, digest, digests, drill
+from drills.kit import LONG, MIB, PATIENCE_S, STORE, Drill, digest, digests, drill
 
 ROOM = [f"soho-{number}" for number in range(1, 8)]
 OFFICES = f"soho={len(ROOM)},leith=1"
@@ -55,23 +55,40 @@ def an_archive_outlives_its_office(d: Drill) -> None:
     d.expect("every byte", partial(digests, d.c), {n: digest(data) for n, data in saved.items()})
 
 
-@drill(offices=OFFICES, part=LONG)
+@drill("--namespaces", offices="soho=4,leith=1")
+def two_machines_go_before_the_archive(d: Drill) -> None:
+    author, *others = ROOM[:4]
+    lost, survivor = Random(d.host.seed).sample(others, 2)
+    with d.host.no_route_to_stores(author, *others):
+        frames = _shoot(d.a, 1, 20 * MIB)
+        rushes("sync", d.a, f"--timeout={PATIENCE_S}s")
+        d.refused("sync", d.a, "--archived", "--timeout=1s")
+        d.lab("wipe", author, lost)
+        top = d.host.project(survivor)
+        rushes("sync", top)
+        d.expect("in its office", partial(digests, top), frames)
+    rushes("sync", d.c)
+    d.soon("it is archived", lambda: report("copies", d.c)["archived"], True)
+    d.expect("in the other office", partial(digests, d.c), frames)
+
+
+@drill("--namespaces", offices=OFFICES, part=LONG)
 def three_copies_come_back(d: Drill) -> None:
-    """With no store, machines are destroyed two at a time, and replaced."""
+    """With no store in reach, machines are destroyed two at a time, and replaced."""
     frames = _shoot(d.c, 12, 3 * MIB)
     d.sync()
     rushes("warm", d.a)
-    d.lab("kill", STORE)
-    chance = Random(d.host.seed)
-    for _ in range(4):
-        *lost, witness = chance.sample(ROOM, 3)
-        d.lab("wipe", *lost)
-        top = d.host.project(witness)
-        rushes("sync", top)
-        d.soon("copies", lambda top=top: min(report("copies", top)["min_copies"], 3), 3)  # type: ignore[misc]
-        d.lab("start", *lost)
-    rushes("sync", d.a)
-    d.expect("every byte", partial(digests, d.a), frames)
+    with d.host.no_route_to_stores(*ROOM):
+        chance = Random(d.host.seed)
+        for _ in range(4):
+            *lost, witness = chance.sample(ROOM, 3)
+            d.lab("wipe", *lost)
+            top = d.host.project(witness)
+            rushes("sync", top)
+            d.soon("copies", lambda top=top: min(report("copies", top)["min_copies"], 3), 3)  # type: ignore[misc]
+            d.lab("start", *lost)
+        rushes("sync", d.a)
+        d.expect("every byte", partial(digests, d.a), frames)
 
 
 @drill("--uplink=400mbit", "--rtt=20ms", offices=OFFICES, part=LONG)

@@ -12,7 +12,7 @@ from pathlib import Path
 from typing import Any
 
 from command import CommandError, report, rushes
-from lab import Lab
+from lab import CACHE, Lab
 from record import Log
 
 A, B, C, HUB, STORE = "soho-1", "soho-2", "leith-1", "hub-1", "store-1"
@@ -149,11 +149,12 @@ def drill(
     *flags: str,
     offices: str = "soho=2,leith=1",
     hubs: int = 1,
+    cache: str = CACHE,
     part: str = QUICK,
     launched: bool = False,
 ) -> Callable[[Script], Script]:
     def enlist(script: Script) -> Script:
-        lab = [f"--offices={offices}", f"--hubs={hubs}", "--cache=256MiB", *flags]
+        lab = [f"--offices={offices}", f"--hubs={hubs}", f"--cache={cache}", *flags]
         DRILLS[script.__name__] = Plan(script, lab, part, launched)
         return script
 

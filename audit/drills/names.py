@@ -137,7 +137,7 @@ def _refuse(d: Drill) -> list[Path]:
         "reserved/empty": ((d.b / "reserved/empty").rmdir, "EBUSY"),
         "shot": (partial((d.b / "shot").write_text, "b1"), "EEXIST"),
         "SHOT": (partial(file.rename, d.b / "SHOT"), "EEXIST"),
-        "link": (partial(os.link, file, d.b / "link"), "EPERM"),
+        "link": (partial(os.link, file, d.b / "link"), "EXDEV"),
         "pipe": (partial(os.mknod, d.b / "pipe", stat.S_IFIFO), "EPERM"),
         "f": (partial(os.setxattr, file, "trusted.k", b"v"), "ENOTSUP"),
         "Shot": (partial(os.truncate, d.b / "Shot", (8 << 40) + 1), "EFBIG"),

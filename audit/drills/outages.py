@@ -24,6 +24,7 @@ def _await_news(d: Drill) -> None:
     (d.b / "news").mkdir()
     rushes("sync", d.b)
     d.soon("the news", (d.a / "news").exists, True)
+    d.expect("its save is queued", lambda: report("status", d.a)["queued"] > 0, True)
 
 
 @drill(offices="soho=1")
@@ -42,35 +43,33 @@ def a_crash_follows_the_close(d: Drill) -> None:
         d.expect("an emptying", (d.a / f"emptied{turn}").read_text, "")
 
 
-@drill(offices="soho=2")
+@drill("--namespaces", offices="soho=2")
 def a_folder_is_deleted_under_a_queued_save(d: Drill) -> None:
     (d.a / "d").mkdir()
     (d.a / "d/old").write_text("a1")
     d.sync()
-    d.lab("stop", STORE)
-    (d.a / "d/f").write_text("a2")
-    shutil.rmtree(d.b / "d")
-    _await_news(d)
-    d.expect("while it waits", partial(texts, d.a), {"d/f": "a2"})
-    d.lab("start", STORE)
+    with d.host.no_route_to_stores(A, B):
+        (d.a / "d/f").write_text("a2")
+        shutil.rmtree(d.b / "d")
+        _await_news(d)
+        d.expect("while it waits", partial(texts, d.a), {"d/f": "a2"})
     d.sync()
     d.expect("at the end", partial(texts, d.b), {"d/f": "a2"})
 
 
-@drill(offices="soho=2")
+@drill("--namespaces", offices="soho=2")
 def moves_cross_behind_a_queued_save(d: Drill) -> None:
     for folder in ("x", "y"):
         (d.a / folder).mkdir()
         (d.a / folder / "f").write_text(folder)
     d.sync()
     texts(d.b)
-    d.lab("stop", STORE)
-    (d.a / "x/new").write_text("a1")
-    (d.a / "x").rename(d.a / "y/x")
-    (d.b / "y").rename(d.b / "x/y")
-    _await_news(d)
-    d.expect("while it waits", lambda: sorted(texts(d.a).values()), ["a1", "x", "y"])
-    d.lab("start", STORE)
+    with d.host.no_route_to_stores(A, B):
+        (d.a / "x/new").write_text("a1")
+        (d.a / "x").rename(d.a / "y/x")
+        (d.b / "y").rename(d.b / "x/y")
+        _await_news(d)
+        d.expect("while it waits", lambda: sorted(texts(d.a).values()), ["a1", "x", "y"])
     d.sync()
     for top in (d.a, d.b):
         d.expect("at the end", partial(texts, top), {"x/f": "x", "x/new": "a1", "x/y/f": "y"})

@@ -1,4 +1,4 @@
-"""The hub loses history, and the workstations bring it back in an awkward order."""
+"""The hub is restored or overridden, and loses nothing, whenever its workstations return."""
 
 import os
 import shutil
@@ -40,11 +40,11 @@ def _after_each_loss(script: Callable[[Drill, Mark], None]) -> None:
 
 
 def _await_online(d: Drill, machine: str) -> None:
-    def has_noticed() -> bool:
+    def state() -> tuple[bool, bool]:
         status = report("status", d.host.project(machine))
-        return bool(status["online"] and any("hub" in each["text"] for each in status["notices"]))
+        return status["online"], any("gone back" in each["text"] for each in status["notices"])
 
-    d.soon(f"{machine} says that the hub lost history", has_noticed, True)
+    d.soon(f"{machine} is online, and says of no loss", state, (True, False))
 
 
 @_after_each_loss

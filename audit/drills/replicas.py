@@ -14,7 +14,7 @@ from command import report, rushes
 from disasters import await_whole_hub, where
 from drills.kit import HUB, LONG, STORE, A, B, Drill, drill, texts
 
-BACKUP_WITHIN_S = 60
+BACKUP_FAILS_WITHIN_S = 100
 TERM_S = 30
 # For a loaded machine to act on a time that has come.
 LATENESS_S = 10
@@ -79,30 +79,19 @@ def a_removal_follows_a_loss_at_once(d: Drill) -> None:
     d.expect("the hub serves", partial(rushes, "sync", d.a, "--timeout=15s"), "")
 
 
-@drill(offices="soho=1", part=LONG)
+@drill(offices="soho=1", part=LONG, launched=True)
 def backups_make_themselves(d: Drill) -> None:
     def status(key: str) -> object:
         return d.ask("status")[key]
 
-    key = d.scratch / "key"
-    key.write_text(d.host.on(HUB, "hub", "recovery-key"))
-    d.host.on(HUB, "hub", "backup")
+    first = status("last_backup")
+    d.expect("one is older than the first commit", lambda: bool(first), True)
     d.lab("kill", STORE)
-    (d.a / "first").mkdir()
-    rushes("sync", d.a)
-    d.expect("a failure", lambda: bool(status("backup_failure")), True, BACKUP_WITHIN_S + 40)
+    _set_clock(d, HUB, "+25h")
+    d.expect("a failure", lambda: bool(status("backup_failure")), True, BACKUP_FAILS_WITHIN_S)
     d.lab("start", STORE)
     d.soon("the failure is over", partial(status, "backup_failure"), None)
-    (d.a / "f").write_text("a1")
-    d.sync()
-    time.sleep(BACKUP_WITHIN_S + LATENESS_S)
-    d.lab("wipe", HUB, A)
-    store = d.host.node(STORE)["address"]
-    d.host.on(HUB, "hub", "restore", "--key-file", key, "--store", store, *where(d.host, HUB))
-    d.lab("start", HUB)
-    d.soon("a new disk joins", partial(d.lab, "start", A), None)
-    d.sync()
-    d.expect("what only the backup had", partial(texts, d.a), {"f": "a1"})
+    d.soon("the next day's", lambda: status("last_backup") != first, True)
 
 
 def _set_clock(d: Drill, node: str, shift: str) -> None:

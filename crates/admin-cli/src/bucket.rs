@@ -3,15 +3,16 @@
 use std::env;
 use std::path::PathBuf;
 
-use anyhow::{Context, Result};
-use rushes_store::{Backend, S3Settings};
+use anyhow::Result;
+use rushes_store::{Backend, S3Keys, S3Settings};
 
 #[derive(clap::Args)]
 pub struct BucketOptions {
     /// The folder that holds the blocks [a store's default: `blocks` in its data folder]
     #[arg(long, value_name = "DIR", conflicts_with = "s3_bucket")]
     folder: Option<PathBuf>,
-    /// The bucket that holds the blocks, with the keys in AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY
+    /// The bucket that holds the blocks, with the keys in AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY;
+    /// a start without them lists the variables for temporary keys
     #[arg(long, value_name = "NAME", requires = "s3_endpoint")]
     s3_bucket: Option<String>,
     /// The S3 service, such as https://s3.eu-west-2.amazonaws.com
@@ -29,16 +30,7 @@ impl BucketOptions {
             return Ok(self.folder.clone().map(Backend::Folder));
         };
         // From the environment only, because any local user can read a command line.
-        let key = |name| {
-            let key = env::var(name).with_context(|| format!("set {name} to use an S3 bucket"))?;
-            anyhow::Ok(key.trim().to_owned())
-        };
-        Ok(Some(Backend::S3(S3Settings {
-            endpoint,
-            bucket,
-            region: self.s3_region.clone(),
-            access_key: key("AWS_ACCESS_KEY_ID")?,
-            secret_key: key("AWS_SECRET_ACCESS_KEY")?,
-        })))
+        let keys = S3Keys::from_variables(|name| env::var(name).ok())?;
+        Ok(Some(Backend::S3(S3Settings { endpoint, bucket, region: self.s3_region.clone(), keys })))
     }
 }

@@ -6,6 +6,7 @@ mod claiming;
 mod enrol;
 mod hub;
 mod recovery;
+mod replicas;
 mod session;
 mod store;
 

@@ -37,7 +37,11 @@ impl Session {
             HubError::Offline(_) => anyhow!("{error}; is `rushes hub run` running?"),
             other => other.into(),
         })?;
-        let position = hub.catch_up().await?;
+        let position = match hub.catch_up().await {
+            // It may take an administrator to bring a store back.
+            Err(HubError::Unrecorded(_)) => Position::default(),
+            position => position?,
+        };
         Ok(Self { enrolment, hub, position })
     }
 

@@ -16,6 +16,7 @@ use rushes_workstation::control::reports::count;
 use serde::Serialize;
 use tokio::sync::watch;
 
+use crate::own_disk::require_prompt;
 use crate::settings::Settings;
 use crate::show;
 
@@ -76,9 +77,11 @@ impl Doctor {
         let mut findings = Findings::default();
         findings.needs("fuse", fuse());
         findings.prefers("notifications", on_path("notify-send", "libnotify-bin"));
-        match self.data.load(Role::Workstation) {
-            Err(error) => findings.needs("enrolment", Err(error)),
-            Ok(enrolment) => {
+        let disk = self.data.path(Role::Workstation).map_or(Ok(()), |it| require_prompt(&it));
+        match disk.map(|()| self.data.load(Role::Workstation)) {
+            Err(error) => findings.needs("data folder", Err(error)),
+            Ok(Err(error)) => findings.needs("enrolment", Err(error)),
+            Ok(Ok(enrolment)) => {
                 findings.needs("enrolment", enrolled(&enrolment));
                 let settings = Settings::default().or_file_in(&enrolment.folder);
                 findings.needs("settings", settings.map(|settings| settings.summary()));
@@ -186,13 +189,16 @@ async fn check_studio(enrolment: &Enrolment, findings: &mut Findings) {
         Err(error) => (Err(error), enrolment.last_roster().stores),
     };
     findings.needs("hub", hub);
-    findings.needs(
-        "store",
-        store(enrolment, stores.into_iter().map(|store| store.address).collect()).await,
-    );
+    let answer = store(enrolment, stores.into_iter().map(|store| store.address).collect()).await;
+    let trouble = answer.as_ref().ok().and_then(StoreClient::bucket_trouble);
+    findings
+        .needs("store", answer.map(|client| format!("answers, {:.1?} away", client.round_trip())));
+    if let Some(trouble) = trouble {
+        findings.prefers("bucket", Err(anyhow::Error::msg(trouble)));
+    }
 }
 
-async fn store(enrolment: &Enrolment, addresses: Vec<String>) -> Result<String> {
+async fn store(enrolment: &Enrolment, addresses: Vec<String>) -> Result<StoreClient> {
     ensure!(
         !addresses.is_empty(),
         "no store is known; an administrator must enrol one and run `rushes store run`"
@@ -201,15 +207,18 @@ async fn store(enrolment: &Enrolment, addresses: Vec<String>) -> Result<String> 
     let addresses = watch::Sender::new(addresses);
     let client = StoreClient::start(enrolment.identity()?, addresses.subscribe());
     let mut reach = client.reach();
-    let reached =
+    let is_reached =
         tokio::time::timeout(STORE_PATIENCE, reach.wait_for(|reach| *reach == Reach::Reachable))
-            .await;
-    if let Some(trouble) = client.bucket_trouble() {
+            .await
+            .is_ok();
+    if let Some(trouble) = client.bucket_trouble().filter(|_| !is_reached) {
         anyhow::bail!(trouble);
     }
+    let cause = client.link_trouble().map(|cause| format!(" ({cause})")).unwrap_or_default();
     ensure!(
-        reached.is_ok(),
-        "none answers at {listed}; check that it runs, and that the firewall lets TCP through"
+        is_reached,
+        "none answers at {listed}{cause}; check that it runs, and that the firewall lets TCP through"
     );
-    Ok(format!("answers, {:.1?} away", client.round_trip()))
+    client.first_answers().await;
+    Ok(client)
 }

@@ -102,6 +102,8 @@ pub enum Command {
     },
     /// List what was deleted under a path
     Trash(Target),
+    /// List each file of yours that was replaced or deleted unread, and the hub's other notices
+    Notices(Target),
     /// Ask the office who really holds a path's blocks
     Copies(Target),
 }
@@ -109,7 +111,9 @@ pub enum Command {
 impl Command {
     pub fn run(self) -> Result<()> {
         match self {
-            Self::Status(target) => target.ask("report on", Call::Status, show::status),
+            Self::Status(target) => {
+                target.with("report on", Link::Itself, Session::status, show::status)
+            }
             Self::Sync { target, archived, timeout } => target.with(
                 "sync",
                 Link::Followed,
@@ -161,6 +165,9 @@ impl Command {
                 )
             }
             Self::Trash(target) => target.ask("list the trash of", Call::Trash, show::trash),
+            Self::Notices(target) => {
+                target.ask("list the notices of", Call::Notices, show::notices)
+            }
             Self::Copies(target) => target.ask("count the copies of", Call::Copies, show::copies),
         }
     }
@@ -174,7 +181,7 @@ impl Target {
         for_people: impl FnOnce(T) -> Result<()>,
     ) -> Result<()> {
         let link = match call {
-            Call::Status | Call::History | Call::Restore(_) => Link::Itself,
+            Call::History | Call::Restore(_) => Link::Itself,
             _ => Link::Followed,
         };
         self.with(verb, link, |session| session.call(call), for_people)

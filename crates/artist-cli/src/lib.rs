@@ -9,6 +9,7 @@ mod export;
 mod import;
 mod manual;
 mod node;
+mod own_disk;
 mod resolve;
 mod session;
 mod settings;

@@ -27,7 +27,7 @@ pub struct MountCommand {
     /// An empty folder, made if need be. Use the same one on every workstation
     #[arg(value_name = "DIR")]
     folder: PathBuf,
-    /// Let every local user use the drive as this workstation's user, as a Samba server needs
+    /// Let every local user use the drive as this workstation's user, as Samba must. Needs root
     // Gains a mount that Samba can share; there is no figure to measure. Off because every local
     // user could then act as this workstation's. Turn it on for a gateway. See journal/samba.md.
     #[arg(long)]
@@ -57,8 +57,8 @@ impl NodeFlags {
         let cores = std::thread::available_parallelism().map_or(1, NonZero::get);
         let threads = settings.threads.map_or(cores.min(MAX_DEFAULT_THREADS), |n| n.get().into());
         let mut folder = PathBuf::new();
-        if let Some((given, _)) = mount {
-            Mount::check(given)?;
+        if let Some((given, allow_other)) = mount {
+            Mount::check(given, allow_other)?;
             folder = given.canonicalize()?;
         }
         let options = mount.map(|(_, allow_other)| MountOptions { allow_other, threads });

@@ -6,6 +6,7 @@ use std::ffi::OsStr;
 use std::fs;
 use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
+use std::sync::mpsc::RecvTimeoutError;
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
@@ -15,6 +16,8 @@ use rushes_workstation::control::reports::Status;
 use rushes_workstation::control::{self, Command, ID_XATTR, Progress, Request, SOCKET_XATTR};
 use rustix::io::Errno;
 use serde::de::DeserializeOwned;
+
+use crate::own_disk;
 
 const UPLINK_INTERVAL: Duration = Duration::from_secs(1);
 const MAX_PATH_BYTES: usize = 4096;
@@ -64,6 +67,20 @@ impl Session {
 
     pub fn call<T: DeserializeOwned>(&self, command: Command) -> Result<T> {
         self.call_within(command, None)
+    }
+
+    /// The socket is on the workstation's disk, which may be just what is wrong.
+    pub fn status(&self) -> Result<Status> {
+        let session = self.at(&self.path);
+        let status = own_disk::aside(move || session.call(Command::Status));
+        loop {
+            match status.recv_timeout(own_disk::PATIENCE) {
+                Err(RecvTimeoutError::Timeout) => {
+                    own_disk::require_prompt(&self.socket.with_file_name(""))?
+                }
+                status => return status?,
+            }
+        }
     }
 
     pub fn call_within<T: DeserializeOwned>(

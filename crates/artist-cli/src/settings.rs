@@ -141,7 +141,12 @@ fn read(path: &Path) -> Result<Settings> {
     ensure!(bytes.len() as u64 <= MAX_FILE_BYTES, "it is over 1 MiB, so it is not a settings file");
     let text = String::from_utf8(bytes).ok().filter(|text| !text.contains('\0'));
     let table: toml::Table = text.context("it is not UTF-8 text; save it as UTF-8")?.parse()?;
-    Ok(with_plain_keys(table)?.try_into()?)
+    let mut table = with_plain_keys(table)?;
+    let drive = table.get_mut("drive").and_then(toml::Value::as_table_mut);
+    if drive.and_then(|it| it.remove("resend_wait_seconds")).is_some() {
+        tracing::warn!("resend-wait-seconds does nothing now; remove it from {}", path.display());
+    }
+    Ok(table.try_into()?)
 }
 
 /// `Auto-Warm` and `auto_warm` are one setting.
@@ -233,6 +238,12 @@ mod tests {
             (Some(2 << 30), Some(false), Some(0))
         );
         assert_eq!(settings.drive.shells, ["nu"]);
+    }
+
+    #[test]
+    fn a_setting_that_has_gone_stops_no_mount() {
+        let settings = from_file(Settings::default(), "[drive]\nResend-Wait-Seconds = 60");
+        assert_eq!(settings, Ok(Settings::default()));
     }
 
     #[test]

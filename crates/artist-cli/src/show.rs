@@ -28,6 +28,20 @@ pub fn status(status: Status) -> Result<()> {
         (None, true, false) => "Online, but the store cannot be reached".into(),
         (None, true, true) => "Online".into(),
     });
+    let queueing = |what| format!("Saves stay queued here, as the hub is waiting for {what}");
+    lines.extend(status.commits_wait_for.as_ref().map(queueing));
+    if let Some(reason) = &status.store_unreachable_reason {
+        lines.push(format!("Store: {reason}"));
+    }
+    if let Some(trouble) = &status.bucket_trouble {
+        lines.push(format!("Bucket: {trouble}"));
+    }
+    if status.far_machines >= *office_machines {
+        let others = count(status.far_machines, "machine");
+        lines.push(format!(
+            "This machine is too far from {others} of {office} to share blocks with"
+        ));
+    }
     lines.push(format!(
         "Cache: {} of {}",
         ByteSize(status.cache_bytes),
@@ -112,6 +126,7 @@ fn pull(pull: &Pull) -> String {
     };
     let left = match pull.seconds_left.map(Duration::from_secs) {
         Some(time) => format!("about {} left", indicatif::HumanDuration(time)),
+        None if pull.stalled => "stalled".into(),
         None => "time left unknown".into(),
     };
     let (done, total) = (ByteSize(pull.done_bytes), ByteSize(pull.total_bytes));
@@ -220,6 +235,10 @@ pub fn trash(all: Vec<Trashed>) -> Result<()> {
         ]
     };
     table("The trash is empty", &["deleted", "by", "size", "path"], all, row)
+}
+
+pub fn notices(all: Vec<Notice>) -> Result<()> {
+    table("No notices", &["time", "path", "what"], all, |it| [local(it.time), it.path, it.text])
 }
 
 pub fn copies(copies: Copies) -> Result<()> {

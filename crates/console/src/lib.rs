@@ -5,6 +5,7 @@
 //! signs everyone out and empties the plots.
 
 mod actions;
+mod certificate;
 mod error;
 mod health;
 mod pages;
@@ -14,7 +15,6 @@ mod view;
 mod watch;
 
 use std::net::{SocketAddr, TcpListener};
-use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -25,10 +25,11 @@ use axum::http::{HeaderValue, header};
 use axum::middleware::{from_fn_with_state, map_response};
 use axum::response::{Redirect, Response};
 use axum::routing::{get, post};
-use axum_server::tls_rustls::RustlsConfig;
+use axum_server::tls_rustls::RustlsAcceptor;
 use rushes_hub_api::{Enrolment, HubClient};
 use tokio_util::task::AbortOnDropHandle;
 
+pub use self::certificate::TlsFiles;
 use self::sessions::Sessions;
 use self::watch::Watch;
 
@@ -41,12 +42,6 @@ pub struct Settings {
     /// Required unless `listen` is a loopback address.
     pub tls: Option<TlsFiles>,
     pub session_life: Duration,
-}
-
-/// In PEM.
-pub struct TlsFiles {
-    pub certificate: PathBuf,
-    pub key: PathBuf,
 }
 
 /// Stops listening when dropped.
@@ -75,10 +70,7 @@ impl Console {
              clear; give --console-certificate and --console-key, or listen on 127.0.0.1"
         );
         let tls = match tls {
-            Some(TlsFiles { certificate, key }) => {
-                let loaded = RustlsConfig::from_pem_file(&certificate, &key).await;
-                Some(loaded.with_context(|| format!("cannot use {certificate:?} and {key:?}"))?)
-            }
+            Some(files) => Some((files.load().await?, files)),
             None => None,
         };
         let listener = TcpListener::bind(listen)
@@ -98,10 +90,10 @@ impl Console {
         server.http_builder().http1().timer(timer).header_read_timeout(REQUEST_HEADER_TIMEOUT);
         let serving = async move {
             match tls {
-                Some(tls) => {
-                    let acceptor = axum_server::tls_rustls::RustlsAcceptor::new(tls);
-                    server.acceptor(acceptor).serve(service).await
-                }
+                Some((config, files)) => tokio::select! {
+                    ended = server.acceptor(RustlsAcceptor::new(config.clone())).serve(service) => ended,
+                    never = files.keep_reloading(&config) => never,
+                },
                 None => server.serve(service).await,
             }
         };

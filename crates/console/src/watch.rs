@@ -14,13 +14,13 @@ use tokio::time::{MissedTickBehavior, timeout};
 pub const SAMPLES: usize = 90;
 pub const SAMPLE_INTERVAL: Duration = Duration::from_secs(2);
 
-/// In bytes a second.
+/// In bytes a second, where they are known.
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
 pub struct Rates {
-    pub down: u64,
-    pub up: u64,
+    pub down: Option<u64>,
+    pub up: Option<u64>,
     /// Between the office's machines.
-    pub served: u64,
+    pub served: Option<u64>,
 }
 
 #[derive(Default)]
@@ -42,9 +42,9 @@ impl Watch {
         loop {
             ticks.tick().await;
             let asking = async { tokio::join!(hub.activity(), self.machines(hub)).0 };
-            // With the hub away nothing is known, and the plots stand still.
-            if let Ok(Ok(offices)) = timeout(SAMPLE_INTERVAL, asking).await {
-                self.sample(offices);
+            match timeout(SAMPLE_INTERVAL, asking).await {
+                Ok(Ok(offices)) => self.sample(offices),
+                _ => self.rates.lock().values_mut().for_each(|it| push(it, Rates::default())),
             }
         }
     }
@@ -85,16 +85,17 @@ impl Watch {
     fn sample(&self, offices: Vec<OfficeActivity>) {
         let mut rates = self.rates.lock();
         let mut earlier = std::mem::take(&mut *rates);
-        for OfficeActivity { office, uplink, served_bytes_per_s: served, .. } in offices {
-            let (uplink, mut history) =
-                (uplink.unwrap_or_default(), earlier.remove(&office).unwrap_or_default());
-            history.push_back(Rates {
-                down: uplink.down.bytes_per_s,
-                up: uplink.up.bytes_per_s,
-                served,
-            });
-            history.drain(..history.len().saturating_sub(SAMPLES));
+        for OfficeActivity { office, is_heard, uplink, served_bytes_per_s, .. } in offices {
+            let mut history = earlier.remove(&office).unwrap_or_default();
+            let uplink = uplink.filter(|_| is_heard);
+            let (down, up) = uplink.map(|it| (it.down.bytes_per_s, it.up.bytes_per_s)).unzip();
+            push(&mut history, Rates { down, up, served: is_heard.then_some(served_bytes_per_s) });
             rates.insert(office, history);
         }
     }
+}
+
+fn push(history: &mut VecDeque<Rates>, rates: Rates) {
+    history.push_back(rates);
+    history.drain(..history.len().saturating_sub(SAMPLES));
 }

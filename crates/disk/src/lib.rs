@@ -1,4 +1,6 @@
-//! What every crate that keeps files must do about the page cache and free space.
+//! What every crate that keeps files must do about the page cache, free space and stalls.
+
+pub mod stalls;
 
 use std::fs::File;
 use std::io::{self, ErrorKind};

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use rushes_ledger::{
-    self as ledger, Change, DrivePath, Entry, FileId, Name, OpId, Place, Reservation, Time,
+    self as ledger, Change, DrivePath, Entry, FileId, Hold, Name, OpId, Place, Reservation, Time,
 };
 
 use crate::state::drafts::Draft;
@@ -37,7 +37,12 @@ impl Drive {
         let stuck = self.queue.behind_holds();
         let mut status = Status { online: self.online, ..Status::default() };
         let (mut held, mut moving) = (Vec::new(), Vec::new());
-        for turn in self.queue.index.under.all(&under) {
+        // A lock that cannot pass on keeps colleagues waiting.
+        let releases = self.queue.requests.iter().copied().filter(|turn| {
+            let op = &self.queue.ops[turn];
+            op.drains.is_some() && stuck.contains_key(turn) && self.is_under(op.file, under)
+        });
+        for turn in self.queue.index.under.all(&under).chain(releases) {
             let op = &self.queue.ops[&turn];
             status.queued += 1;
             status.queued_bytes += op.put().map_or(0, |put| put.filling.content.size());
@@ -46,14 +51,8 @@ impl Drive {
         }
         status.held = held.len() as u64;
         let shown = held.into_iter().chain(moving).take(MAX_CHANGES_SHOWN);
-        let (count, unsent) = self.unsent(under);
-        status.changes = unsent.collect();
-        let is_held = |it: &QueuedChange| matches!(it.state, QueuedState::Held(_));
-        status.queued += count;
-        status.held += status.changes.iter().filter(|it| is_held(it)).count() as u64;
-        status.changes.extend(shown.map(|turn| self.describe(turn, &stuck)));
-        status.changes.sort_by_key(|it| !is_held(it));
-        status.changes.truncate(MAX_CHANGES_SHOWN);
+        status.changes = shown.map(|turn| self.describe(turn, &stuck)).collect();
+        status.queued += self.salvage.doubted_saves();
         for draft in self.drafts.all.values().filter(|it| self.is_draft_under(it, under)) {
             status.queued += u64::from(draft.mark.is_some());
             status.open_drafts += u64::from(draft.dirty);
@@ -82,7 +81,10 @@ impl Drive {
     fn describe(&self, turn: Turn, stuck: &BTreeMap<Turn, Turn>) -> QueuedChange {
         let op = &self.queue.ops[&turn];
         let content = op.put().map(|put| put.filling.content.clone());
-        let hold = stuck.get(&turn).and_then(|cause| self.queue.ops[cause].progress.hold.as_ref());
+        let hold = stuck.get(&turn).map(|cause| &self.queue.ops[cause]).and_then(|cause| {
+            let kept = || Some(Hold::AfterUnsent(self.queued_path(&cause.put()?.at)));
+            cause.progress.hold.clone().or_else(kept)
+        });
         QueuedChange {
             id: op.id,
             path: op
@@ -96,6 +98,7 @@ impl Drive {
                 Action::Move { .. } | Action::MoveFolder { .. } => "rename",
                 Action::Clear(_) | Action::DeleteFolder { .. } => "delete",
                 Action::Succeed { .. } => "replace",
+                Action::Request(_) if op.drains.is_some() => "unlock",
                 Action::Request(_) => "request",
             },
             queued: wall_time(op.queued_ns),
@@ -114,7 +117,7 @@ impl Drive {
     pub fn hurry(&mut self, now: Now, under: FileId) -> u64 {
         self.send_marks_under(now, under);
         self.note_moved_under(under);
-        self.hurry_recovery(now);
+        self.works.end_scripts();
         self.give_back_lingering_locks(now, Duration::MAX);
         // A step that awaits a refill may be half of another program's save.
         let is_under = |op: &Op| op.file == under || op.ancestors.contains(&under);
@@ -184,9 +187,10 @@ impl Drive {
     /// `true` once everything queued before `mark` is decided. The error says why one is held.
     pub fn progress(&self, under: FileId, mark: u64) -> Result<bool, String> {
         let under = self.nodes.merged_into(under);
-        if !self.recovery_progress(under)? {
+        if self.salvage.past().is_in_doubt {
             return Ok(false);
         }
+        let mark = mark.max(self.salvage.queued_until);
         self.progress_of(self.queue.index.under.before(&under, mark))
     }
 
@@ -201,7 +205,7 @@ impl Drive {
 
     fn progress_of(&self, waiting: impl Iterator<Item = Turn>) -> Result<bool, String> {
         let mut waiting = waiting.peekable();
-        if waiting.peek().is_none() || self.queue.held.is_empty() {
+        if waiting.peek().is_none() || self.queue.first_obstacle().is_none() {
             return Ok(waiting.peek().is_none());
         }
         let stuck = self.queue.behind_holds();
@@ -249,6 +253,8 @@ impl Drive {
             return Err(
                 Errno::Offline.because("the hub cannot be reached; try again when it is back")
             );
+        } else if self.is_stalled {
+            return Err(Errno::Offline.because("the hub can commit nothing; see `rushes status`"));
         }
         let file = match change {
             Change::Resolve { file, .. }
@@ -264,22 +270,6 @@ impl Drive {
             }
             _ => return Err(Errno::Invalid.because("only programs make that kind of change")),
         };
-        if let Change::Reserve { scope, .. } = change {
-            let lineage = self.lineage(scope);
-            let overlaps =
-                |it: &&Reservation| lineage.contains(&it.scope) || it.ancestors.contains(&scope);
-            if let Some(lost) = self.lost_reservations().find(overlaps) {
-                return Err(Errno::Busy.because(lost.to_string()));
-            }
-        }
-        if matches!(change, Change::Resolve { .. } | Change::Restore { .. } | Change::Clear(_))
-            && self.awaits_lost_change(file)
-        {
-            return Err(Errno::Busy.because(
-                "the hub has lost changes to it; try again when they are back, or after \
-                 `rushes admin give-up`",
-            ));
-        }
         // Delays are waited out: cutting one short could split a slow program's save in two.
         self.send_marks_under(now, file);
         // Behind an upload, it could come too late for that very save.

@@ -11,6 +11,7 @@
 //! | `calls` | What programs do, and how their steps are joined into saves |
 //! | `hub` | What the hub says: listings, the feed and outcomes |
 //! | `commands`, `unsent`, `notices` | What people ask, and what they are told |
+//! | `salvage` | Getting saves back after the hub has lost history |
 //! | `pruning` | Clearing the bases of ended processes |
 //! | `released` | Converting what earlier releases stored |
 
@@ -21,8 +22,8 @@ mod drive;
 mod hub;
 mod notices;
 mod pruning;
-mod recovery;
 mod released;
+mod salvage;
 mod settings;
 mod state;
 mod unsent;

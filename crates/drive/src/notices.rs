@@ -4,7 +4,9 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use rushes_ledger::{DrivePath, Reservation};
+use rushes_format::MachineId;
+use rushes_ledger::{self as ledger, DrivePath, OpId, Reservation, Time};
+use serde::{Deserialize, Serialize};
 
 use crate::state::table::Table;
 use crate::{Drive, Notice, Now, Task};
@@ -27,8 +29,22 @@ const WARNING_BEFORE_END: Duration = Duration::from_secs(15 * 60);
 /// The wall clock can jump, and a machine can sleep, so no timer is set further ahead than this.
 const WARNING_CHECK_INTERVAL: Duration = Duration::from_secs(30);
 
+/// Past this many pieces of colleagues' work, the oldest gets a notice of its own if it goes on.
+const MAX_WORKS: usize = 256;
+
+/// The hub's notices about one piece of a colleague's work, which are shown as one.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct Gathered {
+    /// That of the one that is shown.
+    number: u64,
+    first: DrivePath,
+    began: Time,
+    others: u64,
+}
+
 #[derive(Default)]
 pub(crate) struct Notices {
+    pub gathered: Table<b'h', (MachineId, OpId), Gathered>,
     pub recent: Table<b'n', u64, Notice>,
     /// Their numbers by wording. It is built when the first one is added.
     alike: BTreeMap<String, BTreeSet<u64>>,
@@ -36,6 +52,36 @@ pub(crate) struct Notices {
 }
 
 impl Notices {
+    /// Has an earlier notice stand for this one too. It does so only for what its user had saved by then.
+    fn gather(&mut self, notice: &ledger::Notice) -> Option<()> {
+        let part = notice.part?;
+        let gathered = self.gathered.edit(&(notice.by.machine, part.work))?;
+        let shown =
+            self.recent.get(&gathered.number).filter(|_| part.committed <= gathered.began)?;
+        gathered.others += 1;
+        let (Gathered { number, first, others, .. }, mut shown) = (gathered.clone(), shown.clone());
+        shown.path.0.truncate(shared_names(&shown.path, &notice.path));
+        shown.text = format!(
+            "holds work of yours that was replaced or deleted, perhaps by someone who had not read \
+             it: {first} and {others} more; `rushes notices` lists them"
+        );
+        self.remove(number);
+        self.alike.entry(wording(&shown)).or_default().insert(number);
+        self.recent.insert(number, shown);
+        Some(())
+    }
+
+    /// `notice` has just been added.
+    fn begin_gathering(&mut self, notice: ledger::Notice) -> Option<()> {
+        let (key, number) =
+            ((notice.by.machine, notice.part?.work), *self.recent.last_key_value()?.0);
+        self.gathered
+            .insert(key, Gathered { number, first: notice.path, began: notice.time, others: 0 });
+        let all = self.gathered.iter().filter(|_| self.gathered.len() > MAX_WORKS);
+        let oldest = *all.min_by_key(|(_, it)| it.number)?.0;
+        self.gathered.remove(&oldest).map(drop)
+    }
+
     fn add(&mut self, notice: Notice) {
         if self.alike.is_empty() {
             for (number, notice) in self.recent.iter() {
@@ -85,13 +131,17 @@ impl Notices {
         let text = if notice.text.starts_with(REFUSAL) { REFUSALS_OVERFLOW } else { OVERFLOW };
         let earlier = self.alike.get(text).and_then(|it| it.first().copied());
         let shared = match earlier.and_then(|it| self.remove(it)) {
-            Some(it) => it.path.0.iter().zip(&notice.path.0).take_while(|(a, b)| a == b).count(),
+            Some(it) => shared_names(&it.path, &notice.path),
             None => notice.path.0.len().saturating_sub(1),
         };
         notice.path.0.truncate(shared);
         self.alike.entry(text.into()).or_default().insert(number);
         self.recent.insert(number, Notice { text: text.into(), ..notice });
     }
+}
+
+fn shared_names(one: &DrivePath, other: &DrivePath) -> usize {
+    one.0.iter().zip(&other.0).take_while(|(a, b)| a == b).count()
 }
 
 fn refusal(now: Now, path: DrivePath, reason: &str) -> Notice {
@@ -110,9 +160,22 @@ impl Drive {
         self.announce(Notice { time: now.wall(), path, text: text.into() });
     }
 
+    /// With no popup.
+    pub(crate) fn list_notice(&mut self, now: Now, path: DrivePath, text: impl Into<String>) {
+        self.notices.add(Notice { time: now.wall(), path, text: text.into() });
+    }
+
     pub(crate) fn announce(&mut self, notice: Notice) {
         self.tasks.push_back(Task::Notify(notice.clone()));
         self.notices.add(notice);
+    }
+
+    pub(crate) fn announce_hubs(&mut self, notice: ledger::Notice) {
+        if self.notices.gather(&notice).is_none() {
+            let (time, path, text) = (notice.time, notice.path.clone(), notice.kind.to_string());
+            self.announce(Notice { time, path, text });
+            self.notices.begin_gathering(notice);
+        }
     }
 
     pub(crate) fn tell_refusal(&mut self, now: Now, path: DrivePath, reason: &str) {

@@ -41,7 +41,7 @@ impl Drive {
         let records = records.chain(spilled.iter().map(|(_, record)| record));
         let behind = names.iter().flat_map(|(_, memory)| &memory.behind).map(|it| it.owner);
         let emptiers = names.iter().filter_map(|(_, it)| Some(Owner::Process(it.emptier?.process)));
-        let owners = records.map(|record| record.owner).chain(behind).chain(emptiers);
+        let owners = records.clone().map(|record| record.owner).chain(behind).chain(emptiers);
         let processes = BTreeSet::from_iter(owners.filter_map(|owner| match owner {
             Owner::Process(process) => Some(process),
             Owner::User(_) => None,
@@ -56,6 +56,12 @@ impl Drive {
         pruning.is_over = names.is_empty() && spilled.is_empty();
         let has_ended = |owner| matches!(owner, Owner::Process(it) if pruning.has_ended[&it]);
         let unstepped_ns = now.wall_ns.saturating_sub(self.bases.steps.total_ns());
+        for record in records.filter(|it| has_ended(it.owner)) {
+            if let (Owner::Process(process), Some(version)) = (record.owner, record.base.version())
+            {
+                self.loads.note_ended(process, version);
+            }
+        }
         for (key, mut memory) in names {
             memory.records.retain(|it| it.holds_at(unstepped_ns) && !has_ended(it.owner));
             memory.behind.retain(|it| !has_ended(it.owner));

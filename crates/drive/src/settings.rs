@@ -13,7 +13,7 @@ pub struct Settings {
     pub cache_names: Vec<String>,
     /// Files whose creation the hub decides.
     pub lock_names: Vec<String>,
-    /// Files that show elsewhere only after the saves made before them, in their folder and one below.
+    /// Files that show elsewhere only after the saves made before them, in their folder and below.
     pub marker_names: Vec<String>,
     /// Files that are not sent at once, and not at all if they are deleted or renamed first.
     pub temporary_names: Vec<String>,
@@ -23,14 +23,14 @@ pub struct Settings {
     pub previewers: Vec<String>,
     /// Programs that open a file to read in order to replace it, so that read is not their base.
     pub copiers: Vec<String>,
+    /// Programs that load a file by mapping it, so the pages that are fetched for them count as read.
+    pub mappers: Vec<String>,
     /// Programs whose output at one of `media_names` is not built on what it replaces.
     pub renderers: Vec<String>,
     /// Pictures, movies and sound.
     pub media_names: Vec<String>,
     /// Past this many entries, the folders used longest ago are forgotten.
     pub max_view_entries: usize,
-    /// After the hub has lost history, how long a change waits for a colleague's earlier one.
-    pub resend_wait_seconds: u64,
 }
 
 impl Default for Settings {
@@ -46,7 +46,7 @@ impl Default for Settings {
                  FETCH_HEAD ORIG_HEAD",
             ),
             lock_names: list("*.lck *.prlock *.lock"),
-            marker_names: list("DONE *.done *.mhl"),
+            marker_names: list("DONE *.done *.mhl ascmhl_chain.xml"),
             temporary_names: list(
                 "*~ *@ *.tmp *.tmp.* *.temp *.temp.* *.part *-journal .#* .tmp* .goutputstream-* \
                  .*.?????? sed?????? tmp_obj_* tmp???????? 4913",
@@ -57,6 +57,7 @@ impl Default for Settings {
                  kioworker kioslave* gvfsd* updatedb* recollindex clamd clamscan",
             ),
             copiers: list("rsync"),
+            mappers: list("git git-* blender*"),
             renderers: list(
                 "blender* ffmpeg oiiotool maketx nuke* natron* kick husk mantra* hython* houdini* \
                  maya* render prman vray* redshift* aerender melt* rvio*",
@@ -67,7 +68,6 @@ impl Default for Settings {
                  *.aiff *.flac *.mp3 *.m4a *.aac *.ogg",
             ),
             max_view_entries: 1_000_000,
-            resend_wait_seconds: 10 * 60,
         }
     }
 }
@@ -107,6 +107,10 @@ impl Settings {
 
     pub(crate) fn is_copier(&self, program: &str) -> bool {
         any_matches(&self.copiers, program.as_bytes())
+    }
+
+    pub fn is_mapper(&self, program: &str) -> bool {
+        any_matches(&self.mappers, program.as_bytes())
     }
 
     pub(crate) fn is_previewer(&self, program: &str) -> bool {

@@ -54,6 +54,10 @@ impl Drive {
     pub(crate) fn queued_path(&self, place: &Place) -> DrivePath {
         let (lineage, mut path) = (self.lineage(place.folder), self.path_to(place));
         let Some(&top) = lineage.last().filter(|top| **top != FileId::ROOT) else { return path };
+        let mut here = self.queue.index.names.all(&place.spot());
+        if let Some(way) = here.find_map(|turn| self.queue.ops[&turn].recovers.as_ref()) {
+            return way.path_beside(&place.name);
+        }
         for (height, folder) in lineage.iter().enumerate() {
             let is_in_it = |op: &&Op| op.put().is_some_and(|put| put.at.folder == *folder);
             let ops = self.queue.index.within.all(folder).map(|turn| &*self.queue.ops[&turn]);

@@ -53,7 +53,7 @@ impl Shown {
     /// Makes a new draft the next version of this file, which others read until it is saved.
     pub fn attach(&self, draft: &mut Draft) {
         draft.attachment = Attachment::Attached;
-        draft.live.grown_from = self.version();
+        (draft.live.grown_from, draft.live.reach) = (self.version(), Some(crate::Reach::Whole));
         draft.live.is_refill = true;
     }
 
@@ -411,6 +411,7 @@ impl Drive {
             drive.keep_in_sight(folders);
         });
         self.release_kept_places(now_ns);
+        self.review_missing_saves();
     }
 
     pub(crate) fn release_kept_places(&mut self, now_ns: i64) {

@@ -13,10 +13,13 @@ pub const MAX_JOBS: usize = 8;
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Job {
     pub subject: Subject,
+    /// Zero if it stopped before its size was known.
     pub total_bytes: u64,
     pub covered: Coverage,
     /// False for a reader that its office feeds from what it already had.
     pub is_pulling: bool,
+    /// False for a reader that has paused, or gets its bytes promptly.
+    pub is_waiting: bool,
 }
 
 /// Machines that name the same subject are at the same job.
@@ -139,6 +142,8 @@ pub struct Pull {
     pub done_bytes: u64,
     pub total_bytes: u64,
     pub bytes_per_s: u64,
+    /// It waits and nothing arrives, or its machines have fallen silent.
+    pub is_stalled: bool,
 }
 
 impl Pull {

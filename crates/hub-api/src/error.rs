@@ -3,8 +3,7 @@
 use rushes_ledger::Refusal;
 use serde::{Deserialize, Serialize};
 
-/// After `Offline`, `Unavailable` or `NotLeader`, a command may still have been applied. Every
-/// command is safe to repeat.
+/// After one that is transient, a command may still have been applied. Every command is safe to repeat.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 pub enum HubError {
     #[error("the hub is out of reach: {0}")]
@@ -14,6 +13,9 @@ pub enum HubError {
     ShutOut(String),
     #[error("the hub is not ready: {0}")]
     Unavailable(String),
+    /// The hub serves, but the bucket is not taking its log.
+    #[error("the hub can commit nothing, as it is waiting for {0}")]
+    Unrecorded(String),
     /// With the leader's address, if the replica knows one.
     #[error("the hub has no leader; check that a majority of its replicas are running")]
     NotLeader(Option<String>),
@@ -48,7 +50,10 @@ pub enum HubError {
 impl HubError {
     /// Whether the same request may work later.
     pub fn is_transient(&self) -> bool {
-        matches!(self, Self::Offline(_) | Self::Unavailable(_) | Self::NotLeader(_))
+        matches!(
+            self,
+            Self::Offline(_) | Self::Unavailable(_) | Self::Unrecorded(_) | Self::NotLeader(_)
+        )
     }
 
     /// Whether the hub answers, and will not serve this machine.

@@ -97,10 +97,14 @@ pub enum JoinError {
 /// Enrols this machine and saves the result in its data folder.
 pub async fn join(token: &Token, settings: Settings) -> Result<Enrolment, JoinError> {
     let Settings { folder, name, listen, advertise } = settings;
-    if let Ok(enrolment) = Enrolment::load_as(token.role, Some(&folder)) {
-        return rejoin(token, enrolment).await;
+    match Enrolment::load_as(token.role, Some(&folder)) {
+        Ok(enrolment) => match rejoin(token, enrolment).await {
+            // It has expired, or was replaced or revoked. It keeps its folder, under a new id.
+            Err(JoinError::Hub(HubError::ShutOut(_))) => {}
+            settled => return settled,
+        },
+        Err(_) => Enrolment::prepare_folder(&folder)?,
     }
-    Enrolment::prepare_folder(&folder)?;
     let key = MachineKey::generate()?;
     let address = advertised_address(advertise.as_deref(), listen, &token.hubs).await?;
     let application = Application::new(token.secret, name, address, &key)?;
@@ -138,6 +142,10 @@ async fn rejoin(token: &Token, mut enrolment: Enrolment) -> Result<Enrolment, Jo
                 return Ok(enrolment);
             }
             Ok(Err(refusal @ HubError::Refused(_))) => return Err(refusal.into()),
+            // A replica's files belong to its id.
+            Ok(Err(error @ HubError::ShutOut(_))) if token.role != Role::Hub => {
+                return Err(error.into());
+            }
             _ => {}
         }
     }

@@ -7,6 +7,7 @@ pub mod activity;
 mod client;
 mod enrolment;
 mod error;
+pub mod fate;
 pub mod gossip;
 pub mod join;
 mod milestone;

@@ -28,7 +28,7 @@ const MIN_COMPRESSED_BYTES: usize = 4 << 10;
 pub struct HubProtocol;
 
 impl Protocol for HubProtocol {
-    const NAME: &'static str = "rushes-hub/3";
+    const NAME: &'static str = "rushes-hub/4";
     const MAX_HEAD_BYTES: usize = 8 << 20;
     const MAX_PAYLOAD_BYTES: usize = MAX_REPLY_BYTES;
     type Request = Request;
@@ -191,29 +191,29 @@ pub struct HubStatus {
     /// Only the leader's is current.
     #[serde(default)]
     pub backup: BackupStatus,
-    /// It has lost history, and serves no workstation until it has read the bucket's registers.
+    /// Why the bucket is not taking the hub's log. It completes "waiting for …".
     #[serde(default)]
-    pub awaits_bucket: bool,
+    pub commits_wait_for: Option<String>,
+    /// A revocation is in force that a restore would lose.
+    #[serde(default)]
+    pub has_unrecorded_revocation: bool,
     /// Of the replica that answered. A voter that it is to replace may have the same name.
     #[serde(default)]
     pub is_learner: bool,
+    /// Its disk has lately stalled or crawled. It serves all the same if no other replica is fitter.
+    #[serde(default)]
+    pub has_slow_disk: bool,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct BackupStatus {
     /// When the newest one in the store was taken. Unknown until the store has been reached.
     pub newest: Option<Time>,
+    /// The bucket has no conditional writes, so it cannot decide between two hubs that race.
+    #[serde(default)]
+    pub cannot_fence: bool,
     /// Why the last attempt failed, if it did.
     pub failure: Option<String>,
-    /// How far the last backup goes that this replica made and read back; the default if none.
-    #[serde(default)]
-    pub covered: Position,
-    /// This replica's last attempt to put the revocations and rights in the bucket failed.
-    #[serde(default)]
-    pub is_register_behind: bool,
-    /// The bucket lacks a change that this replica has answered, and that no workstation remembers.
-    #[serde(default)]
-    pub is_log_behind: bool,
 }
 
 /// Drawn at random for each subscription.

@@ -16,7 +16,7 @@ use std::time::{Duration, Instant};
 use fuser::{Errno, FileAttr, FileHandle, INodeNo};
 use parking_lot::Mutex;
 use rushes_drive::{Caller, Content, DraftId, NodeId, Stat};
-use rushes_ledger::{Name, OpId};
+use rushes_ledger::{Name, NameKey, OpId};
 use rushes_staging::Snapshot;
 use tokio::sync::oneshot;
 
@@ -59,6 +59,8 @@ pub(crate) struct Inode {
     pub target: Option<Box<[u8]>>,
     /// Its name was removed or replaced on this workstation.
     pub is_unlinked: bool,
+    /// By Samba, whose readers must not take it for missing.
+    pub is_renamed_over: bool,
     /// The kernel has read some of it into the page cache.
     pub has_pages: bool,
     /// That of its version, when it was last looked up.
@@ -74,7 +76,7 @@ pub(crate) struct Inode {
     awaited: u32,
 }
 
-/// What an inode showed before Samba's writer took it over, and still shows to Samba's readers.
+/// What an inode showed before Samba wrote or renamed over it, and still shows to Samba's readers.
 pub(crate) struct Former {
     pub version: OpId,
     pub attributes: FileAttr,
@@ -134,12 +136,20 @@ pub(crate) enum Attempt {
     Reopened,
 }
 
+/// One that a program has begun, and not read to its end.
+pub(crate) struct Listing {
+    pub folder: NodeId,
+    /// Each name that has been changed here since, and whether it showed anything before.
+    pub was_taken: HashMap<NameKey, bool>,
+}
+
 pub(crate) struct Inodes {
     /// Kernels before 6.2 can only drop a cached name, which takes their paths away from the open
     /// files and working folders at it. So they may cache only that a name is missing.
     pub can_expire_names: bool,
     /// Files that a rename has replaced, until it is answered. Their names still lead to them.
     pub being_replaced: Vec<NodeId>,
+    pub listings: HashMap<FileHandle, Listing>,
     by_number: HashMap<INodeNo, Box<Inode>>,
     by_node: HashMap<NodeId, Vec<INodeNo>>,
     /// The names that the kernel may have cached in each folder.
@@ -153,6 +163,7 @@ impl Inodes {
         let mut inodes = Self {
             can_expire_names: false,
             being_replaced: Vec::new(),
+            listings: HashMap::new(),
             by_number: HashMap::new(),
             by_node: HashMap::new(),
             cached_names: HashMap::new(),
@@ -173,12 +184,18 @@ impl Inodes {
 
     /// For how long the kernel may answer `stat` itself. Not at all, if that depends on who asks.
     pub fn attributes_time(&self, number: INodeNo) -> Duration {
-        let has_former = self.by_number.get(&number).is_some_and(|it| it.former.is_some());
-        if has_former { Duration::ZERO } else { CACHE_TIME }
+        let inode = self.by_number.get(&number);
+        let depends = inode.is_some_and(|it| it.former.is_some() || it.is_renamed_over);
+        if depends { Duration::ZERO } else { CACHE_TIME }
     }
 
     pub fn of_node(&self, node: NodeId) -> &[INodeNo] {
         self.by_node.get(&node).map_or(&[], Vec::as_slice)
+    }
+
+    pub fn of_files(&self) -> Vec<INodeNo> {
+        let files = self.by_number.iter().filter(|(_, it)| it.shows != Shows::Folder);
+        files.map(|(number, _)| *number).collect()
     }
 
     /// Counts one lookup of an inode that shows this.
@@ -200,6 +217,7 @@ impl Inodes {
                 body: None,
                 target: None,
                 is_unlinked: false,
+                is_renamed_over: false,
                 has_pages: false,
                 content: None,
                 former: None,

@@ -119,6 +119,10 @@ fn apply(volume: &Volume, invalidation: &Invalidation) {
             kernel.drop_attributes(inode);
         }
         Invalidation::Unlocked(node) => volume.locks.wake(*node),
+        Invalidation::AllPages => {
+            let inodes = volume.inodes.lock().of_files();
+            inodes.into_iter().for_each(|it| report(kernel.notifier.inval_inode(it, 0, 0)));
+        }
     }
 }
 

@@ -87,6 +87,8 @@ fn has_gone_on(shell: u32, child: u32) -> bool {
     loop {
         let is_running = status_of(shell, "State:").is_some_and(|it| it.starts_with('R'));
         let waits_in = read_text(&format!("/proc/{shell}/wchan")).unwrap_or_default();
+        // Linux names no wait for a sleeper that a busy processor still has in its queue.
+        let is_running = is_running || waits_in == "0";
         // Linux lists them oldest first.
         if children_of(shell).split_last().is_some_and(|(_, older)| older.contains(&child))
             || READING_WAITS.iter().any(|it| waits_in.contains(it))

@@ -78,7 +78,10 @@ impl Mount {
 
     /// Says why `folder` cannot be mounted on, before anything slower is started. It makes the
     /// folder if need be, and removes a mount that a killed process left there.
-    pub fn check(folder: &Path) -> Result<()> {
+    pub fn check(folder: &Path, allow_other: bool) -> Result<()> {
+        if allow_other {
+            mount_point::check_right_to_inspect()?;
+        }
         mount_point::check_device()?;
         mount_point::prepare(folder)
     }
@@ -104,8 +107,7 @@ impl Mount {
             Session::new(Requests::new(volume.clone(), solo.clone()), folder, &config)
                 .with_context(|| {
                     format!(
-                        "cannot mount on {}; a user other than root needs the fuse3 package, and \
-                     `user_allow_other` in /etc/fuse.conf for --allow-other",
+                        "cannot mount on {}; a user other than root needs the fuse3 package",
                         folder.display()
                     )
                 })?;

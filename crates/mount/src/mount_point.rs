@@ -8,6 +8,7 @@ use std::process::Command;
 
 use anyhow::{Context, Result, bail, ensure};
 use nix::mount::{MntFlags, umount2};
+use rustix::thread::{CapabilitySet, capabilities};
 
 const FUSE_DEVICE: &str = "/dev/fuse";
 
@@ -23,6 +24,17 @@ pub(crate) fn check_device() -> Result<()> {
              or start the container with `--device {FUSE_DEVICE}`"
         ),
     }
+}
+
+/// A mount that serves other users must be able to see their programs' descriptors and exits.
+pub(crate) fn check_right_to_inspect() -> Result<()> {
+    let needed = CapabilitySet::SYS_PTRACE | CapabilitySet::DAC_OVERRIDE;
+    ensure!(
+        capabilities(None)?.effective.contains(needed),
+        "--allow-other needs root, to tell whether other users' programs finish their saves; use \
+         rushes-shared-mount.service, and in a container `--cap-add SYS_PTRACE`"
+    );
+    Ok(())
 }
 
 /// Leaves `folder` an empty folder with nothing mounted on it, or says why it cannot be one.

@@ -179,10 +179,6 @@ pub(crate) struct Closer {
     pub is_exiting: bool,
     /// It is inside `execve`.
     pub is_starting: bool,
-    /// Its `ending` is a guess, which an exit from a second thread would also give.
-    pub may_have_exited: bool,
-    /// Its lack of one is a guess, as a main thread that had left before a crash would give that too.
-    pub may_have_crashed: bool,
 }
 
 impl Closer {
@@ -197,12 +193,9 @@ impl Closer {
         let code = sizes.as_ref().and_then(|sizes| sizes.split(' ').nth(3));
         let is_starting = !is_exiting && code.is_none_or(|pages| pages == "0");
         let stat = is_exiting.then(|| Stat::of_process(thread)).flatten();
-        let signal = stat.as_ref().map_or(Some(0), |stat| fatal_signal(pid, thread, stat));
-        let may_have_crashed =
-            signal == Some(0) && stat.as_ref().is_some_and(|it| is_end_hidden(thread, it));
-        let ending = stat.map_or(Ending::None, |stat| match signal {
-            Some(0) => Ending::None,
-            Some(libc::SIGTERM) => Ending::Stopped {
+        let ending = stat.map_or(Ending::None, |stat| match fatal_signal(thread, &stat) {
+            0 => Ending::None,
+            libc::SIGTERM => Ending::Stopped {
                 is_fork: stat.flags & FORKED_WITHOUT_EXEC != 0,
                 // POSIX has a script's background jobs ignore it.
                 is_background: [libc::SIGINT, libc::SIGQUIT]
@@ -211,43 +204,26 @@ impl Closer {
             },
             _ => Ending::Killed,
         });
-        Self {
-            pid,
-            ending,
-            is_exiting,
-            is_starting,
-            may_have_exited: signal.is_none(),
-            may_have_crashed,
-        }
+        Self { pid, ending, is_exiting, is_starting }
     }
 }
 
-/// The signal that is ending a thread, or zero. Linux gives its number only to root and to the
-/// process's own user. Anyone else sees that a signal for the process was never handled, or that the
-/// main thread ended of its own will. With neither, `None`: it has crashed, or another of its threads
-/// has called `exit`.
-fn fatal_signal(pid: u32, thread: u32, stat: &Stat) -> Option<i32> {
+/// The signal that is ending a thread, or zero. Linux hides its number from a mount that may not
+/// inspect the thread, and then only one that has ended of its own will has finished its work.
+fn fatal_signal(thread: u32, stat: &Stat) -> i32 {
     const SIGNAL_BITS: u32 = 0x7f;
-    if !is_end_hidden(thread, stat) {
-        return Some((stat.wait_status & SIGNAL_BITS) as i32);
-    }
-    let has = |field, signal| signals_of(thread, field).is_some_and(|it| it.has(signal));
-    let pending = [libc::SIGTERM, libc::SIGKILL].into_iter().find(|it| has("ShdPnd:", *it));
-    match Stat::of_process(pid).is_some_and(|main| main.flags & SIGNALLED == 0) {
-        // One that it has blocked or would handle has not ended it.
-        true => pending.filter(|it| !has("SigBlk:", *it) && !has("SigCgt:", *it)).or(Some(0)),
-        false => pending,
+    const SIGNALLED: u32 = libc::PF_SIGNALED as u32;
+    match stat.flags & SIGNALLED != 0 && is_hidden(thread) {
+        true => libc::SIGKILL,
+        false => (stat.wait_status & SIGNAL_BITS) as i32,
     }
 }
 
-const SIGNALLED: u32 = libc::PF_SIGNALED as u32;
-
-/// Whether the thread was ended by a signal or by another thread, and Linux does not say which.
-fn is_end_hidden(thread: u32, stat: &Stat) -> bool {
-    let folder = || fs::read_link(format!("/proc/{thread}/cwd"));
-    stat.flags & SIGNALLED != 0
-        && stat.wait_status == 0
-        && folder().is_err_and(|error| error.kind() == ErrorKind::PermissionDenied)
+/// Whether Linux keeps the thread's descriptors and exit status from this mount. It waits while
+/// that thread is inside `execve`.
+pub(crate) fn is_hidden(thread: u32) -> bool {
+    fs::read_link(format!("/proc/{thread}/cwd"))
+        .is_err_and(|error| error.kind() == ErrorKind::PermissionDenied)
 }
 
 pub(crate) struct Signals(u64);
@@ -267,9 +243,8 @@ pub(crate) fn program_of(pid: u32) -> Option<String> {
     let executable = fs::read_link(format!("/proc/{pid}/exe")).ok();
     match executable.as_ref().and_then(|path| path.file_name()?.to_str()) {
         Some(name) => Some(name.trim_end_matches(" (deleted)").into()),
-        // Another user's. This name is cut short, and is a script's own where a shell runs one.
-        // Samba adds its client's address.
-        None => Some(status_of(pid, "Name:")?.split('[').next()?.into()),
+        // It is hidden. This name is cut short, and is a script's own where a shell runs one.
+        None => status_of(pid, "Name:"),
     }
 }
 
@@ -338,7 +313,7 @@ pub(crate) fn parent_of(thread: u32) -> Option<u32> {
     status_of(thread, "PPid:")?.parse().ok()
 }
 
-fn pid_of(thread: u32) -> Option<u32> {
+pub(crate) fn pid_of(thread: u32) -> Option<u32> {
     status_of(thread, "Tgid:")?.parse().ok()
 }
 

@@ -187,13 +187,14 @@ impl Filesystem for Requests {
     ) {
         if kind != FileType::RegularFile {
             let reason = "pipes, sockets and devices cannot be stored";
-            return reply.error(self.volume.refuse((folder, Some(name)), Errno::EPERM, reason));
+            let subject = (folder, Some((name, sender(request))));
+            return reply.error(self.volume.refuse(subject, Errno::EPERM, reason));
         }
         let (sender, name, mode) = (sender(request), name.to_owned(), mode.bits().into());
         self.run(request, async move |volume| {
             let made =
                 volume.create(sender, folder, &name, mode, libc::O_WRONLY | libc::O_EXCL).await;
-            answer!(reply, volume.explained((folder, Some(&name)), made), (entry, handle, _) => {
+            answer!(reply, volume.explained((folder, Some((&name, sender))), made), (entry, handle, _) => {
                 send_entry(reply, volume.close(sender, handle).await.map(|()| entry));
             });
         });
@@ -213,7 +214,7 @@ impl Filesystem for Requests {
         let (sender, name, mode) = (sender(request), name.to_owned(), mode.bits().into());
         self.run(request, async move |volume| {
             let made = volume.make_folder(sender, folder, &name, mode).await;
-            send_entry(reply, volume.explained((folder, Some(&name)), made));
+            send_entry(reply, volume.explained((folder, Some((&name, sender))), made));
         });
     }
 
@@ -231,24 +232,29 @@ impl Filesystem for Requests {
             (sender(request), name.to_owned(), target.as_os_str().to_owned());
         self.run(request, async move |volume| {
             let made = volume.symlink(sender, folder, &name, target.as_bytes()).await;
-            send_entry(reply, volume.explained((folder, Some(&name)), made));
+            send_entry(reply, volume.explained((folder, Some((&name, sender))), made));
         });
     }
 
     /// A file has one name, which its history, conflicts and reservations all go by.
-    fn link(&self, _: &Request, _: INodeNo, folder: INodeNo, name: &OsStr, reply: ReplyEntry) {
-        reply.error(self.volume.refuse(
-            (folder, Some(name)),
-            Errno::EPERM,
-            "hard links cannot be stored",
-        ));
+    /// Programs that can copy instead do so on EXDEV.
+    fn link(
+        &self,
+        request: &Request,
+        _: INodeNo,
+        folder: INodeNo,
+        name: &OsStr,
+        reply: ReplyEntry,
+    ) {
+        let subject = (folder, Some((name, sender(request))));
+        reply.error(self.volume.refuse(subject, Errno::EXDEV, "hard links cannot be stored"));
     }
 
     fn unlink(&self, request: &Request, folder: INodeNo, name: &OsStr, reply: ReplyEmpty) {
         let (sender, name) = (sender(request), name.to_owned());
         self.run(request, async move |volume| {
             let removed = volume.unlink(sender, folder, &name).await;
-            answer!(reply, volume.explained((folder, Some(&name)), removed))
+            answer!(reply, volume.explained((folder, Some((&name, sender))), removed))
         });
     }
 
@@ -256,7 +262,7 @@ impl Filesystem for Requests {
         let (sender, name) = (sender(request), name.to_owned());
         self.run(request, async move |volume| {
             let removed = volume.remove_folder(sender, folder, &name).await;
-            answer!(reply, volume.explained((folder, Some(&name)), removed))
+            answer!(reply, volume.explained((folder, Some((&name, sender))), removed))
         });
     }
 
@@ -274,7 +280,7 @@ impl Filesystem for Requests {
         let (sender, old_name, name) = (sender(request), old_name.to_owned(), name.to_owned());
         self.run(request, async move |volume| {
             let (from, to) = ((old_folder, &*old_name), (folder, &*name));
-            let (old, new) = ((old_folder, Some(&*old_name)), (folder, Some(&*name)));
+            let [old, new] = [from, to].map(|(folder, name)| (folder, Some((name, sender))));
             let renamed = match volume.rename(sender, from, to, flags).await {
                 Err(errno @ Errno::EINVAL) if !RenameFlags::RENAME_NOREPLACE.contains(flags) => {
                     Err(volume.refuse(old, errno, "two names cannot be exchanged in one step"))
@@ -290,7 +296,8 @@ impl Filesystem for Requests {
         let sender = sender(request);
         self.run(request, async move |volume| {
             let opened = volume.open(sender, inode, flags.0).await;
-            let opened = volume.explained((inode, None), opened);
+            let is_change = flags.0 & (libc::O_ACCMODE | libc::O_TRUNC) != libc::O_RDONLY;
+            let opened = if is_change { volume.explained((inode, None), opened) } else { opened };
             answer!(reply, opened, (handle, flags) => reply.opened(handle, flags));
         });
     }
@@ -311,7 +318,7 @@ impl Filesystem for Requests {
         let (sender, name, mode) = (sender(request), name.to_owned(), mode.bits().into());
         self.run(request, async move |volume| {
             let made = volume.create(sender, folder, &name, mode, flags.0).await;
-            answer!(reply, volume.explained((folder, Some(&name)), made), (entry, handle, flags) => {
+            answer!(reply, volume.explained((folder, Some((&name, sender))), made), (entry, handle, flags) => {
                 let KernelName { attributes, name_time, attributes_time } = &entry;
                 reply.created_with_ttls(attributes_time, name_time, attributes, Generation(0), handle, flags);
             });

@@ -7,7 +7,6 @@ use std::collections::HashMap;
 use std::io;
 use std::os::fd::{AsRawFd, OwnedFd};
 use std::sync::Arc;
-use std::time::Duration;
 
 use parking_lot::Mutex;
 use rushes_drive::{Drive, Ending, ProcessId};
@@ -17,7 +16,7 @@ use rustix::process::{Pid, PidfdFlags, pidfd_open};
 use tokio::io::Interest;
 use tokio::io::unix::AsyncFd;
 use tokio::task::AbortHandle;
-use tokio::time::{sleep, timeout};
+use tokio::time::timeout;
 
 use crate::kernel_waits;
 use crate::process::Closer;
@@ -55,32 +54,6 @@ impl Savers {
             end(step, is_killed);
         });
         savers.insert(process, (step, watch.abort_handle()));
-    }
-}
-
-/// The end of a process that is exiting. Linux tells anyone how it ended once its parent has waited.
-pub(crate) struct Exit(OwnedFd);
-
-impl Exit {
-    pub const MAX_WAIT: Duration = Duration::from_secs(2);
-
-    /// Call it before the process is answered, so that its number is still its own.
-    pub fn follow(pid: u32) -> Option<Self> {
-        pidfd_of(pid).map(Self)
-    }
-
-    /// Whether a signal ended it, if that is told in time.
-    pub async fn was_forced(self) -> Option<bool> {
-        const INTERVAL: Duration = Duration::from_millis(1);
-        let status = async {
-            loop {
-                match wait_status(&self.0) {
-                    Ok(None) => sleep(INTERVAL).await,
-                    status => break status.ok().flatten(),
-                }
-            }
-        };
-        timeout(Self::MAX_WAIT, status).await.ok().flatten().map(|it| !libc::WIFEXITED(it))
     }
 }
 

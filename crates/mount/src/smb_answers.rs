@@ -14,7 +14,7 @@ use tokio::time::{sleep, timeout};
 
 use crate::descriptors::sockets_of;
 use crate::process::status_of;
-use crate::savers::{Exit, pidfd_of};
+use crate::savers::pidfd_of;
 
 pub(crate) struct Answer {
     pid: u32,
@@ -23,6 +23,8 @@ pub(crate) struct Answer {
 }
 
 impl Answer {
+    pub const MAX_WAIT: Duration = Duration::from_secs(2);
+
     /// Call it before the `close` returns. `None` if the mount may not inspect the process.
     pub fn expect(pid: u32) -> Option<Self> {
         let process = pidfd_of(pid)?;
@@ -51,7 +53,7 @@ impl Answer {
                 sleep(INTERVAL).await;
             }
         };
-        timeout(Exit::MAX_WAIT, outcome).await.unwrap_or(false)
+        timeout(Self::MAX_WAIT, outcome).await.unwrap_or(false)
     }
 
     fn rests_outside_shares(&self) -> bool {

@@ -20,8 +20,9 @@ use tokio::task::JoinHandle;
 use tokio::time::Instant;
 
 use crate::datagram::{Datagram, MAX_DATAGRAM_BYTES, OfficeKey};
+use crate::distance::{self, Distances};
 use crate::membership::Membership;
-use crate::nearness::{Nearness, Switches};
+use crate::nearness::{Nearness, Sounding, Switches};
 use crate::{
     Command, Enrolled, MAX_QUEUED_COMMANDS, Member, Office, OfficeConfig, Roster, remembered,
 };
@@ -41,6 +42,9 @@ const MAX_STRANGERS: usize = 4;
 struct Gossip {
     membership: Membership,
     nearness: Nearness,
+    distances: Distances,
+    /// Of every live member, far ones included.
+    addresses: BTreeMap<MachineId, SocketAddr>,
     switches: watch::Sender<Arc<Switches>>,
     awaiting_survey: Vec<oneshot::Sender<Vec<MachineId>>>,
     socket: UdpSocket,
@@ -77,6 +81,8 @@ pub(crate) fn spawn(config: OfficeConfig, socket: std::net::UdpSocket) -> io::Re
     let gossip = Gossip {
         membership: Membership::new(me, rand::random(), Duration::ZERO),
         nearness: Nearness::new(id, rand::random()),
+        distances: Distances::default(),
+        addresses: BTreeMap::new(),
         switches,
         awaiting_survey: Vec::new(),
         socket,
@@ -145,13 +151,19 @@ impl Gossip {
             self.receive();
             self.membership.handle_timeout(self.started.elapsed());
             self.nearness.handle_timeout(self.started.elapsed());
+            for peer in self.distances.poll_probes(self.started.elapsed()) {
+                self.nearness.probe(peer, distance::ROUND);
+            }
             self.transmit().await;
             self.publish_roster();
             self.publish_nearness();
             self.save_remembered();
 
             let mut wake = self.started + self.membership.next_timeout();
-            wake = self.nearness.next_timeout().map_or(wake, |at| wake.min(self.started + at));
+            for at in self.nearness.next_timeout().into_iter().chain(self.distances.next_timeout())
+            {
+                wake = wake.min(self.started + at);
+            }
             if self.roster_is_stale {
                 wake = wake.min(self.roster_due);
             }
@@ -212,6 +224,16 @@ impl Gossip {
                 break;
             };
             match self.key.as_ref().and_then(|key| key.open(&buffer[..length])) {
+                Some(Datagram::Sounding(
+                    from,
+                    Sounding::Echo { round: distance::ROUND, sent_at, held },
+                )) => {
+                    // It is `None` if a clock has been set meanwhile.
+                    let round_trip = arrived_at.checked_sub(sent_at.saturating_add(held));
+                    if let Some((from, round_trip)) = self.addresses.get(&from).zip(round_trip) {
+                        self.roster_is_stale |= self.distances.handle_echo(from.ip(), round_trip);
+                    }
+                }
                 Some(Datagram::Sounding(from, sounding)) => {
                     self.nearness.handle(from, sounding, arrived_at, self.started.elapsed());
                 }
@@ -241,9 +263,9 @@ impl Gossip {
 
     fn next_datagram(&mut self) -> Option<(SocketAddr, Datagram)> {
         while let Some((peer, sounding)) = self.nearness.poll_transmit() {
-            if let Some(peer) = self.roster.borrow().member(peer) {
+            if let Some(&address) = self.addresses.get(&peer) {
                 let stamped = sounding.stamped(wall_clock());
-                return Some((peer.address, Datagram::Sounding(self.membership.me().id, stamped)));
+                return Some((address, Datagram::Sounding(self.membership.me().id, stamped)));
             }
         }
         self.membership.poll_transmit()
@@ -267,13 +289,19 @@ impl Gossip {
         let mut members: Vec<Member> = self.membership.members().collect();
         members.retain(|member| !self.enrolled.borrow().revoked.contains(&member.id));
         members.sort_by_key(|member| member.id);
+        self.addresses = members.iter().map(|member| (member.id, member.address)).collect();
+        let places = members.iter().map(|member| (member.id, member.address.ip()));
+        self.distances.handle_members(self.membership.me().address.ip(), places);
+        let far = members.extract_if(.., |member| self.distances.is_far(member.address.ip()));
+        let far = BTreeSet::from_iter(far.map(|member| member.id));
         let old = self.roster.borrow().clone();
-        let suspects = self.membership.suspects().collect();
-        if members == old.members() && suspects == *old.suspects() {
+        let suspects = self.membership.suspects().filter(|id| !far.contains(id)).collect();
+        if members == old.members() && suspects == *old.suspects() && far.len() == old.far_count() {
             return;
         }
         metrics::gauge!("rushes_office_members").set(members.len() as f64);
-        let roster = Arc::new(old.with_members(members).with_suspects(suspects));
+        let roster =
+            Arc::new(old.with_members(members).with_suspects(suspects).with_far_count(far.len()));
         self.remember(&roster);
         self.nearness.keep_only(|id| roster.member(id).is_some());
         self.roster.send_replace(roster);

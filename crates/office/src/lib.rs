@@ -5,6 +5,7 @@
 //! and no other protocol. A crash loses nothing that the next roll call does not bring back.
 
 mod datagram;
+mod distance;
 mod gossip;
 mod host;
 mod membership;

@@ -193,6 +193,11 @@ impl Nearness {
         self.outbox.pop_front()
     }
 
+    /// Sends one probe that is no part of a survey.
+    pub fn probe(&mut self, peer: MachineId, round: u8) {
+        self.outbox.push_back((peer, Sounding::Probe { round, sent_at: Duration::ZERO }));
+    }
+
     /// After a survey, every peer that answered, the promptest first.
     pub fn poll_findings(&mut self) -> Option<Vec<MachineId>> {
         self.findings.take()

@@ -102,6 +102,7 @@ pub struct Roster {
     members: Vec<Member>,
     rankings: Vec<Ranking>,
     suspects: BTreeSet<MachineId>,
+    far_count: usize,
     /// Members that share a computer with another, which alone keeps copies for the office.
     lodgers: BTreeMap<MachineId, MachineId>,
 }
@@ -110,7 +111,8 @@ impl Roster {
     pub fn new(members: Vec<Member>) -> Self {
         let rankings = vec![[NOBODY; RANKED_COUNT]; SLOT_COUNT];
         let (suspects, lodgers) = Default::default();
-        Self { members: Vec::new(), rankings, suspects, lodgers }.with_members(members)
+        Self { members: Vec::new(), rankings, suspects, far_count: 0, lodgers }
+            .with_members(members)
     }
 
     /// The same as [`Self::new`], but scores only the newcomers, and the slots that lost a machine.
@@ -141,11 +143,20 @@ impl Roster {
             admit(ranking, &newcomers, &members, slot)
         };
         let rankings = Slot::all().zip(&self.rankings).map(rerank).collect();
-        Self { members, rankings, suspects: BTreeSet::new(), lodgers }
+        Self { members, rankings, suspects: BTreeSet::new(), far_count: 0, lodgers }
     }
 
     pub fn with_suspects(self, suspects: BTreeSet<MachineId>) -> Self {
         Self { suspects, ..self }
+    }
+
+    pub(crate) fn with_far_count(self, far_count: usize) -> Self {
+        Self { far_count, ..self }
+    }
+
+    /// How many of the office's live machines are no members here, because they are somewhere else.
+    pub fn far_count(&self) -> usize {
+        self.far_count
     }
 
     /// Members that seem to have stopped answering. They keep their ranks until the verdict.

@@ -2,6 +2,7 @@
 
 use std::ops::Range;
 use std::sync::Arc;
+use std::time::Duration;
 
 use parking_lot::Mutex;
 
@@ -11,6 +12,8 @@ use crate::pattern::{FrameName, REORDER_BYTES};
 /// Between two calls of [`crate::Readers::take_reads`]. Further ones go unrecorded.
 const MAX_FILES: usize = 4096;
 const MAX_RANGES_PER_FILE: usize = 64;
+/// A read is recorded as waiting each time that it has taken this much longer.
+const WAITING_TIME: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Debug)]
 pub struct FileReads {
@@ -20,6 +23,8 @@ pub struct FileReads {
     pub ranges: Vec<Range<u64>>,
     /// Some of it had only just come over the office's uplink, to this machine or another.
     pub was_pulled: bool,
+    /// A read has long gone unanswered.
+    pub is_waiting: bool,
 }
 
 /// `shot.#.exr` for `shot.1001.exr`, and the name itself for one with no frame number.
@@ -46,6 +51,7 @@ impl Tally {
             size,
             ranges: Vec::new(),
             was_pulled: false,
+            is_waiting: false,
         })))
     }
 }
@@ -71,12 +77,23 @@ impl Activity {
         }
     }
 
+    /// Run it beside a read at `offset`.
+    pub async fn record_waiting(&self, tally: Option<&Tally>, offset: u64) -> ! {
+        loop {
+            tokio::time::sleep(WAITING_TIME).await;
+            if let Some(tally) = tally {
+                tally.0.lock().is_waiting = true;
+                self.record(tally, offset..offset, true);
+            }
+        }
+    }
+
     pub fn take(&self) -> Vec<FileReads> {
         let tallies = std::mem::take(&mut *self.0.lock());
         let take = |tally: Tally| {
             let mut reads = tally.0.lock();
             let taken = reads.clone();
-            (reads.ranges, reads.was_pulled) = (Vec::new(), false);
+            (reads.ranges, reads.was_pulled, reads.is_waiting) = (Vec::new(), false, false);
             taken
         };
         tallies.into_iter().map(take).collect()

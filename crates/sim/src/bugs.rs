@@ -8,6 +8,8 @@ use crate::{Promise, Scenario};
 pub enum Bug {
     /// `close` returns before the journal is synced.
     AcknowledgeBeforeSync,
+    /// After a loss of history, a workstation passes over one of the changes that are missing.
+    SkipLostSave,
     /// The hub takes every save to be based on the current version.
     LastWriterWins,
     /// A workstation does not note what a program has read.
@@ -24,6 +26,10 @@ pub enum Bug {
     LocksAreLoads,
     /// A workstation does not know whose child a program is.
     ForgetAncestors,
+    /// The hub takes appending to a version, or renaming it, for loading it.
+    KeepingIsLoading,
+    /// The hub takes a workstation's Unix users for one person.
+    OneUnixUser,
     /// The hub takes a placeholder for an edit.
     NoPlaceholders,
     /// A workstation shows news from the hub before it has recorded it.
@@ -52,6 +58,7 @@ impl Bug {
             {
                 Scenario::Calls
             }
+            Promise::NeverSilent => Scenario::Calls,
             Promise::TwoLosses | Promise::Progress => Scenario::Office,
             _ => Scenario::Editing,
         }
@@ -59,7 +66,7 @@ impl Bug {
 
     pub fn breaks(self) -> Promise {
         match self {
-            Self::AcknowledgeBeforeSync => Promise::NeverDropped,
+            Self::AcknowledgeBeforeSync | Self::SkipLostSave => Promise::NeverDropped,
             Self::LastWriterWins
             | Self::EmptyNamesForget
             | Self::RefillsAlwaysWin
@@ -69,6 +76,7 @@ impl Bug {
             | Self::LocksAreLoads
             | Self::ForgetAncestors
             | Self::ForgetReads => Promise::OneOrder,
+            Self::KeepingIsLoading | Self::OneUnixUser => Promise::NeverSilent,
             Self::ShowBeforeSync => Promise::WholeReads,
             Self::VouchBeforeSync
             | Self::LetGoOnPeersWord

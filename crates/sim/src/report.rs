@@ -10,6 +10,7 @@ use serde::Serialize;
 pub enum Promise {
     NeverDropped,
     OneOrder,
+    NeverSilent,
     WholeReads,
     ExclusiveReservations,
     TwoLosses,

@@ -1,12 +1,14 @@
 //! The studio's stores as other machines use them: as one. A request whose store fails is sent to
 //! the next. With none left, only an upload waits.
 
+mod log;
 mod transfers;
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use quick_cache::sync::Cache;
 use rushes_format::{BlockId, MachineId, Receipt, VerifiedBlock};
 use rushes_wire::{Due, Identity, Message, Priority};
 use tokio::sync::watch;
@@ -14,6 +16,7 @@ use tokio::time::{Instant, sleep};
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::AbortOnDropHandle;
 
+use crate::Hindrance;
 use crate::connections::Connections;
 use crate::line::Line;
 use crate::protocol::{MAX_IDS, Referral, Request, Response, Rigour};
@@ -27,13 +30,20 @@ const MAX_UNOFFERED_BYTES: usize = 160 << 10;
 const MAX_UNOFFERED_AGAIN_BYTES: usize = 1400;
 /// Every request is safe to repeat, and is repeated if its connection breaks or its bytes are wrong.
 const MAX_TRIES: usize = 3;
-/// Stores may take turns to answer pings and stall, as when the path drops large packets.
+/// Stores may take turns to answer pings and stall.
 const MAX_STORES_ABANDONED: usize = 3;
 /// An upload waits out an outage this long, because its failure would start a whole save again.
 const UPLOAD_PATIENCE: Duration = Duration::from_secs(30);
 /// A request that a store's bucket has failed is repeated for this long: time to move to another.
 const AILING_PATIENCE: Duration = Duration::from_secs(2);
+/// A program may not survive a failed read.
+const REFUSED_PULL_PATIENCE: Duration = Duration::from_secs(15);
 const AILING_RETRY_DELAY: Duration = Duration::from_millis(200);
+const FIRST_ANSWER_PATIENCE: Duration = Duration::from_secs(1);
+/// The kernel and the office each repeat a read that has failed, and must not start its wait again.
+const FAILED_PULL_REMEMBERED: Duration = Duration::from_secs(10);
+const FAILED_PULLS_REMEMBERED: usize = 4096;
+const REPEATED_PULL_PATIENCE: Duration = Duration::from_millis(500);
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum StoreError {
@@ -43,6 +53,9 @@ pub enum StoreError {
     NotFound,
     #[error("the store failed: {0}")]
     Failed(String),
+    /// Other requests may work.
+    #[error("a request to the bucket came to nothing: {0}")]
+    Hindered(Hindrance),
 }
 
 /// What the store found when it walked a file's tree.
@@ -65,6 +78,7 @@ pub enum Pulled {
 pub struct StoreClient {
     stores: Arc<Stores>,
     unfinished: Arc<Unfinished>,
+    failed_pulls: Arc<Cache<BlockId, (Instant, StoreError)>>,
     _maintenance: Arc<AbortOnDropHandle<()>>,
 }
 
@@ -72,16 +86,18 @@ enum Failure {
     /// It gave up its place before any bytes had moved, for a better connection or an earlier turn.
     Moved,
     TryAgain(StoreError),
-    /// The store's bucket failed.
-    Ailing(String),
+    /// The store's bucket failed, and is worth asking for this long.
+    Ailing(Hindrance, Duration),
     Final(StoreError),
 }
 
 impl From<rushes_wire::Error> for Failure {
     fn from(error: rushes_wire::Error) -> Self {
-        use rushes_wire::Error::{Busy, Lost, Unreachable};
+        use rushes_wire::Error::{Busy, LargePacketsLost, Lost, Unreachable};
         Self::TryAgain(match error {
-            Unreachable { .. } | Lost(_) | Busy => StoreError::Unreachable,
+            Unreachable { .. } | LargePacketsLost { .. } | Lost(_) | Busy => {
+                StoreError::Unreachable
+            }
             error => StoreError::Failed(error.to_string()),
         })
     }
@@ -106,7 +122,7 @@ impl Drop for OpenRequest<'_> {
 impl From<Response> for Failure {
     fn from(response: Response) -> Self {
         Self::Final(match response {
-            Response::Ailing(cause) => return Self::Ailing(cause),
+            Response::Ailing(cause) => return Self::Ailing(cause, AILING_PATIENCE),
             Response::NotFound => StoreError::NotFound,
             Response::Failed(cause) => StoreError::Failed(cause),
             _ => StoreError::Failed("it gave an answer of the wrong kind".into()),
@@ -123,6 +139,7 @@ impl StoreClient {
         Self {
             stores,
             unfinished: Arc::default(),
+            failed_pulls: Cache::new(FAILED_PULLS_REMEMBERED).into(),
             _maintenance: Arc::new(AbortOnDropHandle::new(task)),
         }
     }
@@ -135,11 +152,40 @@ impl StoreClient {
         !self.stores.reach.borrow().is_out()
     }
 
-    /// For a person, if a store answers and requests fail all the same.
-    pub fn bucket_trouble(&self) -> Option<&'static str> {
-        (*self.stores.reach.borrow() == Reach::Away).then_some(
-            "the store answers, but cannot use its bucket; its log, or the console's machines page, says why",
-        )
+    /// For a new client: returns once every store has answered or failed, or has had a moment to.
+    pub async fn first_answers(&self) {
+        let are_in = |Choice { lines, .. }: &Choice| {
+            !lines.is_empty() && lines.iter().all(|line| line.standing().0 != Reach::Doubtful)
+        };
+        let mut choices = self.stores.choice.subscribe();
+        let _ = tokio::time::timeout(FIRST_ANSWER_PATIENCE, choices.wait_for(are_in)).await;
+    }
+
+    /// For a person, if a store answers and its bucket is away, or has lately failed or been slow.
+    pub fn bucket_trouble(&self) -> Option<String> {
+        let Choice { lines, used, .. } = self.stores.choice.borrow().clone();
+        let complaint = used.iter().chain(&lines).find_map(|line| {
+            let state = line.state.borrow();
+            Some((
+                &line.address,
+                state.reach,
+                state.connections.as_ref().and(state.complaint.clone())?,
+            ))
+        });
+        complaint.map(|(address, reach, cause)| match reach {
+            Reach::Away => {
+                format!("the store at {address} answers, but cannot use its bucket: {cause}")
+            }
+            _ => format!("the store at {address} has trouble with its bucket: {cause}"),
+        })
+    }
+
+    /// For a person: why no store can be reached, if more is known than that none answers.
+    pub fn link_trouble(&self) -> Option<String> {
+        let is_cut_off = *self.stores.reach.borrow() == Reach::Unreachable;
+        let choice = self.stores.choice.borrow();
+        let failures = choice.lines.iter().filter_map(|line| Some(line.failure()?.to_string()));
+        failures.reduce(|all, next| format!("{all}; {next}")).filter(|_| is_cut_off)
     }
 
     /// How long before it is needed a block must be asked for, on an idle uplink: the shortest round
@@ -173,22 +219,21 @@ impl StoreClient {
         referral: Referral,
         abandoned: &CancellationToken,
     ) -> Result<Pulled, StoreError> {
-        // To a reader, a bucket that fails is an outage, which it may wait out.
-        self.exchange(
-            Duration::ZERO,
-            |_| StoreError::Unreachable,
-            |connections| {
-                pull(
-                    connections,
-                    id,
-                    self.unfinished.resume(id),
-                    urgency.clone(),
-                    referral.clone(),
-                    abandoned,
-                )
-            },
-        )
-        .await
+        let pulling = self.exchange(Duration::ZERO, |connections| {
+            let prefix = self.unfinished.resume(id);
+            pull(connections, id, prefix, urgency.clone(), referral.clone(), abandoned)
+        });
+        match self.failed_pulls.get(&id).filter(|(at, _)| at.elapsed() < FAILED_PULL_REMEMBERED) {
+            Some((_, error)) => {
+                let patience = REPEATED_PULL_PATIENCE + self.round_trip();
+                tokio::time::timeout(patience, pulling).await.unwrap_or(Err(error))
+            }
+            None => pulling.await.inspect_err(|error| {
+                if matches!(error, StoreError::Hindered(_)) {
+                    self.failed_pulls.insert(id, (Instant::now(), error.clone()));
+                }
+            }),
+        }
     }
 
     /// Returns once the store holds a sound, synced copy. A large block that it already has is not
@@ -197,7 +242,7 @@ impl StoreClient {
         let (urgency, now) = (watch::channel(due).1, std::time::Instant::now());
         let upload =
             |connections| put(connections, block, urgency.clone(), MAX_UNOFFERED_BYTES, now);
-        self.exchange(UPLOAD_PATIENCE, StoreError::Failed, upload).await
+        self.exchange(UPLOAD_PATIENCE, upload).await
     }
 
     /// As [`Self::put`], for a block that the store is likely to have, and that may become urgent.
@@ -211,7 +256,7 @@ impl StoreClient {
         let upload = |connections| {
             put(connections, block, urgency.clone(), MAX_UNOFFERED_AGAIN_BYTES, held_since)
         };
-        self.exchange(UPLOAD_PATIENCE, StoreError::Failed, upload).await
+        self.exchange(UPLOAD_PATIENCE, upload).await
     }
 
     /// Which of `ids` the store lacks. It does not reread the others, so whoever is about to
@@ -294,7 +339,7 @@ impl StoreClient {
         payload: Bytes,
         read: fn(Message<Response>) -> Result<T, Response>,
     ) -> Result<T, StoreError> {
-        self.exchange(patience, StoreError::Failed, |connections| {
+        self.exchange(patience, |connections| {
             let mut call =
                 connections.first().call(request(), payload.clone(), Priority::Streaming);
             async move { Ok(read(call.next().await?)?) }
@@ -302,11 +347,10 @@ impl StoreClient {
         .await
     }
 
-    /// Fails once no store has served for `patience`, or with `ailment` if buckets keep failing it.
+    /// Fails once no store has served for `patience`, or if buckets keep failing it.
     async fn exchange<T, F: Future<Output = Result<T, Failure>>>(
         &self,
         patience: Duration,
-        ailment: fn(String) -> StoreError,
         attempt: impl Fn(Arc<Connections>) -> F,
     ) -> Result<T, StoreError> {
         let _open = OpenRequest::new(&self.stores.board.open_requests);
@@ -319,7 +363,7 @@ impl StoreClient {
                 let result = tokio::select! {
                     biased;
                     result = attempt(connections) => result,
-                    () = self.abandonment_of(&line) => {
+                    () = self.abandonment_of(&line, abandoned_count == 0) => {
                         abandoned_count += 1;
                         if abandoned_count >= MAX_STORES_ABANDONED && asked_at.elapsed() >= patience {
                             return Err(StoreError::Unreachable);
@@ -329,15 +373,16 @@ impl StoreClient {
                 };
                 match result {
                     Err(Failure::Moved) => {}
-                    Err(Failure::Ailing(cause)) => {
+                    Err(Failure::Ailing(cause, limit)) => {
                         if !self.is_reachable() {
                             // That is an outage, which has its own limit.
                             let _ = self.reach().wait_for(|reach| !reach.is_out()).await;
                             ailing_since = None;
-                        } else if ailing_since.get_or_insert(began).elapsed() > AILING_PATIENCE {
-                            return Err(ailment(cause));
+                        } else if ailing_since.get_or_insert(began).elapsed() > limit {
+                            return Err(StoreError::Hindered(cause));
                         }
-                        sleep(AILING_RETRY_DELAY).await;
+                        let ailed = ailing_since.map(|since| since.elapsed()).unwrap_or_default();
+                        sleep(AILING_RETRY_DELAY.max(ailed / 10)).await;
                     }
                     Err(Failure::TryAgain(_)) if tries_left > 1 => tries_left -= 1,
                     Err(Failure::TryAgain(error) | Failure::Final(error)) => return Err(error),
@@ -365,11 +410,12 @@ impl StoreClient {
     }
 
     /// Returns once another store is used because this one ails. One that is left in good health
-    /// finishes what it was asked.
-    async fn abandonment_of(&self, line: &Arc<Line>) {
+    /// finishes what it was asked. So does one that still answers, unless this `is_first_store`:
+    /// the request may itself be what makes each store look unwell.
+    async fn abandonment_of(&self, line: &Arc<Line>, is_first_store: bool) {
         let is_abandoned = |choice: &Choice| {
             let is_used = choice.used.as_ref().is_some_and(|used| Arc::ptr_eq(used, line));
-            !is_used && !line.is_well()
+            !is_used && !line.is_well() && (is_first_store || line.standing().0 != Reach::Reachable)
         };
         let _ = self.stores.choice.subscribe().wait_for(is_abandoned).await;
     }

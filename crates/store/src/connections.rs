@@ -11,7 +11,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use rushes_format::Role;
-use rushes_wire::{Connection, Due, Expect, Identity, Result, RoundTrip};
+use rushes_wire::{Connection, Due, Error, Expect, Identity, Result, RoundTrip};
 use tokio::sync::{Mutex, watch};
 
 use crate::line::{MIN_PRIMED_ROUND_TRIP, prime};
@@ -108,6 +108,12 @@ impl Connections {
         &self.first
     }
 
+    /// The others that have transfers open.
+    pub fn busy_others(&self) -> impl Iterator<Item = Connection<Store>> {
+        let busy = self.lanes[1..].iter().filter(|lane| lane.load_count() > 0);
+        busy.filter_map(|lane| lane.connection.try_lock().ok()?.clone())
+    }
+
     pub fn handle_received(self: &Arc<Self>, bytes: usize) {
         let mut intake = self.intake.lock();
         intake.bytes += bytes;
@@ -184,7 +190,12 @@ impl Connections {
         let mut lane = load.lane.connection.lock().await;
         let connection = match lane.take_if(|open| !open.is_closed()) {
             Some(open) => open,
-            None => dial(&self.identity, &self.address).await?,
+            None => dial(&self.identity, &self.address).await.inspect_err(|error| {
+                // Then the first is no better, however well its pings pass.
+                if matches!(error, Error::LargePacketsLost { .. }) {
+                    self.first.close();
+                }
+            })?,
         };
         *lane = Some(connection.clone());
         drop(lane);
@@ -201,4 +212,55 @@ impl Connections {
 
 pub(crate) async fn dial(identity: &Identity, address: &str) -> Result<Connection<Store>> {
     Connection::connect(address, identity, Expect::Role(Role::Store)).await
+}
+
+#[cfg(test)]
+mod tests {
+    use bytes::Bytes;
+    use rushes_format::{BlockId, VerifiedBlock};
+    use rushes_wire::testing::TestStudio;
+    use rushes_wire::{Priority, Server};
+    use tokio::io::{AsyncReadExt, copy};
+    use tokio::net::{TcpListener, TcpStream};
+
+    use super::*;
+    use crate::protocol::{Request, Response};
+    use crate::{Reach, StoreClient};
+
+    #[tokio::test]
+    async fn uploads_leave_a_connection_that_has_stalled_beside_one_that_works() {
+        let studio = TestStudio::new();
+        let server = Server::bind("127.0.0.1:0".parse().unwrap(), &studio.store()).unwrap();
+        let server = server.serve_at_once::<Store>(|_, request, responder| {
+            let response = match request.head {
+                Request::Offer { .. } => Response::Send,
+                Request::Put { .. } => Response::Stored,
+                _ => Response::Blocks(Vec::new()),
+            };
+            responder.finish(response, Bytes::new(), Priority::Waiting);
+        });
+        let (store, firewall) = (server.start(), TcpListener::bind("127.0.0.1:0").await.unwrap());
+        let addresses = watch::channel(vec![firewall.local_addr().unwrap().to_string()]).1;
+        let client = StoreClient::start(studio.workstation("soho"), addresses);
+        let mut reach = client.reach();
+        let (seen, mut short_limit) = (reach.clone(), Some(100_000));
+        tokio::spawn(async move {
+            while let Ok((mut near, _)) = firewall.accept().await {
+                let mut far = TcpStream::connect(store.local_addr()).await.unwrap();
+                let limit = short_limit.take_if(|_| *seen.borrow() == Reach::Reachable);
+                tokio::spawn(async move {
+                    let ((up, mut to_near), (mut down, mut to_far)) = (near.split(), far.split());
+                    let mut up = up.take(limit.unwrap_or(u64::MAX));
+                    tokio::join!(copy(&mut up, &mut to_far), copy(&mut down, &mut to_near))
+                });
+            }
+        });
+        reach.wait_for(|reach| *reach == Reach::Reachable).await.unwrap();
+
+        let bytes = Bytes::from(vec![0; 1 << 20]);
+        let block = VerifiedBlock::verify(BlockId::of(&bytes), bytes).unwrap();
+        let uploads = (0..2 * BLOCKS_SHARING).map(|_| client.put(&block, Due::Save));
+        let uploads = futures::future::try_join_all(uploads);
+        tokio::time::timeout(Duration::from_secs(30), uploads).await.expect("they hang").unwrap();
+    }
 }

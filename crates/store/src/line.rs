@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures::future::{TryFutureExt, join_all};
 use futures::stream::{FuturesUnordered, StreamExt};
 use rushes_format::codec;
 use rushes_wire::{Connection, Identity, Message, Priority};
@@ -25,6 +26,7 @@ const UNREACHABLE_TICKS: u32 = 11;
 const CONNECT_TIMEOUT: Duration = Duration::from_millis(1500);
 /// Attempts overlap, so that the end of a cut is noticed without waiting for one to time out.
 const RECONNECT_DELAY: Duration = Duration::from_millis(250);
+const FAILURE_LIFE: Duration = Duration::from_secs(5);
 /// No bucket is so slow that blocks should be asked for sooner than this.
 const MAX_LEAD_TIME: Duration = Duration::from_secs(10);
 const MAX_DAMAGED_HEARD: usize = 256;
@@ -38,6 +40,7 @@ pub(crate) struct State {
     pub connections: Option<Arc<Connections>>,
     pub lead_time: Duration,
     pub is_impaired: bool,
+    pub complaint: Option<String>,
 }
 
 pub(crate) struct Line {
@@ -45,6 +48,8 @@ pub(crate) struct Line {
     pub state: watch::Sender<State>,
     /// Asks for an attempt now, during which requests wait.
     retry: Notify,
+    /// Of the last attempt to connect that ended by itself.
+    failure: parking_lot::Mutex<Option<(Instant, rushes_wire::Error)>>,
     board: Arc<Switchboard>,
 }
 
@@ -60,8 +65,10 @@ impl Line {
             connections: None,
             lead_time: Duration::ZERO,
             is_impaired: false,
+            complaint: None,
         });
-        let line = Arc::new(Self { address, state, retry: Notify::new(), board });
+        let line =
+            Arc::new(Self { address, state, retry: Notify::new(), failure: None.into(), board });
         let maintained = line.clone();
         let task = tokio::spawn(async move { maintained.maintain(identity).await });
         (line, AbortOnDropHandle::new(task))
@@ -77,6 +84,12 @@ impl Line {
     pub fn is_well(&self) -> bool {
         let state = self.state.borrow();
         state.reach == Reach::Reachable && !state.is_impaired
+    }
+
+    /// Why it cannot connect, unless it just gets no answer.
+    pub fn failure(&self) -> Option<rushes_wire::Error> {
+        let (failed_at, error) = self.failure.lock().clone()?;
+        (failed_at.elapsed() < FAILURE_LIFE).then_some(error)
     }
 
     pub fn open_connections(&self) -> Option<Arc<Connections>> {
@@ -100,9 +113,9 @@ impl Line {
     }
 
     async fn maintain(&self, identity: Identity) {
-        let mut was_lost_while_priming = false;
+        let (mut was_lost_while_priming, mut silent) = (false, None);
         loop {
-            let connections = Arc::new(self.connect(&identity).await);
+            let connections = self.revive_or_connect(silent.take(), &identity).await;
             self.state.send_modify(|state| state.connections = Some(connections.clone()));
             self.board.changes.notify_one();
             // Priming may be what ended the last one, on a bad line.
@@ -117,6 +130,7 @@ impl Line {
             };
             let was_reset = tokio::select! {
                 never = priming => never,
+                never = close_stalled_lanes(&connections) => never,
                 () = self.listen(connections.first()) => false,
                 reason = connections.first().closed() => {
                     tracing::debug!(%reason, self.address, "lost a store");
@@ -125,17 +139,57 @@ impl Line {
             };
             was_lost_while_priming = is_priming;
             self.set(if was_reset { Reach::Doubtful } else { Reach::Unreachable });
-            self.hang_up();
+            self.state.send_modify(|state| silent = state.connections.take());
             if !was_reset {
                 sleep(TICK).await;
             }
         }
     }
 
+    /// A `silent` connection may only be behind a long queue, where a new one takes three times as long.
+    async fn revive_or_connect(
+        &self,
+        silent: Option<Arc<Connections>>,
+        identity: &Identity,
+    ) -> Arc<Connections> {
+        let Some(silent) = silent else { return self.connect(identity).await.into() };
+        let ping = silent.first().ask(Request::Ping, Bytes::new(), Priority::Waiting);
+        tokio::select! {
+            biased;
+            Ok(_) = ping.inspect_err(|_| silent.close()) => silent.clone(),
+            new = self.connect(identity) => {
+                silent.close();
+                new.into()
+            }
+        }
+    }
+
     async fn connect(&self, identity: &Identity) -> Connections {
+        // Behind others' traffic on a slow uplink, a handshake outlasts every short attempt.
+        let patiently = async {
+            loop {
+                sleep(CONNECT_TIMEOUT).await;
+                if let Ok(connections) = self.attempt(identity).await {
+                    return connections;
+                }
+            }
+        };
+        tokio::select! {
+            connections = self.connect_promptly(identity) => connections,
+            connections = patiently => connections,
+        }
+    }
+
+    async fn attempt(&self, identity: &Identity) -> rushes_wire::Result<Connections> {
+        let opened = Connections::open(identity, &self.address).await;
+        *self.failure.lock() = opened.as_ref().err().map(|error| (Instant::now(), error.clone()));
+        opened
+    }
+
+    async fn connect_promptly(&self, identity: &Identity) -> Connections {
         let mut attempts = FuturesUnordered::new();
         loop {
-            attempts.push(timeout(CONNECT_TIMEOUT, Connections::open(identity, &self.address)));
+            attempts.push(timeout(CONNECT_TIMEOUT, self.attempt(identity)));
             let mut pause = std::pin::pin!(sleep(RECONNECT_DELAY));
             loop {
                 tokio::select! {
@@ -161,24 +215,17 @@ impl Line {
     /// Returns when the connection has been silent for too long.
     async fn listen(&self, connection: &Connection<Store>) {
         loop {
-            let mut ping = connection.call(Request::Ping, Bytes::new(), Priority::Waiting);
-            let (mut heard, mut silent_ticks) = (connection.last_heard(), 0);
-            let pong = loop {
-                if let Ok(pong) = timeout(TICK, ping.next()).await {
-                    break pong;
-                }
-                let was_heard = std::mem::replace(&mut heard, connection.last_heard());
-                silent_ticks = if heard == was_heard { silent_ticks + 1 } else { 0 };
-                match silent_ticks {
-                    DOUBTFUL_TICKS if self.reach() == Reach::Reachable => self.set(Reach::Doubtful),
-                    UNREACHABLE_TICKS => return,
-                    _ => {}
+            let doubt = || {
+                if self.reach() == Reach::Reachable {
+                    self.set(Reach::Doubtful);
                 }
             };
+            let Some(pong) = ping(connection, doubt).await else { return };
             if let Ok(Message { head: Response::Blocks(mut damaged), payload }) = pong {
-                let Condition { is_away, is_impaired, lead_time } =
+                let Condition { is_away, is_impaired, lead_time, complaint } =
                     codec::decode(&payload).unwrap_or_default();
                 let is_news = self.state.send_if_modified(|state| {
+                    state.complaint = complaint;
                     state.lead_time = lead_time.min(MAX_LEAD_TIME);
                     std::mem::replace(&mut state.is_impaired, is_impaired) != is_impaired
                 });
@@ -211,6 +258,42 @@ impl Line {
         if is_news {
             self.board.changes.notify_one();
         }
+    }
+}
+
+/// `None` if nothing has moved on the connection for too long. `doubt` is called before that.
+async fn ping(
+    connection: &Connection<Store>,
+    doubt: impl Fn(),
+) -> Option<rushes_wire::Result<Message<Response>>> {
+    let mut ping = connection.call(Request::Ping, Bytes::new(), Priority::Waiting);
+    let (mut moved, mut silent_ticks) = (connection.last_progress(), 0u32);
+    loop {
+        if let Ok(pong) = timeout(TICK, ping.next()).await {
+            return Some(pong);
+        }
+        let had_moved = std::mem::replace(&mut moved, connection.last_progress());
+        silent_ticks = if moved == had_moved { silent_ticks + 1 } else { 0 };
+        match silent_ticks.saturating_sub(connection.leeway().div_duration_f32(TICK) as u32) {
+            UNREACHABLE_TICKS.. => return None,
+            DOUBTFUL_TICKS.. => doubt(),
+            _ => {}
+        }
+    }
+}
+
+/// The first connection may carry only pings, while a firewall or an MTU stops another. Its transfers
+/// then begin again on a new one.
+async fn close_stalled_lanes(connections: &Connections) -> ! {
+    loop {
+        sleep(IDLE_PING_INTERVAL).await;
+        let check = async |lane: Connection<Store>| {
+            let is_quiet = lane.last_progress().elapsed() >= IDLE_PING_INTERVAL;
+            if is_quiet && ping(&lane, || {}).await.is_none() {
+                lane.close();
+            }
+        };
+        join_all(Vec::from_iter(connections.busy_others().map(check))).await;
     }
 }
 

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use bytes::Bytes;
 use rushes_format::{BlockId, MAX_BLOCK_BYTES, MachineId, Receipt};
 use rushes_wire::{Due, Protocol};
 use serde::{Deserialize, Serialize};
@@ -10,12 +11,14 @@ use serde::{Deserialize, Serialize};
 pub const MAX_IDS: usize = 16_384;
 /// The largest named object.
 pub const MAX_OBJECT_BYTES: usize = MAX_BLOCK_BYTES;
+/// The largest segment of the hub's log.
+pub const MAX_SEGMENT_BYTES: usize = 32 << 20;
 
 pub struct Store;
 
 impl Protocol for Store {
-    const NAME: &'static str = "rushes-store/3";
-    const MAX_PAYLOAD_BYTES: usize = MAX_BLOCK_BYTES;
+    const NAME: &'static str = "rushes-store/4";
+    const MAX_PAYLOAD_BYTES: usize = MAX_SEGMENT_BYTES;
     const MAX_HEAD_BYTES: usize = 1 << 20;
     type Request = Request;
     type Response = Response;
@@ -95,6 +98,42 @@ pub enum Request {
     Follow {
         bucket: String,
     },
+    /// Only the hub may use its log.
+    Log(LogRequest),
+}
+
+/// A segment travels as the payload, of `Append` or of `Response::Object`.
+#[derive(Serialize, Deserialize)]
+pub enum LogRequest {
+    Append(u64),
+    Read(u64),
+    Fetch(u64),
+    Survey,
+    Trim { kept: u64 },
+}
+
+/// What the hub's log has under one number.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Logged {
+    /// The bytes that were being appended.
+    Written,
+    /// Nothing yet. Only a read is told so.
+    Absent,
+    /// The segment before is missing. An append has been carried out all the same, so the next follows on.
+    Gap,
+    /// Its chapter has been trimmed, so the caller is far behind.
+    Gone,
+    /// For an append, other bytes than its own.
+    #[serde(skip)]
+    Found(Bytes),
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct LogSurvey {
+    /// The highest number in the bucket, or 0.
+    pub last: u64,
+    /// Whether only one of two appends at the same moment can work. `None` if the bucket takes no writes.
+    pub keeps_conditions: Option<bool>,
 }
 
 /// Which blocks of a file the store looks at before it gives a receipt.
@@ -136,7 +175,9 @@ pub enum Response {
     Failed(String),
     News(News),
     /// The bucket failed. Another store may do better, or this one later.
-    Ailing(String),
+    Ailing(crate::Hindrance),
+    Logged(Logged),
+    LogSurvey(LogSurvey),
 }
 
 #[derive(Default, Serialize, Deserialize)]
@@ -147,6 +188,8 @@ pub struct Condition {
     pub is_impaired: bool,
     /// How much earlier a block must be asked for, because of the bucket.
     pub lead_time: Duration,
+    /// For a person: what is wrong with its bucket, or has lately been.
+    pub complaint: Option<String>,
 }
 
 #[derive(Serialize, Deserialize)]

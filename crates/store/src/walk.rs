@@ -7,12 +7,14 @@
 //! Only a few walks at once are wide. The rest creep on meanwhile, which is enough for a small file.
 //! Whatever is seen after a walk was asked for counts for it, so saves of one file share lookups.
 
-use std::collections::HashSet;
+use std::collections::{BTreeMap, HashSet};
 use std::time::Instant;
 
 use anyhow::{Result, ensure};
 use futures::{StreamExt, TryStreamExt, stream};
+use parking_lot::Mutex;
 use rushes_format::{BlockId, BlockKind, MAX_HEIGHT};
+use rushes_wire::Due;
 use tokio::sync::Semaphore;
 
 use crate::Bucket;
@@ -33,6 +35,8 @@ struct Walk<'a> {
     /// A block that was last seen before then is looked for again.
     since: Option<Instant>,
     room: Semaphore,
+    /// Why a thorough walk has passed over a block.
+    unread: Mutex<Option<anyhow::Error>>,
 }
 
 /// What was found in one index block, before looking into the index blocks that it names.
@@ -47,7 +51,13 @@ pub async fn missing(bucket: &Bucket, root: BlockId, rigour: Rigour) -> Result<V
     let missing = if rigour == Rigour::Sound {
         // It can take hours, so it takes no turn from saves.
         let room = Semaphore::new(REQUESTS_AT_ONCE);
-        Walk { is_thorough: true, room, ..Walk::new(bucket, asked_at) }.missing(root).await?
+        let walk = Walk { is_thorough: true, room, ..Walk::new(bucket, asked_at) };
+        let missing = walk.missing(root).await?;
+        // A loss is worth more to know than a block that could not be checked.
+        match walk.unread.into_inner() {
+            Some(error) if missing.is_empty() => return Err(error),
+            _ => missing,
+        }
     } else {
         // A file that is being archived is asked about often, and memory can say that it is not in.
         let [by_memory, afresh] = [None, asked_at].map(|since| Walk::new(bucket, since));
@@ -72,7 +82,13 @@ pub async fn lacking(bucket: &Bucket, ids: Vec<BlockId>) -> Result<Vec<BlockId>>
 
 impl<'a> Walk<'a> {
     fn new(bucket: &'a Bucket, since: Option<Instant>) -> Self {
-        Self { bucket, is_thorough: false, since, room: Semaphore::new(OWN_REQUESTS_AT_ONCE) }
+        Self {
+            bucket,
+            is_thorough: false,
+            since,
+            room: Semaphore::new(OWN_REQUESTS_AT_ONCE),
+            unread: Mutex::default(),
+        }
     }
 
     /// Makes this a wide walk, once its turn has come, for the rest of `work`.
@@ -115,23 +131,43 @@ impl<'a> Walk<'a> {
     async fn lacking(&self, ids: Vec<BlockId>) -> Result<Vec<BlockId>> {
         let is_unsure =
             |id: &BlockId| self.is_thorough || self.bucket.recall(*id, self.since) != Some(true);
-        let check = |id| async move {
+        let check = |(place, id)| async move {
             let _room = self.room.acquire().await?;
             let has = match self.is_thorough {
-                true => Box::pin(self.bucket.get_settled(id)).await?.is_some(),
+                true => self.is_sound(id).await? != Some(false),
                 false => Box::pin(self.bucket.has(id, self.since)).await?,
             };
-            Ok((!has).then_some(id))
+            anyhow::Ok((!has).then_some((place, id)))
         };
         let unsure: Vec<_> = ids.into_iter().filter(is_unsure).collect();
-        let checked = stream::iter(unsure).map(check).buffered(REQUESTS_AT_ONCE);
-        checked.try_filter_map(async |id| Ok(id)).try_collect().await
+        // One that is slow must not hold up those behind it.
+        let checked =
+            stream::iter(unsure).enumerate().map(check).buffer_unordered(REQUESTS_AT_ONCE);
+        let lacking: BTreeMap<_, _> =
+            checked.try_filter_map(async |it| Ok(it)).try_collect().await?;
+        Ok(lacking.into_values().collect())
+    }
+
+    /// `None` if it cannot be read, in a bucket that is otherwise there.
+    async fn is_sound(&self, id: BlockId) -> Result<Option<bool>> {
+        match Box::pin(self.bucket.get_settled(id, Due::Repair)).await {
+            Ok(block) => Ok(Some(block.is_some())),
+            Err(error) if self.bucket.is_away() => Err(error),
+            Err(error) => {
+                self.unread.lock().get_or_insert(error);
+                Ok(None)
+            }
+        }
     }
 
     async fn open(&self, id: BlockId) -> Result<Opened> {
         let room = self.room.acquire().await?;
-        let is_unsound = self.is_thorough && self.bucket.get_settled(id).await?.is_none();
-        let children = if is_unsound { None } else { self.bucket.children(id, self.since).await? };
+        let is_sound = if self.is_thorough { self.is_sound(id).await? } else { Some(true) };
+        let children = match is_sound {
+            None => return Ok(Opened { missing: Vec::new(), indexes: Vec::new() }),
+            Some(false) => None,
+            Some(true) => self.bucket.children(id, self.since).await?,
+        };
         drop(room);
         let Some(children) = children else {
             return Ok(Opened { missing: vec![id], indexes: Vec::new() });

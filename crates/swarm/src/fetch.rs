@@ -37,6 +37,7 @@ impl From<StoreError> for Cause {
             StoreError::Unreachable => Self::Offline,
             StoreError::NotFound => Self::Missing,
             StoreError::Failed(cause) => Self::Store(cause),
+            StoreError::Hindered(_) => Self::Store(error.to_string()),
         }
     }
 }

@@ -31,8 +31,11 @@ pub fn raise_open_file_limit() -> Result<()> {
     Ok(setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum })?)
 }
 
-/// Starts listening for SIGTERM and SIGINT at once; the future returns at the first.
+/// Starts listening for SIGTERM and SIGINT at once; the future returns at the first. From now on
+/// SIGHUP ends nothing: it comes when a terminal closes, or a log is rotated.
 pub fn stop_signal() -> Result<impl Future<Output = ()>> {
+    // Its handler stays. Unlike an ignored signal, it is not passed on to children.
+    drop(signal(SignalKind::hangup())?);
     let mut terminate = signal(SignalKind::terminate())?;
     let mut interrupt = signal(SignalKind::interrupt())?;
     Ok(async move {

@@ -12,21 +12,22 @@ pub fn size(text: &str) -> Result<u64, String> {
     size.map(|size| size.as_u64()).map_err(|_| format!("{text:?} is not a size, such as 2GiB"))
 }
 
-/// `1gbit`, `250 Mbps` or `20MB/s`.
+/// `1gbit`, `250 Mbps` or `20MB/s`. A capital B alone is a byte.
 pub fn bits_per_second(text: &str) -> Result<u64, String> {
     let invalid = || format!("{text:?} is not a rate, such as 250mbit, 1gbit or 20MB/s");
     let text = text.trim();
     let (number, unit) = text.split_at(text.find(char::is_alphabetic).ok_or_else(invalid)?);
     let lower = unit.to_ascii_lowercase();
-    let scale = match (lower.trim_end_matches("/s"), unit.ends_with("b/s")) {
-        ("kbit" | "kbps", _) | ("kb", true) => 1e3,
-        ("mbit" | "mbps", _) | ("mb", true) => 1e6,
-        ("gbit" | "gbps" | "gbe", _) | ("gb", true) => 1e9,
-        (bytes, _) if lower.ends_with("b/s") => {
-            8.0 * size(&format!("1{bytes}")).map_err(|_| invalid())? as f64
+    let per_second = lower.strip_suffix("/s").or(lower.strip_suffix("ps"));
+    let amount = per_second.unwrap_or(&lower);
+    let (prefix, bits_each) = match amount.strip_suffix("bit").or(amount.strip_suffix("be")) {
+        Some(prefix) => (prefix, 1.0),
+        None => {
+            let prefix = per_second.and_then(|it| it.strip_suffix('b')).ok_or_else(invalid)?;
+            (prefix, if unit[prefix.len()..].starts_with('B') { 8.0 } else { 1.0 })
         }
-        _ => return Err(invalid()),
     };
+    let scale = bits_each * size(&format!("1{prefix}b")).map_err(|_| invalid())? as f64;
     let bits = number.trim().parse::<f64>().map_err(|_| invalid())? * scale;
     if bits >= 8.0 { Ok(bits as u64) } else { Err(invalid()) }
 }
@@ -114,7 +115,16 @@ mod tests {
 
     #[test]
     fn rates_are_bits_unless_they_say_bytes() {
-        for text in ["200mbit", " 0.2 Gbit/s", "200Mbps", "200Mb/s", "25MB/s"] {
+        for text in [
+            "200mbit",
+            " 0.2 Gbit/s",
+            "200Mbps",
+            "200Mb/s",
+            "25MB/s",
+            "25MBps",
+            "25 MBPS",
+            "0.2GbE",
+        ] {
             assert_eq!(bits_per_second(text), Ok(200_000_000), "{text}");
         }
         for text in ["", "1", "gbit", "-1gbit", "0gbit", "1GB", "fast/s"] {

@@ -3,7 +3,7 @@
 use std::collections::HashMap;
 use std::fmt::Display;
 use std::marker::PhantomData;
-use std::net::IpAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant};
@@ -24,7 +24,7 @@ use crate::protocol::Limits;
 use crate::socket::Socket;
 use crate::{
     Error, Fingerprint, Identity, Message, Peer, Priority, Protocol, Result, RoundTrip,
-    certificates, resolve, tls,
+    certificates, full_packets, resolve, tls,
 };
 
 /// Calls beyond this many on one connection fail with [`Error::Busy`].
@@ -153,6 +153,22 @@ impl<P: Protocol> Connection<P> {
         self.shared.link.gauge.last_heard()
     }
 
+    /// The same or, if later, when the other machine last took some of a long message. A ping may be
+    /// waiting behind that.
+    pub fn last_progress(&self) -> Instant {
+        self.shared.link.gauge.last_progress()
+    }
+
+    /// How much longer than usual an answer may take, behind the queues that are on the path now.
+    pub fn leeway(&self) -> Duration {
+        self.shared.link.gauge.leeway()
+    }
+
+    /// Whether what it sends is being lost time after time, whatever may still be arriving.
+    pub fn is_stuck(&self) -> bool {
+        self.shared.link.gauge.is_stuck()
+    }
+
     pub fn round_trip(&self) -> Option<RoundTrip> {
         self.shared.link.gauge.round_trip()
     }
@@ -198,20 +214,26 @@ async fn dial<P: Protocol>(
 ) -> Result<(TlsStream<Socket>, Peer)> {
     let shown = address.to_string();
     let unreachable = |cause| Error::Unreachable { address: shown.clone(), cause };
+    let failure = |error: std::io::Error| match error.into() {
+        Error::Lost(cause) => unreachable(cause),
+        other => other,
+    };
     let handshake = async {
-        let socket = open_socket(&shown, source_ip).await?;
+        let (socket, reached) = open_socket(&shown, source_ip).await.map_err(failure)?;
         let name = ServerName::try_from(certificates::SERVER_NAME).expect("a valid host name");
+        let offer = full_packets::padded_offer(P::NAME, socket.packet_bytes().map_err(failure)?);
         let connector = TlsConnector::from(settings);
-        let connector = connector.with_alpn(vec![P::NAME.into()]);
-        connector.connect(name, socket).await
+        tokio::select! {
+            biased;
+            stream = connector.with_alpn(offer).connect(name, socket) => stream.map_err(failure),
+            () = full_packets::only_small_ones_pass(reached, source_ip) => {
+                Err(Error::LargePacketsLost { address: shown.clone() })
+            }
+        }
     };
     let mut stream = tokio::time::timeout(HANDSHAKE_TIMEOUT, Box::pin(handshake))
         .await
-        .map_err(|_| unreachable(format!("no answer in {HANDSHAKE_TIMEOUT:?}")))?
-        .map_err(|error| match error.into() {
-            Error::Lost(cause) => unreachable(cause),
-            other => other,
-        })?;
+        .map_err(|_| unreachable(format!("no answer in {HANDSHAKE_TIMEOUT:?}")))??;
 
     let session = stream.get_mut().1;
     session.set_buffer_limit(Some(TLS_BUFFER_BYTES));
@@ -226,10 +248,13 @@ async fn dial<P: Protocol>(
 }
 
 /// Tries each address that the name resolves to.
-async fn open_socket(address: &str, source_ip: Option<IpAddr>) -> std::io::Result<Socket> {
+async fn open_socket(
+    address: &str,
+    source_ip: Option<IpAddr>,
+) -> std::io::Result<(Socket, SocketAddr)> {
     let mut result = Err(std::io::Error::other("the name has no address"));
     for candidate in resolve(address, NAME_REFRESH_AGE).await? {
-        result = Socket::connect(candidate, source_ip).await;
+        result = Socket::connect(candidate, source_ip).await.map(|socket| (socket, candidate));
         if result.is_ok() {
             break;
         }

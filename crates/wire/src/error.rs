@@ -11,6 +11,11 @@ pub type Result<T> = std::result::Result<T, Error>;
 pub enum Error {
     #[error("cannot reach {address}: {cause}")]
     Unreachable { address: String, cause: String },
+    #[error(
+        "small packets reach {address} and come back, but full-sized ones are lost; check the MTU \
+         of this machine, of that one, and of any VPN between them"
+    )]
+    LargePacketsLost { address: String },
     #[error("cannot listen on {address}: {cause}")]
     Listen { address: String, cause: String },
     #[error("the connection ended: {0}")]

@@ -14,21 +14,39 @@ use tokio::net::TcpStream;
 const ARRIVAL_PRECISION: Duration = Duration::from_millis(15);
 /// What a send buffer holds once it has grown to Linux's default limit.
 const STOCK_BUFFERED_BYTES: u64 = 3 << 20;
+/// More than pings and short requests add up to. A frozen process's kernel would take those for ever.
+const MIN_BACKLOG_BYTES: u32 = 8 << 10;
+/// TCP's timeouts double, from a fifth of a second on a short path. Chance seldom causes so many in a row.
+const STUCK_TIMEOUTS: u8 = 3;
+/// Callers' own time limits allow for this much.
+const MAX_USUAL_ROUND_TRIP: Duration = Duration::from_millis(200);
+const MAX_LEEWAY: Duration = Duration::from_secs(10);
+const OWN_QUEUE_LIFE: Duration = Duration::from_secs(1);
+
+/// When one of this process's long messages last moved, and how long its bytes were then taking. A
+/// quiet connection over the same uplink learns of that queue only once it has waited behind it.
+static OWN_QUEUE: Mutex<Option<(Instant, Duration)>> = Mutex::new(None);
 
 // The 32-bit words of the kernel's `struct tcp_info`, a stable interface. The libc crate's copy of
 // it stops before `tcpi_min_rtt`.
 const STATE_WORD: usize = 0;
 const FLAGS_WORD: usize = 1;
 const SEGMENT_BYTES_WORD: usize = 4;
+const UNACKED_SEGMENTS_WORD: usize = 6;
 const SILENT_MILLIS_WORD: usize = 13;
+const UNACKED_MILLIS_WORD: usize = 14;
 const RTT_WORD: usize = 17;
 const WINDOW_SEGMENTS_WORD: usize = 20;
 const PACING_RATE_WORD: usize = 26;
 const ACKED_BYTES_WORD: usize = 30;
+const UNSENT_BYTES_WORD: usize = 36;
 const MIN_RTT_WORD: usize = 37;
 const DELIVERY_RATE_WORD: usize = 40;
+const SENT_BYTES_WORD: usize = 50;
 const RESENT_BYTES_WORD: usize = 52;
 const RECEIVER_WINDOW_WORD: usize = 57;
+
+type TcpInfo = [u32; RECEIVER_WINDOW_WORD + 1];
 
 /// The kernel's measurements of a connection's round trip.
 #[derive(Clone, Copy, Debug, Default)]
@@ -50,14 +68,20 @@ pub struct RoundTrip {
 pub(crate) struct Gauge {
     stream: Weak<TcpStream>,
     last_heard: Mutex<Instant>,
+    last_progress: Mutex<Instant>,
     /// What remains of the messages that have begun to arrive. Their reader keeps the count.
     pub promised_bytes: Arc<AtomicUsize>,
 }
 
 impl Gauge {
     pub fn new(stream: &Arc<TcpStream>) -> Self {
-        let last_heard = Mutex::new(Instant::now());
-        Self { stream: Arc::downgrade(stream), last_heard, promised_bytes: Arc::default() }
+        let [last_heard, last_progress] = [Instant::now(); 2].map(Mutex::new);
+        Self {
+            stream: Arc::downgrade(stream),
+            last_heard,
+            last_progress,
+            promised_bytes: Arc::default(),
+        }
     }
 
     pub fn note_heard(&self) {
@@ -75,6 +99,33 @@ impl Gauge {
             *last_heard = Instant::now() - silence;
         }
         *last_heard
+    }
+
+    pub fn last_progress(&self) -> Instant {
+        let mut last_progress = self.last_progress.lock();
+        *last_progress = self.last_heard().max(*last_progress);
+        if let Some(info) = self.tcp_info().filter(is_draining)
+            && let silence = Duration::from_millis(info[UNACKED_MILLIS_WORD].into())
+            && silence + ARRIVAL_PRECISION < last_progress.elapsed()
+        {
+            *last_progress = Instant::now() - silence;
+            let bytes_per_s = f64::from(info[DELIVERY_RATE_WORD].max(1));
+            let queue = Duration::from_secs_f64(f64::from(unacked_bytes(&info)) / bytes_per_s);
+            if queue > MAX_USUAL_ROUND_TRIP {
+                *OWN_QUEUE.lock() = Some((*last_progress, queue));
+            }
+        }
+        *last_progress
+    }
+
+    pub fn leeway(&self) -> Duration {
+        let round_trip = self.round_trip().map(|path| path.smoothed).max(own_queue());
+        (2 * round_trip.unwrap_or_default().saturating_sub(MAX_USUAL_ROUND_TRIP)).min(MAX_LEEWAY)
+    }
+
+    pub fn is_stuck(&self) -> bool {
+        own_queue().is_none()
+            && self.tcp_info().is_some_and(|info| timeouts_in_a_row(&info) >= STUCK_TIMEOUTS)
     }
 
     /// Whether the other end has closed or reset it, even behind bytes that have not been read.
@@ -115,7 +166,7 @@ impl Gauge {
     }
 
     #[allow(unsafe_code)]
-    fn tcp_info(&self) -> Option<[u32; RECEIVER_WINDOW_WORD + 1]> {
+    fn tcp_info(&self) -> Option<TcpInfo> {
         let stream = self.stream.upgrade()?;
         // An older kernel leaves the last words alone, which then limit nothing.
         let mut info = [u32::MAX; RECEIVER_WINDOW_WORD + 1];
@@ -128,4 +179,26 @@ impl Gauge {
         };
         (status == 0).then_some(info)
     }
+}
+
+fn timeouts_in_a_row(info: &TcpInfo) -> u8 {
+    info[STATE_WORD].to_ne_bytes()[2]
+}
+
+fn own_queue() -> Option<Duration> {
+    let (moved_at, queue) = (*OWN_QUEUE.lock())?;
+    (moved_at.elapsed() < OWN_QUEUE_LIFE).then_some(queue)
+}
+
+fn unacked_bytes(info: &TcpInfo) -> u32 {
+    // The connection's opening counts as a byte that was acknowledged, and not as one that was sent.
+    let sent_bytes = info[SENT_BYTES_WORD].wrapping_sub(info[RESENT_BYTES_WORD]).wrapping_add(1);
+    sent_bytes.wrapping_sub(info[ACKED_BYTES_WORD])
+}
+
+/// Whether much is waiting to be delivered, and is on its way.
+fn is_draining(info: &TcpInfo) -> bool {
+    unacked_bytes(info).saturating_add(info[UNSENT_BYTES_WORD]) >= MIN_BACKLOG_BYTES
+        && info[UNACKED_SEGMENTS_WORD] > 0
+        && timeouts_in_a_row(info) == 0
 }

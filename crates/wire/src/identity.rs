@@ -113,7 +113,8 @@ impl Identity {
 impl Peer {
     pub(crate) fn revocation_notice(&self) -> String {
         format!(
-            "{} has been revoked from this studio; ask an administrator for a new invitation",
+            "{} has been revoked from this studio; ask an administrator for a new invitation, and \
+             `rushes join` in the same data folder",
             self.name
         )
     }

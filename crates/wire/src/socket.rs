@@ -157,6 +157,11 @@ impl Socket {
         self.gauge.clone()
     }
 
+    /// How much data a full packet holds.
+    pub fn packet_bytes(&self) -> io::Result<usize> {
+        Ok(SockRef::from(&*self.stream).tcp_mss()? as usize)
+    }
+
     fn poll_fill(&mut self, context: &mut Context<'_>) -> Poll<io::Result<()>> {
         self.consumed = 0;
         self.buffer.clear();

@@ -9,11 +9,13 @@ use rustls::client::{Resumption, WebPkiServerVerifier};
 use rustls::crypto::{CryptoProvider, aws_lc_rs};
 use rustls::pki_types::{CertificateDer, PrivatePkcs8KeyDer, ServerName, UnixTime};
 use rustls::server::WebPkiClientVerifier;
+use rustls::sign::CertifiedKey;
 use rustls::{
     CertificateError, ClientConfig, ConfigBuilder, DigitallySignedStruct, RootCertStore,
     ServerConfig, SignatureScheme, WantsVerifier,
 };
 
+use crate::full_packets::PaddedCertificate;
 use crate::{Credentials, Error, Fingerprint, Result};
 
 /// Blocks are already sealed with AES-256, so the link uses the cheaper AES-128.
@@ -55,12 +57,12 @@ impl Tls {
             .allow_unauthenticated()
             .build()
             .map_err(Error::certificate)?;
+        let own = CertifiedKey::from_der(chain, key(), &PROVIDER).map_err(Error::certificate)?;
         let mut server = ServerConfig::builder_with_provider(PROVIDER.clone())
             .with_protocol_versions(VERSIONS)
             .expect("the provider has a TLS 1.3 cipher")
             .with_client_cert_verifier(callers)
-            .with_single_cert(chain, key())
-            .map_err(Error::certificate)?;
+            .with_cert_resolver(Arc::new(PaddedCertificate(own)));
         server.send_tls13_tickets = 0;
         Ok(Self { client: Arc::new(client), server, expires: credentials.certificate.expires()? })
     }

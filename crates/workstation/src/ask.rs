@@ -8,7 +8,7 @@ use rushes_ledger::{Answer, Cursor, DrivePath, Located, Query, Time};
 use crate::Parts;
 
 /// Bounds the memory of one command. Asking about a smaller folder gets round it.
-const MAX_ITEMS: usize = 1_000_000;
+pub(crate) const MAX_ITEMS: usize = 1_000_000;
 
 pub(crate) async fn pages<T: Paged>(
     parts: &Parts,

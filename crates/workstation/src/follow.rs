@@ -1,6 +1,6 @@
 //! Follows the hub's feed into the drive, and so decides when the drive is online.
 
-use std::collections::HashSet;
+use std::collections::{BTreeSet, HashSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -15,6 +15,8 @@ use crate::{Parts, ask, scopes, space};
 const RETRY_DELAY: Duration = Duration::from_secs(1);
 /// Longer than it takes to give up on a silent hub.
 const MAX_FIRST_ANSWER_WAIT: Duration = Duration::from_secs(3);
+/// A change in why the hub is out of reach is not announced.
+const REASON_CHECK_INTERVAL: Duration = Duration::from_millis(500);
 
 /// Steers the feed, and tells how far it has been applied.
 pub(crate) struct Following {
@@ -151,7 +153,7 @@ impl Follower<'_> {
             }
             FeedItem::Reset { position, history_lost } => {
                 if history_lost {
-                    tracing::warn!("{}; sending recent commits again", HubError::HistoryLost);
+                    tracing::warn!("{}; recovering the saves that it lacks", HubError::HistoryLost);
                     local.with_drive(|drive, now| drive.handle_history_lost(now));
                     following.state.send_modify(|state| {
                         (state.applied, state.histories_lost) = (None, state.histories_lost + 1)
@@ -220,6 +222,17 @@ impl Follower<'_> {
     }
 }
 
+/// Tells the drive when the hub has forgotten this machine.
+pub(crate) async fn watch_enrolment(parts: Arc<Parts>) {
+    loop {
+        parts.hub.offline().await;
+        if parts.hub.offline_reason() == Some(HubError::Forgotten) {
+            parts.local.with_drive(|drive, now| drive.handle_forgotten(now));
+        }
+        sleep(REASON_CHECK_INTERVAL).await;
+    }
+}
+
 /// Tells the drive where a file has gone that has left its view.
 pub(crate) async fn locate(parts: Arc<Parts>, file: FileId) {
     let answer = ask::file(&parts, Query::File(file)).await;
@@ -233,7 +246,7 @@ pub(crate) async fn locate(parts: Arc<Parts>, file: FileId) {
 /// Asks for the standing facts that only the feed keeps current.
 async fn fill_gap(parts: &Arc<Parts>) -> Result<(), HubError> {
     let Parts { local, hub, .. } = &**parts;
-    let position = local.peek(|drive| drive.position());
+    let (position, losses) = local.peek(|drive| (drive.position(), drive.losses()));
     let rights = async {
         if let Answer::Rights(user) = hub.query(Query::Rights, position).await?.value {
             local.with_drive(|drive, _| drive.handle_rights(user));
@@ -255,7 +268,22 @@ async fn fill_gap(parts: &Arc<Parts>) -> Result<(), HubError> {
         }
         Ok(())
     };
-    tokio::try_join!(reservations, notices, scopes::load_warm_orders(parts))?;
+    let salvage = async {
+        let mut missing = BTreeSet::new();
+        for question in local.with_drive(|drive, _| drive.questions_after_loss()) {
+            match hub.query(question, position).await?.value {
+                Answer::Operations(ops) => missing.extend(ops),
+                _ => return Err(HubError::wrong_reply()),
+            }
+        }
+        local.with_drive(|drive, now| {
+            if drive.losses() == losses {
+                drive.handle_undecided(now, position, &missing);
+            }
+        });
+        Ok(())
+    };
+    tokio::try_join!(reservations, notices, salvage, scopes::load_warm_orders(parts))?;
     scopes::follow_reservations(parts);
     Ok(())
 }

@@ -19,8 +19,8 @@ mod local;
 mod neighbours;
 mod network;
 mod publish;
-mod remembering;
 mod report;
+mod revoked;
 mod scopes;
 mod space;
 mod staged;
@@ -53,6 +53,8 @@ struct Parts {
     shown_conflicts: commands::ShownConflicts,
     /// Those that a `release` is to end once their saves are sent, unless a `reserve` comes first.
     to_release: parking_lot::Mutex<std::collections::BTreeSet<rushes_ledger::ReservationId>>,
+    /// Set once a machine that is shut out has asked why, and acted on the answer.
+    knows_its_fate: CancellationToken,
     stopped: CancellationToken,
     _data_lock: std::fs::File,
 }

@@ -22,9 +22,7 @@ use crate::local::{Errand, Local};
 use crate::publish::archive::{self, Archive};
 use crate::publish::{self, Publisher};
 use crate::scopes::{self, Scopes};
-use crate::{
-    Parts, Workstation, control, desktop, neighbours, network, remembering, report, space, submit,
-};
+use crate::{Parts, Workstation, control, desktop, neighbours, network, report, space, submit};
 
 /// In the data folder. The process that is using the folder holds it locked.
 pub const LOCK_FILE: &str = "lock";
@@ -88,19 +86,22 @@ impl Workstation {
             publisher: Publisher::new(Sealer::new(secret)),
             archive,
             scopes: Scopes::new(config.auto_warm),
+            knows_its_fate: Default::default(),
             stopped: Default::default(),
             _data_lock: data_lock,
         });
         complete_checksums(&parts);
         prepare(&Self(parts.clone())).await;
+        crate::revoked::start(&parts, enrolment).await;
         let (notices, notice_receiver) = mpsc::channel(desktop::MAX_WAITING_NOTICES);
         scopes::start(&parts)?;
         parts.spawn(run_tasks(parts.clone(), tasks, notices));
         parts.spawn(follow::run(parts.clone(), feed));
         parts.spawn(neighbours::run(parts.clone(), small_read_receiver));
         parts.spawn(submit::run(parts.clone()));
-        parts.spawn(remembering::run(parts.clone()));
+        parts.spawn(follow::watch_enrolment(parts.clone()));
         parts.spawn(publish::early::run(parts.clone()));
+        parts.spawn(publish::blockless::run(parts.clone()));
         parts.spawn(archive::run(parts.clone()));
         parts.spawn(network::follow_roster(parts.clone(), stores));
         parts.spawn(network::follow_address(parts.clone(), enrolment.clone()));

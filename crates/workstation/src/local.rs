@@ -55,6 +55,7 @@ pub(crate) struct Local {
     pub requests: Mutex<HashMap<OpId, oneshot::Sender<Outcome>>>,
     changed: Notify,
     pub has_batch: Notify,
+    pub has_leases: Notify,
     next_timer: watch::Sender<Option<Duration>>,
 }
 
@@ -88,6 +89,7 @@ impl Local {
             requests: Mutex::default(),
             changed: Notify::new(),
             has_batch: Notify::new(),
+            has_leases: Notify::new(),
             next_timer: watch::Sender::new(None),
         };
         Ok((local, task_receiver))
@@ -160,6 +162,9 @@ impl Local {
         self.route_tasks(&mut drive);
         if drive.has_batch() {
             self.has_batch.notify_one();
+        }
+        if drive.has_leases() {
+            self.has_leases.notify_one();
         }
         let timer = drive.next_timer();
         // A timer that fires early does no harm, so only an earlier one is worth a wake-up.
@@ -305,6 +310,10 @@ impl Local {
         // Behind the drive's lock, so that it follows the invalidations of a call under way.
         self.peek(|_| self.tell_kernel(Invalidations { items: Vec::new(), _done: Some(done) }));
         let _ = dropped.await;
+    }
+
+    pub fn empty_page_cache(&self) {
+        self.tell_kernel(Invalidations { items: vec![Invalidation::AllPages], _done: None });
     }
 
     fn tell_kernel(&self, invalidations: Invalidations) {

@@ -3,10 +3,13 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::FutureExt;
+use rushes_drive::Drive;
 use rushes_hub_api::{Answered, HubError};
 use rushes_ledger::{OpId, Outcome, Submission};
+use tokio::sync::watch;
 use tokio::task::JoinSet;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, sleep_until};
 
 use crate::Parts;
 
@@ -26,19 +29,63 @@ const MAX_SYNC_PATIENCE: Duration = Duration::from_millis(2);
 
 const RETRY_DELAY: Duration = Duration::from_millis(200);
 
+/// As long as a read waits for the store.
+const STALL_PATIENCE: Duration = Duration::from_secs(30);
+const STALL_CHECK_INTERVAL: Duration = Duration::from_millis(500);
+
+/// When the first batch set out that the hub could not record, until it can again.
+type StalledSince = Arc<watch::Sender<Option<Instant>>>;
+
 pub(crate) async fn run(parts: Arc<Parts>) {
-    let (mut in_flight, mut paid_until) = (JoinSet::new(), Instant::now());
+    let stalled = StalledSince::default();
+    tokio::join!(keep_sending(&parts, &stalled), follow_stalls(&parts, &stalled));
+}
+
+/// Tells the drive once a stall has lasted, so that nobody waits for a commit any longer.
+async fn follow_stalls(parts: &Parts, stalled: &StalledSince) {
+    let mut changes = stalled.subscribe();
+    while let Ok(Some(since)) = changes.wait_for(Option::is_some).await.map(|since| *since) {
+        let is_over = async {
+            while !parts.hub.status().await.is_ok_and(|it| it.commits_wait_for.is_none()) {
+                sleep(STALL_CHECK_INTERVAL).await;
+            }
+        };
+        let giving_up = async {
+            sleep_until(since + STALL_PATIENCE).await;
+            parts.local.with_drive(|drive, now| {
+                drive.handle_stall(now, true);
+                parts.local.requests.lock().clear();
+            });
+            std::future::pending().await
+        };
+        tokio::select! {
+            () = is_over => {}
+            () = giving_up => {}
+            _ = changes.wait_for(Option::is_none) => {}
+        }
+        stalled.send_replace(None);
+        parts.local.with_drive(|drive, now| drive.handle_stall(now, false));
+    }
+}
+
+/// Leases have places of their own, as changes may hold theirs for as long as the bucket is away.
+async fn keep_sending(parts: &Arc<Parts>, stalled: &StalledSince) {
+    let (mut changes, mut leases, mut paid_until) =
+        (JoinSet::new(), JoinSet::new(), Instant::now());
     loop {
-        while in_flight.len() < MAX_BATCHES_IN_FLIGHT {
+        loop {
             let wait = paid_until.checked_duration_since(Instant::now() + BURST_ALLOWANCE);
             if let Some(wait) = wait {
                 sleep(wait).await;
             }
-            let (batch, position) =
-                parts.local.with_drive(|drive, now| (drive.poll_batch(now), drive.position()));
-            if batch.is_empty() {
-                break;
-            }
+            let polls = [Drive::poll_leases, Drive::poll_batch];
+            let lanes = [&mut leases, &mut changes].into_iter().zip(polls);
+            let open = lanes.filter(|(in_flight, _)| in_flight.len() < MAX_BATCHES_IN_FLIGHT);
+            let (next, history) = parts.local.with_drive(|drive, now| {
+                let mut batches = open.map(|(in_flight, poll)| (in_flight, poll(drive, now)));
+                (batches.find(|(_, batch)| !batch.is_empty()), (drive.position(), drive.losses()))
+            });
+            let Some((in_flight, batch)) = next else { break };
             let rest = match parts.local.staged.resident_bytes() {
                 ..=MAX_RESTING_BYTES => (REST_PER_OPERATION * batch.len() as u32).min(MAX_REST),
                 _ => REST_PER_OPERATION,
@@ -46,32 +93,46 @@ pub(crate) async fn run(parts: Arc<Parts>) {
             paid_until = paid_until.max(Instant::now()) + rest;
             // In a stream the next `close` syncs the journal, and would queue behind a sync made here.
             let patience = wait.map_or(Duration::ZERO, |_| MAX_SYNC_PATIENCE);
-            in_flight.spawn(send(parts.clone(), batch, position, patience));
+            in_flight.spawn(send(parts.clone(), stalled.clone(), batch, history, patience));
         }
         tokio::select! {
-            Some(_) = in_flight.join_next() => {}
-            () = parts.local.has_batch.notified(), if in_flight.len() < MAX_BATCHES_IN_FLIGHT => {}
+            Some(_) = changes.join_next() => {}
+            Some(_) = leases.join_next() => {}
+            () = parts.local.has_batch.notified(), if changes.len() < MAX_BATCHES_IN_FLIGHT => {}
+            () = parts.local.has_leases.notified(), if leases.len() < MAX_BATCHES_IN_FLIGHT => {}
         }
     }
 }
 
-/// `position` is the drive's when it gave out the batch. A hub that has been restored since then
-/// refuses it, so the batch cannot overtake the earlier changes that are sent again.
+/// `position` and `losses` are the drive's when it gave out the batch.
 async fn send(
     parts: Arc<Parts>,
+    stalled: StalledSince,
     batch: Vec<Submission>,
-    position: rushes_ledger::Position,
+    (position, losses): (rushes_ledger::Position, u64),
     patience: Duration,
 ) {
     let Parts { local, hub, following, .. } = &*parts;
     // An operation that the hub may have seen must come back unaltered after a crash.
     local.journal.durable_within(local.journal.mark(), patience).await;
-    let submit = |part: &[Submission]| hub.submit(part.to_vec(), position);
+    let (sent, is_of_leases) =
+        (Instant::now(), batch.iter().all(|it| it.operation.change.is_lease()));
+    let note = |answer: &Result<_, _>| {
+        stalled.send_if_modified(|since| match answer {
+            Err(HubError::Unrecorded(_)) => *since.get_or_insert(sent) == sent,
+            Ok(_) if !is_of_leases => since.take().is_some(),
+            _ => false,
+        });
+    };
+    let submit = |part: &[Submission]| hub.submit(part.to_vec(), position).inspect(note);
     let deliver = |part: &[Submission], answered: Answered<Vec<Outcome>>| {
         metrics::counter!("rushes_operations_submitted_total").increment(part.len() as u64);
         following.expect(answered.position);
         let outcomes = ids(part).zip(answered.value);
-        local.with_drive(|drive, now| drive.handle_outcomes(now, answered.position, outcomes));
+        local.with_drive(|drive, now| match drive.losses() == losses {
+            true => drive.handle_outcomes(now, answered.position, outcomes),
+            false => drive.handle_unanswered(now, ids(part)),
+        });
     };
     let unanswered = send_in_parts(&batch, submit, deliver).await;
     if !unanswered.is_empty() {
@@ -127,7 +188,7 @@ mod tests {
     async fn a_batch_that_is_too_large_goes_in_order_and_nothing_overtakes_a_held_operation() {
         let outcome = |&number: &u8| match number {
             7 => Outcome::Held(Hold::NoReceipt),
-            _ => Outcome::Decided { verdict: Verdict::Done, updates: Vec::new(), trace: None },
+            _ => Outcome::Decided { verdict: Verdict::Done, updates: Vec::new() },
         };
         let submit = |part: &[u8]| {
             let answered = Answered {

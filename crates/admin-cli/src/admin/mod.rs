@@ -10,8 +10,8 @@ mod verify;
 
 use std::path::PathBuf;
 
-use anyhow::{Context, Result};
-use rushes_ledger::{Action, DrivePath};
+use anyhow::Result;
+use rushes_ledger::DrivePath;
 
 use self::output::Output;
 use crate::enrol::{Addresses, readdress};
@@ -65,9 +65,6 @@ enum Task {
         #[arg(value_parser = parse_drive_path)]
         path: DrivePath,
     },
-    /// After a restore or an override, stop waiting for the workstations that are not back. Files
-    /// that only they could bring go back to what the hub has
-    GiveUp,
     /// Print who did what, oldest first
     Audit(audit::Audit),
     /// Have the store read and check every block of every version
@@ -85,45 +82,28 @@ impl Admin {
         match self.task {
             Task::Status => status::show(folder, output).await,
             Task::Machines => machines::list(&session.await?, output).await,
-            Task::Revoke { machine } => {
-                withdrawing(session.await?, async |it| machines::revoke(it, &machine).await).await
-            }
+            Task::Revoke { machine } => revoke(&session.await?, &machine).await,
             Task::Readdress(addresses) => readdress(load_enrolment(folder)?, &addresses).await,
             Task::Invitations => machines::list_invitations(&session.await?, output).await,
             Task::Uninvite { invitation } => machines::uninvite(&session.await?, &invitation).await,
             Task::Users => access::list(&session.await?, output).await,
-            Task::User(user) => withdrawing(session.await?, async |it| user.run(it).await).await,
-            Task::Grant(grant) => withdrawing(session.await?, async |it| grant.run(it).await).await,
+            Task::User(user) => user.run(&session.await?).await,
+            Task::Grant(grant) => grant.run(&session.await?).await,
             Task::SignIn(sign_in) => sign_in.run(&session.await?).await,
             Task::Reservations => reservations::list(&session.await?, output).await,
-            Task::Break { path } => {
-                withdrawing(session.await?, async |it| reservations::end(it, &path).await).await
-            }
-            Task::GiveUp => give_up(&session.await?).await,
+            Task::Break { path } => reservations::end(&session.await?, &path).await,
             Task::Audit(audit) => audit.run(&session.await?, output).await,
             Task::Verify { path } => verify::run(&session.await?, &path, output).await,
         }
     }
 }
 
-/// Runs a task that may take something away, and says if only the hub knows of that so far.
-async fn withdrawing(
-    session: Session,
-    task: impl AsyncFnOnce(&Session) -> Result<()>,
-) -> Result<()> {
-    task(&session).await?;
-    let backup = session.hub.status().await.map(|status| status.backup);
-    if backup.is_ok_and(|it| it.is_register_behind || it.is_log_behind) {
+async fn revoke(session: &Session, machine: &str) -> Result<()> {
+    machines::revoke(session, machine).await?;
+    if session.hub.status().await.is_ok_and(|it| it.has_unrecorded_revocation) {
         rushes_terminal::say!(
             "No store has recorded this yet. If the hub is restored before one is back, repeat it."
         )?;
     }
     Ok(())
-}
-
-async fn give_up(session: &Session) -> Result<()> {
-    session.hub.manage(Action::GiveUpRecovery).await.context("cannot give up")?;
-    rushes_terminal::say!(
-        "Nothing waits for lost changes now. Each workstation names what it loses, within a minute."
-    )
 }

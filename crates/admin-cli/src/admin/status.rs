@@ -1,27 +1,28 @@
 //! `rushes admin status`. It asks every replica itself, because it matters most with no leader.
 
 use std::path::Path;
-use std::time::Duration;
 
 use anyhow::{Result, bail};
 use futures::future::join_all;
-use rushes_format::Role;
-use rushes_hub_api::protocol::{HubProtocol, Request, Response, unpack};
-use rushes_hub_api::{BackupStatus, HubError, HubStatus};
+use rushes_hub_api::{BackupStatus, HubStatus};
+use rushes_store::StoreClient;
 use rushes_terminal::{inert, print_json, say};
-use rushes_wire::{Connection, Expect, Identity, Priority};
+use rushes_wire::Identity;
 use serde_json::json;
+use tokio::sync::watch;
 
 use super::output::Output;
+use crate::replicas::ask;
 use crate::session::load_enrolment;
-
-const ANSWER_TIMEOUT: Duration = Duration::from_secs(1);
 
 pub async fn show(folder: Option<&Path>, output: Output) -> Result<()> {
     let enrolment = load_enrolment(folder)?;
     let identity = enrolment.identity()?;
     let addresses = enrolment.hub_addresses(&enrolment.last_roster());
-    let answers = join_all(addresses.iter().map(|address| ask(address, &identity))).await;
+    let (answers, bucket_trouble) = tokio::join!(
+        join_all(addresses.iter().map(|address| ask(address, &identity))),
+        ask_stores(enrolment.last_roster().store_addresses(), &identity)
+    );
 
     let rows = addresses.iter().zip(&answers).map(|(address, answer)| match answer {
         Ok(status) => json!({
@@ -30,6 +31,7 @@ pub async fn show(folder: Option<&Path>, output: Output) -> Result<()> {
             "term": status.term,
             "position": status.position,
             "state": state_of(status),
+            "has_slow_disk": status.has_slow_disk,
         }),
         Err(error) => json!({ "replica": null, "address": address, "state": error.to_string() }),
     });
@@ -50,10 +52,14 @@ pub async fn show(folder: Option<&Path>, output: Output) -> Result<()> {
             "voters": status.voters,
             "learners": status.learners,
             "waiting_for": status.waiting_for,
-            "awaits_bucket": status.awaits_bucket,
+            "awaits_bucket": status.commits_wait_for.is_some(),
+            "commits_wait_for": status.commits_wait_for,
+            "unrecorded_revocation": status.has_unrecorded_revocation,
             "position": status.position,
             "last_backup": backup.and_then(|backup| Some(backup.newest?.to_string())),
             "backup_failure": backup.and_then(|backup| backup.failure.as_ref()),
+            "cannot_fence": backup.map(|backup| backup.cannot_fence),
+            "bucket_trouble": bucket_trouble,
             "replicas": rows,
         }));
     }
@@ -62,27 +68,36 @@ pub async fn show(folder: Option<&Path>, output: Output) -> Result<()> {
     if !status.learners.is_empty() {
         say!("Not voting yet: {}", status.learners.join(", "))?;
     }
-    if status.awaits_bucket {
+    if let Some(what) = &status.commits_wait_for {
+        say!("Commits: WAITING for {}", inert(what))?;
+    }
+    if status.has_unrecorded_revocation {
+        say!("A revocation is in force, but no store has recorded it yet.")?;
+    }
+    if backup.is_some_and(|backup| backup.cannot_fence) {
         say!(
-            "No workstation is served until a store and its bucket can say who was revoked in the \
-             lost history. If they are gone, run `rushes admin give-up` on a replica."
+            "Warning: the bucket has no conditional writes, so two hubs could overwrite each \
+             other's log. Stop the old replicas before any restore or override."
         )?;
+    }
+    for slow in answers.iter().flatten().filter(|status| status.has_slow_disk) {
+        say!("The disk of {} has stalled, or is very slow", slow.replica)?;
+    }
+    for trouble in &bucket_trouble {
+        say!("Bucket: {}", inert(trouble))?;
     }
     say!("Backup: {}\n", backup.map_or("only a leader knows".into(), describe_backup))?;
     output.table(&["replica", "address", "term", "position", "state"], rows)
 }
 
-async fn ask(address: &str, identity: &Identity) -> Result<HubStatus, HubError> {
-    let asking = async {
-        let hub = Connection::<HubProtocol>::connect(address, identity, Expect::Role(Role::Hub));
-        unpack(hub.await?.ask(Request::Status, Default::default(), Priority::Waiting).await?)
+/// What each store that answers has to say against its bucket.
+async fn ask_stores(addresses: Vec<String>, identity: &Identity) -> Vec<String> {
+    let ask = async |address| {
+        let store = StoreClient::start(identity.clone(), watch::channel(vec![address]).1);
+        store.first_answers().await;
+        store.bucket_trouble()
     };
-    match tokio::time::timeout(ANSWER_TIMEOUT, asking).await {
-        Ok(Ok(Response::Status(status))) => Ok(status),
-        Ok(Err(HubError::Offline(cause))) => Err(HubError::Failed(cause)),
-        Ok(Err(error)) => Err(error),
-        _ => Err(HubError::Failed(format!("{address} does not answer"))),
-    }
+    join_all(addresses.into_iter().map(ask)).await.into_iter().flatten().collect()
 }
 
 fn describe_backup(backup: &BackupStatus) -> String {

@@ -9,8 +9,8 @@ use futures::{StreamExt, TryStreamExt, stream};
 use indicatif::ProgressBar;
 use rushes_format::FileRef;
 use rushes_ledger::{Answer, Cursor, DrivePath, FileId, Located, Query, Time, Version};
-use rushes_store::{StoreClient, StoreError, Walked};
-use rushes_terminal::{print_json, say};
+use rushes_store::{Hindrance, StoreClient, StoreError, Walked};
+use rushes_terminal::{inert, print_json, say};
 use serde::Serialize;
 use tokio::sync::watch;
 
@@ -31,6 +31,17 @@ struct Findings {
     unarchived: u64,
     damaged: u64,
     faults: Vec<Fault>,
+    /// The bucket would not give all of their blocks. Those that it gave were sound.
+    unchecked: u64,
+    obstacles: Vec<Obstacle>,
+}
+
+#[derive(Serialize)]
+struct Obstacle {
+    path: String,
+    version: u64,
+    #[serde(flatten)]
+    hindrance: Hindrance,
 }
 
 #[derive(Serialize)]
@@ -68,6 +79,7 @@ pub async fn run(session: &Session, path: &DrivePath, output: Output) -> Result<
         verifier.check_pages(|from| Query::Trash { under, from }).await?;
     }
     verifier.progress.finish_and_clear();
+    verifier.findings.sort();
     verifier.findings.report(output)
 }
 
@@ -87,7 +99,7 @@ impl Verifier<'_> {
         let Self { session, store, progress, findings } = self;
         let files = files.into_iter().filter(|file| !file.entry.is_folder());
         let checks = stream::iter(files).map(|file| check_file(session, store, file));
-        let mut checks = checks.buffered(FILES_AT_ONCE);
+        let mut checks = checks.buffer_unordered(FILES_AT_ONCE);
         while let Some(found) = checks.try_next().await? {
             findings.absorb(found);
             progress.set_message(findings.summary());
@@ -109,14 +121,20 @@ async fn check_file(session: &Session, store: &StoreClient, file: Located) -> Re
         let is_unarchived =
             session.query(Query::UnarchivedAmong(vec![root])).await? != Answer::Roots(Vec::new());
         let age = Time::from(jiff::Timestamp::now()).since(version.committed);
-        let explain =
-            |error: StoreError| store.bucket_trouble().map_or(error.into(), anyhow::Error::msg);
-        match store
-            .verify(root)
-            .await
-            .map_err(explain)
-            .with_context(|| format!("cannot verify {}", file.path))?
-        {
+        let walked = match store.verify(root).await {
+            Ok(walked) => walked,
+            Err(StoreError::Hindered(hindrance)) => {
+                findings.unchecked += 1;
+                let (path, version) = (file.path.to_string(), version.number);
+                findings.obstacles.push(Obstacle { path, version, hindrance });
+                continue;
+            }
+            Err(error) => {
+                let cause = store.bucket_trouble().map_or(error.into(), anyhow::Error::msg);
+                return Err(cause.context(format!("cannot verify {}", file.path)));
+            }
+        };
+        match walked {
             Walked::Whole(_) => {}
             Walked::Missing(_) if is_unarchived && age < MAX_ARCHIVING_TIME => {
                 findings.unarchived += 1
@@ -140,12 +158,27 @@ impl Findings {
         self.damaged += other.damaged;
         self.faults.extend(other.faults);
         self.faults.truncate(MAX_LISTED_FAULTS);
+        self.unchecked += other.unchecked;
+        self.obstacles.extend(other.obstacles);
+        self.obstacles.truncate(MAX_LISTED_FAULTS);
+    }
+
+    fn sort(&mut self) {
+        self.faults.sort_by(|a, b| a.path.cmp(&b.path));
+        self.obstacles.sort_by(|a, b| a.path.cmp(&b.path));
     }
 
     fn summary(&self) -> String {
-        let Self { versions, bytes, unarchived, damaged, .. } = self;
+        let Self { versions, bytes, unarchived, damaged, unchecked, .. } = self;
         let bytes = ByteSize(*bytes);
-        format!("{versions} versions, {bytes}: {damaged} damaged, {unarchived} not archived yet")
+        let rest = if *unchecked > 0 {
+            format!(", {unchecked} could not be checked")
+        } else {
+            String::new()
+        };
+        format!(
+            "{versions} versions, {bytes}: {damaged} damaged, {unarchived} not archived yet{rest}"
+        )
     }
 
     fn report(&self, output: Output) -> Result<()> {
@@ -155,6 +188,13 @@ impl Findings {
             for Fault { path, version, .. } in &self.faults {
                 say!("{path}, version {version}: blocks are missing or damaged")?;
             }
+            for Obstacle { path, version, hindrance } in &self.obstacles {
+                let cause = hindrance.to_string();
+                say!(
+                    "{path}, version {version}: could not be checked in the bucket: {}",
+                    inert(&cause)
+                )?;
+            }
             say!("Checked {}.", self.summary())?;
         }
         ensure!(
@@ -162,6 +202,12 @@ impl Findings {
             "the store lacks sound blocks of {} versions. Running workstations send it any that \
              they hold, so verify again shortly; restore what remains from the bucket's backup",
             self.damaged
+        );
+        ensure!(
+            self.unchecked == 0,
+            "{} versions could not be checked, and nothing is known to be lost. Verify again once \
+             the bucket gives their blocks",
+            self.unchecked
         );
         Ok(())
     }

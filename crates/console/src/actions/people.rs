@@ -17,7 +17,7 @@ use super::{done, drawn_once, end};
 use crate::Shared;
 use crate::error::PageResult;
 use crate::pages::files::parse_id;
-use crate::pages::people::person_url;
+use crate::pages::people::{candidates, person_url};
 use crate::pages::{invitations, machines};
 use crate::sessions::Visitor;
 use crate::view::layout::{Refresh, frame};
@@ -60,9 +60,19 @@ pub struct GrantForm {
     remove: Option<String>,
 }
 
-pub async fn grant(visitor: Visitor, Form(form): Form<GrantForm>) -> PageResult<Response> {
+pub async fn grant(
+    State(site): State<Shared>,
+    visitor: Visitor,
+    Form(form): Form<GrantForm>,
+) -> PageResult<Response> {
     visitor.session.check_form(&form.token)?;
     let (user, project) = (form.user.trim().to_owned(), parse_id(&form.project)?);
+    // The hub would make a new person of a misspelt name.
+    if !candidates(&site, &visitor, project).await?.iter().any(|it| is_same_label(&user, &it.name))
+    {
+        let reason = format!("nobody is called {user}; check the spelling, or have them invited");
+        return Err(Refusal::Invalid(reason).into());
+    }
     let access = form.access.filter(|_| form.remove.is_none());
     let position =
         visitor.hub.manage(Action::Grant { user: user.clone(), project, access }).await?;

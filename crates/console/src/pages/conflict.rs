@@ -29,6 +29,12 @@ pub fn form(visitor: &Visitor, entry: &Entry, is_reserved: bool) -> Markup {
                 }
                 button name="keep" value="both" disabled[is_reserved] { "Keep all, as separate files" }
             }
+            @if is_reserved {
+                p.card.notice.warn {
+                    "It cannot be resolved here while it is reserved. The holder can run "
+                    code { "rushes resolve" } ", or the reservation can be broken first."
+                }
+            }
             div.sides {
                 section.card {
                     h2 { "Current version" }

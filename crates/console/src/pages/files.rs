@@ -1,6 +1,6 @@
 //! One folder or file: its entries or history, and what can be done about it.
 
-use axum::extract::{Path, Query as Parameters};
+use axum::extract::{Path, Query as Parameters, State};
 use maud::{Markup, html};
 use rushes_ledger::{
     Access, DrivePath, Entry, FileId, Located, Query, Refusal, Reservation, Version, VersionKind,
@@ -9,6 +9,7 @@ use rushes_ledger::{
 use serde::Deserialize;
 
 use super::{conflict, machines, people};
+use crate::Shared;
 use crate::error::PageResult;
 use crate::paging::Paging;
 use crate::sessions::Visitor;
@@ -41,6 +42,7 @@ pub async fn show_root(visitor: Visitor, Parameters(paging): Parameters<Paging>)
 }
 
 pub async fn show(
+    State(site): State<Shared>,
     visitor: Visitor,
     Path(id): Path<String>,
     Parameters(paging): Parameters<Paging>,
@@ -53,9 +55,12 @@ pub async fn show(
     let Located { entry, mut path, deleted } = locate(&visitor, file).await?;
     let reserved = reservation_over(&visitor, entry.id, &path).await?;
     path.0.pop();
+    let is_run_by_visitor =
+        entry.parent == FileId::ROOT && visitor.rights.access(file) == Some(Access::Admin);
     let content = html! {
         p.dim { "In " (file_link(entry.parent, &path)) }
         h1.name { bdi { (entry.name.to_string()) } }
+        @if is_run_by_visitor && done.granted { p.card.notice.good role="status" { "Their access has been set." } (people::unrecorded(&visitor).await) }
         @if let Some(reserved) = &reserved { (reservation(&visitor, entry.id, reserved)) }
         @if let Some(deletion) = &deleted {
             div.card.notice.off {
@@ -65,15 +70,14 @@ pub async fn show(
         } @else {
             @if entry.is_conflicted() { (conflict::form(&visitor, &entry, reserved.is_some())) }
             (warming(&visitor, entry.id, true).await?)
-            @if entry.parent == FileId::ROOT && entry.is_folder() && visitor.rights.access(entry.id) == Some(Access::Admin) {
-                @if done.granted { p.card.notice.good role="status" { "Their access has been set." } (people::unrecorded(&visitor).await) }
-                (people::grant_form(&visitor, entry.id))
-            }
         }
         @if !entry.is_folder() {
             (history(&visitor, &entry, deleted.is_none(), paging).await?)
         } @else if deleted.is_none() {
             (listing(&visitor, entry.id, paging).await?)
+            @if is_run_by_visitor {
+                (people::of_project(&visitor, file, &people::candidates(&site, &visitor, file).await?))
+            }
         }
     };
     Ok(page(&visitor, Section::Files, Refresh::Still, content))

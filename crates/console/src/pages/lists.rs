@@ -7,11 +7,12 @@ use rushes_hub_api::activity::Purpose;
 use rushes_ledger::{Answer, FileId, Located, Query, Reservation, Unarchived, WarmOrder};
 
 use super::files::locate;
+use super::transfers::outlook;
 use crate::error::PageResult;
 use crate::paging::{PAGE_ROWS, Paging};
 use crate::sessions::Visitor;
 use crate::view::layout::{Refresh, Section, page};
-use crate::view::parts::{author, bytes, file_link, moment, row, span, table};
+use crate::view::parts::{author, bytes, file_link, moment, row, table};
 
 pub async fn conflicts(visitor: Visitor, Parameters(paging): Parameters<Paging>) -> PageResult {
     let query = |from| Query::Conflicts { under: FileId::ROOT, from };
@@ -59,7 +60,8 @@ pub async fn warming(visitor: Visitor, Parameters(paging): Parameters<Paging>) -
     let (orders, links) = paging.fetch(&visitor, |from| Query::WarmOrders { from }).await?;
     let offices = visitor.hub.activity().await?;
     let rows = orders.iter().map(|order: &WarmOrder| {
-        let pulls = offices.iter().filter(|it| it.office == order.office).flat_map(|it| &it.pulls);
+        let office = offices.iter().find(|it| it.office == order.office);
+        let pulls = office.into_iter().flat_map(|it| &it.pulls);
         let mut warming = pulls.filter(|pull| pull.purpose == Purpose::Warming);
         row(
             format_args!("{} {}", order.scope, order.office),
@@ -70,8 +72,10 @@ pub async fn warming(visitor: Visitor, Parameters(paging): Parameters<Paging>) -
                 moment(order.at.unwrap_or(order.ordered)),
                 html! {
                     @if let Some(pull) = warming.find(|pull| pull.scope == order.scope) {
-                        (bytes(pull.total_bytes.saturating_sub(pull.done_bytes))) " to go"
-                        @if let Some(time) = pull.time_left() { ", " (span(time)) " left" }
+                        @if pull.total_bytes > pull.done_bytes { (bytes(pull.total_bytes - pull.done_bytes)) " to go, " }
+                        (outlook(pull))
+                    } @else if !office.is_some_and(|it| it.is_heard) {
+                        "Unknown: no machine there answers"
                     }
                 },
             ],

@@ -6,6 +6,7 @@ use rushes_ledger::{Access, Entry, FileId, Member, Query, Refusal, User, is_same
 use serde::{Deserialize, Serialize};
 
 use super::machines::{members, revoking_url};
+use crate::Shared;
 use crate::error::PageResult;
 use crate::paging::Paging;
 use crate::sessions::Visitor;
@@ -80,13 +81,13 @@ pub async fn list(
     Ok(page(&visitor, Section::People, Refresh::Still, content))
 }
 
-/// Warns while a change that may have taken something away is only on the hub.
+/// Warns while a revocation is only on the hub.
 pub async fn unrecorded(visitor: &Visitor) -> Markup {
-    let backup = visitor.hub.status().await.map(|status| status.backup);
+    let status = visitor.hub.status().await;
     html! {
-        @if backup.is_ok_and(|it| it.is_register_behind) {
+        @if status.is_ok_and(|it| it.has_unrecorded_revocation) {
             p.card.notice.warn role="alert" {
-                "No store has recorded the latest revocations and rights. "
+                "No store has recorded the latest revocations. "
                 "If the hub is restored before one is back, repeat them."
             }
         }
@@ -145,7 +146,7 @@ async fn projects(visitor: &Visitor, user: &User) -> PageResult {
             id,
             [
                 file_link(*id, name),
-                html! { @for (level, label) in LEVELS { @if level == *access { (label) } } },
+                level_label(*access),
                 html! {
                     form method="post" action="/access" {
                         (whose) button.quiet name="project" value=(id) { "Remove" }
@@ -170,9 +171,31 @@ async fn projects(visitor: &Visitor, user: &User) -> PageResult {
     })
 }
 
+/// Everybody. The hub lists people only for studio admins, so this asks with the console's own
+/// rights: show a project's admin no more of them than their access to it.
+pub async fn candidates(
+    site: &Shared,
+    visitor: &Visitor,
+    project: FileId,
+) -> PageResult<Vec<User>> {
+    if visitor.rights.access(project) != Some(Access::Admin) {
+        return Err(Refusal::Forbidden.into());
+    }
+    Ok(site.hub.query_pages(MAX_RECORDS_READ, |from| Query::Users { from }).await?)
+}
+
+fn level_label(access: Access) -> Markup {
+    html! { @for (level, label) in LEVELS { @if level == access { (label) } } }
+}
+
 /// For a project's own page, where its admins are.
-pub fn grant_form(visitor: &Visitor, project: FileId) -> Markup {
+pub fn of_project(visitor: &Visitor, project: FileId, everybody: &[User]) -> Markup {
+    let rows = everybody.iter().filter_map(|user| {
+        let cells = [html! { bdi.name { (user.name) } }, level_label(user.access(project)?)];
+        Some(row(&user.name, cells))
+    });
     html! {
+        h2 { "Who has access" }
         form.row method="post" action="/access" {
             (form_token(&visitor.session))
             input type="hidden" name="project" value=(project);
@@ -181,6 +204,7 @@ pub fn grant_form(visitor: &Visitor, project: FileId) -> Markup {
             button { "Set access" }
             button.quiet name="remove" value="yes" { "Take access away" }
         }
+        (table(&["Person", "Access"], "Nobody yet.", rows))
     }
 }
 
@@ -192,9 +216,10 @@ fn access_choice() -> Markup {
     }
 }
 
+/// On Back, a browser would otherwise put the old ticks into a fresh page, as if they were changes.
 pub fn rights_boxes(user: &User) -> Markup {
     html! {
-        label { input type="checkbox" name="all_projects" checked[user.all_projects]; " Creates projects, and writes in all" }
-        label { input type="checkbox" name="admin" checked[user.admin]; " Runs the studio" }
+        label { input type="checkbox" name="all_projects" autocomplete="off" checked[user.all_projects]; " Creates projects, and writes in all" }
+        label { input type="checkbox" name="admin" autocomplete="off" checked[user.admin]; " Runs the studio" }
     }
 }

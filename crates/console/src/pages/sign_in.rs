@@ -13,7 +13,6 @@ use rushes_hub_api::Pass;
 use serde::Deserialize;
 
 use crate::Shared;
-use crate::error::PageResult;
 use crate::sessions::Session;
 use crate::view::layout::{form_nonce, lone_card};
 
@@ -83,17 +82,12 @@ pub fn refusal(problem: Option<String>) -> Response {
     (StatusCode::UNAUTHORIZED, lone_card("Sign in", content)).into_response()
 }
 
-#[derive(Deserialize)]
-pub struct SignOutForm {
-    token: String,
-}
-
+/// It needs no form token, so that a tab of an earlier session can do it too. Another site cannot:
+/// a browser leaves the cookie out of what that posts.
 pub async fn sign_out(
     State(site): State<Shared>,
     Extension(session): Extension<Arc<Session>>,
-    Form(form): Form<SignOutForm>,
-) -> PageResult<Redirect> {
-    session.check_form(&form.token)?;
+) -> Redirect {
     site.sessions.close(&session);
-    Ok(Redirect::to("/sign-in"))
+    Redirect::to("/sign-in")
 }

@@ -24,6 +24,8 @@ pub async fn show(State(site): State<Shared>, visitor: Visitor) -> PageResult {
                     (pulls(&office.pulls))
                     @if !office.is_heard {
                         p.dim { "No machine there answers, so what it is waiting for is not known." }
+                    } @else if office.uplink.is_some_and(|uplink| uplink.up.bytes_per_s > 0) {
+                        p.dim { "Saves are going to the store over this uplink." }
                     } @else if office.pulls.is_empty() {
                         p.dim { "Nothing in your projects is waiting for this uplink." }
                     }
@@ -67,13 +69,21 @@ fn flow(class: &str, label: &str, flow: Result<Flow, &str>) -> Markup {
     }
 }
 
+pub fn outlook(pull: &Pull) -> Markup {
+    html! {
+        @if pull.is_stalled { span.key.bad { "Stalled" } }
+        @else if let Some(time) = pull.time_left() { (span(time)) " left" }
+        @else { "time left unknown" }
+    }
+}
+
 pub fn pulls(pulls: &[Pull]) -> Markup {
     html! {
         ul.pulls {
             @for pull in pulls {
                 li data-key={ (format!("{:?}", pull.purpose)) (pull.path.to_string()) } {
                     (file_link(pull.scope, &pull.path))
-                    strong { (pull.time_left().map_or("time left unknown".into(), |time| span(time) + " left")) }
+                    strong { (outlook(pull)) }
                     (plot::bar(&[("down", pull.done_bytes)], pull.total_bytes))
                     span.dim {
                         @match pull.purpose {
@@ -82,7 +92,10 @@ pub fn pulls(pulls: &[Pull]) -> Markup {
                             Purpose::Warming => "Warming",
                         }
                     }
-                    span.dim { (bytes(pull.done_bytes)) " of " (bytes(pull.total_bytes)) }
+                    span.dim {
+                        @if pull.total_bytes == 0 { "size not known yet" }
+                        @else { (bytes(pull.done_bytes)) " of " (bytes(pull.total_bytes)) }
+                    }
                 }
             }
         }

@@ -64,7 +64,6 @@ pub fn frame(
             }
             form.account method="post" action="/sign-out" {
                 bdi { (rights.name) }
-                (form_token(session))
                 button.quiet { "Sign out" }
             }
         }

@@ -1,7 +1,5 @@
 //! Plots, as inline SVG.
 
-use std::fmt::Write;
-
 use maud::{Markup, html};
 
 use super::parts::{rate, span};
@@ -14,24 +12,26 @@ const BOTTOM: f64 = 148.0;
 /// An idle office's trickle should not fill the plot.
 const MIN_CEILING: f64 = 1e6;
 
-/// What the uplink carried against what peers served, ending now.
+/// What the uplink carried against what peers served, ending now. What is not known is a gap.
 pub fn traffic(samples: &[Rates]) -> Markup {
-    let peak =
-        samples.iter().map(|rates| rates.down.max(rates.up).max(rates.served)).fold(0, u64::max)
-            as f64;
+    let peak = samples
+        .iter()
+        .filter_map(|rates| rates.down.max(rates.up).max(rates.served))
+        .fold(0, u64::max) as f64;
     let ceiling = round_up(peak.max(MIN_CEILING));
     let y = |value: f64| BOTTOM - (BOTTOM - TOP) * value / ceiling;
-    let series = |class: &str, value: fn(&Rates) -> u64| {
-        let step = (WIDTH - LEFT) / (SAMPLES - 1) as f64;
-        let start = WIDTH - step * samples.len().saturating_sub(1) as f64;
-        let mut points = String::new();
-        for (n, rates) in samples.iter().enumerate() {
-            let _ = write!(points, "{:.1},{:.1} ", start + step * n as f64, y(value(rates) as f64));
-        }
+    let x =
+        |n: usize| WIDTH - (WIDTH - LEFT) * (samples.len() - 1 - n) as f64 / (SAMPLES - 1) as f64;
+    let series = |class: &str, value: fn(&Rates) -> Option<u64>| {
+        let known = samples.iter().enumerate().filter_map(|(n, rates)| Some((n, value(rates)?)));
+        let point = |&(n, value): &(usize, u64)| format!("{:.1},{:.1} ", x(n), y(value as f64));
         html! {
             g class=(class) {
-                polygon points={ (points) (WIDTH) "," (BOTTOM) " " (start) "," (BOTTOM) } {}
-                polyline points=(points) {}
+                @for run in Vec::from_iter(known).chunk_by(|a, b| a.0 + 1 == b.0) {
+                    @let points = String::from_iter(run.iter().map(point));
+                    polygon points={ (points) (point(&(run[run.len() - 1].0, 0))) (point(&(run[0].0, 0))) } {}
+                    polyline points=(points) {}
+                }
             }
         }
     };

@@ -78,6 +78,8 @@ pub enum Invalidation {
     Folder(NodeId),
     /// Another machine has let go of its lock, so a waiter may try again.
     Unlocked(NodeId),
+    /// What has been read may not be read again, even through a mapping.
+    AllPages,
 }
 
 /// Something that the person at this workstation should know.

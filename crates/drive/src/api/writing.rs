@@ -43,7 +43,7 @@ pub enum Hold {
     Nothing,
     /// Nothing of that process's, but a program that it has started has the file.
     Child,
-    /// Nothing of that process's, but it may prove to have been killed, or its client to have gone.
+    /// Nothing of that process's, but its client may prove to have gone.
     Provisional,
     /// It may have another descriptor, or none.
     Doubtful,

@@ -256,8 +256,8 @@ impl Drive {
         let (owners, base, family) =
             (self.owners(author), Base::Edited(saved.version), family(author));
         self.follow_filled_path(now, &saved.at);
-        self.note_save_among_users(now, author, &saved.at);
         self.bases.update(&saved.at.spot(), &family, |memory| {
+            memory.leave_other_users_behind(author, None);
             memory.note_filled_for(Some(saved.version), |uid| uid == author.uid);
             memory.saved_by = Some(author.uid);
             let is_saver = |it: Owner| matches!(it, Owner::Process(it) if family.contains(&it));
@@ -444,7 +444,27 @@ impl Drive {
             memory.departure =
                 is_needed.then_some(Departure::File { wall_ns, version, was_render });
         });
+        if is_finished {
+            self.free_name_for_other_users(caller, left);
+        }
         self.guard_hidden_drafts(now, left);
+    }
+
+    /// A user is done with a file of their own. To the others that is a colleague's deletion, after
+    /// which only a process that had the file is held to it.
+    pub(super) fn free_name_for_other_users(&mut self, caller: &Caller, left: &Shown) {
+        let spot = left.place.spot();
+        let is_other = |owner| matches!(owner, Owner::User(uid) if uid != caller.uid);
+        if left.version().is_some_and(|it| !self.is_colleagues_work(&spot, left.file, it)) {
+            self.bases.update(&spot, &[], |memory| {
+                if memory.saved_by == Some(caller.uid) {
+                    let records = memory.records.iter_mut().filter(|it| is_other(it.owner));
+                    records.for_each(|it| it.outlasts_file = false);
+                    let behind = memory.behind.iter_mut().filter(|it| is_other(it.owner));
+                    behind.for_each(|it| it.is_removed_here = false);
+                }
+            });
+        }
     }
 
     /// A save has renamed its scratch file onto its target. The next will write over whatever a killed
@@ -604,17 +624,20 @@ impl Memory {
         let old = self.records.iter().find(|it| it.owner == owner);
         let is_reader = old.is_some_and(|it| it.origin == Origin::Reading);
         let is_preview = old.is_some_and(|it| it.is_preview);
+        let is_own_save = (origin == Origin::Saving && owner == Owner::User(caller.uid))
+            || old.is_some_and(|it| it.is_own_save && it.base == base);
         let origin = match old {
             Some(old) if is_reader || origin == Origin::Missing => old.origin,
             _ => origin,
         };
-        self.set(Record { is_preview, ..Record::by(caller, owner, base, origin) });
+        self.set(Record { is_preview, is_own_save, ..Record::by(caller, owner, base, origin) });
     }
 
     fn read_as_little_as(&mut self, old: &Record) {
         for record in self.records.iter_mut().filter(|it| it.owner == old.owner) {
             (record.extent, record.had_read) = (old.extent, old.had_read);
-            record.has_caught_up = old.has_caught_up;
+            (record.has_caught_up, record.has_older) = (old.has_caught_up, old.has_older);
+            record.is_own_save |= old.is_own_save;
         }
     }
 

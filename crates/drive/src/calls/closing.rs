@@ -11,7 +11,9 @@ use rushes_ledger::OpId;
 
 use crate::state::drafts::{Draft, Emptied, Occasion, Part};
 use crate::state::writers::{Cut, DoubtfulClose};
-use crate::{Content, DraftId, Drive, Ending, Flush, HandleId, Hold, Now, SnapshotTicket, Task};
+use crate::{
+    Content, DraftId, Drive, Ending, Flush, HandleId, Hold, NodeId, Now, SnapshotTicket, Task,
+};
 
 /// How long readers wait for a release that may follow a flush.
 const RELEASE_WAIT: Duration = Duration::from_millis(25);
@@ -147,23 +149,16 @@ impl Drive {
         ticket
     }
 
-    /// How its opener ended may prove otherwise within `wait`, so readers wait for its release.
+    /// Its client may prove to have gone within `wait`, so readers wait for its release.
     pub fn doubt_ending(&mut self, now: Now, handle: HandleId, wait: Duration) {
         if let Some(id) = self.drafts.handles.get(&handle).map(|it| it.draft) {
             self.keep_readers_waiting(id, now.steady + wait);
         }
     }
 
-    /// It was an exit, so what it had written itself is whole.
-    pub fn take_back_death(&mut self, handle: HandleId) {
-        let Some(handle) = self.drafts.handles.get_mut(&handle) else { return };
-        let Some(before) = handle.cut_before_opener.take() else { return };
-        if handle.unsaved.cut.is_some() {
-            handle.unsaved.cut = before;
-        }
-        if let Some(draft) = self.drafts.all.edit_volatile(&handle.draft) {
-            draft.live.killed.take_if(|it| *it == handle.opener.process && before.is_none());
-        }
+    /// Whether emptying the file would throw away content that colleagues have, or will have.
+    pub fn has_shared_content(&self, node: NodeId) -> bool {
+        self.shown_as(node).is_some_and(|it| it.has_content() && !it.is_local)
     }
 
     /// Whether the handle has changes that no `fsync` can save.
@@ -226,7 +221,7 @@ impl Drive {
                     if self.drafts.all[&id].live.marked_by != by {
                         self.send_mark(now, id);
                     }
-                    self.mark(now, id, content, saved);
+                    self.mark(now, (id, part), content, saved);
                     let live = &mut self.drafts.all.edit_volatile(&id).expect("it is marked").live;
                     (live.marked_by, live.emptied, live.killed) = (by, emptied, None);
                 }

@@ -57,8 +57,9 @@ impl Drive {
         let (node, attributes) = (original.node, draft.attributes.clone());
         let filling = Filling { node, content, attributes, purpose: Purpose::Edit };
         let put = Put::creation(original.place, filling, Some(SaveKind::Unfinished));
-        let op =
+        let mut op =
             self.new_op(now, original.file, Action::Put(Put { base, is_creation: false, ..put }));
+        op.proof = self.prove_unfinished(id);
         self.queue.push(op);
     }
 

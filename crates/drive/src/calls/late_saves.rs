@@ -27,25 +27,25 @@ impl Drive {
         let marked = std::cell::LazyCell::new(|| {
             let place = self.shown_as(node)?.place;
             let is_blank = self.drafts.of(node).any(|(_, it)| it.is_new() && !it.live.written);
-            self.marker_named(&place.name, || is_blank).map(|_| place.folder)
+            self.marked_from(&place, is_blank)
         });
         self.late_saves(now, |draft| {
-            draft.node != node && marked.is_some_and(|it| self.is_near(draft, it))
+            draft.node != node && marked.is_some_and(|it| self.is_marked(it, draft.place.folder))
         })
     }
 
     /// Before a name is filled or emptied. It may be a marker's, a lock's or a folder's.
     pub fn late_saves_before_change(&self, now: Now, folder: NodeId, name: &Name) -> Vec<Need> {
         let Some(folder) = self.nodes.file(folder) else { return Vec::new() };
-        let shown = std::cell::LazyCell::new(|| {
-            self.shown_at(&Place { folder, name: name.clone() }.spot())
-        });
+        let place = || Place { folder, name: name.clone() };
+        let shown = std::cell::LazyCell::new(|| self.shown_at(&place().spot()));
+        let marked = std::cell::LazyCell::new(|| self.marked_from(&place(), false));
         self.late_saves(now, |draft| {
             let is_lock = self.settings.is_lock(name)
                 || shown.as_ref().is_some_and(|it| self.locks.is_exclusive(it.file));
             let holds_it = |it: FileId| self.is_draft_under(draft, it);
             (is_lock && draft.place.folder == folder)
-                || (self.settings.is_marker(name) && self.is_near(draft, folder))
+                || marked.is_some_and(|it| self.is_marked(it, draft.place.folder))
                 || shown.as_ref().is_some_and(|it| it.is_folder() && holds_it(it.file))
         })
     }

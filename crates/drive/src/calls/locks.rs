@@ -7,14 +7,15 @@ mod names;
 mod owed;
 mod sharing;
 mod turns;
+mod unsaved;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use rushes_ledger::limits::{LOCK_LEASE, MAX_LISTED_IDS};
 use rushes_ledger::{
-    Base, Change, FileId, LockMode, OpId, Outcome, Position, Refusal, SaveKind, Spot, Submission,
-    Verdict,
+    Base, Change, FileId, LockMode, OpId, Outcome, Place, Position, Refusal, SaveKind, Spot,
+    Submission, Verdict,
 };
 
 use self::owed::{Cause, Owed};
@@ -23,7 +24,7 @@ use super::databases::Databases;
 use crate::state::bases::{Departure, Origin};
 use crate::state::behind::Guarded;
 use crate::state::drafts::{Basis, Draft, Mark, Part};
-use crate::state::queue::Action;
+use crate::state::queue::{Action, Turn};
 use crate::view::Shown;
 use crate::{
     Content, Drive, Errno, Locker, Need, NodeId, Now, ProcessId, Reach, Saved, Stop, Task,
@@ -47,8 +48,8 @@ pub(crate) struct Locks {
     nodes: BTreeMap<NodeId, FileId>,
     /// The files that they were before a rename, whose locks they keep.
     left: BTreeSet<(NodeId, FileId)>,
-    /// Those on which a program has an exclusive lock.
-    exclusive: BTreeSet<NodeId>,
+    /// Those on which a program has an exclusive lock, with the first turn under it.
+    exclusive: BTreeMap<NodeId, Turn>,
     pub(super) databases: Databases,
     /// Lock files that a process has asked the hub for.
     pub(super) claims: BTreeMap<Spot, Claim>,
@@ -98,6 +99,8 @@ struct Lock {
     takers: Vec<ProcessId>,
     /// A SQLite connection has taken it.
     is_sqlites: bool,
+    /// It is of this name, and of no file.
+    name: Option<Place>,
 }
 
 impl Locks {
@@ -140,11 +143,14 @@ impl Locks {
         all.chain(self.left.iter().copied()).filter(move |it| it.1 == file).map(|it| it.0)
     }
 
-    pub fn mark_carried(&self, batch: &mut [Submission]) {
-        for Submission { operation, carries_lock, .. } in batch {
-            if let Change::Lock { file, .. } = &operation.change {
-                *carries_lock =
-                    self.files.get(file).is_some_and(|it| it.carrying == Some(operation.id));
+    /// Adds what the hub must know of each lock besides its id.
+    pub fn describe(&self, batch: &mut [Submission]) {
+        for Submission { operation, carries_lock, locks_name, .. } in batch {
+            if let Change::Lock { file, .. } = &operation.change
+                && let Some(lock) = self.files.get(file)
+            {
+                *carries_lock = lock.carrying == Some(operation.id);
+                locks_name.clone_from(&lock.name);
             }
         }
     }
@@ -234,7 +240,7 @@ impl Drive {
         }
         self.note_takers(node, takers);
         if mode == LockMode::Exclusive {
-            self.locks.exclusive.insert(node);
+            self.locks.exclusive.entry(node).or_insert(self.queue.next_turn);
             self.note_locked(now, &shown);
         }
         Ok(())
@@ -247,8 +253,14 @@ impl Drive {
         Some(refusal)
     }
 
-    fn lock_on_hub(&mut self, now: Now, shown: &Shown, mode: LockMode) -> Result<(), Stop> {
-        let (node, file, spot) = (shown.node, shown.file, shown.place.spot());
+    /// Whether the hub has given this workstation that lock, which the node then shares.
+    fn share_in_lock(
+        &mut self,
+        now: Now,
+        node: NodeId,
+        file: FileId,
+        mode: LockMode,
+    ) -> Result<bool, Stop> {
         if mode == LockMode::Exclusive {
             self.take_back_sharing(now, file);
         }
@@ -262,9 +274,38 @@ impl Drive {
             return Err(Need::Decision(grant).into());
         } else if held >= Some(mode) && !is_overtaken {
             self.locks.bind(node, file);
-            return Ok(());
+            return Ok(true);
         } else if let Some(asking) = asking {
             return Err(self.wait_to_lock(asking));
+        }
+        Ok(false)
+    }
+
+    fn ask_for_lock(
+        &mut self,
+        now: Now,
+        node: NodeId,
+        file: FileId,
+        mode: LockMode,
+        base: Option<OpId>,
+    ) -> OpId {
+        let held = self.locks.files.get(&file).and_then(|it| it.held);
+        let mode = held.unwrap_or(mode).max(mode);
+        let id = self.queue_request(now, file, Change::Lock { file, mode, base }, None);
+        let lock = self.locks.files.entry(file).or_default();
+        (lock.asking, lock.asked_at) = (Some(id), now.steady);
+        self.locks.bind(node, file);
+        id
+    }
+
+    fn lock_on_hub(&mut self, now: Now, shown: &Shown, mode: LockMode) -> Result<(), Stop> {
+        let (node, file, spot) = (shown.node, shown.file, shown.place.spot());
+        if shown.saved.is_none() {
+            self.lock_name(now, shown, mode)?;
+        }
+        if self.share_in_lock(now, node, file, mode)? {
+            self.leave_names(now, node, None);
+            return Ok(());
         }
         self.send_marks(now, &spot);
         self.announce_if_blank(now, node);
@@ -278,13 +319,8 @@ impl Drive {
         if let Some(turn) = self.queue.last_at(&spot).filter(|_| is_unknown) {
             return Err(self.wait_to_lock(self.queue.ops[&turn].id));
         }
-        let (base, mode) =
-            ((!shown.is_folder()).then_some(version), held.unwrap_or(mode).max(mode));
-        let id = self.queue_request(now, file, Change::Lock { file, mode, base }, None);
-        let lock = self.locks.files.entry(file).or_default();
-        (lock.asking, lock.asked_at) = (Some(id), now.steady);
-        lock.carrying = is_carried.then_some(id);
-        self.locks.bind(node, file);
+        let id = self.ask_for_lock(now, node, file, mode, (!shown.is_folder()).then_some(version));
+        self.locks.files.entry(file).or_default().carrying = is_carried.then_some(id);
         Err(Need::Decision(id).into())
     }
 
@@ -439,7 +475,7 @@ impl Drive {
         if held.is_some() || asking.is_some() {
             self.confirm_removal(file);
             // The next holder must find everything that was saved under the lock.
-            let folder = self.position_of(file).map(|(folder, _)| folder);
+            let folder = self.place_of_lock(file).map(|it| it.folder);
             let drains = folder.filter(|_| held == Some(LockMode::Exclusive));
             match drains {
                 // A colleague's query would fail, where another program's lock would wait.
@@ -485,6 +521,7 @@ impl Drive {
     ) -> OpId {
         let mut op = self.new_op(now, file, Action::Request(change));
         op.drains = drains;
+        op.ancestors = drains.map(|folder| self.lineage(folder)).unwrap_or_default();
         let id = op.id;
         self.queue.push(op);
         id
@@ -528,6 +565,9 @@ impl Drive {
             return lost.iter().for_each(|file| self.lose_lock(now, *file, id));
         }
         let (Change::Lock { file, .. } | Change::Unlock { file }) = change else { return };
+        // A program that locked it offline has had it for longer than the hub knows.
+        let taken = self.locks.holders(*file).filter_map(|it| self.locks.exclusive.get(&it));
+        let since = taken.min().copied().unwrap_or(self.queue.next_turn);
         let Some(lock) = self.locks.files.get_mut(file) else { return };
         lock.unlocking.take_if(|unlocking| *unlocking == id);
         if let (Some(_), Change::Lock { mode, .. }) = (lock.asking.take_if(|it| *it == id), change)
@@ -542,9 +582,11 @@ impl Drive {
                 Some(Verdict::Refused(why)) => {
                     lock.refusal = Some(Errno::Locked.because(why.to_string()))
                 }
+                // Its answer may have waited for the bucket, with nobody renewing it. It is asked for again.
+                Some(_) if now.steady >= lock.asked_at + LOCK_LEASE / 2 => {}
                 Some(_) => {
                     if *mode == LockMode::Exclusive && lock.held != Some(*mode) {
-                        self.queue.locked_since.insert(*file, self.queue.next_turn);
+                        self.queue.locked_since.insert(*file, since);
                     }
                     (lock.held, lock.granted_by, lock.renewed_by) = (Some(*mode), Some(id), None);
                     (lock.granted_at, lock.sure_until) = (now.steady, lock.asked_at + LOCK_LEASE);
@@ -564,7 +606,8 @@ impl Drive {
         let lock = self.locks.files.get_mut(&file).filter(|it| it.renewed_by == Some(renewal));
         let Some(lock) = lock else { return };
         lock.given_up = None;
-        if lock.held.take().is_some() {
+        // A name's holder is still owed its lock, so that is asked for again anyway.
+        if lock.held.take().is_some() && lock.name.is_none() {
             // A colleague may have had a turn meanwhile, so nobody is taking one under it now.
             for node in Vec::from_iter(self.locks.holders(file)) {
                 if !self.locks.lingering.contains_key(&node) {

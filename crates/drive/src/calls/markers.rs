@@ -1,10 +1,12 @@
 //! Which changes are markers, such as a `DONE` file beside a render.
 
-use rushes_ledger::{FileId, Name, SaveKind};
+use rushes_ledger::{FileId, Place, SaveKind};
 
-use crate::state::drafts::Draft;
-use crate::state::queue::{Action, Marker, Op, Turn};
+use crate::state::queue::{Action, Marked, Marker, Op, Turn};
 use crate::{Content, Drive, Now};
+
+/// ASC MHL keeps a folder's manifests in a subfolder of this name.
+const MANIFESTS: &[u8] = b"ascmhl";
 
 impl Drive {
     /// For an operation that is about to be queued. If it is a marker, this first queues the saves
@@ -12,22 +14,28 @@ impl Drive {
     pub(super) fn note_if_marker(&mut self, now: Now, op: &mut Op) {
         self.note_if_lock(op);
         op.marker = self.marker(op);
-        let Some(folder) = op.marked_folder() else { return };
+        let Some(marked) = op.marked() else { return };
+        self.review_missing_saves();
         let closed = self.drafts.all.iter().filter(|(_, draft)| draft.mark.is_some());
-        let near = closed.filter(|(_, draft)| self.is_near(draft, folder)).map(|(id, _)| *id);
+        let near = closed
+            .filter(|(_, draft)| self.is_marked(marked, draft.place.folder))
+            .map(|(id, _)| *id);
         for id in near.collect::<Vec<_>>() {
             self.send_mark(now, id);
         }
     }
 
-    /// Whether a marker in `folder` follows the draft's saves.
-    pub(super) fn is_near(&self, draft: &Draft, folder: FileId) -> bool {
-        self.is_marked_from(folder, draft.place.folder)
+    /// Whether the work in `folder` is part of what is `marked`.
+    pub(crate) fn is_marked(&self, marked: Marked, folder: FileId) -> bool {
+        match marked {
+            Marked::Near(top) => folder == top || self.parent_of(folder) == Some(top),
+            Marked::Under(top) => self.is_under(folder, top),
+        }
     }
 
-    /// Whether a marker in `folder` vouches for the work in `other`.
-    pub(crate) fn is_marked_from(&self, folder: FileId, other: FileId) -> bool {
-        other == folder || self.parent_of(other) == Some(folder)
+    /// What a file at `place` would vouch for. `is_blank` says whether it is new and empty.
+    pub(super) fn marked_from(&self, place: &Place, is_blank: bool) -> Option<Marked> {
+        Some(self.marker_at(place, || is_blank)?.of(place.folder, self.parent_of(place.folder)))
     }
 
     pub(super) fn parent_of(&self, folder: FileId) -> Option<FileId> {
@@ -44,17 +52,22 @@ impl Drive {
             Action::SetAttributes { of, patch } if patch.modified_ns.is_some() => (&of.at, false),
             _ => return None,
         };
-        self.marker_named(&at.name, || {
+        self.marker_at(at, || {
             is_empty && !self.shown_before(&at.spot(), Turn::MAX).is_some_and(|it| it.has_content())
         })
     }
 
-    /// `is_blank` says whether the file is new and empty.
-    pub(super) fn marker_named(&self, name: &Name, is_blank: impl Fn() -> bool) -> Option<Marker> {
+    fn marker_at(
+        &self,
+        Place { folder, name }: &Place,
+        is_blank: impl Fn() -> bool,
+    ) -> Option<Marker> {
         if self.settings.is_lock(name) {
             return None;
         } else if self.settings.is_marker(name) {
-            return Some(Marker::Listed);
+            let is_manifest = (self.position_of(*folder))
+                .is_some_and(|(_, it)| it.as_bytes().eq_ignore_ascii_case(MANIFESTS));
+            return Some(if is_manifest { Marker::Manifest } else { Marker::Listed });
         }
         // An empty frame claims that frame for a render, and other machines must hear of it at once.
         let is_new =

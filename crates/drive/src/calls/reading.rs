@@ -1,5 +1,7 @@
 //! Looking, listing and opening to read.
 
+use std::ops::Bound;
+
 use rushes_ledger::{Attributes, FileId, Name, NameKey, Spot};
 
 use crate::state::read_only::{VERSIONS_FOLDER, VERSIONS_NAME};
@@ -17,6 +19,10 @@ impl Drive {
             return Ok(Stat { name: name.clone(), ..self.bare_folder(VERSIONS_FOLDER) });
         }
         let spot = spot_of(self.enter(now, folder)?, name);
+        if self.unexplained_names(spot.folder, &spot.key..=&spot.key).next().is_some() {
+            let reason = "a colleague has moved or deleted it, and the hub cannot be asked which";
+            return Err(Errno::Offline.because(reason));
+        }
         let stat = self.stat_at(&spot).filter(|stat| same_spelling(&stat.name, name));
         self.settled(now, stat.ok_or_else(not_found)?)
     }
@@ -39,7 +45,8 @@ impl Drive {
         self.settled(now, Stat { node, ..stat })
     }
 
-    /// In key order, without `.` and `..`. Fewer than `limit` means the end.
+    /// In key order, without `.` and `..`. Fewer than `limit` means the end. A name that cannot be
+    /// looked up offline has neither a save nor a draft, and its node means nothing.
     pub fn list(
         &mut self,
         now: Now,
@@ -47,13 +54,29 @@ impl Drive {
         after: Option<&NameKey>,
         limit: usize,
     ) -> Result<Vec<Listed>, Stop> {
-        let folder = self.enter(now, folder)?;
+        let (parent, folder) = (folder, self.enter(now, folder)?);
         if folder == VERSIONS_FOLDER {
             return Ok(Vec::new());
         }
         let mut spot = after.map_or(start_of(folder), |key| Spot { folder, key: key.clone() });
         let next = || self.next_stat(&mut spot).map(|stat| Listed { key: spot.key.clone(), stat });
-        Ok(std::iter::from_fn(next).take(limit).collect())
+        let mut page = Vec::from_iter(std::iter::from_fn(next).take(limit));
+        let keys = (after.map_or(Bound::Unbounded, Bound::Excluded), Bound::Unbounded);
+        page.extend(self.unexplained_names(folder, keys).take(limit).map(|(key, name)| {
+            let blank = self.bare_folder(VERSIONS_FOLDER);
+            Listed {
+                key: key.clone(),
+                stat: Stat { parent, name: name.clone(), saved: None, ..blank },
+            }
+        }));
+        page.sort_by(|a, b| a.key.cmp(&b.key));
+        page.truncate(limit);
+        Ok(page)
+    }
+
+    /// Whether the name shows anything, in any spelling.
+    pub fn is_taken(&self, folder: NodeId, name: &Name) -> bool {
+        self.nodes.file(folder).is_some_and(|it| self.stat_at(&spot_of(it, name)).is_some())
     }
 
     /// Whether this process reads the draft, and not the last save.

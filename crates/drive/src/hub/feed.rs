@@ -19,7 +19,8 @@ impl Drive {
             self.distrust_folders();
             self.queue.retry_held(|_| true);
         }
-        self.resume_recovery(now);
+        self.salvage.is_forgotten = false;
+        self.doubt_empty_names();
         self.ask_for_cut_off_folders();
         self.resume_search();
         self.renew_locks(now);
@@ -28,23 +29,23 @@ impl Drive {
 
     pub fn handle_offline(&mut self, now: Now) {
         self.online = false;
-        self.recovery.note_offline(now.steady);
         self.locks.ahead_of_feed.clear();
+        self.tell_of_folders_behind_markers(now);
         self.abandon_listings();
         self.drop_requests(now);
     }
 
-    /// The hub does not know [`Self::position`]: it was restored from a backup, or overridden.
-    /// Call this before `handle_online(now, false)`.
-    pub fn handle_history_lost(&mut self, now: Now) {
-        self.standing.position = Position::default();
-        self.standing.last_notice = 0;
-        self.listings.floor = 0;
-        self.record_standing();
-        self.remember_folder_places();
-        self.mirror.forget_indexes();
-        self.reservations.forget_indexes();
-        self.begin_recovery(now);
+    /// The hub has long been unable to commit, or can again. Meanwhile whatever needs a commit is as
+    /// offline, and locks are still the hub's to give.
+    pub fn handle_stall(&mut self, now: Now, is_stalled: bool) {
+        self.is_stalled = is_stalled;
+        if is_stalled {
+            self.drop_requests(now);
+        }
+    }
+
+    pub(crate) fn can_commit(&self) -> bool {
+        self.online && !self.is_stalled
     }
 
     /// All of one position's news, in the feed's order.
@@ -56,17 +57,10 @@ impl Drive {
     ) {
         let mut updates = Vec::new();
         for item in news {
-            self.retry_resending(now);
             match item {
                 News::File(update) if position.index >= self.listings.floor => updates.push(update),
                 News::Reserved(reservation) => self.note_reservation(now, *reservation, position),
-                News::ReservationEnded(ended) => {
-                    // A restored hub ends the term that it has, before it is given the longer one.
-                    let known = self.reservations.active.get(&ended.id);
-                    if known.is_none_or(|it| it.until <= ended.until) {
-                        self.end_reservation(now, ended.id, position)
-                    }
-                }
+                News::ReservationEnded(ended) => self.end_reservation(now, ended.id, position),
                 News::Unlocked(file) if self.mirror.entries.contains_key(&file) => {
                     let shown = self.place_of(file).and_then(|it| self.shown_at(&it.spot()));
                     let unlocked = Invalidation::Unlocked(shown.map_or(file.into(), |it| it.node));
@@ -74,7 +68,6 @@ impl Drive {
                 }
                 News::Notice(notice) => self.handle_notice(*notice),
                 News::Rights(user) => self.handle_rights(user),
-                News::GivenUp | News::Member(_) => self.recall_soon(now),
                 _ => {}
             }
         }
@@ -108,9 +101,8 @@ impl Drive {
     pub fn handle_notice(&mut self, notice: ledger::Notice) {
         if notice.number > self.standing.last_notice {
             self.standing.last_notice = notice.number;
-            let (time, path, text) = (notice.time, notice.path, notice.kind.to_string());
-            if self.is_new_notice(time) {
-                self.announce(crate::Notice { time, path, text });
+            if self.salvage.is_new_notice(&notice) {
+                self.announce_hubs(notice);
             }
         }
     }
@@ -120,9 +112,6 @@ impl Drive {
     }
 
     pub(super) fn note_reservation(&mut self, now: Now, reservation: Reservation, at: Position) {
-        if !self.believes_of_reservation(now, reservation.id, Some(&reservation)) {
-            return;
-        }
         if reservation.holder.machine == self.machine {
             // The hub repeats a grant to its holder at any later position, even after the end.
             if self.reservations.has_ended(reservation.id) {
@@ -134,9 +123,6 @@ impl Drive {
     }
 
     pub(crate) fn end_reservation(&mut self, now: Now, id: ReservationId, at: Position) {
-        if !self.believes_of_reservation(now, id, None) {
-            return;
-        }
         let was_given_back = self.reservations.releasing.contains(&id);
         if let Some(ended) = self.reservations.end(id, at.index)
             && ended.holder.machine == self.machine

@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use rushes_ledger::limits::MAX_FOLDER_DEPTH;
-use rushes_ledger::{Entry, FileId, Place, Position, Refusal, Update};
+use rushes_ledger::{Entry, FileId, Position, Refusal, Update};
 
 use super::readers::DepartedReaders;
 use super::seeking::Search;
@@ -41,10 +41,6 @@ pub(crate) struct Listings {
     pub floor: u64,
     /// Forgetting folders takes a pass over all of them, so it is not tried again below this size.
     next_eviction_size: usize,
-    /// Where folders were when the hub was found to have lost history.
-    pub(super) former_places: BTreeMap<FileId, Place>,
-    /// Folders that the hub would not make again at their places.
-    pub(super) too_deep: BTreeSet<FileId>,
 }
 
 struct Asked {
@@ -54,8 +50,6 @@ struct Asked {
     /// The other folder of the call that waits for this one, which must not be forgotten meanwhile.
     companion: Option<FileId>,
     outdated: u32,
-    /// It may be older than news that was not believed, so another follows it.
-    is_superseded: bool,
 }
 
 struct Failure {
@@ -88,7 +82,6 @@ impl Drive {
             return Ok(());
         }
         self.find_again(now, folder)?;
-        self.bring_back_if_doubted(folder);
         let listing = self.mirror.listings.edit_volatile(&folder).filter(|it| it.complete);
         let freshness = listing.map(|listing| {
             listing.used = Some(now.steady);
@@ -166,7 +159,6 @@ impl Drive {
                 begun_at: None,
                 companion: None,
                 outdated: 0,
-                is_superseded: false,
             };
             self.listings.asked.insert(folder, asked);
             self.tasks.push_back(Task::List(folder));
@@ -174,23 +166,7 @@ impl Drive {
             if !self.mirror.listings.contains_key(&folder) {
                 self.mirror.listings.insert(folder, Listing::default());
             }
-            self.bring_back_if_doubted(folder);
         }
-    }
-
-    /// Lists a folder of the view again, before its next use.
-    pub(crate) fn list_again(&mut self, folder: FileId) {
-        if let Some(listing) = self.mirror.listings.edit_volatile(&folder) {
-            listing.freshness = Freshness::Stale;
-            self.listings.failed.remove(&folder);
-            self.ask_for(folder);
-        }
-    }
-
-    /// As [`Self::list_again`], but a listing that is already on its way will not do.
-    pub(crate) fn list_anew(&mut self, folder: FileId) {
-        self.listings.asked.entry(folder).and_modify(|it| it.is_superseded = true);
-        self.list_again(folder);
     }
 
     /// Programs have been using a folder that was made here, so it stays usable offline, though its
@@ -229,8 +205,6 @@ impl Drive {
             return self.handle_listing_failed(now, folder, None);
         }
         let begun_at = *asked.begun_at.get_or_insert(position.index);
-        // It has not confirmed what it had and was not believed, though that may be back by now.
-        let is_whole = last && !asked.is_superseded;
         self.reach(position);
         let was_shown = self.mirror.listings[&folder].complete;
         // Only a whole listing says what is absent, and this one may yet fail.
@@ -248,13 +222,10 @@ impl Drive {
         }
         self.follow_paths(now, arrivals);
         self.view_changed = true;
-        if is_whole {
+        if last {
             let gone = self.mirror.unconfirmed(folder, begun_at).into_iter();
             let gone = gone.map(|file| Update::Absent { folder, file }).collect();
             self.show_updates(now, begun_at, gone);
-            self.stop_doubting(folder);
-        }
-        if last {
             self.finish_listing(now, folder);
         }
     }
@@ -269,12 +240,8 @@ impl Drive {
             listing.used.get_or_insert(now.steady);
         }
         let asked = self.listings.asked.remove(&folder);
-        self.listings.companion = asked.as_ref().and_then(|it| it.companion);
+        self.listings.companion = asked.and_then(|it| it.companion);
         self.listings.failed.remove(&folder);
-        self.forget_eviction(folder);
-        if asked.is_some_and(|it| it.is_superseded) {
-            self.list_again(folder);
-        }
         self.continue_walks(folder);
         self.note_searched(folder, true);
         self.evict_folders(folder);
@@ -288,7 +255,6 @@ impl Drive {
         if is_gone && self.mirror.is_known_since(folder, asked.at_least) {
             return self.ask_for(folder);
         }
-        let is_gone = is_gone && !self.doubts_absence_of(now, folder);
         self.listings.failed.insert(folder, Failure { until: now.steady + RETRY_AFTER, is_gone });
         self.walks.give_up(folder);
         self.note_searched(folder, refusal.is_some());
@@ -324,16 +290,9 @@ impl Drive {
         let leaving = self.files_that_may_leave(&updates);
         let marked = self.folders_marked_by(&updates);
         self.note_departing_readers(&updates);
-        self.observing(now.wall_ns, places, |drive| drive.take_updates(now, index, updates));
+        self.observing(now.wall_ns, places, |drive| drive.apply_updates(now, index, updates));
         self.seek_files(leaving);
-        self.refresh(marked);
-    }
-
-    pub(super) fn take_updates(&mut self, now: Now, index: u64, updates: Vec<Update>) {
-        let updates = self.believable(now, updates);
-        self.noting_departures(index, updates, |drive, updates| {
-            drive.apply_updates(now, index, updates)
-        });
+        self.refresh_for_marker(marked);
     }
 
     pub(super) fn abandon_listings(&mut self) {
@@ -355,6 +314,7 @@ impl Drive {
 
     /// The feed says nothing of a stale folder, and programs may have been shown it as it was.
     pub(super) fn refresh_used_folders(&mut self) {
+        self.watch_contested_saves();
         let listings =
             self.mirror.listings.iter().filter(|(_, it)| it.freshness == Freshness::Stale);
         let mut used: Vec<_> =
@@ -429,7 +389,6 @@ impl Drive {
             while self.listings.evicted.len() > MAX_EVICTED {
                 self.listings.evicted.pop_first();
             }
-            self.note_eviction(folder);
             self.leave_folder(folder);
             self.invalidate_folder(folder);
         }

@@ -3,9 +3,11 @@
 mod feed;
 mod links;
 pub(crate) mod listings;
+mod missing;
 mod outcomes;
 mod readers;
 mod refused;
+mod revoked;
 mod seeking;
 mod sight;
 mod stranded;
@@ -24,7 +26,7 @@ impl Drive {
         self.standing.position
     }
 
-    fn reach(&mut self, position: Position) {
+    pub(crate) fn reach(&mut self, position: Position) {
         if position.index > self.standing.position.index {
             self.standing.position = position;
         }
@@ -165,8 +167,6 @@ impl Drive {
         self.mirror.drop_listing(folder);
         self.touched_ns.remove(&folder);
         self.listings.forget(folder);
-        // Nothing will list it now, and a file that is still open in it must not wait for that.
-        self.stop_doubting(folder);
         self.walks.give_up(folder);
         self.tasks.push_back(Task::Unwatch(folder));
     }

@@ -3,10 +3,9 @@
 use std::time::Duration;
 
 use rushes_format::{FileRef, Receipt};
-use rushes_ledger::limits::MAX_FOLDER_DEPTH;
 use rushes_ledger::{
-    Attributes, Change, FileId, Hold, Keep, Name, OpId, Outcome, Place, Position, Refusal,
-    SaveKind, Spot, Submission, Update, Verdict,
+    Change, FileId, Hold, Keep, OpId, Outcome, Place, Position, Refusal, SaveKind, Spot,
+    Submission, Update, Verdict,
 };
 
 use crate::state::queue::{Action, Op, Put, Turn};
@@ -15,7 +14,7 @@ use crate::{Content, Drive, Invalidation, Now, Source, Task};
 /// Keeps a hub that answers nothing useful from being asked in a tight loop.
 const RESEND_AFTER: Duration = Duration::from_millis(50);
 /// For a hold whose end may not be announced.
-pub(super) const RETRY_HELD_AFTER: Duration = Duration::from_secs(1);
+const RETRY_HELD_AFTER: Duration = Duration::from_secs(1);
 /// For a hold that only a person can end.
 const RETRY_STUCK_AFTER: Duration = Duration::from_secs(60);
 
@@ -29,12 +28,11 @@ impl Drive {
     ) {
         let waiting = self.queue.uploads.finish(source, content, receipt, now.steady);
         self.queue.wake(waiting);
-        self.retry_resending(now);
     }
 
     /// Whether `poll_batch` has anything to look at. It may still find nothing ready.
     pub fn has_batch(&self) -> bool {
-        self.online && (self.queue.has_candidates() || self.recovery.has_batch())
+        self.online && self.queue.has_candidates()
     }
 
     /// Several batches may be in flight. Each ends in `handle_outcomes` or `handle_unanswered`.
@@ -43,22 +41,35 @@ impl Drive {
         if !self.online {
             return Vec::new();
         }
-        let batch = self.recovery_batch(now);
-        if !batch.is_empty() {
-            return batch;
-        }
         self.ask_for_owed_locks(now);
         let mut batch = self.queue.take_batch(now.steady);
-        self.hold_untrue_markers(now, &mut batch);
-        self.locks.mark_carried(&mut batch);
-        self.let_through(now, batch)
+        self.locks.describe(&mut batch);
+        for sent in &mut batch {
+            sent.formerly = self.salvage.former_ids(self.machine);
+            sent.replaces_nothing = self.salvage.at_empty_names.contains_key(&sent.operation.id);
+        }
+        batch
+    }
+
+    pub fn has_leases(&self) -> bool {
+        self.online && self.queue.next_lease().is_some()
+    }
+
+    /// As [`Self::poll_batch`], for one of leases alone. Ask for it first, however many others are in flight.
+    pub fn poll_leases(&mut self, now: Now) -> Vec<Submission> {
+        if !self.online {
+            return Vec::new();
+        }
+        self.ask_for_owed_locks(now);
+        let mut batch = self.queue.take_leases(now.steady);
+        self.locks.describe(&mut batch);
+        batch
     }
 
     pub fn handle_unanswered(&mut self, now: Now, operations: impl IntoIterator<Item = OpId>) {
         for id in operations {
-            match self.in_flight(id) {
-                Some(turn) => self.queue.put_back(turn, None, Some(now.steady + RESEND_AFTER)),
-                None => self.handle_recovery_outcome(now, id, None),
+            if let Some(turn) = self.in_flight(id) {
+                self.queue.put_back(turn, None, Some(now.steady + RESEND_AFTER));
             }
         }
     }
@@ -71,11 +82,12 @@ impl Drive {
     ) {
         self.reach(position);
         for (id, outcome) in outcomes {
-            let Some(turn) = self.queue.turn_of(id) else {
-                self.handle_recovery_outcome(now, id, Some((position, outcome)));
-                continue;
-            };
-            self.remember_decided(turn, position.index, &outcome);
+            let Some(turn) = self.queue.turn_of(id) else { continue };
+            if let Outcome::Decided { verdict, .. } = &outcome
+                && let Some(change) = self.remembrance_of(&self.queue.ops[&turn], Some(verdict))
+            {
+                self.remember_change(change);
+            }
             match outcome {
                 outcome if self.queue.ops[&turn].is_request() => {
                     self.answer(now, position, turn, outcome)
@@ -106,7 +118,12 @@ impl Drive {
             }
             Hold::UnknownFolder(folder) => {
                 self.remake_folder(now, *folder);
-                self.queue.put_back(turn, None, after(RETRY_HELD_AFTER));
+                // That comes later in the queue, so this is not known to be behind it.
+                let making = self.queue.making(*folder).map(|it| &self.queue.ops[&it]);
+                match making.and_then(|it| it.progress.hold.clone()) {
+                    Some(cause) => self.hold(now, turn, cause),
+                    None => self.queue.put_back(turn, None, after(RETRY_HELD_AFTER)),
+                }
             }
             Hold::Reserved(by) => {
                 // If its end has been heard already, or its start has not, no news will come.
@@ -127,6 +144,7 @@ impl Drive {
         updates: Vec<Update>,
     ) {
         let op = &self.queue.ops[&turn];
+        self.salvage.at_empty_names.remove(&op.id);
         let mut places = self.places_of(&updates);
         places.extend(op.places().cloned().chain(self.place_of(op.file)));
         let sealed = op.content().and_then(|content| self.queue.uploads.sealed(content));
@@ -139,7 +157,7 @@ impl Drive {
         self.observing(now.wall_ns, places, |drive| {
             // As if the feed had come first: only while it is queued can it be told from a colleague's.
             if is_patch {
-                drive.take_updates(now, at.index, updates.clone());
+                drive.apply_updates(now, at.index, updates.clone());
             }
             let Some(mut op) = drive.queue.remove(turn) else { return };
             let landed = match verdict {
@@ -160,9 +178,7 @@ impl Drive {
             }
             let named: Vec<_> = updates.iter().map(Update::file).collect();
             let emptied = emptied_spots(&op, &updates);
-            // Its author must see how it ended, though that may be on an older version.
-            [op.file, landed].into_iter().for_each(|file| drive.stop_awaiting(file));
-            drive.take_updates(now, at.index, updates);
+            drive.apply_updates(now, at.index, updates);
             emptied.into_iter().for_each(|spot| drive.mirror.empty(spot, at.index));
             // Programs here have known the folder at that path, even if the hub never had it there.
             if let Some(place) = op.placement().flatten() {
@@ -184,9 +200,7 @@ impl Drive {
             if let Verdict::Refused(refusal) = verdict {
                 return drive.refused(now, turn, *op, &refusal);
             }
-            if matches!(verdict, Verdict::Committed { .. } | Verdict::Done) {
-                drive.make_up_for_missing_saves(turn, &op);
-            }
+            drive.make_up_for_missing_saves(turn, &op, &verdict);
             for file in named {
                 if !drive.mirror.entries.contains_key(&file) {
                     let released = drive.nodes.node(file);
@@ -240,7 +254,7 @@ impl Drive {
     fn refused(&mut self, now: Now, turn: Turn, op: Op, refusal: &Refusal) {
         let path = op.places().last().map_or_else(|| self.path_of(op.file), |it| self.path_to(it));
         if op.goes_first && matches!(refusal, Refusal::Invalid(_)) {
-            self.listings.too_deep.insert(op.file);
+            self.salvage.folders.too_deep.insert(op.file);
         }
         match &op.action {
             // Losing is what a claim is for.
@@ -307,6 +321,7 @@ impl Drive {
             let Op { action, drains, .. } = &*self.queue.ops[&turn];
             if !matches!(action, Action::Request(Change::Unlock { .. }))
                 && drains.is_none()
+                && !(self.online && self.queue.ops[&turn].is_lease())
                 && let Some(op) = self.queue.remove(turn)
                 && let Action::Request(change) = &op.action
             {
@@ -316,67 +331,13 @@ impl Drive {
     }
 
     fn finish_request(&mut self, now: Now, id: OpId, change: &Change, outcome: Option<Outcome>) {
-        if let Change::Lock { .. } | Change::Unlock { .. } | Change::RenewLocks { .. } = change {
+        if change.is_lease() {
             return self.lock_answered(now, id, change, outcome.as_ref());
         }
         if let Change::Release { reservation } = change {
             self.reservations.releasing.remove(reservation);
         }
         self.tasks.extend(outcome.map(|outcome| Task::Answer { request: id, outcome }));
-    }
-
-    /// Listing again is about to remove the folders that the hub has forgotten, and their names
-    /// are needed to make them again.
-    pub(super) fn remember_folder_places(&mut self) {
-        let folders = self.mirror.entries.values().map(|it| &it.entry).filter(|it| it.is_folder());
-        self.listings.former_places = folders.map(|entry| (entry.id, entry.place())).collect();
-    }
-
-    /// `way` says where it was, and the folders above it.
-    pub(crate) fn remake_lost_folder(
-        &mut self,
-        now: Now,
-        folder: FileId,
-        way: Vec<(FileId, Place)>,
-    ) {
-        self.listings.former_places.extend(way);
-        self.remake_folder(now, folder);
-    }
-
-    /// The root, unless a change that is queued under `folder` was in just one project.
-    fn project_of_work_in(&self, folder: FileId) -> FileId {
-        let is_project = |it: &&FileId| **it != folder && self.lineage(**it)[1..] == [FileId::ROOT];
-        let project = |turn| {
-            let projects = self.queue.ops[&turn].ancestors.iter().filter(is_project);
-            <[_; 1]>::try_from(Vec::from_iter(projects)).ok().map(|[it]| *it)
-        };
-        self.queue.index.under.all(&folder).find_map(project).unwrap_or(FileId::ROOT)
-    }
-
-    fn remake_folder(&mut self, now: Now, folder: FileId) {
-        if self.queue.making(folder).is_some() {
-            return;
-        }
-        let place =
-            self.place_of(folder).or_else(|| self.listings.former_places.get(&folder).cloned());
-        let recovered_in = |above| Place {
-            folder: above,
-            name: Name::new(format!("recovered {folder}")).expect("a valid name"),
-        };
-        let place = place.unwrap_or_else(|| recovered_in(self.project_of_work_in(folder)));
-        let is_refused = self.listings.too_deep.remove(&folder);
-        let place = match self.lineage(place.folder)[..] {
-            // A colleague's move has left no room for it, and the hub would refuse it again.
-            ref way @ [.., project, _] if is_refused || way.len() > MAX_FOLDER_DEPTH => {
-                recovered_in(project)
-            }
-            _ => place,
-        };
-        let attributes =
-            Attributes { mode: 0o755, modified_ns: now.wall_ns, ..Attributes::default() };
-        let op = self.new_op(now, folder, Action::MakeFolder { place: place.clone(), attributes });
-        let op = Op { goes_first: true, ..op };
-        self.observing(now.wall_ns, vec![place], |drive| drive.queue.push(op));
     }
 }
 

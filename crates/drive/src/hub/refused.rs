@@ -1,11 +1,8 @@
 //! Saves that the hub refused outright, or that this machine's disk has damaged. Each is kept
 //! nowhere else, so it must stay within reach.
 
-use std::collections::BTreeSet;
+use rushes_ledger::{Name, Place, SaveKind};
 
-use rushes_ledger::{Hold, Name, Place, Purpose, SaveKind, Submission};
-
-use super::outcomes::RETRY_HELD_AFTER;
 use crate::state::queue::{Action, Filling, Op, Progress, Put, Turn};
 use crate::{Content, Drive, Now, Source};
 
@@ -20,11 +17,10 @@ impl Drive {
         }
     }
 
-    /// Whether a deletion, or a save that could go, waits behind a save of `source`, or a hub that
-    /// has lost one is to be sent it again.
+    /// Whether a deletion, or a save that could go, waits behind a save of `source`, or that save
+    /// is a recovered one.
     pub fn is_in_the_way(&self, source: Source) -> bool {
-        self.saves_of(source).into_iter().any(|turn| self.is_superseded(turn))
-            || !self.resent_saves_of(source).is_empty()
+        self.saves_of(source).into_iter().any(|turn| self.must_not_wait(turn))
     }
 
     /// Ends a [`crate::Task::Publish`] that needs blocks which nobody has. They may yet come back,
@@ -33,13 +29,16 @@ impl Drive {
         let why = "was not sent: it was made from a file whose blocks are neither in the store nor \
                    in this office, and later changes were waiting for it";
         let (in_the_way, others): (Vec<_>, Vec<_>) =
-            self.saves_of(source).into_iter().partition(|turn| self.is_superseded(*turn));
+            self.saves_of(source).into_iter().partition(|turn| self.must_not_wait(*turn));
         self.queue.uploads.abandon(source);
         in_the_way.into_iter().for_each(|turn| self.keep_as_damaged(now, turn, why));
-        self.set_aside_resent(now, source);
         if let Some(content) = others.first().and_then(|turn| self.queue.ops[turn].content()) {
             self.queue.uploads.start(&content.clone());
         }
+    }
+
+    fn must_not_wait(&self, turn: Turn) -> bool {
+        self.queue.ops[&turn].recovers.is_some() || self.is_superseded(turn)
     }
 
     /// Whether a name that the save has had is since emptied, or has content that is not waiting too.
@@ -73,72 +72,14 @@ impl Drive {
 
     fn keep_as_damaged(&mut self, now: Now, turn: Turn, why: &str) {
         let op = &self.queue.ops[&turn];
+        if op.recovers.is_some() {
+            return self.give_up_recovering(now, turn);
+        }
         let places = op.places().cloned().chain(self.place_of(op.file)).collect();
         self.observing(now.wall_ns, places, |drive| {
             let Some(op) = drive.queue.remove(turn) else { return };
             drive.keep_here(now, turn, *op, "damaged", why);
         });
-    }
-
-    /// Puts back the markers of `batch` that would vouch for a save that was set aside, and whatever
-    /// follows them.
-    pub(super) fn hold_untrue_markers(&mut self, now: Now, batch: &mut Vec<Submission>) {
-        let mut withheld = BTreeSet::new();
-        batch.retain(|Submission { operation, after, .. }| {
-            let turn = self.queue.turn_of(operation.id).expect("it was just taken");
-            let unsent = self.queue.ops[&turn].marked_folder().and_then(|folder| {
-                let is_near = |(it, _): &(Place, Turn)| {
-                    self.is_marked_from(folder, self.nodes.merged_into(it.folder))
-                };
-                let mut kept = self.queue.index.missing.turns().map(|it| &self.queue.ops[&it]);
-                kept.find(|it| it.missing_at.iter().any(is_near))?.put()
-            });
-            let hold = unsent.map(|it| Hold::AfterUnsent(self.queued_path(&it.at)));
-            if hold.is_none() && after.iter().all(|it| !withheld.contains(it)) {
-                return true;
-            }
-            let retry = hold.as_ref().map(|_| now.steady + RETRY_HELD_AFTER);
-            self.queue.put_back(turn, hold, retry);
-            withheld.insert(operation.id);
-            false
-        });
-    }
-
-    /// `op`, which was at `turn`, has taken effect. If it fills or deletes a name that lacks an earlier
-    /// save, markers in that folder need not wait for that any more.
-    pub(super) fn make_up_for_missing_saves(&mut self, turn: Turn, op: &Op) {
-        let (at, source) = match (&op.action, op.filling()) {
-            (Action::Clear(seen), _) => (&seen.at, None),
-            (_, Some((at, _, it))) if it.purpose != Purpose::Placeholder => (at, op.taken()),
-            _ => return,
-        };
-        for kept in Vec::from_iter(self.queue.index.missing.turns()) {
-            let names = &self.queue.ops[&kept].missing_at;
-            let is_in = |(it, since): &(Place, Turn), of: &Place| {
-                *since < turn && self.nodes.merged_into(it.folder) == of.folder
-            };
-            let lacks_it = |place: &Place| {
-                names.iter().any(|it| is_in(it, place) && it.0.name.key() == place.name.key())
-            };
-            // A rename from such a name brings only the version before.
-            if lacks_it(at) && source.is_none_or(|it| !lacks_it(&it.at)) {
-                let rest = names.iter().filter(|it| !is_in(it, at)).cloned().collect();
-                self.queue.rewrite(kept, |it| it.missing_at = rest);
-            }
-        }
-    }
-
-    /// What `op` must remember, as it moves the file that was set aside at `from`. Its neighbours are
-    /// likely to be moving too.
-    pub(crate) fn carry_missing_save(&self, from: &Place, op: &mut Op) {
-        let last = self.queue.last_at(&from.spot()).map(|turn| &self.queue.ops[&turn]);
-        let (Some(last), Some(folder)) = (last, op.put().map(|it| it.at.folder)) else { return };
-        let beside = last
-            .missing_at
-            .iter()
-            .filter(|(it, _)| it.folder == from.folder && folder != from.folder);
-        let moved = beside.map(|(it, _)| (Place { folder, ..it.clone() }, self.queue.next_turn));
-        op.missing_at = last.missing_at.iter().cloned().chain(moved).collect();
     }
 
     /// Whether [`Self::keep_here`] may have given a save this name.
@@ -149,24 +90,21 @@ impl Drive {
 
     /// Makes a save that has left the queue a file of this workstation only, with `note` in its name.
     pub(crate) fn keep_here(&mut self, now: Now, turn: Turn, mut op: Op, note: &str, why: &str) {
-        let Action::Put(Put { at, filling, kind, .. }) = op.action else { return };
-        if kind == Some(SaveKind::Ordinary) {
-            let moves = self.queue.ops.range(turn..).filter_map(|(turn, it)| match &it.action {
-                Action::Move { from, to, .. } if from.version == op.id => Some((to.clone(), *turn)),
-                _ => None,
-            });
-            op.missing_at = [(at.clone(), turn)].into_iter().chain(moves).collect();
-        }
+        let Some(Put { at, filling, kind, .. }) = op.put().cloned() else { return };
+        let missing = (kind == Some(SaveKind::Ordinary)).then(|| self.missing_save(turn, &op, &at));
         let path = self.path_to(&at);
         let note = format!("{note}, {:x}", op.id.sequence ^ op.id.incarnation);
         let at = Place { name: at.name.with_note(&note), ..at };
         let text = format!("{why}. It is on this workstation only, as {}", at.name);
         (op.file, op.backup_of, op.progress) = (self.new_file_id(), None, Progress::default());
         // The hub would answer a save under the old id with the old verdict.
-        (op.id, op.reservation) = (self.new_op_id(), None);
+        (op.id, op.reservation, op.recovers) = (self.new_op_id(), None, None);
         op.action =
             Action::Put(Put::creation(at, Filling { node: op.file.into(), ..filling }, None));
-        self.observing(now.wall_ns, op.places().cloned().collect(), |drive| drive.queue.push(op));
+        self.observing(now.wall_ns, op.places().cloned().collect(), |drive| {
+            missing.into_iter().for_each(|it| drive.queue.add_missing(op.file.into(), it));
+            drive.queue.push(op);
+        });
         self.tell(now, path, text);
         self.ask_for_cut_off_folders();
     }

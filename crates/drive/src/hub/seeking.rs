@@ -4,13 +4,17 @@
 //! that leaves a fresh listing for a stale one would show nowhere offline. So all the stale ones are
 //! listed then, in the background. Files leave far more often, mostly by being deleted, so the hub is
 //! asked where each is, and only that folder is listed. So are the folders beside a new marker.
+//!
+//! If the link fails first, the file may have been moved or deleted, and neither can be said. So offline
+//! its old name is still listed, and using that gives EIO.
 
 use std::collections::BTreeSet;
+use std::ops::RangeBounds;
 
-use rushes_ledger::{Content, Entry, FileId, Update};
+use rushes_ledger::{Content, Entry, FileId, Name, NameKey, Place, Spot, Update};
 
 use crate::state::mirror::{Freshness, Listing};
-use crate::{Drive, Task};
+use crate::{Drive, Now, Task};
 
 /// Few, so that a program's own listing does not wait behind them.
 const MAX_REQUESTS_AT_ONCE: usize = 8;
@@ -59,8 +63,8 @@ impl Drive {
     }
 
     /// The files that `updates` may take from their names, unless that is a program's doing here,
-    /// each with its folder.
-    pub(super) fn files_that_may_leave(&self, updates: &[Update]) -> Vec<(FileId, FileId)> {
+    /// each with its place.
+    pub(super) fn files_that_may_leave(&self, updates: &[Update]) -> Vec<(FileId, Place)> {
         let files = updates.iter().filter_map(|update| match update {
             Update::Present(entry) => self.mirror.at(&entry.place().spot()),
             Update::Absent { file, .. } => Some(*file),
@@ -70,26 +74,44 @@ impl Drive {
                 && self.queue.last_at(&it.place().spot()).is_none()
         };
         let entries = files.filter_map(|file| self.mirror.entry(file)).filter(is_work);
-        entries.map(|it| (it.id, it.parent)).collect()
+        entries.map(|it| (it.id, it.place())).collect()
     }
 
     /// Looks for those of them that have left.
-    pub(super) fn seek_files(&mut self, mut files: Vec<(FileId, FileId)>) {
+    pub(super) fn seek_files(&mut self, mut files: Vec<(FileId, Place)>) {
         files.retain(|(file, _)| self.mirror.entry(*file).is_none());
         if files.is_empty() || !self.mirror.listings.values().any(is_stale) {
             return;
         }
-        for (file, folder) in files {
-            if self.listings.search.sought.insert(folder) {
-                self.mirror.listings.edit(&folder).into_iter().for_each(|it| it.is_sought = true);
+        for (file, Place { folder, name }) in files {
+            if let Some(listing) = self.mirror.listings.get(&folder)
+                && listing.departed.len() < MAX_UNLOCATED
+                && let Some(listing) = self.mirror.listings.edit(&folder)
+            {
+                listing.is_sought = true;
+                listing.departed.insert(name.key(), name);
             }
             let search = &mut self.listings.search;
+            search.sought.insert(folder);
             search.unlocated.extend((!search.is_whole).then_some(file));
         }
         match self.listings.search.unlocated.len() > MAX_UNLOCATED {
             true => self.begin_search([]),
             false => self.continue_search(),
         }
+    }
+
+    /// Those empty names of a folder whose files were still being sought when the link failed.
+    pub(crate) fn unexplained_names(
+        &self,
+        folder: FileId,
+        keys: impl RangeBounds<NameKey>,
+    ) -> impl Iterator<Item = (&NameKey, &Name)> {
+        let listing = self.mirror.listings.get(&folder).filter(|_| !self.online);
+        listing.map(|it| it.departed.range(keys)).into_iter().flatten().filter(move |(key, _)| {
+            let spot = Spot { folder, key: (*key).clone() };
+            self.queue.last_at(&spot).is_none() && self.stat_at(&spot).is_none()
+        })
     }
 
     /// The stale folders that the markers among `updates` vouch for.
@@ -104,6 +126,27 @@ impl Drive {
         }));
         let beside = marked.into_iter().flat_map(|it| self.mirror.entries_in(it)).map(|it| it.id);
         beside.filter(|it| self.mirror.listings.get(it).is_some_and(is_stale)).collect()
+    }
+
+    pub(super) fn refresh_for_marker(&mut self, folders: BTreeSet<FileId>) {
+        for folder in &folders {
+            if let Some(listing) = self.mirror.listings.edit_volatile(folder) {
+                listing.is_behind_marker = true;
+            }
+        }
+        self.refresh(folders);
+    }
+
+    /// The link has failed, and their markers may have been seen already.
+    pub(super) fn tell_of_folders_behind_markers(&mut self, now: Now) {
+        let behind =
+            self.mirror.listings.iter().filter(|(_, it)| it.is_behind_marker && is_stale(it));
+        let above = behind.filter_map(|(folder, _)| Some(self.mirror.entry(*folder)?.parent));
+        for folder in BTreeSet::from_iter(above) {
+            let text = "has a new marker, but the link failed before its subfolders were brought up to date";
+            self.tell(now, self.path_of(folder), text);
+        }
+        self.mirror.listings.values_volatile().for_each(|it| it.is_behind_marker = false);
     }
 
     /// The folders at or under `top` that would show an earlier state offline.
@@ -167,7 +210,9 @@ impl Drive {
             self.listings.search = search;
         } else if !search.has_gap {
             for folder in search.sought {
-                self.mirror.listings.edit(&folder).into_iter().for_each(|it| it.is_sought = false);
+                if let Some(listing) = self.mirror.listings.edit(&folder) {
+                    (listing.is_sought, listing.departed) = Default::default();
+                }
             }
         }
     }

@@ -1,9 +1,10 @@
-//! Converts what earlier releases stored in queue formats 1 to 3. No live rule knows of them.
+//! Converts what earlier releases stored in queue formats 1 to 4. No live rule knows of them.
 //!
 //! The old tables have tags of their own. Their rows are deleted in the same transaction that writes
 //! the new ones, so a crash leaves either all of one or all of the other.
 
 mod bases;
+mod missing;
 mod queue;
 mod recent;
 mod rows;
@@ -23,6 +24,7 @@ impl Drive {
     /// Call it once the tables are loaded, and before they are indexed. Returns the deletions, which
     /// must leave in the first [`crate::Writes`].
     pub(crate) fn convert_released_rows(&mut self, disk: &dyn StoredRows) -> io::Result<Vec<Row>> {
+        self.convert_missing_saves(disk)?;
         let mut deletions = Vec::new();
         let recent = take_table::<b'c', Turn, rows::Op>(disk, &mut deletions)?;
         let mut walk = Walk::new(&self.mirror, &recent);
@@ -30,7 +32,10 @@ impl Drive {
         let mut recent = Vec::from_iter(converted);
         let later = take_table::<b'C', Turn, Op>(disk, &mut deletions)?;
         recent.extend(later.into_iter().map(|(_, op)| op));
-        self.convert_recent(&recent);
+        for op in &recent {
+            self.remembrance_of(op, None).into_iter().for_each(|it| self.remember_change(it));
+        }
+        self.convert_commits(disk, &mut deletions)?;
 
         let queued = take_table::<b'q', Turn, rows::Op>(disk, &mut deletions)?;
         let mut walk = Walk::new(&self.mirror, &queued);

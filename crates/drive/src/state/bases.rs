@@ -45,6 +45,12 @@ pub(crate) struct Record {
     /// A user was behind, and one of its programs has loaded this version. The others may not have.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub has_caught_up: bool,
+    /// A user has saved this version, and read nothing there since.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_own_save: bool,
+    /// A user has read an older version since last saving there.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub has_older: bool,
     /// A later version that it has only copied to another file. It may delete that, but not save over it.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub has_copied: Option<OpId>,
@@ -114,6 +120,8 @@ impl Record {
             extent: Extent::Most,
             had_read: None,
             has_caught_up: false,
+            is_own_save: false,
+            has_older: false,
             has_copied: None,
             is_preview: false,
             inherited_at: None,

@@ -21,6 +21,9 @@ pub(crate) struct Behind {
     /// Or a symlink.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub missed_link: bool,
+    /// Or empty.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub missed_empty: bool,
     /// It has missed a save by another user of this workstation, whoever has saved since.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub missed_user: bool,
@@ -53,6 +56,7 @@ impl Behind {
             has_peeked: false,
             missed_render: false,
             missed_link: false,
+            missed_empty: false,
             missed_user: false,
             is_removed_here: false,
             moved: None,

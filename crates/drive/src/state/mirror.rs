@@ -9,7 +9,7 @@ use std::ops::Bound;
 use std::time::Duration;
 
 use rushes_ledger::limits::MAX_FOLDER_DEPTH;
-use rushes_ledger::{Entry, FileId, NameKey, Spot};
+use rushes_ledger::{Entry, FileId, Name, NameKey, Spot};
 use serde::{Deserialize, Serialize};
 
 use super::kept_places::KeptPlaces;
@@ -44,6 +44,9 @@ pub(crate) struct Listing {
     /// Its folder has left its place, perhaps for one whose listing is stale.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_sought: bool,
+    /// The names in it whose files are being sought.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub departed: BTreeMap<NameKey, Name>,
     #[serde(skip)]
     pub freshness: Freshness,
     /// The log index of its latest whole listing's first page.
@@ -55,6 +58,9 @@ pub(crate) struct Listing {
     /// It has been out of sight, where the feed may say nothing of it.
     #[serde(skip)]
     pub was_cut_off: bool,
+    /// It was stale when a marker that vouches for it came.
+    #[serde(skip)]
+    pub is_behind_marker: bool,
     #[serde(skip)]
     names: BTreeMap<NameKey, FileId>,
 }
@@ -242,7 +248,7 @@ impl Mirror {
         }
     }
 
-    fn forget(&mut self, file: FileId) -> Option<Entry> {
+    pub fn forget(&mut self, file: FileId) -> Option<Entry> {
         let entry = self.entries.remove(&file)?.entry;
         if let Some(listing) = self.listings.edit_volatile(&entry.parent) {
             listing.names.remove(&entry.name.key());

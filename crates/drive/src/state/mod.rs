@@ -6,6 +6,7 @@ pub(crate) mod behind;
 pub(crate) mod disk_table;
 pub(crate) mod drafts;
 pub(crate) mod kept_places;
+pub(crate) mod loads;
 pub(crate) mod mirror;
 pub(crate) mod nodes;
 pub(crate) mod queue;
@@ -13,6 +14,7 @@ pub(crate) mod read_only;
 pub(crate) mod reservations;
 pub(crate) mod sweeps;
 pub(crate) mod table;
+pub(crate) mod works;
 pub(crate) mod writers;
 
 use std::collections::BTreeMap;

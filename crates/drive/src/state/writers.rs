@@ -41,8 +41,6 @@ pub(crate) struct Handle {
     pub doubtful_close: Option<DoubtfulClose>,
     /// Its last `close` had only emptied the file, and left it to a child.
     pub is_left_to_child: bool,
-    /// What had cut it short when its opener died, unless another has died since.
-    pub cut_before_opener: Option<Option<Cut>>,
 }
 
 /// A `close` that saved a replacement, and may not have been its process's last.
@@ -114,7 +112,6 @@ impl Handle {
             is_filling: false,
             doubtful_close: None,
             is_left_to_child: false,
-            cut_before_opener: None,
         }
     }
 
@@ -168,11 +165,6 @@ impl Handle {
         let cut = self.unsaved.change.and_then(|_| self.cut_by(process, ending, is_shell));
         self.writers.remove(&process);
         self.is_closed |= process == self.opener.process;
-        if cut.is_some() {
-            // Each of its descriptors tells of the same death.
-            let before = self.cut_before_opener.unwrap_or(self.unsaved.cut);
-            self.cut_before_opener = (process == self.opener.process).then_some(before);
-        }
         // A child that dies after its opener must not make the cut a lighter one.
         if cut.is_some_and(|it| it != Cut::Child) || self.unsaved.cut.is_none() {
             self.unsaved.cut = cut;

@@ -187,11 +187,61 @@ fn o84_nor_does_another_programs_unlock() {
 
 #[test]
 #[should_panic(expected = "the name is empty")]
-fn known_bug_o84_nor_does_the_removal_of_a_lock_file() {
+fn known_bug_o43_nor_does_the_removal_of_a_lock_file() {
     split_a_save(|a, _| {
         a.write(&process(), "p/x.lock", "x");
         a.unlink("p/x.lock").unwrap();
     });
+}
+
+#[test]
+fn o84_a_refill_is_a_replacement_however_late_unless_it_is_a_log_or_a_strangers() {
+    let (editor, fill) = (process(), OpenFlags { truncate: true, append: false });
+    let child = crate::guard::child_of(&editor, process());
+    for (writer, flags, is_replacement) in [
+        (&editor, fill, true),
+        (&child, OpenFlags::default(), true),
+        (&editor, OpenFlags { truncate: false, append: true }, false),
+        (&process(), fill, false),
+    ] {
+        for (aside, is_crash) in [(None, false), (None, true), (Some("p/f.old"), false)] {
+            let (hub, mut a, mut b) = pair_with_file();
+            a.read(&editor, "p/f");
+            match aside {
+                Some(aside) => a.rename(&editor, "p/f", aside).unwrap(),
+                None => a.unlink_as(&editor, "p/f").unwrap(),
+            }
+            a.sync();
+            let opened = a.open(writer, "p/f", flags).unwrap();
+            if flags.append {
+                a.drive.note_appending(opened.handle);
+            }
+            a.put(&opened, "half");
+            if is_crash {
+                a.restart()
+            } else {
+                a.kill(writer, &opened)
+            }
+            sync(&mut a, &mut b);
+            assert_eq!(b.stat("p/f").is_err(), is_replacement, "{aside:?}");
+            let history = hub.history(aside.unwrap_or("p/f"));
+            assert_eq!(history.contains(&"unfinished:half".into()), is_replacement);
+            assert!(a.was_told("unfinished"));
+        }
+    }
+}
+
+#[test]
+fn o84_its_name_can_be_opened_while_a_late_refill_that_was_cut_short_is_still_open() {
+    let ((hub, mut a, _b), editor) = (pair_with_file(), process());
+    a.unlink_as(&editor, "p/f").unwrap();
+    a.sync();
+    let opened = a.open_empty(&editor, "p/f").unwrap();
+    a.flush(&editor, &opened, true);
+    a.write(&process(), "p/f", "next");
+    a.release(&opened);
+    a.sync();
+    assert_eq!(hub.history("p/f").last().unwrap(), "next");
 }
 
 /// A program that has no lock empties `p/f`, and another then releases `p/L`. After half a second

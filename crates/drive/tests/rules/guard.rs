@@ -398,7 +398,7 @@ fn o9_a_folder_that_is_copied_back_conflicts_however_slowly() {
 }
 
 #[test]
-fn o9_a_new_file_long_after_a_rename_commits_and_is_announced() {
+fn o9_a_new_file_long_after_a_rename_commits_and_takes_nothing_away() {
     let (hub, mut a, mut b) = behind_at("p/log", &process());
     a.rename(&process(), "p/log", "p/yesterday").unwrap();
     a.sync();
@@ -406,6 +406,9 @@ fn o9_a_new_file_long_after_a_rename_commits_and_is_announced() {
     a.write(&shell(), "p/log", "ann");
     assert_committed(&hub, &mut a, "p/log");
     b.sync();
+    assert_eq!(b.status().notices, []);
+    a.unlink("p/yesterday").unwrap();
+    sync(&mut a, &mut b);
     assert!(b.was_told("had not read it"));
 }
 
@@ -635,4 +638,25 @@ fn o104_deleting_a_colleagues_file_that_was_renamed_over_a_known_one_is_announce
         assert_eq!(hub.conflicts().len(), usize::from(is_conflict), "{case}");
         assert!(is_conflict || b.was_told("deleted") != loads, "{case}");
     }
+}
+
+/// Ann's user has read the file. Bob saves it, and another of her programs removes it and makes it again.
+fn put_back_slowly(name: &str, bobs: &str) -> Vec<String> {
+    let ((hub, mut a, mut b), tar) = (pair(), process());
+    a.write(&process(), name, "v1");
+    a.read(&process(), name);
+    sync(&mut a, &mut b);
+    b.write(&process(), name, bobs);
+    sync(&mut b, &mut a);
+    a.unlink_as(&tar, name).unwrap();
+    a.sync();
+    a.write(&tar, name, "ann");
+    sync(&mut a, &mut b);
+    hub.conflicts()
+}
+
+#[test]
+fn o8_only_an_empty_file_at_a_locks_name_may_be_removed_unloaded_and_made_again() {
+    assert_eq!(put_back_slowly("p/Cargo.lock", "bob"), ["/p/Cargo.lock"]);
+    assert_eq!(put_back_slowly("p/job.lock", ""), [""; 0]);
 }

@@ -286,6 +286,53 @@ fn w45_a_new_file_that_was_written_before_it_was_locked_is_locked_once_it_is_sav
     assert_eq!(lock(&mut b, &bobs, LockMode::Exclusive), Ok(()));
 }
 
+/// Ann has written `p/new` and locked it, and has not saved it.
+fn with_a_locked_draft() -> (Hub, Station, Station, Opened) {
+    let (hub, mut a, b) = pair_with_file();
+    let anns = open(&mut a, "p/new");
+    a.put(&anns, "ann");
+    lock(&mut a, &anns, LockMode::Exclusive).unwrap();
+    (hub, a, b, anns)
+}
+
+#[test]
+fn w45_its_name_is_locked_until_then_and_passes_on_after_its_save() {
+    for (name, text) in [("p/new", None), ("p/NEW", Some("bob"))] {
+        let (hub, mut a, mut b, anns) = with_a_locked_draft();
+        let bobs = open(&mut b, name);
+        text.inspect(|it| b.put(&bobs, it));
+        (0..10).for_each(|_| sync(&mut a, &mut b));
+        assert_eq!(lock(&mut b, &bobs, LockMode::Shared), Err(Errno::Locked));
+        a.stall_uploads_from = 0;
+        unlock(&mut a, &anns);
+        assert_eq!(lock(&mut b, &bobs, LockMode::Shared), Err(Errno::Locked));
+        a.stall_uploads_from = u64::MAX;
+        a.sync();
+        let mut c = third(&hub);
+        let cys = open(&mut c, "p/new");
+        assert_eq!(lock(&mut c, &cys, LockMode::Exclusive), Ok(()));
+        assert_eq!(hub.history("p/new"), ["ann"]);
+    }
+}
+
+#[test]
+fn w45_that_binds_a_colleagues_file_there_and_ends_when_the_new_one_leaves() {
+    for is_renamed in [false, true] {
+        let (_hub, mut a, mut b, _anns) = with_a_locked_draft();
+        b.write(&process(), "p/new", "");
+        let bobs = open(&mut b, "p/new");
+        assert_eq!(lock(&mut b, &bobs, LockMode::Exclusive), Err(Errno::Locked));
+        match is_renamed {
+            true => a.rename(&process(), "p/new", "p/next").unwrap(),
+            false => a.unlink("p/new").unwrap(),
+        }
+        sync(&mut a, &mut b);
+        assert_eq!(lock(&mut b, &bobs, LockMode::Exclusive), Ok(()));
+        let next = open(&mut b, "p/next");
+        assert_eq!(lock(&mut b, &next, LockMode::Exclusive).is_err(), is_renamed);
+    }
+}
+
 #[test]
 fn w45_locking_a_new_file_that_has_been_written_shows_colleagues_no_empty_one() {
     let (_hub, mut a, mut b) = pair_with_file();

@@ -274,3 +274,28 @@ fn go_past_the_depth_limit(is_restarted: bool) {
     let recovered = b.names("p").into_iter().find(|it| it.starts_with("recovered")).unwrap();
     assert_eq!(b.peek(&format!("p/{recovered}/take")), "take");
 }
+
+#[test]
+fn b4_work_in_a_lost_project_is_held_until_its_author_has_access_again() {
+    let (hub, mut a, mut b) = with_closed_project();
+    let backup = hub.back_up();
+    let open_project = |b: &mut Station| {
+        b.mkdir("new").unwrap();
+        b.sync();
+        grant(&hub, "new", Some(Access::Editor));
+    };
+    open_project(&mut b);
+    a.connect();
+    a.mkdir("new/shot").unwrap();
+    a.write(&process(), "new/shot/cut", "committed");
+    a.sync();
+    a.disconnect();
+    a.write(&process(), "new/shot/notes", "queued");
+    crate::salvage::lose(&hub, &backup, [&mut a, &mut b]);
+    (0..5).for_each(|_| a.sync());
+    assert_eq!((a.status().queued, a.status().held), (4, 4));
+    assert!(a.drive.progress(FileId::ROOT, u64::MAX).unwrap_err().contains("ask an administrator"));
+    open_project(&mut b);
+    (0..5).for_each(|_| sync(&mut a, &mut b));
+    assert_eq!((a.status().queued, b.names("new/shot").len()), (0, 2));
+}

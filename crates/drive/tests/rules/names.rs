@@ -88,7 +88,7 @@ fn a_refused_save_outlives_its_folder() {
         a.divert_next_batch = true;
         a.write(&process(), "p/d/e/f", "work");
         let verdict = Verdict::Refused(rushes_ledger::Refusal::NameTaken);
-        let outcome = rushes_ledger::Outcome::Decided { verdict, updates: Vec::new(), trace: None };
+        let outcome = rushes_ledger::Outcome::Decided { verdict, updates: Vec::new() };
         a.drive.handle_outcomes(a.now(), hub.position(), [(a.diverted[0].operation.id, outcome)]);
         let name = a.names("p/d/e").pop().unwrap();
         assert!(name.starts_with("f (refused"));

@@ -70,7 +70,7 @@ fn after_an_absence_changes_are_found_and_the_kernel_is_told() {
 }
 
 #[test]
-fn a_hub_that_lost_history_is_sent_it_again() {
+fn a_loss_is_noticed_though_the_log_has_grown_past_it() {
     let (hub, mut a, mut b) = pair_with_file();
     let backup = hub.0.borrow().log.clone();
     b.mkdir("p/bobs").unwrap();
@@ -87,9 +87,11 @@ fn a_hub_that_lost_history_is_sent_it_again() {
     assert!(a.was_told("lost part of its history"));
     b.connect();
     sync(&mut b, &mut a);
-    assert_eq!(hub.history("p/g"), ["v1", "v2"]);
-    assert_eq!([a.names("p"), b.names("p")], [["bobs", "g"], ["bobs", "g"]]);
-    assert_eq!(b.peek("p/bobs/new"), "ann");
+    let (names, inner) = (b.names("p"), b.names("p/bobs"));
+    assert_eq!((a.names("p"), hub.history("p/f")), (names.clone(), vec!["v1".into()]));
+    assert_eq!((names.len(), inner.len()), (3, 1));
+    assert_eq!(b.peek(&format!("p/{}", names[2])), "v2");
+    assert_eq!(b.peek(&format!("p/bobs/{}", inner[0])), "ann");
 }
 
 #[test]

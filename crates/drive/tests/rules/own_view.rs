@@ -1,7 +1,5 @@
 //! The view is always a tree that shows this workstation's queued saves.
 
-mod restored;
-
 use rushes_ledger::{Access, Action};
 
 use crate::support::*;
@@ -291,13 +289,39 @@ fn v11_a_single_file_that_moved_during_an_absence_shows_at_its_new_place_offline
 }
 
 #[test]
-#[should_panic(expected = "the file shows nowhere")]
-fn known_bug_v11_a_file_shows_nowhere_if_the_link_fails_while_it_is_sought() {
+fn v11_a_file_is_listed_at_its_old_name_if_the_link_fails_while_it_is_sought() {
     let (hub, mut a) = miss_a_move(true, false);
     a.slow_listing = Some(hub.entry("p/y").id);
-    a.names("p/x");
+    assert_eq!(a.names("p/x"), [""; 0]);
     a.disconnect();
-    assert!(a.stat("p/x/f").is_ok() || a.stat("p/y/f").is_ok(), "the file shows nowhere");
+    ["p/x/e", "p/x/g"].iter().for_each(|it| a.write(&process(), it, "ann"));
+    for _ in 0..2 {
+        assert_eq!(a.names("p/x"), ["e", "f", "g"]);
+        assert_eq!(a.stat("p/x/f").err(), Some(Errno::Offline));
+        a.restart();
+    }
+    a.slow_listing = None;
+    a.connect();
+    a.sync();
+    a.disconnect();
+    assert_eq!(a.names("p/x"), ["e", "g"]);
+    assert_eq!(a.peek("p/y/f"), "v1");
+}
+
+#[test]
+fn v11_and_a_marker_that_is_ahead_of_its_frames_then_is_told_of() {
+    for is_cut_off in [false, true] {
+        let (hub, mut a, mut b) = pair_with(&["p/frames"]);
+        a.restart();
+        a.names("p");
+        a.slow_listing = is_cut_off.then(|| hub.entry("p/frames").id);
+        b.write(&process(), "p/frames/1.exr", "frame");
+        b.write(&process(), "p/DONE", "");
+        sync(&mut b, &mut a);
+        a.disconnect();
+        assert_eq!(a.names("p/frames").is_empty(), is_cut_off);
+        assert_eq!(a.was_told("has a new marker"), is_cut_off);
+    }
 }
 
 #[test]

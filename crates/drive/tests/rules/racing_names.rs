@@ -89,7 +89,47 @@ fn o26_a_program_that_has_read_the_name_since_it_emptied_it_is_refused_like_any_
 }
 
 #[test]
+fn c15_two_machines_that_make_the_same_rename_to_a_free_name_do_not_conflict() {
+    for is_loaded_first in [false, true] {
+        let ((hub, mut a, mut b), editor) = (pair_with_file(), process());
+        a.write(&process(), "p/new", "new");
+        sync(&mut a, &mut b);
+        if is_loaded_first {
+            b.read(&editor, "p/new");
+        }
+        b.names("p");
+        b.disconnect();
+        [&mut a, &mut b]
+            .into_iter()
+            .for_each(|it| it.rename(&process(), "p/new", "p/free").unwrap());
+        a.sync();
+        if !is_loaded_first {
+            b.read(&editor, "p/free");
+        }
+        b.connect();
+        b.sync();
+        b.write(&editor, "p/free", "edited");
+        sync(&mut b, &mut a);
+        assert_eq!(
+            (a.peek("p/free"), hub.conflicts().len()),
+            ("edited".into(), 0),
+            "{is_loaded_first}"
+        );
+    }
+}
+
+#[test]
 fn o29_the_same_rename_on_two_machines_leaves_either_as_a_base() {
+    assert_eq!(save_after_the_same_rename(true), ("edited".into(), 0));
+}
+
+#[test]
+fn but_not_one_that_lost_a_conflict_and_was_never_loaded() {
+    assert_eq!(save_after_the_same_rename(false), ("new".into(), 1));
+}
+
+/// What the file then holds, and how many conflicts there are.
+fn save_after_the_same_rename(is_loaded: bool) -> (String, usize) {
     let (hub, mut a, mut b) = pair_with_file();
     let (mut c, editor) = (third(&hub), process());
     a.write(&process(), "p/new", "new");
@@ -101,7 +141,9 @@ fn o29_the_same_rename_on_two_machines_leaves_either_as_a_base() {
     a.rename(&process(), "p/new", "p/f").unwrap();
     b.rename(&process(), "p/new", "p/f").unwrap();
     c.write(&process(), "p/f", "cy");
-    b.read(&editor, "p/f");
+    if is_loaded {
+        b.read(&editor, "p/f");
+    }
     for station in [&mut a, &mut c, &mut b] {
         station.connect();
         station.sync();
@@ -117,7 +159,7 @@ fn o29_the_same_rename_on_two_machines_leaves_either_as_a_base() {
     b.sync();
     b.write(&editor, "p/f", "edited");
     b.sync();
-    assert_eq!((hub.history("p/f").last().unwrap().as_str(), hub.conflicts().len()), ("edited", 0));
+    (b.peek("p/f"), hub.conflicts().len())
 }
 
 #[test]

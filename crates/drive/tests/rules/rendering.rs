@@ -377,7 +377,7 @@ fn o112_a_marker_waits_until_a_frame_that_was_set_aside_has_been_dealt_with() {
     let markers = [("p/out/DONE", ""), ("p/DONE", "2 frames"), ("p/out/finished", "")];
     for ((marker, text), is_late) in markers.into_iter().flat_map(|it| [(it, false), (it, true)]) {
         let ((hub, mut a, mut b), frame) = (pair(), "p/out/shot.1001.exr");
-        ["p/out", "p/other"].into_iter().for_each(|it| _ = a.mkdir(it).unwrap());
+        ["p/out", "other"].into_iter().for_each(|it| _ = a.mkdir(it).unwrap());
         a.write(&renderer(), frame, "take 1");
         a.sync();
         a.stall_uploads_from = 10;
@@ -392,11 +392,11 @@ fn o112_a_marker_waits_until_a_frame_that_was_set_aside_has_been_dealt_with() {
         if is_late {
             a.write(&process(), marker, text);
         }
-        a.write(&process(), "p/other/DONE", "");
+        a.write(&process(), "other/DONE", "");
         a.restart();
         sync(&mut a, &mut b);
         assert!(b.stat(marker).is_err(), "{marker} vouches for the old frame");
-        assert!(b.stat("p/other/DONE").is_ok());
+        assert!(b.stat("other/DONE").is_ok());
         let why = a.drive.progress(hub.entry("p").id, u64::MAX).unwrap_err();
         assert!(why.contains("(damaged, "), "{why}");
 
@@ -459,8 +459,7 @@ fn o112_nor_does_it_go_when_the_frames_are_moved_or_the_new_save_conflicts() {
 }
 
 #[test]
-#[should_panic(expected = "the marker vouches for the old frame")]
-fn known_bug_o112_nor_when_only_the_old_frame_is_moved_afterwards() {
+fn o112_nor_when_only_the_old_frame_is_moved_afterwards() {
     let ((_hub, mut a, mut b), frame) = (pair(), "p/out/shot.1001.exr");
     ["p/out", "p/final"].into_iter().for_each(|it| _ = a.mkdir(it).unwrap());
     a.write(&renderer(), frame, "take 1");
@@ -474,7 +473,7 @@ fn known_bug_o112_nor_when_only_the_old_frame_is_moved_afterwards() {
     assert!(b.stat("p/final/DONE").is_err(), "the marker vouches for the old frame");
 }
 
-fn set_aside(station: &mut Station, file: &str) {
+pub fn set_aside(station: &mut Station, file: &str) {
     let Content::Staged { snapshot, .. } = station.stat(file).unwrap().saved.unwrap().content
     else {
         panic!("it is queued")
@@ -483,31 +482,79 @@ fn set_aside(station: &mut Station, file: &str) {
 }
 
 #[test]
-#[should_panic(expected = "the marker is still held")]
-fn known_bug_o128_a_marker_goes_once_the_new_saves_conflict_is_resolved() {
-    let (hub, mut a, mut b) = pair_with_file();
-    a.stall_uploads_from = 10;
-    a.write(&shell(), "p/f", "take 2, which is damaged");
-    set_aside(&mut a, "p/f");
-    a.write(&shell(), "p/f", "take 2");
-    a.write(&shell(), "p/DONE", "");
-    sync(&mut a, &mut b);
-    let entry = hub.entry("p/f");
-    let (side, current) = (entry.sides[0].op, entry.made_by);
-    a.request(Change::Resolve {
-        file: entry.id,
-        current,
-        seen: vec![side],
-        keep: Keep::Side(side),
-    });
-    hub.pass(std::time::Duration::from_secs(3600));
-    sync(&mut a, &mut b);
-    assert_eq!(b.peek("p/f"), "take 2");
-    let has_gone = b.stat("p/DONE").is_ok();
+fn o128_a_marker_goes_once_anyone_has_resolved_the_new_saves_conflict() {
+    for is_own in [true, false] {
+        let (hub, mut a, mut b) = pair_with_file();
+        a.stall_uploads_from = 10;
+        a.write(&shell(), "p/f", "take 2, which is damaged");
+        set_aside(&mut a, "p/f");
+        a.write(&shell(), "p/f", "take 2");
+        a.write(&shell(), "p/DONE", "");
+        sync(&mut a, &mut b);
+        a.restart();
+        sync(&mut a, &mut b);
+        assert!(b.stat("p/DONE").is_err());
+        crate::unloaded::resolve(&hub, if is_own { &mut a } else { &mut b }, true);
+        sync(&mut a, &mut b);
+        assert_eq!(a.status().changes, [], "{is_own}");
+        assert_eq!([b.peek("p/f"), b.peek("p/DONE")], ["take 2", ""]);
+    }
+}
 
-    let remains = a.names("p").into_iter().find(|it| it.contains("(damaged, ")).unwrap();
-    a.unlink(&format!("p/{remains}")).unwrap();
+#[test]
+fn o112_a_marker_waits_neither_for_later_saves_nor_for_its_own_earlier_one() {
+    let (_hub, mut a, mut b) = pair();
+    a.disconnect();
+    a.stall_uploads_from = 10;
+    a.write(&process(), "p/DONE", "");
+    a.write(&process(), "p/card.mhl", "a list, which is damaged");
+    set_aside(&mut a, "p/card.mhl");
+    a.write(&process(), "p/card.mhl", "a list");
+    a.connect();
     sync(&mut a, &mut b);
-    assert!(b.stat("p/DONE").is_ok());
-    assert!(has_gone, "the marker is still held");
+    assert_eq!([b.peek("p/DONE"), b.peek("p/card.mhl")], ["", "a list"]);
+}
+
+#[test]
+fn o112_a_marker_waits_in_the_project_to_which_the_folder_has_gone() {
+    let (_hub, mut a, mut b) = pair();
+    ["p/out", "q"].into_iter().for_each(|it| _ = a.mkdir(it).unwrap());
+    a.stall_uploads_from = 10;
+    a.write(&renderer(), "p/out/shot.1001.exr", "a frame, which is damaged");
+    set_aside(&mut a, "p/out/shot.1001.exr");
+    a.rename(&process(), "p/out", "q/out").unwrap();
+    a.write(&process(), "q/DONE", "");
+    sync(&mut a, &mut b);
+    assert_eq!(b.names("q"), ["out"]);
+}
+
+#[test]
+fn s13_a_listed_marker_waits_for_every_folder_below_and_a_manifest_for_the_one_above() {
+    for (marker, text, waits) in [
+        ("p/card/card.mhl", "list", true),
+        ("p/DONE", "", true),
+        ("p/card/ascmhl/0001.mhl", "list", true),
+        ("p/card/root/ASCMHL/0001.mhl", "list", true),
+        ("p/card/ascmhl/ascmhl_chain.xml", "chain", true),
+        ("p/card/notes/0001.mhl", "list", false),
+        ("p/card/notes/ascmhl/0001.mhl", "list", false),
+        ("p/card/ascmhl/notes.txt", "text", false),
+        ("p/card/empty", "", false),
+    ] {
+        let (_hub, mut a, mut b) = pair();
+        for folder in
+            ["", "/root", "/root/clip", "/root/ASCMHL", "/ascmhl", "/notes", "/notes/ascmhl"]
+        {
+            a.mkdir(&format!("p/card{folder}")).unwrap();
+        }
+        a.stall_uploads_from = 10;
+        a.write(&process(), "p/card/root/clip/c1.mxf", "a long clip");
+        a.write(&process(), marker, text);
+        a.restart();
+        sync(&mut a, &mut b);
+        assert_eq!(b.stat(marker).is_err(), waits, "{marker}");
+        a.stall_uploads_from = u64::MAX;
+        sync(&mut a, &mut b);
+        assert_eq!(b.peek(marker), text);
+    }
 }

@@ -422,10 +422,31 @@ fn emptied_before_a_crash(hold: Hold) -> String {
 }
 
 #[test]
-#[should_panic(expected = "the old content is back")]
-fn known_bug_w33_an_emptying_survives_a_crash_just_after_a_doubtful_close() {
+fn w33_an_emptying_survives_a_crash_once_its_close_is_known_to_be_the_last() {
     assert_eq!(emptied_before_a_crash(Hold::Nothing), "");
-    assert_eq!(emptied_before_a_crash(Hold::Doubtful), "", "the old content is back");
+    // A shell closes a duplicate before its command writes.
+    assert_eq!(emptied_before_a_crash(Hold::Doubtful), "v1");
+}
+
+#[test]
+fn w4_w60_a_doubtful_close_is_told_of_if_it_can_no_longer_be_taken_back() {
+    for (hold, is_crash) in
+        [(Hold::Provisional, true), (Hold::Doubtful, false), (Hold::Nothing, true)]
+    {
+        let ((_hub, mut a, _b), editor) = (pair_with_file(), process());
+        let opened = a.open_empty(&editor, "p/f").unwrap();
+        a.put(&opened, "half");
+        let flush = Flush { hold, ..Flush::new(editor.process, false) };
+        let ticket = a.drive.flush(a.now(), opened.handle, flush);
+        a.snapshot(ticket);
+        if is_crash {
+            a.restart();
+        } else {
+            a.drive.hurry(a.now(), FileId::ROOT);
+            a.kill(&editor, &opened);
+        }
+        assert_eq!(a.was_told("may be unfinished"), hold != Hold::Nothing, "{hold:?}");
+    }
 }
 
 /// Samba closes a replacement, and the mount crashes before it knows whether a client asked for that.

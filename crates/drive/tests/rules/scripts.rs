@@ -74,6 +74,7 @@ fn o57_a_save_on_another_programs_load_is_announced_however_the_file_is_replaced
             let (hub, mut a, mut b) = pair();
             a.mkdir("p/r").unwrap();
             a.write(&shell(), "p/r/e", "v1");
+            a.read(&process(), "p/r/e");
             sync(&mut a, &mut b);
             b.read(&process(), "p/r/e");
             b.write(&process(), "p/r/e", "bob");
@@ -96,7 +97,7 @@ fn o57_a_save_on_another_programs_load_is_announced_however_the_file_is_replaced
             }
             sync(&mut a, &mut b);
             assert_eq!((hub.conflicts(), b.peek("p/r/e")), (Vec::new(), "ann".into()), "{way}");
-            assert_eq!(b.was_told("was replaced"), !is_own_load, "{way}");
+            assert_eq!(b.was_told("had not read it"), !is_own_load, "{way}");
         }
     }
 }
@@ -142,7 +143,7 @@ fn o64_a_filter_may_load_a_colleagues_version_under_the_name_that_it_was_moved_t
             let has_loaded = ["filter", "child"].contains(&reader);
             assert_eq!(hub.conflicts().is_empty(), has_loaded, "{moved} {reader}");
             if has_loaded {
-                assert!(b.was_told("was replaced"));
+                assert_eq!(b.was_told("was replaced"), reader == "child", "{moved} {reader}");
                 a.write(&shell(), "p/f", "again");
                 a.sync();
                 assert_eq!(hub.history("p/f"), ["v1", "bob", "ann", "again"]);

@@ -32,8 +32,11 @@ fn busy_workstation() -> (Hub, Station) {
 }
 
 fn version_1_rows() -> BTreeMap<Vec<u8>, Vec<u8>> {
-    let rows = include_str!("journal-v1.txt").lines().filter_map(|line| line.split_once(' '));
+    rows_in(include_str!("journal-v1.txt"))
+}
 
+fn rows_in(text: &str) -> BTreeMap<Vec<u8>, Vec<u8>> {
+    let rows = text.lines().filter_map(|line| line.split_once(' '));
     rows.map(|(key, value)| (hex::decode(key).unwrap(), hex::decode(value).unwrap())).collect()
 }
 
@@ -95,6 +98,26 @@ fn a_version_1_journal_is_converted_once_and_in_one_transaction() {
     assert_eq!(start(&rows), []);
 }
 
+/// 01544c6b had set a save of `p/f` aside, and was holding `p/DONE`.
+#[test]
+fn a_marker_that_version_4_held_waits_until_its_work_is_saved_again() {
+    let (_hub, mut a, mut b) = pair_with_file();
+    a.disk.rows = rows_in(include_str!("set-aside-v4.txt"));
+    for _ in 0..2 {
+        a.start();
+        a.connect();
+        sync(&mut a, &mut b);
+        assert_eq!((a.status().held, b.names("p")), (1, vec!["f".into()]));
+    }
+    a.read(&process(), "p/f");
+    a.write(&process(), "p/f", "v2");
+    a.sync();
+    a.restart();
+    a.write(&process(), "p/next.done", "");
+    sync(&mut a, &mut b);
+    assert_eq!(b.names("p"), ["DONE", "f", "next.done"]);
+}
+
 #[test]
 fn a_damaged_row_is_an_error() {
     let (_hub, a) = busy_workstation();
@@ -106,7 +129,8 @@ fn a_damaged_row_is_an_error() {
         // A base or a commit is read only when it is needed, and then the drive must not carry on without it.
         let read_all = AssertUnwindSafe(|| {
             drive.prune_bases(Now::default(), &mut Pruning::default());
-            drive.committed_saves(true).count()
+            drive.handle_history_lost(Now::default());
+            drive.questions_after_loss()
         });
         assert!(catch_unwind(read_all).is_err());
     }

@@ -135,7 +135,8 @@ fn o68_a_new_folder_is_listed_before_it_is_moved_aside() {
 #[test]
 fn o68_a_save_on_another_programs_load_of_a_new_folders_file_is_announced() {
     for is_own_load in [false, true] {
-        let ((hub, mut a, mut b), saver) = (replaced(true), process());
+        let copy_out = |a: &mut Station| _ = a.read(&process(), "p/r/e");
+        let ((hub, mut a, mut b), saver) = (replaced_after(true, copy_out), process());
         a.read(&if is_own_load { saver.clone() } else { process() }, "p/r/e");
         a.write(&saver, "p/r/e", "ann");
         sync(&mut a, &mut b);
@@ -511,7 +512,7 @@ fn o110_an_append_does_not_let_an_outdated_folder_replace_another_users_save() {
         a.rename(&child_of(&tool, process()), "p/m", "p/current").unwrap();
         a.sync();
         assert_eq!(hub.conflicts(), ["/p/current/f"], "after {after}");
-        assert!(a.was_told("was deleted by user 1000"), "after {after}");
+        assert!(a.was_told("was deleted by someone"), "after {after}");
     }
 }
 

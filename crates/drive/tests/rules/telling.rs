@@ -36,7 +36,7 @@ fn o10_a_program_that_only_peeked_at_an_older_version_is_announced() {
 }
 
 #[test]
-fn o10_any_other_deletion_of_a_missed_version_is_announced_once_for_the_folder() {
+fn o10_any_other_deletion_of_a_missed_version_is_announced_once() {
     for appends in [false, true] {
         let (hub, mut a, mut b) = pair();
         let files = ["p/f", "p/g", "p/h"];
@@ -47,10 +47,11 @@ fn o10_any_other_deletion_of_a_missed_version_is_announced_once_for_the_folder()
         if appends {
             files.iter().for_each(|it| append(&mut a, &shell(), it, "+note"));
         }
-        files.iter().for_each(|it| a.unlink(it).unwrap());
+        let rm = process();
+        files.iter().for_each(|it| a.unlink_as(&rm, it).unwrap());
         sync(&mut a, &mut b);
         assert!(hub.conflicts().is_empty() && b.names("p").is_empty());
-        assert_eq!(notices(&b, "was deleted by someone"), 1, "{appends}");
+        assert_eq!([notices(&b, ""), notices(&b, "and 2 more")], [1; 2], "{appends}");
     }
 }
 
@@ -100,21 +101,23 @@ fn o18_every_replaced_file_is_named_whatever_else_is_said() {
 }
 
 #[test]
-fn c26_saves_on_another_programs_loads_are_announced_once_for_the_folder() {
+fn c26_saves_that_may_be_of_older_copies_are_announced_once_for_each_turn() {
     let (hub, mut a, mut b) = pair();
     a.mkdir("p/q").unwrap();
     let files = ["p/f", "p/g", "p/h", "p/q/f"];
     files.iter().for_each(|it| a.write(&process(), it, "v1"));
+    let script = shell();
     for round in 1..=2 {
+        files.iter().for_each(|it| _ = a.read(&process(), it));
         sync(&mut a, &mut b);
         files.iter().for_each(|it| _ = b.read(&process(), it));
         files.iter().for_each(|it| b.write(&process(), it, "bob"));
         sync(&mut b, &mut a);
         files.iter().for_each(|it| _ = a.read(&process(), it));
-        files.iter().for_each(|it| a.write(&shell(), it, "ann"));
+        files.iter().for_each(|it| a.write(&script, it, "ann"));
         sync(&mut a, &mut b);
         assert!(hub.conflicts().is_empty());
-        assert_eq!(notices(&b, "had not read it"), 2 * round);
+        assert_eq!(notices(&b, "had not read it"), round);
     }
 }
 
@@ -124,9 +127,10 @@ fn o17_another_users_new_file_is_not_replaced_or_deleted_in_silence() {
     let other = || Caller { uid: 2, ..shell() };
     a.write(&other(), "p/f", "other");
     a.write(&shell(), "p/f", "ann");
-    assert_eq!(notices(&a, "was saved by user 1000"), 1);
+    assert_eq!(notices(&a, "was replaced"), 1);
     a.unlink_as(&other(), "p/f").unwrap();
-    assert_eq!(notices(&a, "was deleted by user 2"), 1);
+    a.sync();
+    assert_eq!(notices(&a, "was deleted"), 1);
 }
 
 #[test]

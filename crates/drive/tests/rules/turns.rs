@@ -169,26 +169,18 @@ fn o52_a_turn_at_a_copy_of_an_unloaded_version_is_a_conflict_and_later_turns_are
 }
 
 #[test]
-fn o33_a_turn_tells_the_author_across_a_crash_an_absence_or_a_restored_hub() {
-    for fault in ["crash", "absence", "restore"] {
+fn o33_a_turn_tells_the_author_across_a_crash_or_an_absence() {
+    for fault in ["crash", "absence"] {
         let ((hub, mut a, mut b), job) = (appended_unread(true), shell());
-        let backup = hub.back_up();
         let opened = begin_turn(&mut a, &job, false, "ann");
         a.flush(&job, &opened, false);
         match fault {
             "crash" => a.restart(),
-            "absence" => {
+            _ => {
                 a.disconnect();
                 a.release(&opened);
                 a.restart();
                 a.connect();
-            }
-            _ => {
-                a.release(&opened);
-                a.sync();
-                b.disconnect();
-                crate::restored::lose(&hub, backup, [&mut a, &mut b]);
-                [&mut a, &mut b].into_iter().for_each(crate::restored::come_back);
             }
         }
         sync(&mut a, &mut b);

@@ -7,7 +7,11 @@ use crate::guard::{PEEK, append, behind_at, child_of, read_part};
 use crate::support::*;
 
 pub fn resolve(hub: &Hub, station: &mut Station, keeps_side: bool) {
-    let entry = hub.entry("p/f");
+    resolve_at(hub, station, "p/f", keeps_side);
+}
+
+pub fn resolve_at(hub: &Hub, station: &mut Station, file: &str, keeps_side: bool) {
+    let entry = hub.entry(file);
     let seen = Vec::from_iter(entry.sides.iter().map(|it| it.op));
     let keep = if keeps_side { Keep::Side(seen[0]) } else { Keep::Current };
     let (file, current) = (entry.id, entry.made_by);
@@ -280,6 +284,10 @@ fn o48_a_first_peek_does_not_hide_a_slow_save_from_the_author() {
         a.write(&process(), "p/f", "ann");
         sync(&mut a, &mut b);
         assert_eq!((hub.conflicts(), b.peek("p/f")), (Vec::new(), "ann".into()));
+        // A file that was only moved goes when its new name is cleared.
+        assert_eq!(b.was_told("had not read it"), to.is_none(), "{to:?}");
+        to.into_iter().for_each(|it| a.unlink(it).unwrap());
+        sync(&mut a, &mut b);
         assert!(b.was_told("had not read it"), "{to:?}");
     }
 }

@@ -23,7 +23,7 @@ fn o98_a_file_that_another_user_has_moved_to_a_known_name_is_guarded() {
         a.unlink_as(&if is_editor { editor } else { process() }, "p/f").unwrap();
         a.sync();
         assert_eq!(hub.conflicts().len(), usize::from(is_editor));
-        assert!(is_editor || a.was_told("was deleted by user 1000"));
+        assert!(is_editor || a.was_told("was deleted by someone"));
     }
 }
 
@@ -123,7 +123,7 @@ fn o105_a_save_through_ones_own_link_to_another_users_file_is_announced() {
     a.unlink_as(&bob(), "p/f").unwrap();
     a.symlink("p/f", "z").unwrap();
     a.write(&editor, "p/z", "stale");
-    assert!(a.was_told("was saved by user 1000"));
+    assert!(a.was_told("was replaced"));
 }
 
 #[test]
@@ -201,14 +201,13 @@ fn o116_a_peek_at_a_later_save_outlasts_the_commit_of_ones_own() {
 }
 
 #[test]
-#[should_panic(expected = "nobody is told")]
-fn known_bug_o120_replacing_another_users_file_after_a_first_peek_is_announced() {
+fn o120_replacing_another_users_file_after_a_first_peek_is_announced() {
     let ((hub, mut a, _b), editor) = (pair(), process());
     a.write(&bob(), "p/f", "bob");
     read_part(&mut a, &editor, "p/f", PEEK);
     a.write(&editor, "p/f", "ann");
     a.sync();
-    assert!(!hub.conflicts().is_empty() || a.was_told("was saved by user"), "nobody is told");
+    assert!(!hub.conflicts().is_empty() || a.was_told("was replaced"), "nobody is told");
 }
 
 #[test]
@@ -244,11 +243,11 @@ fn o121_another_users_link_is_guarded_in_a_folder_that_is_made_again() {
     a.mkdir("p/d").unwrap();
     a.write(&editor, "p/d/f", "stale");
     a.sync();
-    assert!(!hub.conflicts().is_empty() || a.was_told("by user 1000"), "nobody is told");
+    assert!(!hub.conflicts().is_empty() || a.was_told("had not read it"), "nobody is told");
 }
 
 #[test]
-#[should_panic(expected = "nobody is told")]
+#[should_panic(expected = "the stale save wins")]
 fn known_bug_o121_a_link_that_another_user_has_pointed_elsewhere_is_guarded_after_a_peek() {
     for is_committed in [true, false] {
         let ((hub, mut a, _b), editor, bob) = (pair(), process(), bob());
@@ -272,15 +271,14 @@ fn known_bug_o121_a_link_that_another_user_has_pointed_elsewhere_is_guarded_afte
         a.drive.unlock(a.now(), held.node);
         a.connect();
         a.sync();
-        let is_told = !hub.conflicts().is_empty() || a.was_told("was saved by user");
-        assert!(is_told || is_committed, "nobody is told");
-        assert_eq!(hub.conflicts(), ["/p/v2"]);
+        let is_told = !hub.conflicts().is_empty() || a.was_told("was replaced");
+        assert!(is_told, "nobody is told");
+        assert_eq!(hub.conflicts(), ["/p/v2"], "the stale save wins");
     }
 }
 
 #[test]
-#[should_panic(expected = "nobody is told")]
-fn known_bug_o124_saving_over_another_users_unread_file_after_renaming_it_is_announced() {
+fn o124_saving_over_another_users_unread_file_after_renaming_it_is_announced() {
     for is_one_workstation in [false, true] {
         let ((hub, mut a, mut b), editor) = (pair_with_file(), process());
         a.read(&editor, "p/f");
@@ -291,9 +289,48 @@ fn known_bug_o124_saving_over_another_users_unread_file_after_renaming_it_is_ann
         a.write(&editor, "p/f", "ann");
         sync(&mut a, &mut b);
         assert_eq!(hub.history("p/f")[1], "bob");
-        let is_told =
-            !hub.conflicts().is_empty() || a.was_told("by user") || b.was_told("was replaced");
-        assert!(is_told || !is_one_workstation, "nobody is told");
+        let is_told = !hub.conflicts().is_empty()
+            || a.was_told("had not read it")
+            || b.was_told("was replaced");
         assert!(is_told);
+    }
+}
+
+/// As with `ffmpeg -i f new; mv new f`, or a branch that git makes and deletes.
+#[test]
+fn users_take_turns_at_a_name_that_each_fills_and_clears() {
+    for case in 0..8 {
+        let [is_renamed, is_sent, is_read] = [1, 2, 4].map(|bit| case & bit != 0);
+        let (hub, mut a, _b) = pair_with_file();
+        for (turn, user) in [process, bob, process, bob].into_iter().enumerate() {
+            let tool = user();
+            a.read(&tool, "p/f");
+            a.write(&tool, "p/new", &format!("turn {turn}"));
+            is_sent.then(|| a.sync());
+            is_read.then(|| a.read(&user(), "p/new"));
+            match is_renamed {
+                true => a.rename(&user(), "p/new", "p/f").unwrap(),
+                false => a.unlink_as(&user(), "p/new").unwrap(),
+            }
+            a.sync();
+            assert!(hub.conflicts().is_empty(), "case {case}, turn {turn}");
+        }
+        assert_eq!(a.names("p"), ["f"]);
+    }
+}
+
+#[test]
+fn a_user_who_clears_a_name_gives_no_fresh_start_over_others_work_or_to_a_running_editor() {
+    for is_own in [false, true] {
+        let ((hub, mut a, mut b), editor) = (pair_with_file(), process());
+        a.read(&editor, "p/f");
+        let (saver, desk) = (bob(), if is_own { &mut a } else { &mut b });
+        desk.read(&saver, "p/f");
+        desk.write(&saver, "p/f", "newer");
+        sync(&mut b, &mut a);
+        a.unlink_as(&bob(), "p/f").unwrap();
+        a.write(&if is_own { editor } else { process() }, "p/f", "stale");
+        a.sync();
+        assert_eq!(hub.conflicts(), ["/p/f"], "{is_own}");
     }
 }

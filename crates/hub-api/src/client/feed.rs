@@ -16,7 +16,7 @@ use parking_lot::Mutex;
 use rushes_ledger::{Entry, FileId, Position, Query};
 use rushes_wire::{Call, Priority};
 use tokio::sync::mpsc;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep, sleep_until};
 use tokio_util::task::AbortOnDropHandle;
 
 use super::HubClient;
@@ -32,6 +32,8 @@ const MAX_UNREAD_ITEMS: usize = 16;
 const MAX_EXPLORED_AT_ONCE: usize = 4;
 const MAX_OFFERED_FOLDERS: usize = 256;
 const RESUBSCRIBE_DELAY: Duration = Duration::from_millis(100);
+/// A listing fails if no page has come for this long, or if it must start again after this long.
+const LISTING_PATIENCE: Duration = Duration::from_secs(30);
 
 /// Positions never go back, except at a `Reset` that says that history was lost.
 #[derive(Debug)]
@@ -65,6 +67,8 @@ pub struct Watcher(Arc<Mutex<Wishes>>);
 struct Wishes {
     watched: HashSet<FileId>,
     unlisted: HashSet<FileId>,
+    /// Since when some have been wanted, and none has been finished.
+    unlisted_since: Option<Instant>,
     /// Listings at the feed's position. The hub watches these too, until the subscription ends.
     offered: HashMap<FileId, Vec<Entry>>,
     unreached: Option<Position>,
@@ -102,6 +106,9 @@ impl Watcher {
     pub fn list(&self, folder: FileId) {
         let mut wishes = self.0.lock();
         wishes.watched.insert(folder);
+        if wishes.unlisted.is_empty() {
+            wishes.unlisted_since = Some(Instant::now());
+        }
         if wishes.unlisted.insert(folder) {
             if !wishes.offered.contains_key(&folder) {
                 wishes.ask_for(folder);
@@ -143,6 +150,10 @@ impl Watcher {
 }
 
 impl Wishes {
+    fn listing_wanted_since(&self) -> Instant {
+        self.unlisted_since.filter(|_| !self.unlisted.is_empty()).unwrap_or_else(Instant::now)
+    }
+
     fn ask_for(&self, folder: FileId) {
         // Every workstation lists the root, whether or not anyone is using it.
         let explores = folder != FileId::ROOT && self.unlisted.len() <= MAX_EXPLORED_AT_ONCE;
@@ -204,6 +215,10 @@ impl Follower {
                 Ok(connection) => {
                     let error = self.follow(&connection).await;
                     self.unsubscribe();
+                    if self.watcher.0.lock().listing_wanted_since().elapsed() >= LISTING_PATIENCE {
+                        let cause = format!("no listing has arrived whole in {LISTING_PATIENCE:?}");
+                        self.fail_listings(&HubError::Unavailable(cause)).await;
+                    }
                     if let Err(error) = error {
                         tracing::debug!(%error, "the feed was interrupted");
                         if !error.is_transient() {
@@ -281,26 +296,41 @@ impl Follower {
         wishes.offered.clear();
     }
 
-    /// Returns when the client leaves this connection, or the subscription fails.
+    /// Returns when the client leaves this connection, or the subscription fails or is stuck.
     async fn follow(&mut self, connection: &HubConnection) -> Result<(), HubError> {
         self.check_history().await?;
         let mut call = self.subscribe(connection);
         let (mut listing, listing_wanted) =
             (Vec::new(), self.watcher.0.lock().listing_wanted.clone());
+        let mut paged_at = Instant::now();
         loop {
+            let stuck_at = self.stuck_at(paged_at);
             let items = tokio::select! {
                 biased;
                 () = self.hub.detached_from(connection) => return Ok(()),
                 () = listing_wanted.notified() => self.watcher.0.lock().take_offers(self.position),
                 message = call.next() => match unpack(message?)? {
-                    Response::Feed(message) => self.handle(message, &mut listing),
+                    Response::Feed(message) => {
+                        if matches!(message, FeedMessage::Pages(_)) {
+                            paged_at = Instant::now();
+                        }
+                        self.handle(message, &mut listing)
+                    }
                     _ => return Err(HubError::wrong_reply()),
+                },
+                () = sleep_until(stuck_at) => match self.stuck_at(paged_at) > stuck_at {
+                    true => continue,
+                    false => return Ok(()),
                 },
             };
             for item in items {
                 self.deliver(item).await;
             }
         }
+    }
+
+    fn stuck_at(&self, paged_at: Instant) -> Instant {
+        self.watcher.0.lock().listing_wanted_since().max(paged_at) + LISTING_PATIENCE
     }
 
     fn handle(&mut self, message: FeedMessage, listing: &mut Vec<Entry>) -> Vec<FeedItem> {
@@ -325,6 +355,7 @@ impl Follower {
                     let listed = entries.map(|entries| listing.extend(entries));
                     if is_last {
                         wishes.unlisted.remove(&folder);
+                        wishes.unlisted_since = Some(Instant::now());
                         let (position, entries) = (self.position, std::mem::take(listing));
                         items.push(match listed {
                             Ok(()) => FeedItem::Listing { folder, position, entries },

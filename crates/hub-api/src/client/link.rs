@@ -20,6 +20,7 @@ use tokio::sync::watch;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep_until, timeout};
 
+use super::doubt::{self, Doubt};
 use crate::protocol::{HubProtocol, Leader, Pulse, Request, Response, unpack};
 use crate::{Enrolment, HubError, Milestone, Occupant, Reception, Roster, Standing, standing};
 
@@ -69,11 +70,13 @@ struct Attachment {
 
 impl Attachment {
     fn suspect_at(&self) -> Instant {
-        Instant::from_std(self.pulses.connection().last_heard()) + SUSPECT_AFTER
+        let connection = self.pulses.connection();
+        Instant::from_std(connection.last_progress()) + SUSPECT_AFTER + connection.leeway()
     }
 
+    /// Pulses go on arriving over a path that takes no requests.
     fn is_silent(&self) -> bool {
-        Instant::now() >= self.suspect_at()
+        Instant::now() >= self.suspect_at() || self.pulses.connection().is_stuck()
     }
 }
 
@@ -106,6 +109,9 @@ pub(super) struct LinkKeeper {
     give_up_at: Option<Instant>,
     /// The most telling failure since a replica was last heard.
     failure: Option<HubError>,
+    pub doubt: Arc<Doubt>,
+    /// Until the next attachment, a pulse is not enough.
+    is_in_doubt: bool,
 }
 
 impl LinkKeeper {
@@ -135,6 +141,8 @@ impl LinkKeeper {
             redial_delay: MIN_REDIAL_DELAY,
             give_up_at: None,
             failure: None,
+            doubt: Arc::default(),
+            is_in_doubt: false,
         };
         (keeper, links, rosters)
     }
@@ -147,6 +155,10 @@ impl LinkKeeper {
                 biased;
                 Some(pulse) = pulse => self.handle_pulse(pulse),
                 Some(Ok(dialled)) = self.dials.join_next() => self.handle_dialled(dialled),
+                () = self.doubt.raised.notified(), if self.occupant.is_some() => {
+                    self.is_in_doubt = true;
+                    self.handle_pulse(Err(doubt::cause()));
+                }
                 () = sleep_until(wake_at) => {}
             }
             // Answers may be waiting that this process has had no chance to read.
@@ -238,12 +250,21 @@ impl LinkKeeper {
         let known = (known, self.milestone);
         let spare = self.spares.remove(&address).filter(|spare| !spare.is_closed());
         let occupant = self.occupant.map(|occupant| (occupant, self.reception));
+        let is_in_doubt = self.is_in_doubt;
         self.dials.spawn(async move {
             let patience = if spare.is_some() { SPARE_TIMEOUT } else { DIAL_TIMEOUT };
             let outcome =
                 timeout(patience, attach(&address, spare, &identity, known, occupant)).await;
             let silent = |_| Err(HubError::Offline(format!("{address} does not answer")));
-            Dialled { outcome: outcome.unwrap_or_else(silent), address }
+            let mut outcome = outcome.unwrap_or_else(silent);
+            if is_in_doubt
+                && let Ok((pulses, pulse @ Ok(_))) = &mut outcome
+                && let Err(cause) =
+                    doubt::try_deciding(pulses.connection(), occupant.map(|it| it.0)).await
+            {
+                *pulse = Err(cause);
+            }
+            Dialled { outcome, address }
         });
     }
 
@@ -310,6 +331,7 @@ impl LinkKeeper {
             current.is_silent() || rank(&pulse.leader) > rank(&current.leader)
         });
         if is_better {
+            self.is_in_doubt = false;
             self.current = Some(Attachment { address, pulses, leader: Leader::Unknown });
             self.handle_pulse(Ok(pulse));
         } else {

@@ -1,5 +1,6 @@
 //! A machine's link to the hub. It keeps nothing that matters: callers own their retries.
 
+mod doubt;
 mod feed;
 mod link;
 mod paged;
@@ -18,6 +19,7 @@ use tokio::sync::watch;
 use tokio::time::{Instant, timeout};
 use tokio_util::sync::{CancellationToken, DropGuard};
 
+use self::doubt::Doubt;
 pub use self::feed::{Feed, FeedItem, Watcher};
 use self::link::{HubConnection, Link, LinkKeeper};
 pub use self::paged::Paged;
@@ -40,6 +42,7 @@ const REQUEST_TIMEOUT: Duration = Duration::from_secs(30);
 pub struct HubClient {
     link: watch::Receiver<Link>,
     roster: watch::Receiver<Arc<Roster>>,
+    doubt: Arc<Doubt>,
     machine: MachineId,
     occupant: Option<Occupant>,
     user: Option<String>,
@@ -82,12 +85,14 @@ impl HubClient {
         stop: &CancellationToken,
     ) -> Self {
         let (keeper, link, roster) = LinkKeeper::new(enrolment, identity, occupant);
+        let doubt = keeper.doubt.clone();
         tokio::spawn(stop.clone().run_until_cancelled_owned(keeper.run()));
         Self {
             machine: enrolment.member.id,
             occupant,
             link,
             roster,
+            doubt,
             user: None,
             _running: Arc::new(stop.clone().drop_guard()),
         }
@@ -130,7 +135,11 @@ impl HubClient {
 
     /// Returns once the hub is out of reach.
     pub async fn offline(&self) {
-        self.link_becomes(|link| matches!(link, Link::Down(_))).await;
+        self.offline_because(|_| true).await;
+    }
+
+    pub async fn offline_because(&self, is_awaited: impl Fn(&HubError) -> bool) {
+        self.link_becomes(|link| matches!(link, Link::Down(reason) if is_awaited(reason))).await;
     }
 
     /// Starts as what was last saved, so it is useful offline. Its revocations are applied to
@@ -145,10 +154,13 @@ impl HubClient {
         submissions: Vec<Submission>,
         at_least: Position,
     ) -> Result<Answered<Vec<Outcome>>, HubError> {
-        let count = submissions.len();
+        let (count, sent) = (submissions.len(), Instant::now());
+        let is_of_leases = submissions.iter().all(|it| it.operation.change.is_lease());
         let (user, occupant) = (self.user.clone(), self.occupant);
         let request = Request::Submit { submissions, at_least, user, occupant };
-        match self.request(request, Priority::Save).await? {
+        let reply = self.request(request, Priority::Save).await;
+        self.doubt.handle_reply(sent, is_of_leases, &reply);
+        match reply? {
             Response::Outcomes { position, outcomes } if outcomes.len() == count => {
                 Ok(Answered { position, value: outcomes })
             }
@@ -324,6 +336,8 @@ impl HubClient {
                     () = self.detached_from(&connection) => continue,
                 };
                 match reply.map_err(HubError::from).and_then(unpack) {
+                    // The hub has done the waiting.
+                    Err(error @ HubError::Unrecorded(_)) => return Err(error),
                     Err(error) if error.is_transient() && Instant::now() < deadline => {
                         let _ =
                             timeout(LEADERLESS_RETRY_DELAY, self.detached_from(&connection)).await;

@@ -23,7 +23,7 @@ impl RecoveryKey {
     }
 
     /// Its key comes from the authority's, which no store or workstation has.
-    pub(super) fn cipher(&self) -> Result<Cipher> {
+    pub(crate) fn cipher(&self) -> Result<Cipher> {
         let key = self.authority()?.derive_key("rushes hub backup 1");
         Ok(Cipher(RandomizedNonceKey::new(&AES_256_GCM, &key)?))
     }

@@ -1,48 +1,50 @@
 //! Backups of the hub, kept in the store.
 //!
-//! The hub holds the only keys to the blocks, so without it the store is noise. The leader
-//! therefore exports its whole state whenever it has changed, sealed under the [`RecoveryKey`].
-//! The log follows between backups, and workstations resubmit what was committed after that.
+//! The hub holds the only keys to the blocks, so without it the store is noise. The bucket has the
+//! hub's log, and about once a day the leader adds its whole state, sealed under the [`RecoveryKey`].
+//! A backup and the log after it have everything that was ever confirmed.
 
-mod catching_up;
+mod access;
+mod history;
 mod key;
-mod registers;
+mod released;
 mod restore;
 mod schedule;
 mod shelf;
-mod shipping;
 
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, anyhow, ensure};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use bytes::Bytes;
 use parking_lot::Mutex;
 use rushes_format::Role;
 use rushes_hub_api::{BackupStatus, Enrolment, Secrets};
-use rushes_ledger::{Member, Position, Time, knows, loss_noted_at, members};
-use rushes_store::{Reach, StoreClient};
+use rushes_ledger::{self as ledger, Action, Command, Member, Reply, Time, knows, members};
 use rushes_wire::{Connection, Expect, Identity, Priority, Protocol, Server};
-use tokio::sync::watch;
 
-pub use catching_up::{catch_up_if_alone, catch_up_to_override};
+pub use access::Source;
+use access::{Access, STORE_CONNECT_TIMEOUT};
+pub use history::Progress;
+pub(crate) use key::Cipher;
 pub use key::RecoveryKey;
-pub use restore::{Recovery, Restored, Source};
-use schedule::{CHECK_INTERVAL, Covered};
+pub use restore::{Newcomer, Plan, Recovery, catch_up_if_alone};
 pub use shelf::Manifest;
-use shelf::{Access, Shelf};
-use shipping::Shipping;
+use shelf::Shelf;
 
-use crate::replica::{Replica, store_addresses};
+use crate::replica::{Replica, View};
+pub use crate::service::founding::Founding;
 
+const CHECK_INTERVAL: Duration = Duration::from_secs(2);
 const RETRY_INTERVAL: Duration = Duration::from_secs(10);
-const STORE_CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
+/// How often the leader lists the backups, in case one has gone, and trims the log.
+const REVIEW_INTERVAL: Duration = Duration::from_secs(60 * 60);
 const FOLLOWER_CHECK_INTERVAL: Duration = Duration::from_millis(200);
-/// How long an answer to an admin waits for the bucket.
-const PATIENCE: Duration = Duration::from_secs(3);
 const NOT_FOLLOWED: &str = "no store has attached to this hub since it was restored or overridden";
 const NO_STORE: &str = "the studio has no store; join one with `rushes invite --role store`";
+const OUTDATED: &str = "the bucket has a later history than this replica's";
 
 /// Asks a replica to back up now.
 struct BackupProtocol;
@@ -61,10 +63,11 @@ pub struct Backups {
     identity: Identity,
     key: RecoveryKey,
     one_at_a_time: tokio::sync::Mutex<()>,
-    registering: tokio::sync::Mutex<()>,
-    shipping: Shipping,
-    has_compared: AtomicBool,
+    /// As this replica last saw them, newest first.
+    listed: Mutex<Vec<Manifest>>,
     status: Mutex<BackupStatus>,
+    /// The last backup failed, and only another ends that report.
+    is_owed: AtomicBool,
 }
 
 impl Backups {
@@ -75,10 +78,9 @@ impl Backups {
             identity,
             key,
             one_at_a_time: Default::default(),
-            registering: Default::default(),
-            shipping: Shipping::default(),
-            has_compared: AtomicBool::default(),
+            listed: Mutex::default(),
             status: Mutex::default(),
+            is_owed: AtomicBool::new(false),
         })
     }
 
@@ -86,98 +88,148 @@ impl Backups {
         let backups = self.clone();
         server.serve::<BackupProtocol, _>(move |_, _, responder| {
             let backups = backups.clone();
-            async move { responder.finish(backups.back_up().await, Bytes::new(), Priority::Waiting) }
+            async move {
+                let outcome = match backups.replica.catch_up().await.map(drop) {
+                    Ok(()) => backups.back_up().await,
+                    Err(unavailable) => Err(unavailable.to_string()),
+                };
+                responder.finish(outcome, Bytes::new(), Priority::Waiting)
+            }
         })
     }
 
     pub fn status(&self) -> BackupStatus {
-        let status = self.status.lock().clone();
-        let failure = status.failure.or_else(|| self.shipping.failure());
-        BackupStatus { failure, is_log_behind: self.shipping.is_behind(), ..status }
+        let newest = self.listed.lock().first().map(|newest| newest.taken);
+        BackupStatus { newest, ..self.status.lock().clone() }
+    }
+
+    /// A restore needs every segment after this one. Only the leader knows, once it has asked.
+    pub fn newest_segment(&self) -> Option<u64> {
+        self.listed.lock().first()?.segment
     }
 
     pub async fn run(self: Arc<Self>) {
-        let mut covered: Option<Covered> = None;
+        let mut reviewed = None;
         loop {
             tokio::time::sleep(CHECK_INTERVAL).await;
-            let Some(view) = self.replica.view().ok().filter(|_| self.replica.is_leader()) else {
-                continue;
-            };
-            // A failure is tried again even if nothing has changed, so that its report ends.
-            covered = covered.filter(|_| self.status.lock().failure.is_none());
-            let position = view.position();
-            if covered
-                .as_ref()
-                .is_some_and(|last| last.position == position || Instant::now() < last.rested_at())
-            {
-                continue;
-            }
-            let members = members(&view);
-            drop(view);
-            let can_wait =
-                |last: &Covered| last.members == members && Instant::now() < last.due_at();
-            if store_addresses(&members).is_empty() {
+            if !self.replica.is_leader() || self.replica.view().is_err() {
+                reviewed = None;
+            } else if self.replica.store_addresses().is_empty() {
                 self.status.lock().failure = Some(NO_STORE.into());
-                continue;
-            }
-            if covered.as_ref().is_some_and(can_wait) {
-                continue;
-            }
-            let began = Instant::now();
-            match self.back_up().await {
-                Ok(Manifest { position, bytes, .. }) => {
-                    let finished = Instant::now();
-                    covered = Some(Covered { position, members, began, finished, bytes });
-                }
-                Err(_) => tokio::time::sleep(RETRY_INTERVAL).await,
+            } else if self.keep_up(&mut reviewed).await.is_err() {
+                tokio::time::sleep(RETRY_INTERVAL).await;
             }
         }
     }
 
-    async fn back_up(&self) -> Result<Manifest, String> {
+    /// `reviewed` says when this leader last did that, and in which of the bucket's epochs.
+    async fn keep_up(&self, reviewed: &mut Option<(Instant, u64)>) -> Result<(), String> {
+        let epoch = ledger::bucket_record(&self.replica.local_view()).epoch;
+        if reviewed.is_none_or(|(at, then)| then != epoch || at.elapsed() >= REVIEW_INTERVAL) {
+            let outcome = self.review().await;
+            if outcome.is_err() || !self.is_owed.load(Relaxed) {
+                self.report(outcome)?;
+            }
+            *reviewed = Some((Instant::now(), epoch));
+        }
+        // A failure is tried again even if nothing has changed, so that its report ends.
+        if self.is_due() || self.status.lock().failure.is_some() {
+            self.back_up().await?;
+        }
+        Ok(())
+    }
+
+    fn is_due(&self) -> bool {
+        let (view, rank, listed) =
+            (self.replica.local_view(), self.rank(), self.listed.lock().clone());
+        let is_own =
+            |it: &&Manifest| it.segment.is_some() && it.rank == rank && knows(&view, it.position);
+        let own = Vec::from_iter(listed.iter().filter(is_own));
+        schedule::is_due(&own, view.bookmark().segment, Time(self.replica.now_ms()))
+    }
+
+    async fn review(&self) -> Result<()> {
+        let shelf = self.open_shelf().await?;
+        self.heed_released_registers(&shelf).await?;
+        let keeps_conditions = shelf.access.survey_log().await?.keeps_conditions;
+        self.status.lock().cannot_fence = keeps_conditions == Some(false);
+        let mut existing = shelf.list().await?;
+        self.note(existing.clone());
+        self.take_stranded(&mut existing, &self.replica.local_view());
+        let surplus = shelf::surplus(&existing);
+        let kept = existing.iter().filter(|it| !surplus.contains(it));
+        let oldest = kept.filter_map(|it| it.segment).min().unwrap_or(0);
+        if let Err(error) = shelf.access.trim_log(oldest).await {
+            tracing::warn!("the hub's old log stays in the bucket: {error:#}");
+        }
+        Ok(())
+    }
+
+    /// For a hub that 01544c6b overrode, and that was upgraded before it reached a store.
+    async fn heed_released_registers(&self, shelf: &Shelf) -> Result<()> {
+        if !ledger::awaits_registers(&self.replica.local_view()) {
+            return Ok(());
+        }
+        let registers = released::registers(shelf).await?.into_iter();
+        for action in registers.map(Action::Heed).chain([Action::StopAwaitingRegisters]) {
+            let command = Command::Manage { actor: self.identity.id().into(), action };
+            if let (_, Reply::Refused(refusal)) = self.replica.propose(command).await? {
+                bail!(refusal);
+            }
+        }
+        Ok(())
+    }
+
+    /// Backs up what this replica shows. It waits for no commit, so the gate may wait for it.
+    pub(crate) async fn back_up(&self) -> Result<Manifest, String> {
         let _one_at_a_time = self.one_at_a_time.lock().await;
-        let began = Instant::now();
-        let outcome = self.write_backup().await.map_err(|error| format!("{error:#}"));
-        let mut status = self.status.lock();
-        let previous = std::mem::replace(&mut status.failure, outcome.clone().err());
-        match &outcome {
-            Ok(manifest) => {
-                (status.newest, status.covered) = (Some(manifest.taken), manifest.position);
-                self.shipping.note_level(manifest.position, began);
-                metrics::gauge!("rushes_hub_last_backup_timestamp_seconds")
-                    .set(manifest.taken.0 as f64 / 1e3);
-                tracing::debug!("backup {} took {} bytes", manifest.number, manifest.bytes);
-            }
-            Err(cause) if previous.as_ref() != Some(cause) => {
-                tracing::warn!("the hub is not being backed up: {cause}")
-            }
-            Err(_) => {}
+        let outcome = self.write_backup().await;
+        self.is_owed.store(outcome.is_err(), Relaxed);
+        self.report(outcome)
+    }
+
+    fn report<T>(&self, outcome: Result<T>) -> Result<T, String> {
+        let outcome = outcome.map_err(|error| format!("{error:#}"));
+        let failure = outcome.as_ref().err();
+        let previous = std::mem::replace(&mut self.status.lock().failure, failure.cloned());
+        if let Some(cause) = failure.filter(|it| previous.as_ref() != Some(it)) {
+            tracing::warn!("the hub is not being backed up: {cause}");
         }
         outcome
     }
 
+    fn note(&self, listed: Vec<Manifest>) {
+        if let Some(newest) = listed.first() {
+            metrics::gauge!("rushes_hub_last_backup_timestamp_seconds")
+                .set(newest.taken.0 as f64 / 1e3);
+        }
+        *self.listed.lock() = listed;
+    }
+
     async fn write_backup(&self) -> Result<Manifest> {
-        let stores = store_addresses(&members(&self.replica.catch_up().await?));
-        ensure!(!stores.is_empty(), NO_STORE);
-        let shelf = self.shelf_at(stores.clone()).await?;
-        // Replicas that were given up, or a restore that is only a drill, must not bury the real backups.
+        let shelf = self.open_shelf().await?;
+        // Replicas that were given up must not bury the real backups.
         let followed = async {
-            while !self.replica.is_followed_by(&stores).await {
+            while !self.replica.is_followed_by(&self.replica.store_addresses()).await {
                 tokio::time::sleep(FOLLOWER_CHECK_INTERVAL).await;
             }
         };
         let followed = tokio::time::timeout(STORE_CONNECT_TIMEOUT, followed).await;
         ensure!(followed.is_ok(), NOT_FOLLOWED);
-        // The bucket may have lost it, and its older backups need it.
-        self.update_register(PATIENCE).await;
-        let mut existing = shelf.list_to_follow().await?;
-        self.status.lock().newest = existing.first().map(|newest| newest.taken);
-        // After the listing, so that this backup has all that those do, and knows their writers.
-        let view = self.replica.catch_up().await?;
-        let (me, taken) = (self.identity.id(), Time(self.replica.now_ms()));
-        let (members, number) = (members(&view), existing.first().map_or(1, |it| it.number + 1));
-        let stranded =
-            shelf::take_stranded(&mut existing, |it| knows(&view, it), loss_noted_at(&view), taken);
+        let (mut existing, export) = (shelf.list().await?, self.replica.export().await?);
+        let (rank, next) = (self.rank(), shelf.segment(export.segment + 1).await?);
+        ensure!(next.is_none_or(|it| it.before == export.position), OUTDATED);
+        ensure!(existing.iter().all(|it| it.segment.is_none() || it.rank <= rank), OUTDATED);
+
+        let (me, view) = (self.identity.id(), self.replica.local_view());
+        let (members, stranded) = (members(&view), self.take_stranded(&mut existing, &view));
+        let draft = Manifest {
+            writer: Some(me),
+            taken: Time(self.replica.now_ms()),
+            rank,
+            hub_addresses: view.replica_addresses(),
+            ..Manifest::default()
+        };
         drop(view);
         for old in shelf::surplus(&existing) {
             let is_writer = |it: &Member| Some(it.id) == old.writer && it.revoked.is_none();
@@ -186,32 +238,27 @@ impl Backups {
                 shelf.retire(old, is_abandoned).await?;
             }
         }
-        let mut manifest = Manifest {
-            number,
-            writer: Some(me),
-            slot: shelf.free_slot(&existing, stranded, me, taken).await?,
-            attempt: rand::random(),
-            taken,
-            position: Position::default(),
-            rank: self.replica.standing().map_or(0, |standing| standing.rank),
-            parts: 0,
-            bytes: 0,
-            hub_addresses: self
-                .replica
-                .status()
-                .replicas
-                .into_iter()
-                .map(|it| it.address)
-                .collect(),
-        };
-
-        let mut export = self.replica.export().await?;
-        manifest.position = export.position;
-        while let Some(part) = export.chunks.recv().await {
-            shelf.put_part(&mut manifest, &part?).await?;
-        }
-        shelf.finish(&manifest).await?;
+        let manifest = shelf.put(draft, export, (&existing, stranded)).await?;
+        tracing::debug!("backup {} took {} bytes", manifest.number, manifest.bytes);
+        self.note([vec![manifest.clone()], existing].concat());
         Ok(manifest)
+    }
+
+    fn take_stranded(&self, existing: &mut Vec<Manifest>, view: &View) -> Vec<Manifest> {
+        let (lost_at, now) = (ledger::loss_noted_at(view), Time(self.replica.now_ms()));
+        shelf::take_stranded(existing, |it| knows(view, it), lost_at, now)
+    }
+
+    async fn open_shelf(&self) -> Result<Shelf> {
+        ensure!(!self.replica.store_addresses().is_empty(), NO_STORE);
+        Shelf::new(
+            Access::open(&self.identity, Source::Stores(self.replica.store_addresses())).await?,
+            &self.key,
+        )
+    }
+
+    fn rank(&self) -> u64 {
+        self.replica.standing().map_or(0, |standing| standing.rank)
     }
 }
 
@@ -226,11 +273,7 @@ pub async fn back_up_now(enrolment: &Enrolment) -> Result<Manifest> {
     outcome.map_err(|cause| anyhow!("cannot back up the hub: {cause}"))
 }
 
-async fn open_shelf(identity: &Identity, stores: Vec<String>, key: &RecoveryKey) -> Result<Shelf> {
-    let unreachable = format!("cannot reach a store of this studio at {}", stores.join(" or "));
-    let store = StoreClient::start(identity.clone(), watch::channel(stores).1);
-    let mut reach = store.reach();
-    let connected = reach.wait_for(|reach| *reach == Reach::Reachable);
-    ensure!(tokio::time::timeout(STORE_CONNECT_TIMEOUT, connected).await.is_ok(), unreachable);
-    Shelf::new(Access::Store(store), key)
+/// For a thread that may block, as one that builds a state does.
+fn wait_for<T>(request: impl Future<Output = T>) -> T {
+    tokio::runtime::Handle::current().block_on(request)
 }

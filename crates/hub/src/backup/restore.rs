@@ -1,160 +1,314 @@
-//! Makes a hub from a backup, with nothing but the recovery key and the bucket.
+//! The one way to recover a hub: rebuild its latest state, and append to the bucket's log.
+//!
+//! A restore starts from nothing but the recovery key, and an override from a replica's folder. The
+//! segment that either appends takes the number that the old hub needs next, so that confirms nothing
+//! more. A lone replica that is behind the bucket does only the first half.
 
-use std::cmp::Reverse;
 use std::net::SocketAddr;
 use std::path::Path;
+use std::sync::Arc;
+use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Error, Result, bail, ensure};
 use rushes_format::{MachineId, Role};
-use rushes_hub_api::Enrolment;
-use rushes_ledger::{Applicant, Position};
-use rushes_store::{Backend, Bucket};
+use rushes_hub_api::{Enrolment, Standing};
+use rushes_ledger::{self as ledger, Applicant, Member, Position, Register, Time};
+use rushes_store::Logged;
 use rushes_wire::{Credentials, Identity, Peer};
+use tokio::task::spawn_blocking;
+use tokio::time::timeout;
 
-use super::shelf::Stretch;
-use super::{Access, Manifest, RecoveryKey, Shelf, open_shelf};
-use crate::replica::{Excerpt, Replica};
+use super::access::{Access, Outage, Source};
+use super::history::{History, Latest, Progress};
+use super::{Manifest, RecoveryKey, Shelf, released, wait_for};
+use crate::replica::{Export, Rebuilt, Seat, Stopped};
 use crate::service::founding::Founding;
+use crate::service::{replica_folder, seat_of};
+use crate::witness::Segment;
 
-/// Where the backups are read from.
-pub enum Source {
-    /// The address of a running store.
-    Store(String),
-    /// A store can join only through a hub, so with both gone the bucket is read directly.
-    Bucket(Backend),
-}
+/// A log that grows in each of these is in use. One segment may land after its hub has died.
+const QUIET_TIMES: [Duration; 2] = [Duration::from_secs(1), Duration::from_secs(3)];
+/// The hub must come back promptly with no store.
+const START_PATIENCE: Duration = Duration::from_secs(1);
+const GROWING: &str = "the hub's log in the bucket is growing, so a hub is at work, and this would stop \
+    it for good. Stop its replicas first, or test a restore with `rushes hub restore --drill`";
 
-pub struct Restored {
-    pub enrolment: Enrolment,
-    /// Of the old hub's history.
-    pub position: Position,
-    /// Why the bucket's log was not followed to its end.
-    pub damage: Option<anyhow::Error>,
-}
-
-/// A replica-to-be, in reach of the backups.
+/// A replica, or one to be, in reach of the bucket.
 pub struct Recovery {
+    id: MachineId,
+    history: History,
+}
+
+/// A replica that a restore will enrol, since any of the old ones may have been revoked.
+pub struct Newcomer {
     key: RecoveryKey,
     peer: Peer,
     credentials: Credentials,
-    shelf: Shelf,
 }
 
-impl Recovery {
-    pub async fn connect(key: RecoveryKey, name: &str, source: Source) -> Result<Self> {
-        let peer = Peer {
-            id: MachineId(rand::random()),
-            role: Role::Hub,
-            name: name.into(),
-            office: String::new(),
-        };
-        let credentials = key.authority()?.issue(&peer)?;
-        let shelf = match source {
-            Source::Store(address) => {
-                open_shelf(&Identity::new(&credentials)?, vec![address], &key).await?
-            }
-            Source::Bucket(backend) => {
-                Shelf::new(Access::Direct(Bucket::open_existing(&backend).await?.into()), &key)?
-            }
-        };
-        Ok(Self { key, peer, credentials, shelf })
+/// A rebuilt state. Neither the log nor the replica has been changed yet.
+pub struct Plan {
+    id: MachineId,
+    /// `None` for an override that goes on without the bucket.
+    history: Option<History>,
+    rebuilt: Rebuilt,
+    stopped: Stopped,
+    registers: Vec<Register>,
+    /// The backup that it started from, if not from the replica's own disk.
+    pub base: Option<Manifest>,
+    /// Why confirmed changes are missing from it, unless that was asked for.
+    pub loss: Option<Error>,
+}
+
+impl Newcomer {
+    pub fn new(key: RecoveryKey, name: &str) -> Result<Self> {
+        let id = MachineId(rand::random());
+        let peer = Peer { id, role: Role::Hub, name: name.into(), office: String::new() };
+        Ok(Self { credentials: key.authority()?.issue(&peer)?, key, peer })
     }
 
-    /// Newest first.
-    pub async fn backups(&self) -> Result<Vec<Manifest>> {
-        self.shelf.list().await
+    pub fn identity(&self) -> Result<Identity> {
+        Ok(Identity::new(&self.credentials)?)
     }
 
-    /// The index that the bucket's log goes on to from `backup`, as far as its manifests tell.
-    pub async fn end_of_log(&self, backup: &Manifest) -> Result<u64> {
-        Ok(end_of(log_after(&self.shelf, backup).await?, backup).index)
+    pub async fn connect(&self, source: Source, progress: Progress) -> Result<Recovery> {
+        Recovery::connect(&self.identity()?, &self.key, source, progress).await
     }
 
-    /// Makes `folder` the data folder of the hub's only replica. `fetched` is told of each part's bytes.
-    pub async fn restore(
+    /// Makes the folder of `founding`, in which `plan` was made, that of the hub's only replica.
+    pub async fn take_over(
         self,
-        backup: Manifest,
-        follows_log: bool,
-        folder: &Path,
-        listen: SocketAddr,
-        address: String,
-        fetched: impl Fn(u64) + Send + 'static,
-    ) -> Result<Restored> {
-        let mut stretches =
-            if follows_log { log_after(&self.shelf, &backup).await? } else { Vec::new() };
-        let Self { key, peer, credentials, shelf } = self;
-        let last_rank = shelf.list().await?.iter().map(|backup| backup.rank).max().unwrap_or(0);
-        let registers = shelf.registers().await?;
-        let founding = Founding::begin(folder)?;
-        let applicant = Applicant {
-            id: peer.id,
-            name: peer.name,
-            address: Some(address.clone()),
-            public_key: credentials.key.public()?.0.to_vec().into(),
-        };
-        let (dir, number, runtime) =
-            (founding.replica_folder(), backup.number, tokio::runtime::Handle::current());
-        let restoring = tokio::task::spawn_blocking(move || {
-            let parts = (0..backup.parts).map(|index| runtime.block_on(shelf.part(&backup, index)));
-            let parts =
-                parts.inspect(|part| fetched(part.as_ref().map_or(0, |part| part.len() as u64)));
-            let (mut position, mut unread) = (backup.position, Vec::new());
-            let later = |reached| {
-                position = reached;
-                runtime.block_on(read_next(&shelf, &mut stretches, reached, &mut unread))
-            };
-            let member = Replica::restore(&dir, applicant, parts, later, registers)?;
-            let damage = unread.into_iter().find(|(it, _)| it.spans(position)).map(|it| it.1);
-            Replica::outrank(&dir, member.id, last_rank).map(|()| (member, position, damage))
-        });
-        let (member, position, damage) =
-            restoring.await?.with_context(|| format!("cannot restore backup {number}"))?;
+        plan: Plan,
+        founding: Founding,
+        (listen, address): (SocketAddr, String),
+    ) -> Result<()> {
+        let Self { key, peer: Peer { id, name, .. }, credentials } = self;
+        let seat = Seat { name: name.clone(), address: address.clone(), replaces: None };
+        let public_key = credentials.key.public()?.0.to_vec().into();
+        let applicant = Applicant { id, name, address: Some(address.clone()), public_key };
         let enrolment = Enrolment {
-            folder: folder.into(),
-            member,
+            folder: founding.path().into(),
+            member: spawn_blocking(|| plan.take_over(seat, Some(applicant))).await??,
             credentials,
             secrets: key.0,
             hubs: vec![address.clone()],
             listen,
             advertise: Some(address),
         };
-        founding.finish(&enrolment)?;
-        Ok(Restored { enrolment, position, damage })
+        founding.finish(&enrolment)
     }
 }
 
-/// Newest first: where the log has forked, the later history is the one to follow.
-pub(super) async fn log_after(shelf: &Shelf, backup: &Manifest) -> Result<Vec<Stretch>> {
-    let mut all = shelf.stretches().await?;
-    all.retain(|it| it.manifest.rank == backup.rank);
-    all.sort_by_key(|it| Reverse(it.manifest.taken));
-    Ok(all)
-}
-
-pub(super) fn end_of(mut stretches: Vec<Stretch>, backup: &Manifest) -> Position {
-    let mut end = backup.position;
-    while let Some(next) = take_next(&mut stretches, end) {
-        end = next.manifest.position;
+impl Recovery {
+    async fn connect(
+        identity: &Identity,
+        key: &RecoveryKey,
+        source: Source,
+        progress: Progress,
+    ) -> Result<Self> {
+        let shelf = Arc::new(Shelf::new(Access::open(identity, source).await?, key)?);
+        Ok(Self { id: identity.id(), history: History::read(shelf, progress).await? })
     }
-    end
-}
 
-/// The first that follows `position` and can be read. The others are added to `unread`.
-pub(super) async fn read_next(
-    shelf: &Shelf,
-    stretches: &mut Vec<Stretch>,
-    position: Position,
-    unread: &mut Vec<(Stretch, anyhow::Error)>,
-) -> Option<Excerpt> {
-    loop {
-        let next = take_next(stretches, position)?;
-        match shelf.excerpt(&next).await {
-            Ok(excerpt) => return Some(excerpt),
-            Err(error) => unread.push((next, error)),
+    pub async fn of_replica(
+        enrolment: &Enrolment,
+        source: Source,
+        progress: Progress,
+    ) -> Result<Self> {
+        let key = RecoveryKey(enrolment.secrets.clone());
+        let recovery = Self::connect(&enrolment.identity()?, &key, source, progress).await?;
+        let is_foreign = recovery.backups().is_empty() && recovery.end_of_log().await?.is_none();
+        ensure!(recovery.history.log.last == 0 || !is_foreign, "that bucket is another studio's");
+        Ok(recovery)
+    }
+
+    /// Newest first.
+    pub fn backups(&self) -> &[Manifest] {
+        &self.history.backups
+    }
+
+    pub async fn end_of_log(&self) -> Result<Option<Position>> {
+        Ok(self.history.shelf.segment(self.history.log.last).await?.map(|it| it.after))
+    }
+
+    /// Whether two hubs could each take the log's next number at the same moment.
+    pub fn cannot_fence(&self) -> bool {
+        self.history.log.keeps_conditions == Some(false)
+    }
+
+    /// Fails if a hub is still appending.
+    pub async fn require_quiet(&mut self) -> Result<()> {
+        let History { shelf, log, .. } = &mut self.history;
+        for time in QUIET_TIMES {
+            tokio::time::sleep(time).await;
+            if std::mem::replace(log, shelf.access.survey_log().await?).last == log.last {
+                return Ok(());
+            }
         }
+        bail!(GROWING)
+    }
+
+    /// Rebuilds the latest state for the data folder `folder`.
+    pub async fn plan(self, folder: &Path) -> Result<Plan> {
+        let dir = replica_folder(folder);
+        spawn_blocking(move || Stopped::open(&dir, self.id).and_then(|it| self.plan_for(it)))
+            .await?
+    }
+
+    fn plan_for(self, stopped: Stopped) -> Result<Plan> {
+        let Self { id, history } = self;
+        let Latest { rebuilt, base, loss } = history.rebuild(&stopped)?;
+        let registers = match history.is_released() {
+            true => wait_for(released::registers(&history.shelf))?,
+            false => Vec::new(),
+        };
+        Ok(Plan { id, history: Some(history), rebuilt, stopped, registers, base, loss })
     }
 }
 
-fn take_next(stretches: &mut Vec<Stretch>, position: Position) -> Option<Stretch> {
-    stretches.iter().position(|it| it.spans(position)).map(|at| stretches.remove(at))
+impl Plan {
+    /// For an override that has only the replica's own disk.
+    pub async fn without_bucket(enrolment: &Enrolment) -> Result<Self> {
+        let (dir, id) = (replica_folder(&enrolment.folder), enrolment.member.id);
+        let planning = move || {
+            let stopped = Stopped::open(&dir, id)?;
+            let (rebuilt, registers) = (stopped.copy_state()?, Vec::new());
+            Ok(Self { id, history: None, rebuilt, stopped, registers, base: None, loss: None })
+        };
+        spawn_blocking(planning).await?
+    }
+
+    /// Gives up all that followed `backup`, except what took rights away. If it `keeps_latest`, that
+    /// is backed up first, so that there is a way back.
+    pub async fn go_back_to(self, backup: Manifest, keeps_latest: bool) -> Result<Self> {
+        let going_back = move || {
+            let Self { id, history, rebuilt, stopped, mut registers, .. } = self;
+            let history = history.expect("the backup is from a bucket");
+            registers.extend(ledger::register(&rebuilt.state.view()));
+            if keeps_latest && history.backups[0].position != rebuilt.state.view().position() {
+                back_up(&history, &rebuilt, id)?;
+            }
+            drop(rebuilt);
+            let (rebuilt, history) = (history.import(&stopped, &backup)?, Some(history));
+            Ok(Self { id, history, rebuilt, stopped, registers, base: Some(backup), loss: None })
+        };
+        spawn_blocking(going_back).await?
+    }
+
+    pub fn position(&self) -> Position {
+        self.rebuilt.state.view().position()
+    }
+
+    /// When its last change was made.
+    pub fn time(&self) -> Time {
+        ledger::time(&self.rebuilt.state.view())
+    }
+
+    /// Where machines look for the hub.
+    pub fn hub_addresses(&self) -> Vec<String> {
+        self.rebuilt.state.view().replica_addresses()
+    }
+
+    /// Makes the stopped replica of `enrolment` the only one. The others can never rejoin with their disks.
+    pub async fn continue_alone(self, enrolment: &Enrolment) -> Result<()> {
+        ensure!(
+            self.member().is_some(),
+            "this replica has been revoked, or the hub has been recovered without it; see `rushes hub restore --help`"
+        );
+        let seat = seat_of(enrolment)?;
+        spawn_blocking(|| self.take_over(seat, None)).await?.map(drop)
+    }
+
+    fn member(&self) -> Option<Member> {
+        ledger::member(&self.rebuilt.state.view(), self.id).filter(|it| it.revoked.is_none())
+    }
+
+    fn take_over(mut self, seat: Seat, applicant: Option<Applicant>) -> Result<Member> {
+        let reached = self.rebuilt.state.view().bookmark().segment;
+        let rank = self.history.as_ref().map_or(0, History::highest_rank);
+        let registers = std::mem::take(&mut self.registers);
+        self.stopped.take_over(&mut self.rebuilt, (seat, applicant), registers, rank)?;
+        if let Some(history) = &self.history {
+            // What does not follow on from the log's end still goes there, to stop the old hub. No
+            // replay can pass it, so the new history needs a backup of its own.
+            let mut needs_backup =
+                reached != history.log.last || reached == 0 || self.loss.is_some();
+            let backed_up = history.backups.iter().filter_map(|it| it.segment).max().unwrap_or(0);
+            self.rebuilt.record(reached.max(history.log.last).max(backed_up), |segment| {
+                let sealed = history.shelf.segments.seal(segment)?;
+                match wait_for(history.shelf.access.append_segment(segment.number, sealed))? {
+                    Logged::Written => {}
+                    Logged::Gap => needs_backup = true,
+                    _ => bail!(GROWING),
+                }
+                Ok(())
+            })?;
+            if needs_backup {
+                back_up(history, &self.rebuilt, self.id)?;
+            }
+        } else if self.rebuilt.state.shown().position() != self.position() {
+            // The running hub will find a gap in the log, and back itself up past that.
+            self.rebuilt.record(reached, |_| Ok(()))?;
+        }
+        let member = self.member().context("the replica was not enrolled")?;
+        self.stopped.install(self.rebuilt).map(|_| member)
+    }
+}
+
+fn back_up(history: &History, rebuilt: &Rebuilt, writer: MachineId) -> Result<()> {
+    rebuilt.state.flush()?;
+    let view = rebuilt.state.flushed()?;
+    let draft = Manifest {
+        writer: Some(writer),
+        taken: ledger::time(&view),
+        rank: rebuilt.rank().unwrap_or(history.highest_rank()),
+        hub_addresses: view.replica_addresses(),
+        ..Manifest::default()
+    };
+    let existing = wait_for(history.shelf.list())?;
+    let putting = history.shelf.put(draft, Export::of(view), (&existing, Vec::new()));
+    wait_for(putting).map(drop).context("cannot back the hub up")
+}
+
+/// For a start. The only voter has no leader to bring it what the bucket has beyond its own disk.
+pub async fn catch_up_if_alone(enrolment: &Enrolment) {
+    let last = timeout(START_PATIENCE, last_segment_if_alone(enrolment)).await;
+    let (enrolment, last) = (enrolment.clone(), last.ok().and_then(|it| it.ok()?));
+    let caught_up = spawn_blocking(move || catch_up(&enrolment, last)).await;
+    if let Err(error) = caught_up.map_err(Error::from).flatten() {
+        tracing::warn!("this replica cannot take the bucket's history: {error:#}");
+    }
+}
+
+/// Without this look, a disk that has gone back would serve old listings until its first append.
+async fn last_segment_if_alone(enrolment: &Enrolment) -> Result<Option<Segment>> {
+    let roster = enrolment.last_roster();
+    let stores = roster.store_addresses();
+    let is_alone = |it: Standing| it.voters.iter().all(|voter| voter.id == enrolment.member.id);
+    if stores.is_empty() || !roster.standing.is_none_or(is_alone) {
+        return Ok(None);
+    }
+    let access = Access::open(&enrolment.identity()?, Source::Stores(stores)).await?;
+    let shelf = Shelf::new(access, &RecoveryKey(enrolment.secrets.clone()))?;
+    shelf.segment(shelf.access.survey_log().await?.last).await
+}
+
+fn catch_up(enrolment: &Enrolment, last: Option<Segment>) -> Result<()> {
+    let (dir, id) = (replica_folder(&enrolment.folder), enrolment.member.id);
+    let Some(stopped) = Stopped::open_if_short(&dir, id, last)? else { return Ok(()) };
+    let stores = Source::Stores(enrolment.last_roster().store_addresses());
+    let recovery = wait_for(Recovery::of_replica(enrolment, stores, Box::new(|_, _| ())));
+    let latest = recovery.context(Outage).and_then(|Recovery { history, .. }| {
+        ensure!(history.highest_rank() <= stopped.rank(), "the hub has been recovered since");
+        history.rebuild(&stopped)
+    });
+    if latest.as_ref().is_err_and(|error| error.is::<Outage>()) {
+        stopped.forget_being_short()?;
+    }
+    let Latest { rebuilt, loss, .. } = latest?;
+    loss.map_or(Ok(()), Err)?;
+    ensure!(rebuilt.state.view().is_only_voter(id), "it is not the only voter there");
+    let index = stopped.install(rebuilt)?.index;
+    tracing::warn!("this disk had gone back; the bucket has brought it to position {index}");
+    Ok(())
 }

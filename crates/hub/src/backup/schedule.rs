@@ -1,53 +1,40 @@
-//! When the next backup may start.
+//! When a whole backup is due. The log has every change, so backups only bound a restore's time,
+//! and let the log be trimmed.
 
-use std::time::{Duration, Instant};
+use rushes_ledger::Time;
 
-use rushes_ledger::{Member, Position};
+use super::Manifest;
+use super::shelf::{DAY, is_within};
 
-pub const CHECK_INTERVAL: Duration = Duration::from_secs(2);
-/// From one start to the next. It leaves time to finish within a minute of a commit that the last
-/// one just missed.
-const INTERVAL: Duration = Duration::from_secs(50);
-/// A large hub rests between backups, until they have come to this rate. How long one took is no
-/// measure of its cost: most of that may have been waiting for the bucket.
-const MAX_BYTES_PER_SECOND: f64 = (4 << 20) as f64;
+/// So that one object that rots costs nothing.
+const MIN_BACKUPS: usize = 2;
+/// A restore fetches these in about a minute.
+const MAX_SEGMENTS: u64 = 50_000;
+/// A larger hub waits until its log takes about as long to fetch as its backup.
+const BYTES_WORTH_A_SEGMENT: u64 = 16 << 10;
 
-/// The last scheduled backup.
-pub struct Covered {
-    pub position: Position,
-    pub members: Vec<Member>,
-    pub began: Instant,
-    pub finished: Instant,
-    pub bytes: u64,
-}
-
-impl Covered {
-    /// A change of members is backed up from then on: no workstation can resubmit one.
-    pub fn rested_at(&self) -> Instant {
-        self.finished + Duration::from_secs_f64(self.bytes as f64 / MAX_BYTES_PER_SECOND)
-    }
-
-    /// Any other change waits until then.
-    pub fn due_at(&self) -> Instant {
-        self.rested_at().max(self.began + INTERVAL)
-    }
+/// `own` are the backups of this generation and history, newest first. The log ends at `segment`.
+pub fn is_due(own: &[&Manifest], segment: u64, now: Time) -> bool {
+    let Some(newest) = own.first().filter(|_| own.len() >= MIN_BACKUPS) else { return true };
+    let uncovered = segment.saturating_sub(newest.segment.unwrap_or(0));
+    (uncovered > 0 && !is_within(DAY, newest.taken, now))
+        || uncovered >= MAX_SEGMENTS.max(newest.bytes / BYTES_WORTH_A_SEGMENT)
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
 
-    #[track_caller]
-    fn assert_covers_a_commit_within_a_minute(bytes: u64) {
-        let (began, takes) = (Instant::now(), Duration::from_secs(5));
-        let (position, members) = Default::default();
-        let last = Covered { position, members, began, finished: began + takes, bytes };
-        let wait = last.due_at() + CHECK_INTERVAL + takes - began;
-        assert!(wait <= Duration::from_secs(60), "a commit can wait {wait:?} for a backup");
-    }
-
     #[test]
-    fn h43_a_commit_that_a_backup_just_missed_is_in_the_next_within_a_minute() {
-        assert_covers_a_commit_within_a_minute(150 << 20);
+    fn a_backup_is_due_after_a_day_of_changes_or_a_long_log_or_while_there_is_no_spare() {
+        let small = Manifest { segment: Some(10), ..Manifest::default() };
+        let large = Manifest { bytes: 16 << 30, ..small.clone() };
+        let (soon, tomorrow) = (Time::ZERO + DAY / 2, Time::ZERO + DAY);
+        assert!(is_due(&[&small], 10, soon));
+        assert!(!is_due(&[&small; 2], 40_000, soon));
+        assert!(is_due(&[&small; 2], 60_000, soon));
+        assert!(!is_due(&[&large; 2], 60_000, soon));
+        assert!(is_due(&[&large; 2], 11, tomorrow));
+        assert!(!is_due(&[&small; 2], 10, tomorrow));
     }
 }

@@ -4,8 +4,6 @@
 //! spoil each other's, however late a write lands. It writes to one whose backup is no longer
 //! kept, reads the parts back, and only then adds the manifest, which puts an older backup out of
 //! those that are kept. A crash or a bad write loses only the backup that was being made.
-//!
-//! A stretch of the log is kept in the same way, in a numbered slot.
 
 use std::cmp::Reverse;
 use std::time::Duration;
@@ -14,26 +12,25 @@ use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use rushes_format::{MachineId, codec};
-use rushes_ledger::{Position, Register, Time};
-use rushes_store::{Bucket, StoreClient, StoreError};
+use rushes_ledger::{Position, Time};
+use rushes_store::Bucket;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
+use super::access::Access;
 use super::key::{Cipher, RecoveryKey};
-use crate::replica::{Assembly, Excerpt};
+use crate::replica::{Assembly, Export};
+use crate::witness::{Segment, SegmentKey};
 
 /// A slot's name is its kind and a number.
 const RECENT: &str = "recent-";
 const RECENT_KEPT: usize = 2;
-/// A mistake that goes unnoticed for minutes has reached the recent slots, but not these.
+/// Backups that are asked for, or that a long log calls for, displace none of these.
 const DAILY: &str = "daily-";
 const DAILY_KEPT: usize = 7;
-const DAY: Duration = Duration::from_secs(24 * 60 * 60);
+pub const DAY: Duration = Duration::from_secs(24 * 60 * 60);
 /// It sorts after every part's name, so that a listing need not pass those.
 const MANIFEST_PREFIX: &str = "hub-shelf-";
-const STRETCH_PREFIX: &str = "hub-log-";
-const STRETCH_PART_BYTES: usize = 2 << 20;
-const REGISTER_PREFIX: &str = "hub-register-";
 const MAX_SLOTS_PASSED: usize = 64;
 const MANIFESTS_READ_AT_ONCE: usize = 16;
 
@@ -50,6 +47,9 @@ pub struct Manifest {
     pub attempt: u64,
     pub taken: Time,
     pub position: Position,
+    /// The segment of the log that ends there. `None` up to 01544c6b, which wrote no segments.
+    #[serde(default)]
+    pub segment: Option<u64>,
     /// Of the hub's generation: see [`rushes_hub_api::Standing`].
     #[serde(default)]
     pub rank: u64,
@@ -59,96 +59,70 @@ pub struct Manifest {
     pub hub_addresses: Vec<String>,
 }
 
-/// Log entries from `after` up to the position of their manifest, whose number is their slot's.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Stretch {
-    pub after: Position,
-    pub manifest: Manifest,
-}
-
-impl Stretch {
-    /// Whether it has the entry after `position`, of that history or of another.
-    pub fn spans(&self, position: Position) -> bool {
-        (self.after.index..self.manifest.position.index).contains(&position.index)
+impl Manifest {
+    /// Numbers decide last: an outdated replica draws a high one, and one that cannot read every
+    /// manifest a low one.
+    fn recency(&self) -> impl Ord + use<> {
+        let index = self.position.index;
+        (self.segment.map(|segment| (self.rank, segment, index)), self.number, index)
     }
 }
 
-/// The way to the bucket.
-pub enum Access {
-    Store(StoreClient),
-    /// For a restore when no store is left.
-    Direct(Box<Bucket>),
-}
-
 pub struct Shelf {
-    access: Access,
+    pub access: Access,
     cipher: Cipher,
+    pub segments: SegmentKey,
 }
 
 impl Shelf {
     pub fn new(access: Access, key: &RecoveryKey) -> Result<Self> {
-        Ok(Self { access, cipher: key.cipher()? })
+        Ok(Self { access, cipher: key.cipher()?, segments: SegmentKey::new(key)? })
     }
 
-    /// Newest first. A manifest that is damaged counts as an empty slot.
+    /// Newest first. A manifest that is damaged or cannot be read is left out.
     pub async fn list(&self) -> Result<Vec<Manifest>> {
-        self.list_missing_at_most(usize::MAX).await
-    }
-
-    /// For numbering a backup. If only the newest is missed the two share a number, and their
-    /// positions decide. With more, the new one could pass for older.
-    pub async fn list_to_follow(&self) -> Result<Vec<Manifest>> {
-        self.list_missing_at_most(1).await
-    }
-
-    async fn list_missing_at_most(&self, limit: usize) -> Result<Vec<Manifest>> {
         let mut names = self.access.list(MANIFEST_PREFIX).await?;
         // Earlier releases shared one slot more than they kept.
         for (kind, kept) in [(RECENT, RECENT_KEPT), (DAILY, DAILY_KEPT)] {
             names.extend((1..=kept + 1).map(|it| manifest_name(None, &format!("{kind}{it}"))));
         }
-        let (mut manifests, unreadable) = self.records::<Manifest>(names).await?;
-        ensure!(unreadable.len() <= limit, "the bucket's {} cannot be read", unreadable.join(", "));
-        manifests.sort_by_key(|manifest| Reverse((manifest.number, manifest.position.index)));
+        let mut manifests = self.records::<Manifest>(names).await?;
+        manifests.sort_by_key(|manifest| Reverse(manifest.recency()));
         Ok(manifests)
     }
 
-    /// Those of every replica, in no order.
-    pub async fn stretches(&self) -> Result<Vec<Stretch>> {
-        Ok(self.records(self.access.list(STRETCH_PREFIX).await?).await?.0)
+    /// `None` if it is missing or damaged.
+    pub async fn segment(&self, number: u64) -> Result<Option<Segment>> {
+        let sealed = self.access.fetch_segment(number).await?;
+        let opened = sealed.map(|sealed| self.segments.open(number, &sealed));
+        Ok(opened.and_then(|it| it.inspect_err(|error| tracing::warn!("{error:#}")).ok()))
     }
 
-    /// It counts only once it has been read back.
-    pub async fn put_stretch(&self, mut stretch: Stretch, excerpt: &Excerpt) -> Result<()> {
-        for part in excerpt.pack()?.chunks(STRETCH_PART_BYTES) {
-            self.put_part(&mut stretch.manifest, part).await?;
+    /// Makes a backup of `export`. `draft` says who writes it, when, and for which hub. No backup
+    /// of `existing` that is kept, and none of `stranded`, is written over.
+    pub async fn put(
+        &self,
+        draft: Manifest,
+        mut export: Export,
+        (existing, stranded): (&[Manifest], Vec<Manifest>),
+    ) -> Result<Manifest> {
+        let writer = draft.writer.expect("every new backup has one");
+        let mut manifest = Manifest {
+            number: existing.iter().chain(&stranded).map(|it| it.number).max().unwrap_or(0) + 1,
+            slot: self.free_slot(existing, stranded, writer, draft.taken).await?,
+            attempt: rand::random(),
+            position: export.position,
+            segment: Some(export.segment),
+            ..draft
+        };
+        while let Some(part) = export.chunks.recv().await {
+            self.put_part(&mut manifest, &part?).await?;
         }
-        self.excerpt(&stretch).await.context("the log does not read back")?;
-        let Manifest { writer, number, .. } = stretch.manifest;
-        let name = format!("{STRETCH_PREFIX}{:016x}-{number}", writer.map_or(0, |it| it.0));
-        self.access.put(&name, self.cipher.seal(&name, &codec::encode(&stretch))?).await?;
-        ensure!(self.record(name.clone()).await? == Some(stretch), "{name} does not read back");
-        Ok(())
-    }
-
-    pub async fn excerpt(&self, Stretch { manifest, .. }: &Stretch) -> Result<Excerpt> {
-        let mut packed = Vec::new();
-        for index in 0..manifest.parts {
-            packed.extend_from_slice(&self.part(manifest, index).await?);
-        }
-        Excerpt::unpack(&packed)
-    }
-
-    /// Every page that any replica has left. One that cannot be read just now may be the only record
-    /// of a withdrawal, so that is a failure.
-    pub async fn registers(&self) -> Result<Vec<Register>> {
-        let (pages, unreadable) = self.records(self.access.list(REGISTER_PREFIX).await?).await?;
-        ensure!(unreadable.is_empty(), "the bucket's {} cannot be read", unreadable.join(", "));
-        Ok(pages)
+        self.finish(&manifest).await.map(|()| manifest)
     }
 
     /// As [`next_slot`]. It passes over one that a listing has missed, which may hold a sound backup.
-    pub async fn free_slot(
+    async fn free_slot(
         &self,
         existing: &[Manifest],
         mut kept: Vec<Manifest>,
@@ -169,29 +143,12 @@ impl Shelf {
         }
     }
 
-    pub async fn put_register(&self, writer: MachineId, register: &Register) -> Result<()> {
-        let name = format!("{REGISTER_PREFIX}{:016x}-{:06}", writer.0, register.page);
-        self.access.put(&name, self.cipher.seal(&name, &codec::encode(register))?).await
-    }
-
-    /// With the names of those that cannot be read.
-    async fn records<T: DeserializeOwned>(
-        &self,
-        names: Vec<String>,
-    ) -> Result<(Vec<T>, Vec<String>)> {
+    /// Those that can be read.
+    pub async fn records<T: DeserializeOwned>(&self, names: Vec<String>) -> Result<Vec<T>> {
         let read = |name: String| async move { anyhow::Ok((self.access.get(&name).await?, name)) };
         let reads = stream::iter(names).map(read).buffered(MANIFESTS_READ_AT_ONCE);
-        let (mut found, mut unreadable) = (Vec::new(), Vec::new());
-        for (sealed, name) in reads.try_collect::<Vec<_>>().await? {
-            unreadable
-                .extend((sealed.as_deref() == Some(Bucket::UNREADABLE)).then(|| name.clone()));
-            found.extend(self.open_record(&name, sealed)?);
-        }
-        Ok((found, unreadable))
-    }
-
-    async fn record<T: DeserializeOwned>(&self, name: String) -> Result<Option<T>> {
-        self.open_record(&name, self.access.get(&name).await?)
+        let reads = reads.try_collect::<Vec<_>>().await?.into_iter();
+        reads.filter_map(|(sealed, name)| self.open_record(&name, sealed).transpose()).collect()
     }
 
     fn open_record<T: DeserializeOwned>(
@@ -201,7 +158,7 @@ impl Shelf {
     ) -> Result<Option<T>> {
         let Some(sealed) = sealed.filter(|it| !it.is_empty()) else { return Ok(None) };
         let Some(record) = self.cipher.open(name, &sealed) else {
-            tracing::warn!("the store's {name} is damaged, or is another studio's");
+            tracing::warn!("the store's {name} cannot be read, is damaged, or is another studio's");
             return Ok(None);
         };
         Ok(Some(codec::decode(&record)?))
@@ -217,7 +174,7 @@ impl Shelf {
     }
 
     /// Adds the next part to a backup that is not finished yet.
-    pub async fn put_part(&self, manifest: &mut Manifest, part: &[u8]) -> Result<()> {
+    async fn put_part(&self, manifest: &mut Manifest, part: &[u8]) -> Result<()> {
         let (name, label) = part_name_and_label(manifest, manifest.parts);
         self.access.put(&name, self.cipher.seal(&label, part)?).await?;
         manifest.parts += 1;
@@ -226,7 +183,7 @@ impl Shelf {
     }
 
     /// Makes it a backup, if it reads back as a restore would need it.
-    pub async fn finish(&self, manifest: &Manifest) -> Result<()> {
+    async fn finish(&self, manifest: &Manifest) -> Result<()> {
         let mut assembly = Assembly::default();
         for index in 0..manifest.parts {
             let part = self.part(manifest, index).await.context("it does not read back")?;
@@ -246,33 +203,7 @@ impl Shelf {
             self.access.get(&name).await.with_context(|| format!("cannot fetch {name}"))?;
         self.cipher
             .open(&label, &sealed.with_context(|| format!("{name} is missing"))?)
-            .with_context(|| format!("{name} is damaged, or was overwritten"))
-    }
-}
-
-impl Access {
-    async fn get(&self, name: &str) -> Result<Option<Bytes>> {
-        match self {
-            Self::Direct(bucket) => bucket.get_object(name).await,
-            Self::Store(store) => match store.get_object(name).await {
-                Err(StoreError::NotFound) => Ok(None),
-                found => Ok(Some(found?)),
-            },
-        }
-    }
-
-    async fn put(&self, name: &str, bytes: Bytes) -> Result<()> {
-        match self {
-            Self::Direct(_) => unreachable!("a restore only reads"),
-            Self::Store(store) => Ok(store.put_object(name, bytes).await?),
-        }
-    }
-
-    async fn list(&self, prefix: &str) -> Result<Vec<String>> {
-        match self {
-            Self::Direct(bucket) => bucket.list_objects(prefix).await,
-            Self::Store(store) => Ok(store.list_objects(prefix).await?),
-        }
+            .with_context(|| format!("{name} is damaged, cannot be read, or was overwritten"))
     }
 }
 
@@ -280,11 +211,16 @@ impl Access {
 pub fn surplus(existing: &[Manifest]) -> Vec<&Manifest> {
     let beyond =
         |(kind, kept)| existing.iter().filter(move |it| it.slot.starts_with(kind)).skip(kept);
-    [(RECENT, RECENT_KEPT), (DAILY, DAILY_KEPT)].into_iter().flat_map(beyond).collect()
+    let mut surplus: Vec<_> =
+        [(RECENT, RECENT_KEPT), (DAILY, DAILY_KEPT)].into_iter().flat_map(beyond).collect();
+    // A recent one that nothing displaces would keep the whole log from being trimmed.
+    let last_daily = existing.iter().filter(|it| it.slot.starts_with(DAILY)).nth(DAILY_KEPT - 1);
+    surplus.extend(existing.iter().skip_while(|it| Some(*it) != last_daily).skip(1));
+    existing.iter().filter(|it| surplus.contains(it)).collect()
 }
 
 /// Takes out the last backup of each history that the hub has lost, to be kept for as long as a daily
-/// one. Workstations may have forgotten what it covers.
+/// one. Going back may have been a mistake.
 pub fn take_stranded(
     existing: &mut Vec<Manifest>,
     is_known: impl Fn(Position) -> bool,
@@ -311,7 +247,7 @@ pub fn take_stranded(
 }
 
 /// Either way, as a clock may once have been ahead.
-fn is_within(span: Duration, time: Time, now: Time) -> bool {
+pub fn is_within(span: Duration, time: Time, now: Time) -> bool {
     now.since(time).max(time.since(now)) < span
 }
 
@@ -382,6 +318,15 @@ mod tests {
         assert_eq!(take_stranded(&mut existing, |it| it.hash == 10, lost_at, later), []);
         let stranded = take_stranded(&mut existing, |it| it.hash == 10, lost_at, now);
         assert_eq!(stranded, [(9, 90), (4, 40)].map(backup));
+    }
+
+    #[test]
+    fn a_backup_that_was_asked_for_goes_once_it_is_older_than_every_daily_one() {
+        let backup = |slot| Manifest { slot, ..Manifest::default() };
+        let mut existing = Vec::from_iter((1..=7).map(|day| backup(format!("daily-{day}"))));
+        existing.push(backup("recent-1".into()));
+        assert_eq!(surplus(&existing), [&existing[7]]);
+        assert!(surplus(&existing[1..]).is_empty());
     }
 
     #[test]

@@ -3,7 +3,8 @@
 //! 1. Waiting: Raft is not running, and the replica only testifies from its disk.
 //! 2. With a floor: it follows a leader, and votes for candidates that have reached the floor.
 //! 3. At the floor: it may campaign.
-//! 4. Having applied all that was committed when it asked a leader: it serves clients.
+//! 4. Having applied all that was committed when it asked a leader, and having let the bucket agree
+//!    if it is there: it serves clients.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -21,7 +22,7 @@ use super::links::Target;
 use super::network::{CONTROL_TIMEOUT, Network};
 use super::protocol::{Floor, Request, Response, Testimony, Witness};
 use super::restart_rule::{Electorate, SURVEY_ROUNDS, Survey};
-use super::state::StateMachine;
+use super::state::{Kind, StateMachine};
 use super::types::{LogId, Raft, ReplicaId, StoredMembership, Vote};
 use super::{Shared, config};
 
@@ -83,10 +84,21 @@ pub async fn run(shared: Arc<Shared>) -> Result<()> {
         }
         shared.set_starting(Some(shared.leaderless().unwrap_or(CATCHING_UP.into())));
     }
+    wait_for_bucket(&shared).await;
     shared.declared_lost.lock().clear();
     shared.set_starting(None);
     tracing::info!("this replica has caught up, and serves clients");
     Ok(())
+}
+
+/// So that a hub whose disks have gone back is fenced before it serves an old listing.
+async fn wait_for_bucket(shared: &Shared) {
+    let (index, mut stall) =
+        (shared.state.last_waiting(Kind::Bare, u64::MAX), shared.stall.subscribe());
+    tokio::select! {
+        () = shared.state.wait_for_backlog(|it| it.shown.position.index >= index) => {}
+        _ = stall.wait_for(Option::is_some) => {}
+    }
 }
 
 async fn start_raft(shared: &Arc<Shared>, mut floor: Floor) -> Result<&Raft> {
@@ -217,7 +229,9 @@ pub async fn testify(shared: &Shared) -> Result<Witness> {
     let unapplied = shared.log.clone().try_get_log_entries(progress.applied.next_index()..).await?;
     for entry in unapplied {
         if let EntryPayload::Membership(membership) = entry.payload {
-            memberships.push((StoredMembership::new(Some(entry.log_id), membership), false));
+            let id = Some(entry.log_id);
+            let is_committed = id == shared.log.header().membership;
+            memberships.push((StoredMembership::new(id, membership), is_committed));
         }
     }
     let electorates = memberships.iter().filter_map(|(membership, is_committed)| {

@@ -7,11 +7,13 @@
 use std::fs::File;
 use std::io;
 use std::ops::Bound;
-use std::path::{Path, PathBuf};
+use std::path::Path;
+use std::sync::Arc;
 
 use parking_lot::Mutex;
 use redb::backends::FileBackend;
 use redb::{BackendError, Database, DatabaseError, StorageBackend, StorageError};
+use rushes_disk::stalls::{USUAL_ACCESS, USUAL_WRITE, timed};
 
 use super::checksum;
 use super::paced::Pacer;
@@ -24,7 +26,7 @@ type Result<T> = std::result::Result<T, BackendError>;
 
 #[derive(Debug)]
 pub struct DiskFile {
-    path: PathBuf,
+    path: Arc<Path>,
     backend: FileBackend,
     pacer: Option<Pacer>,
     page_sums: Mutex<Vec<u32>>,
@@ -36,7 +38,7 @@ impl DiskFile {
         let file =
             File::options().read(true).write(true).create(true).truncate(false).open(path)?;
         Ok(Self {
-            path: path.to_owned(),
+            path: path.into(),
             pacer: is_paced.then(|| file.try_clone().map(Pacer::new)).transpose()?,
             backend: FileBackend::new(file),
             page_sums: Mutex::default(),
@@ -82,7 +84,7 @@ impl DiskFile {
 
 impl StorageBackend for DiskFile {
     fn read(&self, offset: u64, out: &mut [u8]) -> Result<()> {
-        self.backend.read(offset, out)?;
+        timed(&self.path, USUAL_ACCESS, || self.backend.read(offset, out))?;
         if !self.note_pages(offset, out, false) {
             let damaged = checksum::damaged(&self.path);
             return Err(io::Error::new(io::ErrorKind::InvalidData, damaged).into());
@@ -95,21 +97,21 @@ impl StorageBackend for DiskFile {
             pacer.handle_write(offset..offset + data.len() as u64);
         }
         self.note_pages(offset, data, true);
-        self.backend.write(offset, data)
+        timed(&self.path, USUAL_WRITE, || self.backend.write(offset, data))
     }
 
     fn sync_data(&self) -> Result<()> {
-        self.pacer.iter().try_for_each(Pacer::write_all_out)?;
-        self.backend.sync_data()
+        self.pacer.iter().try_for_each(|pacer| pacer.write_all_out(&self.path))?;
+        timed(&self.path, USUAL_ACCESS, || self.backend.sync_data())
     }
 
     fn len(&self) -> Result<u64> {
-        self.backend.len()
+        timed(&self.path, USUAL_ACCESS, || self.backend.len())
     }
 
     fn set_len(&self, length: u64) -> Result<()> {
         self.page_sums.lock().truncate((length / PAGE_BYTES as u64) as usize);
-        self.backend.set_len(length)
+        timed(&self.path, USUAL_ACCESS, || self.backend.set_len(length))
     }
 
     fn try_lock_range(&self, start: Bound<u64>, end: Bound<u64>) -> Result<bool> {

@@ -1,7 +1,6 @@
 //! Answers the other replicas, and keeps a waiting replica out of Raft.
 
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
 
 use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;
@@ -80,10 +79,8 @@ async fn answer(shared: &Arc<Shared>, peer: &Peer, message: Message<Call>) -> Re
     Ok(match request {
         // A replica that is waiting does not count as up.
         Request::Ping => {
-            if !message.payload.is_empty() {
-                shared.unreached_checks.store(0, Relaxed);
-            }
-            raft().map(|_| Response::Done)?
+            let pong = shared.answer_ping(&message.payload);
+            raft().map(|_| pong)?
         }
         Request::Propose(commands) => Response::Decided(shared.propose_here(&commands).await?),
         Request::Claim(claim) => {
@@ -108,7 +105,10 @@ async fn answer(shared: &Arc<Shared>, peer: &Peer, message: Message<Call>) -> Re
         Request::InstallSnapshot { transfer, vote } => {
             Response::SnapshotInstalled(install(shared, raft()?, transfer, vote).await?)
         }
-        Request::ReadIndex => Response::ReadIndex(super::read_index(raft()?).await?),
+        Request::ReadIndex => {
+            Response::ReadIndex(super::read_index(raft()?).await?, shared.recorded())
+        }
+        Request::RecordedAfter(known) => Response::Recorded(shared.recorded_after(known).await),
         Request::DeclareLost(names) => {
             admission::declare_lost(shared, &names).await?;
             Response::Done

@@ -83,7 +83,7 @@ impl Links {
         let call = Call { generation, address: self.own_address.clone(), request };
         let Ok(answer) = tokio::time::timeout(limit, connection.ask(call, payload, priority)).await
         else {
-            if connection.last_heard().elapsed() >= MAX_SILENCE {
+            if connection.last_progress().elapsed() >= MAX_SILENCE + connection.leeway() {
                 connection.close();
             }
             return Err(anyhow!("{address} did not answer"));

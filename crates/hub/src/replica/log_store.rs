@@ -27,6 +27,7 @@ use serde::{Deserialize, Serialize};
 use super::checksum::{self, REMEDY};
 use super::disk_file::DiskFile;
 use super::types::{LogEntry, LogId, ReplicaId, Types, Vote, entry_bytes, io_error, on_disk};
+use crate::witness::Bookmark;
 
 const ENTRIES: TableDefinition<u64, &[u8]> = TableDefinition::new("entries");
 const HEADER: TableDefinition<(), &[u8]> = TableDefinition::new("header");
@@ -64,6 +65,15 @@ pub struct Header {
     /// It has stopped in order to take the bucket's history.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_short_of_bucket: bool,
+    /// The bucket has at least this much of the log.
+    #[serde(default)]
+    pub recorded: Bookmark,
+    /// Leases may have been granted or renewed that this replica knows nothing of.
+    #[serde(default)]
+    pub withholds_locks: bool,
+    /// The last change of voters that was applied. The state file lacks it for as long as the bucket does.
+    #[serde(default)]
+    pub membership: Option<LogId>,
     pub vote: Option<Vote>,
     pub purged: Option<LogId>,
 }
@@ -82,7 +92,7 @@ struct Tail {
 enum Write {
     Append(Vec<LogEntry>),
     TruncateFrom(u64),
-    Header(Header),
+    Header(Box<Header>),
 }
 
 struct Shared {
@@ -173,7 +183,7 @@ impl LogStore {
     pub async fn update_header(&self, update: impl FnOnce(&mut Header)) -> io::Result<()> {
         self.write_and_wait(|tail| {
             update(&mut tail.header);
-            Write::Header(tail.header.clone())
+            Write::Header(Box::new(tail.header.clone()))
         })
         .await
     }
@@ -209,7 +219,8 @@ impl LogStore {
             .map_err(|_| io::Error::other("the log failed an earlier write"))
     }
 
-    async fn read(&self, wanted: Range<u64>, max_bytes: usize) -> io::Result<Vec<LogEntry>> {
+    /// It ends with the entry that takes it past `max_bytes`.
+    pub async fn read(&self, wanted: Range<u64>, max_bytes: usize) -> io::Result<Vec<LogEntry>> {
         let (older, recent) = {
             let tail = self.shared.tail.lock();
             let start = wanted.start.max(tail.header.purged.next_index());
@@ -442,7 +453,7 @@ impl RaftLogStorage<Types> for LogStore {
                 tail.last = Some(last_purged);
             }
             tail.header.purged = Some(last_purged);
-            Write::Header(tail.header.clone())
+            Write::Header(Box::new(tail.header.clone()))
         })
         .await
     }

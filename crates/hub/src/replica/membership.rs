@@ -153,7 +153,7 @@ async fn set_voters(shared: &Shared, raft: &Raft, voters: BTreeSet<ReplicaId>) -
     Ok(())
 }
 
-/// Passes leadership to the voter among `candidates` that has most of the log, if any is up.
+/// Passes leadership to one of `candidates`, if any is up: a fit voter, and with most of the log.
 pub async fn hand_over(
     shared: &Shared,
     raft: &Raft,
@@ -162,7 +162,7 @@ pub async fn hand_over(
     let voters: BTreeSet<_> = shared.membership().voter_ids().collect();
     let successor = candidates
         .filter(|&id| id != shared.id && voters.contains(&id) && has_caught_up(shared, id))
-        .max_by_key(|&id| shared.matched(id));
+        .max_by_key(|&id| (shared.health.is_fit(id), shared.matched(id)));
     let Some(successor) = successor else { return false };
     let _stopped = raft.trigger().transfer_leader(successor).await;
     let moved = raft.wait(Some(CONTROL_TIMEOUT));

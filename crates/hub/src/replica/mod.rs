@@ -1,17 +1,18 @@
 //! One replica of the hub: the ledger, kept in step with the others by Raft.
 //!
-//! A command is answered once a majority has synced it to its log and this replica has applied it.
-//! A crash therefore loses no answered command. Every start is treated as if the disk might be an
-//! old copy: see [`restart_rule`].
+//! A command is answered once a majority has synced it to its log, and the bucket has it too.
+//! No loss of replicas therefore loses an answered command. Every start is treated as if the disk
+//! might be an old copy: see [`restart_rule`].
 
 mod admission;
 mod checksum;
 mod clock;
 mod config;
 mod disk_file;
-mod excerpt;
 mod files;
 mod handler;
+mod health;
+mod leases;
 mod links;
 mod log_store;
 mod losses;
@@ -23,6 +24,8 @@ mod paced;
 mod proposer;
 mod protocol;
 mod read_ahead;
+mod rebuilding;
+mod recording;
 mod recovery;
 pub mod restart_rule;
 mod runtime;
@@ -32,7 +35,6 @@ mod status;
 #[cfg(test)]
 mod tests;
 mod types;
-mod unconfirmed;
 mod upkeep;
 
 use std::collections::BTreeSet;
@@ -47,17 +49,18 @@ use futures::FutureExt;
 use futures::future::BoxFuture;
 use openraft::ReadPolicy;
 use parking_lot::Mutex;
-use rushes_ledger::{Action, Command, Position, Reply};
+use rushes_ledger::{Command, Event, Position, Reply};
 use rushes_wire::Identity;
 use tokio::sync::{SetOnce, broadcast, mpsc, watch};
 use tokio::task::JoinSet;
 use tokio_util::task::AbortOnDropHandle;
 
-pub use excerpt::Excerpt;
 pub use membership::RemoveError;
 pub use occupancy::{Claim, Ruling};
+pub(crate) use rebuilding::{Rebuilt, Stopped};
+pub use recording::Stall;
 pub use standing::store_addresses;
-pub use state::{Applied, Assembly, History, View};
+pub use state::{Applied, Assembly, History, Kind, View};
 pub use status::{ReplicaStatus, Status};
 pub use types::Seat;
 
@@ -65,8 +68,11 @@ use links::{Links, Target};
 use log_store::LogStore;
 use protocol::{Floor, Request, Response};
 use runtime::OwnRuntime;
-use state::State;
+pub(crate) use state::State;
+pub(crate) use types::LogEntry;
 use types::{Decided, Raft, ReplicaId, on_disk};
+
+use crate::witness::Bookmark;
 
 /// A replica that has been away for less than this much of the log needs no snapshot.
 const KEPT_LOG_BYTES: u64 = 64 << 20;
@@ -91,13 +97,25 @@ pub enum Unavailable {
     NotLeader(Option<String>),
     #[error("the hub is waiting for {0}")]
     Waiting(String),
+    /// The replica serves, but the bucket takes no segment.
+    #[error("commits are waiting for {0}")]
+    Unrecorded(String),
     #[error("the request is over the limit of {} bytes", proposer::MAX_PROPOSAL_BYTES)]
     TooLarge,
 }
 
 pub struct Export {
     pub position: Position,
+    /// The number of the segment that ends there.
+    pub segment: u64,
     pub chunks: mpsc::Receiver<Result<Bytes>>,
+}
+
+impl Export {
+    pub(crate) fn of(flushed: View) -> Self {
+        let Bookmark { segment, position } = flushed.bookmark();
+        Self { position, segment, chunks: state::export(state::Snapshot::from(flushed).snapshot) }
+    }
 }
 
 /// Cheap to clone. Call [`Replica::shutdown`] to stop it.
@@ -119,14 +137,14 @@ struct Shared {
     floor: Mutex<Option<Floor>>,
     /// What the replica needs before it first serves clients.
     starting: watch::Sender<Option<String>>,
+    stall: watch::Sender<Option<Stall>>,
     addresses: Mutex<BTreeSet<String>>,
     declared_lost: Mutex<BTreeSet<ReplicaId>>,
     proposals: mpsc::Sender<proposer::Proposal>,
     incoming: tokio::sync::Mutex<Option<handler::IncomingSnapshot>>,
     changing_membership: tokio::sync::Mutex<()>,
     log_held_until: Mutex<Option<Instant>>,
-    /// How many checks it has led for since a full packet last came from a follower.
-    unreached_checks: AtomicU64,
+    health: health::Health,
     time_ahead_since: Mutex<Option<Instant>>,
     pace: pace::Pace,
     asked: watch::Sender<Option<standing::Round>>,
@@ -136,11 +154,8 @@ struct Shared {
     standing_key: [u8; 32],
     /// The highest that a revoked replica has shown, so that the log tells of it once.
     ignored_rank: AtomicU64,
-    /// Since this start. Every later claim is then of that same loss.
-    has_noted_loss: AtomicBool,
     needs_restart: SetOnce<()>,
-    /// See [`unconfirmed::note_start`].
-    unchecked_since: Option<u64>,
+    is_disk_checked: AtomicBool,
 }
 
 impl Replica {
@@ -154,7 +169,8 @@ impl Replica {
         let Options { dir, identity, seat, hubs, standing_key } = options;
         let (id, files_dir) = (identity.id(), dir.clone());
         let (log, state) = on_disk(move || standing::open_unforked(&files_dir, id)).await?;
-        let unchecked_since = unconfirmed::note_start(&log).await?;
+        recording::refuse_upgrade_in_recovery(&state.view())?;
+        state.record(log.header().recorded);
         let runtime = Arc::new(OwnRuntime::start()?);
         let (proposals, waiting) = mpsc::channel(proposer::MAX_WAITING_PROPOSALS);
         let shared = Arc::new(Shared {
@@ -172,13 +188,14 @@ impl Replica {
             raft: SetOnce::new(),
             floor: Mutex::default(),
             starting: watch::Sender::new(Some("the other replicas to answer".into())),
+            stall: watch::Sender::default(),
             addresses: Mutex::new(hubs.into_iter().collect()),
             declared_lost: Mutex::default(),
             proposals,
             incoming: Default::default(),
             changing_membership: Default::default(),
             log_held_until: Mutex::default(),
-            unreached_checks: AtomicU64::default(),
+            health: Default::default(),
             time_ahead_since: Mutex::default(),
             pace: Default::default(),
             asked: watch::Sender::default(),
@@ -187,21 +204,22 @@ impl Replica {
             failure: SetOnce::new(),
             standing_key,
             ignored_rank: AtomicU64::default(),
-            has_noted_loss: AtomicBool::default(),
             needs_restart: SetOnce::new(),
-            unchecked_since,
+            is_disk_checked: AtomicBool::default(),
         });
         let tasks = [
             admission::run(shared.clone()).boxed(),
             proposer::run(shared.clone(), waiting).boxed(),
             shared.state.clone().flush_continually().boxed(),
             read_ahead::run(shared.clone()).boxed(),
+            recording::follow_leader(shared.clone()).boxed(),
+            recording::keep_noting(shared.clone()).boxed(),
+            leases::withhold_when_unsure(shared.clone()).boxed(),
             standing::keep_asking(shared.clone()).boxed(),
             upkeep::tick(shared.clone()).boxed(),
             upkeep::reconcile_membership(shared.clone()).boxed(),
             upkeep::purge_log(shared.clone(), kept_log_bytes).boxed(),
-            upkeep::keep_links_open(shared.clone()).boxed(),
-            upkeep::step_down_if_unreached(shared.clone()).boxed(),
+            health::run(shared.clone()).boxed(),
             upkeep::watch_raft(shared.clone()).boxed(),
         ];
         let background = runtime.handle().spawn(supervise(shared.clone(), tasks.into()));
@@ -215,18 +233,36 @@ impl Replica {
         Ok((position, replies.pop().expect("one reply for each command")))
     }
 
-    /// Applies `commands` in order, in one log entry. A follower passes them to the leader.
+    /// Applies `commands` in order, in one log entry, and returns once the bucket has that.
     pub async fn propose_all(
         &self,
         commands: Vec<Command>,
     ) -> Result<(Position, Vec<Reply>), Unavailable> {
+        self.shared.serving_raft()?;
+        // A new studio must first enrol its store.
+        if rushes_ledger::has_bucket(&self.applied_view()) {
+            self.shared.wait_for_room().await?;
+        }
+        let decided = self.decide_all(commands).await?;
+        self.shown(decided.0.index).await.map(|()| decided)
+    }
+
+    /// On Raft's word alone. The position, and anything else that the loss of every replica must not
+    /// take back, is for nobody until it is [`Replica::shown`].
+    pub async fn decide(&self, command: Command) -> Result<(Position, Reply), Unavailable> {
+        let (position, mut replies) = self.decide_all(vec![command]).await?;
+        Ok((position, replies.pop().expect("one reply for each command")))
+    }
+
+    /// A follower passes them to the leader.
+    async fn decide_all(&self, commands: Vec<Command>) -> Result<Decided, Unavailable> {
         if self.shared.serving_raft()?.is_leader() {
             return self.shared.propose_here(&commands).await;
         }
         self.shared.forward(commands).await.ok_or_else(|| self.shared.not_leader())
     }
 
-    /// What this replica has applied, which may be slightly behind the leader. It fails until the
+    /// What this replica may show, which may be slightly behind the leader. It fails until the
     /// replica has caught up after its start, and while it is cut off from the others.
     pub fn view(&self) -> Result<View, Unavailable> {
         self.shared.serving_raft()?;
@@ -235,40 +271,79 @@ impl Replica {
 
     /// Like [`Replica::view`], but it may be arbitrarily old or empty. Not for answering clients.
     pub fn local_view(&self) -> View {
+        self.shared.state.visible()
+    }
+
+    /// With what the bucket does not have yet. Only for members, leases and the bucket's own record.
+    pub fn applied_view(&self) -> View {
         self.shared.state.view()
     }
 
-    /// A view with everything that was committed before the call.
+    /// The bucket has everything up to `end`.
+    pub(crate) fn record(&self, end: Bookmark) {
+        self.shared.state.record(end);
+    }
+
+    /// A view with everything that was answered before the call.
     pub async fn catch_up(&self) -> Result<View, Unavailable> {
+        let applied = self.catch_up_applied().await?.progress.applied;
+        // The leader has said what it has answered. An earlier one may have answered any of its own.
+        let (state, term) = (&self.shared.state, applied.map_or(0, |it| it.leader_id.term));
+        let index = state.last_waiting(Kind::Change, term);
+        let shown = state.wait_for_backlog(|it| it.shows(index));
+        self.shared.within(CATCH_UP_TIMEOUT, shown).await.map(|()| self.local_view())
+    }
+
+    /// An [`Replica::applied_view`] with everything that Raft had committed before the call.
+    pub async fn catch_up_applied(&self) -> Result<View, Unavailable> {
         self.shared.serving_raft()?;
         self.shared.require_current().await?;
+        self.catch_up_with_raft().await
+    }
+
+    /// The same, even while the replica serves nobody.
+    pub(crate) async fn catch_up_with_raft(&self) -> Result<View, Unavailable> {
         self.shared.catch_up().await
     }
 
     /// A view that includes `seen`, or `None` if the hub has lost that part of its history.
     pub async fn reach(&self, seen: Position) -> Result<Option<View>, Unavailable> {
         self.shared.require_current().await?;
-        let mut view = self.view()?;
-        if view.includes(seen) == History::Ahead {
-            // Usually the commit is already on its way here, and asking the leader would be slower.
-            tokio::select! {
-                biased;
-                () = self.shared.state.wait_until_applied(seen.index) => view = self.local_view(),
-                caught_up = self.shared.catch_up() => view = caught_up?,
-            }
+        let view = self.view()?;
+        if view.includes(seen) == History::Included {
+            return Ok(Some(view));
         }
-        Ok((view.includes(seen) == History::Included).then_some(view))
+        drop(view);
+        // Usually the commit is already on its way here, and asking the leader would be slower.
+        tokio::select! {
+            biased;
+            () = self.shared.state.wait_until_applied(seen.index) => {}
+            caught_up = self.shared.catch_up() => drop(caught_up?),
+        }
+        if self.applied_view().includes(seen) == History::Included {
+            tokio::select! {
+                shown = self.shown(seen.index) => shown?,
+                // The last leader may have told nobody else how far the bucket had got.
+                () = self.stalled() => self.shared.state.hear_seen(seen),
+            }
+            return self.shown(seen.index).await.map(|()| Some(self.local_view()));
+        }
+        // It may be this hub that is outdated.
+        self.prove_current().await.map(|()| None)
     }
 
     pub fn subscribe(&self) -> broadcast::Receiver<Arc<Applied>> {
         self.shared.state.subscribe()
     }
 
-    /// Everything applied before the call, for [`Replica::restore`].
+    /// Changes of members and ends of leases, as soon as Raft has committed them.
+    pub fn subscribe_early(&self) -> broadcast::Receiver<Arc<[Event]>> {
+        self.shared.state.subscribe_early()
+    }
+
+    /// Everything shown before the call.
     pub async fn export(&self) -> Result<Export> {
-        let flushed = self.shared.state.flushed_now().await?;
-        let position = flushed.position();
-        Ok(Export { position, chunks: state::export(state::Snapshot::from(flushed).snapshot) })
+        Ok(Export::of(self.shared.state.flushed_now().await?))
     }
 
     /// Returns once the replica first serves clients.
@@ -337,17 +412,8 @@ impl Shared {
         if !self.serving_raft()?.is_leader() {
             return Err(self.not_leader());
         }
-        // These end nothing by time, and the witnesses are kept out until they have been applied.
-        let is_of_registers = |it: &Command| {
-            matches!(
-                it,
-                Command::Manage { action: Action::Heed(_) | Action::StopAwaitingRegisters, .. }
-            )
-        };
-        if !commands.iter().all(is_of_registers) || commands.is_empty() {
-            self.wait_for_right_time().await;
-            self.wait_for_witnesses(commands).await;
-        }
+        self.wait_for_right_time().await;
+        self.wait_for_witnesses(commands).await;
         self.require_current().await?;
         let decided = proposer::propose(self, commands).await?;
         self.require_current().await.map(|()| decided)
@@ -384,7 +450,10 @@ impl Shared {
             return read_index(raft).await.ok();
         }
         match self.links.call(&leader, Request::ReadIndex, Bytes::new(), CATCH_UP_TIMEOUT).await {
-            Ok((_, Response::ReadIndex(index))) => Some(index),
+            Ok((_, Response::ReadIndex(index, recorded))) => {
+                self.hear_recorded(recorded);
+                Some(index)
+            }
             _ => None,
         }
     }

@@ -65,6 +65,10 @@ impl Client {
             Request::PreVote(_) if self.shared.log.is_election_syncing() => {
                 bail!("the last election may yet succeed")
             }
+            // For as long as an election takes. After that, a slow leader is better than none.
+            Request::PreVote(_) if self.shared.health.gives_way() && self.shared.hears_leader() => {
+                bail!("replicas with sound disks stand first")
+            }
             Request::PreVote(_) => CONTROL_TIMEOUT,
             _ => APPEND_TIMEOUT,
         };

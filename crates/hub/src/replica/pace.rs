@@ -84,14 +84,9 @@ impl Shared {
     }
 
     /// After a start, the clock may well be right. No change is judged at a time that is long past
-    /// before the workstations have had their say. One that is sent again is a witness too: it
-    /// bears the hub's own word that its time had come, and must not count earlier now.
+    /// before the workstations have had their say.
     pub(super) async fn wait_for_witnesses(&self, commands: &[Command]) {
         let began = Instant::now();
-        if let Some(reached) = last_old_time(commands) {
-            let reached = reached.min(self.majority_time());
-            self.pace.0.lock().raise(reached, began);
-        }
         while commands.iter().any(|it| matches!(it, Command::Submit { .. }))
             && !self.pace.has_witnesses()
             && self.majority_time().since(self.next_log_time()) > NEGLIGIBLE_LAG
@@ -100,13 +95,4 @@ impl Shared {
             tokio::time::sleep(WITNESS_CHECK_INTERVAL).await;
         }
     }
-}
-
-fn last_old_time(commands: &[Command]) -> Option<Time> {
-    let submissions = commands.iter().flat_map(|command| match command {
-        Command::Submit { submissions, .. } => &submissions[..],
-        _ => &[],
-    });
-    let resent = submissions.filter_map(|it| it.resent.as_ref()).filter(|it| it.was_answered());
-    resent.map(|it| it.trace.time).max()
 }

@@ -7,9 +7,12 @@ use std::fs::File;
 use std::io;
 use std::ops::Range;
 use std::os::fd::AsRawFd;
+use std::path::Path;
+use std::sync::Arc;
 
 use itertools::Itertools;
 use parking_lot::Mutex;
+use rushes_disk::stalls::{USUAL_ACCESS, timed};
 
 /// Enough to keep a disk busy. A sync of the log waits behind these several times over.
 const WRITES_AT_ONCE: usize = 16;
@@ -32,7 +35,7 @@ impl Pacer {
     }
 
     /// Leaves the sync that follows little to do.
-    pub fn write_all_out(&self) -> io::Result<()> {
+    pub fn write_all_out(&self, path: &Arc<Path>) -> io::Result<()> {
         let mut pages = std::mem::take(&mut *self.unsynced.lock());
         pages.sort_unstable_by_key(|page| page.start);
         let writes = pages.into_iter().coalesce(|first, second| {
@@ -43,7 +46,8 @@ impl Pacer {
         });
         for group in writes.collect_vec().chunks(WRITES_AT_ONCE) {
             // The kernel reports a failed write only once, so the sync would not repeat this error.
-            self.write_out(group[0].start..group[group.len() - 1].end)?;
+            let bytes = group[0].start..group[group.len() - 1].end;
+            timed(path, USUAL_ACCESS, || self.write_out(bytes))?;
         }
         Ok(())
     }

@@ -72,7 +72,8 @@ pub async fn run(shared: Arc<Shared>, mut waiting: mpsc::Receiver<Proposal>) -> 
 
 async fn commit(shared: &Shared, raft: &Raft, proposals: Vec<Proposal>) {
     let commands = proposals.iter().flat_map(|proposal| proposal.commands.clone()).collect();
-    let batch = Batch::new(shared.next_log_time().0, commands);
+    let recorded = Some(shared.state.backlog().shown).filter(|it| it.segment > 0);
+    let batch = Batch { recorded, ..Batch::new(shared.next_log_time().0, commands) };
     metrics::histogram!("rushes_hub_batch_commands").record(batch.commands.len() as f64);
     // A leader that is cut off would otherwise keep its callers from trying another replica.
     let written = tokio::select! {

@@ -9,8 +9,10 @@ use rushes_hub_api::Standing;
 use rushes_ledger::Command;
 use serde::{Deserialize, Serialize};
 
+use super::recording::Recorded;
 use super::types::{Decided, LogId, ReplicaId, Seat, Types, Vote};
 use super::{Claim, Ruling, log_store, proposer, restart_rule, state};
+use crate::witness::Bookmark;
 
 pub type Floor = restart_rule::Floor<Vote, LogId>;
 pub type Testimony = restart_rule::Testimony<Vote, LogId>;
@@ -19,7 +21,7 @@ pub struct ReplicaProtocol;
 
 impl rushes_wire::Protocol for ReplicaProtocol {
     /// Raise it with [`rushes_ledger::Rules`]: a replica that judged by older ones would drift.
-    const NAME: &'static str = "rushes-replica/4";
+    const NAME: &'static str = "rushes-replica/5";
     const MAX_PAYLOAD_BYTES: usize = state::MAX_CHUNK_BYTES;
     /// The largest append, twice over for its framing.
     const MAX_HEAD_BYTES: usize =
@@ -61,6 +63,8 @@ pub enum Request {
         vote: Vote,
     },
     ReadIndex,
+    /// Answered once the bucket has more than this, or after a moment.
+    RecordedAfter(Bookmark),
     Ping,
     Testify(Option<Standing>),
     /// From a follower, for a caller that has not reached the leader.
@@ -81,8 +85,10 @@ pub enum Response {
     Vote(VoteResponse<Types>),
     TransferLeader(TransferLeaderResponse<Types>),
     Done,
+    Pong { is_fit: bool, reaches_store: bool },
     SnapshotInstalled(SnapshotResponse<Types>),
-    ReadIndex(u64),
+    ReadIndex(u64, Recorded),
+    Recorded(Recorded),
     Witness(Witness),
     Decided(Decided),
     Ruling(Ruling),

@@ -73,12 +73,6 @@ impl Replica {
             && answers.into_iter().flatten().any(|it| Some(it.generation) == generation)
     }
 
-    /// Puts the new generation of the stopped replica in `dir` after `rank`, whatever the clocks said.
-    pub fn outrank(dir: &Path, id: MachineId, rank: u64) -> Result<()> {
-        let log = LogStore::open(&files::log(dir), id.0)?;
-        Ok(block_on(log.update_header(|header| header.rank = header.rank.max(rank + 1)))?)
-    }
-
     /// Returns when the replica must be opened again, in a new process.
     pub async fn needs_restart(&self) {
         self.shared.needs_restart.wait().await;

@@ -30,7 +30,7 @@ pub struct Status {
     pub is_learner: bool,
     /// Completes "waiting for …". `None` while the replica serves clients.
     pub waiting_for: Option<String>,
-    /// Of the last entry that it has applied or, while it waits, that its log holds: an override
+    /// Of the last entry that it shows or, while it waits, that its log holds: an override
     /// keeps them all.
     pub index: u64,
     /// Of the last entry in its log.
@@ -92,7 +92,10 @@ impl Replica {
             voters: names(true),
             learners: names(false),
             is_learner: !votes(shared.id),
-            index: if waiting_for.is_some() { last } else { applied }.map_or(0, |it| it.index),
+            index: match waiting_for {
+                Some(_) => last_index,
+                None => shared.state.backlog().shown.position.index,
+            },
             term: last.map_or(0, |last| last.leader_id.term),
             waiting_for,
             replicas,
@@ -184,8 +187,11 @@ impl Shared {
     }
 
     pub(super) fn waiting_for(&self) -> Option<String> {
-        let outdated = self.outdated().map(String::from);
-        outdated.or_else(|| self.starting.borrow().clone()).or_else(|| self.leaderless())
+        let outdated = self.outdated().map(String::from).or_else(|| self.fenced());
+        outdated
+            .or_else(|| self.starting.borrow().clone())
+            .or_else(|| self.health.waiting_for())
+            .or_else(|| self.leaderless())
     }
 
     pub(super) fn set_starting(&self, waiting_for: Option<String>) {

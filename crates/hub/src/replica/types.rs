@@ -9,6 +9,8 @@ use rushes_format::MachineId;
 use rushes_ledger::{Position, Reply, Rules};
 use serde::{Deserialize, Serialize};
 
+use crate::witness::Bookmark;
+
 openraft::declare_raft_types!(
     pub Types:
         D = Batch,
@@ -47,11 +49,14 @@ pub struct Batch {
     pub commands: Vec<Bytes>,
     #[serde(default, skip_serializing_if = "is_first")]
     pub rules: Rules,
+    /// How far the bucket had got, so that a replica can show and flush as it works through a backlog.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub recorded: Option<Bookmark>,
 }
 
 impl Batch {
     pub fn new(time_ms: u64, commands: Vec<Bytes>) -> Self {
-        Self { time_ms, commands, rules: Rules::LATEST }
+        Self { time_ms, commands, rules: Rules::LATEST, recorded: None }
     }
 }
 

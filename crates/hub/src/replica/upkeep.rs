@@ -1,80 +1,34 @@
 //! Work that a replica does on a timer.
 
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, anyhow};
-use bytes::Bytes;
 use openraft::LogIdOptionExt;
 use openraft::async_runtime::WatchReceiver;
 
-use super::links::Target;
-use super::protocol::Request;
 use super::types::on_disk;
 use super::{Shared, membership, proposer};
 
 const LEADER_INTERVAL: Duration = Duration::from_millis(100);
-const PING_INTERVAL: Duration = Duration::from_millis(500);
-const PING_TIMEOUT: Duration = Duration::from_secs(3);
-/// More than one packet holds.
-static PADDING: [u8; 1500] = [0; 1500];
-/// At `PING_INTERVAL`. Counted, so that a stall of this process is only one.
-const MAX_UNREACHED_CHECKS: u64 = 20;
 pub const PURGE_INTERVAL: Duration = Duration::from_secs(1);
 /// A replica that was sent a snapshot needs the log from there on, or it would need another.
 const LOG_HOLD: Duration = Duration::from_secs(60);
 
 /// Advances log time when a reservation or a lock is due to end, and no commit has done so. It
-/// also makes the first entry after an upgrade, which brings the rows up to date.
+/// also makes the first entry after an upgrade, which brings the rows up to date and closes the gate.
 pub async fn tick(shared: Arc<Shared>) -> Result<()> {
     let raft = shared.raft.wait().await;
     loop {
         tokio::time::sleep(LEADER_INTERVAL).await;
         let now = shared.next_log_time();
-        let is_due = |view| {
+        let is_due = |view: super::View| {
             rushes_ledger::next_deadline(&view).is_some_and(|due| due <= now)
                 || !rushes_ledger::is_upgraded(&view)
+                || view.is_about_to_be_gated()
         };
         if raft.is_leader() && is_due(shared.state.view()) {
             let _retried_if_still_due = proposer::propose(&shared, &[]).await;
-        }
-    }
-}
-
-/// Followers otherwise meet only at an election, when their handshakes would queue behind those of
-/// every workstation that has just lost its leader.
-pub async fn keep_links_open(shared: Arc<Shared>) -> Result<()> {
-    loop {
-        let membership = shared.membership();
-        let leader = shared.with_metrics(|now| now.current_leader).flatten();
-        let pings =
-            membership.nodes().filter(|(id, _)| **id != shared.id).map(async |(&id, seat)| {
-                let target = Target { id: Some(id), address: seat.address.clone() };
-                let payload = Bytes::from_static(if leader == Some(id) { &PADDING } else { &[] });
-                shared.links.call(&target, Request::Ping, payload, PING_TIMEOUT).await
-            });
-        let pings: Vec<_> = pings.collect();
-        drop(futures::future::join_all(pings).await);
-        tokio::time::sleep(PING_INTERVAL).await;
-    }
-}
-
-/// Raft keeps a leader that hears only short answers, as behind a link that drops full packets. No
-/// batch of saves would reach it.
-pub async fn step_down_if_unreached(shared: Arc<Shared>) -> Result<()> {
-    let raft = shared.raft.wait().await;
-    loop {
-        tokio::time::sleep(PING_INTERVAL).await;
-        if !raft.is_leader() {
-            shared.unreached_checks.store(0, Relaxed);
-        } else if shared.unreached_checks.fetch_add(1, Relaxed) >= MAX_UNREACHED_CHECKS {
-            shared.unreached_checks.store(0, Relaxed);
-            if membership::hand_over(&shared, raft, shared.membership().voter_ids()).await {
-                tracing::warn!(
-                    "no full packet reaches this leader, so it has handed over; check its MTU"
-                );
-            }
         }
     }
 }
@@ -84,6 +38,10 @@ pub async fn reconcile_membership(shared: Arc<Shared>) -> Result<()> {
     loop {
         tokio::time::sleep(LEADER_INTERVAL).await;
         shared.log.set_only_copy(shared.membership().voter_ids().count() < 2);
+        let applied = *shared.state.view().progress.membership.log_id();
+        if applied > shared.log.header().membership {
+            shared.log.update_header(|header| header.membership = applied).await?;
+        }
         if raft.is_leader()
             && let Err(error) = membership::reconcile(&shared, raft).await
         {
@@ -106,7 +64,7 @@ pub async fn purge_log(shared: Arc<Shared>, kept_log_bytes: u64) -> Result<()> {
         let Some(index) = on_disk(move || log.index_before_last(kept_log_bytes)).await? else {
             continue;
         };
-        let index = index.min(shared.state.view().position().index);
+        let index = index.min(shared.state.shown().position().index);
         // openraft purges nothing that its last snapshot, which is a flush, does not cover.
         let flushed = |now: &openraft::RaftMetrics<_>| now.snapshot.index() >= Some(index);
         while raft.wait(Some(PURGE_INTERVAL)).metrics(flushed, "a flush").await.is_err() {

@@ -1,10 +1,10 @@
 //! Each office's rates and pulls, worked out from its machines' and the stores' reports. Pure.
 
-use std::collections::{BTreeMap, HashMap, VecDeque};
+use std::collections::{BTreeMap, HashMap, HashSet, VecDeque};
 use std::time::{Duration, Instant};
 
 use rushes_format::MachineId;
-use rushes_hub_api::activity::{Coverage, Flow, Job, MAX_JOBS, Pull, Subject, Uplink};
+use rushes_hub_api::activity::{Coverage, Flow, Job, MAX_JOBS, Pull, Purpose, Subject, Uplink};
 use rushes_hub_api::{Carried, MAX_SILENCE, REPORT_INTERVAL, UplinkTotals};
 use rushes_ledger::{DrivePath, FileId};
 
@@ -12,6 +12,8 @@ use rushes_ledger::{DrivePath, FileId};
 const RATE_SPAN: Duration = Duration::from_secs(3);
 /// A time left that is worked out from less than this jumps about.
 const PACE_SPAN: Duration = Duration::from_secs(15);
+/// How long a pull is shown as stalled after its machines have fallen silent.
+const STALL_MEMORY: Duration = Duration::from_secs(300);
 
 #[derive(Default)]
 pub(super) struct Activity {
@@ -45,6 +47,9 @@ struct SharedJob {
     done: Counter,
     machines: HashMap<MachineId, Instant>,
     pulling_at: Option<Instant>,
+    waiting_at: Option<Instant>,
+    /// The machines whose last report, however old, had them pulling it.
+    pullers: HashSet<MachineId>,
 }
 
 /// A job as its office stands with it.
@@ -55,6 +60,7 @@ pub(super) struct Standing {
     pub done_bytes: u64,
     pub total_bytes: u64,
     pub bytes_per_s: u64,
+    pub is_stalled: bool,
 }
 
 impl Activity {
@@ -68,7 +74,13 @@ impl Activity {
     ) {
         let office = self.offices.entry(office.into()).or_default();
         office.served.entry(machine).or_default().record(now, served_bytes_total, RATE_SPAN);
-        office.jobs.retain(|_, job| job.done.is_current(now));
+        office.jobs.retain(|subject, job| {
+            // Whoever carries out a warm order speaks for the machine that it stands in for.
+            if job.pullers.remove(&machine) && subject.purpose == Purpose::Warming {
+                job.pullers.clear();
+            }
+            job.done.is_current(now) || job.is_pull(now)
+        });
         for job in jobs.into_iter().take(MAX_JOBS) {
             let shared = office.jobs.entry(job.subject).or_default();
             // While a sequence grows, the machine that has listed it last knows best.
@@ -81,6 +93,8 @@ impl Activity {
             shared.done.record(now, shared.covered.done_bytes(shared.total_bytes), PACE_SPAN);
             shared.machines.insert(machine, now);
             shared.pulling_at = job.is_pulling.then_some(now).or(shared.pulling_at);
+            shared.waiting_at = job.is_waiting.then_some(now).or(shared.waiting_at);
+            shared.pullers.extend(job.is_pulling.then_some(machine));
         }
     }
 
@@ -121,16 +135,20 @@ impl Activity {
     /// The jobs that are waiting for the uplink, fastest first.
     pub fn pulls(&self, now: Instant, office: &str) -> Vec<Standing> {
         let jobs = self.offices.get(office).into_iter().flat_map(|office| &office.jobs);
-        let pulling = jobs.filter(|(_, job)| job.pulling_at.is_some_and(|at| is_recent(now, at)));
+        let pulling = jobs.filter(|(_, job)| job.is_pull(now));
+        let is_idle = self.uplink(now, office).is_none_or(|uplink| uplink.down.bytes_per_s == 0);
         let describe = |(subject, job): (&Subject, &SharedJob)| Standing {
             subject: subject.clone(),
             machines: job.machines.values().filter(|at| is_recent(now, **at)).count() as u64,
             done_bytes: job.covered.done_bytes(job.total_bytes),
             total_bytes: job.total_bytes,
             bytes_per_s: if job.done.has_stopped(now) { 0 } else { job.done.rate(now) },
+            is_stalled: !job.done.is_current(now) || (is_idle && job.waits_in_vain(now)),
         };
-        let mut pulls: Vec<_> =
-            pulling.map(describe).filter(|pull| pull.done_bytes < pull.total_bytes).collect();
+        let mut pulls: Vec<_> = pulling
+            .map(describe)
+            .filter(|pull| pull.done_bytes < pull.total_bytes.max(1))
+            .collect();
         pulls.sort_by_key(|pull| std::cmp::Reverse(pull.bytes_per_s));
         pulls
     }
@@ -139,15 +157,33 @@ impl Activity {
 impl Standing {
     /// `path_of` gives nothing for what the asker may not see.
     pub fn seen_through(self, path_of: impl Fn(FileId) -> Option<DrivePath>) -> Option<Pull> {
-        let Self { subject, machines, done_bytes, total_bytes, bytes_per_s } = self;
+        let Self { subject, machines, done_bytes, total_bytes, bytes_per_s, is_stalled } = self;
         let Subject { purpose, scope, files } = subject;
         let mut path = path_of(scope)?;
         path.0.extend(files);
-        Some(Pull { scope, path, purpose, machines, done_bytes, total_bytes, bytes_per_s })
+        Some(Pull {
+            scope,
+            path,
+            purpose,
+            machines,
+            done_bytes,
+            total_bytes,
+            bytes_per_s,
+            is_stalled,
+        })
     }
 }
 
 impl SharedJob {
+    fn is_pull(&self, now: Instant) -> bool {
+        let memory = if self.pullers.is_empty() { MAX_SILENCE } else { STALL_MEMORY };
+        self.pulling_at.is_some_and(|at| now.saturating_duration_since(at) <= memory)
+    }
+
+    fn waits_in_vain(&self, now: Instant) -> bool {
+        self.done.has_stopped(now) && self.waiting_at.is_some_and(|at| is_recent(now, at))
+    }
+
     fn is_only_on(&self, now: Instant, machine: MachineId) -> bool {
         self.machines.iter().all(|(other, at)| *other == machine || !is_recent(now, *at))
     }
@@ -216,8 +252,6 @@ impl Counter {
 mod tests {
     use std::ops::Range;
 
-    use rushes_hub_api::activity::Purpose;
-
     use super::*;
 
     const TOTAL: u64 = 2048 * 1000;
@@ -226,7 +260,7 @@ mod tests {
     fn job(bytes: Range<u64>, is_pulling: bool) -> Vec<Job> {
         let subject = Subject { purpose: Purpose::Reading, scope: FileId::ROOT, files: None };
         let covered = Coverage::of(TOTAL, |byte| bytes.contains(&byte));
-        vec![Job { subject, total_bytes: TOTAL, covered, is_pulling }]
+        vec![Job { subject, total_bytes: TOTAL, covered, is_pulling, is_waiting: false }]
     }
 
     #[test]
@@ -246,7 +280,13 @@ mod tests {
         let [pull] = &activity.pulls(now, "soho")[..] else { panic!("one pull") };
         assert_eq!((pull.machines, pull.done_bytes), (80, TOTAL / 2 + 100_000));
         assert_eq!(activity.pulls(now, "leith"), []);
-        assert_eq!(activity.pulls(now + MAX_SILENCE + SECOND, "soho"), []);
+        let later = now + MAX_SILENCE + SECOND;
+        assert!(!pull.is_stalled && activity.pulls(later, "soho")[0].is_stalled);
+        assert_eq!(activity.pulls(later + STALL_MEMORY, "soho"), []);
+        (1..=80).for_each(|it| {
+            activity.handle_workstation(later, MachineId(it), "soho", 0, Vec::new())
+        });
+        assert_eq!(activity.pulls(later, "soho"), []);
     }
 
     #[test]

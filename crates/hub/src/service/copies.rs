@@ -11,6 +11,7 @@ use rushes_wire::Responder;
 use tokio::time::sleep;
 
 use super::Service;
+use super::unrecorded::Wait;
 use crate::replica::{Claim, Ruling};
 
 /// The last bytes of a run that has ended may be read a little after the next one arrives.
@@ -48,7 +49,7 @@ impl Service {
             let displacement = async {
                 while self.contest(|| claim(false)).await {
                     // A machine's first home can wait for its first change.
-                    if ledger::home(&self.replica.local_view(), machine).is_some()
+                    if ledger::home(&self.replica.applied_view(), machine).is_some()
                         && self.move_in(machine, occupant).await == Err(HubError::HeldElsewhere)
                     {
                         return HubError::HeldElsewhere;
@@ -108,7 +109,7 @@ impl Service {
 
     /// Asked before any claim, so that a copy never takes the place of one that will return.
     fn require_home(&self, machine: MachineId, occupant: Occupant) -> Result<(), HubError> {
-        let (view, now) = (self.replica.local_view(), Time(self.replica.now_ms()));
+        let (view, now) = (self.replica.applied_view(), Time(self.replica.now_ms()));
         match ledger::holds_elsewhere(&view, machine, &occupant.home, now) {
             true => Err(HubError::HeldElsewhere),
             false => Ok(()),
@@ -116,12 +117,13 @@ impl Service {
     }
 
     async fn move_in(&self, machine: MachineId, occupant: Occupant) -> Result<(), HubError> {
-        let last = ledger::home(&self.replica.local_view(), machine);
+        let last = ledger::home(&self.replica.applied_view(), machine);
         if last == Some(occupant.home.after(last)) {
             return Ok(());
         }
-        let action = Action::MoveIn(occupant.home);
-        match self.propose(Command::Manage { actor: machine.into(), action }).await {
+        let (actor, action) = (machine.into(), Action::MoveIn(occupant.home));
+        // A lease may be waiting for it.
+        match self.commit(Command::Manage { actor, action }, Wait::Never).await {
             Err(HubError::Refused(Refusal::Forbidden)) => Err(HubError::HeldElsewhere),
             other => other.map(drop),
         }

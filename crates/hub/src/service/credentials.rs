@@ -10,6 +10,7 @@ use rushes_ledger::{self as ledger, Actor, Applicant, Command, Member, Refusal, 
 use rushes_wire::{Authority, Certificate, Peer, PublicKey};
 
 use super::Service;
+use super::unrecorded::Wait;
 
 const MAX_SIGN_IN_TERM: Duration = Duration::from_secs(24 * 60 * 60);
 
@@ -23,14 +24,13 @@ impl Service {
         let _slot = self.application_slots.try_acquire().map_err(busy)?;
         // Anybody can get this far, so nothing is logged on the strength of a guess.
         let invitation = application.secret.id();
-        let view = self.replica.catch_up().await?;
+        let view = self.replica.catch_up_applied().await?;
         // A lone replica's log time can lag behind its clock.
-        let is_open = |it: ledger::Invitation| it.expires.0 > self.replica.now_ms();
-        if !ledger::invitation(&view, invitation).is_some_and(is_open)
-            || !application.is_signed_by_its_key()
-        {
-            return Err(Refusal::BadInvitation.into());
-        }
+        let is_open = |it: &ledger::Invitation| it.expires.0 > self.replica.now_ms();
+        let open = ledger::invitation(&view, invitation).filter(is_open);
+        let open = open.filter(|_| application.is_signed_by_its_key());
+        let wait = Wait::to_enrol(open.ok_or(Refusal::BadInvitation)?.role);
+        drop(view);
         let applicant = Applicant {
             id,
             name: application.name,
@@ -38,7 +38,7 @@ impl Service {
             public_key: application.key.0.to_vec().into(),
         };
         let (_, Reply::Joined(member)) =
-            self.propose(Command::Join { invitation, applicant }).await?
+            self.commit(Command::Join { invitation, applicant }, wait).await?
         else {
             unreachable!("a join that is not refused makes a member");
         };
@@ -55,8 +55,16 @@ impl Service {
     }
 
     pub(super) async fn renew(&self, machine: MachineId) -> Result<Certificate, HubError> {
-        let view = self.replica.catch_up().await?;
+        let view = self.replica.catch_up_applied().await?;
         self.certify(&ledger::member(&view, machine).ok_or(Refusal::NotEnrolled)?)
+    }
+
+    /// `None` for a machine that was only replaced.
+    pub(super) fn revoked_at(&self, machine: MachineId) -> Option<ledger::Time> {
+        let view = self.replica.applied_view();
+        let time = ledger::member(&view, machine)?.revoked?;
+        let took_its_place = |it: &Member| it.replaces == Some(machine) && it.joined == time;
+        (!ledger::members(&view).iter().any(took_its_place)).then_some(time)
     }
 
     pub(super) async fn sign_in_code(
@@ -69,12 +77,13 @@ impl Service {
             return Err(Refusal::Invalid("a sign-in code may last a day at most".into()).into());
         }
         let actor = Actor { machine: asker.id, user };
-        let rights = match (ledger::rights(&self.replica.catch_up().await?, &actor), &actor.user) {
-            (Err(Refusal::Forbidden), Some(name)) => {
-                Err(Refusal::Invalid(format!("nobody is called {name}; check the spelling")))
-            }
-            (rights, _) => rights,
-        }?;
+        let rights =
+            match (ledger::rights(&self.replica.catch_up_applied().await?, &actor), &actor.user) {
+                (Err(Refusal::Forbidden), Some(name)) => {
+                    Err(Refusal::Invalid(format!("nobody is called {name}; check the spelling")))
+                }
+                (rights, _) => rights,
+            }?;
         let user = match asker.role {
             Role::Hub => actor.user,
             Role::Workstation => Some(rights.name),

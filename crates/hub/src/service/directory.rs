@@ -95,11 +95,6 @@ impl Directory {
         self.beacon.subscribe()
     }
 
-    /// Has every machine pulsed now.
-    pub fn ring(&self) {
-        self.beacon.send_modify(|_| {});
-    }
-
     pub fn reload(&self, view: &View) {
         ledger::members(view).iter().for_each(|member| self.record_member(member));
     }

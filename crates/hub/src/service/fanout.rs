@@ -24,6 +24,7 @@ const MAX_RECENT_BYTES: usize = 64 << 20;
 const MESSAGE_BYTES: usize = 1 << 20;
 /// A position cannot be split, so a larger one is replaced by a reset.
 const MAX_STEP_BYTES: usize = MAX_REPLY_BYTES / 2;
+const MAX_QUEUED_BEFORE_HINT: usize = 1024;
 
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
 pub(super) struct SubscriberId(u64);
@@ -108,6 +109,22 @@ impl Fanout {
             state.distribute(&applied);
         }
         self.position.send_replace(applied.position);
+    }
+
+    /// For news that belongs to no position, and that a follower can do without: a lock's release.
+    pub fn hint(&self, events: Vec<Event>) {
+        if events.is_empty() {
+            return;
+        }
+        let mut state = self.state.lock();
+        let (position, event_bytes) = (state.position, vec![MIN_RECORD_BYTES; events.len()]);
+        let applied = Arc::new(Applied { after: position, position, events });
+        let applied = Arc::new(Measured { applied, event_bytes });
+        for subscriber in state.subscribers.values_mut() {
+            if subscriber.queue.len() < MAX_QUEUED_BEFORE_HINT {
+                (0..applied.events.len()).for_each(|number| subscriber.offer(&applied, number));
+            }
+        }
     }
 
     /// Queues what was missed after `resume_from` and returns `None`; or, if that is no longer

@@ -175,14 +175,9 @@ impl Follower {
     ) -> Result<(), HubError> {
         let mut must_speak = always;
         loop {
-            let (mut message, position) = self.service.fanout.take(id, goal)?;
-            if let FeedMessage::Changes { steps, .. } = &mut message {
-                for news in steps.iter_mut().flat_map(|step| &mut step.news) {
-                    if let ledger::News::Reserved(reservation) = news {
-                        self.service.seals.seal_reservation(reservation);
-                    }
-                }
-            }
+            let (message, position) = self.service.fanout.take(id, goal)?;
+            must_speak |=
+                matches!(&message, FeedMessage::Changes { steps, .. } if !steps.is_empty());
             if std::mem::take(&mut must_speak) || position != self.sent {
                 self.sent = position;
                 self.send(message).await?;

@@ -44,6 +44,10 @@ impl Founding {
         Ok(Self { path: path.to_owned(), folder })
     }
 
+    pub fn path(&self) -> &Path {
+        &self.path
+    }
+
     pub fn replica_folder(&self) -> PathBuf {
         replica_folder(&self.path)
     }

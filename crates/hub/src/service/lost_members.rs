@@ -2,12 +2,11 @@
 
 use rushes_format::{MachineId, Role};
 use rushes_hub_api::join::{Admission, Application};
-use rushes_hub_api::protocol::Request;
 use rushes_hub_api::{HubError, Revocation};
 use rushes_ledger::{self as ledger, Action, Command};
-use rushes_wire::Peer;
 
 use super::Service;
+use super::unrecorded::Wait;
 
 impl Service {
     /// Revokes those of `lost` that are still members, and returns every revocation.
@@ -15,34 +14,28 @@ impl Service {
         &self,
         lost: Vec<Revocation>,
     ) -> Result<Vec<Revocation>, HubError> {
+        self.replica.view()?;
         for revocation in lost.iter().filter(|it| it.is_genuine(&self.revocations)) {
             // A replica that has begun a new generation is the hub, whatever the old one thought.
-            let member = ledger::member(&self.replica.view()?, revocation.machine);
+            let member = ledger::member(&self.replica.applied_view(), revocation.machine);
             if let Some(member) = member.filter(|it| it.revoked.is_none() && it.role != Role::Hub) {
                 tracing::warn!(
                     name = member.name,
                     "revoking a machine again, as the hub had lost that"
                 );
-                let action = Action::Revoke(member.id);
-                self.propose(Command::Manage { actor: self.id.into(), action }).await?;
+                let (actor, action) = (self.id.into(), Action::Revoke(member.id));
+                self.commit(Command::Manage { actor, action }, Wait::UnlessAway).await?;
             }
         }
-        let members = ledger::members(&self.replica.view()?).into_iter();
+        let members = ledger::members(&self.replica.applied_view()).into_iter();
         let revoked = members.filter(|member| member.revoked.is_some());
         Ok(revoked.map(|member| Revocation::new(&self.revocations, member.id)).collect())
     }
 
-    /// A hub that has lost history cannot tell a revoked workstation until it has read the bucket.
-    pub(super) fn must_wait(&self, peer: &Peer, request: &Request) -> bool {
-        peer.role == Role::Workstation
-            && !matches!(request, Request::Status | Request::Report(_) | Request::Steer { .. })
-            && ledger::awaits_registers(&self.replica.local_view())
-    }
-
     /// It has this studio's certificate, so it did join.
     pub(super) async fn has_forgotten(&self, machine: MachineId) -> Result<bool, HubError> {
-        Ok(ledger::member(&self.replica.local_view(), machine).is_none()
-            && ledger::member(&self.replica.catch_up().await?, machine).is_none())
+        Ok(ledger::member(&self.replica.applied_view(), machine).is_none()
+            && ledger::member(&self.replica.catch_up_applied().await?, machine).is_none())
     }
 
     /// Its rights were lost too, and it may have been revoked since, so it needs a new invitation.

@@ -15,17 +15,19 @@ pub(crate) mod founding;
 mod lost_members;
 pub(crate) mod node;
 mod requests;
-mod seals;
 mod sign_in;
+mod unrecorded;
 
 use std::sync::Arc;
 
 use anyhow::{Context, Result};
 use futures::FutureExt;
 use rushes_format::{MachineId, ReceiptKey};
+use rushes_hub_api::fate::FateProtocol;
 use rushes_hub_api::join::JoinProtocol;
 use rushes_hub_api::protocol::{HubProtocol, Reply, Request, pack};
 use rushes_hub_api::{HubError, Secrets};
+use rushes_ledger::News;
 use rushes_wire::{Authority, Identity, Priority, Responder, Server};
 use tokio::sync::Semaphore;
 use tokio::sync::broadcast::error::RecvError;
@@ -34,7 +36,6 @@ use self::directory::Directory;
 use self::fanout::Fanout;
 use self::feed::Feeds;
 pub use self::node::{Hub, found_studio, replica_folder, seat_of};
-use self::seals::Seals;
 use self::sign_in::OpenCodes;
 use crate::backup::Backups;
 use crate::replica::{Replica, Unavailable, View};
@@ -54,7 +55,6 @@ struct Service {
     receipts: ReceiptKey,
     /// Not `receipts`, which stores have too.
     revocations: ReceiptKey,
-    seals: Seals,
     directory: Directory,
     fanout: Fanout,
     feeds: Feeds,
@@ -74,12 +74,11 @@ impl Service {
         let view = replica.local_view();
         let authority = secrets.authority.clone().context(lacking)?;
         let directory = Directory::new(identity.clone(), authority.derive_key("rushes gossip 1"));
-        directory.reload(&view);
+        directory.reload(&replica.applied_view());
         Ok(Arc::new(Self {
             id: identity.id(),
             secrets: secrets.clone(),
             revocations: ReceiptKey(authority.derive_key("rushes revocations 1")),
-            seals: Seals(authority.derive_key("rushes hub seals 1")),
             authority,
             receipts: secrets.receipts.clone().context(lacking)?,
             directory,
@@ -95,17 +94,12 @@ impl Service {
 
     fn add_to(self: &Arc<Self>, server: Server) -> Server {
         let (service, doorman) = (self.clone(), self.clone());
+        let clerk = self.clone();
         server
             .serve::<HubProtocol, _>(move |peer, message, responder| {
                 let service = service.clone();
                 // Orders for a feed are queued before this closure returns, to keep their order.
                 match message.head {
-                    request if service.must_wait(&peer, &request) => {
-                        let what = "a store and its bucket, to learn who was revoked in the history that it lost";
-                        let waiting = Unavailable::Waiting(what.into()).into();
-                        finish(responder, &Err(waiting), Priority::Waiting);
-                        async {}.boxed()
-                    }
                     Request::Follow { feed, after, folders, unlisted, reset } => {
                         let follower =
                             feed::Follower::open(service, peer.id, feed, unlisted, responder);
@@ -120,6 +114,14 @@ impl Service {
                     }
                 }
             })
+            .serve_applicants::<FateProtocol, _>(move |message, responder| {
+                responder.finish(
+                    clerk.revoked_at(message.head),
+                    bytes::Bytes::new(),
+                    Priority::Waiting,
+                );
+                async {}
+            })
             .serve_applicants::<JoinProtocol, _>(move |message, responder| {
                 let doorman = doorman.clone();
                 async move {
@@ -133,6 +135,7 @@ impl Service {
     async fn run(self: Arc<Self>, identity: Identity) {
         tokio::join!(
             self.relay_changes(),
+            self.relay_early_news(),
             self.directory.keep_beacon_lit(&self.replica),
             self.notice_archived(&identity)
         );
@@ -144,8 +147,7 @@ impl Service {
         loop {
             match changes.recv().await {
                 Ok(applied) if applied.after == self.fanout.position() => {
-                    self.directory.apply(&applied.events);
-                    self.fanout.publish(applied);
+                    self.fanout.publish(applied)
                 }
                 Ok(applied) if applied.position.index <= self.fanout.position().index => {}
                 Ok(_) | Err(RecvError::Lagged(_)) => self.start_afresh(),
@@ -154,11 +156,23 @@ impl Service {
         }
     }
 
+    /// A revocation takes effect, and a lock's waiters are woken, without waiting for the bucket.
+    async fn relay_early_news(&self) {
+        let mut news = self.replica.subscribe_early();
+        loop {
+            self.directory.reload(&self.replica.applied_view());
+            while let Ok(events) = news.recv().await {
+                self.directory.apply(&events);
+                let releases = events.iter().filter(|it| matches!(it.news, News::Unlocked(_)));
+                self.fanout.hint(releases.cloned().collect());
+            }
+        }
+    }
+
     /// After a gap in the changes, as when the replica has installed a snapshot.
     fn start_afresh(&self) {
-        let view = self.replica.local_view();
-        self.directory.reload(&view);
-        self.fanout.restart_at(view.position());
+        self.directory.reload(&self.replica.applied_view());
+        self.fanout.restart_at(self.replica.local_view().position());
     }
 
     /// Runs `read` where waiting for the disk holds up nobody else.
@@ -193,6 +207,7 @@ impl From<Unavailable> for HubError {
         match reason {
             Unavailable::NotLeader(address) => Self::NotLeader(address),
             Unavailable::Waiting(what) => Self::Unavailable(format!("it is waiting for {what}")),
+            Unavailable::Unrecorded(what) => Self::Unrecorded(what),
             Unavailable::TooLarge => Self::TooLarge,
         }
     }

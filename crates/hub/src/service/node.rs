@@ -14,8 +14,9 @@ use tokio_util::task::AbortOnDropHandle;
 use super::Service;
 use super::credentials::peer_of;
 use super::founding::{self, Founding};
-use crate::backup::Backups;
+use crate::backup::{Backups, RecoveryKey};
 use crate::replica::{Options, Replica, Seat};
+use crate::witness::Witness;
 
 /// A running replica.
 pub struct Hub {
@@ -25,9 +26,8 @@ pub struct Hub {
     pub client: HubClient,
     listener: Listener,
     _clocks: AbortOnDropHandle<()>,
-    _log: AbortOnDropHandle<()>,
     _backups: AbortOnDropHandle<()>,
-    _register: AbortOnDropHandle<()>,
+    _witness: AbortOnDropHandle<()>,
     _service: AbortOnDropHandle<()>,
     _reporting: AbortOnDropHandle<()>,
 }
@@ -121,6 +121,8 @@ impl Hub {
         let backups = Backups::new(replica.clone(), identity.clone(), enrolment.secrets.clone());
         let service =
             Service::new(replica.clone(), backups.clone(), &identity, &enrolment.secrets)?;
+        let key = RecoveryKey(enrolment.secrets.clone());
+        let witness = Witness::new(replica.clone(), backups.clone(), identity.clone(), &key)?;
         let server = backups.add_to(server);
         let server = replica.add_to(service.add_to(server));
         let client = HubClient::for_node(&enrolment, &identity);
@@ -132,9 +134,8 @@ impl Hub {
             _clocks: AbortOnDropHandle::new(tokio::spawn(clocks)),
             _reporting: AbortOnDropHandle::new(tokio::spawn(reporting)),
             _service: AbortOnDropHandle::new(tokio::spawn(service.run(identity.clone()))),
-            _register: AbortOnDropHandle::new(tokio::spawn(backups.clone().keep_register())),
-            _log: AbortOnDropHandle::new(tokio::spawn(backups.clone().keep_shipping())),
             _backups: AbortOnDropHandle::new(tokio::spawn(backups.run())),
+            _witness: AbortOnDropHandle::new(tokio::spawn(witness.run())),
             listener: server.start(),
             client,
             replica,

@@ -3,7 +3,6 @@
 use std::sync::Arc;
 use std::time::Instant;
 
-use futures::future::{OptionFuture, join};
 use rushes_format::{BlockId, MachineId, Receipt, Role};
 use rushes_hub_api::activity::OfficeActivity;
 use rushes_hub_api::protocol::{HubProtocol, PULSE_INTERVAL, Pulse, Reply, Request, Response};
@@ -15,6 +14,7 @@ use rushes_ledger::{
 use rushes_wire::{Peer, Priority, Responder};
 
 use super::activity::Standing;
+use super::unrecorded::Wait;
 use super::{Service, finish, send};
 use crate::replica::{RemoveError, View};
 
@@ -62,19 +62,14 @@ impl Service {
             Request::Report(report) => return self.directory.record_report(peer, *report),
             Request::Submit { submissions, at_least, user, occupant } => {
                 let submitting = self.submit(actor(user), occupant, submissions, at_least);
-                let reply = timed("submit", submitting).await;
-                // The console has no queue to send it from again.
-                if let (Role::Hub, Ok(Response::Outcomes { position, .. })) = (peer.role, &reply) {
-                    self.backups.record(*position).await;
-                }
-                reply
+                timed("submit", submitting).await
             }
             Request::Query { query, at_least, user } => {
                 timed("query", self.query(actor(user), query, at_least)).await
             }
-            Request::Manage { action, user } => self.manage(actor(user), action).await,
+            Request::Manage { action, user } => self.manage(peer.role, actor(user), action).await,
             Request::Archived(roots) => self.archived(roots).await,
-            Request::CatchUp => self.catch_up().await,
+            Request::CatchUp => self.catch_up(peer.role).await,
             Request::Machines => self.machines(actor(None)).await,
             Request::Status => Ok(Response::Status(self.status())),
             Request::Renew => self.renew(peer.id).await.map(Response::Certificate),
@@ -133,38 +128,19 @@ impl Service {
         seen: Position,
     ) -> Reply {
         // Judging against a history that the sender does not know would make false conflicts.
-        let epoch = ledger::bucket_record(&self.view_including(seen).await?).epoch;
+        // A lease must not lapse while a new leader learns how much of that the bucket has.
+        let is_of_leases = submissions.iter().all(|it| it.operation.change.is_lease());
+        if !(is_of_leases && ledger::knows(&self.replica.applied_view(), seen)) {
+            self.view_including(seen).await?;
+        }
+        let epoch = ledger::bucket_record(&self.replica.applied_view()).epoch;
         self.require_occupant(actor.machine, occupant).await?;
-        let mut deeds = Vec::new();
         for submission in &mut submissions {
             self.drop_false_receipt(submission, epoch);
-            self.seals.discount_false_claims(actor.machine, submission);
-            deeds.push(ledger::Deed { machine: actor.machine, op: submission.operation.id });
         }
         metrics::counter!("rushes_hub_submissions_total").increment(submissions.len() as u64);
-        let command = Command::Submit { actor, submissions };
-        self.replica.check_claims(&command).await?;
-        match self.propose(command).await? {
-            (position, ledger::Reply::Outcomes(mut outcomes)) => {
-                for (deed, outcome) in deeds.into_iter().zip(&mut outcomes) {
-                    self.seals.seal_outcome(deed, outcome);
-                }
-                // A grant is soon built on, so machines get the milestone that proves it at once.
-                let is_grant = |it: &ledger::Outcome| {
-                    matches!(
-                        it,
-                        ledger::Outcome::Decided { verdict: ledger::Verdict::Reserved(_), .. }
-                    )
-                };
-                if outcomes.iter().any(is_grant) {
-                    self.directory.ring();
-                    // Its holder may be away when the hub is restored, and must still be alone in it.
-                    self.backups.record(position).await;
-                }
-                Ok(Response::Outcomes { position, outcomes })
-            }
-            (_, other) => unreachable!("submissions were answered with {other:?}"),
-        }
+        let (position, outcomes) = self.judge(actor, submissions).await?;
+        Ok(Response::Outcomes { position, outcomes })
     }
 
     /// The ledger has no key, and believes any store receipt that reaches it.
@@ -186,35 +162,28 @@ impl Service {
     }
 
     async fn query(&self, asker: Actor, query: Query, at_least: Position) -> Reply {
-        let view = self.view_including(at_least).await?;
-        let mut answer = self.read(&view, move |view| ledger::query(view, &asker, &query)).await?;
-        if let Ok(Answer::Reservations(page)) = &mut answer {
-            page.items.iter_mut().for_each(|it| self.seals.seal_reservation(it));
-        }
-        Ok(Response::Answer { position: view.position(), answer })
+        let shown = self.view_including(at_least).await?;
+        let (position, view) = match query {
+            Query::Lock(_) | Query::WantedLock(_) | Query::Bucket => {
+                (shown.position(), self.replica.applied_view())
+            }
+            _ => (shown.position(), shown),
+        };
+        let answer = self.read(&view, move |view| ledger::query(view, &asker, &query)).await?;
+        Ok(Response::Answer { position, answer })
     }
 
-    async fn manage(&self, actor: Actor, action: Action) -> Reply {
+    async fn manage(&self, sender: Role, actor: Actor, action: Action) -> Reply {
         if let Action::Revoke(machine) = action {
             self.unseat(&actor, machine).await?;
         }
-        use Action::{BreakReservation, ConfirmUser, Grant, Revoke, SetUser, Unwarm, Warm};
-        let may_take_away =
-            matches!(action, Revoke(_) | SetUser { .. } | Grant { .. } | BreakReservation(_));
-        let must_last =
-            may_take_away || matches!(action, ConfirmUser(_) | Warm { .. } | Unwarm { .. });
-        let (position, _) = self.propose(Command::Manage { actor, action }).await?;
-        join(
-            OptionFuture::from(may_take_away.then(|| self.backups.record_withdrawal())),
-            OptionFuture::from(must_last.then(|| self.backups.record(position))),
-        )
-        .await;
-        Ok(Response::Position(position))
+        let wait = Wait::for_action(sender, &action);
+        Ok(Response::Position(self.commit(Command::Manage { actor, action }, wait).await?.0))
     }
 
     /// A hub replica leaves the voters first: once revoked, it could not help to vote itself out.
     async fn unseat(&self, actor: &Actor, machine: MachineId) -> Result<(), HubError> {
-        let view = self.replica.catch_up().await?;
+        let view = self.replica.catch_up_applied().await?;
         require_admin(&view, actor)?;
         if ledger::member(&view, machine).is_none_or(|member| member.role != Role::Hub) {
             return Ok(());
@@ -226,15 +195,23 @@ impl Service {
     }
 
     pub(super) async fn archived(&self, roots: Vec<(BlockId, Receipt)>) -> Reply {
-        let epoch = ledger::bucket_record(&self.replica.view()?).epoch;
+        let epoch = ledger::bucket_record(&self.replica.applied_view()).epoch;
         if !roots.iter().all(|(root, receipt)| self.is_current(receipt, *root, epoch)) {
             return Err(Refusal::Invalid("a receipt is not the store's".into()).into());
         }
         let roots = roots.into_iter().map(|(root, _)| root).collect();
-        Ok(Response::Position(self.propose(Command::Archived { roots }).await?.0))
+        Ok(Response::Position(self.commit(Command::Archived { roots }, Wait::Always).await?.0))
     }
 
-    async fn catch_up(&self) -> Reply {
+    async fn catch_up(&self, asker: Role) -> Reply {
+        // It asks only for the bucket's record, and may not serve until it has that.
+        if asker == Role::Store {
+            self.replica.catch_up_applied().await?;
+            return Ok(Response::Position(self.replica.local_view().position()));
+        }
+        if asker == Role::Workstation {
+            self.replica.require_checked_disk().await?;
+        }
         Ok(Response::Position(self.replica.catch_up().await?.position()))
     }
 
@@ -278,18 +255,10 @@ impl Service {
             position: status.index,
             term: status.term,
             backup: self.backups.status(),
-            awaits_bucket: ledger::awaits_registers(&self.replica.local_view()),
+            commits_wait_for: self.replica.stall(),
+            has_unrecorded_revocation: self.replica.has_unrecorded_revocation(),
             is_learner: status.is_learner,
-        }
-    }
-
-    pub(super) async fn propose(
-        &self,
-        command: Command,
-    ) -> Result<(Position, ledger::Reply), HubError> {
-        match self.replica.propose(command).await? {
-            (_, ledger::Reply::Refused(refusal)) => Err(refusal.into()),
-            accepted => Ok(accepted),
+            has_slow_disk: self.replica.has_slow_disk(),
         }
     }
 

@@ -7,3 +7,4 @@ mod feed;
 mod members;
 mod rig;
 mod stalls;
+mod witness;

@@ -105,7 +105,9 @@ async fn a_node_renews_an_ageing_certificate_and_announces_its_address_without_u
     patiently(renewed).await;
     assert_eq!(Enrolment::load(&enrolment.folder).unwrap().advertise, advertise);
     let mut rosters = rig.admin.roster();
-    let announced = rosters.wait_for(|roster| roster.store_addresses() == ["moved.invalid:7701"]);
+    let moved =
+        rushes_hub_api::Contact { id: enrolment.member.id, address: "moved.invalid:7701".into() };
+    let announced = rosters.wait_for(|roster| roster.stores.contains(&moved));
     patiently(announced).await.unwrap();
     let restarted = HubClient::for_command(&Enrolment::load(&enrolment.folder).unwrap()).unwrap();
     restarted.wait_for_hub(PATIENCE).await.unwrap();

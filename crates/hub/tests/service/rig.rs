@@ -1,23 +1,30 @@
-//! Hub replicas and their clients in one process, over loopback.
+//! Hub replicas, a store and their clients in one process, over loopback.
 
 use std::net::{Ipv4Addr, SocketAddr};
+use std::path::PathBuf;
 use std::sync::atomic::{AtomicU8, AtomicU64, Ordering};
 use std::time::Duration;
 
 use rushes_format::Role;
+use rushes_hub::backup::{Founding, Newcomer, RecoveryKey, Source};
+use rushes_hub::replica::View;
 use rushes_hub::service::{Hub, found_studio};
 use rushes_hub_api::join::{JoinError, Settings, join};
 use rushes_hub_api::{Enrolment, Feed, FeedItem, HubClient, InvitationSecret, Token};
 use rushes_ledger::*;
+use rushes_store::{Backend, Bucket};
+use rushes_wire::{Listener, Server};
 use tempfile::TempDir;
 
 pub const PATIENCE: Duration = Duration::from_secs(30);
+const STORE: &str = "store";
 
 pub struct Rig {
     folder: TempDir,
     pub enrolments: Vec<Enrolment>,
     pub hubs: Vec<Option<Hub>>,
     pub admin: HubClient,
+    store: Option<Listener>,
 }
 
 /// Made from the process id, so that tests running side by side never share an address.
@@ -37,7 +44,11 @@ impl Rig {
         let hub = Hub::start(first.clone()).await.unwrap();
         let admin = HubClient::for_command(&first).unwrap();
         admin.wait_for_hub(PATIENCE).await.unwrap();
-        let mut rig = Self { folder, enrolments: vec![first], hubs: vec![Some(hub)], admin };
+        let mut rig =
+            Self { folder, enrolments: vec![first], hubs: vec![Some(hub)], admin, store: None };
+        rig.join(&rig.invite(Role::Store, |_| {}).await, STORE).await.unwrap();
+        std::fs::create_dir(rig.bucket()).unwrap();
+        rig.start_store().await;
         for number in 2..=replicas {
             let token = rig.invite(Role::Hub, |_| {}).await;
             let enrolment = rig.join(&token, &format!("hub-{number}")).await.unwrap();
@@ -51,6 +62,55 @@ impl Rig {
         };
         patiently(all_vote).await;
         rig
+    }
+
+    pub fn bucket(&self) -> PathBuf {
+        self.folder.path().join("bucket")
+    }
+
+    pub async fn start_store(&mut self) {
+        let enrolment = Enrolment::load(&self.folder.path().join(STORE)).unwrap();
+        let identity = enrolment.identity().unwrap();
+        let bucket = Bucket::open(&Backend::Folder(self.bucket())).await.unwrap();
+        let hub = HubClient::for_command(&enrolment).unwrap();
+        hub.wait_for_hub(PATIENCE).await.unwrap();
+        hub.manage(Action::ClaimBucket { id: bucket.id().into(), replace: false }).await.unwrap();
+        bucket.claim().handle_record(None, 0);
+        let standing = move |_| std::future::ready(hub.roster().borrow().standing.clone());
+        let server = Server::bind(enrolment.listen, &identity).unwrap();
+        let server = rushes_hub_api::standing::serve(server, standing);
+        let key = enrolment.secrets.receipts.unwrap();
+        self.store =
+            Some(rushes_store::serve(server, bucket, key, Default::default(), None).start());
+    }
+
+    pub async fn stop_store(&mut self) {
+        self.store.take().expect("a running store").stop().await;
+    }
+
+    /// Leaves one replica, made from nothing but the bucket and the recovery key.
+    pub async fn destroy_and_restore(&mut self) {
+        for hub in self.hubs.drain(..).flatten() {
+            hub.shutdown().await;
+        }
+        let Enrolment { secrets, listen, .. } = self.enrolments[0].clone();
+        self.enrolments.iter().for_each(|it| std::fs::remove_dir_all(&it.folder).unwrap());
+        let folder = self.folder.path().join("restored");
+        let newcomer = Newcomer::new(RecoveryKey(secrets), "restored").unwrap();
+        let source = Source::Bucket(Backend::Folder(self.bucket()));
+        let recovery = newcomer.connect(source, Box::new(|_, _| ())).await.unwrap();
+        let founding = Founding::begin(&folder).unwrap();
+        let plan = recovery.plan(&folder).await.unwrap();
+        assert!(plan.loss.is_none(), "{:?}", plan.loss);
+        newcomer.take_over(plan, founding, (listen, listen.to_string())).await.unwrap();
+        (self.enrolments, self.hubs) = (vec![Enrolment::load(&folder).unwrap()], vec![None]);
+        self.restart(0).await;
+        self.admin = HubClient::for_command(&self.enrolments[0]).unwrap();
+        self.admin.wait_for_hub(PATIENCE).await.unwrap();
+    }
+
+    pub fn view(&self) -> View {
+        self.hubs[self.leader()].as_ref().unwrap().replica.local_view()
     }
 
     pub async fn invite(&self, role: Role, adjust: impl FnOnce(&mut Invitation)) -> Token {
@@ -121,6 +181,15 @@ pub async fn patiently<T>(work: impl Future<Output = T>) -> T {
     tokio::time::timeout(PATIENCE, work).await.expect("timed out")
 }
 
+pub async fn until(is_so: impl Fn() -> bool) {
+    let waiting = async {
+        while !is_so() {
+            tokio::time::sleep(Duration::from_millis(20)).await;
+        }
+    };
+    patiently(waiting).await
+}
+
 /// Skips the items that only say how far the feed has come.
 pub async fn next_news(feed: &mut Feed) -> FeedItem {
     loop {
@@ -163,9 +232,13 @@ pub async fn make_project(client: &HubClient, name: &str) -> FileId {
     make_folder(client, FileId::ROOT, name).await
 }
 
-pub async fn make_folder(client: &HubClient, parent: FileId, name: &str) -> FileId {
+pub fn new_folder(parent: FileId, name: &str) -> (FileId, Submission) {
     let (place, attributes) = (place(parent, name), Attributes::default());
-    let (folder, making) = submission(|folder| Change::MakeFolder { folder, place, attributes });
+    submission(|folder| Change::MakeFolder { folder, place, attributes })
+}
+
+pub async fn make_folder(client: &HubClient, parent: FileId, name: &str) -> FileId {
+    let (folder, making) = new_folder(parent, name);
     commit(client, vec![making]).await;
     folder
 }

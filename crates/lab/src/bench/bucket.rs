@@ -9,11 +9,12 @@ use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 
 use super::footage::{self, AUTHOR, ELSEWHERE, Footage, ROOM};
+use super::storage::Storage;
 use super::{Report, Settings, meters};
 use crate::load::{Sequence, Viewer};
-use crate::studio::s3::{self, Proxy, S3, Treatment};
+use crate::studio::s3::{Proxy, Treatment};
 use crate::units::{MIB, Rate, parse_duration, parse_size};
-use crate::{Lab, Links, Role, Spec, TemporaryLab};
+use crate::{Lab, Links, Spec, TemporaryLab};
 
 /// Enough for a save to commit LAN-first.
 const MACHINES: usize = 5;
@@ -46,27 +47,21 @@ pub struct Arguments {
 pub fn run(arguments: Arguments, seed: u64) -> Result<Report> {
     let Arguments { size_bytes, uplink, rtt, rounds, .. } = arguments;
     meters::check_disk(size_bytes.saturating_mul(rounds + 2 * MACHINES as u64))?;
-    let lab = TemporaryLab::up(&arguments.settings.apply(Spec {
-        // The bucket runs on the store's machine, which must exist first.
-        stores: 0,
-        environment: s3::environment(),
+    let storage = Storage { bucket_latency: Some(arguments.latency) };
+    let lab = TemporaryLab::up(&arguments.settings.apply(storage.apply(Spec {
         cache_bytes: size_bytes.saturating_mul(3).max(512 * MIB) / 2,
         links: Links { uplink: Some(uplink), rtt: Some(rtt), ..Links::default() },
         ..Spec::new(&[(ROOM, MACHINES), (ELSEWHERE, 1)])
-    }))?;
-    arguments.settings.finish(&lab, measure(&lab, &arguments, seed))
+    })))?;
+    arguments.settings.finish(&lab, measure(&lab, &storage, &arguments, seed))
 }
 
-fn measure(lab: &Lab, arguments: &Arguments, seed: u64) -> Result<Report> {
-    let store = lab.add(Role::Store, None)?.name;
-    let s3 = lab.inside(&store, S3::start)?;
+fn measure(lab: &Lab, storage: &Storage, arguments: &Arguments, seed: u64) -> Result<Report> {
+    let s3 = storage.start(lab)?.context("no bucket")?;
     let (proxy, latency) = (&s3.proxy, arguments.latency);
-    lab.set_arguments(&store, &s3::store_arguments(proxy.address).each_ref().map(String::as_str))?;
-    lab.start(&[&store])?;
     let mut report = Report::default();
     let movie = |number| Sequence::movie(seed.wrapping_add(number), arguments.size_bytes);
 
-    proxy.set(move |_| Treatment::Delay(latency));
     let (render, began) =
         (lab.mount(&lab.workstations(ROOM)?[0].name)?.join("render"), Instant::now());
     movie(0).write(&render)?;
@@ -87,7 +82,7 @@ fn measure(lab: &Lab, arguments: &Arguments, seed: u64) -> Result<Report> {
     report.add_rounds(reads.collect::<Result<_>>()?);
 
     proxy.set(move |_| Treatment::Delay(latency));
-    report.extend(receipts(lab, proxy, &store, arguments.huge_bytes)?);
+    report.extend(receipts(lab, proxy, "store-1", arguments.huge_bytes)?);
     Ok(report)
 }
 

@@ -6,6 +6,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result};
 
 use super::footage::{self, AUTHOR as REMOTE, ELSEWHERE, Footage, ROOM};
+use super::storage::Storage;
 use super::{Report, Settings, meters};
 use crate::load::{Sequence, Source, Viewer};
 use crate::pictures::{self, Amount};
@@ -46,6 +47,8 @@ pub struct Arguments {
     #[arg(long)]
     tmpfs: bool,
     #[command(flatten)]
+    storage: Storage,
+    #[command(flatten)]
     settings: Settings,
     #[command(flatten)]
     pictures: pictures::Arguments,
@@ -65,6 +68,7 @@ pub fn run(arguments: Arguments, seed: u64) -> Result<Report> {
             let render = footage.as_ref().map_or(noise.as_ref(), |footage| footage as &dyn Source);
             let dailies = arguments.crowd_bytes.map(|bytes| Sequence::movie(!seed, bytes));
             let lab = start_lab(&arguments, size_bytes, lan_first)?;
+            let _bucket = lab.keeping_logs_on_error(arguments.storage.start(&lab))?;
             let report = measure_with_crowd(&lab, render, dailies);
             reports.push(arguments.settings.finish(&lab, report)?);
         }
@@ -106,7 +110,7 @@ fn start_lab(arguments: &Arguments, size_bytes: u64, lan_first: &str) -> Result<
     } else {
         office_bytes
     }))?;
-    TemporaryLab::up_after(&spec, |lab| {
+    TemporaryLab::up_after(&arguments.storage.apply(spec), |lab| {
         if arguments.tmpfs {
             check_memory(1, office_bytes)?;
             let disk_bytes = 3 * most_bytes + 128 * MIB;
@@ -119,6 +123,8 @@ fn start_lab(arguments: &Arguments, size_bytes: u64, lan_first: &str) -> Result<
 }
 
 fn measure_with_crowd(lab: &Lab, render: &dyn Source, dailies: Option<Sequence>) -> Result<Report> {
+    // A store that has only just started is not timed.
+    Footage::publish(lab, "store-is-up", Sequence::movie(0, MIB))?;
     let Some(dailies) = dailies else { return measure(lab, render) };
     let crowd = &lab.workstations(ROOM)?[2..];
     let floor = meters::floor(lab, &crowd[0], dailies.size_bytes)?;

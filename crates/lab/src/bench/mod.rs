@@ -15,6 +15,8 @@ mod play;
 mod reconnect;
 mod report;
 mod single;
+mod storage;
+mod turns;
 
 use std::path::PathBuf;
 
@@ -47,6 +49,8 @@ enum Benchmark {
     Single(single::Arguments),
     /// Opening a project, copying small files in, a database and a log, over a real uplink
     Everyday(everyday::Arguments),
+    /// Two workstations take turns at a file, a lock and a database (needs `sqlite3`)
+    Turns(turns::Arguments),
     /// Commit rate, failover and latency of a large hub
     Hub(hub::Arguments),
     /// Reads, saves and repair while machines keep leaving
@@ -104,6 +108,7 @@ pub fn run(arguments: Arguments) -> Result<()> {
         Benchmark::Play(arguments) => play::run(arguments, seed),
         Benchmark::Single(arguments) => single::run(arguments, seed),
         Benchmark::Everyday(arguments) => everyday::run(arguments, seed),
+        Benchmark::Turns(arguments) => turns::run(arguments, seed),
         Benchmark::Hub(arguments) => hub::run(arguments, seed),
         Benchmark::Churn(arguments) => churn::run(arguments, seed),
         Benchmark::Handoff(arguments) => handoff::run(arguments, seed),

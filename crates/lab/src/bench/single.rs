@@ -13,7 +13,7 @@ use rand::{Rng, SeedableRng, rngs::StdRng};
 
 use super::footage::{AUTHOR, ELSEWHERE, Footage, ROOM, catch_up};
 use super::meters::{self, MachineLoad};
-use super::{Report, Samples, Settings};
+use super::{Report, Samples, Settings, turns};
 use crate::load::{Content, SaveStyle, Sequence, Viewer};
 use crate::studio::check_memory;
 use crate::units::{GIB, KIB, MIB, parse_size};
@@ -24,8 +24,6 @@ const SAVES: u64 = 1_000;
 const SAVED_FILES: u64 = 25;
 const SMALL_FILE_BYTES: usize = 1_000;
 const HANDOVERS: u64 = 200;
-const HANDOVER_PATIENCE: Duration = Duration::from_secs(5);
-const HANDOVER_POLL: Duration = Duration::from_micros(200);
 const MAX_FLOOR_BYTES: u64 = 2 * GIB;
 const SEEKS: u64 = 24;
 const SEEK_SPACING_BYTES: u64 = 12 * MIB;
@@ -201,22 +199,9 @@ impl Bench<'_> {
     }
 
     fn handovers(&mut self) -> Result<()> {
-        let [here, there] = self.project("handovers")?.map(|folder| folder.join("note.txt"));
-        let mut times = Samples::default();
-        for _ in 0..HANDOVERS {
-            let bytes = Content::new(self.random.random()).bytes(SMALL_FILE_BYTES);
-            let began = Instant::now();
-            SaveStyle::Truncate.save(&here, &bytes)?;
-            while fs::read(&there).ok().as_ref() != Some(&bytes) {
-                ensure!(
-                    began.elapsed() < HANDOVER_PATIENCE,
-                    "a save took over {HANDOVER_PATIENCE:?} to show at {}",
-                    there.display()
-                );
-                thread::sleep(HANDOVER_POLL);
-            }
-            times.push(began.elapsed());
-        }
+        let paths = self.project("handovers")?.map(|folder| folder.join("note.txt"));
+        let note = |_| Content::new(self.random.random()).bytes(SMALL_FILE_BYTES);
+        let times = turns::hand_over(&paths, (0..HANDOVERS).map(note))?;
         self.report.add_latencies("save_until_readable_elsewhere", &times);
         Ok(())
     }

@@ -10,6 +10,7 @@ use rand::{Rng, SeedableRng, rngs::StdRng};
 use crate::Lab;
 use crate::studio::folder_s3;
 use crate::studio::s3::{self, AT_ONCE, Proxy, Treatment};
+use crate::units::Rate;
 
 /// By store.
 pub struct Bucket(BTreeMap<String, Proxy>);
@@ -33,6 +34,22 @@ impl Bucket {
         self.treat(store, time, |_| Treatment::Throttle)
     }
 
+    /// The same for a sixteenth of the blocks.
+    pub fn throttle_prefix(&self, store: &str, time: Duration, seed: u64) -> Result<()> {
+        let prefix = format!("/v1/blocks/{:x}", seed % 16);
+        self.treat(store, time, move |request| {
+            if request.contains(&prefix) { Treatment::Throttle } else { AT_ONCE }
+        })
+    }
+
+    pub fn limit(&self, store: &str, rate: Option<Rate>) -> Result<()> {
+        self.proxy(store).map(|proxy| proxy.limit(rate))
+    }
+
+    fn proxy(&self, store: &str) -> Result<&Proxy> {
+        self.0.get(store).context("only a store has a bucket")
+    }
+
     /// Throttles, drops or stalls most of what a store asks, for a time.
     pub fn falter(&self, store: &str, time: Duration, seed: u64) -> Result<()> {
         let (mut random, end) = (StdRng::seed_from_u64(seed), Instant::now() + time);
@@ -50,7 +67,7 @@ impl Bucket {
         time: Duration,
         rule: impl FnMut(&str) -> Treatment + Send + 'static,
     ) -> Result<()> {
-        let proxy = self.0.get(store).context("only a store has a bucket")?;
+        let proxy = self.proxy(store)?;
         proxy.set(rule);
         std::thread::sleep(time);
         proxy.set(|_| AT_ONCE);

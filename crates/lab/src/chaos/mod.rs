@@ -106,7 +106,10 @@ pub fn run(arguments: Arguments) -> Result<()> {
     };
     let mut has_s3 = arguments.seed % 2 == 1;
     loop {
-        let lab = TemporaryLab::up_after(&spec, |lab| give_disks(lab, &arguments))?;
+        let lab = TemporaryLab::up_after(&spec, |lab| {
+            give_disks(lab, &arguments)?;
+            lab.state()?.with_role(Role::Hub).try_for_each(|hub| lab.make_disk_stallable(&hub.name))
+        })?;
         let report = add_stores(&lab, &arguments, has_s3)
             .and_then(|bucket| run.use_up(&lab, bucket.as_ref()));
         let report = arguments.settings.finish(&lab, report)?;

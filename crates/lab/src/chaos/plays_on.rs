@@ -136,6 +136,7 @@ impl<'a> Faults<'a> {
         self.suffers(machine, at, |kind| match kind {
             _ if borne.contains(&kind) => false,
             Damage | DeleteBlocks | ReadOnly | UseUpDescriptors => false,
+            LosePackets | SlowBucket | ThrottlePrefix => false,
             FillDisk => is_server,
             _ => true,
         })

@@ -22,6 +22,7 @@ use super::timeline::{What, now};
 use crate::bench::disks;
 use crate::load::Program;
 use crate::parallel::{self, retry};
+use crate::studio::{Loss, Stall, Way};
 use crate::units::{KIB, Rate};
 use crate::{Node, Role};
 
@@ -42,6 +43,13 @@ const BLOCKS_DAMAGED: usize = 40;
 const FULL_SWITCH: Rate = Rate::mbit(20);
 const STARVED_SECONDS: std::ops::Range<f64> = 0.3..1.5;
 const SNATCH: Duration = Duration::from_millis(200);
+const LOST_PERCENT: u8 = 5;
+/// How long a flapping uplink stays down, or up.
+const FLAP_SECONDS: std::ops::Range<f64> = 0.1..1.5;
+const SLOW_BUCKET_MBIT: std::ops::Range<u64> = 5..100;
+const DISK_PAUSE_SECONDS: std::ops::Range<f64> = 0.05..1.0;
+/// A part that half works takes longer to be found out than one that fails.
+const HALF_BROKEN_FACTOR: f64 = 2.0;
 const FEW_DESCRIPTORS: u64 = 256;
 /// Too large to be held in memory, so it needs a descriptor for as long as it is open.
 const DRAFT_BYTES: usize = 300 * KIB as usize;
@@ -82,9 +90,25 @@ pub enum Kind {
     ReadOnly,
     /// Calls on the bucket, or on a workstation's cache, do not return.
     Hang,
+    /// An office's uplink drops only large packets.
+    WrongMtu,
+    /// An office's uplink goes down and up, again and again.
+    Flap,
+    /// A node hears others and is not heard, or the reverse.
+    OneWay,
+    /// A server's cable, or an office's uplink, drops packets at random.
+    LosePackets,
+    /// No call on a replica's disk returns.
+    StallDisk,
+    /// A replica's disk works only in snatches.
+    SlowDisk,
+    /// A store's link to the bucket carries little.
+    SlowBucket,
+    /// The bucket answers 503 for some blocks, and serves the rest.
+    ThrottlePrefix,
 }
 
-const KINDS: [(Kind, u32); 21] = [
+const KINDS: [(Kind, u32); 29] = [
     (Kind::Kill, 5),
     (Kind::KillOffline, 3),
     (Kind::Stop, 1),
@@ -106,6 +130,14 @@ const KINDS: [(Kind, u32); 21] = [
     (Kind::Unmount, 6),
     (Kind::ReadOnly, 2),
     (Kind::Hang, 4),
+    (Kind::WrongMtu, 2),
+    (Kind::Flap, 2),
+    (Kind::OneWay, 3),
+    (Kind::LosePackets, 2),
+    (Kind::StallDisk, 4),
+    (Kind::SlowDisk, 3),
+    (Kind::SlowBucket, 8),
+    (Kind::ThrottlePrefix, 6),
 ];
 
 impl Kind {
@@ -122,8 +154,11 @@ impl Kind {
     fn can_strike(self, role: Role, has_s3: bool) -> bool {
         use Kind::*;
         match self {
-            Throttle | Falter => role == Role::Store && has_s3,
-            CutUplink | NewAddress | UseUpDescriptors | Congest => role == Role::Workstation,
+            Throttle | Falter | SlowBucket | ThrottlePrefix => role == Role::Store && has_s3,
+            StallDisk | SlowDisk => role == Role::Hub,
+            CutUplink | WrongMtu | Flap | NewAddress | UseUpDescriptors | Congest => {
+                role == Role::Workstation
+            }
             // Replicas hold no blocks.
             Damage | ReadOnly | Hang | Unmount => role != Role::Hub,
             DeleteBlocks => role == Role::Store,
@@ -166,6 +201,8 @@ pub fn plan(
             FAULT_SECONDS.start + FAULT_SECONDS.end * random.random::<f64>().powi(2);
         if (kind, role) == (Kind::Hang, Role::Workstation) {
             lasts_seconds *= HUNG_CACHE_FACTOR;
+        } else if matches!(kind, Kind::WrongMtu | Kind::Flap | Kind::StallDisk | Kind::SlowBucket) {
+            lasts_seconds *= HALF_BROKEN_FACTOR;
         }
         let mut victims = vec![node];
         if random.random_bool(WIDE_CHANCE) {
@@ -173,7 +210,9 @@ pub fn plan(
         }
         for node in victims {
             let target = match kind {
-                Kind::CutUplink => node.office.clone().unwrap_or_default(),
+                Kind::CutUplink | Kind::WrongMtu | Kind::Flap | Kind::LosePackets => {
+                    node.office.as_ref().unwrap_or(&node.name).clone()
+                }
                 Kind::SilenceDns => NAME_SERVICE.to_owned(),
                 _ => node.name.clone(),
             };
@@ -199,7 +238,10 @@ fn fellow_victims<'a>(kind: Kind, node: &Node, same_role: &[&'a Node]) -> Vec<&'
     let is_fellow = |other: &&Node| other.office == node.office && other.name != node.name;
     let mut fellows: Vec<&Node> = same_role.iter().copied().filter(is_fellow).collect();
     fellows.truncate(match (node.role, kind) {
-        (Role::Store, Kill | Stop | Freeze | Cut | Throttle | Falter) => fellows.len(),
+        (
+            Role::Store,
+            Kill | Stop | Freeze | Cut | Throttle | Falter | SlowBucket | ThrottlePrefix,
+        ) => fellows.len(),
         (Role::Workstation, Cut | Freeze | Congest | Starve) => fellows.len() / 4,
         _ => 0,
     });
@@ -208,8 +250,13 @@ fn fellow_victims<'a>(kind: Kind, node: &Node, same_role: &[&'a Node]) -> Vec<&'
 
 fn is_survivable(kind: Kind, node: &Node, nodes: &[Node], earlier: &[Fault]) -> bool {
     let loses_disk = |kind| matches!(kind, Kind::Wipe | Kind::RollBack | Kind::Damage);
-    let restarts =
-        |kind| !matches!(kind, Kind::Freeze | Kind::Cut | Kind::Starve | Kind::SilenceDns);
+    let restarts = |kind| {
+        use Kind::*;
+        !matches!(
+            kind,
+            Freeze | Cut | Starve | SilenceDns | OneWay | LosePackets | StallDisk | SlowDisk
+        )
+    };
     let same_role = |fault: &&Fault| {
         nodes.iter().any(|other| other.name == fault.target && other.role == node.role)
     };
@@ -267,6 +314,15 @@ impl Fault {
         let (began, note) = (now(), |kind, began| {
             episode.timeline.record(&self.target, began, What::Fault(kind));
         });
+        let mut random = StdRng::seed_from_u64(self.seed);
+        let way = if random.random() { Way::In } else { Way::Out };
+        let mut any_time = |seconds| Duration::from_secs_f64(random.random_range(seconds));
+        let spoil = |loss, way| {
+            lab.spoil_link(&self.target, loss, way)
+                .inspect(|()| wait())
+                .and_then(|()| lab.mend_link(&self.target))
+        };
+        let end = began + self.lasts_seconds;
         match self.kind {
             Kind::Kill => lab.kill(&target).inspect(|()| wait()).and_then(|()| restart()),
             Kind::KillOffline => {
@@ -334,6 +390,33 @@ impl Fault {
             }
             Kind::Throttle => bucket()?.throttle(&self.target, time),
             Kind::Falter => bucket()?.falter(&self.target, time, self.seed),
+            Kind::ThrottlePrefix => bucket()?.throttle_prefix(&self.target, time, self.seed),
+            Kind::SlowBucket => {
+                bucket()?
+                    .limit(&self.target, Some(Rate::mbit(random.random_range(SLOW_BUCKET_MBIT))))?;
+                wait();
+                bucket()?.limit(&self.target, None)
+            }
+            Kind::WrongMtu => {
+                let way = if random.random() { Way::Both } else { way };
+                spoil(Loss::Large, way).map(|()| note(Kind::CutUplink, began))
+            }
+            Kind::OneWay => spoil(Loss::All, way).map(|()| note(Kind::Cut, began)),
+            Kind::LosePackets => spoil(Loss::Percent(LOST_PERCENT), Way::Both),
+            Kind::Flap => {
+                while now() < end {
+                    let cut = now();
+                    lab.cut(&target)?;
+                    thread::sleep(any_time(FLAP_SECONDS));
+                    lab.heal(&target).map(|()| note(Kind::CutUplink, cut))?;
+                    thread::sleep(any_time(FLAP_SECONDS));
+                }
+                Ok(())
+            }
+            Kind::StallDisk => lab.stall_disk(&self.target, Stall::Whole, wait),
+            Kind::SlowDisk => {
+                lab.stall_disk(&self.target, Stall::Pauses(any_time(DISK_PAUSE_SECONDS)), wait)
+            }
             Kind::NewAddress => lab.move_address(&self.target, wait),
             Kind::SilenceDns => {
                 lab.silence_dns(true).inspect(|()| wait()).and_then(|()| lab.silence_dns(false))
@@ -345,11 +428,9 @@ impl Fault {
                 lab.limit_ports(&target, None)
             }
             Kind::Starve => {
-                let (mut random, end) =
-                    (StdRng::seed_from_u64(self.seed), began + self.lasts_seconds);
                 while now() < end {
                     lab.pause(&target)?;
-                    thread::sleep(Duration::from_secs_f64(random.random_range(STARVED_SECONDS)));
+                    thread::sleep(any_time(STARVED_SECONDS));
                     lab.resume(&target)?;
                     thread::sleep(SNATCH);
                 }

@@ -152,6 +152,9 @@ impl Lab {
     /// stopped, and carries its files over; later calls resize the disk under the running node.
     pub fn limit_disk(&self, name: &str, size_bytes: u64) -> Result<()> {
         let node = self.node(name)?;
+        if mounts::is_mounted(&node.covered_disk()) {
+            return mounts::set_tmpfs(&node.covered_disk(), size_bytes);
+        }
         if mounts::is_mounted(node.disk()) || !node.data.exists() {
             return mounts::set_tmpfs(node.disk(), size_bytes);
         }

@@ -1,9 +1,8 @@
 //! The few S3 requests that a store makes, answered from a folder laid out as a folder bucket is.
 //!
 //! Chaos puts a [`Proxy`](super::s3::Proxy) before this in place of MinIO, so that it can still
-//! damage and fill the bucket, and needs nothing installed. Keys are not checked, nor conditions.
+//! damage and fill the bucket, and needs nothing installed. Keys are not checked.
 
-use std::fmt::Write as _;
 use std::fs;
 use std::io::{self, BufReader, Write};
 use std::net::{SocketAddr, TcpListener, TcpStream};
@@ -12,10 +11,8 @@ use std::path::{Path, PathBuf};
 use anyhow::Result;
 use walkdir::WalkDir;
 
-use super::s3::{accept_each, read_message};
+use super::s3::{accept_each, read_message, respond};
 
-/// The library insists on a date, which no store reads.
-const HEADERS: &str = "ETag: \"0\"\r\nLast-Modified: Thu, 01 Jan 2026 00:00:00 GMT";
 const LISTED_DATE: &str = "<LastModified>2026-01-01T00:00:00Z</LastModified>";
 
 pub fn serve(folder: PathBuf) -> Result<SocketAddr> {
@@ -31,22 +28,30 @@ fn converse(folder: &Path, client: TcpStream) -> io::Result<()> {
     loop {
         let (head, body) = read_message(&mut client, true)?;
         let [method, target, ..] = head.split(' ').collect::<Vec<_>>()[..] else { return Ok(()) };
-        let (status, body) = match answer(folder, method, target, &body) {
-            Ok(body) => ("200 OK", body),
-            Err(error) if error.kind() == io::ErrorKind::NotFound => ("404 Not Found", Vec::new()),
-            Err(_) => ("500 Internal Server Error", Vec::new()),
+        let is_conditional = head.to_lowercase().contains("\nif-none-match:");
+        let (status, body) = match answer(folder, (method, target), is_conditional, &body) {
+            Ok(body) => (200, body),
+            Err(error) if error.kind() == io::ErrorKind::NotFound => (404, Vec::new()),
+            Err(error) if error.kind() == io::ErrorKind::AlreadyExists => (412, Vec::new()),
+            Err(_) => (500, Vec::new()),
         };
-        let length = body.len();
-        let head = format!("HTTP/1.1 {status}\r\n{HEADERS}\r\nContent-Length: {length}\r\n\r\n");
-        let body = if method == "HEAD" { &[][..] } else { &body };
-        client.get_mut().write_all(&[head.as_bytes(), body].concat())?;
+        respond(client.get_mut(), &head, status, &body)?;
     }
 }
 
-fn answer(folder: &Path, method: &str, target: &str, body: &[u8]) -> io::Result<Vec<u8>> {
+fn answer(
+    folder: &Path,
+    (method, target): (&str, &str),
+    is_conditional: bool,
+    body: &[u8],
+) -> io::Result<Vec<u8>> {
     if let Some((_, query)) = target.split_once('?') {
         let prefix = query.split('&').find_map(|pair| pair.strip_prefix("prefix="));
-        return list(folder, &prefix.unwrap_or_default().replace("%2F", "/"));
+        return list(
+            folder,
+            &prefix.unwrap_or_default().replace("%2F", "/"),
+            query.contains("delimiter="),
+        );
     }
     let key = target.splitn(3, '/').nth(2).unwrap_or_default();
     let path = object(folder, key)?;
@@ -56,7 +61,7 @@ fn answer(folder: &Path, method: &str, target: &str, body: &[u8]) -> io::Result<
     fs::create_dir_all(path.with_file_name(""))?;
     let mut draft = tempfile::NamedTempFile::new_in(folder)?;
     draft.write_all(body)?;
-    draft.persist(path)?;
+    if is_conditional { draft.persist_noclobber(path) } else { draft.persist(path) }?;
     Ok(Vec::new())
 }
 
@@ -65,14 +70,20 @@ fn object(folder: &Path, key: &str) -> io::Result<PathBuf> {
     is_inside.then(|| folder.join(key)).ok_or(io::ErrorKind::InvalidInput.into())
 }
 
-fn list(folder: &Path, prefix: &str) -> io::Result<Vec<u8>> {
+fn list(folder: &Path, prefix: &str, is_one_level: bool) -> io::Result<Vec<u8>> {
     let mut page = String::from("<ListBucketResult>");
-    let entries = WalkDir::new(object(folder, prefix)?).into_iter().flatten();
-    for entry in entries.filter(|entry| entry.file_type().is_file()) {
+    let depth = if is_one_level { 1 } else { usize::MAX };
+    for entry in
+        WalkDir::new(object(folder, prefix)?).min_depth(1).max_depth(depth).into_iter().flatten()
+    {
         let key = entry.path().strip_prefix(folder).map_err(io::Error::other)?.display();
-        let size = entry.metadata()?.len();
-        write!(page, "<Contents><Key>{key}</Key><Size>{size}</Size>{LISTED_DATE}</Contents>")
-            .map_err(io::Error::other)?;
+        if entry.file_type().is_file() {
+            let size = entry.metadata()?.len();
+            page +=
+                &format!("<Contents><Key>{key}</Key><Size>{size}</Size>{LISTED_DATE}</Contents>");
+        } else if is_one_level {
+            page += &format!("<CommonPrefixes><Prefix>{key}/</Prefix></CommonPrefixes>");
+        }
     }
     Ok((page + "</ListBucketResult>").into())
 }

@@ -9,12 +9,14 @@ pub mod dns;
 mod faults;
 pub mod folder_s3;
 pub(crate) mod hung_disk;
+mod lossy_link;
 mod mounts;
 mod network;
 pub(crate) mod process;
 pub mod s3;
 mod slow_disk;
 mod spec;
+mod stalled_disk;
 mod start;
 mod state;
 pub(crate) mod temporary;
@@ -31,11 +33,13 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use rustix::process::Signal;
 
+pub use self::lossy_link::{Loss, Way};
 pub use self::mounts::{check_memory, is_mounted};
 pub use self::network::Traffic;
 use self::process::Process;
 pub use self::process::log_tail;
 pub use self::spec::{Links, OfficeSize, Spec};
+pub use self::stalled_disk::Stall;
 pub use self::state::{Node, Office, Role, State};
 pub use self::temporary::TemporaryLab;
 pub use self::wiring::Wiring;
@@ -113,7 +117,8 @@ impl Lab {
             processes.iter().try_for_each(|process| process.wait(EXIT_PATIENCE))?;
         }
         parallel::each(&state.nodes, |node| {
-            let mut paths = node.mount.as_deref().into_iter().chain([node.disk()]);
+            let covered = node.covered_disk();
+            let mut paths = node.mount.as_deref().into_iter().chain([node.disk(), &covered]);
             paths.try_for_each(|path| mounts::unmount(path, &self.logs()))
         })?;
         self.remove_network(&state)?;

@@ -298,6 +298,27 @@ impl Lab {
         })
     }
 
+    /// Plugs a workstation in at another office, with an address there, until `meanwhile` returns.
+    pub fn visit<T>(&self, name: &str, office: &str, meanwhile: impl FnOnce() -> T) -> Result<T> {
+        let state = self.state()?;
+        anyhow::ensure!(state.spec.dns_and_dhcp, "this lab's machines have fixed addresses");
+        let (at_home, site) = (state.node(name)?, state.site(Some(office))?);
+        let mut away = Node { office: Some(office.into()), switch: None, ..at_home.clone() };
+        away.address.set_ip(state.addresses.host(site, MAX_MACHINES_PER_SITE));
+        let carry = |from: &Node, to: &Node| {
+            self.set_address(&state, from, "del")?;
+            let (old, new) = (switch_port(&state, from), switch_port(&state, to));
+            let router = plugged_into(&state, to)?;
+            let replug = format!("link set {old} down\nlink set {old} netns {router} name {new}");
+            self.batch("ip", Some(&plugged_into(&state, from)?), &replug)?;
+            self.batch("ip", Some(&router), &bring_up(&new))?;
+            self.set_address(&state, to, "add")
+        };
+        carry(at_home, &away)?;
+        let result = meanwhile();
+        carry(&away, at_home).map(|()| result)
+    }
+
     /// Slows what the switch passes to these nodes, as if it were full. `None` undoes that.
     pub fn limit_ports(&self, names: &[impl AsRef<str>], rate: Option<Rate>) -> Result<()> {
         let state = self.state()?;
@@ -323,7 +344,7 @@ impl Lab {
             for Cut { range, router } in these.iter().filter(|cut| !those.contains(cut)) {
                 let script =
                     format!("rule {verb} from {range} blackhole\nrule {verb} to {range} blackhole");
-                self.batch("ip", Some(router), &script)?;
+                self.batch("ip", router.as_deref(), &script)?;
             }
         }
         Ok(())
@@ -331,23 +352,32 @@ impl Lab {
 
     /// Loopback has no router to drop in. Dropping on arrival keeps the sender unaware.
     fn set_firewall(&self, state: &State, cuts: &[Cut]) -> Result<()> {
-        let table = format!("ip {}cuts", state.addresses.prefix());
-        let mut script = format!("add table {table}\ndelete table {table}\n");
-        if !cuts.is_empty() {
-            writeln!(script, "table {table} {{\nchain cuts {{\ntype filter hook input priority 0")?;
-            for Cut { range, .. } in cuts {
-                writeln!(script, "ip saddr {range} ip daddr != {range} drop")?;
-                writeln!(script, "ip daddr {range} ip saddr != {range} drop")?;
-            }
-            script.push_str("}\n}\n");
+        let mut rules = String::new();
+        for Cut { range, .. } in cuts {
+            writeln!(rules, "ip saddr {range} ip daddr != {range} drop")?;
+            writeln!(rules, "ip daddr {range} ip saddr != {range} drop")?;
         }
-        process::run(Command::new("nft").args(["-f", "-"]), &script, &self.logs(), TOOL_PATIENCE)
-            .context("cutting a loopback lab uses nftables")
+        self.set_rules(None, &format!("{}cuts", state.addresses.prefix()), &rules)
+    }
+
+    /// Replaces a firewall table's rules for arriving packets. With none, the table goes.
+    pub(super) fn set_rules(&self, netns: Option<&str>, table: &str, rules: &str) -> Result<()> {
+        let mut script = format!("add table ip {table}\ndelete table ip {table}\n");
+        if !rules.is_empty() {
+            let hook = if netns.is_some() { "forward" } else { "input" };
+            writeln!(script, "table ip {table} {{\nchain drops {{")?;
+            writeln!(script, "type filter hook {hook} priority 0\n{rules}}}\n}}")?;
+        }
+        let mut command = Command::new("nft");
+        command.args(["-f", "-"]);
+        inside(netns, || process::run(&mut command, &script, &self.logs(), TOOL_PATIENCE))
+            .context("dropping packets uses nftables")
             .map(drop)
     }
 
     pub(super) fn remove_network(&self, state: &State) -> Result<()> {
         if !state.addresses.in_namespaces {
+            state.spoilt_links.iter().try_for_each(|name| self.stop_dropping(state, name))?;
             return if state.ever_cut { self.set_firewall(state, &[]) } else { Ok(()) };
         }
         let names =
@@ -363,16 +393,25 @@ impl Lab {
 #[derive(PartialEq)]
 struct Cut {
     range: String,
-    router: String,
+    router: Option<String>,
+}
+
+/// The addresses of a node or an office and, unless on loopback, the router that all their traffic
+/// with others goes through.
+pub(super) fn edge_of(state: &State, node_or_office: &str) -> Result<(String, Option<String>)> {
+    let (range, router) = match state.site(Some(node_or_office)) {
+        Ok(site) => (state.addresses.site_range(site), router(state, 0)),
+        Err(_) => {
+            let node = state.node(node_or_office)?;
+            (node.address.ip().to_string(), plugged_into(state, node)?)
+        }
+    };
+    Ok((range, state.addresses.in_namespaces.then_some(router)))
 }
 
 fn cuts(state: &State) -> Result<Vec<Cut>> {
-    let offices = state.offices.iter().zip(1..).filter(|(office, _)| office.cut);
-    let offices = offices.map(|(_, site)| {
-        Ok(Cut { range: state.addresses.site_range(site), router: router(state, 0) })
-    });
-    let nodes = state.nodes.iter().filter(|node| node.cut).map(|node| {
-        Ok(Cut { range: node.address.ip().to_string(), router: plugged_into(state, node)? })
-    });
-    offices.chain(nodes).collect()
+    let offices = state.offices.iter().filter(|office| office.cut).map(|office| &office.name);
+    let nodes = state.nodes.iter().filter(|node| node.cut).map(|node| &node.name);
+    let cut = |name: &String| edge_of(state, name).map(|(range, router)| Cut { range, router });
+    offices.chain(nodes).map(cut).collect()
 }

@@ -1,4 +1,4 @@
-//! A real S3 service, MinIO on loopback, and a proxy before it that delays, throttles and counts.
+//! A real S3 service, MinIO on loopback, and a proxy before it that delays, refuses, slows and counts.
 
 use std::io::{self, BufRead, BufReader, Read, Write};
 use std::net::{SocketAddr, TcpListener, TcpStream};
@@ -13,12 +13,14 @@ use parking_lot::Mutex;
 
 use super::Spec;
 use crate::parallel::retry;
+use crate::units::Rate;
 
 const ACCESS_KEY: &str = "rushes-test";
 const SECRET_KEY: &str = "rushes-test-secret";
 /// A store opens hundreds of connections at once.
 const BACKLOG: i32 = 4096;
 const START_PATIENCE: Duration = Duration::from_secs(60);
+const PIECE_BYTES: usize = 16 << 10;
 
 pub struct Minio(Child);
 
@@ -74,6 +76,14 @@ pub enum Treatment {
     Delay(Duration),
     Throttle,
     HangUp,
+    /// With this status and body, in the service's place.
+    Answer(u16, String),
+}
+
+impl Treatment {
+    pub fn refusal(status: u16, code: &str) -> Self {
+        Self::Answer(status, format!("<Error><Code>{code}</Code></Error>"))
+    }
 }
 
 pub const AT_ONCE: Treatment = Treatment::Delay(Duration::ZERO);
@@ -87,6 +97,43 @@ pub struct Proxy {
     service: SocketAddr,
     rule: Arc<Mutex<Rule>>,
     answered: Arc<Mutex<Vec<Answered>>>,
+    pub up: Arc<Link>,
+    pub down: Arc<Link>,
+}
+
+/// One way between stores and the service. Bodies share it equally. As from a kernel's buffer, an
+/// upload crosses it even after its sender has hung up.
+#[derive(Default)]
+pub struct Link {
+    rate: Mutex<Option<Rate>>,
+    free_at: Mutex<Option<Instant>>,
+    carried_bytes: Mutex<u64>,
+}
+
+impl Link {
+    /// Since this was last asked.
+    pub fn take_carried_bytes(&self) -> u64 {
+        std::mem::take(&mut self.carried_bytes.lock())
+    }
+
+    fn carry(&self, body: &[u8], to: &mut impl Write) -> io::Result<()> {
+        let is_limited = self.rate.lock().is_some();
+        for piece in body.chunks(if is_limited { PIECE_BYTES } else { usize::MAX }) {
+            let (rate, now) = (*self.rate.lock(), Instant::now());
+            if let Some(Rate { bits_per_second }) = rate {
+                let time =
+                    Duration::from_secs_f64(8.0 * piece.len() as f64 / bits_per_second as f64);
+                let mut free_at = self.free_at.lock();
+                let end = free_at.unwrap_or(now).max(now) + time;
+                *free_at = Some(end);
+                drop(free_at);
+                thread::sleep(end - now);
+            }
+            *self.carried_bytes.lock() += piece.len() as u64;
+            to.write_all(piece)?;
+        }
+        Ok(())
+    }
 }
 
 pub struct Answered {
@@ -101,7 +148,8 @@ impl Proxy {
         let listener = TcpListener::bind("127.0.0.1:0")?;
         let rule: Rule = Box::new(|_| AT_ONCE);
         let (address, rule) = (listener.local_addr()?, Arc::new(Mutex::new(rule)));
-        let proxy = Self { address, service, rule, answered: Arc::default() };
+        let (answered, up, down) = Default::default();
+        let proxy = Self { address, service, rule, answered, up, down };
         proxy.serve(listener)?;
         Ok(proxy)
     }
@@ -112,7 +160,16 @@ impl Proxy {
         accept_each(listener, move |client| proxy.relay(client))
     }
 
-    pub fn set(&self, rule: impl FnMut(&str) -> Treatment + Send + 'static) {
+    pub fn limit(&self, rate: Option<Rate>) {
+        [&self.up, &self.down].into_iter().for_each(|link| *link.rate.lock() = rate);
+    }
+
+    pub fn set(&self, mut rule: impl FnMut(&str) -> Treatment + Send + 'static) {
+        self.set_by_headers(move |head| rule(head.lines().next().unwrap_or_default()));
+    }
+
+    /// The rule is given a request's headers too.
+    pub fn set_by_headers(&self, rule: impl FnMut(&str) -> Treatment + Send + 'static) {
         *self.rule.lock() = Box::new(rule);
     }
 
@@ -128,13 +185,17 @@ impl Proxy {
         loop {
             let (head, body) = read_message(&mut client, true)?;
             let request = head.lines().next().unwrap_or_default().to_owned();
-            let treatment = self.rule.lock()(&request);
+            self.up.carry(&body, &mut io::sink())?;
+            let treatment = self.rule.lock()(&head);
             match treatment {
                 Treatment::Delay(delay) => thread::sleep(delay),
                 Treatment::HangUp => return Ok(()),
                 Treatment::Throttle => {
-                    let refusal = b"HTTP/1.1 503 Slow Down\r\nContent-Length: 0\r\n\r\n";
-                    client.get_mut().write_all(refusal)?;
+                    respond(client.get_mut(), &request, 503, &[])?;
+                    continue;
+                }
+                Treatment::Answer(status, body) => {
+                    respond(client.get_mut(), &request, status, body.as_bytes())?;
                     continue;
                 }
             }
@@ -143,9 +204,22 @@ impl Proxy {
             let is_absent = head.starts_with("HTTP/1.1 404");
             let answer = Answered { request, is_absent, bytes: body.len(), at: Instant::now() };
             self.answered.lock().push(answer);
-            client.get_mut().write_all(&[head.as_bytes(), &body].concat())?;
+            client.get_mut().write_all(head.as_bytes())?;
+            self.down.carry(&body, client.get_mut())?;
         }
     }
+}
+
+pub(super) fn respond(
+    to: &mut impl Write,
+    request: &str,
+    status: u16,
+    body: &[u8],
+) -> io::Result<()> {
+    /// The library insists on a date.
+    const HEADERS: &str = "ETag: \"0\"\r\nLast-Modified: Thu, 01 Jan 2026 00:00:00 GMT";
+    let head = format!("HTTP/1.1 {status} \r\n{HEADERS}\r\nContent-Length: {}\r\n\r\n", body.len());
+    to.write_all(&[head.as_bytes(), if request.starts_with("HEAD") { &[] } else { body }].concat())
 }
 
 /// Gives each connection a thread.

@@ -105,6 +105,9 @@ pub struct State {
     pub(super) addresses: Addresses,
     /// Set before the first cut is made, so that `down` knows to look for a firewall table.
     pub(super) ever_cut: bool,
+    /// The nodes and offices whose links drop some packets.
+    #[serde(default)]
+    pub(super) spoilt_links: BTreeSet<String>,
     #[serde(default)]
     pub(super) dns_is_silent: bool,
     pub binary: PathBuf,
@@ -131,6 +134,7 @@ impl State {
             offices: offices.collect(),
             addresses,
             ever_cut: false,
+            spoilt_links: BTreeSet::new(),
             dns_is_silent: false,
             binary,
             spec: spec.clone(),

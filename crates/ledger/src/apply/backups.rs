@@ -93,11 +93,20 @@ impl<T: TablesMut> Step<'_, T> {
         row.is_some_and(|it| it.version == entry.made_by)
     }
 
+    /// And its name says so. One that merely looks temporary may be meant to stay.
+    pub(super) fn is_named_backup(&self, entry: &Entry) -> bool {
+        self.original_of(entry, entry.made_by).is_some_and(|of| entry.name.is_backup_of(&of))
+    }
+
+    fn original_of(&self, entry: &Entry, version: OpId) -> Option<Name> {
+        let row = self.tables.row::<Backup>(&keys::backup(entry.parent, &entry.name));
+        row.filter(|it| it.version == version).and_then(|it| Name::new(it.of.0).ok())
+    }
+
     /// Whether `seen` was made a backup by a move that brought a colleague's newer version instead,
     /// and the save's conflict now shows that one at its own name.
     pub(super) fn is_redundant_backup(&self, entry: &Entry, seen: OpId) -> bool {
-        let row = self.tables.row::<Backup>(&keys::backup(entry.parent, &entry.name));
-        let of = row.filter(|it| it.version == seen).and_then(|it| Name::new(it.of.0).ok());
+        let of = self.original_of(entry, seen);
         of.and_then(|name| self.tables.child(entry.parent, &name)).is_some_and(|file| {
             let shown = self.tables.version_made_by(&file, entry.made_by);
             shown.is_some_and(|it| it.content.as_ref() == Some(&entry.content))

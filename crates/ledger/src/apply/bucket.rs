@@ -12,6 +12,10 @@ pub fn bucket_record(tables: &impl Tables) -> BucketRecord {
     tables.row(keys::BUCKET_RECORD).unwrap_or_default()
 }
 
+pub fn has_bucket(tables: &impl Tables) -> bool {
+    tables.get(keys::BUCKET).is_some()
+}
+
 impl<T: TablesMut> Step<'_, T> {
     pub(super) fn claim_bucket(
         &mut self,
@@ -67,7 +71,7 @@ impl<T: TablesMut> Step<'_, T> {
     }
 
     /// By the time, so that a hub that has been restored does not use an epoch again.
-    fn void_receipts(&mut self, stamp: Option<[u8; 16]>) {
+    pub(super) fn void_receipts(&mut self, stamp: Option<[u8; 16]>) {
         let epoch = self.now().0.max(bucket_record(self.tables).epoch + 1);
         self.tables.put_row(keys::BUCKET_RECORD, &BucketRecord { epoch, stamp });
     }

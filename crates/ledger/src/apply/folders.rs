@@ -139,9 +139,16 @@ impl<T: TablesMut> Step<'_, T> {
                 false => Err(Hold::Forbidden.into()),
             };
         }
+        let may_only_merge = site.ancestors.is_empty() && !op.caller.user.may_create_projects();
+        let is_own =
+            |it: Stored| it.entry.is_folder() && op.caller.may(Access::Editor, it.entry.id);
         let is_allowed = match site.ancestors.first() {
             Some(&project) => op.caller.may(Access::Editor, project),
-            None => op.caller.user.may_create_projects(),
+            // A lost project's members make it again, which they may once someone else has.
+            None if may_only_merge => {
+                !self.is_fifth() && self.occupant(&site, &place.name).is_some_and(is_own)
+            }
+            None => true,
         };
         if !is_allowed {
             return Err(Hold::Forbidden.into());
@@ -153,7 +160,7 @@ impl<T: TablesMut> Step<'_, T> {
             .map_err(Hold::Reserved)?;
 
         if let Some(twin) = self.occupant(&site, &place.name).filter(|it| it.entry.is_folder())
-            && !self.succeeds_unmoved(op, &twin.entry, id)
+            && (may_only_merge || !self.succeeds_unmoved(op, &twin.entry, id))
         {
             self.alias(id, twin.entry.id);
             self.tables.put_row(&keys::merged_by(id), &op.caller.author.user);

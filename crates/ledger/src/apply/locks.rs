@@ -1,4 +1,6 @@
 //! Advisory whole-file locks between machines. They order programs; only bases protect content.
+//!
+//! A file that the hub has yet to get is locked by its name, which binds any file there.
 
 use std::ops::ControlFlow;
 use std::time::Duration;
@@ -10,9 +12,9 @@ use super::{Op, Step, invalid};
 use crate::access::Caller;
 use crate::limits::{LOCK_LEASE, MAX_LISTED_IDS};
 use crate::rows::{Rows, RowsMut, decode};
-use crate::tree::{Stored, Tree};
+use crate::tree::Tree;
 use crate::{
-    Access, Audience, Author, Entry, FileId, LockMode, News, OpId, Refusal, Tables, TablesMut,
+    Access, Audience, Author, FileId, LockMode, News, OpId, Place, Refusal, Tables, TablesMut,
     Time, Verdict, keys,
 };
 
@@ -34,6 +36,9 @@ struct Lease {
     /// When it last stood in another machine's way.
     #[serde(default)]
     wanted: Option<Time>,
+    /// Set if it is of a name.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    project: Option<FileId>,
 }
 
 /// The strongest lock that a machine other than the asker's holds on a file, as of log time.
@@ -104,30 +109,75 @@ impl<T: TablesMut> Step<'_, T> {
         is_carried: bool,
     ) -> Result<Verdict, Refusal> {
         let entry = self.live(op.caller, file, access_for(mode))?.entry;
-        let mut leases = self.leases(entry.id);
-        leases.retain(|it| it.binds(op.caller, self.now()));
         // Those that it passes stay, so the next must wait for both.
         let is_carried = is_carried && entry.author.machine == op.caller.author.machine;
-        let mut rivals =
-            leases.iter().filter(|it| !is_carried || it.version == Some(entry.made_by));
-        if let Some(rival) = rivals.find(|it| it.mode.max(mode) == LockMode::Exclusive) {
-            self.note_wanted(op.caller, entry.id);
-            return Err(Refusal::Locked(rival.holder.clone()));
-        }
+        let version = Some(entry.made_by);
+        self.require_no_rival(op, entry.id, mode, |it| !is_carried || it.version == version)?;
+        let name = entry.place().spot().lock_id();
+        self.require_no_rival(op, name, mode, |it| !is_carried && it.project.is_some())?;
         if base.is_some_and(|base| base != entry.made_by) {
             return Err(Refusal::Stale);
         }
+        Ok(self.grant_lease(op, entry.id, mode, version, None))
+    }
+
+    /// A sender that `will_claim` the name is left to find a file there by that, and then to lock it.
+    pub(super) fn lock_name(
+        &mut self,
+        op: &Op,
+        id: FileId,
+        at: &Place,
+        mode: LockMode,
+        will_claim: bool,
+    ) -> Result<Verdict, Refusal> {
+        if id != at.spot().lock_id() {
+            return Err(invalid("the lock's id is not that of its name"));
+        }
+        let site = self.site(at.folder).ok();
+        let site = site.filter(|it| op.caller.may(Access::Editor, it.file_project()));
+        let site = site.ok_or(Refusal::Forbidden)?;
+        if let Some(file) = self.occupant(&site, &at.name).filter(|it| !it.entry.is_folder()) {
+            if will_claim {
+                return Ok(Verdict::Done);
+            }
+            self.require_no_rival(op, file.entry.id, mode, |_| true)?;
+        }
+        self.require_no_rival(op, id, mode, |it| it.project.is_some())?;
+        Ok(self.grant_lease(op, id, mode, None, Some(site.file_project())))
+    }
+
+    fn require_no_rival(
+        &mut self,
+        op: &Op,
+        id: FileId,
+        mode: LockMode,
+        counts: impl Fn(&Lease) -> bool,
+    ) -> Result<(), Refusal> {
+        let is_rival = |it: &Lease| {
+            it.binds(op.caller, self.now())
+                && it.mode.max(mode) == LockMode::Exclusive
+                && counts(it)
+        };
+        let Some(rival) = self.leases(id).into_iter().find(is_rival) else { return Ok(()) };
+        self.note_wanted(op.caller, id);
+        Err(Refusal::Locked(rival.holder))
+    }
+
+    fn grant_lease(
+        &mut self,
+        op: &Op,
+        id: FileId,
+        mode: LockMode,
+        version: Option<OpId>,
+        project: Option<FileId>,
+    ) -> Verdict {
+        let mut leases = self.leases(id);
+        leases.retain(|it| it.binds(op.caller, self.now()));
         let (holder, until) = (op.caller.author.clone(), self.now() + LOCK_LEASE);
-        leases.push(Lease {
-            holder,
-            mode,
-            until,
-            granted: Some(op.id),
-            version: Some(entry.made_by),
-            wanted: None,
-        });
-        self.tables.put_row(&keys::lock(entry.id), &leases);
-        Ok(Verdict::Done)
+        let (granted, wanted) = (Some(op.id), None);
+        leases.push(Lease { holder, mode, until, granted, version, wanted, project });
+        self.tables.put_row(&keys::lock(id), &leases);
+        Verdict::Done
     }
 
     fn note_wanted(&mut self, caller: &Caller, file: FileId) {
@@ -137,30 +187,34 @@ impl<T: TablesMut> Step<'_, T> {
     }
 
     pub(super) fn unlock(&mut self, op: &Op, file: FileId) -> Verdict {
-        if let Some(stored) = self.tables.stored(file) {
-            self.end_lease(&stored.entry, |it| it.is_held_by(op.caller) && it.is_ended_by(op.id));
-        }
+        self.end_lease(file, |it| it.is_held_by(op.caller) && it.is_ended_by(op.id));
         Verdict::Done
     }
 
     pub(super) fn end_leases_of(&mut self, caller: &Caller) {
         for (file, _) in leases_of(self.tables, caller.author.machine) {
-            if let Some(stored) = self.tables.stored(file) {
-                self.end_lease(&stored.entry, |it| it.is_held_by(caller));
-            }
+            self.end_lease(file, |it| it.is_held_by(caller));
         }
     }
 
-    fn end_lease(&mut self, entry: &Entry, ends: impl Fn(&Lease) -> bool) {
-        let mut leases = self.leases(entry.id);
+    /// The id under which the leases of a file or a name are kept, and its project.
+    fn leased_as(&mut self, file: FileId) -> Option<(FileId, FileId)> {
+        match self.tables.stored(file) {
+            Some(stored) => Some((stored.entry.id, self.project(&stored.entry))),
+            None => Some((file, self.leases(file).last()?.project?)),
+        }
+    }
+
+    fn end_lease(&mut self, file: FileId, ends: impl Fn(&Lease) -> bool) {
+        let Some((id, project)) = self.leased_as(file) else { return };
+        let mut leases = self.leases(id);
         if let Some(own) = leases.iter().position(ends) {
             leases.remove(own);
             match leases.is_empty() {
-                true => self.tables.delete(&keys::lock(entry.id)),
-                false => self.tables.put_row(&keys::lock(entry.id), &leases),
+                true => self.tables.delete(&keys::lock(id)),
+                false => self.tables.put_row(&keys::lock(id), &leases),
             }
-            let audience = Audience::Project(self.project(entry));
-            self.announce(audience, News::Unlocked(entry.id));
+            self.announce(Audience::Project(project), News::Unlocked(id));
         }
     }
 
@@ -183,15 +237,15 @@ impl<T: TablesMut> Step<'_, T> {
 
     /// A lease lasts only while its holder could be granted it.
     fn renew(&mut self, caller: &Caller, file: FileId) -> bool {
-        let Some(Stored { entry, .. }) = self.tables.stored(file) else { return false };
-        let mut leases = self.leases(entry.id);
+        let Some((id, project)) = self.leased_as(file) else { return false };
+        let mut leases = self.leases(id);
         let Some(own) = leases.iter_mut().find(|it| it.is_held_by(caller)) else { return false };
-        if !caller.may(access_for(own.mode), self.project(&entry)) {
-            self.end_lease(&entry, |it| it.is_held_by(caller));
+        if !caller.may(access_for(own.mode), project) {
+            self.end_lease(id, |it| it.is_held_by(caller));
             return false;
         }
         own.until = self.now() + LOCK_LEASE;
-        self.tables.put_row(&keys::lock(entry.id), &leases);
+        self.tables.put_row(&keys::lock(id), &leases);
         true
     }
 

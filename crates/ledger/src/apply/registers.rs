@@ -1,5 +1,5 @@
 //! Revocations, withdrawn rights and broken reservations outlast the hub's history, in the
-//! [`Register`]s in the bucket.
+//! [`Register`] of the history that a restore gives up. Up to the fifth edition the bucket kept those.
 //!
 //! A register from a history that this hub has lost can only take away. Each is heeded once, so that
 //! what an admin gives back afterwards stays.
@@ -45,14 +45,16 @@ pub fn is_unheeded(tables: &impl Tables, register: &Register) -> bool {
     !knows(tables, register.position) && tables.get(&keys::heeded(register)).is_none()
 }
 
-/// Whether history was lost, and the bucket not read since. No workstation may be served.
+/// Whether history was lost, and the bucket not read since.
 pub fn awaits_registers(tables: &impl Tables) -> bool {
     tables.get(keys::AWAITS_REGISTERS).is_some()
 }
 
 impl<T: TablesMut> Step<'_, T> {
     pub(super) fn await_registers(&mut self) {
-        if members(self.tables).iter().any(|it| it.role == Role::Store && it.revoked.is_none()) {
+        if self.rules < crate::Rules::Sixth
+            && members(self.tables).iter().any(|it| it.role == Role::Store && it.revoked.is_none())
+        {
             self.tables.put_row(keys::AWAITS_REGISTERS, &());
         }
     }

@@ -7,8 +7,8 @@ use rushes_format::MachineId;
 use serde::{Deserialize, Serialize};
 
 use super::conflicts::shown_again;
+use super::fifth_notices::is_news;
 use super::folders::Site;
-use super::replacing::is_news;
 use super::{Op, Step};
 use crate::limits::{MAX_REMOVALS, MAX_SIDES};
 use crate::rows::{Rows, RowsMut};
@@ -157,8 +157,10 @@ impl<T: TablesMut> Step<'_, T> {
             let was_meant = base.is_unread() && base.version() == Some(old.op);
             if !was_meant && stored.entry.sides.len() < MAX_SIDES {
                 self.add_side(op, &stored, None, shown_again(old), ConflictReason::OutdatedBase);
-            } else {
+            } else if self.has_fifth_notices() {
                 self.tell_of_replacement(op, &origin, &old, new);
+            } else {
+                self.note_refill(&origin, &old, false);
             }
         }
     }

@@ -6,9 +6,8 @@ use super::Step;
 use super::submit::Judged;
 use super::waiting::{places, subject};
 use crate::access::Caller;
-use crate::rows::Rows;
 use crate::tree::{Stored, Tree};
-use crate::{Access, Audience, Entry, Event, FileId, News, Outcome, TablesMut, Update, keys};
+use crate::{Access, Audience, Entry, Event, FileId, News, Outcome, TablesMut, Update};
 
 /// A file that this log entry has changed.
 pub(super) struct Touched {
@@ -81,8 +80,7 @@ impl<T: TablesMut> Step<'_, T> {
         }
         updates.sort_by_key(|it| (matches!(it, Update::Present(_)), it.file(), it.folder()));
         updates.dedup();
-        let trace = self.tables.row(&keys::trace(caller.author.machine, judged.operation.id));
-        Outcome::Decided { verdict, updates, trace }
+        Outcome::Decided { verdict, updates }
     }
 
     /// Corrects the belief that `file` is in the folder `seen_in`.

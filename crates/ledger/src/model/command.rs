@@ -19,10 +19,11 @@ pub enum Rules {
     Third,
     Fourth,
     Fifth,
+    Sixth,
 }
 
 impl Rules {
-    pub const LATEST: Self = Self::Fifth;
+    pub const LATEST: Self = Self::Sixth;
 }
 
 /// Every command is safe to repeat.
@@ -94,7 +95,7 @@ pub enum Action {
     BeginRecovery,
     /// For hubs: a machine has proved that the hub once got as far as this time, and has lost that.
     NoteLoss(Time),
-    /// Nothing waits any longer for the changes that the hub has lost.
+    /// Of the fifth edition only.
     GiveUpRecovery,
     /// Also for stores. Says that bucket `id` has `stamp`, and had the hub's, `after`, before it.
     StampBucket {

@@ -33,7 +33,7 @@ pub struct Entry {
     /// See [`Version::saved`].
     #[serde(default)]
     pub saved: Time,
-    /// The last change of any kind. Earlier releases recorded none.
+    /// Of the fifth edition only.
     #[serde(default)]
     pub changed: Option<Stamp>,
 }

@@ -75,6 +75,6 @@ pub enum News {
         scope: FileId,
     },
     Archived(BlockId),
-    /// Some lost change will not come back as it was, so those who wait for one should ask again.
+    /// Of the fifth edition only.
     GivenUp,
 }

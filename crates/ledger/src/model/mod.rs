@@ -3,26 +3,29 @@
 mod command;
 mod entry;
 mod feed;
+#[path = "../released/fifth/model.rs"]
+mod fifth;
 mod home;
 mod ids;
 mod name;
 mod operation;
 mod outcome;
+mod proof;
 mod query;
-mod recovery;
 mod register;
 mod studio;
 
 pub use command::*;
 pub use entry::*;
 pub use feed::*;
+pub use fifth::*;
 pub use home::*;
 pub use ids::*;
 pub use name::*;
 pub use operation::*;
 pub use outcome::*;
+pub use proof::*;
 pub use query::*;
-pub use recovery::*;
 pub use register::*;
 pub use serde_bytes::ByteBuf;
 pub use studio::*;

@@ -144,6 +144,19 @@ pub struct Spot {
     pub key: NameKey,
 }
 
+impl Spot {
+    /// Stands for the name in a lock, while its file is new and has no id on the hub.
+    pub fn lock_id(&self) -> FileId {
+        let mut id = [0; 16];
+        blake3::Hasher::new()
+            .update(&self.folder.0)
+            .update(&self.key.0)
+            .finalize_xof()
+            .fill(&mut id);
+        FileId(id)
+    }
+}
+
 /// Names from the root down, as they were when the path was made.
 #[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct DrivePath(pub Vec<Name>);

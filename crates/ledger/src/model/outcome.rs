@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Author, ConflictReason, DrivePath, Fate, FileId, Name, OpId, ReservationId, Time, Trace, Update,
+    Author, ConflictReason, DrivePath, Fate, FileId, Name, OpId, ReservationId, Time, Update,
 };
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -11,8 +11,7 @@ pub enum Outcome {
     /// Final. `updates` is the state of everything that the operation touched or named, at the
     /// reply's position even for a repeat: apply them in order, and drop the operation's overlay.
     /// The files that a resolve makes of sides come only by the feed, as they may fit no reply.
-    /// `trace` is for a change that [`crate::Change::lasts`].
-    Decided { verdict: Verdict, updates: Vec<Update>, trace: Option<Trace> },
+    Decided { verdict: Verdict, updates: Vec<Update> },
     /// Nothing happened and nothing was recorded. Keep the operation, and send it again later.
     Held(Hold),
 }
@@ -43,7 +42,7 @@ pub enum Verdict {
     },
     /// Nothing changed. An ordinary save within the limits is never refused.
     Refused(Refusal),
-    /// One for each recollection.
+    /// Of the fifth edition only.
     Recalled(Vec<Fate>),
 }
 
@@ -74,11 +73,12 @@ pub enum Hold {
     UnknownFolder(FileId),
     #[error("the file's conflict has too many sides; resolve it first")]
     TooManySides,
+    /// Of the fifth edition only.
     #[error("it follows a change that the hub has lost, and waits for {0} to send that again")]
     Awaits(String),
-    /// Only a workstation holds a marker so, for a save that it has set aside.
+    /// Only a workstation holds a marker or a lock's release so, for a save that it has set aside.
     #[error(
-        "it would say that the work beside it is finished, but {0} was not sent; save that work again, or delete that file"
+        "it would say that the work before it has arrived, but {0} was not sent; save that work again, or delete that file"
     )]
     AfterUnsent(DrivePath),
 }
@@ -130,6 +130,7 @@ pub struct Reservation {
     pub granted_index: u64,
     pub granted: Time,
     pub until: Time,
+    /// Of the fifth edition only.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub seal: Option<crate::Seal>,
 }

@@ -79,6 +79,12 @@ pub enum Query {
     },
     /// Whether this position is in the hub's history.
     Knows(Position),
+    /// [`Answer::Operations`]: those of the asker's that the hub has no verdict on.
+    Undecided {
+        ops: Vec<crate::OpId>,
+        /// As in [`crate::Submission`].
+        formerly: Vec<rushes_format::MachineId>,
+    },
     /// [`Answer::Rights`]: the asker's own.
     Rights,
     /// For the project's admins: what that user may do there, by a grant or by a wider right.
@@ -133,6 +139,7 @@ pub enum Answer {
     Reservations(Page<Reservation>),
     Notices(Vec<Notice>),
     Knows(bool),
+    Operations(Vec<crate::OpId>),
     Rights(User),
     Access(Option<Access>),
     Members(Page<Member>),

@@ -159,6 +159,8 @@ pub struct Notice {
     /// Whose operation caused it.
     pub by: Author,
     pub kind: NoticeKind,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub part: Option<crate::PartOfWork>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
@@ -188,13 +190,10 @@ pub enum NoticeKind {
     NotFollowed,
     #[error("was copied here and not moved, as you may no longer change where it came from")]
     SourceKept,
-    #[error(
-        "was deleted by someone who had not read your version, as files beside it may be; see \
-         `rushes trash`"
-    )]
+    #[error("was deleted by someone who had not read it; see `rushes trash`")]
     DeletedUnread,
     #[error(
-        "was replaced, as files beside it may be, perhaps by someone who had not read it; yours is \
+        "was replaced, perhaps by someone who had not read it; yours is \
          version {version} in `rushes history`"
     )]
     ReplacedInDoubt { version: u64 },

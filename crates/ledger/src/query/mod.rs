@@ -10,7 +10,7 @@ use serde::de::DeserializeOwned;
 pub use self::outline::outline;
 use self::walk::{Reach, walk};
 use crate::access::Caller;
-use crate::limits::{MAX_LISTED_IDS, MAX_PAGE_BYTES};
+use crate::limits::{MAX_FORMER_IDS, MAX_LISTED_IDS, MAX_PAGE_BYTES};
 use crate::rows::{Rows, knows};
 use crate::tree::{Stored, Tree};
 use crate::{
@@ -68,6 +68,15 @@ pub fn query(tables: &impl Tables, asker: &Actor, query: &Query) -> Result<Answe
             Answer::Notices(tables.page(&keys::notices(&caller.user.name), &past(*after)).items)
         }
         Query::Knows(position) => Answer::Knows(knows(tables, *position)),
+        Query::Undecided { ops, .. } if ops.len() > MAX_LISTED_IDS => {
+            return Err(Refusal::Invalid(format!("ask about {MAX_LISTED_IDS} operations at most")));
+        }
+        Query::Undecided { ops, formerly } => {
+            let senders = || formerly.iter().take(MAX_FORMER_IDS).chain([&caller.author.machine]);
+            let is_undecided =
+                |op: &_| senders().all(|it| tables.get(&keys::verdict(*it, *op)).is_none());
+            Answer::Operations(ops.iter().copied().filter(is_undecided).collect())
+        }
         Query::Rights => Answer::Rights(caller.user.clone()),
         Query::Access { user, project } => {
             caller.require(Access::Admin, *project)?;

@@ -3,7 +3,8 @@
 //! A replica that restarts applies again the entries that it had not flushed, and each must do
 //! exactly what it did on the replicas that had. So nothing here is ever mended, and nothing is
 //! borrowed from the live rules. These modules are [`Rules::Fourth`], and [`earlier`] has what the
-//! editions before it did otherwise. `tests/rules/released.rs` pins the results.
+//! editions before it did otherwise. [`Rules::Fifth`] alone runs on the live rules.
+//! `tests/rules/released.rs` pins the results.
 
 mod attributes;
 mod clear;
@@ -38,7 +39,7 @@ use crate::{
     News, Notice, NoticeKind, OpId, Position, Refusal, Rules, TablesMut, Time, User, keys,
 };
 
-/// As [`crate::apply`], for encoded commands. Nobody awaits them any more, so there are no replies.
+/// As [`crate::apply`], for encoded commands. Nobody awaits them any more, so replies may be left out.
 pub fn replay(
     rules: Rules,
     tables: &mut impl TablesMut,
@@ -50,6 +51,11 @@ pub fn replay(
         return earlier::replay(rules, tables, index, now, commands);
     }
     upgrade(tables);
+    if rules >= Rules::Fifth {
+        let commands = commands.iter().map(|command| codec::decode(command.as_ref()));
+        let commands = commands.collect::<Result<Vec<_>, _>>()?;
+        return Ok(crate::apply::apply_under(rules, tables, index, now, &commands));
+    }
     let mut step = Step::begin(tables, index, now);
     for command in commands {
         // A refusal changes nothing.
@@ -210,6 +216,7 @@ impl<'a, T: TablesMut> Step<'a, T> {
                 path: self.path(entry),
                 by: by.clone(),
                 kind: kind.clone(),
+                part: None,
             };
             self.tables.put_row(&keys::notice(user, notice.number), &notice);
             self.announce(Audience::User(user.to_owned()), News::Notice(Box::new(notice)));

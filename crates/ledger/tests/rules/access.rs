@@ -53,7 +53,7 @@ fn an_outsider_gets_no_name_and_no_key() {
     let refused = Verdict::Refused(Refusal::NotFound);
     assert_eq!(
         studio.submit(GUEST, &[delete]),
-        [Outcome::Decided { verdict: refused, updates: vec![], trace: None }]
+        [Outcome::Decided { verdict: refused, updates: vec![] }]
     );
     studio.commit(A, save_of(&file, 3));
     let guest = rights(&studio.tables, &GUEST.into()).unwrap();

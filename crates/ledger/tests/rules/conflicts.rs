@@ -1,5 +1,8 @@
 use crate::support::*;
 
+const TOLD_OF_BACKUP_AND_CONFLICT: [NoticeKind; 2] =
+    [NoticeKind::ReplacedUnread { version: 2 }, NoticeKind::Conflict(ConflictReason::OutdatedBase)];
+
 #[test]
 fn c1_c16_an_outdated_base_keeps_both_contents_even_if_the_bytes_came_back() {
     let (mut studio, v1) = with_file();
@@ -263,7 +266,7 @@ fn a_slow_refill_on_an_outdated_base_shows_the_save_that_it_missed() {
     let file = studio.conflict(A, refill);
     assert_eq!((sides(&file), file.content), (vec![Some(bytes(4))], bytes(2)));
     assert_eq!(studio.names(A, studio.project), ["f", "f.bak"]);
-    assert_eq!(studio.notices(B), [NoticeKind::Conflict(ConflictReason::OutdatedBase)]);
+    assert_eq!(studio.notices(B), TOLD_OF_BACKUP_AND_CONFLICT);
 }
 
 #[test]
@@ -272,7 +275,7 @@ fn a_refill_of_a_taken_name_shows_the_unseen_save() {
     studio.create(C, studio.project, "f", 3);
     let file = studio.conflict(A, refill);
     assert_eq!(sides(&file), [Some(bytes(4)), Some(bytes(2))]);
-    assert_eq!(studio.notices(B), [NoticeKind::Conflict(ConflictReason::OutdatedBase)]);
+    assert_eq!(studio.notices(B), TOLD_OF_BACKUP_AND_CONFLICT);
 }
 
 #[test]
@@ -313,7 +316,7 @@ fn a_refill_of_a_taken_name_shows_the_save_that_followed_its_file_into_the_backu
         studio.create(C, studio.project, "f", 3);
         let file = studio.conflict(A, Put { base: Base::Refilled(v1.made_by), ..save_of(&v1, 4) });
         assert_eq!(sides(&file), [Some(bytes(4)), Some(bytes(5))], "{is_outdated}");
-        assert_eq!(studio.notices(B), [NoticeKind::Conflict(ConflictReason::OutdatedBase)]);
+        assert_eq!(studio.notices(B), TOLD_OF_BACKUP_AND_CONFLICT[usize::from(!is_outdated)..]);
     }
 }
 

@@ -18,19 +18,7 @@ fn with_closed_project() -> (Studio, Entry, Entry) {
 fn last_outcome(studio: &Studio, changes: Vec<Change>) -> Outcome {
     let mut studio = studio.clone();
     let batch = Vec::from_iter(changes.into_iter().map(|change| studio.submission(change)));
-    let mut outcome = studio.submit(GUEST, &batch).pop().unwrap();
-    // It is a hash of what the guest sent, so any two names give two.
-    if let Outcome::Decided { trace: Some(Trace { digest: Some(digest), .. }), .. } = &mut outcome {
-        digest.hash = Default::default();
-    }
-    outcome
-}
-
-fn recall(studio: &mut Studio, who: MachineId, it: Recollection) -> Fate {
-    match studio.attempt(who, Change::Recall(vec![it])) {
-        Ok(Verdict::Recalled(fates)) => fates[0],
-        other => panic!("{other:?}"),
-    }
+    studio.submit(GUEST, &batch).pop().unwrap()
 }
 
 #[test]
@@ -73,7 +61,7 @@ fn no_answer_tells_a_name_in_a_closed_project_from_one_that_was_never_used() {
 }
 
 #[test]
-fn an_outsider_or_a_viewer_leaves_nothing_in_a_projects_order_or_audit_log() {
+fn an_outsider_or_a_viewer_leaves_nothing_in_a_projects_audit_log() {
     for access in [None, Some(Access::Viewer)] {
         let (mut studio, own, secret) = with_closed_project();
         let sub = studio.folder(A, secret.parent, "sub");
@@ -84,22 +72,7 @@ fn an_outsider_or_a_viewer_leaves_nothing_in_a_projects_order_or_audit_log() {
         let again = Change::MakeFolder { folder: sub.id, place: sub.place(), attributes };
         let _ = studio.attempt(GUEST, again);
         assert_eq!(studio.totals().last_audit, audited);
-
-        // After a restore, a save waits for all that it followed.
-        let save = studio.submission(save_of(&secret, 78));
-        let Outcome::Decided { trace, .. } = studio.submit(A, &[save]).remove(0) else { panic!() };
-        assert!(trace.unwrap().follows.iter().all(|it| it.machine == A));
     }
-}
-
-#[test]
-fn recalling_a_file_in_a_closed_project_does_not_tell_when_it_changed() {
-    let (mut studio, _, secret) = with_closed_project();
-    let [before, after] = [Time::ZERO, studio.now + HOUR].map(|committed| {
-        let age = Age { changed: None, committed, made_by: OpId::NONE };
-        recall(&mut studio, GUEST, Recollection::File { file: secret.id, age, versions: 0 })
-    });
-    assert_eq!(before, after);
 }
 
 #[test]
@@ -108,26 +81,6 @@ fn a_save_is_not_told_that_its_file_was_deleted_in_a_closed_project() {
     let moved = studio.commit(A, rename_of(&own, secret.parent, "own"));
     studio.commit(B, delete_of(&moved));
     assert_eq!(studio.commit(GUEST, save_of(&own, 2)).place(), own.place());
-}
-
-fn recollection(of: &Reservation, until: Time) -> Recollection {
-    let Reservation { id, scope, ref ancestors, granted, ref holder, .. } = *of;
-    let (ancestors, holder) = (ancestors.clone(), holder.machine);
-    Recollection::Reservation { id, scope, ancestors, granted, until, holder, seal: None }
-}
-
-#[test]
-fn an_outsider_neither_learns_when_a_reservation_ends_nor_erases_that_it_has() {
-    let (mut studio, _, secret) = with_closed_project();
-    let held = studio.reserve(A, secret.id);
-    let [early, late] = [studio.now + HOUR / 2, studio.now + HOUR * 2]
-        .map(|until| recall(&mut studio, GUEST, recollection(&held, until)));
-    assert_eq!(early, late);
-
-    studio.manage(HUB, Action::BreakReservation(held.id));
-    studio.manage(HUB, Action::BeginRecovery);
-    let _ = studio.attempt(GUEST, Change::Release { reservation: held.id });
-    assert_eq!(recall(&mut studio, A, recollection(&held, held.until)), Fate::Over);
 }
 
 #[test]
@@ -193,4 +146,43 @@ fn no_operation_of_a_viewer_a_former_member_or_a_revoked_machine_changes_anythin
             dice.ids.retain(|&id| id == FileId::ROOT || studio.ask(HUB, Query::File(id)).is_ok());
         }
     }
+}
+
+#[test]
+fn b4_a_members_lost_project_merges_with_its_namesake_and_an_outsiders_does_not() {
+    for access in [None, Some(Access::Viewer), Some(Access::Editor)] {
+        let (mut studio, ..) = with_closed_project();
+        let remade = studio.folder(A, FileId::ROOT, "lost");
+        grant(&mut studio, remade.id, access);
+        let (folder, attributes) = (FileId::new(77, 77), Attributes::default());
+        let expected = match access {
+            Some(Access::Editor) => Ok(Verdict::Committed { file: remade.id }),
+            _ => Err(Hold::Forbidden),
+        };
+        let again = Change::MakeFolder { folder, place: remade.place(), attributes };
+        assert_eq!(studio.attempt(GUEST, again), expected);
+    }
+}
+
+#[test]
+fn b4_no_receipt_from_before_a_restore_counts() {
+    let mut studio = Studio::new();
+    let before = bucket_record(&studio.tables).epoch;
+    studio.manage(HUB, Action::BeginRecovery);
+    assert!(bucket_record(&studio.tables).epoch > before);
+}
+
+#[test]
+fn w45_a_name_is_locked_only_by_an_editor_and_never_under_a_files_id() {
+    let (mut studio, own, secret) = with_closed_project();
+    let mut lock = |at: Place, file: Option<FileId>| {
+        let file = file.unwrap_or(at.spot().lock_id());
+        let sent = studio.submission(Change::Lock { file, mode: LockMode::Exclusive, base: None });
+        studio.resend(GUEST, &Submission { locks_name: Some(at), ..sent }).unwrap()
+    };
+    assert_eq!(lock(place(own.parent, "new"), None), Verdict::Done);
+    for at in [secret.place(), place(secret.parent, "unused"), place(FileId([9; 16]), "unused")] {
+        assert_eq!(lock(at, None), Verdict::Refused(Refusal::Forbidden));
+    }
+    assert!(matches!(lock(place(own.parent, "new"), Some(secret.id)), Verdict::Refused(_)));
 }

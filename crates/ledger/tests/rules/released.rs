@@ -2,7 +2,10 @@
 //!
 //! `released-logs.zst` holds random logs, as `random.rs` makes them, that 8cbe9d0 applied under each
 //! edition, with the [`digest`] of each result. `fourth-logs.zst` holds such logs, with enrolment and
-//! access too, and every row that 87b3e4c made of them. Never regenerate either.
+//! access too, and every row that 87b3e4c made of them. `fifth-logs.zst` holds the logs of 01544c6b's
+//! own tests of the rules and of some simulator seeds, with every row. Never regenerate any.
+
+use std::collections::BTreeSet;
 
 use rushes_format::codec;
 
@@ -113,18 +116,95 @@ fn extends(row: &rmpv::Value, released: &rmpv::Value) -> bool {
     }
 }
 
+type Rows = Vec<(ByteBuf, ByteBuf)>;
+
+fn assert_has_rows(tables: &MemoryTables, rows: &Rows, number: usize) {
+    let value = |row: &[u8]| rmpv::decode::read_value(&mut &row[1..]).unwrap();
+    let keys: BTreeSet<_> = rows.iter().map(|(key, _)| &**key).collect();
+    let odd = &keys ^ &tables.keys().collect();
+    let odd: Vec<_> = odd.iter().map(|key| key.escape_ascii().to_string()).collect();
+    assert!(odd.is_empty(), "log {number} adds or lacks the rows {odd:?}");
+    for (row, (key, released)) in tables.values().zip(rows).filter(|(a, b)| **a != *b.1) {
+        let (key, row, released) = (key.escape_ascii(), value(row), value(released));
+        assert!(extends(&row, &released), "log {number}: {key} is {row}, and was {released}");
+    }
+}
+
 #[test]
 fn the_fourth_edition_leaves_the_rows_that_it_left_when_it_was_released() {
-    type Rows = Vec<(ByteBuf, ByteBuf)>;
     let bytes = zstd::decode_all(&include_bytes!("fourth-logs.zst")[..]).unwrap();
     let logs: Vec<(Vec<(Time, ByteBuf)>, Rows)> = codec::decode(&bytes).unwrap();
-    let value = |row: &[u8]| rmpv::decode::read_value(&mut &row[1..]).unwrap();
-    for (entries, rows) in logs {
-        let tables = replayed(&(Rules::Fourth, entries, String::new())).tables;
-        assert!(tables.keys().eq(rows.iter().map(|(key, _)| &**key)));
-        for (row, (key, released)) in tables.values().zip(&rows) {
-            let (row, released) = (value(row), value(released));
-            assert!(extends(&row, &released), "{key:?} is {row}, and was {released}");
+    for (number, (entries, rows)) in logs.into_iter().enumerate() {
+        assert_has_rows(&replayed(&(Rules::Fourth, entries, String::new())).tables, &rows, number);
+    }
+}
+
+type Entries = Vec<(Time, Vec<ByteBuf>)>;
+
+fn fifth_logs() -> Vec<(Entries, Rows)> {
+    codec::decode(&zstd::decode_all(&include_bytes!("fifth-logs.zst")[..]).unwrap()).unwrap()
+}
+
+#[test]
+fn the_fifth_edition_leaves_the_rows_that_it_left_when_it_was_released() {
+    for (number, (entries, rows)) in fifth_logs().iter().enumerate() {
+        let mut tables = MemoryTables::new();
+        for ((now, commands), index) in entries.iter().zip(1..) {
+            replay(Rules::Fifth, &mut tables, index, *now, commands).unwrap();
         }
+        assert_has_rows(&tables, rows, number);
+    }
+}
+
+#[test]
+fn the_rows_of_resending_go_after_the_upgrade_and_no_others() {
+    let is_dead = |key: &Vec<u8>| match key[..] {
+        [b'Z', kind, ..] => kind != b'b',
+        [b'v', .., b't'] => key.len() == 26,
+        _ => false,
+    };
+    let (_, rows) = fifth_logs()
+        .into_iter()
+        .max_by_key(|(_, rows)| rows.iter().filter(|it| is_dead(&it.0)).count())
+        .unwrap();
+    let mut tables = MemoryTables::from_iter(
+        rows.into_iter().map(|(key, row)| (key.into_vec(), row.into_vec())),
+    );
+    let (dead, live): (Vec<_>, Vec<_>) = tables.keys().cloned().partition(is_dead);
+    assert!(dead.len() > 128, "it must take more than one batch");
+    let actor = members(&tables).iter().find(|it| it.revoked.is_none()).unwrap().id;
+    for index in (position(&tables).index + 1..).take(tables.len() / 50) {
+        let batch = Command::Submit { actor: actor.into(), submissions: Vec::new() };
+        apply(&mut tables, index, Time::ZERO, &[batch]);
+    }
+    assert!(live.iter().all(|key| tables.contains_key(key)) && !tables.keys().any(is_dead));
+}
+
+#[test]
+fn no_row_is_written_for_resending_and_a_workstation_that_tries_it_is_told_to_upgrade() {
+    let mut studio = Studio::new();
+    let project = studio.folder(A, FileId::ROOT, "p");
+    let held = studio.reserve(A, project.id);
+    studio.attempt(A, Change::Release { reservation: held.id }).unwrap();
+    assert!(!studio.tables.keys().any(|key| key[0] == b'Z' || key[0] == b'v' && key.len() > 25));
+    let trace = Trace {
+        time: Time(1),
+        first: None,
+        follows: Vec::new(),
+        was_late: false,
+        is_out_of_order: false,
+        digest: None,
+        seal: None,
+    };
+    let waits_for = Patience::Nobody;
+    let resent = Some(Resent { trace, waits_for, refused_by: None, restores: None }.into());
+    let release = studio.submission(Change::Release { reservation: held.id });
+    for sent in [studio.submission(Change::Recall(Vec::new())), Submission { resent, ..release }] {
+        let index = position(&studio.tables).index + 1;
+        let batch = Command::Submit { actor: A.into(), submissions: vec![sent] };
+        let replies = apply(&mut studio.tables, index, Time::ZERO, &[batch]).replies;
+        assert!(
+            matches!(&replies[..], [Reply::Refused(why)] if why.to_string().contains("upgrade"))
+        );
     }
 }

@@ -7,13 +7,13 @@ fn s6_s7_a_repeat_gets_the_first_verdict_and_the_present_state() {
     let (mut studio, v1) = with_file();
     let lost_reply = studio.submission(save_of(&v1, 2));
     let first = studio.submit(A, std::slice::from_ref(&lost_reply)).remove(0);
-    let Outcome::Decided { trace, .. } = first else { panic!("{first:?}") };
+    assert!(matches!(first, Outcome::Decided { .. }), "{first:?}");
     let v3 =
         studio.commit(A, Put { base: Base::Edited(lost_reply.operation.id), ..save_of(&v1, 3) });
 
     let verdict = Verdict::Committed { file: v1.id };
     let updates = vec![Update::Present(Box::new(v3))];
-    assert_eq!(studio.submit(A, &[lost_reply]), [Outcome::Decided { verdict, updates, trace }]);
+    assert_eq!(studio.submit(A, &[lost_reply]), [Outcome::Decided { verdict, updates }]);
     assert_eq!(studio.history(v1.id), [1, 2, 3].map(|tag| Some(bytes(tag))));
 }
 

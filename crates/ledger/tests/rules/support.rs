@@ -140,7 +140,12 @@ impl Studio {
         self.sequence += 1;
         let (id, reservation) = (OpId::from((7, self.sequence)), self.reservation);
         let operation = Operation { id, reservation, made: Time::ZERO, change: change.into() };
-        Submission { receipt: Some(RECEIPT), ..operation.into() }
+        let loaded = match &operation.change {
+            Change::Put(put) if !put.base.is_unread() => Vec::from_iter(put.base.version()),
+            _ => Vec::new(),
+        };
+        let proof = Proof { loaded, ..Proof::default() };
+        Submission { receipt: Some(RECEIPT), proof, ..operation.into() }
     }
 
     pub fn submit(&mut self, machine: MachineId, submissions: &[Submission]) -> Vec<Outcome> {

@@ -2,39 +2,22 @@
 
 use std::sync::atomic::Ordering;
 
-use rushes_drive::{Ending, Flush, Hold, ProcessId};
+use fuser::Errno;
+use rushes_drive::{Ending, Flush, Hold, NodeId, ProcessId};
 
-use super::{Handle, Volume, Writer};
+use super::{Handle, Locked, Volume, Writer};
 use crate::descriptors::{
     OpenFile, Opens, QUICK_LOOK_DESCRIPTORS, count_opens, has_lost_its_client,
 };
+use crate::failure::Result;
 use crate::jobs::{children_of, ending_of_fork, is_background_job};
 use crate::kernel_waits;
-use crate::process::{Closer, Sender, parent_of, program_of, status_of};
+use crate::process::{Closer, Sender, is_hidden, parent_of, program_of, status_of};
 use crate::read_mode::SAMBA;
-use crate::savers::Exit;
 use crate::smb_answers::Answer;
 
 /// How deep the scripts that share one redirection may be nested.
 const MAX_SCRIPTS_PER_HANDLE: usize = 16;
-
-/// What will show whether a replacement's `close` was its program's own.
-pub(super) enum Doubt {
-    Answer(Answer),
-    Exit(Exit),
-}
-
-impl Doubt {
-    async fn about(closer: Closer, writer: &Writer) -> Option<Self> {
-        if closer.may_have_crashed {
-            Exit::follow(closer.pid).map(Self::Exit)
-        } else if writer.opener.program == SAMBA {
-            look(move || Answer::expect(closer.pid)).await.map(Self::Answer)
-        } else {
-            None
-        }
-    }
-}
 
 impl Volume {
     pub(super) async fn describe_flush(
@@ -59,11 +42,6 @@ impl Volume {
         let mut flush = Flush { process, ending, hold: Hold::Unknown };
         if is_opener {
             *writer.is_with_opener.lock() = closer.is_exiting.then_some(false);
-            if closer.may_have_exited
-                && self.workstation.with_drive(|it, _| it.is_replacing(writer.id))
-            {
-                *writer.doubtful_death.lock() = Exit::follow(closer.pid);
-            }
         } else if !closer.is_exiting {
             self.note_inherited_close(handle, closer).await;
         }
@@ -122,9 +100,10 @@ impl Volume {
             scripts.insert(0, pid);
         } else if is_replacing
             && is_opener
-            && let Some(doubt) = Doubt::about(closer, writer).await
+            && handle.is_sambas
+            && let Some(answer) = look(move || Answer::expect(closer.pid)).await
         {
-            *writer.doubt.lock() = Some(doubt);
+            *writer.answer_to_close.lock() = Some(answer);
             flush.hold = if flush.hold == Hold::Nothing { Hold::Provisional } else { flush.hold };
         } else if has_only_emptied
             && flush.hold == Hold::Nothing
@@ -220,13 +199,19 @@ impl Volume {
         }
         (own, ancestors)
     }
+}
 
-    /// Before a release. How its opener ended may be known once that has been waited for.
-    pub(super) async fn review_death(&self, writer: &Writer) {
-        let Some(exit) = writer.doubtful_death.lock().take() else { return };
-        if exit.was_forced().await == Some(false) {
-            self.workstation.with_drive(|drive, _| drive.take_back_death(writer.id));
+impl Locked<'_> {
+    /// Nothing would tell a hidden program's last `close` from any other, or its exit from a crash.
+    /// So half of what it put in place of a file's content could become the version.
+    pub(super) fn admit_emptying(&mut self, sender: Sender, node: NodeId) -> Result<()> {
+        if !self.drive.has_shared_content(node) || !is_hidden(sender.thread) {
+            return Ok(());
         }
+        let reason = "this mount may not inspect the program, so it cannot tell when that has \
+                      finished; write a new file and rename it, or run the mount as root";
+        self.drive.note_refusal(self.now, node, None, Some(reason));
+        Err(Errno::EPERM)
     }
 }
 
@@ -290,11 +275,8 @@ impl Writer {
 
     /// Before a release. What passed for its opener's `close` may have been none.
     pub(super) async fn late_ending(&self) -> Option<Flush> {
-        let doubt = self.doubt.lock().take()?;
-        let ending = match doubt {
-            Doubt::Answer(it) => it.is_never_given().await.then_some(Ending::Disconnected)?,
-            Doubt::Exit(it) => it.was_forced().await?.then_some(Ending::Killed)?,
-        };
+        let answer = self.answer_to_close.lock().take()?;
+        let ending = answer.is_never_given().await.then_some(Ending::Disconnected)?;
         Some(Flush { process: self.opener.process, ending, hold: Hold::Unknown })
     }
 

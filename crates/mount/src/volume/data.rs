@@ -57,6 +57,10 @@ impl Volume {
             }
             read => read?,
         };
+        match is_call {
+            true => self.note_delivered(&handle, offset, len.into()),
+            false => self.note_fetched(&handle, thread, offset, len.into()).await,
+        }
         // Before Linux 6.6 a writer's reads go through the cache, which hides their sizes.
         let is_hidden = handle.writer.is_some() && handle.direct_reads.get().is_none();
         if (is_call && (offset, len) == sqlite::FIRST_READ) || (is_hidden && offset == 0) {
@@ -114,7 +118,11 @@ impl Volume {
         let writer = handle.writer()?;
         let by = writer.process_of(sender.thread);
         match size {
-            0 => self.empty(writer, |drive, now| drive.truncated(now, writer.id, by, 0)).await,
+            0 => {
+                self.locks.follow_unlocks(handle.node).await;
+                self.locked(|locked| locked.admit_emptying(sender, handle.node))?;
+                self.empty(writer, |drive, now| drive.truncated(now, writer.id, by, 0)).await
+            }
             _ => {
                 let len = writer.draft.bytes.len();
                 if size < len {
@@ -239,6 +247,7 @@ impl Volume {
             );
             copied?;
         }
+        self.note_delivered(&source, from.1, len);
         if writer.is_synchronous {
             self.sync(sender, to.0).await?;
         }

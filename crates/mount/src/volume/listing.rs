@@ -1,17 +1,18 @@
 //! Listing a folder, a page at a time and with attributes, so that `ls -l` asks nothing more.
 
+use std::collections::HashMap;
 use std::ffi::OsStr;
 use std::os::unix::ffi::OsStrExt;
 
 use fuser::{Errno, FileHandle, FileType, Generation, INodeNo, ReplyDirectoryPlus};
 use indexmap::IndexSet;
-use rushes_drive::{NodeId, Stat};
-use rushes_ledger::NameKey;
+use rushes_drive::{Listed, NodeId, Stat, Stop};
+use rushes_ledger::{Name, NameKey};
 
 use super::attributes::check_permission;
 use super::{Locked, Volume};
 use crate::failure::Result;
-use crate::inodes::Shows;
+use crate::inodes::{Listing, Shows};
 use crate::process::Sender;
 
 /// `.` and `..` have the first offsets.
@@ -23,6 +24,45 @@ pub(super) type Cursor = IndexSet<NameKey>;
 
 /// A listing that starts again keeps its offsets, for `seekdir`, unless it has more than this.
 const MAX_KEPT_OFFSETS: usize = 1 << 18;
+/// A listing that is left unfinished while more names than this change shows the later ones.
+const MAX_CHANGED_NAMES: usize = 1 << 20;
+
+impl Locked<'_> {
+    /// Before a name is made or removed.
+    pub(super) fn note_change_in_listings(&mut self, folder: NodeId, name: &Name) {
+        for listing in self.inodes.listings.values_mut() {
+            if listing.folder == folder && listing.was_taken.len() < MAX_CHANGED_NAMES {
+                let is_taken = || self.drive.is_taken(folder, name);
+                listing.was_taken.entry(name.key()).or_insert_with(is_taken);
+            }
+        }
+    }
+
+    /// Leaves out the names that have been made here since the listing began, or a program that
+    /// renames each file that it meets would meet it again. It is empty only at the end.
+    fn next_page(
+        &mut self,
+        handle: FileHandle,
+        folder: NodeId,
+        mut after: Option<NameKey>,
+        limit: usize,
+    ) -> Result<Vec<Listed>, Stop> {
+        loop {
+            let mut page = self.drive.list(self.now, folder, after.as_ref(), limit)?;
+            let Some(last) = page.last() else {
+                self.inodes.listings.remove(&handle);
+                return Ok(page);
+            };
+            after = Some(last.key.clone());
+            if let Some(listing) = self.inodes.listings.get(&handle) {
+                page.retain(|it| listing.was_taken.get(&it.key) != Some(&false));
+            }
+            if !page.is_empty() {
+                return Ok(page);
+            }
+        }
+    }
+}
 
 impl Volume {
     pub async fn open_folder(&self, sender: Sender, number: INodeNo) -> Result<FileHandle> {
@@ -53,6 +93,7 @@ impl Volume {
 
     pub fn release_folder(&self, handle: FileHandle) {
         self.cursors.lock().remove(&handle);
+        self.inodes.lock().listings.remove(&handle);
     }
 
     pub async fn list(
@@ -70,10 +111,16 @@ impl Volume {
             if offset == 0 && cursor.len() > MAX_KEPT_OFFSETS {
                 cursor.clear();
             }
+            if offset == 0 {
+                locked
+                    .inodes
+                    .listings
+                    .insert(handle, Listing { folder, was_taken: HashMap::new() });
+            }
             let last = offset.checked_sub(DOT_ENTRIES + 1);
             let after = last.map(|it| cursor.get_index(it).ok_or(Errno::EINVAL)).transpose()?;
             let limit = page.remaining_capacity() / record_bytes(1);
-            let listed = locked.drive.list(locked.now, folder, after, limit)?;
+            let listed = locked.next_page(handle, folder, after.cloned(), limit)?;
 
             for (index, (name, node)) in
                 [(".", folder), ("..", parent)].iter().enumerate().skip(offset)

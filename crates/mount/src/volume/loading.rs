@@ -10,6 +10,7 @@ use parking_lot::Mutex;
 use rushes_drive::{BytesRead, Caller, Reach, Reading};
 use rushes_ledger::OpId;
 
+use super::delivery::Delivery;
 use super::{Handle, Volume, Writer};
 use crate::body::{Body, OpenDraft};
 use crate::descriptors::OpenFile;
@@ -24,11 +25,12 @@ use crate::sqlite;
 /// A look at a process's mappings can wait for the very read that asks for it.
 const MAX_WAIT_FOR_MAPPINGS: Duration = Duration::from_secs(2);
 
-/// The reads of one open, until they amount to most of its file.
+/// The reads of one open, until they amount to all of its file.
 pub(super) struct Load {
     /// `None` for a handle that can write, whose reads are those of its draft.
-    reader: Option<(Arc<Caller>, Reading)>,
-    file_bytes: u64,
+    pub reader: Option<(Arc<Caller>, Reading)>,
+    pub file_bytes: u64,
+    pub delivery: Delivery,
     is_exact: bool,
     read: Ranges,
     /// What has gone straight to other files.
@@ -41,7 +43,7 @@ pub(super) struct Load {
     is_spliced_blindly: bool,
     /// For a draft, the version that it grew from when `read` was begun.
     grown_from: Option<OpId>,
-    /// The drive has heard of most. Only a draft's is kept then, as that can be saved again.
+    /// The drive has heard of most.
     is_over: bool,
 }
 
@@ -52,6 +54,7 @@ impl Load {
             reader,
             file_bytes,
             is_exact,
+            delivery: Delivery::default(),
             copied: Ranges::default(),
             read: Ranges::default(),
             told: None,
@@ -150,12 +153,11 @@ impl Volume {
     /// or serving a `sendfile`, which its target may cut short unseen. So that is only a peek. A later
     /// mapping of such a handle starts with that cache empty.
     pub(super) async fn note_fill(&self, handle: &Handle, thread: u32, offset: u64, len: u64) {
-        let is_doubted = handle.load.lock().as_ref().is_some_and(|it| it.doubts_fills);
-        let Some(device) = self.device.get().copied().flatten().filter(|_| is_doubted) else {
+        let is_doubted =
+            handle.load.lock().as_ref().is_some_and(|it| it.doubts_fills && !it.is_over);
+        let Some(file) = self.as_open_file(handle).filter(|_| is_doubted) else {
             return self.note_read(handle, offset, len, false);
         };
-        let numbers = [handle.inode.0, handle.node.inode_number()];
-        let file = OpenFile { device, numbers, access: libc::O_RDONLY };
         if look_at_process(move || file.is_unmapped_by(thread)).await != Some(true) {
             handle.load.lock().iter_mut().for_each(|it| it.doubts_fills = false);
             return self.note_read(handle, offset, len, false);
@@ -172,6 +174,11 @@ impl Volume {
             (it.is_exact, it.is_spliced_blindly) = (false, true);
         }
         self.note_read(handle, 0, 0, false);
+    }
+
+    pub(super) fn as_open_file(&self, handle: &Handle) -> Option<OpenFile> {
+        let numbers = [handle.inode.0, handle.node.inode_number()];
+        Some(OpenFile { device: (*self.device.get()?)?, numbers, access: libc::O_RDONLY })
     }
 
     /// For the source of a `copy_file_range`.
@@ -238,7 +245,7 @@ impl Volume {
         };
         if load.grown_from.replace(reading.version) != Some(reading.version) {
             (load.file_bytes, load.read) = (draft.bytes.len(), Ranges::default());
-            load.copied = Ranges::default();
+            (load.copied, load.delivery) = Default::default();
             // Having looked before, it sees the others' writes as on a local disk. That is no peek.
             (load.told, load.is_over) = (load.told.map(|_| u64::MAX), false);
             load.reader.iter_mut().for_each(|(_, it)| *it = reading.clone());
@@ -273,13 +280,16 @@ impl Volume {
         let read = it.bytes_read();
         self.tell_of(handle, it, read);
         (it.told, it.is_over) = (Some(read.bytes), read.is_most());
-        load.take_if(|it| it.is_over && matches!(handle.reader.body, Body::Version(_)));
+        // A draft's is kept, as that can be saved again.
+        load.take_if(|it| {
+            it.is_over && it.is_proven() && matches!(handle.reader.body, Body::Version(_))
+        });
     }
 
-    fn tell_of(&self, handle: &Handle, load: &Load, read: BytesRead) {
+    pub(super) fn tell_of(&self, handle: &Handle, load: &Load, read: BytesRead) {
         self.workstation.with_drive(|drive, now| match (&load.reader, &handle.writer) {
-            (Some((caller, reading)), _) => drive.note_read(now, caller, reading, read),
-            (None, Some(writer)) => drive.note_read_through(now, writer.id, read),
+            (Some((caller, reading)), _) => drive.note_look(now, caller, reading, read),
+            (None, Some(writer)) => drive.note_look_through(now, writer.id, read),
             (None, None) => {}
         });
     }
@@ -313,7 +323,7 @@ impl Volume {
 }
 
 /// `None` if it takes too long.
-async fn look_at_process<T: Send + 'static>(
+pub(super) async fn look_at_process<T: Send + 'static>(
     look: impl FnOnce() -> T + Send + 'static,
 ) -> Option<T> {
     tokio::time::timeout(MAX_WAIT_FOR_MAPPINGS, kernel_waits::PROCESSES.run(look)).await.ok()?.ok()

@@ -10,9 +10,10 @@ use fuser::{Errno, FileHandle, LockOwner, LockType};
 use parking_lot::Mutex;
 use rushes_drive::{DraftId, Locker, NodeId, ProcessId, Stop};
 use rushes_ledger::LockMode;
-use tokio::sync::Notify;
+use tokio::sync::{Notify, watch};
 use tokio_util::sync::CancellationToken;
 
+use super::closers::look;
 use super::deadlocks::Waits;
 use super::loading::Load;
 use super::{Handle, Locked, Volume, Writer};
@@ -20,6 +21,7 @@ use crate::failure::{Failure, Result, found};
 use crate::inodes::Shows;
 use crate::lock_table::{Family, Lock, LockTable, Owner};
 use crate::process::{Sender, doomed};
+use crate::smb_answers::Answer;
 use crate::sqlite;
 
 const MAX_LOCKS_PER_FILE: usize = 10_000;
@@ -62,6 +64,8 @@ struct FileLocks {
     /// Nothing that gives up a lock waits for this.
     asking: tokio::sync::Mutex<()>,
     freed: Notify,
+    /// Each unlock that waits for Samba's answer has a receiver.
+    put_off: watch::Sender<()>,
 }
 
 enum Attempt {
@@ -97,6 +101,13 @@ impl Locks {
         self.if_held(node).map(obstacles).unwrap_or_default()
     }
 
+    /// Samba has been told that those are done, so what it does next must come after them.
+    pub(super) async fn follow_unlocks(&self, node: NodeId) {
+        if let Some(file) = self.if_held(node) {
+            file.put_off.closed().await;
+        }
+    }
+
     fn of_file(&self, node: NodeId) -> Arc<FileLocks> {
         let mut files = self.files.lock();
         files.get(&node).and_then(Weak::upgrade).unwrap_or_else(|| {
@@ -128,6 +139,7 @@ impl Volume {
     pub async fn lock_obstacle(&self, request: LockRequest) -> Result<Option<Lock>> {
         let handle = self.handle(request.handle)?;
         let (node, wanted) = (handle.node, request.lock());
+        self.locks.follow_unlocks(node).await;
         let here = self.locks.obstacles(node, &wanted).pop();
         // SQLite asks so whether a journal's writer is alive, and its journals are only here.
         // Samba asks before each write, and would refuse those of a file that it has just emptied.
@@ -149,13 +161,9 @@ impl Volume {
     ) -> Result<()> {
         let (handle, lock, thread) = (self.handle(request.handle)?, request.lock(), sender.thread);
         if request.kind == LockType::Unlock {
-            let is_lost = self.cut_short_if_client_is_lost(sender, &handle).await;
-            if lock.is_within(sqlite::WRITE_LOCK_BYTES) {
-                self.save_database_soon(handle.node);
-            }
-            let how = if is_lost { Unlocking::Killed } else { Unlocking::Asked };
-            return self.unlock(&handle, request.owner, request.range(), how).await;
+            return self.ask_to_unlock(sender, handle, lock).await;
         }
+        self.locks.follow_unlocks(handle.node).await;
         if !lock.exclusive && lock.is_within(sqlite::READ_LOCK_BYTES) {
             self.admit_writer_beside_viewer(thread, handle.node, lock).await?;
             self.refresh_viewer(handle.node, lock.owner).await?;
@@ -217,14 +225,44 @@ impl Volume {
         }
     }
 
-    /// Samba ends a lost client's locks before it closes the file, which must not save half of it.
-    async fn cut_short_if_client_is_lost(&self, sender: Sender, handle: &Handle) -> bool {
-        let Some(writer) = handle.writer.as_ref().filter(|_| handle.is_sambas) else {
-            return false;
-        };
-        self.workstation.with_drive(|drive, _| drive.is_replacing(writer.id))
-            && writer.has_lost_client(sender).await
-            && self.flush_writer(sender, handle, writer).await.1
+    /// Samba ends a lost client's locks before it closes the file, which must not save half of it. If
+    /// there is no sign of that yet, a replacement's save and its unlock wait for Samba's answer.
+    async fn ask_to_unlock(
+        self: &Arc<Self>,
+        sender: Sender,
+        handle: Arc<Handle>,
+        lock: Lock,
+    ) -> Result<()> {
+        if let Some(writer) = handle.writer.as_ref().filter(|_| handle.is_sambas)
+            && self.workstation.with_drive(|drive, _| drive.is_replacing(writer.id))
+            && let Some(file) = self.locks.if_held(handle.node)
+        {
+            if writer.has_lost_client(sender).await
+                && self.flush_writer(sender, &handle, writer).await.1
+            {
+                return self.end_lock(&handle, lock, Unlocking::Killed).await;
+            }
+            let pid = handle.opener.pid;
+            if let Some(answer) = look(move || Answer::expect(pid)).await {
+                let (volume, put_off) = (self.clone(), file.put_off.subscribe());
+                tokio::spawn(async move {
+                    // Otherwise the release ends the lock. The drive knows of a failure to save.
+                    if !answer.is_never_given().await {
+                        volume.end_lock(&handle, lock, Unlocking::Asked).await.ok();
+                    }
+                    drop(put_off);
+                });
+                return Ok(());
+            }
+        }
+        self.end_lock(&handle, lock, Unlocking::Asked).await
+    }
+
+    async fn end_lock(self: &Arc<Self>, handle: &Handle, lock: Lock, how: Unlocking) -> Result<()> {
+        if lock.is_within(sqlite::WRITE_LOCK_BYTES) {
+            self.save_database_soon(handle.node);
+        }
+        self.unlock(handle, lock.owner, (lock.first, lock.last), how).await
     }
 
     /// Whether it only makes its owner's exclusive lock a shared one. SQLite does that at every commit,
@@ -308,6 +346,14 @@ impl Volume {
         owner: LockOwner,
         killed: bool,
     ) -> Result<()> {
+        let is_in_doubt = handle.writer().is_ok_and(|it| it.answer_to_close.lock().is_some());
+        let is_its = |it: &Lock| {
+            self.handle(FileHandle(it.handle)).is_ok_and(|it| std::ptr::eq(&*it, handle))
+        };
+        if is_in_doubt && self.locks.on(handle.node).iter().any(is_its) {
+            // Its release will end them, once it is known whether there is a save to pass on.
+            return Ok(());
+        }
         let how = if killed { Unlocking::Killed } else { Unlocking::Implied };
         self.unlock(handle, Owner { family: Family::Posix, id: owner.0 }, (0, u64::MAX), how).await
     }

@@ -9,6 +9,7 @@ mod closers;
 mod data;
 mod databases;
 mod deadlocks;
+mod delivery;
 mod holes;
 mod joint_commits;
 mod journals;
@@ -36,7 +37,6 @@ use rushes_workstation::Workstation;
 use tokio::sync::Notify;
 
 pub(crate) use self::attributes::Owner;
-use self::closers::Doubt;
 use self::databases::Databases;
 use self::listing::Cursor;
 use self::loading::{Fills, Load, Remains};
@@ -51,7 +51,8 @@ use crate::inodes::Inodes;
 use crate::invalidation::KernelCache;
 use crate::process::Callers;
 use crate::read_mode::{DirectReads, ReadModes};
-use crate::savers::{Exit, Savers};
+use crate::savers::Savers;
+use crate::smb_answers::Answer;
 
 /// Changes are pushed to the kernel as they happen, so this only bounds the harm of a lost race.
 pub(crate) const CACHE_TIME: Duration = Duration::from_secs(60);
@@ -113,10 +114,8 @@ struct Writer {
     inherited: Mutex<Option<Opens>>,
     /// Whether its opener still has a descriptor of it, if that is known.
     is_with_opener: Mutex<Option<bool>>,
-    /// Its opener was taken for killed, and may only have exited from a second thread.
-    doubtful_death: Mutex<Option<Exit>>,
-    /// Its replacement was taken for closed, and may have been cut short.
-    doubt: Mutex<Option<Doubt>>,
+    /// Samba has closed its replacement, perhaps with no client asking for that.
+    answer_to_close: Mutex<Option<Answer>>,
     /// How many handles stand for it: see [`reopening`].
     handles: Arc<AtomicUsize>,
     /// The `close` that left a mapping behind, and what Linux called its process.

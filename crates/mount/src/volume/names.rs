@@ -244,6 +244,7 @@ impl Volume {
                 Some(folder) if folder.is_folder() => locked.inodes.bury_folder(folder.node),
                 Some(file) => {
                     locked.inodes.note_unlinked(file.node);
+                    self.keep_for_sambas_readers(locked, &caller, &file);
                     locked.inodes.being_replaced.push(*displaced.insert(file.node));
                 }
                 None => {}
@@ -348,6 +349,8 @@ impl Locked<'_> {
         let folder = self.inodes.node(folder)?;
         let mode = self.drive.stat(self.now, folder)?.attributes.mode;
         check_permission(sender, mode, libc::W_OK | libc::X_OK)?;
-        Ok((folder, Name::new(name.as_bytes())?))
+        let name = Name::new(name.as_bytes())?;
+        self.note_change_in_listings(folder, &name);
+        Ok((folder, name))
     }
 }

@@ -142,7 +142,7 @@ impl Volume {
         };
         // In all else this stays an open through the cache: it sets a base, and a peek has no size.
         let is_counted = (reading.as_ref())
-            .filter(|(_, it)| it.is_colleagues && !is_direct)
+            .filter(|_| !is_direct)
             .and_then(|(watch, _)| self.read_modes.to_count(&caller.program, *watch, file_bytes))
             .is_some_and(|reads| handle.direct_reads.set(reads).is_ok());
         if let Some((watch, reading)) = reading {
@@ -203,10 +203,18 @@ impl Volume {
                     return Err(refuse(locked).into());
                 };
                 check_permission(sender, stat.attributes.mode, wanted_access(flags))?;
+                if flags & libc::O_TRUNC != 0 {
+                    locked.admit_emptying(sender, node)?;
+                }
                 if let Some(replacer) = self.replacer_to_reopen(locked, caller, number, flags) {
                     match locked.inodes.attempt(sender.thread, number) {
                         Attempt::First => return Err(refuse(locked).into()),
                         Attempt::Reopened => {
+                            let reason = "its program is replacing it, and can open that descriptor \
+                                          again only if it is its only one, and both are write-only";
+                            let replacer = replacer.inspect_err(|_| {
+                                locked.drive.note_refusal(locked.now, node, None, Some(reason))
+                            })?;
                             if let Some(it) = self.reopen(locked, sender, caller, &replacer, flags)
                             {
                                 return Ok(it);
@@ -306,6 +314,9 @@ impl Volume {
                         }
                         _ => {
                             check_permission(sender, stat.attributes.mode, wanted_access(flags))?;
+                            if flags & libc::O_TRUNC != 0 {
+                                locked.admit_emptying(sender, stat.node)?;
+                            }
                             let writer = self.join_draft(locked, sender, &caller, &stat, flags)?;
                             (stat, writer)
                         }
@@ -545,8 +556,7 @@ impl Writer {
             scripts: Default::default(),
             inherited: Default::default(),
             is_with_opener: Some(true).into(),
-            doubtful_death: Default::default(),
-            doubt: Default::default(),
+            answer_to_close: Default::default(),
             handles: Arc::new(1.into()),
             mapper: Default::default(),
             access: flags & libc::O_ACCMODE,

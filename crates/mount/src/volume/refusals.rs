@@ -10,9 +10,10 @@ use rushes_ledger::Name;
 
 use super::Volume;
 use crate::failure::Result;
+use crate::process::{Sender, pid_of};
 
-/// An inode, or a name in that folder.
-pub(crate) type Subject<'a> = (INodeNo, Option<&'a OsStr>);
+/// An inode, or a name in that folder and who is changing that.
+pub(crate) type Subject<'a> = (INodeNo, Option<(&'a OsStr, Sender)>);
 
 /// That of an access list which says no more than a mode does. `cp -p` tries one on every file.
 const PLAIN_ACL_BYTES: usize = 28;
@@ -20,27 +21,35 @@ const PLAIN_ACL_BYTES: usize = 28;
 /// A program goes round a refusal at once, so this need only cover those that work side by side.
 const MAX_REFUSED_NAMES: usize = 64;
 
-/// The latest names that were refused, each with its folder and the reason. Git tries a link for
-/// every object and then renames it, which is nothing to tell anyone of.
+/// The latest names that were refused. Git tries a link for every object and then renames it, which
+/// is nothing to tell anyone of.
 #[derive(Default)]
-pub(super) struct RefusedNames(Mutex<VecDeque<(INodeNo, OsString, &'static str)>>);
+pub(super) struct RefusedNames(Mutex<VecDeque<RefusedName>>);
+
+struct RefusedName {
+    folder: INodeNo,
+    name: OsString,
+    pid: Option<u32>,
+    reason: &'static str,
+}
 
 impl Volume {
     /// For a refusal whose reason only its caller knows.
     pub fn refuse(&self, subject: Subject, errno: Errno, reason: &'static str) -> Errno {
         self.note_refusal(subject, Some(reason));
-        if let (folder, Some(name)) = subject {
+        if let (folder, Some((name, sender))) = subject {
+            let pid = pid_of(sender.thread);
             let mut names = self.refused_names.0.lock();
             names.truncate(MAX_REFUSED_NAMES - 1);
-            names.push_front((folder, name.into(), reason));
+            names.push_front(RefusedName { folder, name: name.into(), pid, reason });
         }
         errno
     }
 
     /// Passes on the result of a change to `subject`.
     pub fn explained<T>(&self, subject: Subject, result: Result<T>) -> Result<T> {
-        if let ((folder, Some(name)), Ok(_)) = (subject, &result) {
-            self.note_way_round(folder, name);
+        if let ((folder, Some((name, sender))), Ok(_)) = (subject, &result) {
+            self.note_way_round(sender, folder, name);
         }
         result.inspect_err(|errno| {
             let reason = match *errno {
@@ -50,6 +59,12 @@ impl Volume {
                 }
                 Errno::EMFILE => Some("too many files are being written; close some"),
                 Errno::ENAMETOOLONG => Some("its name, its target or its path is too long"),
+                Errno::EIO if !self.workstation.is_online() => {
+                    Some("it needs something that is not on this workstation, which is offline")
+                }
+                Errno::EIO => {
+                    Some("the disk, the hub or the store has failed; see the mount's log")
+                }
                 _ => return,
             };
             self.note_refusal(subject, reason);
@@ -77,13 +92,15 @@ impl Volume {
         }
     }
 
-    fn note_way_round(&self, folder: INodeNo, name: &OsStr) {
+    fn note_way_round(&self, sender: Sender, folder: INodeNo, name: &OsStr) {
         let refused = {
             let mut names = self.refused_names.0.lock();
-            let at = names.iter().position(|it| it.0 == folder && it.1 == name);
+            let at = names.iter().position(|it| {
+                it.folder == folder && it.name == name && it.pid == pid_of(sender.thread)
+            });
             at.and_then(|at| names.remove(at))
         };
-        let Some((.., reason)) = refused else { return };
+        let Some(RefusedName { reason, .. }) = refused else { return };
         self.locked(|locked| {
             if let (Ok(folder), Ok(name)) = (locked.inodes.node(folder), Name::new(name.as_bytes()))
             {
@@ -93,7 +110,7 @@ impl Volume {
     }
 
     fn note_refusal(&self, (inode, name): Subject, reason: Option<&str>) {
-        let name = name.and_then(|name| Name::new(name.as_bytes()).ok());
+        let name = name.and_then(|(name, _)| Name::new(name.as_bytes()).ok());
         self.locked(|locked| {
             if let Ok(node) = locked.inodes.node(inode) {
                 locked.drive.note_refusal(locked.now, node, name.as_ref(), reason);

@@ -5,9 +5,9 @@
 use std::time::Duration;
 
 use fuser::{FileAttr, INodeNo};
-use rushes_drive::Caller;
+use rushes_drive::{Caller, Stat};
 
-use super::Volume;
+use super::{Locked, Volume};
 use crate::body::Body;
 use crate::failure::Result;
 use crate::inodes::{Former, Inode, MAX_RETRY_WAIT, Shows};
@@ -21,11 +21,18 @@ impl Volume {
         sender: Sender,
         number: INodeNo,
     ) -> Result<(FileAttr, Duration)> {
-        let attributes = self.attributes(number).await?;
-        let former = self.inodes.lock().get(number)?.former.clone();
+        let mut attributes = self.attributes(number).await?;
         let time = self.inodes.lock().attributes_time(number);
-        let Some(former) = former else { return Ok((attributes, time)) };
+        if !time.is_zero() {
+            return Ok((attributes, time));
+        }
         let caller = self.callers.identify(sender).await;
+        let (former, is_renamed_over) =
+            self.inodes.lock().get(number).map(|it| (it.former.clone(), it.is_renamed_over))?;
+        if is_renamed_over && caller.program == SAMBA {
+            attributes.nlink = 1;
+        }
+        let Some(former) = former else { return Ok((attributes, time)) };
         // The kernel cuts the page cache to the size that it hears, and others may have that mapped.
         let is_only_sambas =
             self.handles.read().values().all(|it| it.inode != number || it.is_sambas);
@@ -40,6 +47,19 @@ impl Volume {
             },
             time,
         ))
+    }
+
+    /// `caller` has renamed another file over this one, which a reader may have found already.
+    pub(super) fn keep_for_sambas_readers(&self, locked: &mut Locked, caller: &Caller, old: &Stat) {
+        if caller.program != SAMBA {
+            return;
+        }
+        for number in locked.inodes.of_node(old.node).to_vec() {
+            if let Ok(inode) = locked.inodes.get(number) {
+                inode.keep_former(old, |content| self.workstation.bytes_of(content).ok());
+                inode.is_renamed_over = true;
+            }
+        }
     }
 
     /// What Samba's reader gets at an inode, and its bytes if the drive has moved on from that.

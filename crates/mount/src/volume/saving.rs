@@ -14,7 +14,7 @@ use crate::failure::{Result, disk_errno};
 use crate::inodes::Shows;
 use crate::lock_table::Lock;
 use crate::process::{Closer, Sender};
-use crate::savers::Exit;
+use crate::smb_answers::Answer;
 
 /// A snapshot of a draft this small only reads it, which is quicker than changing threads.
 const MAX_INLINE_SNAPSHOT_BYTES: u64 = 256 << 10;
@@ -30,6 +30,7 @@ impl Volume {
         let handle = self.handle(number)?;
         handle.has_been_closed.store(true, Ordering::Relaxed);
         self.note_close(&handle);
+        self.read_meter(&handle).await;
         let (mut saved, killed) = match &handle.writer {
             Some(writer) => self.flush_writer(sender, &handle, writer).await,
             None => (Ok(()), false),
@@ -54,8 +55,9 @@ impl Volume {
             self.check_journal_close(writer);
         }
         let mut saved = self.save(handle, |drive, now| drive.flush(now, writer.id, flush)).await;
-        if (killed && writer.doubtful_death.lock().is_some()) || writer.doubt.lock().is_some() {
-            self.workstation.with_drive(|it, now| it.doubt_ending(now, writer.id, Exit::MAX_WAIT));
+        if writer.answer_to_close.lock().is_some() {
+            self.workstation
+                .with_drive(|it, now| it.doubt_ending(now, writer.id, Answer::MAX_WAIT));
         }
         saved = saved.and(self.save_commit_made_elsewhere(handle.node, writer).await);
         (saved.and(self.durable().await), killed)
@@ -86,11 +88,7 @@ impl Volume {
             let is_held = writer.is_still_its_openers();
             let is_sqlites =
                 self.may_be_database(handle.node) || writer.draft.as_journal.lock().has_name;
-            // Whether that is whole is known only after the exit.
-            let is_in_doubt = (closer.may_have_exited || closer.may_have_crashed)
-                && self.workstation.with_drive(|drive, _| drive.is_replacing(writer.id));
-            if is_held && writer.has_written.load(Ordering::Relaxed) && !is_sqlites && !is_in_doubt
-            {
+            if is_held && writer.has_written.load(Ordering::Relaxed) && !is_sqlites {
                 saved = saved.and(self.flush_writer(sender, &handle, writer).await.0);
             }
         }
@@ -145,7 +143,6 @@ impl Volume {
         // First, so that the inode is free for the next writer by the time the draft has gone.
         self.inodes.lock().released(handle.inode);
         if let Some(writer) = handle.writer.as_ref().filter(|it| it.lose_handle()) {
-            self.review_death(writer).await;
             // A failure has been logged, and the drive knows of it.
             if let Some(death) = writer.late_ending().await.or_else(|| writer.death_of_mapper()) {
                 self.save(&handle, |drive, now| drive.flush(now, writer.id, death)).await.ok();

@@ -31,6 +31,9 @@ impl Volume {
         check_permission(sender, stat.attributes.mode, wanted_access(flags))?;
         // What will be truncated extends no version.
         let deferred = if flags & libc::O_TRUNC == 0 { 0 } else { libc::O_TRUNC | libc::O_APPEND };
+        if deferred != 0 {
+            locked.admit_emptying(sender, stat.node)?;
+        }
         let writer = self.join_draft(locked, sender, caller, stat, flags & !deferred)?;
         writer.must_empty.store(deferred != 0, Ordering::Relaxed);
         let (shows, body) = (Shows::Draft(writer.draft.id), Body::Draft(writer.draft.clone()));

@@ -1,6 +1,8 @@
 //! Backing the hub up and restoring it.
 
+mod destroyed;
 mod gone_back;
+mod guarded;
 mod later_log;
 mod restorable;
 mod returning;
@@ -9,7 +11,7 @@ use std::fs;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
-pub use later_log::start_before_the_store;
+pub use later_log::{confirms_an_invitation, start_before_the_store};
 
 use crate::hub_faults::{assert_has, commit, hub_command, studio_with_three_hubs};
 use crate::support::*;
@@ -32,11 +34,22 @@ pub fn restore(studio: &Studio, key_file: &Path, more: &[&str]) -> Command {
 
 fn backup_objects(studio: &Studio) -> Vec<PathBuf> {
     let folder = studio.node("store-1").unwrap().bucket().join("v1/objects");
-    names_in(&folder).iter().map(|name| folder.join(name)).collect()
+    objects_in(&folder)
+}
+
+/// Those of the log's first chapter, in order.
+fn segments(studio: &Studio) -> Vec<PathBuf> {
+    let folder = studio.node("store-1").unwrap().bucket().join("v1/log/00000000");
+    objects_in(&folder)
+}
+
+/// Without those that are still being written.
+fn objects_in(folder: &Path) -> Vec<PathBuf> {
+    names_in(folder).iter().filter(|it| !it.contains('#')).map(|name| folder.join(name)).collect()
 }
 
 #[test]
-fn after_losing_every_replica_workstations_resubmit_what_the_backup_missed() {
+fn after_losing_every_replica_the_log_has_what_the_backup_missed() {
     let (studio, a, b) = studio_with_three_hubs();
     let key_file = save_recovery_key(&studio, "hub-2");
     for name in ["film/kept", "film/edited", "film/old-name", "film/deleted"] {
@@ -71,7 +84,7 @@ fn after_losing_every_replica_workstations_resubmit_what_the_backup_missed() {
 /// The feed says nothing of a folder that is not watched, so it stays at a position that the
 /// restored hub knows.
 #[test]
-fn a_lost_commit_is_resubmitted_though_the_feed_never_heard_of_it() {
+fn a_commit_outlasts_the_hub_though_the_feed_never_heard_of_it() {
     let (studio, a, b) = Studio::pair();
     let key_file = save_recovery_key(&studio, "hub-1");
     commit(&a, "film/kept");
@@ -97,22 +110,16 @@ fn backups_are_on_by_default_and_hide_names_from_the_store() {
     let (studio, a, _) = Studio::pair();
     let key_file = save_recovery_key(&studio, "hub-1");
     commit(&a, "unannounced-sequel/ending");
-    // A new member is backed up within seconds, and everything before it too.
     let late = studio.add(Role::Workstation, Some("leith")).unwrap();
     studio.start(&[&late.name]).unwrap();
-    let position = studio.hub_status().unwrap()["position"].as_u64().unwrap();
     wait_until("the hub has backed itself up", || {
-        let listing = restore(&studio, &key_file, &["--list"]).output().unwrap().stdout;
-        let listing = String::from_utf8(listing).unwrap();
-        let newest =
-            listing.split("position ").nth(1).and_then(|rest| rest.split(',').next()?.parse().ok());
-        newest >= Some(position)
+        studio.hub_status().unwrap()["last_backup"].is_string()
     });
-    for object in backup_objects(&studio) {
+    studio.wipe(&["hub-1", &a.name]).unwrap();
+    for object in [backup_objects(&studio), segments(&studio)].concat() {
         assert!(!String::from_utf8_lossy(&fs::read(object).unwrap()).contains("unannounced"));
     }
 
-    studio.wipe(&["hub-1", &a.name]).unwrap();
     succeed(&mut restore(&studio, &key_file, &[]));
     studio.start(&["hub-1"]).unwrap();
     assert_has(&studio.workstation(&late.name), &["unannounced-sequel/ending"]);
@@ -136,13 +143,12 @@ fn failing_backups_show_in_the_status_until_one_succeeds() {
 }
 
 #[test]
-fn a_wrong_key_or_a_damaged_backup_is_refused_and_an_earlier_one_still_restores() {
+fn a_wrong_key_or_a_damaged_backup_is_refused_and_an_earlier_one_loses_nothing() {
     let (studio, a, b) = Studio::pair();
     let key_file = save_recovery_key(&studio, "hub-1");
+    later_log::back_up(&studio);
     commit(&a, "film/cut");
-    let written = succeed(&mut hub_command(&studio, "hub-1", &["backup"]));
-    let number = written.split(' ').nth(2).unwrap();
-    succeed(&mut hub_command(&studio, "hub-1", &["backup"]));
+    let number = later_log::back_up(&studio);
     assert!(fail(&mut restore(&studio, &key_file, &[])).contains("already enrolled"));
     studio.wipe(&["hub-1", &a.name]).unwrap();
 
@@ -150,7 +156,7 @@ fn a_wrong_key_or_a_damaged_backup_is_refused_and_an_earlier_one_still_restores(
     fs::write(&cut_short, &fs::read(&key_file).unwrap()[..200]).unwrap();
     assert!(fail(&mut restore(&studio, &cut_short, &[])).contains("not a whole recovery key"));
 
-    // The register, or a backup that was cut short, may have been written since.
+    // A backup that was cut short may have been written since.
     let manifests = backup_objects(&studio).into_iter().filter(|path| {
         path.to_string_lossy().ends_with("-manifest") && fs::metadata(path).unwrap().len() > 0
     });
@@ -160,9 +166,9 @@ fn a_wrong_key_or_a_damaged_backup_is_refused_and_an_earlier_one_still_restores(
     let mut bytes = fs::read(&newest).unwrap();
     bytes[40] ^= 1;
     fs::write(&newest, bytes).unwrap();
-    assert!(fail(&mut restore(&studio, &key_file, &[])).contains("is damaged"));
+    assert!(fail(&mut restore(&studio, &key_file, &["--backup", &number])).contains("is damaged"));
 
-    succeed(&mut restore(&studio, &key_file, &["--backup", number]));
+    succeed(&mut restore(&studio, &key_file, &[]));
     studio.start(&["hub-1"]).unwrap();
     assert_has(&b, &["film/cut"]);
 }

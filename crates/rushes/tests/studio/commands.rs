@@ -362,9 +362,12 @@ fn a_revoked_machines_queued_saves_can_be_exported() {
     let mut clip = random_bytes(1, 3 * MIB);
     a.write("p/clip", &clip);
     a.sync();
+    studio.go_offline(&a);
     studio.administer(&["admin", "revoke", "soho-1"]).unwrap();
-    a.wait_for_status("online", false);
-    a.shell("printf edit 1<> p/clip; mkdir p/new; echo one > p/new/cut; echo two > p/new/cut; ln -s /etc p/link");
+    a.shell("printf edit 1<> p/clip");
+    studio.heal(&["soho-1"]).unwrap();
+    wait_until("it knows", || a.status()["offline_reason"].to_string().contains("revoked"));
+    a.shell("mkdir p/new; echo one > p/new/cut; echo two > p/new/cut; ln -s /etc p/link");
     clip[..4].copy_from_slice(b"edit");
 
     let folder = studio.scratch().join("rescued");
@@ -462,4 +465,21 @@ fn t54_a_current_folder_that_has_only_merged_with_a_colleagues_is_taken() {
     studio.go_online(&b);
     b.sync();
     assert!(shell.wait().unwrap().success());
+}
+
+#[test]
+fn t55_a_folder_that_was_never_sent_is_restored_with_its_empty_files_and_backups() {
+    let (studio, a, b) = Studio::pair();
+    share(&a, &b, ["p/other"]);
+    studio.go_offline(&a);
+    a.shell(
+        "mkdir p/d; cd p/d; touch DONE empty; echo 1 > h; mv h h.bak; echo 2 > h; cd ..; rm -r d",
+    );
+    studio.go_online(&a);
+    sync(&a, &b);
+    assert_eq!(names_in(b.path("p")), ["other"]);
+    a.rushes(&["restore", "p/d"]);
+    sync(&a, &b);
+    assert_eq!(names_in(b.path("p/d")), ["DONE", "empty", "h", "h.bak"]);
+    assert_eq!(b.text("p/d/h.bak"), "1\n");
 }

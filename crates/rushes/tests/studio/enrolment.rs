@@ -1,5 +1,7 @@
 //! Inviting, joining and revoking machines.
 
+mod ending;
+
 use std::fs;
 use std::io::Write;
 use std::net::{SocketAddr, TcpStream};
@@ -230,7 +232,7 @@ fn verify_finds_a_damaged_block_of_an_old_version_of_a_deleted_file() {
     let report: Value = serde_json::from_str(&verify().unwrap()).unwrap();
     assert_eq!((&report["versions"], &report["damaged"]), (&json!(2), &json!(0)));
 
-    let bucket = studio.node("store-1").unwrap().bucket();
+    let bucket = studio.node("store-1").unwrap().bucket().join("v1/blocks");
     let large = succeed(Command::new("find").arg(bucket).args(["-type", "f", "-size", "+900k"]));
     let mut block = fs::read(large.trim()).unwrap();
     block[5000] ^= 1;

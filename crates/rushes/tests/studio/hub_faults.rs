@@ -12,6 +12,7 @@ use std::time::Duration;
 use crate::support::*;
 
 const HUBS: [&str; 3] = ["hub-1", "hub-2", "hub-3"];
+pub const ALONE: [&str; 3] = ["override", "--alone", "--others-are-gone"];
 /// Longer than an election and a commit, so a hub that was going to resume would have.
 const SEVERAL_ELECTIONS: Duration = Duration::from_secs(4);
 
@@ -71,14 +72,17 @@ impl Drop for Outsider {
     }
 }
 
-/// Runs `faults` while `author` commits one file after another, and returns the files' names.
-fn while_saving(author: &Workstation, faults: impl FnOnce()) -> Vec<String> {
-    struct Stop<'a>(&'a AtomicBool);
-    impl Drop for Stop<'_> {
-        fn drop(&mut self) {
-            self.0.store(true, Ordering::Relaxed);
-        }
+/// Tells threads to end, even if the test has failed.
+pub struct Stop<'a>(pub &'a AtomicBool);
+
+impl Drop for Stop<'_> {
+    fn drop(&mut self) {
+        self.0.store(true, Ordering::Relaxed);
     }
+}
+
+/// Runs `faults` while `author` commits one file after another, and returns the files' names.
+pub fn while_saving(author: &Workstation, faults: impl FnOnce()) -> Vec<String> {
     let is_over = AtomicBool::new(false);
     std::thread::scope(|scope| {
         let saver = scope.spawn(|| {
@@ -201,27 +205,24 @@ fn an_old_disk_does_not_make_a_majority_that_lacks_a_commit() {
 }
 
 #[test]
-fn workstations_notice_an_override_that_lost_history_and_resubmit() {
+fn voters_whose_disks_all_lack_a_commit_confirm_nothing_until_one_takes_it_from_the_bucket() {
     let (studio, a, b) = studio_with_three_hubs();
     commit(&a, "film/before");
     commit_and_forget(&studio, &a, "film/cut");
-    studio.stop(&[&a.name]).unwrap();
+    studio.wipe(&[&a.name]).unwrap();
     assert!(
         fail(&mut hub_command(&studio, "hub-2", &["override", "--lost", "hub-7"]))
             .contains("hub-1, hub-3")
     );
     succeed(&mut hub_command(&studio, "hub-2", &["override", "--lost", "hub-1"]));
 
-    b.sync();
-    // The log grows past the position that A remembers.
-    let later: Vec<_> = (0..20).map(|number| format!("film/later-{number}")).collect();
-    later.iter().for_each(|name| commit(&b, name));
-    assert!(!b.path("film/cut").exists());
-    studio.start(&[&a.name]).unwrap();
-    assert_has(&a, &later);
-    assert_has(&b, &["film/before", "film/cut"]);
-    let status = a.rushes(&["status"]);
-    assert!(status.contains("history"), "{status}");
+    b.write("later", "later");
+    wait_until_hub_waits_for(&studio, "an administrator: the bucket has history");
+    assert_eq!(b.status()["queued"], 1);
+    studio.stop(&HUBS[1..]).unwrap();
+    succeed(&mut hub_command(&studio, "hub-2", &ALONE));
+    studio.start(&["hub-2"]).unwrap();
+    assert_has(&b, &["film/before", "film/cut", "later"]);
 }
 
 #[test]

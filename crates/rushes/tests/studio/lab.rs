@@ -200,9 +200,10 @@ fn the_crowd_benchmark_checks_every_byte_and_counts_one_pull() {
 #[test]
 fn the_crowd_benchmark_strikes_its_outages_and_nobody_fails() {
     let cases = "--case=frames+throttle,file+store-lost";
-    let report = bench(&["crowd", "--readers=4", "--size=48MiB", "--uplink=200mbit", cases]);
+    // Several times what is read ahead, or the store can have it all before the bucket throttles.
+    let report = bench(&["crowd", "--readers=4", "--size=160MiB", "--uplink=200mbit", cases]);
     assert!(report["frames+throttle"]["longest_gap_seconds"].as_f64() > Some(1.0), "{report}");
-    assert_eq!(report["file+store-lost"]["bytes_checked"], 4 * 48 * MIB);
+    assert_eq!(report["file+store-lost"]["bytes_checked"], 4 * 160 * MIB);
 }
 
 #[test]

@@ -19,10 +19,10 @@ fn spec(machines: usize) -> Spec {
     spec
 }
 
-/// With the store stopped, nothing can be archived behind the test's back.
+/// The store carries only the hub's log, so nothing can be archived behind the test's back.
 fn without_store(spec: &Spec) -> (Studio, Workstation) {
     let studio = Studio::up(spec);
-    studio.kill(&["store-1"]).unwrap();
+    studio.keep_offices_from("store-1").unwrap();
     let author = studio.workstation("soho-1");
     (studio, author)
 }
@@ -48,7 +48,7 @@ fn wait_for_four_protected_copies(studio: &Studio) {
 
 #[track_caller]
 fn archive_and_play_elsewhere(studio: &Studio, sequence: Sequence) {
-    studio.start(&["store-1"]).unwrap();
+    studio.mend_link("store-1").unwrap();
     let elsewhere = studio.workstation("leith-1");
     elsewhere.wait_for_status("store_reachable", true);
     elsewhere.sync();
@@ -99,7 +99,7 @@ fn status_tells_committed_from_archived_and_each_block_goes_up_once() {
     assert!(holder.status()["protected_bytes"].as_u64() >= Some(RENDER.size_bytes));
     assert_eq!(holder.status()["safe_to_shut_down"], false);
 
-    studio.start(&["store-1"]).unwrap();
+    studio.mend_link("store-1").unwrap();
     author.rushes(&["sync", ".", "--archived", "--timeout", "60s"]);
     author.wait_for_status("unarchived", 0);
     holder.wait_for_status("safe_to_shut_down", true);
@@ -118,9 +118,9 @@ fn small_frames_that_the_uplink_cannot_keep_up_with_commit_on_the_office() {
     let bytes = wait_for("the last frame is committed", || fs::read(&last.path).ok());
     assert!(bytes == last.content.bytes(last.size_bytes as usize));
 
-    studio.start(&["store-1"]).unwrap();
+    studio.mend_link("store-1").unwrap();
     author.rushes(&["sync", ".", "--archived", "--timeout", "60s"]);
-    studio.kill(&["store-1"]).unwrap();
+    studio.keep_offices_from("store-1").unwrap();
     archive_and_play_elsewhere(&studio, FRAMES);
 }
 
@@ -200,13 +200,13 @@ fn a_save_that_becomes_a_conflict_is_archived_like_any_other() {
     rival.sync();
     rival.write(MOVIE, "take 2");
     rival.sync();
-    studio.kill(&["store-1"]).unwrap();
+    studio.keep_offices_from("store-1").unwrap();
     let render = random_bytes(2, 24 * MIB);
     author.write(MOVIE, &render);
     author.sync();
     studio.wipe(&["soho-1", "soho-2"]).unwrap();
 
-    studio.start(&["store-1"]).unwrap();
+    studio.mend_link("store-1").unwrap();
     wait_until("every holder has let go", || protection(&studio).is_empty());
     rival.wait_for_status("store_reachable", true);
     rival.sync();
@@ -223,7 +223,7 @@ fn an_abandoned_draft_does_not_stay_protected() {
     (0..12).for_each(|part| program.write(draft, random_bytes(part, 8 * MIB)).unwrap());
     wait_until("some of the draft is placed", || !protection(&studio).is_empty());
     studio.wipe(&["soho-1"]).unwrap();
-    studio.start(&["store-1"]).unwrap();
+    studio.mend_link("store-1").unwrap();
     wait_until("every holder has let go", || protection(&studio).is_empty());
 }
 
@@ -233,7 +233,7 @@ fn with_full_holders_or_too_few_a_save_waits_for_the_store() {
         let (studio, author) = without_store(&spec);
         RENDER.write(&author.path("shot")).unwrap();
         author.rushes_fails(&["sync", ".", "--timeout", "3s"]);
-        studio.start(&["store-1"]).unwrap();
+        studio.mend_link("store-1").unwrap();
         author.sync();
         studio.wipe(&["soho-1", "soho-2"]).unwrap();
         archive_and_play_elsewhere(&studio, RENDER);
@@ -253,7 +253,8 @@ fn machines_hand_over_as_they_shut_down_and_the_last_archive_next_morning() {
         );
     }
     studio.stop(&["soho-4", "soho-5", "soho-6", "soho-7"]).unwrap();
-    studio.start(&["store-1", "soho-7"]).unwrap();
+    studio.mend_link("store-1").unwrap();
+    studio.start(&["soho-7"]).unwrap();
     studio.workstation("soho-7").wait_for_status("store_reachable", true);
     archive_and_play_elsewhere(&studio, RENDER);
 }
@@ -295,7 +296,7 @@ fn a14_verify_fails_on_a_version_that_has_not_been_archived_for_a_day() {
     author.write(MOVIE, random_bytes(1, RENDER.size_bytes));
     author.sync();
     studio.kill(&["soho-1", "soho-2", "soho-3", "soho-4"]).unwrap();
-    studio.start(&["store-1"]).unwrap();
+    studio.mend_link("store-1").unwrap();
     assert!(studio.administer(&["admin", "verify"]).unwrap().contains("1 not archived yet"));
 
     let later = "LD_PRELOAD=$(ls /usr/lib/*/faketime/libfaketimeMT.so.1) FAKETIME=+2d \

@@ -20,7 +20,7 @@ fn whole_file(kind: i32) -> libc::flock {
 fn l9_a_lock_that_must_not_block_is_answered_while_the_store_is_away() {
     let (studio, a, b) = Studio::pair();
     share(&a, &b, ["p/f", "p/unlocked"]);
-    studio.kill(&["store-1"]).unwrap();
+    studio.keep_offices_from("store-1").unwrap();
     // The lock has yet to leave, so it is still this workstation's.
     a.shell("for i in 1 2 3; do timeout 30 flock -n p/f sh -c \"echo $i >> p/f\"; done");
     assert_eq!(b.shell("timeout 30 flock -n p/f true || echo $?"), "1\n");
@@ -28,7 +28,7 @@ fn l9_a_lock_that_must_not_block_is_answered_while_the_store_is_away() {
         a.shell("echo 2 > p/unlocked; timeout 30 flock -n p/unlocked true || echo $?"),
         "1\n"
     );
-    studio.start(&["store-1"]).unwrap();
+    studio.mend_link("store-1").unwrap();
     converge(&a, &b);
     assert_eq!(b.shell("flock -w 30 p/f cat p/f; flock -w 30 p/unlocked true"), "v11\n2\n3\n");
 }
@@ -359,11 +359,11 @@ fn w49_a_lock_follows_a_scratch_file_that_is_renamed_before_it_is_saved() {
 fn w52_a_rename_to_a_locks_name_is_undone_if_the_store_stays_away() {
     let (studio, a, b) = Studio::pair();
     share(&a, &b, ["p/f"]);
-    studio.kill(&["store-1"]).unwrap();
+    studio.keep_offices_from("store-1").unwrap();
     a.write("p/own/owner", "ann");
     assert_eq!(errno(fs::rename(a.path("p/own"), a.path("p/job.lock"))), libc::EBUSY);
     assert_eq!(names_in(a.path("p")), ["f", "own"]);
-    studio.start(&["store-1"]).unwrap();
+    studio.mend_link("store-1").unwrap();
     converge(&a, &b);
     fs::rename(a.path("p/own"), a.path("p/job.lock")).unwrap();
     sync(&a, &b);

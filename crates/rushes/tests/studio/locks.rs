@@ -48,7 +48,7 @@ fn l8_a_lock_file_goes_only_after_the_saves_that_it_protected() {
     let locks = || by_style("p").map(|(style, file)| (style, format!("{file}.lck"), file));
     locks().for_each(|(_, lock, _)| a.write(lock, "ann"));
     sync(&a, &b);
-    studio.pause(&["store-1"]).unwrap();
+    studio.keep_offices_from("store-1").unwrap();
     for (style, lock, file) in locks() {
         style.save(&a.path(file), b"ann's cut").unwrap();
         fs::remove_file(a.path(lock)).unwrap();
@@ -58,7 +58,7 @@ fn l8_a_lock_file_goes_only_after_the_saves_that_it_protected() {
     b.sync();
     locks()
         .for_each(|(_, lock, _)| assert_eq!(errno(File::create_new(b.path(lock))), libc::EEXIST));
-    studio.resume(&["store-1"]).unwrap();
+    studio.mend_link("store-1").unwrap();
     for (_, lock, file) in locks() {
         wait_until("B gets the lock", || File::create_new(b.path(&lock)).is_ok());
         assert_eq!(b.text(file), "ann's cut");
@@ -127,7 +127,7 @@ fn l9_a_lock_passes_on_after_the_saves_in_its_folder_and_not_to_an_old_handle() 
     ann.write(anns, "v2").unwrap();
     ann.sync(anns).unwrap();
     a.sync();
-    studio.pause(&["store-1"]).unwrap();
+    studio.keep_offices_from("store-1").unwrap();
     a.write("p/beside", "v2, and different");
     ann.unlock(anns).unwrap();
     b.sync();
@@ -135,7 +135,7 @@ fn l9_a_lock_passes_on_after_the_saves_in_its_folder_and_not_to_an_old_handle() 
     let new = bob.open(b.path("p/db"), libc::O_RDWR).unwrap();
     std::thread::sleep(Duration::from_secs(1));
     assert_eq!(errno(bob.try_lock(new)), libc::EAGAIN);
-    studio.resume(&["store-1"]).unwrap();
+    studio.mend_link("store-1").unwrap();
     wait_until("B gets the lock", || bob.try_lock(new).is_ok());
     assert_eq!(b.text("p/beside"), "v2, and different");
 }
@@ -264,7 +264,7 @@ fn l9_two_holders_of_a_shared_flock_can_both_wait_to_make_it_exclusive() {
 fn l9_a_program_whose_lock_waits_for_the_store_can_be_ended() {
     let (studio, a, b) = Studio::pair();
     share(&a, &b, ["p/f"]);
-    studio.kill(&["store-1"]).unwrap();
+    studio.keep_offices_from("store-1").unwrap();
     // The last release waits for the saves before it, and the next lock for the file's own.
     a.shell("flock p/f sh -c 'echo one > p/saved'; echo two > p/f.lock; mv p/f.lock p/g; sleep 3");
     assert_eq!(b.shell("flock -w 0.5 p/f true || echo $?"), "1\n");
@@ -272,7 +272,7 @@ fn l9_a_program_whose_lock_waits_for_the_store_can_be_ended() {
     for waits in ["flock p/saved true", "flock -n p/saved true", "touch p/f.lock"] {
         assert_eq!(a.shell(&format!("timeout 0.5 {waits} || echo $?")), "124\n", "{waits}");
     }
-    studio.start(&["store-1"]).unwrap();
+    studio.mend_link("store-1").unwrap();
     converge(&a, &b);
     assert_eq!(b.shell("flock -w 10 p/f cat p/saved"), "one\n");
 }
@@ -306,8 +306,7 @@ fn known_bug_w54_nor_by_one_that_is_open_to_update() {
 }
 
 #[test]
-#[should_panic(expected = "both hold its lock")]
-fn known_bug_w45_a_new_file_that_is_written_and_then_locked_keeps_a_colleague_out_at_once() {
+fn w45_a_new_file_that_is_written_and_then_locked_keeps_a_colleague_out_at_once() {
     let (_studio, a, b) = Studio::pair();
     share(&a, &b, ["p/other"]);
     let mut ann = File::create(a.path("p/pid")).unwrap();

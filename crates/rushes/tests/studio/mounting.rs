@@ -90,15 +90,22 @@ fn an_ordinary_user_mounts_through_fusermount_and_has_the_drive_alone() {
          }}
          trap 'kill -9 $pid || true' EXIT
          start
+         $user /usr/bin/python3 -c 'import ctypes; ctypes.CDLL(None).prctl({hide}, 0); \
+             open(\"drive/f\", \"w\")' 2>&1 | grep -o 'not permitted'
+         $user cat drive/f
          $user sh -c 'echo from the user > drive/f; chmod 444 drive/f; ! echo no > drive/f'
          $user stat -c %U drive/f
          ls drive 2>/dev/null || echo root is kept out
          kill -9 $pid; wait $pid || true; start
          kill $pid; wait $pid; grep -c /mnt/drive /proc/self/mounts || true",
-        data = a.data.display()
+        data = a.data.display(),
+        hide = libc::PR_SET_DUMPABLE
     );
     let said = succeed(&mut in_own_namespace(&script));
-    assert_eq!(said, "from root\ndaemon\nroot is kept out\nfrom the user\n0\n");
+    assert_eq!(
+        said,
+        "from root\nnot permitted\nfrom root\ndaemon\nroot is kept out\nfrom the user\n0\n"
+    );
 }
 
 /// Each child closes the descriptor inside `execve`, where part of its `/proc` cannot be read.
@@ -232,8 +239,7 @@ fn w78_a_listing_can_go_back_and_then_forward_again() {
 }
 
 #[test]
-#[should_panic(expected = "the listing goes on")]
-fn known_bug_w80_a_listing_ends_though_each_name_is_renamed_to_a_later_one() {
+fn w80_a_listing_ends_though_each_name_is_renamed_to_a_later_one() {
     let (_studio, a) = alone();
     a.write("p/a", "");
     let mut renames = 0;
@@ -242,4 +248,16 @@ fn known_bug_w80_a_listing_ends_though_each_name_is_renamed_to_a_later_one() {
         fs::rename(entry.unwrap().path(), a.path(format!("p/z{renames:02}"))).unwrap();
     }
     assert_eq!(renames, 1, "the listing goes on");
+}
+
+#[test]
+fn w80_it_still_has_every_name_that_was_there_and_a_rewind_shows_the_new_ones() {
+    let (_studio, a) = alone();
+    // The last name is saved as `tar` would, and is tried in another case.
+    let said = a.shell(
+        r#"mkdir p; cd p; seq -f %0250g 300 | xargs touch z
+        perl -e 'opendir D, "."; readdir D; system "seq -f x%g 300 | xargs touch; mkdir Z; rm z; touch z";
+            print scalar(() = readdir D), " "; rewinddir D; print scalar(() = readdir D)'"#,
+    );
+    assert_eq!(said, "302 603");
 }

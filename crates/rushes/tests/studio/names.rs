@@ -226,7 +226,7 @@ fn n5_hard_links_devices_and_exchanges_are_refused() {
     let a = studio.workstation("soho-1");
     a.write("f", "f");
     a.write("g", "g");
-    assert_eq!(errno(fs::hard_link(a.path("f"), a.path("link"))), libc::EPERM);
+    assert_eq!(errno(fs::hard_link(a.path("f"), a.path("link"))), libc::EXDEV);
     for kind in [SFlag::S_IFCHR, SFlag::S_IFBLK, SFlag::S_IFIFO, SFlag::S_IFSOCK] {
         assert_eq!(mknod(&a.path("node"), kind, Mode::S_IRWXU, 0x103), Err(nix::Error::EPERM));
     }

@@ -123,7 +123,7 @@ fn a_commit_survives_a_power_cut_at_the_hub_and_the_store_without_its_author() {
 fn r8_a_save_that_only_its_office_holds_survives_a_power_cut_there_without_its_author() {
     let holders = ["soho-2", "soho-3", "soho-4"];
     let studio = with_own_disks(&Studio::spec(&[("soho", 4)]), &holders);
-    studio.kill(&["store-1"]).unwrap();
+    studio.keep_offices_from("store-1").unwrap();
     let render = Sequence::movie(1, 16 * MIB);
     save(&studio.workstation("soho-1"), render);
     studio.wipe(&["soho-1"]).unwrap();

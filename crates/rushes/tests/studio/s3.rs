@@ -1,5 +1,8 @@
 //! R10: the store over a real S3 service, with the moods of one.
 
+mod half_broken;
+mod providers;
+
 use std::collections::BTreeSet;
 use std::fs::File;
 use std::os::unix::fs::FileExt;

@@ -6,7 +6,6 @@ use std::os::unix::fs::PermissionsExt;
 use std::path::PathBuf;
 use std::process::{Child, Command};
 
-use crate::cut_short::without_inspection;
 use crate::support::*;
 
 /// Unix users that every Debian machine has.
@@ -22,10 +21,7 @@ struct Gateway {
 
 impl Gateway {
     fn up() -> (Gateway, Studio, Workstation, Workstation) {
-        Gateway::up_as(Studio::spec(&[("soho", 1), ("leith", 1)]))
-    }
-
-    fn up_as(mut spec: Spec) -> (Gateway, Studio, Workstation, Workstation) {
+        let mut spec = Studio::spec(&[("soho", 1), ("leith", 1)]);
         spec.mount_arguments.push("--allow-other".into());
         let studio = Studio::up(&spec);
         let (a, b) = (studio.workstation("soho-1"), studio.workstation("leith-1"));
@@ -162,33 +158,21 @@ fn a_stale_save_over_smb_conflicts_with_another_users_or_a_workstations() {
 
 #[test]
 fn w13_a_client_that_drops_in_mid_save_leaves_the_last_save() {
-    drop_in_mid_save(Gateway::up());
-}
-
-#[test]
-fn w13_so_it_does_on_a_mount_that_may_not_inspect_samba() {
-    let (_program, spec) = without_inspection(Studio::spec(&[("soho", 1), ("leith", 1)]));
-    drop_in_mid_save(Gateway::up_as(spec));
+    cut_in_mid_save(|_, _, client| client.kill().unwrap());
 }
 
 /// Samba does the same when a client comes back as a new one, and names its old session.
 #[test]
 fn w60_so_it_does_if_samba_ends_the_session_while_its_connection_seems_alive() {
-    cut_in_mid_save(Gateway::up(), |gateway, a, _| {
+    cut_in_mid_save(|gateway, a, _| {
         let file = gateway.folder.join("smb.conf");
         a.shell(&format!("smbcontrol -s {} smbd close-share rushes", file.display()));
         a.wait_for_status("open_files", 0);
     });
 }
 
-fn drop_in_mid_save(up: (Gateway, Studio, Workstation, Workstation)) {
-    cut_in_mid_save(up, |_, _, client| client.kill().unwrap());
-}
-
-fn cut_in_mid_save(
-    (gateway, _studio, a, b): (Gateway, Studio, Workstation, Workstation),
-    cut: impl FnOnce(&Gateway, &Workstation, &mut Child),
-) {
+fn cut_in_mid_save(cut: impl FnOnce(&Gateway, &Workstation, &mut Child)) {
+    let (gateway, _studio, a, b) = Gateway::up();
     a.write("p/cut", "whole");
     let mut client = gateway.client(ANN, "put - p/cut");
     let mut saving = client.stdin(std::process::Stdio::piped()).spawn().unwrap();
@@ -266,20 +250,38 @@ fn w76_the_end_of_a_lost_clients_lock_saves_nothing() {
 }
 
 #[test]
-#[should_panic(expected = "the half is the version")]
-fn known_bug_w76_nor_if_its_connection_seems_alive() {
-    assert_eq!(after_a_locked_half(0, "pass"), "v1", "the half is the version");
+fn w76_nor_if_its_connection_seems_alive() {
+    for byte in [0, 1 << 30] {
+        assert_eq!(after_a_locked_half(byte, "pass"), "v1");
+    }
+    let second = "fcntl.lockf(file, fcntl.LOCK_EX, 1, 5); fcntl.lockf(file, fcntl.LOCK_UN, 1, 5)";
+    assert_eq!(after_a_locked_half(0, second), "v1");
+}
+
+#[test]
+fn w76_an_unlock_that_samba_answers_passes_the_lock_on_with_its_save() {
+    let (gateway, _studio, a, b) = Gateway::up();
+    share(&b, &a, ["p/f"]);
+    let steps = "import fcntl; client.send(b'hello'); get(ann); file = begin(ann, b'one')
+def lock(how): fcntl.lockf(file, how, 1, 0); client.send(b'done')
+def colleague(script): act_as(0); subprocess.run(script, shell=True, cwd=there + '/p'); act_as(ann)
+lock(fcntl.LOCK_EX); lock(fcntl.LOCK_UN); lock(fcntl.LOCK_EX); sync(here); colleague('flock -n f cat f')
+os.ftruncate(file, 0); os.pwrite(file, b'two', 0); lock(fcntl.LOCK_UN)
+colleague('until flock -n f cat f; do :; done')";
+    assert_eq!(as_samba(&gateway, &a, &b, steps), "2 v1\ntwo");
+    assert_eq!(story(&b, "p/f"), ["v1", "one", "two"]);
 }
 
 /// Samba takes a file that it has found, and that has no link, for a missing one.
 #[test]
-#[should_panic(expected = "Bob is told that it is missing")]
-fn known_bug_w77_a_reader_who_finds_a_file_just_before_it_is_replaced_gets_it() {
+fn w77_a_reader_who_finds_a_file_just_before_it_is_replaced_gets_it() {
     let (gateway, _studio, a, b) = Gateway::up();
     share(&b, &a, ["p/f", "p/g"]);
-    let steps = "found = find(bob); act_as(ann); os.rename('p/g', 'p/f')
-act_as(bob); print(os.fstat(found).st_nlink)";
-    assert_eq!(as_samba(&gateway, &a, &b, steps), "1\n", "Bob is told that it is missing");
+    let steps =
+        "get(ann); put(ann, b'unsent'); found = find(bob); act_as(ann); os.rename('p/g', 'p/f')
+sync(here); act_as(bob); print(os.fstat(found).st_nlink); show(bob, reopen(bob, found, os.O_RDONLY))
+found = find(bob); os.unlink('p/f'); print(os.fstat(found).st_nlink)";
+    assert_eq!(as_samba(&gateway, &a, &b, steps), "2 v1\n1\n6 unsent\n0\n");
 }
 
 /// Samba puts a client's `close` off until its writes have ended, and is root after a keep-alive.
@@ -350,4 +352,30 @@ show(bob, reopen(bob, found, os.O_RDONLY)); get(bob)",
     let expected = [old, "10 2 2", old, old, new, new, old, old, new, new, "3 far"];
     assert_eq!(Vec::from_iter(said.lines()), expected);
     assert_no_conflicts(&[&a, &b]);
+}
+
+#[test]
+fn w74_a_save_that_is_closed_behind_its_writes_and_before_a_keep_alive_commits() {
+    const CLIENT: &str = r"import sys, uuid
+from smbprotocol import connection, open as files, session, tree
+link = connection.Connection(uuid.uuid4(), '127.0.0.1', int(sys.argv[1])); link.connect()
+user = session.Session(link, *sys.argv[2:], auth_protocol='ntlm'); user.connect()
+share = tree.TreeConnect(user, r'\\127.0.0.1\rushes'); share.connect()
+link.echo(user.session_id, credit_request=100)
+for letter in b'a', b'b', b'c':
+    file = files.Open(share, r'p\f')
+    write, empty = files.FilePipePrinterAccessMask.GENERIC_WRITE, files.CreateDisposition.FILE_OVERWRITE
+    file.create(files.ImpersonationLevel.Impersonation, write, 0, 0, empty, 0)
+    asked = [file.write(letter, at, send=False)[0] for at in range(8)]
+    asked += [file.close(send=False)[0], connection.SMB2Echo()]
+    packets = []; link.transport.send = packets.append
+    sent = [link.send(it, user.session_id, share.tree_connect_id) for it in asked]
+    del link.transport.send
+    link.transport._sock.sendall(b''.join(len(it).to_bytes(4, 'big') + it.pack() for it in packets))
+    for it in sent: link.receive(it)
+link.disconnect()";
+    let (gateway, _studio, a, b) = Gateway::up();
+    share(&b, &a, ["p/f"]);
+    succeed(Command::new("python3").args(["-c", CLIENT, &gateway.port.to_string(), ANN, PASSWORD]));
+    crate::writers::assert_story(&a, "p/f", &["v1", "aaaaaaaa", "bbbbbbbb", "cccccccc"]);
 }

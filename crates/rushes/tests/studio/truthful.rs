@@ -146,13 +146,13 @@ fn commands_follow_a_symlink_to_a_folder_and_refuse_one_out_of_the_drive() {
 fn sync_waits_for_a_save_whose_folder_a_colleague_has_moved_under_its_path() {
     let (studio, a, b) = Studio::pair();
     share(&b, &a, ["p/shot/first", "p/final/first"]);
-    studio.stop(&["store-1"]).unwrap();
+    studio.keep_offices_from("store-1").unwrap();
     a.write("p/shot/f", "queued");
     b.shell("mv p/shot p/final");
     b.sync();
     wait_until("the move is heard", || a.path("p/final/shot/f").exists());
     a.rushes_fails(&["sync", "p/final", "--timeout", "1s"]);
-    studio.start(&["store-1"]).unwrap();
+    studio.mend_link("store-1").unwrap();
     a.rushes(&["sync", "p/final"]);
     assert_eq!(a.status()["queued"], 0);
 }

@@ -278,9 +278,9 @@ fn c22_a_base_outlasts_the_replacement_of_a_folder_further_up() {
     assert_bases_outlast(|_, _, b| drop(b.shell("mv p old; mkdir p")));
 }
 
-/// Two folders merge into Bob's, and after the restore they merge again, into Ann's.
+/// Ann's folders merge into Bob's, who is away when the hub is restored.
 #[test]
-fn c22_a_base_outlasts_a_restore_of_the_hub_that_merges_its_folder_the_other_way() {
+fn c22_a_base_outlasts_a_restore_of_the_hub_after_its_folder_has_merged() {
     let (studio, a, b) = Studio::pair();
     share(&a, &b, ["p/other"]);
     let key_file = save_recovery_key(&studio, "hub-1");
@@ -297,8 +297,6 @@ fn c22_a_base_outlasts_a_restore_of_the_hub_that_merges_its_folder_the_other_way
     studio.wipe(&["hub-1"]).unwrap();
     succeed(&mut restore(&studio, &key_file, &[]));
     studio.start(&["hub-1"]).unwrap();
-    // Otherwise Ann's folders wait for Bob's, and merge as they did before.
-    studio.administer(&["admin", "give-up"]).unwrap();
     a.sync();
     studio.go_online(&b);
     converge(&b, &a);

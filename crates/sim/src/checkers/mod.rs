@@ -6,6 +6,8 @@ pub mod names;
 pub mod never_dropped;
 pub mod never_quiet;
 pub mod one_order;
+pub mod owners;
+pub mod salvage;
 pub mod two_losses;
 pub mod whole_reads;
 

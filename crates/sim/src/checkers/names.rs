@@ -51,6 +51,10 @@ pub struct Turn {
     pub label: String,
     pub before: Option<Shown>,
     pub after: Option<Shown>,
+    /// Those of its version and its sides. A creation that came too late has only sides.
+    pub marks_before: BTreeSet<u32>,
+    pub marks_after: BTreeSet<u32>,
+    pub is_conflicted: bool,
     /// The last version that it had had, and then the later ones of that file, wherever it went.
     pub last: Vec<Bytes>,
     /// The last save made there since, if a rename, made or refused, led that elsewhere.
@@ -95,7 +99,6 @@ pub struct Shown {
     pub bytes: Bytes,
     pub author: MachineId,
     pub user: String,
-    pub committed: Time,
     /// An empty creation only claims a name: what was there before is still its last version.
     pub is_placeholder: bool,
     pub sides: Vec<Side>,
@@ -181,11 +184,7 @@ impl Names {
             }
         }
         let entries = before.keys().filter_map(|key| self.entries.get(key));
-        let shown = entries.flat_map(|entry| {
-            let sides = entry.sides.iter().filter_map(|side| side.content.as_ref());
-            sides.chain(entry.has_version().then_some(&entry.content))
-        });
-        let shown = shown.filter_map(|content| store.open(content)).collect();
+        let shown = entries.flat_map(|entry| contents_of(store, entry)).collect();
         let turns: Vec<_> =
             before.into_iter().map(|(key, old)| self.turn(store, key, old)).collect();
         let is_chosen = matches!(operation.change, Change::Resolve { .. });
@@ -287,14 +286,19 @@ impl Names {
                 bytes: store.open(&entry.content).filter(|_| entry.has_version())?,
                 author: entry.author.machine,
                 user: entry.author.user.clone(),
-                committed: entry.committed,
                 is_placeholder: entry.purpose == Purpose::Placeholder,
                 sides: entry.sides.iter().map(side).collect(),
             })
         };
         let last = self.lasts.get(&key).map(|(file, from)| self.contents[file][*from..].to_vec());
         let versions = self.versions.get(&key).map_or(&[][..], Vec::as_slice);
+        let marks = |entry: Option<&Entry>| {
+            entry.into_iter().flat_map(|it| contents_of(store, it)).flatten().collect()
+        };
         Turn {
+            marks_before: marks(old.as_ref()),
+            marks_after: marks(self.entries.get(&key)),
+            is_conflicted: self.entries.get(&key).is_some_and(Entry::is_conflicted),
             before: old.as_ref().and_then(open),
             after: self.entries.get(&key).and_then(open),
             last: last.unwrap_or_default(),
@@ -380,4 +384,9 @@ impl Names {
             _ => {}
         }
     }
+}
+
+fn contents_of(store: &Store, entry: &Entry) -> impl Iterator<Item = Bytes> {
+    let sides = entry.sides.iter().filter_map(|side| side.content.as_ref());
+    sides.chain(entry.has_version().then_some(&entry.content)).filter_map(|it| store.open(it))
 }

@@ -20,7 +20,9 @@ pub fn check(record: &Record, files: &[HubFile]) -> Result<(), String> {
         let (kept, contents) =
             (if save.is_spoilt { &all } else { &finished }, save.contents.borrow());
         require!(
-            contents.iter().any(|it| kept.contains(it)),
+            contents
+                .iter()
+                .any(|it| kept.contains(it) || record.salvage.is_named(save.machine, it)),
             "workstation {} saved {contents:?} at {}, and no file's history has it",
             save.machine.0,
             save.at.path
@@ -36,7 +38,7 @@ pub fn check(record: &Record, files: &[HubFile]) -> Result<(), String> {
 pub fn check_private(record: &Record, path: &str, found: &Option<Bytes>) -> Result<(), String> {
     let possible = record.private.get(path).map_or(&[None][..], Vec::as_slice);
     require!(
-        possible.contains(found),
+        possible.contains(found) || record.has_lost_history,
         "{path} holds {found:?}, and its only writer left one of {possible:?}"
     );
     Ok(())

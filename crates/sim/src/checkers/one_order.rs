@@ -5,8 +5,8 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use rushes_format::MachineId;
 use rushes_ledger::{
-    Applied, Change, ConflictReason, Entry, FileId, Name, NameKey, News, NoticeKind, OpId,
-    Submission, Update, VersionKind,
+    Applied, Change, ConflictReason, Entry, FileId, Name, NameKey, News, OpId, Submission, Update,
+    VersionKind,
 };
 
 use super::names::{Choice, Shown, Step, Taken, Turn};
@@ -129,16 +129,6 @@ fn check_turn(record: &Record, step: &Step, turn: &Turn) -> Result<(), String> {
             let (writings, lost) = (writings(new), &old.bytes);
             let is_allowed = writings.iter().any(|it| may_replace(record, step.machine, it, old));
             require!(is_allowed, "{:?} silently replaced {lost:?}", new.bytes);
-            let is_unread = writings.iter().all(|it| it.unread == Some(old.op));
-            let is_news = is_unread && old.author != step.machine && !lost.is_empty();
-            let has_told = step.notices.iter().any(|it| {
-                it.user == old.user
-                    && matches!(
-                        it.kind,
-                        NoticeKind::ReplacedUnread { .. } | NoticeKind::ReplacedInDoubt { .. }
-                    )
-            });
-            require!(!is_news || has_told, "nobody was told that {lost:?} was replaced unread");
         }
         // A rename carries the newest version, seen or not.
         (Some(old), None) => require!(
@@ -216,7 +206,13 @@ fn may_replace(record: &Record, machine: MachineId, writing: &Writing, old: &Sho
         all.clone().any(|it| it.name == writing.name && it.by != writing.by)
             && all.any(|it| it.by == writing.by && it.name.0.ends_with(b"@"))
     };
+    // An append moves no base (C24), and a loss of history may bring back what it had saved before.
+    let is_own_again = || {
+        let mut all = record.writings.get(&(machine, old.bytes.clone())).into_iter().flatten();
+        all.any(|it| it.name == writing.name && it.by == writing.by)
+    };
     old.bytes.is_empty()
+        || (record.has_lost_history && old.author == machine && is_own_again())
         || (old.author == machine && is_own_scratch())
         || (writing.is_backup && is_earlier_backup())
         || writing.extends.contains(&old.bytes)
@@ -362,7 +358,20 @@ pub fn check(record: &Record, files: &[HubFile]) -> Result<(), String> {
 
 /// Programs that take turns under a lock, all of them online, never conflict.
 pub fn check_locked(files: &[HubFile]) -> Result<(), String> {
-    let conflicted = files.iter().find(|file| file.path.starts_with("/locked") && file.sides > 0);
+    // A holder that is killed in a slow refill has deleted the file, and an edit of that conflicts (C11).
+    let was_lost = |file: &HubFile| {
+        let kinds = Vec::from_iter(file.history.iter().map(|(it, _)| it.kind));
+        let is_another = |it: &_| matches!(it, VersionKind::Side(why) if *why != ConflictReason::EditedAndDeleted);
+        file.sides > 0
+            && !kinds.iter().any(is_another)
+            && kinds.windows(2).any(|it| {
+                it.contains(&VersionKind::Deleted) && it.contains(&VersionKind::Unfinished)
+            })
+    };
+    let mut locked = files.iter().filter(|file| file.path.starts_with("/locked"));
+    let lost = locked.clone().find(|it| was_lost(it));
+    let conflicted = locked
+        .find(|file| file.sides > 0 && lost.is_none_or(|it| !file.path.starts_with(&it.path)));
     conflicted
         .map_or(Ok(()), |file| Err(format!("{} has a conflict in spite of its lock", file.path)))
 }

@@ -107,8 +107,14 @@ pub fn check_own_save(
         let mut since = record.remains.iter().filter(|it| it.after > last.index);
         since.any(|it| it.machine == machine && is_here(&it.at) && it.stages.contains(bytes))
     };
+    // That one may spell the name in another letter case, which a lookup does not find (N2).
+    let is_respelt = || {
+        let mut since = record.saves[last.index + 1..].iter().filter(|it| it.machine == machine);
+        let folder = record.saves[last.index].at.folder;
+        since.any(|it| it.at.folder != folder && is_here(&it.at) && it.at.name != *name)
+    };
     require!(
-        shown.is_some_and(|it| is_next(it) || is_left(it)),
+        shown.map_or_else(is_respelt, |it| is_next(it) || is_left(it)),
         "workstation {} shows {shown:?} at {name}, where its own {own:?} is queued",
         machine.0
     );

@@ -16,6 +16,8 @@ pub struct Faults {
     pub is_fair_weather: bool,
     /// Everyone works on three names, and saves are often slow.
     pub is_crowded: bool,
+    /// The share of programs that a workstation's second Unix user runs.
+    pub second_user: f64,
     pub message_lost: f64,
     pub message_repeated: f64,
     pub message_late: f64,
@@ -47,6 +49,7 @@ impl Faults {
         Self {
             is_fair_weather,
             is_crowded,
+            second_user: sometimes(0.4, 0.5),
             crash_at_answer: harsh(0.4, 0.2),
             message_lost: harsh(0.5, 0.2),
             message_repeated: sometimes(0.5, 0.2),
@@ -96,6 +99,7 @@ pub async fn trouble(machine: Rc<Machine>) {
 
 pub async fn trouble_the_hub(world: Rc<World>) {
     let mut backup = None;
+    let loses_bucket = world.faults.hub_restored > 0.0 && world.chance(0.4);
     while !world.is_calm.get() {
         world.pause_ms(1..2_000).await;
         if world.fault(world.faults.hub_outage) {
@@ -105,17 +109,23 @@ pub async fn trouble_the_hub(world: Rc<World>) {
             world.pause_ms(10..5_000).await;
             world.hub.borrow_mut().is_down = false;
         }
-        if world.fault(world.faults.hub_restored) {
-            let Some(earlier) = backup.take() else {
-                trace!(world, "hub backed up");
-                backup = Some(world.hub.borrow().clone());
-                continue;
-            };
+        if !world.fault(world.faults.hub_restored) {
+            continue;
+        }
+        let hub = &mut *world.hub.borrow_mut();
+        if !loses_bucket {
             trace!(world, "hub restored");
-            world.count("hubs restored from a backup");
-            world.hub.borrow_mut().restore(earlier, world.now());
-            let record = &mut *world.record.borrow_mut();
-            record.seen.forget_all(&record.decided);
+            world.count("hubs restored");
+            hub.restore(world.now());
+        } else if let Some((earlier, owners)) = backup.take() {
+            trace!(world, "hub and bucket put back");
+            world.count("histories lost");
+            hub.put_back(earlier, world.now());
+            world.owners.borrow_mut().put_back(owners);
+            world.record.borrow_mut().note_loss();
+        } else {
+            trace!(world, "bucket copied");
+            backup = Some((hub.clone(), world.owners.borrow().clone()));
         }
     }
 }

@@ -5,14 +5,16 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 use std::time::Duration;
 
-use rushes_drive::{QueuedChange, QueuedState, Source};
-use rushes_format::Receipt;
+use rushes_drive::{Content, Source};
+use rushes_format::{FileRef, Receipt};
 use rushes_ledger::{
     Answer, Change, Cursor, FileId, Hold, News, OpId, Outcome, Position, Query, Submission,
 };
 
 use super::workstation::Run;
 use super::{World, hub};
+use crate::Promise;
+use crate::checkers::salvage;
 use crate::executor::trace;
 
 pub const LONGEST_DELAY: Duration = Duration::from_secs(4);
@@ -131,12 +133,17 @@ impl Run {
         }
         link.cursor.set(hub.position().index);
         link.watched.take();
+        if hub.ask(id, &Query::Knows(self.drive.borrow().position())) == Ok(Answer::Knows(false)) {
+            trace!(self.world, "{} finds that the hub has lost history", id.0);
+            self.world.record.borrow_mut().seen.forget(id);
+            self.with_drive(|drive, now| drive.handle_history_lost(now));
+            self.require_notice("has gone back");
+        }
+        self.with_drive(|drive, now| match drive.questions_after_loss().is_empty() {
+            true => drive.handle_undecided(now, hub.position(), &BTreeSet::new()),
+            false => self.spawn(|run| run.ask_what_is_lost(link.era.get())),
+        });
         self.with_drive(|drive, now| {
-            if hub.ask(id, &Query::Knows(drive.position())) == Ok(Answer::Knows(false)) {
-                trace!(self.world, "{} finds that the hub has lost history", id.0);
-                self.world.record.borrow_mut().seen.forget(id);
-                drive.handle_history_lost(now);
-            }
             drive.handle_online(now, false);
             let reservations = Query::Reservations { from: Cursor::default() };
             for question in
@@ -154,6 +161,37 @@ impl Run {
                 }
             }
         });
+    }
+
+    fn require_notice(&self, words: &str) {
+        if !self.last_notice.take().contains(words) {
+            let id = self.machine.id.0;
+            self.world
+                .fail(Promise::NeverDropped, format!("workstation {id} never said {words:?}"));
+        }
+    }
+
+    async fn ask_what_is_lost(self: Rc<Self>, era: Option<u64>) {
+        let world = &self.world;
+        while era == Some(world.hub.borrow().era) {
+            let questions = self.with_drive(|drive, _| drive.questions_after_loss());
+            let (position, mut missing) = (world.hub.borrow().position(), BTreeSet::new());
+            for question in questions {
+                match world.hub.borrow().ask(self.machine.id, &question) {
+                    Ok(Answer::Operations(ops)) => missing.extend(ops),
+                    other => panic!("{question:?} got {other:?}"),
+                }
+            }
+            if world.bug == Some(crate::Bug::SkipLostSave) {
+                missing.pop_last();
+            }
+            travel(world).await;
+            if self.delivers() && self.link.era.get() == era {
+                return self
+                    .with_drive(|drive, now| drive.handle_undecided(now, position, &missing));
+            }
+            world.pause_ms(0..1_000).await;
+        }
     }
 
     /// Some of what the feed owes, in order.
@@ -248,6 +286,13 @@ impl Run {
         travel(world).await;
         world.wait_until(|| !self.machine.is_cut.get()).await;
         let file = match source {
+            Source::Blocks(file) if self.has_lost_blocks(file) => {
+                let bytes = world.store.borrow().open(&rushes_ledger::Content::Blocks(file));
+                world.count("recovered saves with no blocks");
+                world.record.borrow_mut().salvage.named_as_lost.insert((self.machine.id, bytes));
+                self.with_drive(|drive, now| drive.handle_lost_blocks(now, source));
+                return self.require_notice("has lost its save");
+            }
             Source::Blocks(file) => file,
             Source::Snapshot(id) => {
                 let Some(bytes) = self.machine.disk.borrow().snapshots.get(&id).cloned() else {
@@ -260,6 +305,20 @@ impl Run {
         self.with_drive(|drive, now| drive.handle_published(now, source, file, receipt));
     }
 
+    /// One in seven of the lost saves has. Those of any other save are in the bucket.
+    fn has_lost_blocks(&self, file: FileRef) -> bool {
+        let hub::Hub { decided, era, .. } = &*self.world.hub.borrow();
+        if !(u64::from(file.root.0[7]) + era).is_multiple_of(7) {
+            return false;
+        }
+        let mut saves = self.drive.borrow().queued_saves();
+        saves.retain(|it| it.content == Some(Content::Blocks(file)));
+        !saves.is_empty()
+            && saves
+                .iter()
+                .all(|it| it.path.to_string().contains(salvage::NOTE) && !decided.contains(&it.id))
+    }
+
     pub fn send_soon(self: &Rc<Self>) {
         if !self.link.is_sending.replace(true) {
             self.spawn(|run| async move {
@@ -269,24 +328,10 @@ impl Run {
                 if !batch.is_empty() {
                     let era = run.link.era.get();
                     let knows_of_hold = run.link.note_sent(&batch);
-                    run.excuse_reserved_saves(&batch);
                     run.all_synced().await;
                     run.send(batch, era, knows_of_hold).await;
                 }
             });
-        }
-    }
-
-    /// After a restore the workstation itself holds saves for a reservation that the hub has lost. A
-    /// marker in `batch` need not follow those that it reports so.
-    fn excuse_reserved_saves(&self, batch: &[Submission]) {
-        let is_reserved = |it: &QueuedChange| matches!(&it.state, QueuedState::Held(why) if why.contains(" is reserved by "));
-        let mut record = self.world.record.borrow_mut();
-        for sent in batch.iter().filter(|_| self.world.hub.borrow().era > 0) {
-            if let Some(saves) = record.markers.get_mut(&sent.operation.id) {
-                let queued = self.drive.borrow().queued_saves();
-                saves.retain(|save| !queued.iter().any(|it| it.id == *save && is_reserved(it)));
-            }
         }
     }
 

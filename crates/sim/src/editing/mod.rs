@@ -33,6 +33,7 @@ use self::mount::Process;
 use self::record::{Bytes, Record, Store};
 use self::workstation::Machine;
 use crate::checkers::guard::Guard;
+use crate::checkers::owners::Owners;
 use crate::checkers::whole_reads::Gap;
 use crate::checkers::{never_dropped, one_order, whole_reads};
 use crate::executor::{Executor, Life, trace};
@@ -40,8 +41,6 @@ use crate::{Bug, Promise, Report, Scenario, Trial};
 
 /// Longer than any reservation, lease or retry here.
 const SETTLING_TIME: Duration = Duration::from_secs(120);
-/// Longer than a workstation takes to ask the hub again about what it has lost.
-const GIVING_UP_TIME: Duration = Duration::from_secs(70);
 
 pub struct World {
     executor: Executor,
@@ -54,6 +53,7 @@ pub struct World {
     store: RefCell<Store>,
     record: RefCell<Record>,
     guard: RefCell<Guard>,
+    owners: RefCell<Owners>,
     gaps: RefCell<Vec<Gap>>,
     last_number: Cell<u32>,
     /// For tasks that belong to no workstation.
@@ -95,6 +95,7 @@ pub fn run(trial: Trial) -> Report {
         store: RefCell::default(),
         record: RefCell::default(),
         guard: RefCell::default(),
+        owners: RefCell::default(),
         gaps: RefCell::default(),
         last_number: Cell::new(0),
         life: Life::default(),
@@ -115,12 +116,6 @@ async fn story(world: Rc<World>, machines: Vec<Rc<Machine>>) {
     trace!(world, "calm");
     world.is_calm.set(true);
     world.sleep(link::LONGEST_DELAY).await;
-    // What the hub has lost, and its author's disk too, nobody can bring back.
-    if world.hub.borrow().era > 0 && machines.iter().any(|machine| machine.disks.get() > 1) {
-        world.sleep(GIVING_UP_TIME).await;
-        world.hub.borrow_mut().manage(rushes_ledger::Action::GiveUpRecovery, world.now());
-        world.sleep(GIVING_UP_TIME).await;
-    }
     let deadline = world.now() + SETTLING_TIME;
     let is_settled = || machines.iter().all(|machine| machine.is_settled());
     // The log must stand still for a while, since the last commit takes a moment to be heard of.
@@ -146,6 +141,10 @@ async fn story(world: Rc<World>, machines: Vec<Rc<Machine>>) {
     let record = world.record.borrow();
     world.check(Promise::NeverDropped, never_dropped::check(&record, &files));
     world.check(Promise::OneOrder, one_order::check(&record, &files));
+    let survivors =
+        Vec::from_iter(machines.iter().filter(|it| it.disks.get() == 1).map(|it| it.id));
+    let decided = &world.hub.borrow().decided;
+    world.check(Promise::NeverDropped, record.salvage.check(&survivors, decided, &files));
     if world.faults.is_fair_weather {
         world.check(Promise::OneOrder, one_order::check_locked(&files));
     }

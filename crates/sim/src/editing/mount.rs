@@ -27,6 +27,8 @@ pub struct Occupant {
     pub draft: Option<Bytes>,
 }
 
+/// The Unix users of every workstation.
+pub const USERS: [u32; 2] = [1000, 1001];
 const REQUEST_PATIENCE: Duration = Duration::from_secs(3);
 
 /// A name in a folder that a program has found.
@@ -99,7 +101,8 @@ pub struct Process {
 impl Process {
     pub fn new(run: Rc<Run>, program: &str) -> Self {
         let process = ProcessId { pid: run.world.next_number(), started: 0 };
-        let caller = Caller { uid: 1000, process, ancestors: Vec::new(), program: program.into() };
+        let uid = USERS[usize::from(run.world.chance(run.world.faults.second_user))];
+        let caller = Caller { uid, process, ancestors: Vec::new(), program: program.into() };
         Self { world: run.world.clone(), run, caller, memory: RefCell::default() }
     }
 
@@ -374,6 +377,10 @@ impl Process {
             trace!(self.world, "{} opens {} with {flags:?}: {result:?}", self.label(), at.path);
             let (present, opened) = result?;
             let start = opened.starts_as.as_ref().and_then(|content| self.bytes(content));
+            if flags.truncate {
+                let saved = present.as_ref().map(|it| &it.bytes);
+                self.run.witness_taking(&self.caller, saved, Some(opened.draft));
+            }
             let mut disk = self.run.machine.disk.borrow_mut();
             let draft = disk.drafts.entry(opened.draft).or_default();
             if let Some(start) = start.or(flags.truncate.then(Bytes::new)) {
@@ -392,6 +399,7 @@ impl Process {
         let bytes = disk.drafts.entry(draft).or_default();
         bytes.push(mark);
         trace!(self.world, "{} writes {bytes:?}", self.label());
+        self.run.witness(&self.caller, |owners, by| owners.note_write(by, bytes));
         drop(disk);
         self.note_write(handle, is_last);
         self.run.with_drive(|drive, now| drive.wrote(now, handle, Some(self.caller.process)));
@@ -408,6 +416,8 @@ impl Process {
     }
 
     pub fn read_through(&self, file: &File) {
+        let marks = self.run.machine.disk.borrow().drafts[&file.opened.draft].clone();
+        self.run.witness(&self.caller, |owners, by| owners.note_load(by, &marks));
         self.run.with_drive(|drive, now| drive.read_through(now, file.opened.handle));
     }
 
@@ -538,7 +548,13 @@ impl Process {
 
     /// As a `rushes` command would. `None` if no answer came.
     pub async fn request(&self, change: Change) -> Option<Outcome> {
-        let id = self.call(|drive, now| drive.request(now, change.clone())).await.ok()?;
+        let ask = |drive: &mut Drive, now| {
+            let id = drive.request(now, change.clone())?;
+            drive.sign_request(now, id, &self.caller);
+            self.witness_request(&change);
+            Ok(id)
+        };
+        let id = self.call(ask).await.ok()?;
         let deadline = self.world.now() + REQUEST_PATIENCE;
         let is_over = || self.run.answers.borrow().contains_key(&id) || self.world.now() > deadline;
         self.world.wait_until(is_over).await;

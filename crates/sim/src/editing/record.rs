@@ -10,6 +10,7 @@ use rushes_format::{BlockId, BlockKey, FileRef, MachineId};
 use rushes_ledger::{Content, FileId, Name, NameKey, OpId, Reservation, ReservationId, Time};
 
 use super::mount::Location;
+use crate::checkers::salvage::Salvage;
 use crate::checkers::whole_reads::Seen;
 
 /// A file's content. Each save writes a mark of its own twice, so half a save can be recognised.
@@ -114,8 +115,6 @@ pub struct Writing {
     pub is_backup: bool,
     /// The version that it may replace with no conflict, where that is certain.
     pub entitled: Option<OpId>,
-    /// The version that it began to replace, if nobody here had read or written that.
-    pub unread: Option<OpId>,
     /// The machine's own reservation over the file when the program opened it.
     pub reservation: Option<Grant>,
 }
@@ -192,8 +191,6 @@ pub struct Record {
     pub last_saves: BTreeMap<(MachineId, FileId, NameKey), LastSave>,
     /// When a program on each machine first read, wrote, opened, moved or removed each content.
     pub met: BTreeMap<(MachineId, Bytes), Tick>,
-    /// Those that a program other than a previewer has read or saved there.
-    pub familiar: BTreeSet<(MachineId, Bytes)>,
     clock_jumps: BTreeMap<MachineId, Tick>,
     pub placeholders: BTreeSet<OpId>,
     /// Versions that are a renderer's alone, and contents that one was the last to write to.
@@ -221,6 +218,8 @@ pub struct Record {
     /// What was last removed or renamed away from each of those.
     pub vacated: BTreeMap<String, Bytes>,
     pub seen: Seen,
+    pub salvage: Salvage,
+    pub has_lost_history: bool,
 }
 
 impl Record {
@@ -259,6 +258,20 @@ impl Record {
     pub fn was_renamed_back(&self, machine: MachineId, name: &NameKey, known: &Knowledge) -> bool {
         let was = |it: &Bytes| self.renamed_back.contains(&(machine, name.clone(), it.clone()));
         known.contents.as_ref().is_some_and(|it| it.borrow().iter().any(was))
+    }
+
+    /// Every file may go back, even one that a single program writes.
+    pub fn note_loss(&mut self) {
+        self.has_lost_history = true;
+        self.seen.forget_all(&self.decided);
+        self.private.clear();
+    }
+
+    /// A program that found a name empty may not replace what a loss has brought back to it.
+    pub fn withdraw_entitlements(&mut self) {
+        for writing in self.writings.values_mut().flatten().filter(|it| it.found_none) {
+            writing.entitled.take_if(|it| self.cleared.contains(&(writing.name.clone(), *it)));
+        }
     }
 
     /// The machine has the disk that it had at `copied`, so what it did since is owed no longer.

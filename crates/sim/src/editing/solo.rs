@@ -7,7 +7,7 @@ use std::rc::Rc;
 
 use rushes_drive::Errno;
 
-use super::mount::{Location, Process};
+use super::mount::{Location, Process, USERS};
 use super::record::Bytes;
 use super::saving::{Ending, Style};
 use super::witness::Motive;
@@ -18,7 +18,8 @@ use crate::checkers::never_dropped;
 pub async fn work(run: Rc<Run>) {
     let world = run.world.clone();
     while !world.is_calm.get() {
-        let process = Process::new(run.clone(), "editor");
+        let mut process = Process::new(run.clone(), "editor");
+        process.caller.uid = USERS[0];
         for _ in 0..world.between(1..6) {
             world.pause_ms(if world.chance(0.15) { 0..3_000 } else { 0..100 }).await;
             // Offline, a folder that was never visited cannot be used.
@@ -91,6 +92,9 @@ impl Process {
     }
 
     fn expect(&self, at: &Location, possible: Vec<Option<Bytes>>) {
-        self.world.record.borrow_mut().private.insert(at.path.clone(), possible);
+        let mut record = self.world.record.borrow_mut();
+        if !record.has_lost_history {
+            record.private.insert(at.path.clone(), possible);
+        }
     }
 }

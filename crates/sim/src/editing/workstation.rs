@@ -79,9 +79,7 @@ impl Machine {
         let incarnation = self.id.0 << 16 | u64::from(world.next_number());
         trace!(world, "{} starts as {incarnation:x}", self.id.0);
         let rows = rushes_drive::RowsInMemory::holding(self.disk.borrow().rows.clone());
-        // A disk that is put back forgets commits, and a run is too short to wait minutes for those.
-        let settings = Settings { resend_wait_seconds: 15, ..Settings::default() };
-        let drive = Drive::recover(settings, self.id, incarnation.into(), rows);
+        let drive = Drive::recover(Settings::default(), self.id, incarnation.into(), rows);
         let run = Rc::new(Run {
             machine: self.clone(),
             world: world.clone(),
@@ -96,6 +94,7 @@ impl Machine {
             drafts: RefCell::default(),
             user: RefCell::default(),
             programs: Cell::new(0),
+            last_notice: RefCell::default(),
         });
         self.run.replace(Rc::downgrade(&run));
         world.guard.borrow_mut().note_start(self.id);
@@ -195,6 +194,7 @@ pub struct Run {
     /// It starts empty, as a crash may lose the note of a read.
     pub user: RefCell<Memory>,
     programs: Cell<u32>,
+    pub last_notice: RefCell<String>,
 }
 
 impl Run {
@@ -302,6 +302,7 @@ impl Run {
                 self.spawn(|run| previewer::look_at(run, folder, name));
             }
             Task::Notify(notice) => {
+                self.last_notice.replace(notice.text.clone());
                 trace!(
                     self.world,
                     "{} is told: {} {}", self.machine.id.0, notice.path, notice.text

@@ -6,6 +6,8 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
+use crate::Hindrance;
+
 /// Offices keep to another store for this long, and then try this one again.
 pub const FAILURE_REMEMBERED: Duration = Duration::from_secs(10);
 
@@ -17,7 +19,7 @@ struct State {
     open_count: usize,
     /// While requests are open: when the first began, or the latest was answered.
     waiting_since: Option<Instant>,
-    failure: Option<(Instant, String)>,
+    failure: Option<(Instant, Hindrance)>,
 }
 
 /// Counts a request as open until it is dropped.
@@ -31,11 +33,16 @@ impl Flow {
         Open(self)
     }
 
+    /// Part of an answer has arrived.
+    pub fn handle_progress(&self) {
+        self.0.lock().waiting_since.iter_mut().for_each(|since| *since = Instant::now());
+    }
+
     pub fn is_stalled_for(&self, time: Duration) -> bool {
         self.0.lock().waiting_since.is_some_and(|since| since.elapsed() >= time)
     }
 
-    pub fn failure_within(&self, time: Duration) -> Option<String> {
+    pub fn failure_within(&self, time: Duration) -> Option<Hindrance> {
         let failure = self.0.lock().failure.clone();
         failure.filter(|(at, _)| at.elapsed() < time).map(|(_, cause)| cause)
     }
@@ -43,7 +50,7 @@ impl Flow {
     /// What is wrong, if requests have lately failed, or none has ended for `patience`.
     pub fn complaint(&self, patience: Duration) -> Option<String> {
         let stall = || self.is_stalled_for(patience).then(|| "requests are not ending".into());
-        self.failure_within(FAILURE_REMEMBERED).or_else(stall)
+        self.failure_within(FAILURE_REMEMBERED).map(|it| it.to_string()).or_else(stall)
     }
 
     pub fn forget_failure(&self) {
@@ -56,7 +63,7 @@ impl Open<'_> {
         let mut state = self.0.0.lock();
         match result {
             Ok(_) => state.waiting_since = Some(Instant::now()),
-            Err(error) => state.failure = Some((Instant::now(), format!("{error:#}"))),
+            Err(error) => state.failure = Some((Instant::now(), Hindrance::of(error))),
         }
     }
 }

@@ -4,22 +4,30 @@
 //! id in it, and works from that descriptor: nothing is read from, or written to, a bare mount point.
 
 use std::fs::File;
+use std::io::ErrorKind::{QuotaExceeded, StorageFull};
 use std::io::{self, Read, Write};
 use std::path::Path;
 
 use anyhow::{Result, ensure};
 use bytes::Bytes;
-use rushes_format::MAX_BLOCK_BYTES;
+use parking_lot::Mutex;
 use rustix::fs::{Advice, AtFlags, Mode, OFlags, Stat};
 use rustix::io::Errno;
 
-use super::objects::{ID_PATH, Outside, WRONG_ID};
+use super::log::LOG_PATH;
+use super::objects::{Creation, ID_PATH, Outside, WRONG_ID, max_bytes};
+use crate::HindranceKind;
 
 /// The bucket is there, but its disk cannot give this one object. That is how btrfs and ZFS report
 /// rot, and any disk a bad sector.
 #[derive(Debug, thiserror::Error)]
 #[error("an object is unreadable: {0}")]
 pub struct Unreadable(pub(super) String);
+
+/// Room that is given up for the hub's log when the disk fills, since nothing commits without that.
+const RESERVE_PATH: &str = "v1/reserve";
+/// A thousand small segments.
+const RESERVE_BYTES: usize = 4 << 20;
 
 pub struct Folder(File);
 
@@ -56,6 +64,60 @@ impl Folder {
 
     /// Returns once the object is on stable storage.
     pub fn write(&self, name: &Path, bytes: &[u8]) -> Result<Outside> {
+        let (draft, file) = self.draft(name, bytes)?;
+        rustix::fs::renameat(&self.0, &draft, &self.0, name)
+            .inspect_err(|_| self.discard(&draft))?;
+        self.settle(name)?;
+        Ok(outside(rustix::fs::fstat(&file)?))
+    }
+
+    /// As [`Self::write`], unless the name is taken. NFS cannot rename on that condition, but it links.
+    pub fn create(&self, name: &Path, bytes: &[u8]) -> io::Result<Creation> {
+        let (draft, _) = self.draft(name, bytes)?;
+        let linked = rustix::fs::linkat(&self.0, &draft, &self.0, name, AtFlags::empty());
+        self.discard(&draft);
+        match linked {
+            Ok(()) => self.settle(name).map(|()| Creation::Made),
+            Err(Errno::EXIST) => Ok(Creation::Taken),
+            Err(Errno::PERM | Errno::OPNOTSUPP | Errno::NOSYS) => Ok(Creation::Refused),
+            Err(error) => Err(error.into()),
+        }
+    }
+
+    /// A synced file beside `name`, and what it is called.
+    fn draft(&self, name: &Path, bytes: &[u8]) -> io::Result<(String, File)> {
+        let is_of_log = name.starts_with(LOG_PATH);
+        if !is_of_log && !bytes.is_empty() {
+            self.keep_reserve()?;
+        }
+        match self.fill_draft(name, bytes) {
+            Err(error) if is_of_log && matches!(error.kind(), StorageFull | QuotaExceeded) => {
+                self.discard(RESERVE_PATH);
+                self.fill_draft(name, bytes)
+            }
+            drafted => drafted,
+        }
+    }
+
+    /// Once the reserve has been given up, only the log is written until there is room for it again.
+    fn keep_reserve(&self) -> io::Result<()> {
+        static ONE_AT_A_TIME: Mutex<()> = Mutex::new(());
+        let is_there = || rustix::fs::statat(&self.0, RESERVE_PATH, AtFlags::empty()).is_ok();
+        if is_there() {
+            return Ok(());
+        }
+        let _one_at_a_time = ONE_AT_A_TIME.lock();
+        if is_there() {
+            return Ok(());
+        }
+        // Zeros would take no room on a disk that compresses.
+        let mut noise = vec![0; RESERVE_BYTES];
+        rand::fill(&mut noise[..]);
+        let (draft, _) = self.fill_draft(RESERVE_PATH.as_ref(), &noise)?;
+        Ok(rustix::fs::renameat(&self.0, &draft, &self.0, RESERVE_PATH)?)
+    }
+
+    fn fill_draft(&self, name: &Path, bytes: &[u8]) -> io::Result<(String, File)> {
         // Listings leave out names that end in this way.
         let draft = format!("{}#{}", name.display(), rand::random::<u64>());
         let create = || self.file(draft.as_ref(), OFlags::WRONLY | OFlags::CREATE | OFlags::EXCL);
@@ -63,12 +125,14 @@ impl Folder {
             Some(file) => file,
             None => self.make_folders_above(name).and_then(|()| create())?,
         };
-        let written = file.write_all(bytes).and_then(|()| file.sync_all());
-        let named =
-            written.and_then(|()| Ok(rustix::fs::renameat(&self.0, &draft, &self.0, name)?));
-        named.inspect_err(|_| _ = rustix::fs::unlinkat(&self.0, &draft, AtFlags::empty()))?;
-        self.settle(name)?;
-        Ok(outside(rustix::fs::fstat(&file)?))
+        file.write_all(bytes)
+            .and_then(|()| file.sync_all())
+            .inspect_err(|_| self.discard(&draft))?;
+        Ok((draft, file))
+    }
+
+    fn discard(&self, name: &str) {
+        let _ = rustix::fs::unlinkat(&self.0, name, AtFlags::empty());
     }
 
     /// Makes a name that shows in its folder as safe as one that was written here.
@@ -92,10 +156,10 @@ impl Folder {
         Ok(rustix::fs::openat(&self.0, name, flags, mode)?.into())
     }
 
-    /// Nothing longer than a block was ever written, so one byte more is enough to fail its hash.
+    /// One byte more than was ever written is enough to fail a hash or a seal.
     fn read_file(&self, name: &Path) -> io::Result<Bytes> {
         let file = self.file(name, OFlags::RDONLY)?;
-        let length = file.metadata()?.len().min(MAX_BLOCK_BYTES as u64 + 1);
+        let length = file.metadata()?.len().min(max_bytes(name) + 1);
         let mut bytes = vec![0; length as usize];
         (&file).read_exact(&mut bytes)?;
         Ok(bytes.into())
@@ -103,9 +167,9 @@ impl Folder {
 
     /// Tells a fault of one object from a fault of the disk, or of this process.
     fn judge<T>(&self, result: io::Result<T>) -> Result<Option<T>> {
-        absent_as_none(result).or_else(|error| match Errno::from_io_error(&error) {
-            Some(Errno::MFILE | Errno::NFILE | Errno::NOMEM) => Err(error.into()),
-            _ => self.reach_disk().and(Err(Unreadable(error.to_string()).into())),
+        absent_as_none(result).or_else(|error| match HindranceKind::of_call(&error) {
+            Some(_) => Err(error.into()),
+            None => self.reach_disk().and(Err(Unreadable(error.to_string()).into())),
         })
     }
 }

@@ -7,6 +7,7 @@ use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::flow::Flow;
+use crate::Hindrance;
 
 /// A request that has waited this long has the bucket probed, unless others are being answered.
 const SUSPICIOUS_WAIT: Duration = Duration::from_millis(150);
@@ -21,6 +22,10 @@ const MIN_LATE_MARGIN: Duration = Duration::from_millis(30);
 /// With no request of a kind ending for this long, offices do better at another store.
 const READ_PATIENCE: Duration = Duration::from_secs(1);
 const WRITE_PATIENCE: Duration = Duration::from_secs(5);
+/// A request that has been failing for this long is worth telling people of.
+const NOTABLE_SETBACK: Duration = Duration::from_secs(1);
+/// Time for somebody whose read has failed to ask why.
+const SETBACK_REMEMBERED: Duration = Duration::from_secs(60);
 
 /// The time that one kind of request takes, estimated as TCP estimates a round trip.
 #[derive(Default)]
@@ -50,6 +55,10 @@ impl Latency {
         self.0.lock().map(|it| it.mean + (4 * it.deviation).max(it.mean / 2).max(MIN_LATE_MARGIN))
     }
 
+    pub fn usual(&self) -> Duration {
+        self.0.lock().unwrap_or_default().mean
+    }
+
     pub fn unloaded(&self) -> Duration {
         self.0.lock().unwrap_or_default().floor
     }
@@ -62,7 +71,8 @@ pub struct Health {
     pub reading: Flow,
     pub writing: Flow,
     answered_at: Mutex<Option<Instant>>,
-    last_failure: Mutex<Option<String>>,
+    last_failure: Mutex<Option<Hindrance>>,
+    setback: Mutex<Option<(Instant, Hindrance)>>,
     suspicion: Notify,
 }
 
@@ -72,8 +82,28 @@ impl Health {
         *self.last_failure.lock() = None;
     }
 
-    pub fn handle_failure(&self, cause: String) {
+    pub fn handle_failure(&self, cause: Hindrance) {
         *self.last_failure.lock() = Some(cause);
+    }
+
+    /// A request has `lost` this much time to failures. Others may be getting through.
+    pub fn handle_setback(&self, cause: Hindrance, lost: Duration) {
+        if lost >= NOTABLE_SETBACK {
+            *self.setback.lock() = Some((Instant::now(), cause));
+        }
+    }
+
+    pub fn setback(&self) -> Option<String> {
+        let (at, cause) = self.setback.lock().clone()?;
+        let age = Some(at.elapsed()).filter(|age| *age < SETBACK_REMEMBERED)?;
+        Some(format!("{cause}, last seen {} s ago", age.as_secs()))
+    }
+
+    /// Returns when the bucket comes back from being away.
+    pub async fn recovery(&self) {
+        let mut trouble = self.trouble.subscribe();
+        let _ = trouble.wait_for(Option::is_some).await;
+        let _ = trouble.wait_for(Option::is_none).await;
     }
 
     /// Has the bucket probed now.
@@ -81,11 +111,12 @@ impl Health {
         self.suspicion.notify_one();
     }
 
-    /// What is wrong with real requests, even if the bucket answers its probes.
-    pub fn impairment(&self) -> Option<String> {
+    /// `upload_time` is what the link needs for the writes that are under way.
+    pub fn impairment(&self, upload_time: Duration) -> Option<String> {
         let reading = self.reading.complaint(READ_PATIENCE).map(|it| format!("reading: {it}"));
-        reading
-            .or_else(|| self.writing.complaint(WRITE_PATIENCE).map(|it| format!("writing: {it}")))
+        reading.or_else(|| {
+            self.writing.complaint(WRITE_PATIENCE + upload_time).map(|it| format!("writing: {it}"))
+        })
     }
 
     /// Whether an answer from a page cache would prove nothing.
@@ -93,8 +124,8 @@ impl Health {
         self.trouble.borrow().is_some() || self.reading.is_stalled_for(READ_PATIENCE)
     }
 
-    pub fn cause(&self) -> String {
-        self.last_failure.lock().clone().unwrap_or_else(|| "it does not answer".into())
+    pub fn cause(&self) -> Hindrance {
+        self.last_failure.lock().clone().unwrap_or_else(Hindrance::silence)
     }
 
     /// Runs beside a request for as long as it waits.
@@ -108,9 +139,11 @@ impl Health {
     }
 
     /// Keeps `trouble` current. `probe` returns once the bucket has answered, rightly or wrongly.
+    /// It is given at least the `allowance` for the load on the link.
     pub async fn watch<F: Future<Output = anyhow::Result<()>>>(
         &self,
         latency: &Latency,
+        allowance: impl Fn() -> Duration,
         probe: impl Fn() -> F,
     ) -> ! {
         loop {
@@ -118,15 +151,16 @@ impl Health {
                 let _ = timeout(IDLE_PROBE_INTERVAL, self.suspicion.notified()).await;
             }
             let patience = MIN_PROBE_PATIENCE.max(2 * latency.late().unwrap_or_default());
-            let mut probing = std::pin::pin!(probe());
+            let (began, mut probing) = (Instant::now(), std::pin::pin!(probe()));
             let verdict = loop {
                 match timeout(patience, &mut probing).await {
                     Ok(verdict) => break verdict,
                     Err(_) if self.has_answered_within(patience) => self.set(None),
-                    Err(_) => self.set(Some(self.cause())),
+                    Err(_) if began.elapsed() < allowance() => {}
+                    Err(_) => self.set(Some(self.cause().to_string())),
                 }
             };
-            self.set(verdict.err().map(|error| format!("{error:#}")));
+            self.set(verdict.err().map(|error| Hindrance::of(&error).to_string()));
             sleep(PROBE_SPACING).await;
         }
     }
@@ -143,6 +177,7 @@ impl Health {
                     Some(cause) => tracing::warn!("the bucket is away: {cause}"),
                     None => {
                         tracing::info!("the bucket is back");
+                        self.setback.lock().take();
                         self.reading.forget_failure();
                         self.writing.forget_failure();
                     }

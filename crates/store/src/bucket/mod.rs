@@ -5,6 +5,9 @@
 //! v1/blocks/ab/abcd…    one sealed block, under its id
 //! v1/stamps/ab/abcd…    empty: tells the bucket from an older copy of it
 //! v1/objects/NAME       the hub's backups
+//! v1/log/…              the hub's log
+//! v1/reserve            in a folder: room that is kept for the log
+//! v1/probe              empty: shows whether an object can be created only once
 //! ```
 //!
 //! A bucket can lose what it held. So memory may say that a block is lacking, or spare a request
@@ -14,9 +17,14 @@ mod claim;
 mod flow;
 mod folder;
 mod health;
+mod log;
 mod objects;
 mod records;
+mod requests;
+mod s3;
 mod stamps;
+mod window;
+mod writes;
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -28,17 +36,22 @@ pub use claim::Claim;
 use folder::Unreadable;
 use object_store::path::Path;
 pub(crate) use objects::Ailing;
-pub use objects::{Backend, S3Settings};
+pub use objects::Backend;
 use objects::{Depth, Objects, Outside};
 use parking_lot::Mutex;
 use quick_cache::Weighter;
 use quick_cache::sync::Cache;
 use records::Records;
 use rushes_format::{BlockId, BlockKind, Child, VerifiedBlock};
+use rushes_wire::Due;
+pub use s3::{S3Keys, S3Settings};
 pub use stamps::{OlderCopy, Stamp, StampFile};
-use tokio::sync::{Semaphore, broadcast};
+use tokio::sync::{Semaphore, broadcast, watch};
 use tokio::time::timeout;
 use tokio_util::task::AbortOnDropHandle;
+use writes::Writes;
+
+use crate::{Hindrance, HindranceKind};
 
 /// A terabyte of blocks.
 const BLOCKS_REMEMBERED: usize = 1 << 20;
@@ -76,6 +89,7 @@ pub struct Bucket {
     /// Those of which a reader found no sound copy.
     damaged: Mutex<BTreeSet<BlockId>>,
     children: Cache<BlockId, Arc<[Child]>, ByChildren>,
+    writes: Writes,
     records: Arc<Records>,
     arrivals: broadcast::Sender<Arrival>,
     pub(crate) wide_walks: Semaphore,
@@ -122,6 +136,7 @@ impl Bucket {
             absent_since: Cache::new(BLOCKS_REMEMBERED),
             damaged: Mutex::default(),
             children: Cache::with_weighter(4096, BLOCKS_REMEMBERED as u64, ByChildren),
+            writes: Writes::default(),
             records,
             arrivals: broadcast::Sender::new(MAX_UNHEARD_ARRIVALS),
             wide_walks: Semaphore::new(crate::walk::MAX_WIDE_WALKS),
@@ -141,7 +156,11 @@ impl Bucket {
     /// Says what is wrong with the bucket, whenever it is asked.
     pub fn trouble(&self) -> impl Fn() -> Option<String> + use<> {
         let objects = self.objects.clone();
-        move || objects.health.trouble.borrow().clone().or_else(|| objects.health.impairment())
+        move || objects.health.trouble.borrow().clone().or_else(|| objects.impairment())
+    }
+
+    pub(crate) fn complaint(&self) -> Option<String> {
+        self.objects.complaint()
     }
 
     pub(crate) fn is_away(&self) -> bool {
@@ -149,7 +168,7 @@ impl Bucket {
     }
 
     pub(crate) fn is_impaired(&self) -> bool {
-        self.objects.health.impairment().is_some()
+        self.objects.impairment().is_some()
     }
 
     /// Fails unless what has been found so far was found in the studio's bucket.
@@ -165,7 +184,7 @@ impl Bucket {
     /// Fails if a write has only just done so.
     pub(crate) fn check_writable(&self) -> Result<()> {
         let failure = self.objects.health.writing.failure_within(WRITE_REST);
-        failure.map_or(Ok(()), |cause| Err(anyhow::Error::msg(cause).context(Ailing)))
+        failure.map_or(Ok(()), |cause| Err(anyhow::Error::new(cause).context(Ailing)))
     }
 
     /// Within the last few seconds.
@@ -188,10 +207,30 @@ impl Bucket {
     }
 
     /// Returns once the block is on stable storage. Replaces a damaged copy.
-    pub(crate) async fn put(&self, block: &VerifiedBlock) -> Result<()> {
+    /// If it becomes `unwanted` before its turn has come, it is not sent.
+    pub(crate) async fn put(
+        &self,
+        block: &VerifiedBlock,
+        urgency: watch::Receiver<Due>,
+        unwanted: impl Future<Output = ()>,
+    ) -> Result<()> {
+        self.writes.share(block.id(), self.write(block, urgency, unwanted)).await
+    }
+
+    /// Waits for a write of this block that is under way, and returns whether there was one that worked.
+    pub(crate) async fn is_being_stored(&self, id: BlockId) -> bool {
+        self.writes.outcome(id).await
+    }
+
+    async fn write(
+        &self,
+        block: &VerifiedBlock,
+        urgency: watch::Receiver<Due>,
+        unwanted: impl Future<Output = ()>,
+    ) -> Result<()> {
         self.epoch().await?;
         let id = block.id();
-        let written = self.objects.write(&path(id), block.bytes()).await;
+        let written = self.objects.write_by(urgency, &path(id), block.bytes(), unwanted).await;
         self.outsides.insert(id, written.with_context(|| format!("cannot store block {id}"))?);
         self.hashed_at.insert(id, Instant::now());
         if let (Ok(BlockKind::Index), Ok(children)) = (block.kind(), block.children()) {
@@ -218,20 +257,38 @@ impl Bucket {
     }
 
     /// `None` if there is no sound copy.
-    pub(crate) async fn get(&self, id: BlockId) -> Result<Option<VerifiedBlock>> {
-        self.read(id, Depth::PageCache).await
+    pub(crate) async fn get(
+        &self,
+        id: BlockId,
+        urgency: watch::Receiver<Due>,
+    ) -> Result<Option<VerifiedBlock>> {
+        self.read(id, Depth::PageCache, urgency).await
     }
 
-    async fn read(&self, id: BlockId, depth: Depth) -> Result<Option<VerifiedBlock>> {
+    async fn read(
+        &self,
+        id: BlockId,
+        depth: Depth,
+        urgency: watch::Receiver<Due>,
+    ) -> Result<Option<VerifiedBlock>> {
         let began = Instant::now();
-        let block = match self.objects.read(&path(id), depth).await {
+        let block = match self.objects.read(&path(id), depth, Some(urgency)).await {
             Ok(None) => {
                 self.record_missing(id, began);
                 return Ok(None);
             }
             Ok(Some(bytes)) => VerifiedBlock::verify(id, bytes).ok(),
             Err(error) if error.is::<Unreadable>() => None,
-            Err(error) => return Err(error),
+            Err(error) => {
+                // Nobody knows what is wrong with it, and writing it again may well be the cure.
+                if Hindrance::of(&error).kind == HindranceKind::Unknown
+                    && !self.objects.is_folder()
+                    && !self.is_away()
+                {
+                    self.ask_offices_for(id);
+                }
+                return Err(error);
+            }
         };
         if block.is_some() {
             self.record_found(id);
@@ -260,7 +317,7 @@ impl Bucket {
     pub(crate) async fn has(&self, id: BlockId, since: Option<Instant>) -> Result<bool> {
         match self.recall(id, since) {
             Some(known) => Ok(known),
-            None if self.is_damaged(id) => Ok(self.get_settled(id).await?.is_some()),
+            None if self.is_damaged(id) => Ok(self.get_settled(id, Due::Save).await?.is_some()),
             None => self.look_up(id, |bytes| bytes > 0).await,
         }
     }
@@ -282,10 +339,14 @@ impl Bucket {
             _ if !self.look_up(id, |found| found == bytes).await? => false,
             _ if self.hashed_at.get(&id).is_some_and(is_fresh) => {
                 // S3 charges for reads.
-                !self.objects.is_folder() || self.get(id).await?.is_some()
+                !self.objects.is_folder()
+                    || self.get(id, watch::channel(Due::Save).1).await?.is_some()
             }
             // One that cannot be read is best written again.
-            _ => matches!(timeout(READ_BACK_PATIENCE, self.get_settled(id)).await, Ok(Ok(Some(_)))),
+            _ => matches!(
+                timeout(READ_BACK_PATIENCE, self.get_settled(id, Due::Save)).await,
+                Ok(Ok(Some(_)))
+            ),
         };
         if is_sound {
             self.confirm().await?;
@@ -294,8 +355,9 @@ impl Bucket {
     }
 
     /// Like [`Self::get`], and the block is on stable storage.
-    pub(crate) async fn get_settled(&self, id: BlockId) -> Result<Option<VerifiedBlock>> {
-        let (began, block) = (Instant::now(), self.read(id, Depth::Disk).await?);
+    pub(crate) async fn get_settled(&self, id: BlockId, due: Due) -> Result<Option<VerifiedBlock>> {
+        let (began, block) =
+            (Instant::now(), self.read(id, Depth::Disk, watch::channel(due).1).await?);
         if self.record_lookup(id, block.is_some()).await? {
             self.hashed_at.insert(id, began);
         }
@@ -312,7 +374,7 @@ impl Bucket {
             (Some(false), _) => Ok(None),
             (_, Some(children)) => Ok(self.has(id, since).await?.then_some(children)),
             _ => {
-                let Some(block) = self.get_settled(id).await? else { return Ok(None) };
+                let Some(block) = self.get_settled(id, Due::Save).await? else { return Ok(None) };
                 let children: Arc<[Child]> = block.children()?.into();
                 self.children.insert(id, children.clone());
                 Ok(Some(children))
@@ -331,7 +393,7 @@ impl Bucket {
             return self.record_lookup(id, false).await;
         };
         let has_changed = self.outsides.get(&id).is_some_and(|known| known != outside);
-        if has_changed && Box::pin(self.get_settled(id)).await?.is_none() {
+        if has_changed && Box::pin(self.get_settled(id, Due::Save)).await?.is_none() {
             return Ok(false);
         }
         self.outsides.insert(id, outside);
@@ -387,7 +449,8 @@ impl Bucket {
         damaged.range(from..).chain(damaged.range(..from)).take(limit).copied().collect()
     }
 
-    pub(crate) async fn put_object(&self, name: &str, bytes: Bytes) -> Result<()> {
+    pub async fn put_object(&self, name: &str, bytes: Bytes) -> Result<()> {
+        ensure!(bytes.len() <= crate::MAX_OBJECT_BYTES, "{name} is too large");
         self.objects.write(&object_path(name)?, &bytes).await.map(drop)
     }
 
@@ -395,19 +458,34 @@ impl Bucket {
     pub const UNREADABLE: &[u8] = b"unreadable";
 
     pub async fn get_object(&self, name: &str) -> Result<Option<Bytes>> {
-        let path = object_path(name)?;
-        let read = match self.objects.read(&path, Depth::PageCache).await {
-            Err(error) if error.is::<Unreadable>() => self.objects.read(&path, Depth::Disk).await,
+        let bytes = self.read_or_pass_over(&object_path(name)?).await?;
+        self.confirm().await.map(|()| bytes)
+    }
+
+    /// One object that a healthy bucket will not give must not stop the hub from using the others.
+    async fn read_or_pass_over(&self, path: &Path) -> Result<Option<Bytes>> {
+        match self.read_twice(path).await {
+            Err(error) if Hindrance::of(&error).kind != HindranceKind::Slow && !self.is_away() => {
+                tracing::error!("the bucket will not give its {path}: {error:#}");
+                self.confirm().await.map(|()| Some(Bytes::from_static(Self::UNREADABLE)))
+            }
+            read => read,
+        }
+    }
+
+    async fn read_twice(&self, path: &Path) -> Result<Option<Bytes>> {
+        let read = |depth| self.objects.read(path, depth, None);
+        let read = match read(Depth::PageCache).await {
+            Err(error) if error.is::<Unreadable>() => read(Depth::Disk).await,
             read => read,
         };
-        let bytes = match read {
+        match read {
             Err(error) if error.is::<Unreadable>() => {
-                tracing::error!("the bucket's {name} cannot be read: {error:#}");
-                Some(Bytes::from_static(Self::UNREADABLE))
+                tracing::error!("the bucket's {path} cannot be read: {error:#}");
+                Ok(Some(Bytes::from_static(Self::UNREADABLE)))
             }
-            read => read?,
-        };
-        self.confirm().await.map(|()| bytes)
+            read => read,
+        }
     }
 
     /// The names that start with `prefix`, sorted.

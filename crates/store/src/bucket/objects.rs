@@ -1,10 +1,10 @@
 //! Single requests to a folder or an S3 service. Every durable write of the store is here, and a
 //! crash loses only those that have not returned.
-//!
-//! S3 throttles, drops and stalls requests as a matter of course, so each is repeated until it
-//! works, and raced against a second once it is late. All are safe to repeat.
+
+mod once;
 
 use std::fs::File;
+use std::future::pending;
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher, Hash};
 use std::path::PathBuf;
 use std::sync::{Arc, OnceLock};
@@ -12,23 +12,26 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, ensure};
 use bytes::Bytes;
-use futures::TryStreamExt;
 use futures::future::try_join_all;
-use object_store::aws::AmazonS3Builder;
+use futures::{StreamExt, TryStreamExt};
 use object_store::local::LocalFileSystem;
 use object_store::path::Path;
-use object_store::{
-    ClientOptions, Error, ObjectMeta, ObjectStore, ObjectStoreExt, PutMode, RetryConfig,
-};
+use object_store::{Error, ListResult, ObjectMeta, ObjectStore, ObjectStoreExt, PutMode};
+pub use once::Creation;
 use rushes_format::MAX_BLOCK_BYTES;
-use tokio::sync::{Mutex, Semaphore, watch};
+use rushes_wire::Due;
+use tokio::sync::{Mutex, OnceCell, watch};
 use tokio::task::spawn_blocking;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::flow::Flow;
-use super::folder::{Folder, Unreadable};
+use super::folder::Folder;
 use super::health::{Health, Latency};
+use super::log::LOG_PATH;
+use super::requests::{REQUEST_PATIENCE, Requests, Room, Terms, Urgency};
+use super::s3::{S3, S3Settings};
 use super::stamps::{self, Stamp, StampFile, Stamps};
+use crate::{Hindrance, HindranceKind};
 
 pub const ID_PATH: &str = "v1/id";
 pub const WRONG_ID: &str = "its v1/id is gone or changed; check that its disk is mounted";
@@ -36,32 +39,14 @@ pub const WRONG_ID: &str = "its v1/id is gone or changed; check that its disk is
 const OPENING_PATIENCE: Duration = Duration::from_secs(10);
 /// Longer than two stores that both find a bucket unnamed take to name it.
 const NAMING_TIME: Duration = Duration::from_secs(1);
-/// As long as a program waits for a read.
-const REQUEST_PATIENCE: Duration = Duration::from_secs(30);
 /// A store that has just started hears from the hub sooner than this, if the hub is there.
 const HUB_PATIENCE: Duration = Duration::from_secs(2);
-const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(15);
-const FIRST_RETRY_DELAY: Duration = Duration::from_millis(25);
-/// The end of an outage is noticed this late, at worst.
-const MAX_RETRY_DELAY: Duration = Duration::from_millis(500);
-/// A bucket that is slow because it is overloaded must not be asked for twice as much.
-const MAX_HEDGES: usize = 24;
-/// How long a hedge may keep its place before another is tried, and the wait before the first of a
-/// kind that has not been timed.
-const HEDGE_LIFE: Duration = Duration::from_millis(500);
+/// A probe shares its link with uploads, which show no progress until they end.
+const MAX_PROBE_ALLOWANCE: Duration = Duration::from_secs(2);
 
 pub enum Backend {
     Folder(PathBuf),
     S3(S3Settings),
-}
-
-/// All are required: given no keys, the S3 library would ask a cloud metadata address for some.
-pub struct S3Settings {
-    pub endpoint: String,
-    pub bucket: String,
-    pub region: String,
-    pub access_key: String,
-    pub secret_key: String,
 }
 
 /// A request failed for the bucket's sake, and may work at another store, or later.
@@ -93,6 +78,7 @@ pub struct Objects {
     store: Arc<dyn ObjectStore>,
     /// `None` for S3.
     folder: Option<PathBuf>,
+    s3: Option<Arc<S3>>,
     id: OnceLock<String>,
     pub stamps: Stamps,
     /// What receipts carry. `None` until the hub has named its stamp.
@@ -100,12 +86,14 @@ pub struct Objects {
     /// When the last check began that found this to be the bucket.
     confirmed_at: Mutex<Instant>,
     pub health: Health,
-    hedges: Semaphore,
+    requests: Requests,
     reads: Latency,
     writes: Latency,
     /// Empty writes, which are quicker than a block's and slower than a lookup.
     stampings: Latency,
     lookups: Latency,
+    creations: Latency,
+    keeps_conditions: OnceCell<bool>,
 }
 
 impl Objects {
@@ -115,31 +103,38 @@ impl Objects {
         stamp_file: Option<StampFile>,
         may_create: bool,
     ) -> Result<Self> {
-        let (store, folder, place) = match backend {
-            Backend::Folder(folder) => (
-                open_folder(folder, may_create),
-                Some(folder.clone()),
-                format!("folder {}", folder.display()),
-            ),
-            Backend::S3(s3) => {
-                (open_s3(s3), None, format!("bucket {} at {}", s3.bucket, s3.endpoint))
-            }
+        let place = match backend {
+            Backend::Folder(folder) => format!("folder {}", folder.display()),
+            Backend::S3(s3) => format!("bucket {} at {}", s3.bucket, s3.endpoint),
         };
         let opening = async {
+            let (store, folder, s3) = match backend {
+                Backend::Folder(folder) => {
+                    (open_folder(folder, may_create)?, Some(folder.clone()), None)
+                }
+                Backend::S3(settings) => {
+                    let s3 = S3::open(settings)?;
+                    (s3.plain.clone() as _, None, Some(s3))
+                }
+            };
             let (id, stamps, health, reads, writes, stampings, lookups) = Default::default();
             let mut objects = Self {
-                store: store?,
+                store,
                 folder,
+                requests: Requests::new(s3.is_some()),
+                s3,
                 id,
                 stamps,
                 epoch: watch::Sender::new(stamp_file.is_none().then_some(0)),
                 confirmed_at: Instant::now().into(),
                 health,
-                hedges: Semaphore::new(MAX_HEDGES),
+
                 reads,
                 writes,
                 stampings,
                 lookups,
+                creations: Latency::default(),
+                keeps_conditions: OnceCell::new(),
             };
             let named = timeout(OPENING_PATIENCE, objects.name(may_create)).await;
             let id = named.map_err(|_| anyhow!(objects.health.cause()))??;
@@ -150,7 +145,7 @@ impl Objects {
         opening.await.with_context(|| format!("cannot use the {place}"))
     }
 
-    /// Some services ignore the condition on a write, so an id that exists is never written over,
+    /// Some services ignore or refuse the condition on a write, so an id that exists is never written over,
     /// and a new one counts only once any rival's has landed.
     async fn name(&self, may_create: bool) -> Result<String> {
         if let Some(id) = self.read_id().await? {
@@ -158,10 +153,20 @@ impl Objects {
         }
         ensure!(may_create, "it has no {ID_PATH}, so it is no studio's bucket");
         let (path, fresh) = (Path::from(ID_PATH), format!("{:032x}", rand::random::<u128>()));
+        let fresh = Bytes::from(fresh);
         let create = || async {
-            match self.store.put_opts(&path, fresh.clone().into(), PutMode::Create.into()).await {
-                Ok(_) | Err(Error::AlreadyExists { .. }) => Ok(()),
-                Err(error) => Err(error.into()),
+            if self.is_folder() {
+                // The other calls on a folder need its id.
+                return Creation::of(
+                    self.store
+                        .put_opts(&path, fresh.clone().into(), PutMode::Create.into())
+                        .await
+                        .map_err(Into::into),
+                );
+            }
+            match self.create_once(&path, &fresh, None).await? {
+                Creation::Refused => self.write_if_absent(&path, &fresh, None).await,
+                creation => Ok(creation),
             }
         };
         self.request(&self.lookups, create).await?;
@@ -173,7 +178,7 @@ impl Objects {
 
     async fn read_id(&self) -> Result<Option<String>> {
         let path = Path::from(ID_PATH);
-        let id = self.request(&self.lookups, || self.read_once(&path)).await?;
+        let id = self.request(&self.lookups, || self.read_once(&path, None)).await?;
         Ok(id.map(|id| String::from_utf8_lossy(&id).into()))
     }
 
@@ -188,7 +193,8 @@ impl Objects {
             }
             self.check_identity().await
         };
-        self.health.watch(&self.lookups, probe).await
+        let allowance = || self.requests.up.drain_time().min(MAX_PROBE_ALLOWANCE);
+        self.health.watch(&self.lookups, allowance, probe).await
     }
 
     /// Fails unless this is still the studio's bucket, by a check that begins after the call. Whatever
@@ -206,6 +212,11 @@ impl Objects {
         };
         let checked = timeout(REQUEST_PATIENCE, checking).await;
         self.blame(checked.unwrap_or_else(|_| Err(anyhow!(self.health.cause()))))
+    }
+
+    /// As [`Self::confirm`], for a caller that must not wait for another's check to end.
+    pub async fn confirm_alone(&self) -> Result<()> {
+        self.blame(self.check_identity().await)
     }
 
     async fn check_identity(&self) -> Result<()> {
@@ -243,7 +254,13 @@ impl Objects {
 
     pub async fn leave_stamp(&self) -> Result<Stamp> {
         let stamp = rand::random();
-        self.write_timed(&self.stampings, &stamps::path(stamp), &Bytes::new()).await?;
+        self.write_on(
+            Terms::small(&self.stampings),
+            &stamps::path(stamp),
+            &Bytes::new(),
+            pending(),
+        )
+        .await?;
         Ok(stamp)
     }
 
@@ -265,6 +282,23 @@ impl Objects {
         self.health.trouble.borrow().is_some()
     }
 
+    /// What is wrong with real requests, even if the bucket answers its probes.
+    pub fn impairment(&self) -> Option<String> {
+        self.health.impairment(self.requests.up.drain_time())
+    }
+
+    /// For a person: whatever holds requests up, or has lately.
+    pub fn complaint(&self) -> Option<String> {
+        let links = [("to", &self.requests.up), ("from", &self.requests.down)];
+        let slowness = links.into_iter().find_map(|(way, window)| {
+            let mbit_per_s = window.bottleneck()? * 8e-6;
+            let cause = format!("blocks are queueing for the link {way} it, which carries about {mbit_per_s:.1} Mbit/s");
+            Some(Hindrance { kind: HindranceKind::Slow, cause }.to_string())
+        });
+        let trouble = self.health.trouble.borrow().clone();
+        trouble.or_else(|| self.health.setback()).or(slowness).or_else(|| self.impairment())
+    }
+
     pub fn is_folder(&self) -> bool {
         self.folder.is_some()
     }
@@ -275,8 +309,8 @@ impl Objects {
         3 * self.lookups.unloaded()
     }
 
-    pub async fn read(&self, path: &Path, depth: Depth) -> Result<Option<Bytes>> {
-        let read = || async {
+    pub async fn read(&self, path: &Path, depth: Depth, urgency: Urgency) -> Result<Option<Bytes>> {
+        let read = |room| async move {
             let name = name_of(path);
             let read = move |folder: &Folder| {
                 if depth == Depth::Disk {
@@ -286,29 +320,29 @@ impl Objects {
             };
             match self.is_folder() {
                 true => self.in_folder(read).await,
-                false => self.read_once(path).await,
+                false => self.read_once(path, room).await,
             }
         };
-        let began = Instant::now();
-        let read = self.counted(&self.health.reading, self.request(&self.reads, read)).await;
-        // One object that never reads, in a bucket that is otherwise well, is as good as lost.
-        if let Err(error) = &read
-            && began.elapsed() >= REQUEST_PATIENCE
-            && !self.is_away()
-            && self.confirm().await.is_ok()
-        {
-            return self.blame(Err(Unreadable(format!("{error:#}")).into()));
-        }
-        read
+        let terms = self.requests.download(&self.reads, urgency);
+        self.counted(&self.health.reading, self.transfer(&terms, read)).await
     }
 
-    async fn read_once(&self, path: &Path) -> Result<Option<Bytes>> {
-        match found(self.store.get(path).await)? {
-            // Nothing so large was ever written, so any bytes that fail verification will do.
-            Some(object) if object.meta.size > MAX_BLOCK_BYTES as u64 => Ok(Some(Bytes::new())),
-            Some(object) => Ok(Some(object.bytes().await?)),
-            None => Ok(None),
+    async fn read_once(&self, path: &Path, room: Room) -> Result<Option<Bytes>> {
+        let Some(object) = found(self.store.get(path).await)? else { return Ok(None) };
+        // Nothing so large was ever written, so any bytes that fail verification will do.
+        if object.meta.size > max_bytes(&name_of(path)) {
+            return Ok(Some(Bytes::new()));
         }
+        let Some(share) = room else { return Ok(Some(object.bytes().await?)) };
+        let (began, size) = (Instant::now(), object.meta.size);
+        let pieces = object.into_stream().inspect_ok(|_| {
+            share.handle_moved();
+            self.health.handle_answer();
+            self.health.reading.handle_progress();
+        });
+        let bytes = object_store::collect_bytes(pieces, Some(size)).await?;
+        share.handle_delivered(began.elapsed(), Duration::ZERO);
+        Ok(Some(bytes))
     }
 
     /// `None` if there is no such object.
@@ -329,26 +363,58 @@ impl Objects {
 
     /// Returns once the object is on stable storage, in the studio's bucket.
     pub async fn write(&self, path: &Path, bytes: &Bytes) -> Result<Outside> {
-        self.write_timed(&self.writes, path, bytes).await
+        self.write_by(watch::channel(Due::Save).1, path, bytes, pending()).await
     }
 
-    async fn write_timed(&self, latency: &Latency, path: &Path, bytes: &Bytes) -> Result<Outside> {
-        let write = || async {
-            let (name, bytes) = (name_of(path), bytes.clone());
-            match self.is_folder() {
-                true => self.in_folder(move |folder| folder.write(&name, &bytes)).await,
-                false => {
-                    let length = bytes.len() as u64;
-                    Ok(Outside::new(length, self.store.put(path, bytes.into()).await?.e_tag))
-                }
-            }
+    /// As [`Self::write`]. If it becomes `unwanted` while it waits for its turn, it fails unsent.
+    pub async fn write_by(
+        &self,
+        urgency: watch::Receiver<Due>,
+        path: &Path,
+        bytes: &Bytes,
+        unwanted: impl Future<Output = ()>,
+    ) -> Result<Outside> {
+        let terms = self.requests.upload(&self.writes, bytes.len(), Some(urgency));
+        self.write_on(terms, path, bytes, unwanted).await
+    }
+
+    async fn write_on(
+        &self,
+        terms: Terms<'_>,
+        path: &Path,
+        bytes: &Bytes,
+        unwanted: impl Future<Output = ()>,
+    ) -> Result<Outside> {
+        let writing = async {
+            let room = tokio::select! {
+                biased;
+                room = terms.room() => room?,
+                () = unwanted => return Ok(None),
+            };
+            let write = |room| self.write_once(path, bytes, room);
+            self.requests.run(&self.health, &terms, room, write).await.map(Some)
         };
         // The bucket might come back between a write to its stand-in and the check that follows.
         if self.is_away() {
             self.confirm().await?;
         }
-        let written = self.counted(&self.health.writing, self.request(latency, write)).await?;
+        let written = self.counted(&self.health.writing, writing).await?;
+        let written = written.context("its sender has gone")?;
         self.confirm().await.map(|()| written)
+    }
+
+    async fn write_once(&self, path: &Path, bytes: &Bytes, room: Room) -> Result<Outside> {
+        let Some(s3) = &self.s3 else {
+            let (name, bytes) = (name_of(path), bytes.clone());
+            return self.in_folder(move |folder| folder.write(&name, &bytes)).await;
+        };
+        let put = s3.put((path, bytes, PutMode::Overwrite), room, self.delay()).await?;
+        Ok(Outside::new(bytes.len() as u64, put.e_tag))
+    }
+
+    /// What a request that carries nothing takes at present.
+    fn delay(&self) -> Duration {
+        self.stampings.usual().max(self.lookups.usual())
     }
 
     /// Makes an object that was found as safe as one that was written. A file shows in its folder
@@ -371,6 +437,20 @@ impl Objects {
         self.confirm().await.map(|()| objects)
     }
 
+    /// The objects and the folders that are directly in `folder`.
+    pub async fn list_level(&self, folder: &Path) -> Result<ListResult> {
+        let list = || async { Ok(self.store.list_with_delimiter(Some(folder)).await?) };
+        let listed = self.blame(self.request(&Latency::default(), list).await)?;
+        self.confirm().await.map(|()| listed)
+    }
+
+    /// A bucket that forbids this is in good health all the same.
+    pub async fn delete_level(&self, folder: &Path) -> Result<()> {
+        let paths = self.list_level(folder).await?.objects.into_iter().map(|it| Ok(it.location));
+        let deleted = self.store.delete_stream(futures::stream::iter(paths).boxed());
+        Ok(deleted.map(found).try_for_each(async |_| Ok(())).await?)
+    }
+
     async fn in_folder<T: Send + 'static>(
         &self,
         call: impl FnOnce(&Folder) -> Result<T> + Send + 'static,
@@ -384,6 +464,9 @@ impl Objects {
         let open = flow.open();
         let result = Box::pin(request).await;
         open.end(&result);
+        if let Err(error) = &result {
+            self.health.handle_setback(Hindrance::of(error), Duration::MAX);
+        }
         self.blame(result)
     }
 
@@ -396,64 +479,25 @@ impl Objects {
         latency: &Latency,
         send: impl Fn() -> F,
     ) -> Result<T> {
-        let attempt = || async {
-            let began = Instant::now();
-            let result = Box::pin(send()).await;
-            match &result {
-                Ok(_) => {
-                    latency.record(began.elapsed());
-                    self.health.handle_answer();
-                }
-                Err(error) => self.health.handle_failure(error.to_string()),
-            }
-            result
-        };
-        // A disk that is slow or has failed gains nothing from being asked again.
-        let is_remote = !self.is_folder();
-        let retrying = async {
-            let mut delay = FIRST_RETRY_DELAY;
-            loop {
-                match attempt().await {
-                    Err(error) if is_remote && may_pass(&error) => count_repeat("retry"),
-                    result => break result,
-                }
-                sleep(delay.mul_f64(rand::random_range(0.5..1.0))).await;
-                delay = MAX_RETRY_DELAY.min(2 * delay);
-            }
-        };
-        let hedging = async {
-            loop {
-                let late = latency.late().unwrap_or(HEDGE_LIFE);
-                sleep(late).await;
-                let _place = self.hedges.acquire().await;
-                count_repeat("hedge");
-                match timeout(HEDGE_LIFE.max(2 * late), attempt()).await {
-                    Ok(Ok(answer)) => break answer,
-                    Ok(Err(_)) => sleep(MAX_RETRY_DELAY).await,
-                    Err(_) => {}
-                }
-            }
-        };
-        tokio::select! {
-            biased;
-            result = retrying => result,
-            answer = hedging, if is_remote => Ok(answer),
-            () = sleep(REQUEST_PATIENCE) => Err(anyhow!(self.health.cause())),
-            never = self.health.worry() => never,
-        }
+        self.transfer(&Terms::small(latency), |_| send()).await
     }
+
+    async fn transfer<T, F: Future<Output = Result<T>>>(
+        &self,
+        terms: &Terms<'_>,
+        send: impl Fn(Room) -> F,
+    ) -> Result<T> {
+        self.requests.run(&self.health, terms, terms.room().await?, send).await
+    }
+}
+
+/// Nothing longer was ever written under this name.
+pub fn max_bytes(name: &std::path::Path) -> u64 {
+    (if name.starts_with(LOG_PATH) { crate::MAX_SEGMENT_BYTES } else { MAX_BLOCK_BYTES }) as u64
 }
 
 fn name_of(path: &Path) -> PathBuf {
     path.as_ref().into()
-}
-
-fn may_pass(error: &anyhow::Error) -> bool {
-    matches!(error.downcast_ref(), Some(Error::Generic { .. }))
-}
-
-fn count_repeat(kind: &'static str) {
-    metrics::counter!("rushes_store_repeated_requests_total", "kind" => kind).increment(1);
 }
 
 fn open_folder(folder: &std::path::Path, may_create: bool) -> Result<Arc<dyn ObjectStore>> {
@@ -462,22 +506,9 @@ fn open_folder(folder: &std::path::Path, may_create: bool) -> Result<Arc<dyn Obj
     }
     // A store that was killed may have left folders that it had made but not yet synced.
     rustix::fs::syncfs(File::open(folder)?)?;
-    Ok(Arc::new(LocalFileSystem::new_with_prefix(folder)?.with_fsync(true)))
-}
-
-fn open_s3(settings: &S3Settings) -> Result<Arc<dyn ObjectStore>> {
-    // Blocks are encrypted, so a bucket on the studio's own network may speak plain HTTP.
-    let client = ClientOptions::new().with_allow_http(true).with_timeout(ATTEMPT_TIMEOUT);
-    let builder = AmazonS3Builder::new()
-        .with_endpoint(&settings.endpoint)
-        .with_client_options(client)
-        // The library's retries would hide a bucket that is away, and be timed as one request.
-        .with_retry(RetryConfig { max_retries: 0, ..Default::default() })
-        .with_bucket_name(&settings.bucket)
-        .with_region(&settings.region)
-        .with_access_key_id(&settings.access_key)
-        .with_secret_access_key(&settings.secret_key);
-    Ok(Arc::new(builder.build()?))
+    Ok(Arc::new(
+        LocalFileSystem::new_with_prefix(folder)?.with_fsync(true).with_automatic_cleanup(true),
+    ))
 }
 
 fn found<T>(result: object_store::Result<T>) -> object_store::Result<Option<T>> {

@@ -10,7 +10,7 @@ use rushes_wire::{Due, Message, Priority};
 use tokio::sync::watch;
 use tokio_util::sync::CancellationToken;
 
-use super::{Failure, Pulled, StoreError, stored};
+use super::{Failure, Pulled, REFUSED_PULL_PATIENCE, StoreError, stored};
 use crate::connections::Connections;
 use crate::protocol::{Referral, Request, Response};
 use crate::unfinished::Prefix;
@@ -59,6 +59,9 @@ pub(super) async fn pull(
         let block_bytes = match head {
             Response::Piece { block_bytes } => block_bytes,
             Response::SentTo(holder) => return Ok(Pulled::SentTo(holder)),
+            Response::Ailing(cause) if cause.is_refusal_that_may_pass() => {
+                return Err(Failure::Ailing(cause, REFUSED_PULL_PATIENCE));
+            }
             other => return Err(other.into()),
         };
         connections.handle_received(payload.len());

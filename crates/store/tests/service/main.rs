@@ -2,6 +2,7 @@
 
 mod faults;
 mod health;
+mod log;
 
 use std::path::PathBuf;
 use std::time::{Duration, Instant};

@@ -48,7 +48,7 @@ impl From<StoreError> for PublishError {
     fn from(error: StoreError) -> Self {
         match error {
             StoreError::Unreachable => Self::Offline,
-            StoreError::NotFound => Self::Store(error.to_string()),
+            StoreError::NotFound | StoreError::Hindered(_) => Self::Store(error.to_string()),
             StoreError::Failed(cause) => Self::Store(cause),
         }
     }

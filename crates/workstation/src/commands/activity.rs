@@ -19,6 +19,7 @@ pub(super) fn pulls(context: &Context<'_>, office: &OfficeActivity) -> Vec<Pull>
         done_bytes: pull.done_bytes,
         total_bytes: pull.total_bytes,
         bytes_per_s: pull.bytes_per_s,
+        stalled: pull.is_stalled,
         seconds_left: pull.time_left().map(|time| time.as_secs()),
     };
     office.pulls.iter().map(describe).collect()

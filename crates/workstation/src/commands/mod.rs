@@ -5,6 +5,7 @@ mod conflicts;
 mod copies;
 mod history;
 mod keeping;
+mod notices;
 mod restore;
 mod settling;
 mod shown;
@@ -18,7 +19,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use anyhow::{Context as _, anyhow, bail};
-use rushes_drive::{Errno, Stat, Stop};
+use rushes_drive::{Caller, Errno, Stat, Stop};
 use rushes_ledger::{
     self as ledger, Change, DrivePath, FileId, Located, Name, OpId, Outcome, Query, Verdict,
 };
@@ -66,6 +67,7 @@ pub(crate) async fn run(
         Command::History => history::history(context).await.map(done),
         Command::Restore(point) => restore::restore(context, point).await.map(done),
         Command::Trash => history::trash(context).await.map(done),
+        Command::Notices => notices::list(context).await.map(done),
         Command::Copies => copies::copies(context).await.map(done),
         Command::Settings => Ok(done(parts.local.peek(|drive| drive.settings().clone()))),
     }
@@ -166,15 +168,18 @@ impl Context<'_> {
     /// Has the hub decide `change`, after this machine's earlier changes to the same files.
     async fn request(&self, change: Change) -> anyhow::Result<Verdict> {
         let local = &self.parts.local;
+        // Only the mount's user may ask, or root on their behalf.
+        let asker = Caller { uid: rustix::process::geteuid().as_raw(), ..Caller::default() };
         let answer = local.patiently(|drive, now| {
             let (sender, answer) = oneshot::channel();
             let request = drive.request(now, change.clone())?;
+            drive.sign_request(now, request, &asker);
             local.requests.lock().insert(request, sender);
             Ok::<_, Stop>(answer)
         });
         let lost = |_| {
             anyhow!(
-                "the hub went out of reach before it answered; check, and try again when online"
+                "the hub or its bucket went out of reach before it answered; see `rushes status`, and try again"
             )
         };
         match answer.await?.await.map_err(lost)? {

@@ -18,6 +18,7 @@ use crate::{Parts, space};
 
 /// Status must be quick most of all when the hub is not, so it then counts from the local view.
 const HUB_PATIENCE: Duration = Duration::from_secs(1);
+const MIN_DISK_STALL: Duration = Duration::from_secs(5);
 /// How such a notice starts. Notices are stored as their text alone.
 const CONFLICT_NOTICE: &str = "has a conflict";
 
@@ -25,10 +26,11 @@ pub(super) async fn status(context: &Context<'_>) -> Status {
     let parts = context.parts;
     parts.following.first_answer().await;
     let notices = parts.local.peek(|drive| drive.status(FileId::ROOT)).notices;
-    let (conflicts, notices, office) = tokio::join!(
+    let (conflicts, notices, office, hub) = tokio::join!(
         timeout(HUB_PATIENCE, conflicts::count(context)),
         still_true(context, notices),
-        timeout(HUB_PATIENCE, activity::of_office(context))
+        timeout(HUB_PATIENCE, activity::of_office(context)),
+        timeout(HUB_PATIENCE, parts.hub.status())
     );
     let conflicts = match conflicts {
         Ok(Ok(count)) => count,
@@ -75,13 +77,16 @@ pub(super) async fn status(context: &Context<'_>) -> Status {
         office: member.office.clone().unwrap_or_default(),
         mount: parts.mount.to_string_lossy().into_owned(),
         online: queue.online,
-        offline_reason: parts
-            .hub
-            .offline_reason()
+        offline_reason: crate::revoked::offline_reason(parts)
+            .await
             .filter(|_| !queue.online)
             .map(|reason| reason.to_string()),
         store_reachable: parts.swarm.store().is_reachable(),
+        store_unreachable_reason: parts.swarm.store().link_trouble(),
+        bucket_trouble: parts.swarm.store().bucket_trouble(),
+        commits_wait_for: hub.ok().and_then(|status| status.ok()?.commits_wait_for),
         office_machines,
+        far_machines: parts.swarm.office().roster().far_count() as u64,
         queued: queue.queued,
         queued_bytes: queue.queued_bytes,
         held: queue.held,
@@ -111,6 +116,7 @@ pub(super) async fn status(context: &Context<'_>) -> Status {
             })
             .chain(set_aside_notice(&parts.data))
             .chain(full_disk_notice(parts))
+            .chain(stalled_disk_notice(&parts.data))
             .collect(),
         uplink: office.as_ref().and_then(|office| office.uplink),
         pulling: office.map(|office| activity::pulls(context, &office)).unwrap_or_default(),
@@ -122,6 +128,14 @@ fn full_disk_notice(parts: &Parts) -> Option<Notice> {
         time: jiff::Timestamp::now(),
         path: parts.data.to_string_lossy().into_owned(),
         text: "is on a full disk, so saves are refused, and this machine may go offline. Free some space, or some inodes if `df -i` shows none".into(),
+    })
+}
+
+fn stalled_disk_notice(data: &Path) -> Option<Notice> {
+    (rushes_disk::stalls::lateness(data) > MIN_DISK_STALL).then(|| Notice {
+        time: jiff::Timestamp::now(),
+        path: data.to_string_lossy().into_owned(),
+        text: "is on a disk that has stalled, or is very slow; saves wait for it".into(),
     })
 }
 

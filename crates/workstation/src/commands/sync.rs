@@ -36,7 +36,7 @@ pub(super) async fn sync(context: &Context<'_>, archived: bool) -> anyhow::Resul
     loop {
         let drained = drain_by(context, under, Drive::progress_at_path).await;
         match follow::catch_up(context.parts).await {
-            // A hub that has lost history makes the drive queue its recent commits again.
+            // A hub that has lost history makes the drive queue the saves that it lacks.
             Ok(follow::CaughtUp::AfterLostHistory) => {}
             Ok(follow::CaughtUp::Plainly) if drained.is_ok() => {
                 // A colleague's move, only now heard of, may have brought queued saves under the path.

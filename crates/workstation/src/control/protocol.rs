@@ -55,6 +55,8 @@ pub enum Command {
     Restore(RestorePoint),
     /// `Vec<Trashed>`.
     Trash,
+    /// `Vec<Notice>`.
+    Notices,
     /// `Copies`.
     Copies,
     /// [`rushes_drive::Settings`], as this workstation has them.

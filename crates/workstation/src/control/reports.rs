@@ -15,8 +15,17 @@ pub struct Status {
     pub online: bool,
     pub offline_reason: Option<String>,
     pub store_reachable: bool,
+    /// Why the hub can commit nothing. It completes "waiting for …".
+    #[serde(default)]
+    pub commits_wait_for: Option<String>,
+    /// Why not, if more is known than that it does not answer.
+    pub store_unreachable_reason: Option<String>,
+    /// Why the bucket is away, or has lately failed or been slow.
+    pub bucket_trouble: Option<String>,
     /// Live machines in this office, this one included.
     pub office_machines: u64,
+    /// Others of this office that are live, and too far from this one to share blocks with.
+    pub far_machines: u64,
     /// Changes saved here that the hub has not decided, held ones included.
     pub queued: u64,
     pub queued_bytes: u64,
@@ -62,6 +71,7 @@ pub struct Pull {
     pub done_bytes: u64,
     pub total_bytes: u64,
     pub bytes_per_s: u64,
+    pub stalled: bool,
     /// At the present pace, if it is moving.
     pub seconds_left: Option<u64>,
 }

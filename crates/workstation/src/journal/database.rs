@@ -12,8 +12,9 @@ use super::seal;
 
 /// Kept in SQLite's `user_version`. The log of version 1 has no end marks. Up to version 2 the
 /// drive's rows go by file id, and the drive converts them; such a release would overlook the new ones.
-/// Version 4 adds fields to those rows, the seal, and a mark in unused logs.
-const FORMAT_VERSION: u32 = 4;
+/// Version 4 adds fields to those rows, the seal, and a mark in unused logs. Version 5 has rows
+/// and operations of the sixth edition, parts of which an earlier release would drop.
+const FORMAT_VERSION: u32 = 5;
 
 /// SQLite takes no row of 1 GB.
 pub(crate) const MAX_WRITE_BYTES: u64 = 900_000_000;
@@ -301,7 +302,7 @@ mod tests {
     #[test]
     fn a_newer_format_is_refused() {
         let (folder, database) = with_one_of_each();
-        database.0.execute_batch("PRAGMA user_version = 5").unwrap();
+        database.0.pragma_update(None, "user_version", FORMAT_VERSION + 1).unwrap();
         drop(database);
         let error = Database::open(&folder.path().join("queue.db")).err().unwrap();
         assert!(error.to_string().contains("upgrade Rushes"));

@@ -11,6 +11,7 @@ use std::thread;
 
 use anyhow::{Context, ensure};
 use parking_lot::{Mutex, MutexGuard};
+use rushes_disk::stalls;
 use rusqlite::ffi::{SQLITE_FULL, SQLITE_IOERR_WRITE};
 use rustix::io::Errno;
 
@@ -35,7 +36,7 @@ const GROWTH_PER_BYTE: u64 = 4;
 const OLD_HEADROOM_FILE: &str = "headroom";
 
 pub(super) struct Disk {
-    folder: PathBuf,
+    folder: Arc<Path>,
     logs: LogFiles,
     pages: Mutex<Pages>,
     /// The last generation of the log that the database holds.
@@ -141,6 +142,10 @@ impl Disk {
 
     /// Takes the writes. Returns false, having taken and written nothing, if there is no room.
     pub fn commit(self: &Arc<Self>, log: &mut Log, writes: &mut Vec<Write>) -> bool {
+        stalls::timed(&self.folder, stalls::USUAL_ACCESS, || self.write_and_sync(log, writes))
+    }
+
+    fn write_and_sync(self: &Arc<Self>, log: &mut Log, writes: &mut Vec<Write>) -> bool {
         if log.len > MAX_LOG_BYTES {
             self.unless_short(self.try_fold_through(log.generation - 1));
         }
@@ -173,6 +178,16 @@ impl Disk {
         {
             *log = next;
         }
+    }
+
+    pub fn erase_deleted(&self, log: &mut Log) -> anyhow::Result<()> {
+        for _each_file in 0..2 {
+            let next = self.logs.start(log.generation + 1)?;
+            self.try_fold_through(log.generation)?;
+            *log = next;
+            log.blank_all()?;
+        }
+        self.pages.lock().rewrite()
     }
 
     /// Makes the headroom whole if it can, and then gives the disk whatever else is free.

@@ -262,6 +262,10 @@ impl Log {
         Ok(())
     }
 
+    pub fn blank_all(&mut self) -> io::Result<()> {
+        self.blank_through(self.file.metadata()?.len().min(MAX_KEPT_BYTES))
+    }
+
     pub fn sync(&self) -> io::Result<()> {
         self.file.sync_data()
     }

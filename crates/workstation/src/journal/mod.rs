@@ -217,6 +217,14 @@ impl Journal {
         true
     }
 
+    /// Leaves nothing of the deleted rows in its files. It blocks, and holds commits up.
+    pub fn erase_deleted(&self) -> anyhow::Result<()> {
+        self.commit_blocking();
+        let erased = self.disk.erase_deleted(&mut self.log.lock());
+        self.disk.restore_room();
+        erased
+    }
+
     pub fn close(&self) {
         self.pending.lock().is_closed = true;
         self.wake_committer.notify_one();

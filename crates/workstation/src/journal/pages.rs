@@ -139,6 +139,13 @@ impl Pages {
         Ok(usage.free_bytes > 0)
     }
 
+    /// Writes the database afresh, since a deleted row's bytes stay in its page and in SQLite's log.
+    pub fn rewrite(&mut self) -> anyhow::Result<()> {
+        self.allow_growth(self.usage()?.used_bytes, 0)?;
+        self.database.0.execute_batch("VACUUM")?;
+        Ok(self.database.0.query_row("PRAGMA wal_checkpoint(TRUNCATE)", [], |_| Ok(()))?)
+    }
+
     /// Returns false, and allows no growth, unless the disk has the room and `spare_bytes` more.
     fn allow_growth(&self, bytes: u64, spare_bytes: u64) -> anyhow::Result<bool> {
         let connection = &self.database.0;

@@ -4,6 +4,7 @@
 //! large one, and memory is bounded however long the queue.
 
 pub(crate) mod archive;
+pub(crate) mod blockless;
 mod blocks;
 pub(crate) mod early;
 
@@ -19,7 +20,7 @@ use rushes_format::{BlockId, FileRef, Receipt, Sealer};
 use rushes_staging::Snapshot;
 use rushes_store::StoreError;
 use rushes_swarm::{Cause, FetchError, Publication, PublishError};
-use tokio::sync::{MutexGuard, Semaphore, SemaphorePermit};
+use tokio::sync::{MutexGuard, Notify, Semaphore, SemaphorePermit};
 use tokio::time::{sleep, timeout};
 use tokio_util::task::AbortOnDropHandle;
 
@@ -73,6 +74,7 @@ pub(crate) struct Publisher {
     waiting_frame_bytes: AtomicU64,
     sent_bytes: AtomicU64,
     problem: Mutex<Option<String>>,
+    blocks_lost: Notify,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
@@ -119,6 +121,7 @@ impl Publisher {
             waiting_frame_bytes: 0.into(),
             sent_bytes: 0.into(),
             problem: Mutex::default(),
+            blocks_lost: Notify::new(),
         }
     }
 
@@ -177,7 +180,10 @@ pub(crate) fn start(parts: &Arc<Parts>, source: Source, size: u64) {
             owner.local.with_drive(|drive, now| match published {
                 Ok((file, receipt)) => drive.handle_published(now, source, file, receipt),
                 Err(Failure::Damaged(why)) => drive.handle_damaged(now, source, &why.to_string()),
-                Err(Failure::LostBlocks) => drive.handle_lost_blocks(now, source),
+                Err(Failure::LostBlocks) => {
+                    drive.handle_lost_blocks(now, source);
+                    owner.publisher.blocks_lost.notify_one();
+                }
             });
             if is_damaged && let Source::Snapshot(id) = source {
                 owner.local.staged.keep_as_remains(id);
@@ -205,9 +211,7 @@ async fn publish(parts: &Parts, source: Source, size: u64) -> Result<(FileRef, R
             && !parts.swarm.store().is_reachable()
         {
             let trouble = parts.swarm.store().bucket_trouble();
-            parts
-                .publisher
-                .note_problem(trouble.map_or(StoreError::Unreachable.to_string(), Into::into));
+            parts.publisher.note_problem(trouble.unwrap_or(StoreError::Unreachable.to_string()));
             news.await;
         }
         let news = way_changes(parts);

@@ -12,7 +12,6 @@ use tokio::time::sleep;
 
 use self::reading::Readings;
 use crate::Parts;
-use crate::control::Progress;
 use crate::journal::set_aside;
 use crate::scopes::Owner;
 
@@ -37,10 +36,10 @@ fn report(parts: &Parts, mut jobs: Vec<Job>) -> Report {
         (parts.swarm.traffic(), parts.swarm.cache(), parts.swarm.status());
     let mut warming_bytes_left = 0;
     for (owner, _, standing) in parts.scopes.all() {
-        let Progress { done_bytes, total_bytes, .. } = standing.progress;
+        let Some((done_bytes, total_bytes)) = standing.unfinished() else { continue };
         let (purpose, scope) = match owner {
-            Owner::Warm(scope) if done_bytes < total_bytes => (Purpose::Warming, scope),
-            Owner::Pin(scope) if done_bytes < total_bytes => (Purpose::Pinning, scope),
+            Owner::Warm(scope) => (Purpose::Warming, scope),
+            Owner::Pin(scope) => (Purpose::Pinning, scope),
             _ => continue,
         };
         if purpose == Purpose::Warming {
@@ -48,7 +47,7 @@ fn report(parts: &Parts, mut jobs: Vec<Job>) -> Report {
         }
         let covered = Coverage::of(total_bytes, |byte| byte < done_bytes);
         let subject = Subject { purpose, scope, files: None };
-        jobs.push(Job { subject, total_bytes, covered, is_pulling: true });
+        jobs.push(Job { subject, total_bytes, covered, is_pulling: true, is_waiting: true });
     }
     jobs.sort_by_key(|job| !job.is_pulling);
     jobs.truncate(MAX_JOBS);

@@ -37,6 +37,8 @@ struct Reading {
     listed_at: Instant,
     read_at: Instant,
     pulled_at: Option<Instant>,
+    /// As it was last heard of.
+    is_waiting: bool,
 }
 
 /// Files laid end to end, in the order of their names.
@@ -58,7 +60,9 @@ impl Readings {
             reads.iter().flat_map(|it| &it.ranges).map(|range| range.end - range.start).sum()
         };
         let mut groups = Vec::from_iter(groups);
-        groups.retain(|(key, reads)| self.all.contains_key(key) || bytes(reads) >= MIN_FIRST_BYTES);
+        groups.retain(|(key, reads)| {
+            self.all.contains_key(key) || bytes(reads) >= MIN_FIRST_BYTES || is_waiting(reads)
+        });
         groups.sort_by_cached_key(|(_, reads)| std::cmp::Reverse(bytes(reads)));
 
         for (key, reads) in groups.into_iter().take(MAX_JOBS) {
@@ -97,6 +101,10 @@ impl Readings {
     }
 }
 
+fn is_waiting(reads: &[FileReads]) -> bool {
+    reads.iter().any(|it| it.is_waiting)
+}
+
 impl Reading {
     /// Numbered clips look like frames, so the rest count only once a second one has been read.
     fn of_one_file(now: Instant, folder: FileId, file: &FileReads) -> Self {
@@ -108,6 +116,7 @@ impl Reading {
             listed_at: now,
             read_at: now,
             pulled_at: None,
+            is_waiting: false,
         }
     }
 
@@ -136,7 +145,7 @@ impl Reading {
     }
 
     fn add(&mut self, now: Instant, reads: Vec<FileReads>) {
-        self.read_at = now;
+        (self.read_at, self.is_waiting) = (now, is_waiting(&reads));
         for FileReads { name, ranges, was_pulled, .. } in reads {
             self.pulled_at = was_pulled.then_some(now).or(self.pulled_at);
             let Some(start) = self.layout.starts.get(&name) else { continue };
@@ -155,6 +164,7 @@ impl Reading {
             total_bytes: self.layout.total_bytes,
             covered: self.covered.clone(),
             is_pulling: self.pulled_at.is_some_and(|at| at.elapsed() < ACTIVE_TIME),
+            is_waiting: self.is_waiting,
         })
     }
 }
@@ -168,7 +178,14 @@ mod tests {
         let now = Instant::now();
         let reads_of = |name: &str, bytes: u64| {
             let ranges = Vec::from_iter(Some(0..bytes));
-            FileReads { folder: 0, name: name.into(), size: 4096, ranges, was_pulled: true }
+            FileReads {
+                folder: 0,
+                name: name.into(),
+                size: 4096,
+                ranges,
+                was_pulled: true,
+                is_waiting: false,
+            }
         };
         let mut reading = Reading::of_one_file(now, FileId::ROOT, &reads_of("a2.mov", 0));
         let mut read = |name: &str, bytes: u64| {

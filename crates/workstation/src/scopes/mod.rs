@@ -87,9 +87,17 @@ pub(crate) struct Standing {
     pub progress: Progress,
     pub result: Option<Result<Kept, String>>,
     pub does_not_fit: bool,
+    /// The bytes done and in all, if the last review failed and is to be tried again.
+    stopped_at: Option<(u64, u64)>,
 }
 
 impl Standing {
+    /// The bytes done and in all, while some are still to come. Both are zero if that is not known.
+    pub fn unfinished(&self) -> Option<(u64, u64)> {
+        let Progress { done_bytes, total_bytes, .. } = self.progress;
+        (done_bytes < total_bytes).then_some((done_bytes, total_bytes)).or(self.stopped_at)
+    }
+
     pub fn is_current(&self) -> bool {
         self.reviewed == self.requested
     }

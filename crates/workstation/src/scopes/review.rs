@@ -149,9 +149,11 @@ pub(super) async fn run(
                 || error.is::<NotInOffice>()
                 || matches!(error.downcast_ref(), Some(CacheError::Full { .. }))
         });
-        let patience = if result.is_err() && !does_not_fit { RETRY_DELAY } else { Duration::MAX };
+        let will_retry = result.is_err() && !does_not_fit;
+        let patience = if will_retry { RETRY_DELAY } else { Duration::MAX };
         let result = Some(result.map_err(|error| format!("{error:#}")));
         reviewer.standing.send_modify(|s| {
+            s.stopped_at = will_retry.then(|| s.unfinished().unwrap_or_default());
             s.progress.total_bytes = 0;
             (s.reviewed, s.result, s.does_not_fit) = (review, result, does_not_fit)
         });

@@ -10,7 +10,7 @@ use crate::{Drive, Errno, Need, NodeId, Now, RenameClaim, Stat, Stop};
 
 impl Drive {
     pub(crate) fn is_contested_lock(&self, place: &Place) -> bool {
-        self.online
+        self.can_commit()
             && self.settings.is_lock(&place.name)
             && self.own_reservation_over(&self.lineage(place.folder)).is_none()
     }
@@ -108,7 +108,7 @@ impl Drive {
         let RenameClaim { step, node, from, to } = claim;
         let turn = self.queue.turn_of(*step);
         let held = match turn {
-            Some(_) if !self.online => return Ok(()),
+            Some(_) if !self.can_commit() => return Ok(()),
             Some(turn) if !is_patient && self.queue.ops[&turn].progress.never_sent => {
                 self.observing(now.wall_ns, vec![from.clone(), to.clone()], |drive| {
                     drive.queue.remove(turn);

@@ -105,8 +105,11 @@ impl Drive {
         let asked = self.locks.nodes.get(&node).copied();
         let is_refused = self.take_refusal(node).is_some();
         // Nobody else can lock a file that has gone, or that stays here.
-        let Some(shown) = self.shown_as(node).filter(|it| !it.is_local) else { return true };
-        if is_refused && asked == Some(shown.file) {
+        let Some(shown) = self.shown_as(node).filter(|it| !it.is_local) else {
+            self.leave_names(now, node, None);
+            return true;
+        };
+        if is_refused && [shown.file, shown.place.spot().lock_id()].map(Some).contains(&asked) {
             if cause != Cause::Lost {
                 let text = "is locked on this workstation only: a colleague had locked or saved it \
                             by the time that the hub could be asked";
@@ -128,7 +131,7 @@ impl Drive {
         if cause == Cause::Renamed && last.is_some_and(|it| it.progress.not_before.is_some()) {
             return false;
         }
-        let is_exclusive = self.locks.exclusive.contains(&node);
+        let is_exclusive = self.locks.exclusive.contains_key(&node);
         let mode = if is_exclusive { LockMode::Exclusive } else { LockMode::Shared };
         let is_held = self.lock_on_hub(now, &shown, mode).is_ok() && self.locks.is_held(shown.file);
         if is_held {

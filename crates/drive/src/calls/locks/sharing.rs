@@ -7,12 +7,12 @@ use crate::{Drive, NodeId, Now};
 impl Drive {
     /// Whether the locks that programs have on the node are at least that strong, if they have any.
     pub fn is_locked_as(&self, node: NodeId, mode: LockMode) -> bool {
-        mode == LockMode::Shared || self.locks.exclusive.contains(&node)
+        mode == LockMode::Shared || self.locks.exclusive.contains_key(&node)
     }
 
     /// Only shared locks are left on the node.
     pub fn share_lock(&mut self, now: Now, node: NodeId) {
-        if !self.locks.exclusive.remove(&node) {
+        if self.locks.exclusive.remove(&node).is_none() {
             return;
         }
         self.locks.owed.share(node);
@@ -26,11 +26,11 @@ impl Drive {
 
     /// As with a release, whoever is let in must find everything that was saved under the lock.
     pub(super) fn share_if_unwanted(&mut self, now: Now, file: FileId) {
-        let is_wanted = self.locks.holders(file).any(|it| self.locks.exclusive.contains(&it));
+        let is_wanted = self.locks.holders(file).any(|it| self.locks.exclusive.contains_key(&it));
         if is_wanted || !self.locks.is_exclusive(file) {
             return;
         }
-        let drains = self.position_of(file).map(|(folder, _)| folder);
+        let drains = self.place_of_lock(file).map(|it| it.folder);
         drains.inspect(|folder| self.drain_for_release(now, *folder));
         let change = Change::Lock { file, mode: LockMode::Shared, base: None };
         let id = self.queue_request(now, file, change, drains);

@@ -76,8 +76,6 @@ pub(crate) struct Indexes {
     pub backups: Index<Spot>,
     /// The files in a folder that stay on this workstation.
     pub local: Index<FileId>,
-    /// The saves that were set aside, and that some name still lacks.
-    pub missing: Index<()>,
 }
 
 impl Indexes {
@@ -89,9 +87,6 @@ impl Indexes {
         }
         if let Some((.., filling)) = op.filling() {
             self.nodes.set(filling.node, turn, present);
-        }
-        if !op.missing_at.is_empty() {
-            self.missing.set((), turn, present);
         }
         if let Some(spot) = &op.backup_of {
             self.backups.set(spot.clone(), turn, present);

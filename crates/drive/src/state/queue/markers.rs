@@ -1,7 +1,7 @@
 //! A marker says that the work beside it is finished, so it is sent only once that work is decided.
 //!
-//! It waits for every earlier change in its folder and one below, apart from those that are held:
-//! a reservation can last for weeks. A wait for what the hub has lost ends by itself, so that counts.
+//! It waits for every earlier change that it vouches for, apart from those that are held: a
+//! reservation can last for weeks.
 
 use std::cell::OnceCell;
 use std::collections::{BTreeMap, BTreeSet};
@@ -17,6 +17,16 @@ pub(crate) enum Marker {
     Listed,
     /// A new empty file, until it is filled or locked.
     Empty,
+    /// A listed one in a folder of manifests, which speaks for the folder above.
+    Manifest,
+}
+
+/// The work that a marker vouches for.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Marked {
+    /// In this folder, and one below.
+    Near(FileId),
+    Under(FileId),
 }
 
 /// [`Queue::behind_holds`] takes a pass over the queue, so a batch finds it once, and only if asked.
@@ -31,16 +41,19 @@ impl Queue {
         batch: &BTreeSet<Turn>,
         stuck: &Stuck,
     ) -> Option<Option<Turn>> {
-        let Some(folder) = self.ops[&turn].marked_folder() else { return Some(None) };
+        let Some(marked) = self.ops[&turn].marked() else { return Some(None) };
         let stuck = stuck.get_or_init(|| self.behind_holds());
-        let counts = |turn: &Turn| {
-            let hold = stuck.get(turn).and_then(|held| self.ops[held].progress.hold.as_ref());
-            hold.is_none_or(|it| matches!(it, Hold::Awaits(_)))
+        let counts = |turn: &Turn| !stuck.contains_key(turn);
+        let last = match marked {
+            Marked::Near(folder) => [&self.index.within, &self.index.one_below]
+                .into_iter()
+                .filter_map(|index| index.before(&folder, turn).rfind(counts))
+                .max(),
+            Marked::Under(folder) => (self.index.under.before(&folder, turn))
+                .rfind(|it| self.ops[it].file != folder && counts(it)),
         };
-        let last = [&self.index.within, &self.index.one_below]
-            .map(|index| index.before(&folder, turn).rev().find(counts));
-        let Some(last) = last.into_iter().flatten().max() else { return Some(None) };
-        if batch.contains(&last) && self.ops[&last].marked_folder() == Some(folder) {
+        let Some(last) = last else { return Some(None) };
+        if batch.contains(&last) && self.ops[&last].marked() == Some(marked) {
             return Some(Some(last));
         }
         self.waiters.set(last, turn, true);
@@ -69,7 +82,17 @@ impl Queue {
 }
 
 impl Op {
-    pub fn marked_folder(&self) -> Option<FileId> {
-        self.marker.and(self.places().last()).map(|place| place.folder)
+    pub fn marked(&self) -> Option<Marked> {
+        Some(self.marker?.of(self.places().last()?.folder, self.one_above.last().copied()))
+    }
+}
+
+impl Marker {
+    pub fn of(self, folder: FileId, parent: Option<FileId>) -> Marked {
+        match self {
+            Self::Empty => Marked::Near(folder),
+            Self::Listed => Marked::Under(folder),
+            Self::Manifest => Marked::Under(parent.unwrap_or(folder)),
+        }
     }
 }

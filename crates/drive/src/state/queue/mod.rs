@@ -7,6 +7,7 @@
 mod backups;
 mod index;
 mod markers;
+mod missing;
 mod op;
 mod sending;
 mod taking_back;
@@ -16,13 +17,14 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use index::{Index, Indexes};
-pub(crate) use markers::Marker;
+pub(crate) use markers::{Marked, Marker};
+pub(crate) use missing::Missing;
 pub(crate) use op::{Action, Filling, Op, Progress, Put};
 use rushes_ledger::{FileId, OpId, Spot};
 use uploads::Uploads;
 
 use super::table::Table;
-use crate::Content;
+use crate::{Content, NodeId};
 
 /// An operation's place in the order.
 pub(crate) type Turn = u64;
@@ -32,6 +34,10 @@ pub(crate) struct Queue {
     pub ops: Table<b'Q', Turn, Box<Op>>,
     /// Steps that were taken back, each with the name whose next change will say so.
     pub taken_back: Table<b'T', OpId, Spot>,
+    /// The versions that those had removed unloaded, and by which Unix users.
+    pub removers: Table<b'R', OpId, Vec<u32>>,
+    /// By the node of the file that is kept for each.
+    pub missing: Table<b'M', NodeId, Missing>,
     pub index: Indexes,
     pub uploads: Uploads,
     pub next_turn: Turn,
@@ -123,6 +129,10 @@ impl Queue {
         for turn in turns {
             self.rewrite(turn, |op| op.follow_alias(from, into));
         }
+        let merged = self.missing.iter().filter(|(_, it)| it.at.folder == from);
+        for kept in Vec::from_iter(merged.map(|(kept, _)| *kept)) {
+            self.missing.edit(&kept).into_iter().for_each(|it| it.at.folder = into);
+        }
     }
 
     pub fn local_files_in(&self, folder: FileId) -> Vec<Turn> {
@@ -145,9 +155,10 @@ impl Queue {
         if let Some(content) = op.content() {
             self.uploads.hold(content);
             // New bytes move at once, whatever their save waits for. Blocks that exist already
-            // need only a receipt, which can wait until the save is sure to be sent.
+            // need only a receipt, which can wait until the save is sure to be sent. Those of
+            // recovered saves may be gone, and finding that out takes too long to do in turn.
             let is_sent = op.put().is_some_and(|put| put.kind.is_some());
-            if is_sent && matches!(content, Content::Staged { .. }) {
+            if is_sent && (matches!(content, Content::Staged { .. }) || op.recovers.is_some()) {
                 self.uploads.start(content);
             }
         }

@@ -3,9 +3,12 @@
 //! A copy of this disk that was made meanwhile still holds such a step. Put back, it would move or
 //! delete what has been saved since. So the next change at the name tells the hub of it.
 
-use rushes_ledger::Place;
+use rushes_ledger::{OpId, Place, SaveKind};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
 
-use super::{Op, Queue, Turn};
+use super::{Action, Op, Queue, Turn};
+use crate::state::table::Table;
 
 /// Only a name that is never changed again leaves one waiting, and then a repeat does no harm.
 const MAX_WAITING: usize = 256;
@@ -21,15 +24,39 @@ impl Queue {
         for step in op.taken_back.iter().copied().chain(own) {
             spot.clone().into_iter().for_each(|spot| self.taken_back.insert(step, spot));
         }
-        while self.taken_back.len() > MAX_WAITING
-            && let Some(&first) = self.taken_back.keys().next()
-        {
-            self.taken_back.remove(&first);
-        }
+        trim(&mut self.taken_back);
         Some(op)
     }
 
+    /// The hub will not hear that the step at `turn` emptied its name.
+    pub fn note_removers(&mut self, turn: Turn) {
+        let step = &self.ops[&turn];
+        if let Some(left) = step.taken().filter(|it| !step.proof.loaded.contains(&it.version)) {
+            let earlier = self.removers.remove(&left.version).into_iter().flatten();
+            let others = earlier.filter(|it| !step.proof.uids.contains(it));
+            self.removers.insert(left.version, others.chain(step.proof.uids.clone()).collect());
+            trim(&mut self.removers);
+        }
+    }
+
+    /// If one user empties a name and another fills it, they have replaced its version together.
+    fn add_removers(&mut self, op: &mut Op) -> Option<()> {
+        let replaced = match &op.action {
+            Action::Clear(seen) => seen.version,
+            _ if op.is_kind(SaveKind::Unfinished) => return None,
+            _ => op.put()?.base.version()?,
+        };
+        for uid in self.removers.remove(&replaced)? {
+            if !op.proof.uids.contains(&uid) {
+                op.proof.uids.push(uid);
+                op.proof.loaded.retain(|it| *it != replaced);
+            }
+        }
+        Some(())
+    }
+
     pub(super) fn add_taken_back(&mut self, op: &mut Op) {
+        self.add_removers(op);
         if self.taken_back.is_empty() || op.is_local() {
             return;
         }
@@ -40,5 +67,13 @@ impl Queue {
             self.taken_back.remove(&step);
             op.taken_back.push(step);
         }
+    }
+}
+
+fn trim<const TAG: u8>(table: &mut Table<TAG, OpId, impl Serialize + DeserializeOwned>) {
+    while table.len() > MAX_WAITING
+        && let Some(&first) = table.keys().next()
+    {
+        table.remove(&first);
     }
 }

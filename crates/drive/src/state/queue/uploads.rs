@@ -137,6 +137,13 @@ impl Uploads {
         }
     }
 
+    /// The bucket may have gone back to before any receipt.
+    pub fn void_all(&mut self) {
+        let published =
+            self.all.values_mut().filter(|it| matches!(it.stage, Stage::Published { .. }));
+        published.for_each(|upload| upload.stage = Stage::Idle);
+    }
+
     pub fn is_running(&self, content: &Content) -> bool {
         self.get(content).is_some_and(|upload| matches!(upload.stage, Stage::Running))
     }

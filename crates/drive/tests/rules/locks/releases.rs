@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use rushes_ledger::{Access, Action, Answer, Query};
 
+use crate::rendering::set_aside;
 use crate::support::*;
 
 fn lock(station: &mut Station, file: &str) -> Result<NodeId, Errno> {
@@ -307,20 +308,51 @@ fn known_bug_w62_so_it_does_if_its_saves_are_slow_to_commit() {
 }
 
 #[test]
-#[should_panic(expected = "the next holder finds the old version")]
-fn known_bug_o114_a_lock_does_not_pass_on_without_a_save_that_was_set_aside() {
-    let (_hub, mut a, mut b) = pair_with_guard();
-    let guard = lock(&mut a, "p/guard").unwrap();
-    a.stall_uploads_from = 0;
-    a.write(&process(), "p/f", "v2");
-    let Content::Staged { snapshot, .. } = a.stat("p/f").unwrap().saved.unwrap().content else {
-        panic!("it is queued")
-    };
-    unlock(&mut a, guard);
-    a.drive.handle_damaged(a.now(), Source::Snapshot(snapshot), "a byte is altered");
+fn o114_a_lock_does_not_pass_on_until_a_save_that_was_set_aside_is_made_again() {
+    for file in ["p/f", "p/elsewhere/f"] {
+        let (_hub, mut a, mut b) = pair_with_guard();
+        a.mkdir("p/elsewhere").unwrap();
+        let guard = lock(&mut a, "p/guard").unwrap();
+        a.stall_uploads_from = 10;
+        a.write(&process(), file, "v2, which is damaged");
+        set_aside(&mut a, file);
+        unlock(&mut a, guard);
+        sync(&mut a, &mut b);
+        assert_eq!(lock(&mut b, "p/guard"), Err(Errno::Locked));
+        let [waiting] = &a.status().changes[..] else { panic!("only the release waits") };
+        assert_eq!((waiting.action, &waiting.path), ("unlock", &path("p/guard")));
+        assert!(matches!(&waiting.state, QueuedState::Held(why) if why.contains("f (damaged, ")));
+
+        let guard = lock(&mut a, "p/guard").unwrap();
+        let editor = process();
+        if a.stat(file).is_ok() {
+            a.read(&editor, file);
+        }
+        a.write(&editor, file, "v2");
+        unlock(&mut a, guard);
+        sync(&mut a, &mut b);
+        lock(&mut b, "p/guard").unwrap();
+        assert_eq!(b.peek(file), "v2");
+    }
+}
+
+#[test]
+fn o114_a_lock_file_stays_until_the_kept_file_is_deleted_and_a_later_lock_elsewhere_is_free() {
+    let (_hub, mut a, mut b) = pair_with_file();
+    a.mkdir("p/other").unwrap();
+    a.write(&process(), "p/f.lck", "");
+    a.stall_uploads_from = 10;
+    a.write(&process(), "p/f", "v2, which is damaged");
+    set_aside(&mut a, "p/f");
+    a.write(&process(), "p/other/g.lck", "");
+    ["p/f.lck", "p/other/g.lck"].into_iter().for_each(|it| a.unlink(it).unwrap());
+    a.restart();
     sync(&mut a, &mut b);
-    let is_misled = lock(&mut b, "p/guard").is_ok() && b.peek("p/f") == "v1";
-    assert!(!is_misled, "the next holder finds the old version");
+    assert_eq!(["p/f.lck", "p/other/g.lck"].map(|it| b.stat(it).is_ok()), [true, false]);
+    let kept = a.names("p").into_iter().find(|it| it.contains("(damaged, ")).unwrap();
+    a.unlink(&format!("p/{kept}")).unwrap();
+    sync(&mut a, &mut b);
+    assert!(b.stat("p/f.lck").is_err());
 }
 
 /// What Bob reads once he has the lock under which Ann made a save that is now held.
@@ -343,12 +375,27 @@ fn next_holder_reads(is_locked_offline: bool) -> Option<String> {
 }
 
 #[test]
-#[should_panic(expected = "the next holder finds the old version")]
-fn known_bug_w81_a_lock_that_was_taken_offline_waits_for_a_save_held_under_it() {
+fn w81_a_lock_that_was_taken_offline_waits_for_a_save_held_under_it() {
     assert_eq!(next_holder_reads(false), None);
     assert_ne!(
         next_holder_reads(true).unwrap_or_default(),
         "v1",
         "the next holder finds the old version"
     );
+}
+
+#[test]
+fn a_grant_that_waited_for_the_bucket_until_it_lapsed_makes_no_second_holder() {
+    let (hub, mut a, mut b) = pair_with_file();
+    let Stat { node, saved, .. } = a.stat("p/f").unwrap();
+    a.divert_next_batch = true;
+    let seen = Locker::Version(saved.unwrap().version);
+    a.drive.lock(a.now(), node, seen, LockMode::Exclusive).unwrap_err();
+    a.run();
+    let actor = rushes_format::MachineId(1).into();
+    hub.run(rushes_ledger::Command::Submit { actor, submissions: a.diverted.clone() });
+    hub.pass(rushes_ledger::limits::LOCK_LEASE * 2);
+    lock(&mut b, "p/f").unwrap();
+    a.answer_only_first();
+    assert_eq!(lock(&mut a, "p/f"), Err(Errno::Locked));
 }

@@ -85,7 +85,7 @@ fn o47_renames_and_refills_lose_no_closed_save_in_a_crash() {
 }
 
 #[test]
-fn o47_a_refill_that_a_crash_cuts_short_leaves_the_last_save_at_both_names() {
+fn o47_a_refill_that_a_crash_cuts_short_is_unfinished() {
     for is_slow in [false, true] {
         let (hub, mut a, mut b) = pair_with_file();
         let editor = process();
@@ -99,8 +99,8 @@ fn o47_a_refill_that_a_crash_cuts_short_leaves_the_last_save_at_both_names() {
         a.sync();
         sync(&mut a, &mut b);
         assert_eq!(b.peek("p/g"), "v1");
-        let history = if is_slow { &["half"][..] } else { &["v1", "unfinished:half"] };
-        assert_eq!(hub.history("p/f"), history);
+        assert_eq!(b.stat("p/f").is_err(), is_slow);
+        assert_eq!(hub.history(if is_slow { "p/g" } else { "p/f" }), ["v1", "unfinished:half"]);
     }
 }
 

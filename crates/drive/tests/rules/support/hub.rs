@@ -19,17 +19,12 @@ pub struct Log {
 #[derive(Clone)]
 pub struct Backup(Log);
 
-impl Backup {
-    pub fn position(&self) -> Position {
-        position(&self.0.tables)
-    }
-}
-
 #[derive(Default)]
 pub struct Shared {
     pub log: Log,
     pub elapsed: Duration,
     pub store: BTreeMap<BlockId, String>,
+    pub lost_blocks: Vec<BlockId>,
     pub starts: u64,
 }
 

@@ -7,7 +7,7 @@ mod station;
 pub use hub::{Backup, Hub};
 pub use programs::{Style, process, shell};
 pub use rushes_drive::*;
-pub use rushes_ledger::{Change, FileId, Keep, Located, LockMode, Name, Verdict};
+pub use rushes_ledger::{Change, FileId, Keep, LockMode, Name, Verdict};
 pub use station::{Station, path};
 
 /// Ann's and Bob's workstations, both online, and the project `p`.

@@ -33,14 +33,16 @@ struct Rows {
     /// Most lookups are for keys that are not here, and this says so without a search.
     hashes: HashSet<u64>,
     bytes: usize,
+    first_stamp: Option<u64>,
 }
 
 impl Changes {
-    /// `stamp` never decreases.
+    /// A key's `stamp` never decreases.
     pub fn set(&self, key: &[u8], value: Option<&[u8]>, stamp: u64) {
         let mut rows = self.0.write();
         let hash = rows.hashes.hasher().hash_one(key);
         rows.hashes.insert(hash);
+        rows.first_stamp = Some(rows.first_stamp.map_or(stamp, |first| first.min(stamp)));
         rows.bytes += OVERHEAD_BYTES + key.len() + value.map_or(0, <[u8]>::len);
         let versions = rows.ordered.entry(Key::from_slice(key)).or_default();
         if versions.last().is_some_and(|(written, _)| *written == stamp) {
@@ -75,14 +77,29 @@ impl Changes {
         std::iter::from_fn(next_rows).flatten()
     }
 
-    /// Syncs the last value of every key. It holds the lock: call it when nothing more is added.
-    pub fn write_to(&self, file: &StateFile) -> anyhow::Result<StateFile> {
+    /// Syncs every key's value at `stamp`. It holds the lock: call it when nothing more is added.
+    pub fn write_to(&self, file: &StateFile, stamp: u64) -> anyhow::Result<StateFile> {
         let rows = self.0.read();
         file.write(
             rows.ordered
                 .iter()
-                .filter_map(|(key, versions)| Some((&**key, versions.last()?.1.as_deref()))),
+                .filter_map(|(key, versions)| Some((&**key, at(versions, stamp)?.as_deref()))),
         )
+    }
+
+    pub fn has_any_by(&self, stamp: u64) -> bool {
+        self.0.read().first_stamp.is_some_and(|first| first <= stamp)
+    }
+
+    /// A copy of those with later stamps.
+    pub fn after(&self, stamp: u64) -> Self {
+        let later = Self::default();
+        for (key, versions) in &self.0.read().ordered {
+            for (written, value) in versions.iter().filter(|(written, _)| *written > stamp) {
+                later.set(key, value.as_deref(), *written);
+            }
+        }
+        later
     }
 
     pub fn bytes(&self) -> usize {

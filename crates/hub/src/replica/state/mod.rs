@@ -3,10 +3,11 @@
 //! Applying an entry never waits for a write. Changes gather in a sorted map and reach the file
 //! in one synced transaction, in key order, together with the log id that they bring it to. A
 //! crash loses the changes since the last flush, and the log brings them back: it is purged only
-//! behind the file.
+//! behind the file. Only what may be shown is flushed, so the file never has what the bucket lacks.
 
 mod changes;
 mod file;
+mod gate;
 mod machine;
 mod snapshot;
 mod throttle;
@@ -20,11 +21,13 @@ use anyhow::{Context, Result};
 use openraft::EntryPayload;
 use parking_lot::Mutex;
 use rushes_format::codec;
-use rushes_ledger::{Command, Event, Position, Rules, Time};
+use rushes_ledger::{Command, Event, News, Position, Rules, Time};
 use tokio::sync::{Notify, broadcast, watch};
 
 use changes::Changes;
 pub use file::{StateFile, sync_folder_of};
+use gate::Gate;
+pub use gate::{Backlog, Kind};
 pub use machine::{Snapshot, StateMachine};
 pub use snapshot::{Assembly, MAX_CHUNK_BYTES, Unsound, export, import, remove_if_present};
 use throttle::Throttle;
@@ -33,7 +36,8 @@ pub use view::Progress;
 use view::{Draft, PROGRESS_KEY};
 pub use view::{History, View};
 
-use super::types::{Batch, Decided, LogEntry, StoredMembership, on_disk};
+use super::types::{Batch, Decided, LogEntry, StoredMembership, entry_bytes, on_disk};
+use crate::witness::Bookmark;
 
 /// A flush rewrites every page that it touches, so larger ones cost less for each change.
 const FLUSH_BYTES: usize = 64 << 20;
@@ -57,7 +61,7 @@ pub struct Applied {
 
 pub struct State {
     path: PathBuf,
-    current: Mutex<View>,
+    current: Mutex<Gate>,
     /// Held while the next view is drafted. Taken after `flushing`, and before `current`.
     applying: Mutex<()>,
     /// Held during a flush. It keeps what the last flush made needless, so that the next one frees
@@ -68,27 +72,70 @@ pub struct State {
     flush_failure: OnceLock<String>,
     throttle: Mutex<Throttle>,
     applied: broadcast::Sender<Arc<Applied>>,
+    early: broadcast::Sender<Arc<[Event]>>,
     applied_index: watch::Sender<u64>,
+    backlog: watch::Sender<Backlog>,
 }
 
 impl State {
     pub fn open(path: &Path) -> Result<Self> {
-        let view = View::of(StateFile::recover(path)?)?;
+        let gate = Gate::at(StateFile::recover(path)?)?;
         Ok(Self {
             path: path.to_owned(),
-            applied_index: watch::Sender::new(view.position.index),
-            current: Mutex::new(view),
+            applied_index: watch::Sender::new(gate.latest.position.index),
+            backlog: watch::Sender::new(gate.backlog()),
+            current: Mutex::new(gate),
             applying: Mutex::default(),
             flushing: Mutex::default(),
             flush_wanted: Notify::new(),
             flush_failure: OnceLock::new(),
             throttle: Mutex::default(),
             applied: broadcast::Sender::new(MAX_UNREAD_ENTRIES),
+            early: broadcast::Sender::new(MAX_UNREAD_ENTRIES),
         })
     }
 
+    /// All that has been applied, which the bucket may not have yet.
     pub fn view(&self) -> View {
-        self.current.lock().clone()
+        self.current.lock().latest.clone()
+    }
+
+    /// As much as the bucket is known to have.
+    pub fn shown(&self) -> View {
+        self.current.lock().shown()
+    }
+
+    /// With what clients have proved to be there too.
+    pub fn visible(&self) -> View {
+        self.current.lock().visible()
+    }
+
+    /// Shows everything up to a client's `position`, if an earlier leader may have.
+    pub fn hear_seen(&self, position: Position) {
+        let mut current = self.current.lock();
+        let released = current.hear_seen(position);
+        self.announce(&current, released);
+    }
+
+    /// Shows everything up to `end`, which the bucket has.
+    pub fn record(&self, end: Bookmark) {
+        let mut current = self.current.lock();
+        let released = current.record(end);
+        self.announce(&current, released);
+    }
+
+    pub fn backlog(&self) -> Backlog {
+        *self.backlog.borrow()
+    }
+
+    pub async fn wait_for_backlog(&self, is_right: impl FnMut(&Backlog) -> bool) {
+        drop(self.backlog.subscribe().wait_for(is_right).await);
+    }
+
+    /// The index of the last entry of `kind` or a more pressing one, from before `term`, that is not
+    /// shown yet. Zero if there is none.
+    pub fn last_waiting(&self, kind: Kind, term: u64) -> u64 {
+        self.current.lock().last_waiting(kind, term).unwrap_or(0)
     }
 
     /// What a restart would find.
@@ -100,11 +147,16 @@ impl State {
         self.applied.subscribe()
     }
 
+    /// The events that take effect before the bucket has them: those of members, and of leases.
+    pub fn subscribe_early(&self) -> broadcast::Receiver<Arc<[Event]>> {
+        self.early.subscribe()
+    }
+
     pub async fn wait_until_applied(&self, index: u64) {
         drop(self.applied_index.subscribe().wait_for(|&applied| applied >= index).await);
     }
 
-    /// Returns the entry's replies, once readers can see its changes.
+    /// Returns the entry's replies, which must wait until it is shown.
     pub fn apply(&self, entry: LogEntry) -> Result<Decided> {
         // The next flush may take the lock first. It makes room as it begins, so look again.
         while self.view().recent.bytes() > MAX_UNFLUSHED_BYTES
@@ -114,19 +166,33 @@ impl State {
         let started = Instant::now();
         let mut draft = Draft::after(self.view());
         let changes_membership = matches!(entry.payload, EntryPayload::Membership(_));
-        let (replies, applied) = apply_entry(&mut draft, entry)?;
+        let recorded = match &entry.payload {
+            EntryPayload::Normal(batch) => batch.recorded,
+            _ => None,
+        };
+        let (logged_bytes, bytes_before) = (entry_bytes(&entry), draft.0.recent.bytes());
+        let (replies, mut applied, kind) = apply_entry(&mut draft, entry)?;
+        let early = take_early(&mut applied.events, kind);
 
         let Draft(mut next) = draft;
+        let bytes = logged_bytes + next.recent.bytes() - bytes_before;
         // After a restart, a removed voter is waited for until its removal is known to be committed.
         if changes_membership || next.recent.bytes() >= FLUSH_BYTES {
             self.flush_wanted.notify_one();
         }
         let mut current = self.current.lock();
-        // A flush may have ended meanwhile.
-        (next.flushing, next.file) = (current.flushing.clone(), current.file.clone());
-        let _previous = std::mem::replace(&mut *current, next);
+        // A flush may have ended meanwhile, or a segment been recorded.
+        (next.flushing, next.file) = (current.latest.flushing.clone(), current.latest.file.clone());
+        next.progress.segment = current.latest.progress.segment;
+        let _previous = std::mem::replace(&mut current.latest, next);
+        self.applied_index.send_replace(applied.position.index);
+        if !early.is_empty() {
+            let _no_subscribers = self.early.send(early);
+        }
+        let mut released = current.admit(applied, kind, bytes);
+        released.extend(recorded.into_iter().flat_map(|end| current.record(end)));
+        self.announce(&current, released);
         drop(current);
-        self.announce(applied);
         metrics::histogram!("rushes_hub_apply_seconds").record(started.elapsed());
         Ok(replies)
     }
@@ -142,12 +208,19 @@ impl State {
         Ok(())
     }
 
-    fn announce(&self, applied: Applied) {
-        self.applied_index.send_replace(applied.position.index);
-        let _no_subscribers = self.applied.send(Arc::new(applied));
+    /// `gate` is held meanwhile, so that the order is kept.
+    fn announce(&self, gate: &Gate, released: Vec<Arc<Applied>>) {
+        // Every waiting commit wakes, so a mere entry more is no news.
+        self.backlog.send_if_modified(|backlog| {
+            let old = std::mem::replace(backlog, gate.backlog());
+            (old.shown, old.due) != (backlog.shown, backlog.due) || !released.is_empty()
+        });
+        for applied in released {
+            let _no_subscribers = self.applied.send(applied);
+        }
     }
 
-    /// Syncs everything that was applied before the call.
+    /// Syncs everything that was shown before the call.
     pub fn flush(&self) -> Result<()> {
         let mut retired = self.flushing.lock();
         *retired = None;
@@ -156,31 +229,38 @@ impl State {
         }
         let view = {
             let _applying = self.applying.lock();
-            let mut current = self.current.lock();
+            let shown = self.shown();
             anyhow::ensure!(
-                current.flushing.is_empty(),
+                shown.flushing.is_empty(),
                 "an earlier write to the hub's state failed"
             );
-            if current.recent.is_empty() {
+            if !shown.recent.has_any_by(shown.stamp) {
                 return Ok(());
             }
-            current.recent.set(PROGRESS_KEY, Some(&codec::encode(&current.progress)), u64::MAX);
-            current.flushing = std::mem::take(&mut current.recent);
-            current.clone()
+            shown.recent.set(PROGRESS_KEY, Some(&codec::encode(&shown.progress)), shown.stamp);
+            let unshown = Arc::new(shown.recent.after(shown.stamp));
+            let latest = &mut self.current.lock().latest;
+            latest.flushing = std::mem::replace(&mut latest.recent, unshown);
+            latest.back_at(shown.point())
         };
         let started = Instant::now();
         self.throttle.lock().flush_began(started);
         let file = (view.flushing)
-            .write_to(&view.file)
+            .write_to(&view.file, view.stamp)
             .with_context(|| format!("cannot write {}", self.path.display()))
             .inspect_err(|error| self.stop_flushing(error))?;
         let mut current = self.current.lock();
-        (current.flushing, current.file) = (Arc::default(), file);
+        (current.latest.flushing, current.latest.file) = (Arc::default(), file);
         drop(current);
         self.throttle.lock().flush_took(started.elapsed());
         *retired = Some((view.flushing, view.file));
         metrics::histogram!("rushes_hub_flush_seconds").record(started.elapsed());
         Ok(())
+    }
+
+    /// For a stopped replica, where nothing flushes in the background.
+    pub fn flush_if_large(&self) -> Result<()> {
+        if self.view().recent.bytes() >= FLUSH_BYTES { self.flush() } else { Ok(()) }
     }
 
     /// Whoever asked for the flush that failed, [`Self::flush_continually`] returns with its cause.
@@ -211,22 +291,26 @@ impl State {
     /// Replaces the whole state with a synced file, atomically.
     pub fn install(&self, file: StateFile) -> Result<()> {
         let _locks = (self.flushing.lock(), self.applying.lock());
-        let view = View::of(file.move_to(&self.path)?)?;
-        let position = view.position;
-        let _previous = std::mem::replace(&mut *self.current.lock(), view);
-        self.announce(Applied { after: position, position, events: Vec::new() });
+        let gate = Gate::at(file.move_to(&self.path)?)?;
+        let position = gate.latest.position;
+        let mut current = self.current.lock();
+        let _previous = std::mem::replace(&mut *current, gate);
+        self.applied_index.send_replace(position.index);
+        let jump = Applied { after: position, position, events: Vec::new() };
+        self.announce(&current, vec![jump.into()]);
+        drop(current);
         Ok(())
     }
 }
 
-fn apply_entry(draft: &mut Draft, entry: LogEntry) -> Result<(Decided, Applied)> {
+fn apply_entry(draft: &mut Draft, entry: LogEntry) -> Result<(Decided, Applied, Kind)> {
     let (after, index) = (draft.0.position, entry.log_id.index);
-    let applied = match entry.payload {
-        EntryPayload::Blank => rushes_ledger::apply(draft, index, Time::ZERO, &[]),
+    let (applied, kind) = match entry.payload {
+        EntryPayload::Blank => (rushes_ledger::apply(draft, index, Time::ZERO, &[]), Kind::Bare),
         EntryPayload::Membership(membership) => {
             draft.0.progress.membership =
                 Arc::new(StoredMembership::new(Some(entry.log_id), membership));
-            rushes_ledger::apply(draft, index, Time::ZERO, &[])
+            (rushes_ledger::apply(draft, index, Time::ZERO, &[]), Kind::Bare)
         }
         EntryPayload::Normal(batch) => apply_batch(draft, index, &batch)
             .context("cannot read a command in the log; run the leader's release of Rushes here")?,
@@ -234,18 +318,38 @@ fn apply_entry(draft: &mut Draft, entry: LogEntry) -> Result<(Decided, Applied)>
     let rushes_ledger::Applied { position, replies, events, .. } = applied;
     draft.0.position = position;
     draft.0.progress.applied = Some(entry.log_id);
-    Ok(((position, replies), Applied { after, position, events }))
+    // Any entry moves log time on, and so may end a reservation.
+    let has_news = events.iter().any(|it| !matches!(it.news, News::Unlocked(_)));
+    let kind = if has_news { Kind::Change } else { kind };
+    Ok(((position, replies), Applied { after, position, events }, kind))
 }
 
-fn apply_batch(draft: &mut Draft, index: u64, batch: &Batch) -> Result<rushes_ledger::Applied> {
+fn apply_batch(
+    draft: &mut Draft,
+    index: u64,
+    batch: &Batch,
+) -> Result<(rushes_ledger::Applied, Kind)> {
     let time = Time(batch.time_ms);
+    // Earlier releases answered without the bucket, and a new studio must first enrol its store.
+    if !draft.0.progress.is_gated && batch.rules >= Rules::Sixth {
+        draft.0.progress.is_gated = rushes_ledger::has_bucket(draft);
+    }
     if batch.rules < Rules::LATEST {
-        return Ok(rushes_ledger::replay(batch.rules, draft, index, time, &batch.commands)?);
+        let applied = rushes_ledger::replay(batch.rules, draft, index, time, &batch.commands)?;
+        return Ok((applied, Kind::Change));
     }
     let commands = batch.commands.iter().map(|command| codec::decode::<Command>(command));
     let commands = commands.collect::<Result<Vec<_>, _>>()?;
     rushes_ledger::upgrade(draft);
-    Ok(rushes_ledger::apply(draft, index, time, &commands))
+    Ok((rushes_ledger::apply(draft, index, time, &commands), Kind::of(&commands)))
+}
+
+/// A member's change is announced again when it is shown. A lease's is not.
+fn take_early(events: &mut Vec<Event>, kind: Kind) -> Arc<[Event]> {
+    match kind {
+        Kind::Renewal | Kind::Lease => std::mem::take(events).into(),
+        _ => events.iter().filter(|it| matches!(it.news, News::Member(_))).cloned().collect(),
+    }
 }
 
 #[cfg(test)]
@@ -271,7 +375,7 @@ mod tests {
         let (applier, entry) = (state.clone(), LogEntry { log_id, payload: EntryPayload::Blank });
         std::thread::spawn(move || sender.send(applier.apply(entry).is_ok()));
         assert!(applied.recv_timeout(Duration::from_millis(200)).is_err());
-        state.current.lock().recent = Arc::default();
+        state.current.lock().latest.recent = Arc::default();
         assert!(applied.recv_timeout(Duration::from_secs(30)).unwrap());
     }
 

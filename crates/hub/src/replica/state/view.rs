@@ -13,6 +13,7 @@ use serde::{Deserialize, Serialize};
 use super::changes::Changes;
 use super::file::StateFile;
 use crate::replica::types::{LogId, StoredMembership};
+use crate::witness::Bookmark;
 
 /// The replica's own row shares the ledger's table, under a first byte that the ledger leaves free.
 pub const PROGRESS_KEY: &[u8] = b"\xffprogress";
@@ -22,6 +23,20 @@ pub const PROGRESS_KEY: &[u8] = b"\xffprogress";
 pub struct Progress {
     pub applied: Option<LogId>,
     pub membership: Arc<StoredMembership>,
+    /// The last of the bucket's segments that the rows include.
+    #[serde(default)]
+    pub segment: u64,
+    /// Later entries are shown only once the bucket has them.
+    #[serde(default)]
+    pub is_gated: bool,
+}
+
+/// What tells one view from another over the same rows.
+#[derive(Clone)]
+pub(super) struct Point {
+    stamp: u64,
+    pub position: Position,
+    pub progress: Progress,
 }
 
 /// Cheap to clone, and never changes. Reads may wait for the disk. Do not keep one for long: the
@@ -30,7 +45,7 @@ pub struct Progress {
 pub struct View {
     pub(super) recent: Arc<Changes>,
     /// Changes with later stamps belong to later views.
-    stamp: u64,
+    pub(super) stamp: u64,
     /// Older than `recent`, and on their way into the file.
     pub(super) flushing: Arc<Changes>,
     pub(super) file: StateFile,
@@ -65,6 +80,25 @@ impl View {
 
     pub fn position(&self) -> Position {
         self.position
+    }
+
+    /// Only a view that is shown is at the very end of its segment.
+    pub fn bookmark(&self) -> Bookmark {
+        Bookmark { segment: self.progress.segment, position: self.position }
+    }
+
+    /// As a new studio is once its store runs, and one that an earlier release has left.
+    pub(in crate::replica) fn is_about_to_be_gated(&self) -> bool {
+        !self.progress.is_gated && rushes_ledger::has_bucket(self)
+    }
+
+    pub(super) fn point(&self) -> Point {
+        Point { stamp: self.stamp, position: self.position, progress: self.progress.clone() }
+    }
+
+    /// For a point that the file has not gone past.
+    pub(super) fn back_at(&self, Point { stamp, position, progress }: Point) -> Self {
+        Self { stamp, position, progress, ..self.clone() }
     }
 
     pub fn includes(&self, seen: Position) -> History {
@@ -193,7 +227,7 @@ mod tests {
             let key = [0, random.random_range(0..60)];
             if step % 50 == 0 {
                 let view = &mut draft.0;
-                view.file = view.flushing.write_to(&view.file).unwrap();
+                view.file = view.flushing.write_to(&view.file, view.stamp).unwrap();
                 view.flushing = std::mem::take(&mut view.recent);
             } else if random.random_bool(0.4) {
                 draft.delete(&key);

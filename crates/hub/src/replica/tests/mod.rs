@@ -220,6 +220,15 @@ async fn removal_never_costs_the_hub_its_majority() {
     hub.work(1).await;
 }
 
+fn take_over(
+    mut rebuilt: Rebuilt,
+    stopped: Stopped,
+    place: (Seat, Option<rushes_ledger::Applicant>),
+) {
+    stopped.take_over(&mut rebuilt, place, Vec::new(), 0).unwrap();
+    stopped.install(rebuilt).unwrap();
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn a_restored_hub_knows_which_positions_it_lost() {
     let mut hub = Hub::of(3).await;
@@ -235,18 +244,12 @@ async fn a_restored_hub_knows_which_positions_it_lost() {
     hub.nodes[0].dir = tempfile::tempdir().unwrap();
     hub.nodes[0].id = MachineId(99);
     let node = &hub.nodes[0];
-    assert!(
-        Replica::restore(
-            node.dir.path(),
-            applicant(node),
-            std::iter::empty(),
-            |_| None,
-            Vec::new()
-        )
-        .is_err()
-    );
-    Replica::restore(node.dir.path(), applicant(node), chunks.into_iter(), |_| None, Vec::new())
-        .unwrap();
+    let stopped = Stopped::open(node.dir.path(), node.id).unwrap();
+    assert!(stopped.import(std::iter::empty()).is_err());
+    let applicant = applicant(node);
+    let (name, address) = (applicant.name.clone(), applicant.address.clone().unwrap());
+    let place = (Seat { name, address, replaces: None }, Some(applicant));
+    take_over(stopped.import(chunks.into_iter()).unwrap(), stopped, place);
     // The old replicas still run, and call it as one of theirs.
     hub.start(0).await;
     hub.replica(0).started().await;

@@ -66,11 +66,12 @@ fn an_override_refuses_a_state_that_is_older_than_its_log() {
     let (dir, id) = (tempfile::tempdir().unwrap(), MachineId(1));
     found_hub(dir.path());
     let old_state = std::fs::read(files::state(dir.path())).unwrap();
-    Replica::continue_alone(dir.path(), id, Seat::default()).unwrap();
+    let stopped = Stopped::open(dir.path(), id).unwrap();
+    super::take_over(stopped.copy_state().unwrap(), stopped, (Seat::default(), None));
 
     for state in [old_state, Vec::new()] {
         std::fs::write(files::state(dir.path()), state).unwrap();
-        let refusal = Replica::continue_alone(dir.path(), id, Seat::default()).unwrap_err();
+        let refusal = Stopped::open(dir.path(), id).err().unwrap();
         assert!(refusal.to_string().contains("older than the log"), "{refusal:#}");
     }
 }
@@ -179,6 +180,7 @@ fn records_of_the_first_release_still_read() {
     let progress = Progress {
         applied: Some(log_id),
         membership: StoredMembership::new(Some(log_id), membership).into(),
+        ..Progress::default()
     };
     let entries = payloads.map(|payload| LogEntry { log_id, payload });
     assert_reads(include_str!("first_release.hex").trim(), &(header, entries, progress));
@@ -197,4 +199,46 @@ async fn h84_every_write_after_a_failed_one_fails_with_its_cause() {
         let cause = log.update_header(|header| header.rank += 1).await.unwrap_err().to_string();
         assert!(cause.contains("os error"), "{cause}");
     }
+}
+
+#[test]
+fn an_upgrade_is_refused_until_an_earlier_releases_recovery_is_over() {
+    use rushes_ledger::{Action, Invitation, InvitationId, Rules, Time};
+
+    let (dir, hub, ana) = (tempfile::tempdir().unwrap(), MachineId(1), MachineId(2));
+    let state = State::open(&dir.path().join("state")).unwrap();
+    let upgrade_after = |command: Command| {
+        let batch = Batch::new(clock::wall_clock_ms(), vec![codec::encode(&command).into()]);
+        let payload = EntryPayload::Normal(Batch { rules: Rules::Fifth, ..batch });
+        let log_id = LogId::new(Vote::new(1, 1).leader_id, state.view().position().index + 1);
+        state.apply(LogEntry { log_id, payload }).unwrap();
+        recording::refuse_upgrade_in_recovery(&state.view())
+    };
+    let manage = |action| upgrade_after(Command::Manage { actor: hub.into(), action });
+    let applicant = |id, name: &str| {
+        let public_key = name.as_bytes().to_vec().into();
+        Applicant { id, name: name.into(), address: Some(format!("{name}:1")), public_key }
+    };
+    let invitation = Invitation {
+        id: InvitationId(rand::random()),
+        role: rushes_format::Role::Workstation,
+        office: Some("soho".into()),
+        user: None,
+        all_projects: true,
+        admin: false,
+        uses_left: 1,
+        expires: Time(u64::MAX),
+        replace: None,
+    };
+    let join = Command::Join { invitation: invitation.id, applicant: applicant(ana, "ana") };
+    upgrade_after(Command::Found(applicant(hub, "hub"))).unwrap();
+    manage(Action::ClaimBucket { id: "bucket".into(), replace: false }).unwrap();
+    manage(Action::Invite(invitation)).unwrap();
+    upgrade_after(join).unwrap();
+    upgrade_after(super::fixture::make_folder(ana, 1)).unwrap();
+    assert!(manage(Action::BeginRecovery).unwrap_err().to_string().contains("ana may still"));
+    upgrade_after(super::fixture::make_folder(ana, 2)).unwrap();
+    std::thread::sleep(Duration::from_millis(2));
+    manage(Action::BeginRecovery).unwrap_err();
+    manage(Action::GiveUpRecovery).unwrap();
 }

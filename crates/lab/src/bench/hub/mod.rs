@@ -15,6 +15,7 @@ use tracing::subscriber::NoSubscriber;
 
 use self::clients::{Clients, Pace};
 use super::meters::{self, MachineLoad};
+use super::storage::Storage;
 use super::{Report, Settings};
 use crate::parallel::retry;
 use crate::units::MIB;
@@ -41,13 +42,16 @@ pub struct Arguments {
     #[arg(long = "for", default_value = "15s", value_parser = humantime::parse_duration)]
     time: Duration,
     #[command(flatten)]
+    storage: Storage,
+    #[command(flatten)]
     settings: Settings,
 }
 
 pub fn run(arguments: Arguments, seed: u64) -> Result<Report> {
-    let spec = arguments.settings.apply(Spec::new(&[]));
+    let spec = arguments.settings.apply(arguments.storage.apply(Spec::new(&[])));
     meters::check_disk(arguments.files * DISK_BYTES_PER_FILE * spec.hubs as u64)?;
     let lab = TemporaryLab::up(&spec)?;
+    let _bucket = lab.keeping_logs_on_error(arguments.storage.start(&lab))?;
     // Thousands of clients would each log every change of leader.
     let silence = || std::mem::forget(tracing::subscriber::set_default(NoSubscriber::new()));
     let runtime = tokio::runtime::Builder::new_multi_thread()

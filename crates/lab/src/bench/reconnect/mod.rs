@@ -18,6 +18,7 @@ use serde_json::Value;
 use self::oracle::{FIRST_CONTENT, Item, NEWER_CONTENT, Seen};
 use self::plan::{File, Plan, Setting};
 use super::meters::MachineLoad;
+use super::storage::Storage;
 use super::{Report, Settings};
 use crate::load::SaveStyle;
 use crate::parallel::{each, join, retry, sleep_until};
@@ -40,6 +41,8 @@ pub struct Arguments {
     /// How many saves each workstation queues
     #[arg(long, default_value_t = 25, value_parser = clap::value_parser!(u16).range(1..=1000))]
     saves: u16,
+    #[command(flatten)]
+    storage: Storage,
     #[command(flatten)]
     settings: Settings,
 }
@@ -67,7 +70,8 @@ pub fn run(arguments: Arguments, seed: u64) -> Result<Report> {
     let sizes = (0..).zip(OFFICES).map(|(nth, office)| (office, (count + nth) / OFFICES.len()));
     let offices: Vec<_> = sizes.chain([(WITNESS_OFFICE, 1)]).collect();
     let spec = Spec { cache_bytes: 256 * MIB, node_metrics: true, ..Spec::new(&offices) };
-    let lab = TemporaryLab::up(&arguments.settings.apply(spec))?;
+    let lab = TemporaryLab::up(&arguments.settings.apply(arguments.storage.apply(spec)))?;
+    let _bucket = lab.keeping_logs_on_error(arguments.storage.start(&lab))?;
     arguments.settings.finish(&lab, measure(&lab, &arguments, seed))
 }
 

@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use rushes_lab::studio::s3::{AT_ONCE, S3, Treatment};
 
-use super::later_log::{back_up, lose_hub, start_before_the_store, start_just_before_the_store};
-use super::{restore, save_recovery_key};
+use super::later_log::{back_up, lose_hub, start_before_the_store};
+use super::save_recovery_key;
 use crate::hub_faults::{assert_has, commit, hub_command};
 use crate::support::*;
 
@@ -14,17 +14,11 @@ fn h68_the_last_backup_of_a_lost_history_outlasts_the_backups_that_follow() {
     let (studio, a, b) = Studio::pair();
     let key_file = save_recovery_key(&studio, "hub-1");
     commit(&a, "film/cut");
-    back_up(&studio);
-    studio.stop(&["hub-1"]).unwrap();
-    studio.back_up_disk("hub-1").unwrap();
-    studio.start(&["hub-1"]).unwrap();
+    let first = back_up(&studio);
     commit(&a, "film/only-there");
-    back_up(&studio);
+    let last = &back_up(&studio);
     studio.wipe(&[&a.name]).unwrap();
-    studio.roll_back_disk("hub-1").unwrap();
-    let listing = succeed(&mut restore(&studio, &key_file, &["--list"]));
-    let last = listing.split(' ').nth(1).unwrap();
-    start_before_the_store(&studio);
+    lose_hub(&studio, &key_file, &["--backup", &first]);
     b.sync();
     for round in 0..4 {
         commit(&b, &format!("film/{round}"));
@@ -32,7 +26,7 @@ fn h68_the_last_backup_of_a_lost_history_outlasts_the_backups_that_follow() {
     }
     lose_hub(&studio, &key_file, &["--backup", last]);
     b.sync();
-    assert_has(&b, &["film/only-there", "film/3"]);
+    assert_has(&b, &["film/cut", "film/only-there"]);
 }
 
 #[test]
@@ -61,28 +55,7 @@ fn h68_an_override_takes_the_buckets_history_after_the_files_that_were_set_aside
     assert_has(&b, &["film/cut"]);
 }
 
-#[test]
-fn h68_a_lone_replica_gives_up_nothing_that_it_has_confirmed_for_the_buckets_history() {
-    let (studio, a, b) = Studio::pair();
-    commit(&a, "film/cut");
-    studio.stop(&["hub-1"]).unwrap();
-    studio.back_up_disk("hub-1").unwrap();
-    studio.start(&["hub-1"]).unwrap();
-    (0..20).for_each(|number| commit(&a, &format!("film/{number}")));
-    back_up(&studio);
-    studio.kill(&[&a.name, &b.name, "store-1"]).unwrap();
-    studio.roll_back_disk("hub-1").unwrap();
-    studio.start(&["hub-1"]).unwrap();
-    let invite = ["invite", "--role", "workstation", "--office", "only-in-the-log"];
-    wait_until("it serves", || studio.administer(&invite).is_ok());
-    studio.kill(&["hub-1"]).unwrap();
-    studio.start(&["store-1"]).unwrap();
-    studio.start(&["hub-1"]).unwrap();
-    let audit = wait_for("it serves", || studio.administer(&["admin", "audit"]).ok());
-    assert!(audit.contains("only-in-the-log"), "{audit}");
-}
-
-/// Only a backup has `film/only-there`. Its author is wiped, which stands for having forgotten it.
+/// Only the bucket has `film/only-there`.
 fn backed_up_work_outlasts_a_disk_that_went_back(start: fn(&Studio)) {
     let (studio, a, b) = Studio::pair();
     commit(&a, "film/cut");
@@ -106,7 +79,7 @@ fn h68_a_lone_replica_whose_disk_went_back_takes_what_only_a_backup_has() {
 
 #[test]
 fn h68_so_it_does_if_it_starts_before_any_store() {
-    backed_up_work_outlasts_a_disk_that_went_back(start_just_before_the_store);
+    backed_up_work_outlasts_a_disk_that_went_back(start_before_the_store);
 }
 
 #[test]
@@ -119,14 +92,8 @@ fn h68_and_if_it_has_started_so_often_that_its_log_is_the_longer() {
             studio.stop(&["hub-1"]).unwrap();
         }
         studio.start(&["store-1"]).unwrap();
-        start_just_before_the_store(studio);
+        start_before_the_store(studio);
     });
-}
-
-#[test]
-#[should_panic(expected = "backed-up work is missing")]
-fn known_bug_h68_so_it_does_if_it_confirms_something_before_any_store_answers() {
-    backed_up_work_outlasts_a_disk_that_went_back(start_before_the_store);
 }
 
 #[test]

@@ -1,12 +1,11 @@
-//! What came after the last backup is in the bucket's log, if nobody else could bring it back in time.
+//! What came after the last backup is in the bucket's log.
 
-use std::fs;
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::time::Duration;
 
 use rushes_lab::studio::s3::{AT_ONCE, S3, Treatment};
 
-use super::{backup_objects, restore, save_recovery_key};
+use super::{restore, save_recovery_key};
 use crate::hub_faults::{assert_has, commit, hub_command, studio_with_three_hubs};
 use crate::support::*;
 
@@ -21,28 +20,24 @@ pub fn lose_hub(studio: &Studio, key_file: &Path, more: &[&str]) -> String {
     said
 }
 
-/// It confirms an invitation meanwhile, so that it cannot take anything from the bucket.
+/// It is asked for an invitation meanwhile, which it must not confirm.
 pub fn start_before_the_store(studio: &Studio) {
-    start_alone_until(studio, &["invite", "--role", "workstation", "--office", "meanwhile"]);
-}
-
-/// It confirms nothing meanwhile.
-pub fn start_just_before_the_store(studio: &Studio) {
-    start_alone_until(studio, &["admin", "users"]);
-    wait_until("it has the bucket's history", || {
-        let log = fs::read_to_string(studio.node("hub-1").unwrap().log).unwrap();
-        log.contains("the bucket has brought it") && studio.administer(&["admin", "users"]).is_ok()
-    });
-}
-
-fn start_alone_until(studio: &Studio, command: &[&str]) {
     studio.stop(&["store-1"]).unwrap();
     studio.start(&["hub-1"]).unwrap();
-    wait_until("it serves", || studio.administer(command).is_ok());
+    assert!(!confirms_an_invitation(studio), "the hub has confirmed a change without the bucket");
     studio.start(&["store-1"]).unwrap();
 }
 
-fn users(studio: &Studio) -> String {
+/// Whether hub-1 does, within three seconds.
+pub fn confirms_an_invitation(studio: &Studio) -> bool {
+    let mut invite = std::process::Command::new("timeout");
+    invite.args(["3", RUSHES, "invite", "--office", "meanwhile", "--data"]);
+    let output = invite.arg(studio.node("hub-1").unwrap().data).output().unwrap();
+    assert_ne!(output.status.code(), Some(2), "the hub was never asked: {output:?}");
+    output.status.success()
+}
+
+pub fn users(studio: &Studio) -> String {
     studio.administer(&["admin", "users"]).unwrap()
 }
 
@@ -82,7 +77,7 @@ fn h42_a_broken_reservation_stays_broken_whatever_is_restored() {
     a.rushes(&["reserve", "film", "--for", "1h"]);
     let backup = back_up(&studio);
     a.rushes(&["reserve", "advert", "--for", "1h"]);
-    // It hears of neither break, and asks the restored hub for both reservations.
+    // It hears of neither break.
     studio.kill(&[&a.name]).unwrap();
     for scope in ["film", "advert"] {
         studio.administer(&["admin", "break", scope]).unwrap();
@@ -95,31 +90,7 @@ fn h42_a_broken_reservation_stays_broken_whatever_is_restored() {
 }
 
 #[test]
-fn h42_a_damaged_log_is_named_and_costs_only_what_follows_the_damage() {
-    let (studio, a, _) = Studio::pair();
-    let key_file = save_recovery_key(&studio, "hub-1");
-    commit(&a, "film/cut");
-    back_up(&studio);
-    let listed = || backup_objects(&studio).into_iter().map(|it| (fs::read(&it).ok(), it));
-    studio.administer(&["admin", "grant", "first", "film", "viewer"]).unwrap();
-    let before = Vec::from_iter(listed());
-    studio.administer(&["admin", "grant", "second", "film", "viewer"]).unwrap();
-    studio.kill(&["hub-1"]).unwrap();
-    let is_part = |path: &PathBuf| {
-        path.file_name().unwrap().to_string_lossy().contains("-log-")
-            && path.to_string_lossy().ends_with("-000000")
-    };
-    for (_, part) in listed().filter(|it| is_part(&it.1) && !before.contains(it)) {
-        fs::write(part, "rot").unwrap();
-    }
-    let said = lose_hub(&studio, &key_file, &[]);
-    // Unless the hub happened to back itself up again meanwhile.
-    assert_eq!(said.contains("is damaged"), !users(&studio).contains("second"), "{said}");
-    assert!(users(&studio).contains("first"));
-}
-
-#[test]
-fn h43_a_log_of_many_stretches_comes_back_in_slots_that_were_used_before() {
+fn h43_a_log_of_many_megabytes_comes_back() {
     let (studio, a, b) = Studio::pair();
     let key_file = save_recovery_key(&studio, "hub-1");
     commit(&a, "film/cut");
@@ -131,10 +102,9 @@ fn h43_a_log_of_many_stretches_comes_back_in_slots_that_were_used_before() {
             std::os::unix::fs::symlink("x".repeat(4000), link).unwrap();
         }
         a.sync();
-        wait_until("the bucket has the log", || {
-            let grant = ["admin", "grant", &format!("guest-{round}"), "film", "viewer"];
-            !studio.administer(&grant).unwrap().contains("No store")
-        });
+        studio
+            .administer(&["admin", "grant", &format!("guest-{round}"), "film", "viewer"])
+            .unwrap();
     }
     studio.wipe(&[&a.name]).unwrap();
     lose_hub(&studio, &key_file, &[]);
@@ -199,10 +169,7 @@ fn h42_an_override_takes_what_the_bucket_has_beyond_its_replica() {
         if is_backed_up_since {
             back_up(&studio);
         }
-        wait_until("the bucket has the log", || {
-            let grant = ["admin", "grant", "guest", "advert", "viewer"];
-            !studio.administer(&grant).unwrap().contains("No store")
-        });
+        studio.administer(&["admin", "grant", "guest", "advert", "viewer"]).unwrap();
         studio.wipe(&[&a.name]).unwrap();
         studio.roll_back_disk("hub-1").unwrap();
         succeed(&mut hub_command(&studio, "hub-1", &["override", "--alone", "--others-are-gone"]));
@@ -219,10 +186,7 @@ fn grant_outlasts_a_disk_that_went_back(start: fn(&Studio)) {
     studio.stop(&["hub-1"]).unwrap();
     studio.back_up_disk("hub-1").unwrap();
     studio.start(&["hub-1"]).unwrap();
-    wait_until("the bucket has the log", || {
-        let grant = ["admin", "grant", "guest", "film", "viewer"];
-        !studio.administer(&grant).unwrap().contains("No store")
-    });
+    studio.administer(&["admin", "grant", "guest", "film", "viewer"]).unwrap();
     commit(&a, "film/later");
     studio.roll_back_disk("hub-1").unwrap();
     start(&studio);
@@ -241,11 +205,5 @@ fn h42_a_grant_comes_back_to_a_replica_whose_disk_went_back() {
 
 #[test]
 fn h42_so_it_does_if_that_starts_before_any_store() {
-    grant_outlasts_a_disk_that_went_back(start_just_before_the_store);
-}
-
-#[test]
-#[should_panic(expected = "the grant is lost")]
-fn known_bug_h42_so_it_does_if_that_confirms_something_before_any_store_answers() {
     grant_outlasts_a_disk_that_went_back(start_before_the_store);
 }

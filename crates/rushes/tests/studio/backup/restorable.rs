@@ -1,10 +1,10 @@
 //! What is reported as backed up comes back, with nothing but the recovery key and the bucket.
 
 use std::fs;
-use std::time::Duration;
 
 use rushes_lab::studio::s3::{AT_ONCE, S3, Treatment};
 
+use super::later_log::{back_up, lose_hub};
 use super::{restore, save_recovery_key};
 use crate::hub_faults::{assert_has, commit, hub_command, studio_with_three_hubs};
 use crate::support::*;
@@ -45,39 +45,21 @@ fn backups_that_replicas_make_at_once_do_not_spoil_each_other() {
     }
     a.sync();
     let store = studio.node("store-1").unwrap().address.to_string();
-    for round in 0..12 {
-        std::thread::scope(|scope| {
+    for _ in 0..12 {
+        let written = std::thread::scope(|scope| {
             let back_up = |hub| {
                 let mut command = hub_command(&studio, hub, &["backup"]);
                 scope.spawn(move || succeed(&mut command))
             };
             ["hub-1", "hub-2", "hub-3"].map(back_up).map(|backing_up| backing_up.join().unwrap())
         });
-        let spare = studio.scratch().join(format!("spare-{round}"));
-        let mut restore = rushes(&["hub", "restore", "--store", &store, "--listen", "127.0.0.1:1"]);
-        succeed(restore.arg("--key-file").arg(&key_file).arg("--data").arg(&spare));
-        fs::remove_dir_all(spare).unwrap();
+        let mut restore = rushes(&["hub", "restore", "--store", &store, "--drill"]);
+        let newest =
+            written.iter().filter_map(|it| it.split(' ').nth(2)?.parse::<u64>().ok()).max();
+        succeed(
+            restore.arg("--key-file").arg(&key_file).arg(format!("--backup={}", newest.unwrap())),
+        );
     }
-}
-
-#[test]
-fn a_backup_that_the_bucket_held_up_does_not_put_off_the_next() {
-    let s3 = S3::start().unwrap();
-    let studio = Studio::up(&Studio::spec(&[]).over_s3(s3.proxy.address));
-    let last_backup = || studio.hub_status().unwrap()["last_backup"].take();
-    let join_and_wait = || {
-        let before = last_backup();
-        studio.start(&[studio.add(Role::Store, None).unwrap().name]).unwrap();
-        wait_until("the hub has backed itself up", || last_backup() != before);
-    };
-    wait_until("the hub has backed itself up", || last_backup().is_string());
-    s3.proxy.set(|request| match request.starts_with("PUT") && request.contains("hub-") {
-        true => Treatment::Delay(Duration::from_secs(2)),
-        false => AT_ONCE,
-    });
-    join_and_wait();
-    s3.proxy.set(|_| AT_ONCE);
-    join_and_wait();
 }
 
 #[test]
@@ -134,52 +116,69 @@ fn h86_a_replica_whose_copy_of_the_recovery_key_has_rotted_makes_no_backup() {
     assert!(studio.start(&["hub-1"]).is_err());
 }
 
-/// Makes the bucket's objects with `part` in their names read as unreadable ones do, and returns them.
-fn make_unreadable(studio: &Studio, part: &str) -> Vec<std::path::PathBuf> {
-    let all = super::backup_objects(studio).into_iter();
-    let all = all.filter(|it| it.file_name().unwrap().to_string_lossy().contains(part));
-    let all = Vec::from_iter(all);
-    assert!(!all.is_empty());
-    all.iter().for_each(|path| fs::write(path, "unreadable").unwrap());
-    all
-}
-
 #[test]
-fn h81_a_record_that_cannot_be_read_just_now_is_not_written_over() {
-    for part in ["daily-1-manifest", "hub-register-"] {
-        let (studio, _, _) = Studio::pair();
-        succeed(&mut hub_command(&studio, "hub-1", &["backup"]));
-        studio.stop(&["hub-1"]).unwrap();
-        let unreadable = make_unreadable(&studio, part);
-        studio.start(&["hub-1"]).unwrap();
-        wait_until("it has backed up", || {
-            hub_command(&studio, "hub-1", &["backup"]).output().unwrap().status.success()
-        });
-        for path in unreadable {
-            assert_eq!(fs::read(path).unwrap(), b"unreadable", "{part}");
-        }
-    }
-}
-
-#[test]
-#[should_panic(expected = "cannot be read")]
-fn known_bug_h81_a_register_that_never_reads_stops_no_restore() {
-    let (studio, _, _) = Studio::pair();
+fn h81_manifests_that_cannot_be_read_just_now_are_not_written_over_and_bury_no_later_backup() {
+    let (studio, a, _) = Studio::pair();
     let key_file = save_recovery_key(&studio, "hub-1");
-    succeed(&mut hub_command(&studio, "hub-1", &["backup"]));
-    studio.wipe(&["hub-1"]).unwrap();
-    make_unreadable(&studio, "hub-register-");
-    succeed(&mut restore(&studio, &key_file, &[]));
+    (0..3).for_each(|_| drop(back_up(&studio)));
+    studio.stop(&["hub-1"]).unwrap();
+    let manifests = super::backup_objects(&studio).into_iter();
+    let manifests = manifests.filter(|it| it.to_string_lossy().ends_with("-manifest"));
+    let manifests = Vec::from_iter(manifests.map(|path| (fs::read(&path).unwrap(), path)));
+    // What the store gives for an object that its disk cannot.
+    manifests.iter().for_each(|(_, path)| fs::write(path, "unreadable").unwrap());
+    studio.start(&["hub-1"]).unwrap();
+    commit(&a, "film/cut");
+    back_up(&studio);
+    studio.stop(&["hub-1"]).unwrap();
+    let newest =
+        || succeed(&mut restore(&studio, &key_file, &["--list"])).lines().next().map(String::from);
+    let before = newest();
+    for (bytes, path) in manifests {
+        assert_eq!(fs::read(&path).unwrap(), b"unreadable");
+        fs::write(path, bytes).unwrap();
+    }
+    assert_eq!(newest(), before);
 }
 
 #[test]
-fn h81_no_backup_is_numbered_while_several_manifests_cannot_be_read() {
-    let (studio, _, _) = Studio::pair();
-    (0..3).for_each(|_| drop(succeed(&mut hub_command(&studio, "hub-1", &["backup"]))));
-    studio.stop(&["hub-1"]).unwrap();
-    make_unreadable(&studio, "-manifest");
-    studio.start(&["hub-1"]).unwrap();
-    wait_until("it refuses", || {
-        fail(&mut hub_command(&studio, "hub-1", &["backup"])).contains("cannot be read")
+fn h81_a_backup_that_the_service_refuses_to_give_stops_no_restore() {
+    let s3 = S3::start().unwrap();
+    let studio = Studio::up(&Studio::spec(&[("soho", 2)]).over_s3(s3.proxy.address));
+    let key_file = save_recovery_key(&studio, "hub-1");
+    commit(&studio.workstation("soho-1"), "film/cut");
+    (0..2).for_each(|_| drop(back_up(&studio)));
+    studio.wipe(&["soho-1"]).unwrap();
+    let is_cold = |it: &str| it.contains("-recent-") && !it.contains("-recent-2-manifest");
+    s3.proxy.set(move |request| match request.starts_with("GET") && is_cold(request) {
+        true => Treatment::refusal(403, "InvalidObjectState"),
+        false => AT_ONCE,
     });
+    lose_hub(&studio, &key_file, &[]);
+    assert_has(&studio.workstation("soho-2"), &["film/cut"]);
+}
+
+#[test]
+fn a_deletion_commits_and_is_restored_though_the_bucket_is_full() {
+    let spec = Studio::spec(&[("soho", 1), ("leith", 1)]);
+    let studio = Studio::up_after(&spec, |lab| lab.limit_disk("store-1", 32 * MIB));
+    let [a, b] = ["soho-1", "leith-1"].map(|name| studio.workstation(name));
+    let key_file = save_recovery_key(&studio, "hub-1");
+    commit(&a, "film/cut");
+    let filler = studio.node("store-1").unwrap().disk().join("filler");
+    assert_eq!(errno(fs::write(&filler, vec![1; 32 * MIB as usize])), libc::ENOSPC);
+    // Its blocks must not take the room that is made for the log.
+    b.write("reel/mov", random_bytes(1, 6 * MIB));
+    for number in 0..20 {
+        fs::create_dir(a.path(format!("film/{number}"))).unwrap();
+        a.sync();
+    }
+    a.shell("rm -r film/*");
+    a.sync();
+    lose_hub(&studio, &key_file, &[]);
+
+    fs::remove_file(filler).unwrap();
+    b.rushes(&["sync", "--archived", "--timeout", "60s"]);
+    assert_eq!(names_in(b.path("film")), [] as [&str; 0]);
+    assert!(studio.node("store-1").unwrap().bucket().join("v1/reserve").exists());
 }

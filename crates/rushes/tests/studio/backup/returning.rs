@@ -1,11 +1,12 @@
-//! B2 on real processes: what machines bring back to a restored hub.
+//! Machines that return to a hub that has been restored, or whose disk has gone back.
 
 use std::fs;
 use std::io::{ErrorKind, Read, Write};
 use std::process::Command;
 
+use super::later_log::lose_hub;
 use super::{restore, save_recovery_key, start_before_the_store};
-use crate::hub_faults::{assert_has, commit, hub_command};
+use crate::hub_faults::{commit, hub_command};
 use crate::support::*;
 
 /// Returns what loses the hub, and restores this backup.
@@ -23,7 +24,7 @@ fn back_up(studio: &Studio) -> impl Fn() {
 fn h5_turns_at_one_file_come_back_in_order_whoever_returns_first() {
     let (studio, a, b) = Studio::pair();
     commit(&a, "film/cut");
-    let lose_hub = back_up(&studio);
+    let key_file = save_recovery_key(&studio, "hub-1");
     for (desk, text) in [(&a, "v2"), (&b, "v3"), (&a, "v4"), (&b, "v5")] {
         desk.sync();
         desk.read("film/cut");
@@ -32,8 +33,9 @@ fn h5_turns_at_one_file_come_back_in_order_whoever_returns_first() {
     }
     let history = b.history("film/cut");
     studio.kill(&[&a.name]).unwrap();
-    lose_hub();
-    wait_until("it has noticed", || b.status()["notices"].to_string().contains("lost part"));
+    lose_hub(&studio, &key_file, &[]);
+    b.sync();
+    assert_eq!(b.history("film/cut"), history);
     assert_eq!(b.text("film/cut"), "v5");
     studio.start(&[&a.name]).unwrap();
     [&a, &b, &a].iter().for_each(|desk| desk.sync());
@@ -72,8 +74,9 @@ fn h3_a_machine_that_joined_after_the_backup_says_so_exports_and_joins_again() {
     assert!(fail(&mut join(early)).contains("invitation"));
     succeed(&mut join(invite()));
     studio.start(&[&node.name]).unwrap();
-    new.sync();
-    assert_has(&a, &["film/cut"]);
+    sync(&new, &a);
+    let back = crate::salvage::recovered(&a, "film/cut");
+    assert_eq!(Vec::from_iter(back.iter().map(|it| a.text(it))), ["film/cut"]);
 }
 
 #[test]
@@ -132,10 +135,10 @@ fn b2_an_override_after_the_only_replicas_disk_went_back_brings_reservations_and
     studio.kill(&["hub-1", &b.name]).unwrap();
     fs::remove_dir_all(data.join("replica")).unwrap();
     fs::rename(copy, data.join("replica")).unwrap();
-    studio.stop(&["store-1"]).unwrap();
     succeed(&mut hub_command(&studio, "hub-1", &["override", "--alone", "--others-are-gone"]));
     start_before_the_store(&studio);
-    wait_until("it has noticed", || a.status()["notices"].to_string().contains("lost part"));
+    a.sync();
+    assert_eq!(story(&a, "film/cut"), ["film/cut", "v2", "v3"]);
     studio.start(&[&b.name]).unwrap();
     [&b, &a, &b].iter().for_each(|desk| desk.sync());
     assert_eq!(b.history("film/cut"), history);
@@ -195,8 +198,8 @@ fn h32_a_lone_replica_that_went_back_unknowingly_recovers_as_if_overridden() {
     studio.kill(&[&b.name]).unwrap();
     studio.roll_back_disk("hub-1").unwrap();
     start_before_the_store(&studio);
-    assert_told(&a, "lost part");
-    // Its reservation is back first, and must not hold the save that came before it.
+    a.sync();
+    assert_eq!(story(&a, "film/cut"), ["film/cut", "v2", "v3"]);
     studio.start(&[&b.name]).unwrap();
     [&b, &a, &b].iter().for_each(|desk| desk.sync());
     assert_eq!(story(&b, "film/cut"), ["film/cut", "v2", "v3"]);
@@ -205,7 +208,7 @@ fn h32_a_lone_replica_that_went_back_unknowingly_recovers_as_if_overridden() {
 }
 
 #[test]
-fn h32_what_comes_back_proves_a_loss_that_no_machine_has_a_milestone_of() {
+fn h32_so_it_does_if_no_machine_has_a_milestone_of_what_it_lacks() {
     let (studio, a, b) = Studio::pair();
     commit(&a, "film/cut");
     studio.stop(&["hub-1"]).unwrap();

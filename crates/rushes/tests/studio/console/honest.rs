@@ -72,6 +72,66 @@ fn a8_an_outdated_form_changes_only_the_box_that_was_changed() {
 }
 
 #[test]
+fn going_back_to_a_persons_page_gives_back_no_right() {
+    let visit = Visit::with_film();
+    visit.admin(&["user", "maya", "--admin", "on"]);
+    visit.open("/person?name=maya", "Save rights");
+    visit.click("Files");
+    visit.wait_for_text("Saved by");
+    visit.admin(&["user", "maya", "--admin", "off"]);
+    visit.evaluate("history.back()");
+    visit.wait_for_text("Save rights");
+    visit.with_control("label", "Creates projects", "control.click()");
+    visit.click("Save rights");
+    wait_until("the box is saved", || visit.rights_of("maya")["all_projects"] == true);
+    assert_eq!(visit.rights_of("maya")["admin"], false);
+}
+
+#[test]
+fn a_projects_page_lists_who_has_access_and_gives_none_to_a_misspelt_name() {
+    let visit = Visit::with_film();
+    visit.admin(&["grant", &visit.b.user, "film", "admin"]);
+    visit.admin(&["grant", "maya", "film", "viewer"]);
+    visit.admin(&["grant", "outsider", "film", "viewer"]);
+    visit.admin(&["grant", "outsider", "film", "none"]);
+    visit.sign_in_from("leith-1");
+    visit.open_film("Who has access");
+    assert!(!visit.wait_for_text("maya\tViewer").contains("outsider"));
+    visit.screenshot("project");
+    visit.fill("user", "mya");
+    visit.click("Set access");
+    visit.wait_for_text("nobody is called mya");
+    assert_eq!(visit.rights_of("mya"), Value::Null);
+}
+
+#[test]
+fn a_reserved_conflict_says_why_it_cannot_be_resolved() {
+    let visit = Visit::with_film();
+    visit.make_conflict("film/cut");
+    visit.a.rushes(&["reserve", "film", "--for", "1h"]);
+    visit.open("/conflicts", "/film/cut");
+    visit.click("/film/cut");
+    visit.wait_for_text("cannot be resolved here while it is reserved");
+    visit.screenshot("reserved-conflict");
+    let cursor = visit.evaluate("getComputedStyle(document.querySelector('[name=keep]')).cursor");
+    assert_eq!(cursor, Some(json!("not-allowed")));
+}
+
+#[test]
+fn a_tab_of_an_earlier_session_signs_the_browser_out() {
+    let visit = Visit::with_film();
+    visit.open_film("Set access");
+    let link = format!("/sign-in?code={}", visit.code_from("hub-1"));
+    visit.with_control(
+        "button",
+        "Sign out",
+        &format!("fetch('{link}').then(() => control.click())"),
+    );
+    visit.wait_for_text("paste its code");
+    assert_eq!(visit.status_of("/files", None, true), 401);
+}
+
+#[test]
 fn a5_t25_a_deleted_projects_grants_and_warm_orders_can_be_ended() {
     let visit = Visit::with_film();
     visit.admin(&["grant", "maya", "film", "editor"]);

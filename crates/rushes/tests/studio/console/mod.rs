@@ -4,6 +4,7 @@ mod health;
 mod honest;
 mod pages;
 mod people;
+mod stalls;
 mod transfers;
 
 use std::ffi::OsStr;
@@ -63,6 +64,8 @@ impl Visit {
             "--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1",
             "--disable-component-update",
             "--disable-quic",
+            // A browser keeps a page for Back only for some minutes, and then asks for it again.
+            "--disable-back-forward-cache",
         ];
         let options = LaunchOptions::default_builder()
             .path(Some("chromium".into()))
@@ -356,6 +359,33 @@ fn with_a_certificate_the_console_and_its_cookie_use_https() {
     visit.sign_in_from("hub-1");
     let cookie = &visit.tab.get_cookies().unwrap()[0];
     assert!(visit.url.starts_with("https://") && cookie.secure && cookie.http_only);
+}
+
+#[test]
+fn a_renewed_certificate_is_served_once_its_key_is_there_too() {
+    let folder = tempfile::tempdir().unwrap();
+    let [certificate, key] = ["certificate", "key"].map(|name| folder.path().join(name));
+    let [old, new] = [(); 2].map(|()| rcgen::generate_simple_self_signed([]).unwrap());
+    fs::write(&certificate, old.cert.pem()).unwrap();
+    fs::write(&key, old.signing_key.serialize_pem()).unwrap();
+    let visit = Visit::start_with([
+        format!("--console-certificate={}", certificate.display()),
+        format!("--console-key={}", key.display()),
+    ]);
+    let port = visit.url.rsplit_once(':').unwrap().1;
+    let script = format!("import ssl; print(ssl.get_server_certificate(('127.0.0.1', {port})))");
+    let serves = |pem: String| {
+        succeed(std::process::Command::new("python3").args(["-c", &script])).trim() == pem.trim()
+    };
+
+    fs::write(&certificate, new.cert.pem()).unwrap();
+    wait_until("it has tried the half that is new", || {
+        let log = fs::read_to_string(visit.studio.node("hub-1").unwrap().log).unwrap();
+        log.contains("keeps its last certificate")
+    });
+    assert!(serves(old.cert.pem()));
+    fs::write(&key, new.signing_key.serialize_pem()).unwrap();
+    wait_until("the new one is served", || serves(new.cert.pem()));
 }
 
 #[test]

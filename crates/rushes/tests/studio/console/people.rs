@@ -90,6 +90,7 @@ fn a_projects_admin_gives_access_to_that_project_and_manages_nothing_else() {
     a.write("film/cut", "x");
     a.sync();
     studio.administer(&["admin", "grant", &b.user, "film", "admin"]).unwrap();
+    studio.administer(&["admin", "user", "carol", "--admin", "off"]).unwrap();
     visit.sign_in_from("leith-1");
     visit.click("film");
     visit.wait_for_text("Set access");

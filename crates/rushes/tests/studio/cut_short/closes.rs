@@ -2,7 +2,7 @@
 
 use std::fs::File;
 
-use super::{python, without_inspection};
+use super::python;
 use crate::support::*;
 use crate::writers::{alone_with_file, assert_story, heir};
 
@@ -150,19 +150,6 @@ fn w4_closing_a_duplicate_is_no_save_beside_an_open_that_looks_alike_or_has_been
 }
 
 #[test]
-#[should_panic(expected = "half became the version")]
-fn known_bug_w4_nor_is_it_to_a_mount_that_may_not_inspect_its_process() {
-    let (_program, spec) = without_inspection(Studio::spec(&[("soho", 1)]));
-    let studio = Studio::up(&spec);
-    let a = studio.workstation("soho-1");
-    a.write("p/f", "old");
-    let half = "file = os.open(path, os.O_WRONLY | os.O_TRUNC); os.write(file, b'half')";
-    python(&a, &format!("{half}; os.close(os.dup(file)); {}; {DIE}", send()));
-    a.sync();
-    assert_eq!(a.text("p/f"), "old", "half became the version");
-}
-
-#[test]
 fn w33_an_emptying_beside_another_open_is_saved_before_its_close_returns() {
     let (studio, a) = alone_with_file();
     let _other = File::options().write(true).open(a.path("p/f")).unwrap();
@@ -183,11 +170,18 @@ fn known_bug_w2_a_bash_script_in_the_background_has_a_job_that_it_waited_for_fro
 }
 
 #[test]
-#[should_panic(expected = "a version that no program wrote")]
-fn known_bug_w39_a_script_that_reopens_its_own_output_to_read_and_write_makes_one_version() {
-    let (_studio, a) = alone_with_file();
-    a.shell("{ printf head; printf + 1<> /dev/stdout; } > p/f");
+fn w39_a_reopening_that_cannot_join_its_replacement_is_refused() {
+    let ((_studio, a), mut expected) = (alone_with_file(), vec!["old"]);
+    for reopening in ["printf + 1<> /dev/stdout", "printf + 3>> p/f >> /dev/stdout"] {
+        let said = a.shell(&format!("{{ printf head; {reopening} || true; }} 2>&1 > p/f"));
+        assert!(said.contains("Device or resource busy"), "{reopening}: {said}");
+        a.wait_for_status("open_files", 0);
+        expected.push("head");
+        assert_story(&a, "p/f", &expected);
+    }
+    assert_told(&a, "its program is replacing it");
+    // As a Go program does with an output of that name.
+    a.shell("python3 -c \"open('/dev/stdout', 'w+').write('new')\" > p/f");
     a.wait_for_status("open_files", 0);
-    a.sync();
-    assert_eq!(story(&a, "p/f"), ["old", "+ead"], "a version that no program wrote");
+    assert_eq!(a.text("p/f"), "new");
 }

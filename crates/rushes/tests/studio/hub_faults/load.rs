@@ -35,14 +35,6 @@ struct Own {
     notes: Vec<String>,
 }
 
-struct Stop<'a>(&'a AtomicBool);
-
-impl Drop for Stop<'_> {
-    fn drop(&mut self) {
-        self.0.store(true, Ordering::Relaxed);
-    }
-}
-
 /// Runs `faults`, which must call [`Load::go_on`], and then checks everything on every workstation.
 pub fn under_load(studio: &Studio, faults: impl FnOnce(&Load)) {
     let desks = DESKS.map(|name| studio.workstation(name));
@@ -121,7 +113,7 @@ impl Load<'_> {
         shown
     }
 
-    /// Returns how many it shows. One whose release was lost shows until that is back.
+    /// Returns how many it shows.
     fn check_reservations(&self, desk: &Workstation) -> usize {
         let granted = self.reservation.lock().unwrap().clone().expect("the load went on");
         let terms = |it: &Value| (it["number"].clone(), it["until"].clone());
@@ -148,7 +140,8 @@ impl Load<'_> {
             assert_no_conflicts(&[reader]);
             assert_eq!(self.check_reservations(reader), 1);
             let notices = reader.status()["notices"].to_string();
-            let troubles = ["another order", "gone back", "did not take", "no longer reserved"];
+            let troubles =
+                ["lost part", "recovered", "gone back", "did not take", "no longer reserved"];
             assert!(!troubles.iter().any(|it| notices.contains(it)), "{notices}");
         }
         assert_eq!(errno(fs::write(newcomer.path("held/cut"), "no")), libc::EBUSY);

@@ -3,7 +3,7 @@
 use std::fs;
 
 use super::*;
-use crate::backup::save_recovery_key;
+use crate::backup::{confirms_an_invitation, save_recovery_key};
 
 #[track_caller]
 fn wait_until_logged(studio: &Studio, name: &str, words: &str) {
@@ -20,7 +20,7 @@ fn replicas_that_were_overridden_stop_serving_once_a_store_tells_them() {
     studio.stop(&["hub-1"]).unwrap();
     assert_has(&b, &["film/cut"]);
     studio.pause(&["hub-2", "hub-3", &b.name]).unwrap();
-    succeed(&mut hub_command(&studio, "hub-1", &["override", "--alone", "--others-are-gone"]));
+    succeed(&mut hub_command(&studio, "hub-1", &ALONE));
     studio.start(&["hub-1"]).unwrap();
     commit(&a, "film/grade");
     // A store takes backups only from the generation that it knows.
@@ -52,7 +52,9 @@ fn a_revoked_replica_that_is_overridden_does_not_stop_the_hub() {
     wait_for_voters(&studio, &HUBS[..2]);
     commit(&a, "film/cut");
     assert_has(&b, &["film/cut"]);
-    succeed(&mut hub_command(&studio, "hub-3", &["override", "--alone", "--others-are-gone"]));
+    let refusal = fail(&mut hub_command(&studio, "hub-3", &ALONE));
+    assert!(refusal.contains("--accept-loss"), "{refusal}");
+    succeed(hub_command(&studio, "hub-3", &ALONE).arg("--accept-loss"));
     studio.start(&["hub-3"]).unwrap();
     wait_until_logged(&studio, "hub-1", "a revoked replica runs as a hub");
     commit(&a, "film/grade");
@@ -125,7 +127,7 @@ fn a_first_days_disk_that_is_all_there_is_can_still_go_on_alone() {
     studio.start(&["hub-1"]).unwrap();
     wait_until_logged(&studio, "hub-1", "set its files aside");
     studio.kill(&["hub-1"]).unwrap();
-    succeed(&mut hub_command(&studio, "hub-1", &["override", "--alone", "--others-are-gone"]));
+    succeed(&mut hub_command(&studio, "hub-1", &ALONE));
     start_and_wait(&studio, "hub-1");
     wait_for_voters(&studio, &["hub-1"]);
     b.wait_for_status("online", true);
@@ -171,7 +173,9 @@ fn confirms_on_thawing(store_is: Store) -> bool {
     let position = || studio.hub_status().unwrap()["position"].take();
     let before = position();
 
-    studio.pause(&["hub-1"]).unwrap();
+    studio.pause(&["hub-1", "store-1"]).unwrap();
+    studio.back_up_disk("store-1").unwrap();
+    studio.resume(&["store-1"]).unwrap();
     fs::create_dir(b.path("film/sound")).unwrap();
     b.wait_for_status("online", false);
     studio.pause(&[&b.name]).unwrap();
@@ -194,6 +198,15 @@ fn confirms_on_thawing(store_is: Store) -> bool {
     if store_is == Store::Slow {
         std::thread::sleep(Duration::from_secs(3));
         studio.resume(&["store-1"]).unwrap();
+    } else if store_is == Store::Down {
+        std::thread::sleep(SEVERAL_ELECTIONS);
+        let has_confirmed = position() != before;
+        // It comes back knowing nothing of the restore, so only the bucket can tell.
+        studio.roll_back_disk("store-1").unwrap();
+        studio.start(&["store-1"]).unwrap();
+        studio.resume(&[&b.name]).unwrap();
+        wait_until_logged(&studio, "hub-1", "cannot take the bucket's history");
+        return has_confirmed || try_sync(&b) || b.status()["queued"] != 1;
     }
     let log = studio.node("hub-1").unwrap().log;
     wait_until("it has confirmed the save, or been told", || {
@@ -213,18 +226,14 @@ fn h9_a_replica_that_was_frozen_waits_for_a_slow_store() {
 }
 
 #[test]
-#[should_panic(expected = "an outdated replica has confirmed a change")]
-fn known_bug_h9_an_outdated_replica_that_reaches_nobody_who_knows_confirms_nothing() {
+fn h9_an_outdated_replica_that_reaches_nobody_who_knows_confirms_nothing() {
     assert!(!confirms_on_thawing(Store::Down), "an outdated replica has confirmed a change");
 }
 
 #[test]
-#[should_panic(expected = "an outdated replica has confirmed a change")]
-fn known_bug_h10_a_first_days_disk_that_reaches_nobody_who_knows_confirms_nothing() {
+fn h10_a_first_days_disk_that_reaches_nobody_who_knows_confirms_nothing() {
     let (studio, _, b) = studio_whose_founder_went_back();
     studio.stop(&["store-1", &b.name]).unwrap();
     start_and_wait(&studio, "hub-1");
-    let mut invite = rushes(&["invite", "--role", "store", "--data"]);
-    let invited = invite.arg(studio.node("hub-1").unwrap().data).output().unwrap();
-    assert!(!invited.status.success(), "an outdated replica has confirmed a change");
+    assert!(!confirms_an_invitation(&studio), "an outdated replica has confirmed a change");
 }

@@ -8,19 +8,11 @@ use super::load::{spec, under_load};
 use super::*;
 use crate::backup::{restore, save_recovery_key, start_before_the_store};
 
-const ALONE: [&str; 3] = ["override", "--alone", "--others-are-gone"];
-
 /// Copies its disk while it runs, as a snapshot of a virtual machine does.
 fn snapshot(studio: &Studio, hub: &str) {
     studio.pause(&[hub]).unwrap();
     studio.back_up_disk(hub).unwrap();
     studio.resume(&[hub]).unwrap();
-}
-
-/// Returns its number, since the hub may make a later one by itself.
-fn back_up(studio: &Studio) -> String {
-    let written = succeed(&mut hub_command(studio, "hub-1", &["backup"]));
-    written.split(' ').nth(2).unwrap().into()
 }
 
 fn add_two_replicas(studio: &Studio) {
@@ -52,20 +44,23 @@ fn one_replicas_disk_went_back() {
     });
 }
 
-/// Without the bucket, all that was lost must come from the workstations.
-fn lone_disk_goes_back(is_overridden: bool, has_bucket: bool) {
+fn lone_disk_goes_back(is_overridden: bool, has_store: bool) {
     let studio = Studio::up(&spec(1));
     under_load(&studio, |load| {
         snapshot(&studio, "hub-1");
         load.go_on();
         studio.roll_back_disk("hub-1").unwrap();
-        if !has_bucket {
+        if !has_store {
             studio.stop(&["store-1"]).unwrap();
         }
         if is_overridden {
-            succeed(&mut hub_command(&studio, "hub-1", &ALONE));
+            let mut alone = hub_command(&studio, "hub-1", &ALONE);
+            if !has_store {
+                alone.arg("--folder").arg(studio.node("store-1").unwrap().bucket());
+            }
+            succeed(&mut alone);
         }
-        match has_bucket {
+        match has_store {
             true => studio.start(&["hub-1"]).unwrap(),
             false => start_before_the_store(&studio),
         }
@@ -158,12 +153,21 @@ fn every_replica_is_gone() {
     let studio = Studio::up(&spec(3));
     let key_file = save_recovery_key(&studio, "hub-2");
     under_load(&studio, |load| {
-        let backup = back_up(&studio);
         load.go_on();
         studio.wipe(&HUBS).unwrap();
-        succeed(&mut restore(&studio, &key_file, &["--backup", &backup]));
+        succeed(&mut restore(&studio, &key_file, &[]));
         start_and_wait(&studio, "hub-1");
         add_two_replicas(&studio);
+    });
+}
+
+#[test]
+fn the_last_store_is_gone() {
+    let studio = Studio::up(&spec(3));
+    under_load(&studio, |load| {
+        load.go_on();
+        studio.wipe(&["store-1"]).unwrap();
+        studio.start(&["store-1"]).unwrap();
     });
 }
 
@@ -173,7 +177,6 @@ fn every_replica_and_store_is_gone_and_the_bucket_is_on_s3() {
     let studio = Studio::up(&spec(3).over_s3(s3.proxy.address));
     let key_file = save_recovery_key(&studio, "hub-2");
     under_load(&studio, |load| {
-        back_up(&studio);
         load.go_on();
         studio.wipe(&["hub-1", "hub-2", "hub-3", "store-1"]).unwrap();
         let address = studio.node("hub-1").unwrap().address.to_string();

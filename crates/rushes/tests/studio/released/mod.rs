@@ -14,7 +14,11 @@ use crate::support::*;
 
 const FOLDER: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/studio/released");
 /// One for each edition of the hub's rules. The first has version 1 of the queue and the log.
-const ARCHIVES: [&str; 4] = ["0.1.0.tar.xz", "55cb1c2.tar.xz", "8cbe9d0.tar.xz", "87b3e4c.tar.xz"];
+const ARCHIVES: [&str; 5] =
+    ["0.1.0.tar.xz", "55cb1c2.tar.xz", "8cbe9d0.tar.xz", "87b3e4c.tar.xz", "01544c6b.tar.xz"];
+/// Its hub knows where each data folder ran. Unpacked anywhere else, one that holds a reservation is
+/// kept out until that is broken.
+const WITH_HOMES: &str = "01544c6b";
 const HUB_AND_STORE: [&str; 4] = ["hub-1", "hub-2", "hub-3", "store-1"];
 const SOHO: [&str; 4] = ["soho-1", "soho-2", "soho-3", "soho-4"];
 const PLATE: &str = "film/plates/plate";
@@ -88,9 +92,9 @@ fn assert_has_the_backed_up_history(on: &Workstation) {
 
 #[track_caller]
 fn assert_has_the_offline_work(on: &Workstation) {
-    let names = ["notes", "grade/look", "new-name", "rewritten", "draft", "last"];
+    let names = ["notes", "new-name", "rewritten", "draft", "last"];
     let texts = names.map(|name| on.text(format!("film/{name}")));
-    assert_eq!(texts, ["v3", "reserved", "v1", "v1", "unsent", "last"]);
+    assert_eq!(texts, ["v3", "v1", "v1", "unsent", "last"]);
     assert!(on.read("film/staged") == lines("staged", 2_500_000));
     assert!(on.read("film/logged") == lines("logged", 1_500_000));
     let mut patched = lines("plates", 3_000_000);
@@ -101,7 +105,8 @@ fn assert_has_the_offline_work(on: &Workstation) {
 
 #[test]
 fn a_released_hub_and_store_open_whole_and_take_the_released_queues() {
-    for studio in ARCHIVES.into_iter().map(released_studio) {
+    for archive in ARCHIVES {
+        let studio = released_studio(archive);
         studio.start(&HUB_AND_STORE).unwrap();
         studio.wait_for_voters().unwrap();
         let reader = newcomer(&studio, "leith-2");
@@ -113,7 +118,16 @@ fn a_released_hub_and_store_open_whole_and_take_the_released_queues() {
 
         studio.start(&[&SOHO[..], &["leith-1"]].concat()).unwrap();
         studio.workstation("soho-1").rushes(&["sync", "--archived", "--timeout", "1m"]);
-        sync(&studio.workstation("leith-1"), &reader);
+        let (laptop, mut reserved) = (studio.workstation("leith-1"), "reserved");
+        if archive.starts_with(WITH_HOMES) {
+            wait_until("it is kept out", || {
+                laptop.status()["offline_reason"].to_string().contains("moved")
+            });
+            studio.administer(&["admin", "break", "/film/grade"]).unwrap();
+            reserved = "side:reserved";
+        }
+        sync(&laptop, &reader);
+        assert_eq!(story(&reader, "film/grade/look"), ["v1", reserved]);
         assert!(reader.read("film/render") == lines("render", 12_000_000));
         assert_has_the_offline_work(&reader);
         assert_eq!(story(&reader, "film/notes"), ["v1", "v2", "v3"]);
@@ -132,6 +146,7 @@ fn a_released_workstation_opens_whole_with_no_network() {
 
         studio.start(&[&laptop.name]).unwrap();
         assert_has_the_offline_work(&laptop);
+        assert_eq!(laptop.text("film/grade/look"), "reserved");
         assert_eq!([laptop.text("film/cut"), laptop.text("film/disputed")], ["three", "offline"]);
         assert_eq!(laptop.json(&["reservations"])[0]["mine"], true);
         assert!(laptop.status()["pins"].to_string().contains("leith-1/film\""));
@@ -172,9 +187,42 @@ fn an_author_archives_its_render_in_the_cuts_of_87b3e4c_when_every_block_is_lost
 }
 
 #[test]
+fn an_author_archives_its_render_in_the_cuts_of_01544c6b_when_every_block_is_lost() {
+    assert_an_author_archives_its_render_when_every_block_is_lost("01544c6b.tar.xz");
+}
+
+#[test]
 fn a_released_backup_restores_with_its_recovery_key() {
     for studio in ARCHIVES.into_iter().map(released_studio) {
         restore_hub(&studio, &HUB_AND_STORE[..3]);
         assert_has_the_backed_up_history(&newcomer(&studio, "leith-2"));
     }
+}
+
+#[test]
+fn h81_a_released_log_carries_its_backup_on_though_the_register_cannot_be_read() {
+    let studio = released_studio("01544c6b.tar.xz");
+    let objects = studio.node("store-1").unwrap().bucket().join("v1/objects");
+    // The backup that remains is from before any work.
+    for name in
+        names_in(&objects).iter().filter(|it| it.contains("recent") || it.contains("register"))
+    {
+        fs::write(objects.join(name), "unreadable").unwrap();
+    }
+    restore_hub(&studio, &HUB_AND_STORE[..3]);
+    let reader = newcomer(&studio, "leith-2");
+    assert_eq!(story(&reader, "film/cut"), ["one", "two", "three"]);
+    assert_eq!(reader.json(&["reservations"])[0]["workstation"], "leith-1");
+}
+
+#[test]
+fn a_released_replica_is_overridden_with_all_of_its_log_and_can_then_be_restored() {
+    let studio = released_studio("01544c6b.tar.xz");
+    studio.start(&["store-1"]).unwrap();
+    succeed(&mut hub_command(&studio, "hub-1", &crate::hub_faults::ALONE));
+    studio.stop(&["store-1"]).unwrap();
+    restore_hub(&studio, &HUB_AND_STORE[..3]);
+    let reader = newcomer(&studio, "leith-2");
+    assert_has_the_backed_up_history(&reader);
+    assert!(reader.path("film/only-in-the-log").is_dir());
 }

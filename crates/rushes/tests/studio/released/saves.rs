@@ -6,7 +6,8 @@ use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
-use super::{newcomer, restore_hub, studio_from};
+use super::{WITH_HOMES, newcomer, restore_hub, studio_from};
+use crate::salvage::recovered;
 use crate::support::*;
 
 /// Each workstation, and the folder that it worked in.
@@ -27,11 +28,11 @@ const STYLES: [&str; 12] = [
     "marked",
 ];
 
-fn studios() -> impl Iterator<Item = Studio> {
+fn studios() -> impl Iterator<Item = (&'static str, Studio)> {
     let spec = Spec { hubs: 1, ..Studio::spec(&[("soho", 5)]) };
-    ["8cbe9d0-saves.tar.xz", "87b3e4c-saves.tar.xz"]
+    ["8cbe9d0-saves.tar.xz", "87b3e4c-saves.tar.xz", "01544c6b-saves.tar.xz"]
         .into_iter()
-        .map(move |it| studio_from(it, &spec))
+        .map(move |it| (it, studio_from(it, &spec)))
 }
 
 fn in_shift_jis(folder: &Path, ending: &str) -> PathBuf {
@@ -112,20 +113,23 @@ fn assert_has_decided_everything(on: &Workstation, folder: &str) {
 }
 
 /// Returns once the author has nothing left to send.
-fn drain(studio: &Studio, (author, folder): (&str, &str)) -> Workstation {
+fn drain(archive: &str, studio: &Studio, (author, folder): (&str, &str)) -> Workstation {
     let author = studio.workstation(author);
     wait_until("only the held save is left", || {
         let status = author.status();
         status["online"] == true && status["queued"] == 1 && status["held"] == 1
     });
-    studio.workstation("soho-1").rushes(&["release", &format!("{folder}/held")]);
+    match archive.starts_with(WITH_HOMES) {
+        true => studio.administer(&["admin", "break", &format!("/{folder}/held")]).unwrap(),
+        false => studio.workstation("soho-1").rushes(&["release", &format!("{folder}/held")]),
+    };
     wait_until("the held save is sent", || author.status()["queued"] == 0);
     author
 }
 
 #[test]
 fn released_queues_show_every_save_with_no_network() {
-    for studio in studios() {
+    for (_, studio) in studios() {
         studio.start(&AUTHORS.map(|(author, _)| author)).unwrap();
         for (author, folder) in AUTHORS {
             let author = studio.workstation(author);
@@ -145,12 +149,12 @@ fn released_queues_show_every_save_with_no_network() {
 
 #[test]
 fn released_saves_are_judged_once_and_on_their_bases_however_far_they_had_got() {
-    for studio in studios() {
+    for (archive, studio) in studios() {
         studio.start(&["hub-1", "store-1"]).unwrap();
         studio.start(&["soho-1", "soho-2", "soho-3", "soho-4"]).unwrap();
         let reader = newcomer(&studio, "soho-5");
         for (author, folder) in AUTHORS {
-            let author = drain(&studio, (author, folder));
+            let author = drain(archive, &studio, (author, folder));
             author.sync();
             // What its user read before the upgrade is still the base.
             let later = ["clean", "stale"].map(|it| format!("{folder}/{it}/later/f"));
@@ -169,12 +173,29 @@ fn released_saves_are_judged_once_and_on_their_bases_however_far_they_had_got() 
 }
 
 #[test]
-fn released_recent_changes_reach_a_hub_that_is_restored_without_them() {
-    for studio in studios() {
+fn released_recent_saves_are_recovered_for_a_hub_that_is_restored_without_them() {
+    for (archive, studio) in studios() {
         restore_hub(&studio, &["hub-1"]);
         studio.start(&["soho-1", "soho-4"]).unwrap();
         let reader = newcomer(&studio, "soho-5");
-        sync(&drain(&studio, AUTHORS[2]), &reader);
-        assert_has_decided_everything(&reader, "answered");
+        let author = drain(archive, &studio, AUTHORS[2]);
+        sync(&author, &reader);
+        assert_told(&author, "rename from /answered/old-name");
+        for (folder, current) in [("clean", "v1"), ("stale", "theirs")] {
+            for style in STYLES {
+                let file = format!("answered/{folder}/{style}/f");
+                assert_eq!(reader.text(&file), current, "{file}");
+                if style == "slow-moved" {
+                    // It is two renames, and no save.
+                    assert_eq!(reader.text(format!("{}/other", folder_of(&file))), "mine");
+                    continue;
+                }
+                // The swapped one was made in a new folder, which then took this one's name.
+                let saved_at = [file.clone(), file.replace("swapped", "next")];
+                let saved_at = saved_at.iter().filter(|it| reader.path(folder_of(it)).exists());
+                let mut back = saved_at.flat_map(|it| recovered(&reader, it));
+                assert!(back.any(|it| reader.text(it) == "mine"), "{file}");
+            }
+        }
     }
 }

@@ -6,11 +6,11 @@ use crate::support::*;
 
 const REEL: &str = "show/renders/reel.mov";
 
-/// An office of four, with a render that it has committed while the store is stopped.
+/// An office of four, with a render that it has committed with the store out of its reach.
 fn with_unarchived_render() -> (Studio, Workstation) {
     let studio = Studio::with_offices(&[("soho", 4)]);
     let author = studio.workstation("soho-1");
-    studio.stop(&["store-1"]).unwrap();
+    studio.keep_offices_from("store-1").unwrap();
     author.write(REEL, random_bytes(1, 12 * MIB));
     author.sync();
     (studio, author)
@@ -34,7 +34,7 @@ fn an_author_may_shut_down_only_while_three_others_hold_its_render() {
     fs::rename(&blocks, blocks.with_extension("lost")).unwrap();
     fs::write(&blocks, "").unwrap();
     author.wait_for_status("safe_to_shut_down", false);
-    studio.start(&["store-1"]).unwrap();
+    studio.mend_link("store-1").unwrap();
     author.wait_for_status("safe_to_shut_down", true);
 }
 
@@ -172,7 +172,7 @@ fn containers_of_one_computer_do_not_commit_a_render_on_each_others_word() {
     let studio = Studio::up(&spec);
     let author = studio.workstation("soho-1");
     author.wait_for_status("office_machines", 4);
-    studio.stop(&["store-1"]).unwrap();
+    studio.keep_offices_from("store-1").unwrap();
     author.write(REEL, random_bytes(1, 12 * MIB));
     author.rushes_fails(&["sync", "show/renders", "--timeout", "3s"]);
     for name in ["soho-2", "soho-3", "soho-4"] {

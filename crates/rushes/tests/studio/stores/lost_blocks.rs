@@ -125,9 +125,10 @@ fn a_store_that_hears_no_other_learns_from_the_hub_that_it_has_an_older_copy() {
 fn a_store_that_starts_while_the_hub_is_away_lets_no_holder_drop_a_render() {
     let studio = Studio::with_offices(&[("soho", 4)]);
     let (author, node) = (studio.workstation("soho-1"), studio.node("store-1").unwrap());
-    studio.stop(&["store-1"]).unwrap();
+    studio.keep_offices_from("store-1").unwrap();
     author.write(REEL, random_bytes(1, 12 * MIB));
     author.sync();
+    studio.stop(&["store-1"]).and_then(|()| studio.mend_link("store-1")).unwrap();
     let hubs = Vec::from_iter(studio.state().unwrap().with_role(Role::Hub).cloned());
     studio.stop(&hubs).and_then(|()| studio.start(&["store-1"])).unwrap();
     let (blocks, log) = (node.bucket().join("v1/blocks"), || fs::read_to_string(&node.log));
@@ -280,10 +281,10 @@ fn a_copy_of_an_unarchived_render_outlasts_a_long_silence_of_its_authors_office(
     let studio = Studio::with_offices(&[("soho", 4), ("leith", 1)]);
     let (author, editor) = (studio.workstation("soho-1"), studio.workstation("leith-1"));
     let (reel, office) = (random_bytes(1, 12 * MIB), studio.workstations("soho").unwrap());
-    studio.stop(&["store-1"]).unwrap();
+    studio.keep_offices_from("store-1").unwrap();
     author.write(REEL, &reel);
     sync(&author, &editor);
-    studio.pause(&office).and_then(|()| studio.start(&["store-1"])).unwrap();
+    studio.pause(&office).and_then(|()| studio.mend_link("store-1")).unwrap();
     editor.write("show/out.mov", "old");
     editor.sync();
     editor.shell(&format!("mv {REEL} show/out.mov; sleep 3; echo new > {REEL}"));

@@ -62,8 +62,7 @@ fn t32_refusals_leave_room_on_the_screen_for_other_notices() {
 }
 
 #[test]
-#[should_panic(expected = "no reason is listed")]
-fn known_bug_t57_status_has_the_reason_for_a_rename_that_was_refused_offline() {
+fn t57_status_has_the_reason_for_a_rename_that_was_refused_offline() {
     let (studio, a, b) = Studio::pair();
     a.shell("mkdir -p p/cut/s; echo 1 > p/cut/s/g");
     sync(&a, &b);
@@ -76,8 +75,7 @@ fn known_bug_t57_status_has_the_reason_for_a_rename_that_was_refused_offline() {
 }
 
 #[test]
-#[should_panic(expected = "the reason has gone")]
-fn known_bug_t57_a_reason_stays_when_another_program_makes_that_name() {
+fn t57_a_reason_stays_when_another_program_makes_that_name() {
     let (_studio, a, b) = Studio::pair();
     share(&a, &b, ["p/cut"]);
     a.shell("cd p; if ln cut link; then exit 1; fi");

@@ -83,12 +83,12 @@ fn t42_a_release_that_is_stopped_goes_on() {
     let (studio, a, b) = Studio::pair();
     share(&a, &b, ["p/cut"]);
     a.rushes(&["reserve", "p", "--for", "1h"]);
-    studio.stop(&["store-1"]).unwrap();
+    studio.keep_offices_from("store-1").unwrap();
     a.write("p/cut", "v2");
     let release = rushes(&["release", "p"]).current_dir(&a.mount).spawn().unwrap();
     a.rushes_fails(&["sync", "--timeout", "5s"]);
     stop(release);
-    studio.start(&["store-1"]).unwrap();
+    studio.mend_link("store-1").unwrap();
     wait_until("it is released", || b.json(&["reservations"]) == json!([]));
     assert_eq!(story(&b, "p/cut"), ["v1", "v2"]);
 }
@@ -98,7 +98,7 @@ fn t42_a_release_that_is_still_waiting_leaves_a_reservation_that_was_renewed() {
     let (studio, a, b) = Studio::pair();
     share(&a, &b, ["p/cut"]);
     a.rushes(&["reserve", "p", "--for", "1h"]);
-    studio.stop(&["store-1"]).unwrap();
+    studio.keep_offices_from("store-1").unwrap();
     a.write("p/cut", "v2");
     let mut release = rushes(&["release", "p"]).current_dir(&a.mount).spawn().unwrap();
     a.rushes_fails(&["sync", "--timeout", "5s"]);
@@ -106,7 +106,7 @@ fn t42_a_release_that_is_still_waiting_leaves_a_reservation_that_was_renewed() {
     let mut renewal =
         rushes(&["reserve", "p", "--for", "8h"]).current_dir(&a.mount).spawn().unwrap();
     wait_until("it is renewed", || b.json(&["reservations"])[0]["until"] != first);
-    studio.start(&["store-1"]).unwrap();
+    studio.mend_link("store-1").unwrap();
     assert!(renewal.wait().unwrap().success() && !release.wait().unwrap().success());
     assert_eq!(b.json(&["reservations"]).as_array().unwrap().len(), 1);
 }

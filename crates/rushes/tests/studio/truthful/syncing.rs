@@ -23,7 +23,7 @@ fn t41_sync_archived_waits_for_a_side_that_was_kept_as_a_file() {
     b.write("p/cut", "by b");
     sync(&b, &a);
     a.wait_for_status("office_machines", 5);
-    studio.kill(&["store-1"]).unwrap();
+    studio.keep_offices_from("store-1").unwrap();
     a.write("p/cut", random_bytes(1, 9 * MIB));
     a.rushes(&["resolve", "p/cut", "--keep", "both"]);
     a.shell("mkdir p/kept; mv p/cut\\ * p/kept/side");
@@ -31,6 +31,6 @@ fn t41_sync_archived_waits_for_a_side_that_was_kept_as_a_file() {
     for path in ["p/kept/side", "p/kept"] {
         a.rushes_fails(&["sync", "--archived", path, "--timeout", "2s"]);
     }
-    studio.start(&["store-1"]).unwrap();
+    studio.mend_link("store-1").unwrap();
     a.rushes(&["sync", "--archived", "p/kept", "--timeout", "60s"]);
 }

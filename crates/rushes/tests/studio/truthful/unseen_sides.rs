@@ -56,14 +56,14 @@ fn t12_a_resolve_leaves_a_side_that_came_while_it_waited() {
     save(&open, b"first");
     sync(&a, &b);
     // B's own save holds the command up. An empty side needs no store.
-    studio.stop(&["store-1"]).unwrap();
+    studio.keep_offices_from("store-1").unwrap();
     b.write("p/other", "queued");
     let mut resolve = rushes(&["resolve", "p", "--keep", "current"]);
     let resolve = resolve.current_dir(&b.mount).stderr(Stdio::piped()).spawn().unwrap();
     b.rushes_fails(&["sync", "--timeout", "5s"]);
     open.set_len(0).and_then(|()| open.sync_all()).unwrap();
     a.sync();
-    studio.start(&["store-1"]).unwrap();
+    studio.mend_link("store-1").unwrap();
     let complaint = String::from_utf8(resolve.wait_with_output().unwrap().stderr).unwrap();
     assert!(complaint.contains("has arrived"), "{complaint}");
     assert_eq!(b.conflicts().len(), 1);

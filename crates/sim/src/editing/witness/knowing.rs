@@ -3,9 +3,8 @@
 use rushes_drive::Drive;
 
 use super::only;
-use crate::editing::mount::{Location, Process, Shown};
-use crate::editing::record::{Grounds, Knowledge, Record, Removal, Writing};
-use crate::editing::saving::SLOWEST_REFILL;
+use crate::editing::mount::{Location, Process, Shown, USERS};
+use crate::editing::record::{Grounds, Knowledge, Removal, Writing};
 use crate::editing::{previewer, renderer};
 
 impl Process {
@@ -22,20 +21,23 @@ impl Process {
         drop(record);
         let known = Knowledge { follows, ..known };
         if self.caller.program != previewer::PROGRAM {
-            self.run.user.borrow_mut().set(drive, at, known.clone());
-            let bytes = known.contents.iter().flat_map(|it| it.borrow().clone());
-            self.world
-                .record
-                .borrow_mut()
-                .familiar
-                .extend(bytes.map(|it| (self.run.machine.id, it)));
+            self.inform_user(drive, at, known.clone());
         }
         self.memory.borrow_mut().set(drive, at, known);
+    }
+
+    /// Only the first user's knowledge is followed. What the second does leaves it uncertain.
+    fn inform_user(&self, drive: &Drive, at: &Location, known: Knowledge) {
+        let known = if self.caller.uid == USERS[0] { known } else { Knowledge::default() };
+        self.run.user.borrow_mut().set(drive, at, known);
     }
 
     pub fn note_read(&self, drive: &Drive, at: &Location, Shown { version, bytes, .. }: &Shown) {
         self.world.record.borrow_mut().meet(self.run.machine.id, bytes);
         self.guard_read(drive, at, bytes);
+        if self.caller.program != previewer::PROGRAM {
+            self.run.witness(&self.caller, |owners, by| owners.note_load(by, bytes));
+        }
         let known = Knowledge {
             contents: Some(only(bytes)),
             version: Some(*version),
@@ -55,21 +57,7 @@ impl Process {
         self.note_miss(drive, at);
         let missed = self.memory.borrow().get(drive, at).missed;
         let known = Knowledge { missed, ..self.run.user.borrow().get(drive, at) };
-        self.run.user.borrow_mut().set(drive, at, known);
-    }
-
-    /// The content that the process has unlinked or made a backup of, as a save's first step.
-    fn just_removed(&self, record: &Record, at: &Location) -> Option<Shown> {
-        let (machine, name) = (self.run.machine.id, at.name.key());
-        let removal = record.removals(machine, &name).last().filter(|it| {
-            it.process == self.caller.process
-                && it.folder == at.folder
-                && it.to.as_ref().is_none_or(|to| *to != name && to.0.starts_with(&name.0))
-                && self.world.now() - it.time < SLOWEST_REFILL
-                && !record.has_clock_jumped(machine, it.at)
-        })?;
-        let bytes = removal.shown.first().filter(|it| !it.is_empty())?.clone();
-        Some(Shown { version: removal.version?, bytes })
+        self.inform_user(drive, at, known);
     }
 
     /// The process begins to replace `present`, the last save at a name.
@@ -96,21 +84,12 @@ impl Process {
             true => present.map(|it| it.version).filter(|it| record.renders.contains(it)),
             false => own.version.filter(|_| own.missed.is_none()),
         };
-        let user = Some(self.run.user.borrow().get(drive, at)).filter(|_| !is_rerender);
+        let user = Some(self.run.user.borrow().get(drive, at))
+            .filter(|_| !is_rerender && self.caller.uid == USERS[0]);
         let Knowledge { contents: users, missed, .. } = user.unwrap_or_default();
         let uncertain = [&self.memory, &self.run.user].map(|it| it.borrow().uncertain(drive, at));
         let users_miss = missed.filter(|at| !record.has_clock_jumped(self.run.machine.id, *at));
         self.run.user.borrow_mut().set(drive, at, Knowledge::default());
-        let is_unread =
-            |it: &&Shown| !record.familiar.contains(&(self.run.machine.id, it.bytes.clone()));
-        // A second render is announced once for its folder.
-        let is_rerendered = |it: &&Shown| {
-            self.caller.program == renderer::PROGRAM && record.rendered.contains(&it.bytes)
-        };
-        let removed = self
-            .just_removed(&record, at)
-            .filter(|_| own.contents.is_none() && own.missed.is_none());
-        let unread = present.or(removed.as_ref()).filter(is_unread).filter(|it| !is_rerendered(it));
         // What it has read goes along when the file is renamed here, and its own rename is a save.
         let arrivals = record.removals.iter().filter(|it| {
             it.machine == self.run.machine.id
@@ -143,7 +122,6 @@ impl Process {
         let moved_in = moves.flat_map(|it| &it.shown).filter(|it| memory.has_had(it)).cloned();
         let merged_in = moved_in.chain(memory.saved_before_merge(drive, at)).collect();
         Writing {
-            unread: unread.map(|it| it.version),
             by: self.caller.process,
             name: at.name.key(),
             grounds: vec![Grounds {

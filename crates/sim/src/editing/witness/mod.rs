@@ -4,6 +4,7 @@
 
 mod guarding;
 mod knowing;
+mod owning;
 mod removing;
 mod writing;
 

@@ -23,7 +23,7 @@ impl Queue {
     }
 
     /// The first turn under the lock that `release` ends. If that is not known, all may have been.
-    fn locked_at(&self, release: &Op) -> Turn {
+    pub fn locked_at(&self, release: &Op) -> Turn {
         let mut places = release.places();
         let claimed = places.next().and_then(|it| self.claimed_since.get(&it.spot()));
         let since = claimed.into_iter().chain(self.locked_since.get(&release.file)).min();

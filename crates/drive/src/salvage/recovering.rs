@@ -1,0 +1,98 @@
+//! Queues the saves that the hub has lost, and tells of the rest.
+//!
+//! All the saves at one name become versions of one new file, each built on the one before. Its name
+//! is new with every loss and every workstation, so it has nothing to replace.
+
+use std::collections::BTreeMap;
+
+use rushes_ledger::{Base, DrivePath, FileId, Name, OpId, Place, Purpose, SaveKind, Spot};
+
+use super::remembered::{Deed, Missing, Remembered, Way};
+use crate::state::queue::{Action, Filling, Progress, Put};
+use crate::{Drive, Now};
+
+impl Drive {
+    pub(super) fn recover_saves(&mut self, now: Now, missing: Missing) {
+        self.tell_of_forgotten(now, "saves", &missing);
+        let user = self.standing.rights.as_ref().map(|it| format!("{} ", it.name));
+        let tag = self.new_file_id().as_u128() as u32 >> 8;
+        let note = format!("recovered, {}{tag:06x}", user.unwrap_or_default());
+        let mut latest = BTreeMap::<Spot, (FileId, OpId)>::new();
+        for Remembered { way, deed, .. } in missing.changes {
+            let (Deed::Save { content, attributes, kind }, Some(own)) = (deed, way.0.last()) else {
+                continue;
+            };
+            let folder = self.nodes.merged_into(own.folder);
+            let at = Place { folder, name: recovered_name(&way, &own.name, &note) };
+            let is_version = kind == SaveKind::Ordinary;
+            let before = latest.get(&at.spot()).copied().filter(|_| is_version);
+            let file = before.map_or_else(|| self.new_file_id(), |(file, _)| file);
+            let filling =
+                Filling { node: file.into(), content, attributes, purpose: Purpose::Edit };
+            let mut put = Put::creation(at.clone(), filling, Some(kind));
+            if let Some((_, version)) = before {
+                (put.base, put.is_creation) = (Base::Edited(version), false);
+            }
+            let path = way.path_beside(&at.name);
+            let id = self.queue_recovered(now, file, put, way);
+            if is_version && latest.insert(at.spot(), (file, id)).is_none() {
+                let text = "is for the saves of the file beside it that the hub had lost; see \
+                            `rushes history`";
+                self.list_notice(now, path, text);
+            }
+        }
+        self.salvage.queued_until = self.queue.next_turn;
+    }
+
+    fn queue_recovered(&mut self, now: Now, file: FileId, put: Put, way: Way) -> OpId {
+        let at = put.at.clone();
+        let mut op = self.new_op(now, file, Action::Put(put));
+        if self.lineage(at.folder).last() != Some(&FileId::ROOT) {
+            op.ancestors.extend(way.0.iter().map(|it| it.folder));
+            op.ancestors.sort_unstable();
+            op.ancestors.dedup();
+        }
+        // No program's later step may take it back, or join it to a save.
+        (op.reservation, op.progress, op.recovers) = (None, Progress::default(), Some(way));
+        let id = op.id;
+        self.observing(now.wall_ns, vec![at], |drive| drive.queue.push(op));
+        id
+    }
+
+    pub(super) fn list_lost_changes(&mut self, now: Now, missing: Missing) {
+        self.tell_of_forgotten(now, "renames, deletions or other changes", &missing);
+        for Remembered { way, deed, .. } in missing.changes {
+            let what = match &deed {
+                Deed::Save { .. } => continue,
+                Deed::Rename { from } => &format!("rename from {from}"),
+                Deed::Deletion => "deletion",
+                Deed::NewFolder => "creation",
+                Deed::Attributes => "change of attributes",
+                Deed::Restore => "restore",
+                Deed::Resolve => "resolve",
+                Deed::Reservation => "reservation",
+                Deed::Release => "release",
+            };
+            self.list_notice(now, way.path(), format!("had its {what} undone by the hub's loss"));
+        }
+    }
+
+    fn tell_of_forgotten(&mut self, now: Now, what: &str, missing: &Missing) {
+        if let Some(time) = missing.forgotten_until {
+            let text = format!(
+                "has lost {what} that were made here until {time}. They cannot be named or \
+                 recovered, as this workstation has made too many since"
+            );
+            self.tell(now, DrivePath::default(), text);
+        }
+    }
+}
+
+/// git takes every file under `refs` for a branch, unless it is hidden, and stops working if one has
+/// a space in its name.
+fn recovered_name(way: &Way, name: &Name, note: &str) -> Name {
+    let names = way.0.iter().map(|it| it.name.as_bytes());
+    let is_ref = names.skip_while(|it| !it.ends_with(b".git")).any(|it| it == b"refs");
+    let hidden = is_ref.then(|| Name::new([b".", name.as_bytes()].concat()).ok()).flatten();
+    hidden.as_ref().unwrap_or(name).with_note(note)
+}

@@ -1,0 +1,244 @@
+//! This workstation's latest decided changes, in the order in which it heard of them.
+
+use std::collections::BTreeSet;
+use std::io;
+use std::sync::Arc;
+
+use rushes_ledger::limits::MAX_FOLDER_DEPTH;
+use rushes_ledger::{
+    self as ledger, Attributes, Change, DrivePath, FileId, Name, OpId, Operation, Place, SaveKind,
+    Time, Verdict,
+};
+use serde::{Deserialize, Serialize};
+
+use crate::state::disk_table::DiskTable;
+use crate::state::queue::{Action, Op};
+use crate::state::table::Table;
+use crate::{Content, Drive, Row, StoredRows, UnsentSave};
+
+/// Of saves, and as many of other changes.
+const MAX_REMEMBERED: u64 = 10_000;
+/// A step holds the drive's lock, so it must be too short for playback to notice.
+const PAGE_ROWS: usize = 256;
+
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Remembered {
+    pub id: OpId,
+    pub made: Time,
+    pub way: Way,
+    pub deed: Deed,
+}
+
+/// A place and those of the folders above it, from the top down.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Way(pub Vec<Place>);
+
+impl Way {
+    pub fn path(&self) -> DrivePath {
+        DrivePath(self.0.iter().map(|it| it.name.clone()).collect())
+    }
+
+    pub fn path_beside(&self, name: &Name) -> DrivePath {
+        let mut path = self.path();
+        path.0.pop();
+        path.0.push(name.clone());
+        path
+    }
+
+    pub fn place_of(&self, folder: FileId) -> Option<&Place> {
+        self.0.windows(2).find(|pair| pair[1].folder == folder).map(|pair| &pair[0])
+    }
+}
+
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+pub(crate) enum Deed {
+    Save { content: Content, attributes: Attributes, kind: SaveKind },
+    Rename { from: DrivePath },
+    Deletion,
+    NewFolder,
+    Attributes,
+    Restore,
+    Resolve,
+    Reservation,
+    Release,
+}
+
+#[derive(Clone, Default, Serialize, Deserialize)]
+struct Span {
+    next: u64,
+    len: u64,
+    /// The last that had to make room. If the hub has that, it has all that were forgotten.
+    forgotten: Option<(OpId, Time)>,
+}
+
+pub(crate) struct Recent<const ROWS: u8, const SPAN: u8> {
+    rows: DiskTable<ROWS, (), u64, Remembered>,
+    span: Table<SPAN, (), Span>,
+}
+
+pub(super) struct Missing {
+    /// Oldest first.
+    pub changes: Vec<Remembered>,
+    /// Set if some are missing that had been forgotten, to when the last of them was made.
+    pub forgotten_until: Option<Time>,
+}
+
+impl<const ROWS: u8, const SPAN: u8> Recent<ROWS, SPAN> {
+    pub fn load(disk: &Arc<dyn StoredRows>) -> io::Result<Self> {
+        let mut span = Table::default();
+        span.insert_volatile((), Span::default());
+        span.load(&**disk)?;
+        Ok(Self { rows: DiskTable::uncached(disk.clone()), span })
+    }
+
+    pub fn take_rows(&mut self, out: &mut Vec<Row>) {
+        self.rows.take_rows(out);
+        self.span.take_rows(out);
+    }
+
+    pub fn len(&self) -> u64 {
+        self.span[&()].len
+    }
+
+    pub fn note_forgotten(&mut self, id: OpId, made: Time) {
+        self.span().forgotten = Some((id, made));
+    }
+
+    pub(super) fn ids(&self) -> impl Iterator<Item = OpId> {
+        let forgotten = self.span[&()].forgotten.map(|(id, _)| id);
+        forgotten.into_iter().chain(self.all().map(|(_, it)| it.id))
+    }
+
+    pub(super) fn take(&mut self, ids: &BTreeSet<OpId>) -> Missing {
+        let (keys, changes): (Vec<_>, _) =
+            self.all().filter(|(_, it)| ids.contains(&it.id)).unzip();
+        keys.iter().for_each(|key| self.remove(key));
+        let forgotten = self.span().forgotten.take_if(|(id, _)| ids.contains(id));
+        Missing { changes, forgotten_until: forgotten.map(|(_, made)| made) }
+    }
+
+    pub(super) fn push(&mut self, change: Remembered) {
+        let span = self.span();
+        let number = span.next;
+        (span.next, span.len) = (number + 1, span.len + 1);
+        self.rows.insert(((), number), change);
+    }
+
+    pub(super) fn make_room(&mut self) {
+        let spare = PAGE_ROWS.min(self.len().saturating_sub(MAX_REMEMBERED) as usize);
+        // A page at a time, as reading the oldest costs far more than adding one.
+        if spare == PAGE_ROWS {
+            self.forget_oldest(spare);
+        }
+    }
+
+    pub fn forget_all(&mut self) {
+        self.forget_oldest(self.all().count());
+    }
+
+    fn forget_oldest(&mut self, count: usize) {
+        for (key, oldest) in self.rows.page(None, count) {
+            self.remove(&key);
+            self.note_forgotten(oldest.id, oldest.made);
+        }
+    }
+
+    pub(super) fn all(&self) -> impl Iterator<Item = (((), u64), Remembered)> {
+        let first = Some(self.rows.page(None, PAGE_ROWS));
+        let next = |last: &Vec<(_, _)>| Some(self.rows.page(Some(&last.last()?.0), PAGE_ROWS));
+        std::iter::successors(first, next).flatten()
+    }
+
+    fn remove(&mut self, key: &((), u64)) {
+        self.rows.remove(key);
+        // A damaged disk can bring an old row back.
+        self.span().len = self.len().saturating_sub(1);
+    }
+
+    fn span(&mut self) -> &mut Span {
+        self.span.edit(&()).expect("it is there from the start")
+    }
+}
+
+impl Drive {
+    /// Call it before the view takes in the verdict. Early releases kept none.
+    pub(crate) fn remembrance_of(&self, op: &Op, verdict: Option<&Verdict>) -> Option<Remembered> {
+        let sealed = op.content().and_then(|content| match content {
+            Content::Blocks(file) => Some(*file),
+            _ => self.queue.uploads.sealed(content),
+        });
+        let Operation { id, made, change, .. } = op.operation(sealed)?;
+        let mut deed = self.deed_of(change, verdict)?;
+        // The last step of a slow save. Its file would otherwise come back only under the scratch name.
+        if let Action::Move { from, filling, .. } = &op.action
+            && self.settings.is_temporary(&from.at.name)
+            && let content = sealed.map_or(filling.content.clone(), Content::Blocks)
+            && !matches!(content, Content::Staged { .. })
+        {
+            let (attributes, kind) = (filling.attributes.clone(), SaveKind::Ordinary);
+            deed = Deed::Save { content, attributes, kind };
+        }
+        let place = op.places().last().cloned().or_else(|| self.place_of(op.file));
+        let above = |place: &Place| self.last_known_place(place.folder);
+        let mut way =
+            Vec::from_iter(std::iter::successors(place, above).take(MAX_FOLDER_DEPTH + 1));
+        way.reverse();
+        Some(Remembered { id, made, way: Way(way), deed })
+    }
+
+    /// `None` if nobody would miss it.
+    pub(crate) fn deed_of(&self, change: Change, verdict: Option<&Verdict>) -> Option<Deed> {
+        Some(match change {
+            _ if matches!(verdict, Some(Verdict::Refused(_))) => return None,
+            Change::Put(put) => {
+                let is_only_kept = matches!(verdict, Some(Verdict::Kept { .. }));
+                let kind = match put.kind {
+                    // Its content is a version of the file that it is the backup of.
+                    SaveKind::Backup => return None,
+                    SaveKind::Exclusive if put.content == ledger::Content::Empty => return None,
+                    SaveKind::Unfinished | SaveKind::Trashed => put.kind,
+                    _ if put.is_cut_short && is_only_kept => SaveKind::Unfinished,
+                    _ => SaveKind::Ordinary,
+                };
+                Deed::Save { content: put.content.into(), attributes: put.attributes, kind }
+            }
+            Change::Move { from, .. } => Deed::Rename { from: self.queued_path(&from.at) },
+            Change::MoveFolder { from, .. } => Deed::Rename { from: self.queued_path(&from) },
+            Change::Clear(_) | Change::DeleteFolder { .. } => Deed::Deletion,
+            Change::MakeFolder { .. } => Deed::NewFolder,
+            Change::SetAttributes { .. } | Change::SetFolderAttributes { .. } => Deed::Attributes,
+            Change::Restore { .. } => Deed::Restore,
+            Change::Resolve { .. } => Deed::Resolve,
+            Change::Reserve { .. } => Deed::Reservation,
+            Change::Release { .. } => Deed::Release,
+            _ => return None,
+        })
+    }
+
+    pub(crate) fn remember_change(&mut self, change: Remembered) {
+        let salvage = &mut self.salvage;
+        match change.deed {
+            Deed::Save { .. } => salvage.saves.push(change),
+            _ => salvage.others.push(change),
+        }
+        if !salvage.past().is_in_doubt {
+            salvage.saves.make_room();
+            salvage.others.make_room();
+        }
+    }
+
+    /// The committed saves that are remembered here, oldest first: all, or only if the hub may have
+    /// lost them.
+    pub fn committed_saves(&self, all: bool) -> impl Iterator<Item = UnsentSave> {
+        let saves = (all || self.salvage.past().is_in_doubt).then(|| self.salvage.saves.all());
+        saves.into_iter().flatten().filter_map(|(_, Remembered { way, deed, .. })| {
+            let Deed::Save { content, .. } = deed else { return None };
+            let at = way.0.last()?;
+            let shown = self.mirror.at(&at.spot()).and_then(|it| self.mirror.entry(it));
+            Some(match shown.is_some_and(|it| content == it.content.clone().into()) {
+                true => UnsentSave { path: self.queued_path(at), content, note: None },
+                false => UnsentSave { path: way.path(), content, note: Some("earlier save") },
+            })
+        })
+    }
+}

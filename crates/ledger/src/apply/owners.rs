@@ -1,0 +1,285 @@
+//! Silence needs proof: a version's owners are told whenever another person replaces or deletes it,
+//! unless the operation proves that it was loaded.
+//!
+//! This is a step after the verdict, which it never changes. It goes by what [`Step::store`] has
+//! taken from the tree and put there, so it knows nothing of how each kind of change is judged.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+use super::copies::originals;
+use super::{Op, Step};
+use crate::limits::MAX_HISTORY_SEARCH;
+use crate::rows::{Rows, RowsMut};
+use crate::tree::{Stored, Tree};
+use crate::{
+    Author, Base, Change, Content, Entry, Member, NoticeKind, OpId, PartOfWork, Person, Proof,
+    Purpose, Submission, TablesMut, Time, Version, keys,
+};
+
+/// Two users of a machine are enough, as whoever replaces their work differs from one of them.
+const MAX_OWNERS_PER_MACHINE: usize = 2;
+/// A render that goes on for longer than this is announced again.
+const FOLDER_NOTICE_LIFE: Duration = Duration::from_secs(24 * 3600);
+
+/// The row of one version.
+#[derive(Default, Serialize, Deserialize)]
+struct Owners {
+    /// Its authors, and the owners of whatever they kept in it without loading that.
+    people: Vec<Person>,
+    /// Another person has deleted it, with a proof.
+    is_deleted_untold: bool,
+    /// It was made at a backup's name, with content that the original had already had.
+    is_made_as_copy: bool,
+}
+
+impl Owners {
+    fn add(&mut self, people: impl IntoIterator<Item = Person>) {
+        for person in people {
+            let alike = self.people.iter().filter(|it| it.machine == person.machine);
+            if alike.count() < MAX_OWNERS_PER_MACHINE && !self.people.contains(&person) {
+                self.people.push(person);
+            }
+        }
+    }
+}
+
+/// A version that a file shows, and that is not empty.
+struct Held {
+    file: Entry,
+    op: OpId,
+    number: u64,
+    content: Content,
+    author: Author,
+    committed: Time,
+    is_side: bool,
+}
+
+impl Held {
+    fn all_of(stored: &Stored) -> impl Iterator<Item = (OpId, bool)> {
+        let entry = &stored.entry;
+        let sides = entry.sides.iter().filter(|it| it.content.is_some()).map(|it| (it.op, true));
+        sides.chain([(entry.made_by, false)]).filter(|_| stored.is_live())
+    }
+
+    /// What `stored` shows, and `other` does not show in the same place.
+    fn only_in(stored: &Stored, other: Option<&Stored>) -> Vec<Self> {
+        let entry = &stored.entry;
+        let other =
+            other.filter(|it| (it.entry.parent, &it.entry.name) == (entry.parent, &entry.name));
+        let is_only_here = |it: &_| other.is_none_or(|other| Self::all_of(other).all(|o| o != *it));
+        let held = Self::all_of(stored).filter(is_only_here).filter_map(|(op, is_side)| {
+            let side = entry.sides.iter().find(|it| is_side && it.op == op && it.content.is_some());
+            let (number, content, author, committed) = match side {
+                Some(it) => (it.version, it.content.as_ref()?, &it.author, it.committed),
+                None => (entry.version, &entry.content, &entry.author, entry.committed),
+            };
+            (content.size() > 0).then(|| {
+                let (file, content, author) = (entry.clone(), content.clone(), author.clone());
+                Self { file, op, number, content, author, committed, is_side }
+            })
+        });
+        held.collect()
+    }
+}
+
+/// What the operation in hand has taken from the tree, and what it has put there.
+#[derive(Default)]
+pub(super) struct Traffic {
+    left: Vec<Held>,
+    arrived: Vec<Held>,
+    loaded: Vec<OpId>,
+}
+
+impl Traffic {
+    pub(super) fn new(proof: &Proof) -> Self {
+        Self { loaded: proof.loaded.clone(), ..Self::default() }
+    }
+}
+
+impl<T: TablesMut> Step<'_, T> {
+    /// The fifth edition asked for no proof.
+    pub(super) fn counts_as_loaded(&self, version: OpId) -> bool {
+        self.traffic.as_ref().is_none_or(|it| it.loaded.contains(&version))
+    }
+
+    /// `new` is about to be stored.
+    pub(super) fn note_traffic(&mut self, old: Option<&Stored>, new: &Stored) {
+        let Some(mut traffic) = self.traffic.take() else { return };
+        for left in old.map(|old| Held::only_in(old, Some(new))).unwrap_or_default() {
+            let is_it = |it: &mut Held| (it.file.id, it.op) == (left.file.id, left.op);
+            let is_passing = traffic.arrived.extract_if(.., is_it).next().is_some();
+            // The operation may go on to make another backup there.
+            if !is_passing && (left.is_side || !self.is_named_backup(&left.file)) {
+                traffic.left.push(left);
+            }
+        }
+        traffic.arrived.extend(Held::only_in(new, old));
+        self.traffic = Some(traffic);
+    }
+
+    /// A save has filled a path that `old` had, until it was deleted or its folder was put aside.
+    /// Together those replace it, and that asks for more proof than the first step did.
+    pub(super) fn note_refill(&mut self, file: &Entry, old: &Version, is_put_aside: bool) {
+        let row = self.tables.row::<Owners>(&keys::owners(old.op));
+        let is_untold = is_put_aside || row.is_some_and(|it| it.is_deleted_untold);
+        let Version { op, number, content, author, committed, .. } = old.clone();
+        if let (Some(traffic), Some(content)) = (&mut self.traffic, content.filter(|_| is_untold))
+            && content.size() > 0
+        {
+            let (file, is_side) = (file.clone(), false);
+            traffic.left.push(Held { file, op, number, content, author, committed, is_side });
+        }
+    }
+
+    pub(super) fn tell_owners(&mut self, op: &Op, sent: &Submission, is_recorded: bool) {
+        let Some(Traffic { left, arrived, .. }) = self.traffic.take() else { return };
+        let (change, proof) = (&sent.operation.change, &sent.proof);
+        if is_recorded && matches!(change, Change::Put(_) | Change::Restore { .. }) {
+            self.note_authors(op, change, proof, &arrived);
+        }
+        for old in left {
+            let owners = self.owners_of(old.op, &old.author);
+            let is_another = |it: &Person| senders(op, proof).any(|sender| !sender.is(*it));
+            // A side's author has been told of the conflict, and that one side would be chosen.
+            let is_rejected = old.is_side && matches!(change, Change::Resolve { .. });
+            let has_heard = |it: &Person| is_rejected && it.machine == old.author.machine;
+            let others =
+                owners.people.iter().copied().filter(|it| is_another(it) && !has_heard(it));
+            let others = Vec::from_iter(others);
+            let is_loaded = proof.loaded.contains(&old.op);
+            let is_kept = !is_loaded && self.bequeath(op, proof, &old, &owners.people, &arrived);
+            let is_deleted_untold =
+                is_loaded && !others.is_empty() && matches!(change, Change::Clear(_));
+            if is_deleted_untold != owners.is_deleted_untold {
+                self.tables.put_row(&keys::owners(old.op), &Owners { is_deleted_untold, ..owners });
+            }
+            if !is_loaded && !is_kept && !others.is_empty() && !self.is_copy_of_history(&old) {
+                self.tell_of_loss(op, sent, &old, &others);
+            }
+        }
+    }
+
+    fn note_authors(&mut self, op: &Op, change: &Change, proof: &Proof, arrived: &[Held]) {
+        let is_unloaded = |it: &OpId| !proof.loaded.contains(it);
+        let kept = match *change {
+            Change::Restore { file, version, .. } => (self.tables.stored(file))
+                .and_then(|it| self.tables.version(it.entry.id, version))
+                .filter(|it| is_unloaded(&it.op))
+                .map(|it| self.owners_of(it.op, &it.author)),
+            _ => proof.keeps.filter(is_unloaded).and_then(|it| self.tables.row(&keys::owners(it))),
+        };
+        let is_copy = arrived.iter().any(|it| it.op == op.id && self.is_in_originals_history(it));
+        self.edit_owners(op.id, |owners| {
+            owners.is_made_as_copy |= is_copy && owners.people.is_empty();
+            owners.add(senders(op, proof).chain(kept.unwrap_or_default().people));
+        });
+    }
+
+    /// Gives the `owners` of `old` to each version that holds its work now. Returns whether one
+    /// holds all that was not seen. A backup does not count, as it will go without a word.
+    fn bequeath(
+        &mut self,
+        op: &Op,
+        proof: &Proof,
+        old: &Held,
+        owners: &[Person],
+        arrived: &[Held],
+    ) -> bool {
+        let mut is_kept = false;
+        for new in arrived {
+            let is_same = new.content == old.content;
+            if is_same || (new.op == op.id && proof.keeps == Some(old.op)) {
+                if new.op != old.op {
+                    self.edit_owners(new.op, |it| it.add(owners.iter().copied()));
+                }
+                let is_backup = !new.is_side && self.is_named_backup(&new.file);
+                is_kept |=
+                    (is_same || !proof.is_blind) && !is_backup && !self.is_copy_of_history(new);
+            }
+        }
+        is_kept
+    }
+
+    /// Senders choose their operations' ids, so nobody is ever taken out of a row.
+    fn edit_owners(&mut self, version: OpId, edit: impl FnOnce(&mut Owners)) {
+        let mut owners: Owners = self.tables.row(&keys::owners(version)).unwrap_or_default();
+        edit(&mut owners);
+        self.tables.put_row(&keys::owners(version), &owners);
+    }
+
+    fn owners_of(&self, version: OpId, author: &Author) -> Owners {
+        let mut owners: Owners = self.tables.row(&keys::owners(version)).unwrap_or_default();
+        // It is older than these rows.
+        if owners.people.iter().all(|it| it.machine != author.machine) {
+            let writer = self.tables.row::<Author>(&keys::renamed_from(author.machine, version));
+            let authors = [author].into_iter().chain(&writer);
+            owners.add(authors.map(|it| Person { machine: it.machine, uid: None }));
+        }
+        owners
+    }
+
+    /// Whether it is a backup that a program has made by copying: see `copies`.
+    fn is_copy_of_history(&self, held: &Held) -> bool {
+        self.is_in_originals_history(held) && self.owners_of(held.op, &held.author).is_made_as_copy
+    }
+
+    fn is_in_originals_history(&self, held: &Held) -> bool {
+        let Entry { parent, name, .. } = &held.file;
+        let mut files = originals(name).filter_map(|it| self.tables.child(*parent, &it));
+        files.any(|file| {
+            let mut history = self.tables.history_backwards(&file).take(MAX_HISTORY_SEARCH);
+            history.any(|it| it.kind.took_effect() && it.content.as_ref() == Some(&held.content))
+        })
+    }
+
+    fn tell_of_loss(&mut self, op: &Op, sent: &Submission, old: &Held, owners: &[Person]) {
+        let members = owners.iter().map(|it| self.tables.row::<Member>(&keys::member(it.machine)));
+        let users = Vec::from_iter(members.filter_map(|it| it?.user));
+        let mut users = Vec::from_iter(users.iter().map(String::as_str));
+        let (by, version) = (&op.caller.author, old.number);
+        let put = match &sent.operation.change {
+            Change::Put(put) => Some(put),
+            _ => None,
+        };
+        let is_rerender = !old.is_side
+            && old.file.purpose == Purpose::Render
+            && put.is_some_and(|it| it.purpose != Purpose::Edit);
+        if let Some(folder) = self.tables.stored(old.file.parent).filter(|_| is_rerender) {
+            let key = |user| keys::rerendered(folder.entry.id, user);
+            users.retain(|user| self.is_first_in_folder(&key(*user), old.committed));
+            return self.notify(by, &users, &folder.entry, NoticeKind::Rerendered);
+        }
+        let is_deleted = self.tables.stored(old.file.id).is_some_and(|it| !it.is_live());
+        let kind = match put.map(|it| it.base) {
+            _ if is_deleted => NoticeKind::DeletedUnread,
+            Some(Base::Doubted(_)) => NoticeKind::ReplacedInDoubt { version },
+            Some(Base::Edited(_)) if old.author.machine != by.machine => {
+                NoticeKind::ReplacedInDoubt { version }
+            }
+            _ => NoticeKind::ReplacedUnread { version },
+        };
+        // With no proof, a whole run of its workstation counts as one piece of work.
+        let work = sent.proof.work.unwrap_or(OpId { sequence: 0, ..op.id });
+        let part = PartOfWork { work, committed: old.committed };
+        self.notify_of_part(by, &users, &old.file, kind, Some(part));
+    }
+
+    /// Whether a version needs a notice, where one covers all that its user had committed in the
+    /// folder by then. `key` records when that was.
+    pub(super) fn is_first_in_folder(&mut self, key: &[u8], committed: Time) -> bool {
+        let covers = |told: Time| committed <= told && self.now() < told + FOLDER_NOTICE_LIFE;
+        let is_first = !self.tables.row(key).is_some_and(covers);
+        if is_first {
+            self.tables.put_row(key, &self.head.totals.time);
+        }
+        is_first
+    }
+}
+
+fn senders(op: &Op, proof: &Proof) -> impl Iterator<Item = Person> {
+    let machine = op.caller.author.machine;
+    let uids = proof.uids.iter().copied().map(Some).chain(proof.uids.is_empty().then_some(None));
+    uids.map(move |uid| Person { machine, uid })
+}

@@ -1,0 +1,129 @@
+//! What becomes of a workstation that is revoked or replaced, or whose certificate has expired.
+
+use std::collections::BTreeSet;
+use std::fs::{self, File};
+use std::os::unix::fs::FileExt;
+use std::time::{Duration, SystemTime};
+
+use rushes_hub_api::Enrolment;
+
+use super::{invite, join};
+use crate::support::*;
+
+const REEL_BYTES: u64 = 8_000_000;
+
+/// A laptop that has read and written footage, and is stopped with two unsent saves.
+fn laptop_with_unsent_work() -> (Studio, Workstation, Workstation) {
+    let (studio, desk, laptop) = Studio::pair();
+    desk.write("film/reel", random_bytes(1, REEL_BYTES));
+    desk.write("film/plate", random_bytes(2, REEL_BYTES));
+    sync(&desk, &laptop);
+    laptop.write("film/own", random_bytes(3, 1_000_000));
+    laptop.rushes(&["pin", "film"]);
+    laptop.rushes(&["sync", "--archived"]);
+    studio.go_offline(&laptop);
+    laptop.write("film/notes", "made on location");
+    laptop.shell("printf patch | dd of=film/plate conv=notrunc status=none");
+    studio.stop(&[&laptop.name]).unwrap();
+    (studio, desk, laptop)
+}
+
+fn patched_plate() -> Vec<u8> {
+    [b"patch", &random_bytes(2, REEL_BYTES)[5..]].concat()
+}
+
+/// Of files, in any byte of the queue, whether or not a row still has it.
+fn keys_on_disk(of: &Workstation) -> BTreeSet<Vec<u8>> {
+    const FIELD: &[u8] = b"\xa3key\xc4\x20";
+    let files = ["queue.db", "queue.db-wal", "queue.log0", "queue.log1"];
+    let bytes = files.map(|name| fs::read(of.data.join(name)).unwrap_or_default()).concat();
+    memchr::memmem::find_iter(&bytes, FIELD)
+        .map(|at| bytes[at + FIELD.len()..][..32].into())
+        .collect()
+}
+
+fn assert_rejoins_with_its_queue(
+    studio: &Studio,
+    desk: &Workstation,
+    laptop: &Workstation,
+    token: &str,
+) {
+    studio.stop(&[&laptop.name]).unwrap();
+    let listen = studio.node(&laptop.name).unwrap().address.to_string();
+    succeed(
+        rushes(&["join", token, "--name", &laptop.name, "--listen", &listen, "--data"])
+            .arg(&laptop.data),
+    );
+    studio.start(&[&laptop.name]).unwrap();
+    sync(laptop, desk);
+    assert_eq!(story(desk, "film/notes"), ["made on location"]);
+    assert!(desk.read("film/plate") == patched_plate() && desk.conflicts().is_empty());
+    assert!(laptop.read("film/reel") == random_bytes(1, REEL_BYTES));
+}
+
+fn reconnect_until(studio: &Studio, laptop: &Workstation, reason: &str) {
+    studio.start(&[&laptop.name]).unwrap();
+    studio.heal(&[&laptop.name]).unwrap();
+    wait_until("it is shut out", || laptop.status()["offline_reason"].to_string().contains(reason));
+}
+
+#[test]
+fn a_revoked_workstation_forgets_its_keys_and_can_still_export_or_send_its_saves() {
+    let (studio, desk, laptop) = laptop_with_unsent_work();
+    let secret = || Enrolment::load(&laptop.data).unwrap().secrets.studio.unwrap().0;
+    let (keys, studio_secret) = (keys_on_disk(&laptop), secret());
+    assert_eq!(keys.len(), 3);
+    studio.administer(&["admin", "revoke", &laptop.name]).unwrap();
+    studio.start(&[&laptop.name]).unwrap();
+    let playing = File::open(laptop.path("film/reel")).unwrap();
+    let mapped = Mapping::new(&playing, REEL_BYTES as usize);
+    // A call fails at a page that is gone, where a plain touch would end this process.
+    let copy_mapped = || fs::write(studio.scratch().join("copy"), &mapped.bytes()[..4096]);
+    copy_mapped().unwrap();
+    reconnect_until(&studio, &laptop, "revoked");
+
+    assert_eq!(errno(playing.read_at(&mut [0], REEL_BYTES - 1)), libc::EIO);
+    wait_until("the kernel has dropped its pages", || copy_mapped().is_err());
+    assert_eq!(errno(copy_mapped()), libc::EFAULT);
+    drop((playing, mapped));
+    for _ in 0..2 {
+        assert_eq!(names_in(laptop.path("film")), ["notes", "plate"]);
+        assert!(keys_on_disk(&laptop).len() <= 1 && secret() != studio_secret);
+        studio.crash_and_restart(&laptop.name);
+    }
+    studio.stop(&[&laptop.name]).unwrap();
+    let exported = studio.scratch().join("exported");
+    succeed(rushes(&["export-queue", "--data"]).args([&laptop.data, &exported]));
+    assert!(fs::read(exported.join("film/plate")).unwrap() == patched_plate());
+    assert_eq!(fs::read(exported.join("film/notes")).unwrap(), b"made on location");
+
+    let token = invite(&studio, &["--user", &laptop.user]);
+    assert_rejoins_with_its_queue(&studio, &desk, &laptop, &token);
+}
+
+#[test]
+fn a_replaced_workstation_forgets_nothing_and_rejoins_with_its_queue() {
+    let (studio, desk, laptop) = laptop_with_unsent_work();
+    let replacing = || invite(&studio, &["--replace", &laptop.name]);
+    succeed(&mut join(&studio, &replacing(), &laptop.name));
+    reconnect_until(&studio, &laptop, "rushes join");
+    assert!(laptop.read("film/reel") == random_bytes(1, REEL_BYTES));
+    assert_rejoins_with_its_queue(&studio, &desk, &laptop, &replacing());
+}
+
+#[test]
+fn an_expired_workstation_forgets_nothing_and_rejoins_with_its_queue() {
+    let (studio, desk, laptop) = laptop_with_unsent_work();
+    let hub = Enrolment::load(&studio.node("hub-1").unwrap().data).unwrap();
+    let mut own = Enrolment::load(&laptop.data).unwrap();
+    let (identity, key) = (own.identity().unwrap(), own.credentials.key.public().unwrap());
+    let ended = SystemTime::now() - Duration::from_secs(60);
+    own.credentials.certificate =
+        hub.secrets.authority.unwrap().sign(identity.peer(), &key, ended).unwrap();
+    own.save().unwrap();
+
+    reconnect_until(&studio, &laptop, "expired");
+    assert!(laptop.read("film/reel") == random_bytes(1, REEL_BYTES));
+    let token = invite(&studio, &["--replace", &laptop.name]);
+    assert_rejoins_with_its_queue(&studio, &desk, &laptop, &token);
+}

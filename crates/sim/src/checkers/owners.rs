@@ -1,0 +1,217 @@
+//! A version's owners are told whenever another person replaces or deletes it, unless that person
+//! had loaded it.
+//!
+//! It knows only what programs called, and what the hub's feed then showed. Every write leaves a mark
+//! of its own, so work belongs to whoever wrote its mark, has been loaded by whoever read that with
+//! the rest of a file, and is gone once no file shows it but an earlier backup.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use rushes_format::MachineId;
+use rushes_ledger::{FileId, NameKey, NoticeKind, Time};
+
+use super::names::{Step, Turn};
+use super::require;
+use crate::editing::hub::user_of;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Person {
+    pub machine: MachineId,
+    pub uid: u32,
+}
+
+/// What one write added.
+#[derive(Clone, Default)]
+struct Work {
+    /// Who has made a version that holds it, by writing, appending, renaming or restoring.
+    makers: BTreeSet<Person>,
+    /// Its writer is one.
+    loaders: BTreeSet<Person>,
+    /// Who has emptied, unlinked, renamed over or made a backup of a file that held it.
+    takers: BTreeSet<Person>,
+    /// Who has renamed it, and from where. If that name is refilled, the hub may hear of that first.
+    movers: BTreeSet<(Person, NameKey)>,
+    /// The names that show it.
+    homes: BTreeSet<(FileId, NameKey)>,
+    /// It has been gone, and programs may have filled its name meanwhile.
+    was_lost: bool,
+    /// When it last came to a name.
+    arrived: Time,
+    /// A file has properly moved on from it, so a backup of it is nobody's work (C25).
+    is_superseded: bool,
+    /// Nor is one at these names, to which it was renamed by a loader, or with a notice.
+    backups: BTreeSet<NameKey>,
+    /// The hub has lost it, so its author has it back under another name (B4).
+    is_salvaged: bool,
+}
+
+impl Work {
+    /// A backup makes up for the loss of another backup only.
+    fn is_lost_with(&self, name: &NameKey) -> bool {
+        self.homes.iter().all(|(_, other)| is_backup(other) && !is_backup(name))
+    }
+
+    /// Its writer, and whoever has taken it over.
+    fn owners(&self) -> impl Iterator<Item = &Person> {
+        self.makers.intersection(&self.loaders)
+    }
+}
+
+#[derive(Clone, Default)]
+pub struct Owners {
+    work: BTreeMap<u32, Work>,
+    /// When a machine last learnt that a name holds other than what its programs had been shown.
+    hidden: BTreeMap<(MachineId, NameKey), Time>,
+    /// Who has been told of each open conflict, and so that its sides may be dropped.
+    told_of_conflict: BTreeMap<(FileId, NameKey), BTreeSet<String>>,
+    /// When each user was last told that all their frames in a folder may be replaced (C20).
+    told_of_frames: BTreeMap<(String, FileId), Time>,
+}
+
+impl Owners {
+    /// `marks` is all that the file holds now, and ends with the new one.
+    pub fn note_write(&mut self, by: Person, marks: &[u32]) {
+        self.note_load(by, &marks[marks.len() - 1..]);
+        self.note_kept(by, marks);
+    }
+
+    pub fn note_load(&mut self, by: Person, marks: &[u32]) {
+        self.update(marks, |it| _ = it.loaders.insert(by));
+    }
+
+    pub fn note_taken(&mut self, by: Person, marks: &[u32]) {
+        self.update(marks, |it| _ = it.takers.insert(by));
+    }
+
+    pub fn note_rename(&mut self, by: Person, marks: &[u32], [from, to]: &[NameKey; 2]) {
+        self.note_kept(by, marks);
+        self.update(marks, |it| _ = it.movers.insert((by, from.clone())));
+        if is_backup(to) {
+            self.note_taken(by, marks);
+            self.update(marks, |it| it.backups.extend(it.loaders.get(&by).map(|_| to.clone())));
+        }
+    }
+
+    pub fn note_kept(&mut self, by: Person, marks: &[u32]) {
+        self.update(marks, |it| _ = it.makers.insert(by));
+    }
+
+    /// The hub is as it was at `earlier`. What programs have done since still counts.
+    pub fn put_back(&mut self, mut earlier: Self) {
+        for (mark, work) in &mut self.work {
+            let Work { homes, arrived, is_superseded, .. } =
+                earlier.work.remove(mark).unwrap_or_default();
+            work.is_salvaged |= homes.is_empty() && arrived != work.arrived;
+            (work.homes, work.arrived, work.is_superseded) = (homes, arrived, is_superseded);
+        }
+        self.told_of_conflict = earlier.told_of_conflict;
+    }
+
+    fn update<'a>(&mut self, marks: impl IntoIterator<Item = &'a u32>, edit: impl Fn(&mut Work)) {
+        marks.into_iter().for_each(|mark| edit(self.work.entry(*mark).or_default()));
+    }
+
+    pub fn check_step(&mut self, step: &Step) -> Result<(), String> {
+        self.note_notices(step);
+        let kept = BTreeSet::from_iter(step.shown.iter().flatten().copied());
+        for turn in &step.turns {
+            let home = (turn.folder, turn.name.clone());
+            self.update(&turn.marks_before, |it| _ = it.homes.remove(&home));
+            self.update(&turn.marks_after, |it| _ = it.homes.insert(home.clone()));
+        }
+        let mut lost = BTreeSet::new();
+        for turn in &step.turns {
+            let before = &turn.marks_before;
+            for mark in before.difference(&kept).filter(|it| self.work[it].is_lost_with(&turn.name))
+            {
+                self.check_loss(step, turn, *mark)?;
+                lost.insert(*mark);
+            }
+        }
+        self.update(&lost, |it| (it.is_superseded, it.was_lost) = (true, true));
+        step.turns.iter().for_each(|turn| self.note_turn(step, turn));
+        let refused = step.saved_at.clone().filter(|_| step.turns.is_empty());
+        self.hidden.extend(refused.map(|name| ((step.machine, name), step.time)));
+        Ok(())
+    }
+
+    fn check_loss(&self, step: &Step, turn: &Turn, mark: u32) -> Result<(), String> {
+        let work = &self.work[&mark];
+        let takers = Vec::from_iter(work.takers.iter().filter(|it| it.machine == step.machine));
+        let has_moved_it = |(by, from): &(Person, NameKey)| {
+            (by.machine, from) == (step.machine, &turn.name)
+                && (takers.is_empty() || work.loaders.contains(by))
+        };
+        let is_side = turn.before.iter().all(|it| !it.bytes.contains(&mark));
+        // If no program was shown it there, it is taken by whoever made what has its place.
+        let is_unshown = takers.is_empty()
+            || work.was_lost
+            || self
+                .hidden
+                .get(&(step.machine, turn.name.clone()))
+                .is_some_and(|it| work.arrived <= *it);
+        let successor = step.content.as_ref().or(turn.after.as_ref().map(|it| &it.bytes));
+        let successor = successor.and_then(|it| it.last()).filter(|_| is_unshown);
+        let makers = successor.into_iter().flat_map(|it| &self.work[it].makers);
+        let makers = makers.filter(|it| it.machine == step.machine);
+        let warned = self.told_of_conflict.get(&(turn.folder, turn.name.clone()));
+        let is_told = |owner: &Person| {
+            let user = user_of(owner.machine);
+            is_told_by(step, &user)
+                || (is_side && warned.is_some_and(|it| it.contains(&user)))
+                || self
+                    .told_of_frames
+                    .get(&(user, turn.folder))
+                    .is_some_and(|it| work.arrived <= *it && turn.after.is_some())
+        };
+        require!(
+            takers.iter().copied().chain(makers).any(|it| work.loaders.contains(it))
+                || work.movers.iter().any(has_moved_it)
+                || work.owners().any(is_told)
+                || (work.is_superseded && is_backup(&turn.name))
+                || work.is_salvaged
+                || work.backups.contains(&turn.name),
+            "{step}, at {}: {mark} went unloaded by {takers:?}, and untold to {:?}",
+            turn.label,
+            Vec::from_iter(work.owners())
+        );
+        Ok(())
+    }
+
+    fn note_notices(&mut self, step: &Step) {
+        for notice in step.notices.iter().filter(|it| it.kind == NoticeKind::Rerendered) {
+            self.told_of_frames.insert((notice.user.clone(), notice.file), step.time);
+        }
+    }
+
+    fn note_turn(&mut self, step: &Step, turn: &Turn) {
+        let after = &turn.marks_after;
+        let moved = BTreeSet::from_iter(step.turns.iter().flat_map(|it| &it.marks_before).copied());
+        self.update(after.difference(&moved).filter(|_| !is_backup(&turn.name)), |it| {
+            (it.arrived, it.is_superseded) = (step.time, false);
+        });
+        if step.conflict.is_some() || step.choice.is_some() {
+            self.hidden.insert((step.machine, turn.name.clone()), step.time);
+        }
+        let told = self.told_of_conflict.entry((turn.folder, turn.name.clone())).or_default();
+        let notices = step.notices.iter().filter(|it| matches!(it.kind, NoticeKind::Conflict(_)));
+        told.extend(notices.map(|it| it.user.clone()));
+        told.retain(|_| turn.is_conflicted);
+        // Its owner may be told as soon as it is made a backup.
+        self.update(after.iter().filter(|_| is_backup(&turn.name)), |it| {
+            let is_told = it.owners().any(|it| is_told_by(step, &user_of(it.machine)));
+            it.backups.extend(is_told.then(|| turn.name.clone()));
+        });
+    }
+}
+
+/// The names to which the simulated programs move old content.
+fn is_backup(name: &NameKey) -> bool {
+    ["~", "1", ".tmp"].iter().any(|it| name.0.ends_with(it.as_bytes()))
+}
+
+fn is_told_by(step: &Step, user: &str) -> bool {
+    use NoticeKind::{DeletedUnread, ReplacedInDoubt, ReplacedUnread};
+    let mut kinds = step.notices.iter().filter(|it| it.user == user).map(|it| &it.kind);
+    kinds.any(|it| matches!(it, ReplacedUnread { .. } | ReplacedInDoubt { .. } | DeletedUnread))
+}

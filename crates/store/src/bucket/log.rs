@@ -1,0 +1,140 @@
+//! The hub's log, as numbered segments that can each be written once. That makes the bucket the
+//! judge of which hub's history counts. The store cannot read them.
+//!
+//! ```text
+//! v1/log/CHAPTER/NUMBER   one segment; the first is 1
+//! v1/log/CHAPTER.gone     empty: the chapter has been deleted, or is about to be
+//! ```
+//!
+//! A mark stays for ever. Without it, a hub that is far behind would find its next number free.
+
+use std::time::{Duration, Instant, SystemTime};
+
+use anyhow::{Context, Result, anyhow, ensure};
+use bytes::Bytes;
+use object_store::path::Path;
+
+use super::{Ailing, Bucket};
+use crate::protocol::{LogSurvey, Logged};
+
+pub const LOG_PATH: &str = "v1/log";
+const SEGMENTS_PER_CHAPTER: u64 = 10_000;
+/// A chapter outlives its mark by this long, which is longer than NFS believes a name to be absent.
+const MARK_NOTICE: Duration = Duration::from_secs(24 * 60 * 60);
+/// On S3 the checks go beside the write, to save every commit a round trip. A write that took longer
+/// may have waited while the bucket was trimmed or put back, and is checked again.
+const CHECK_BELIEVED: Duration = Duration::from_secs(1);
+
+impl Bucket {
+    /// It needs nothing from the hub, which can commit nothing until this has worked.
+    pub async fn append_segment(&self, number: u64, bytes: Bytes) -> Result<Logged> {
+        ensure!(number > 0, "the log begins at segment 1");
+        // A copy that stands in for the bucket must not be given a segment.
+        if self.is_away() {
+            self.confirm().await?;
+        }
+        let (path, began) = (segment_path(number), (Instant::now(), SystemTime::now()));
+        let early = async {
+            if self.objects.is_folder() { None } else { self.check_place(number).await.ok() }
+        };
+        let (is_made, early) = tokio::join!(self.objects.create(&path, &bytes), early);
+        if !is_made? {
+            return match self.read_segment(number).await? {
+                Logged::Found(found) if found == bytes => Ok(Logged::Written),
+                Logged::Absent => Err(anyhow!("{path} is being written").context(Ailing)),
+                other => Ok(other),
+            };
+        }
+        // The steady clock stops while a machine is suspended.
+        let took = began.0.elapsed().max(began.1.elapsed().unwrap_or_default());
+        let fault = match early.filter(|_| took < CHECK_BELIEVED) {
+            Some(fault) => fault,
+            None => self.check_place(number).await?,
+        };
+        Ok(fault.unwrap_or(Logged::Written))
+    }
+
+    /// A segment that is found is as safe as one that was appended.
+    pub async fn read_segment(&self, number: u64) -> Result<Logged> {
+        let found = self.read_twice(&segment_path(number)).await?;
+        if found.is_some() {
+            self.objects.settle(&segment_path(number)).await?;
+        }
+        Ok(self.check_place(number).await?.unwrap_or(found.map_or(Logged::Absent, Logged::Found)))
+    }
+
+    /// Whatever is there, even after a gap.
+    pub async fn fetch_segment(&self, number: u64) -> Result<Option<Bytes>> {
+        match self.read_or_pass_over(&segment_path(number)).await? {
+            None => self.confirm().await.map(|()| None),
+            found => Ok(found),
+        }
+    }
+
+    pub async fn survey_log(&self) -> Result<LogSurvey> {
+        let mut last = 0;
+        for chapter in self.chapters().await?.into_iter().rev() {
+            let segments = self.objects.list_level(&chapter_path(chapter)).await?.objects;
+            last = segments.iter().filter_map(|it| number_of(&it.location)).max().unwrap_or(0);
+            if last > 0 {
+                break;
+            }
+        }
+        // A restore's drill may have only the right to read.
+        Ok(LogSurvey { last, keeps_conditions: self.objects.keeps_conditions().await.ok() })
+    }
+
+    /// Marks the chapters that end before segment `kept`, and deletes those that were marked a day ago.
+    pub async fn trim_log(&self, kept: u64) -> Result<()> {
+        let marks = self.objects.list_level(&LOG_PATH.into()).await?.objects;
+        for chapter in self.chapters().await?.into_iter().filter(|it| *it < chapter_of(kept)) {
+            let Some(mark) = marks.iter().find(|it| it.location == mark_path(chapter)) else {
+                self.objects.write(&mark_path(chapter), &Bytes::new()).await?;
+                continue;
+            };
+            if SystemTime::from(mark.last_modified).elapsed().is_ok_and(|age| age >= MARK_NOTICE) {
+                let deleted = self.objects.delete_level(&chapter_path(chapter)).await;
+                deleted.with_context(|| format!("cannot delete {}", chapter_path(chapter)))?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Why a segment of this number counts for nothing, if it does.
+    async fn check_place(&self, number: u64) -> Result<Option<Logged>> {
+        let has = async |path: Path| anyhow::Ok(self.objects.look_up(&path).await?.is_some());
+        let follows = async { Ok(number <= 1 || has(segment_path(number - 1)).await?) };
+        let is_gone = has(mark_path(chapter_of(number)));
+        let (follows, is_gone, ()) =
+            tokio::try_join!(follows, is_gone, self.objects.confirm_alone())?;
+        Ok(is_gone.then_some(Logged::Gone).or((!follows).then_some(Logged::Gap)))
+    }
+
+    /// In order.
+    async fn chapters(&self) -> Result<Vec<u64>> {
+        let folders = self.objects.list_level(&LOG_PATH.into()).await?.common_prefixes;
+        let mut chapters: Vec<_> = folders.iter().filter_map(number_of).collect();
+        chapters.sort_unstable();
+        Ok(chapters)
+    }
+}
+
+fn chapter_of(number: u64) -> u64 {
+    number / SEGMENTS_PER_CHAPTER
+}
+
+fn chapter_path(chapter: u64) -> Path {
+    format!("{LOG_PATH}/{chapter:08}").into()
+}
+
+fn mark_path(chapter: u64) -> Path {
+    format!("{}.gone", chapter_path(chapter)).into()
+}
+
+fn segment_path(number: u64) -> Path {
+    format!("{}/{number:012}", chapter_path(chapter_of(number))).into()
+}
+
+fn number_of(path: &Path) -> Option<u64> {
+    path.filename()?.parse().ok()
+}
