@@ -128,3 +128,53 @@ The audit, chaos and the test runner's settings did not change. It also read `f7
 - `known_bug_w62_*` plays the mount's wait itself, and `known_bug_w77_*` asks for a link count that a local disk does not give. Neither need notice a fix.
 
 D60's fix was undone after this review, and its tests are again those of `f6ae0411`.
+
+## Changes since `01544c6b`
+
+A model that had written none of them read these, up to `4112c9f1`, with the audit, chaos and the unit tests. Of the tests that went with resending it read every name,
+and the bodies of about thirty whose code might remain. No limit, timing or seed of a passing test was relaxed, and the test runner's settings did not change.
+
+| Put back or narrowed | What it could hide |
+|---|---|
+| Fifteen of the drive's tests that went with resending, and O33's case of a restore, now in `salvage::` | Lost folders, former ids, unanswered changes, late saves and long listings all still exist. One showed that [notices were dropped](salvage.md#what-a-loss-could-use-again) under a slow clock |
+| `h3_*` had no export, and took any name that began as the file's | The notice still advises `export-queue`. A save could have replaced a file (B4) |
+| Nothing sent the hub a backdated change | The refusal that replaces the seals |
+| Two refused overrides, and an unconfirmed invitation, took any failure | A mistyped command |
+| The simulator checked no notice once history was lost, as its old checks had | Any silent replacement then. With 2,175 forced losses in 5,000 seeds it found none. Without excusing the lost work itself, 9 of 3,000 fail |
+| A render's notice also covered deletions in its folder | C25 |
+| A killed refill excused every conflict under that lock | L10. Now the file's own must be an edit against a deletion |
+
+| Weaker, and left so | Verdict |
+|---|---|
+| A command that failed is no longer taken back, so a slow copy of it can take effect | The manual says so. It is not repeated after a loss |
+| `h10_*` invites a workstation, where it invited a store | An outdated replica does confirm a store's invitation, which replacing the last store needs |
+| Tests that paused the store now have it reset the offices' connections | Commits need it. `witness::` has a silent one |
+| After a loss, the simulator excuses private files, and a marker whose frames were lost | B4 lets any file go back. The marker is H90 |
+| The owners' checker is content if either of two Unix users who took a file had loaded it | **A blind spot,** wider than the cases. It does not know whose taking was sent. Asking for both fails 50 of 1,450 seeds of `calls`, not traced |
+| It is content if one owner is told | Earlier ones have been taken over. Asking for all fails 52 of 431. It would miss telling the wrong one |
+| It excuses work that is still at another name, was renamed, or was never shown | Without each, 1 of 6,500, 4 of 1,500 and 1 of 1,500 fail. Its other allowances are C17, C20 and C25 |
+| The audit lets a save that is cut short bring back a file that was just removed | That is O131, which the manual gives as a limit |
+| The audit stops checking lock files once any lock has been held for 30 s | An outage that long makes them local. The excuse lasts longer than the outage |
+| 01544c6b's reservations are broken in the tests of its disks | The folders have moved (A19). Earlier releases' saves still commit under theirs |
+
+- The tests that no longer expect a notice follow C26, or concern a file that was only moved. Each keeps a case that is told.
+- Those of a mount that may not inspect have the same endings on one that may, and test the refusal.
+- H12's and H41's known-bug tests went, and their row in the README has none.
+- With forced losses, `editing` 2492 failed salvage's check of order: two lost folders merged, and their recovered files conflicted. Both were kept.
+- One workload changed after a failure: the crowd benchmark's test of outages reads 160 MiB, not 48. What had failed was its proof that the throttle was felt, a gap of over 1 s,
+  and no promise of the product. Its assertions stand, so it is as strict. That read-ahead had hidden the throttle is inferred, not traced.
+
+### A second reading
+
+Another model read the audit's changes and `2cba3d0d`, and ran nothing. No test changed from `4112c9f1` to `e088911a`.
+
+| Weaker, and left so | What it lets through |
+|---|---|
+| The drill of one script and one notice leaves out an append followed by a deletion | A second notice for that route, though C26 says one. It must still be listed. The drill also passes as soon as the count is 1, so it would miss a late second |
+| The audit excuses a late creation's deletion if the survey found its side open | A deletion that nobody made, if that side stayed open. It matches the content, but not the path, or who deleted it. The side is still kept |
+| The audit's excuse for O131, above | It covers any failed call that fills the name within 2 s, not only a save. It does not ask for the notice that the manual promises |
+| After a loss of history, the simulator lets a program replace its own earlier save (`editing` 710000066) | Wider than C24: it asks for no append, nor that the loss brought that save back, and lasts for the rest of the run. The check of order would miss a save that is built on a lost version (B4). Only the program's own content can be replaced so |
+| `backups_make_themselves` restores nothing | A later daily backup that cannot be restored. `only_the_bucket_and_the_key_are_left` allows no wait, which is stricter, but needs only the first backup and the log |
+
+- As strict: the loss of two machines and the three drills that now cut the route to the stores, and the scripted cases in processes of their own.
+- Stricter: two of those drills prove that the save is queued, a revoked machine must refuse a cached file, and the owners' checker sees a file that has only sides.

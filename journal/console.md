@@ -79,3 +79,13 @@ and listings take a twentieth of the time at most.
 The uplink's use is counted at the store, in sealed bytes each way. Its size is what the store's
 schedule has seen it carry, so that nobody has to configure it. Links whose payload rate was 24.1 MB/s
 were given as 24.2 three times and 26.3 once; 11.9 was given as 11.9 and 12.0.
+
+## Stalls, and going back
+
+A transfer was listed only while it made progress, so one that stopped looked finished. There were three causes: a read was
+recorded when it ended, a failed warm forgot its size, and the hub forgot a silent machine's jobs after three seconds. "No progress for three
+seconds" alone would not do as the rule. Progress is counted in 2,048 cells, and one cell of 200 GB takes eight seconds at 100 Mbit/s; a paused player
+makes none either. So a pull is stalled only if something waits and the uplink brings nothing, or its machines are silent.
+
+Going back to a person's page restored the old tick beside a fresh hidden field, which read as a change. The first test of that passed on the
+faulty build, as Chromium had kept the whole old page. The tests now run it without that cache.

@@ -1,6 +1,6 @@
 # What the fixes since 87b3e4c cost
 
-Each file in [bugs](bugs) names its own cost. [The manual](../docs/performance.md#against-87b3e4c) has their sum at `5ed9e98`. Nothing was tuned.
+Each file in [bugs](bugs) names its own cost. [The last section](#against-87b3e4c) has their sum at `5ed9e98`. Nothing was tuned.
 
 At `5ed9e98` the whole of `reconnect` took 143 s against 110, by the medians, while its two timed bursts together grew by half a second.
 Which of its untimed steps grew has not been traced.
@@ -85,3 +85,75 @@ No outcome differed from the oracle's.
 
 Not measured: the crowd of 16, outages and `churn` after `daee7d2`, outages other than a store's restart and a cut uplink, churn at its full size (1,000 workstations for 10 minutes),
 a large hub's start, and the benchmarks other than `single`, `crowd` on noise, `churn` and `reconnect`.
+
+## Against 87b3e4c
+
+```sh
+rushes lab bench single --size 1GiB --files 2000
+rushes lab bench crowd --readers 80 --size 256MiB --uplink 250mbit --lan 2.5gbit --tmpfs --case file+churn
+```
+
+The builds took turns, each with its own lab, always with seed 1 and with no `TMPDIR`. No run had a wrong byte or a failed read.
+By the medians, a small save takes 33% longer, 17% fewer small files are created a second, large reads are 5% slower cold and 10% slower from the cache,
+and an idle workstation takes 5 MiB more. The crowd finishes as soon as before. Reconnecting takes 17% longer if the leader dies.
+
+| One workstation | `5ed9e98` | `87b3e4c` |
+|---|---|---|
+| 100 KB save, synced, p50, ms | 2.21, 2.26, 2.48 | 1.63, 1.90, 1.70 |
+| Its p99, ms | 4.2, 4.1, 5.0 | 3.1, 3.7, 3.3 |
+| Small save readable on another workstation, p50, ms | 8.9, 8.1, 9.7 | 5.8, 7.5, 7.8 |
+| Small files created a second, synced | 659, 664, 571 | 914, 789, 744 |
+| Large write, synced, GB/s | 1.04, 0.98, 0.87 | 0.44, 0.92, 0.99 |
+| The same on the bare disk | 1.79, 1.35, 1.52 | 0.36, 1.42, 1.64 |
+| Cold sequential read, GB/s | 1.31, 1.33, 1.18 | 1.38, 1.26, 1.38 |
+| Read from the local cache, GB/s | 1.71, 1.69, 1.56 | 1.97, 1.75, 1.87 |
+| Slowest cold read of 4 KiB, ms | 7.5, 7.7, 10.0 | 5.9, 7.7, 8.1 |
+| Memory, idle, MiB | 32.9, 32.8, 32.9 | 28.4, 27.7, 28.2 |
+
+| 80 readers, `file+churn` | `5ed9e98` | `87b3e4c` |
+|---|---|---|
+| Slowest over the floor | 1.012, 1.011, 1.015 | 1.034, 1.019, 1.010 |
+| Longest gap, s | 0.22, 0.14, 0.35 | 0.58, 0.39, 0.24 |
+| CPU seconds a GB | 8.2, 8.0, 8.3 | 12.1, 8.2, 8.0 |
+| Uplink bytes, over a plain copy | 1.006, 1.005, 1.009 | 1.005, 1.008, 1.005 |
+
+In the first run of `87b3e4c` the disk itself was slow, and the crowd kept the machine 89% busy, against 62 to 65% in the others. The host was busiest
+in the third run of `5ed9e98` and the second of `87b3e4c`.
+
+These costs have not been timed:
+
+- A replica reads its whole state when it starts, and a lone replica syncs twice for each commit.
+- A handle that can write reads past the page cache.
+- A colleague's file of up to 1 MiB is read past the page cache until you have [loaded](../docs/saves.md#the-base) it.
+- An unlock that follows a write waits for a sync.
+
+Outages and churn were last compared at the earlier `daee7d2`, in the same way. The host was busiest in the third run of each build.
+
+```sh
+rushes lab bench crowd --readers 16 --size 256MiB --tmpfs --case file,file+restart,file+uplink
+TMPDIR=/dev/shm rushes lab bench churn --machines 200 --for 45s --working-set 256MiB
+```
+
+| Crowds | `daee7d2` | `87b3e4c` |
+|---|---|---|
+| 16 readers, `file`: slowest over the floor | 1.013, 1.013, 1.013 | 1.013, 1.013, 1.091 |
+| Its longest gap, s | 0.08, 0.07, 0.08 | 0.06, 0.09, 0.07 |
+| With a `restart` of the store: slowest over the floor | 1.136, 1.129, 1.135 | 1.129, 1.130, 1.280 |
+| Its longest gap, s | 0.29, 0.31, 0.31 | 0.30, 0.28, 0.36 |
+| With the `uplink` cut for 2 s: slowest over the floor | 1.929, 1.927, 1.922 | 1.916, 1.922, 1.915 |
+| Its longest gap, s | 2.23, 2.22, 2.23 | 2.19, 2.27, 2.19 |
+| Uplink bytes, over a plain copy, in these cases and a crowd of 80 | 1.002 to 1.011 | 1.002 to 1.007 |
+
+| Churn: 200 workstations, 5 departures a run | `daee7d2` | `87b3e4c` |
+|---|---|---|
+| Failed or wrong calls, with over 17,000 reads a run | 0, 0, 0 | 0, 0, 0 |
+| Lost saves, of 321 a run | 0, 0, 0 | 0, 0, 0 |
+| Longest gap, block in the office, ms | 107, 87, 88 | 29, 94, 106 |
+| Its p99, ms | 4.7, 4.7, 5.9 | 4.2, 4.6, 4.4 |
+| Longest gap, block being pulled, ms | 70, 121, 91 | 59, 51, 58 |
+| Back to three copies, p99, s | 3.3, 1.9, 2.4 | 2.5, 2.6, 2.2 |
+| An idle workstation, share of a core | 0.34%, 0.32%, 0.32% | 0.31%, 0.30%, 0.28% |
+| Its memory, MiB | 45.7, 45.4, 45.8 | 40.7, 40.9, 40.7 |
+
+`reconnect` at `5ed9e98` had all decided in 2.26, 2.40 and 2.30 s, or in 3.56, 3.26 and 3.34 s with the leader killed.
+At `87b3e4c` it took 2.30, 2.47 and 2.28 s, or 3.25, 2.87 and 2.85 s.

@@ -23,6 +23,8 @@ record of every call to the 109 promises of 87b3e4c. Each seed adds one disaster
 | `2ea3ee49` | 12100 to 12104 | P52 in two |
 | `311d97b7` | 12105 to 12109 | P52 once. P34 once (O81). Seed 12107's queues did not drain after its restore (P57, P85), and it was stopped unjudged |
 | `5ed9e98e` | 14000 to 14004 | P31 once, and a flag of P1 once: see [that check](#at-5ed9e98e) |
+| `ed344732`, `ccbdcb3b` | 27000, 27002, 27004; 27001 | P52 in two: see [with the witness](#with-the-witness) |
+| `957f9c40` | 27007 | None |
 
 The first two rows, and each later row of five seeds or more, have every disaster: two workstations destroyed, a replica wiped or put back, `hub restore` and `hub override --alone`.
 So do the third and fourth together. The checker's 39 scripted cases held at `68450a8`, `90648be`, `70e28c1` and `474d5d2`. One run replaced a colleague's save
@@ -160,13 +162,49 @@ Repeated at `6eeaaec5`, seeds 15000 to 15004 (30,534 saves, 100 faults) lost no 
 Stores took two minutes to restart on the busy machine: streams failed after P53's 30 s, and a `release` and a `resolve` gave no answer in 90 s, probably waiting for saves. One P39 flag was a shared draft.
 Offline, an uncached open fails within 42 ms. Just after another of eight desks froze, all 40 opens took 0.4 to 2 s, against 7 of 40 at `5ed9e98e`, so P49's "at once" does not hold then.
 
+## With the witness
+
+Once commits needed the bucket, a test that stopped the stores stopped the hub too. The loss of two machines would then have passed while testing nothing,
+as it only asks for a render that had committed. The office now has no route to the stores instead, and a drill insists on the unarchived commit.
+
+The outside checker had the same fault, and skipped its checks of commit times for 17 s around a restore. Seeds 27000, 27002, 27004 and 27007 ran on a copy with that route,
+no such allowance, and 64 MiB caches: two machines and a replica lost, two restores, and an override. Seed 27001 and the 39 scripted cases ran unchanged, at `ccbdcb3b`.
+The cases held. Every run here shared 32 cores with a load of 60 to 220.
+
+| The audit's part | Commit | Seeds | Result |
+|---|---|---|---|
+| `witness` | `78d342ee`, `ed344732`, `ccbdcb3b` | 1 twice, 27100, 27101; 27103 with an override | Nothing lost or untold. Lock files had two holders in 27100 |
+| `salvage` | `78d342ee`, `ccbdcb3b` | 1, 27100, 27101 | Held |
+| `work`, `sharing`, with 48 MiB caches and a restore | `ccbdcb3b` | 27110 | Held, but for one flag below |
+| The same, with an override | `ccbdcb3b` | 27113, 27114 | Held |
+| The drills, and the upgrade from 01544c6b | `78d342ee`, `ed344732` | 1 | O29 had come back in the first, and was mended in the second. The 100,000 names ran out of their 900 s, on a debug build |
+| The six usual parts; `witness` and `salvage` | `957f9c40` | 1; 27105 | Held |
+
+Seeds 27102 and 27111 were stopped unjudged, to free the machine.
+
+**Lock files.** In seed 27100 a plain restart of the stores took 42 s. They logged nothing meanwhile. The likely cause, which was not measured, is the `syncfs`
+with which a store opens a folder, on a disk that much else was writing to. After 30 s lock files are made as offline, so several machines held one at once.
+That went on for 15 s after the stores were back, through two more short outages, probably because a lock whose removal is still queued is taken again unasked.
+Killing the store for 42 s gave the same, for under 2 s after its return, and left the lock file in a conflict, so that nobody could take it. `flock` and `fcntl` held.
+The manual allows this, and refusing would stop git whenever the bucket is away. The check now leaves lock files out after so long an outage.
+
+| Flag | Why it is no bug |
+|---|---|
+| A scripted case had no notice | All cases were children of one process, and so one script with one notice. Each now runs apart |
+| A deletion that nobody made, in `work` | The survey's own resolve had discarded a late creation |
+| A lone writer found an old file, in `sharing` | It renamed the file, began a new one there 0.4 s later, and its mount was killed. That is also a save cut short, and it was told |
+| A script that appended and then deleted gave a second notice | What it deleted was newer than the first notice. It is one more than the manual says, on the safe side |
+
+Each new check fails on doctored records. On 01544c6b, neither `witness` nor `salvage` drains its queues, a restore brings back 0 of 20 archived saves,
+and an outdated replica confirms a folder. Those last two drills at first passed there. One ended in a reservation, which seems to have had that release back itself up.
+In the other, a store was up to tell the replica that it was outdated.
+
 ## What is left
 
 The manual promises less than these promises do. Each place is either a known issue or meant to be so.
 
 | Promise | The manual allows | Which |
 |---|---|---|
-| P1 | A crash to undo an emptying whose `close` was in doubt | W33 |
 | P3, P99 | A program or an SMB preview to load a version, discard it, and then replace it | Meant: the calls are those of a true reload |
 | P29 | A late save to follow a replaced folder untold, if the new one lacks its name | Meant: the rename and the edit both apply |
 | P29 | An edit not to follow a rename to a backup's name | O44 |
@@ -174,7 +212,8 @@ The manual promises less than these promises do. Each place is either a known is
 | P52 | A new frame to fail after 2 s offline | Meant: P49 |
 | P56 | A desk that was offline to miss a warm order's listings | Meant |
 | P56 | A warm order to stop while its machine is off | D39 |
-| P85 | Rights and warm orders to be lost in an override, or with a chosen backup | H42 |
+| P70 | Several holders of a lock file, once the bucket has been away for 30 s | Meant |
+| P85 | Rights and warm orders to be lost with history | H42 |
 | P93 | Gossip to go unencrypted | Meant: it is authenticated, and has no content or file names |
 
 The README's known issues break others. Not checked: power cuts on real hardware, more than nine workstations, S3, and requests forged by a member.
@@ -208,3 +247,20 @@ With an unlock to hurry the rename instead, it passes, and shows its bug on 87b3
 
 At `2ea3ee49`, 196 passed. The same six failed, and five of them passed with the same changes. The other five, of V1 to V3, could not start a lab while the disk was saturated,
 and passed when run again.
+
+At `f2fc67db`, 182 passed as written, on a heavily loaded machine and an unoptimised build. The last eight, and every repeat, ran on a release build of twenty minutes later.
+D5, H12, T8 and O22 now pass. Of the 25 others, only O29's showed a regression.
+
+| Scripts of | Why they failed | Then | In the project |
+|---|---|---|---|
+| O29 | A side was no longer a base | Passes since 4a349227 | `racing_names::o29_*` |
+| W18, one of D13 | As on 01544c6b. D13's marker waits for a conflict's resolve | | `known_bug_w18_*`, `rendering::o128_*` |
+| D9, D10 (2), D24, V2 (3), V7, T9, T10 | They commit with the store stopped | Pass with no route from the workstations to it | Each bug's own test |
+| H2 (2) | The same, to stop backups | Pass with the store left running | `backup::later_log::h43_*`, `salvage::b4_the_last_*` |
+| H4, H5 (2), H11 (2), H14 | They restore with `--backup`, and expect resending | Pass with a plain restore | `backup::returning`, `backup::destroyed`, the audit's `recoveries`, and `salvage::` for `--backup` |
+| H6 | It restores beside the working hub | Passes with `--drill` | `backup::restorable` |
+| H18 | It waits for a backup after a join | Not repeated: backups are daily | `backup::later_log::h43_*` |
+| O27 | It needs a build of 8cbe9d0 | Passes from 01544c6b | `names::o27_*` |
+| V5 | Its set-up ran out of time | Passes on the release build | `own_view::v5_*` |
+
+Two machines that make the same rename offline were tried through mounts in 16 ways, with the same outcomes as on 01544c6b. To a free name there is no conflict. Over a file there is one, as for any two saves from one base.

@@ -7,6 +7,7 @@ delays and fails requests, 8cbe9d0 gave every reader EIO after two seconds of th
 request, read a LAN-first save back three times over, and took 118 s over the receipt of a 200 GB file.
 
 This page was written from the code and from `rushes lab bench bucket`. The options that were set aside were not timed.
+The hedging of blocks was later [replaced](half-broken-buckets.md).
 
 ## What was chosen
 

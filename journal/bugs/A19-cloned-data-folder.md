@@ -33,3 +33,5 @@ stays offline until that ends, or its user runs `rushes admin break`.
 
 **Reviewed** by someone who did not write the argument. It holds for a copy of the whole disk. A copy of the folder alone could be told by its inode and birth time, which a reboot keeps.
 But a folder that is put back from a backup has new ones too, so that would keep out the same machines as the token would.
+
+**Challenged again,** by a model that did not write the argument. Could a secret that no disk holds tell them apart? One in memory is lost by the reboot too. One in a TPM is hardware of its own, which this case lacks by definition. Could the hub go by network address? A laptop's changes at a reboot as well. Saves from both copies are still judged by their bases. It holds.

@@ -20,3 +20,5 @@ asks is the witness. It would only stop commands at the replica itself, which ar
 
 **Reviewed** by someone who did not write the argument. It holds, on its one premise: that a lone replica must serve with no store. Asking the bucket as well as the stores adds nothing,
 because a store that answers has already told it. Marking the disk when a second voter joins cannot reach a copy that was taken before.
+
+**Since [the log is in the bucket](../one-way-to-recover.md).** An outdated replica can confirm nothing, since the next number in the bucket's log is taken. It can still serve old listings until it reaches a store. Tests: `hub_faults::outdated`.

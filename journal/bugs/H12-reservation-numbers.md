@@ -23,3 +23,5 @@ a second restore of that backup gives out the same numbers, as does a file with 
 
 **Reviewed** by someone who did not write the argument. It holds. A number is safe only if a survivor knows it, or if it comes from a clock. Putting every commit in the bucket before its answer would do,
 and would stop saves with the stores. An override now takes the bucket's log ([H68](H68-override-strands-backed-up-work.md)), so it too reuses only the numbers of about the last 30 s.
+
+**Since [the log is in the bucket](../one-way-to-recover.md).** A restore or an override has every confirmed change. This is left only after `--backup` or `--accept-loss`, or if the bucket goes back too. Tests: `backup::destroyed`, `backup::later_log`.

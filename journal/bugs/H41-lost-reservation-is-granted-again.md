@@ -16,3 +16,5 @@ So it must refuse in both cases until that workstation is back, for up to 90 day
 **Tests.** `backup::later_log::h41_*`, which was seen to fail, and `restored_faults::reservations::known_bug_h41_*`.
 
 **Cost.** `reserve` waits for the bucket, and takes 3 s while no store answers.
+
+**Since [the log is in the bucket](../one-way-to-recover.md).** A restore or an override has every confirmed change. This is left only after `--backup` or `--accept-loss`, or if the bucket goes back too. Tests: `backup::destroyed`, `backup::later_log`.

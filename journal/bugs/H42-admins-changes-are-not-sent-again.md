@@ -23,3 +23,5 @@ With `--backup` the admin has asked for the earlier state. What was taken away s
 Giving would then undo that. A grant that must be repeated is the smaller harm.
 
 **Cost.** Those commands wait for the bucket, and take 3 s while no store answers.
+
+**Since [the log is in the bucket](../one-way-to-recover.md).** A restore or an override has every confirmed change. This is left only after `--backup` or `--accept-loss`, or if the bucket goes back too. Tests: `backup::destroyed`, `backup::later_log`.

@@ -13,3 +13,5 @@ A slot is used again once a backup covers it.
 **Limit.** The log needs a backup of its own generation to follow, so after a restore or an override the first whole one must end. Workstations keep their changes until a whole backup has them, as before.
 
 **Cost.** A fifth more backups while the hub is busy, and its log goes to the bucket as well.
+
+**Since [the log is in the bucket](../one-way-to-recover.md).** The bucket has each commit before it is confirmed, so backups are daily. Tests: `backup::later_log::h43_*`.

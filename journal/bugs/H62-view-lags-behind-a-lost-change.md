@@ -1,4 +1,4 @@
-# H62: the view lags while a lost change is awaited (open in part)
+# H62: the view lags while a lost change is awaited
 
 **Found by.** The simulator, `editing` 320084682, and a review of the fix for H48.
 
@@ -22,3 +22,5 @@ The two cases differ only in who wrote a version that neither the hub nor the re
 The save's own time fails likewise, with a clock that was ahead. Naming the authors of a file's last versions in its entry would work, at a cost to every listing. That was not built.
 
 **Cost.** One more kind of news.
+
+**Closed.** Its code went, with its tests, when [salvage replaced resending](../salvage.md).

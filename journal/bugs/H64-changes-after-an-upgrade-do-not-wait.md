@@ -20,3 +20,5 @@ That release recorded no operation for a rename at either name, so there is noth
 new file until all workstations are back would cover it. A change that waited still tells its author that it came back in another order.
 
 **Cost.** After such a restore, a change that had lost to an older file at its name waits the whole ten minutes.
+
+**Closed.** Its code went, with its tests, when [salvage replaced resending](../salvage.md).

@@ -21,3 +21,5 @@ which follows the newer one. That is also the trace of a change that really came
 Traces would have to record which attributes each change left alone. That was not built.
 
 **Cost.** After a restore, a row for each new file, and each attribute that is set.
+
+**Closed.** Its code went, with its tests, when [salvage replaced resending](../salvage.md).

@@ -34,3 +34,5 @@ Until a store answers, such a replica cannot tell its disk from a current one. S
 
 **Cost.** A lone replica starts a second later if no store answers, and up to five if the bucket hangs. An override waits longer. If the bucket is further on, either takes as long as a restore.
 One that finds it later restarts once. One more backup is kept after each loss.
+
+**Since [the log is in the bucket](../one-way-to-recover.md).** Closed. A disk that has gone back confirms nothing until it has taken the bucket's log. Tests: `backup::gone_back`.

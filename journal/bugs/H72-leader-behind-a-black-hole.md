@@ -13,3 +13,5 @@
 **Limit.** A black hole between the leader and only some workstations is not noticed. The same replica can be elected again, for another ten seconds.
 
 **Cost.** 3 KB a second from each follower.
+
+**Since.** It takes four seconds, and workstations notice a black hole too: see [health is progress](../health-is-progress.md).

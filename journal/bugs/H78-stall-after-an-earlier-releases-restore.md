@@ -1,4 +1,4 @@
-# H78: a save stalls if it was built on a restore from before the upgrade (open)
+# H78: a save stalls if it was built on a restore from before the upgrade
 
 **Found by.** An independent tester of the fix for H64. The build before that fix does it too.
 
@@ -13,3 +13,5 @@ restore again. The save waits for its base for `resend-wait-seconds`, as do its 
 a save on top of a long export was let go before that export (`h78_a_save_is_waited_for_*`). That trades a bounded wait for changes out of order, and was not kept.
 
 **Tests.** `restored_faults::earlier::known_bug_h78_*`. `h78_*_is_kept_in_the_end` shows how it ends. `rushes admin give-up` ends the wait at once.
+
+**Closed.** Its code went, with its tests, when [salvage replaced resending](../salvage.md).

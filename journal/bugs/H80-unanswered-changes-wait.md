@@ -1,4 +1,4 @@
-# H80: after a restore, an unanswered change can wait with everyone back (open)
+# H80: after a restore, an unanswered change can wait with everyone back
 
 **Found by.** The author of the fix for H79, by seeds in which two of three workstations usually have a batch with no answer.
 
@@ -14,3 +14,5 @@
 The first would be a conflict if it went sooner. For the others, the order was known only to the lost hub, and a guess could put two saves the wrong way round.
 
 **Test.** `restored_in_any_order::unanswered::known_bug_h80_*`.
+
+**Closed.** Its code went, with its tests, when [salvage replaced resending](../salvage.md).

@@ -1,4 +1,4 @@
-# H81: one unreadable record in the bucket stopped every backup or restore (open in part)
+# H81: one unreadable record in the bucket stopped every backup or restore
 
 **Found by.** An independent tester of the promises, with injected errors and on btrfs. 87b3e4c does it too.
 
@@ -17,3 +17,5 @@ The error names it. No number of reads tells a lasting fault from a passing one,
 **Tests.** `backup::restorable::h81_*`, of which the first was seen to fail, and `known_bug_h81_*`.
 
 **Cost.** If a manifest or a record of the log cannot be read during a restore, that takes an older state, and warns.
+
+**Since [the log is in the bucket](../one-way-to-recover.md).** Closed. The bucket holds no registers, backups are ordered by segment and not by number, and a restore falls back on an older backup and the log. An unreadable segment after the newest backup still needs `--accept-loss`. Tests: `h81_*`.

@@ -1,4 +1,4 @@
-# H83: a lost save whose blocks were gone held up good ones for ever (open in part)
+# H83: a lost save whose blocks were gone held up good ones for ever
 
 **Found by.** Two independent testers, of operations and of the promises.
 
@@ -19,3 +19,5 @@ are set aside or dropped even if the frame was rendered again. Their author is t
 **Limit.** If the mount restarts between a frame's being set aside and its marker's turn, which takes over 4,096 changes between them, the marker is sent.
 
 **Cost.** If the blocks were only on a machine that is switched off, its author must rename that file once they are back. Any new empty file counts as a marker, and is set aside too. The next save of the file is a conflict, since the hub lacks its base.
+
+**Closed.** [Salvage](../salvage.md) names such a save as lost, and gives its base to the next. See `salvage::h83_*`, among the drive's tests and the studio's.

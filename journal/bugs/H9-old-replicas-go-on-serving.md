@@ -44,3 +44,8 @@ Only the admin can know which run it is, which is what `--others-are-gone` asks.
 **Reviewed** by someone who did not write the argument. It holds. The two runs look alike to the old replicas, and the promises require a commit in each.
 One way round was looked for: having workstations, not replicas, refuse a hub that no store vouches for. Those beyond the cut see the same in both runs too, so that is the table's first row again.
 Fencing through the bucket is too, since replicas reach it only through a store.
+
+**Since [the log is in the bucket](../one-way-to-recover.md).** An outdated replica can confirm nothing, since the next number in the bucket's log is taken. It can still serve old listings until it reaches a store. Tests: `hub_faults::outdated`.
+
+**Why that is left.** The argument above now applies to reads and locks. They must go on while the bucket is away, and a replica that reaches no store cannot tell that from having been replaced.
+Saves under such a lock are still judged by their bases.

@@ -1,4 +1,4 @@
-# O100: a first peek at a small file passes for a load (fixed, except for mappings)
+# O100: a first peek at a small file passes for a load (fixed)
 
 **Seen.** Ann had never had Bob's 12 KB file. A program read one byte of it and replaced it, and Bob was not told. At 120 KB he is.
 So it is for an outdated program that maps a 200 KB version and touches one byte: its stale save commits untold.
@@ -20,3 +20,5 @@ a first `sendfile`, for every read before Linux 6.6, and for a larger file when 
 
 A third course was not tried: letting such a save commit in doubt, so that the author is told once for the folder. That would end the silence, but give a needless notice after every
 save by a program that has loaded a colleague's file through a mapping.
+
+**Since.** With [Silence needs proof](../silence-needs-proof.md), a small mapping, or what the kernel has read ahead, proves nothing, so the author is told. `known_bug_o100_*` is now `loading::o100_nor_*`.

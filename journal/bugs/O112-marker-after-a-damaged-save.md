@@ -1,4 +1,4 @@
-# O112: a marker vouched for a frame that had been set aside (mostly fixed)
+# O112: a marker vouched for a frame that had been set aside
 
 **How it showed.** A disk altered one byte of a queued frame, which was set aside as damaged. `DONE` then committed, and a colleague saw it beside the earlier take
 of that frame. Only the render node was told. 87b3e4c does the same.
@@ -17,9 +17,6 @@ the save that was set aside, so that it conflicted. The kept file now remembers 
 
 **Cost.** A new empty file counts as a marker, so it is held there too, with whatever is queued behind it.
 
-**Limits.** A lock still passes on after its holder's save was set aside (O114). A marker does not wait if its frames are moved to another folder after the damage was reported, if the kept file is left behind. The author has been told by then, and nothing was tried for that.
+**Later.** A marker still passed if the frames were moved after the damage, without the kept file. [One barrier](../one-barrier.md) replaced all of this: markers now wait anywhere in the project.
 
-A new marker does wait beside a save that was set aside while it was being sent again to a restored hub, since [H83](H83-lost-blocks-stop-the-resending.md)'s mend. One that is itself sent again is
-let through if it is over 4,096 changes later and the mount restarts between them: `first_set_aside` is only in memory. Storing it would mend that. Nothing was tried.
-
-**Tests.** `o112_*` and `known_bug_o112_*`, in `rendering` and `restored_faults::commands`.
+**Tests.** `rendering::o112_*`.

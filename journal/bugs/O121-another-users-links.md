@@ -1,4 +1,4 @@
-# O121: between two users of one workstation, symlinks still let stale saves through (open in part)
+# O121: between two users of one workstation, symlinks still let stale saves through (always told)
 
 **Seen.** Bob is another Unix user, and Ann's program had loaded `f`. Each replaced version stays in history.
 
@@ -15,3 +15,5 @@
 
 **Tried, and not kept.** Leaving the lead as soon as a link is unlinked. That made the first test's save a conflict, and the drive's other rules held, of which those for restores and sequences were not run.
 But it covers neither a rename over the link nor a link that is pointed elsewhere, and those were not tried.
+
+**Since.** With [Silence needs proof](../silence-needs-proof.md), the other user is always told. There is still no conflict, which `known_bug_o121_*` ask for.

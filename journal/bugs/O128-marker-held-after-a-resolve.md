@@ -1,4 +1,4 @@
-# O128: a marker stays held after the new save's conflict is resolved (open)
+# O128: a marker stays held after the new save's conflict is resolved
 
 **Seen.** A save was set aside as damaged. Its author saved the file again from a shell, which conflicted, and wrote `DONE`. After a resolve that kept the new save,
 `DONE` was still held. It goes once the `(damaged, …)` file is deleted. Nothing is lost.
@@ -7,6 +7,6 @@
 
 **Cause.** `make_up_for_missing_saves` ends the wait only for a save or deletion that commits at that name. The side is none, and nor is the resolve.
 
-**Left.** Ending it at a resolve that keeps that side would mend it. Nothing was tried, as it was found after the last change to the product.
+**Fix.** The wait ends with that conflict, whoever resolves it. The first attempt failed after a restart, as nothing was following the folder. Now that is listed again on connecting.
 
-**Test.** `rendering::known_bug_o128_*`.
+**Test.** `rendering::o128_*`.

@@ -11,3 +11,5 @@ On a local disk `f` would be empty or missing. Nothing is lost. 87b3e4c does the
 and a program that keeps its old version under an unlisted name would then lose the file from its own name.
 
 **Test.** `restarting::lone_writer::known_bug_o131_*`.
+
+**Challenged again,** by a model that did not write the argument. Could the old content stay away if the new file is still empty? An editor's is empty too, between its `open` and its first write, and that is when its file most needs to stay. Both contents are kept and the user is told. It holds.

@@ -11,3 +11,6 @@ version with that content is still outdated.
 **Tests.** `o29_*` in `crates/drive/tests/rules/racing_names.rs`.
 
 **Cost.** A search of the file's history for each outdated save.
+
+**Later.** That let a program replace work that it had only renamed (`calls` 640046490 and 630543920). Refusing every side as a base mended
+those and brought this bug back. A side now counts if the save proves that it was loaded.

@@ -26,3 +26,5 @@ names. Before Linux 6.15 the signal is known only if the mount looks before the 
 
 **Over SMB.** An independent tester dropped a client between its rename to a backup and the refill, and the name stayed empty. Samba then exits with no signal, as it does when a client renames a file for good and leaves.
 Taking that exit for a death would bring such files back. Nothing was tried in code.
+
+**Challenged again,** by a model that did not write the argument. Could the program's death put an *unlinked* file back too, as it does a renamed one? A worker that removes a finished job and is killed would then run it twice, and no call tells the two apart. The file is in the trash or at its backup's name, as on a local disk. It holds.

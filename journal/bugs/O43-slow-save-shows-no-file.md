@@ -14,3 +14,5 @@ is the same gap when the program dies in it.
 **Tried, and undone.** The rename to a backup of a program that had read the file waited while that program lived, up to 30 seconds. Through mounts, a
 slow save then showed no gap, kept its history, and survived a kill. But an independent tester showed what it did to renames that were meant: one
 outlasted its reservation and was refused, markers came 30 seconds late, and a Ctrl-C long afterwards brought the old name back. Those are worse than the gap.
+
+**Challenged again,** by a model that did not write the argument. Could colleagues be shown the old file for as long as the remover lives? A file manager lives for days, and its deletions must show. Could only listed editors get that? They delete and rename for good too, and the trial above was already limited to programs that had read the file. It holds.

@@ -1,4 +1,4 @@
-# O47: a lone writer once read back something else after a rename, a refill and a crash (not reproduced)
+# O47: a lone writer once read back something else after a rename, a refill and a crash (closed, not reproduced)
 
 **Seen.** Once, on 68450a8, in a random load with faults (seed 9104). It was counted against the promise that a closed save survives a crash.
 The record was not kept.
@@ -18,3 +18,5 @@ is what keeps a file whose program backs it up under an unlisted name. Without t
 
 **Since.** The simulator's lone writers, with crashes, ran in over 300,000 more seeds. The one wrong read followed a restore of the hub
 (`crowded` 310089161), which this sighting is not known to have had. It is still neither reproduced nor shown to be the check's fault.
+
+**Closed.** The likely cause has its own entry and test as [O131](O131-a-crash-refills-a-renamed-name.md). With no record of the sighting, nothing else is left to trace.

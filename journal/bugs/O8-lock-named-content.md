@@ -9,5 +9,8 @@ are exempt.
 
 **Test.** `guard::o8_*`.
 
-**Cost.** If the unlink has already been sent, only the reading process and its children are held to it, as a person who
-breaks a stale lock must be able to take it. The colleague is then told of the deletion.
+**Later.** Once the unlink had been sent, only the reading process was held to that, so `tar x` and `mv` put an old copy back with no conflict.
+Its user is now held too, unless the version that they missed is empty.
+
+**Tried.** Holding those who had only written there as well. A program could then not take a lock that a colleague had left with their name in it:
+the lock file itself conflicted. So that case gives a notice.

@@ -1,4 +1,4 @@
-# O84: another program's unlock, or `rushes sync`, splits a prompt save (partly fixed)
+# O84: another program's unlock, or `rushes sync`, splits a prompt save
 
 **How it showed.** A program unlinked `shot.prj` and opened the new one 0.1 s later. In between, another released a lock on a file beside it, or ran
 `rushes sync`. Colleagues found no file until the save ended, and if its program was killed, the half became the current version.
@@ -32,7 +32,11 @@ Both of the tester's scripts pass, the second because a busy workstation now [le
 
 A split needs over 100 ms between the steps, and the last save stays in history.
 
-**Tests.** `bystanders::o84_*`, of which the two for the second fix failed before it, and `known_bug_o84_*`.
+**Tests.** `bystanders::o84_*`, of which the two for the second fix failed before it, and `known_bug_o43_*`.
 
 **`sync` during a refill.** After `mv f g`, while another program is writing a new `f`, `sync` succeeds at once. That was tried for three kinds of rename and for `rm`. Colleagues then have `g` and the old `f`, and the new
 one when it is closed. That is within the promises: the step has become part of a save that is still open, and `sync` sends only what has been saved.
+
+**Third fix.** A file that a process makes where it or an ancestor removed one is a replacement, even if the removal has been sent. So its half is kept as unfinished, in the old file's history. The name stays empty,
+and what is left of the cases above is [O43](O43-slow-save-shows-no-file.md). The prototype's three lines exempted only locks. By reading, that would also have lost a killed service's log after each slow rotation, and
+a local journal after a crash, so a file that is opened to append, stays on the workstation or has a temporary name is exempt too. The half of `rm f; cp g f` is still a new file, with a notice, once the removal has gone.

@@ -1,4 +1,4 @@
-# T55: restoring a folder leaves out empty files and backups that were never sent (open)
+# T55: restoring a folder leaves out empty files and backups that were never sent
 
 **Found by.** An earlier check of the commands, as a lead. It was reproduced on real processes.
 
@@ -9,6 +9,10 @@ No content is lost: the backup's is in the history of `h`.
 
 **Tried.** Sending every empty file that has neither a temporary name nor a lock's. The drive's quick tests passed with that. It was not kept: the file is then made on the hub and deleted again,
 so a `DONE` that was withdrawn offline would show to colleagues for a moment, and could start their jobs. Sending it straight to the trash would avoid that, but a folder's restore takes only deletions with ids from its own deletion on,
-and such a save has an earlier one. That was not built, and nothing was tried for backups.
+and such a save has an earlier one.
 
-**Test.** `restored_faults::commands::known_bug_t55_*`.
+**Fix.** The deletion queues a new save straight to the trash, whose id is therefore within the folder's. Locks, temporary names and local files still leave no trace.
+
+**Cost.** A program that removes its last backup at each save puts each in the trash offline too, as it does online.
+
+**Test.** `commands::t55_*` in the studio's.

@@ -1,4 +1,4 @@
-# V11: offline, a folder that had moved during an absence showed nowhere (partly fixed)
+# V11: offline, a folder that had moved during an absence showed nowhere
 
 **Seen.** A colleague moved `x/d` to `y/d` while the mount was stopped. It started, listed `x`, and went offline. Neither path led to `d`.
 
@@ -16,7 +16,7 @@ The folder's row says that it is sought, so a restart goes on with that.
 is asked where each file is that has left, and only that folder is listed. A search that is cut short, or has over 4,096 files, takes in every
 stale folder.
 
-**Left.** The link can fail in the two round trips that this takes (`known_bug_v11_*`). The workstation then knows that the file has left, and not
+**Left.** The link can fail in the two round trips that this takes. The workstation then knows that the file has left, and not
 whether it was moved or deleted. Showing it would bring deleted files back, and holding the news until the answer would delay the whole feed.
 
 **Tried, and undone.** A listing from which files have gone was left unfinished, with those files still shown, until the hub had said where they were and those folders
@@ -25,3 +25,8 @@ their first `ls`. So an online call would stall on a folder that it never asked 
 listings: a move that comes by the feed, a name that has been filled again and a marker were as before.
 
 **Cost.** While any listing is stale, one small question for each file that a colleague removes. At most one more listing of the view for each absence.
+
+**Last fix.** Neither answer need be given. The folder's row keeps the names that are being sought, up to 4,096. Offline they are listed, and looking one up gives EIO, so no deleted content comes back and no
+program takes the file for gone. The name cannot be used until the hub is back. Showing it as a read-only file would have needed a check at every open; failing the lookup covers them all.
+
+A marker cannot be treated so: it may have been seen before the link failed. Refusing its subfolders would stop offline work in them. So the user is told. A moved file whose name was refilled still shows nowhere.

@@ -22,3 +22,5 @@ gives every folder `fuse_dir_operations`, which has neither `flock` nor `lock`, 
 | A security module or seccomp filter | It needs root or the program's consent, and is no part of a file system |
 
 **Cost.** One round trip for each such `mkdir` or `symlink`.
+
+**Challenged again,** by a model that did not write the argument. Could `opendir` be refused to a program that will lock? Nothing in the request says so, and going by the name `flock` would miss every library call. The lock protects no content: saves made under it are still judged by their bases, and conflict. It holds.

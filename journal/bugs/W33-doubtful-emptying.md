@@ -1,4 +1,4 @@
-# W33: a crash can undo an emptying whose `close` was in doubt (open for a process that the mount may not inspect)
+# W33: a crash can undo an emptying whose `close` was in doubt
 
 **Seen.** A process opens a file twice, empties it through one open, and closes that. The mount is killed as `close` returns. After the restart the
 file has its old content.
@@ -15,3 +15,5 @@ for all its descriptors, the `close` was the last, and the emptying is saved bef
 **Left.** If the mount may not inspect the process, it has seen the same at the moment of the crash in two cases: an open with `O_TRUNC`, and one flush. That is
 `: > f`, which must leave the file empty, and the start of `command > f`, which must leave its content. What tells them apart comes after the answer to that flush.
 Keeping the old content is the safer mistake (`saving::known_bug_w33_*` in the drive's rules).
+
+**Since.** A process that the mount may not inspect [cannot empty a file](../no-replacing-without-inspection.md) (`cut_short::inspection::w4_w33_*`). The doubt is left for one that hides afterwards, or removes the file and makes it again.

@@ -33,3 +33,5 @@ keeps no record of either. Guessing would publish a transaction that failed. So 
 **Cost.** One more small read of a journal at each look. A joint commit waits for all its snapshots at once. A removed super-journal on another disk stays
 open until its database is closed or makes another.
 The `fsync` of a database in such a commit takes one more snapshot.
+
+**Challenged again,** by a model that did not write the argument. Could the mount learn the outcome before it crashes? The commit is an unlink on another disk, which waits for nobody, so there is always a moment after it. A second process could watch the super-journal, but it is removed on undoing too, and a power cut takes both. Refusing such transactions would be safe, but would fail every one to spare a rare crash that keeps both parts and tells. It holds.

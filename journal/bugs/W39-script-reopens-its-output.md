@@ -13,7 +13,7 @@ for the service, and be unfinished if it were killed.
 
 **Mended.** An independent tester killed a script that had written only through the second open, and its half was saved. The two opens now share their list of writers.
 
-**Left.** An open to read and write, or one beside a second writer of the same family, is a writer of its own, as by name (`known_bug_w39_*`). The mount finds a writer's
+**Left.** An open to read and write, or one beside a second writer of the same family, is a writer of its own, as by name. The mount finds a writer's
 last descriptor by its access mode, so with two modes it would take a `close` in the middle for the last, and publish half. With two writers nothing says which was reopened.
 
 **Test.** `writers::w39_*`, which failed before.
@@ -22,3 +22,6 @@ last descriptor by its access mode, so with two modes it would take a `close` in
 
 **Tried.** Letting an open to read and write join too gave the known bug's test its one version. But `exec 3>f 4<>/dev/fd/3; printf half >&4; exec 3>&-`, a `sync` and a kill then published the half,
 which is unfinished today. That was not kept.
+
+**Second fix.** A reopening that cannot join gets EBUSY, with its reason in `rushes status` (`closes::w39_*`). Refusing all of them was the plan, but Go's `os.Create` opens to read and write, so
+`tool -o /dev/stdout > f` would fail. One that empties the file saves only what it wrote, and is still allowed.

@@ -33,3 +33,6 @@ What anyone may read in `/proc` does not settle it either. The list of children 
 open descriptors does not say which. Holding the save back until the release would therefore withhold, and lose in a crash, a save that a last `close` had confirmed.
 
 **Cost.** The `close` of a replacement takes three calls for each descriptor that its process has.
+
+**Since.** A process that the mount may not inspect [cannot empty a file](../no-replacing-without-inspection.md) (`cut_short::inspection::w4_w33_*`). The doubt is left for one that hides afterwards, or removes the file and makes it again.
+If such a save has gone by the time that its program writes again or is killed, or a crash sends it, its user is now told (`saving::w4_w60_*` in the drive's rules).

@@ -1,4 +1,4 @@
-# W46: a read by `sendfile` was not counted (needless conflicts are left)
+# W46: a read by `sendfile` was not counted (fixed, but for a program that holds an older version)
 
 **How it showed.** Python's `shutil.copy` took a colleague's new version off the drive. Copying it back, edited, was a conflict. And if the colleague had saved
 again and another program had read that, the stale copy replaced it.
@@ -31,3 +31,5 @@ its program's memory. One program then edits the copy and saves that, and anothe
 and the second must conflict.
 
 **Cost.** The first request of a `sendfile` takes a look in `/proc` (not measured). Reading ahead in a colleague's new version waits for its program to sleep, or to run for 20 ms. The open of such a version waits for others' cached reads of it.
+
+**Since.** With [Silence needs proof](../silence-needs-proof.md), a whole copy is a load again, for all but a process that holds an older version, which must conflict. `in_turns::c26_shutil_*` tests it.

@@ -22,3 +22,6 @@ and for a real save it shows that by telling the client. So at that `close` the 
 after a crash would undo one that a client had seen succeed. Nothing was tried in code. The last save stays in history.
 
 **Cost.** Each such `close` looks at Samba's sockets, and the next open of the file waits about a millisecond for the answer.
+
+**Challenged again,** by a model that did not write the argument. It shows that the save must be sent, but not that it must be sent in silence. The mark now records that its `close` was in doubt,
+and a start that finds one says that the file may be unfinished (`saving::w4_w60_*`). The rest holds.

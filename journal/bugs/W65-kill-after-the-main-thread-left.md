@@ -16,3 +16,5 @@
 in `main` with its output open, which is how most end. Taking the doubt for a crash would keep every such output as unfinished before Linux 6.15. Nothing was tried in code. The last save stays in history.
 
 **Cost.** On such a mount, when another user's threaded program exits with a replacement open, readers wait until its parent has waited, for two seconds at most.
+
+**Ended.** A mount for several users must now run as root, and [the guesses are gone](../no-replacing-without-inspection.md). The tests above became `cut_short::inspection::w65_*`.

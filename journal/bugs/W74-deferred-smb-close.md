@@ -1,4 +1,4 @@
-# W74: an SMB save that Samba closes as root is kept as unfinished (open)
+# W74: an SMB save that Samba closes as root is kept as unfinished (fixed for writes)
 
 **How it showed.** A client sent its close while writes were in flight, and a keep-alive before they had ended. Every request succeeded, but the file stayed at its last save. The bytes are in history, and only the gateway is told.
 It is not known whether macOS or Windows ever does that. 87b3e4c saved it.
@@ -13,3 +13,20 @@ It is not known whether macOS or Windows ever does that. 87b3e4c saved it.
 reconnection with the same GUID each published half a file, as Samba answers those too. The last is how a real client comes back, so that is worse, and was not kept.
 
 Asking also that Samba has not left the share in between was only thought through. It can answer other requests as it tidies up, and is back in the share within a millisecond.
+
+**Challenged again,** by a model that did not write the argument. Could the mount read Samba's answer, and so see that it is to a close? It has the socket, but bytes that are sent cannot be read back, and a session may be encrypted. Could the size decide? Only some clients announce one. It holds while the SMB server is another program; one inside Rushes would know.
+
+**Refuted for writes,** by a third model. Both arguments took Samba's putting off the close as given. It does so only behind asynchronous requests, and a share can turn those off.
+A real client sent its requests, a close and a keep-alive in one burst to Samba 4.17. Of ten saves, this many were not the version:
+
+| The share's settings | Writes in flight | Reads too | Writes and a flush |
+|---|---|---|---|
+| As before | 9 | 10 | 0 |
+| `aio write size = 0`, now shipped | 0 | 9 | 0 |
+| And `aio read size = 0` | 0 | 0 | 0 |
+
+`smb::w74_*` failed before. On a loaded machine, 100 MiB by `smbclient` went at 255, 240 and 179 MiB/s before, and at 223, 251 and 235 after, in turn.
+A write that waits, for a full queue or an uncached block, now holds up that client's other requests.
+
+**Left.** A client that closes a replacement while its own reads of it are unanswered. The second setting ends that too, so this is a choice: by reasoning,
+each uncached read would then hold up all of its client's requests, which every player would meet.

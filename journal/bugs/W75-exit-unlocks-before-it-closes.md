@@ -1,4 +1,4 @@
-# W75: an exit passed an `fcntl` lock on before saving what was written under it (partly fixed)
+# W75: an exit passed an `fcntl` lock on before saving what was written under it
 
 **How it showed.** A program locked `guard`, appended to `log`, and exited with both open. The next holder found no line, and the log conflicted. 87b3e4c does it too.
 
@@ -17,3 +17,5 @@ so a killed replacement stays unfinished. SQLite's files are left to their own r
 
 **Limit.** On a mount that does not run as root, how another user's threaded program ended is known only after its exit. So its lock still passes on before a replacement that it left open, which can then conflict (`cut_short::known_bug_w75_*`).
 The exit status comes only after the flush that must end the lock has been answered. Keeping the lock from colleagues until the release was not tried.
+
+**Ended.** A mount for several users must now run as root, and [the guesses are gone](../no-replacing-without-inspection.md). The tests above became `cut_short::inspection::w75_*`.

@@ -1,4 +1,4 @@
-# W76: a lost SMB client's half became the version if it had a byte-range lock (partly fixed)
+# W76: a lost SMB client's half became the version if it had a byte-range lock
 
 **How it showed.** A client emptied a file, locked a byte, wrote half, and lost its connection. The half was the version, and nobody was told. 87b3e4c does it too.
 
@@ -12,9 +12,16 @@
 
 **Test.** `smb::w76_*`, which failed before.
 
-**Left** (`known_bug_w76_*`). In [W60](W60-smb-client-comes-back-as-a-new-one.md)'s case there is no sign until after the `close`, and the unlock has sent the half by then. The last save stays in history.
+**Left at first.** In [W60](W60-smb-client-comes-back-as-a-new-one.md)'s case there is no sign until after the `close`, and the unlock has sent the half by then. The last save stays in history.
 
 **Tried for that.** Samba's unlock left a replacement to its `close`. A real client that came back as a new one then left the last save. But one that merely locked, replaced and unlocked passed the lock on
-without its save: the next holder read the old file, and it conflicted. That needs no fault, so it was not kept. Having both the save and the release wait for Samba's answer to the client might serve both. That was not built.
+without its save: the next holder read the old file, and it conflicted. That needs no fault, so it was not kept.
+
+**Second fix.** The unlock of a replacement returns at once, and is carried out, with its save, when Samba has answered its client. If it leaves the share instead, the release ends the lock. Until then
+any new lock or question about locks on that file waits, so Samba's next request cannot overtake it. A `close` that is in doubt leaves its locks to the release too.
+A provisional save at the unlock was considered, for durability. Local readers would then see the half, or wait for it, and Samba's own `fstat` before the `close` would be one of them.
+So such an unlock is answered a moment before its save is on the disk; `close` and `fsync` are not. The tests play Samba's calls.
+
+With a real `smbd` and the `smbprotocol` client holding two locks, `close-share` published the half in both runs on 01544c6b, and in neither afterwards. A dropped connection, an unlock and a relock behaved as before.
 
 **Cost.** Each such unlock reads the kernel's table of connections.

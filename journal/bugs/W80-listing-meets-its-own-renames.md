@@ -1,4 +1,4 @@
-# W80: a program that renames each name as it lists a folder can meet the new names for ever (open)
+# W80: a program that renames each name as it lists a folder can meet the new names for ever
 
 **How it showed.** A loop over `os.scandir` gave each of 20 files a name that sorts later. It was stopped after 1,500 renames. On a local disk it ended after 20. 87b3e4c does it too.
 
@@ -6,7 +6,9 @@
 
 **Cause.** A listing goes on after the last name that it gave, in the order of names, so it meets each new one.
 
-**Why it is left.** It was found too late to change safely, and nothing was tried. A fix exists: leave out names that were made after the listing began. POSIX lets a listing show them or not, and no
-content is lost, but a file can be renamed many times. Programs that list first, as a shell's `*` and `os.listdir` do, are not affected.
+**Fix.** While a listing is under way, the mount notes for each name that is changed here whether it showed anything before. Those that did not are left out, until a rewind. Leaving out every name that was *made*
+would be simpler, but a file that an editor saved meanwhile would then be missing from a backup. The note goes by folded name, or a refused `Z` would hide `z`.
 
-**Test.** `mounting::known_bug_w80_*`.
+**Cost.** One look at the view for each change in a folder that is being listed.
+
+**Tests.** `mounting::w80_*`.

@@ -1,0 +1,99 @@
+# A checker with no excuses
+
+## The problem
+
+The simulator's checks of notices had grown with the rules, and allowed what those allowed. So seeds passed in which unread work was replaced
+and nobody was told. `checkers/owners.rs` states one sentence: a version's owners are told whenever another person replaces or deletes it,
+unless that person had loaded it. It was written before the hub's rule, and goes only by the marks that programs wrote and read, and by the feed.
+
+On 01544c6b's rules, with one Unix user, and with that release's notices for a whole folder counted as covering it:
+
+| Scenario | Seeds, all passing the old checkers | Fail the new one | Without counting resolves and restores |
+|---|---|---|---|
+| `calls` | 5,000 | 3,737 | 1,368 |
+| `editing` | 1,000 | 368 | 280 |
+| `crowded` | 1,000 | 404 | 144 |
+
+That was the checker of b8e44cee. Its first version failed 963 of those `editing` seeds, mostly by its own fault.
+
+## Each change to a checker
+
+| It had demanded | Why that was wrong |
+|---|---|
+| A notice though the program that made the backup had loaded the file | Making a backup is the first step of replacing |
+| A notice for work that had only been renamed, when its old name was refilled | It is still in the tree, or on its way there |
+| A conflict's notice for each later side | One notice covers the conflict |
+| A load before the truncation, or before the append that takes work over | The save is what replaces |
+| A new notice for a frame committed in the same log entry as the folder's notice | That notice arrives after both |
+| A notice to the first writer, after a loader had restored their version | The restorer has taken it over |
+| A notice when people replaced their own work, which a queued change had hidden from them | It did not know who had replaced it |
+| A second notice for a backup, or one for a backup that a loader had made (C25) | It forgot the first when the work showed elsewhere |
+| The guard: a conflict for `tool f new; mv new f` after the tool's peek | C26 gives a notice |
+| No conflict under a lock, after a holder was killed in a slow refill | The file is now deleted then, so C11 applies |
+| That a queued `X` show after a merge with the same machine's later `x` (`editing` 630019910) | They are one name (N2) |
+| A second notice for the backup of a late creation (`editing` 710001463) | It did not see the sides of a file with no version. It now checks those too |
+| A conflict for a save over the program's own earlier one, which a loss of history had brought back (`editing` 710000066) | It had only appended since, and that moves no base (C24). The checker now allows any program its own earlier save after a loss, which is wider than that |
+
+The lone writer stays with the first user. With two it conflicts with itself, as each is the other's colleague.
+
+## What it found in the new rule
+
+Each has a test in `leftovers::` that was seen to fail without its fix.
+
+| Fault | Fix |
+|---|---|
+| One user empties a name, and the owner's refill takes that step back | The save carries both users. The first attempt covered only unlinks and moves to a free name |
+| The same, when that refill is renamed over another file | So does the deletion |
+| A second rename reaches the hub before the first, so the owner is not passed on | An operation follows the one whose version it keeps unloaded |
+| A backup is left out, and then renamed | The hub records its owners all the same |
+| A crash forgets a draft's second user | That is stored |
+
+With these and the checker's corrections, failures in `calls` went from 51 in 1,974 seeds to 7 in 60,000.
+
+## The old seeds
+
+`calls` 641020337 and 642541132 were O127. 640046490 was [O29's fix](bugs/O29-same-rename-needless-conflict.md), and so was 630543920, which had been
+taken for the checker's fault. `crowded` 640014556 needed a rename that was sent again to a restored hub, and nothing sends one now.
+Seeds take another course on today's simulator.
+
+## Narrowing the exemptions
+
+At f34c35af, 11 of 66,000 fresh seeds failed, and two earlier ones. Two were mended in the checkers, as above, and three remain.
+Each fix here has a test in `leftovers::` that was seen to fail without it.
+
+| Seeds | Cause | Fix |
+|---|---|---|
+| `calls` 700048422, 710010425, 710035726 | Unread work was renamed to `f~`, and became a side. `f` was absent, so it counted as kept. Once `f` was back, the same version passed for a copy of its history, and went untold | Whether a version is a copy is decided once, when it is made |
+| `calls` 710013775, 710036655 | Work began at `f~`, and passed for a backup once `f` had had its content | The same |
+| `crowded` 710002652 | `mv x m.temp.wav` and a new `x` made a backup, which just went | Only a name that is a backup's of its file is exempt |
+| `editing` 710001463 | Another Unix user wrote over a side. Its author had heard only of the conflict | A side goes untold only by a resolve |
+| `calls` 710051942, 710057278 | A program emptied an unlinked file that it still had open. That counted as a fresh start at the old name, where it had appended to a colleague's version unread | A fresh start needs the name to show no version |
+| `calls` 720013388, found afterwards | An open file was renamed over a colleague's. Reading it then proved a load of theirs | It proves nothing |
+
+Wrong guesses: that being a side was the first kind's cause, and that 710002652 was the checker's fault.
+Deleting the exemption for copies was not tried, as vim with `backupcopy` would then warn at every turn.
+The cost is a needless notice for a colleague's leftover temporary file, and one for each copied backup that an earlier release made.
+
+The next 53,000 seeds, from 720,000,000 and 721,000,000, failed once, as in the last row.
+
+## What still fails
+
+At 3093dd8d, 4 of 45,000 from 730,000,000, and three earlier seeds. The replaced work is in history each time. The causes are read from the traces, and no fix was tried.
+
+In these, one Unix user replaces the work of another on the same workstation, untold:
+
+| Seeds | What happens |
+|---|---|
+| `editing` 730000712, `crowded` 730000842 | An unfinished save names no user. Someone elsewhere restores it unread, so its owner is only a machine, which each of its users passes for. **Since fixed:** it names its writers |
+| `calls` 730003479 | One user has a new file open. Another rewrites and closes it, and the workstation crashes. The recovered save names only the first |
+
+In these the owner is told, but a conflict was due:
+
+| Seeds | What happens |
+|---|---|
+| `editing` 710002218 | A folder is deleted, and the hub leads its saves to another at that path. A program saves `X` by the old folder, where it sees none, and then deletes a colleague's `X` by the new one. The queue takes those for two names, so the deletion overtakes the save |
+| `calls` 700028476 | A colleague's file is renamed over another, appended to, and renamed back by a second user, all in the queue. It then passes for this workstation's, so a further append puts nobody behind, and a rewrite commits |
+| `calls` 710008015 | Two programs have `f.tmp` open, and the second writes over the first. The first peeks at `f` and closes last, so `mv f.tmp f` goes by its peek, as for a trim |
+| `calls` 730032067 | A user reads `f.tmp` and renames it away. A colleague makes another. One of the user's programs peeks at that, and another rewrites it, on an unread base |
+
+After the fix for unfinished saves, 1 of 45,000 from 740,000,000 failed: `calls` 740009836, not traced.
