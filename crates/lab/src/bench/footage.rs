@@ -26,8 +26,12 @@ impl<S: AsRef<dyn Source>> Footage<S> {
     /// Saves the sequence elsewhere, and returns once it is in the store. `project` may go on to
     /// name a folder in the project.
     pub fn publish(lab: &Lab, project: &str, sequence: S) -> Result<Footage<S>> {
+        Self::publish_from(lab, &lab.node(AUTHOR)?, project, sequence)
+    }
+
+    pub fn publish_from(lab: &Lab, author: &Node, project: &str, sequence: S) -> Result<Self> {
         let footage = Footage { sequence, project: project.to_owned() };
-        let folder = footage.folder(&lab.node(AUTHOR)?);
+        let folder = footage.folder(author);
         footage.sequence.as_ref().copy_to(&folder)?;
         lab.artist("sync", &folder, &["--archived"])?;
         Ok(footage)

@@ -10,8 +10,9 @@ use anyhow::{Context, Result, ensure};
 use rustix::net::sockopt;
 use socket2::{Domain, Socket, Type};
 
-use crate::units::{KIB, MIB, show_size};
-use crate::{Lab, Node};
+use super::Report;
+use crate::units::{KIB, MIB, Rate, show_size};
+use crate::{Lab, Node, parallel};
 
 /// The kernel's usual 4 MiB would hold one stream to a third of 1 Gbit/s at 80 ms, and a slow floor
 /// flatters what is measured against it. The nodes get no such help.
@@ -70,6 +71,58 @@ pub fn wait_for_quiet_uplink(lab: &Lab, office: &str) -> Result<()> {
         }
     }
     anyhow::bail!("the uplink of {office} is busy, though nothing is being read")
+}
+
+/// What the first store has sent to all offices. Needs the nodes' metrics, as do the next two.
+pub fn pulled_bytes(lab: &Lab) -> Result<f64> {
+    lab.metric("store-1", "rushes_store_sent_bytes_total")
+}
+
+/// What these machines have fetched from their office in order to keep it, since each started.
+pub fn copied_bytes(lab: &Lab, machines: &[Node]) -> Result<f64> {
+    let copied = |node: &Node| lab.metric(&node.name, "rushes_swarm_copied_bytes_total");
+    Ok(parallel::each(machines, copied)?.into_iter().sum())
+}
+
+/// Returns [`copied_bytes`] once it has stopped rising.
+pub fn wait_for_copying(lab: &Lab, machines: &[Node]) -> Result<f64> {
+    const QUIET_TIME: Duration = Duration::from_secs(3);
+    const MAX_WAITS: u32 = 100;
+    let mut bytes = copied_bytes(lab, machines)?;
+    for _ in 0..MAX_WAITS {
+        thread::sleep(QUIET_TIME);
+        if std::mem::replace(&mut bytes, copied_bytes(lab, machines)?) == bytes {
+            return Ok(bytes);
+        }
+    }
+    anyhow::bail!("the office goes on copying, though nothing is being read")
+}
+
+/// What some machines' ports had received at one moment.
+pub struct Ports<'a> {
+    lab: &'a Lab,
+    machines: &'a [Node],
+    received_bytes: Vec<u64>,
+    at: Instant,
+}
+
+impl<'a> Ports<'a> {
+    pub fn now(lab: &'a Lab, machines: &'a [Node]) -> Result<Self> {
+        let received_bytes = parallel::each(machines, |it| Ok(lab.traffic(&it.name)?.rx_bytes))?;
+        Ok(Self { lab, machines, received_bytes, at: Instant::now() })
+    }
+
+    /// For machines that read nothing meanwhile, so that all their traffic was upkeep.
+    pub fn add_since(self, report: &mut Report, port: Rate) -> Result<()> {
+        let now = Self::now(self.lab, self.machines)?;
+        let each = now.received_bytes.iter().zip(&self.received_bytes).map(|(to, from)| to - from);
+        let port_bytes = (now.at - self.at).as_secs_f64() * port.bits_per_second as f64 / 8.0;
+        let bytes: u64 = each.clone().sum();
+        report.add("upkeep_bytes", bytes);
+        report.add("upkeep_share_of_port", bytes as f64 / each.len() as f64 / port_bytes);
+        report.add("upkeep_share_of_busiest_port", each.max().unwrap_or(0) as f64 / port_bytes);
+        Ok(())
+    }
 }
 
 fn process_file(node: &Node, name: &str) -> Result<String> {

@@ -4,6 +4,7 @@
 mod bucket;
 mod churn;
 mod crowd;
+mod day;
 pub mod disks;
 mod everyday;
 pub(crate) mod footage;
@@ -55,6 +56,8 @@ enum Benchmark {
     Hub(hub::Arguments),
     /// Reads, saves and repair while machines keep leaving
     Churn(churn::Arguments),
+    /// An office with full caches works, empties for the night, and fills again at nine
+    Day(day::Arguments),
     /// How soon a colleague can read a fresh render
     Handoff(handoff::Arguments),
     /// Reads, saves and receipts over an S3 bucket that is slow (needs `minio`)
@@ -78,6 +81,22 @@ pub struct Settings {
     /// Keep the nodes' logs, as after a failure
     #[arg(long)]
     keep_logs: bool,
+}
+
+/// For the runs whose caches start full.
+#[derive(clap::Args)]
+pub struct Caches {
+    /// Start with empty caches [default: full of blocks that were last used two months ago]
+    // Gains a comparison with a new office. Off because a real one's caches are always full. Turn
+    // it on to see what that costs. See journal/working-set.md.
+    #[arg(long)]
+    empty_caches: bool,
+}
+
+impl Caches {
+    pub(crate) fn are_full(&self) -> bool {
+        !self.empty_caches
+    }
 }
 
 impl Settings {
@@ -111,6 +130,7 @@ pub fn run(arguments: Arguments) -> Result<()> {
         Benchmark::Turns(arguments) => turns::run(arguments, seed),
         Benchmark::Hub(arguments) => hub::run(arguments, seed),
         Benchmark::Churn(arguments) => churn::run(arguments, seed),
+        Benchmark::Day(arguments) => day::run(arguments, seed),
         Benchmark::Handoff(arguments) => handoff::run(arguments, seed),
         Benchmark::Bucket(arguments) => bucket::run(arguments, seed),
         Benchmark::Reconnect(arguments) => reconnect::run(arguments, seed),

@@ -29,7 +29,7 @@ use self::audit::Audit;
 use self::bucket::Bucket;
 use self::episode::Episode;
 use self::screening::{REELS, Reel};
-use crate::bench::{Report, Settings};
+use crate::bench::{Caches, Report, Settings};
 use crate::studio::{OfficeSize, check_memory, s3};
 use crate::units::{MIB, parse_duration, parse_size};
 use crate::{Lab, Links, Node, Role, Spec, TemporaryLab};
@@ -66,6 +66,8 @@ pub struct Arguments {
     #[command(flatten)]
     links: Links,
     #[command(flatten)]
+    caches: Caches,
+    #[command(flatten)]
     settings: Settings,
     /// Print the totals as JSON
     #[arg(long)]
@@ -94,6 +96,7 @@ pub fn run(arguments: Arguments) -> Result<()> {
         environment: s3::environment(),
         dns_and_dhcp: true,
         cache_bytes: CACHE_BYTES,
+        full_caches: arguments.caches.are_full(),
         links: Links { namespaces: true, ..arguments.links },
         ..Spec::new(&[])
     });

@@ -4,6 +4,7 @@
 //! number of threads and processes may work on one lab.
 
 mod addresses;
+mod aged;
 pub(crate) mod delay_line;
 pub mod dns;
 mod faults;

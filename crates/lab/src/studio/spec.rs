@@ -37,6 +37,12 @@ pub struct Spec {
     /// Each workstation's block cache
     #[arg(long = "cache", default_value = "2GiB", value_parser = parse_size, value_name = "SIZE")]
     pub cache_bytes: u64,
+    /// Start with every cache full of blocks that were last used two months ago
+    // Gains the evictions and repairs of a real office, for a page of disk a block. Off because
+    // tests count what is cached. Benchmarks of an office turn it on. See journal/working-set.md.
+    #[arg(long)]
+    #[serde(default)]
+    pub full_caches: bool,
     #[command(flatten)]
     pub links: Links,
     #[command(flatten)]
@@ -150,6 +156,7 @@ impl Spec {
             hubs: 3,
             stores: 1,
             cache_bytes: 2 * GIB,
+            full_caches: false,
             links: Links::default(),
             wiring: Wiring::default(),
             congestion: None,

@@ -52,6 +52,11 @@ impl Lab {
         self.start(others)?;
         self.wait_for_voters()?;
 
+        if state.spec.full_caches {
+            progress.set_message("filling the caches");
+            self.enrol_all(&machines)?;
+            self.fill_caches(&state)?;
+        }
         progress.set_message(format!("starting {} office machines", machines.len()));
         self.start(&machines)?;
         progress.set_message("waiting for each office's machines to find each other");
@@ -91,14 +96,18 @@ impl Lab {
             self.nodes_named(names)?.into_iter().partition(|node| !node.data.exists());
         // The intact ones may be the very replicas that the others need in order to enrol.
         self.launch(&intact)?;
+        self.enrol_all(&empty)?;
+        self.launch(&empty)
+    }
+
+    fn enrol_all(&self, nodes: &[Node]) -> Result<()> {
         let state = self.state()?;
-        let enrolled = parallel::each(&empty, |node| self.enrol(&state, node));
+        let enrolled = parallel::each(nodes, |node| self.enrol(&state, node));
         self.update(|state| {
             state.nodes.iter_mut().for_each(|node| node.enrolled |= node.data.exists());
             Ok(())
         })?;
-        enrolled?;
-        self.launch(&empty)
+        enrolled.map(drop)
     }
 
     fn enrol(&self, state: &State, node: &Node) -> Result<()> {

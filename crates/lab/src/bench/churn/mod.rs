@@ -20,7 +20,7 @@ use rand::{Rng, SeedableRng};
 use self::repairs::Repairs;
 use self::story::Story;
 use self::work::{Crew, WORKING_MACHINES};
-use super::{Report, Settings, disks, meters};
+use super::{Caches, Report, Settings, disks, meters};
 use crate::units::{MIB, Rate, parse_size};
 use crate::{Lab, Links, Node, Spec, TemporaryLab, parallel};
 
@@ -43,9 +43,13 @@ pub struct Arguments {
     /// The footage that each office holds and plays
     #[arg(long = "working-set", default_value = "1GiB", value_parser = parse_size, value_name = "SIZE")]
     working_set_bytes: u64,
-    /// Each workstation's cache
-    #[arg(long = "cache", default_value = "256MiB", value_parser = parse_size, value_name = "SIZE")]
-    cache_bytes: u64,
+    /// Each workstation's cache [default: such that three copies of the footage take a tenth]
+    #[arg(long = "cache", value_parser = parse_size, value_name = "SIZE")]
+    cache_bytes: Option<u64>,
+    #[arg(long, default_value = "10gbit", value_name = "RATE")]
+    lan: Rate,
+    #[command(flatten)]
+    caches: Caches,
     #[command(flatten)]
     settings: Settings,
 }
@@ -64,11 +68,17 @@ pub fn run(arguments: Arguments, seed: u64) -> Result<Report> {
     let share =
         |(index, name)| (name, (arguments.machines + OFFICES.len() - 1 - index) / OFFICES.len());
     let offices: Vec<_> = OFFICES.into_iter().enumerate().map(share).collect();
+    let share_bytes = arguments.working_set_bytes.saturating_mul(3) / offices[0].1 as u64;
     let spec = arguments.settings.apply(Spec {
-        cache_bytes: arguments.cache_bytes,
+        cache_bytes: arguments.cache_bytes.unwrap_or(share_bytes.saturating_mul(10)),
         node_metrics: true,
         environment: vec![("RUSHES_LOG".into(), story::LOG_FILTER.into())],
-        links: Links { uplink: Some(Rate::mbit(1000)), ..Links::default() },
+        full_caches: arguments.caches.are_full(),
+        links: Links {
+            uplink: Some(Rate::mbit(1000)),
+            lan: Some(arguments.lan),
+            ..Links::default()
+        },
         ..Spec::new(&offices)
     });
     // Three copies, the store's, and those that repair makes while machines are away.
@@ -98,24 +108,25 @@ fn measure(lab: &Lab, arguments: &Arguments, seed: u64) -> Result<Report> {
         .collect();
     let mut report = Report::default();
     report.add("machines", arguments.machines);
+    report.add("cache_bytes", lab.state()?.spec.cache_bytes);
     report.add("working_set_bytes", arguments.working_set_bytes);
 
     eprintln!("saving each office's working set");
     let crew = Crew::prepare(lab, &offices, arguments.working_set_bytes, seed)?;
-    let repairs: Vec<Repairs> = offices.iter().cloned().map(Repairs::new).collect();
+    let aged = lab.aged_blocks()?;
+    let repairs = Vec::from_iter(offices.iter().map(|nodes| Repairs::new(nodes, &aged)));
     parallel::at_once(&repairs, Repairs::wait_for_three_copies)?;
     let idle: Vec<Node> = bystanders.iter().map(|(_, node)| node.clone()).collect();
     report.add_section("idle", measure_bystanders(&idle, || thread::sleep(IDLE_TIME)).1);
 
     eprintln!("machines are leaving for {}", humantime::format_duration(arguments.duration));
-    let blocks_pulled =
-        || lab.metric("store-1", "rushes_store_sent_bytes_total").map(|bytes| bytes as u64);
+    let blocks_pulled = || meters::pulled_bytes(lab).map(|bytes| bytes as u64);
     let blocks_pulled_before = blocks_pulled()?;
     let pulled =
         || OFFICES.iter().map(|office| Ok(lab.traffic(office)?.rx_bytes)).sum::<Result<u64>>();
     let (load, pulled_before, is_over) =
         (meters::MachineLoad::now()?, pulled()?, AtomicBool::new(false));
-    let story = Story::new(offices.concat());
+    let (story, ports) = (Story::new(offices.concat()), meters::Ports::now(lab, &idle)?);
     let (departures, under_churn) = measure_bystanders(&idle, || {
         thread::scope(|scope| {
             repairs.iter().for_each(|repairs| _ = scope.spawn(|| repairs.watch(&is_over)));
@@ -129,6 +140,7 @@ fn measure(lab: &Lab, arguments: &Arguments, seed: u64) -> Result<Report> {
     let departures = departures?;
     report.add("departures", departures.len());
     report.add("departures_with_unarchived_blocks", departures.iter().filter(|had| **had).count());
+    ports.add_since(&mut report, arguments.lan)?;
     story.add_scheduler_lateness(&mut report);
     report.add_section("idle_under_churn", under_churn);
     report.add("machine_busy_fraction", load.busy_fraction_since()?);

@@ -3,7 +3,7 @@
 //! Only copies kept for the office count, not those that a reader happens to have. The clock starts
 //! just before the fault and stops at the end of the listing that sees the third copy.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread;
 use std::time::{Duration, Instant};
@@ -19,8 +19,10 @@ const COPIES: usize = 3;
 const LISTING_INTERVAL: Duration = Duration::from_millis(150);
 const FILLING_PATIENCE: Duration = Duration::from_secs(120);
 
-pub struct Repairs {
-    machines: Vec<Node>,
+pub struct Repairs<'a> {
+    machines: &'a [Node],
+    /// Blocks outside the working set, which nothing is promised for.
+    aged: &'a HashSet<String>,
     state: Mutex<State>,
 }
 
@@ -48,15 +50,16 @@ impl Loss {
     }
 }
 
-impl Repairs {
-    pub fn new(machines: Vec<Node>) -> Self {
-        Self { machines, state: Mutex::default() }
+impl<'a> Repairs<'a> {
+    pub fn new(machines: &'a [Node], aged: &'a HashSet<String>) -> Self {
+        Self { machines, aged, state: Mutex::default() }
     }
 
     pub fn wait_for_three_copies(&self) -> Result<()> {
         parallel::retry(FILLING_PATIENCE, || {
+            let keepers = disks::keepers(self.machines).into_iter();
             let short =
-                disks::keepers(&self.machines).values().filter(|on| on.len() < COPIES).count();
+                keepers.filter(|(id, on)| on.len() < COPIES && !self.aged.contains(id)).count();
             ensure!(short == 0, "{short} blocks of the working set never got three copies");
             Ok(())
         })
@@ -66,7 +69,7 @@ impl Repairs {
         let (blocks, since) = (disks::kept_blocks(node), Instant::now());
         let mut state = self.state.lock();
         state.away.insert(node.name.clone());
-        for id in blocks {
+        for id in blocks.into_iter().filter(|id| !self.aged.contains(id)) {
             let machine = node.name.clone();
             let new = Loss { since, machine, was_short: false, had_none: false };
             let loss = state.open.entry(id).or_insert(new);
@@ -84,7 +87,7 @@ impl Repairs {
             if self.state.lock().open.is_empty() {
                 continue;
             }
-            let keepers = disks::keepers(&self.machines);
+            let keepers = disks::keepers(self.machines);
             let State { away, open, times, lost_every_copy, .. } = &mut *self.state.lock();
             open.retain(|id, loss| {
                 let count = keepers

@@ -17,7 +17,7 @@ use self::material::Material;
 use self::outage::Outage;
 use self::round::Round;
 use super::footage::{ELSEWHERE, ROOM};
-use super::{Report, Settings, meters};
+use super::{Caches, Report, Settings, meters};
 use crate::studio::check_memory;
 use crate::studio::s3::{Proxy, S3};
 use crate::units::{MIB, Rate, parse_duration, parse_size};
@@ -80,6 +80,8 @@ pub struct Arguments {
     #[command(flatten)]
     wiring: Wiring,
     #[command(flatten)]
+    caches: Caches,
+    #[command(flatten)]
     settings: Settings,
     #[command(flatten)]
     pictures: pictures::Arguments,
@@ -137,6 +139,8 @@ fn in_one_lab(
     let mut spec = arguments.settings.apply(Spec {
         stores,
         cache_bytes: arguments.cache_bytes.unwrap_or(size_bytes.saturating_add(size_bytes / 4)),
+        node_metrics: true,
+        full_caches: arguments.caches.are_full(),
         links: Links {
             uplink: Some(arguments.uplink),
             lan: Some(arguments.lan),

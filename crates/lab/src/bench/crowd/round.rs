@@ -48,6 +48,7 @@ pub struct Round<'a> {
 /// Counters that only grow, for the machines that stay.
 struct Counters {
     uplink_bytes: u64,
+    copied_bytes: f64,
     upload_bytes: Vec<u64>,
     trunks: Vec<Traffic>,
     room_cpu_seconds: f64,
@@ -214,6 +215,7 @@ impl Round<'_> {
     fn counters(&self, machines: &[Node]) -> Result<Counters> {
         Ok(Counters {
             uplink_bytes: self.lab.traffic(ROOM)?.rx_bytes,
+            copied_bytes: meters::copied_bytes(self.lab, machines)?,
             upload_bytes: parallel::each(machines, |node| {
                 Ok(self.lab.traffic(&node.name)?.tx_bytes)
             })?,
@@ -252,6 +254,7 @@ impl Round<'_> {
         report.add("uplink_bytes", uplink_bytes);
         report.add("uplink_over_one_copy", uplink_bytes as f64 / self.floor.uplink_bytes as f64);
         report.add("busiest_upload_over_size", uploads.max().unwrap_or(0) as f64 / size);
+        report.add("copied_over_size", (after.copied_bytes - before.copied_bytes) / size);
         let trunks =
             after.trunks.iter().zip(&before.trunks).map(|(after, before)| *after - *before);
         if let Some(bytes) = trunks.map(|trunk| trunk.rx_bytes.max(trunk.tx_bytes)).max() {

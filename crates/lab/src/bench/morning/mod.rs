@@ -13,7 +13,7 @@ use jiff::Timestamp;
 use self::losses::Losses;
 use super::footage::{self, AUTHOR, ELSEWHERE, ROOM};
 use super::meters::{self, MachineLoad};
-use super::{Report, Settings};
+use super::{Caches, Report, Settings};
 use crate::load::room::{Brief, Case, Diary, Outside, Room, Scale};
 use crate::studio::log_tail;
 use crate::units::{MIB, Rate, parse_duration, parse_size};
@@ -73,6 +73,8 @@ pub struct Arguments {
     #[command(flatten)]
     wiring: Wiring,
     #[command(flatten)]
+    caches: Caches,
+    #[command(flatten)]
     settings: Settings,
 }
 
@@ -109,6 +111,7 @@ fn in_fresh_lab(arguments: &Arguments, room: &Room) -> Result<Report> {
         Losses::draw(room, machines, arguments.lose.unwrap_or(machines.div_ceil(20) * is_mixed))?;
     let spec = arguments.settings.apply(Spec {
         cache_bytes: arguments.cache_bytes,
+        full_caches: arguments.caches.are_full(),
         links: Links {
             uplink: Some(arguments.scale.uplink),
             lan: Some(arguments.lan),
