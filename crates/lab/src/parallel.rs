@@ -27,7 +27,8 @@ pub fn at_once<T: Sync, R: Send>(
     on_threads(items.len(), items, work)
 }
 
-fn on_threads<T: Sync, R: Send>(
+/// As [`each`], on so many threads.
+pub fn on_threads<T: Sync, R: Send>(
     threads: usize,
     items: &[T],
     work: impl Fn(&T) -> Result<R> + Sync,

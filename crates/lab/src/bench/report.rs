@@ -57,7 +57,7 @@ impl Report {
     }
 
     /// Adds several rounds of one measurement: the median of each figure, and under `NAME_rounds`
-    /// every round's.
+    /// every round's. A figure that has a goal also gets `NAME_worst`.
     pub fn add_rounds(&mut self, rounds: Vec<Report>) {
         for (name, first) in rounds.first().map_or(&[][..], |first| &first.rows) {
             let mut values: Vec<&Value> =
@@ -68,6 +68,9 @@ impl Report {
             self.add(name, values.get(values.len() / 2).unwrap_or(&first));
             if rounds.len() > 1 {
                 self.add(&format!("{name}_rounds"), each);
+                if rounds[0].goals.iter().any(|(figure, _)| figure == name) {
+                    self.add(&format!("{name}_worst"), values.last());
+                }
             }
         }
         self.goals.extend(rounds.iter().take(1).flat_map(|first| first.goals.clone()));

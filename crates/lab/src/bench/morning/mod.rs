@@ -48,9 +48,10 @@ pub struct Arguments {
     // journal/rooms.md.
     #[arg(long)]
     no_tools: bool,
-    /// How many times to measure each case, each time with the next seed
-    #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u16).range(1..))]
-    rounds: u16,
+    /// How many times to measure each case, each time with the next seed [default: 10 where the
+    /// seed chooses the programs, else 1]
+    #[arg(long, value_parser = clap::value_parser!(u16).range(1..))]
+    rounds: Option<u16>,
     #[arg(long, default_value = "10gbit", value_name = "RATE")]
     lan: Rate,
     /// The round trip of each uplink
@@ -87,7 +88,8 @@ pub fn run(arguments: Arguments, seed: u64) -> Result<Report> {
     report.add("caches_in_memory", arguments.tmpfs);
     report.add("slow_disks", arguments.slow_disks);
     for &case in &arguments.cases {
-        let rounds = (0..arguments.rounds).map(|round| {
+        let rounds = arguments.rounds.unwrap_or(if case.draws_programs() { 10 } else { 1 });
+        let rounds = (0..rounds).map(|round| {
             let seed = seed.wrapping_add(round.into());
             eprintln!("{}, seed {seed}", case.name());
             let tools = case == Case::Mixed && !arguments.no_tools;
@@ -144,20 +146,27 @@ fn in_fresh_lab(arguments: &Arguments, room: &Room) -> Result<Report> {
         }
         Ok(())
     })?;
-    arguments.settings.finish(&lab, measure(&lab, room, &losses, fast_count))
+    arguments.settings.finish(&lab, measure(&lab, room, &losses, fast_count, arguments.rtt))
 }
 
 /// The first `fast_count` machines have ordinary disks.
-fn measure(lab: &Lab, room: &Room, losses: &Losses, fast_count: usize) -> Result<Report> {
+fn measure(
+    lab: &Lab,
+    room: &Room,
+    losses: &Losses,
+    fast_count: usize,
+    rtt: Duration,
+) -> Result<Report> {
     let folder = lab.mount(AUTHOR)?.join(PROJECT);
     room.write(&folder)?;
     lab.artist("sync", &folder, &["--archived"])?;
     let desks = lab.workstations(ROOM)?;
     footage::catch_up(lab, &desks)?;
     meters::wait_for_quiet_uplink(lab, ROOM)?;
-    let floor = (room.brief.case == Case::Spread)
-        .then(|| meters::floor(lab, &desks[0], room.distinct_bytes(0..room.people())))
-        .transpose()?;
+    let floor =
+        matches!(room.brief.case, Case::Spread | Case::Loaders | Case::Layers | Case::Steps)
+            .then(|| meters::floor(lab, &desks[0], room.distinct_bytes(0..room.people())))
+            .transpose()?;
 
     let staying =
         || desks.iter().enumerate().filter(|(at, _)| !losses.includes(*at)).map(|(_, desk)| desk);
@@ -177,6 +186,7 @@ fn measure(lab: &Lab, room: &Room, losses: &Losses, fast_count: usize) -> Result
         parallel::join(striking).and(diaries)
     })?;
     let busy = load.busy_fraction_since()?;
+    std::fs::write(lab.logs().join("diaries.json"), serde_json::to_vec(&diaries)?)?;
     losses.end(lab, &desks)?;
     stranded.into_iter().try_for_each(Player::abandon)?;
     // What was asked for ahead, and is still on its way, is waste too.
@@ -185,6 +195,8 @@ fn measure(lab: &Lab, room: &Room, losses: &Losses, fast_count: usize) -> Result
     let peaks = staying().map(meters::peak_memory_mib).collect::<Result<Vec<_>>>()?;
     let outside = Outside {
         floor_seconds: floor.map(|floor| floor.seconds),
+        floor_bytes: floor.map(|floor| floor.uplink_bytes),
+        rtt: Some(rtt),
         uplink_bytes: Some((lab.traffic(ROOM)? - traffic).rx_bytes),
         peak_memory_mib: peaks.into_iter().reduce(f64::max),
     };

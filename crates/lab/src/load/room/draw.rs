@@ -1,5 +1,7 @@
 //! Drawing a room from its brief. Times here are for the usual uplink; `Scale` stretches them.
 
+mod programs;
+
 use std::ops::Range;
 
 use rand::seq::{IndexedRandom, SliceRandom};
@@ -14,7 +16,7 @@ use crate::units::MIB;
 
 const MB: u64 = 1_000_000;
 const FRAMES_A_SECOND: f64 = 24.0;
-const BUFFER_SECONDS: f64 = 0.5;
+pub const BUFFER_SECONDS: f64 = 0.5;
 /// All the players of a room together ask for this much at most, which leaves half of the link.
 const PLAYERS_BYTES_A_SECOND: f64 = 65e6;
 const CUT_FRAMES: Range<u64> = 48..144;
@@ -32,7 +34,18 @@ impl Room {
             Case::Spread => draft.spread(people(8)),
             Case::Streams => draft.streams(people(1)),
             Case::Mixed => draft.mixed(people(12)),
+            Case::Strangers => draft.strangers(people(8)),
+            Case::Loaders => draft.loaders(people(8)),
+            Case::Layers => draft.layers(),
+            Case::Steps => draft.steps(),
+            Case::Screening => draft.screening(),
+            Case::Copies => draft.copies(),
+            Case::Farm => draft.farm(),
+            Case::Scrubbers => draft.scrubbers(),
+            Case::Latecomer => draft.latecomer(),
+            Case::Overloaded => draft.overloaded(),
         };
+        people.truncate(brief.scale.people.map_or(usize::MAX, usize::from));
         if brief.tools {
             draft.give_tools(&mut people);
         }
@@ -91,7 +104,6 @@ impl Draft {
             let arrives = self.random.random_range(0.0..3.0);
             room.push(self.person(arrives, task));
         }
-        room.truncate(people as usize);
         room
     }
 
@@ -134,7 +146,7 @@ impl Draft {
                 let arrives = self.random.random_range(0.0..10.0) * self.scale.length;
                 let tasks = 0..self.random.random_range(TASKS_EACH);
                 let tasks = tasks.map(|_| self.any_task(&sequences, &clips, people)).collect();
-                Person { arrives: self.scale.stretch(arrives), tasks }
+                Person { arrives: self.scale.stretch(arrives), tasks, is_greedy: false }
             })
             .collect()
     }
@@ -147,13 +159,7 @@ impl Draft {
         let (width, height) = *[(1280, 720), (1920, 1080), (2048, 1556)]
             .choose(&mut self.random)
             .expect("there are sizes");
-        let header = format!("P6\n{width} {height}\n255\n");
-        let frame_bytes = header.len() as u64 + 3 * width * height;
-        let naming =
-            Naming { before: "plate.".into(), first: 1001, digits: 4, after: ".ppm".into() };
-        let frames = self.scale.count(150 * MB / frame_bytes);
-        let plate = self.add("plates".to_owned(), Layout::Sequence(naming), frames, frame_bytes);
-        self.shots[plate].header = header;
+        let plate = self.add_plate(self.scale.count(50 * MB / (width * height)), (width, height));
         let tools = [Tool::Ffmpeg, Tool::Oiiotool].into_iter().cycle();
         for (person, tool) in people.iter_mut().step_by(4).zip(tools) {
             person.tasks.push(self.whole(plate, Manner::Convert(tool)));
@@ -231,7 +237,7 @@ impl Draft {
     }
 
     fn person(&self, arrives_seconds: f64, task: Task) -> Person {
-        Person { arrives: self.scale.stretch(arrives_seconds), tasks: vec![task] }
+        Person { arrives: self.scale.stretch(arrives_seconds), tasks: vec![task], is_greedy: false }
     }
 }
 
@@ -251,6 +257,18 @@ impl Draft {
         self.add(format!("shots/{shot}"), Layout::Sequence(naming), frames, mean_frame_bytes)
     }
 
+    /// A sequence of PPM pictures, which real programs can open.
+    fn add_plate(&mut self, frames: u64, (width, height): (u64, u64)) -> usize {
+        let header = format!("P6\n{width} {height}\n255\n");
+        let frame_bytes = header.len() as u64 + 3 * width * height;
+        let naming =
+            Naming { before: "plate.".into(), first: 1001, digits: 4, after: ".ppm".into() };
+        let folder = format!("plates/pl{:03}0", self.shots.len() + 1);
+        let plate = self.add(folder, Layout::Sequence(naming), frames, frame_bytes);
+        self.shots[plate].header = header;
+        plate
+    }
+
     /// Cameras number their clips, which must not be taken for frames.
     fn add_clip(&mut self, frames: u64, frame_bytes: u64) -> usize {
         let name = format!("A001_C{:03}.mov", self.shots.len() + 1);
@@ -266,6 +284,7 @@ impl Draft {
             mean_frame_bytes,
             content,
             header: String::new(),
+            part: None,
         });
         self.shots.len() - 1
     }

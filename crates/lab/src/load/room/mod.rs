@@ -6,6 +6,8 @@
 pub(crate) mod commands;
 mod draw;
 mod person;
+mod pool;
+mod screen;
 mod shot;
 mod summary;
 mod tool;
@@ -19,7 +21,7 @@ use anyhow::Result;
 use clap::ValueEnum;
 
 pub use self::person::Diary;
-use self::person::Person;
+use self::person::{Person, Visit};
 use self::shot::Shot;
 pub use self::summary::Outside;
 use crate::parallel;
@@ -42,11 +44,36 @@ pub enum Case {
     Streams,
     /// Twelve do whatever the seed says, on a few busy shots and many quiet ones
     Mixed,
+    /// One scrubs and one or two play, while the rest read flat out with any program
+    Strangers,
+    /// Eight pools of threads load one sequence, each in an order of its own
+    Loaders,
+    /// One reads a single part of each multi-part frame
+    Layers,
+    /// One jumps about, and steps through a few frames at each place
+    Steps,
+    /// One scrubs beside five players, which fit the link
+    Screening,
+    /// One scrubs and one plays, beside cp, rsync, rclone, oiiotool and a pool
+    Copies,
+    /// One scrubs, one plays and one steps, beside parallel copies
+    Farm,
+    /// Four scrub and one plays, beside three of rsync
+    Scrubbers,
+    /// One scrubs, and a player that needs 30% of the link joins six that read flat out
+    Latecomer,
+    /// One scrubs and two play, beside five players that the link cannot carry
+    Overloaded,
 }
 
 impl Case {
     pub fn name(self) -> String {
         format!("{self:?}").to_ascii_lowercase()
+    }
+
+    /// Whether the seed chooses people's programs too.
+    pub fn draws_programs(self) -> bool {
+        !matches!(self, Self::Scrub | Self::Timeline | Self::Spread | Self::Streams | Self::Mixed)
     }
 }
 
@@ -132,7 +159,8 @@ impl Room {
     pub fn distinct_bytes(&self, people: impl Iterator<Item = usize>) -> u64 {
         let tasks = people.flat_map(|person| &self.people[person].tasks);
         let visits: BTreeSet<_> = tasks.flat_map(|task| &task.visits).collect();
-        visits.iter().map(|visit| self.shots[visit.shot].frame_bytes(visit.frame)).sum()
+        let wanted = |visit: &Visit| self.shots[visit.shot].wanted(Path::new(""), visit.frame);
+        visits.into_iter().map(|visit| wanted(visit).length_bytes).sum()
     }
 
     /// When the room is busiest: most people have come in, and few have left.
@@ -156,15 +184,23 @@ mod tests {
 
     #[test]
     fn only_the_right_bytes_pass_whoever_reads_them() {
-        let scale = Scale { people: Some(5), uplink: Rate::mbit(100_000), length: 0.01 };
-        let room = Room::draw(Brief { case: Case::Mixed, seed: 3, tools: true, scale });
+        for case in [Case::Mixed, Case::Screening, Case::Copies, Case::Farm, Case::Layers] {
+            only_the_right_bytes_pass_in(case);
+        }
+    }
+
+    fn only_the_right_bytes_pass_in(case: Case) {
+        let tools = case == Case::Mixed;
+        let scale = Scale { people: tools.then_some(5), uplink: Rate::mbit(40_000), length: 0.01 };
+        let room = Room::draw(Brief { case, seed: 3, tools, scale });
         let folder = tempfile::tempdir().unwrap();
         room.write(folder.path()).unwrap();
         let play = |person| room.play(person, folder.path(), Instant::now());
         for (index, person) in room.people.iter().enumerate() {
-            assert_eq!(play(index).unwrap().converted_frames > 0, index % 4 == 0);
+            let diary = play(index).unwrap();
+            assert!(!tools || (diary.converted_frames > 0) == (index % 4 == 0));
             let last = person.tasks.last().unwrap().visits.last().unwrap();
-            let span = room.shots[last.shot].span(folder.path(), last.frame);
+            let span = room.shots[last.shot].wanted(folder.path(), last.frame);
             let right = fs::read(&span.path).unwrap();
             let mut wrong = right.clone();
             wrong[(span.offset + span.length_bytes - 1) as usize] ^= 1;

@@ -2,16 +2,20 @@
 
 use std::fs::{self, File};
 use std::io::Write;
+use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
 
 use crate::load::Content;
 use crate::load::save::close;
+use crate::load::source::HEADER_BYTES;
 use crate::units::MIB;
 
 /// Frames of a sequence differ in size by up to this part.
 const UNEVENNESS: u64 = 8;
+/// Of the pictures that real players are given.
+pub const PICTURE_WIDTH: u64 = 1024;
 
 pub struct Shot {
     /// Within the project.
@@ -22,6 +26,15 @@ pub struct Shot {
     pub content: Content,
     /// What each frame begins with, if real programs are to open it. Frames are then of one size.
     pub header: String,
+    /// All that is read of each frame, besides its header.
+    pub part: Option<Part>,
+}
+
+/// One of a frame's parts, as in a multi-part EXR. They are compressed, so each frame's lie elsewhere.
+#[derive(Clone, Copy)]
+pub struct Part {
+    pub index: u64,
+    pub count: u64,
 }
 
 pub enum Layout {
@@ -46,6 +59,7 @@ pub struct Span<'a> {
     content: Content,
     /// Takes the place of the content's first bytes.
     header: &'a [u8],
+    is_of_clip: bool,
 }
 
 impl Shot {
@@ -79,7 +93,30 @@ impl Shot {
             length_bytes: self.frame_bytes(frame),
             content,
             header: self.header.as_bytes(),
+            is_of_clip: self.is_clip(),
         }
+    }
+
+    /// What people read of a frame.
+    pub fn wanted(&self, project: &Path, frame: u64) -> Span<'_> {
+        let span = self.span(project, frame);
+        let Some(Part { index, count }) = self.part else { return span };
+        let mean_bytes = span.length_bytes / count;
+        let edge = |part: u64| {
+            let shift = span.content.part(part).number() % (mean_bytes / UNEVENNESS / 2);
+            (part * mean_bytes).saturating_sub(shift)
+        };
+        Span { offset: edge(index), length_bytes: edge(index + 1) - edge(index), ..span }
+    }
+
+    /// A clip's path, or that of a sequence's frames as `printf` takes it.
+    pub fn pattern(&self, project: &Path) -> PathBuf {
+        project.join(&self.folder).join(match &self.layout {
+            Layout::Clip { name } => name.clone(),
+            Layout::Sequence(Naming { before, digits, after, .. }) => {
+                format!("{before}%0{digits}d{after}")
+            }
+        })
     }
 
     pub fn write(&self, project: &Path) -> Result<()> {
@@ -99,6 +136,38 @@ impl Shot {
 }
 
 impl Span<'_> {
+    /// Reads and checks it, a `buffer` at a time, and tells `progress` how much is done after each.
+    /// As a decoder would, it first reads the header of a frame's own file.
+    pub fn read(
+        &self,
+        file: &File,
+        buffer: &mut [u8],
+        mut progress: impl FnMut(u64),
+    ) -> Result<()> {
+        let (read_bytes, mut done) = (buffer.len() as u64, 0);
+        let mut read = |offset, length: u64| {
+            file.read_exact_at(&mut buffer[..length as usize], offset)?;
+            self.check(offset, &buffer[..length as usize]).map(|()| length)
+        };
+        if !self.is_of_clip {
+            done = read(0, HEADER_BYTES.min(self.length_bytes))?.saturating_sub(self.offset);
+            progress(done);
+        }
+        while done < self.length_bytes {
+            let length = (read_bytes - done % read_bytes).min(self.length_bytes - done);
+            done += read(self.offset + done, length)?;
+            progress(done);
+        }
+        Ok(())
+    }
+
+    /// Its bytes after the header.
+    pub fn picture(&self) -> Vec<u8> {
+        let mut bytes = vec![0; self.length_bytes as usize - self.header.len()];
+        self.content.fill(self.offset + self.header.len() as u64, &mut bytes);
+        bytes
+    }
+
     /// Checks bytes that were read from `offset` in the file.
     pub fn check(&self, offset: u64, bytes: &[u8]) -> Result<()> {
         let header = self.header.get(offset as usize..).unwrap_or_default();

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use super::{Case, Diary, Room};
 use crate::bench::{Report, Samples};
-use crate::units::MIB;
+use crate::units::{MIB, parse_duration};
 
 /// What no person can see from their desk.
 #[derive(Clone, Copy, Default, clap::Args)]
@@ -15,8 +15,14 @@ pub struct Outside {
     /// What entered the office meanwhile
     #[arg(long, value_name = "BYTES")]
     pub uplink_bytes: Option<u64>,
+    /// What that plain stream put on the link, with its headers.
+    #[arg(skip)]
+    pub floor_bytes: Option<u64>,
     #[arg(skip)]
     pub peak_memory_mib: Option<f64>,
+    /// The uplink's round trip
+    #[arg(long, value_parser = parse_duration, value_name = "TIME")]
+    pub rtt: Option<Duration>,
 }
 
 impl Room {
@@ -47,6 +53,35 @@ impl Room {
             }
             Case::Streams => report.add_goal("peak_memory_mib", 200.0),
             Case::Mixed => {}
+            Case::Loaders => report.add_goal("slowest_over_floor", 1.08),
+            Case::Layers => report.add_goal("pulled_over_read", 1.3),
+            Case::Steps => report.add_goal("pulled_over_read", 1.5),
+            _ => {
+                report.add_goal("slowest_scrub_over_idle_link", 3.0);
+                report.add_goal("late_seconds", 0.0);
+            }
+        }
+        let link_seconds = |bytes: u64| bytes as f64 * 8.0 / scale.uplink.bits_per_second as f64;
+        if let Some(rtt) = outside.rtt.filter(|_| scrubs().count() > 0) {
+            // One round trip brings the frame's root, and another its data.
+            let idle_seconds = |bytes: &u64| 2.0 * rtt.as_secs_f64() + link_seconds(*bytes);
+            let idle = diaries.iter().flat_map(|diary| &diary.scrub_bytes).map(idle_seconds);
+            let ratios = scrubs().zip(idle).map(|(seconds, idle)| seconds / idle);
+            report.add("slowest_scrub_over_idle_link", ratios.fold(0.0, f64::max));
+        }
+        for (name, is_greedy) in [("late_seconds", false), ("greedy_late_seconds", true)] {
+            let players = diaries.iter().filter(|it| self.people[it.person].is_greedy == is_greedy);
+            if let Some(late) = players.filter_map(|diary| diary.late_seconds).reduce(f64::max) {
+                report.add(name, late);
+            }
+        }
+        for (name, seconds) in [
+            ("slowest_start_of_play_seconds", worst(|diary| diary.start_seconds)),
+            ("all_loaded_seconds", worst(|diary| diary.loaded_seconds)),
+        ] {
+            if seconds > 0.0 {
+                report.add(name, seconds);
+            }
         }
         let scrub = if case == Case::Timeline { "seek" } else { "scrub" };
         for (name, samples) in [(scrub, samples(scrubs())), ("first_frame", samples(firsts()))] {
@@ -64,8 +99,8 @@ impl Room {
         report.add("slowest_seconds", slowest);
         report.add("longest_wait_seconds", wait);
         if case == Case::Spread {
-            let link_seconds = MIB as f64 * 8.0 / scale.uplink.bits_per_second as f64;
-            report.add("longest_wait_over_fair_share", wait / link_seconds / self.people() as f64);
+            let share_seconds = link_seconds(MIB) * self.people() as f64;
+            report.add("longest_wait_over_fair_share", wait / share_seconds);
         }
         if let Some(floor) = outside.floor_seconds {
             report.add("floor_seconds", floor);
@@ -73,6 +108,9 @@ impl Room {
         }
         if let Some(bytes) = outside.uplink_bytes {
             report.add("uplink_over_distinct_bytes", bytes as f64 / distinct_bytes as f64);
+        }
+        if let Some((bytes, plain_bytes)) = outside.uplink_bytes.zip(outside.floor_bytes) {
+            report.add("pulled_over_read", bytes as f64 / plain_bytes as f64);
         }
         if let Some(peak) = outside.peak_memory_mib {
             report.add("peak_memory_mib", peak);
