@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use anyhow::{Result, anyhow, bail};
 use bytes::Bytes;
+use openraft::EntryPayload;
 use openraft::errors::{RPCError, ReplicationClosed, StreamingError, Unreachable};
 use openraft::network::RPCOption;
 use openraft::raft::{
@@ -79,6 +80,21 @@ impl Client {
         self.call(request, Bytes::new(), limit, vote).await
     }
 
+    async fn append(&self, append: AppendEntriesRequest<Types>) -> Result<AppendResult<Types>> {
+        // Raft logs a removal before it closes that replica's stream. If only that replica had it
+        // when the leader died, it would neither stand nor vote for the shorter logs that need it.
+        let latest = self.shared.with_metrics(|now| *now.membership_config.log_id()).flatten();
+        for entry in append.entries.iter().filter(|entry| Some(entry.log_id) >= latest) {
+            if let EntryPayload::Membership(next) = &entry.payload
+                && self.target.id.is_some_and(|id| next.get_node(&id).is_none())
+            {
+                bail!("{} is being removed", self.target.address);
+            }
+        }
+        let limit = if append.entries.is_empty() { CONTROL_TIMEOUT } else { APPEND_TIMEOUT };
+        self.call(Request::Append(append), Bytes::new(), limit, Response::into_append_result).await
+    }
+
     async fn send_snapshot(&self, vote: Vote, file: StateFile) -> Result<SnapshotResponse<Types>> {
         // Spares reading gigabytes for a replica that is down, at every retry.
         self.call(Request::Ping, Bytes::new(), CONTROL_TIMEOUT, Some).await?;
@@ -109,10 +125,7 @@ impl RaftNetworkV2<Types> for Client {
         append: AppendEntriesRequest<Types>,
         _: RPCOption,
     ) -> Result<AppendResult<Types>, RPCError<Types>> {
-        let limit = if append.entries.is_empty() { CONTROL_TIMEOUT } else { APPEND_TIMEOUT };
-        let appended =
-            self.call(Request::Append(append), Bytes::new(), limit, Response::into_append_result);
-        appended.await.map_err(unreachable)
+        self.append(append).await.map_err(unreachable)
     }
 
     async fn vote(

@@ -1,6 +1,8 @@
 //! A leader that dies during the last step of a replacement, by who has received that step.
 
-use openraft::EntryPayload;
+use openraft::network::RPCOption;
+use openraft::raft::AppendEntriesRequest;
+use openraft::{EntryPayload, RaftLogReader, RaftNetworkFactory, RaftNetworkV2};
 
 use super::fixture::{Hub, eventually};
 use crate::replica::*;
@@ -46,6 +48,22 @@ impl Replacement {
     fn looks_finished(&self) -> bool {
         let status = self.hub.replica(self.leader).status();
         status.voters == AFTER && status.learners.is_empty()
+    }
+
+    /// Raft logs the last step before it closes its stream to hub-1, which may meanwhile send it.
+    async fn let_the_old_stream_run_on(&self) {
+        let (leader, old) = (&self.hub.replica(self.leader).shared, &self.hub.replica(0).shared);
+        let prev_log_id = old.log.last_log_id();
+        let lacking = prev_log_id.unwrap().index + 1..;
+        let entries = eventually("the last step to be logged", async || {
+            let entries = leader.log.clone().try_get_log_entries(lacking.clone()).await.unwrap();
+            (!entries.is_empty()).then_some(entries)
+        })
+        .await;
+        let vote = leader.log.header().vote.unwrap();
+        let append = AppendEntriesRequest { vote, prev_log_id, entries, leader_commit: None };
+        let mut stream = network::Network(leader.clone()).new_client(old.id, &old.seat).await;
+        drop(stream.append_entries(append, RPCOption::new(Duration::MAX)).await);
     }
 
     async fn kill_leader(&mut self) {
@@ -97,6 +115,7 @@ async fn h40_a_replacement_outlives_the_leader_at_any_step_if_that_is_the_only_l
             hub.replica(0).started().await;
         }
         let mut replacement = Replacement::of_hub_1(hub, reaches_follower, reaches_newcomer).await;
+        replacement.let_the_old_stream_run_on().await;
         replacement.kill_leader().await;
         let Replacement { mut hub, leader } = replacement;
         hub.work(1).await;

@@ -44,13 +44,17 @@ pub struct Hub {
     folders: u64,
 }
 
-pub async fn eventually<T>(what: &str, mut probe: impl AsyncFnMut() -> Option<T>) -> T {
+pub async fn eventually<T>(what: &str, probe: impl AsyncFnMut() -> Option<T>) -> T {
+    within_patience(probe).await.unwrap_or_else(|| panic!("timed out waiting for {what}"))
+}
+
+async fn within_patience<T>(mut probe: impl AsyncFnMut() -> Option<T>) -> Option<T> {
     let started = Instant::now();
     loop {
-        if let Some(found) = probe().await {
+        let found = probe().await;
+        if found.is_some() || started.elapsed() >= PATIENCE {
             return found;
         }
-        assert!(started.elapsed() < PATIENCE, "timed out waiting for {what}");
         tokio::time::sleep(Duration::from_millis(10)).await;
     }
 }
@@ -229,7 +233,16 @@ impl Hub {
         let leads = |node: &Node| {
             node.running.as_ref().is_some_and(|(it, _)| it.is_leader() && it.view().is_ok())
         };
-        eventually("a leader", async || self.nodes.iter().position(leads)).await
+        let found = within_patience(async || self.nodes.iter().position(leads)).await;
+        found.unwrap_or_else(|| panic!("nobody leads:\n{}", self.describe()))
+    }
+
+    fn describe(&self) -> String {
+        let running = self.nodes.iter().filter_map(|node| Some(&node.running.as_ref()?.0.shared));
+        String::from_iter(running.map(|it| {
+            let raft = it.with_metrics(ToString::to_string);
+            format!("{}: {:?}, {:?}, {raft:?}\n", it.seat.name, it.waiting_for(), it.floor.lock())
+        }))
     }
 
     pub async fn commit(&self, command: impl Fn(MachineId) -> Command) -> Position {
