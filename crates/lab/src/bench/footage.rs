@@ -1,13 +1,14 @@
 //! Putting cold footage in a lab, and reading it from separate processes.
 
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::process::{Child, Command, Stdio};
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use jiff::Timestamp;
 
-use crate::load::{Sequence, Source, Viewing};
+use super::Report;
+use crate::load::{Sequence, Source, Viewer, Viewing};
 use crate::studio::log_tail;
 use crate::{Lab, Node, parallel};
 
@@ -43,7 +44,23 @@ impl<S: AsRef<dyn Source>> Footage<S> {
 
     /// Starts a process that reads the whole sequence, from the moment `at`.
     pub fn start_reader(&self, lab: &Lab, node: &Node, at: Timestamp) -> Result<Reader> {
-        Reader::start(lab, node, &self.folder(node), self.sequence.as_ref(), at)
+        self.start_viewer(lab, node, Viewer::default(), at)
+    }
+
+    pub fn start_viewer(
+        &self,
+        lab: &Lab,
+        node: &Node,
+        viewer: Viewer,
+        at: Timestamp,
+    ) -> Result<Reader> {
+        let mut command = Command::new(std::env::current_exe()?);
+        command.args(["lab", "read", "--json", &format!("--start-at={at}")]);
+        command.args(self.sequence.as_ref().flags()).args(viewer.flags());
+        command.arg(self.folder(node)).stdin(Stdio::null()).stdout(Stdio::piped());
+        let log_name = format!("{}.reader", node.name);
+        let child = lab.spawn_on(node, &mut command, &log_name)?;
+        Ok(Reader { child, log: lab.logs().join(format!("{log_name}.log")) })
     }
 }
 
@@ -57,27 +74,22 @@ pub fn starting_time(readers: usize) -> Timestamp {
     Timestamp::now() + Duration::from_millis(500 + 15 * readers as u64)
 }
 
+/// How the worst of some players fared.
+pub fn lateness(viewings: &[Viewing]) -> Report {
+    let worst = |figure: fn(&Viewing) -> f64| viewings.iter().map(figure).fold(0.0, f64::max);
+    let mut report = Report::default();
+    report.add("first_frame_seconds", worst(|viewing| viewing.first_frame_seconds));
+    report.add("slowest_frame_seconds", worst(|viewing| viewing.slowest_frame_seconds));
+    report.add("late_frames", viewings.iter().map(|viewing| viewing.late_frames).sum::<u64>());
+    report
+}
+
 pub struct Reader {
     child: Child,
     log: PathBuf,
 }
 
 impl Reader {
-    fn start(
-        lab: &Lab,
-        node: &Node,
-        folder: &Path,
-        sequence: &dyn Source,
-        at: Timestamp,
-    ) -> Result<Reader> {
-        let mut command = Command::new(std::env::current_exe()?);
-        command.args(["lab", "read", "--json", &format!("--start-at={at}")]).args(sequence.flags());
-        command.arg(folder).stdin(Stdio::null()).stdout(Stdio::piped());
-        let log_name = format!("{}.reader", node.name);
-        let child = lab.spawn_on(node, &mut command, &log_name)?;
-        Ok(Reader { child, log: lab.logs().join(format!("{log_name}.log")) })
-    }
-
     pub fn finish(self) -> Result<Viewing> {
         let output = self.child.wait_with_output()?;
         ensure!(output.status.success(), "a reader failed: {}", log_tail(&self.log));

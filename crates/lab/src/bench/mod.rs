@@ -3,8 +3,10 @@
 
 mod bucket;
 mod churn;
+mod cores;
 mod crowd;
 mod day;
+mod desk;
 pub mod disks;
 mod everyday;
 pub(crate) mod footage;
@@ -46,6 +48,8 @@ enum Benchmark {
     Morning(morning::Arguments),
     /// One artist plays frames and scans headers
     Play(play::Arguments),
+    /// One workstation with a few cores reads from a warm office, in each way that players do
+    Desk(desk::Arguments),
     /// One workstation's speed, latency and memory
     Single(single::Arguments),
     /// Opening a project, copying small files in, a database and a log, over a real uplink
@@ -125,6 +129,7 @@ pub fn run(arguments: Arguments) -> Result<()> {
         Benchmark::Crowd(arguments) => crowd::run(arguments, seed),
         Benchmark::Morning(arguments) => morning::run(arguments, seed),
         Benchmark::Play(arguments) => play::run(arguments, seed),
+        Benchmark::Desk(arguments) => desk::run(arguments, seed),
         Benchmark::Single(arguments) => single::run(arguments, seed),
         Benchmark::Everyday(arguments) => everyday::run(arguments, seed),
         Benchmark::Turns(arguments) => turns::run(arguments, seed),

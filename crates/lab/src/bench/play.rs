@@ -2,17 +2,18 @@
 
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::Result;
 use rand::{Rng, SeedableRng, rngs::StdRng};
-use rustix::thread::{CpuSet, Pid, sched_getaffinity, sched_setaffinity};
 
+use super::cores::Cores;
+use super::desk::{make_players, warm};
 use super::footage::{ELSEWHERE, Footage, ROOM, catch_up};
 use super::meters::{self, MachineLoad};
 use super::{Report, Settings};
 use crate::load::{Manifest, Sequence, Source, Viewer, Viewing};
 use crate::pictures::{self, Amount};
 use crate::units::{KIB, MIB, Rate, parse_duration, parse_size};
-use crate::{Lab, Links, Node, Spec, TemporaryLab, parallel};
+use crate::{Lab, Links, Spec, TemporaryLab};
 
 const FPS: u32 = 24;
 /// One for each warm pass, so that none finds a frame in its own cache.
@@ -79,13 +80,7 @@ pub fn run(arguments: Arguments, seed: u64) -> Result<Report> {
         ..Spec::new(&[(ROOM, PLAYERS + HOLDERS), (ELSEWHERE, 1)])
     });
     let lab = TemporaryLab::up_after(&spec, |lab| {
-        // With no weight a player holds no share of the warm copies: every byte crosses its port.
-        let cache = format!("--cache={PLAYER_CACHE_BYTES}");
-        let mut flags = vec!["--weight=0", &cache];
-        flags.extend(spec.mount_arguments.iter().map(String::as_str));
-        lab.workstations(ROOM)?[..PLAYERS]
-            .iter()
-            .try_for_each(|node| lab.set_arguments(&node.name, &flags))
+        make_players(lab, &spec, &lab.workstations(ROOM)?[..PLAYERS], PLAYER_CACHE_BYTES)
     })?;
     arguments.settings.finish(&lab, measure(&lab, &arguments, footage, seed))
 }
@@ -131,10 +126,7 @@ fn measure(
         Some(footage) => Box::new(footage),
         None => Box::new(Sequence { seed: random.random(), size_bytes, frames }),
     };
-    eprintln!("saving warm");
-    let warm = Footage::publish(lab, "warm", sequence)?;
-    catch_up(lab, &room)?;
-    lab.artist("warm", &warm.folder(&room[PLAYERS]), &[])?;
+    let warm = warm(lab, "warm", sequence)?;
     let (before, load) = (lab.traffic(ROOM)?, MachineLoad::now()?);
     let cpu_seconds = meters::cpu_seconds(&room[0])?;
     let flat_out = Viewer::default().view(&*warm.sequence, &warm.folder(&room[0]))?;
@@ -142,8 +134,9 @@ fn measure(
     report.add("warm_frame_bytes", flat_out.bytes / warm.sequence.file_count());
     report.add("warm_gb_per_second", flat_out.gigabytes_per_second());
     report.add("warm_cpu_seconds_per_gb", cpu_seconds / (flat_out.bytes as f64 / 1e9));
-    let confined =
-        on_few_cores(&room[3], || Viewer::default().view(&*warm.sequence, &warm.folder(&room[3])))?;
+    let (cores, _) = Cores::split(FEW_CORES)?;
+    cores.confine(&room[3])?;
+    let confined = cores.run(|| Viewer::default().view(&*warm.sequence, &warm.folder(&room[3])))?;
     report.add("warm_four_cores_gb_per_second", confined.gigabytes_per_second());
     for (name, viewer, player) in
         [("warm_forwards", forwards, &room[1]), ("warm_backwards", backwards, &room[2])]
@@ -154,29 +147,6 @@ fn measure(
     report.add("warm_uplink_bytes", (lab.traffic(ROOM)? - before).rx_bytes);
     report.add("machine_busy_fraction", load.busy_fraction_since()?);
     Ok(report)
-}
-
-/// Confines a workstation's process, and a thread that does `work`, to the same few cores.
-fn on_few_cores<T: Send>(node: &Node, work: impl FnOnce() -> Result<T> + Send) -> Result<T> {
-    let (allowed, mut cores) = (sched_getaffinity(None)?, CpuSet::new());
-    // Neighbouring numbers are often two threads of one core.
-    let usable = (0..CpuSet::MAX_CPU).filter(|&core| allowed.is_set(core));
-    let step = (allowed.count() as usize / FEW_CORES).clamp(1, 2);
-    usable.step_by(step).take(FEW_CORES).for_each(|core| cores.set(core));
-    let pid = node.pid.context("the player is not running")?;
-    for task in std::fs::read_dir(format!("/proc/{pid}/task"))? {
-        let thread = Pid::from_raw(task?.file_name().to_string_lossy().parse()?);
-        match sched_setaffinity(thread, &cores) {
-            Ok(()) | Err(rustix::io::Errno::SRCH) => {}
-            Err(error) => return Err(error.into()),
-        }
-    }
-    std::thread::scope(|scope| {
-        parallel::join(scope.spawn(|| {
-            sched_setaffinity(None, &cores)?;
-            work()
-        }))
-    })
 }
 
 fn add_lateness(report: &mut Report, pass: &str, viewing: &Viewing) {

@@ -2,6 +2,7 @@
 
 use std::ffi::OsString;
 use std::fs::{self, File};
+use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::path::{Component, Path, PathBuf};
 
@@ -9,7 +10,7 @@ use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::{Xxh3, xxh3_64};
 
-use super::source::{Checker, Filler, HEADER_BYTES, Source};
+use super::source::{Checker, Filler, HEADER_BYTES, PART_BYTES, Source, parts};
 use crate::parallel;
 use crate::units::MIB;
 
@@ -35,6 +36,10 @@ struct Entry {
     name: PathBuf,
     size_bytes: u64,
     header_hash: u64,
+    /// Of each part but the last.
+    #[serde(default)]
+    part_hashes: Vec<u64>,
+    /// Of all that follows those.
     hash: u64,
 }
 
@@ -81,22 +86,25 @@ impl Manifest {
 fn survey(folder: &Path, name: &Path) -> Result<(Entry, Vec<(u64, u64)>)> {
     let file = File::open(folder.join(name))?;
     let size_bytes = file.metadata()?.len();
-    let mut header = vec![0; size_bytes.min(HEADER_BYTES) as usize];
-    file.read_exact_at(&mut header, 0)?;
-    let (mut whole, mut pieces) = (Xxh3::new(), Vec::new());
+    let hash_of = |range: Range<u64>| {
+        let mut bytes = vec![0; (range.end - range.start) as usize];
+        file.read_exact_at(&mut bytes, range.start).map(|()| xxh3_64(&bytes))
+    };
+    let header_hash = hash_of(0..size_bytes.min(HEADER_BYTES))?;
+    let mut part_hashes =
+        parts(size_bytes, PART_BYTES).map(hash_of).collect::<Result<Vec<_>, _>>()?;
+    let (hash, mut pieces) = (part_hashes.pop().expect("an empty file has a part"), Vec::new());
     let file = std::io::BufReader::with_capacity(MIB as usize, file);
     let mean = MEAN_PIECE_BYTES;
     for piece in fastcdc::v2020::StreamCDC::new(file, mean / 2, mean, mean * 2) {
         let bytes = piece?.data;
-        whole.update(&bytes);
         let is_padding = bytes.windows(2).all(|pair| pair[0] == pair[1]);
         // A file's last piece may be a few bytes, which recur by chance.
         if !is_padding && bytes.len() >= mean as usize / 2 {
             pieces.push((xxh3_64(&bytes), bytes.len() as u64));
         }
     }
-    let (header_hash, hash) = (xxh3_64(&header), whole.digest());
-    Ok((Entry { name: name.to_owned(), size_bytes, header_hash, hash }, pieces))
+    Ok((Entry { name: name.to_owned(), size_bytes, header_hash, part_hashes, hash }, pieces))
 }
 
 impl Source for Manifest {
@@ -122,15 +130,23 @@ impl Source for Manifest {
         }))
     }
 
-    fn checker(&self, index: u64) -> Checker {
-        let Entry { size_bytes, header_hash, hash, .. } = self.files[index as usize];
+    fn checker(&self, index: u64) -> Checker<'_> {
+        let Entry { size_bytes, header_hash, part_hashes, hash, .. } = &self.files[index as usize];
         let mut so_far = Xxh3::new();
-        Box::new(move |offset, bytes| {
-            so_far.update(bytes);
-            let end = offset + bytes.len() as u64;
-            let is_right = (end != HEADER_BYTES || so_far.digest() == header_hash)
-                && (end != size_bytes || so_far.digest() == hash);
-            ensure!(is_right, "its first {end} bytes are not those in the manifest");
+        Box::new(move |mut offset, mut bytes| {
+            while !bytes.is_empty() {
+                let (end, expected) = match part_hashes.get((offset / PART_BYTES) as usize) {
+                    Some(hash) => ((offset + 1).next_multiple_of(PART_BYTES), hash),
+                    None => (*size_bytes, hash),
+                };
+                ensure!(offset < end, "it is longer than the manifest says");
+                let (taken, rest) = bytes.split_at(bytes.len().min((end - offset) as usize));
+                so_far.update(taken);
+                (offset, bytes) = (offset + taken.len() as u64, rest);
+                let is_right = (offset != HEADER_BYTES || so_far.digest() == *header_hash)
+                    && (offset != end || std::mem::take(&mut so_far).digest() == *expected);
+                ensure!(is_right, "its bytes before {offset} are not those in the manifest");
+            }
             Ok(())
         })
     }

@@ -9,6 +9,7 @@ mod sequence;
 mod source;
 mod start;
 mod viewer;
+mod ways;
 
 pub use content::Content;
 pub use manifest::{MANIFEST, Manifest};
@@ -18,3 +19,4 @@ pub use save::SaveStyle;
 pub use sequence::{Frame, Sequence};
 pub use source::Source;
 pub use viewer::{Viewer, Viewing};
+pub use ways::Way;

@@ -102,7 +102,7 @@ impl Source for Sequence {
         }))
     }
 
-    fn checker(&self, index: u64) -> Checker {
+    fn checker(&self, index: u64) -> Checker<'_> {
         let frame = self.frame(Path::new(""), index);
         Box::new(move |offset, bytes| frame.check(offset, bytes))
     }

@@ -2,6 +2,7 @@
 
 use std::ffi::OsString;
 use std::fs::{self, File};
+use std::ops::Range;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
@@ -12,6 +13,8 @@ use crate::units::MIB;
 
 /// What a decoder reads before it asks for the picture.
 pub const HEADER_BYTES: u64 = 4096;
+/// Checking can begin at any multiple of this.
+pub const PART_BYTES: u64 = MIB;
 const WRITE_BYTES: u64 = MIB;
 
 /// One movie or a run of frames.
@@ -26,8 +29,8 @@ pub trait Source: Send + Sync {
     /// Fills buffers with a file's bytes, from its start onwards.
     fn filler(&self, index: u64) -> Result<Filler>;
 
-    /// Checks a file's bytes, from its start onwards.
-    fn checker(&self, index: u64) -> Checker;
+    /// Checks a file's bytes, from the start of a part onwards.
+    fn checker(&self, index: u64) -> Checker<'_>;
 
     /// The flags that describe this footage to `rushes lab read` and `rushes lab write`.
     fn flags(&self) -> Vec<OsString>;
@@ -54,7 +57,13 @@ pub trait Source: Send + Sync {
 
 /// Each is given an offset, and the bytes there.
 pub type Filler = Box<dyn FnMut(u64, &mut [u8]) -> Result<()>>;
-pub type Checker = Box<dyn FnMut(u64, &[u8]) -> Result<()>>;
+pub type Checker<'a> = Box<dyn FnMut(u64, &[u8]) -> Result<()> + 'a>;
+
+/// Cuts a length into runs of about `bytes`, each of which can be checked by itself.
+pub fn parts(length: u64, bytes: u64) -> impl Iterator<Item = Range<u64>> {
+    let step = bytes.max(1).next_multiple_of(PART_BYTES);
+    (0..length.max(1)).step_by(step as usize).map(move |start| start..length.min(start + step))
+}
 
 fn write_file(path: &Path, size_bytes: u64, mut fill: Filler, buffer: &mut [u8]) -> Result<()> {
     let mut file = File::create(path)?;

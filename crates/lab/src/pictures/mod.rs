@@ -179,7 +179,7 @@ impl Pictures<'_> {
 }
 
 /// As it is typed.
-fn word(choice: &impl ValueEnum) -> String {
+pub(crate) fn word(choice: &impl ValueEnum) -> String {
     choice.to_possible_value().map(|value| value.get_name().to_owned()).unwrap_or_default()
 }
 

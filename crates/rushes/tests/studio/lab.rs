@@ -217,6 +217,15 @@ fn a_mixed_room_reads_only_right_bytes_while_machines_fail() {
     assert!(figure("uplink_over_distinct_bytes") >= 1.0, "the room was not cold: {report}");
 }
 
+#[test]
+fn the_desk_benchmark_takes_every_pass_over_the_port() {
+    let cases = "--case=direct,mapping:3";
+    let report = bench(&["desk", "--frames=4", "--frame-size=9MB", "--cache=64MiB", cases]);
+    for case in ["direct on 4 cores", "mapping:3 on 4 cores"] {
+        assert!(report[case]["port_over_size"].as_f64() >= Some(1.0), "{report}");
+    }
+}
+
 fn bench(arguments: &[&str]) -> Value {
     serde_json::from_str(&succeed(rushes(&["lab", "bench"]).args(arguments).arg("--json"))).unwrap()
 }

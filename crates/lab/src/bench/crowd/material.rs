@@ -22,7 +22,10 @@ impl Material {
             let size_bytes = arguments.size_bytes.unwrap_or(DEFAULT_BYTES);
             return Ok(Material::Noise { size_bytes, frame_bytes: arguments.frame_bytes });
         };
-        let amount = Amount::Bytes(arguments.size_bytes);
+        let amount = match arguments.frames_of_4k {
+            Some(frames) => Amount::FramesOf4k(frames.get()),
+            None => Amount::Bytes(arguments.size_bytes),
+        };
         let revised = revisions
             .map(|revision| Ok((revision, pictures.footage(amount, Some(revision))?)))
             .collect::<Result<_>>()?;

@@ -7,6 +7,7 @@ mod outage;
 mod round;
 
 use std::net::TcpListener;
+use std::num::NonZeroU32;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
@@ -18,6 +19,7 @@ use self::outage::Outage;
 use self::round::Round;
 use super::footage::{ELSEWHERE, ROOM};
 use super::{Caches, Report, Settings, meters};
+use crate::load::Viewer;
 use crate::studio::check_memory;
 use crate::studio::s3::{Proxy, S3};
 use crate::units::{MIB, Rate, parse_duration, parse_size};
@@ -42,6 +44,9 @@ pub struct Arguments {
     /// The mean size of a frame
     #[arg(long = "frame-size", default_value = "12MB", value_parser = parse_size, value_name = "SIZE")]
     frame_bytes: u64,
+    /// With --pictures: make this many frames of 4K, in place of --size
+    #[arg(long = "4k-frames", requires = "paths", conflicts_with = "size_bytes", value_name = "N")]
+    frames_of_4k: Option<NonZeroU32>,
     /// What to measure. Join words with +: file or frames; staggered (readers arrive over three
     /// quarters of the floor's time); bystander; churn (5% of the office are killed, frozen or cut off); warm
     /// (`rushes warm` first); failover (the hub's leader is killed); download (a plain TCP stream of
@@ -77,6 +82,8 @@ pub struct Arguments {
     // because every cache takes memory. Turn it on for large rooms. See journal/measurements.md.
     #[arg(long)]
     tmpfs: bool,
+    #[command(flatten)]
+    viewer: Viewer,
     #[command(flatten)]
     wiring: Wiring,
     #[command(flatten)]

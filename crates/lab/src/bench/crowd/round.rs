@@ -97,7 +97,7 @@ impl Round<'_> {
             } else {
                 Duration::ZERO
             };
-            readers.push(footage.start_reader(lab, node, start + delay)?);
+            readers.push(footage.start_viewer(lab, node, arguments.viewer, start + delay)?);
         }
         let finishing = readers.split_off(lost);
         sleep_until(start);
@@ -250,6 +250,9 @@ impl Round<'_> {
             "mean_seconds",
             viewings.iter().map(|viewing| viewing.seconds).sum::<f64>() / viewings.len() as f64,
         );
+        if self.arguments.viewer.fps.is_some() {
+            report.extend(footage::lateness(viewings));
+        }
         report.add("floor_seconds", self.floor.seconds);
         report.add("uplink_bytes", uplink_bytes);
         report.add("uplink_over_one_copy", uplink_bytes as f64 / self.floor.uplink_bytes as f64);
