@@ -137,8 +137,12 @@ The release's other changes, such as health checks, the bounded flow to the buck
 
 **Over S3, `d810b0d3` failed**, and gave no figures. The first burst had been decided and read back, and no fault was under way. One `rushes release` then
 got "the hub or its bucket went out of reach before it answered". `f88d2516` then failed in the same way in three runs of three.
-Each time the hub warned that a segment had taken over 3 s, and the run ended about 27 s later. So one append seems to hang until the workstation gives up. Why is not known:
-the store's append and the lab's proxy are both untraced. The runs of 01544c6b beside those had no error when they were stopped at 162 s. Six workstations over S3 passed, on another machine.
+Each time the hub warned that a segment had taken over 3 s, and the run ended about 27 s later. So one append seems to hang until the workstation gives up.
+The runs of 01544c6b beside those had no error when they were stopped at 162 s. Six workstations over S3 passed, on another machine.
+
+No append hung. 80 workstations with 125 saves each failed too, and the store's log showed every try ending after 50 ms with a closed connection.
+The burst had left its pool full of idle connections. MinIO closes those after about 30 s, and the lab's proxy, like a NAT, passed that on only when one was used.
+The pool kept them for 90 s, and each retry spent one. A store now gives up a connection after 10 s idle, which costs a handshake after a quiet spell. The proxy is unchanged.
 
 ## Limits
 

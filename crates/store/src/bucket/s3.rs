@@ -16,6 +16,9 @@ use super::requests::Room;
 
 /// Requests have their own limits, which go by progress. This ends one that nobody waits for.
 const MAX_REQUEST_TIME: Duration = Duration::from_secs(300);
+/// A proxy or a NAT can drop idle connections without a word, and each then costs a request a try.
+/// A burst leaves thousands, so they are given up before any such timeout.
+const MAX_IDLE_TIME: Duration = Duration::from_secs(10);
 const ABANDONED_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 
 /// The variables that each of the S3 library's providers needs, and those that it can take, in the
@@ -73,7 +76,10 @@ pub struct S3 {
 impl S3 {
     pub fn open(settings: &S3Settings) -> Result<Arc<Self>> {
         // Blocks are encrypted, so a bucket on the studio's own network may speak plain HTTP.
-        let client = ClientOptions::new().with_allow_http(true).with_timeout(MAX_REQUEST_TIME);
+        let client = ClientOptions::new()
+            .with_allow_http(true)
+            .with_timeout(MAX_REQUEST_TIME)
+            .with_pool_idle_timeout(MAX_IDLE_TIME);
         let mut builder = AmazonS3Builder::new()
             .with_endpoint(&settings.endpoint)
             .with_client_options(client)
@@ -154,7 +160,33 @@ pub fn is_unsupported(error: &anyhow::Error) -> bool {
 
 #[cfg(test)]
 mod tests {
+    use std::io::{BufRead, BufReader, Write};
+
     use super::*;
+
+    #[tokio::test]
+    async fn a_connection_that_a_proxy_may_have_forgotten_is_not_used_again() {
+        let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+        let endpoint = format!("http://{}", listener.local_addr().unwrap());
+        let answer_once = |mut stream: std::net::TcpStream| {
+            let mut lines = BufReader::new(stream.try_clone().unwrap()).lines();
+            lines.find(|line| line.as_ref().unwrap().is_empty());
+            stream.write_all(b"HTTP/1.1 200 \r\nETag: 0\r\nContent-Length: 0\r\n\r\n").unwrap();
+            lines.next();
+        };
+        std::thread::spawn(move || {
+            for stream in listener.incoming().take(2) {
+                std::thread::spawn(move || answer_once(stream.unwrap()));
+            }
+        });
+        let keys = S3Keys::from_variables(|name| name.contains("ACCESS_KEY").then(|| "x".into()));
+        let (bucket, region) = ("footage".into(), "here".into());
+        let s3 = S3::open(&S3Settings { endpoint, bucket, region, keys: keys.unwrap() }).unwrap();
+        let put = async || s3.send(&"x".into(), &Bytes::new(), PutMode::Overwrite).await.unwrap();
+        put().await;
+        sleep(MAX_IDLE_TIME + Duration::from_secs(1)).await;
+        put().await;
+    }
 
     #[test]
     fn only_a_whole_source_of_keys_is_passed_on() {
