@@ -33,7 +33,8 @@ impl Draft {
         let tools = Vec::from_iter(others.map(|_| {
             let xargs = Tool::Xargs(self.random.random_range(2..=16));
             let copier = self.pick(&[Tool::Cp, Tool::CpFolder, xargs, Tool::Rsync, Tool::Rclone]);
-            let other = self.pick(&[Some(Tool::Ffmpeg), Some(Tool::Oiiotool), None, None, None]);
+            let other =
+                self.pick(&[Some(Tool::Ffmpeg), Some(Tool::OiiotoolToTiff), None, None, None]);
             if are_copies || self.random.random_bool(0.3) { Some(copier) } else { other }
         }));
         room.extend(self.bulk_readers(&tools));
@@ -45,14 +46,14 @@ impl Draft {
     }
 
     pub(super) fn copies(&mut self) -> Vec<Person> {
-        let tools = [Tool::Cp, Tool::CpFolder, Tool::Rsync, Tool::Rclone, Tool::Oiiotool];
+        let tools = [Tool::Cp, Tool::CpFolder, Tool::Rsync, Tool::Rclone, Tool::OiiotoolToTiff];
         let mut room = self.players(&[]);
         room.extend(self.bulk_readers(&[&tools.map(Some)[..], &[None]].concat()));
         room
     }
 
     pub(super) fn farm(&mut self) -> Vec<Person> {
-        let tools = [Tool::CpFolder, Tool::Oiiotool, Tool::Xargs(8), Tool::Xargs(8)];
+        let tools = [Tool::CpFolder, Tool::OiiotoolToTiff, Tool::Xargs(8), Tool::Xargs(8)];
         let mut room = self.players(&[]);
         room.extend(self.bulk_readers(&tools.map(Some)));
         room.push(self.stepper(MB));
@@ -114,8 +115,9 @@ impl Draft {
         const LOOK_SECONDS: f64 = 0.25;
         let frame_bytes = self.random.random_range(2 * MB..8 * MB);
         let scrubs = self.scale.count(12);
-        let shot = self.add_sequence(2 * scrubs, frame_bytes);
-        let mut frames = Vec::from_iter((0..scrubs).map(|scrub| 2 * scrub));
+        let shot = self.add_sequence(3 * scrubs, frame_bytes);
+        let frames = (0..scrubs).map(|scrub| 3 * scrub + self.random.random_range(0..2));
+        let mut frames = Vec::from_iter(frames);
         frames.shuffle(&mut self.random);
         self.early(Task { manner: self.scrubbing(LOOK_SECONDS), visits: visits(shot, frames) })
     }
