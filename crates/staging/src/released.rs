@@ -118,3 +118,62 @@ async fn known(
     known.extend(hole(position..size));
     Ok(known)
 }
+
+#[cfg(test)]
+mod tests {
+    use rushes_format::StudioSecret;
+
+    use super::*;
+    use crate::Staging;
+
+    impl BlockSource for Discard {
+        async fn fetch(&self, _: BlockId) -> io::Result<VerifiedBlock> {
+            Err(io::ErrorKind::NotFound.into())
+        }
+    }
+
+    fn dpx_of_several_blocks() -> Vec<u8> {
+        let mut dpx = vec![0; 2048];
+        let raster = [0, 1, 0, 0, 4, 0, 0, 0, 3, 0];
+        for (at, field) in
+            [(0, &b"SDPX\0\0\x08\0"[..]), (770, &raster), (800, &[50, 0, 0, 10, 0, 1])]
+        {
+            dpx[at..][..field.len()].copy_from_slice(field);
+        }
+        let mut grain = vec![0; 1024 * 768];
+        blake3::Hasher::new().finalize_xof().fill(&mut grain);
+        let grey = (0_u32..).zip(grain).map(|(at, grain)| at % 512 + u32::from(grain % 16));
+        dpx.extend(grey.flat_map(|grey| (grey * 0x0040_1004).to_be_bytes()));
+        dpx
+    }
+
+    /// The roots are those that 01544c6b gave.
+    #[tokio::test]
+    async fn pictures_that_the_last_release_sealed_get_the_same_roots() {
+        let files: [(&[u8], _); 3] = [
+            (
+                &dpx_of_several_blocks(),
+                "b8ba77a9013ebfbcd4959598c8ed51400085ae71d64fe41e5bf7ea578ccbdb6d",
+            ),
+            (
+                include_bytes!("../../picture/fixtures/ff-v210.mov"),
+                "ba61ab134ef3d197ae4026088b29d875cc7cd6f598f17af376d74e256509def5",
+            ),
+            (
+                include_bytes!("../../picture/fixtures/oiio-parts.exr"),
+                "a66708b08b902b9f9924a82f9b63ceb35a1e2d2614b3d6330d2d81d8e30181ad",
+            ),
+        ];
+        let (folder, sealer) = (tempfile::tempdir().unwrap(), Sealer::new(StudioSecret([7; 32])));
+        let staging = Staging::open(folder.path()).unwrap();
+        staging.finish_recovery().unwrap();
+        for (number, (bytes, root)) in (1..).zip(files) {
+            let draft = staging.draft(number, &Snapshot::default());
+            draft.write(0, bytes).unwrap();
+            let recovered = Snapshot { memo: None, ..draft.snapshot().unwrap() };
+            let root = BlockId(blake3::Hash::from_hex(root).unwrap().into());
+            let sealed = recovered.seal_again(&[root], &sealer, &Discard, &mut Discard).await;
+            assert_eq!(sealed.unwrap().root, root);
+        }
+    }
+}
