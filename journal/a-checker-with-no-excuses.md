@@ -1,5 +1,7 @@
 # A checker with no excuses
 
+The commits between 01544c6b and 197ce191 were folded into the latter, so the ids given here for them no longer resolve.
+
 ## The problem
 
 The simulator's checks of notices had grown with the rules, and allowed what those allowed. So seeds passed in which unread work was replaced

@@ -1,5 +1,7 @@
 # A review of the tests that the fixes changed
 
+The commits between 01544c6b and 197ce191 were folded into the latter, so the ids given here for them no longer resolve.
+
 Every line that was removed or altered in a test or checker since `68450a8` was read against the table of cases, by someone who had not written it.
 The audit's own checks and the hub's recovery drills were reviewed apart. No timeout, seed or retry setting was relaxed.
 

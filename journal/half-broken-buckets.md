@@ -1,5 +1,7 @@
 # Buckets that neither work nor fail
 
+The commits between 01544c6b and 197ce191 were folded into the latter, so the ids given here for them no longer resolve.
+
 All figures here are from unoptimised builds on a shared machine, at a load of 25 to 95 on 32 cores.
 
 ## The problems

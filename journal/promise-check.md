@@ -1,5 +1,7 @@
 # The promises, checked from outside
 
+The commits between 01544c6b and 197ce191 were folded into the latter, so the ids given here for them no longer resolve.
+
 A checker that was written apart from the code runs a studio under load and faults for a minute, each node its own process, and holds the
 record of every call to the 109 promises of 87b3e4c. Each seed adds one disaster. The latest check is not clean: see [what is left](#what-is-left).
 

@@ -1,5 +1,7 @@
 # The bucket as the hub's witness
 
+The commits between 01544c6b and 197ce191 were folded into the latter, so the ids given here for them no longer resolve.
+
 ## The problem
 
 Destroy the hub and a save's author just after `rushes sync --archived`, and restore: none of 20 saves came
