@@ -3,12 +3,13 @@
 use std::fs;
 use std::io::{Read, Write};
 use std::net::{TcpListener, TcpStream};
+use std::sync::{Arc, OnceLock};
 use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use rustix::net::sockopt;
-use socket2::{Domain, Socket, Type};
+use socket2::{Domain, SockRef, Socket, Type};
 
 use super::Report;
 use crate::units::{KIB, MIB, Rate, show_size};
@@ -18,16 +19,33 @@ use crate::{Lab, Node, parallel};
 /// flatters what is measured against it. The nodes get no such help.
 const SOCKET_BUFFER_BYTES: usize = 64 << 20;
 const SILENCE: Option<Duration> = Some(Duration::from_secs(30));
+/// Twice what TCP takes to reach 10 Gbit/s.
+const RUN_UP_ROUND_TRIPS: u32 = 30;
+const MAX_UNSENT_BYTES: u32 = 4 << 20;
 
 /// One plain TCP stream from the store's machine into an office.
 #[derive(Clone, Copy)]
 pub struct Floor {
     pub seconds: f64,
+    /// For as many bytes from the stream's very start.
+    pub cold_seconds: f64,
     /// With headers, by the counter that also judges the drive.
     pub uplink_bytes: u64,
 }
 
+/// Timed once the stream is at its full rate. Its slow start is nothing to a sequence of real size,
+/// but at 10 Gbit/s it would add a third to the floor of a gigabyte.
 pub fn floor(lab: &Lab, receiver: &Node, size_bytes: u64) -> Result<Floor> {
+    let round_trip = lab.state()?.spec.links.rtt.unwrap_or_default();
+    plain_stream(lab, receiver, size_bytes, round_trip * RUN_UP_ROUND_TRIPS)
+}
+
+pub fn plain_stream(
+    lab: &Lab,
+    receiver: &Node,
+    size_bytes: u64,
+    run_up: Duration,
+) -> Result<Floor> {
     let office = receiver.office.as_deref().context("the floor is measured into an office")?;
     let store = lab.node("store-1")?;
     let listener = lab.inside(&store.name, || Ok(TcpListener::bind((*store.address.ip(), 0))?))?;
@@ -41,20 +59,34 @@ pub fn floor(lab: &Lab, receiver: &Node, size_bytes: u64) -> Result<Floor> {
     incoming.connect(&address.into())?;
     let mut incoming = TcpStream::from(incoming);
     incoming.set_read_timeout(SILENCE)?;
+    let run_up_bytes = Arc::new(OnceLock::new());
+    let sent_first = run_up_bytes.clone();
     let sender = thread::spawn(move || {
         let (mut outgoing, _) = listener.accept()?;
-        let chunk = vec![0; MIB as usize];
+        SockRef::from(&outgoing).set_tcp_notsent_lowat(MAX_UNSENT_BYTES)?;
+        let (chunk, mut sent) = (vec![0; MIB as usize], 0);
+        while began.elapsed() < run_up {
+            sent += outgoing.write(&chunk)? as u64;
+        }
+        sent_first.get_or_init(|| sent);
         let mut lengths = (0..size_bytes).step_by(chunk.len()).map(|at| (size_bytes - at).min(MIB));
         lengths.try_for_each(|length| outgoing.write_all(&chunk[..length as usize]))
     });
     let (mut buffer, mut received) = (vec![0; MIB as usize], 0);
-    while received < size_bytes {
+    let mut progress = vec![(0, 0.0)];
+    while run_up_bytes.get().is_none_or(|bytes| received < bytes + size_bytes) {
         let count = incoming.read(&mut buffer).context("the plain stream stalled")?;
         ensure!(count > 0, "the plain stream ended early: {:?}", sender.join());
         received += count as u64;
+        progress.push((received, began.elapsed().as_secs_f64()));
     }
-    let seconds = began.elapsed().as_secs_f64();
-    Ok(Floor { seconds, uplink_bytes: (lab.traffic(office)? - before).rx_bytes })
+    let seconds_at = |bytes| progress[progress.partition_point(|point| point.0 < bytes)].1;
+    let counted_bytes = (lab.traffic(office)? - before).rx_bytes as f64;
+    Ok(Floor {
+        seconds: seconds_at(received) - seconds_at(received - size_bytes),
+        cold_seconds: seconds_at(size_bytes),
+        uplink_bytes: (counted_bytes * size_bytes as f64 / received as f64) as u64,
+    })
 }
 
 /// Machines that have just started prime their connections. A floor measured beside that would be

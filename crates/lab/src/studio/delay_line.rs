@@ -1,10 +1,12 @@
 //! A long cable: a process that holds each packet between two TUN devices for a fixed time.
 //!
 //! It stands in for netem, which not every kernel has. The devices pass TCP's 64 KiB offloaded
-//! packets whole, so 1 Gbit/s is only about 2,000 packets a second.
+//! packets whole, so 1 Gbit/s is only about 2,000 packets a second. Those that come close together
+//! travel as one train, because waking a thread costs more than copying a packet.
 
 use std::fs::File;
-use std::io::{self, BufRead, BufReader, Read, Write};
+use std::io::{self, BufRead, BufReader, Write};
+use std::ops::Range;
 use std::os::fd::AsRawFd;
 use std::process::{Command, Stdio};
 use std::sync::mpsc;
@@ -12,13 +14,19 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
+use rustix::buffer::spare_capacity;
+use rustix::event::{PollFd, PollFlags, poll};
+use rustix::io::{Errno, retry_on_intr};
 
 use super::state::State;
 use super::{Lab, network, process};
 
 const MAX_PACKET_BYTES: usize = 1 << 17;
+const MAX_TRAIN_BYTES: usize = 4 * MAX_PACKET_BYTES;
 /// Past this the device's own ring fills, and drops.
-const MAX_PACKETS_IN_FLIGHT: usize = 1 << 16;
+const MAX_TRAINS_IN_FLIGHT: usize = 1 << 14;
+/// The most that a busy line adds to a packet's delay, besides the timer's slack.
+const TRAIN_INTERVAL: Duration = Duration::from_micros(150);
 /// A cable does not slow down when the machine is busy.
 const NICENESS: i32 = -20;
 
@@ -66,21 +74,56 @@ pub fn run(arguments: Arguments) -> Result<()> {
     .context("a delay line's device went away")
 }
 
-fn carry(mut from: &File, mut to: &File, delay: Duration) -> io::Result<()> {
-    let (sender, in_flight) = mpsc::sync_channel::<(Instant, Vec<u8>)>(MAX_PACKETS_IN_FLIGHT);
+/// Packets that entered the line together.
+struct Train {
+    bytes: Vec<u8>,
+    packets: Vec<Range<usize>>,
+}
+
+impl Train {
+    fn new() -> Self {
+        Self { bytes: Vec::with_capacity(MAX_TRAIN_BYTES), packets: Vec::new() }
+    }
+
+    /// Replaces its packets with those that are waiting. Returns whether it had room for them all.
+    fn load(&mut self, device: &File) -> io::Result<bool> {
+        self.bytes.clear();
+        self.packets.clear();
+        while self.bytes.len() + MAX_PACKET_BYTES <= MAX_TRAIN_BYTES {
+            let start = self.bytes.len();
+            match rustix::io::read(device, spare_capacity(&mut self.bytes)) {
+                Err(Errno::AGAIN) => return Ok(true),
+                length => self.packets.push(start..start + length?),
+            }
+        }
+        Ok(false)
+    }
+}
+
+fn carry(from: &File, mut to: &File, delay: Duration) -> io::Result<()> {
+    rustix::io::ioctl_fionbio(from, true)?;
+    let (departures, in_flight) = mpsc::sync_channel::<(Instant, Train)>(MAX_TRAINS_IN_FLIGHT);
+    let (returns, spares) = mpsc::channel();
     thread::scope(move |scope| {
         scope.spawn(move || {
-            for (due, packet) in in_flight {
+            for (due, train) in in_flight {
                 thread::sleep(due.saturating_duration_since(Instant::now()));
-                // A device that is down loses the packet, as a cable would.
-                let _ = to.write(&packet);
+                for packet in &train.packets {
+                    // A device that is down loses the packet, as a cable would.
+                    let _ = to.write(&train.bytes[packet.clone()]);
+                }
+                let _ = returns.send(train);
             }
         });
-        let mut buffer = vec![0; MAX_PACKET_BYTES];
         loop {
-            let length = from.read(&mut buffer)?;
-            if sender.send((Instant::now() + delay, buffer[..length].to_vec())).is_err() {
+            retry_on_intr(|| poll(&mut [PollFd::new(from, PollFlags::IN)], None))?;
+            let mut train = spares.try_recv().unwrap_or_else(|_| Train::new());
+            let took_all = train.load(from)?;
+            if departures.send((Instant::now() + delay, train)).is_err() {
                 return Ok(());
+            }
+            if took_all {
+                thread::sleep(TRAIN_INTERVAL);
             }
         }
     })
