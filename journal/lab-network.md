@@ -41,6 +41,24 @@ ratio against it three times too good. The floor's sockets now force 64 MiB buff
 prints what share of the link the floor used. The nodes keep the kernel's defaults, as they would in a
 studio.
 
+## 10 Gbit/s
+
+With 20 ms of round trip, the floor used only 0.67 to 0.90 of a 10 Gbit/s uplink. The guess was that the delay line
+could not keep up. It was wrong: by the quarter second, iperf3 got 2.2, 8.0, 9.6, 9.6 and 9.6 Gbit/s. The loss was TCP's slow start,
+about 0.25 s, which is nothing to 200 GB and a third of a gigabyte's time. So the floor's stream now runs for 30 round trips
+before it is timed, and used 0.950, 0.943 and 0.950 of the link; headers allow 0.956. `cold_stream_seconds` is the
+old figure. The drive gets no run-up, so every ratio over a delayed link is harsher than before.
+
+All this is from a shared machine with a load of 50 to 70:
+
+| | Gbit/s | Cores |
+|---|---|---|
+| The line, waking for each packet and copying it three times | 8.1 to 9.6 | 1.07, 1.07, 1.25 |
+| In trains 0.15 ms apart, copied twice | 8.7 to 9.6 | 0.85, 1.04 |
+| A 25 Gbit/s port, which was left alone (headers allow 23.9) | 18 to 23.6 | 0.82 to 0.94, charged to the sender |
+
+Packets over 64 KiB would make the ports cheaper. They were not tried: a TUN device takes none, and a studio's cards would not have them on.
+
 ## Knowing which processes are ours
 
 `down` must work after `up` was killed halfway, and must never signal a stranger.

@@ -2,6 +2,7 @@
 //! returns a [`Report`].
 
 mod bucket;
+mod cache;
 mod churn;
 mod cores;
 mod crowd;
@@ -56,6 +57,8 @@ enum Benchmark {
     Everyday(everyday::Arguments),
     /// Two workstations take turns at a file, a lock and a database (needs `sqlite3`)
     Turns(turns::Arguments),
+    /// Starting, idling and serving with millions of blocks in the cache
+    Cache(cache::Arguments),
     /// Commit rate, failover and latency of a large hub
     Hub(hub::Arguments),
     /// Reads, saves and repair while machines keep leaving
@@ -106,6 +109,7 @@ impl Caches {
 impl Settings {
     pub(crate) fn apply(&self, mut spec: Spec) -> Spec {
         spec.mount_arguments.extend(self.mount_arguments.iter().cloned());
+        spec.cable_binary = std::env::current_exe().ok();
         Spec { binary: self.binary.clone(), congestion: self.congestion.clone(), ..spec }
     }
 
@@ -133,6 +137,7 @@ pub fn run(arguments: Arguments) -> Result<()> {
         Benchmark::Single(arguments) => single::run(arguments, seed),
         Benchmark::Everyday(arguments) => everyday::run(arguments, seed),
         Benchmark::Turns(arguments) => turns::run(arguments, seed),
+        Benchmark::Cache(arguments) => cache::run(arguments, seed),
         Benchmark::Hub(arguments) => hub::run(arguments, seed),
         Benchmark::Churn(arguments) => churn::run(arguments, seed),
         Benchmark::Day(arguments) => day::run(arguments, seed),

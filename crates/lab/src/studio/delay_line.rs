@@ -47,7 +47,7 @@ impl Lab {
         ends: [(&str, &str); 2],
         rtt: Duration,
     ) -> Result<()> {
-        let mut command = Command::new(&state.binary);
+        let mut command = Command::new(state.spec.cable_binary.as_ref().unwrap_or(&state.binary));
         command.args(["lab", "delay-line", &format!("--one-way={}ns", (rtt / 2).as_nanos())]);
         command.args(ends.iter().flat_map(|&(netns, device)| [netns, device]));
         let log = self.logs().join("delay-lines.log");

@@ -91,6 +91,9 @@ pub struct Spec {
     /// The `rushes` that the nodes run [default: this one]
     #[arg(long, value_name = "FILE")]
     pub binary: Option<PathBuf>,
+    /// The `rushes` that runs the delay lines, if another: builds are compared over the same links.
+    #[arg(skip)]
+    pub cable_binary: Option<PathBuf>,
 }
 
 /// The network between the nodes. With nothing set, they use loopback addresses.
@@ -169,6 +172,7 @@ impl Spec {
             environment: Vec::new(),
             dns_and_dhcp: false,
             binary: None,
+            cable_binary: None,
         }
     }
 

@@ -226,6 +226,12 @@ fn the_desk_benchmark_takes_every_pass_over_the_port() {
     }
 }
 
+#[test]
+fn the_cache_benchmark_finds_every_block_that_it_lists() {
+    let report = bench(&["cache", "--blocks=5000", "--time=100ms"]);
+    assert!(report["listed_seconds"].as_f64() > Some(0.0), "{report}");
+}
+
 fn bench(arguments: &[&str]) -> Value {
     serde_json::from_str(&succeed(rushes(&["lab", "bench"]).args(arguments).arg("--json"))).unwrap()
 }

@@ -226,6 +226,7 @@ fn conditions(
     report.add("lan", arguments.lan.to_string());
     report.add("rtt_ms", arguments.rtt.unwrap_or_default().as_millis());
     report.add("floor_seconds", floor.seconds);
+    report.add("cold_stream_seconds", floor.cold_seconds);
     // Headers take 4%. Much less than that, and the floor is too kind.
     let wire_seconds = size_bytes as f64 * 8.0 / arguments.uplink.bits_per_second as f64;
     report.add("floor_share_of_uplink", wire_seconds / floor.seconds);

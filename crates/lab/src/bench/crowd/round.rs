@@ -121,7 +121,7 @@ impl Round<'_> {
             let download = case.download.then(|| {
                 scope.spawn(|| {
                     thread::sleep(self.part_of_floor(FAULT_WINDOW.start));
-                    meters::floor(lab, &staying[0], self.size_bytes())
+                    meters::plain_stream(lab, &staying[0], self.size_bytes(), Duration::ZERO)
                 })
             });
             let viewings: Vec<Result<Viewing>> =
