@@ -157,6 +157,9 @@ pub struct Roster {
     /// For workstations.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub gossip: Option<crate::gossip::Epoch>,
+    /// What a receipt must carry.
+    #[serde(default)]
+    pub receipt_epoch: u64,
 }
 
 impl Roster {

@@ -31,6 +31,7 @@ pub struct Caller {
     pub author: Author,
     pub user: User,
     pub office: Option<String>,
+    pub role: Role,
 }
 
 impl Caller {
@@ -48,7 +49,7 @@ impl Caller {
         };
         let author =
             Author { user: user.name.clone(), workstation: member.name, machine: member.id };
-        Ok(Self { author, user, office: member.office })
+        Ok(Self { author, user, office: member.office, role: member.role })
     }
 
     pub fn may(&self, access: Access, project: FileId) -> bool {
@@ -62,6 +63,11 @@ impl Caller {
             Some(held) if held < access => Err(Refusal::Forbidden),
             Some(_) => Ok(()),
         }
+    }
+
+    /// Or a studio admin.
+    pub fn require_store(&self) -> Result<(), Refusal> {
+        if self.role == Role::Store { Ok(()) } else { self.require_admin() }
     }
 
     pub fn require_admin(&self) -> Result<(), Refusal> {

@@ -43,3 +43,18 @@ pub const MAX_HISTORY_SEARCH: usize = 4096;
 /// How many of the versions that were deleted or renamed away a name remembers, besides the last
 /// that each machine took.
 pub const MAX_REMOVALS: usize = 16;
+
+const DAY: Duration = Duration::from_hours(24);
+const WEEK: Duration = DAY.saturating_mul(7);
+/// A program can defeat the check of its base, so what it replaced must stay long enough to be missed.
+pub const MIN_RETENTION: Duration = WEEK;
+/// A shorter retention starts this long after it is chosen.
+pub const RETENTION_NOTICE: Duration = WEEK;
+pub const ROUND_INTERVAL: Duration = DAY;
+pub const FAILED_ROUND_REST: Duration = Duration::from_hours(1);
+/// After the hub's restore no round runs unasked for this long, as the restore may be a mistake.
+pub const RECOVERY_REST: Duration = WEEK;
+/// A workstation that has not renewed for this long stops holding newer versions.
+pub const SPAN_SILENCE: Duration = DAY.saturating_mul(2);
+pub const MAX_HELD_ROOTS: usize = 4096;
+pub const MAX_PROBLEM_BYTES: usize = 1024;

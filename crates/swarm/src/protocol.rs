@@ -21,7 +21,7 @@ use crate::{Cause, upkeep};
 pub(crate) struct Peers;
 
 impl Protocol for Peers {
-    const NAME: &'static str = "rushes-peers/3";
+    const NAME: &'static str = "rushes-peers/4";
     const MAX_PAYLOAD_BYTES: usize = MAX_BLOCK_BYTES;
     const CALLERS: &'static [Role] = &[Role::Workstation];
     type Request = Request;

@@ -319,7 +319,7 @@ async fn a_holder_that_claims_blocks_and_never_archives_them_is_passed_over() {
     let (holder, (identity, _, address)) = (rig.honest_machine(), rig.join_gossip());
     let claim = |_, request: Message<Request>, responder: Responder<Peers>| {
         let response = match request.head {
-            Request::Upkeep(upkeep::Request::Check(ids)) => {
+            Request::Upkeep(upkeep::Request::Check(ids, _)) => {
                 let standing = rushes_cache::Standing { class: Class::Last, protected: true };
                 Response::Upkeep(upkeep::Response::Checked(upkeep::Checked {
                     disk: DiskId(1),

@@ -76,6 +76,7 @@ pub(crate) async fn follow_roster(parts: Arc<Parts>, stores: watch::Sender<Vec<S
     loop {
         let roster = rosters.borrow_and_update().clone();
         stores.send_replace(store_addresses(&roster));
+        parts.swarm.set_receipt_epoch(roster.receipt_epoch);
         let find = async |peer: &Contact| {
             Some((peer.id, timeout(NAME_PATIENCE, resolve(&peer.address)).await.ok()??))
         };

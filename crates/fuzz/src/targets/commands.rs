@@ -64,7 +64,7 @@ pub fn answer(requests: Vec<Request>) -> Vec<Response> {
             Request::Submit { submissions, .. } => Command::Submit { actor, submissions },
             Request::Manage { action, .. } => Command::Manage { actor, action },
             Request::Archived(roots) => {
-                Command::Archived { roots: roots.iter().map(|r| r.0).collect() }
+                Command::Archived { roots: roots.iter().map(|r| r.0).collect(), epoch: 0 }
             }
             Request::Query { query: asked, .. } => {
                 let answer = query(&tables, &actor, &asked);

@@ -1,8 +1,8 @@
 //! Which answer carries pages of which item.
 
 use rushes_ledger::{
-    Answer, Entry, Invitation, Located, Member, Page, Reservation, RestoreStep, Unarchived, User,
-    Version, WarmOrder,
+    Answer, Appraisal, Entry, Invitation, Located, Member, Page, Reservation, RestoreStep,
+    Unarchived, User, Version, WarmOrder,
 };
 
 /// An item that the hub gives out in pages.
@@ -34,4 +34,7 @@ paged! {
     Invitation => Invitations,
     WarmOrder => WarmOrders,
     Unarchived => Unarchived,
+    Appraisal => Appraisals,
+    rushes_format::BlockId => HeldBlocks,
+    u64 => HeldDrafts,
 }

@@ -45,6 +45,7 @@ struct State {
     activity: Activity,
     leading_since: Option<Instant>,
     standing: Option<HubStanding>,
+    receipt_epoch: u64,
     rosters_are_stale: bool,
     gossip_seed: [u8; 32],
     /// Kept, as it is slow to work out.
@@ -201,6 +202,7 @@ impl Directory {
     pub async fn keep_beacon_lit(&self, replica: &Replica) {
         loop {
             let (status, standing) = (replica.status(), replica.standing());
+            let receipt_epoch = ledger::bucket_record(&replica.local_view()).epoch;
             let leader = match status.waiting_for {
                 Some(what) => Err(Unavailable::Waiting(what).into()),
                 None if replica.is_leader() => Ok(Leader::Here),
@@ -209,8 +211,9 @@ impl Directory {
             self.beacon.send_if_modified(|beacon| {
                 let common = beacon.common.clone();
                 let mut state = self.state.lock();
-                state.rosters_are_stale |= state.standing != standing;
-                state.standing = standing;
+                state.rosters_are_stale |=
+                    state.standing != standing || state.receipt_epoch != receipt_epoch;
+                (state.standing, state.receipt_epoch) = (standing, receipt_epoch);
                 state.refresh_rosters(beacon);
                 let since = state.leading_since.unwrap_or_else(Instant::now);
                 state.leading_since = (leader == Ok(Leader::Here)).then_some(since);
@@ -268,6 +271,7 @@ impl State {
             milestone: None,
             revoked: revoked.iter().map(|member| member.id).collect(),
             gossip: None,
+            receipt_epoch: self.receipt_epoch,
         };
         let number = revoked.iter().filter(|member| member.role == Role::Workstation).count();
         let known = self.gossip.filter(|it| it.number == number);

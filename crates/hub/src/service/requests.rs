@@ -133,10 +133,9 @@ impl Service {
         if !(is_of_leases && ledger::knows(&self.replica.applied_view(), seen)) {
             self.view_including(seen).await?;
         }
-        let epoch = ledger::bucket_record(&self.replica.applied_view()).epoch;
         self.require_occupant(actor.machine, occupant).await?;
         for submission in &mut submissions {
-            self.drop_false_receipt(submission, epoch);
+            self.drop_false_receipt(submission);
         }
         metrics::counter!("rushes_hub_submissions_total").increment(submissions.len() as u64);
         let (position, outcomes) = self.judge(actor, submissions).await?;
@@ -144,21 +143,15 @@ impl Service {
     }
 
     /// The ledger has no key, and believes any store receipt that reaches it.
-    fn drop_false_receipt(&self, submission: &mut Submission, epoch: u64) {
+    fn drop_false_receipt(&self, submission: &mut Submission) {
         let content = match &submission.operation.change {
             Change::Put(put) => put.content.blocks(),
             _ => None,
         };
         submission.receipt.take_if(|receipt| {
-            matches!(receipt, Receipt::Store { .. })
-                && !content.is_some_and(|file| self.is_current(receipt, file.root, epoch))
+            !matches!(receipt, Receipt::Office { .. })
+                && !content.is_some_and(|file| self.receipts.confirms(file.root, receipt))
         });
-    }
-
-    /// A store that is cut off may not know that the studio has given its bucket up.
-    fn is_current(&self, receipt: &Receipt, root: BlockId, current: u64) -> bool {
-        matches!(receipt, Receipt::Store { epoch, .. } if *epoch == current)
-            && self.receipts.confirms(root, receipt)
     }
 
     async fn query(&self, asker: Actor, query: Query, at_least: Position) -> Reply {
@@ -196,11 +189,18 @@ impl Service {
 
     pub(super) async fn archived(&self, roots: Vec<(BlockId, Receipt)>) -> Reply {
         let epoch = ledger::bucket_record(&self.replica.applied_view()).epoch;
-        if !roots.iter().all(|(root, receipt)| self.is_current(receipt, *root, epoch)) {
+        let is_current = |(root, receipt): &(BlockId, Receipt)| {
+            matches!(receipt, Receipt::Store { .. })
+                && receipt.epoch() == epoch
+                && self.receipts.confirms(*root, receipt)
+        };
+        if !roots.iter().all(is_current) {
             return Err(Refusal::Invalid("a receipt is not the store's".into()).into());
         }
         let roots = roots.into_iter().map(|(root, _)| root).collect();
-        Ok(Response::Position(self.commit(Command::Archived { roots }, Wait::Always).await?.0))
+        Ok(Response::Position(
+            self.commit(Command::Archived { roots, epoch }, Wait::Always).await?.0,
+        ))
     }
 
     async fn catch_up(&self, asker: Role) -> Reply {

@@ -23,6 +23,8 @@ pub(super) enum Wait {
 impl Wait {
     pub fn for_action(sender: Role, action: &Action) -> Self {
         match action {
+            // Blocks are deleted on the strength of these, so no restore may lose one.
+            Action::Keep(_) => Self::Always,
             // It may not serve until it has the answer, and says it again to a hub that lacks it.
             _ if sender == Role::Store => Self::Never,
             Action::Revoke(_) | Action::SetAddress(_) => Self::UnlessAway,

@@ -1,10 +1,8 @@
 //! Which bucket is the studio's, and what tells it from a copy of it.
 
-use rushes_format::Role;
-
 use super::members::label;
 use super::{Step, invalid};
-use crate::access::{Caller, member};
+use crate::access::Caller;
 use crate::rows::{Rows, RowsMut};
 use crate::{BucketRecord, Refusal, Tables, TablesMut, keys};
 
@@ -23,7 +21,7 @@ impl<T: TablesMut> Step<'_, T> {
         id: &str,
         replace: bool,
     ) -> Result<(), Refusal> {
-        self.require_store(caller)?;
+        caller.require_store()?;
         let id = label("bucket", id)?;
         match self.tables.row::<String>(keys::BUCKET) {
             Some(known) if known == id => return Ok(()),
@@ -48,7 +46,7 @@ impl<T: TablesMut> Step<'_, T> {
         (after, stamp): (Option<[u8; 16]>, [u8; 16]),
         is_copy: bool,
     ) -> Result<(), Refusal> {
-        self.require_store(caller)?;
+        caller.require_store()?;
         let record = bucket_record(self.tables);
         if self.tables.row::<String>(keys::BUCKET).as_deref() != Some(id) || record.stamp != after {
             return Err(invalid("the bucket has been stamped or replaced since"));
@@ -61,13 +59,6 @@ impl<T: TablesMut> Step<'_, T> {
                 .put_row(keys::BUCKET_RECORD, &BucketRecord { stamp: Some(stamp), ..record });
         }
         Ok(())
-    }
-
-    fn require_store(&self, caller: &Caller) -> Result<(), Refusal> {
-        match member(self.tables, caller.author.machine) {
-            Some(member) if member.role == Role::Store => Ok(()),
-            _ => caller.require_admin(),
-        }
     }
 
     /// By the time, so that a hub that has been restored does not use an epoch again.

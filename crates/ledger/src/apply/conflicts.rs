@@ -205,6 +205,9 @@ impl<T: TablesMut> Step<'_, T> {
         let item = item.ok_or_else(|| {
             invalid(format!("it has no version {version} with content; see `rushes history`"))
         })?;
+        if item.expired.is_some() {
+            return Err(invalid(format!("its version {version} has expired")));
+        }
         if is_folder
             && let Some(twin) = self.occupant(&site, &old.entry.name)
             && twin.entry.is_folder()

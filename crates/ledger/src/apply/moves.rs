@@ -186,6 +186,9 @@ impl<T: TablesMut> Step<'_, T> {
         base: Base,
     ) -> Result<Verdict, Stop> {
         op.caller.require(Access::Editor, self.project(&other.entry))?;
+        if seen.expired.is_some() {
+            return Err(Refusal::NameTaken.into());
+        }
         self.require_changeable(op, other, None)?;
         self.require_clearable(op, from)?;
         let item = self.item(op, VersionKind::Saved, seen.content.clone(), &seen.attributes);

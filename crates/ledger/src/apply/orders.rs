@@ -6,7 +6,7 @@ use rushes_format::{BlockId, FileRef, Receipt, Role};
 
 use super::folders::Site;
 use super::members::label;
-use super::{Step, invalid};
+use super::{Step, bucket_record, invalid};
 use crate::access::{Caller, member};
 use crate::limits::{MAX_LISTED_IDS, OFFICE_RECEIPT_HOLDERS};
 use crate::rows::{Rows, RowsMut};
@@ -25,15 +25,39 @@ impl<T: TablesMut> Step<'_, T> {
         put: &Put,
         receipt: Option<&'r Receipt>,
     ) -> Result<Option<&'r Receipt>, Hold> {
-        match receipt.filter(|receipt| self.is_sound(caller, receipt)) {
+        let receipt = receipt.filter(|receipt| self.is_sound(caller, receipt));
+        let receipt = receipt.filter(|receipt| match receipt {
+            Receipt::Quick { base, .. } => self.has_unexpired(site, put, *base),
+            _ => true,
+        });
+        match receipt {
             _ if put.content.blocks().is_none() => Ok(None),
             None if !self.is_inherited(caller, site, put) => Err(Hold::NoReceipt),
             sound => Ok(sound),
         }
     }
 
+    /// Under the fifth edition the service checked this, before it proposed.
+    pub(super) fn is_current_epoch(&self, epoch: u64) -> bool {
+        self.is_fifth() || epoch == bucket_record(self.tables).epoch
+    }
+
+    /// Whether the file at the save's name, or at its source, has such a version.
+    fn has_unexpired(&mut self, site: &Site, put: &Put, root: BlockId) -> bool {
+        let there = self.file_at(site, &put.at.name);
+        let there = there.or_else(|| Some(self.last_at(site, &put.at)?.file));
+        let source = put.from.as_ref().and_then(|from| self.source(from));
+        there.iter().chain(&source).flat_map(|it| self.tables.history_backwards(it)).any(|it| {
+            let blocks = it.content.and_then(|content| content.blocks());
+            it.expired.is_none() && blocks.is_some_and(|blocks| blocks.root == root)
+        })
+    }
+
     pub(super) fn is_sound(&self, caller: &Caller, receipt: &Receipt) -> bool {
-        let Receipt::Office { holders } = receipt else { return true };
+        if !self.is_current_epoch(receipt.epoch()) {
+            return false;
+        }
+        let Receipt::Office { holders, .. } = receipt else { return true };
         let machines: BTreeSet<_> = holders.iter().map(|holder| holder.machine).collect();
         let counted = machines.into_iter().filter(|&machine| {
             machine != caller.author.machine
@@ -55,6 +79,7 @@ impl<T: TablesMut> Step<'_, T> {
         });
         base.into_iter().chain(source).any(|(stored, version)| {
             version.content.as_ref() == Some(&put.content)
+                && version.expired.is_none()
                 && caller.may(Access::Viewer, self.project(&stored.entry))
         })
     }
@@ -66,7 +91,11 @@ impl<T: TablesMut> Step<'_, T> {
         content: FileRef,
         receipt: &Receipt,
     ) {
-        let Receipt::Office { holders } = receipt else { return self.mark_archived(content.root) };
+        let holders = match receipt {
+            Receipt::Store { .. } => return self.mark_archived(content.root),
+            Receipt::Quick { .. } => Vec::new(),
+            Receipt::Office { holders, .. } => holders.clone(),
+        };
         let key = keys::unarchived(content.root);
         self.head.totals.unarchived += u64::from(self.tables.get(&key).is_none());
         let row = Unarchived {
@@ -75,7 +104,7 @@ impl<T: TablesMut> Step<'_, T> {
             file,
             author: caller.author.clone(),
             office: caller.office.clone(),
-            holders: holders.clone(),
+            holders,
             committed: self.now(),
         };
         self.tables.put_row(&key, &row);
@@ -87,6 +116,15 @@ impl<T: TablesMut> Step<'_, T> {
             self.tables.delete(&key);
             self.head.totals.unarchived -= 1;
             self.announce(Audience::Everyone, News::Archived(root));
+        }
+    }
+
+    /// The version of `file` that has this root will never be archived.
+    pub(super) fn stop_awaiting(&mut self, root: BlockId, file: FileId) {
+        let key = keys::unarchived(root);
+        if self.tables.row::<Unarchived>(&key).is_some_and(|it| it.file == file) {
+            self.tables.delete(&key);
+            self.head.totals.unarchived -= 1;
         }
     }
 

@@ -122,6 +122,7 @@ impl<T: TablesMut> Step<'_, T> {
         let former =
             put.replaced.and_then(|it| self.missed_in(op, it, &put.at.name, base, &put.content));
         missed.extend(former.map(|last| (last.file.entry, last.version)));
+        missed.retain(|(_, it)| it.expired.is_none());
         missed
     }
 

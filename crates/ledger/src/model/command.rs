@@ -37,8 +37,12 @@ pub enum Command {
     Found(Applicant),
     /// Replied to with [`Reply::Joined`].
     Join { invitation: InvitationId, applicant: Applicant },
-    /// The service has checked a store receipt for each of these roots.
-    Archived { roots: Vec<BlockId> },
+    /// The service has checked a store receipt of `epoch` for each of these roots.
+    Archived {
+        roots: Vec<BlockId>,
+        #[serde(default)]
+        epoch: u64,
+    },
     /// A clock that was ahead has been corrected. Nothing else makes log time decrease.
     TurnTimeBack(crate::Time),
 }
@@ -109,6 +113,7 @@ pub enum Action {
     Heed(crate::Register),
     /// Every register in the bucket has been heeded.
     StopAwaitingRegisters,
+    Keep(crate::Keeping),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -66,6 +66,11 @@ impl Entry {
         saved_or_committed(self.saved, self.committed)
     }
 
+    /// Whether this item of its history is the current version, or a side.
+    pub fn shows(&self, version: u64) -> bool {
+        self.version == version || self.sides.iter().any(|side| side.version == version)
+    }
+
     pub fn is_conflicted(&self) -> bool {
         !self.sides.is_empty()
     }
@@ -239,6 +244,9 @@ pub struct Version {
     /// When its author made it, by their clock. Zero if an earlier release recorded it.
     #[serde(default)]
     pub saved: Time,
+    /// The collector's round in which it expired. Its key is then blank, and its blocks may be gone.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub expired: Option<u64>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -126,6 +126,26 @@ pub enum Query {
     Whereabouts(DrivePath),
     /// [`Answer::Lock`]: the asker's own lock on a file, if another machine is waiting for it.
     WantedLock(FileId),
+    /// A project's retention, if it has chosen one.
+    Policy(FileId),
+    /// For studio admins and stores: every version that has blocks, until those are collected. With a
+    /// trial, for that project's admins: its versions, as they would fare under that retention.
+    Appraisals {
+        trial: Option<(FileId, crate::Retention)>,
+        from: Cursor,
+    },
+    /// For studio admins and stores: the state of the collector's rounds, and the receipts' epoch.
+    Collection,
+    /// Every workstation's.
+    Spans,
+    /// For studio admins and stores: see [`crate::Keeping::HoldBlocks`].
+    HeldBlocks {
+        from: Cursor,
+    },
+    /// The numbers under which the asker holds blocks.
+    HeldDrafts {
+        from: Cursor,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -153,6 +173,12 @@ pub enum Answer {
     Lock(Option<LockMode>),
     Bucket(Option<(String, BucketRecord)>),
     Whereabouts(DrivePath),
+    Policy(Option<crate::Policy>),
+    Appraisals(Page<crate::Appraisal>),
+    Collection(Option<Box<crate::Collection>>, u64),
+    Spans(Vec<crate::Span>),
+    HeldBlocks(Page<BlockId>),
+    HeldDrafts(Page<u64>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -1,5 +1,6 @@
 //! Answering questions. Every name and key passes the asker's rights on its way out.
 
+mod keeping;
 mod occupants;
 mod outline;
 mod walk;
@@ -12,11 +13,12 @@ use self::walk::{Reach, walk};
 use crate::access::Caller;
 use crate::limits::{MAX_FORMER_IDS, MAX_LISTED_IDS, MAX_PAGE_BYTES};
 use crate::rows::{Rows, knows};
+use crate::tenure::{collection, spans};
 use crate::tree::{Stored, Tree};
 use crate::{
-    Access, Actor, Answer, AuditRecord, ByteBuf, Change, Cursor, DrivePath, Entry, FileId,
-    Invitation, Located, Page, Query, Refusal, Reservation, RestoreStep, Seen, Tables, Time,
-    Unarchived, User, Version, WarmOrder, keys,
+    Access, Actor, Answer, AuditRecord, ByteBuf, Change, Collection, Cursor, DrivePath, Entry,
+    FileId, Invitation, Located, Page, Query, Refusal, Reservation, RestoreStep, Seen, Tables,
+    Time, Unarchived, User, Version, WarmOrder, keys,
 };
 
 /// Answers with only what `asker` may see. The answer holds at [`crate::position`].
@@ -43,14 +45,14 @@ pub fn query(tables: &impl Tables, asker: &Actor, query: &Query) -> Result<Answe
         Query::Conflicts { under, from } => Answer::Files(view.conflicts(*under, from)?),
         Query::Trash { under, from } => {
             let trashed =
-                |stored: Stored| stored.deleted.is_some().then(|| view.locate(stored)).flatten();
+                |stored: Stored| view.is_in_trash(&stored).then(|| view.locate(stored)).flatten();
             Answer::Files(walk(&view, view.start(*under)?, Reach::Trash, from, trashed)?)
         }
         Query::LastInTrash { under, from } => {
             let last = |it: Stored| {
                 let departed = tables.departed(it.entry.parent, &it.entry.name);
                 let is_last = departed.is_none_or(|last| last.file == it.entry.id);
-                (it.deleted.is_some() && is_last).then(|| view.locate(it)).flatten()
+                (view.is_in_trash(&it) && is_last).then(|| view.locate(it)).flatten()
             };
             Answer::Files(walk(&view, view.start(*under)?, Reach::Trash, from, last)?)
         }
@@ -135,6 +137,19 @@ pub fn query(tables: &impl Tables, asker: &Actor, query: &Query) -> Result<Answe
         Query::Bucket => {
             Answer::Bucket(tables.row(keys::BUCKET).map(|id| (id, crate::bucket_record(tables))))
         }
+        Query::Policy(project) => Answer::Policy(tables.row(&keys::policy(view.start(*project)?))),
+        Query::Appraisals { trial, from } => Answer::Appraisals(view.appraisals(*trial, from)?),
+        Query::Collection => {
+            caller.require_store()?;
+            let recovered = crate::loss_noted_at(tables);
+            let all = collection(tables).map(|it| Box::new(Collection { recovered, ..it }));
+            Answer::Collection(all, crate::bucket_record(tables).epoch)
+        }
+        Query::Spans => Answer::Spans(spans(tables)),
+        Query::HeldBlocks { from } => Answer::HeldBlocks(view.held_blocks(from)?),
+        Query::HeldDrafts { from } => {
+            Answer::HeldDrafts(tables.page(&keys::held_drafts(caller.author.machine), from))
+        }
         Query::Totals => Answer::Totals(tables.head().totals),
     })
 }
@@ -172,6 +187,12 @@ impl<T: Tables> View<'_, T> {
 
     fn find(&self, id: FileId) -> Option<Located> {
         self.locate(self.tables.stored(id)?)
+    }
+
+    /// It is deleted, and has not expired.
+    fn is_in_trash(&self, stored: &Stored) -> bool {
+        let last = || self.tables.version(stored.entry.id, stored.entry.version);
+        !stored.is_live() && last().is_none_or(|it| it.expired.is_none())
     }
 
     fn sees(&self, id: FileId) -> bool {
@@ -232,7 +253,16 @@ impl<T: Tables> View<'_, T> {
             let own = self.tables.stored(under).and_then(|stored| self.restore_step(stored, at));
             page.items.splice(..0, own);
         }
-        Ok(page)
+        let has_expired = |step: &&RestoreStep| {
+            matches!(step.change, Change::Restore { file, version, .. }
+                if self.tables.version(file, version).is_some_and(|it| it.expired.is_some()))
+        };
+        match page.items.iter().find(has_expired) {
+            Some(RestoreStep { path, .. }) => Err(Refusal::Invalid(format!(
+                "the version that {path} had then has expired; see `rushes history`"
+            ))),
+            None => Ok(page),
+        }
     }
 
     fn restore_step(&self, stored: Stored, at: Time) -> Option<RestoreStep> {

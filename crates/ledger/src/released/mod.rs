@@ -133,7 +133,7 @@ impl<'a, T: TablesMut> Step<'a, T> {
             Command::Found(applicant) => self.found(applicant).map(drop),
             Command::Join { invitation, applicant } => self.join(*invitation, applicant).map(drop),
             Command::TurnTimeBack(_) => Err(Refusal::Forbidden),
-            Command::Archived { roots } => {
+            Command::Archived { roots, .. } => {
                 roots.iter().for_each(|&root| self.mark_archived(root));
                 Ok(())
             }

@@ -33,7 +33,7 @@ impl<T: TablesMut> Step<'_, T> {
     }
 
     pub(super) fn is_sound(&self, caller: &Caller, receipt: &Receipt) -> bool {
-        let Receipt::Office { holders } = receipt else { return true };
+        let Receipt::Office { holders, .. } = receipt else { return true };
         let machines: BTreeSet<_> = holders.iter().map(|holder| holder.machine).collect();
         let counted = machines.into_iter().filter(|&machine| {
             machine != caller.author.machine
@@ -62,7 +62,9 @@ impl<T: TablesMut> Step<'_, T> {
         content: FileRef,
         receipt: &Receipt,
     ) {
-        let Receipt::Office { holders } = receipt else { return self.mark_archived(content.root) };
+        let Receipt::Office { holders, .. } = receipt else {
+            return self.mark_archived(content.root);
+        };
         let key = keys::unarchived(content.root);
         self.head.totals.unarchived += u64::from(self.tables.get(&key).is_none());
         let row = Unarchived {

@@ -342,6 +342,7 @@ impl<T: TablesMut> Step<'_, T> {
             committed: deletion.committed,
             purpose: Purpose::Edit,
             saved: deletion.committed,
+            expired: None,
         };
         Side::of(if deleted == stored.entry.id { item } else { self.record(stored, item) }, reason)
     }

@@ -62,6 +62,7 @@ impl<T: TablesMut> Step<'_, T> {
             committed,
             purpose,
             saved,
+            expired: None,
         }
     }
 

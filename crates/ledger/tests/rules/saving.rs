@@ -74,7 +74,7 @@ fn an_office_receipt_needs_three_other_machines_and_is_marked_until_archived() {
     let mut save = studio.submission(save_of(&v1, 2));
     let mut send = |machines: [u64; 3]| {
         let holders = machines.map(|id| Holder { machine: MachineId(id), disk: DiskId(0) }).into();
-        save.receipt = Some(Receipt::Office { holders });
+        save.receipt = Some(Receipt::Office { holders, epoch: 0 });
         studio.resend(A, &save)
     };
     for too_few in [[1, 2, 3], [2, 2, 3], [2, 3, 99]] {
@@ -85,7 +85,7 @@ fn an_office_receipt_needs_three_other_machines_and_is_marked_until_archived() {
     let roots = vec![BlockId([1; 32]), BlockId([2; 32])];
     let question = Query::UnarchivedAmong(roots.clone());
     assert_eq!(studio.ask(A, question.clone()), Ok(Answer::Roots(vec![roots[1]])));
-    studio.run(Command::Archived { roots });
+    studio.run(Command::Archived { roots, epoch: 0 });
     assert_eq!(studio.ask(A, question), Ok(Answer::Roots(Vec::new())));
     assert_eq!(studio.totals().unarchived, 0);
 }

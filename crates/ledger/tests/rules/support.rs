@@ -145,7 +145,8 @@ impl Studio {
             _ => Vec::new(),
         };
         let proof = Proof { loaded, ..Proof::default() };
-        Submission { receipt: Some(RECEIPT), proof, ..operation.into() }
+        let receipt = Receipt::Store { epoch: bucket_record(&self.tables).epoch, proof: [0; 32] };
+        Submission { receipt: Some(receipt), proof, ..operation.into() }
     }
 
     pub fn submit(&mut self, machine: MachineId, submissions: &[Submission]) -> Vec<Outcome> {

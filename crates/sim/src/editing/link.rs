@@ -301,7 +301,7 @@ impl Run {
                 world.store.borrow_mut().seal(&bytes)
             }
         };
-        let receipt = Receipt::Store { epoch: 0, proof: [0; 32] };
+        let receipt = Receipt::Store { epoch: world.hub.borrow().receipt_epoch(), proof: [0; 32] };
         self.with_drive(|drive, now| drive.handle_published(now, source, file, receipt));
     }
 

@@ -56,8 +56,8 @@ async fn save(author: Rc<Process>) {
         short = vouchers.short();
         if short.is_empty() {
             world.pause_ms(1..50).await;
-            trace!(world, "{:?} commits {blocks:?} on {:?}", author.id, vouchers.receipt());
-            world.count(if vouchers.receipt().is_some() {
+            trace!(world, "{:?} commits {blocks:?} on {:?}", author.id, vouchers.receipt(0));
+            world.count(if vouchers.receipt(0).is_some() {
                 "LAN-first commits"
             } else {
                 "store-first commits"

@@ -260,8 +260,14 @@ impl Swarm {
             cache.standing(id).filter(|own| own.protected).and_then(|_| cache.peek(id))
         };
         let Some(block) = self.on_disk(protected).await.flatten() else { return Ok(()) };
+        let epoch = self.0.upkeep.epochs.vouched().await;
         self.upload(&block, urgency, Some(self.0.upkeep.archive.protected_since(id))).await?;
-        if self.on_disk(move |cache| cache.release(id)).await.is_some() {
+        let Some(unchanged) = self.0.upkeep.epochs.keep_at(epoch).await else { return Ok(()) };
+        let release = move |cache: &rushes_cache::Cache| {
+            let _unchanged = unchanged;
+            cache.release(id)
+        };
+        if self.on_disk(release).await.is_some() {
             self.0.upkeep.archive.archived_count.fetch_add(1, Relaxed);
             self.0.upkeep.placed.handle_archived(id);
         }

@@ -43,8 +43,8 @@ pub(crate) enum Request {
     Hold(Order, Due, Option<Duration>),
     /// Answered by `Block`, from this machine alone, or by `Noted` if it has none.
     Give(BlockId, Due),
-    /// Answered by `Checked`.
-    Check(Vec<BlockId>),
+    /// Answered by `Checked`. It has the receipts' epoch, as the asker knows it.
+    Check(Vec<BlockId>, u64),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -106,7 +106,7 @@ impl Swarm {
             Request::Warm { .. } => WARMING_TIMEOUT,
             Request::Hold(..) => ORDER_TIMEOUT,
             Request::Give(..) => TRANSFER_TIMEOUT,
-            Request::Announce(_) | Request::Where(_) | Request::Check(_) => QUESTION_TIMEOUT,
+            Request::Announce(_) | Request::Where(_) | Request::Check(..) => QUESTION_TIMEOUT,
         };
         let mut rosters = self.0.office.watch();
         let member: Member = *rosters.borrow().member(to)?;
@@ -134,7 +134,7 @@ impl Swarm {
     pub(super) async fn ask_each(
         &self,
         questions: Questions,
-        request: fn(Vec<BlockId>) -> Request,
+        request: impl Fn(Vec<BlockId>) -> Request + Copy,
         mut heard: impl FnMut(MachineId, Vec<BlockId>, Response),
     ) {
         let mut asking = Vec::new();
@@ -165,14 +165,15 @@ impl Swarm {
                 standing.inspect(|&standing| found(id, standing, machine, &checked));
             }
         };
-        self.ask_each(questions, Request::Check, heard).await;
+        self.ask_each(questions, |ids| Request::Check(ids, self.receipt_epoch()), heard).await;
     }
 
     /// `None` if the disk is stuck, although it may still answer for names from memory.
-    async fn confirm_copies(&self, ids: Vec<BlockId>) -> Option<Vec<Option<Standing>>> {
+    async fn confirm_copies(&self, ids: Vec<BlockId>, epoch: u64) -> Option<Vec<Option<Standing>>> {
         let confirm =
             |cache: &Cache| ids.into_iter().take(MAX_IDS).map(|id| cache.confirm(id)).collect();
         (!self.is_disk_stuck()).then_some(())?;
+        self.0.upkeep.epochs.vouch_at(epoch).await;
         self.on_disk(confirm).await
     }
 
@@ -204,13 +205,13 @@ impl Swarm {
                     }
                     None => Response::Noted,
                 },
-                Request::Check(ids) => Response::Checked(Checked {
+                Request::Check(ids, epoch) => Response::Checked(Checked {
                     disk: self.cache().disk_id(),
                     is_leaving: self.0.upkeep.is_leaving.load(Relaxed),
                     reaches_store: self.0.store.is_reachable(),
                     is_paced: self.0.upkeep.archive.is_paced(),
                     archived_count: self.0.upkeep.archive.archived_count.load(Relaxed),
-                    standings: self.confirm_copies(ids).await.unwrap_or_default(),
+                    standings: self.confirm_copies(ids, epoch).await.unwrap_or_default(),
                 }),
             };
             Message { head, payload }

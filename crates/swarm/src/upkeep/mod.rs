@@ -13,6 +13,7 @@
 
 mod archive;
 mod deferring;
+mod epochs;
 mod holding;
 mod keeping;
 mod messages;
@@ -97,6 +98,7 @@ pub(crate) struct Upkeep {
     warming: Mutex<HashMap<BlockId, Vec<oneshot::Sender<()>>>>,
     holding: holding::Holding,
     archive: archive::Archive,
+    epochs: epochs::Epochs,
     placed: placed::Placed,
     disk: Lane,
     losses: broadcast::Sender<BlockId>,
@@ -121,6 +123,7 @@ impl Upkeep {
             warming: Mutex::default(),
             holding: holding::Holding::default(),
             archive: archive::Archive::default(),
+            epochs: epochs::Epochs::default(),
             placed: placed::Placed::default(),
             disk: Lane::new(DISK_CALLS_AT_ONCE, DISK_PATIENCE),
             losses: broadcast::Sender::new(MAX_UNHEARD_LOSSES),

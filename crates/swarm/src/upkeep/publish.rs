@@ -58,6 +58,8 @@ impl From<StoreError> for PublishError {
 pub struct Publication {
     swarm: Swarm,
     size_hint: u64,
+    /// From before the store was asked about any of them.
+    epoch: u64,
     staged_since: Option<Instant>,
     added_bytes: AtomicU64,
     window: Arc<Semaphore>,
@@ -82,6 +84,7 @@ impl Swarm {
         Publication {
             swarm: self.clone(),
             size_hint,
+            epoch: self.receipt_epoch(),
             staged_since: None,
             added_bytes: AtomicU64::new(0),
             window: Arc::new(Semaphore::new(BLOCKS_AT_ONCE as usize)),
@@ -219,7 +222,7 @@ impl Publication {
                 Err(error) => return Err(error.into()),
             }
         }
-        self.swarm.gather_receipt(root, delivered).await
+        self.swarm.gather_receipt(root, delivered, self.epoch).await
     }
 
     fn check_progress(&self) -> Result<(), PublishError> {

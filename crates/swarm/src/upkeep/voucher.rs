@@ -22,6 +22,7 @@ impl Swarm {
         &self,
         root: BlockId,
         mut known: Whereabouts,
+        epoch: u64,
     ) -> Result<Receipt, PublishError> {
         let mut unconfirmed = self.unconfirmed_blocks(root, &known).await?;
         for round in 1..=MAX_ROUNDS + 1 {
@@ -33,7 +34,7 @@ impl Swarm {
                 vouchers.handle_stored(id);
                 unconfirmed.remove(&id);
             }
-            if let Some(receipt) = vouchers.receipt() {
+            if let Some(receipt) = vouchers.receipt(epoch) {
                 return Ok(receipt);
             }
             if lacking.is_empty() || round > MAX_ROUNDS {

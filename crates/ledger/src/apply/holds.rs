@@ -1,0 +1,109 @@
+//! What workstations hold. No clock ends a hold: only its machine does, or an administrator.
+
+use rushes_format::{BlockId, MachineId};
+
+use super::{Step, invalid};
+use crate::access::{Caller, member};
+use crate::limits::{MAX_HELD_ROOTS, MAX_LISTED_IDS, ROUND_INTERVAL, SPAN_SILENCE};
+use crate::rows::{Rows, RowsMut};
+use crate::tenure::{span, spans};
+use crate::{Refusal, Span, TablesMut, Time, keys};
+
+impl<T: TablesMut> Step<'_, T> {
+    pub(super) fn renew_span(
+        &mut self,
+        machine: MachineId,
+        since: Time,
+        roots: &[BlockId],
+    ) -> Result<(), Refusal> {
+        if roots.len() > MAX_HELD_ROOTS {
+            return Err(invalid(format!("a workstation holds {MAX_HELD_ROOTS} roots at most")));
+        }
+        // It was read from a clock that has been turned back, or in a history that was lost.
+        if since > self.now() {
+            return Err(Refusal::Stale);
+        }
+        self.open_span(machine, Some(since))?;
+        self.hold_roots(machine, roots);
+        Ok(())
+    }
+
+    pub(super) fn open_span(
+        &mut self,
+        machine: MachineId,
+        since: Option<Time>,
+    ) -> Result<(), Refusal> {
+        let old = span(self.tables, machine).ok_or(Refusal::Forbidden)?;
+        let (since, renewed) = (since.unwrap_or(old.since), self.now());
+        self.put_span(Span { machine, since, until: Time::NEVER, renewed, is_given_up: false });
+        Ok(())
+    }
+
+    /// A machine that is there after all is heard, and has its span opened, long before that ends.
+    pub(super) fn close_silent_spans(&mut self) {
+        for span in spans(self.tables) {
+            if span.is_open() && self.now().since(span.renewed) > SPAN_SILENCE {
+                self.put_span(Span { until: self.now() + ROUND_INTERVAL, ..span });
+            }
+        }
+    }
+
+    /// What is replaced from now on must not seem to have been replaced before a span began.
+    pub(super) fn turn_spans_back(&mut self) {
+        for span in spans(self.tables) {
+            if span.since > self.now() {
+                self.put_span(Span { since: self.now(), renewed: self.now(), ..span });
+            }
+        }
+    }
+
+    pub(super) fn give_up(&mut self, caller: &Caller, machine: MachineId) -> Result<(), Refusal> {
+        caller.require_admin()?;
+        let found = span(self.tables, machine).zip(member(self.tables, machine));
+        let (span, member) = found.ok_or(Refusal::NotFound)?;
+        self.put_span(Span { until: span.until.min(self.now()), is_given_up: true, ..span });
+        self.hold_roots(machine, &[]);
+        for draft in self.tables.all(&keys::held_drafts(machine)) {
+            self.release_blocks(machine, draft);
+        }
+        self.audit(&caller.author, "give-up", member.name);
+        Ok(())
+    }
+
+    pub(super) fn hold_blocks(
+        &mut self,
+        machine: MachineId,
+        draft: u64,
+        blocks: &[BlockId],
+    ) -> Result<(), Refusal> {
+        span(self.tables, machine).ok_or(Refusal::Forbidden)?;
+        if blocks.len() > MAX_LISTED_IDS {
+            return Err(invalid(format!("hold {MAX_LISTED_IDS} blocks at a time at most")));
+        }
+        self.tables.put_row(&keys::held_draft(machine, draft), &draft);
+        self.tables.put_row(&keys::held_batch(machine, draft, blocks), &blocks);
+        Ok(())
+    }
+
+    pub(super) fn release_blocks(&mut self, machine: MachineId, draft: u64) {
+        for blocks in self.tables.all::<Vec<BlockId>>(&keys::held_batches(machine, draft)) {
+            self.tables.delete(&keys::held_batch(machine, draft, &blocks));
+        }
+        self.tables.delete(&keys::held_draft(machine, draft));
+    }
+
+    fn hold_roots(&mut self, machine: MachineId, roots: &[BlockId]) {
+        let key = keys::held_roots(machine);
+        for root in self.tables.row::<Vec<BlockId>>(&key).unwrap_or_default() {
+            self.tables.delete(&keys::holder(root, machine));
+        }
+        for &root in roots {
+            self.tables.put_row(&keys::holder(root, machine), &machine);
+        }
+        self.tables.put_row(&key, &roots);
+    }
+
+    fn put_span(&mut self, span: Span) {
+        self.tables.put_row(&keys::span(span.machine), &span);
+    }
+}

@@ -1,0 +1,206 @@
+//! Retention, expiry, and the hub's part in a round of the collector.
+//!
+//! An expired version keeps its row, since late saves are judged by it, but loses its key. No rule
+//! makes a new version of one. That, and the epoch on every receipt, is all that the collector
+//! needs of the other rules: a save either committed before the bar, or was vouched for after it.
+
+use rushes_format::{BlockKey, Role};
+
+use super::{Step, bucket_record, invalid};
+use crate::access::Caller;
+use crate::limits::{MAX_LISTED_IDS, MAX_PROBLEM_BYTES, MIN_RETENTION, RETENTION_NOTICE};
+use crate::rows::{Rows, RowsMut};
+use crate::tenure::{Appraiser, collection};
+use crate::tree::{FileRow, Stored, Tree};
+use crate::{
+    Access, Collection, Content, FileId, Keeping, Policy, Refusal, Retention, Round, RoundId,
+    RoundReport, RoundStep, TablesMut, Tenure, Version, VersionId, keys,
+};
+
+impl<T: TablesMut> Step<'_, T> {
+    pub(super) fn keep(&mut self, caller: &Caller, keeping: &Keeping) -> Result<(), Refusal> {
+        let machine = caller.author.machine;
+        match keeping {
+            Keeping::Retain { project, rule } => self.retain(caller, *project, *rule),
+            Keeping::Renew { since, roots } => self.renew_span(machine, *since, roots),
+            Keeping::Return => self.open_span(machine, None),
+            Keeping::HoldBlocks { draft, blocks } => self.hold_blocks(machine, *draft, blocks),
+            Keeping::ReleaseBlocks { draft } => {
+                self.release_blocks(machine, *draft);
+                Ok(())
+            }
+            Keeping::GiveUp(machine) => self.give_up(caller, *machine),
+            Keeping::Abandon(versions) => self.abandon(caller, versions),
+            Keeping::AskForRound => {
+                caller.require_admin()?;
+                let collection = Collection { is_asked_for: true, ..self.collection()? };
+                self.tables.put_row(keys::COLLECTION, &collection);
+                Ok(())
+            }
+            Keeping::Collect { round, step } => self.collect(caller, *round, step),
+        }
+    }
+
+    fn retain(&mut self, caller: &Caller, project: FileId, rule: Retention) -> Result<(), Refusal> {
+        caller.require(Access::Admin, project)?;
+        let found = self.tables.stored(project).map(|it| it.entry);
+        let entry = found.filter(|it| it.id == project).ok_or(Refusal::NotFound)?;
+        if entry.parent != FileId::ROOT || !entry.is_folder() {
+            return Err(invalid("only a project, which is a folder at the top, has a retention"));
+        }
+        if rule.versions.min(rule.trash) < MIN_RETENTION {
+            return Err(invalid("versions and the trash are kept for a week at least"));
+        }
+        let old: Option<Policy> = self.tables.row(&keys::policy(project));
+        if old.map_or(Retention::EVERYTHING, |it| it.rule) == rule {
+            return Ok(());
+        }
+        let earlier = old.map_or(Retention::EVERYTHING, |it| it.in_force(self.now()));
+        let policy = Policy { rule, starts: self.now() + RETENTION_NOTICE, earlier };
+        self.tables.put_row(&keys::policy(project), &policy);
+        self.begin_collection();
+        self.audit_file(&caller.author, "retain", format!(": {rule}"), Some(project));
+        Ok(())
+    }
+
+    fn begin_collection(&mut self) {
+        if collection(self.tables).is_none() {
+            let first = Collection { began: self.now(), ..Collection::default() };
+            self.tables.put_row(keys::COLLECTION, &first);
+        }
+    }
+
+    fn collection(&self) -> Result<Collection, Refusal> {
+        collection(self.tables).ok_or_else(|| {
+            invalid("every project keeps all its history; see `rushes admin retain --help`")
+        })
+    }
+
+    fn collect(&mut self, caller: &Caller, id: RoundId, step: &RoundStep) -> Result<(), Refusal> {
+        if caller.role != Role::Store {
+            return Err(Refusal::Forbidden);
+        }
+        let (mut all, epoch) = (self.collection()?, bucket_record(self.tables).epoch);
+        let latest = all.latest_number();
+        let running = all.running.take().filter(|it| it.id == id && it.epoch == epoch);
+        let mut round = match running {
+            Some(round) => round,
+            None if *step == (RoundStep::Open { after: latest, epoch }) && id.number > latest => {
+                all.is_asked_for = false;
+                self.open_round(caller, id, epoch)
+            }
+            None => return Err(Refusal::Stale),
+        };
+        self.advance(&mut round, step)?;
+        if let RoundStep::End(report) = step {
+            if report.problem.is_none() && round.has_barred {
+                all.collected_round = id.number;
+            }
+            let (versions, objects) = (round.expired_versions, report.deleted_objects);
+            let detail = format!("{versions} versions expired, {objects} objects deleted");
+            self.audit(&caller.author, "collect", detail);
+            all.last = Some(round);
+        } else {
+            all.running = Some(round);
+        }
+        self.tables.put_row(keys::COLLECTION, &all);
+        Ok(())
+    }
+
+    fn open_round(&mut self, caller: &Caller, id: RoundId, epoch: u64) -> Round {
+        self.close_silent_spans();
+        Round {
+            id,
+            store: caller.author.machine,
+            opened: self.now(),
+            heard: self.now(),
+            epoch,
+            has_barred: false,
+            expired_versions: 0,
+            report: RoundReport::default(),
+        }
+    }
+
+    fn advance(&mut self, round: &mut Round, step: &RoundStep) -> Result<(), Refusal> {
+        round.heard = self.now();
+        match step {
+            RoundStep::Expire(_) if round.has_barred => return Err(Refusal::Stale),
+            RoundStep::Sweep if !round.has_barred => return Err(Refusal::Stale),
+            RoundStep::Expire(versions) => {
+                round.expired_versions += self.expire_due(bounded(versions)?, round.id.number);
+            }
+            RoundStep::Bar if !round.has_barred => {
+                self.void_receipts(bucket_record(self.tables).stamp);
+                (round.has_barred, round.epoch) = (true, bucket_record(self.tables).epoch);
+            }
+            RoundStep::Report(report) | RoundStep::End(report) => {
+                bounded(&report.unreadable)?;
+                round.report = report.clone();
+                if let Some(problem) = &mut round.report.problem {
+                    problem.truncate(problem.floor_char_boundary(MAX_PROBLEM_BYTES));
+                }
+            }
+            RoundStep::Open { .. } | RoundStep::Bar | RoundStep::Sweep => {}
+        }
+        Ok(())
+    }
+
+    fn expire_due(&mut self, versions: &[VersionId], round: u64) -> u64 {
+        let appraiser = Appraiser::new(self.tables);
+        let mut expire = |id: &VersionId| {
+            let (file, version) = self.unexpired(*id)?;
+            let root = version.content.as_ref()?.blocks()?.root;
+            let tenure = appraiser.tenure(self.tables, (&file, &version, root), None);
+            (tenure == Tenure::Due).then(|| self.expire(file, version, round))
+        };
+        versions.iter().filter(|id| expire(id).is_some()).count() as u64
+    }
+
+    /// It ends the round under way, whose count relies on nothing expiring.
+    fn abandon(&mut self, caller: &Caller, versions: &[VersionId]) -> Result<(), Refusal> {
+        caller.require_admin()?;
+        let mut all = self.collection()?;
+        for (file, version) in bounded(versions)?.iter().filter_map(|it| self.unexpired(*it)) {
+            if file.is_live() && file.entry.shows(version.number) {
+                let path = self.tables.lineage(file.entry.parent).path_of(&file.entry);
+                return Err(invalid(format!("{path} is current; delete or replace it first")));
+            }
+        }
+        for &id in versions {
+            let Some((file, version)) = self.unexpired(id) else { continue };
+            let Some(blocks) = version.content.as_ref().and_then(Content::blocks) else { continue };
+            self.stop_awaiting(blocks.root, id.0);
+            self.expire(file, version, all.latest_number() + 1);
+            self.audit_file(&caller.author, "abandon", format!(": version {}", id.1), Some(id.0));
+        }
+        if let Some(mut round) = all.running.take() {
+            round.report.problem = Some("versions were given up while it ran".into());
+            all.last = Some(round);
+        }
+        self.tables.put_row(keys::COLLECTION, &all);
+        Ok(())
+    }
+
+    fn unexpired(&self, VersionId(file, number): VersionId) -> Option<(Stored, Version)> {
+        let version = self.tables.version(file, number).filter(|it| it.expired.is_none());
+        self.tables.stored(file).filter(|it| it.entry.id == file).zip(version)
+    }
+
+    fn expire(&mut self, mut file: Stored, mut version: Version, round: u64) {
+        let (id, Some(Content::Blocks(blocks))) = (file.entry.id, &mut version.content) else {
+            return;
+        };
+        (blocks.key, version.expired) = (BlockKey([0; 32]), Some(round));
+        if file.entry.version == version.number {
+            assert!(!file.is_live(), "a current version never expires");
+            file.entry.content = Content::Blocks(*blocks);
+            self.tables.put_row(&keys::file(id), &FileRow::Trashed(Box::new(file)));
+        }
+        self.tables.put_row(&keys::history(id, version.number), &version);
+    }
+}
+
+fn bounded(versions: &[VersionId]) -> Result<&[VersionId], Refusal> {
+    let too_many = || invalid(format!("name {MAX_LISTED_IDS} versions at a time at most"));
+    Some(versions).filter(|it| it.len() <= MAX_LISTED_IDS).ok_or_else(too_many)
+}

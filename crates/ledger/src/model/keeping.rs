@@ -1,0 +1,223 @@
+//! What the hub keeps of history, who holds it, and the collector's rounds.
+
+use std::fmt;
+use std::time::Duration;
+
+use rushes_format::{BlockId, MachineId};
+use serde::{Deserialize, Serialize};
+
+use crate::limits::{FAILED_ROUND_REST, RECOVERY_REST, ROUND_INTERVAL};
+use crate::{FileId, Time};
+
+/// How long a project keeps a version once it has been replaced or deleted.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Retention {
+    pub versions: Duration,
+    /// For those that were current at a midnight, by UTC, if it is longer.
+    pub daily: Duration,
+    /// For the one that a file had when it was deleted.
+    pub trash: Duration,
+}
+
+impl Retention {
+    pub const EVERYTHING: Self =
+        Self { versions: Duration::MAX, daily: Duration::MAX, trash: Duration::MAX };
+}
+
+impl fmt::Display for Retention {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let term = |term: Duration| match term {
+            Duration::MAX => "for ever".to_owned(),
+            _ => format!("for {} days", term.as_secs() / (24 * 3600)),
+        };
+        write!(f, "every version {}, ", term(self.versions))?;
+        if self.daily > self.versions {
+            write!(f, "one a day {}, ", term(self.daily))?;
+        }
+        write!(f, "and the trash {}", term(self.trash))
+    }
+}
+
+/// A project's chosen retention.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Policy {
+    pub rule: Retention,
+    /// Until then, whatever `earlier` keeps is kept too.
+    pub starts: Time,
+    pub earlier: Retention,
+}
+
+impl Policy {
+    pub fn in_force(&self, now: Time) -> Retention {
+        let (rule, other) = (self.rule, if now < self.starts { self.earlier } else { self.rule });
+        Retention {
+            versions: rule.versions.max(other.versions),
+            daily: rule.daily.max(other.daily),
+            trash: rule.trash.max(other.trash),
+        }
+    }
+}
+
+/// A workstation holds every version that was current at any time from `since` to `until`, since
+/// it may have built a save on one.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Span {
+    pub machine: MachineId,
+    pub since: Time,
+    /// [`Time::NEVER`] while it is open. A machine whose span is not open must be shown nothing.
+    pub until: Time,
+    pub renewed: Time,
+    /// By an administrator. It holds nothing until it comes back.
+    pub is_given_up: bool,
+}
+
+impl Span {
+    pub fn is_open(&self) -> bool {
+        self.until == Time::NEVER
+    }
+}
+
+/// One item of a file's history.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct VersionId(pub FileId, pub u64);
+
+/// A version that has blocks, as the collector and a preview see it. It has no key.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Appraisal {
+    pub id: VersionId,
+    pub root: BlockId,
+    pub size: u64,
+    pub tenure: Tenure,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Tenure {
+    /// Current, a side, unarchived, or within its retention.
+    Kept,
+    /// Past its retention, but held by this workstation, and perhaps by others.
+    Held(MachineId),
+    /// The next round expires it.
+    Due,
+    /// Its blocks may still be in the bucket.
+    Expired,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Keeping {
+    /// For the project's admins.
+    Retain {
+        project: FileId,
+        rule: Retention,
+    },
+    /// A workstation knows no version that was replaced before `since`, other than `roots`.
+    Renew {
+        since: Time,
+        roots: Vec<BlockId>,
+    },
+    /// A workstation has come back, and its span is open again.
+    Return,
+    /// Adds to what a workstation holds under a number of its own choosing. Once this has committed,
+    /// whichever of them a store confirms stays in the bucket.
+    HoldBlocks {
+        draft: u64,
+        blocks: Vec<BlockId>,
+    },
+    ReleaseBlocks {
+        draft: u64,
+    },
+    /// For studio admins: ends all that a workstation holds.
+    GiveUp(MachineId),
+    /// For studio admins: expires versions whose blocks are lost, whatever holds them.
+    Abandon(Vec<VersionId>),
+    /// For studio admins.
+    AskForRound,
+    /// For stores. Every step but `Open` is refused as stale unless the round is the one under way.
+    Collect {
+        round: RoundId,
+        step: RoundStep,
+    },
+}
+
+/// Numbers rise. The nonce tells apart two collectors that try for one number.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RoundId {
+    pub number: u64,
+    pub nonce: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum RoundStep {
+    /// Ends the round numbered `after`. Refused if there has been another, or another epoch.
+    Open {
+        after: u64,
+        epoch: u64,
+    },
+    /// Expires those that are still due. Only before `Bar`, so that what is live can only grow
+    /// while it is counted.
+    Expire(Vec<VersionId>),
+    /// Voids every receipt given so far.
+    Bar,
+    /// Asks leave to delete, by a count that began after `Bar`.
+    Sweep,
+    /// Shows that the collector is alive.
+    Report(RoundReport),
+    End(RoundReport),
+}
+
+/// What a round has done so far.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RoundReport {
+    pub live_blocks: u64,
+    pub indexes_read: u64,
+    pub objects_listed: u64,
+    pub deleted_objects: u64,
+    pub deleted_bytes: u64,
+    /// Live blocks that the bucket was found to lack.
+    pub lost_blocks: u64,
+    /// Live versions whose index cannot be read. Nothing is deleted while there are any.
+    pub unreadable: Vec<VersionId>,
+    /// Why it ended with work left.
+    pub problem: Option<String>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Round {
+    pub id: RoundId,
+    pub store: MachineId,
+    pub opened: Time,
+    pub heard: Time,
+    /// The receipts', as the round found or left it. Any other ends the round.
+    pub epoch: u64,
+    pub has_barred: bool,
+    pub expired_versions: u64,
+    pub report: RoundReport,
+}
+
+/// There is none, and so no round, until someone has chosen a retention or a purge.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Collection {
+    pub began: Time,
+    pub is_asked_for: bool,
+    pub running: Option<Round>,
+    pub last: Option<Round>,
+    /// The blocks of versions that expired in this round, or before it, have been deleted.
+    pub collected_round: u64,
+    /// When the hub was last restored. It is filled in when it is asked for.
+    pub recovered: Time,
+}
+
+impl Collection {
+    pub fn latest_number(&self) -> u64 {
+        self.running.as_ref().or(self.last.as_ref()).map_or(0, |it| it.id.number)
+    }
+
+    /// Once no round is running.
+    pub fn next_due(&self) -> Time {
+        let after = |last: &Round| match last.report.problem {
+            Some(_) => last.heard + FAILED_ROUND_REST,
+            None => last.opened + ROUND_INTERVAL,
+        };
+        let usual = self.last.as_ref().map_or(self.began + ROUND_INTERVAL, after);
+        if self.is_asked_for { Time::ZERO } else { usual.max(self.recovered + RECOVERY_REST) }
+    }
+}

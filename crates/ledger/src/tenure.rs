@@ -1,0 +1,109 @@
+//! Whether a version may expire. Previews, the collector's survey and expiry itself all ask here.
+
+use rushes_format::{BlockId, MachineId, Role};
+
+use crate::access::{member, members};
+use crate::limits::MAX_HISTORY_SEARCH;
+use crate::rows::Rows;
+use crate::tree::{Stored, Tree};
+use crate::{
+    Collection, Member, Policy, Retention, Span, Tables, Tenure, Time, Version, VersionKind, keys,
+};
+
+const DAY_MS: u64 = 24 * 3600 * 1000;
+
+pub fn collection(tables: &impl Tables) -> Option<Collection> {
+    tables.row(keys::COLLECTION)
+}
+
+/// `None` for a machine that is no workstation.
+pub fn span(tables: &impl Tables, machine: MachineId) -> Option<Span> {
+    span_of(tables, &member(tables, machine)?)
+}
+
+pub fn spans(tables: &impl Tables) -> Vec<Span> {
+    members(tables).iter().filter_map(|it| span_of(tables, it)).collect()
+}
+
+/// One that has never renewed holds everything since it joined.
+fn span_of(tables: &impl Tables, member: &Member) -> Option<Span> {
+    let Member { id: machine, joined, role, .. } = *member;
+    let first =
+        Span { machine, since: joined, until: Time::NEVER, renewed: joined, is_given_up: false };
+    let span = tables.row(&keys::span(machine)).unwrap_or(first);
+    let until = span.until.min(member.revoked.unwrap_or(Time::NEVER));
+    (role == Role::Workstation).then_some(Span { until, ..span })
+}
+
+pub struct Appraiser {
+    now: Time,
+    /// No conflict that ended without a record did so later.
+    began: Time,
+    spans: Vec<Span>,
+}
+
+impl Appraiser {
+    pub fn new(tables: &impl Tables) -> Self {
+        let (now, mut spans) = (crate::time(tables), spans(tables));
+        spans.retain(|it| !it.is_given_up);
+        // Those that are away are the ones to name.
+        spans.sort_by_key(|it| it.until);
+        Self { now, began: collection(tables).map_or(now, |it| it.began), spans }
+    }
+
+    /// Under `trial`, or else under its project's retention.
+    pub fn tenure(
+        &self,
+        tables: &impl Tables,
+        (file, version, root): (&Stored, &Version, BlockId),
+        trial: Option<Retention>,
+    ) -> Tenure {
+        let rule = || {
+            let project = tables.lineage(file.entry.parent).project_of(&file.entry);
+            Some(tables.row::<Policy>(&keys::policy(project))?.in_force(self.now))
+        };
+        let is_shown = file.is_live() && file.entry.shows(version.number);
+        let rule = (!is_shown).then(|| trial.or_else(rule)).flatten();
+        let Some(ended) = rule.and_then(|rule| self.end_if_past(tables, file, version, rule))
+        else {
+            return Tenure::Kept;
+        };
+        if tables.get(&keys::unarchived(root)).is_some() {
+            return Tenure::Kept;
+        }
+        // A clock that has since been turned back may have dated it after its end.
+        let made = version.committed.min(ended);
+        let covering = self.spans.iter().find(|it| it.since <= ended && made <= it.until);
+        let holder = covering.map(|it| it.machine).or_else(|| tables.first(&keys::holders(root)));
+        holder.map_or(Tenure::Due, Tenure::Held)
+    }
+
+    /// When a version was last shown, if that is longer ago than `rule` keeps it.
+    fn end_if_past(
+        &self,
+        tables: &impl Tables,
+        file: &Stored,
+        version: &Version,
+        rule: Retention,
+    ) -> Option<Time> {
+        let id = file.entry.id;
+        let (ended, term) = match (&file.deleted, version.kind) {
+            (Some(deletion), _) if file.entry.version == version.number => {
+                (deletion.committed, rule.trash)
+            }
+            (_, VersionKind::Side(_)) => {
+                (tables.row(&keys::side_ended(id)).unwrap_or(self.began), rule.versions)
+            }
+            (_, kind) if !kind.took_effect() => (version.committed, rule.versions),
+            _ => {
+                let later = (version.number + 1..=file.history_length).take(MAX_HISTORY_SEARCH);
+                let mut later = later.filter_map(|number| tables.version(id, number));
+                let next = later.find(|it| it.kind.took_effect())?;
+                let saw_midnight = version.committed.0 / DAY_MS != next.committed.0 / DAY_MS;
+                let daily = if saw_midnight { rule.daily } else { rule.versions };
+                (next.committed, rule.versions.max(daily))
+            }
+        };
+        (self.now.since(ended) > term).then_some(ended)
+    }
+}
