@@ -22,12 +22,16 @@ class Setup:
     rushes: Path
     size_bytes: int
     uplink: str
+    """Empty if no link is shaped."""
     lan: str
     seed: int
     pictures: Path | None = None
     """A folder from `rushes lab footage`, with one movie. Without it, the movie is noise."""
+    frames: int = 1
 
     def link_flags(self) -> list[str]:
+        if not self.uplink:
+            return ["--namespaces"]
         return [f"--uplink={self.uplink}", f"--lan={self.lan}"]
 
     @property
@@ -39,7 +43,7 @@ class Setup:
     def sequence_flags(self) -> list[str]:
         if self.pictures:
             return [f"--footage={self.pictures}"]
-        return [f"--size={self.size_bytes}", f"--seed={self.seed}"]
+        return [f"--size={self.size_bytes}", f"--seed={self.seed}", f"--frames={self.frames}"]
 
 
 @dataclass(frozen=True)
