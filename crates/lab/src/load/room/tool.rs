@@ -10,7 +10,7 @@ use anyhow::{Context, Result, ensure};
 use super::person::Visit;
 use super::shot::{Layout, Naming, Shot};
 
-const TIFF_HEADER_BYTES: usize = 8;
+const DPX_HEADER_BYTES: usize = 8192;
 
 #[derive(Clone, Copy, Debug)]
 pub enum Tool {
@@ -18,8 +18,8 @@ pub enum Tool {
     Ffmpeg,
     /// Likewise. It opens each frame four times.
     Oiiotool,
-    /// It writes plain TIFF fast enough to outrun a link, which it does not with PPM.
-    OiiotoolToTiff,
+    /// It writes plain DPX fast enough to outrun a link, which it does not with PPM.
+    OiiotoolToDpx,
     /// Given each frame's name.
     Cp,
     /// `cp -r`, which ignores the order of frames.
@@ -42,9 +42,8 @@ impl Tool {
         ensure!(ran.status.success(), "{program}: {}", String::from_utf8_lossy(&ran.stderr));
         for span in (0..shot.frames).map(|frame| shot.span(output.path(), frame)) {
             let mut bytes = fs::read(&span.path)?;
-            if matches!(self, Tool::OiiotoolToTiff) {
-                bytes.splice(..TIFF_HEADER_BYTES.min(bytes.len()), shot.header.bytes());
-                bytes.truncate(span.length_bytes as usize);
+            if matches!(self, Tool::OiiotoolToDpx) {
+                bytes.splice(..DPX_HEADER_BYTES.min(bytes.len()), shot.header.bytes());
             }
             let count = bytes.len() as u64;
             ensure!(count == span.length_bytes, "{program} gave {count} bytes");
@@ -63,7 +62,7 @@ impl Tool {
         let frames = visits.iter().map(|visit| shot.span(roots[0], visit.frame).path);
         let mut command = Command::new(match self {
             Tool::Ffmpeg => "ffmpeg",
-            Tool::Oiiotool | Tool::OiiotoolToTiff => "oiiotool",
+            Tool::Oiiotool | Tool::OiiotoolToDpx => "oiiotool",
             Tool::Cp | Tool::CpFolder => "cp",
             Tool::Xargs(_) => "xargs",
             Tool::Rsync => "rsync",
@@ -75,12 +74,12 @@ impl Tool {
                 command.args(["-v", "error"]).args(&numbering).arg("-i").arg(from);
                 command.args(&numbering).arg(to)
             }
-            Tool::Oiiotool | Tool::OiiotoolToTiff => {
+            Tool::Oiiotool | Tool::OiiotoolToDpx => {
                 let frames = format!("{first}-{}", first + shot.frames - 1);
                 command.args(["--frames", &frames]).arg(from);
                 match self {
                     Tool::Oiiotool => command.arg("-o").arg(to),
-                    _ => command.args(["--compression", "none", "-o:fileformatname=tiff"]).arg(to),
+                    _ => command.args(["--compression", "none", "-o:fileformatname=dpx"]).arg(to),
                 }
             }
             Tool::Cp => command.args(frames).arg(to_folder),

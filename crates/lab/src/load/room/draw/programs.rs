@@ -34,7 +34,7 @@ impl Draft {
             let xargs = Tool::Xargs(self.random.random_range(2..=16));
             let copier = self.pick(&[Tool::Cp, Tool::CpFolder, xargs, Tool::Rsync, Tool::Rclone]);
             let other =
-                self.pick(&[Some(Tool::Ffmpeg), Some(Tool::OiiotoolToTiff), None, None, None]);
+                self.pick(&[Some(Tool::Ffmpeg), Some(Tool::OiiotoolToDpx), None, None, None]);
             if are_copies || self.random.random_bool(0.3) { Some(copier) } else { other }
         }));
         room.extend(self.bulk_readers(&tools));
@@ -46,14 +46,14 @@ impl Draft {
     }
 
     pub(super) fn copies(&mut self) -> Vec<Person> {
-        let tools = [Tool::Cp, Tool::CpFolder, Tool::Rsync, Tool::Rclone, Tool::OiiotoolToTiff];
+        let tools = [Tool::Cp, Tool::CpFolder, Tool::Rsync, Tool::Rclone, Tool::OiiotoolToDpx];
         let mut room = self.players(&[]);
         room.extend(self.bulk_readers(&[&tools.map(Some)[..], &[None]].concat()));
         room
     }
 
     pub(super) fn farm(&mut self) -> Vec<Person> {
-        let tools = [Tool::CpFolder, Tool::OiiotoolToTiff, Tool::Xargs(8), Tool::Xargs(8)];
+        let tools = [Tool::CpFolder, Tool::OiiotoolToDpx, Tool::Xargs(8), Tool::Xargs(8)];
         let mut room = self.players(&[]);
         room.extend(self.bulk_readers(&tools.map(Some)));
         room.push(self.stepper(MB));
