@@ -18,7 +18,7 @@ pub enum Tool {
     Ffmpeg,
     /// Likewise. It opens each frame four times.
     Oiiotool,
-    /// It writes plain DPX fast enough to outrun a link, which it does not with PPM.
+    /// It keeps the pixels as they are, and so is fast enough to outrun a link.
     OiiotoolToDpx,
     /// Given each frame's name.
     Cp,
@@ -76,11 +76,11 @@ impl Tool {
             }
             Tool::Oiiotool | Tool::OiiotoolToDpx => {
                 let frames = format!("{first}-{}", first + shot.frames - 1);
-                command.args(["--frames", &frames]).arg(from);
-                match self {
-                    Tool::Oiiotool => command.arg("-o").arg(to),
-                    _ => command.args(["--compression", "none", "-o:fileformatname=dpx"]).arg(to),
-                }
+                let (before, output) = match self {
+                    Tool::Oiiotool => (None, "-o"),
+                    _ => (Some("--native"), "-o:fileformatname=dpx"),
+                };
+                command.args(before).args(["--frames", &frames]).arg(from).arg(output).arg(to)
             }
             Tool::Cp => command.args(frames).arg(to_folder),
             Tool::CpFolder | Tool::Rsync => command.arg("-r").args([from_folder, to_folder]),
