@@ -21,6 +21,7 @@ mod report;
 mod single;
 mod storage;
 mod turns;
+mod write;
 
 use std::path::PathBuf;
 
@@ -53,6 +54,8 @@ enum Benchmark {
     Desk(desk::Arguments),
     /// One workstation's speed, latency and memory
     Single(single::Arguments),
+    /// What a large save costs in time, local disk and bucket requests
+    Write(write::Arguments),
     /// Opening a project, copying small files in, a database and a log, over a real uplink
     Everyday(everyday::Arguments),
     /// Two workstations take turns at a file, a lock and a database (needs `sqlite3`)
@@ -135,6 +138,7 @@ pub fn run(arguments: Arguments) -> Result<()> {
         Benchmark::Play(arguments) => play::run(arguments, seed),
         Benchmark::Desk(arguments) => desk::run(arguments, seed),
         Benchmark::Single(arguments) => single::run(arguments, seed),
+        Benchmark::Write(arguments) => write::run(arguments, seed),
         Benchmark::Everyday(arguments) => everyday::run(arguments, seed),
         Benchmark::Turns(arguments) => turns::run(arguments, seed),
         Benchmark::Cache(arguments) => cache::run(arguments, seed),
