@@ -1,4 +1,4 @@
-# W74: an SMB save that Samba closes as root is kept as unfinished (fixed for writes)
+# W74: an SMB save that Samba closes as root is kept as unfinished
 
 **How it showed.** A client sent its close while writes were in flight, and a keep-alive before they had ended. Every request succeeded, but the file stayed at its last save. The bytes are in history, and only the gateway is told.
 It is not known whether macOS or Windows ever does that. 87b3e4c saved it.
@@ -6,8 +6,6 @@ It is not known whether macOS or Windows ever does that. 87b3e4c saved it.
 **Found by.** An independent tester of real clients.
 
 **Cause.** Samba puts such a close off, and makes it as whoever it last was: root, after a keep-alive. [W13](W13-lost-smb-connection.md) takes that for tidying up after a lost client.
-
-**Test.** `smb::known_bug_w74_*`.
 
 **Tried.** A mount that may inspect Samba ignored the user, and went only by the connection and by [Samba's answer](W60-smb-client-comes-back-as-a-new-one.md). The tester's script then lost no save. But a logoff, a tree disconnect and a
 reconnection with the same GUID each published half a file, as Samba answers those too. The last is how a real client comes back, so that is worse, and was not kept.
@@ -28,5 +26,16 @@ A real client sent its requests, a close and a keep-alive in one burst to Samba 
 `smb::w74_*` failed before. On a loaded machine, 100 MiB by `smbclient` went at 255, 240 and 179 MiB/s before, and at 223, 251 and 235 after, in turn.
 A write that waits, for a full queue or an uncached block, now holds up that client's other requests.
 
-**Left.** A client that closes a replacement while its own reads of it are unanswered. The second setting ends that too, so this is a choice: by reasoning,
+**Left at first.** A client that closes a replacement while its own reads of it are unanswered. The second setting ends that too, so this is a choice: by reasoning,
 each uncached read would then hold up all of its client's requests, which every player would meet.
+
+**Fix for reads.** Every argument above asked how the mount could tell the two closes apart. It need not. The wrong answer was the success, so a `close` that is taken for a lost client's now fails with EIO
+if it leaves work unsaved. A client that has gone hears nothing. One that is there gets an error from Samba, its file is at the last save, and its bytes are in history.
+
+| Option | Outcome |
+|---|---|
+| `aio read size = 0` | The save commits. But a read that waits out an outage, for up to 30 s, would hold up that client's saves and keep-alives. Not measured, and not shipped |
+| A `root postexec` that tells the mount of each tidying (on paper) | The save commits, but a gateway that kept its old `smb.conf` would publish halves |
+| **Fail the `close`** | Chosen. No other work pays |
+
+`smb::w74_one_that_is_closed_behind_reads_*` has a real client compare what it was told with history, and failed before. A program that ignores the error is no better off than it was.

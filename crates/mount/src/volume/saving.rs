@@ -60,6 +60,10 @@ impl Volume {
                 .with_drive(|it, now| it.doubt_ending(now, writer.id, Answer::MAX_WAIT));
         }
         saved = saved.and(self.save_commit_made_elsewhere(handle.node, writer).await);
+        // A client that has gone hears nothing, and one that only seems to have must not hear "saved".
+        if flush.ending == Ending::Disconnected {
+            saved = saved.and(self.require_whole(writer));
+        }
         (saved.and(self.durable().await), killed)
     }
 
@@ -105,8 +109,7 @@ impl Volume {
                 self.publish(&handle).await?;
             }
             self.durable().await?;
-            let is_unsaved = self.workstation.with_drive(|drive, _| drive.is_cut_short(writer.id));
-            return if is_unsaved { Err(Errno::EIO) } else { Ok(()) };
+            return self.require_whole(writer);
         }
         for other in self.writers_of(handle.node) {
             let writer = other.writer()?;
@@ -119,6 +122,11 @@ impl Volume {
             self.publish(&other).await?;
         }
         self.durable().await
+    }
+
+    fn require_whole(&self, writer: &Writer) -> Result<()> {
+        let is_unsaved = self.workstation.with_drive(|drive, _| drive.is_cut_short(writer.id));
+        if is_unsaved { Err(Errno::EIO) } else { Ok(()) }
     }
 
     pub(super) async fn follow_saves_if_marker(&self, node: NodeId) {

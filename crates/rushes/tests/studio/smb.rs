@@ -236,7 +236,7 @@ fn after_a_locked_half(byte: u64, sign: &str) -> String {
     let steps = format!(
         "import fcntl, time; client.send(b'hello'); get(ann); file = begin(ann, b'half')
 fcntl.lockf(file, fcntl.LOCK_EX, 1, {byte}); {sign}; fcntl.lockf(file, fcntl.LOCK_UN, 1, {byte})
-os.chdir('/'); os.close(file); time.sleep(0.5); sync(here, there)"
+os.chdir('/'); os.closerange(file, file + 1); time.sleep(0.5); sync(here, there)"
     );
     as_samba(&gateway, &a, &b, &steps);
     b.text("p/f")
@@ -282,18 +282,6 @@ fn w77_a_reader_who_finds_a_file_just_before_it_is_replaced_gets_it() {
 sync(here); act_as(bob); print(os.fstat(found).st_nlink); show(bob, reopen(bob, found, os.O_RDONLY))
 found = find(bob); os.unlink('p/f'); print(os.fstat(found).st_nlink)";
     assert_eq!(as_samba(&gateway, &a, &b, steps), "2 v1\n1\n6 unsent\n0\n");
-}
-
-/// Samba puts a client's `close` off until its writes have ended, and is root after a keep-alive.
-#[test]
-#[should_panic(expected = "the save is unfinished")]
-fn known_bug_w74_a_close_that_samba_makes_as_root_and_answers_is_a_save() {
-    let (gateway, _studio, a, b) = Gateway::up();
-    share(&b, &a, ["p/f"]);
-    let steps = "client.send(b'hello'); get(ann); file = begin(ann, b'whole')
-act_as(0); os.close(file); client.send(b'closed'); sync(here, there)";
-    as_samba(&gateway, &a, &b, steps);
-    assert_eq!(b.text("p/f"), "whole", "the save is unfinished");
 }
 
 #[test]
@@ -354,28 +342,51 @@ show(bob, reopen(bob, found, os.O_RDONLY)); get(bob)",
     assert_no_conflicts(&[&a, &b]);
 }
 
-#[test]
-fn w74_a_save_that_is_closed_behind_its_writes_and_before_a_keep_alive_commits() {
+/// Saves three times, each with `requests`, the close and a keep-alive in one packet. Returns the
+/// letters of the saves that the client was told had succeeded.
+fn save_in_bursts(gateway: &Gateway, requests: &str) -> String {
     const CLIENT: &str = r"import sys, uuid
-from smbprotocol import connection, open as files, session, tree
-link = connection.Connection(uuid.uuid4(), '127.0.0.1', int(sys.argv[1])); link.connect()
-user = session.Session(link, *sys.argv[2:], auth_protocol='ntlm'); user.connect()
-share = tree.TreeConnect(user, r'\\127.0.0.1\rushes'); share.connect()
-link.echo(user.session_id, credit_request=100)
+from smbprotocol import connection, exceptions, open as files, session, tree
 for letter in b'a', b'b', b'c':
-    file = files.Open(share, r'p\f')
-    write, empty = files.FilePipePrinterAccessMask.GENERIC_WRITE, files.CreateDisposition.FILE_OVERWRITE
-    file.create(files.ImpersonationLevel.Impersonation, write, 0, 0, empty, 0)
-    asked = [file.write(letter, at, send=False)[0] for at in range(8)]
-    asked += [file.close(send=False)[0], connection.SMB2Echo()]
+    link = connection.Connection(uuid.uuid4(), '127.0.0.1', int(sys.argv[1])); link.connect()
+    user = session.Session(link, *sys.argv[2:], auth_protocol='ntlm'); user.connect()
+    share = tree.TreeConnect(user, r'\\127.0.0.1\rushes'); share.connect()
+    link.echo(user.session_id, credit_request=100)
+    file, access = files.Open(share, r'p\f'), files.FilePipePrinterAccessMask
+    both, empty = access.GENERIC_READ | access.GENERIC_WRITE, files.CreateDisposition.FILE_OVERWRITE
+    file.create(files.ImpersonationLevel.Impersonation, both, 0, 0, empty, 0)
+    writes = [file.write(letter, at, send=False)[0] for at in range(8)]
+    reads = [file.read(at, 1, send=False)[0] for at in range(8)]
+    asked = REQUESTS + [file.close(send=False)[0], connection.SMB2Echo()]
     packets = []; link.transport.send = packets.append
     sent = [link.send(it, user.session_id, share.tree_connect_id) for it in asked]
     del link.transport.send
     link.transport._sock.sendall(b''.join(len(it).to_bytes(4, 'big') + it.pack() for it in packets))
-    for it in sent: link.receive(it)
-link.disconnect()";
+    try: [link.receive(it) for it in sent]; print(letter.decode(), end='')
+    except exceptions.SMBResponseException: pass
+    link.echo(user.session_id); link.disconnect(close=False)";
+    let (client, port) = (CLIENT.replace("REQUESTS", requests), gateway.port.to_string());
+    succeed(Command::new("python3").args(["-c", &client, &port, ANN, PASSWORD]))
+}
+
+#[test]
+fn w74_a_save_that_is_closed_behind_its_writes_and_before_a_keep_alive_commits() {
     let (gateway, _studio, a, b) = Gateway::up();
     share(&b, &a, ["p/f"]);
-    succeed(Command::new("python3").args(["-c", CLIENT, &gateway.port.to_string(), ANN, PASSWORD]));
+    assert_eq!(save_in_bursts(&gateway, "writes"), "abc");
     crate::writers::assert_story(&a, "p/f", &["v1", "aaaaaaaa", "bbbbbbbb", "cccccccc"]);
+}
+
+/// Samba puts that `close` off until the reads have ended, and is root after the keep-alive.
+#[test]
+fn w74_one_that_is_closed_behind_reads_commits_or_its_client_is_told() {
+    let (gateway, _studio, a, b) = Gateway::up();
+    share(&b, &a, ["p/f"]);
+    let confirmed = save_in_bursts(&gateway, "writes + reads");
+    a.wait_for_status("open_files", 0);
+    sync(&a, &b);
+    let kinds = Vec::from_iter(b.history("p/f").into_iter().skip(1).map(|it| it["kind"].clone()));
+    let expected =
+        ['a', 'b', 'c'].map(|it| if confirmed.contains(it) { "saved" } else { "unfinished" });
+    assert_eq!(kinds, expected);
 }

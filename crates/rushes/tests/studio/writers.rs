@@ -246,6 +246,7 @@ fn w4_a_close_or_fsync_never_publishes_anothers_unfinished_replacement() {
 
     replacer.kill().unwrap();
     wait_until("the half is withdrawn", || logger.read_at(log, 0, 99).unwrap() == b"Old+1+2");
+    wait_until("it has been kept", || a.history("p/f").iter().any(|it| it["kind"] == "unfinished"));
     logger.write(log, "+3").unwrap();
     logger.close(log).unwrap();
     assert_story(&a, "p/f", &["old", "Old", "Old+1", "unfinished:half+1+2", "Old+1+2+3"]);
