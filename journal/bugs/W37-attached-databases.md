@@ -1,4 +1,4 @@
-# W37: a commit over attached databases could be in only some (open where a crash leaves no proof of the commit)
+# W37: a commit over attached databases could be in only some (open where the main database is on the drive and another is not)
 
 **How it showed.** SQLite was killed between removing one database's journal and the other's. The first had the transaction, and the second
 did not. On a local disk both have it.
@@ -35,3 +35,11 @@ open until its database is closed or makes another.
 The `fsync` of a database in such a commit takes one more snapshot.
 
 **Challenged again,** by a model that did not write the argument. Could the mount learn the outcome before it crashes? The commit is an unlink on another disk, which waits for nobody, so there is always a moment after it. A second process could watch the super-journal, but it is removed on undoing too, and a power cut takes both. Refusing such transactions would be safe, but would fail every one to spare a rare crash that keeps both parts and tells. It holds.
+
+**Made to fail safe.** The mount cannot learn the outcome, but it need not let programs go on writing to a database that may lack a commit. A start now has three answers. It is undone if the super-journal is still there, or the main
+database's count of transactions has gone back by one: the part is unfinished, as before. It has committed if that database is as it was. Otherwise the part is a conflict, so the database is read-only until a person chooses.
+`w37_a_commit_that_cannot_be_proved_*` replaces the known bug's test.
+
+**Left, by reasoning, with no test.** With the main database on the drive, the super-journal is too, and a dead mount cannot show it. SQLite takes any failure to find one for a commit, so whoever next opens the database on the
+other disk keeps what was written there. That happens while no code of ours runs. The drive's part is in history as unfinished, and its author is told. Only refusing such transactions could prevent it, and that would stop
+every script that copies rows between a project's database and a local one.

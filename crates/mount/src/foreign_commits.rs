@@ -3,11 +3,11 @@
 //!
 //! Its super-journal goes both when it commits and when it is undone. But SQLite writes the main
 //! database before the others, and cannot undo the transaction without writing it again. So if the
-//! super-journal has gone and that database is as it was, the transaction has committed.
+//! super-journal has gone and that database is as it was, the transaction has committed. Undoing
+//! puts its count of transactions back. Any later transaction hides both signs.
 
 use std::ffi::OsStr;
 use std::fs::{self, File};
-use std::io::ErrorKind;
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
 use std::time::Duration;
@@ -19,6 +19,9 @@ use crate::sqlite::{FIRST_READ, SUPER_JOURNAL_SUFFIX_BYTES, SUPER_JOURNAL_TAIL_B
 
 /// The other disk may be a share that does not answer, and the start must not wait for that.
 const MAX_WAIT_AT_START: Duration = Duration::from_secs(2);
+
+/// Where a database's header counts its transactions.
+const CHANGE_COUNTER_OFFSET: usize = 24;
 
 /// The super-journal's path, a zero, and the main database's state. `None` unless the transaction has
 /// written to that database. It blocks.
@@ -35,19 +38,28 @@ pub(crate) async fn settle_prepared_commits(workstation: &Workstation) {
     for (draft, evidence) in workstation.with_drive(|drive, _| drive.prepared_commits()) {
         let look = kernel_waits::PROCESSES.run(move || has_committed(&evidence));
         let seen = tokio::time::timeout(MAX_WAIT_AT_START, look).await;
-        let has_committed = matches!(seen, Ok(Ok(Some(true))));
+        let has_committed = seen.ok().and_then(Result::ok).flatten();
         workstation.with_drive(|drive, now| drive.settle_prepared(now, draft, has_committed));
     }
 }
 
+/// `None` if nothing shows which way it went.
 fn has_committed(evidence: &[u8]) -> Option<bool> {
-    let (super_journal, state) = evidence.split_at(evidence.iter().position(|it| *it == 0)?);
+    let (super_journal, then) = evidence.split_at(evidence.iter().position(|it| *it == 0)?);
     // In this order, as an undoing ends by removing it.
-    let missing = fs::symlink_metadata(OsStr::from_bytes(super_journal)).err()?;
-    Some(
-        missing.kind() == ErrorKind::NotFound
-            && state_of(main_database(super_journal)?)? == state[1..],
-    )
+    if fs::exists(OsStr::from_bytes(super_journal)).ok()? {
+        return Some(false);
+    }
+    let now = state_of(main_database(super_journal)?)?;
+    if now == then[1..] {
+        return Some(true);
+    }
+    (change_count(&now)?.wrapping_add(1) == change_count(then)?).then_some(false)
+}
+
+fn change_count(state: &[u8]) -> Option<u32> {
+    let header = state.last_chunk::<{ FIRST_READ.1 as usize }>()?;
+    header[CHANGE_COUNTER_OFFSET..].first_chunk().copied().map(u32::from_be_bytes)
 }
 
 fn main_database(super_journal: &[u8]) -> Option<&[u8]> {

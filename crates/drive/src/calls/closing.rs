@@ -59,10 +59,16 @@ impl Drive {
                 return None;
             }
             Hold::Nothing | Hold::Child | Hold::Provisional | Hold::Doubtful | Hold::Unknown => {
-                handle
+                let doubted = handle
                     .doubtful_close
                     .take_if(|it| it.process == flush.process && flush.hold != Hold::Doubtful);
                 handle.note_left(flush.process);
+                if doubted.is_some()
+                    && flush.hold == Hold::Nothing
+                    && let Some(mark) = self.drafts.all.edit(&id).and_then(|it| it.mark.as_mut())
+                {
+                    mark.is_doubtful = false;
+                }
             }
         }
         let handle = &self.drafts.handles[&by];

@@ -3,7 +3,7 @@
 //! What was written is saved, as on a local disk. But it may be the temporary file of a save that
 //! never happened, so its author is told, and the file that it is named after keeps it as unfinished.
 
-use rushes_ledger::{Base, Name, Place, Purpose, SaveKind};
+use rushes_ledger::{Base, Name, OpId, Place, Purpose, SaveKind};
 
 use crate::state::drafts::Attachment;
 use crate::state::queue::{Action, Filling, Put};
@@ -47,6 +47,18 @@ impl Drive {
             let text = format!("may be unfinished: {cause} while it was being written");
             self.tell(now, self.path_to(&place), text);
         }
+    }
+
+    /// The draft's next save may have been confirmed to its program, or may never have been meant.
+    /// So it can be neither dropped nor made the version, and becomes a conflict.
+    pub(super) fn leave_to_a_person(&mut self, id: DraftId) {
+        self.drafts.relink(id, |draft| {
+            draft.basis.base = match draft.basis.base {
+                Base::Nothing => Base::Nothing,
+                base if base.may_follow() => Base::Edited(OpId::UNCONFIRMED),
+                _ => Base::Refilled(OpId::UNCONFIRMED),
+            }
+        });
     }
 
     pub(super) fn keep_for_original(&mut self, now: Now, id: DraftId, content: Content) {

@@ -81,6 +81,8 @@ impl<T: TablesMut> Step<'_, T> {
     ) -> Verdict {
         let mut stored = old.clone();
         let continued = continued_side(op, old, base).map(|at| stored.entry.sides.remove(at));
+        let reason =
+            if base == Some(OpId::UNCONFIRMED) { ConflictReason::Unconfirmed } else { reason };
         let reason = continued.as_ref().map_or(reason, |side| side.reason);
         let item = self.record(&mut stored, Version { kind: VersionKind::Side(reason), ..item });
         // A side can be a colleague's save that the operation would have buried.

@@ -226,6 +226,8 @@ pub enum ConflictReason {
     ReservationEnded,
     #[error("saved while a conflict was open")]
     AlreadyConflicted,
+    #[error("its workstation crashed before it knew whether the save was finished")]
+    Unconfirmed,
 }
 
 /// One item of a file's history. Every kind takes the next number, from 1, so any can be restored.

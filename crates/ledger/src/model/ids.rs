@@ -37,6 +37,8 @@ pub struct OpId {
 impl OpId {
     /// Stands for the version of something that has none. Sequences start at 1.
     pub const NONE: Self = Self { incarnation: 0, sequence: 0 };
+    /// The base of a save that a crash has left in doubt. It is no version, so a person decides.
+    pub const UNCONFIRMED: Self = Self { incarnation: 1, sequence: 0 };
 }
 
 impl From<(u64, u64)> for OpId {

@@ -23,12 +23,16 @@ impl Drive {
         drafts.filter_map(|(id, it)| Some((*id, it.prepared.as_ref()?.evidence.clone()))).collect()
     }
 
-    /// Unless it is sure to have committed, it is kept as unfinished.
-    pub fn settle_prepared(&mut self, now: Now, id: DraftId, has_committed: bool) {
+    /// One that was undone is kept as unfinished. If nobody can tell, it becomes a conflict.
+    pub fn settle_prepared(&mut self, now: Now, id: DraftId, has_committed: Option<bool>) {
         let Some(draft) = self.drafts.all.edit(&id) else { return };
         let Some(Prepared { content, .. }) = draft.prepared.take() else { return };
-        draft.live.killed.take_if(|_| has_committed);
-        let occasion = if has_committed { Occasion::Send } else { Occasion::Unfinished };
+        let is_undone = has_committed == Some(false);
+        draft.live.killed.take_if(|_| !is_undone);
+        if has_committed.is_none() {
+            self.leave_to_a_person(id);
+        }
+        let occasion = if is_undone { Occasion::Unfinished } else { Occasion::Send };
         if let Some(ticket) = self.ticket(id, occasion) {
             self.handle_snapshot(now, ticket, Some(content.clone()));
         }

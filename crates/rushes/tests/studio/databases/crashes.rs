@@ -116,8 +116,9 @@ fn w37_so_is_one_whose_mount_crashes_with_its_main_database_on_another_disk() {
 }
 
 /// Kills both the mount and such a commit at `cut`, and runs `meanwhile` on the main database before
-/// the mount is back. Returns the rows of both, and of what the drive's has last in its history.
-fn use_main_database_during_a_crash(cut: &str, meanwhile: &str) -> [String; 3] {
+/// the mount is back. Returns the rows of both, and the rows and the kind of what the drive's has last
+/// in its history.
+fn use_main_database_during_a_crash(cut: &str, meanwhile: &str) -> [String; 4] {
     let (studio, a) = alone_with_database();
     let files = [studio.scratch().join("one"), a.path("p/two")];
     files.iter().for_each(|it| create(it, "delete"));
@@ -136,29 +137,23 @@ fn use_main_database_during_a_crash(cut: &str, meanwhile: &str) -> [String; 3] {
     a.sync();
     let (last, copy) = (a.history("p/two").pop().unwrap(), studio.scratch().join("copy"));
     fs::write(&copy, fs::read(last["file"].as_str().unwrap()).unwrap()).unwrap();
-    [&files[0], &files[1], &copy].map(|it| sql(it, CHECK))
+    let [main, attached, kept] = [&files[0], &files[1], &copy].map(|it| sql(it, CHECK));
+    [main, attached, kept, last["kind"].as_str().unwrap().into()]
 }
 
 #[test]
 fn w37_nor_is_it_taken_for_committed_once_it_has_been_undone_there() {
-    for meanwhile in [CHECK, "create table other(x)"] {
-        let rows = use_main_database_during_a_crash("one-mj", meanwhile);
-        assert_eq!(rows[..2], ["ok\nfirst"; 2], "{meanwhile}");
+    for (meanwhile, kind) in [(CHECK, "unfinished"), ("create table other(x)", "side")] {
+        let found = use_main_database_during_a_crash("one-mj", meanwhile);
+        assert_eq!(found, ["ok\nfirst", "ok\nfirst", "ok\nnew", kind], "{meanwhile}");
     }
-    assert_eq!(use_main_database_during_a_crash("one-journal", CHECK), ["ok\nnew"; 3]);
+    assert_eq!(use_main_database_during_a_crash("one-journal", CHECK)[..3], ["ok\nnew"; 3]);
 }
 
 #[test]
-fn w37_a_commit_that_cannot_be_proved_after_a_crash_is_whole_in_history() {
-    let [main, _, kept] = use_main_database_during_a_crash("one-journal", "create table other(x)");
-    assert_eq!([main, kept], ["ok\nnew"; 2]);
-}
-
-#[test]
-#[should_panic(expected = "it is in one database only")]
-fn known_bug_w37_and_is_the_version_too() {
-    let rows = use_main_database_during_a_crash("one-journal", "create table other(x)");
-    assert_eq!(rows[..2], ["ok\nnew"; 2], "it is in one database only");
+fn w37_a_commit_that_cannot_be_proved_after_a_crash_is_a_conflict() {
+    let found = use_main_database_during_a_crash("one-journal", "create table other(x)");
+    assert_eq!(found, ["ok\nnew", "ok\nfirst", "ok\nnew", "side"]);
 }
 
 #[test]
