@@ -518,21 +518,27 @@ impl Drive {
     }
 
     /// The hub will never hear of `versions` at that name, which has been emptied. A caller that
-    /// had the last of them, and is finished, has a miss again. Any other process keeps its base.
+    /// had the last of them, and is finished, has a miss again. Any other process keeps its base,
+    /// and so does another user who has read one, as if they had been sent.
     pub(super) fn note_withdrawn(
         &mut self,
         now: Now,
-        finished: Option<&Caller>,
+        (caller, is_finished): (&Caller, bool),
         spot: &Spot,
         versions: &[OpId],
     ) {
-        let family = finished.map_or(Vec::new(), family);
+        let family = if is_finished { family(caller) } else { Vec::new() };
         self.bases.update(spot, &family, |memory| {
             let had_one =
                 |it: &mut Record| it.base.version().is_some_and(|it| versions.contains(&it));
             for record in memory.records.extract_if(.., had_one).collect::<Vec<_>>() {
                 let is_last = record.base.version() == versions.last().copied();
                 match record.owner {
+                    Owner::User(uid) if uid != caller.uid && record.origin == Origin::Reading => {
+                        let until_ns = Some(after(now.wall_ns, USERS_BASE_LIFE));
+                        memory.set(Record { outlasts_file: false, until_ns, ..record });
+                        memory.note_users_miss(uid, now);
+                    }
                     Owner::User(uid) => memory.note_users_miss(uid, now),
                     Owner::Process(it)
                         if record.origin != Origin::Missing

@@ -50,13 +50,13 @@ impl Drive {
         left: &Seen,
         arrived: &Seen,
     ) {
-        if !self.is_colleagues_work(&left.at.spot(), file, left.version)
-            || self.is_colleagues(file, arrived.version)
-        {
-            return;
-        }
         let family = family(caller);
         let source = self.bases.get(&left.at.spot(), &family);
+        let is_from_elsewhere = self.is_colleagues_work(&left.at.spot(), file, left.version);
+        let is_other_users = source.is_saved_by_another(caller) && arrived.version != left.version;
+        if !(is_from_elsewhere || is_other_users) || self.is_colleagues(file, arrived.version) {
+            return;
+        }
         let callers = self.knowledge(now, caller, &left.at).and_then(|it| it.record);
         let is_load = |it: Record| {
             it.origin != Origin::Missing
@@ -64,7 +64,9 @@ impl Drive {
                 && it.base == Base::Edited(left.version)
         };
         self.bases.update(&arrived.at.spot(), &family, |memory| {
-            memory.copy = Some(arrived.version);
+            if is_from_elsewhere {
+                memory.copy = Some(arrived.version);
+            }
             for record in &mut memory.records {
                 let is_new_base = record.origin != Origin::Missing
                     && record.extent == Extent::Most

@@ -188,6 +188,9 @@ pub(crate) struct Memory {
     /// The last version that was made here by renaming a colleague's work.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub copy: Option<OpId>,
+    /// The last version that several programs wrote together, so that none of them speaks for it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub joint_save: Option<OpId>,
 }
 
 /// A symlink's old target, whose bases go to whatever comes to a name, or to `rest` below that.
@@ -333,6 +336,7 @@ impl Bases {
         });
         memory.shift_terms(-self.steps.total_ns());
         memory.saved_by.take_if(|_| memory.records.is_empty());
+        memory.joint_save.take_if(|_| memory.records.is_empty());
         let key = (spot.folder, spot.key.clone());
         if memory == Memory::default() {
             self.names.remove(&key);
@@ -372,6 +376,7 @@ impl Bases {
                 memory.has_spilled |= copied.has_spilled;
                 memory.earlier.extend(copied.earlier);
                 memory.copy = copied.copy.or(memory.copy);
+                memory.joint_save = copied.joint_save.or(memory.joint_save);
                 memory.emptier = copied.emptier.or(memory.emptier);
                 memory.departure = copied.departure.or(memory.departure);
             });

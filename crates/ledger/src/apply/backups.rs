@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 use super::Step;
 use super::copies::originals;
 use super::folders::Site;
+use super::spots::Last;
 use crate::rows::{Rows, RowsMut};
 use crate::tree::{Stored, Tree};
 use crate::{
@@ -96,6 +97,19 @@ impl<T: TablesMut> Step<'_, T> {
     /// And its name says so. One that merely looks temporary may be meant to stay.
     pub(super) fn is_named_backup(&self, entry: &Entry) -> bool {
         self.original_of(entry, entry.made_by).is_some_and(|of| entry.name.is_backup_of(&of))
+    }
+
+    /// And it is more than its file, renamed by the author with nothing saved in its place.
+    pub(super) fn is_superseded_backup(&self, entry: &Entry) -> bool {
+        let of = self.original_of(entry, entry.made_by).filter(|of| entry.name.is_backup_of(of));
+        of.is_some_and(|of| {
+            let is_itself = |Last { version, emptied_by, .. }| {
+                version.content.as_ref() == Some(&entry.content)
+                    && emptied_by == Some(version.author.machine)
+            };
+            self.tables.child(entry.parent, &of).is_some()
+                || !self.last_in(entry.parent, &of).is_some_and(is_itself)
+        })
     }
 
     fn original_of(&self, entry: &Entry, version: OpId) -> Option<Name> {

@@ -111,7 +111,7 @@ impl<T: TablesMut> Step<'_, T> {
             let is_it = |it: &mut Held| (it.file.id, it.op) == (left.file.id, left.op);
             let is_passing = traffic.arrived.extract_if(.., is_it).next().is_some();
             // The operation may go on to make another backup there.
-            if !is_passing && (left.is_side || !self.is_named_backup(&left.file)) {
+            if !is_passing && (left.is_side || !self.is_superseded_backup(&left.file)) {
                 traffic.left.push(left);
             }
         }
