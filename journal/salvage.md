@@ -77,7 +77,7 @@ Only when history is lost:
 - Renames, deletions, attributes, resolves and reservations are listed, and not repeated. A file that was saved and then deleted comes back.
 - Only the last 10,000 saves of each workstation return. Before, it kept all that no backup had. A loss of earlier ones is told, with no names.
 - A save whose blocks have left every cache of its author's office is only named, even if another office has them.
-- A marker that was still queued shows, though its frames have come back under other names.
+- Markers [are held](bugs/H90-marker-after-lost-frames.md) until a person has dealt with the lost saves below them.
 - A second loss adds a second note to a name, and can leave a conflict between two recovered versions.
 
 ## An independent trial
@@ -128,4 +128,3 @@ a lost save before it or none; three writers; and four instants for the refill. 
   One that was off from before the copy until after the restore was not. The hub does not know of such a loss itself.
 - Small saves have no more right to a cache than footage. Keeping their bytes beside the queue would bring them back, at one more write
   for every save. That was not built.
-- [H90](bugs/H90-marker-after-lost-frames.md).

@@ -42,6 +42,7 @@ bookmark is noted in the log's header 100 ms after it moves, so a restart with t
 | What | Why it is safe |
 |---|---|
 | Leases of `flock` and `fcntl` | Raft still orders them. The answer has the shown position, and no entry that is not shown. A lock on a file whose last change is unrecorded waits for it. A recovered hub grants none for 20 s |
+| A lease that [stands in for a lock file](bugs/H99-lock-files-without-the-bucket.md), after 30 s | The same. Rival claims are held until its holder's changes have arrived |
 | A revocation, with the bucket away | Losing it gives back only what the machine had. The command says that it is unrecorded |
 | A store's invitation, join, address, claim and stamps | No commit could ever be recorded otherwise. This replaced the plan's store that dials in with the recovery key |
 | A workstation's new home, after a reboot | Its leases depend on it, and it is said again |

@@ -25,3 +25,6 @@ Giving would then undo that. A grant that must be repeated is the smaller harm.
 **Cost.** Those commands wait for the bucket, and take 3 s while no store answers.
 
 **Since [the log is in the bucket](../one-way-to-recover.md).** A restore or an override has every confirmed change. This is left only after `--backup` or `--accept-loss`, or if the bucket goes back too. Tests: `backup::destroyed`, `backup::later_log`.
+
+**Looked at again,** with H12 and H41. Once the hub's disks and the bucket have both gone back, only workstations know of a reservation, and none knows of a grant. A returning holder could reserve again
+by itself, but an absent one could not, and after `--backup` that would undo what the admin asked for. Its holder is told that it has ended, and saves under it become conflicts. No sound fix was found.

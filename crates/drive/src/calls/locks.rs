@@ -6,6 +6,7 @@ mod guards;
 mod names;
 mod owed;
 mod sharing;
+mod stand_ins;
 mod turns;
 mod unsaved;
 
@@ -14,13 +15,14 @@ use std::time::Duration;
 
 use rushes_ledger::limits::{LOCK_LEASE, MAX_LISTED_IDS};
 use rushes_ledger::{
-    Base, Change, FileId, LockMode, OpId, Outcome, Place, Position, Refusal, SaveKind, Spot,
+    Base, Change, FileId, LockMode, NameClaim, OpId, Outcome, Place, Position, Refusal, SaveKind, Spot,
     Submission, Verdict,
 };
 
 use self::owed::{Cause, Owed};
 use super::bases::family;
 use super::databases::Databases;
+use super::names::exists;
 use crate::state::bases::{Departure, Origin};
 use crate::state::behind::Guarded;
 use crate::state::drafts::{Basis, Draft, Mark, Part};
@@ -101,6 +103,8 @@ struct Lock {
     is_sqlites: bool,
     /// It is of this name, and of no file.
     name: Option<Place>,
+    /// It stands in for this lock file.
+    claim: Option<Box<NameClaim>>,
 }
 
 impl Locks {
@@ -145,12 +149,13 @@ impl Locks {
 
     /// Adds what the hub must know of each lock besides its id.
     pub fn describe(&self, batch: &mut [Submission]) {
-        for Submission { operation, carries_lock, locks_name, .. } in batch {
+        for Submission { operation, carries_lock, locks_name, claims_name, .. } in batch {
             if let Change::Lock { file, .. } = &operation.change
                 && let Some(lock) = self.files.get(file)
             {
                 *carries_lock = lock.carrying == Some(operation.id);
                 locks_name.clone_from(&lock.name);
+                claims_name.clone_from(&lock.claim);
             }
         }
     }
@@ -579,6 +584,7 @@ impl Drive {
                 Some(Verdict::Refused(why @ Refusal::Forbidden)) => {
                     lock.refusal = Some(Errno::Forbidden.because(why.to_string()))
                 }
+                Some(Verdict::Refused(Refusal::NameTaken)) => lock.refusal = Some(exists()),
                 Some(Verdict::Refused(why)) => {
                     lock.refusal = Some(Errno::Locked.because(why.to_string()))
                 }

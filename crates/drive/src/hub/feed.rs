@@ -36,7 +36,7 @@ impl Drive {
     }
 
     /// The hub has long been unable to commit, or can again. Meanwhile whatever needs a commit is as
-    /// offline, and locks are still the hub's to give.
+    /// offline, but locks and lock files are still the hub's to give.
     pub fn handle_stall(&mut self, now: Now, is_stalled: bool) {
         self.is_stalled = is_stalled;
         if is_stalled {
@@ -73,6 +73,7 @@ impl Drive {
         }
         self.locks.note_feed(position.index);
         self.reach(position);
+        self.note_refilled_names(&updates);
         self.show_updates(now, position.index, updates);
     }
 

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use rushes_format::{FileRef, Receipt};
 use rushes_ledger::{
-    Change, FileId, Hold, Keep, OpId, Outcome, Place, Position, Refusal, SaveKind, Spot,
+    Change, FileId, Hold, Keep, OpId, Outcome, Place, Position, Purpose, Refusal, SaveKind, Spot,
     Submission, Update, Verdict,
 };
 
@@ -42,6 +42,7 @@ impl Drive {
             return Vec::new();
         }
         self.ask_for_owed_locks(now);
+        self.review_lost_names(now);
         let mut batch = self.queue.take_batch(now.steady);
         self.locks.describe(&mut batch);
         for sent in &mut batch {
@@ -99,6 +100,7 @@ impl Drive {
                 }
             }
         }
+        self.end_stand_ins(now);
         self.evict_folders(FileId::ROOT);
     }
 
@@ -131,6 +133,7 @@ impl Drive {
                 let wait = if is_followed { RETRY_STUCK_AFTER } else { RETRY_HELD_AFTER };
                 self.queue.put_back(turn, Some(hold), after(wait));
             }
+            Hold::Claimed => self.queue.put_back(turn, Some(hold), after(RETRY_HELD_AFTER)),
             _ => self.queue.put_back(turn, Some(hold), after(RETRY_STUCK_AFTER)),
         }
     }
@@ -201,6 +204,12 @@ impl Drive {
                 return drive.refused(now, turn, *op, &refusal);
             }
             drive.make_up_for_missing_saves(turn, &op, &verdict);
+            let filled = op.filling().filter(|(.., new)| new.purpose != Purpose::Placeholder);
+            if let Some(at) = filled.map(|(at, ..)| at).or(op.placement().flatten())
+                && matches!(verdict, Verdict::Committed { .. })
+            {
+                drive.queue.forget_lost(&at.spot());
+            }
             for file in named {
                 if !drive.mirror.entries.contains_key(&file) {
                     let released = drive.nodes.node(file);

@@ -15,6 +15,7 @@ use crate::state::queue::{Action, Filling, Turn};
 use crate::{Content, Drive, Now};
 
 const SEARCH_DAYS: u64 = 30;
+pub(super) const SEARCH_TIME: Duration = Duration::from_secs(SEARCH_DAYS * 24 * 3600);
 
 impl Drive {
     /// Nobody has the blocks of the recovered save at `turn`. The next version takes its place.
@@ -36,6 +37,9 @@ impl Drive {
                 }
             });
         });
+        if self.shown_at(&lost.at.spot()).is_none() && lost.kind == Some(SaveKind::Ordinary) {
+            self.miss_name(now, way.clone(), None);
+        }
         let saved = Now { wall_ns: lost.filling.attributes.modified_ns, ..now }.wall();
         let text = format!(
             "has lost its save of {saved} with the hub's history: its blocks are neither in the \
@@ -54,7 +58,7 @@ impl Drive {
     pub fn poll_blockless_saves(&mut self, now: Now) -> Vec<(OpId, FileRef)> {
         let (mut sought, mut expired) = (Vec::new(), BTreeSet::new());
         for (_, Remembered { id, made, deed, .. }) in self.salvage.blockless.all() {
-            let is_recent = now.wall().since(made) < Duration::from_secs(SEARCH_DAYS * 24 * 3600);
+            let is_recent = now.wall().since(made) < SEARCH_TIME;
             match deed {
                 Deed::Save { content: Content::Blocks(file), .. } if is_recent => {
                     sought.push((id, file))

@@ -3,7 +3,7 @@
 //! It always remembers its latest changes (`remembered`). After a loss its view goes back to what
 //! the hub has, and it asks which of those changes are missing. The saves among them are queued
 //! under new names (`recovering`), in folders that are made again if need be (`folders`). Those whose
-//! blocks nobody has are looked for afterwards (`blockless`).
+//! blocks nobody has are looked for afterwards (`blockless`). Markers wait for them all (`missed`).
 //!
 //! The question stays open on the disk until the one transaction that queues those saves and forgets
 //! their originals. From then on they are ordinary work, so neither a crash nor a second loss needs
@@ -11,6 +11,7 @@
 
 mod blockless;
 mod folders;
+mod missed;
 mod recovering;
 pub(crate) mod remembered;
 
@@ -214,6 +215,7 @@ impl Drive {
         self.salvage.edit().is_in_doubt = false;
         let saves = self.salvage.saves.take(missing);
         let others = self.salvage.others.take(missing);
+        self.miss_renamed(now, &others.changes);
         self.recover_saves(now, saves);
         self.list_lost_changes(now, others);
     }

@@ -34,6 +34,9 @@ impl Drive {
                 (put.base, put.is_creation) = (Base::Edited(version), false);
             }
             let path = way.path_beside(&at.name);
+            if is_version {
+                self.miss_name(now, way.clone(), Some(at.name.clone()));
+            }
             let id = self.queue_recovered(now, file, put, way);
             if is_version && latest.insert(at.spot(), (file, id)).is_none() {
                 let text = "is for the saves of the file beside it that the hub had lost; see \

@@ -1,5 +1,6 @@
 mod releases;
 mod removed;
+mod stalled;
 
 use std::time::Duration;
 

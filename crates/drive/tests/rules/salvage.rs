@@ -2,6 +2,7 @@
 //! lost, and none replaces anything.
 
 mod folders;
+mod markers;
 mod unanswered;
 mod views;
 
@@ -289,11 +290,11 @@ fn h83_a_save_whose_blocks_are_gone_is_named_and_holds_nothing_up() {
         let roots = gone.iter().map(|it| hub.seal(it).root).collect();
         hub.0.borrow_mut().lost_blocks = roots;
         lose(&hub, &backup, [&mut a, &mut b]);
-        a.write(&process(), "p/DONE", "new");
+        a.write(&process(), "p/cut", "new");
         settle(&mut a, &mut b);
         let rest = Vec::from_iter(all.into_iter().filter(|it| !gone.contains(it))).join(" ");
         let recovered = format!("/p/f (recovered, ann): {rest}");
-        assert_eq!(files(&hub), ["/p/DONE: new", &recovered, "/p/f: v1"]);
+        assert_eq!(files(&hub), ["/p/cut: new", &recovered, "/p/f: v1"]);
         assert!(notices(&a).iter().any(|it| it.starts_with("/p/f has lost its save")));
         assert_eq!((a.names("p"), a.drive.saves_kept_here()), (b.names("p"), vec![]));
     }
@@ -483,19 +484,4 @@ fn a_queue_that_was_still_resending_at_the_upgrade_recovers_the_rest() {
     settle(&mut a, &mut b);
     assert_eq!(files(&hub), ["/p/f (recovered, ann): v3 v4", "/p/f: v1 v2"]);
     assert!(!a.disk.rows.keys().any(|key| b"Kku".contains(&key[0])));
-}
-
-#[test]
-#[should_panic(expected = "the marker shows without its frame")]
-fn known_bug_h90_a_queued_marker_does_not_vouch_for_lost_frames() {
-    let (hub, mut a, mut b) = pair();
-    let (backup, job) = (hub.back_up(), process());
-    a.write(&job, "p/1.exr", "frame");
-    a.sync();
-    a.disconnect();
-    a.write(&job, "p/DONE", "done");
-    lose(&hub, &backup, [&mut a, &mut b]);
-    settle(&mut a, &mut b);
-    let is_true = b.stat("p/DONE").is_err() || b.stat("p/1.exr").is_ok();
-    assert!(is_true, "the marker shows without its frame");
 }

@@ -151,6 +151,7 @@ pub fn requests() -> Vec<Request> {
         replaces_nothing: true,
         carries_lock: false,
         locks_name: None,
+        claims_name: None,
         proof: rushes_ledger::Proof {
             uids: vec![1000],
             loaded: vec![op(1)],

@@ -2,6 +2,8 @@
 //!
 //! A file that the hub has yet to get is locked by its name, which binds any file there.
 
+mod claims;
+
 use std::ops::ControlFlow;
 use std::time::Duration;
 

@@ -81,6 +81,13 @@ pub enum Hold {
         "it would say that the work before it has arrived, but {0} was not sent; save that work again, or delete that file"
     )]
     AfterUnsent(DrivePath),
+    /// Likewise, for a change that the hub has lost with its history.
+    #[error(
+        "it would say that the work before it has arrived, but the hub has lost {0}; save that again, or rename or delete its recovered copy"
+    )]
+    AfterLost(DrivePath),
+    #[error("a colleague made that lock file while the bucket was away")]
+    Claimed,
 }
 
 /// Why an operation, an action or a query was turned down.

@@ -1,6 +1,7 @@
 //! The bucket as the hub's witness: rival hubs, and a studio whose bucket is away.
 
 use std::fs::{self, File};
+use std::io::ErrorKind;
 use std::process::Command;
 use std::time::{Duration, Instant};
 
@@ -64,7 +65,7 @@ fn b2_only_one_of_two_leaders_confirms_over_s3() {
 #[test]
 fn with_every_store_away_saves_queue_and_locks_hold_and_what_needs_a_commit_gives_up() {
     let (studio, a, b) = Studio::pair();
-    share(&a, &b, ["locks/held", "locks/passed", "film/cut", "unseen/plate"]);
+    share(&a, &b, ["locks/held", "locks/passed", "film/cut", "bin/a", "unseen/plate"]);
     let cut = b.read("film/cut");
     let open = |workstation: &Workstation, file| File::open(workstation.path(file)).unwrap();
     let held = open(&a, "locks/held");
@@ -75,6 +76,7 @@ fn with_every_store_away_saves_queue_and_locks_hold_and_what_needs_a_commit_give
         let reserving = scope
             .spawn(|| (b.rushes_fails(&["reserve", "unseen", "--for", "1h"]), began.elapsed()));
         let claiming = scope.spawn(|| File::create_new(b.path("film/cut.lock")).map(drop));
+        let racing = [&a, &b].map(|it| scope.spawn(|| File::create_new(it.path("bin/x.lock"))));
         // More than a workstation has in flight, so that a renewal would have to queue.
         for number in 0.. {
             fs::create_dir(a.path(format!("film/shot-{number}"))).unwrap();
@@ -88,6 +90,8 @@ fn with_every_store_away_saves_queue_and_locks_hold_and_what_needs_a_commit_give
         let (refusal, waited) = reserving.join().unwrap();
         assert!(refusal.contains("rushes status") && waited.as_secs() >= 30, "{refusal}");
         claiming.join().unwrap().unwrap();
+        let lost = racing.into_iter().filter_map(|it| it.join().unwrap().err());
+        assert_eq!(Vec::from_iter(lost.map(|it| it.kind())), [ErrorKind::AlreadyExists]);
     });
     for workstation in [&a, &b] {
         open(workstation, "locks/passed").lock().unwrap();

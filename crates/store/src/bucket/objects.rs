@@ -34,6 +34,8 @@ use super::stamps::{self, Stamp, StampFile, Stamps};
 use crate::{Hindrance, HindranceKind};
 
 pub const ID_PATH: &str = "v1/id";
+/// Below `v1`, as in `blocks/ab`.
+const FOLDER_LEVELS: usize = 2;
 pub const WRONG_ID: &str = "its v1/id is gone or changed; check that its disk is mounted";
 /// A wrong address or key is reported this soon.
 const OPENING_PATIENCE: Duration = Duration::from_secs(10);
@@ -500,12 +502,28 @@ fn name_of(path: &Path) -> PathBuf {
     path.as_ref().into()
 }
 
+/// Syncing the whole disk instead would wait for every other program's writes too.
+fn sync_folders(top: &std::path::Path, levels_below: usize) -> std::io::Result<()> {
+    if levels_below > 0 {
+        for item in std::fs::read_dir(top)? {
+            let item = item?;
+            if item.file_type()?.is_dir() {
+                sync_folders(&item.path(), levels_below - 1)?;
+            }
+        }
+    }
+    File::open(top)?.sync_all()
+}
+
 fn open_folder(folder: &std::path::Path, may_create: bool) -> Result<Arc<dyn ObjectStore>> {
-    if may_create {
+    if may_create && !folder.join(ID_PATH).exists() {
         std::fs::create_dir_all(folder)?;
+        rustix::fs::syncfs(File::open(folder)?)?;
     }
     // A store that was killed may have left folders that it had made but not yet synced.
-    rustix::fs::syncfs(File::open(folder)?)?;
+    if let Some(top) = folder.join(ID_PATH).parent().filter(|it| it.exists()) {
+        sync_folders(top, FOLDER_LEVELS)?;
+    }
     Ok(Arc::new(
         LocalFileSystem::new_with_prefix(folder)?.with_fsync(true).with_automatic_cleanup(true),
     ))

@@ -6,11 +6,11 @@ use rushes_ledger::{FileId, Name, OpId, Place, SaveKind, Seen};
 use super::MAX_CLAIMS;
 use crate::calls::names::exists;
 use crate::state::queue::{Action, Op};
-use crate::{Drive, Errno, Need, NodeId, Now, RenameClaim, Stat, Stop};
+use crate::{Drive, Errno, NodeId, Now, RenameClaim, Stat, Stop};
 
 impl Drive {
     pub(crate) fn is_contested_lock(&self, place: &Place) -> bool {
-        self.can_commit()
+        self.online
             && self.settings.is_lock(&place.name)
             && self.own_reservation_over(&self.lineage(place.folder)).is_none()
     }
@@ -108,11 +108,9 @@ impl Drive {
         let RenameClaim { step, node, from, to } = claim;
         let turn = self.queue.turn_of(*step);
         let held = match turn {
-            Some(_) if !self.can_commit() => return Ok(()),
+            Some(_) if !self.online => return Ok(()),
             Some(turn) if !is_patient && self.queue.ops[&turn].progress.never_sent => {
-                self.observing(now.wall_ns, vec![from.clone(), to.clone()], |drive| {
-                    drive.queue.remove(turn);
-                });
+                self.take_making_back(now, turn);
                 Some(Errno::Busy.because("its saves have yet to be stored; see `rushes status`"))
             }
             _ => match self.await_name(now, to, *step) {
@@ -128,20 +126,5 @@ impl Drive {
             self.move_drafts(*node, back.file, from, back.version().map(|it| (*step, it)));
         }
         Err(held.unwrap_or_else(exists))
-    }
-
-    fn await_name(&mut self, now: Now, place: &Place, making: OpId) -> Result<(), Stop> {
-        let turn = self.queue.turn_of(making).filter(|it| !self.queue.ops[it].is_local());
-        if turn.is_some() && self.awaits_decision(making)
-            || self.locks.ahead_of_feed.contains_key(&making)
-        {
-            return Err(Need::Decision(making).into());
-        } else if let Some(turn) = turn {
-            self.observing(now.wall_ns, vec![place.clone()], |drive| _ = drive.queue.remove(turn));
-            return Err(
-                Errno::Busy.because("the hub is holding changes there; see `rushes status`")
-            );
-        }
-        Ok(())
     }
 }

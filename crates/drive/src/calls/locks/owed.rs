@@ -89,6 +89,7 @@ impl Drive {
     /// Call it before each batch too, so that a renamed file and its lock reach the hub together.
     pub(crate) fn ask_for_owed_locks(&mut self, now: Now) {
         if self.online {
+            self.end_stand_ins(now);
             for (node, debt) in self.locks.owed.nodes.clone() {
                 if self.settle_debt(now, node, debt) {
                     self.locks.owed.remove(node);

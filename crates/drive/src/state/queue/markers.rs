@@ -74,7 +74,7 @@ impl Queue {
         {
             op.marker = None;
             self.candidates.insert(turn);
-            if matches!(op.progress.hold, Some(Hold::AfterUnsent(_))) {
+            if matches!(op.progress.hold, Some(Hold::AfterUnsent(_) | Hold::AfterLost(_))) {
                 self.hasten(turn);
             }
         }

@@ -6,6 +6,7 @@
 
 mod backups;
 mod index;
+mod lost;
 mod markers;
 mod missing;
 mod op;
@@ -17,10 +18,12 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use index::{Index, Indexes};
+use lost::Lost;
+pub(crate) use lost::LostName;
 pub(crate) use markers::{Marked, Marker};
 pub(crate) use missing::Missing;
 pub(crate) use op::{Action, Filling, Op, Progress, Put};
-use rushes_ledger::{FileId, OpId, Spot};
+use rushes_ledger::{FileId, OpId, Place, Spot};
 use uploads::Uploads;
 
 use super::table::Table;
@@ -54,6 +57,9 @@ pub(crate) struct Queue {
     pub locked_since: BTreeMap<FileId, Turn>,
     /// The same for each lock's name that was made or removed here. A restart does not end those.
     pub claimed_since: Table<b'L', Spot, Turn>,
+    /// The leases that stand in for queued lock files.
+    pub stand_ins: Table<b'I', FileId, Place>,
+    pub lost: Lost,
 }
 
 impl Queue {
@@ -133,6 +139,11 @@ impl Queue {
         for kept in Vec::from_iter(merged.map(|(kept, _)| *kept)) {
             self.missing.edit(&kept).into_iter().for_each(|it| it.at.folder = into);
         }
+        let merged = self.stand_ins.iter().filter(|(_, at)| at.folder == from);
+        for lease in Vec::from_iter(merged.map(|(lease, _)| *lease)) {
+            self.stand_ins.edit(&lease).into_iter().for_each(|at| at.folder = into);
+        }
+        self.lost.follow_alias(from, into);
     }
 
     pub fn local_files_in(&self, folder: FileId) -> Vec<Turn> {

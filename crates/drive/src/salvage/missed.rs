@@ -1,0 +1,73 @@
+//! When a name whose change was lost begins to hold markers back, and when that ends.
+
+use rushes_ledger::{Name, Purpose, Update};
+
+use super::blockless::SEARCH_TIME;
+use super::remembered::{Deed, Remembered, Way};
+use crate::state::queue::LostName;
+use crate::state::spot_of;
+use crate::{Drive, Now, Stop};
+
+impl Drive {
+    /// `copy` is where what was saved there comes back.
+    pub(super) fn miss_name(&mut self, now: Now, mut way: Way, copy: Option<Name>) {
+        way.0.iter_mut().for_each(|it| it.folder = self.nodes.merged_into(it.folder));
+        let Some(at) = way.0.last() else { return };
+        let (settings, name) = (&self.settings, &at.name);
+        if !(settings.is_lock(name) || settings.is_temporary(name) || settings.is_marker(name)) {
+            self.queue.lost.names.insert(at.spot(), LostName { way, copy, since: now.wall() });
+        }
+    }
+
+    /// The names that files were renamed to, and had not left again.
+    pub(super) fn miss_renamed(&mut self, now: Now, changes: &[Remembered]) {
+        let mut filled = std::collections::BTreeMap::new();
+        for Remembered { way, deed, .. } in changes {
+            match deed {
+                Deed::Rename { from } => {
+                    filled.remove(from);
+                    let names = way.0.last().zip(from.0.last());
+                    if !names.is_some_and(|(to, from)| to.name.is_backup_of(from)) {
+                        filled.insert(way.path(), way.clone());
+                    }
+                }
+                Deed::Deletion => _ = filled.remove(&way.path()),
+                _ => {}
+            }
+        }
+        filled.into_values().for_each(|way| self.miss_name(now, way, None));
+    }
+
+    /// Call it before the view takes in the feed's `updates`.
+    pub(crate) fn note_refilled_names(&mut self, updates: &[Update]) {
+        if self.queue.lost.names.is_empty() {
+            return;
+        }
+        for update in updates {
+            if let Update::Present(new) = update
+                && new.purpose != Purpose::Placeholder
+                && (self.mirror.entry(new.id))
+                    .is_none_or(|old| (old.made_by, old.place()) != (new.made_by, new.place()))
+            {
+                self.queue.forget_lost(&new.place().spot());
+            }
+        }
+    }
+
+    /// Forgets those whose recovered copy a person has moved or deleted, and those of long ago.
+    pub(crate) fn review_lost_names(&mut self, now: Now) {
+        self.queue.lost.is_unknown = self.salvage.past().is_in_doubt;
+        if !std::mem::take(&mut self.queue.lost.is_in_the_way) || self.queue.lost.is_unknown {
+            return;
+        }
+        for spot in Vec::from_iter(self.queue.lost.names.keys().cloned()) {
+            let LostName { copy, since, .. } = &self.queue.lost.names[&spot];
+            let is_old = now.wall().since(*since) > SEARCH_TIME;
+            let copy = copy.as_ref().map(|it| spot_of(spot.folder, it));
+            let is_fresh = !matches!(self.visit(now, spot.folder), Err(Stop::Need(_)));
+            if is_old || (is_fresh && copy.is_some_and(|it| self.shown_at(&it).is_none())) {
+                self.queue.forget_lost(&spot);
+            }
+        }
+    }
+}
