@@ -15,8 +15,8 @@ use std::time::Duration;
 
 use rushes_ledger::limits::{LOCK_LEASE, MAX_LISTED_IDS};
 use rushes_ledger::{
-    Base, Change, FileId, LockMode, NameClaim, OpId, Outcome, Place, Position, Refusal, SaveKind, Spot,
-    Submission, Verdict,
+    Base, Change, FileId, LockMode, NameClaim, OpId, Outcome, Place, Position, Refusal, SaveKind,
+    Spot, Submission, Verdict,
 };
 
 use self::owed::{Cause, Owed};

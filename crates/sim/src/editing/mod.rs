@@ -123,6 +123,7 @@ async fn story(world: Rc<World>, machines: Vec<Rc<Machine>>) {
     while world.now() < deadline
         && !(is_settled() && quiet_at == Some(world.hub.borrow().position()))
     {
+        machines.iter().for_each(|machine| machine.outwait_lost_work());
         quiet_at = is_settled().then(|| world.hub.borrow().position());
         world.pause_ms(500..1_000).await;
     }

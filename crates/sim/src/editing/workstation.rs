@@ -161,6 +161,17 @@ impl Machine {
         })
     }
 
+    /// Nobody here deals with recovered files, so a marker above one waits its full month.
+    pub fn outwait_lost_work(&self) {
+        const MONTH_MS: i64 = 33 * 24 * 3600 * 1000;
+        let Some(run) = self.running() else { return };
+        let progress = run.drive.borrow().progress(FileId::ROOT, u64::MAX);
+        if run.programs.get() == 0 && progress.is_err_and(|why| why.contains("the hub has lost")) {
+            self.clock_error_ms.set(self.clock_error_ms.get() + MONTH_MS);
+            self.world.count("markers held for lost work");
+        }
+    }
+
     pub fn describe_queue(&self) -> String {
         let state = self.running().map(|run| {
             (run.programs.get(), run.drive.borrow().status(FileId::ROOT).changes.first().cloned())

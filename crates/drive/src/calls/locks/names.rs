@@ -1,7 +1,7 @@
 //! Folders and symlinks that are made as locks, such as `job.lock`, and renames to such a name. As
 //! with a lock file, the hub gives the name to one workstation, and the call does not return until it has.
 
-use rushes_ledger::{FileId, Name, OpId, Place, SaveKind, Seen};
+use rushes_ledger::{FileId, Name, Place, SaveKind, Seen};
 
 use super::MAX_CLAIMS;
 use crate::calls::names::exists;

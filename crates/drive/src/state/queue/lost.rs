@@ -7,7 +7,7 @@ use std::time::Duration;
 use rushes_ledger::{FileId, Hold, Name, Spot, Time};
 use serde::{Deserialize, Serialize};
 
-use super::{Marked, Queue, Turn};
+use super::{Marked, Progress, Queue, Turn};
 use crate::salvage::remembered::Way;
 use crate::state::table::Table;
 
@@ -56,17 +56,21 @@ impl Lost {
 impl Queue {
     /// Puts the operation at `turn` off if it is a marker that may not show yet.
     pub(super) fn awaits_lost_work(&mut self, turn: Turn, now: Duration) -> bool {
-        let op = &self.ops[&turn];
+        let Some(op) = self.ops.get(&turn) else { return false };
+        let Progress { in_flight, not_before, never_sent, ref hold, .. } = op.progress;
+        let is_due = !in_flight && not_before.is_none() && hold.is_none();
         let is_withdrawn = op.put().is_some() && !op.is_shown();
-        let Some(marked) = op.marked().filter(|_| !is_withdrawn) else { return false };
-        let lacking = self.lost.names.iter().find(|(spot, it)| {
-            it.is_marked(marked) && op.places().all(|own| own.spot() != **spot)
-        });
+        let Some(marked) = op.marked().filter(|_| is_due && !is_withdrawn) else { return false };
+        let lacking =
+            self.lost.names.iter().find(|(spot, it)| {
+                it.is_marked(marked) && op.places().all(|own| own.spot() != **spot)
+            });
         let hold = lacking.map(|(_, it)| Hold::AfterLost(it.way.path()));
         let must_wait = hold.is_some() || self.lost.is_unknown;
         if must_wait {
             self.lost.is_in_the_way = true;
             self.put_back(turn, hold, Some(now + REVIEW_INTERVAL));
+            self.update_progress(turn, |it| it.never_sent = never_sent);
         }
         must_wait
     }

@@ -23,7 +23,9 @@ impl<T: TablesMut> Step<'_, T> {
         let is_bounded =
             (1..=MAX_FOLDER_DEPTH + 1).contains(&path.len()) && claim.own.len() <= MAX_LISTED_IDS;
         if !is_bounded || id != claim.id() {
-            return Err(invalid("the lock's id is not that of its path, or that is too long").into());
+            return Err(
+                invalid("the lock's id is not that of its path, or that is too long").into()
+            );
         }
         let site = self.site(claim.under)?;
         let first = self.occupant(&site, &path[0]);
