@@ -36,3 +36,6 @@ open descriptors does not say which. Holding the save back until the release wou
 
 **Since.** A process that the mount may not inspect [cannot empty a file](../no-replacing-without-inspection.md) (`cut_short::inspection::w4_w33_*`). The doubt is left for one that hides afterwards, or removes the file and makes it again.
 If such a save has gone by the time that its program writes again or is killed, or a crash sends it, its user is now told (`saving::w4_w60_*` in the drive's rules).
+
+After a crash it is now a conflict, and never the version, [as for W60](W60-smb-client-comes-back-as-a-new-one.md). A later `close` that is surely the last ends the doubt.
+`rushes sync` or another writer's open still sends a doubtful save as the version. Both are ordinary work, which a conflict would stop each time that a hidden program had left its file to a child.

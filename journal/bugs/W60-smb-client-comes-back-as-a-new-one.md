@@ -25,3 +25,7 @@ after a crash would undo one that a client had seen succeed. Nothing was tried i
 
 **Challenged again,** by a model that did not write the argument. It shows that the save must be sent, but not that it must be sent in silence. The mark now records that its `close` was in doubt,
 and a start that finds one says that the file may be unfinished (`saving::w4_w60_*`). The rest holds.
+
+**Refuted.** The argument knew two outcomes, the version and "unfinished". Never-dropped allows a third. A start that finds a doubtful mark now sends it on a base that is no version, so it is a conflict.
+The file stays at its last save, a save that its client saw succeed is a side that cannot be overlooked, and a person looks and chooses. `saving::w4_w60_a_close_that_a_crash_leaves_in_doubt_*` replaces the known bug's test.
+The price is a needless conflict if the mount dies in the few milliseconds after a real `close`.

@@ -449,23 +449,26 @@ fn w4_w60_a_doubtful_close_is_told_of_if_it_can_no_longer_be_taken_back() {
     }
 }
 
-/// Samba closes a replacement, and the mount crashes before it knows whether a client asked for that.
+/// A replacement is closed, and the mount crashes before it knows whether that was its end.
 #[test]
-#[should_panic(expected = "the half is the version")]
-fn known_bug_w60_a_dropped_clients_half_is_no_version_after_a_crash_either() {
-    let after_a_crash = |text: &str| {
-        let ((_hub, mut a, _b), samba) = (pair_with_file(), process());
-        let opened = a.open_empty(&samba, "p/f").unwrap();
-        a.put(&opened, text);
-        let flush = Flush { hold: Hold::Provisional, ..Flush::new(samba.process, false) };
-        let ticket = a.drive.flush(a.now(), opened.handle, flush);
-        a.snapshot(ticket);
+fn w4_w60_a_close_that_a_crash_leaves_in_doubt_is_a_conflict_and_not_the_version() {
+    let after_a_crash = |holds: &[Hold]| {
+        let ((_hub, mut a, _b), editor) = (pair_with_file(), process());
+        let opened = a.open_empty(&editor, "p/f").unwrap();
+        a.put(&opened, "half or all");
+        for &hold in holds {
+            let flush = Flush { hold, ..Flush::new(editor.process, false) };
+            let ticket = a.drive.flush(a.now(), opened.handle, flush);
+            a.snapshot(ticket);
+        }
         a.restart();
         a.sync();
-        a.peek("p/f")
+        (a.peek("p/f"), a.sides("p"))
     };
-    assert_eq!(after_a_crash("whole"), "whole");
-    assert_eq!(after_a_crash("half"), "v1", "the half is the version");
+    for hold in [Hold::Provisional, Hold::Doubtful] {
+        assert_eq!(after_a_crash(&[hold]), ("v1".into(), vec!["half or all".into()]));
+    }
+    assert_eq!(after_a_crash(&[Hold::Doubtful, Hold::Nothing]), ("half or all".into(), vec![]));
 }
 
 #[test]
