@@ -15,7 +15,7 @@ pub struct Stored {
     pub entry: Entry,
     pub history_length: u64,
     pub deleted: Option<Deletion>,
-    /// Only [`crate::replay`] sets or reads it.
+    /// Only `editions` sets or reads it.
     pub merged_into: Option<FileId>,
 }
 

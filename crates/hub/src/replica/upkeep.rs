@@ -24,7 +24,7 @@ pub async fn tick(shared: Arc<Shared>) -> Result<()> {
         let now = shared.next_log_time();
         let is_due = |view: super::View| {
             rushes_ledger::next_deadline(&view).is_some_and(|due| due <= now)
-                || !rushes_ledger::is_upgraded(&view)
+                || !rushes_editions::is_upgraded(&view)
                 || view.is_about_to_be_gated()
         };
         if raft.is_leader() && is_due(shared.state.view()) {

@@ -207,7 +207,7 @@ impl Side {
         saved_or_committed(self.saved, self.committed)
     }
 
-    pub(crate) fn of(item: Version, reason: ConflictReason) -> Self {
+    pub fn of(item: Version, reason: ConflictReason) -> Self {
         let Version { number: version, op, content, author, committed, saved, .. } = item;
         let modified_ns = item.attributes.modified_ns;
         Self { op, version, content, modified_ns, author, committed, reason, saved }

@@ -78,7 +78,8 @@ fn invite_as_released(studio: &mut Studio, invitation: Invitation) {
     let command = Command::Manage { actor: HUB.into(), action: Action::Invite(invitation) };
     let (index, command) =
         (position(&studio.tables).index + 1, rushes_format::codec::encode(&command));
-    replay(Rules::Fourth, &mut studio.tables, index, studio.now, &[command]).unwrap();
+    rushes_editions::replay(Rules::Fourth, &mut studio.tables, index, studio.now, &[command])
+        .unwrap();
 }
 
 #[test]

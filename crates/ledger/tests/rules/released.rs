@@ -7,6 +7,7 @@
 
 use std::collections::BTreeSet;
 
+use rushes_editions::{replay, upgrade};
 use rushes_format::codec;
 
 use crate::support::*;

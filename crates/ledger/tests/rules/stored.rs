@@ -70,7 +70,8 @@ fn stored_tables_and_log_entries_keep_their_meaning() {
     }
     assert_eq!(stored.notices(A), fresh.notices(A));
     let index = position(&stored.tables).index + 1;
-    replay(Rules::First, &mut stored.tables, index, fresh.now, &[unhex(entry)]).unwrap();
+    rushes_editions::replay(Rules::First, &mut stored.tables, index, fresh.now, &[unhex(entry)])
+        .unwrap();
     fresh.run(command);
     let conflicts = stored.paths(HUB, |from| Query::Conflicts { under: FileId::ROOT, from });
     assert_eq!(conflicts, ["/film/Stra\u{df}e"]);

@@ -335,12 +335,12 @@ fn apply_batch(
         draft.0.progress.is_gated = rushes_ledger::has_bucket(draft);
     }
     if batch.rules < Rules::LATEST {
-        let applied = rushes_ledger::replay(batch.rules, draft, index, time, &batch.commands)?;
+        let applied = rushes_editions::replay(batch.rules, draft, index, time, &batch.commands)?;
         return Ok((applied, Kind::Change));
     }
     let commands = batch.commands.iter().map(|command| codec::decode::<Command>(command));
     let commands = commands.collect::<Result<Vec<_>, _>>()?;
-    rushes_ledger::upgrade(draft);
+    rushes_editions::upgrade(draft);
     Ok((rushes_ledger::apply(draft, index, time, &commands), Kind::of(&commands)))
 }
 

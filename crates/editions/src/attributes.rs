@@ -1,0 +1,65 @@
+//! Modes, times and extended attributes. They make no version, and the last writer wins.
+
+use super::{Op, Step, Stop, invalid};
+use rushes_ledger::rows::RowsMut;
+use rushes_ledger::tree::{Stored, Tree};
+use rushes_ledger::{
+    Access, AttributePatch, FileId, Hold, OpId, Refusal, Seen, TablesMut, Verdict, keys,
+};
+
+impl<T: TablesMut> Step<'_, T> {
+    pub(super) fn set_attributes(
+        &mut self,
+        op: &Op,
+        of: &Seen,
+        patch: &AttributePatch,
+    ) -> Result<Verdict, Stop> {
+        let site = self.site(of.at.folder)?;
+        let moved = || Some(self.last_at(&site, &of.at)?.file);
+        let stored = self.file_at(&site, &of.at.name).or_else(moved).ok_or(Refusal::NotFound)?;
+        self.patch(op, stored.entry.id, Some(of.version), patch)
+    }
+
+    /// `seen` is the version or the side that the patch was meant for, if it is for a file.
+    pub(super) fn patch(
+        &mut self,
+        op: &Op,
+        id: FileId,
+        seen: Option<OpId>,
+        patch: &AttributePatch,
+    ) -> Result<Verdict, Stop> {
+        let old = self.live(op.caller, id, Access::Editor)?;
+        self.require_unreserved_file(op.caller, &old.entry).map_err(Hold::Reserved)?;
+        Ok(self.patch_unchecked(&old, seen, patch)?)
+    }
+
+    pub(super) fn patch_unchecked(
+        &mut self,
+        old: &Stored,
+        seen: Option<OpId>,
+        patch: &AttributePatch,
+    ) -> Result<Verdict, Refusal> {
+        let mut stored = old.clone();
+        let entry = &mut stored.entry;
+        let side = entry.sides.iter_mut().find(|side| Some(side.op) == seen);
+        let number = side.as_ref().map_or(entry.version, |side| side.version);
+        let mut item = self.tables.version(entry.id, number).ok_or(Refusal::Conflicted)?;
+        let modified_ns = item.attributes.modified_ns;
+        item.attributes.patch(patch);
+        if !item.attributes.is_within_limits() {
+            return Err(invalid("the file's extended attributes would be too large"));
+        }
+        match side {
+            Some(side) => side.modified_ns = item.attributes.modified_ns,
+            None => {
+                if !entry.is_folder() && seen.is_some_and(|seen| seen != entry.made_by) {
+                    item.attributes.modified_ns = modified_ns;
+                }
+                entry.attributes = item.attributes.clone();
+            }
+        }
+        self.tables.put_row(&keys::history(stored.entry.id, number), &item);
+        self.store(Some(old), &stored);
+        Ok(Verdict::Committed { file: stored.entry.id })
+    }
+}

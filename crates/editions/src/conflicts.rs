@@ -1,0 +1,218 @@
+//! Opening, joining and resolving conflicts, and restoring from history.
+
+use std::collections::BTreeSet;
+
+use super::{Op, Step, invalid};
+use rushes_ledger::limits::MAX_SIDES;
+use rushes_ledger::tree::{Stored, Tree};
+use rushes_ledger::{
+    Access, ConflictReason, FileId, Hold, Keep, KeptSide, NoticeKind, OpId, Place, Refusal, Side,
+    TablesMut, Verdict, Version, VersionKind,
+};
+
+/// The author's own side that a change on `base` carries on.
+pub(super) fn continued_side(op: &Op, stored: &Stored, base: Option<OpId>) -> Option<usize> {
+    let machine = op.caller.author.machine;
+    stored
+        .entry
+        .sides
+        .iter()
+        .position(|side| Some(side.op) == base && side.author.machine == machine)
+}
+
+/// Whether the author's own side is all that there is of the file. Deleting that, as a program
+/// does its temporary file, leaves nothing to choose between.
+pub(super) fn is_last_content(op: &Op, stored: &Stored, base: Option<OpId>) -> bool {
+    let own = continued_side(op, stored, base).filter(|_| !stored.entry.has_version());
+    let mut sides = stored.entry.sides.iter().enumerate();
+    own.is_some_and(|own| sides.all(|(at, side)| at == own || side.content.is_none()))
+}
+
+/// Why a change may not replace the file's content. No version is made in a conflict.
+pub(super) fn objection(
+    op: &Op,
+    stored: &Stored,
+    outdated: Option<ConflictReason>,
+) -> Option<ConflictReason> {
+    let late = op.is_late.then_some(ConflictReason::ReservationEnded);
+    late.or(outdated).or(stored.entry.is_conflicted().then_some(ConflictReason::AlreadyConflicted))
+}
+
+/// An earlier version as a new item of history. It still names its author and its operation.
+pub(super) fn shown_again(item: Version) -> Version {
+    Version { kind: VersionKind::Restored(item.number), ..item }
+}
+
+impl<T: TablesMut> Step<'_, T> {
+    /// Whether a change on `base` can be judged now, whether it then commits or is a side.
+    pub(super) fn require_changeable(
+        &mut self,
+        op: &Op,
+        stored: &Stored,
+        base: Option<OpId>,
+    ) -> Result<(), Hold> {
+        self.require_unreserved_file(op.caller, &stored.entry).map_err(Hold::Reserved)?;
+        self.require_room_for_side(op, stored, base)
+    }
+
+    pub(super) fn require_room_for_side(
+        &self,
+        op: &Op,
+        stored: &Stored,
+        base: Option<OpId>,
+    ) -> Result<(), Hold> {
+        let has_room =
+            stored.entry.sides.len() < MAX_SIDES || continued_side(op, stored, base).is_some();
+        if has_room { Ok(()) } else { Err(Hold::TooManySides) }
+    }
+
+    /// It takes the place of the side that it is based on, and of its workstation's deletion.
+    pub(super) fn add_side(
+        &mut self,
+        op: &Op,
+        old: &Stored,
+        base: Option<OpId>,
+        item: Version,
+        reason: ConflictReason,
+    ) -> Verdict {
+        let mut stored = old.clone();
+        let continued = continued_side(op, old, base).map(|at| stored.entry.sides.remove(at));
+        let reason = continued.as_ref().map_or(reason, |side| side.reason);
+        let item = self.record(&mut stored, Version { kind: VersionKind::Side(reason), ..item });
+        // A side can be a colleague's save that the operation would have buried.
+        let (author, writer) = (&op.caller.author, item.author.user.clone());
+        stored.entry.sides.retain(|it| it.content.is_some() || it.author.machine != author.machine);
+        stored.entry.sides.push(Side::of(item, reason));
+        self.store(Some(old), &stored);
+        if continued.is_none() {
+            let users = [&*author.user, &stored.entry.author.user, &writer];
+            self.notify(author, &users, &stored.entry, NoticeKind::Conflict(reason));
+        }
+        Verdict::Conflict { file: stored.entry.id, reason }
+    }
+
+    pub(super) fn resolve(
+        &mut self,
+        op: &Op,
+        file: FileId,
+        current: OpId,
+        seen: &[OpId],
+        keep: &Keep,
+    ) -> Result<Verdict, Refusal> {
+        let old = self.live(op.caller, file, Access::Editor)?;
+        self.require_unreserved_file(op.caller, &old.entry).map_err(Refusal::Reserved)?;
+        if seen.len() > MAX_SIDES {
+            return Err(invalid(format!("a conflict has {MAX_SIDES} sides at most")));
+        }
+        let mut stored = old.clone();
+        let covered: Vec<_> =
+            stored.entry.sides.extract_if(.., |it| seen.contains(&it.op)).collect();
+        if covered.is_empty() || old.entry.made_by != current {
+            return Err(Refusal::Stale);
+        }
+
+        let choice = match keep {
+            Keep::Current => "the current version".to_owned(),
+            Keep::Side(side) => {
+                let item = self.side_item(&old, &covered, *side)?;
+                // Deleting the file would take the unseen sides with it.
+                if item.content.is_none() && stored.entry.is_conflicted() {
+                    return Err(Refusal::Stale);
+                }
+                let choice = format!("version {} by {}", item.number, item.author.user);
+                let kind = VersionKind::Chosen(item.number);
+                self.replace_version(op, &old, &mut stored, Version { kind, ..item });
+                choice
+            }
+            Keep::Both(kept) => {
+                self.keep_beside(op, &old, &covered, kept)?;
+                "both".to_owned()
+            }
+        };
+        if !stored.is_live() {
+            self.vacate(op, &old);
+        }
+        match stored.entry.has_version() || stored.entry.is_conflicted() {
+            true => self.store(Some(&old), &stored),
+            false => self.discard(op, &old),
+        }
+        let detail = format!("{}: kept {choice}", self.path(&stored.entry));
+        self.audit(&op.caller.author, "resolve", detail);
+        Ok(Verdict::Committed { file: stored.entry.id })
+    }
+
+    pub(super) fn side_item(
+        &self,
+        stored: &Stored,
+        covered: &[Side],
+        op: OpId,
+    ) -> Result<Version, Refusal> {
+        let side = covered.iter().find(|side| side.op == op).ok_or(Refusal::Stale)?;
+        Ok(self.tables.version(stored.entry.id, side.version).expect("sides are in history"))
+    }
+
+    fn keep_beside(
+        &mut self,
+        op: &Op,
+        stored: &Stored,
+        covered: &[Side],
+        kept: &[KeptSide],
+    ) -> Result<(), Refusal> {
+        let ids: BTreeSet<_> = kept.iter().map(|kept| kept.file).collect();
+        let is_new = |&id| id != FileId::ROOT && self.tables.stored(id).is_none();
+        if kept.len() > covered.len() || ids.len() < kept.len() || !ids.iter().all(is_new) {
+            return Err(invalid("each side that is kept needs one new file id"));
+        }
+        let items = kept.iter().map(|kept| self.side_item(stored, covered, kept.side));
+        for (item, kept) in items.collect::<Result<Vec<_>, _>>()?.into_iter().zip(kept) {
+            if item.content.is_some() {
+                let folder = stored.entry.parent;
+                let mut copy = self.blank(op, kept.file, Place { folder, name: kept.name.clone() });
+                self.add_version(&mut copy, Version { kind: VersionKind::Saved, ..item });
+                self.settle(op, None, &mut copy, folder);
+            }
+        }
+        Ok(())
+    }
+
+    pub(super) fn restore(
+        &mut self,
+        op: &Op,
+        file: FileId,
+        version: u64,
+        base: Option<OpId>,
+    ) -> Result<Verdict, Refusal> {
+        let old = self.tables.stored(file).ok_or(Refusal::NotFound)?;
+        let (id, is_folder) = (old.entry.id, old.entry.is_folder());
+        let site = self.site_of(&old);
+        op.caller.require(Access::Viewer, self.project(&old.entry))?;
+        op.caller.require(Access::Editor, site.project(id, is_folder))?;
+        self.require_unreserved_name(op.caller, &site.ancestors, id, &old.entry.name)
+            .map_err(Refusal::Reserved)?;
+        let item = self.tables.version(id, version).filter(|item| item.content.is_some());
+        let item = item.ok_or_else(|| {
+            invalid(format!("it has no version {version} with content; see `rushes history`"))
+        })?;
+        if is_folder
+            && let Some(twin) = self.occupant(&site, &old.entry.name)
+            && twin.entry.is_folder()
+        {
+            return Ok(Verdict::Committed { file: twin.entry.id });
+        }
+        if old.entry.is_conflicted() {
+            return Err(Refusal::Conflicted);
+        }
+        if base != old.is_live().then_some(old.entry.made_by) {
+            return Err(Refusal::Stale);
+        }
+
+        let folder = self.revive_quietly(op, &site);
+        let mut stored = old.clone();
+        let item = self.item(op, VersionKind::Restored(version), item.content, &item.attributes);
+        self.add_version(&mut stored, item);
+        self.settle(op, Some(&old), &mut stored, folder);
+        let detail = format!("{}: version {version}", self.path(&stored.entry));
+        self.audit(&op.caller.author, "restore", detail);
+        Ok(Verdict::Committed { file: id })
+    }
+}

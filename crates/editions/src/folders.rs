@@ -1,0 +1,201 @@
+//! Making and deleting folders, and finding where work lands when its folder has gone.
+
+use super::{Op, Step, Stop, invalid};
+use rushes_ledger::limits::MAX_FOLDER_DEPTH;
+use rushes_ledger::rows::Rows;
+use rushes_ledger::tree::{Stored, Tree, project_of};
+use rushes_ledger::{
+    Access, Attributes, Content, Cursor, FileId, Hold, Name, NoticeKind, OpId, Place, Refusal,
+    TablesMut, Verdict, VersionKind, keys,
+};
+
+/// How many of a kept folder's files are looked at to find whom to tell.
+const MAX_AUTHORS_TOLD: usize = 64;
+
+/// Where something put in a folder would land. Finding it changes nothing.
+pub(super) struct Site {
+    /// The folder itself comes last, and the root is left out.
+    pub ancestors: Vec<FileId>,
+    /// Those of them that are in the trash, from the top.
+    pub trashed: Vec<Stored>,
+}
+
+impl Site {
+    pub fn folder(&self) -> FileId {
+        self.ancestors.last().copied().unwrap_or(FileId::ROOT)
+    }
+
+    pub fn is_live(&self) -> bool {
+        self.trashed.is_empty()
+    }
+
+    pub fn project(&self, id: FileId, is_folder: bool) -> FileId {
+        project_of(&self.ancestors, id, is_folder)
+    }
+
+    /// The project of any file here.
+    pub fn file_project(&self) -> FileId {
+        self.project(FileId::ROOT, false)
+    }
+}
+
+impl<T: TablesMut> Step<'_, T> {
+    /// A trashed folder whose name has gone to a new folder gives way to that one.
+    pub(super) fn site(&mut self, folder: FileId) -> Result<Site, Stop> {
+        let (mut anchor, mut gone) = (folder, Vec::new());
+        while anchor != FileId::ROOT {
+            let stored = self.tables.stored(anchor).ok_or(Hold::UnknownFolder(anchor))?;
+            if !stored.entry.is_folder() {
+                return Err(invalid("its parent is not a folder").into());
+            }
+            if stored.is_live() {
+                anchor = stored.entry.id;
+                break;
+            }
+            anchor = stored.entry.parent;
+            gone.push(stored);
+        }
+        while let Some(heir) =
+            gone.last().and_then(|top| self.tables.child(anchor, &top.entry.name))
+            && heir.entry.is_folder()
+        {
+            anchor = heir.entry.id;
+            gone.pop();
+        }
+        gone.reverse();
+        let mut ancestors = self.lineage(anchor).ids.clone();
+        ancestors.extend(gone.iter().map(|stored| stored.entry.id));
+        Ok(Site { ancestors, trashed: gone })
+    }
+
+    /// The site of a stored file's own folder, which always exists.
+    pub(super) fn site_of(&mut self, stored: &Stored) -> Site {
+        if stored.is_live() {
+            let ancestors = self.lineage(stored.entry.parent).ids.clone();
+            return Site { ancestors, trashed: Vec::new() };
+        }
+        self.site(stored.entry.parent)
+            .unwrap_or_else(|_| unreachable!("folders are never forgotten"))
+    }
+
+    pub(super) fn occupant(&self, site: &Site, name: &Name) -> Option<Stored> {
+        self.tables.child(site.folder(), name)
+    }
+
+    /// Brings the site's folders back from the trash, and tells this author and their deleters.
+    pub(super) fn revive(&mut self, op: &Op, site: &Site) -> FileId {
+        for old in &site.trashed {
+            let stored = self.revive_folder(op, site, old);
+            if let Some(deletion) = &old.deleted {
+                let users = [&*op.caller.author.user, &deletion.author.user];
+                self.notify(&op.caller.author, &users, &stored.entry, NoticeKind::FolderKept);
+            }
+        }
+        site.folder()
+    }
+
+    /// As [`Step::revive`], for someone who asked for it.
+    pub(super) fn revive_quietly(&mut self, op: &Op, site: &Site) -> FileId {
+        for old in &site.trashed {
+            self.revive_folder(op, site, old);
+        }
+        site.folder()
+    }
+
+    fn revive_folder(&mut self, op: &Op, site: &Site, old: &Stored) -> Stored {
+        let above = site.ancestors.iter().take_while(|&&id| id != old.entry.id).last();
+        let mut stored = old.clone();
+        let kind = VersionKind::Restored(old.entry.version);
+        let item = self.item(op, kind, Some(Content::Folder), &old.entry.attributes);
+        self.add_version(&mut stored, item);
+        self.settle(op, Some(old), &mut stored, above.copied().unwrap_or(FileId::ROOT));
+        stored
+    }
+
+    pub(super) fn make_folder(
+        &mut self,
+        op: &Op,
+        id: FileId,
+        place: &Place,
+        attributes: &Attributes,
+    ) -> Result<Verdict, Stop> {
+        if id == FileId::ROOT || !attributes.is_within_limits() {
+            return Err(invalid("the folder's id or attributes are not allowed").into());
+        }
+        if let Some(known) = self.tables.stored(id) {
+            return Ok(Verdict::Committed { file: known.entry.id });
+        }
+        let site = self.site(place.folder)?;
+        let is_allowed = match site.ancestors.first() {
+            Some(&project) => op.caller.may(Access::Editor, project),
+            None => op.caller.user.may_create_projects(),
+        };
+        if !is_allowed {
+            return Err(Hold::Forbidden.into());
+        }
+        if site.ancestors.len() >= MAX_FOLDER_DEPTH {
+            return Err(invalid(format!("folders nest {MAX_FOLDER_DEPTH} deep at most")).into());
+        }
+        self.require_unreserved_name(op.caller, &site.ancestors, id, &place.name)
+            .map_err(Hold::Reserved)?;
+
+        if let Some(twin) = self.occupant(&site, &place.name).filter(|it| it.entry.is_folder()) {
+            self.alias(id, twin.entry.id);
+            return Ok(Verdict::Committed { file: twin.entry.id });
+        }
+        let folder = self.revive(op, &site);
+        let mut stored = self.blank(op, id, place.clone());
+        let item = self.item(op, VersionKind::Saved, Some(Content::Folder), attributes);
+        self.add_version(&mut stored, item);
+        self.settle(op, None, &mut stored, folder);
+        Ok(Verdict::Committed { file: id })
+    }
+
+    /// A recursive delete arrives as one delete for each thing that its author saw, so anything
+    /// still inside is news to them.
+    pub(super) fn delete_folder(
+        &mut self,
+        op: &Op,
+        id: FileId,
+        since: OpId,
+    ) -> Result<Verdict, Stop> {
+        let stored =
+            self.tables.stored(id).filter(|it| it.entry.is_folder()).ok_or(Refusal::NotFound)?;
+        op.caller.require(Access::Editor, self.project(&stored.entry))?;
+        if !stored.is_live() {
+            return Ok(Verdict::Committed { file: stored.entry.id });
+        }
+        self.require_unreserved_file(op.caller, &stored.entry).map_err(Hold::Reserved)?;
+        self.trash_folder(op, &stored, Some(since))
+    }
+
+    pub(super) fn trash_folder(
+        &mut self,
+        op: &Op,
+        stored: &Stored,
+        since: Option<OpId>,
+    ) -> Result<Verdict, Stop> {
+        let (id, author) = (stored.entry.id, &op.caller.author);
+        self.require_project_control(op, stored)?;
+        self.require_nothing_reserved_below(op.caller, id)?;
+        let inside = self.tables.rows(&keys::children(id), &Cursor::default(), MAX_AUTHORS_TOLD);
+        let inside: Vec<Stored> = inside.items;
+        if !inside.is_empty() {
+            let authors = inside.iter().map(|child| &child.entry.author);
+            let users: Vec<_> = authors.chain([author]).map(|author| &*author.user).collect();
+            self.notify(author, &users, &stored.entry, NoticeKind::FolderKept);
+            return Err(Refusal::NotEmpty.into());
+        }
+        self.trash(op, stored, since);
+        Ok(Verdict::Committed { file: id })
+    }
+
+    /// Renaming or deleting a project takes more than editing it.
+    pub(super) fn require_project_control(&self, op: &Op, stored: &Stored) -> Result<(), Refusal> {
+        let is_project = stored.entry.parent == FileId::ROOT && stored.entry.is_folder();
+        if is_project && !op.caller.user.may_create_projects() {
+            op.caller.require(Access::Admin, stored.entry.id)?;
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,180 @@
+//! Moving files and folders. A move's base is the name that it starts from.
+
+use super::folders::Site;
+use super::{Op, Step, Stop};
+use rushes_ledger::tree::{Departed, Stored, Tree};
+use rushes_ledger::{
+    Access, Base, FileId, Hold, Name, NoticeKind, Place, Purpose, Refusal, Seen, TablesMut,
+    Verdict, Version, VersionKind,
+};
+
+impl<T: TablesMut> Step<'_, T> {
+    pub(super) fn move_file(
+        &mut self,
+        op: &Op,
+        from: &Seen,
+        to: &Place,
+        is_render: bool,
+    ) -> Result<Verdict, Stop> {
+        let (start, site) = (self.site(from.at.folder)?, self.site(to.folder)?);
+        op.caller.require(Access::Viewer, start.file_project())?;
+        let (stored, seen) =
+            self.find_seen(&start, &from.at, from.version).ok_or(Refusal::Moved)?;
+        // A claim's rename takes no frame along, and a deleted frame's takes no claim.
+        let is_claim = |purpose| purpose == Purpose::Placeholder;
+        if is_claim(seen.purpose) != is_claim(stored.entry.purpose) {
+            return Ok(Verdict::Done);
+        }
+        let result = match self.file_at(&site, &to.name) {
+            Some(other) if other.entry.id != stored.entry.id => {
+                self.collide(op, from, &other, &seen)
+            }
+            // Someone else has made the same move.
+            Some(_) if !self.is_at(&stored, &start, &from.at.name) => {
+                Ok(Verdict::Committed { file: stored.entry.id })
+            }
+            _ => {
+                let mut moved = stored.clone();
+                moved.entry.purpose = match stored.entry.purpose {
+                    Purpose::Placeholder => Purpose::Placeholder,
+                    _ if is_render && stored.entry.made_by == from.version => Purpose::Render,
+                    _ => Purpose::Edit,
+                };
+                self.move_stored(op, moved, &from.at, &site, &to.name)
+            }
+        };
+        // The mover's later saves are addressed to a name that the file never got.
+        if matches!(result, Err(Stop::Refused(_)))
+            && op.caller.may(Access::Editor, site.file_project())
+        {
+            let to = Place { folder: site.folder(), name: to.name.clone() };
+            self.lead(&to, Departed { version: seen.number, ..Departed::of(&stored.entry) });
+        }
+        self.tell_if_refused(op, &stored, result)
+    }
+
+    pub(super) fn move_folder(
+        &mut self,
+        op: &Op,
+        folder: FileId,
+        from: &Place,
+        to: &Place,
+    ) -> Result<Verdict, Stop> {
+        let stored = self.tables.stored(folder).filter(|stored| stored.entry.is_folder());
+        let stored = stored.ok_or(Refusal::NotFound)?;
+        let result = self.site(to.folder).and_then(|site| {
+            self.require_project_control(op, &stored)?;
+            self.move_stored(op, stored.clone(), from, &site, &to.name)
+        });
+        self.tell_if_refused(op, &stored, result)
+    }
+
+    fn tell_if_refused(
+        &mut self,
+        op: &Op,
+        stored: &Stored,
+        result: Result<Verdict, Stop>,
+    ) -> Result<Verdict, Stop> {
+        if let Err(Stop::Refused(refusal)) = &result {
+            let (author, kind) = (&op.caller.author, NoticeKind::NotMoved(refusal.clone()));
+            self.notify(author, &[&author.user], &stored.entry, kind);
+        }
+        result
+    }
+
+    fn move_stored(
+        &mut self,
+        op: &Op,
+        old: Stored,
+        from: &Place,
+        site: &Site,
+        name: &Name,
+    ) -> Result<Verdict, Stop> {
+        let entry = &old.entry;
+        op.caller.require(Access::Editor, self.project(entry))?;
+        if !old.is_live() {
+            return Err(Refusal::NotFound.into());
+        }
+        if site.folder() == entry.parent && *name == entry.name {
+            return Ok(Verdict::Committed { file: entry.id });
+        }
+        op.caller.require(Access::Editor, site.project(entry.id, entry.is_folder()))?;
+        if !self.site(from.folder).is_ok_and(|start| self.is_at(&old, &start, &from.name)) {
+            return Err(Refusal::Moved.into());
+        }
+        if entry.is_conflicted() {
+            return Err(Refusal::Conflicted.into());
+        }
+        if site.ancestors.contains(&entry.id) {
+            return Err(Refusal::Cycle.into());
+        }
+        self.require_movable(op, &old, site, name)?;
+        if self.occupant(site, name).is_some_and(|other| other.entry.id != entry.id) {
+            return Err(Refusal::NameTaken.into());
+        }
+
+        let mut stored = old.clone();
+        (stored.entry.parent, stored.entry.name) = (self.revive(op, site), name.clone());
+        if !entry.is_folder() {
+            self.vacate(op, &old);
+        }
+        self.store(Some(&old), &stored);
+        Ok(Verdict::Committed { file: entry.id })
+    }
+
+    /// Two people gave different files one name, which is the same as both creating it.
+    fn collide(
+        &mut self,
+        op: &Op,
+        from: &Seen,
+        other: &Stored,
+        seen: &Version,
+    ) -> Result<Verdict, Stop> {
+        op.caller.require(Access::Editor, self.project(&other.entry))?;
+        self.require_changeable(op, other, None)?;
+        self.require_clearable(op, from)?;
+        let item = self.item(op, VersionKind::Saved, seen.content.clone(), &seen.attributes);
+        // Under the version's own operation, so that saves based on it carry this side on. That
+        // may have left a deletion here, and a resolve tells sides apart by their operations.
+        let is_taken = other.entry.sides.iter().any(|it| it.op == seen.op && it.content.is_none());
+        let item =
+            Version { op: if is_taken { op.id } else { seen.op }, purpose: seen.purpose, ..item };
+        let verdict = self.put_over(op, other, Base::Nothing, item);
+        self.clear_unchecked(op, from);
+        Ok(verdict)
+    }
+
+    /// A move inside someone else's scope waits like any write there. One that would change what
+    /// a scope covers is refused, and so is one that would put a scope inside another.
+    fn require_movable(
+        &mut self,
+        op: &Op,
+        stored: &Stored,
+        site: &Site,
+        name: &Name,
+    ) -> Result<(), Stop> {
+        let (id, caller) = (stored.entry.id, op.caller);
+        let leaving = self.require_unreserved_file(caller, &stored.entry).err();
+        let entering = self
+            .reservations_over(site.ancestors.iter().copied())
+            .chain(self.vacated_reservation(site.folder(), name))
+            .chain(self.reservations_through(site.folder(), name, &stored.entry))
+            .last();
+        if let Some(reservation) = leaving {
+            return Err(match entering {
+                Some(same) if same == *reservation => Hold::Reserved(reservation).into(),
+                _ => Refusal::Reserved(reservation).into(),
+            });
+        }
+        self.require_nothing_reserved_below(caller, id)?;
+        match entering {
+            Some(reservation)
+                if reservation.holder.machine != caller.author.machine
+                    || !self.reservations_within(id).is_empty() =>
+            {
+                Err(Refusal::Reserved(Box::new(reservation)).into())
+            }
+            _ => Ok(()),
+        }
+    }
+}

@@ -1,0 +1,137 @@
+//! What a name holds. An empty name keeps its last version, so that a save there still has
+//! something to be judged against.
+
+use rushes_format::MachineId;
+
+use super::folders::Site;
+use super::{Op, Step};
+use rushes_ledger::limits::MAX_HISTORY_SEARCH;
+use rushes_ledger::rows::RowsMut;
+use rushes_ledger::tree::{Departed, Stored, Tree};
+use rushes_ledger::{
+    Content, Deletion, FileId, Name, OpId, Place, Purpose, Put, TablesMut, Version, keys,
+};
+
+/// What an empty name remembers.
+pub(super) struct Last {
+    pub version: Version,
+    /// The file that an edit made at this name is for, wherever that is now.
+    pub file: Stored,
+    /// The file that `version` is of.
+    pub origin: FileId,
+    pub emptied_by: Option<MachineId>,
+}
+
+impl Last {
+    /// Whether `content`, made from `base`, would bury it unseen.
+    pub fn is_missed_by(&self, base: OpId, content: &Content) -> bool {
+        self.version.op != base
+            && self.version.purpose != Purpose::Placeholder
+            && self.version.content.as_ref() != Some(content)
+    }
+
+    /// A workstation's own removal is no news to it.
+    pub fn is_emptied_by(&self, op: &Op) -> bool {
+        self.emptied_by == Some(op.caller.author.machine)
+    }
+}
+
+impl<T: TablesMut> Step<'_, T> {
+    /// To a file's changes, a name that a folder has taken is empty.
+    pub(super) fn file_at(&self, site: &Site, name: &Name) -> Option<Stored> {
+        self.occupant(site, name).filter(|stored| !stored.entry.is_folder())
+    }
+
+    /// `site` is that of `at`'s folder, which may have merged, or been deleted and made again.
+    pub(super) fn last_at(&self, site: &Site, at: &Place) -> Option<Last> {
+        self.last_in(site.folder(), &at.name).or_else(|| self.last_in(at.folder, &at.name))
+    }
+
+    pub(super) fn last_in(&self, folder: FileId, name: &Name) -> Option<Last> {
+        let Departed { file, version, emptied_by, leads_to } =
+            self.tables.departed(folder, name)?;
+        Some(Last {
+            version: self.tables.version(file, version)?,
+            file: self.tables.stored(leads_to.unwrap_or(file))?,
+            origin: file,
+            emptied_by,
+        })
+    }
+
+    /// How the name's file was deleted, even if a placeholder has since taken over its history.
+    pub(super) fn deletion_of(&self, last: &Last) -> Option<Deletion> {
+        if last.file.entry.purpose != Purpose::Placeholder || !last.file.is_live() {
+            return last.file.deleted.clone();
+        }
+        let mut history =
+            self.tables.history_backwards(&last.file).filter(|it| it.kind.took_effect());
+        let Version { op, number: version, author, committed, content, .. } =
+            history.find(|it| it.purpose != Purpose::Placeholder)?;
+        content.is_none().then_some(Deletion { op, version, author, committed, since: None })
+    }
+
+    /// A colleague's deletion that `put` contests. A file that has come back from the trash in
+    /// another folder has left no trace of that at its old name, where it still counts as deleted.
+    pub(super) fn deletion_unseen(&self, op: &Op, last: &Last, put: &Put) -> Option<Deletion> {
+        if last.is_emptied_by(op) {
+            return None;
+        }
+        self.deletion_of(last).or_else(|| {
+            (put.base.version() == Some(last.version.op)).then_some(())?;
+            let Version { op, number: version, author, committed, content, .. } =
+                (last.version.number + 1..)
+                    .take(MAX_HISTORY_SEARCH)
+                    .map_while(|number| self.tables.version(last.origin, number))
+                    .find(|it| it.kind.took_effect())?;
+            let has_emptied_name = content.is_none() && last.emptied_by == Some(author.machine);
+            has_emptied_name.then_some(Deletion { op, version, author, committed, since: None })
+        })
+    }
+
+    /// The file that has, or last had, the name, and its version that `seen` made.
+    pub(super) fn find_seen(
+        &self,
+        site: &Site,
+        at: &Place,
+        seen: OpId,
+    ) -> Option<(Stored, Version)> {
+        let holding =
+            |stored: Stored| Some(stored.clone()).zip(self.tables.version_made_by(&stored, seen));
+        let present = self.file_at(site, &at.name).and_then(holding);
+        present.or_else(|| holding(self.last_at(site, at)?.file))
+    }
+
+    /// The file is about to leave its name, by a move or a deletion.
+    pub(super) fn vacate(&mut self, op: &Op, stored: &Stored) {
+        let (entry, emptied_by) = (&stored.entry, Some(op.caller.author.machine));
+        let row = Departed { emptied_by, ..Departed::of(entry) };
+        match entry.purpose {
+            // Removing a placeholder does not make an earlier deletion one's own.
+            Purpose::Placeholder => {
+                let earlier = self.tables.departed(entry.parent, &entry.name);
+                let emptied_by = earlier.and_then(|it| it.emptied_by).or(emptied_by);
+                self.lead(&entry.place(), Departed { emptied_by, ..row })
+            }
+            _ if entry.has_version() => {
+                self.leave(&entry.place(), row);
+                self.note_removal(op, stored);
+            }
+            _ => {}
+        }
+    }
+
+    /// Leads edits made at `at` to the row's file. If the name has a last version, it keeps it.
+    pub(super) fn lead(&mut self, at: &Place, row: Departed) {
+        let earlier = self.tables.departed(at.folder, &at.name);
+        let (file, version) = earlier.map_or((row.file, row.version), |it| (it.file, it.version));
+        self.leave(at, Departed { file, version, leads_to: Some(row.file), ..row });
+    }
+
+    pub(super) fn leave(&mut self, at: &Place, row: Departed) {
+        self.tables.put_row(&keys::departed(at.folder, &at.name), &row);
+    }
+
+    pub(super) fn is_at(&mut self, stored: &Stored, site: &Site, name: &Name) -> bool {
+        name.key() == stored.entry.name.key() && site.folder() == self.site_of(stored).folder()
+    }
+}
