@@ -15,6 +15,7 @@ mod handoff;
 mod hub;
 pub mod meters;
 mod morning;
+mod names;
 mod play;
 mod reconnect;
 mod report;
@@ -62,6 +63,8 @@ enum Benchmark {
     Turns(turns::Arguments),
     /// Starting, idling and serving with millions of blocks in the cache
     Cache(cache::Arguments),
+    /// One desk scans a huge tree, opens a very wide folder and keeps a large pin
+    Names(names::Arguments),
     /// Commit rate, failover and latency of a large hub
     Hub(hub::Arguments),
     /// Reads, saves and repair while machines keep leaving
@@ -142,6 +145,7 @@ pub fn run(arguments: Arguments) -> Result<()> {
         Benchmark::Everyday(arguments) => everyday::run(arguments, seed),
         Benchmark::Turns(arguments) => turns::run(arguments, seed),
         Benchmark::Cache(arguments) => cache::run(arguments, seed),
+        Benchmark::Names(arguments) => names::run(arguments, seed),
         Benchmark::Hub(arguments) => hub::run(arguments, seed),
         Benchmark::Churn(arguments) => churn::run(arguments, seed),
         Benchmark::Day(arguments) => day::run(arguments, seed),

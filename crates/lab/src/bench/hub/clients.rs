@@ -66,17 +66,7 @@ impl Clients {
         let progress = ProgressBar::new(count);
         let joins = stream::iter(0..count).map(|number| {
             let token = tokens[(number / OFFICE_MACHINES) as usize].clone();
-            let name = format!("edit-{number}");
-            let settings = join::Settings {
-                folder: lab.dir().join("disks").join(&name),
-                // Never listened on. With a fixed address, all would share one range of source ports.
-                listen: (std::net::Ipv4Addr::UNSPECIFIED, 0).into(),
-                advertise: Some(format!("{name}.invalid:7702")),
-                name,
-            };
-            tokio::spawn(async move {
-                anyhow::Ok(HubClient::for_command(&join::join(&token, settings).await?)?)
-            })
+            tokio::spawn(join_as(lab, token, format!("edit-{number}")))
         });
         let joined = joins.buffer_unordered(CONCURRENT_JOINS).inspect(|_| progress.inc(1));
         let hubs: Vec<HubClient> = joined.map(|joined| joined?).try_collect().await?;
@@ -200,8 +190,23 @@ impl Clients {
     }
 }
 
+pub fn join_as(
+    lab: &Lab,
+    token: Token,
+    name: String,
+) -> impl Future<Output = Result<HubClient>> + use<> {
+    let settings = join::Settings {
+        folder: lab.dir().join("disks").join(&name),
+        // Never listened on. With a fixed address, all would share one range of source ports.
+        listen: (std::net::Ipv4Addr::UNSPECIFIED, 0).into(),
+        advertise: Some(format!("{name}.invalid:7702")),
+        name,
+    };
+    async move { Ok(HubClient::for_command(&join::join(&token, settings).await?)?) }
+}
+
 /// Fails unless every operation commits: a conflict would mean that an earlier save was lost.
-async fn submit(hub: &HubClient, submissions: Vec<Submission>) -> Result<Position> {
+pub async fn submit(hub: &HubClient, submissions: Vec<Submission>) -> Result<Position> {
     let answered = patiently(|| hub.submit(submissions.clone(), Position::default())).await?;
     for outcome in &answered.value {
         ensure!(

@@ -4,7 +4,7 @@
 //! the shipped hub client and a feed, inside this process, and saves files that have no blocks in
 //! the store. The same load is measured on a small tree and again on the large one.
 
-mod clients;
+pub(super) mod clients;
 mod tree;
 
 use std::time::{Duration, Instant};
@@ -172,7 +172,7 @@ fn announce(step: impl std::fmt::Display) {
 }
 
 /// The bench stands in for the store, which also has this key.
-fn receipt_key(lab: &Lab) -> Result<rushes_format::ReceiptKey> {
+pub(super) fn receipt_key(lab: &Lab) -> Result<rushes_format::ReceiptKey> {
     Enrolment::load(&lab.node("store-1")?.data)?
         .secrets
         .receipts
