@@ -137,7 +137,7 @@ impl<'a> Claimant<'a> {
     }
 }
 
-async fn patiently<T, F: Future<Output = Result<T, HubError>>>(
+pub async fn patiently<T, F: Future<Output = Result<T, HubError>>>(
     ask: impl Fn() -> F,
 ) -> Result<T, HubError> {
     loop {

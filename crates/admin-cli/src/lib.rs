@@ -3,6 +3,7 @@
 mod admin;
 mod bucket;
 mod claiming;
+mod collecting;
 mod enrol;
 mod hub;
 mod recovery;

@@ -3,7 +3,7 @@
 use std::path::Path;
 use std::time::Duration;
 
-use anyhow::{Context, Result, anyhow, bail};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use rushes_format::Role;
 use rushes_hub_api::{Enrolment, EnrolmentError, HubClient, HubError};
 use rushes_ledger::{Answer, DrivePath, Located, Member, Name, Position, Query};
@@ -51,17 +51,25 @@ impl Session {
 
     /// Those that are not revoked.
     pub async fn members(&self) -> Result<Vec<Member>> {
-        let members =
-            self.hub.query_pages::<Member>(usize::MAX, |from| Query::Members { from }).await?;
-        Ok(members.into_iter().filter(|member| member.revoked.is_none()).collect())
+        Ok(self.all_members().await?.into_iter().filter(|it| it.revoked.is_none()).collect())
+    }
+
+    pub async fn all_members(&self) -> Result<Vec<Member>> {
+        Ok(self.hub.query_pages(usize::MAX, |from| Query::Members { from }).await?)
     }
 
     /// A live file or folder, by its path from the top of the drive.
     pub async fn locate(&self, path: &DrivePath) -> Result<Located> {
+        let file = self.locate_or_deleted(path).await?;
+        ensure!(file.deleted.is_none(), "{path} has been deleted");
+        Ok(file)
+    }
+
+    pub async fn locate_or_deleted(&self, path: &DrivePath) -> Result<Located> {
         let answer = self.query(Query::Lookup(path.clone())).await;
         match answer.with_context(|| format!("cannot find {path}"))? {
-            Answer::File(file) if file.deleted.is_none() => Ok(*file),
-            _ => bail!("{path} has been deleted"),
+            Answer::File(file) => Ok(*file),
+            _ => bail!(HubError::wrong_reply()),
         }
     }
 }

@@ -2,6 +2,7 @@
 
 use std::fs::{self, File};
 use std::io::Write;
+use std::sync::Arc;
 
 use anyhow::{Context, Result};
 use rushes_format::{MachineId, Role};
@@ -13,8 +14,10 @@ use tokio::sync::watch;
 
 use crate::bucket::BucketOptions;
 use crate::claiming::Claimant;
+use crate::collecting;
 
 const ACCEPTED_BUCKET_FILE: &str = "bucket-id";
+const COLLECTOR_FOLDER: &str = "collector";
 const STAMP_FILE: &str = "bucket-stamp";
 
 #[derive(clap::Subcommand)]
@@ -58,6 +61,7 @@ impl Run {
         let stamp_file =
             StampFile { path: enrolment.folder.join(STAMP_FILE), waived: waived.clone() };
         let bucket = Bucket::open_stamped(&self.backend(&enrolment)?, Some(stamp_file)).await?;
+        let bucket = Arc::new(bucket);
         let hub = HubClient::for_node(&enrolment, &identity);
 
         // A bucket that the hub has accepted before may be read while the hub is away.
@@ -80,7 +84,8 @@ impl Run {
         let siblings = Siblings { identity: identity.clone(), addresses: others.subscribe() };
         let (meter, trouble) = (Meter::default(), bucket.trouble());
         let _listener =
-            rushes_store::serve(server, bucket, receipts, meter.clone(), Some(siblings)).start();
+            rushes_store::serve(server, bucket.clone(), receipts, meter.clone(), Some(siblings))
+                .start();
         tracing::info!(name = enrolment.member.name, listen = %enrolment.listen, "the store is running");
         let reporting = async {
             hub.keep_reporting(|| report(&meter, trouble())).await;
@@ -89,6 +94,11 @@ impl Run {
         tokio::try_join!(
             claimant.keep_claiming(),
             list_others(&hub, identity.id(), others),
+            collecting::run(
+                (hub.clone(), identity.clone()),
+                bucket,
+                enrolment.folder.join(COLLECTOR_FOLDER)
+            ),
             reporting
         )
         .map(drop)

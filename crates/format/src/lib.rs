@@ -2,6 +2,7 @@
 //!
 //! Nothing here does I/O, reads a clock or draws a random number.
 
+pub mod bars;
 mod block;
 pub mod buffers;
 pub mod codec;

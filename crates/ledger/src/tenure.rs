@@ -13,7 +13,7 @@ use crate::{
 const DAY_MS: u64 = 24 * 3600 * 1000;
 
 pub fn collection(tables: &impl Tables) -> Option<Collection> {
-    tables.row(keys::COLLECTION)
+    Some(Collection { recovered: crate::loss_noted_at(tables), ..tables.row(keys::COLLECTION)? })
 }
 
 /// `None` for a machine that is no workstation.

@@ -4,7 +4,7 @@
 
 use crate::{Promise, Scenario};
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, clap::ValueEnum)]
 pub enum Bug {
     /// `close` returns before the journal is synced.
     AcknowledgeBeforeSync,
@@ -46,11 +46,52 @@ pub enum Bug {
     NoWorkingSet,
     /// A holder goes on protecting a block that it has archived.
     NeverLetGo,
+    /// A store counts a barred name towards a receipt.
+    BarredNamesCount,
+    /// A store stands by what it found under a list that has ended.
+    StaleStoresAnswer,
+    /// A store takes a receipt's epoch after it has looked for the blocks.
+    EpochAfterLookups,
+    /// The hub checks a receipt's epoch before the log, and not in it.
+    EpochCheckedBeforeLog,
+    /// A collector deletes by what was live before its bar.
+    NoSecondCount,
+    /// A list leaves out the names whose DELETE was never answered.
+    ForgetUnansweredDeletes,
+    /// A DELETE that is slow is sent again.
+    HedgeDeletes,
+    /// An answered DELETE ends the bar of unanswered ones.
+    LaterDeletesClearEarlier,
+    /// The hub lets a round sweep after another has opened.
+    RoundsStayOpen,
+    /// The hub goes back to before some versions expired, and nobody has accepted the loss.
+    HubLosesHistory,
+    /// The hub takes an office's receipt of any age.
+    OfficeReceiptsHaveNoEpoch,
+    /// A holder lets go on the store's word from before it last vouched.
+    HoldersBelieveAnyEpoch,
+    /// The hub marks a version as archived on a receipt of any age.
+    ArchivedHasNoEpoch,
+    /// A collector takes an index block that it cannot read to name nothing.
+    SkipUnreadableTrees,
+    /// The hub takes a quick receipt whose base has expired.
+    QuickBaseUnchecked,
+    /// An absent workstation's hold ends by itself.
+    HoldsTimeOut,
+    /// A workstation renews its hold without the roots in its queue.
+    HoldLeavesOutQueue,
+    /// A long write frees its blocks with no hold on them.
+    FreeWithoutHold,
+    /// A store cannot take a block while its name is barred.
+    NoSpareNames,
 }
 
 impl Bug {
     pub fn scenario(self) -> Scenario {
         match self.breaks() {
+            _ if (Self::BarredNamesCount..=Self::NoSpareNames).contains(&self) => {
+                Scenario::Collecting
+            }
             _ if matches!(
                 self,
                 Self::PeeksAreLoads | Self::LocksAreLoads | Self::ForgetAncestors
@@ -82,7 +123,25 @@ impl Bug {
             | Self::LetGoOnPeersWord
             | Self::NoRepair
             | Self::NoWorkingSet => Promise::TwoLosses,
-            Self::NeverLetGo => Promise::Progress,
+            Self::NeverLetGo | Self::NoSpareNames => Promise::Progress,
+            Self::HoldsTimeOut | Self::HoldLeavesOutQueue | Self::FreeWithoutHold => {
+                Promise::NeverDropped
+            }
+            Self::BarredNamesCount
+            | Self::StaleStoresAnswer
+            | Self::EpochAfterLookups
+            | Self::EpochCheckedBeforeLog
+            | Self::NoSecondCount
+            | Self::ForgetUnansweredDeletes
+            | Self::HedgeDeletes
+            | Self::LaterDeletesClearEarlier
+            | Self::RoundsStayOpen
+            | Self::HubLosesHistory
+            | Self::OfficeReceiptsHaveNoEpoch
+            | Self::HoldersBelieveAnyEpoch
+            | Self::ArchivedHasNoEpoch
+            | Self::SkipUnreadableTrees
+            | Self::QuickBaseUnchecked => Promise::WholeReads,
             Self::NoFencing => Promise::ExclusiveReservations,
         }
     }

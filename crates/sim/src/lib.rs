@@ -5,6 +5,7 @@
 
 mod bugs;
 mod checkers;
+mod collecting;
 mod command;
 mod editing;
 mod executor;
@@ -25,6 +26,8 @@ pub enum Scenario {
     Calls,
     /// An office keeps its copies, and commits LAN-first, while its machines are lost.
     Office,
+    /// Versions expire and collectors delete, while desks save the same blocks again.
+    Collecting,
 }
 
 /// One run.
@@ -47,6 +50,7 @@ impl Trial {
         let thread = std::thread::Builder::new().name(format!("seed {}", self.seed));
         let run = move || match self.scenario {
             Scenario::Editing | Scenario::Crowded | Scenario::Calls => editing::run(self),
+            Scenario::Collecting => collecting::run(self),
             Scenario::Office => office::run(self),
         };
         thread.spawn(run).expect("a thread can be started").join().unwrap_or_else(|_| {

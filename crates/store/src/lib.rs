@@ -22,7 +22,9 @@ mod uplink;
 mod walk;
 mod wanted;
 
-pub use bucket::{Backend, Bucket, Claim, OlderCopy, S3Keys, S3Settings, Stamp, StampFile};
+pub use bucket::{
+    Backend, Bucket, Claim, Listed, OlderCopy, S3Keys, S3Settings, Stamp, StampFile, Sweeping,
+};
 pub use client::{Pulled, StoreClient, StoreError, Walked};
 pub use hindrance::{Hindrance, HindranceKind};
 pub use meter::{Carried, Meter, Usage};

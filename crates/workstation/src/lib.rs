@@ -13,6 +13,7 @@ mod first_reads;
 mod follow;
 mod gossip_key;
 mod handle;
+mod holds;
 mod journal;
 mod lifecycle;
 mod local;
@@ -50,6 +51,7 @@ struct Parts {
     publisher: publish::Publisher,
     archive: publish::archive::Archive,
     scopes: scopes::Scopes,
+    shown_versions: holds::ShownVersions,
     shown_conflicts: commands::ShownConflicts,
     /// Those that a `release` is to end once their saves are sent, unless a `reserve` comes first.
     to_release: parking_lot::Mutex<std::collections::BTreeSet<rushes_ledger::ReservationId>>,

@@ -76,6 +76,7 @@ impl Workstation {
             data,
             control_socket,
             shown_conflicts: ShownConflicts::load(&local.journal)?,
+            shown_versions: Default::default(),
             to_release: Default::default(),
             local,
             hub,
@@ -102,6 +103,7 @@ impl Workstation {
         parts.spawn(follow::watch_enrolment(parts.clone()));
         parts.spawn(publish::early::run(parts.clone()));
         parts.spawn(publish::blockless::run(parts.clone()));
+        parts.spawn(crate::holds::run(parts.clone()));
         parts.spawn(archive::run(parts.clone()));
         parts.spawn(network::follow_roster(parts.clone(), stores));
         parts.spawn(network::follow_address(parts.clone(), enrolment.clone()));

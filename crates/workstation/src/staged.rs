@@ -185,7 +185,7 @@ impl Staged {
         self.snapshots.lock().resident_bytes
     }
 
-    fn snapshot_ids(&self) -> Vec<SnapshotId> {
+    pub fn snapshot_ids(&self) -> Vec<SnapshotId> {
         self.snapshots.lock().by_id.keys().copied().collect()
     }
 

@@ -5,6 +5,7 @@ mod audit;
 mod machines;
 mod output;
 mod reservations;
+mod retention;
 mod status;
 mod verify;
 
@@ -67,6 +68,15 @@ enum Task {
     },
     /// Print who did what, oldest first
     Audit(audit::Audit),
+    /// Show, preview or set how long a project keeps old versions and deleted files
+    Retain(retention::Retain),
+    /// Expire what is past its retention and delete its blocks now, as a store does daily
+    Collect(retention::Collect),
+    /// Stop keeping old versions for a workstation that will not come back
+    LetGo {
+        /// Its name, or its id
+        machine: String,
+    },
     /// Have the store read and check every block of every version
     Verify {
         /// From the top of the drive
@@ -93,6 +103,9 @@ impl Admin {
             Task::Reservations => reservations::list(&session.await?, output).await,
             Task::Break { path } => reservations::end(&session.await?, &path).await,
             Task::Audit(audit) => audit.run(&session.await?, output).await,
+            Task::Retain(retain) => retain.run(&session.await?, output).await,
+            Task::Collect(collect) => collect.run(&session.await?, output).await,
+            Task::LetGo { machine } => retention::give_up(&session.await?, &machine).await,
             Task::Verify { path } => verify::run(&session.await?, &path, output).await,
         }
     }

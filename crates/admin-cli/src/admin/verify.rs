@@ -112,7 +112,8 @@ async fn check_file(session: &Session, store: &StoreClient, file: Located) -> Re
     let history = |from| Query::History { file: file.entry.id, from };
     let mut findings = Findings::default();
     for version in session.hub.query_pages::<Version>(usize::MAX, history).await? {
-        let Some(FileRef { root, size, .. }) = version.content.and_then(|c| c.blocks()) else {
+        let content = version.content.filter(|_| version.expired.is_none());
+        let Some(FileRef { root, size, .. }) = content.and_then(|c| c.blocks()) else {
             continue;
         };
         findings.versions += 1;

@@ -117,7 +117,7 @@ async fn history(visitor: &Visitor, entry: &Entry, is_live: bool, paging: Paging
                     (version.number)
                     @if is_live && version.number == entry.version { span.badge.good { "current" } }
                 },
-                html! { (describe(version.kind)) },
+                html! { (describe(version.kind)) @if version.expired.is_some() { " (expired)" } },
                 html! { (size_of_content(version.content.as_ref())) },
                 author(&version.author),
                 moment(version.committed),

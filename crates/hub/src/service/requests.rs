@@ -1,7 +1,7 @@
 //! Requests that get one answer, and the pulse.
 
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use rushes_format::{BlockId, MachineId, Receipt, Role};
 use rushes_hub_api::activity::OfficeActivity;
@@ -20,6 +20,8 @@ use crate::replica::{RemoveError, View};
 
 /// Of one office.
 const MAX_PULLS_SHOWN: usize = 50;
+/// A span that is closed goes on for a day.
+const SPAN_CHECK_INTERVAL: Duration = Duration::from_secs(60);
 
 impl Service {
     pub(super) async fn handle(
@@ -95,8 +97,14 @@ impl Service {
         }
         let _present = self.directory.attach(peer.id);
         let mut beacon = self.directory.beacon();
-        let mut roster_sent = None;
+        let (mut roster_sent, mut span_checked) = (None, None::<Instant>);
         loop {
+            if span_checked.is_none_or(|at| at.elapsed() > SPAN_CHECK_INTERVAL) {
+                if let Err(reason) = self.open_span(peer.id).await {
+                    return reason;
+                }
+                span_checked = Some(Instant::now());
+            }
             let (leader, roster) = {
                 let beacon = beacon.borrow_and_update();
                 (beacon.leader.clone(), beacon.roster_for(peer))
@@ -118,6 +126,20 @@ impl Service {
             }
             drop(tokio::time::timeout(PULSE_INTERVAL, beacon.changed()).await);
         }
+    }
+
+    /// A workstation must be shown nothing that it does not hold.
+    async fn open_span(&self, machine: MachineId) -> Result<(), HubError> {
+        let is_closed = {
+            let view = self.replica.applied_view();
+            ledger::span(&view, machine).is_some_and(|span| !span.is_open())
+                && ledger::rights(&view, &machine.into()).is_ok()
+        };
+        if is_closed {
+            let action = Action::Keep(ledger::Keeping::Return);
+            self.commit(Command::Manage { actor: machine.into(), action }, Wait::Never).await?;
+        }
+        Ok(())
     }
 
     async fn submit(

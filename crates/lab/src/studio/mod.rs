@@ -5,6 +5,7 @@
 
 mod addresses;
 mod aged;
+pub mod calendar;
 pub(crate) mod delay_line;
 pub mod dns;
 mod faults;

@@ -4,7 +4,7 @@ use std::io::{self, BufRead, BufReader, Read, Write};
 use std::net::{SocketAddr, TcpListener, TcpStream};
 use std::path::Path;
 use std::process::{Child, Command, Stdio};
-use std::sync::Arc;
+use std::sync::{Arc, mpsc};
 use std::thread;
 use std::time::{Duration, Instant};
 
@@ -74,6 +74,8 @@ impl Spec {
 
 pub enum Treatment {
     Delay(Duration),
+    /// Passed on once this hears anything, whether or not its sender is still there.
+    Await(mpsc::Receiver<()>),
     Throttle,
     HangUp,
     /// With this status and body, in the service's place.
@@ -189,6 +191,7 @@ impl Proxy {
             let treatment = self.rule.lock()(&head);
             match treatment {
                 Treatment::Delay(delay) => thread::sleep(delay),
+                Treatment::Await(release) => _ = release.recv(),
                 Treatment::HangUp => return Ok(()),
                 Treatment::Throttle => {
                     respond(client.get_mut(), &request, 503, &[])?;

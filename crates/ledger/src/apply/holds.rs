@@ -1,5 +1,7 @@
 //! What workstations hold. No clock ends a hold: only its machine does, or an administrator.
 
+use std::collections::BTreeSet;
+
 use rushes_format::{BlockId, MachineId};
 
 use super::{Step, invalid};
@@ -16,16 +18,23 @@ impl<T: TablesMut> Step<'_, T> {
         since: Time,
         roots: &[BlockId],
     ) -> Result<(), Refusal> {
-        if roots.len() > MAX_HELD_ROOTS {
-            return Err(invalid(format!("a workstation holds {MAX_HELD_ROOTS} roots at most")));
-        }
         // It was read from a clock that has been turned back, or in a history that was lost.
         if since > self.now() {
             return Err(Refusal::Stale);
         }
-        self.open_span(machine, Some(since))?;
-        self.hold_roots(machine, roots);
-        Ok(())
+        self.hold_roots(machine, roots.iter().copied().collect())?;
+        self.open_span(machine, Some(since))
+    }
+
+    pub(super) fn add_roots(
+        &mut self,
+        machine: MachineId,
+        roots: &[BlockId],
+    ) -> Result<(), Refusal> {
+        let mut all: BTreeSet<BlockId> =
+            self.tables.row(&keys::held_roots(machine)).unwrap_or_default();
+        all.extend(roots);
+        self.hold_roots(machine, all)
     }
 
     pub(super) fn open_span(
@@ -62,11 +71,11 @@ impl<T: TablesMut> Step<'_, T> {
         let found = span(self.tables, machine).zip(member(self.tables, machine));
         let (span, member) = found.ok_or(Refusal::NotFound)?;
         self.put_span(Span { until: span.until.min(self.now()), is_given_up: true, ..span });
-        self.hold_roots(machine, &[]);
+        self.hold_roots(machine, BTreeSet::new())?;
         for draft in self.tables.all(&keys::held_drafts(machine)) {
             self.release_blocks(machine, draft);
         }
-        self.audit(&caller.author, "give-up", member.name);
+        self.audit(&caller.author, "let-go", member.name);
         Ok(())
     }
 
@@ -92,15 +101,20 @@ impl<T: TablesMut> Step<'_, T> {
         self.tables.delete(&keys::held_draft(machine, draft));
     }
 
-    fn hold_roots(&mut self, machine: MachineId, roots: &[BlockId]) {
+    fn hold_roots(&mut self, machine: MachineId, roots: BTreeSet<BlockId>) -> Result<(), Refusal> {
+        span(self.tables, machine).ok_or(Refusal::Forbidden)?;
+        if roots.len() > MAX_HELD_ROOTS {
+            return Err(invalid(format!("a workstation holds {MAX_HELD_ROOTS} roots at most")));
+        }
         let key = keys::held_roots(machine);
         for root in self.tables.row::<Vec<BlockId>>(&key).unwrap_or_default() {
             self.tables.delete(&keys::holder(root, machine));
         }
-        for &root in roots {
+        for &root in &roots {
             self.tables.put_row(&keys::holder(root, machine), &machine);
         }
         self.tables.put_row(&key, &roots);
+        Ok(())
     }
 
     fn put_span(&mut self, span: Span) {

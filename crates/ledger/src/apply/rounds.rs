@@ -8,7 +8,7 @@ use rushes_format::{BlockKey, Role};
 
 use super::{Step, bucket_record, invalid};
 use crate::access::Caller;
-use crate::limits::{MAX_LISTED_IDS, MAX_PROBLEM_BYTES, MIN_RETENTION, RETENTION_NOTICE};
+use crate::limits::{MAX_LISTED_IDS, MAX_PROBLEM_BYTES, RETENTION_NOTICE};
 use crate::rows::{Rows, RowsMut};
 use crate::tenure::{Appraiser, collection};
 use crate::tree::{FileRow, Stored, Tree};
@@ -23,6 +23,7 @@ impl<T: TablesMut> Step<'_, T> {
         match keeping {
             Keeping::Retain { project, rule } => self.retain(caller, *project, *rule),
             Keeping::Renew { since, roots } => self.renew_span(machine, *since, roots),
+            Keeping::HoldRoots(roots) => self.add_roots(machine, roots),
             Keeping::Return => self.open_span(machine, None),
             Keeping::HoldBlocks { draft, blocks } => self.hold_blocks(machine, *draft, blocks),
             Keeping::ReleaseBlocks { draft } => {
@@ -48,9 +49,7 @@ impl<T: TablesMut> Step<'_, T> {
         if entry.parent != FileId::ROOT || !entry.is_folder() {
             return Err(invalid("only a project, which is a folder at the top, has a retention"));
         }
-        if rule.versions.min(rule.trash) < MIN_RETENTION {
-            return Err(invalid("versions and the trash are kept for a week at least"));
-        }
+        rule.check()?;
         let old: Option<Policy> = self.tables.row(&keys::policy(project));
         if old.map_or(Retention::EVERYTHING, |it| it.rule) == rule {
             return Ok(());
@@ -82,10 +81,15 @@ impl<T: TablesMut> Step<'_, T> {
         }
         let (mut all, epoch) = (self.collection()?, bucket_record(self.tables).epoch);
         let latest = all.latest_number();
+        // A store's own clock may be wrong.
+        let is_due = all.running.is_some() || all.next_due() <= self.now();
         let running = all.running.take().filter(|it| it.id == id && it.epoch == epoch);
         let mut round = match running {
             Some(round) => round,
-            None if *step == (RoundStep::Open { after: latest, epoch }) && id.number > latest => {
+            None if is_due
+                && *step == (RoundStep::Open { after: latest, epoch })
+                && id.number > latest =>
+            {
                 all.is_asked_for = false;
                 self.open_round(caller, id, epoch)
             }

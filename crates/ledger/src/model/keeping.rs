@@ -6,8 +6,8 @@ use std::time::Duration;
 use rushes_format::{BlockId, MachineId};
 use serde::{Deserialize, Serialize};
 
-use crate::limits::{FAILED_ROUND_REST, RECOVERY_REST, ROUND_INTERVAL};
-use crate::{FileId, Time};
+use crate::limits::{FAILED_ROUND_REST, MIN_RETENTION, RECOVERY_REST, ROUND_INTERVAL};
+use crate::{FileId, Refusal, Time};
 
 /// How long a project keeps a version once it has been replaced or deleted.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -22,6 +22,12 @@ pub struct Retention {
 impl Retention {
     pub const EVERYTHING: Self =
         Self { versions: Duration::MAX, daily: Duration::MAX, trash: Duration::MAX };
+
+    pub fn check(&self) -> Result<(), Refusal> {
+        let refusal =
+            || Refusal::Invalid("versions and the trash are kept for a week at least".into());
+        (self.versions.min(self.trash) >= MIN_RETENTION).then_some(()).ok_or_else(refusal)
+    }
 }
 
 impl fmt::Display for Retention {
@@ -87,6 +93,7 @@ pub struct Appraisal {
     pub id: VersionId,
     pub root: BlockId,
     pub size: u64,
+    pub is_archived: bool,
     pub tenure: Tenure,
 }
 
@@ -114,6 +121,8 @@ pub enum Keeping {
         since: Time,
         roots: Vec<BlockId>,
     },
+    /// Adds to its roots, until its next renewal.
+    HoldRoots(Vec<BlockId>),
     /// A workstation has come back, and its span is open again.
     Return,
     /// Adds to what a workstation holds under a number of its own choosing. Once this has committed,

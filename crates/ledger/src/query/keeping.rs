@@ -44,7 +44,8 @@ impl<T: Tables> View<'_, T> {
                 None => Tenure::Kept,
             };
             let id = VersionId(id, version.number);
-            Some(Appraisal { id, root: blocks.root, size: blocks.size, tenure })
+            let is_archived = tables.get(&keys::unarchived(blocks.root)).is_none();
+            Some(Appraisal { id, root: blocks.root, size: blocks.size, is_archived, tenure })
         }))
     }
 

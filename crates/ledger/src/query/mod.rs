@@ -16,9 +16,9 @@ use crate::rows::{Rows, knows};
 use crate::tenure::{collection, spans};
 use crate::tree::{Stored, Tree};
 use crate::{
-    Access, Actor, Answer, AuditRecord, ByteBuf, Change, Collection, Cursor, DrivePath, Entry,
-    FileId, Invitation, Located, Page, Query, Refusal, Reservation, RestoreStep, Seen, Tables,
-    Time, Unarchived, User, Version, WarmOrder, keys,
+    Access, Actor, Answer, AuditRecord, ByteBuf, Change, Cursor, DrivePath, Entry, FileId,
+    Invitation, Located, Page, Query, Refusal, Reservation, RestoreStep, Seen, Tables, Time,
+    Unarchived, User, Version, WarmOrder, keys,
 };
 
 /// Answers with only what `asker` may see. The answer holds at [`crate::position`].
@@ -141,9 +141,7 @@ pub fn query(tables: &impl Tables, asker: &Actor, query: &Query) -> Result<Answe
         Query::Appraisals { trial, from } => Answer::Appraisals(view.appraisals(*trial, from)?),
         Query::Collection => {
             caller.require_store()?;
-            let recovered = crate::loss_noted_at(tables);
-            let all = collection(tables).map(|it| Box::new(Collection { recovered, ..it }));
-            Answer::Collection(all, crate::bucket_record(tables).epoch)
+            Answer::Collection(collection(tables).map(Box::new), crate::bucket_record(tables).epoch)
         }
         Query::Spans => Answer::Spans(spans(tables)),
         Query::HeldBlocks { from } => Answer::HeldBlocks(view.held_blocks(from)?),

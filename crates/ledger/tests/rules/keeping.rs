@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use crate::random::Dice;
 use crate::support::*;
 
 const DAY: Duration = Duration::from_hours(24);
@@ -32,6 +33,7 @@ impl Studio {
     }
 
     fn try_open(&mut self) -> (RoundId, Reply) {
+        self.keep(HUB, Keeping::AskForRound);
         let Ok(Answer::Collection(all, epoch)) = self.ask(STORE, Query::Collection) else {
             panic!()
         };
@@ -186,6 +188,9 @@ fn named_roots_and_blocks_are_held_until_they_are_let_go() {
     studio.keep(B, Keeping::Renew { since: studio.now, roots: vec![BlockId([1; 32])] });
     assert_eq!(studio.expire(), [0; 0]);
     studio.pass(1, &[]);
+    studio.keep(C, Keeping::HoldRoots(vec![BlockId([1; 32])]));
+    assert_eq!(studio.tenure(1), Tenure::Held(C));
+    studio.pass(1, &[]);
     assert_eq!(studio.expire(), [1]);
 
     for (machine, draft, tag) in [(A, 1, 7), (A, 1, 7), (A, 1, 8), (A, 2, 9), (B, 1, 7)] {
@@ -303,4 +308,25 @@ fn an_admin_abandons_a_held_version_but_no_current_one_and_that_ends_the_round()
     studio.keep(HUB, abandon(&[1]));
     assert_eq!(studio.tenure(1), Tenure::Expired);
     assert_eq!(studio.step(round, RoundStep::Sweep), Reply::Refused(Refusal::Stale));
+}
+
+#[test]
+fn no_operation_brings_back_a_version_that_has_expired() {
+    for seed in 0..60 {
+        let (mut studio, file) = retaining();
+        let mut dice = Dice::new(seed, vec![studio.project, studio.project, file.id]);
+        for turn in 0..300 {
+            let change = dice.change(&mut studio);
+            drop(studio.attempt([A, B][turn % 2], change));
+            dice.ids.retain(|&id| studio.ask(HUB, Query::File(id)).is_ok());
+            if turn % 10 == 9 {
+                studio.pass(8, &[]);
+                studio.expire();
+            }
+            for it in studio.appraisals(None).iter().filter(|it| it.tenure != Tenure::Expired) {
+                let content = studio.history(it.id.0).remove(it.id.1 as usize - 1);
+                assert_eq!(content, Some(bytes(it.root.0[0])), "seed {seed}: its key is blank");
+            }
+        }
+    }
 }

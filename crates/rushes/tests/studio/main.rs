@@ -6,6 +6,7 @@ pub mod support;
 mod access;
 mod backup;
 mod bystanders;
+mod collecting;
 mod commands;
 mod conflict_races;
 mod conflicts;

@@ -113,6 +113,11 @@ impl Draft {
         slice.read()
     }
 
+    /// The committed contents that it takes bytes from.
+    pub fn stored_files(&self) -> std::collections::HashSet<rushes_format::FileRef> {
+        Snapshot::detached(self.slice(0, self.len())).stored_files()
+    }
+
     pub fn set_len(&self, len: u64) -> io::Result<()> {
         checked_range(0, len)?;
         let (_turn, state) = &mut self.lock_to_change()?;

@@ -11,6 +11,7 @@ use std::path::Path;
 use anyhow::{Result, ensure};
 use bytes::Bytes;
 use parking_lot::Mutex;
+use rushes_format::bars::{DOOMED_PATH, ENDED_PATH, LISTS_PATH, SPARES_PATH};
 use rustix::fs::{Advice, AtFlags, Mode, OFlags, Stat};
 use rustix::io::Errno;
 
@@ -24,7 +25,9 @@ use crate::HindranceKind;
 #[error("an object is unreadable: {0}")]
 pub struct Unreadable(pub(super) String);
 
-/// Room that is given up for the hub's log when the disk fills, since nothing commits without that.
+/// Without these nothing commits, and no space comes back.
+const VITAL_PATHS: [&str; 4] = [LOG_PATH, LISTS_PATH, ENDED_PATH, DOOMED_PATH];
+/// Room that is given up for them when the disk fills.
 const RESERVE_PATH: &str = "v1/reserve";
 /// A thousand small segments.
 const RESERVE_BYTES: usize = 4 << 20;
@@ -58,6 +61,10 @@ impl Folder {
     }
 
     pub fn look_up(&self, name: &Path) -> Result<Option<Outside>> {
+        // NFS believes for a minute that a name is there, or is not, unless its folder is opened.
+        for folder in Vec::from_iter(name.ancestors().skip(1)).into_iter().rev().skip(1) {
+            drop(self.file(folder, OFlags::RDONLY | OFlags::DIRECTORY));
+        }
         let stat = rustix::fs::statat(&self.0, name, AtFlags::empty());
         self.judge(stat.map(outside).map_err(Into::into))
     }
@@ -86,12 +93,12 @@ impl Folder {
 
     /// A synced file beside `name`, and what it is called.
     fn draft(&self, name: &Path, bytes: &[u8]) -> io::Result<(String, File)> {
-        let is_of_log = name.starts_with(LOG_PATH);
-        if !is_of_log && !bytes.is_empty() {
+        let is_vital = VITAL_PATHS.iter().any(|it| name.starts_with(it));
+        if !is_vital && !bytes.is_empty() {
             self.keep_reserve()?;
         }
         match self.fill_draft(name, bytes) {
-            Err(error) if is_of_log && matches!(error.kind(), StorageFull | QuotaExceeded) => {
+            Err(error) if is_vital && matches!(error.kind(), StorageFull | QuotaExceeded) => {
                 self.discard(RESERVE_PATH);
                 self.fill_draft(name, bytes)
             }
@@ -99,7 +106,7 @@ impl Folder {
         }
     }
 
-    /// Once the reserve has been given up, only the log is written until there is room for it again.
+    /// Once the reserve has been given up, only what is vital is written until there is room for it again.
     fn keep_reserve(&self) -> io::Result<()> {
         static ONE_AT_A_TIME: Mutex<()> = Mutex::new(());
         let is_there = || rustix::fs::statat(&self.0, RESERVE_PATH, AtFlags::empty()).is_ok();
@@ -129,6 +136,16 @@ impl Folder {
             .and_then(|()| file.sync_all())
             .inspect_err(|_| self.discard(&draft))?;
         Ok((draft, file))
+    }
+
+    /// A spare's folder, or a list's, goes with the last object in it.
+    pub fn delete(&self, name: &Path) -> io::Result<()> {
+        absent_as_none(rustix::fs::unlinkat(&self.0, name, AtFlags::empty()).map_err(Into::into))?;
+        let has_own_folder = name.starts_with(SPARES_PATH) || name.starts_with(LISTS_PATH);
+        if let Some(folder) = name.parent().filter(|_| has_own_folder) {
+            let _ = rustix::fs::unlinkat(&self.0, folder, AtFlags::REMOVEDIR);
+        }
+        Ok(())
     }
 
     fn discard(&self, name: &str) {

@@ -3,6 +3,10 @@
 //! ```text
 //! v1/id                 a random name for this bucket
 //! v1/blocks/ab/abcd…    one sealed block, under its id
+//! v1/spare/abcd…/N      the same, stored again while list N barred that name
+//! v1/barred/N/…         the collector's list of names that it may delete
+//! v1/ended/N            empty: a later list has replaced that one
+//! v1/doomed/N-M         names whose DELETE may be on its way
 //! v1/stamps/ab/abcd…    empty: tells the bucket from an older copy of it
 //! v1/objects/NAME       the hub's backups
 //! v1/log/…              the hub's log
@@ -13,6 +17,7 @@
 //! A bucket can lose what it held. So memory may say that a block is lacking, or spare a request
 //! while a file is incomplete, but whoever is told that a block is here is told by the bucket.
 
+mod barring;
 mod claim;
 mod flow;
 mod folder;
@@ -23,6 +28,7 @@ mod records;
 mod requests;
 mod s3;
 mod stamps;
+mod sweeping;
 mod window;
 mod writes;
 
@@ -34,6 +40,7 @@ use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 pub use claim::Claim;
 use folder::Unreadable;
+use futures::FutureExt;
 use object_store::path::Path;
 pub(crate) use objects::Ailing;
 pub use objects::Backend;
@@ -42,10 +49,12 @@ use parking_lot::Mutex;
 use quick_cache::Weighter;
 use quick_cache::sync::Cache;
 use records::Records;
+use rushes_format::bars::ObjectName;
 use rushes_format::{BlockId, BlockKind, Child, VerifiedBlock};
 use rushes_wire::Due;
 pub use s3::{S3Keys, S3Settings};
 pub use stamps::{OlderCopy, Stamp, StampFile};
+pub use sweeping::{Listed, Sweeping};
 use tokio::sync::{Semaphore, broadcast, watch};
 use tokio::time::timeout;
 use tokio_util::task::AbortOnDropHandle;
@@ -79,8 +88,8 @@ pub(crate) enum Arrival {
 
 pub struct Bucket {
     objects: Arc<Objects>,
-    /// When each was last seen to be on stable storage.
-    present: Cache<BlockId, Instant>,
+    /// When each was last seen to be on stable storage, and the list that did not bar it.
+    present: Cache<BlockId, (Instant, u64)>,
     /// How each looked when it was written, read or first found. One that has changed is read again.
     outsides: Cache<BlockId, Outside>,
     /// When each was last written, or read from the bucket's own disk and found sound.
@@ -214,12 +223,17 @@ impl Bucket {
         urgency: watch::Receiver<Due>,
         unwanted: impl Future<Output = ()>,
     ) -> Result<()> {
-        self.writes.share(block.id(), self.write(block, urgency, unwanted)).await
+        let unwanted = unwanted.shared();
+        let writing = self.vouching(|| self.write(block, urgency.clone(), unwanted.clone()));
+        match self.writes.share(block.id(), writing).await? {
+            true => Ok(()),
+            false => Box::pin(self.confirm_stored(block.id())).await,
+        }
     }
 
     /// Waits for a write of this block that is under way, and returns whether there was one that worked.
     pub(crate) async fn is_being_stored(&self, id: BlockId) -> bool {
-        self.writes.outcome(id).await
+        self.writes.outcome(id).await && Box::pin(self.confirm_stored(id)).await.is_ok()
     }
 
     async fn write(
@@ -229,13 +243,15 @@ impl Bucket {
         unwanted: impl Future<Output = ()>,
     ) -> Result<()> {
         self.epoch().await?;
-        let id = block.id();
-        let written = self.objects.write_by(urgency, &path(id), block.bytes(), unwanted).await;
+        let (id, bars) = (block.id(), self.objects.barring.known());
+        let name = ObjectName { id, spare: if bars.bars(id.into()) { bars.number } else { 0 } };
+        let written = self.objects.write_by(urgency, &path(name), block.bytes(), unwanted).await;
         self.outsides.insert(id, written.with_context(|| format!("cannot store block {id}"))?);
         self.hashed_at.insert(id, Instant::now());
         if let (Ok(BlockKind::Index), Ok(children)) = (block.kind(), block.children()) {
             self.children.insert(id, children.into());
         }
+        self.present.insert(id, (Instant::now(), bars.number));
         self.handle_arrival(Arrival::Here(id));
         self.records.has_stored.notify_one();
         Ok(())
@@ -243,9 +259,13 @@ impl Bucket {
 
     pub(crate) fn handle_arrival(&self, arrival: Arrival) {
         match arrival {
-            Arrival::Here(id) | Arrival::ThroughSibling(id) => {
+            Arrival::Here(id) => self.record_found(id),
+            Arrival::ThroughSibling(id) => {
                 self.record_found(id);
-                self.present.insert(id, Instant::now());
+                // The news may be of any age, so it is good only until anything can be deleted.
+                if self.objects.barring.number() == 0 {
+                    self.present.insert(id, (Instant::now(), 0));
+                }
             }
             Arrival::Unknown => self.absent_since.clear(),
         }
@@ -262,21 +282,41 @@ impl Bucket {
         id: BlockId,
         urgency: watch::Receiver<Due>,
     ) -> Result<Option<VerifiedBlock>> {
-        self.read(id, Depth::PageCache, urgency).await
+        Ok(self.read_any(id.into(), Depth::PageCache, urgency).await?.map(|(_, block)| block))
+    }
+
+    /// The block under the name `first`, or else under any other, barred or not.
+    async fn read_any(
+        &self,
+        first: ObjectName,
+        depth: Depth,
+        urgency: watch::Receiver<Due>,
+    ) -> Result<Option<(ObjectName, VerifiedBlock)>> {
+        let (id, began) = (first.id, Instant::now());
+        if let Some(block) = self.read(first, depth, urgency.clone()).await? {
+            return Ok(Some((first, block)));
+        }
+        let mut others = self.spares(id).await?;
+        others.push(id.into());
+        others.retain(|name| *name != first);
+        for name in others {
+            if let Some(block) = Box::pin(self.read(name, depth, urgency.clone())).await? {
+                return Ok(Some((name, block)));
+            }
+        }
+        self.record_missing(id, began);
+        Ok(None)
     }
 
     async fn read(
         &self,
-        id: BlockId,
+        name: ObjectName,
         depth: Depth,
         urgency: watch::Receiver<Due>,
     ) -> Result<Option<VerifiedBlock>> {
-        let began = Instant::now();
-        let block = match self.objects.read(&path(id), depth, Some(urgency)).await {
-            Ok(None) => {
-                self.record_missing(id, began);
-                return Ok(None);
-            }
+        let id = name.id;
+        let block = match self.objects.read(&path(name), depth, Some(urgency)).await {
+            Ok(None) => return Ok(None),
             Ok(Some(bytes)) => VerifiedBlock::verify(id, bytes).ok(),
             Err(error) if error.is::<Unreadable>() => None,
             Err(error) => {
@@ -295,14 +335,19 @@ impl Bucket {
         } else {
             tracing::error!(%id, "a stored block is damaged; asking the offices for a copy");
             metrics::counter!("rushes_store_damaged_blocks_total").increment(1);
-            self.handle_lost(&[id]);
+            self.record_damaged(id);
         }
         Ok(block)
     }
 
+    fn seen_at(&self, id: BlockId) -> Option<Instant> {
+        let (seen_at, list) = self.present.get(&id)?;
+        (list == self.objects.barring.number()).then_some(seen_at)
+    }
+
     /// What [`Self::has`] would say, if that takes no request.
     pub(crate) fn recall(&self, id: BlockId, since: Option<Instant>) -> Option<bool> {
-        match self.present.get(&id) {
+        match self.seen_at(id) {
             Some(seen_at) => (Some(seen_at) >= since).then_some(true),
             None => self
                 .absent_since
@@ -318,7 +363,7 @@ impl Bucket {
         match self.recall(id, since) {
             Some(known) => Ok(known),
             None if self.is_damaged(id) => Ok(self.get_settled(id, Due::Save).await?.is_some()),
-            None => self.look_up(id, |bytes| bytes > 0).await,
+            None => self.look_up(id, None).await,
         }
     }
 
@@ -336,7 +381,7 @@ impl Bucket {
         let is_sound = match self.recall(id, None) {
             _ if self.is_damaged(id) => false,
             Some(false) => false,
-            _ if !self.look_up(id, |found| found == bytes).await? => false,
+            _ if !self.look_up(id, Some(bytes)).await? => false,
             _ if self.hashed_at.get(&id).is_some_and(is_fresh) => {
                 // S3 charges for reads.
                 !self.objects.is_folder()
@@ -354,14 +399,22 @@ impl Bucket {
         Ok(is_sound)
     }
 
-    /// Like [`Self::get`], and the block is on stable storage.
+    /// Like [`Self::get`], and the block is on stable storage, by a spare copy if it was barred.
     pub(crate) async fn get_settled(&self, id: BlockId, due: Due) -> Result<Option<VerifiedBlock>> {
-        let (began, block) =
-            (Instant::now(), self.read(id, Depth::Disk, watch::channel(due).1).await?);
-        if self.record_lookup(id, block.is_some()).await? {
+        let (began, bars) = (Instant::now(), self.objects.barring.known());
+        let spares = if bars.bars(id.into()) { self.spares(id).await? } else { Vec::new() };
+        let (first, urgency) = (*spares.first().unwrap_or(&id.into()), watch::channel(due).1);
+        let Some((name, block)) = self.read_any(first, Depth::Disk, urgency.clone()).await? else {
+            self.absent_since.insert(id, Instant::now());
+            return Ok(None);
+        };
+        if bars.bars(name) {
+            Box::pin(self.write(&block, urgency, std::future::pending())).await?;
+        } else {
+            self.record_present(name, bars.number).await?;
             self.hashed_at.insert(id, began);
         }
-        Ok(block)
+        Ok(Some(block))
     }
 
     /// What an index block names, or `None` unless the bucket [`Self::has`] it.
@@ -382,38 +435,52 @@ impl Bucket {
         }
     }
 
-    async fn look_up(&self, id: BlockId, is_right: impl Fn(u64) -> bool) -> Result<bool> {
-        let began = Instant::now();
-        let found = match self.objects.look_up(&path(id)).await {
-            Err(error) if error.is::<Unreadable>() => None,
-            found => found?,
-        };
-        let Some(outside) = found.filter(|it| is_right(it.bytes)) else {
+    /// A block that is on offer is nearly always new, and sending it is always safe. So that costs
+    /// no search for spares.
+    async fn look_up(&self, id: BlockId, offered_bytes: Option<u64>) -> Result<bool> {
+        let (began, bars) = (Instant::now(), self.objects.barring.known());
+        let is_right = |it: &Outside| offered_bytes.map_or(it.bytes > 0, |bytes| it.bytes == bytes);
+        let (mut name, is_barred) = (id.into(), bars.bars(id.into()));
+        let mut found = if is_barred { None } else { self.look_up_name(name).await? };
+        if found.is_none() && (is_barred || offered_bytes.is_none()) {
+            name = *self.spares(id).await?.first().unwrap_or(&name);
+            if bars.bars(name) {
+                return Ok(Box::pin(self.get_settled(id, Due::Save)).await?.is_some());
+            } else if name.spare > 0 {
+                found = self.look_up_name(name).await?;
+            }
+        }
+        let Some(outside) = found.filter(is_right) else {
             self.record_missing(id, began);
-            return self.record_lookup(id, false).await;
+            self.absent_since.insert(id, Instant::now());
+            return Ok(false);
         };
         let has_changed = self.outsides.get(&id).is_some_and(|known| known != outside);
         if has_changed && Box::pin(self.get_settled(id, Due::Save)).await?.is_none() {
             return Ok(false);
         }
         self.outsides.insert(id, outside);
-        self.record_lookup(id, true).await
+        self.record_present(name, bars.number).await.map(|()| true)
     }
 
-    async fn record_lookup(&self, id: BlockId, is_found: bool) -> Result<bool> {
-        if !is_found {
-            self.absent_since.insert(id, Instant::now());
-            return Ok(false);
-        } else if !self.present.contains_key(&id) {
-            self.objects.settle(&path(id)).await?;
+    async fn look_up_name(&self, name: ObjectName) -> Result<Option<Outside>> {
+        match self.objects.look_up(&path(name)).await {
+            Err(error) if error.is::<Unreadable>() => Ok(None),
+            found => found,
         }
-        self.present.insert(id, Instant::now());
-        Ok(true)
+    }
+
+    async fn record_present(&self, name: ObjectName, list: u64) -> Result<()> {
+        if self.seen_at(name.id).is_none() {
+            self.objects.settle(&path(name)).await?;
+        }
+        self.present.insert(name.id, (Instant::now(), list));
+        Ok(())
     }
 
     /// A write that ended after the search `began` is newer news than the search's.
     fn record_missing(&self, id: BlockId, began: Instant) {
-        if self.present.get(&id).is_some_and(|seen_at| seen_at < began) {
+        if self.seen_at(id).is_some_and(|seen_at| seen_at < began) {
             tracing::error!(%id, "a stored block is gone; asking the offices for a copy");
             self.handle_lost(&[id]);
         }
@@ -432,7 +499,19 @@ impl Bucket {
         self.absent_since.remove(&id);
     }
 
+    /// Unless it has been collected, or is about to be: their copies would only bring it back.
     pub(crate) fn ask_offices_for(&self, id: BlockId) {
+        if !self.objects.barring.known().bars(id.into()) {
+            self.want_sound_copy(id);
+        }
+    }
+
+    fn record_damaged(&self, id: BlockId) {
+        self.present.remove(&id);
+        self.want_sound_copy(id);
+    }
+
+    fn want_sound_copy(&self, id: BlockId) {
         let mut damaged = self.damaged.lock();
         if damaged.len() < MAX_DAMAGED_REMEMBERED {
             damaged.insert(id);
@@ -500,8 +579,8 @@ impl Bucket {
     }
 }
 
-fn path(id: BlockId) -> Path {
-    format!("v1/blocks/{:02x}/{id}", id.0[0]).into()
+fn path(name: ObjectName) -> Path {
+    name.to_string().into()
 }
 
 fn object_path(name: &str) -> Result<Path> {

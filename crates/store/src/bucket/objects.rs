@@ -13,17 +13,20 @@ use std::time::Duration;
 use anyhow::{Context, Result, anyhow, ensure};
 use bytes::Bytes;
 use futures::future::try_join_all;
+use futures::stream::BoxStream;
 use futures::{StreamExt, TryStreamExt};
 use object_store::local::LocalFileSystem;
 use object_store::path::Path;
 use object_store::{Error, ListResult, ObjectMeta, ObjectStore, ObjectStoreExt, PutMode};
 pub use once::Creation;
 use rushes_format::MAX_BLOCK_BYTES;
+use rushes_format::bars::ended_path;
 use rushes_wire::Due;
 use tokio::sync::{Mutex, OnceCell, watch};
 use tokio::task::spawn_blocking;
 use tokio::time::{Instant, sleep, timeout};
 
+use super::barring::Barring;
 use super::flow::Flow;
 use super::folder::Folder;
 use super::health::{Health, Latency};
@@ -83,6 +86,7 @@ pub struct Objects {
     s3: Option<Arc<S3>>,
     id: OnceLock<String>,
     pub stamps: Stamps,
+    pub barring: Barring,
     /// What receipts carry. `None` until the hub has named its stamp.
     pub epoch: watch::Sender<Option<u64>>,
     /// When the last check began that found this to be the bucket.
@@ -127,6 +131,7 @@ impl Objects {
                 s3,
                 id,
                 stamps,
+                barring: Barring::default(),
                 epoch: watch::Sender::new(stamp_file.is_none().then_some(0)),
                 confirmed_at: Instant::now().into(),
                 health,
@@ -222,18 +227,22 @@ impl Objects {
     }
 
     async fn check_identity(&self) -> Result<()> {
-        let check = async |stamp| match self.has_stamp(stamp).await? {
+        let check = async |stamp| match self.has(stamps::path(stamp)).await? {
             true => Ok(()),
             false => Err(self.stamps.refusal(stamp)),
         };
         let stamped = try_join_all(self.stamps.expected().into_iter().map(check));
-        let (id, stamped) = tokio::join!(self.read_id(), stamped);
+        let list = self.barring.number();
+        let (id, stamped, has_ended) =
+            tokio::join!(self.read_id(), stamped, self.has(ended_path(list).into()));
         ensure!(id?.is_some_and(|found| found == self.id()), WRONG_ID);
-        stamped.map(drop)
+        if stamped.and(has_ended)? {
+            self.barring.handle_ended(list);
+        }
+        Ok(())
     }
 
-    async fn has_stamp(&self, stamp: Stamp) -> Result<bool> {
-        let path = stamps::path(stamp);
+    async fn has(&self, path: Path) -> Result<bool> {
         Ok(self.request(&self.lookups, || self.look_up_once(&path)).await?.is_some())
     }
 
@@ -241,7 +250,7 @@ impl Objects {
     pub async fn witness(self: &Arc<Self>) -> Result<()> {
         let (heard, objects) = (*self.stamps.heard.lock(), self.clone());
         if let Some(stamp) = heard
-            && self.has_stamp(stamp).await?
+            && self.has(stamps::path(stamp)).await?
         {
             spawn_blocking(move || objects.stamps.seen.record(objects.id(), stamp)).await??;
         }
@@ -439,6 +448,38 @@ impl Objects {
         self.confirm().await.map(|()| objects)
     }
 
+    /// For a folder that has few objects.
+    pub async fn paths_under(&self, folder: &str) -> Result<Vec<String>> {
+        let list = || async {
+            Ok(self
+                .stream_under(folder)
+                .map_ok(|it| it.location.into())
+                .try_collect::<Vec<String>>()
+                .await?)
+        };
+        self.counted(&self.health.reading, self.request(&Latency::default(), list)).await
+    }
+
+    pub fn stream_under(&self, folder: &str) -> BoxStream<'static, Result<ObjectMeta, Error>> {
+        self.store.list(Some(&folder.into()))
+    }
+
+    /// It goes round [`Requests`], which would send it again, and the S3 client retries nothing.
+    pub async fn delete_once(&self, paths: Vec<Path>) -> Result<()> {
+        if self.is_folder() {
+            let delete = move |it: &Folder| {
+                Ok(paths.iter().try_for_each(|path| it.delete(&name_of(path)))?)
+            };
+            return self.in_folder(delete).await;
+        }
+        self.delete_all(paths).await
+    }
+
+    async fn delete_all(&self, paths: Vec<Path>) -> Result<()> {
+        let deleted = self.store.delete_stream(futures::stream::iter(paths).map(Ok).boxed());
+        Ok(deleted.map(found).try_for_each(async |_| Ok(())).await?)
+    }
+
     /// The objects and the folders that are directly in `folder`.
     pub async fn list_level(&self, folder: &Path) -> Result<ListResult> {
         let list = || async { Ok(self.store.list_with_delimiter(Some(folder)).await?) };
@@ -448,9 +489,8 @@ impl Objects {
 
     /// A bucket that forbids this is in good health all the same.
     pub async fn delete_level(&self, folder: &Path) -> Result<()> {
-        let paths = self.list_level(folder).await?.objects.into_iter().map(|it| Ok(it.location));
-        let deleted = self.store.delete_stream(futures::stream::iter(paths).boxed());
-        Ok(deleted.map(found).try_for_each(async |_| Ok(())).await?)
+        let paths = self.list_level(folder).await?.objects.into_iter().map(|it| it.location);
+        self.delete_all(paths.collect()).await
     }
 
     async fn in_folder<T: Send + 'static>(

@@ -15,16 +15,20 @@ pub struct Writes(Mutex<HashMap<BlockId, watch::Sender<bool>>>);
 struct Writing<'a>(&'a Writes, BlockId);
 
 impl Writes {
-    /// Runs `write`, unless another of the same block is under way and works.
-    pub async fn share(&self, id: BlockId, write: impl Future<Output = Result<()>>) -> Result<()> {
+    /// Runs `write`, unless another of the same block is under way and works. Returns whether it ran.
+    pub async fn share(
+        &self,
+        id: BlockId,
+        write: impl Future<Output = Result<()>>,
+    ) -> Result<bool> {
         let own = watch::Sender::new(false);
         while !self.0.lock().entry(id).or_insert_with(|| own.clone()).same_channel(&own) {
             if self.outcome(id).await {
-                return Ok(());
+                return Ok(false);
             }
         }
         let _writing = Writing(self, id);
-        write.await.inspect(|()| _ = own.send_replace(true))
+        write.await.inspect(|()| _ = own.send_replace(true)).map(|()| true)
     }
 
     pub async fn outcome(&self, id: BlockId) -> bool {

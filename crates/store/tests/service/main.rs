@@ -1,5 +1,6 @@
 //! The store over a local folder, through its client.
 
+mod barring;
 mod faults;
 mod health;
 mod log;

@@ -6,8 +6,8 @@ use rushes_hub_api::HubError;
 use rushes_ledger::{self as ledger, FileId, Located, Query, Refusal, VersionKind};
 
 use super::{Context, sync};
-use crate::ask;
 use crate::control::reports::{Trashed, Version};
+use crate::{ask, holds};
 
 const HISTORIES_AT_ONCE: usize = 64;
 
@@ -63,8 +63,12 @@ pub(super) async fn history(context: &Context<'_>) -> anyhow::Result<Vec<Version
         "it is a folder; name a file, or see `rushes trash`"
     );
     own.retain(|_| !is_folder);
+    let contents = earlier.iter().chain(&own).filter(|it| it.version.expired.is_none());
+    let roots = contents.filter_map(|it| Some(it.version.content.as_ref()?.blocks()?.root));
+    holds::hold_shown(context.parts, roots.collect()).await;
     let describe = |Item { number, version, .. }| {
         let kind = match version.kind {
+            _ if version.expired.is_some() => "expired",
             VersionKind::Saved => "saved",
             VersionKind::Restored(_) => "restored",
             VersionKind::Chosen(_) => "chosen",
@@ -80,7 +84,7 @@ pub(super) async fn history(context: &Context<'_>) -> anyhow::Result<Vec<Version
             time: version.committed.timestamp(),
             size: version.content.as_ref().map_or(0, ledger::Content::size),
             kind: kind.into(),
-            file: version.content.map(|content| {
+            file: version.content.filter(|_| version.expired.is_none()).map(|content| {
                 context.openable(name, version.op, content, version.attributes.modified_ns)
             }),
             earlier: Vec::new(),
@@ -133,5 +137,8 @@ pub(super) async fn trash(context: &Context<'_>) -> anyhow::Result<Vec<Trashed>>
             file: (!entry.is_folder()).then(|| context.openable_entry(&entry)),
         })
     };
-    Ok(oldest_first(all).into_iter().filter_map(describe).collect())
+    let all = oldest_first(all);
+    let roots = all.iter().filter_map(|it| Some(it.entry.content.blocks()?.root));
+    holds::hold_shown(context.parts, roots.collect()).await;
+    Ok(all.into_iter().filter_map(describe).collect())
 }

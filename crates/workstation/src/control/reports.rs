@@ -165,9 +165,9 @@ pub struct Version {
     pub workstation: String,
     pub time: Timestamp,
     pub size: u64,
-    /// `saved`, `restored`, `chosen`, `deleted`, `side` or `unfinished`.
+    /// `saved`, `restored`, `chosen`, `deleted`, `side`, `unfinished` or `expired`.
     pub kind: String,
-    /// Opens this version's content. A deletion has none.
+    /// Opens this version's content. A deletion has none, nor has one that has expired.
     pub file: Option<String>,
     /// On a file's first item: those of the files that had its path before. They are apart, so that
     /// a script can take the list for one file's.

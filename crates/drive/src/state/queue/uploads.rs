@@ -159,6 +159,10 @@ impl Uploads {
         })
     }
 
+    pub fn roots(&self) -> impl Iterator<Item = BlockId> {
+        self.all.keys().filter_map(|key| if let Key::Root(root) = key { Some(*root) } else { None })
+    }
+
     pub fn poll_task(&mut self) -> Option<Task> {
         while let Some(key) = self.maybe_unwanted.pop_first() {
             if self.all.get(&key).is_some_and(|upload| upload.holders == 0) {
@@ -182,5 +186,12 @@ impl Uploads {
 
     fn get_mut(&mut self, content: &Content) -> Option<&mut Upload> {
         self.all.get_mut(&source_of(content)?.into())
+    }
+}
+
+impl crate::Drive {
+    /// The stored contents that saves refer to whole, as copies and renames do.
+    pub fn queued_roots(&self) -> impl Iterator<Item = BlockId> {
+        self.queue.uploads.roots()
     }
 }

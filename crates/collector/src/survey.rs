@@ -1,0 +1,97 @@
+//! What the hub has, and what the bucket has.
+
+use std::collections::BTreeSet;
+use std::pin::pin;
+
+use anyhow::{Result, bail};
+use futures::TryStreamExt;
+use rushes_format::BlockId;
+use rushes_format::bars::{BLOCKS_PATH, ObjectName, SPARES_PATH};
+use rushes_ledger::{Answer, Appraisal, Cursor, Query, Time};
+
+use crate::World;
+use crate::count::{ID, Ids};
+use crate::sorted::{Scratch, Set, Sorter};
+
+/// Of the 256 folders of blocks. A month of rounds then lists them all.
+const FOLDERS_PER_ROUND: u64 = 9;
+/// A round goes on to further folders until it has listed this many, so a small bucket is listed whole.
+const MIN_LISTED: u64 = 100_000;
+
+/// An id, and then the number of its spare.
+pub const NAME: usize = ID + 8;
+
+pub fn record_of(name: ObjectName) -> [u8; NAME] {
+    let mut record = [0; NAME];
+    record[..ID].copy_from_slice(&name.id.0);
+    record[ID..].copy_from_slice(&name.spare.to_be_bytes());
+    record
+}
+
+pub fn name_of(record: &[u8; NAME]) -> ObjectName {
+    let (id, spare) = record.first_chunk().zip(record.last_chunk()).expect("both fit");
+    ObjectName { id: BlockId(*id), spare: u64::from_be_bytes(*spare) }
+}
+
+/// Passes on every version that has blocks, a page at a time.
+pub async fn versions(
+    world: &impl World,
+    mut take: impl AsyncFnMut(Vec<Appraisal>) -> Result<()>,
+) -> Result<()> {
+    let mut next = Some(Cursor::default());
+    while let Some(from) = next {
+        let answer = world.ask_hub(Query::Appraisals { trial: None, from }).await?;
+        let Answer::Appraisals(page) = answer else { bail!("the hub gave the wrong answer") };
+        take(page.items).await?;
+        next = page.next;
+    }
+    Ok(())
+}
+
+pub async fn held_blocks(world: &impl World, scratch: &Scratch) -> Result<Ids> {
+    let (mut held, mut next) = (Sorter::new(scratch), Some(Cursor::default()));
+    while let Some(from) = next {
+        let answer = world.ask_hub(Query::HeldBlocks { from }).await?;
+        let Answer::HeldBlocks(page) = answer else { bail!("the hub gave the wrong answer") };
+        page.items.into_iter().try_for_each(|id| held.push(id.0))?;
+        next = page.next;
+    }
+    Ok(held.finish()?)
+}
+
+/// Every spare, and some folders of plain names.
+pub struct Listing {
+    /// By the first byte of their ids.
+    pub folders: BTreeSet<u8>,
+    pub count: u64,
+    pub old: Set<NAME>,
+    /// A save that is still on its way may well be about to need these.
+    pub young: Set<NAME>,
+}
+
+pub async fn listing(
+    world: &impl World,
+    scratch: &Scratch,
+    (round, is_whole): (u64, bool),
+    young_since: Time,
+) -> Result<Listing> {
+    let (mut old, mut young) = (Sorter::new(scratch), Sorter::new(scratch));
+    let mut list = async |folder| {
+        let (mut objects, mut count) = (pin!(world.list(folder)), 0);
+        while let Some((path, written)) = objects.try_next().await? {
+            let Some(name) = ObjectName::parse(&path) else { continue };
+            if written < young_since { &mut old } else { &mut young }.push(record_of(name))?;
+            count += 1;
+        }
+        anyhow::Ok(count)
+    };
+    let (mut count, mut folders) = (list(SPARES_PATH.into()).await?, BTreeSet::new());
+    for turn in 0..256 {
+        if is_whole || turn < FOLDERS_PER_ROUND || count < MIN_LISTED {
+            let folder = round.wrapping_mul(FOLDERS_PER_ROUND).wrapping_add(turn) as u8;
+            count += list(format!("{BLOCKS_PATH}/{folder:02x}")).await?;
+            folders.insert(folder);
+        }
+    }
+    Ok(Listing { folders, count, old: old.finish()?, young: young.finish()? })
+}

@@ -1,0 +1,47 @@
+//! Lets days pass for a lab's hub, whose clock alone decides what expires (needs libfaketime).
+
+use std::cell::Cell;
+use std::fs;
+use std::os::unix::fs::PermissionsExt;
+
+use anyhow::{Context, Result};
+use tempfile::TempDir;
+
+use crate::Spec;
+
+pub struct Calendar {
+    folder: TempDir,
+    days: Cell<u32>,
+}
+
+impl Calendar {
+    /// Has the hubs of `spec` go by a new calendar, for as long as that lasts.
+    pub fn for_hubs_of(spec: &mut Spec) -> Result<Self> {
+        let calendar = Self { folder: tempfile::tempdir()?, days: Cell::new(0) };
+        let folders = fs::read_dir("/usr/lib")?.flatten();
+        let mut libraries = folders.map(|it| it.path().join("faketime/libfaketimeMT.so.1"));
+        let library = libraries.find(|it| it.exists()).context("libfaketime is not installed")?;
+        let here = calendar.folder.path();
+        let binary = spec.binary.replace(here.join("rushes"));
+        std::os::unix::fs::symlink(library, here.join("faketime.so"))?;
+        let binary = binary.map_or_else(std::env::current_exe, fs::canonicalize)?;
+        std::os::unix::fs::symlink(binary, here.join("real"))?;
+        let script = r#"#!/bin/bash
+            here=${0%/*}
+            if [[ "$1 $2" == "hub run" ]]; then
+              export LD_PRELOAD=$here/faketime.so FAKETIME_TIMESTAMP_FILE=$here/offset
+              export FAKETIME_NO_CACHE=1 DONT_FAKE_MONOTONIC=1
+            fi
+            exec "$(readlink "$here/real")" "$@""#;
+        fs::write(here.join("rushes"), script)?;
+        fs::set_permissions(here.join("rushes"), fs::Permissions::from_mode(0o755))?;
+        calendar.pass(0).map(|()| calendar)
+    }
+
+    pub fn pass(&self, days: u32) -> Result<()> {
+        self.days.update(|passed| passed + days);
+        let [draft, offset] = ["draft", "offset"].map(|name| self.folder.path().join(name));
+        fs::write(&draft, format!("+{}d", self.days.get()))?;
+        Ok(fs::rename(draft, offset)?)
+    }
+}

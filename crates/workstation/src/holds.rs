@@ -1,0 +1,124 @@
+//! Tells the hub which old versions this workstation may still build on.
+//!
+//! Its hold covers whatever has been current since its last renewal. To move that on, it lists its
+//! stale folders again, and names the older contents that it still uses. It does so after each of
+//! the collector's rounds, and so never in a studio that keeps everything. A renewal that is late,
+//! or never comes, only keeps more.
+
+use std::collections::{BTreeSet, VecDeque};
+use std::io::ErrorKind;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Result, bail, ensure};
+use rushes_format::BlockId;
+use rushes_hub_api::HubError;
+use rushes_ledger::limits::{MAX_LISTED_IDS, ROUND_INTERVAL};
+use rushes_ledger::{Action, Answer, FileId, Keeping, Query, Time};
+use tokio::sync::Mutex;
+use tokio::time::sleep;
+
+use crate::follow::{CaughtUp, catch_up};
+use crate::{Parts, ask};
+
+/// Every workstation hears of a round at the same moment, and they must not all list at once.
+const SPREAD_PER_MACHINE: Duration = Duration::from_millis(200);
+const LISTINGS_AT_ONCE: usize = 4;
+const FIRST_RETRY_DELAY: Duration = Duration::from_secs(1);
+const MAX_RETRY_DELAY: Duration = Duration::from_hours(1);
+
+/// The versions from history that commands have lately given paths to. It is locked for as long as
+/// the hub is being told of roots, so that a renewal undoes no addition.
+#[derive(Default)]
+pub(crate) struct ShownVersions(Mutex<VecDeque<(Time, BlockId)>>);
+
+/// Call it before giving a program paths to old versions, with the oldest first.
+pub(crate) async fn hold_shown(parts: &Parts, mut roots: Vec<BlockId>) {
+    let epoch = parts.hub.roster().borrow().receipt_epoch;
+    let mut shown = parts.shown_versions.0.lock().await;
+    roots.truncate(MAX_LISTED_IDS);
+    roots.retain(|root| !shown.contains(&(Time(epoch), *root)));
+    shown.extend(roots.iter().map(|root| (Time(epoch), *root)));
+    let surplus = shown.len().saturating_sub(MAX_LISTED_IDS);
+    shown.drain(..surplus);
+    // History must open while nothing can be committed. Nothing expires then, either.
+    if epoch > 0 && !roots.is_empty() {
+        let holding = parts.hub.manage(Action::Keep(Keeping::HoldRoots(roots)));
+        drop(tokio::time::timeout(FIRST_RETRY_DELAY, holding).await);
+    }
+}
+
+pub(crate) async fn run(parts: Arc<Parts>) {
+    let (mut rosters, mut renewed_at, mut delay) = (parts.hub.roster(), 0, FIRST_RETRY_DELAY);
+    loop {
+        let changed = rosters.wait_for(|it| it.receipt_epoch != renewed_at).await;
+        let Ok(epoch) = changed.map(|it| it.receipt_epoch) else { return };
+        let machines = parts.swarm.office().roster().members().len() as u32;
+        sleep((SPREAD_PER_MACHINE * machines).mul_f64(rand::random())).await;
+        parts.hub.online().await;
+        match renew(&parts, Time(epoch)).await {
+            Ok(()) => (renewed_at, delay) = (epoch, FIRST_RETRY_DELAY),
+            Err(error) => {
+                if delay == MAX_RETRY_DELAY {
+                    tracing::warn!("this workstation keeps old versions from expiring: {error:#}");
+                }
+                sleep(delay).await;
+                delay = MAX_RETRY_DELAY.min(2 * delay);
+            }
+        }
+    }
+}
+
+/// An epoch is the hub's time when it began.
+async fn renew(parts: &Arc<Parts>, epoch: Time) -> Result<()> {
+    let Answer::Totals(totals) = ask::one(parts, Query::Totals).await? else {
+        bail!(HubError::wrong_reply())
+    };
+    refresh_folders(parts).await?;
+    let mut shown = parts.shown_versions.0.lock().await;
+    let owner = parts.clone();
+    // A content can pass between a handle, a draft and the queue while they are looked through.
+    let twice = move || anyhow::Ok(&roots_in_use(&owner)? | &roots_in_use(&owner)?);
+    let mut roots = tokio::task::spawn_blocking(twice).await??;
+    roots.extend(shown.iter().map(|(_, root)| *root));
+    // A crash must not bring back a listing, or a save, from before all this.
+    parts.local.journal.durable(parts.local.journal.mark()).await;
+    let renewal = Keeping::Renew { since: totals.time, roots: Vec::from_iter(roots) };
+    parts.hub.manage(Action::Keep(renewal)).await?;
+    shown.retain(|(shown_in, _)| epoch.since(*shown_in) < ROUND_INTERVAL);
+    Ok(())
+}
+
+/// Afterwards every entry here is as it was at the call, or later.
+async fn refresh_folders(parts: &Parts) -> Result<()> {
+    let caught_up = async || {
+        ensure!(matches!(catch_up(parts).await?, CaughtUp::Plainly), "the hub has lost history");
+        Ok(parts.local.peek(|drive| drive.stale_folders(FileId::ROOT)))
+    };
+    for folders in caught_up().await?.chunks(LISTINGS_AT_ONCE) {
+        parts.local.with_drive(|drive, _| drive.refresh(folders.iter().copied()));
+        catch_up(parts).await?;
+    }
+    ensure!(caught_up().await?.is_empty(), "some of its folders cannot be listed");
+    Ok(())
+}
+
+fn roots_in_use(parts: &Parts) -> Result<BTreeSet<BlockId>> {
+    let (mut roots, staged) =
+        (BTreeSet::from_iter(parts.readers.open_roots()), &parts.local.staged);
+    for open in staged.open_drafts() {
+        roots.extend(open.draft.stored_files().iter().map(|file| file.root));
+    }
+    for id in staged.snapshot_ids() {
+        match staged.snapshot(id) {
+            Ok(snapshot) => roots.extend(snapshot.stored_files().iter().map(|file| file.root)),
+            // Nothing can be built on a record that is damaged, or has gone meanwhile.
+            Err(error)
+                if error.kind() == ErrorKind::InvalidData
+                    || !staged.snapshot_ids().contains(&id) => {}
+            Err(error) => return Err(error.into()),
+        }
+    }
+    roots.extend(parts.local.peek(|drive| Vec::from_iter(drive.queued_roots())));
+    Ok(roots)
+}
