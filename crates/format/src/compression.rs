@@ -5,7 +5,7 @@ use std::borrow::Cow;
 use std::cell::RefCell;
 
 use bytes::Bytes;
-use rushes_picture::Hint;
+use rushes_picture::{Codes, Hint};
 use zstd::bulk::{Compressor, Decompressor};
 
 use crate::buffers;
@@ -40,6 +40,15 @@ pub(crate) fn compress_if_it_pays<'a>(
     plain: &'a [u8],
     hint: &Hint,
 ) -> (Compression, Cow<'a, [u8]>) {
+    compress_with(Codes::Best, plain, hint)
+}
+
+/// With Huffman codes this must go on making what 01544c6b made.
+pub(crate) fn compress_with<'a>(
+    codes: Codes,
+    plain: &'a [u8],
+    hint: &Hint,
+) -> (Compression, Cow<'a, [u8]>) {
     let mut best = (Compression::None, Cow::from(plain));
     if plain.len() < MIN_INPUT_BYTES {
         return best;
@@ -47,7 +56,7 @@ pub(crate) fn compress_if_it_pays<'a>(
     let mut max_bytes = plain.len() - plain.len() / 8;
     let mut max_estimate = max_bytes;
     if let Some(coded) =
-        rushes_picture::encode(plain, hint).filter(|coded| coded.len() <= max_bytes)
+        rushes_picture::encode(plain, hint, codes).filter(|coded| coded.len() <= max_bytes)
     {
         // Titles and patterns repeat from afar, which a sample hardly shows and Zstandard can use.
         max_bytes = coded.len();

@@ -1,11 +1,11 @@
-//! How 8cbe9d0 chose a block's compression. Frozen: an author may have to make its blocks again.
+//! How earlier releases chose a block's compression. Frozen: an author may have to make their blocks again.
 
 use std::borrow::Cow;
 
-use rushes_picture::Hint;
+use rushes_picture::{Codes, Hint};
 
 use crate::Sealer;
-use crate::compression::{Compression, zstandard};
+use crate::compression::{Compression, compress_with, zstandard};
 
 const MIN_INPUT_BYTES: usize = 256;
 const SAMPLE_COUNT: usize = 4;
@@ -15,6 +15,11 @@ impl Sealer {
     /// One that makes the very blocks that 8cbe9d0 made of the same bytes.
     pub fn as_released(&self) -> Self {
         Self { compress, ..self.clone() }
+    }
+
+    /// The same for the later releases up to 01544c6b.
+    pub fn without_rice_codes(&self) -> Self {
+        Self { compress: |plain, hint| compress_with(Codes::Huffman, plain, hint), ..self.clone() }
     }
 }
 

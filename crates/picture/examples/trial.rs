@@ -1,7 +1,7 @@
 //! Sizes and speeds of the codec on files, in blocks of 1 MiB.
 use std::time::Instant;
 
-use rushes_picture::{Hint, Recognised, decode, encode, recognise};
+use rushes_picture::{Codes, Hint, Recognised, decode, encode, recognise};
 
 fn main() {
     for path in std::env::args().skip(1) {
@@ -19,7 +19,7 @@ fn main() {
                     Recognised::Picture(picture) => picture.hint((index as u64) << 20, block),
                     _ => Hint::default(),
                 };
-                coded = encode(block, &hint);
+                coded = encode(block, &hint, Codes::Best);
                 best[0] = best[0].min(start.elapsed().as_secs_f64());
                 let start = Instant::now();
                 if let Some(coded) = &coded {

@@ -3,14 +3,14 @@
 use std::ops::Range;
 
 use crate::description::{self, Image, MAX_PIECES};
-use crate::fit;
 use crate::formats::v210;
 use crate::layout::{Hint, MAX_LAYOUTS};
 use crate::packing::Packer;
 use crate::predict::{Predictor, SLACK, Source, Span, Window};
 use crate::processor::Processor;
-use crate::residuals::{History, RUN, Writer};
+use crate::residuals::{self, History, RUN, Writer};
 use crate::streams::{Coding, put_stream};
+use crate::{fit, huffman, rice};
 
 /// Less would not pay for its predictors and Huffman tables.
 const MIN_IMAGE_BYTES: usize = 4 << 10;
@@ -18,17 +18,33 @@ const MIN_PLANE_BYTES: usize = 256;
 /// Narrower rows would take a reader too long for what they hold.
 const MIN_UNITS: usize = 4;
 
-pub(crate) fn encode(processor: Processor, block: &[u8], hint: &Hint) -> Option<Vec<u8>> {
+/// How residuals are coded.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Codes {
+    /// Rice's, unless Huffman's would be clearly smaller.
+    Best,
+    /// Gives the very bytes that 01544c6b did.
+    Huffman,
+    Rice,
+}
+
+pub(crate) fn encode(
+    processor: Processor,
+    block: &[u8],
+    hint: &Hint,
+    codes: Codes,
+) -> Option<Vec<u8>> {
     let found = if hint.pieces.is_empty() { &v210::find(block) } else { hint };
     let images = gather(found, block.len()).into_iter();
     let images: Vec<Image> = images.filter_map(|image| fit::fit(processor, block, image)).collect();
-    if images.is_empty() { None } else { encode_images(processor, block, &images) }
+    if images.is_empty() { None } else { encode_images(processor, block, &images, codes) }
 }
 
 pub(crate) fn encode_images(
     processor: Processor,
     block: &[u8],
     images: &[Image],
+    codes: Codes,
 ) -> Option<Vec<u8>> {
     let gaps = description::gaps(images, block.len())?;
     let other: Vec<&[u8]> = gaps.into_iter().map(|gap| &block[gap]).collect();
@@ -38,15 +54,24 @@ pub(crate) fn encode_images(
     put_stream(&mut coded, &other.concat(), Coding::Repeats);
     processor.run(
         #[inline(always)]
-        || {
-            let mut residuals = Writer::new(images.iter().map(Image::work).sum::<usize>() / RUN);
-            for image in images {
-                encode_image(processor, image, block, &mut residuals);
+        |processor| {
+            if codes != Codes::Huffman {
+                let mut writer = rice::Writer::new(block.len());
+                let changes = write_residuals(processor, images, block, &mut writer);
+                if codes == Codes::Rice || writer.suits() {
+                    return writer.finish(&changes, &mut coded);
+                }
             }
-            residuals.finish(&mut coded);
+            let mut writer = huffman::Writer::new(max_runs(images));
+            let changes = write_residuals(processor, images, block, &mut writer);
+            writer.finish(&changes, &mut coded);
         },
     );
     Some(coded)
+}
+
+fn max_runs(images: &[Image]) -> usize {
+    images.iter().map(Image::work).sum::<usize>() / RUN
 }
 
 /// One image for each layout, still without predictors.
@@ -77,26 +102,42 @@ fn gather(hint: &Hint, block_bytes: usize) -> Vec<Image> {
     images
 }
 
+/// Gives the changes of class.
 #[inline(always)]
-fn encode_image(processor: Processor, image: &Image, block: &[u8], residuals: &mut Writer) {
-    let Image { layout, planes, phase, .. } = image;
-    let mut window = Window::new(planes.len(), layout.units());
-    let mut history = History::new(planes.len(), layout.units());
-    let mut packer = Packer::new(layout);
-    let (mut spans, mut scratch) = (Vec::new(), vec![0; layout.units() + SLACK]);
-    for (index, row) in image.rows().enumerate() {
-        Span::of_row(layout, index, &row.present, *phase, &mut spans);
-        packer.unpack(block, &row, 0..layout.units(), &mut window, (Source::Current, 0));
-        for plane in planes {
-            for (units, predictor) in spans[plane.index].parts(plane) {
-                let missed =
-                    miss(processor, &mut window, plane.index, predictor, &units, &mut scratch);
-                residuals.put(missed, history.of(plane.index, index, &units));
+fn write_residuals(
+    processor: Processor,
+    images: &[Image],
+    block: &[u8],
+    writer: &mut impl Writer,
+) -> Vec<u8> {
+    let mut changes = Vec::with_capacity(max_runs(images));
+    for image @ Image { layout, planes, phase, .. } in images {
+        let mut window = Window::new(planes.len(), layout.units());
+        let mut history = History::new(planes.len(), layout.units());
+        let mut packer = Packer::new(layout);
+        let mut folded = vec![[0; RUN]; layout.units().div_ceil(RUN)];
+        let (mut spans, mut scratch) = (Vec::new(), vec![0; layout.units() + SLACK]);
+        for (index, row) in image.rows().enumerate() {
+            Span::of_row(layout, index, &row.present, *phase, &mut spans);
+            packer.unpack(block, &row, 0..layout.units(), &mut window, (Source::Current, 0));
+            for plane in planes {
+                for (units, predictor) in spans[plane.index].parts(plane) {
+                    let missed =
+                        miss(processor, &mut window, plane.index, predictor, &units, &mut scratch);
+                    residuals::put(
+                        writer,
+                        &mut changes,
+                        missed,
+                        &mut folded,
+                        history.of(plane.index, index, &units),
+                    );
+                }
+                window.finish_plane(plane.index, &spans[plane.index]);
             }
-            window.finish_plane(plane.index, &spans[plane.index]);
+            window.next_row(&spans);
         }
-        window.next_row(&spans);
     }
+    changes
 }
 
 /// Puts the errors of these units in the window, and gives the residuals to code.
@@ -109,16 +150,13 @@ pub(crate) fn miss<'a>(
     units: &Range<usize>,
     scratch: &'a mut [i16],
 ) -> &'a [i16] {
-    window.predict(processor, predictor, units, scratch);
-    let [samples, errors] = window.samples_and_errors(plane, units);
-    for ((error, sample), prediction) in errors.iter_mut().zip(samples).zip(&*scratch) {
-        *error = sample.wrapping_sub(*prediction);
-    }
+    window.solve(processor, Source::Error, plane, predictor, units);
+    let errors = &window.row(Source::Error, plane, units.start)[..units.len()];
     if !predictor.is_chained {
         return errors;
     }
     scratch[0] = errors[0];
-    for ((residual, error), before) in scratch[1..].iter_mut().zip(&errors[1..]).zip(&*errors) {
+    for ((residual, error), before) in scratch[1..].iter_mut().zip(&errors[1..]).zip(errors) {
         *residual = error.wrapping_sub(*before);
     }
     &scratch[..units.len()]

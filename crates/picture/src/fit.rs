@@ -48,7 +48,7 @@ pub(crate) fn fit(processor: Processor, block: &[u8], mut image: Image) -> Optio
     let rows: Vec<Row> = image.rows().collect();
     processor.run(
         #[inline(always)]
-        || {
+        |processor| {
             let mut even = Patches::take(processor, block, &image.layout, &rows, 0);
             if even.are_noise(&image.layout) {
                 return None;

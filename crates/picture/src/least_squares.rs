@@ -4,6 +4,7 @@
 //! bytes on every machine.
 
 use crate::predict::{Source, Tap, Window};
+use crate::processor::Aligned;
 use crate::weigh::{MAX_TAPS, WEIGHT_BITS};
 
 /// Units in a patch.
@@ -81,44 +82,46 @@ fn products(
 ) -> Vec<f32> {
     let count = terms.len();
     let mut sums = vec![[0f32; LANES]; count * count];
-    let mut batch = vec![[[0f32; PATCH]; BATCH]; count];
+    let mut batch = vec![Aligned([[0f32; PATCH]; BATCH]); count];
     for first in (0..patches).step_by(BATCH) {
-        for slot in 0..BATCH {
-            let start = (first + slot).min(patches - 1) * PATCH;
-            let mut energy = [0f32; PATCH];
-            for ((tap, less), values) in terms.iter().zip(&mut batch) {
-                let values = &mut values[slot];
-                let own = &window.tapped(tap, start)[..PATCH];
-                let less = match less {
-                    Some(less) => &window.tapped(less, start)[..PATCH],
-                    None => &[0; PATCH],
-                };
+        for ((tap, less), Aligned(values)) in terms.iter().zip(&mut batch) {
+            for (slot, values) in values.iter_mut().enumerate() {
+                let start = (first + slot).min(patches - 1) * PATCH;
+                let patch = |tap| *window.tapped(tap, start).first_chunk().expect("there is slack");
+                let (own, less) = (patch(tap), less.as_ref().map_or([0; PATCH], patch));
                 for at in 0..PATCH {
                     values[at] = (i32::from(own[at]) - i32::from(less[at])) as f32;
                 }
-                if is_chained {
-                    (1..PATCH).rev().for_each(|at| values[at] -= values[at - 1]);
-                }
-                for at in 0..PATCH {
-                    energy[at] += values[at] * values[at];
-                }
             }
-            // Bits go with the logarithm of an error, so a quiet place matters as much as a busy one.
-            let mut scale = [0f32; PATCH];
+        }
+        for values in batch.iter_mut().filter(|_| is_chained).flat_map(|it| &mut it.0) {
+            let before = *values;
+            for at in 1..PATCH {
+                values[at] -= before[at - 1];
+            }
+        }
+        let mut scales = [[0f32; PATCH]; BATCH];
+        for Aligned(values) in &batch {
+            for (energy, value) in scales.as_flattened_mut().iter_mut().zip(values.as_flattened()) {
+                *energy += value * value;
+            }
+        }
+        // Bits go with the logarithm of an error, so a quiet place matters as much as a busy one.
+        for (scale, targets) in scales.iter_mut().zip(&batch[count - 1].0) {
             for at in 0..PATCH {
-                let target = batch[count - 1][slot][at];
-                scale[at] = counts[at] / (count as f32 + energy[at] + 4.0 * target * target).sqrt();
+                let (energy, target) = (scale[at], targets[at]);
+                scale[at] = counts[at] / (count as f32 + energy + 4.0 * target * target).sqrt();
             }
-            for values in &mut batch {
-                for at in 0..PATCH {
-                    values[slot][at] *= scale[at];
-                }
+        }
+        for Aligned(values) in &mut batch {
+            for (value, scale) in values.as_flattened_mut().iter_mut().zip(scales.as_flattened()) {
+                *value *= scale;
             }
         }
         for (row, first) in batch.iter().enumerate() {
-            for (sum, second) in sums[row * count..].iter_mut().zip(&batch[..=row]) {
+            for (sum, second) in sums[row * count..].iter_mut().zip(&batch[..row + 1]) {
                 let mut part = [0f32; PATCH];
-                for (first, second) in first.iter().zip(second) {
+                for (first, second) in first.0.iter().zip(&second.0) {
                     for at in 0..PATCH {
                         part[at] += first[at] * second[at];
                     }

@@ -8,9 +8,13 @@ use std::ops::Range;
 use crate::description::Row;
 use crate::layout::{Field, Layout, Segment};
 use crate::predict::{SLACK, Source, Window};
+use crate::processor::Aligned;
 
-const BATCH: usize = SLACK;
-type Column = [u16; BATCH];
+/// Units are handled this many at a time, and a batch is as many steps as stay in the nearest cache.
+const STEP: usize = SLACK;
+const MAX_STEPS: usize = 8;
+const BATCH: usize = MAX_STEPS * STEP;
+type Column = Aligned<[u16; BATCH]>;
 
 pub(crate) struct Packer<'a> {
     layout: &'a Layout,
@@ -23,6 +27,8 @@ pub(crate) struct Packer<'a> {
 /// A batch of one segment's units.
 struct Batch {
     unit: usize,
+    /// A whole number of steps.
+    count: usize,
     /// What the block has of it, and where in the batch that starts.
     bytes: Range<usize>,
     skipped: usize,
@@ -33,7 +39,7 @@ impl<'a> Packer<'a> {
         let unit_bytes = layout.segments.iter().map(Segment::unit_bytes).max().unwrap_or(0);
         Self {
             layout,
-            columns: vec![[0; BATCH]; unit_bytes / 2 + 1],
+            columns: vec![Aligned([0; BATCH]); unit_bytes / 2 + 1],
             padded: vec![0; unit_bytes * BATCH],
         }
     }
@@ -56,10 +62,10 @@ impl<'a> Packer<'a> {
             let units = units.start.max(wanted.start)..units.end.min(wanted.end);
             for batch in batches(units, unit_bytes, &present, at) {
                 let mut bytes = &block[batch.bytes];
-                if bytes.len() < BATCH * unit_bytes {
-                    self.padded.fill(0);
+                if bytes.len() < batch.count * unit_bytes {
+                    self.padded[..batch.count * unit_bytes].fill(0);
                     self.padded[batch.skipped..][..bytes.len()].copy_from_slice(bytes);
-                    bytes = &self.padded[..BATCH * unit_bytes];
+                    bytes = &self.padded[..batch.count * unit_bytes];
                 }
                 let columns = &mut self.columns[..unit_bytes / 2];
                 match columns.len() {
@@ -69,17 +75,12 @@ impl<'a> Packer<'a> {
                     8 => to_columns(bytes, 8, columns),
                     count => to_columns(bytes, count, columns),
                 }
-                swap_order(segment, columns);
+                swap_order(segment, batch.count, columns);
                 let mut bit = 0;
                 for (index, field) in segment.fields.iter().enumerate() {
                     let samples =
                         window.row_mut(source, plane + index, to + batch.unit - wanted.start);
-                    extract(
-                        field,
-                        bit,
-                        &self.columns,
-                        samples.first_chunk_mut().expect("there is slack"),
-                    );
+                    extract(field, bit, &self.columns, &mut samples[..batch.count]);
                     bit += field.bits;
                 }
             }
@@ -97,20 +98,18 @@ impl<'a> Packer<'a> {
                 let mut bit = 0;
                 for (index, field) in segment.fields.iter().enumerate() {
                     let samples = window.row(Source::Current, plane + index, batch.unit);
-                    insert(
-                        field,
-                        bit,
-                        samples.first_chunk().expect("there is slack"),
-                        &mut self.columns,
-                    );
+                    insert(field, bit, &samples[..batch.count], &mut self.columns);
                     bit += field.bits;
                 }
                 let columns = &mut self.columns[..unit_bytes / 2];
-                swap_order(segment, columns);
+                swap_order(segment, batch.count, columns);
                 let bytes = &mut block[batch.bytes];
-                let is_whole = bytes.len() == BATCH * unit_bytes;
-                let whole =
-                    if is_whole { &mut *bytes } else { &mut self.padded[..BATCH * unit_bytes] };
+                let is_whole = bytes.len() == batch.count * unit_bytes;
+                let whole = if is_whole {
+                    &mut *bytes
+                } else {
+                    &mut self.padded[..batch.count * unit_bytes]
+                };
                 match columns.len() {
                     2 => from_columns(columns, 2, whole),
                     4 => from_columns(columns, 4, whole),
@@ -135,48 +134,68 @@ fn batches(
     present: &Range<usize>,
     at: usize,
 ) -> impl Iterator<Item = Batch> {
-    units.step_by(BATCH).map(move |unit| {
+    let mut next = units.start;
+    std::iter::from_fn(move || {
+        let unit = Some(next).filter(|&unit| unit < units.end)?;
         let start = present.start.max(unit * unit_bytes);
-        let end = present.end.min((unit + BATCH) * unit_bytes);
-        Batch {
+        // A step that is only partly in the block is a batch by itself, as it has to be copied.
+        let whole = (units.end - unit - usize::from(units.end * unit_bytes > present.end)) / STEP;
+        let count = STEP * if start > unit * unit_bytes { 1 } else { whole.clamp(1, MAX_STEPS) };
+        next += count;
+        let end = present.end.min(next * unit_bytes);
+        Some(Batch {
             unit,
+            count,
             bytes: at + start - present.start..at + end - present.start,
             skipped: start - unit * unit_bytes,
-        }
+        })
     })
 }
 
 /// The compiler makes shuffles of this and of [`from_columns`] wherever `count` is a constant.
 #[inline(always)]
 fn to_columns(bytes: &[u8], count: usize, columns: &mut [Column]) {
-    let (halves, columns) = (&bytes.as_chunks().0[..count * BATCH], &mut columns[..count]);
-    for unit in 0..BATCH {
-        for index in 0..count {
-            columns[index][unit] = u16::from_le_bytes(halves[unit * count + index]);
+    let columns = &mut columns[..count];
+    for (step, halves) in bytes.as_chunks().0.chunks_exact(count * STEP).take(MAX_STEPS).enumerate()
+    {
+        for unit in 0..STEP {
+            for index in 0..count {
+                columns[index].0[step % MAX_STEPS * STEP + unit] =
+                    u16::from_le_bytes(halves[unit * count + index]);
+            }
         }
     }
 }
 
 #[inline(always)]
 fn from_columns(columns: &[Column], count: usize, bytes: &mut [u8]) {
-    let (halves, columns) = (&mut bytes.as_chunks_mut().0[..count * BATCH], &columns[..count]);
-    for unit in 0..BATCH {
-        for index in 0..count {
-            halves[unit * count + index] = columns[index][unit].to_le_bytes();
+    let columns = &columns[..count];
+    for (step, halves) in
+        bytes.as_chunks_mut().0.chunks_exact_mut(count * STEP).take(MAX_STEPS).enumerate()
+    {
+        for unit in 0..STEP {
+            for index in 0..count {
+                halves[unit * count + index] =
+                    columns[index].0[step % MAX_STEPS * STEP + unit].to_le_bytes();
+            }
         }
     }
 }
 
 /// Turns big-endian words into little-endian ones, or back.
 #[inline(always)]
-fn swap_order(segment: &Segment, columns: &mut [Column]) {
+fn swap_order(segment: &Segment, units: usize, columns: &mut [Column]) {
     match (segment.word.big_endian, segment.word.bytes) {
         (true, 2) => {
-            columns.as_flattened_mut().iter_mut().for_each(|half| *half = half.swap_bytes())
+            for column in columns {
+                for half in &mut column.0[..units] {
+                    *half = half.swap_bytes();
+                }
+            }
         }
         (true, 4) => {
             for [low, high] in columns.as_chunks_mut().0 {
-                for (low, high) in low.iter_mut().zip(high) {
+                for (low, high) in low.0[..units].iter_mut().zip(&mut high.0[..units]) {
                     (*low, *high) = (high.swap_bytes(), low.swap_bytes());
                 }
             }
@@ -194,27 +213,26 @@ fn flip(field: &Field, bits: u16) -> u16 {
 }
 
 #[inline(always)]
-fn extract(field: &Field, bit: usize, columns: &[Column], samples: &mut [i16; BATCH]) {
-    let (low, high, shift) = (&columns[bit / 16], &columns[bit / 16 + 1], bit % 16);
+fn extract(field: &Field, bit: usize, columns: &[Column], samples: &mut [i16]) {
+    let (low, high, shift) = (&columns[bit / 16].0, &columns[bit / 16 + 1].0, bit % 16);
     let mask = u16::MAX >> (16 - field.bits);
-    for unit in 0..BATCH {
-        let bits = low[unit] >> shift | high[unit] << 1 << (15 - shift);
-        samples[unit] = flip(field, bits & mask) as i16;
+    for ((sample, low), high) in samples.iter_mut().zip(low).zip(high) {
+        *sample = flip(field, (low >> shift | high << 1 << (15 - shift)) & mask) as i16;
     }
 }
 
 /// Fields must be inserted in order: the first to reach a column clears it.
 #[inline(always)]
-fn insert(field: &Field, bit: usize, samples: &[i16; BATCH], columns: &mut [Column]) {
+fn insert(field: &Field, bit: usize, samples: &[i16], columns: &mut [Column]) {
     let [low, high] = columns[bit / 16..].first_chunk_mut().expect("there is a spare column");
     let (shift, mask) = (bit % 16, u16::MAX >> (16 - field.bits));
     let kept = (1 << shift) - 1;
-    for unit in 0..BATCH {
-        low[unit] = low[unit] & kept | (flip(field, samples[unit] as u16) & mask) << shift;
+    for (low, sample) in low.0.iter_mut().zip(samples) {
+        *low = *low & kept | (flip(field, *sample as u16) & mask) << shift;
     }
     if shift + field.bits > 16 {
-        for unit in 0..BATCH {
-            high[unit] = (flip(field, samples[unit] as u16) & mask) >> 1 >> (15 - shift);
+        for (high, sample) in high.0.iter_mut().zip(samples) {
+            *high = (flip(field, *sample as u16) & mask) >> 1 >> (15 - shift);
         }
     }
 }

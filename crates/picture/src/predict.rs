@@ -7,7 +7,7 @@ use std::ops::Range;
 
 use crate::layout::Layout;
 use crate::processor::Processor;
-use crate::weigh::{LANES, MAX_TAPS, WEIGHT_BITS, weigh};
+use crate::weigh::{LANES, MAX_TAPS, Sum, weigh};
 
 /// Vector code may run this far past the end of a row.
 pub(crate) const SLACK: usize = 64;
@@ -132,15 +132,6 @@ impl Window {
         &mut self.values[start..]
     }
 
-    /// The samples of these units, and their errors.
-    #[inline(always)]
-    pub fn samples_and_errors(&mut self, plane: usize, units: &Range<usize>) -> [&mut [i16]; 2] {
-        let range =
-            |source| self.start(source, plane) + units.start..self.start(source, plane) + units.end;
-        let ranges = [range(Source::Current), range(Source::Error)];
-        self.values.get_disjoint_mut(ranges).expect("sources do not overlap")
-    }
-
     #[inline(always)]
     pub fn tapped(&self, tap: &Tap, unit: usize) -> &[i16] {
         &self.values[(self.start(tap.source, tap.plane) + unit).wrapping_add_signed(tap.step)..]
@@ -183,23 +174,37 @@ impl Window {
         self.starts[..3].rotate_right(1);
     }
 
-    /// Fills the start of `out`, which has [`SLACK`] to spare.
+    /// Works out these units' samples from their errors, or else their errors from their samples. It
+    /// may overwrite [`SLACK`] values after them.
     #[inline(always)]
-    pub fn predict(
-        &self,
+    pub fn solve(
+        &mut self,
         processor: Processor,
+        unknown: Source,
+        plane: usize,
         predictor: &Predictor,
         units: &Range<usize>,
-        out: &mut [i16],
     ) {
-        let out = out[..units.len().next_multiple_of(LANES)].as_chunks_mut().0;
-        if predictor.taps.is_empty() {
-            return out.fill([(predictor.bias >> WEIGHT_BITS) as i16; LANES]);
-        }
-        let mut taps = [(&[][..], 0); MAX_TAPS];
+        let (starts, stride, length) =
+            (self.starts, self.stride, units.len().next_multiple_of(LANES));
+        let start = |source: Source, plane| starts[source as usize] + plane * stride + units.start;
+        let (before, rest) = self.values.split_at_mut(start(unknown, plane));
+        let (out, after) = rest.split_at_mut(length);
+        let line = |start: usize| match start.checked_sub(before.len() + length) {
+            Some(start) => after[start..][..length].as_chunks().0,
+            None => before[start..][..length].as_chunks().0,
+        };
+        let subtracts = unknown == Source::Error;
+        let known = line(start(if subtracts { Source::Current } else { Source::Error }, plane));
+        let mut taps = [(known, 0); MAX_TAPS];
         for (slot, tap) in taps.iter_mut().zip(&predictor.taps) {
-            *slot = (&self.tapped(tap, units.start).as_chunks().0[..out.len()], tap.weight);
+            *slot = (line(start(tap.source, tap.plane).wrapping_add_signed(tap.step)), tap.weight);
         }
-        weigh(processor, &mut taps, predictor.taps.len(), predictor.bias, out);
+        let pairs = &taps.as_chunks().0[..predictor.taps.len().div_ceil(2)];
+        weigh(
+            processor,
+            &Sum { known, subtracts, pairs, bias: predictor.bias },
+            out.as_chunks_mut().0,
+        );
     }
 }

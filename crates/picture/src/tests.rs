@@ -7,9 +7,11 @@ use crate::layout::{Field, Layout, Role, Segment, Word};
 use crate::predict::{Plane, Predictor, Source, Tap};
 use crate::processor::Processor;
 use crate::weigh::MAX_TAPS;
-use crate::{Hint, Malformed, Recognised, decode, encode, recognise};
+use crate::{Codes, Hint, Malformed, Recognised, decode, encode, recognise};
 
 const FIXTURES: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/fixtures");
+
+const ENDINGS: [(Codes, &str); 2] = [(Codes::Huffman, "coded"), (Codes::Rice, "rice.coded")];
 
 fn fixture(name: &str) -> Vec<u8> {
     std::fs::read(Path::new(FIXTURES).join(name)).unwrap_or_else(|error| panic!("{name}: {error}"))
@@ -51,21 +53,57 @@ fn assert_decodes(coded: &[u8], block: &[u8], what: &str) {
 
 /// Without the writer's own check, which would hide a fault by declining the block.
 fn coded_alike_by_all(block: &[u8], hint: &Hint, what: &str) -> Option<Vec<u8>> {
-    let plain = encode::encode(Processor::Plain, block, hint);
-    for processor in Processor::all() {
-        assert!(encode::encode(processor, block, hint) == plain, "{what}, {processor:?}");
-    }
-    plain.inspect(|coded| assert_decodes(coded, block, what))
+    let [.., best] = [Codes::Huffman, Codes::Rice, Codes::Best].map(|codes| {
+        let plain = encode::encode(Processor::Plain, block, hint, codes);
+        for processor in Processor::all() {
+            assert!(
+                encode::encode(processor, block, hint, codes) == plain,
+                "{what}, {processor:?}"
+            );
+        }
+        plain.inspect(|coded| assert_decodes(coded, block, what))
+    });
+    best
 }
 
 #[test]
 fn blocks_coded_by_earlier_releases_decode() {
     for (name, file) in pictures() {
-        let path = Path::new(FIXTURES).join(format!("{name}.coded"));
-        if std::env::var_os("RUSHES_ADD_FIXTURES").is_some() && !path.exists() {
-            std::fs::write(path, encode(&file, &hint(&file, 0, file.len())).unwrap()).unwrap();
+        for (codes, ending) in ENDINGS {
+            let path = Path::new(FIXTURES).join(format!("{name}.{ending}"));
+            if std::env::var_os("RUSHES_ADD_FIXTURES").is_some() && !path.exists() {
+                std::fs::write(path, encode(&file, &hint(&file, 0, file.len()), codes).unwrap())
+                    .unwrap();
+            }
+            assert_decodes(&fixture(&format!("{name}.{ending}")), &file, &name);
         }
-        assert_decodes(&fixture(&format!("{name}.coded")), &file, &name);
+    }
+}
+
+#[test]
+fn huffman_codes_are_written_as_the_last_release_wrote_them() {
+    let code = |(_, file): (_, Vec<u8>)| encode(&file, &hint(&file, 0, file.len()), Codes::Huffman);
+    let bytes = pictures().into_iter().flat_map(code).flatten();
+    let sum = bytes.fold(0_u64, |sum, byte| sum.wrapping_mul(1_000_003) ^ u64::from(byte));
+    assert_eq!(sum, 0xce0c_644c_13be_9141, "this is not what 01544c6b made");
+}
+
+#[test]
+fn grain_gets_rice_codes_and_a_clean_picture_huffman_codes() {
+    let (header, random) = (fixture("ff-10be.dpx"), &mut StdRng::seed_from_u64(5));
+    for (one_in, expected) in [(1, Codes::Rice), (20, Codes::Huffman)] {
+        let mut file = header[..1664].to_vec();
+        file[772..780].copy_from_slice(&[0, 0, 2, 0, 0, 0, 1, 0]);
+        for _ in 0..512 * 256 {
+            let samples = [2, 12, 22].map(|bit| {
+                let grain = -8.0 * (random.random::<f64>() / random.random::<f64>()).ln();
+                ((500.0 + if random.random_ratio(1, one_in) { grain } else { 0.0 }) as u32) << bit
+            });
+            file.extend(samples.iter().sum::<u32>().to_be_bytes());
+        }
+        let hint = hint(&file, 0, file.len());
+        let best = coded_alike_by_all(&file, &hint, "grain").unwrap();
+        assert!(Some(best) == encode(&file, &hint, expected), "{expected:?}");
     }
 }
 
@@ -76,12 +114,16 @@ fn blocks_that_use_the_whole_format_decode() {
         let name = format!("any-{number}.block");
         let path = Path::new(FIXTURES).join(&name);
         let block: Vec<u8> = (0..3000).map(|_| random.random::<u8>() >> (2 * number)).collect();
-        let coded = encode::encode_images(Processor::Plain, &block, &[any_image(random, 3000)]);
-        if std::env::var_os("RUSHES_ADD_FIXTURES").is_some() && !path.exists() {
-            std::fs::write(path.with_extension("block.coded"), coded.unwrap()).unwrap();
-            std::fs::write(path, block).unwrap();
+        let images = [any_image(random, 3000)];
+        for (codes, ending) in ENDINGS {
+            let coded_path = path.with_added_extension(ending);
+            if std::env::var_os("RUSHES_ADD_FIXTURES").is_some() && !coded_path.exists() {
+                let coded = encode::encode_images(Processor::Plain, &block, &images, codes);
+                std::fs::write(coded_path, coded.unwrap()).unwrap();
+                std::fs::write(&path, &block).unwrap();
+            }
+            assert_decodes(&fixture(&format!("{name}.{ending}")), &fixture(&name), &name);
         }
-        assert_decodes(&fixture(&format!("{name}.coded")), &fixture(&name), &name);
     }
 }
 
@@ -119,7 +161,7 @@ fn a_longer_header_changes_no_block_of_pixels() {
             let first = picture.edges()[0] as usize;
             assert_eq!(file[first..first + 4], [0; 4], "the first chunk is not at the edge");
             let start = first + 1001;
-            encode(&file[start..], &hint(&file, start, file.len())).unwrap()
+            encode(&file[start..], &hint(&file, start, file.len()), Codes::Best).unwrap()
         });
         assert!(short == long, "{name}");
     }
@@ -141,20 +183,23 @@ fn noise_is_declined_whatever_its_header_says() {
     for name in ["ff-10be.dpx", "ff-16.tif", "oiio-half.exr", "ff-float.exr", "ff-v210.mov"] {
         let file = fixture(name);
         let noise: Vec<u8> = file.iter().map(|_| random.random()).collect();
-        assert_eq!(encode(&noise, &hint(&file, 0, file.len())), None, "{name}");
+        assert_eq!(encode(&noise, &hint(&file, 0, file.len()), Codes::Best), None, "{name}");
     }
 }
 
 #[test]
 fn coded_bytes_of_the_wrong_length_are_refused() {
-    let (coded, mut block) = (fixture("ff-10be.dpx.coded"), fixture("ff-10be.dpx"));
-    for length in 0..coded.len() {
-        assert_eq!(decode(&coded[..length], &mut block), Err(Malformed));
+    for (_, ending) in ENDINGS {
+        let (coded, mut block) =
+            (fixture(&format!("ff-10be.dpx.{ending}")), fixture("ff-10be.dpx"));
+        for length in 0..coded.len() {
+            assert_eq!(decode(&coded[..length], &mut block), Err(Malformed));
+        }
+        assert_eq!(decode(&[&coded[..], &[0]].concat(), &mut block), Err(Malformed));
+        assert_eq!(decode(&coded, &mut block[1..]), Err(Malformed));
+        block.push(0);
+        assert_eq!(decode(&coded, &mut block), Err(Malformed));
     }
-    assert_eq!(decode(&[&coded[..], &[0]].concat(), &mut block), Err(Malformed));
-    assert_eq!(decode(&coded, &mut block[1..]), Err(Malformed));
-    block.push(0);
-    assert_eq!(decode(&coded, &mut block), Err(Malformed));
 }
 
 /// Reaches what no writer chooses today: any fields, any order, and weights that overflow.
@@ -165,11 +210,16 @@ fn any_layout_with_any_predictors_is_exact_on_every_processor() {
         let spread = 255 >> random.random_range(0..8);
         let block: Vec<u8> = (0..8000).map(|_| random.random_range(0..=spread)).collect();
         let images = [any_image(random, block.len())];
-        let plain = encode::encode_images(Processor::Plain, &block, &images);
-        for processor in Processor::all() {
-            assert!(encode::encode_images(processor, &block, &images) == plain, "round {round}");
+        for (codes, _) in ENDINGS {
+            let plain = encode::encode_images(Processor::Plain, &block, &images, codes);
+            for processor in Processor::all() {
+                assert!(
+                    encode::encode_images(processor, &block, &images, codes) == plain,
+                    "round {round}"
+                );
+            }
+            assert_decodes(&plain.unwrap(), &block, &format!("round {round}"));
         }
-        assert_decodes(&plain.unwrap(), &block, &format!("round {round}"));
     }
 }
 

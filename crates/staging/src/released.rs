@@ -25,7 +25,7 @@ impl BlockSink for Discard {
 }
 
 impl Snapshot {
-    /// As [`seal`](Self::seal), but in the released way if that is how one of `earlier_roots` was made.
+    /// As [`seal`](Self::seal), but in a released way if that is how one of `earlier_roots` was made.
     pub async fn seal_again(
         &self,
         earlier_roots: &[BlockId],
@@ -35,6 +35,11 @@ impl Snapshot {
     ) -> io::Result<FileRef> {
         // Only a snapshot that was saved since this process started has a memo.
         if self.memo.is_none() && !earlier_roots.is_empty() {
+            let earlier = sealer.without_rice_codes();
+            let trial = self.seal(&earlier, source, &mut Discard).await;
+            if trial.is_ok_and(|file| earlier_roots.contains(&file.root)) {
+                return self.seal(&earlier, source, sink).await;
+            }
             let trial = self.seal_as_released(sealer, source, &mut Discard).await;
             if trial.is_ok_and(|file| earlier_roots.contains(&file.root)) {
                 return self.seal_as_released(sealer, source, sink).await;

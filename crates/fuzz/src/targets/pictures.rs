@@ -1,6 +1,6 @@
 //! Picture files that lie, and coded blocks from a writer who holds the keys.
 
-use rushes_picture::{Hint, Recognised, decode, encode, recognise};
+use rushes_picture::{Codes, Hint, Recognised, decode, encode, recognise};
 
 use crate::Target;
 
@@ -42,15 +42,20 @@ fn is_coded(file: &[u8]) -> bool {
         Recognised::Picture(picture) => picture.hint(start as u64, &file[start..]),
         _ => Hint::default(),
     };
-    let [whole, _] = [0, file.len() / 3].map(|start| encode(&file[start..], &hint(start)));
+    let [whole, ..] =
+        [(0, Codes::Best), (file.len() / 3, Codes::Rice), (file.len() / 4, Codes::Huffman)]
+            .map(|(start, codes)| encode(&file[start..], &hint(start), codes));
     whole.is_some()
 }
 
 /// The description is taken out of its Zstandard frame, so that mutations reach its fields.
 fn coded_blocks() -> Vec<Vec<u8>> {
     let pictures = [".dpx", ".tif", ".exr", ".mov"].into_iter();
-    let pairs =
-        pictures.flat_map(|kind| files(kind).into_iter().zip(files(&format!("{kind}.coded"))));
+    let pairs = pictures.flat_map(|kind| {
+        ["coded", "rice.coded"]
+            .into_iter()
+            .flat_map(move |ending| files(kind).into_iter().zip(files(&format!("{kind}.{ending}"))))
+    });
     let seeds = pairs.map(|(file, coded)| {
         let number_bytes =
             |at: usize| coded[at..].iter().position(|&byte| byte < 0x80).unwrap() + 1;
