@@ -6,11 +6,11 @@ use std::time::Duration;
 use rushes_ledger::{
     self as ledger, Change, DrivePath, Entry, FileId, Hold, Name, OpId, Place, Reservation, Time,
 };
+use rushes_programs::Draft;
 
-use crate::state::drafts::Draft;
 use crate::state::queue::{Action, Op, Turn};
 use crate::state::read_only::VERSIONS_NAME;
-use crate::{Drive, Errno, NodeId, Now, QueuedChange, QueuedState, Stat, Status, Stop};
+use crate::{Caller, Drive, Errno, NodeId, Now, QueuedChange, QueuedState, Stat, Status, Stop};
 
 const MAX_CHANGES_SHOWN: usize = 100;
 
@@ -117,7 +117,7 @@ impl Drive {
     pub fn hurry(&mut self, now: Now, under: FileId) -> u64 {
         self.send_marks_under(now, under);
         self.note_moved_under(under);
-        self.works.end_scripts();
+        self.programs.end_scripts();
         self.give_back_lingering_locks(now, Duration::MAX);
         // A step that awaits a refill may be half of another program's save.
         let is_under = |op: &Op| op.file == under || op.ancestors.contains(&under);
@@ -227,7 +227,7 @@ impl Drive {
     pub(crate) fn send_marks_under(&mut self, now: Now, under: FileId) {
         let marked = self.drafts.all.iter().filter(|(_, draft)| draft.mark.is_some());
         let marked = marked.filter(|(_, draft)| self.is_draft_under(draft, under));
-        let marked = marked.filter(|(_, draft)| !self.awaits_child(draft));
+        let marked = marked.filter(|(_, draft)| !self.judge().awaits_child(draft));
         for id in marked.map(|(id, _)| *id).collect::<Vec<_>>() {
             self.send_mark(now, id);
         }
@@ -235,7 +235,11 @@ impl Drive {
 
     /// The saves that [`Self::hurry`] leaves: emptyings that a running program may yet fill.
     pub fn emptyings_left(&self, under: FileId) -> Vec<DrivePath> {
-        let left = self.drafts.all.values().filter(|it| it.mark.is_some() && self.awaits_child(it));
+        let left = self
+            .drafts
+            .all
+            .values()
+            .filter(|it| it.mark.is_some() && self.judge().awaits_child(it));
         let left = left.filter(|it| self.is_draft_under(it, under));
         left.map(|it| self.path_to(&it.place)).collect()
     }
@@ -324,6 +328,14 @@ impl Drive {
     ) -> DrivePath {
         let name = self.mirror.read_only.add_version(name, version, content, modified_ns);
         DrivePath(vec![Name::new(VERSIONS_NAME).expect("a valid name"), name])
+    }
+
+    /// Says who has asked for the request `op`, which has yet to be sent.
+    pub fn sign_request(&mut self, now: Now, op: OpId, by: &Caller) {
+        let Some(turn) = self.queue.turn_of(op) else { return };
+        let file = self.queue.ops[&turn].file;
+        let proof = self.judge_mut().prove_request(now, op, file, by);
+        self.queue.rewrite(turn, |op| op.proof = proof);
     }
 }
 

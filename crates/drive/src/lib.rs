@@ -1,4 +1,4 @@
-//! The pure core of a workstation: its view of the tree, its queue, and every rule about saves.
+//! The pure core of a workstation: its view of the tree, its queue and its locks.
 //!
 //! One [`Drive`] sits behind one mutex. It knows no FUSE, no bytes, no network and no clock, so the
 //! simulator runs exactly what ships. Its state leaves as [`Writes`], and a crash loses only what
@@ -6,13 +6,13 @@
 //!
 //! | Module | Holds |
 //! |---|---|
-//! | `state` | The hub's entries, the queue, drafts, bases and reservations, each with its indexes |
+//! | `state` | The hub's entries, the queue and reservations, each with its indexes |
 //! | `view` | Those layers as one tree |
-//! | `calls` | What programs do, and how their steps are joined into saves |
+//! | `judging` | All that `programs` may see of it, to say what each call means |
+//! | `calls` | Checking those calls, and queueing what they come to |
 //! | `hub` | What the hub says: listings, the feed and outcomes |
 //! | `commands`, `unsent`, `notices` | What people ask, and what they are told |
 //! | `salvage` | Getting saves back after the hub has lost history |
-//! | `pruning` | Clearing the bases of ended processes |
 //! | `released` | Converting what earlier releases stored |
 
 mod api;
@@ -20,11 +20,10 @@ mod calls;
 mod commands;
 mod drive;
 mod hub;
+mod judging;
 mod notices;
-mod pruning;
 mod released;
 mod salvage;
-mod settings;
 mod state;
 mod unsent;
 mod view;
@@ -32,7 +31,5 @@ mod view;
 pub use api::*;
 pub use drive::Drive;
 pub use notices::REFUSAL;
-pub use pruning::Pruning;
-pub use settings::Settings;
 pub use state::read_only::side_name;
 pub use unsent::UnsentSave;

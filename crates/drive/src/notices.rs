@@ -6,9 +6,9 @@ use std::time::Duration;
 
 use rushes_format::MachineId;
 use rushes_ledger::{self as ledger, DrivePath, OpId, Reservation, Time};
+use rushes_rows::Table;
 use serde::{Deserialize, Serialize};
 
-use crate::state::table::Table;
 use crate::{Drive, Notice, Now, Task};
 
 /// Each wording has its own bound, so that a flood of one sort pushes out no other.

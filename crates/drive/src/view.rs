@@ -5,61 +5,25 @@
 
 use rushes_ledger::limits::MAX_FOLDER_DEPTH;
 use rushes_ledger::{
-    Attributes, Base, DrivePath, Entry, FileId, Name, OpId, Place, Purpose, Seen, Side, Spot,
+    Attributes, Base, DrivePath, Entry, FileId, Name, OpId, Place, Purpose, Side, Spot,
 };
+use rushes_programs::{Draft, spot_of};
 use unicode_normalization::UnicodeNormalization;
 
-use crate::state::drafts::{Attachment, Draft};
+use crate::state::next_key;
 use crate::state::queue::{Action, Filling, Turn};
 use crate::state::read_only::side_names;
-use crate::state::{next_key, spot_of};
 use crate::{Content, Drive, Invalidation, NodeId, Saved, Stat, Task};
+
+pub(crate) use rushes_programs::Shown;
 
 /// Past this, the times of some folders fall back to the hub's.
 const MAX_TOUCHED_FOLDERS: usize = 100_000;
 
-/// The file or folder that a name shows.
-#[derive(Clone)]
-pub(crate) struct Shown {
-    pub node: NodeId,
-    /// As in [`crate::state::queue::Op::file`].
-    pub file: FileId,
-    pub place: Place,
-    /// `None` for a new file that has only a draft.
-    pub saved: Option<Saved>,
-    pub attributes: Attributes,
-    pub purpose: Purpose,
-    pub changed_ns: i64,
-    pub is_local: bool,
-}
-
-impl Shown {
-    pub fn version(&self) -> Option<OpId> {
-        self.saved.as_ref().map(|saved| saved.version)
-    }
-
-    pub fn seen(&self) -> Option<Seen> {
-        Some(Seen { at: self.place.clone(), version: self.version()? })
-    }
-
-    pub fn is_folder(&self) -> bool {
-        self.saved.as_ref().is_some_and(|saved| saved.content == Content::Folder)
-    }
-
-    pub fn has_content(&self) -> bool {
-        self.saved.as_ref().is_some_and(|saved| saved.content.size() > 0)
-    }
-
-    /// Makes a new draft the next version of this file, which others read until it is saved.
-    pub fn attach(&self, draft: &mut Draft) {
-        draft.attachment = Attachment::Attached;
-        (draft.live.grown_from, draft.live.reach) = (self.version(), Some(crate::Reach::Whole));
-        draft.live.is_refill = true;
-    }
-
-    pub fn filling(&self) -> Option<Filling> {
-        let (content, attributes) = (self.saved.clone()?.content, self.attributes.clone());
-        Some(Filling { node: self.node, content, attributes, purpose: self.purpose })
+impl Filling {
+    pub fn of(shown: &Shown) -> Option<Self> {
+        let (content, attributes) = (shown.saved.clone()?.content, shown.attributes.clone());
+        Some(Self { node: shown.node, content, attributes, purpose: shown.purpose })
     }
 }
 

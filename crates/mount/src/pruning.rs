@@ -20,7 +20,7 @@ pub(crate) async fn run(workstation: Workstation) -> Result<(), tokio::task::Joi
         while !pruning.is_over() {
             let stepping = workstation.clone();
             let step = move || {
-                stepping.with_drive(|drive, now| drive.prune_bases(now, &mut pruning));
+                stepping.with_drive(|drive, now| drive.judge_mut().prune_bases(now, &mut pruning));
                 pruning.ask(has_ended);
                 pruning
             };

@@ -73,7 +73,7 @@ impl Local {
         let journal = Journal::open(data, staging.clone())?;
         let mut drive = Drive::recover(settings, machine, rand::random(), journal.drive_rows())
             .with_context(|| format!("cannot read the queue in {}", data.display()))?;
-        let first_reads = FirstReads::open(data, |it| drive.recover_first_read(it))
+        let first_reads = FirstReads::open(data, |it| drive.judge_mut().recover_first_read(it))
             .with_context(|| format!("cannot use `first-reads` in {}; close the programs that had the drive's files open, and delete it", data.display()))?;
         let (tasks, task_receiver) = mpsc::unbounded_channel();
         let local = Self {

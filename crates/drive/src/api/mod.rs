@@ -1,22 +1,12 @@
 //! The values that cross this crate's boundary.
 
-mod caller;
-mod node;
-mod reading;
 mod runtime;
 mod stop;
-mod stored;
-mod writing;
+mod tickets;
 
-pub use caller::{Caller, Now, ProcessId};
-pub use node::{
-    Content, DraftId, HandleId, Listed, Locker, NodeId, OpenFlags, Opened, RenameClaim, Saved,
-    SnapshotId, Stat,
-};
-pub use reading::{BytesRead, Reach, Reading, Watch};
-pub use runtime::{
-    Invalidation, Notice, QueuedChange, QueuedState, Row, Source, Status, Task, Writes,
-};
+pub use runtime::{Invalidation, Notice, QueuedChange, QueuedState, Source, Status, Task, Writes};
+pub use rushes_programs::terms::*;
+pub use rushes_programs::{Pruning, Settings};
+pub use rushes_rows::{Row, RowsInMemory, StoredRows};
 pub use stop::{Errno, Need, Refusal, Stop};
-pub use stored::{RowsInMemory, StoredRows};
-pub use writing::{Ending, Flush, Hold, Routing, SnapshotTicket, Start, Touch, Withdrawal};
+pub use tickets::{RenameClaim, SnapshotTicket};

@@ -4,10 +4,7 @@ use rushes_format::FileRef;
 use rushes_ledger::{DrivePath, FileId, Name, OpId, Outcome, Position, Time};
 use serde::{Deserialize, Serialize};
 
-use crate::{Content, DraftId, NodeId, SnapshotId};
-
-/// One durable key and its value. `None` deletes the key.
-pub type Row = (Vec<u8>, Option<Vec<u8>>);
+use crate::{Content, DraftId, NodeId, Row, SnapshotId};
 
 /// To be committed in one transaction, in the order in which they were taken.
 #[derive(Debug, Default)]

@@ -1,9 +1,9 @@
 //! Modes, times and extended attributes. They make no version, and ride with a save if they can.
 
 use rushes_ledger::{AttributePatch, Attributes, FileId, Spot};
+use rushes_programs::Attachment;
 
 use super::reading::not_found;
-use crate::state::drafts::Attachment;
 use crate::state::queue::{Action, Marker, Turn};
 use crate::{DraftId, Drive, Errno, NodeId, Now, Stop};
 

@@ -3,12 +3,10 @@
 //! Programs ignore errors from `write` and `close`, and destroy their own work. So a write is
 //! refused when its file is opened, and never later. The hub checks all this again.
 
-use rushes_ledger::{Access, FileId, Name, OpId, Place, Refusal, Reservation};
+use rushes_ledger::{Access, FileId, Name, Place, Refusal, Reservation};
+use rushes_programs::{Shown, spot_of};
 
-use crate::state::bases::Owner;
 use crate::state::read_only::{VERSIONS_FOLDER, VERSIONS_NAME};
-use crate::state::spot_of;
-use crate::view::Shown;
 use crate::{Caller, Drive, Errno, NodeId, Now, Stop};
 
 type Objection = (Errno, String);
@@ -36,29 +34,16 @@ impl Drive {
     ) -> Result<(), Stop> {
         let file = shown.map(|it| it.file).or_else(|| self.mirror.at(&place.spot()));
         let has_begun = file.is_some_and(|file| self.is_conflicted(file))
-            && (self.is_half_way(
+            && (self.judge().is_half_way(
                 &place.spot(),
                 caller.process,
-                self.own_read_of(now, caller, place, shown),
-            ) || (shown.is_some() && self.is_filling_frame(now, caller, place)));
+                self.judge().own_read_of(now, caller, place, shown),
+            ) || (shown.is_some() && self.judge().is_filling_frame(now, caller, place)));
         let objection = match has_begun {
             true => self.lack_of_right(place, file),
             false => self.objection(place, shown),
         };
         self.refuse(now, place, objection)
-    }
-
-    /// The version that is shown, if it is the process's own base.
-    fn own_read_of(
-        &self,
-        now: Now,
-        caller: &Caller,
-        place: &Place,
-        shown: Option<&Shown>,
-    ) -> Option<OpId> {
-        let memory = self.bases.get(&place.spot(), &[caller.process]);
-        let known = memory.of(Owner::Process(caller.process), now)?.base.version();
-        known.filter(|known| shown.and_then(Shown::version) == Some(*known))
     }
 
     /// Whether `local_names` keeps a new file there. Only SQLite's index is local by its `-shm`, and that

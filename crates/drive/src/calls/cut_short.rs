@@ -4,11 +4,9 @@
 //! never happened, so its author is told, and the file that it is named after keeps it as unfinished.
 
 use rushes_ledger::{Base, Name, OpId, Place, Purpose, SaveKind};
+use rushes_programs::{Attachment, Shown, spot_of};
 
-use crate::state::drafts::Attachment;
 use crate::state::queue::{Action, Filling, Put};
-use crate::state::spot_of;
-use crate::view::Shown;
 use crate::{Content, DraftId, Drive, Now, ProcessId};
 
 impl Drive {
@@ -71,7 +69,7 @@ impl Drive {
         let put = Put::creation(original.place, filling, Some(SaveKind::Unfinished));
         let mut op =
             self.new_op(now, original.file, Action::Put(Put { base, is_creation: false, ..put }));
-        op.proof = self.prove_unfinished(id);
+        op.proof = self.judge().prove_unfinished(id);
         self.queue.push(op);
     }
 

@@ -11,11 +11,9 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use rushes_ledger::{Name, OpId, Place, Spot};
+use rushes_programs::{Attachment, Shown, family};
 
-use super::bases::family;
-use crate::state::drafts::Attachment;
-use crate::state::queue::{Action, Put};
-use crate::view::Shown;
+use crate::state::queue::{Action, Filling, Put};
 use crate::{Caller, DraftId, Drive, Errno, HandleId, Locker, NodeId, Now, Reach, Stat, Stop};
 
 /// Those of a rollback journal and of a write-ahead log.
@@ -180,7 +178,7 @@ impl Drive {
         let is_wanted = |it: &Shown| !it.is_local && only.is_none_or(|only| only == it.node);
         for shown in self.shown_journals(node).into_iter().flatten().filter(is_wanted) {
             self.send_marks(now, &shown.place.spot());
-            let (Some(seen), Some(filling)) = (shown.seen(), shown.filling()) else { continue };
+            let (Some(seen), Some(filling)) = (shown.seen(), Filling::of(&shown)) else { continue };
             let mut clear = self.new_op(now, shown.file, Action::Clear(seen));
             clear.drains = Some(shown.place.folder);
             let (file, put) = (self.new_file_id(), Put::creation(shown.place, filling, None));
@@ -210,7 +208,7 @@ impl Drive {
         if let Some(turn) = last.filter(|it| self.queue.ops[it].is_local()) {
             self.queue.remove(turn);
         }
-        let basis = self.basis(now, &caller, &place, None);
+        let basis = self.judge_mut().basis(now, &caller, &place, None);
         for id in self.drafts.ids_of(node) {
             self.drafts.relink(id, |draft| {
                 (draft.is_local, draft.basis) = (false, basis);

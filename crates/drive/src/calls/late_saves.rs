@@ -4,8 +4,8 @@
 //! Wait for each need that one of these gives, and then for [`Drive::snapshot_after`] it.
 
 use rushes_ledger::{FileId, Name, Place};
+use rushes_programs::Draft;
 
-use crate::state::drafts::Draft;
 use crate::{Drive, Need, NodeId, Now};
 
 impl Drive {

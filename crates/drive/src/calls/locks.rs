@@ -18,16 +18,12 @@ use rushes_ledger::{
     Base, Change, FileId, LockMode, NameClaim, OpId, Outcome, Place, Position, Refusal, SaveKind,
     Spot, Submission, Verdict,
 };
+use rushes_programs::{Basis, Guarded, Mark, Part, Shown};
 
 use self::owed::{Cause, Owed};
-use super::bases::family;
 use super::databases::Databases;
 use super::names::exists;
-use crate::state::bases::{Departure, Origin};
-use crate::state::behind::Guarded;
-use crate::state::drafts::{Basis, Draft, Mark, Part};
 use crate::state::queue::{Action, Turn};
-use crate::view::Shown;
 use crate::{
     Content, Drive, Errno, Locker, Need, NodeId, Now, ProcessId, Reach, Saved, Stop, Task,
 };
@@ -246,7 +242,7 @@ impl Drive {
         self.note_takers(node, takers);
         if mode == LockMode::Exclusive {
             self.locks.exclusive.entry(node).or_insert(self.queue.next_turn);
-            self.note_locked(now, &shown);
+            self.judge_mut().note_locked(now, &shown);
         }
         Ok(())
     }
@@ -381,7 +377,8 @@ impl Drive {
         let Some((id, draft)) = blank else { return };
         let (modified_ns, changes) = (draft.attributes.modified_ns, draft.live.changes);
         let (place, creators) = (draft.place.clone(), draft.live.authors.clone());
-        let is_outdated = !draft.basis.knows_no_file() && self.has_outdated_reader(now, draft);
+        let is_outdated =
+            !draft.basis.knows_no_file() && self.judge().has_outdated_reader(now, draft);
         if draft.basis.base != Base::Nothing {
             self.drafts.relink(id, |it| {
                 it.basis = Basis { purpose: it.basis.purpose, ..Base::Nothing.into() }
@@ -395,29 +392,15 @@ impl Drive {
                 self.drafts.handles.entry(handle).and_modify(|it| it.guarded = guarded);
             }
         } else {
-            creators.iter().for_each(|it| self.note_claimed(now, it, &place, version));
+            creators.iter().for_each(|it| self.judge_mut().note_claimed(now, it, &place, version));
         }
-        self.settle(id, Part::Whole, None, changes);
+        self.judge_mut().settle(id, Part::Whole, None, changes);
         let mark = Mark::edit(Saved { version, content: Content::Empty }, modified_ns);
         self.queue_draft(now, id, mark, SaveKind::Exclusive);
         self.attach(id, version);
         if let Some(draft) = self.drafts.all.edit_volatile(&id) {
             draft.live.grown_from = Some(version);
         }
-    }
-
-    /// Whether a program that made the draft, or its user, has read a file at its name that a colleague
-    /// has since changed or removed. Otherwise it is taking a turn under a lock, which builds on nothing.
-    fn has_outdated_reader(&self, now: Now, draft: &Draft) -> bool {
-        draft.live.authors.iter().any(|author| {
-            let memory = self.bases.get(&draft.place.spot(), &family(author));
-            let is_removed_here = matches!(memory.departure, Some(Departure::File { .. }));
-            self.deciders(author).any(|owner| {
-                let has_read = memory.of(owner, now).is_some_and(|it| it.origin == Origin::Reading);
-                (has_read && !is_removed_here)
-                    || memory.behind_of(owner).is_some_and(|it| it.is_reader)
-            })
-        })
     }
 
     /// As [`Self::unlock`], by a program that keeps the file open and so may lock it again.

@@ -8,7 +8,6 @@ use std::time::Duration;
 use rushes_ledger::limits::MAX_FOLDER_DEPTH;
 use rushes_ledger::{Entry, FileId, Position, Refusal, Update};
 
-use super::readers::DepartedReaders;
 use super::seeking::Search;
 use crate::state::mirror::{Freshness, Listing};
 use crate::{Drive, Errno, Invalidation, Need, NodeId, Now, Stop, Task};
@@ -30,7 +29,6 @@ pub(crate) struct Listings {
     /// Folders whose entries were forgotten, each with its parent. A program may be standing in one.
     evicted: BTreeMap<FileId, FileId>,
     pub(super) search: Search,
-    pub(super) departed_readers: DepartedReaders,
     /// How many times each file is open. Its folder stays, so that it can be locked and looked at.
     open_files: BTreeMap<NodeId, usize>,
     /// The folder that was last found fresh, and when.
@@ -220,7 +218,7 @@ impl Drive {
                 arrivals.extend(self.learn_entry(entry, position.index, None).then_some(file));
             }
         }
-        self.follow_paths(now, arrivals);
+        self.judge_mut().follow_paths(now, arrivals);
         self.view_changed = true;
         if last {
             let gone = self.mirror.unconfirmed(folder, begun_at).into_iter();
@@ -289,7 +287,7 @@ impl Drive {
         let places = self.places_of(&updates);
         let leaving = self.files_that_may_leave(&updates);
         let marked = self.folders_marked_by(&updates);
-        self.note_departing_readers(&updates);
+        self.judge_mut().note_departing_readers(&updates);
         self.observing(now.wall_ns, places, |drive| drive.apply_updates(now, index, updates));
         self.seek_files(leaving);
         self.refresh_for_marker(marked);

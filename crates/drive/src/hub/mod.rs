@@ -1,11 +1,9 @@
 //! What the hub says, and what is said to it.
 
 mod feed;
-mod links;
 pub(crate) mod listings;
 mod missing;
 mod outcomes;
-mod readers;
 mod refused;
 mod revoked;
 mod seeking;
@@ -52,7 +50,7 @@ impl Drive {
     fn apply_updates(&mut self, now: Now, index: u64, updates: Vec<Update>) {
         let (mut departed, mut has_lost_folder) = (Vec::new(), false);
         let mut arrivals = Vec::new();
-        self.note_departing_links(&updates);
+        self.judge_mut().note_departing_links(&updates);
         let folders = self.folders_displaced_by(&updates);
         // Afterwards, the way from the work up to a folder may have gone too.
         let in_use =
@@ -74,7 +72,7 @@ impl Drive {
         for (spot, folder) in folders {
             self.note_if_displaced(&spot, folder);
         }
-        self.follow_paths(now, arrivals);
+        self.judge_mut().follow_paths(now, arrivals);
         for folder in departed {
             if self.mirror.is_deserted(folder)
                 && !in_use.contains(&folder)
@@ -94,7 +92,7 @@ impl Drive {
 
     fn note_if_displaced(&mut self, spot: &Spot, folder: FileId) {
         if self.mirror.at(spot) != Some(folder) && self.queue.last_at(spot).is_none() {
-            self.note_folder_left(spot, folder, None);
+            self.judge_mut().note_folder_left(spot, folder, None);
         }
     }
 
@@ -130,10 +128,10 @@ impl Drive {
         } else if let Some(old) = patched {
             self.follow_attributes(file, old);
         }
-        self.note_arriving_readers(file);
+        self.judge_mut().note_arriving_readers(file);
         let is_news = self.mirror.entry(file).map(standing) != before;
         if is_news {
-            self.fall_behind(file);
+            self.judge_mut().fall_behind(file);
         }
         self.keep_apart(node);
         is_news
@@ -160,9 +158,9 @@ impl Drive {
     fn leave_folder(&mut self, folder: FileId) {
         // No news will say if these lose their names, and the bases in them must outlast that.
         let folders = self.mirror.entries_in(folder).filter(|it| it.is_folder());
-        let known = folders.filter(|it| self.bases.names.has_group(&it.id));
+        let known = folders.filter(|it| self.programs.has_bases_in(it.id));
         for (spot, inner) in Vec::from_iter(known.map(|it| (it.place().spot(), it.id))) {
-            self.note_folder_left(&spot, inner, None);
+            self.judge_mut().note_folder_left(&spot, inner, None);
         }
         self.mirror.drop_listing(folder);
         self.touched_ns.remove(&folder);

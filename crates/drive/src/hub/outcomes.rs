@@ -190,16 +190,16 @@ impl Drive {
             if let (Action::Clear(seen), Verdict::Conflict { .. } | Verdict::Done) =
                 (&op.action, &verdict)
             {
-                drive.note_deletion_contested(&seen.at.spot());
+                drive.judge_mut().note_deletion_contested(&seen.at.spot());
             }
             if let (Some(put), Verdict::Committed { file }) = (op.put(), &verdict)
                 && put.base.may_follow()
             {
-                drive.carry_readers_after_save(*file, &put.at);
+                drive.judge_mut().carry_readers_after_save(*file, &put.at);
             }
             // Its name may have been read while it hid a colleague's later version.
             let shown = op.filling().and_then(|(at, ..)| drive.mirror.at(&at.spot()));
-            shown.into_iter().for_each(|file| drive.fall_behind(file));
+            shown.into_iter().for_each(|file| drive.judge_mut().fall_behind(file));
             if let Verdict::Refused(refusal) = verdict {
                 return drive.refused(now, turn, *op, &refusal);
             }
@@ -248,7 +248,7 @@ impl Drive {
     pub(crate) fn merge_folder(&mut self, from: FileId, into: FileId) {
         self.nodes.merge(from, into);
         self.queue.follow_alias(from, into);
-        self.bases.copy_folder(from, into);
+        self.programs.copy_folder(from, into);
         // It has a listing if it was a folder of its own before the hub was restored.
         if self.mirror.listings.contains_key(&from) {
             self.leave_folder(from);
@@ -315,7 +315,7 @@ impl Drive {
                 }
                 (Change::Resolve { .. } | Change::Restore { .. }, Verdict::Committed { file }) => {
                     if let Some(place) = self.place_of(*file) {
-                        self.note_chosen(&place.spot(), chosen_by(op.id, &change));
+                        self.judge_mut().note_chosen(&place.spot(), chosen_by(op.id, &change));
                     }
                 }
                 _ => {}

@@ -4,9 +4,9 @@
 //! another, keeps the place that it had until that is over.
 
 use rushes_ledger::{FileId, OpId, Place, Purpose};
+use rushes_programs::Shown;
 
 use crate::state::kept_places::KeptPlace;
-use crate::view::Shown;
 use crate::{Content, Drive, Saved};
 
 impl Drive {

@@ -6,9 +6,9 @@
 use std::collections::BTreeSet;
 
 use rushes_ledger::{FileId, Place};
+use rushes_programs::spot_of;
 
 use crate::state::queue::Action;
-use crate::state::spot_of;
 use crate::{Drive, Now};
 
 impl Drive {

@@ -2,53 +2,23 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use rushes_ledger::{Base, NameKey, Place, Spot};
+use rushes_ledger::{NameKey, Place, Spot};
+use rushes_programs::released;
 
-use super::rows as old;
 use crate::Drive;
-use crate::state::bases::{Departure, Memory, Origin, Owner, Record};
 use crate::state::queue::Op;
 
 impl Drive {
     /// Call it once the queue and the drafts are converted.
-    pub(super) fn convert_bases(&mut self, rows: Vec<(Spot, old::Memory)>, recent: &[Op]) {
+    pub(super) fn convert_bases(&mut self, rows: Vec<(Spot, released::Memory)>, recent: &[Op]) {
         if rows.is_empty() {
             return;
         }
         let respelt = self.respelt_spots(recent);
         for (spot, old) in rows {
-            let memory = self.converted(old);
-            for spot in respelt.get(&spot).into_iter().flatten().chain([&spot]) {
-                self.bases.update(spot, &[], |it| it.clone_from(&memory));
-            }
+            let spots = respelt.get(&spot).into_iter().flatten().chain([&spot]);
+            self.judge_mut().take_released(old, spots);
         }
-    }
-
-    fn converted(&self, old: old::Memory) -> Memory {
-        let mut memory = Memory::default();
-        // First, so that a base read since then replaces these.
-        if let Some(old::Departure { file, wall_ns, users }) = old.departure {
-            users.iter().for_each(|user| memory.set(of_user(user)));
-            memory.outlast_file(wall_ns);
-            // Only a folder's departure was recorded at a name where nothing had been read.
-            let is_folder = self.mirror.listings.contains_key(&file)
-                || (users.is_empty() && old.processes.is_empty());
-            memory.departure = Some(match is_folder {
-                true => Departure::Folder { folder: file, wall_ns: Some(wall_ns) },
-                false => Departure::File { wall_ns, version: None, was_render: false },
-            });
-        }
-        old.users.iter().for_each(|user| memory.set(of_user(user)));
-        for old::ProcessBase { process, base, origin, is_retired } in old.processes {
-            let origin = match origin {
-                old::Origin::Copying => Origin::Copying,
-                old::Origin::Saving => Origin::Saving,
-                old::Origin::Reading => Origin::Reading,
-            };
-            let record = Record::new(Owner::Process(process), Base::Edited(base.version), origin);
-            memory.set(Record { outlasts_file: record.outlasts_file || is_retired, ..record });
-        }
-        memory
     }
 
     /// The key of a name that is not UTF-8 used to have its ASCII letters in lower case. That cannot
@@ -66,8 +36,4 @@ impl Drive {
         }
         respelt
     }
-}
-
-fn of_user((uid, base): &(u32, old::Base)) -> Record {
-    Record::new(Owner::User(*uid), Base::Edited(base.version), Origin::Reading)
 }

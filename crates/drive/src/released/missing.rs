@@ -4,10 +4,10 @@ use std::io;
 
 use rushes_format::codec;
 use rushes_ledger::Place;
+use rushes_rows::row_key;
 use serde::Deserialize;
 
 use crate::state::queue::{Missing, Turn};
-use crate::state::table::row_key;
 use crate::{Drive, StoredRows};
 
 #[derive(Deserialize)]

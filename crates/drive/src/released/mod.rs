@@ -11,14 +11,14 @@ mod rows;
 
 use std::io;
 
+use queue::Walk;
 use rushes_ledger::Spot;
+use rushes_rows::Table;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use crate::state::queue::{Op, Turn};
-use crate::state::table::Table;
 use crate::{DraftId, Drive, Row, StoredRows};
-use queue::Walk;
 
 impl Drive {
     /// Call it once the tables are loaded, and before they are indexed. Returns the deletions, which
@@ -48,7 +48,10 @@ impl Drive {
             self.drafts.all.insert(id, walk.draft(&self.settings, draft));
         }
 
-        self.convert_bases(take_table::<b'b', Spot, rows::Memory>(disk, &mut deletions)?, &recent);
+        self.convert_bases(
+            take_table::<b'b', Spot, rushes_programs::released::Memory>(disk, &mut deletions)?,
+            &recent,
+        );
         Ok(deletions)
     }
 }

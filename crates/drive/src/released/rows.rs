@@ -5,7 +5,7 @@ use rushes_ledger::{
 };
 use serde::{Deserialize, Serialize};
 
-use crate::{ProcessId, Saved};
+use crate::Saved;
 
 #[derive(Serialize, Deserialize)]
 pub(super) struct Op {
@@ -83,41 +83,4 @@ pub(super) enum Attachment {
 pub(super) struct Mark {
     pub saved: Saved,
     pub modified_ns: i64,
-}
-
-#[derive(Serialize, Deserialize)]
-pub(super) struct Memory {
-    pub users: Vec<(u32, Base)>,
-    #[serde(default)]
-    pub processes: Vec<ProcessBase>,
-    pub departure: Option<Departure>,
-}
-
-#[derive(Clone, Copy, Serialize, Deserialize)]
-pub(super) struct Base {
-    pub version: OpId,
-}
-
-#[derive(Serialize, Deserialize)]
-pub(super) struct ProcessBase {
-    pub process: ProcessId,
-    pub base: Base,
-    pub origin: Origin,
-    /// Its file has since lost the name, by a change made on this workstation.
-    pub is_retired: bool,
-}
-
-#[derive(Clone, Copy, Serialize, Deserialize)]
-pub(super) enum Origin {
-    Copying,
-    Saving,
-    Reading,
-}
-
-/// The file or folder that last lost a name here, and its users' bases at that moment.
-#[derive(Serialize, Deserialize)]
-pub(super) struct Departure {
-    pub file: FileId,
-    pub wall_ns: i64,
-    pub users: Vec<(u32, Base)>,
 }

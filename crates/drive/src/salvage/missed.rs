@@ -1,11 +1,11 @@
 //! When a name whose change was lost begins to hold markers back, and when that ends.
 
 use rushes_ledger::{Name, Purpose, Update};
+use rushes_programs::spot_of;
 
 use super::blockless::SEARCH_TIME;
 use super::remembered::{Deed, Remembered, Way};
 use crate::state::queue::LostName;
-use crate::state::spot_of;
 use crate::{Drive, Now, Stop};
 
 impl Drive {

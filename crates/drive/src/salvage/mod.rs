@@ -24,10 +24,10 @@ use remembered::Recent;
 use rushes_format::MachineId;
 use rushes_ledger::limits::{MAX_FORMER_IDS, MAX_LISTED_IDS};
 use rushes_ledger::{Base, DrivePath, FileId, Notice, OpId, Place, Position, Query, Time};
+use rushes_rows::Table;
 use serde::{Deserialize, Serialize};
 
 use crate::state::queue::Turn;
-use crate::state::table::Table;
 use crate::{Drive, Now, Row, StoredRows};
 
 pub(crate) struct Salvage {

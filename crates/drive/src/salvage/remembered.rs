@@ -9,11 +9,10 @@ use rushes_ledger::{
     self as ledger, Attributes, Change, DrivePath, FileId, Name, OpId, Operation, Place, SaveKind,
     Time, Verdict,
 };
+use rushes_rows::{DiskTable, Table};
 use serde::{Deserialize, Serialize};
 
-use crate::state::disk_table::DiskTable;
 use crate::state::queue::{Action, Op};
-use crate::state::table::Table;
 use crate::{Content, Drive, Row, StoredRows, UnsentSave};
 
 /// Of saves, and as many of other changes.

@@ -3,9 +3,8 @@
 use std::collections::BTreeMap;
 
 use rushes_ledger::{Attributes, FileId, Place, Spot};
+use rushes_rows::Table;
 use serde::{Deserialize, Serialize};
-
-use super::table::Table;
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct KeptPlace {

@@ -10,11 +10,11 @@ use std::time::Duration;
 
 use rushes_ledger::limits::MAX_FOLDER_DEPTH;
 use rushes_ledger::{Entry, FileId, Name, NameKey, Spot};
+use rushes_rows::Table;
 use serde::{Deserialize, Serialize};
 
 use super::kept_places::KeptPlaces;
 use super::read_only::ReadOnlyFiles;
-use super::table::Table;
 
 /// Far more removals than can overtake one reply on its way here.
 const MAX_ABSENCES_REMEMBERED: usize = 65_536;

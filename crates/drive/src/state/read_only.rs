@@ -6,8 +6,7 @@ use std::collections::{BTreeMap, VecDeque};
 
 use rushes_format::codec;
 use rushes_ledger::{self as ledger, Attributes, Entry, FileId, Name, OpId, Place, Side, Spot};
-
-use super::spot_of;
+use rushes_programs::spot_of;
 
 use crate::{NodeId, Saved};
 

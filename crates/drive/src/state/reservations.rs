@@ -4,9 +4,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use rushes_ledger::{FileId, Reservation, ReservationId, Spot};
-
-use super::spot_of;
-use super::table::Table;
+use rushes_programs::spot_of;
+use rushes_rows::Table;
 
 /// Far more than can end while one reply is on its way here.
 const MAX_ENDED_REMEMBERED: usize = 4096;

@@ -101,7 +101,7 @@ fn c4_reading_through_a_read_write_handle_counts() {
     a.run();
     let database = process();
     let opened = a.open(&database, "p/f", OpenFlags::default()).unwrap();
-    a.drive.read_through(a.now(), opened.handle);
+    a.judge(|it, now| it.read_through(now, opened.handle));
     a.put(&opened, "ann");
     a.close(&database, &opened);
     a.sync();

@@ -39,8 +39,8 @@ fn version_of(station: &mut Station, file: &str) -> (NodeId, OpId) {
 
 pub fn read_part(station: &mut Station, caller: &Caller, file: &str, read: BytesRead) {
     let (node, version) = version_of(station, file);
-    let reading = station.drive.reading(node, version).unwrap();
-    station.drive.note_read(station.now(), caller, &reading, read);
+    let reading = station.drive.judge().reading(node, version).unwrap();
+    station.judge(|it, now| it.note_read(now, caller, &reading, read));
 }
 
 pub fn lock(station: &mut Station, opened: &Opened) {
@@ -291,10 +291,10 @@ fn o5_a_peek_is_enough_for_a_change_to_a_part_and_for_no_more() {
         let database = process();
         let (hub, mut a, b) = behind_at("p/f", &database);
         let opened = a.open(&database, "p/f", OpenFlags::default()).unwrap();
-        a.drive.note_read_through(a.now(), opened.handle, PEEK);
+        a.judge(|it, now| it.note_read_through(now, opened.handle, PEEK));
         a.put(&opened, "a");
         if is_whole {
-            a.drive.guard_change(a.now(), opened.handle, Reach::Whole);
+            a.judge(|it, now| it.guard_change(now, opened.handle, Reach::Whole));
         }
         a.put(&opened, "ann");
         a.close(&database, &opened);
@@ -312,7 +312,7 @@ fn o6_a_read_through_a_handle_of_a_replaced_file_sets_a_base() {
     let editor = process();
     let opened = a.open(&editor, "p/f", OpenFlags::default()).unwrap();
     a.save(&process(), "p/f", "v2", Style::Rsync).unwrap();
-    a.drive.read_through(a.now(), opened.handle);
+    a.judge(|it, now| it.read_through(now, opened.handle));
     a.close(&editor, &opened);
     sync(&mut a, &mut b);
     b.write(&process(), "p/f", "bob");
@@ -447,7 +447,7 @@ fn o19_a_first_read_that_missed_the_journal_is_recovered() {
     b.read(&editor, "p/f");
     let lost = b.drive.take_writes();
     b.start();
-    lost.first_reads.iter().for_each(|it| b.drive.recover_first_read(it));
+    lost.first_reads.iter().for_each(|it| b.drive.judge_mut().recover_first_read(it));
     a.write(&process(), "p/f", "bob");
     sync(&mut a, &mut b);
     b.write(&editor, "p/f", "ann");

@@ -40,7 +40,7 @@ fn o19_a_miss_that_missed_the_journal_is_recovered() {
         a.look(&editor, "p/new").unwrap_err();
         let lost = a.drive.take_writes();
         a.start();
-        lost.first_reads.iter().for_each(|it| a.drive.recover_first_read(it));
+        lost.first_reads.iter().for_each(|it| a.drive.judge_mut().recover_first_read(it));
         b.write(&process(), "p/new", "bob");
         sync(&mut b, &mut a);
         a.write(&if is_own { editor } else { process() }, "p/new", "ann");

@@ -9,7 +9,7 @@ use crate::support::*;
 fn prune(station: &mut Station, running: &Caller) {
     let mut pruning = Pruning::default();
     while !pruning.is_over() {
-        station.drive.prune_bases(station.now(), &mut pruning);
+        station.judge(|it, now| it.prune_bases(now, &mut pruning));
         pruning.ask(|process| process != running.process);
     }
     station.restart();

@@ -71,7 +71,9 @@ fn race(seed: u64) -> Result<(), Vec<String>> {
         match (step, &thread.opened) {
             (Step::Open(name, flags), _) => thread.opened = a.open(&program, name, flags).ok(),
             (Step::Write, Some(opened)) => a.put(opened, &count.to_string()),
-            (Step::ReadThrough, Some(opened)) => a.drive.read_through(a.now(), opened.handle),
+            (Step::ReadThrough, Some(opened)) => {
+                a.judge(|it, now| it.read_through(now, opened.handle))
+            }
             (Step::Close, Some(opened)) => {
                 a.flush(&program, opened, false);
                 closed.extend(thread.opened.take());
@@ -81,7 +83,7 @@ fn race(seed: u64) -> Result<(), Vec<String>> {
             (Step::OpenToRead, _) => thread.reading = a.stat("p/f").ok(),
             (Step::Read, _) => {
                 if let Some(Stat { node, saved: Some(saved), .. }) = thread.reading.take() {
-                    a.drive.open_read(a.now(), &program, node, saved.version);
+                    a.judge(|it, now| it.open_read(now, &program, node, saved.version));
                 }
             }
             _ => {}
@@ -109,10 +111,10 @@ fn w31_a_write_between_a_withdrawal_and_its_release_is_saved_with_the_writers_ea
     a.put(&half, "half");
     let flags = rushes_drive::OpenFlags { truncate: false, append: true };
     let log = a.open(&logger, "p/f", flags).unwrap();
-    assert!(a.drive.route_change(log.handle, Touch::Adding).also.is_some());
+    assert!(a.drive.judge_mut().route_change(log.handle, Touch::Adding).also.is_some());
     a.put(&log, "half+1");
     a.flush(&replacer, &half, true);
-    assert!(a.drive.withdraw_replacement(half.handle).is_some());
+    assert!(a.drive.judge_mut().withdraw_replacement(half.handle).is_some());
     // The draft is the logger's again, and a new ground would lack what it has written.
-    assert_eq!(a.drive.route_change(log.handle, Touch::Adding).also, None);
+    assert_eq!(a.drive.judge_mut().route_change(log.handle, Touch::Adding).also, None);
 }

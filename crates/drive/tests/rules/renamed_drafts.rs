@@ -155,7 +155,9 @@ fn w42_a_save_that_crossed_anothers_at_a_scratch_name_is_renamed_into_place() {
         let first = a.open_empty(&slow, "p/f@").unwrap();
         a.put(&first, "slow");
         let second = a.open(&quick, "p/f@", OpenFlags { truncate: false, append: false }).unwrap();
-        for (aside, start) in a.drive.route_change(second.handle, Touch::Emptying).copies {
+        for (aside, start) in
+            a.drive.judge_mut().route_change(second.handle, Touch::Emptying).copies
+        {
             let Start::Draft(from) = start else { panic!("{start:?}") };
             a.disk.drafts.insert(aside, a.disk.drafts[&from].clone());
         }
@@ -197,8 +199,8 @@ fn o82_a_glance_at_the_rewrite_does_not_undo_a_load_of_the_file_that_it_replaces
     a.write(&process(), "p/k", "old");
     let opened = a.open_empty(&editor, "p/k").unwrap();
     a.put(&opened, "new");
-    let reading = a.drive.reading_of_draft(opened.draft).unwrap();
-    a.drive.note_read(a.now(), &editor, &reading, BytesRead::ALL);
+    let reading = a.drive.judge().reading_of_draft(opened.draft).unwrap();
+    a.judge(|it, now| it.note_read(now, &editor, &reading, BytesRead::ALL));
     a.read(&editor, "p/f");
     a.rename(&editor, "p/k", "p/f").unwrap();
     b.write(&process(), "p/f", "bob");

@@ -478,16 +478,16 @@ fn w57_a_line_that_is_appended_while_a_crossed_replacement_is_saved_is_still_kep
     let crossed = a.open_empty(&first, "p/f").unwrap();
     a.put(&crossed, "first");
     let crossing = a.open(&second, "p/f", OpenFlags::default()).unwrap();
-    let (aside, _) = a.drive.route_change(crossing.handle, Touch::Emptying).copies[0];
+    let (aside, _) = a.drive.judge_mut().route_change(crossing.handle, Touch::Emptying).copies[0];
     a.disk.drafts.insert(aside, "first".into());
     a.drive.truncate_at_open(a.now(), crossing.handle);
     let log = a.open(&appender, "p/f", OpenFlags { append: true, truncate: false }).unwrap();
 
     let saving = a.drive.flush(a.now(), crossed.handle, Flush::new(first.process, false));
-    let ground = a.drive.route_change(log.handle, Touch::Adding).also.unwrap();
+    let ground = a.drive.judge_mut().route_change(log.handle, Touch::Adding).also.unwrap();
     a.put(&log, "line");
     a.snapshot(saving);
-    _ = a.drive.route_change(crossing.handle, Touch::Overwriting);
+    _ = a.drive.judge_mut().route_change(crossing.handle, Touch::Overwriting);
     a.put(&crossing, "second");
     let ticket = a.drive.flush(a.now(), log.handle, Flush::new(appender.process, false));
     assert_eq!(ticket.map(|it| it.draft), Some(ground), "the line has been written over");

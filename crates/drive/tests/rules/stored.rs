@@ -128,7 +128,7 @@ fn a_damaged_row_is_an_error() {
         };
         // A base or a commit is read only when it is needed, and then the drive must not carry on without it.
         let read_all = AssertUnwindSafe(|| {
-            drive.prune_bases(Now::default(), &mut Pruning::default());
+            drive.judge_mut().prune_bases(Now::default(), &mut Pruning::default());
             drive.handle_history_lost(Now::default());
             drive.questions_after_loss()
         });

@@ -190,8 +190,8 @@ fn copy_under_lock(a: &mut Station, flock: &Caller, unlinks: bool) {
 
 fn watch(a: &mut Station, caller: &Caller) -> Watch {
     let stat = a.stat("p/r/e").unwrap();
-    let reading = a.drive.reading(stat.node, stat.saved.unwrap().version).unwrap();
-    a.drive.watch(a.now(), caller, &reading)
+    let reading = a.drive.judge().reading(stat.node, stat.saved.unwrap().version).unwrap();
+    a.drive.judge().watch(a.now(), caller, &reading)
 }
 
 #[test]

@@ -188,8 +188,8 @@ fn o80_a_peek_after_another_programs_load_is_measured() {
     let (_hub, mut a, _b) = behind_at("p/f", &process());
     a.read(&process(), "p/f");
     let stat = a.stat("p/f").unwrap();
-    let reading = a.drive.reading(stat.node, stat.saved.unwrap().version).unwrap();
-    let watch = a.drive.watch(a.now(), &process(), &reading);
+    let reading = a.drive.judge().reading(stat.node, stat.saved.unwrap().version).unwrap();
+    let watch = a.drive.judge().watch(a.now(), &process(), &reading);
     assert!(matches!(watch, rushes_drive::Watch::Exact), "read-ahead passes for a load");
 }
 

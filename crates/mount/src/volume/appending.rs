@@ -40,7 +40,7 @@ impl Volume {
                 writer.only_appends
                     || (is_empty
                         && (writer.access == libc::O_WRONLY
-                            || locked.drive.is_replacing(writer.id)))
+                            || locked.drive.judge().is_replacing(writer.id)))
             };
             let is_unread = (self.handles.read().values())
                 .filter(|other| other.inode == handle.inode)

@@ -52,7 +52,7 @@ impl Volume {
         if draft.is_shared.load(Ordering::SeqCst) {
             let touch = touch(draft.bytes.len());
             let (copies, also) = self.workstation.with_drive(|drive, _| {
-                let routing = drive.route_change(writer.id, touch);
+                let routing = drive.judge_mut().route_change(writer.id, touch);
                 (self.hold_all(routing.copies), routing.also)
             });
             self.make_copies(copies).map_err(disk_errno)?;
@@ -71,7 +71,7 @@ impl Volume {
         let withdraw = || {
             let _changing = draft.changing.lock();
             let (copies, back_to) = self.workstation.with_drive(|drive, _| {
-                let withdrawal = drive.withdraw_replacement(writer.id)?;
+                let withdrawal = drive.judge_mut().withdraw_replacement(writer.id)?;
                 Some((self.hold_all(withdrawal.copies), self.hold(withdrawal.back_to)))
             })?;
             // Without its copy it is not kept as unfinished, and its author is told so.
@@ -80,7 +80,8 @@ impl Volume {
             let restarted =
                 bytes.and_then(|it| draft.bytes.start_over(draft.bytes.revision(), &it));
             if restarted.is_none() {
-                self.workstation.with_drive(|drive, _| drive.fail_withdrawal(writer.id));
+                self.workstation
+                    .with_drive(|drive, _| drive.judge_mut().fail_withdrawal(writer.id));
             }
             Some(())
         };

@@ -53,7 +53,7 @@ impl Volume {
             return Flush { ending: Ending::Disconnected, ..flush };
         }
         let (is_replacing, has_only_emptied) = (self.workstation).with_drive(|drive, _| {
-            (drive.is_replacing(writer.id), drive.has_only_emptied(writer.id))
+            (drive.judge().is_replacing(writer.id), drive.judge().has_only_emptied(writer.id))
         });
         let others = self.other_opens(handle, writer, closer.pid);
         flush.hold = match closer {

@@ -144,7 +144,9 @@ impl Volume {
         for other in self.writers_of(handle.node) {
             let Writer { id, draft, .. } = other.writer()?;
             let is_another = *id != own.id && draft.id == own.draft.id;
-            if is_another && self.workstation.with_drive(|drive, _| drive.has_unsaved_edits(*id)) {
+            if is_another
+                && self.workstation.with_drive(|drive, _| drive.judge().has_unsaved_edits(*id))
+            {
                 self.publish(&other).await?;
             }
         }

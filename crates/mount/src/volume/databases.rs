@@ -268,7 +268,8 @@ impl Volume {
         let Some(database) = self.databases.written_by(handle) else { return Ok(Some(ticket)) };
         let writer = handle.writer()?;
         // What another program copies over it has nothing to do with its journals.
-        let is_replaced = self.workstation.with_drive(|drive, _| drive.is_replacing(writer.id));
+        let is_replaced =
+            self.workstation.with_drive(|drive, _| drive.judge().is_replacing(writer.id));
         if is_replaced || ticket.draft != database.draft {
             return Ok(Some(ticket));
         }
@@ -345,7 +346,9 @@ impl Volume {
             let _changing = draft.changing.lock();
             let writers = self.writers_of(node);
             let mut writers = writers.iter().filter_map(|it| it.writer.as_ref());
-            if !self.workstation.with_drive(|drive, _| writers.any(|it| drive.is_replacing(it.id)))
+            if !self
+                .workstation
+                .with_drive(|drive, _| writers.any(|it| drive.judge().is_replacing(it.id)))
             {
                 draft.bytes.start_over(revision, &whole);
             }

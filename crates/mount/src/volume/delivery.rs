@@ -90,7 +90,7 @@ impl Volume {
             it.delivery.fetched.add(offset..offset.saturating_add(len).min(it.file_bytes));
             if let Some((caller, reading)) = it.reader.as_ref().filter(|_| is_first) {
                 self.workstation.with_drive(|drive, _| {
-                    it.delivery.is_backup = drive.is_backing_up(caller, reading);
+                    it.delivery.is_backup = drive.judge().is_backing_up(caller, reading);
                     it.delivery.is_mapped =
                         drive.settings().is_mapper(&caller.program).then_some(true);
                 });
@@ -150,8 +150,10 @@ impl Volume {
         }
         load.delivery.told = bytes;
         self.workstation.with_drive(|drive, now| match (&load.reader, &handle.writer) {
-            (Some((caller, reading)), _) => drive.note_delivery(now, caller, reading, read),
-            (None, Some(writer)) => drive.note_delivery_through(now, writer.id, read),
+            (Some((caller, reading)), _) => {
+                drive.judge_mut().note_delivery(now, caller, reading, read)
+            }
+            (None, Some(writer)) => drive.judge_mut().note_delivery_through(now, writer.id, read),
             (None, None) => {}
         });
     }

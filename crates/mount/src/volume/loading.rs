@@ -239,7 +239,8 @@ impl Volume {
         if load.grown_from.is_some() && !draft.is_shared.load(Ordering::SeqCst) {
             return;
         }
-        let Some(reading) = self.workstation.with_drive(|it, _| it.reading_of_draft(draft.id))
+        let Some(reading) =
+            self.workstation.with_drive(|it, _| it.judge().reading_of_draft(draft.id))
         else {
             return;
         };
@@ -288,8 +289,8 @@ impl Volume {
 
     pub(super) fn tell_of(&self, handle: &Handle, load: &Load, read: BytesRead) {
         self.workstation.with_drive(|drive, now| match (&load.reader, &handle.writer) {
-            (Some((caller, reading)), _) => drive.note_look(now, caller, reading, read),
-            (None, Some(writer)) => drive.note_look_through(now, writer.id, read),
+            (Some((caller, reading)), _) => drive.judge_mut().note_look(now, caller, reading, read),
+            (None, Some(writer)) => drive.judge_mut().note_look_through(now, writer.id, read),
             (None, None) => {}
         });
     }
@@ -318,7 +319,8 @@ impl Volume {
             return;
         };
         drop(remains);
-        self.workstation.with_drive(|drive, now| drive.guard_change(now, writer.id, reach));
+        self.workstation
+            .with_drive(|drive, now| drive.judge_mut().guard_change(now, writer.id, reach));
     }
 }
 

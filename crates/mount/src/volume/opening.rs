@@ -91,11 +91,12 @@ impl Volume {
                     inode.content = stat.content().cloned();
                 }
                 let reading = match shows {
-                    Shows::Version(version) => locked.drive.reading(node, version),
-                    Shows::Draft(draft) => locked.drive.reading_of_draft(draft),
+                    Shows::Version(version) => locked.drive.judge().reading(node, version),
+                    Shows::Draft(draft) => locked.drive.judge().reading_of_draft(draft),
                     _ => None,
                 };
-                let reading = reading.map(|it| (locked.drive.watch(locked.now, caller, &it), it));
+                let reading =
+                    reading.map(|it| (locked.drive.judge().watch(locked.now, caller, &it), it));
                 let handle = self.add_handle(locked, caller, number, node, body, None);
                 Ok((handle, stat.zip(Some(shows)), reading))
             })

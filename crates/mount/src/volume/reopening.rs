@@ -36,7 +36,8 @@ impl Volume {
                 handle.opener == caller.process || caller.ancestors.contains(&handle.opener);
             Some((handle, handle.writer.as_ref().filter(|_| is_own)?))
         });
-        let (handle, writer) = own.clone().find(|(_, it)| locked.drive.is_replacing(it.id))?;
+        let (handle, writer) =
+            own.clone().find(|(_, it)| locked.drive.judge().is_replacing(it.id))?;
         // A writer's last descriptor is found by its access mode, so it can have only one.
         let is_alike = [writer.access, flags & libc::O_ACCMODE] == [libc::O_WRONLY; 2];
         match is_alike && own.into_iter().all(|(_, it)| it.id == writer.id) {

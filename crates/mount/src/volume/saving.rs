@@ -56,8 +56,9 @@ impl Volume {
         }
         let mut saved = self.save(handle, |drive, now| drive.flush(now, writer.id, flush)).await;
         if writer.answer_to_close.lock().is_some() {
-            self.workstation
-                .with_drive(|it, now| it.doubt_ending(now, writer.id, Answer::MAX_WAIT));
+            self.workstation.with_drive(|it, now| {
+                it.judge_mut().doubt_ending(now, writer.id, Answer::MAX_WAIT)
+            });
         }
         saved = saved.and(self.save_commit_made_elsewhere(handle.node, writer).await);
         // A client that has gone hears nothing, and one that only seems to have must not hear "saved".
@@ -113,7 +114,7 @@ impl Volume {
         }
         for other in self.writers_of(handle.node) {
             let writer = other.writer()?;
-            if self.workstation.with_drive(|drive, _| drive.is_replacing(writer.id)) {
+            if self.workstation.with_drive(|drive, _| drive.judge().is_replacing(writer.id)) {
                 let (caller, opener) = (self.callers.identify(sender).await, writer.opener.process);
                 if caller.process != opener && !caller.ancestors.contains(&opener) {
                     continue;
@@ -125,7 +126,8 @@ impl Volume {
     }
 
     fn require_whole(&self, writer: &Writer) -> Result<()> {
-        let is_unsaved = self.workstation.with_drive(|drive, _| drive.is_cut_short(writer.id));
+        let is_unsaved =
+            self.workstation.with_drive(|drive, _| drive.judge().is_cut_short(writer.id));
         if is_unsaved { Err(Errno::EIO) } else { Ok(()) }
     }
 

@@ -172,7 +172,7 @@ impl Process {
         if matches!(&found, Err(Stop::Refused(refusal)) if refusal.errno == Errno::NotFound)
             && self.world.bug != Some(Bug::ForgetMisses)
         {
-            drive.note_missing(now, &self.caller, at.folder, &at.name);
+            drive.judge_mut().note_missing(now, &self.caller, at.folder, &at.name);
             self.memory.borrow_mut().note_passing(drive, at, self.world.record.borrow_mut().tick());
         }
         found
@@ -265,7 +265,7 @@ impl Process {
                 trace!(self.world, "{} reads {}: {shown:?}", self.label(), at.path);
                 let (stat, Some(shown)) = (stat?, shown) else { return Ok(Err(Errno::Busy)) };
                 if self.world.bug != Some(Bug::ForgetReads) {
-                    drive.open_read(now, &self.caller, stat.node, shown.version);
+                    drive.judge_mut().open_read(now, &self.caller, stat.node, shown.version);
                 }
                 self.note_read(drive, at, &shown);
                 // A save that is sent again after a hub's restore has blocks, and is still queued.
@@ -344,7 +344,7 @@ impl Process {
     fn truncate_at_open(&self, drive: &mut Drive, now: Now, opened: &Opened) {
         if !self.run.is_being_written(opened.draft) {
             for (aside, start) in
-                drive.route_change(opened.handle, rushes_drive::Touch::Emptying).copies
+                drive.judge_mut().route_change(opened.handle, rushes_drive::Touch::Emptying).copies
             {
                 let bytes = match start {
                     Start::Draft(id) => self.run.machine.disk.borrow().drafts.get(&id).cloned(),
@@ -418,7 +418,7 @@ impl Process {
     pub fn read_through(&self, file: &File) {
         let marks = self.run.machine.disk.borrow().drafts[&file.opened.draft].clone();
         self.run.witness(&self.caller, |owners, by| owners.note_load(by, &marks));
-        self.run.with_drive(|drive, now| drive.read_through(now, file.opened.handle));
+        self.run.with_drive(|drive, now| drive.judge_mut().read_through(now, file.opened.handle));
     }
 
     pub fn unlock(&self, file: &File) {

@@ -75,7 +75,7 @@ pub(crate) async fn run(
 
 async fn overwrite(context: &Context<'_>) -> anyhow::Result<()> {
     let copy = context.file().await?;
-    context.parts.local.with_drive(|drive, _| drive.order_replacement(copy));
+    context.parts.local.with_drive(|drive, _| drive.judge_mut().order_replacement(copy));
     Ok(())
 }
 

@@ -1,7 +1,8 @@
 //! A database's part in a transaction that commits on another disk, where a dead mount cannot see it.
 //! It is kept on this disk from before that commit until the database's next save.
 
-use crate::state::drafts::{Occasion, Prepared};
+use rushes_programs::{Occasion, Prepared};
+
 use crate::{Content, DraftId, Drive, Now};
 
 impl Drive {

@@ -2,10 +2,8 @@
 //! appender, or `exec 9>job.lock; flock 9`. What the last holder saved meanwhile does not outdate them.
 
 use rushes_ledger::Base;
+use rushes_programs::{Attachment, Cut, Shown};
 
-use crate::state::drafts::Attachment;
-use crate::state::writers::Cut;
-use crate::view::Shown;
 use crate::{DraftId, Drive, HandleId, NodeId, Now, Saved, Stop};
 
 impl Drive {

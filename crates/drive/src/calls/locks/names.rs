@@ -37,7 +37,9 @@ impl Drive {
         let is_lock = |place: &&Place| self.settings.is_lock(&place.name);
         let left = left.filter(is_lock).filter(|place| {
             let shown = self.shown_at(&place.spot());
-            shown.is_some_and(|it| it.version().is_some_and(|v| self.is_colleagues(it.file, v)))
+            shown.is_some_and(|it| {
+                it.version().is_some_and(|v| self.judge().is_colleagues(it.file, v))
+            })
         });
         for place in made.filter(is_lock).into_iter().chain(left) {
             let claims = &mut self.queue.claimed_since;

@@ -2,8 +2,8 @@
 //! name, until the file's own lock has been granted or the file has left.
 
 use rushes_ledger::{Change, FileId, LockMode, OpId, Place};
+use rushes_programs::Shown;
 
-use crate::view::Shown;
 use crate::{Drive, Need, NodeId, Now, Stop};
 
 impl Drive {

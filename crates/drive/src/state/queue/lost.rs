@@ -5,11 +5,11 @@
 use std::time::Duration;
 
 use rushes_ledger::{FileId, Hold, Name, Spot, Time};
+use rushes_rows::Table;
 use serde::{Deserialize, Serialize};
 
 use super::{Marked, Progress, Queue, Turn};
 use crate::salvage::remembered::Way;
-use crate::state::table::Table;
 
 /// No news may come of a recovered copy's going, so a held marker looks again.
 const REVIEW_INTERVAL: Duration = Duration::from_secs(2);

@@ -19,15 +19,16 @@ use std::time::Duration;
 
 use index::{Index, Indexes};
 use lost::Lost;
+use rushes_ledger::{FileId, OpId, Place, Spot};
+use rushes_rows::Table;
+use uploads::Uploads;
+
+use crate::{Content, NodeId};
+
 pub(crate) use lost::LostName;
 pub(crate) use markers::{Marked, Marker};
 pub(crate) use missing::Missing;
 pub(crate) use op::{Action, Filling, Op, Progress, Put};
-use rushes_ledger::{FileId, OpId, Place, Spot};
-use uploads::Uploads;
-
-use super::table::Table;
-use crate::{Content, NodeId};
 
 /// An operation's place in the order.
 pub(crate) type Turn = u64;

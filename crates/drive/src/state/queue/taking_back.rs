@@ -4,11 +4,11 @@
 //! delete what has been saved since. So the next change at the name tells the hub of it.
 
 use rushes_ledger::{OpId, Place, SaveKind};
+use rushes_rows::Table;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use super::{Action, Op, Queue, Turn};
-use crate::state::table::Table;
 
 /// Only a name that is never changed again leaves one waiting, and then a repeat does no harm.
 const MAX_WAITING: usize = 256;

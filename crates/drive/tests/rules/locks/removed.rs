@@ -197,7 +197,7 @@ fn w43_a_reader_of_a_removed_file_locks_its_new_one_and_may_write_once_it_has_re
         let bobs = b.open(&process(), "p/f", OpenFlags::default()).unwrap();
         assert_eq!(lock(&mut b, &bobs, LockMode::Exclusive), Err(Errno::Locked));
         if reads_again {
-            a.drive.read_through(a.now(), anns.handle);
+            a.judge(|it, now| it.read_through(now, anns.handle));
         }
         a.put(&anns, "pid");
         a.close(&reader, &anns);

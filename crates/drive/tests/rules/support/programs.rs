@@ -56,6 +56,11 @@ pub fn shell() -> Caller {
 }
 
 impl Station {
+    pub fn judge<T>(&mut self, call: impl FnOnce(&mut rushes_programs::Judge, Now) -> T) -> T {
+        let now = self.now();
+        call(self.drive.judge_mut(), now)
+    }
+
     pub fn stat(&mut self, text: &str) -> Result<Stat, Errno> {
         self.call(|drive, now| drive.locate(now, &path(text)))
     }
@@ -63,7 +68,8 @@ impl Station {
     /// A lookup on a program's behalf, such as the kernel makes before it creates or renames.
     pub fn look(&mut self, caller: &Caller, text: &str) -> Result<Stat, Errno> {
         let (folder, name) = self.split(text)?;
-        self.stat(text).inspect_err(|_| self.drive.note_missing(self.now(), caller, folder, &name))
+        self.stat(text)
+            .inspect_err(|_| self.judge(|it, now| it.note_missing(now, caller, folder, &name)))
     }
 
     fn split(&mut self, text: &str) -> Result<(NodeId, Name), Errno> {
@@ -93,7 +99,7 @@ impl Station {
             return self.disk.drafts[&draft].clone();
         }
         let saved = stat.saved.unwrap();
-        self.drive.open_read(self.now(), caller, stat.node, saved.version);
+        self.judge(|it, now| it.open_read(now, caller, stat.node, saved.version));
         self.text(&saved.content)
     }
 

@@ -1,0 +1,26 @@
+//! Every guess about programs: what they have loaded, what their saves are based on, and when they
+//! have finished. A wrong one costs a notice or a conflict, as the hub is silent only on proof.
+//!
+//! It knows no FUSE, no `/proc`, no network and no clock, and sees a drive only through [`View`].
+
+pub mod released;
+mod rules;
+mod settings;
+mod state;
+pub mod terms;
+mod view;
+
+pub use rules::bases::{Target, family};
+pub use rules::closing::Close;
+pub use rules::proof::Fate;
+pub use rules::pruning::Pruning;
+pub use rules::renaming::{extends, is_backup_place, unread_basis};
+pub use rules::replaced_folders::Succession;
+pub use settings::Settings;
+pub use state::Programs;
+pub use state::bases::Emptier;
+pub use state::behind::Guarded;
+pub use state::drafts::*;
+pub use state::writers::{Cut, Handle, Unsaved};
+use terms::*;
+pub use view::{Judge, Queued, Shown, View, spot_of, start_of};

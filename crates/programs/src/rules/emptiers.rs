@@ -1,0 +1,39 @@
+//! Which process last emptied each name, until this workstation fills it. That process may be half
+//! way through a save, which a conflict that has opened since must not refuse.
+//!
+//! It is kept with the bases, as a program outlives a restart of the mount.
+
+use rushes_ledger::{FileId, OpId, Spot};
+
+use crate::state::bases::{Departure, Emptier};
+use crate::{Judge, ProcessId};
+
+impl Judge {
+    pub fn note_emptier(&mut self, spot: &Spot, emptier: Option<Emptier>) {
+        if self.emptier_of(spot) != emptier {
+            self.bases.update(spot, &[], |memory| memory.emptier = emptier);
+        }
+    }
+
+    /// Removing a folder ends every save in it, as on a local disk.
+    pub fn end_saves_in(&mut self, folder: FileId) {
+        for (key, _) in self.bases.names.group(&folder) {
+            self.note_emptier(&Spot { folder, key }, None);
+        }
+    }
+
+    /// `known` is the version now at the name, if the process has read that. Unless it had that one
+    /// before, it has seen the name filled again, and its next save is a new one.
+    pub fn is_half_way(&self, spot: &Spot, process: ProcessId, known: Option<OpId>) -> bool {
+        let last = self.emptier_of(spot);
+        last.is_some_and(|it| it.process == process && (known.is_none() || it.had.contains(&known)))
+    }
+
+    pub fn emptier_of(&self, spot: &Spot) -> Option<Emptier> {
+        self.bases.get(spot, &[]).emptier
+    }
+
+    pub fn was_emptied_here(&self, spot: &Spot) -> bool {
+        matches!(self.bases.get(spot, &[]).departure, Some(Departure::File { .. }))
+    }
+}

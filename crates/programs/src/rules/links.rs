@@ -1,0 +1,243 @@
+//! What a program reads or saves through a symlink arrives under its target's name. So when a link's
+//! name comes to lead elsewhere, the bases of processes pass from the old target to the new.
+
+use std::collections::VecDeque;
+
+use rushes_ledger::{Content, Entry, FileId, Name, Place, Spot, Update};
+
+use crate::state::bases::{Departure, Lead, LeadKind, LinkTarget, Memory, Origin, Owner, Record};
+use crate::{Caller, Judge, Now};
+
+/// How many links one may lead through.
+const MAX_LINKS: u32 = 8;
+/// Past this, a save through the oldest of those links is one of a file that was never read.
+const MAX_LEADS: usize = 256;
+
+type Parts = VecDeque<Vec<u8>>;
+
+impl Judge {
+    /// Call it before `updates` are taken in.
+    pub fn note_departing_links(&mut self, updates: &[Update]) {
+        let changed = updates.iter().flat_map(|update| match update {
+            Update::Present(new) => [Some(new.id), self.file_at(&new.place().spot())].map(|it| {
+                let old = self.entry(it?)?;
+                Some(old).filter(|it| it.content != new.content || it.place() != new.place())
+            }),
+            Update::Absent { file, .. } => [self.entry(*file), None],
+        });
+        let links = changed.flatten().filter_map(|it| Some((it.place(), self.old_target(it)?)));
+        for (link, from) in Vec::from_iter(links) {
+            self.leave_lead(&link.spot(), Lead::new(from, LeadKind::Here));
+        }
+    }
+
+    /// Passes on the bases that were waiting for something to come to the name of `file`.
+    pub(crate) fn follow_leads(&mut self, now: Now, file: FileId) {
+        let Some(entry) = self.entry(file) else { return };
+        let (place, is_link) = (entry.place(), matches!(entry.content, Content::Symlink(_)));
+        let is_colleagues = entry.author.machine != self.machine();
+        let memory = self.bases.get(&place.spot(), &[]);
+        let mut leads = memory.leads.clone();
+        if !leads.is_empty() {
+            self.bases.update(&place.spot(), &[], |memory| memory.leads.clear());
+        }
+        // The name may have been a file's or a folder's, and never a link's.
+        let own =
+            (is_colleagues && !memory.records.is_empty()).then(|| LinkTarget::File(place.spot()));
+        let own = own.into_iter().chain(memory.last_folder().map(LinkTarget::Folder));
+        leads.extend(own.filter(|_| is_link).map(|from| Lead::new(from, LeadKind::Relocated)));
+        self.pass_on(now, &place, self.entry(file).is_some_and(Entry::is_folder), leads);
+    }
+
+    /// The caller has put something at `place`. To this workstation's other users, a link there is a colleague's.
+    pub fn follow_users_link(&mut self, now: Now, caller: &Caller, place: &Place) {
+        let saved = self.shown_at(&place.spot()).and_then(|it| it.saved);
+        let is_others = |it: &Record| it.user().is_some_and(|uid| uid != caller.uid);
+        if saved.is_some_and(|it| matches!(it.content, crate::Content::Symlink(_)))
+            && self.whole_memory(&place.spot()).records.iter().any(is_others)
+        {
+            let lead = Lead::new(LinkTarget::File(place.spot()), LeadKind::Relocated);
+            self.pass_on(now, place, false, vec![lead]);
+            self.bases.update_all(&place.spot(), |it| it.leave_other_users_behind(caller, None));
+        }
+    }
+
+    /// Such a link can be made before its target, whose save may wait in the queue.
+    pub(crate) fn follow_leads_to_user(&mut self, now: Now, caller: &Caller, place: &Place) {
+        let memory = self.bases.get(&place.spot(), &[]);
+        if !memory.leads.is_empty() && memory.is_saved_by_another(caller) {
+            self.bases.update(&place.spot(), &[], |memory| memory.leads.clear());
+            self.pass_on(now, place, false, memory.leads);
+        }
+    }
+
+    fn pass_on(&mut self, now: Now, place: &Place, is_folder: bool, leads: Vec<Lead>) {
+        for Lead { from, rest, kind } in leads {
+            let parts = [place.name.as_bytes().to_vec()].into_iter().chain(rest).collect();
+            let Some((to, rest)) = self.walk_links(place.folder, parts, false) else { continue };
+            let is_here = to == *place && !is_folder;
+            let kind = if kind == LeadKind::Here && !is_here { LeadKind::Onward } else { kind };
+            match (from, self.folder_at(&to.spot(), false)) {
+                (LinkTarget::File(from), None) if rest.is_empty() => {
+                    self.pass_bases(now, from, &to.spot(), kind)
+                }
+                (LinkTarget::Folder(from), Some(to)) => self.pass_folder(now, from, to, kind),
+                (from, None) => self.leave_lead(&to.spot(), Lead { from, rest: rest.into(), kind }),
+                (LinkTarget::File(_), Some(_)) => {}
+            }
+        }
+    }
+
+    /// The folder that had the path of `place` may have had a link there.
+    pub(crate) fn follow_former_link(&mut self, now: Now, former: FileId, place: &Place) {
+        let spot = Spot { folder: former, key: place.name.key() };
+        let target = self.file_at(&spot).and_then(|it| self.old_target(self.entry(it)?));
+        let mut leads = self.bases.get(&spot, &[]).leads;
+        leads.extend(target.map(|from| Lead::new(from, LeadKind::Here)));
+        if let Some(file) = self.file_at(&place.spot()).filter(|_| !leads.is_empty()) {
+            leads.into_iter().for_each(|it| self.leave_lead(&place.spot(), it));
+            self.follow_leads(now, file);
+        }
+    }
+
+    fn leave_lead(&mut self, at: &Spot, lead: Lead) {
+        let has_bases = match &lead.from {
+            LinkTarget::File(spot) => !self.bases.get(spot, &[]).records.is_empty(),
+            LinkTarget::Folder(folder) => self.has_bases_within(*folder),
+        };
+        if has_bases {
+            self.bases.update(at, &[], |memory| {
+                memory.leads.retain(|it| *it != lead);
+                memory.leads.insert(0, lead);
+                memory.leads.truncate(MAX_LEADS);
+            });
+        }
+    }
+
+    fn pass_folder(&mut self, now: Now, from: FileId, to: FileId, kind: LeadKind) {
+        let (mut next, mut seen) = (vec![(from, to)], std::collections::BTreeSet::new());
+        while let Some((from, to)) = next.pop() {
+            if from == to || !seen.insert(from) {
+                continue;
+            }
+            let inner = self.entries_in(from).filter(|it| it.is_folder());
+            let known = self.bases.names.group(&from).into_iter().map(|it| it.0);
+            for key in Vec::from_iter(inner.map(|it| it.name.key()).chain(known)) {
+                let [from, to] = [from, to].map(|folder| Spot { folder, key: key.clone() });
+                match (self.folder_at(&from, true), self.folder_at(&to, false)) {
+                    (Some(from), Some(to)) => next.push((from, to)),
+                    (Some(from), None) => {
+                        self.leave_lead(&to, Lead::new(LinkTarget::Folder(from), kind))
+                    }
+                    (None, _) => self.pass_bases(now, from, &to, kind),
+                }
+            }
+        }
+    }
+
+    fn pass_bases(&mut self, now: Now, from: Spot, to: &Spot, kind: LeadKind) {
+        if from == *to {
+            return;
+        }
+        // Whose file that will be decides what passes.
+        if self.shown_at(to).is_none_or(|it| !it.has_content()) {
+            return self.leave_lead(to, Lead::new(LinkTarget::File(from), kind));
+        }
+        let (mut known, missed) = (self.whole_memory(&from), self.colleagues_work_at(to));
+        let with_users = kind == LeadKind::Here && missed.is_some();
+        // A program that publishes version after version must not conflict with its user's work.
+        let is_own = missed.is_none();
+        let saver = self.bases.get(to, &[]).saved_by;
+        known.records.retain(|it| {
+            !is_own
+                || saver.is_some_and(|uid| it.user() != Some(uid))
+                || (kind == LeadKind::Relocated
+                    && known.behind.iter().any(|behind| behind.owner == it.owner))
+        });
+        known.misses.clear();
+        known.records.retain(|it| {
+            (with_users || matches!(it.owner, Owner::Process(_)))
+                && matches!(it.origin, Origin::Reading | Origin::Saving)
+                && it.until_ns.is_none()
+                && !it.is_preview
+        });
+        known.behind.retain(|it| known.records.iter().any(|record| record.owner == it.owner));
+        if !known.records.is_empty() {
+            self.bases.update_all(to, |memory| memory.inherit(now, &known, missed));
+        }
+    }
+
+    fn old_target(&self, link: &Entry) -> Option<LinkTarget> {
+        let Content::Symlink(path) = &link.content else { return None };
+        let (folder, parts) = self.begin_link(link.parent, path);
+        let (place, rest) = self.walk_links(folder, parts, true)?;
+        let folder = self.folder_at(&place.spot(), true);
+        rest.is_empty().then(|| folder.map_or(LinkTarget::File(place.spot()), LinkTarget::Folder))
+    }
+
+    /// With `is_past`, an empty name has the folder that last left it.
+    fn folder_at(&self, spot: &Spot, is_past: bool) -> Option<FileId> {
+        match self.shown_at(spot) {
+            Some(shown) => shown.is_folder().then_some(shown.file),
+            None => is_past.then(|| self.bases.get(spot, &[]).last_folder())?,
+        }
+    }
+
+    /// The drive does not know where it is mounted, so an absolute path begins at the first project.
+    fn begin_link(&self, folder: FileId, path: &[u8]) -> (FileId, Parts) {
+        let parts = path.split(|it| *it == b'/').filter(|it| !matches!(*it, b"" | b"."));
+        if !path.starts_with(b"/") {
+            return (folder, parts.map(Vec::from).collect());
+        }
+        let is_project =
+            |name: Name| self.shown_at(&Spot { folder: FileId::ROOT, key: name.key() }).is_some();
+        let parts = parts.skip_while(|it| !Name::new(*it).is_ok_and(is_project));
+        (FileId::ROOT, parts.map(Vec::from).collect())
+    }
+
+    /// Goes as far as the view leads, and returns what is left.
+    fn walk_links(
+        &self,
+        mut folder: FileId,
+        mut parts: Parts,
+        is_past: bool,
+    ) -> Option<(Place, Parts)> {
+        let mut links = MAX_LINKS;
+        loop {
+            let part = parts.pop_front()?;
+            if part == b".." {
+                folder = self.place_of(folder)?.folder;
+                continue;
+            }
+            let place = Place { folder, name: Name::new(part).ok()? };
+            let saved = self.shown_at(&place.spot()).and_then(|it| it.saved);
+            if let Some(crate::Content::Symlink(path)) = saved.map(|it| it.content) {
+                links = links.checked_sub(1)?;
+                let (start, mut first) = self.begin_link(folder, &path);
+                (!first.is_empty() || start == folder).then_some(())?;
+                first.append(&mut parts);
+                (folder, parts) = (start, first);
+                continue;
+            }
+            match self.folder_at(&place.spot(), is_past).filter(|_| !parts.is_empty()) {
+                Some(inner) => folder = inner,
+                None => return Some((place, parts)),
+            }
+        }
+    }
+}
+
+impl Lead {
+    fn new(from: LinkTarget, kind: LeadKind) -> Self {
+        Self { from, rest: Vec::new(), kind }
+    }
+}
+
+impl Memory {
+    fn last_folder(&self) -> Option<FileId> {
+        match self.departure? {
+            Departure::Folder { folder, .. } => Some(folder),
+            Departure::File { .. } => None,
+        }
+    }
+}

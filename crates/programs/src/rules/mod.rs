@@ -1,0 +1,17 @@
+//! What each call says of its program, and so of the base and the proof of a save.
+
+pub mod bases;
+pub mod closing;
+pub mod emptiers;
+pub mod guard;
+pub mod inheriting;
+pub mod links;
+pub mod loading;
+pub mod ordered;
+pub mod proof;
+pub mod pruning;
+pub mod readers;
+pub mod renaming;
+pub mod replaced_folders;
+pub mod sharing;
+pub mod unread_copies;

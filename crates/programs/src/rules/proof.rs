@@ -1,0 +1,211 @@
+//! What an operation can prove to the hub, which otherwise tells the owners of whatever it takes away.
+//!
+//! A version counts as loaded if the changing process, or an ancestor, has read half of it. So it
+//! does if any program of that user's has read all of it, and none may hold an older one.
+
+use rushes_ledger::{Base, FileId, OpId, Proof, Purpose, Seen};
+
+use super::bases::family;
+use crate::state::bases::Owner;
+use crate::state::drafts::{Basis, Part};
+use crate::state::loads::{Load, Share};
+use crate::{BytesRead, Caller, DraftId, HandleId, Judge, Now, Reach, Reading};
+
+/// What becomes of a version.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Fate {
+    Replaced,
+    /// Nothing older can be put in its place by that.
+    Deleted,
+}
+
+impl Judge {
+    /// `read` is all that is known to have reached the program through one open, or its copy.
+    pub fn note_delivery(&mut self, now: Now, by: &Caller, reading: &Reading, read: BytesRead) {
+        let version = reading.version;
+        let place = self.shown_as(reading.node).map_or(reading.place.clone(), |it| it.place);
+        if !read.is_most()
+            || reading.is_rewritten
+            || self.settings().is_previewer(&by.program)
+            || self.is_making_backup(by, &place.name)
+        {
+            return;
+        }
+        let known = self.bases.get(&place.spot(), &[]).of(Owner::User(by.uid), now);
+        let load = Load {
+            version,
+            uid: by.uid,
+            share: if read.bytes < read.file_bytes { Share::Half } else { Share::All },
+            process: Some(by.process).filter(|_| !self.settings().is_shell(&by.program)),
+            has_older: known.is_none_or(|it| it.has_older || it.base.version() != Some(version)),
+        };
+        self.loads.add(load);
+        // A filter renames a file away, and reads it under its new name.
+        let kept = self.queued_proof(version).filter(|it| !it.is_blind).and_then(|it| it.keeps);
+        if let Some(version) = kept.filter(|_| load.share == Share::All) {
+            self.loads.add(Load { version, ..load });
+        }
+    }
+
+    /// As [`Self::note_delivery`], for a read-write handle.
+    pub fn note_delivery_through(&mut self, now: Now, id: HandleId, read: BytesRead) {
+        let Some(handle) = self.drafts().handles.get(&id) else { return };
+        if let Some(reading) = self.reading_of_draft(handle.draft) {
+            self.note_delivery(now, &handle.opener.clone(), &reading, read);
+        }
+    }
+
+    /// Whether what the caller reads now may be going to a backup, which is no load.
+    pub fn is_backing_up(&self, by: &Caller, reading: &Reading) -> bool {
+        self.is_making_backup(by, &reading.place.name)
+    }
+
+    pub(crate) fn note_peek(&mut self, uid: u32, version: OpId) {
+        self.loads.add(Load { version, uid, share: Share::Peek, process: None, has_older: false });
+    }
+
+    pub(crate) fn note_reach(&mut self, by: HandleId, reach: Reach) {
+        let id = self.drafts().handles.get(&by).map(|it| it.draft);
+        if let Some(draft) = id.and_then(|it| self.drafts_mut().all.edit_volatile(&it)) {
+            draft.live.reach = draft.live.reach.max(Some(reach));
+        }
+    }
+
+    pub(crate) fn has_loaded(&self, by: &Caller, version: OpId, fate: Fate) -> bool {
+        let is_replaced = fate == Fate::Replaced;
+        self.loads.of(version, by.uid).any(|load| {
+            match load.process.is_some_and(|it| family(by).contains(&it)) {
+                // A copier reads a file only to find what it need not write.
+                true => !(is_replaced && self.settings().is_copier(&by.program)),
+                false => load.share == Share::All && !(is_replaced && load.has_older),
+            }
+        })
+    }
+
+    /// For the operation `op`, which `makers` have made, and by which `versions` may meet that fate.
+    pub fn prove(
+        &mut self,
+        now: Now,
+        op: OpId,
+        makers: &[&Caller],
+        versions: &[Option<OpId>],
+        fate: Fate,
+    ) -> Proof {
+        let uids = distinct(makers.iter().map(|it| it.uid));
+        let is_loaded = |version: &OpId| {
+            let has =
+                |uid| makers.iter().any(|it| it.uid == uid && self.has_loaded(it, *version, fate));
+            uids.iter().copied().all(has)
+        };
+        let versions = distinct(versions.iter().flatten().copied());
+        let loaded = versions.iter().copied().filter(is_loaded).collect();
+        let first = makers.first().filter(|_| !versions.is_empty());
+        let work = first.map(|it| self.works.join(now, it, op));
+        Proof { uids, loaded, work, ..Proof::default() }
+    }
+
+    /// For the save `op` of that part of a draft. Call it before the draft has grown from that save.
+    pub fn prove_save(
+        &mut self,
+        now: Now,
+        (id, part): (DraftId, Part),
+        op: OpId,
+        authors: &[Caller],
+    ) -> Proof {
+        let draft = &self.drafts().all[&id];
+        let (grown_from, reach) = (draft.live.grown_from, draft.live.reach);
+        let (renamer, is_shared) = (draft.live.renamer.clone(), draft.live.was_shared);
+        let earlier = draft.mark.as_ref().map(|it| (it.saved.version, it.proof.clone()));
+        let versions = [draft.basis.base.version(), grown_from];
+        let is_rerender = is_rerender(draft.basis);
+        let forgotten = draft.other_uid.filter(|_| draft.live.authors.is_empty());
+        let forgotten = forgotten.map(|uid| Caller { uid, ..Caller::default() });
+        let makers = Vec::from_iter(authors.iter().chain(&renamer).chain(&forgotten));
+        let mut proof = self.prove(now, op, &makers, &versions, Fate::Replaced);
+        proof.loaded.retain(|_| !is_rerender);
+
+        // Beside a replacement, another writer's save may still hold what the draft grew from.
+        let is_whole = reach.is_none_or(|it| it == Reach::Whole) || part != Part::Whole;
+        proof.keeps = grown_from.filter(|_| !is_whole || (is_shared && part != Part::Own));
+        if let Some(kept) = proof.keeps.filter(|_| is_whole || reach == Some(Reach::Part)) {
+            let has_looked = |uid: &u32| self.loads.of(kept, *uid).next().is_some();
+            proof.is_blind = is_whole || !proof.uids.iter().all(has_looked);
+            // A database goes on to its next commit without another look.
+            let uids = proof.uids.iter().filter(|_| !proof.is_blind);
+            uids.for_each(|uid| self.note_peek(*uid, op));
+        }
+        earlier.into_iter().for_each(|(version, earlier)| supersede(&mut proof, version, &earlier));
+        proof
+    }
+
+    /// It replaces nothing, but it is its writers' work once somebody restores it.
+    pub fn prove_unfinished(&self, id: DraftId) -> Proof {
+        let draft = &self.drafts().all[&id];
+        Proof { uids: distinct(draft.other_uid.into_iter().chain([draft.uid])), ..Proof::default() }
+    }
+
+    /// For the rename `op` of `left`. It takes the place of the `unsent` saves that made that.
+    pub fn prove_rename(
+        &mut self,
+        now: Now,
+        (op, by): (OpId, &Caller),
+        left: &Seen,
+        basis: Basis,
+        unsent: &[OpId],
+    ) -> Proof {
+        let versions = [basis.base.version().filter(|_| !is_rerender(basis)), Some(left.version)];
+        let mut proof = self.prove(now, op, &[by], &versions, Fate::Replaced);
+        proof.keeps = Some(left.version);
+        for &version in unsent.iter().rev() {
+            self.queued_proof(version).inspect(|it| supersede(&mut proof, version, it));
+        }
+        proof
+    }
+
+    /// For the deletion `op` of `seen`, whose draft was renamed away. Its writers threw that away.
+    pub fn prove_writers_deletion(
+        &mut self,
+        now: Now,
+        id: DraftId,
+        op: OpId,
+        seen: &Seen,
+    ) -> Option<Proof> {
+        let writers =
+            Some(self.drafts().all[&id].live.authors.clone()).filter(|it| !it.is_empty())?;
+        // Another user may have emptied the name for them.
+        let others = self
+            .queued_proof(op)?
+            .uids
+            .iter()
+            .filter(|uid| writers.iter().all(|it| it.uid != **uid));
+        let others = Vec::from_iter(others.map(|&uid| Caller { uid, ..Caller::default() }));
+        let writers = Vec::from_iter(writers.iter().chain(&others));
+        Some(self.prove(now, op, &writers, &[Some(seen.version)], Fate::Replaced))
+    }
+
+    /// For a command `op` about `file`.
+    pub fn prove_request(&mut self, now: Now, op: OpId, file: FileId, by: &Caller) -> Proof {
+        let current = self.entry(file).map(|it| it.made_by);
+        let proof = self.prove(now, op, &[by], &[current], Fate::Deleted);
+        Proof { work: Some(self.works.join(now, by, op)), ..proof }
+    }
+}
+
+/// A render is not built on the frame that it replaces, whoever has played that.
+fn is_rerender(basis: Basis) -> bool {
+    basis.purpose == Purpose::Render
+        && matches!(basis.base, Base::Unread(_) | Base::RefilledUnread(_))
+}
+
+/// The hub will never hear of `version`, so the operation that goes in its place answers for it.
+fn supersede(proof: &mut Proof, version: OpId, earlier: &Proof) {
+    proof.uids = distinct(proof.uids.iter().chain(&earlier.uids).copied());
+    if proof.keeps == Some(version) {
+        (proof.keeps, proof.is_blind) = (earlier.keeps, proof.is_blind || earlier.is_blind);
+        proof.loaded.extend(earlier.keeps.filter(|it| earlier.loaded.contains(it)));
+    }
+}
+
+fn distinct<T: Ord>(all: impl Iterator<Item = T>) -> Vec<T> {
+    std::collections::BTreeSet::from_iter(all).into_iter().collect()
+}

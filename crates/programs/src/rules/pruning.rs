@@ -1,0 +1,93 @@
+//! Clears from the bases what can never count again: those of ended processes, and expired ones.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use rushes_ledger::{FileId, NameKey};
+
+use crate::state::bases::{Departure, Memory, Owner};
+use crate::{Judge, Now, ProcessId};
+
+/// A step holds the drive's lock, so it must be too short for playback to notice.
+const ROWS_PER_STEP: usize = 128;
+
+/// One pass over the bases.
+#[derive(Default)]
+pub struct Pruning {
+    last_name: Option<(FileId, NameKey)>,
+    last_spilled: Option<(FileId, (NameKey, ProcessId))>,
+    is_over: bool,
+    has_ended: BTreeMap<ProcessId, bool>,
+    unknown: BTreeSet<ProcessId>,
+}
+
+impl Pruning {
+    pub fn is_over(&self) -> bool {
+        self.is_over
+    }
+
+    /// Call it between steps, without the drive's lock: asking after a process can wait for the mount.
+    pub fn ask(&mut self, has_ended: impl Fn(ProcessId) -> bool) {
+        let unknown = std::mem::take(&mut self.unknown).into_iter();
+        self.has_ended.extend(unknown.map(|process| (process, has_ended(process))));
+    }
+}
+
+impl Judge {
+    pub fn prune_bases(&mut self, now: Now, pruning: &mut Pruning) {
+        self.bases.steps.observe(now);
+        let names = self.bases.names.page(pruning.last_name.as_ref(), ROWS_PER_STEP);
+        let spilled = self.bases.spilled.page(pruning.last_spilled.as_ref(), ROWS_PER_STEP);
+        let records = names.iter().flat_map(|(_, memory)| &memory.records);
+        let records = records.chain(spilled.iter().map(|(_, record)| record));
+        let behind = names.iter().flat_map(|(_, memory)| &memory.behind).map(|it| it.owner);
+        let emptiers = names.iter().filter_map(|(_, it)| Some(Owner::Process(it.emptier?.process)));
+        let owners = records.clone().map(|record| record.owner).chain(behind).chain(emptiers);
+        let processes = BTreeSet::from_iter(owners.filter_map(|owner| match owner {
+            Owner::Process(process) => Some(process),
+            Owner::User(_) => None,
+        }));
+        pruning.has_ended.retain(|process, _| processes.contains(process));
+        pruning.unknown =
+            processes.into_iter().filter(|it| !pruning.has_ended.contains_key(it)).collect();
+        if !pruning.unknown.is_empty() {
+            return;
+        }
+
+        pruning.is_over = names.is_empty() && spilled.is_empty();
+        let has_ended = |owner| matches!(owner, Owner::Process(it) if pruning.has_ended[&it]);
+        let unstepped_ns = now.wall_ns.saturating_sub(self.bases.steps.total_ns());
+        for record in records.filter(|it| has_ended(it.owner)) {
+            if let (Owner::Process(process), Some(version)) = (record.owner, record.base.version())
+            {
+                self.loads.note_ended(process, version);
+            }
+        }
+        for (key, mut memory) in names {
+            memory.records.retain(|it| it.holds_at(unstepped_ns) && !has_ended(it.owner));
+            memory.behind.retain(|it| !has_ended(it.owner));
+            memory.emptier.take_if(|it| has_ended(Owner::Process(it.process)));
+            memory.informed.retain(|_| !memory.behind.is_empty());
+            memory.saved_by.take_if(|_| memory.records.is_empty());
+            memory.forget_expired(now, unstepped_ns);
+            match memory == Memory::default() {
+                true => drop(self.bases.names.remove(&key)),
+                false => self.bases.names.insert(key.clone(), memory),
+            }
+            pruning.last_name = Some(key);
+        }
+        for (key, record) in spilled {
+            if has_ended(record.owner) {
+                self.bases.spilled.remove(&key);
+            }
+            pruning.last_spilled = Some(key);
+        }
+    }
+}
+
+impl Memory {
+    fn forget_expired(&mut self, now: Now, unstepped_ns: i64) {
+        self.misses.retain(|&(_, until_ns)| unstepped_ns < until_ns);
+        let is_unused = self.records.is_empty() && self.behind.is_empty() && !self.has_spilled;
+        self.departure.take_if(|it: &mut Departure| is_unused && it.has_expired(now));
+    }
+}

@@ -1,0 +1,95 @@
+//! Programs that have read or saved a file keep that base when a colleague renames it. Otherwise a link at the
+//! old name would lead their saves to a file that they seemed never to have known.
+
+use std::collections::BTreeMap;
+
+use rushes_ledger::{FileId, Place, Update};
+
+use crate::Judge;
+use crate::state::bases::{Origin, Owner, Record};
+use crate::state::behind::Behind;
+
+/// Most are deleted files, which never arrive anywhere.
+const MAX_DEPARTED: usize = 65_536;
+
+/// The readers of files that have left their names, and have not been seen at another.
+#[derive(Default)]
+pub(crate) struct DepartedReaders(BTreeMap<FileId, (Place, Vec<Reader>)>);
+
+type Reader = (Record, Option<Behind>);
+
+impl Judge {
+    /// Call it before `updates` are taken in.
+    pub fn note_departing_readers(&mut self, updates: &[Update]) {
+        let moved = updates.iter().flat_map(|update| match update {
+            Update::Present(entry) => {
+                let spot = entry.place().spot();
+                let occupant = self.file_at(&spot);
+                [Some(entry.id), occupant].map(|it| it.filter(|_| occupant != Some(entry.id)))
+            }
+            Update::Absent { file, .. } => [Some(*file), None],
+        });
+        let entries = moved.flatten().filter_map(|it| self.entry(it));
+        let files = entries.filter(|it| !it.is_folder()).map(|it| (it.id, it.place()));
+        for (file, from) in Vec::from_iter(files) {
+            self.note_readers(file, from);
+        }
+    }
+
+    /// A save made at `from` has been decided. If it has followed `file` elsewhere, so do its readers,
+    /// who were left behind while it was queued.
+    pub fn carry_readers_after_save(&mut self, file: FileId, from: &Place) {
+        if self.file_at(&from.spot()).is_none() {
+            self.note_readers(file, from.clone());
+            self.note_arriving_readers(file);
+            self.fall_behind(file);
+        }
+    }
+
+    fn note_readers(&mut self, file: FileId, from: Place) {
+        let (spot, mut readers) = (from.spot(), Vec::new());
+        if self.last_queued_at(&spot).is_some() || self.bases.get(&spot, &[]) == Default::default()
+        {
+            return;
+        }
+        let is_own = self.entry(file).is_none_or(|it| it.author.machine == self.machine());
+        self.bases.update_all(&spot, |memory| {
+            let has_content = |it: &Record| match it.owner {
+                Owner::Process(_) => {
+                    matches!(it.origin, Origin::Reading | Origin::Saving) && !it.is_preview
+                }
+                // It has added to a colleague's work unread, which the version does not show.
+                Owner::User(_) => is_own && memory.behind_of(it.owner).is_some(),
+            };
+            let records = memory.records.iter().copied().filter(has_content);
+            readers.extend(records.map(|it| (it, memory.behind_of(it.owner))));
+        });
+        let departed = &mut self.departed_readers.0;
+        if !readers.is_empty()
+            && departed.insert(file, (from, readers)).is_none()
+            && departed.len() > MAX_DEPARTED
+        {
+            departed.pop_first();
+        }
+    }
+
+    /// The hub has said where `file` is.
+    pub fn note_arriving_readers(&mut self, file: FileId) {
+        let Some(to) = self.entry(file).map(|it| it.place()) else { return };
+        let Some((from, readers)) = self.departed_readers.0.remove(&file) else { return };
+        // Anyone may replace a backup.
+        let is_backup = to.name.is_backup_of(&from.name) || self.settings().is_temporary(&to.name);
+        if from.spot() != to.spot() && !is_backup {
+            self.bases.update_all(&to.spot(), |memory| {
+                for (record, behind) in readers {
+                    if memory.records.iter().all(|it| it.owner != record.owner) {
+                        memory.set(record);
+                    }
+                    if let Some(behind) = behind {
+                        memory.put_behind(Behind { is_removed_here: false, moved: None, ..behind });
+                    }
+                }
+            });
+        }
+    }
+}

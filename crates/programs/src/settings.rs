@@ -1,0 +1,166 @@
+//! The lists of names and programs that get special treatment, and the drive's bounds.
+
+use rushes_ledger::Name;
+use serde::{Deserialize, Serialize};
+
+/// In patterns `*` stands for any run of bytes, `?` for one, and letter case is ignored.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Settings {
+    /// Files that stay on this workstation.
+    pub local_names: Vec<String>,
+    /// Those of them that hold nobody's work, and so go when someone else deletes their folder.
+    pub cache_names: Vec<String>,
+    /// Files whose creation the hub decides.
+    pub lock_names: Vec<String>,
+    /// Files that show elsewhere only after the saves made before them, in their folder and below.
+    pub marker_names: Vec<String>,
+    /// Files that are not sent at once, and not at all if they are deleted or renamed first.
+    pub temporary_names: Vec<String>,
+    /// Programs that save on a person's behalf, so what they read themselves is no base.
+    pub shells: Vec<String>,
+    /// Programs whose reads do not count as the person's.
+    pub previewers: Vec<String>,
+    /// Programs that open a file to read in order to replace it, so that read is not their base.
+    pub copiers: Vec<String>,
+    /// Programs that load a file by mapping it, so the pages that are fetched for them count as read.
+    pub mappers: Vec<String>,
+    /// Programs whose output at one of `media_names` is not built on what it replaces.
+    pub renderers: Vec<String>,
+    /// Pictures, movies and sound.
+    pub media_names: Vec<String>,
+    /// Past this many entries, the folders used longest ago are forgotten.
+    pub max_view_entries: usize,
+}
+
+impl Default for Settings {
+    fn default() -> Self {
+        let list = |words: &str| words.split_whitespace().map(String::from).collect();
+        Self {
+            local_names: list(
+                ".DS_Store Thumbs.db desktop.ini *-shm .*.swp .*.swo .*.swx \
+                 COMMIT_EDITMSG FETCH_HEAD ORIG_HEAD",
+            ),
+            cache_names: list(
+                ".DS_Store Thumbs.db desktop.ini *.db-shm *.db3-shm *.sqlite*-shm *.lrcat-shm \
+                 FETCH_HEAD ORIG_HEAD",
+            ),
+            lock_names: list("*.lck *.prlock *.lock"),
+            marker_names: list("DONE *.done *.mhl ascmhl_chain.xml"),
+            temporary_names: list(
+                "*~ *@ *.tmp *.tmp.* *.temp *.temp.* *.part *-journal .#* .tmp* .goutputstream-* \
+                 .*.?????? sed?????? tmp_obj_* tmp???????? 4913",
+            ),
+            shells: list("sh bash dash zsh fish ksh csh tcsh ash busybox"),
+            previewers: list(
+                "*thumbnail* tumblerd tracker-* localsearch* baloo* nautilus dolphin thunar nemo \
+                 kioworker kioslave* gvfsd* updatedb* recollindex clamd clamscan",
+            ),
+            copiers: list("rsync"),
+            mappers: list("git git-* blender*"),
+            renderers: list(
+                "blender* ffmpeg oiiotool maketx nuke* natron* kick husk mantra* hython* houdini* \
+                 maya* render prman vray* redshift* aerender melt* rvio*",
+            ),
+            media_names: list(
+                "*.exr *.dpx *.cin *.tif *.tiff *.png *.jpg *.jpeg *.jp2 *.j2c *.tga *.bmp *.hdr \
+                 *.webp *.sgi *.rgb *.tx *.mov *.mp4 *.m4v *.mxf *.mkv *.avi *.webm *.wav *.aif \
+                 *.aiff *.flac *.mp3 *.m4a *.aac *.ogg",
+            ),
+            max_view_entries: 1_000_000,
+        }
+    }
+}
+
+impl Settings {
+    pub fn is_local(&self, name: &Name) -> bool {
+        any_matches(&self.local_names, name.as_bytes())
+    }
+
+    pub fn is_cache(&self, name: &Name) -> bool {
+        self.is_local(name) && any_matches(&self.cache_names, name.as_bytes())
+    }
+
+    pub fn is_lock(&self, name: &Name) -> bool {
+        any_matches(&self.lock_names, name.as_bytes())
+    }
+
+    pub fn is_marker(&self, name: &Name) -> bool {
+        any_matches(&self.marker_names, name.as_bytes())
+    }
+
+    pub fn is_media(&self, name: &Name) -> bool {
+        any_matches(&self.media_names, name.as_bytes())
+    }
+
+    pub fn is_temporary(&self, name: &Name) -> bool {
+        any_matches(&self.temporary_names, name.as_bytes())
+    }
+
+    pub fn is_render(&self, program: &str, name: &Name) -> bool {
+        any_matches(&self.renderers, program.as_bytes()) && self.is_media(name)
+    }
+
+    pub fn is_shell(&self, program: &str) -> bool {
+        any_matches(&self.shells, program.as_bytes())
+    }
+
+    pub fn is_copier(&self, program: &str) -> bool {
+        any_matches(&self.copiers, program.as_bytes())
+    }
+
+    pub fn is_mapper(&self, program: &str) -> bool {
+        any_matches(&self.mappers, program.as_bytes())
+    }
+
+    pub fn is_previewer(&self, program: &str) -> bool {
+        any_matches(&self.previewers, program.as_bytes())
+    }
+}
+
+fn any_matches(patterns: &[String], text: &[u8]) -> bool {
+    patterns.iter().any(|pattern| matches(pattern.as_bytes(), text))
+}
+
+/// Matches the pieces between stars from left to right, each as early as it can.
+fn matches(pattern: &[u8], text: &[u8]) -> bool {
+    let mut pieces = pattern.split(|&byte| byte == b'*');
+    let first = pieces.next().unwrap_or_default();
+    let Some(last) = pieces.next_back() else { return fits(first, text) };
+    let Some(end) = text.len().checked_sub(last.len()).filter(|&end| end >= first.len()) else {
+        return false;
+    };
+    let mut middle = &text[first.len()..end];
+    fits(first, &text[..first.len()])
+        && fits(last, &text[end..])
+        && pieces.filter(|piece| !piece.is_empty()).all(|piece| {
+            let found = middle.windows(piece.len()).position(|at| fits(piece, at));
+            found.inspect(|at| middle = &middle[at + piece.len()..]).is_some()
+        })
+}
+
+fn fits(piece: &[u8], text: &[u8]) -> bool {
+    piece.len() == text.len()
+        && piece.iter().zip(text).all(|(a, b)| *a == b'?' || a.eq_ignore_ascii_case(b))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::matches;
+
+    #[test]
+    fn stars_match_any_run_and_case_is_ignored() {
+        for (pattern, text, expected) in [
+            ("Thumbs.db", "thumbs.DB", true),
+            ("*.lock", "index.lock", true),
+            ("*.lock", "index.locks", false),
+            ("*.temp.*", "o.x7.temp.exr", true),
+            ("*.temp.*", "o.temp", false),
+            (".*.??????", ".shot.exr.Xy12zQ", true),
+            ("a*a", "a", false),
+            ("*", "", true),
+        ] {
+            assert_eq!(matches(pattern.as_bytes(), text.as_bytes()), expected, "{pattern} {text}");
+        }
+    }
+}

@@ -1,0 +1,385 @@
+//! What each process and each user last read, saved or found missing at each name.
+//!
+//! It is all on the disk, since programs outlive this process, and a base that was forgotten would
+//! let its program overwrite a colleague. Only the names in use are in memory.
+
+mod clock;
+
+use std::sync::Arc;
+
+use rushes_ledger::{Base, DrivePath, FileId, NameKey, OpId, Spot};
+use rushes_rows::{DiskTable, Row, StoredRows};
+use serde::{Deserialize, Serialize};
+
+use self::clock::ClockSteps;
+use super::behind::Behind;
+use crate::{Caller, ProcessId};
+
+/// Past this, the records changed longest ago get rows of their own, so that a read stays cheap.
+const MAX_RECORDS_IN_ROW: usize = 64;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) enum Owner {
+    Process(ProcessId),
+    User(u32),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Record {
+    pub owner: Owner,
+    /// [`Base::Nothing`] is a process's miss.
+    pub base: Base,
+    pub origin: Origin,
+    /// It also counts while the name is empty.
+    pub outlasts_file: bool,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub until_ns: Option<i64>,
+    /// Its owner has made a placeholder there, and has yet to fill it.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub has_claimed: bool,
+    #[serde(default, skip_serializing_if = "Extent::is_most")]
+    pub extent: Extent,
+    /// If that was only a peek: how much it had read of the version that it last loaded.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub had_read: Option<Extent>,
+    /// A user was behind, and one of its programs has loaded this version. The others may not have.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub has_caught_up: bool,
+    /// A user has saved this version, and read nothing there since.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_own_save: bool,
+    /// A user has read an older version since last saving there.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub has_older: bool,
+    /// A later version that it has only copied to another file. It may delete that, but not save over it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub has_copied: Option<OpId>,
+    /// A previewer read it, which says nothing of the programs that it starts.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_preview: bool,
+    /// It came from a former folder at that path, and says nothing of the others that this one has had.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub inherited_at: Option<PathKey>,
+    /// The user that a process was acting for.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub uid: Option<u32>,
+    /// Only in a row of its own. Otherwise it is in [`Memory::behind`].
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub spilled_behind: Option<Behind>,
+}
+
+/// Stands for a folder's path.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct PathKey([u8; 8]);
+
+impl PathKey {
+    pub fn of(path: &DrivePath) -> Self {
+        let hash = blake3::hash(&path.to_bytes());
+        Self(*hash.as_bytes().first_chunk().expect("a hash is longer"))
+    }
+}
+
+/// How much of its base an owner has read.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) enum Extent {
+    Bytes(u64),
+    /// Less than half was seen to be read.
+    Unknown,
+    /// Or it wrote that version.
+    #[default]
+    Most,
+}
+
+impl Extent {
+    fn is_most(&self) -> bool {
+        *self == Self::Most
+    }
+}
+
+/// How an owner came by its base.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Origin {
+    Missing,
+    /// It is a copier, and took over what its user knew before it looked at the file.
+    Copying,
+    /// It has only written the file.
+    Saving,
+    Reading,
+}
+
+impl Record {
+    pub fn new(owner: Owner, base: Base, origin: Origin) -> Self {
+        let outlasts_file = has_loaded(owner, origin);
+        Self {
+            owner,
+            base,
+            origin,
+            outlasts_file,
+            until_ns: None,
+            has_claimed: false,
+            extent: Extent::Most,
+            had_read: None,
+            has_caught_up: false,
+            is_own_save: false,
+            has_older: false,
+            has_copied: None,
+            is_preview: false,
+            inherited_at: None,
+            uid: None,
+            spilled_behind: None,
+        }
+    }
+
+    /// `owner` is the caller, its user or one of its ancestors.
+    pub fn by(caller: &Caller, owner: Owner, base: Base, origin: Origin) -> Self {
+        let uid = (owner == Owner::Process(caller.process)).then_some(caller.uid);
+        Self { uid, ..Self::new(owner, base, origin) }
+    }
+
+    pub fn user(&self) -> Option<u32> {
+        match self.owner {
+            Owner::User(uid) => Some(uid),
+            Owner::Process(_) => self.uid,
+        }
+    }
+
+    pub fn holds_at(&self, wall_ns: i64) -> bool {
+        self.until_ns.is_none_or(|until_ns| wall_ns < until_ns)
+    }
+}
+
+/// Such a process holds the file's content, so its save contests a colleague's deletion.
+pub(crate) fn has_loaded(owner: Owner, origin: Origin) -> bool {
+    matches!(owner, Owner::Process(_)) && origin == Origin::Reading
+}
+
+/// All that is remembered of one name.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Memory {
+    /// Least recently changed first.
+    pub records: Vec<Record>,
+    /// Until when each user's miss counts.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub misses: Vec<(u32, i64)>,
+    /// Some records are in [`Bases::spilled`].
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub has_spilled: bool,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub departure: Option<Departure>,
+    /// The folders that left the name before that, latest first.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub earlier: Vec<Departure>,
+    /// What was known at this name in that former folder, and in those before it, is known here too.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub inherited: Option<(FileId, PathKey)>,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub leads: Vec<Lead>,
+    /// It is apart from the records, so that no rule about those can clear it.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub behind: Vec<Behind>,
+    /// Processes below one that is behind, whose children have loaded what that one missed.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub informed: Vec<ProcessId>,
+    /// The user whose program last saved there, unless a colleague has since.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub saved_by: Option<u32>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub emptier: Option<Emptier>,
+    /// The last version that was made here by renaming a colleague's work.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub copy: Option<OpId>,
+    /// The last version that several programs wrote together, so that none of them speaks for it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub joint_save: Option<OpId>,
+}
+
+/// A symlink's old target, whose bases go to whatever comes to a name, or to `rest` below that.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Lead {
+    pub from: LinkTarget,
+    pub rest: Vec<Vec<u8>>,
+    pub kind: LeadKind,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum LeadKind {
+    /// The link had this very name, so users knew it too.
+    Here,
+    /// It came through a new link. A user's other programs may mean the target by its own name.
+    Onward,
+    /// The target itself had the link's name, so what is there now may be a copy of it.
+    Relocated,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum LinkTarget {
+    File(Spot),
+    Folder(FileId),
+}
+
+/// The process that last emptied a name.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Emptier {
+    pub process: ProcessId,
+    /// The version that it removed, and its base there until then.
+    pub had: [Option<OpId>; 2],
+}
+
+/// What last left a name.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Departure {
+    /// A file, by a change made here. It is forgotten when this workstation fills the name.
+    File {
+        wall_ns: i64,
+        /// What was seen, if it is a colleague's or left by a move, which does not check that.
+        version: Option<OpId>,
+        was_render: bool,
+    },
+    /// `wall_ns` is `None` if a colleague moved or deleted it.
+    Folder { folder: FileId, wall_ns: Option<i64> },
+}
+
+impl Memory {
+    pub fn set(&mut self, record: Record) {
+        if !self.records.contains(&record) {
+            self.records.retain(|other| other.owner != record.owner);
+            self.records.push(record);
+        }
+    }
+
+    /// This workstation has put a `version` at the name, or a folder. A miss is about colleagues'
+    /// files, so a process that had one may replace this version, and still no other.
+    pub fn note_filled(&mut self, version: Option<OpId>) {
+        self.note_filled_for(version, |_| true);
+    }
+
+    /// The misses of other users stand, as they are colleagues too.
+    pub fn note_filled_for(&mut self, version: Option<OpId>, is_own: impl Fn(u32) -> bool) {
+        self.records.retain(|record| version.is_some() || record.origin != Origin::Missing);
+        let misses = self.records.iter_mut().filter(|it| it.origin == Origin::Missing);
+        for record in misses.filter(|it| it.user().is_none_or(&is_own)) {
+            let base = version.map_or(record.base, Base::Edited);
+            *record = Record { uid: record.uid, ..Record::new(record.owner, base, record.origin) };
+        }
+        self.misses.retain(|(uid, _)| !is_own(*uid));
+        self.departure.take_if(|it| matches!(it, Departure::File { .. }));
+    }
+
+    fn shift_terms(&mut self, by_ns: i64) {
+        let records = self.records.iter_mut().flat_map(|it| &mut it.until_ns);
+        let ends = self.misses.iter_mut().map(|(_, until_ns)| until_ns).chain(records);
+        ends.for_each(|until_ns| *until_ns = until_ns.saturating_add(by_ns));
+    }
+}
+
+pub(crate) struct Bases {
+    pub names: DiskTable<b'B', FileId, NameKey, Memory>,
+    pub spilled: DiskTable<b'P', FileId, (NameKey, ProcessId), Record>,
+    /// Stored terms end that much earlier than they do by the wall clock.
+    pub steps: ClockSteps,
+    /// The bases that reads have begun, since the rows were last taken.
+    pub first_reads: Vec<(Spot, Record)>,
+}
+
+impl Bases {
+    pub fn new(disk: &Arc<dyn StoredRows>) -> Self {
+        let (names, spilled) = (DiskTable::new(disk.clone()), DiskTable::new(disk.clone()));
+        Self { names, spilled, steps: ClockSteps::default(), first_reads: Vec::new() }
+    }
+
+    pub fn take_rows(&mut self, out: &mut Vec<Row>) {
+        self.names.take_rows(out);
+        self.spilled.take_rows(out);
+        self.steps.take_rows(out);
+    }
+
+    /// It is sure to include whatever records `processes` have there.
+    pub fn get(&self, spot: &Spot, processes: &[ProcessId]) -> Memory {
+        let mut memory = self.names.get(&(spot.folder, spot.key.clone())).unwrap_or_default();
+        memory.shift_terms(self.steps.total_ns());
+        for &process in processes.iter().filter(|_| memory.has_spilled) {
+            if memory.records.iter().all(|record| record.owner != Owner::Process(process)) {
+                let spilled = self.spilled.get(&(spot.folder, (spot.key.clone(), process)));
+                // It has missed whatever has happened to the name since, so it errs on the safe side.
+                let Some(mut record) = spilled else { continue };
+                let behind = record.spilled_behind.take();
+                memory.behind.extend(behind.map(|it| Behind { is_removed_here: true, ..it }));
+                memory.records.push(Record { outlasts_file: true, ..record });
+            }
+        }
+        memory
+    }
+
+    pub fn update(
+        &mut self,
+        spot: &Spot,
+        processes: &[ProcessId],
+        change: impl FnOnce(&mut Memory),
+    ) {
+        let mut memory = self.get(spot, processes);
+        for &process in processes.iter().filter(|_| memory.has_spilled) {
+            self.spilled.remove(&(spot.folder, (spot.key.clone(), process)));
+        }
+        change(&mut memory);
+        let mut excess = memory.records.len().saturating_sub(MAX_RECORDS_IN_ROW);
+        memory.has_spilled |= excess > 0;
+        memory.records.retain(|record| match record.owner {
+            Owner::Process(process) if excess > 0 => {
+                let spilled_behind =
+                    memory.behind.extract_if(.., |it| it.owner == record.owner).next();
+                let record = Record { spilled_behind, ..*record };
+                self.spilled.insert((spot.folder, (spot.key.clone(), process)), record);
+                excess -= 1;
+                false
+            }
+            _ => true,
+        });
+        memory.shift_terms(-self.steps.total_ns());
+        memory.saved_by.take_if(|_| memory.records.is_empty());
+        memory.joint_save.take_if(|_| memory.records.is_empty());
+        let key = (spot.folder, spot.key.clone());
+        if memory == Memory::default() {
+            self.names.remove(&key);
+        } else {
+            self.names.insert(key, memory);
+        }
+    }
+
+    /// As [`Self::update`], with every record there is.
+    pub fn update_all(&mut self, spot: &Spot, change: impl FnOnce(&mut Memory)) {
+        let has_spilled = self.get(spot, &[]).has_spilled;
+        let spilled = if has_spilled { self.spilled.group(&spot.folder) } else { Vec::new() };
+        let here = spilled.into_iter().filter(|((key, _), _)| *key == spot.key);
+        self.update(spot, &Vec::from_iter(here.map(|((_, process), _)| process)), change);
+    }
+
+    /// They stay at `from` too, as a hub that is restored may not merge the two again.
+    pub fn copy_folder(&mut self, from: FileId, into: FileId) {
+        for (key, record) in self.spilled.group(&from) {
+            self.spilled.insert((into, key), record);
+        }
+        for (key, mut copied) in self.names.group(&from) {
+            copied.shift_terms(self.steps.total_ns());
+            self.update(&Spot { folder: into, key }, &[], |memory| {
+                for record in copied.records {
+                    // As at one name, a miss never replaces a base.
+                    let has_base = memory
+                        .records
+                        .iter()
+                        .any(|it| it.owner == record.owner && it.origin != Origin::Missing);
+                    if record.origin != Origin::Missing || !has_base {
+                        memory.set(record);
+                    }
+                }
+                copied.behind.into_iter().for_each(|it| memory.put_behind(it));
+                memory.misses.extend(copied.misses);
+                memory.has_spilled |= copied.has_spilled;
+                memory.earlier.extend(copied.earlier);
+                memory.copy = copied.copy.or(memory.copy);
+                memory.joint_save = copied.joint_save.or(memory.joint_save);
+                memory.emptier = copied.emptier.or(memory.emptier);
+                memory.departure = copied.departure.or(memory.departure);
+            });
+        }
+    }
+}

@@ -1,0 +1,102 @@
+//! Which versions each user of this workstation is known to have read.
+//!
+//! It goes by version and never by name, so no rename, link or refusal touches it. Forgetting one
+//! can only add a notice.
+
+use std::sync::Arc;
+
+use rushes_ledger::OpId;
+use rushes_rows::{DiskTable, Row, StoredRows};
+use serde::{Deserialize, Serialize};
+
+use crate::ProcessId;
+
+/// Each version has its place in one of this many rows, which forgets its oldest load when it is full.
+const ROWS: u64 = 1 << 18;
+const MAX_LOADS_IN_ROW: usize = 16;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) enum Share {
+    /// However little, and by whatever means.
+    Peek,
+    Half,
+    All,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Load {
+    pub version: OpId,
+    pub uid: u32,
+    pub share: Share,
+    /// `None` if it is proof for no one process, as with a shell's.
+    pub process: Option<ProcessId>,
+    /// Its user had read an older version since last saving the file, and may still hold that.
+    pub has_older: bool,
+}
+
+impl Load {
+    /// Whether `other` would prove nothing more.
+    fn covers(&self, other: &Self) -> bool {
+        let is_for_all = self.share == Share::All && !self.has_older;
+        (self.version, self.uid) == (other.version, other.uid)
+            && self.share >= other.share
+            && (is_for_all || other.process.is_none() || self.process == other.process)
+    }
+}
+
+pub(crate) struct Loads(DiskTable<b'H', u64, (), Vec<Load>>);
+
+impl Loads {
+    pub fn new(disk: Arc<dyn StoredRows>) -> Self {
+        Self(DiskTable::new(disk))
+    }
+
+    pub fn take_rows(&mut self, out: &mut Vec<Row>) {
+        self.0.take_rows(out);
+    }
+
+    pub fn of(&self, version: OpId, uid: u32) -> impl Iterator<Item = Load> + use<> {
+        let row = self.0.get(&key(version)).into_iter().flatten();
+        row.filter(move |it| (it.version, it.uid) == (version, uid))
+    }
+
+    pub fn add(&mut self, load: Load) {
+        let mut row = self.0.get(&key(load.version)).unwrap_or_default();
+        if !row.iter().any(|it| it.covers(&load)) {
+            row.retain(|it| !load.covers(it));
+            row.insert(0, load);
+            row.truncate(MAX_LOADS_IN_ROW);
+            self.0.insert(key(load.version), row);
+        }
+    }
+
+    /// What a process has read stays its user's.
+    pub fn note_ended(&mut self, process: ProcessId, version: OpId) {
+        let Some(mut row) = self.0.get(&key(version)) else { return };
+        let own = Vec::from_iter(row.extract_if(.., |it| it.process == Some(process)));
+        self.0.insert(key(version), row);
+        own.into_iter().for_each(|it| self.add(Load { process: None, ..it }));
+    }
+}
+
+/// Versions that were saved together get rows that are stored together.
+fn key(version: OpId) -> (u64, ()) {
+    (version.incarnation.wrapping_add(version.sequence) % ROWS, ())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use rushes_rows::RowsInMemory;
+
+    #[test]
+    fn a_full_row_forgets_its_oldest_load_and_never_takes_one_version_for_another() {
+        let mut loads = Loads::new(RowsInMemory::holding([]));
+        let version = |it| OpId { incarnation: 7, sequence: it as u64 * ROWS };
+        for version in (0..=MAX_LOADS_IN_ROW).map(version) {
+            loads.add(Load { version, uid: 1, share: Share::All, process: None, has_older: false });
+        }
+        let known = (0..2 * MAX_LOADS_IN_ROW).filter(|it| loads.of(version(*it), 1).count() > 0);
+        assert!(known.eq(1..=MAX_LOADS_IN_ROW));
+    }
+}

@@ -1,0 +1,11 @@
+//! The words in which a mount, these rules and the drive speak to each other.
+
+mod caller;
+mod node;
+mod reading;
+mod writing;
+
+pub use caller::*;
+pub use node::*;
+pub use reading::*;
+pub use writing::*;

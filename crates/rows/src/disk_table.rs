@@ -1,0 +1,161 @@
+//! A map that stays on disk, for rows that may be neither forgotten nor all kept in memory.
+
+use std::cell::RefCell;
+use std::collections::BTreeMap;
+use std::fmt::Display;
+use std::marker::PhantomData;
+use std::sync::Arc;
+
+use hashlink::LruCache;
+use rushes_format::codec;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+use super::table::row_key;
+use crate::{Row, StoredRows};
+
+/// Keys have two parts. The rows that share the first, a *group*, can be read together.
+pub struct DiskTable<const TAG: u8, G, K, V> {
+    disk: Arc<dyn StoredRows>,
+    /// Not yet taken, so this is the only copy. `None` is a removal.
+    changed: BTreeMap<Vec<u8>, Option<V>>,
+    /// What the disk would answer.
+    cached: RefCell<LruCache<Vec<u8>, Option<V>>>,
+    key: PhantomData<(G, K)>,
+}
+
+impl<const TAG: u8, G, K, V> DiskTable<TAG, G, K, V>
+where
+    G: Serialize + DeserializeOwned,
+    K: Serialize + DeserializeOwned,
+    V: Clone + PartialEq + Serialize + DeserializeOwned,
+{
+    pub fn new(disk: Arc<dyn StoredRows>) -> Self {
+        let cached = LruCache::new(disk.cached_rows()).into();
+        Self { disk, changed: BTreeMap::new(), cached, key: PhantomData }
+    }
+
+    /// For large rows that are seldom read.
+    pub fn uncached(disk: Arc<dyn StoredRows>) -> Self {
+        Self { cached: LruCache::new(1).into(), ..Self::new(disk) }
+    }
+
+    pub fn get(&self, key: &(G, K)) -> Option<V> {
+        let key = row_key(TAG, key);
+        let mut cached = self.cached.borrow_mut();
+        if let Some(known) = self.changed.get(&key).or_else(|| cached.get(&key)) {
+            return known.clone();
+        }
+        let value = readable(self.disk.get(&key)).map(|value| readable(codec::decode(&value)));
+        cached.insert(key, value.clone());
+        value
+    }
+
+    /// Writes nothing if the row is already so, as when playback reads one version again.
+    pub fn insert(&mut self, key: (G, K), value: V) {
+        if self.get(&key).as_ref() != Some(&value) {
+            self.changed.insert(row_key(TAG, &key), Some(value));
+        }
+    }
+
+    pub fn remove(&mut self, key: &(G, K)) -> Option<V> {
+        let value = self.get(key)?;
+        self.changed.insert(row_key(TAG, key), None);
+        Some(value)
+    }
+
+    /// In no useful order.
+    pub fn group(&self, group: &G) -> Vec<(K, V)> {
+        self.some_of(group, usize::MAX)
+    }
+
+    pub fn has_group(&self, group: &G) -> bool {
+        !self.some_of(group, 1).is_empty()
+    }
+
+    fn some_of(&self, group: &G, limit: usize) -> Vec<(K, V)> {
+        // A pair is encoded as one part after the other, and `()` as one byte.
+        let mut prefix = row_key(TAG, &(group, ()));
+        prefix.pop();
+        let rows = self.scan(&prefix, &prefix, limit);
+        rows.into_iter().map(|((_, key), value)| (key, value)).collect()
+    }
+
+    /// For going through the whole table, `limit` rows at a time. A shorter page is the last.
+    pub fn page(&self, after: Option<&(G, K)>, limit: usize) -> Vec<((G, K), V)> {
+        let from = after.map_or(vec![TAG], |key| [row_key(TAG, key), vec![0]].concat());
+        self.scan(&[TAG], &from, limit)
+    }
+
+    pub fn take_rows(&mut self, out: &mut Vec<Row>) {
+        let first = out.len();
+        for (key, value) in std::mem::take(&mut self.changed) {
+            out.push((key.clone(), value.as_ref().map(codec::encode)));
+            self.cached.get_mut().insert(key, value);
+        }
+        if out.len() > first {
+            self.disk.show(&out[first..]);
+        }
+    }
+
+    fn scan(&self, prefix: &[u8], from: &[u8], limit: usize) -> Vec<((G, K), V)> {
+        let changed = self.changed.range(from.to_vec()..);
+        let changed: Vec<_> = changed.take_while(|(key, _)| key.starts_with(prefix)).collect();
+        // Each change can hide one stored row.
+        let stored = readable(self.disk.scan(prefix, from, limit.saturating_add(changed.len())));
+        let decode = |(key, value): (_, Vec<u8>)| (key, Some(readable(codec::decode(&value))));
+        let mut rows: BTreeMap<_, Option<V>> = stored.into_iter().map(decode).collect();
+        rows.extend(changed.into_iter().map(|(key, value)| (key.clone(), value.clone())));
+        let rows = rows.into_iter().filter_map(|(key, value)| Some((key, value?))).take(limit);
+        rows.map(|(key, value)| (readable(codec::decode(&key[1..])), value)).collect()
+    }
+}
+
+/// Carrying on without a row could overwrite a colleague's work, so the process stops instead.
+fn readable<T>(read: Result<T, impl Display>) -> T {
+    read.unwrap_or_else(|error| panic!("cannot read this workstation's records: {error:#}"))
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::rngs::StdRng;
+    use rand::{Rng, SeedableRng};
+
+    use super::*;
+    use crate::RowsInMemory;
+
+    #[test]
+    fn it_answers_as_a_map_does_whatever_is_cached_or_taken() {
+        let rng = &mut StdRng::seed_from_u64(1);
+        let mut table = DiskTable::<b'x', u8, u8, u8>::new(RowsInMemory::holding([]));
+        let mut model = BTreeMap::new();
+        for _ in 0..20_000 {
+            let (key, value) = ((rng.random_range(0..3), rng.random_range(0..6)), rng.random());
+            match rng.random_range(0..5) {
+                0 => table.take_rows(&mut Vec::new()),
+                1 => assert_eq!(table.remove(&key), model.remove(&key)),
+                _ => {
+                    table.insert(key, value);
+                    model.insert(key, value);
+                }
+            }
+            assert_eq!(table.get(&key), model.get(&key).copied());
+            let group = model.range((key.0, 0)..(key.0 + 1, 0)).map(|(key, value)| (key.1, *value));
+            assert_eq!(table.group(&key.0), Vec::from_iter(group));
+            let after = model.range((key.0, key.1 + 1)..).map(|(key, value)| (*key, *value));
+            assert_eq!(table.page(Some(&key), 3), Vec::from_iter(after.take(3)));
+            assert!(table.cached.borrow().len() <= 2);
+        }
+    }
+
+    #[test]
+    fn an_unchanged_row_is_not_written_again() {
+        let mut table = DiskTable::<b'x', u8, u8, u8>::new(RowsInMemory::holding([]));
+        let mut rows = Vec::new();
+        for _ in 0..2 {
+            table.insert((1, 2), 3);
+            table.take_rows(&mut rows);
+        }
+        assert_eq!(rows.len(), 1);
+    }
+}
