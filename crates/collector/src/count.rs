@@ -73,13 +73,6 @@ impl<'a, W: World> Counter<'a, W> {
         }
     }
 
-    /// What is under `roots`, other than under the index blocks that `live` has.
-    pub async fn beyond(&mut self, live: &Count, roots: Ids) -> Result<Ids> {
-        let mut count = Count { opened: live.opened.clone(), ..Count::default() };
-        self.extend(&mut count, roots).await?;
-        Ok(count.blocks)
-    }
-
     /// `ids`, and index blocks that lead to them.
     pub fn with_ancestors(&self, ids: &[BlockId]) -> Result<BTreeSet<BlockId>> {
         let (mut found, mut known) = (BTreeSet::from_iter(ids.iter().copied()), 0);

@@ -114,18 +114,27 @@ impl<'a, W: World> Round<'a, W> {
         let (roots, mut live) = (self.roots(true).await?, Count::default());
         counter.extend(&mut live, roots.archived).await?;
         let (all, _) = collection(self.world).await?.context("the hub has lost its rounds")?;
-        let now = all.running.context("the round has been ended")?.opened;
-        let young_since = Time(now.0.saturating_sub(ORPHAN_AGE.as_millis() as u64));
-        let listing =
-            survey::listing(self.world, self.scratch, (self.id.number, false), young_since).await?;
+        let own = all.running.filter(|it| it.id == self.id).context("the round has been ended")?;
+        let young_since = Time(own.opened.0.saturating_sub(ORPHAN_AGE.as_millis() as u64));
+        // Any orphan from before a purged project's deletion may be of that project.
+        let young_since = young_since.max(own.purges_until.unwrap_or_default());
+        let listing = survey::listing(
+            self.world,
+            self.scratch,
+            (self.id.number, own.purges_until.is_some()),
+            young_since,
+        )
+        .await?;
         self.find_lost(&live.blocks, &listing)?;
         counter.extend(&mut live, roots.unarchived).await?;
         live.blocks.add(survey::held_blocks(self.world, self.scratch).await?);
 
-        let expired = counter.beyond(&live, roots.expired).await?;
-        let (mut ids, mut young) = (expired.reader()?, listing.young.reader()?);
-        let mut suspects = Sorter::new(self.scratch);
+        let mut expired = Count::default();
+        counter.extend(&mut expired, roots.expired).await?;
+        let (mut ids, mut young) = (expired.blocks.reader()?, listing.young.reader()?);
+        let (mut suspects, mut kept) = (Sorter::new(self.scratch), live.blocks.reader()?);
         while let Some(id) = ids.next()? {
+            self.report.shared_blocks += u64::from(kept.has(&id)?);
             suspects.push(record_of(BlockId(id).into()))?;
             while young.has(&id)? {
                 suspects.push(young.next()?.expect("it has one"))?;

@@ -58,3 +58,7 @@ pub const RECOVERY_REST: Duration = WEEK;
 pub const SPAN_SILENCE: Duration = DAY.saturating_mul(2);
 pub const MAX_HELD_ROOTS: usize = 4096;
 pub const MAX_PROBLEM_BYTES: usize = 1024;
+pub const PURGE_NOTICE: Duration = WEEK;
+pub const MAX_SNAPSHOTS: usize = 10_000;
+/// Files and folders in one. The leader has them all in memory while it records them.
+pub const MAX_SNAPSHOT_NAMES: usize = 2_000_000;

@@ -7,13 +7,25 @@ use crate::limits::MAX_HISTORY_SEARCH;
 use crate::rows::Rows;
 use crate::tree::{Stored, Tree};
 use crate::{
-    Collection, Member, Policy, Retention, Span, Tables, Tenure, Time, Version, VersionKind, keys,
+    Collection, FileId, Member, Policy, Purge, Retention, Snapshot, SnapshotState, Span, Tables,
+    Tenure, Time, Version, VersionId, VersionKind, keys,
 };
 
 const DAY_MS: u64 = 24 * 3600 * 1000;
 
 pub fn collection(tables: &impl Tables) -> Option<Collection> {
     Some(Collection { recovered: crate::loss_noted_at(tables), ..tables.row(keys::COLLECTION)? })
+}
+
+/// Whether a snapshot has it, other than one that is being cleared.
+pub fn is_frozen(tables: &impl Tables, version: VersionId) -> bool {
+    let all = tables.all(&keys::freezers(version)).into_iter();
+    all.filter_map(|id| tables.row::<Snapshot>(&keys::snapshot(id)))
+        .any(|it| it.state != SnapshotState::Dropped)
+}
+
+pub fn is_purged(tables: &impl Tables, project: FileId) -> bool {
+    tables.row::<Purge>(&keys::purge(project)).is_some_and(|it| it.has_begun())
 }
 
 /// `None` for a machine that is no workstation.
@@ -58,12 +70,16 @@ impl Appraiser {
         (file, version, root): (&Stored, &Version, BlockId),
         trial: Option<Retention>,
     ) -> Tenure {
-        let rule = || {
-            let project = tables.lineage(file.entry.parent).project_of(&file.entry);
-            Some(tables.row::<Policy>(&keys::policy(project))?.in_force(self.now))
-        };
         let is_shown = file.is_live() && file.entry.shows(version.number);
-        let rule = (!is_shown).then(|| trial.or_else(rule)).flatten();
+        if is_shown || is_frozen(tables, VersionId(file.entry.id, version.number)) {
+            return Tenure::Kept;
+        }
+        let project = tables.lineage(file.entry.parent).project_of(&file.entry);
+        if is_purged(tables, project) {
+            return Tenure::Due;
+        }
+        let chosen = || Some(tables.row::<Policy>(&keys::policy(project))?.in_force(self.now));
+        let rule = trial.or_else(chosen);
         let Some(ended) = rule.and_then(|rule| self.end_if_past(tables, file, version, rule))
         else {
             return Tenure::Kept;

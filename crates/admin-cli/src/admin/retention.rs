@@ -250,6 +250,7 @@ pub struct Outcome {
     deleted_objects: u64,
     deleted_bytes: u64,
     live_blocks: u64,
+    shared_blocks: u64,
     lost_blocks: u64,
     indexes_read: u64,
     objects_listed: u64,
@@ -271,6 +272,7 @@ impl Outcome {
             deleted_objects: report.deleted_objects,
             deleted_bytes: report.deleted_bytes,
             live_blocks: report.live_blocks,
+            shared_blocks: report.shared_blocks,
             lost_blocks: report.lost_blocks,
             indexes_read: report.indexes_read,
             objects_listed: report.objects_listed,
@@ -279,12 +281,15 @@ impl Outcome {
         })
     }
 
-    fn show(&self) -> Result<()> {
+    pub fn show(&self) -> Result<()> {
         let Self { expired_versions, deleted_objects, live_blocks, lost_blocks, .. } = self;
         let bytes = ByteSize(self.deleted_bytes);
         say!(
             "Versions expired: {expired_versions}. Blocks deleted: {deleted_objects}, of {bytes}. Blocks in use: {live_blocks}."
         )?;
+        if self.shared_blocks > 0 {
+            say!("Blocks that stay, as other versions have them too: {}.", self.shared_blocks)?;
+        }
         if *lost_blocks > 0 {
             say!(
                 "Blocks that the bucket has lost: {lost_blocks}. The offices are asked for copies; see `rushes admin verify`."

@@ -168,6 +168,7 @@ pub fn requests() -> Vec<Request> {
         let submissions = batch.into_iter().map(&mut submission).collect();
         Request::Submit { submissions, at_least, user: None, occupant: None }
     });
+    let rule = Retention { versions: limits::MIN_RETENTION, ..Retention::EVERYTHING };
     let actions = [
         Action::Grant { user: "m3".into(), project, access: Some(Access::Viewer) },
         Action::Warm { office: None, scope: inner, at: Some(Time(5)) },
@@ -175,6 +176,15 @@ pub fn requests() -> Vec<Request> {
         Action::Invite(Invitation { id: InvitationId([2; 32]), ..invitation() }),
         Action::SetAddress("host:2".into()),
         Action::Revoke(MachineId(9)),
+        Action::Keep(Keeping::Retain { project, rule }),
+        Action::Keep(Keeping::Renew { since: Time(1), roots: vec![blocks.root] }),
+        Action::Keep(Keeping::HoldBlocks { draft: 1, blocks: vec![blocks.root] }),
+        Action::Keep(Keeping::Abandon(vec![VersionId(file, 2)])),
+        Action::Keep(Keeping::Snapshot(
+            1,
+            SnapshotStep::Take { scope: inner, name: Name::new("s").unwrap() },
+        )),
+        Action::Keep(Keeping::Purge { project, is_now: true }),
     ];
     let queries = [
         Query::List { folder: inner, from: from() },
@@ -187,6 +197,8 @@ pub fn requests() -> Vec<Request> {
         Query::Notices { after: 0 },
         Query::Audit { after: 0 },
         Query::Totals,
+        Query::Appraisals { trial: Some((project, rule)), from: from() },
+        Query::Frozen { folder: FrozenFolder::Project(project), from: from() },
     ];
     let actions = actions.map(|action| Request::Manage { action, user: None });
     let queries = queries.map(|query| Request::Query { query, at_least, user: None });

@@ -1,8 +1,8 @@
 //! Which answer carries pages of which item.
 
 use rushes_ledger::{
-    Answer, Appraisal, Entry, Invitation, Located, Member, Page, Reservation, RestoreStep,
-    Unarchived, User, Version, WarmOrder,
+    Answer, Appraisal, Entry, FrozenEntry, Invitation, Located, Member, Page, Reservation,
+    RestoreStep, Snapshot, Unarchived, User, Version, WarmOrder,
 };
 
 /// An item that the hub gives out in pages.
@@ -37,4 +37,6 @@ paged! {
     Appraisal => Appraisals,
     rushes_format::BlockId => HeldBlocks,
     u64 => HeldDrafts,
+    Snapshot => Snapshots,
+    FrozenEntry => Frozen,
 }

@@ -6,6 +6,7 @@
 
 mod activity;
 mod archiving;
+mod chores;
 mod copies;
 mod credentials;
 mod directory;
@@ -137,6 +138,7 @@ impl Service {
             self.relay_changes(),
             self.relay_early_news(),
             self.directory.keep_beacon_lit(&self.replica),
+            self.do_chores(identity.id()),
             self.notice_archived(&identity)
         );
     }

@@ -23,6 +23,7 @@ mod single;
 mod storage;
 mod turns;
 mod write;
+mod years;
 
 use std::path::PathBuf;
 
@@ -77,6 +78,8 @@ enum Benchmark {
     Bucket(bucket::Arguments),
     /// Many workstations replay their queues when the hub returns
     Reconnect(reconnect::Arguments),
+    /// The bucket after months under a retention, and a huge round of the collector (needs libfaketime)
+    Years(years::Arguments),
 }
 
 /// Flags for trying variants of the product under one benchmark.
@@ -151,6 +154,7 @@ pub fn run(arguments: Arguments) -> Result<()> {
         Benchmark::Day(arguments) => day::run(arguments, seed),
         Benchmark::Handoff(arguments) => handoff::run(arguments, seed),
         Benchmark::Bucket(arguments) => bucket::run(arguments, seed),
+        Benchmark::Years(arguments) => years::run(arguments, seed),
         Benchmark::Reconnect(arguments) => reconnect::run(arguments, seed),
     }?;
     report.print(seed, json)

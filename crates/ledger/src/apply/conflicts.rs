@@ -196,7 +196,8 @@ impl<T: TablesMut> Step<'_, T> {
         version: u64,
         base: Option<OpId>,
     ) -> Result<Verdict, Refusal> {
-        let old = self.tables.stored(file).ok_or(Refusal::NotFound)?;
+        let old = self.tables.stored(file).filter(|it| it.is_live() || !self.is_in_purged(file));
+        let old = old.ok_or(Refusal::NotFound)?;
         let (id, is_folder) = (old.entry.id, old.entry.is_folder());
         let site = self.site_of(&old);
         op.caller.require(Access::Viewer, self.project(&old.entry))?;

@@ -4,6 +4,7 @@ use super::depth::too_deep;
 use super::{Op, Step, Stop, invalid};
 use crate::limits::MAX_FOLDER_DEPTH;
 use crate::rows::{Rows, RowsMut};
+use crate::tenure::is_purged;
 use crate::tree::{Stored, Tree, project_of};
 use crate::{
     Access, Attributes, Content, Cursor, FileId, Hold, Name, NoticeKind, OpId, Place, Refusal,
@@ -41,9 +42,24 @@ impl Site {
 }
 
 impl<T: TablesMut> Step<'_, T> {
+    /// Work for a purged project stays with its author.
+    pub(super) fn site(&mut self, folder: FileId) -> Result<Site, Stop> {
+        let site = self.find_site(folder)?;
+        let has_gone = !site.is_live() || site.folder() != folder;
+        if has_gone && self.is_in_purged(folder) { Err(Hold::Purged.into()) } else { Ok(site) }
+    }
+
+    pub(super) fn is_in_purged(&self, file: FileId) -> bool {
+        self.tables
+            .lineage(file)
+            .ids
+            .first()
+            .is_some_and(|project| is_purged(self.tables, *project))
+    }
+
     /// A trashed folder whose name has gone to a new folder gives way to that one. A project does
     /// so only if the name was given by someone who may see every project.
-    pub(super) fn site(&mut self, folder: FileId) -> Result<Site, Stop> {
+    fn find_site(&mut self, folder: FileId) -> Result<Site, Stop> {
         let (mut anchor, mut gone) = (folder, Vec::new());
         while anchor != FileId::ROOT {
             let stored = self.tables.stored(anchor).ok_or(Hold::UnknownFolder(anchor))?;
@@ -77,8 +93,8 @@ impl<T: TablesMut> Step<'_, T> {
             let ancestors = self.lineage(stored.entry.parent).ids.clone();
             return Site { ancestors, trashed: Vec::new() };
         }
-        self.site(stored.entry.parent)
-            .unwrap_or_else(|_| unreachable!("folders are never forgotten"))
+        self.find_site(stored.entry.parent)
+            .unwrap_or_else(|_| unreachable!("a folder outlasts what was in it"))
     }
 
     pub(super) fn occupant(&self, site: &Site, name: &Name) -> Option<Stored> {

@@ -50,7 +50,7 @@ impl<T: TablesMut> Step<'_, T> {
         self.head.last_reservation.max(self.now().0.saturating_mul(RESERVATIONS_PER_MS))
     }
 
-    fn require_hub(&self, caller: &Caller) -> Result<(), Refusal> {
+    pub(super) fn require_hub(&self, caller: &Caller) -> Result<(), Refusal> {
         if member(self.tables, caller.author.machine).is_none_or(|it| it.user.is_some()) {
             return Err(Refusal::Forbidden);
         }

@@ -14,7 +14,7 @@ use crate::tenure::{Appraiser, collection};
 use crate::tree::{FileRow, Stored, Tree};
 use crate::{
     Access, Collection, Content, FileId, Keeping, Policy, Refusal, Retention, Round, RoundId,
-    RoundReport, RoundStep, TablesMut, Tenure, Version, VersionId, keys,
+    RoundStep, TablesMut, Tenure, Version, VersionId, keys,
 };
 
 impl<T: TablesMut> Step<'_, T> {
@@ -32,6 +32,10 @@ impl<T: TablesMut> Step<'_, T> {
             }
             Keeping::GiveUp(machine) => self.give_up(caller, *machine),
             Keeping::Abandon(versions) => self.abandon(caller, versions),
+            Keeping::Snapshot(id, step) => self.snapshot(caller, *id, step),
+            Keeping::Purge { project, is_now } => self.order_purge(caller, *project, *is_now),
+            Keeping::CancelPurge(project) => self.cancel_purge(caller, *project),
+            Keeping::Erase(project) => self.erase(caller, *project),
             Keeping::AskForRound => {
                 caller.require_admin()?;
                 let collection = Collection { is_asked_for: true, ..self.collection()? };
@@ -42,13 +46,17 @@ impl<T: TablesMut> Step<'_, T> {
         }
     }
 
+    /// Deleted or not.
+    pub(super) fn project_row(&self, id: FileId) -> Result<Stored, Refusal> {
+        let found =
+            self.tables.stored(id).filter(|it| it.entry.id == id).ok_or(Refusal::NotFound)?;
+        let is_project = found.entry.parent == FileId::ROOT && found.entry.is_folder();
+        is_project.then_some(found).ok_or_else(|| invalid("a project is a folder at the top"))
+    }
+
     fn retain(&mut self, caller: &Caller, project: FileId, rule: Retention) -> Result<(), Refusal> {
         caller.require(Access::Admin, project)?;
-        let found = self.tables.stored(project).map(|it| it.entry);
-        let entry = found.filter(|it| it.id == project).ok_or(Refusal::NotFound)?;
-        if entry.parent != FileId::ROOT || !entry.is_folder() {
-            return Err(invalid("only a project, which is a folder at the top, has a retention"));
-        }
+        self.project_row(project)?;
         rule.check()?;
         let old: Option<Policy> = self.tables.row(&keys::policy(project));
         if old.map_or(Retention::EVERYTHING, |it| it.rule) == rule {
@@ -62,7 +70,7 @@ impl<T: TablesMut> Step<'_, T> {
         Ok(())
     }
 
-    fn begin_collection(&mut self) {
+    pub(super) fn begin_collection(&mut self) {
         if collection(self.tables).is_none() {
             let first = Collection { began: self.now(), ..Collection::default() };
             self.tables.put_row(keys::COLLECTION, &first);
@@ -99,6 +107,7 @@ impl<T: TablesMut> Step<'_, T> {
         if let RoundStep::End(report) = step {
             if report.problem.is_none() && round.has_barred {
                 all.collected_round = id.number;
+                self.note_purges_collected();
             }
             let (versions, objects) = (round.expired_versions, report.deleted_objects);
             let detail = format!("{versions} versions expired, {objects} objects deleted");
@@ -114,14 +123,8 @@ impl<T: TablesMut> Step<'_, T> {
     fn open_round(&mut self, caller: &Caller, id: RoundId, epoch: u64) -> Round {
         self.close_silent_spans();
         Round {
-            id,
-            store: caller.author.machine,
-            opened: self.now(),
-            heard: self.now(),
-            epoch,
-            has_barred: false,
-            expired_versions: 0,
-            report: RoundReport::default(),
+            purges_until: self.begin_purges(),
+            ..Round::new(id, caller.author.machine, self.now(), epoch)
         }
     }
 

@@ -75,6 +75,8 @@ pub enum News {
         scope: FileId,
     },
     Archived(BlockId),
+    /// One has been taken or dropped.
+    Snapshots,
     /// Of the fifth edition only.
     GivenUp,
 }

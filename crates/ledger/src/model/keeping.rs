@@ -7,7 +7,7 @@ use rushes_format::{BlockId, MachineId};
 use serde::{Deserialize, Serialize};
 
 use crate::limits::{FAILED_ROUND_REST, MIN_RETENTION, RECOVERY_REST, ROUND_INTERVAL};
-use crate::{FileId, Refusal, Time};
+use crate::{Cursor, FileId, Name, OpId, Refusal, Time};
 
 /// How long a project keeps a version once it has been replaced or deleted.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -99,7 +99,7 @@ pub struct Appraisal {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Tenure {
-    /// Current, a side, unarchived, or within its retention.
+    /// Current, a side, unarchived, in a snapshot, or within its retention.
     Kept,
     /// Past its retention, but held by this workstation, and perhaps by others.
     Held(MachineId),
@@ -138,6 +138,15 @@ pub enum Keeping {
     GiveUp(MachineId),
     /// For studio admins: expires versions whose blocks are lost, whatever holds them.
     Abandon(Vec<VersionId>),
+    Snapshot(u64, crate::SnapshotStep),
+    /// For studio admins: destroys a deleted project, in a week or in the next round.
+    Purge {
+        project: FileId,
+        is_now: bool,
+    },
+    CancelPurge(FileId),
+    /// For the hub's leader: removes some of a purged project's rows.
+    Erase(FileId),
     /// For studio admins.
     AskForRound,
     /// For stores. Every step but `Open` is refused as stale unless the round is the one under way.
@@ -181,6 +190,8 @@ pub struct RoundReport {
     pub objects_listed: u64,
     pub deleted_objects: u64,
     pub deleted_bytes: u64,
+    /// Blocks of expired versions that stay, since live ones have them too.
+    pub shared_blocks: u64,
     /// Live blocks that the bucket was found to lack.
     pub lost_blocks: u64,
     /// Live versions whose index cannot be read. Nothing is deleted while there are any.
@@ -197,9 +208,28 @@ pub struct Round {
     pub heard: Time,
     /// The receipts', as the round found or left it. Any other ends the round.
     pub epoch: u64,
+    /// If it purges any projects, when the last of them was deleted.
+    pub purges_until: Option<Time>,
     pub has_barred: bool,
     pub expired_versions: u64,
     pub report: RoundReport,
+}
+
+impl Round {
+    pub fn new(id: RoundId, store: MachineId, opened: Time, epoch: u64) -> Self {
+        let (purges_until, has_barred, expired_versions, report) = Default::default();
+        Self {
+            id,
+            store,
+            opened,
+            heard: opened,
+            epoch,
+            purges_until,
+            has_barred,
+            expired_versions,
+            report,
+        }
+    }
 }
 
 /// There is none, and so no round, until someone has chosen a retention or a purge.
@@ -228,5 +258,31 @@ impl Collection {
         };
         let usual = self.last.as_ref().map_or(self.began + ROUND_INTERVAL, after);
         if self.is_asked_for { Time::ZERO } else { usual.max(self.recovered + RECOVERY_REST) }
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Purge {
+    pub project: FileId,
+    pub name: Name,
+    /// The order lapses if this is undone.
+    pub deletion: OpId,
+    pub deleted: Time,
+    pub due: Time,
+    pub stage: PurgeStage,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum PurgeStage {
+    Waiting,
+    Collecting,
+    Erasing(Cursor),
+    Done(Time),
+}
+
+impl Purge {
+    /// Nothing can then be put in its project, or brought back from it.
+    pub fn has_begun(&self) -> bool {
+        self.stage != PurgeStage::Waiting
     }
 }

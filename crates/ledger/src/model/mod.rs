@@ -14,6 +14,7 @@ mod outcome;
 mod proof;
 mod query;
 mod register;
+mod snapshot;
 mod studio;
 
 pub use command::*;
@@ -30,4 +31,5 @@ pub use proof::*;
 pub use query::*;
 pub use register::*;
 pub use serde_bytes::ByteBuf;
+pub use snapshot::*;
 pub use studio::*;

@@ -73,6 +73,8 @@ pub enum Hold {
     UnknownFolder(FileId),
     #[error("the file's conflict has too many sides; resolve it first")]
     TooManySides,
+    #[error("its project has been purged; see `rushes export-queue`, or delete it")]
+    Purged,
     /// Of the fifth edition only.
     #[error("it follows a change that the hub has lost, and waits for {0} to send that again")]
     Awaits(String),

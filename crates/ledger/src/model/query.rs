@@ -136,6 +136,15 @@ pub enum Query {
     },
     /// For studio admins and stores: the state of the collector's rounds, and the receipts' epoch.
     Collection,
+    /// Those that the asker may see, ready or not.
+    Snapshots {
+        from: Cursor,
+    },
+    Frozen {
+        folder: crate::FrozenFolder,
+        from: Cursor,
+    },
+    Purge(FileId),
     /// Every workstation's.
     Spans,
     /// For studio admins and stores: see [`crate::Keeping::HoldBlocks`].
@@ -176,6 +185,9 @@ pub enum Answer {
     Policy(Option<crate::Policy>),
     Appraisals(Page<crate::Appraisal>),
     Collection(Option<Box<crate::Collection>>, u64),
+    Snapshots(Page<crate::Snapshot>),
+    Frozen(Page<crate::FrozenEntry>),
+    Purge(Option<crate::Purge>),
     Spans(Vec<crate::Span>),
     HeldBlocks(Page<BlockId>),
     HeldDrafts(Page<u64>),

@@ -3,6 +3,7 @@
 mod keeping;
 mod occupants;
 mod outline;
+mod snapshots;
 mod walk;
 
 use serde::Serialize;
@@ -13,7 +14,7 @@ use self::walk::{Reach, walk};
 use crate::access::Caller;
 use crate::limits::{MAX_FORMER_IDS, MAX_LISTED_IDS, MAX_PAGE_BYTES};
 use crate::rows::{Rows, knows};
-use crate::tenure::{collection, spans};
+use crate::tenure::{collection, is_purged, spans};
 use crate::tree::{Stored, Tree};
 use crate::{
     Access, Actor, Answer, AuditRecord, ByteBuf, Change, Cursor, DrivePath, Entry, FileId,
@@ -143,6 +144,9 @@ pub fn query(tables: &impl Tables, asker: &Actor, query: &Query) -> Result<Answe
             caller.require_store()?;
             Answer::Collection(collection(tables).map(Box::new), crate::bucket_record(tables).epoch)
         }
+        Query::Snapshots { from } => Answer::Snapshots(view.snapshots(from)),
+        Query::Frozen { folder, from } => Answer::Frozen(view.frozen(*folder, from)?),
+        Query::Purge(project) => Answer::Purge(tables.row(&keys::purge(view.start(*project)?))),
         Query::Spans => Answer::Spans(spans(tables)),
         Query::HeldBlocks { from } => Answer::HeldBlocks(view.held_blocks(from)?),
         Query::HeldDrafts { from } => {
@@ -190,7 +194,9 @@ impl<T: Tables> View<'_, T> {
     /// It is deleted, and has not expired.
     fn is_in_trash(&self, stored: &Stored) -> bool {
         let last = || self.tables.version(stored.entry.id, stored.entry.version);
-        !stored.is_live() && last().is_none_or(|it| it.expired.is_none())
+        !stored.is_live()
+            && !is_purged(self.tables, stored.entry.id)
+            && last().is_none_or(|it| it.expired.is_none())
     }
 
     fn sees(&self, id: FileId) -> bool {
@@ -264,6 +270,7 @@ impl<T: Tables> View<'_, T> {
     }
 
     fn restore_step(&self, stored: Stored, at: Time) -> Option<RestoreStep> {
+        (!is_purged(self.tables, stored.entry.id)).then_some(())?;
         let then = self.version_at(&stored, at).filter(|version| version.content.is_some());
         let (file, base) = (stored.entry.id, stored.is_live().then_some(stored.entry.made_by));
         let change = match then {

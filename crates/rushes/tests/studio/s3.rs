@@ -79,7 +79,8 @@ fn a_render_that_is_read_while_it_is_archived_is_neither_polled_for_nor_read_bac
     author.rushes(&["sync", ".", "--archived"]);
 
     let answered = s3.proxy.take_answered();
-    let absent = answered.iter().filter(|answer| answer.is_absent).count();
+    let absent =
+        answered.iter().filter(|it| it.is_absent && !it.request.contains("/v1/ended/")).count();
     assert!(absent <= 4 * block_lengths(&reel).len(), "{absent} requests for what was not there");
     // The reader's own copy has to come out of the bucket.
     let bytes: usize = answered.iter().map(|answer| answer.bytes).sum();

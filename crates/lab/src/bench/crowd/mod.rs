@@ -88,6 +88,11 @@ pub struct Arguments {
     wiring: Wiring,
     #[command(flatten)]
     caches: Caches,
+    /// Run one round of the collector after another meanwhile
+    // Gains nothing: it shows what collecting costs a crowd. Off because a studio has one round a
+    // day. Turn it on after changing the collector. See journal/collector.md.
+    #[arg(long)]
+    collecting: bool,
     #[command(flatten)]
     settings: Settings,
     #[command(flatten)]
@@ -190,7 +195,10 @@ fn in_one_lab(
             eprintln!("{}, round {round} of {}", case.name, arguments.rounds);
             let (lab, project) = (&*lab, format!("crowd-{number}"));
             let round = Round { lab, arguments, material, case, bucket, floor, project };
-            rounds.push(round.run(random)?);
+            rounds.push(match arguments.collecting {
+                true => super::years::while_collecting(lab, || round.run(random))?,
+                false => round.run(random)?,
+            });
         }
         Ok(conditions)
     });

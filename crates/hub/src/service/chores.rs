@@ -1,0 +1,33 @@
+//! Proposes the ledger's long jobs: filling and clearing snapshots, and erasing purged projects.
+
+use std::time::Duration;
+
+use rushes_format::MachineId;
+use rushes_hub_api::HubError;
+use rushes_ledger::{self as ledger, Action, Command};
+
+use super::Service;
+use super::unrecorded::Wait;
+
+const CHECK_INTERVAL: Duration = Duration::from_millis(250);
+
+impl Service {
+    pub(super) async fn do_chores(&self, me: MachineId) {
+        loop {
+            if !self.replica.is_leader() || self.do_next_chores(me).await != Ok(true) {
+                tokio::time::sleep(CHECK_INTERVAL).await;
+            }
+        }
+    }
+
+    /// Returns whether there were any.
+    async fn do_next_chores(&self, me: MachineId) -> Result<bool, HubError> {
+        let chores = self.read(&self.replica.view()?, ledger::chores).await?;
+        let were_any = !chores.is_empty();
+        for chore in chores {
+            let command = Command::Manage { actor: me.into(), action: Action::Keep(chore) };
+            self.commit(command, Wait::Always).await?;
+        }
+        Ok(were_any)
+    }
+}

@@ -1,0 +1,227 @@
+//! Destroying a deleted project. It is sealed as a round opens, that round expires its versions and
+//! deletes their blocks, and then its rows are erased. Only its own folder's stay, as a tombstone.
+
+use std::ops::ControlFlow;
+
+use super::{Step, invalid};
+use crate::access::Caller;
+use crate::limits::{MAX_LISTED_IDS, PURGE_NOTICE};
+use crate::rows::{Rows, RowsMut, decode};
+use crate::tenure::is_frozen;
+use crate::tree::{Stored, Tree};
+use crate::{
+    AuditRecord, ByteBuf, Cursor, FileId, Notice, Purge, PurgeStage, Refusal, Reservation,
+    Snapshot, SnapshotState, TablesMut, Time, Unarchived, Verdict, Version, VersionId, keys,
+};
+
+/// What one step reads or erases, give or take one file's rows.
+const ROWS_PER_STEP: usize = 4 * MAX_LISTED_IDS;
+/// Kinds of row, in their order, that can have a file's path and are not under its id.
+const MENTIONING: [&[u8]; 3] = [keys::AUDIT, keys::NOTICES, keys::VERDICTS];
+
+impl<T: TablesMut> Step<'_, T> {
+    pub(super) fn order_purge(
+        &mut self,
+        caller: &Caller,
+        project: FileId,
+        is_now: bool,
+    ) -> Result<(), Refusal> {
+        caller.require_admin()?;
+        let Stored { entry, deleted, .. } = self.project_row(project)?;
+        let deletion = deleted.ok_or_else(|| invalid("delete the project first"))?;
+        let old = self.purge(project).filter(|it| it.deletion == deletion.op);
+        let due = if is_now { self.now() } else { self.now() + PURGE_NOTICE };
+        if old.is_some_and(|it| it.has_begun() || it.due <= due) {
+            return Ok(());
+        }
+        if is_now {
+            self.require_at_rest(project)?;
+        }
+        let (name, deleted, stage) = (entry.name, deletion.committed, PurgeStage::Waiting);
+        let purge = Purge { project, name, deletion: deletion.op, deleted, due, stage };
+        self.tables.put_row(&keys::purge(project), &purge);
+        self.begin_collection();
+        self.audit_file(&caller.author, "purge", format!(" at {due}"), Some(project));
+        Ok(())
+    }
+
+    pub(super) fn cancel_purge(&mut self, caller: &Caller, project: FileId) -> Result<(), Refusal> {
+        caller.require_admin()?;
+        match self.purge(project) {
+            Some(purge) if purge.has_begun() => return Err(invalid("the purge has begun")),
+            Some(_) => {
+                self.audit_file(&caller.author, "purge", " is cancelled".into(), Some(project))
+            }
+            None => {}
+        }
+        self.tables.delete(&keys::purge(project));
+        Ok(())
+    }
+
+    fn purge(&self, project: FileId) -> Option<Purge> {
+        self.tables.row(&keys::purge(project))
+    }
+
+    /// Blocks that an office has yet to send would reach the bucket after the purge.
+    fn require_at_rest(&self, project: FileId) -> Result<(), Refusal> {
+        let is_inside = |file| self.tables.lineage(file).ids.first() == Some(&project);
+        let mut reservations = self.tables.all::<Reservation>(keys::RESERVATIONS).into_iter();
+        if let Some(reservation) = reservations.find(|it| is_inside(it.scope)) {
+            return Err(Refusal::Reserved(Box::new(reservation)));
+        }
+        match self.tables.all::<Unarchived>(keys::UNARCHIVED).iter().any(|it| is_inside(it.file)) {
+            true => Err(invalid("some of its saves are still on their way to the store")),
+            false => Ok(()),
+        }
+    }
+
+    /// Seals the projects that are due. Returns when the last of those that the round is to purge
+    /// was deleted.
+    pub(super) fn begin_purges(&mut self) -> Option<Time> {
+        let mut latest = None;
+        for mut purge in self.tables.all::<Purge>(keys::PURGES) {
+            let deletion = self.tables.stored(purge.project).and_then(|it| it.deleted);
+            if deletion.is_none_or(|it| it.op != purge.deletion) {
+                self.tables.delete(&keys::purge(purge.project));
+                continue;
+            }
+            if !purge.has_begun()
+                && purge.due <= self.now()
+                && self.require_at_rest(purge.project).is_ok()
+            {
+                for snapshot in self.tables.all::<Snapshot>(keys::SNAPSHOTS) {
+                    if snapshot.project == purge.project {
+                        self.set_state(snapshot, SnapshotState::Dropped);
+                    }
+                }
+                purge.stage = PurgeStage::Collecting;
+                self.tables.put_row(&keys::purge(purge.project), &purge);
+            }
+            latest = latest.max((purge.stage == PurgeStage::Collecting).then_some(purge.deleted));
+        }
+        latest
+    }
+
+    /// A round has ended with nothing left to do.
+    pub(super) fn note_purges_collected(&mut self) {
+        for purge in self.tables.all::<Purge>(keys::PURGES) {
+            if purge.stage == PurgeStage::Collecting {
+                let stage = PurgeStage::Erasing(Cursor::default());
+                self.tables.put_row(&keys::purge(purge.project), &Purge { stage, ..purge });
+            }
+        }
+    }
+
+    pub(super) fn erase(&mut self, caller: &Caller, project: FileId) -> Result<(), Refusal> {
+        self.require_hub(caller)?;
+        let mut purge = self.purge(project).ok_or(Refusal::Stale)?;
+        let PurgeStage::Erasing(from) = &purge.stage else { return Err(Refusal::Stale) };
+        if self.erase_files(project) {
+            let next = self.erase_mentions(&purge, from);
+            purge.stage = next.map_or(PurgeStage::Done(self.now()), PurgeStage::Erasing);
+            self.tables.put_row(&keys::purge(project), &purge);
+        }
+        Ok(())
+    }
+
+    /// From the leaves up, by the marks that lead to all that is deleted. Returns whether none is left.
+    fn erase_files(&mut self, project: FileId) -> bool {
+        let (mut way, mut room) = (vec![project], ROWS_PER_STEP);
+        while let Some(&folder) = way.last().filter(|_| room > 0) {
+            let Some((mark, child)) = self.raw_rows(&keys::trash_in(folder), &[], 1).pop() else {
+                way.pop();
+                continue;
+            };
+            let child = self.tables.stored(decode(&child)).filter(|it| it.entry.parent == folder);
+            match child.map(|it| it.entry.id) {
+                Some(id) if self.tables.first::<FileId>(&keys::trash_in(id)).is_some() => {
+                    way.push(id)
+                }
+                Some(id)
+                    if self.erase_rows_of(id, &mut room) && self.erase_history(id, &mut room) =>
+                {
+                    self.tables.delete(&keys::file(id));
+                }
+                Some(_) => {}
+                None => {
+                    self.tables.delete(&mark);
+                    room -= 1;
+                }
+            }
+        }
+        way.is_empty() && self.erase_rows_of(project, &mut room)
+    }
+
+    fn erase_rows_of(&mut self, file: FileId, room: &mut usize) -> bool {
+        for prefix in keys::incidental_to(file) {
+            for (key, _) in self.raw_rows(&prefix, &[], *room) {
+                self.tables.delete(&key);
+                *room -= 1;
+            }
+        }
+        *room > 0
+    }
+
+    /// A version stays if another project's snapshot has it, from before its file was moved.
+    fn erase_history(&mut self, file: FileId, room: &mut usize) -> bool {
+        let mut next = Some(Cursor::default());
+        while let Some(from) = next.take().filter(|_| *room > 0) {
+            let page = self.tables.rows::<Version>(&keys::histories(file), &from, *room);
+            for version in page.items {
+                if !is_frozen(self.tables, VersionId(file, version.number)) {
+                    self.tables.delete(&keys::history(file, version.number));
+                    *room -= 1;
+                }
+            }
+            next = page.next;
+        }
+        *room > 0
+    }
+
+    /// The audit keeps who did something and when, but not to what. Returns where to go on.
+    fn erase_mentions(&mut self, purge: &Purge, from: &Cursor) -> Option<Cursor> {
+        let inside = format!(" /{}/", purge.name);
+        let kinds = MENTIONING.iter().map(|prefix| self.raw_rows(prefix, &from.0, ROWS_PER_STEP));
+        let rows = kinds.into_iter().find(|rows| !rows.is_empty())?;
+        for (key, row) in &rows {
+            let has_gone = |file| file != FileId::ROOT && self.tables.stored(file).is_none();
+            if key.starts_with(keys::AUDIT) {
+                let record: AuditRecord = decode(row);
+                let names_it =
+                    record.time <= purge.deleted && format!(" {}", record.detail).contains(&inside);
+                let file = record.file.filter(|it| !has_gone(*it));
+                if names_it || file != record.file {
+                    let detail = format!(
+                        "{}(in {}, purged)",
+                        if file.is_some() { " " } else { "" },
+                        purge.name
+                    );
+                    self.tables.put_row(key, &AuditRecord { detail, file, ..record });
+                }
+            } else if key.starts_with(keys::NOTICES) {
+                if has_gone(decode::<Notice>(row).file) {
+                    self.tables.delete(key);
+                }
+            } else if keys::is_verdict(key)
+                && let Verdict::Reserved(it) | Verdict::Refused(Refusal::Reserved(it)) = decode(row)
+                && has_gone(it.scope)
+            {
+                self.tables.put_row(key, &Verdict::Refused(Refusal::NotFound));
+            }
+        }
+        Some(Cursor(ByteBuf::from([&rows.last()?.0[..], b"\0"].concat())))
+    }
+
+    /// Up to `limit` keys and rows under `prefix`, from the key `from`.
+    fn raw_rows(&self, prefix: &[u8], from: &[u8], limit: usize) -> Vec<(Vec<u8>, Vec<u8>)> {
+        let (end, mut rows) = (keys::end_of(prefix), Vec::new());
+        self.tables.scan(from.clamp(prefix, &end), &end, &mut |key, row| {
+            if rows.len() == limit {
+                return ControlFlow::Break(());
+            }
+            rows.push((key.to_vec(), row.to_vec()));
+            ControlFlow::Continue(())
+        });
+        rows
+    }
+}

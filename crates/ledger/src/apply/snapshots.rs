@@ -1,0 +1,132 @@
+//! Taking and dropping snapshots. One may have a million rows, so the leader adds and removes
+//! them a batch at a time: see [`crate::chores`].
+
+use super::{Step, invalid};
+use crate::access::Caller;
+use crate::limits::{MAX_LISTED_IDS, MAX_SNAPSHOTS};
+use crate::rows::{Rows, RowsMut};
+use crate::tenure::is_frozen;
+use crate::tree::Tree;
+use crate::{
+    Access, Audience, Cursor, FileId, FrozenRow, Name, News, Refusal, Snapshot, SnapshotState,
+    SnapshotStep, TablesMut, Time, VersionId, keys,
+};
+
+impl<T: TablesMut> Step<'_, T> {
+    pub(super) fn snapshot(
+        &mut self,
+        caller: &Caller,
+        id: u64,
+        step: &SnapshotStep,
+    ) -> Result<(), Refusal> {
+        match (self.tables.row::<Snapshot>(&keys::snapshot(id)), step) {
+            (None, SnapshotStep::Take { scope, name }) => self.order(caller, id, *scope, name),
+            (Some(_), SnapshotStep::Take { .. }) | (None, SnapshotStep::Drop) => Ok(()),
+            (None, _) => Err(Refusal::Stale),
+            (Some(snapshot), SnapshotStep::Fill { view, rows, is_last }) => {
+                self.require_hub(caller)?;
+                self.fill(snapshot, *view, rows, *is_last)
+            }
+            (Some(snapshot), SnapshotStep::Drop) => {
+                let is_own = snapshot.by.user == caller.author.user;
+                caller.require(
+                    if is_own { Access::Editor } else { Access::Admin },
+                    snapshot.project,
+                )?;
+                let detail = format!("{}: {}", snapshot.path, snapshot.name);
+                self.audit(&caller.author, "drop-snapshot", detail);
+                self.set_state(snapshot, SnapshotState::Dropped);
+                Ok(())
+            }
+            (Some(snapshot), SnapshotStep::Clear) => {
+                self.require_hub(caller)?;
+                (snapshot.state == SnapshotState::Dropped)
+                    .then(|| self.clear_rows(id))
+                    .ok_or(Refusal::Stale)
+            }
+        }
+    }
+
+    fn order(
+        &mut self,
+        caller: &Caller,
+        id: u64,
+        scope: FileId,
+        name: &Name,
+    ) -> Result<(), Refusal> {
+        let folder = (scope != FileId::ROOT).then(|| self.live(caller, scope, Access::Editor));
+        let Some(entry) = folder.transpose()?.map(|it| it.entry).filter(|it| it.is_folder()) else {
+            return Err(invalid("a snapshot is of a project, or of a folder in one"));
+        };
+        let (project, all) = (self.project(&entry), self.tables.all::<Snapshot>(keys::SNAPSHOTS));
+        let mut others = all.iter().filter(|it| it.state != SnapshotState::Dropped);
+        if others.any(|it| it.project == project && it.name.key() == name.key()) {
+            return Err(invalid("the project has a snapshot of that name; choose another"));
+        }
+        if all.len() >= MAX_SNAPSHOTS {
+            return Err(invalid(format!("a studio has {MAX_SNAPSHOTS} snapshots at most")));
+        }
+        let snapshot = Snapshot {
+            id,
+            name: name.clone(),
+            project,
+            scope: entry.id,
+            path: self.path(&entry),
+            by: caller.author.clone(),
+            time: self.now(),
+            state: SnapshotState::Ordered,
+        };
+        self.audit(&caller.author, "snapshot", format!("{}: {name}", snapshot.path));
+        self.set_state(snapshot, SnapshotState::Ordered);
+        Ok(())
+    }
+
+    /// No version of the view can have expired, since each is kept for a week after it is replaced.
+    fn fill(
+        &mut self,
+        snapshot: Snapshot,
+        (index, time): (u64, Time),
+        rows: &[FrozenRow],
+        is_last: bool,
+    ) -> Result<(), Refusal> {
+        let filling = SnapshotState::Filling(index);
+        if ![SnapshotState::Ordered, filling].contains(&snapshot.state) {
+            return Err(Refusal::Stale);
+        }
+        for row in rows {
+            self.tables.put_row(&keys::frozen(snapshot.id, row.folder, &row.name), row);
+            self.tables.put_row(&keys::freezer(row.version, snapshot.id), &snapshot.id);
+        }
+        let state = if is_last { SnapshotState::Ready } else { filling };
+        self.set_state(Snapshot { time, ..snapshot }, state);
+        Ok(())
+    }
+
+    pub(super) fn set_state(&mut self, snapshot: Snapshot, state: SnapshotState) {
+        if matches!(state, SnapshotState::Ready | SnapshotState::Dropped) {
+            self.announce(Audience::Project(snapshot.project), News::Snapshots);
+        }
+        match state {
+            SnapshotState::Ready => self.tables.delete(&keys::unready(snapshot.id)),
+            _ => self.tables.put_row(&keys::unready(snapshot.id), &snapshot.id),
+        }
+        self.tables.put_row(&keys::snapshot(snapshot.id), &Snapshot { state, ..snapshot });
+    }
+
+    fn clear_rows(&mut self, id: u64) {
+        let page = self.tables.rows(&keys::frozen_rows(id), &Cursor::default(), MAX_LISTED_IDS);
+        for FrozenRow { folder, name, version: version @ VersionId(file, number), .. } in page.items
+        {
+            self.tables.delete(&keys::frozen(id, folder, &name));
+            self.tables.delete(&keys::freezer(version, id));
+            // Its file has been purged, and it was left only for snapshots of other projects.
+            if self.tables.stored(file).is_none() && !is_frozen(self.tables, version) {
+                self.tables.delete(&keys::history(file, number));
+            }
+        }
+        if page.next.is_none() {
+            self.tables.delete(&keys::snapshot(id));
+            self.tables.delete(&keys::unready(id));
+        }
+    }
+}

@@ -1,0 +1,90 @@
+//! The snapshots that an asker may see, and what is in them.
+
+use std::collections::BTreeMap;
+
+use super::View;
+use crate::rows::Rows;
+use crate::tree::Tree;
+use crate::{
+    Access, Attributes, Cursor, FileId, FrozenBody, FrozenEntry, FrozenFolder, FrozenRow, Name,
+    Page, Refusal, Snapshot, SnapshotState, Tables, Time, VersionId, keys,
+};
+
+impl<T: Tables> View<'_, T> {
+    pub(super) fn snapshots(&self, from: &Cursor) -> Page<Snapshot> {
+        self.page_of(keys::SNAPSHOTS, from, |snapshot: Snapshot| {
+            let path = self.find(snapshot.scope).map_or(snapshot.path.clone(), |it| it.path);
+            self.sees_snapshot(&snapshot).then_some(Snapshot { path, ..snapshot })
+        })
+    }
+
+    fn sees_snapshot(&self, snapshot: &Snapshot) -> bool {
+        snapshot.state != SnapshotState::Dropped
+            && self.caller.may(Access::Viewer, snapshot.project)
+    }
+
+    pub(super) fn frozen(
+        &self,
+        folder: FrozenFolder,
+        from: &Cursor,
+    ) -> Result<Page<FrozenEntry>, Refusal> {
+        let is_shown = |it: &Snapshot| it.state == SnapshotState::Ready && self.sees_snapshot(it);
+        Ok(match folder {
+            FrozenFolder::Top => {
+                let all = self.tables.all(keys::SNAPSHOTS).into_iter().filter(is_shown);
+                let projects = BTreeMap::from_iter(all.map(|it| (it.project, it)));
+                let entry = |it: Snapshot| {
+                    folder_entry(
+                        self.name_of_project(&it),
+                        it.time,
+                        FrozenFolder::Project(it.project),
+                    )
+                };
+                Page { items: projects.into_values().map(entry).collect(), next: None }
+            }
+            FrozenFolder::Project(project) => self.snapshots(from).filter_map(|it| {
+                let inside = FrozenFolder::Inside { snapshot: it.id, folder: it.scope };
+                (is_shown(&it) && it.project == project)
+                    .then(|| folder_entry(it.name, it.time, inside))
+            }),
+            FrozenFolder::Inside { snapshot, folder } => {
+                self.tables
+                    .row(&keys::snapshot(snapshot))
+                    .filter(is_shown)
+                    .ok_or(Refusal::NotFound)?;
+                self.page_of(&keys::frozen_in(snapshot, folder), from, |row| {
+                    self.thaw(snapshot, row)
+                })
+            }
+        })
+    }
+
+    /// One that has been deleted or moved may have lost its name to another.
+    fn name_of_project(&self, snapshot: &Snapshot) -> Name {
+        match self.tables.stored(snapshot.project) {
+            Some(it) if it.is_live() && it.entry.parent == FileId::ROOT => it.entry.name,
+            _ => {
+                let digest = blake3::hash(&snapshot.project.0).to_hex();
+                snapshot.path.0[0].with_note(&format!("gone, {}", &digest[..6]))
+            }
+        }
+    }
+
+    fn thaw(&self, snapshot: u64, row: FrozenRow) -> Option<FrozenEntry> {
+        let FrozenRow { name, version: VersionId(file, number), mode, modified_ns, .. } = row;
+        let body = if row.is_folder {
+            FrozenBody::Folder(FrozenFolder::Inside { snapshot, folder: file })
+        } else {
+            let version = self.tables.version(file, number).filter(|it| it.expired.is_none())?;
+            FrozenBody::File(version.op, version.content?)
+        };
+        let attributes = Attributes { mode, modified_ns, ..Attributes::default() };
+        Some(FrozenEntry { name, attributes, body })
+    }
+}
+
+fn folder_entry(name: Name, time: Time, folder: FrozenFolder) -> FrozenEntry {
+    let modified_ns = time.timestamp().as_nanosecond().try_into().unwrap_or(i64::MAX);
+    let attributes = Attributes { mode: 0o755, modified_ns, ..Attributes::default() };
+    FrozenEntry { name, attributes, body: FrozenBody::Folder(folder) }
+}
