@@ -78,24 +78,32 @@ The cost is a needless notice for a colleague's leftover temporary file, and one
 
 The next 53,000 seeds, from 720,000,000 and 721,000,000, failed once, as in the last row.
 
+## Six more seeds
+
+At 3093dd8d, 4 of 45,000 from 730,000,000 failed, and three earlier seeds. Two of them, `editing` 730000712 and `crowded` 730000842, were an unfinished save
+that named no user. After that fix 1 of 45,000 from 740,000,000 failed. Each fix below has a test in `leftovers::` that was seen to fail without it.
+
+| Seed | Cause | Fix |
+|---|---|---|
+| `editing` 710002218 | A folder is deleted, and the hub leads its saves to another at that path. A program saves `X` by the old folder, and deletes a colleague's `X` by the new one. The queue took those for two names, so the deletion overtook the save | A change waits for earlier ones of its name in any folder that has gone |
+| `calls` 700028476 | A second user renames the first's work over a file, which counted as loading it | It is a peek, as for a colleague's |
+| `calls` 710008015 | Two programs write `f.tmp`, the second over the first. The first peeks at `f`, so `mv f.tmp f` passed for its trim | No writer speaks for a save that several wrote |
+| `calls` 730032067 | One user reads an unsent file, and another renames it away. The first then knew nothing of the name, so a peek at a colleague's new file there was a base | That user keeps the base, as if the file had been sent |
+| `calls` 740009836 | A handle was opened to append. Another writer gives the draft its own base, and the first then rewrites it, on that base | A rewrite always brings its writer's base |
+
+**`calls` 730003479 was the simulator's fault,** though it had been read as a lost Unix user. The drive records a draft's second user, and has the open wait for the disk.
+The mount and `editing` wait; `calls` did not, so its program wrote before its open could have returned. It now waits. No checker changed.
+
 ## What still fails
 
-At 3093dd8d, 4 of 45,000 from 730,000,000, and three earlier seeds. The replaced work is in history each time. The causes are read from the traces, and no fix was tried.
+Of 80,000 fresh seeds of `calls`, from 750,000,000 (before those fixes, and replayed after them), 751,000,000 and 752,000,000, three fail the guard. None fails never-silent.
+The first two were found before `calls` waited, and may take another course now.
 
-In these, one Unix user replaces the work of another on the same workstation, untold:
-
-| Seeds | What happens |
+| Seed | What happens |
 |---|---|
-| `editing` 730000712, `crowded` 730000842 | An unfinished save names no user. Someone elsewhere restores it unread, so its owner is only a machine, which each of its users passes for. **Since fixed:** it names its writers |
-| `calls` 730003479 | One user has a new file open. Another rewrites and closes it, and the workstation crashes. The recovered save names only the first |
+| 750003127 | One user appends to a colleague's file, reads it all and deletes it. A second user, who had missed that version, creates the name anew. The drive takes the deletion for a colleague's, which frees the name. The checker takes it for the first half of a save |
+| 750018443 | One user's blind append follows a colleague's rename. A second user appends at the new name, where nothing says whose work that is, and then renames another file over it |
+| 752009216 | A program reads an unsent `f.tmp`, which hides a colleague's. Once the first is renamed away, it appends to the second, its child reads all of that, and it deletes it |
 
-In these the owner is told, but a conflict was due:
-
-| Seeds | What happens |
-|---|---|
-| `editing` 710002218 | A folder is deleted, and the hub leads its saves to another at that path. A program saves `X` by the old folder, where it sees none, and then deletes a colleague's `X` by the new one. The queue takes those for two names, so the deletion overtakes the save |
-| `calls` 700028476 | A colleague's file is renamed over another, appended to, and renamed back by a second user, all in the queue. It then passes for this workstation's, so a further append puts nobody behind, and a rewrite commits |
-| `calls` 710008015 | Two programs have `f.tmp` open, and the second writes over the first. The first peeks at `f` and closes last, so `mv f.tmp f` goes by its peek, as for a trim |
-| `calls` 730032067 | A user reads `f.tmp` and renames it away. A colleague makes another. One of the user's programs peeks at that, and another rewrites it, on an unread base |
-
-After the fix for unfinished saves, 1 of 45,000 from 740,000,000 failed: `calls` 740009836, not traced.
+Each needs a blind append to a colleague's file and then its removal, on one workstation. No ordinary work is known to do that, so none has a special case.
+The rate was 2 in 30,000 before the fixes and 1 in 50,000 after, which chance could explain. Bases that are kept by name have a long tail, which is why the hub's rule stands behind them.

@@ -92,4 +92,6 @@ Still silent, each by the rule as it stands:
 
 - After one peek, four `dd` runs that each overwrite a quarter, or truncations that each cut under half. Each is what a database's commit looks like.
 - Appending far more than a file held, and reading only that: it is half of the version.
-- Deleting or replacing what its own author renamed or copied to a backup's name, such as `take2`, even if nothing refilled `take`.
+- Deleting or replacing what its own author copied to a backup's name, such as `take2`, or renamed there before saving another `take`.
+
+A rename with no such save was silent too. That file is now no backup, and its author is told.
