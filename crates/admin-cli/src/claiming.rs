@@ -9,7 +9,7 @@ use rushes_hub_api::{HubClient, HubError};
 use rushes_ledger::{Action, Answer, BucketRecord, Query};
 use rushes_store::{Bucket, Claim, OlderCopy, Stamp};
 use tokio::sync::watch;
-use tokio::time::{sleep, timeout};
+use tokio::time::sleep;
 
 const RETRY_DELAY: Duration = Duration::from_millis(200);
 const CHECK_INTERVAL: Duration = Duration::from_secs(1);
@@ -52,9 +52,13 @@ impl<'a> Claimant<'a> {
     /// Fails once the studio has moved to another bucket. While this one is an older copy it is away.
     pub async fn keep_claiming(mut self) -> Result<()> {
         self.claim().await?;
+        let mut rosters = self.hub.roster();
         loop {
-            if let Ok(Ok(())) = timeout(CHECK_INTERVAL, self.own_stamp.changed()).await {
-                self.own_stamp.mark_changed();
+            tokio::select! {
+                Ok(()) = self.own_stamp.changed() => self.own_stamp.mark_changed(),
+                // Until it has a new epoch, every receipt that it gives is refused.
+                Ok(()) = rosters.changed() => {}
+                () = sleep(CHECK_INTERVAL) => {}
             }
             let record = self.record().await?;
             let told = match self.agree(&record).await {

@@ -3,6 +3,7 @@
 
 mod made_up;
 
+use std::collections::BTreeSet;
 use std::fs::{self, File};
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::SystemTime;
@@ -22,7 +23,7 @@ use crate::units::MIB;
 use crate::{Lab, Spec, TemporaryLab, parallel};
 
 const ORPHANS_PER_ROUND: usize = 5_000;
-const NAMES: f64 = 200.0;
+const NAMES_PER_SAVE: f64 = 5.0;
 const MAX_FILE_BYTES: u64 = 3 * MIB;
 
 #[derive(clap::Args)]
@@ -72,17 +73,18 @@ fn work(
     let (mut written_bytes, mut most_read) = (0, 0);
     for _ in 0..arguments.days {
         calendar.pass(1)?;
-        for _ in 0..arguments.saves {
-            let path = project.join(format!("{}.mov", NAMES.powf(random.random()) as u32));
-            let size = random.random_range(1..MAX_FILE_BYTES);
-            fs::write(&path, Content::new(random.random()).bytes(size as usize))?;
-            written_bytes += size;
-            // Otherwise the queue would send only the last of a name's saves.
-            lab.artist("sync", &project, &["--archived"])?;
-            if random.random_bool(0.1) {
-                fs::remove_file(path)?;
-            }
+        let mut paths = BTreeSet::new();
+        while paths.len() < arguments.saves as usize {
+            let names = NAMES_PER_SAVE * f64::from(arguments.saves);
+            paths.insert(project.join(format!("{}.mov", names.powf(random.random()) as u32)));
         }
+        for path in &paths {
+            let size = random.random_range(1..MAX_FILE_BYTES);
+            fs::write(path, Content::new(random.random()).bytes(size as usize))?;
+            written_bytes += size;
+        }
+        lab.artist("sync", &project, &["--archived"])?;
+        paths.iter().filter(|_| random.random_bool(0.1)).try_for_each(fs::remove_file)?;
         most_read = most_read.max(figure("collect", "indexes_read")?);
     }
     let files = WalkDir::new(lab.node("store-1")?.bucket()).into_iter().flatten();
