@@ -18,7 +18,8 @@ pub struct Target {
     pub run: fn(&[u8]) -> bool,
 }
 
-pub const TARGETS: [Target; 13] = [
+pub const TARGETS: [Target; 14] = [
+    targets::messages::RECORDS,
     targets::messages::FRAMES,
     targets::messages::REPLIES,
     targets::messages::TOKENS,

@@ -12,16 +12,14 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use rushes_format::{MachineId, Role};
 use rustls::ClientConfig;
-use rustls::pki_types::ServerName;
 use tokio::sync::{Semaphore, mpsc};
-use tokio_rustls::TlsConnector;
-use tokio_rustls::client::TlsStream;
 
 use crate::frame::{CREDIT_REPLIES, CallId, Kind, Packet, REPLY_WINDOW};
-use crate::link::{HANDSHAKE_TIMEOUT, Link, Receiver, TLS_BUFFER_BYTES};
+use crate::link::{HANDSHAKE_TIMEOUT, Link, Receiver};
 use crate::outbox::Outgoing;
 use crate::protocol::Limits;
 use crate::socket::Socket;
+use crate::tls::records::Records;
 use crate::{
     Error, Fingerprint, Identity, Message, Peer, Priority, Protocol, Result, RoundTrip,
     certificates, full_packets, resolve, tls,
@@ -94,11 +92,11 @@ impl<P: Protocol> Connection<P> {
     }
 
     fn start(
-        stream: TlsStream<Socket>,
+        stream: Records<Socket>,
         peer: Peer,
         interruption: impl Future<Output = Error> + Send + 'static,
     ) -> Self {
-        let link = Link::new(Limits::of::<P>(), stream.get_ref().0.gauge());
+        let link = Link::new(Limits::of::<P>(), stream.socket.gauge());
         let calls = OpenCalls::default();
         let shared = Shared {
             link: link.clone(),
@@ -211,7 +209,7 @@ async fn dial<P: Protocol>(
     settings: Arc<ClientConfig>,
     source_ip: Option<IpAddr>,
     expect: Expect,
-) -> Result<(TlsStream<Socket>, Peer)> {
+) -> Result<(Records<Socket>, Peer)> {
     let shown = address.to_string();
     let unreachable = |cause| Error::Unreachable { address: shown.clone(), cause };
     let failure = |error: std::io::Error| match error.into() {
@@ -220,29 +218,25 @@ async fn dial<P: Protocol>(
     };
     let handshake = async {
         let (socket, reached) = open_socket(&shown, source_ip).await.map_err(failure)?;
-        let name = ServerName::try_from(certificates::SERVER_NAME).expect("a valid host name");
         let offer = full_packets::padded_offer(P::NAME, socket.packet_bytes().map_err(failure)?);
-        let connector = TlsConnector::from(settings);
         tokio::select! {
             biased;
-            stream = connector.with_alpn(offer).connect(name, socket) => stream.map_err(failure),
+            stream = tls::handshake::connect(socket, settings, offer) => stream.map_err(failure),
             () = full_packets::only_small_ones_pass(reached, source_ip) => {
                 Err(Error::LargePacketsLost { address: shown.clone() })
             }
         }
     };
-    let mut stream = tokio::time::timeout(HANDSHAKE_TIMEOUT, Box::pin(handshake))
+    let secured = tokio::time::timeout(HANDSHAKE_TIMEOUT, Box::pin(handshake))
         .await
         .map_err(|_| unreachable(format!("no answer in {HANDSHAKE_TIMEOUT:?}")))??;
 
-    let session = stream.get_mut().1;
-    session.set_buffer_limit(Some(TLS_BUFFER_BYTES));
-    let chain = session.peer_certificates().expect("TLS 1.3 servers always show a certificate");
-    let peer = certificates::subject(&chain[0])?;
+    let certificate = secured.certificate.expect("TLS 1.3 servers always show a certificate");
+    let peer = certificates::subject(&certificate)?;
     let wanted = match expect {
         Expect::Role(role) if role != peer.role => format!("a {role}"),
         Expect::Machine(id) if id != peer.id => format!("machine {id}"),
-        _ => return Ok((stream, peer)),
+        _ => return Ok((secured.stream, peer)),
     };
     Err(Error::Untrusted(format!("{shown} is the {} {}, not {wanted}", peer.role, peer.name)))
 }

@@ -12,15 +12,13 @@ use parking_lot::{Mutex, MutexGuard};
 use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt};
 use tokio_util::sync::CancellationToken;
 
-use crate::frame::{CallId, Kind, MAX_CHUNK_BYTES, Packet, PacketReader};
+use crate::frame::{CallId, Kind, Packet, PacketReader};
 use crate::gauge::Gauge;
 use crate::outbox::{Outbox, Outgoing};
 use crate::protocol::Limits;
 use crate::{Error, Priority, Result};
 
 pub(crate) const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
-/// Lets rustls encrypt a whole frame before it writes.
-pub(crate) const TLS_BUFFER_BYTES: usize = 2 * MAX_CHUNK_BYTES;
 /// How long a closing side stays to deliver its reason.
 const GOODBYE_TIMEOUT: Duration = Duration::from_secs(1);
 const MAX_GOODBYE_CHARS: usize = 250;

@@ -9,15 +9,15 @@ use std::time::Duration;
 use rushes_format::Role;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::Semaphore;
-use tokio_rustls::TlsAcceptor;
-use tokio_rustls::server::TlsStream;
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 
-use crate::link::{HANDSHAKE_TIMEOUT, Link, TLS_BUFFER_BYTES};
+use crate::link::{HANDSHAKE_TIMEOUT, Link};
 use crate::protocol::Limits;
 use crate::responder::Dispatcher;
 use crate::socket::{self, Socket};
+use crate::tls::handshake::{self, Secured};
+use crate::tls::records::Records;
 use crate::{Error, Identity, Message, Peer, Protocol, Responder, Result, certificates};
 
 /// Several for each machine of the largest studio. Further callers wait in the kernel's backlog.
@@ -29,7 +29,7 @@ const MAX_APPLICANT_TIME: Duration = Duration::from_secs(60);
 
 type Session = Pin<Box<dyn Future<Output = Error> + Send>>;
 /// Runs one protocol on a connection whose handshake is done.
-type Service = Box<dyn Fn(TlsStream<Socket>, Option<Arc<Peer>>) -> Session + Send + Sync>;
+type Service = Box<dyn Fn(Records<Socket>, Option<Arc<Peer>>) -> Session + Send + Sync>;
 
 /// A bound port that is not answering yet.
 pub struct Server {
@@ -110,7 +110,7 @@ impl Server {
         let mut server = self.serve(handler);
         let service = server.services.remove(P::NAME.as_bytes()).expect("added above");
         let moved: Service = Box::new(move |mut stream, peer| {
-            if let Err(error) = stream.get_mut().0.move_to(&runtime) {
+            if let Err(error) = stream.socket.move_to(&runtime) {
                 return Box::pin(async { error.into() });
             }
             let session = runtime.spawn(service(stream, peer));
@@ -187,12 +187,12 @@ async fn refusal<P: Protocol>(identity: &Identity, peer: Option<&Peer>) -> Error
 }
 
 fn session<P: Protocol>(
-    stream: TlsStream<Socket>,
+    stream: Records<Socket>,
     stop: &CancellationToken,
     refusal: impl Future<Output = Error> + Send + 'static,
     handler: impl Fn(Message<P::Request>, Responder<P>) + Send + 'static,
 ) -> Session {
-    let link = Link::new(Limits::of::<P>(), stream.get_ref().0.gauge());
+    let link = Link::new(Limits::of::<P>(), stream.socket.gauge());
     let dispatcher = Dispatcher::new(link.clone(), handler);
     let stop = stop.child_token();
     let interruption = async move {
@@ -246,13 +246,10 @@ impl Door {
     async fn shake_hands(&self, stream: TcpStream) -> Result<Session> {
         let mut settings = self.identity.tls().server.clone();
         settings.alpn_protocols = self.services.keys().map(|name| name.to_vec()).collect();
-        let mut stream = TlsAcceptor::from(Arc::new(settings)).accept(Socket::new(stream)?).await?;
-
-        let session = stream.get_mut().1;
-        session.set_buffer_limit(Some(TLS_BUFFER_BYTES));
-        let certificate = session.peer_certificates().and_then(|chain| chain.first());
-        let peer = certificate.map(|der| certificates::subject(der)).transpose()?;
-        let service = (session.alpn_protocol().and_then(|name| self.services.get(name)))
+        let Secured { stream, certificate, protocol } =
+            handshake::accept(Socket::new(stream)?, settings).await?;
+        let peer = certificate.map(|der| certificates::subject(&der)).transpose()?;
+        let service = (protocol.and_then(|name| self.services.get(&*name)))
             .ok_or_else(|| Error::Malformed("the caller named no protocol".into()))?;
         Ok(service(stream, peer.map(Arc::new)))
     }

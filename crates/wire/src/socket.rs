@@ -1,7 +1,6 @@
-//! The TCP socket under TLS: its options, its read buffer and when its reader is woken.
+//! The TCP socket under TLS: its options, and when its reader is woken.
 
-use std::cell::Cell;
-use std::io::{self, IoSlice};
+use std::io;
 use std::net::{IpAddr, SocketAddr};
 use std::os::fd::AsRawFd;
 use std::pin::Pin;
@@ -10,7 +9,6 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::task::{Context, Poll, ready};
 use std::time::{Duration, Instant};
 
-use rustix::buffer::spare_capacity;
 use socket2::{SockRef, TcpKeepalive};
 use tokio::io::{AsyncRead, AsyncWrite, Interest, ReadBuf};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
@@ -18,9 +16,8 @@ use tokio::time::{sleep, timeout};
 
 use crate::frame::MAX_CHUNK_BYTES;
 use crate::gauge::{Gauge, RoundTrip};
+use crate::tls::keys::MAX_RECORD_BYTES;
 
-/// rustls asks for a few KiB at a time; without this buffer each would be a system call.
-const READ_BUFFER_BYTES: usize = 256 << 10;
 /// Bytes that the kernel may hold unsent. Nothing urgent can overtake those.
 const MAX_UNSENT_BYTES: u32 = 128 << 10;
 /// The kernel probes an idle connection, so that one to a vanished machine ends without a timer
@@ -44,8 +41,6 @@ const BBR_LIFE: Duration = Duration::from_secs(4);
 const OWN_QUEUE: Duration = Duration::from_millis(20);
 /// Under a millisecond of a LAN, and enough that a sender is seldom woken to go on with a block.
 const MAX_UNSENT_BYTES_ON_LAN: u32 = 512 << 10;
-/// rustls may be holding this much of the promised bytes, as a record that is not yet whole.
-const MAX_RECORD_BYTES: usize = 17 << 10;
 /// An attempt keeps the address that this machine had when it began, which DHCP may have taken since.
 const ATTEMPT_LIFE: Duration = Duration::from_secs(1);
 /// A whole studio reconnects at once when a hub restarts.
@@ -58,15 +53,7 @@ pub(crate) struct Socket {
     bbr_since: Option<Instant>,
     /// How much must have arrived for the kernel to wake the reader.
     wake_bytes: usize,
-    /// Given up whenever the socket runs dry, so that an idle connection holds no buffer.
-    buffer: Vec<u8>,
-    consumed: usize,
     gauge: Arc<Gauge>,
-}
-
-thread_local! {
-    /// Passed from socket to socket, which keeps it in the processor's cache.
-    static SPARE_BUFFER: Cell<Vec<u8>> = const { Cell::new(Vec::new()) };
 }
 
 pub(crate) fn listen(address: SocketAddr) -> io::Result<TcpListener> {
@@ -133,15 +120,7 @@ impl Socket {
                 options.set_tcp_congestion(&machines_own)?;
             }
         }
-        Ok(Self {
-            stream,
-            is_lan,
-            bbr_since,
-            wake_bytes: 1,
-            buffer: Vec::new(),
-            consumed: 0,
-            gauge,
-        })
+        Ok(Self { stream, is_lan, bbr_since, wake_bytes: 1, gauge })
     }
 
     /// Has `runtime` watch the socket from now on. Call it before [`Self::gauge`].
@@ -162,40 +141,6 @@ impl Socket {
         Ok(SockRef::from(&*self.stream).tcp_mss()? as usize)
     }
 
-    fn poll_fill(&mut self, context: &mut Context<'_>) -> Poll<io::Result<()>> {
-        self.consumed = 0;
-        self.buffer.clear();
-        loop {
-            if self.stream.poll_read_ready(context)?.is_pending() {
-                if self.buffer.capacity() > 0 {
-                    SPARE_BUFFER.set(std::mem::take(&mut self.buffer));
-                }
-                self.wake_by_the_frame()?;
-                return Poll::Pending;
-            }
-            if self.buffer.capacity() == 0 {
-                self.buffer = SPARE_BUFFER.take();
-                self.buffer.reserve_exact(READ_BUFFER_BYTES);
-            }
-            let Self { stream, buffer, .. } = self;
-            let result = stream.try_io(Interest::READABLE, || {
-                match rustix::io::read(&**stream, spare_capacity(buffer))? {
-                    // That emptied the socket, and saying so saves asking it again.
-                    1..READ_BUFFER_BYTES => Err(io::ErrorKind::WouldBlock.into()),
-                    _ => Ok(()),
-                }
-            });
-            match result {
-                _ if !self.buffer.is_empty() => {
-                    self.gauge.note_heard();
-                    return Poll::Ready(Ok(()));
-                }
-                Err(error) if error.kind() == io::ErrorKind::WouldBlock => {}
-                result => return Poll::Ready(result),
-            }
-        }
-    }
-
     fn renew_bbr(&mut self) -> io::Result<()> {
         let is_short = |path: RoundTrip| path.smoothed < path.minimum + path.minimum.max(OWN_QUEUE);
         if let Some(since) = self.bbr_since.as_mut().filter(|since| since.elapsed() > BBR_LIFE)
@@ -213,6 +158,7 @@ impl Socket {
     /// In the middle of a long message, sleeps until a frame's worth has come and not each packet.
     fn wake_by_the_frame(&mut self) -> io::Result<()> {
         let promised_bytes = self.gauge.promised_bytes.load(Relaxed);
+        // Some of them may be here already, in a record that is not yet whole.
         let bytes = promised_bytes.saturating_sub(MAX_RECORD_BYTES).clamp(1, MAX_CHUNK_BYTES);
         if self.is_lan && bytes != std::mem::replace(&mut self.wake_bytes, bytes) {
             set_receive_low_water(&self.stream, bytes as libc::c_int)?;
@@ -237,43 +183,45 @@ impl AsyncRead for Socket {
         context: &mut Context<'_>,
         into: &mut ReadBuf<'_>,
     ) -> Poll<io::Result<()>> {
-        if self.consumed == self.buffer.len() {
-            ready!(self.poll_fill(context))?;
-        }
-        let available = &self.buffer[self.consumed..];
-        let length = available.len().min(into.remaining());
-        into.put_slice(&available[..length]);
-        self.consumed += length;
-        Poll::Ready(Ok(()))
-    }
-}
-
-impl AsyncWrite for Socket {
-    fn poll_write(
-        self: Pin<&mut Self>,
-        context: &mut Context<'_>,
-        bytes: &[u8],
-    ) -> Poll<io::Result<usize>> {
-        self.poll_write_vectored(context, &[IoSlice::new(bytes)])
-    }
-
-    fn poll_write_vectored(
-        mut self: Pin<&mut Self>,
-        context: &mut Context<'_>,
-        slices: &[IoSlice<'_>],
-    ) -> Poll<io::Result<usize>> {
-        self.renew_bbr()?;
         loop {
-            ready!(self.stream.poll_write_ready(context))?;
-            match self.stream.try_write_vectored(slices) {
+            if self.stream.poll_read_ready(context)?.is_pending() {
+                self.wake_by_the_frame()?;
+                return Poll::Pending;
+            }
+            let (room, mut bytes) = (into.initialize_unfilled(), 0);
+            let result = self.stream.try_io(Interest::READABLE, || {
+                bytes = rustix::io::read(&*self.stream, &mut *room)?;
+                // A short read has emptied the socket, and saying so saves asking it again.
+                let is_short = (1..room.len()).contains(&bytes);
+                if is_short { Err(io::ErrorKind::WouldBlock.into()) } else { Ok(()) }
+            });
+            match result {
+                _ if bytes > 0 => {
+                    self.gauge.note_heard();
+                    into.advance(bytes);
+                    return Poll::Ready(Ok(()));
+                }
                 Err(error) if error.kind() == io::ErrorKind::WouldBlock => {}
                 result => return Poll::Ready(result),
             }
         }
     }
+}
 
-    fn is_write_vectored(&self) -> bool {
-        true
+impl AsyncWrite for Socket {
+    fn poll_write(
+        mut self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+        bytes: &[u8],
+    ) -> Poll<io::Result<usize>> {
+        self.renew_bbr()?;
+        loop {
+            ready!(self.stream.poll_write_ready(context))?;
+            match self.stream.try_write(bytes) {
+                Err(error) if error.kind() == io::ErrorKind::WouldBlock => {}
+                result => return Poll::Ready(result),
+            }
+        }
     }
 
     fn poll_flush(self: Pin<&mut Self>, _: &mut Context<'_>) -> Poll<io::Result<()>> {

@@ -1,12 +1,16 @@
 //! A throwaway studio for tests: `TestStudio::new().workstation("soho")` is an identity.
 
+use std::sync::LazyLock;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use bytes::Bytes;
 use rushes_format::{MachineId, Role};
+use tokio::io::{AsyncReadExt, AsyncWriteExt, DuplexStream, duplex};
 
 use crate::frame::{Kind, Packet, PacketReader};
 use crate::protocol::Limits;
+use crate::tls::handshake::{accept, connect};
+use crate::tls::records::Records;
 use crate::{Authority, Error, Identity, Message, Peer, Protocol};
 
 pub struct TestStudio {
@@ -75,4 +79,26 @@ pub async fn requests_in<P: Protocol>(frames: &[u8]) -> (Vec<Message<P::Request>
             Err(error) => return (requests, error),
         }
     }
+}
+
+/// A client's end and a server's, joined in memory.
+pub(crate) async fn secured_pair() -> (Records<DuplexStream>, Records<DuplexStream>) {
+    static IDENTITY: LazyLock<Identity> = LazyLock::new(|| TestStudio::new().hub());
+    let (tls, (near, far)) = (IDENTITY.tls().clone(), duplex(usize::MAX));
+    let ends = tokio::try_join!(
+        connect(near, tls.client.clone(), vec![]),
+        accept(far, tls.server.clone())
+    );
+    ends.map(|(client, server)| (client.stream, server.stream)).expect("it trusts itself")
+}
+
+/// What a server reads if its caller seals these records, each a TLS content type and its content,
+/// and then sends `raw` as it is.
+pub async fn data_in(records: &[(u8, &[u8])], raw: &[u8]) -> Vec<u8> {
+    let ((mut client, mut server), mut data) = (secured_pair().await, Vec::new());
+    let sealed = records.iter().try_for_each(|&(kind, content)| client.seal(kind.into(), content));
+    sealed.and(client.flush().await).and(client.socket.write_all(raw).await).expect("it has room");
+    drop(client);
+    let _whatever_ended_it = server.read_to_end(&mut data).await;
+    data
 }

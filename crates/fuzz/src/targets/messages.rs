@@ -6,7 +6,7 @@ use rushes_hub_api::protocol::{
     HubProtocol, Leader, Packing, Pulse, Reply, Response, pack, unpack,
 };
 use rushes_hub_api::{InvitationSecret, Roster, Token, pasteable};
-use rushes_wire::testing::{frames_of, requests_in};
+use rushes_wire::testing::{data_in, frames_of, requests_in};
 use rushes_wire::{Fingerprint, Message};
 
 use super::commands;
@@ -22,6 +22,26 @@ pub const FRAMES: Target = Target {
         vec![commands::requests().iter().flat_map(frames).collect()]
     },
     run: |input| !futures::executor::block_on(requests_in::<HubProtocol>(input)).0.is_empty(),
+};
+
+/// What a caller sends after its handshake: records that it seals, each a type, a length and that
+/// many bytes, and then whatever is left, unsealed.
+pub const RECORDS: Target = Target {
+    name: "records",
+    seeds: || {
+        let endings = [&b"\x16\x05\x18\0\0\x01\x01"[..], b"\x15\x02\x01\0", b"\x17\xff\x03\0\x01x"];
+        endings.map(|ending| [b"\x17\x05hello", ending].concat()).into()
+    },
+    run: |mut input| {
+        let mut records = Vec::new();
+        while let [kind, length, rest @ ..] = input
+            && let Some((content, rest)) = rest.split_at_checked(usize::from(*length))
+        {
+            records.push((*kind, content));
+            input = rest;
+        }
+        futures::executor::block_on(data_in(&records, input)) == b"hello"
+    },
 };
 
 /// The hub's replies, compressed or not.

@@ -1,6 +1,10 @@
 //! TLS settings: version 1.3 only, one cipher, one key exchange, and the studio's authority as
 //! the only root of trust.
 
+pub(crate) mod handshake;
+pub(crate) mod keys;
+pub(crate) mod records;
+
 use std::sync::{Arc, LazyLock};
 use std::time::SystemTime;
 
@@ -50,6 +54,7 @@ impl Tls {
             .with_client_auth_cert(chain[..1].to_vec(), key())
             .map_err(Error::certificate)?;
         client.resumption = Resumption::disabled();
+        client.enable_secret_extraction = true;
 
         // A caller without a certificate gets past the handshake, and no further unless it
         // asked for a protocol that is served to applicants.
@@ -64,6 +69,7 @@ impl Tls {
             .with_client_cert_verifier(callers)
             .with_cert_resolver(Arc::new(PaddedCertificate(own)));
         server.send_tls13_tickets = 0;
+        server.enable_secret_extraction = true;
         Ok(Self { client: Arc::new(client), server, expires: credentials.certificate.expires()? })
     }
 }
@@ -71,12 +77,12 @@ impl Tls {
 /// Settings for a machine that has an invitation and no certificate yet.
 pub(crate) fn applicant(authority: Fingerprint) -> Arc<ClientConfig> {
     let verifier = Arc::new(PinnedAuthority(authority));
-    Arc::new(
-        client_builder()
-            .dangerous()
-            .with_custom_certificate_verifier(verifier)
-            .with_no_client_auth(),
-    )
+    let mut client = client_builder()
+        .dangerous()
+        .with_custom_certificate_verifier(verifier)
+        .with_no_client_auth();
+    client.enable_secret_extraction = true;
+    Arc::new(client)
 }
 
 fn client_builder() -> ConfigBuilder<ClientConfig, WantsVerifier> {
@@ -85,7 +91,7 @@ fn client_builder() -> ConfigBuilder<ClientConfig, WantsVerifier> {
         .expect("the provider has a TLS 1.3 cipher")
 }
 
-type TlsResult<T> = std::result::Result<T, rustls::Error>;
+pub(crate) type TlsResult<T> = std::result::Result<T, rustls::Error>;
 
 fn trust(authority: &CertificateDer<'_>) -> TlsResult<Arc<RootCertStore>> {
     let mut roots = RootCertStore::empty();
