@@ -30,6 +30,8 @@ const MIN_BACKLOG_BLOCKS: usize = 48;
 /// A burst of small files would not repay the padding, so the reader must be this far behind too.
 const MIN_BACKLOG_BYTES: u64 = 32 << 20;
 const MIN_SAMPLE_TIME: Duration = Duration::from_millis(100);
+/// On a fast link, so much is a fair sample sooner.
+const MIN_SAMPLE_BYTES: usize = 3 << 20;
 
 pub(crate) struct Connections {
     identity: Identity,
@@ -116,9 +118,13 @@ impl Connections {
 
     pub fn handle_received(self: &Arc<Self>, bytes: usize) {
         let mut intake = self.intake.lock();
+        if intake.since.elapsed() > 2 * MIN_SAMPLE_TIME {
+            // It has been idle.
+            (intake.since, intake.bytes) = (Instant::now(), 0);
+        }
         intake.bytes += bytes;
         let elapsed = intake.since.elapsed();
-        if elapsed >= MIN_SAMPLE_TIME {
+        if elapsed >= MIN_SAMPLE_TIME || intake.bytes >= MIN_SAMPLE_BYTES {
             let round_trip = self.first.round_trip().unwrap_or_default().minimum + TARGET_QUEUE;
             let bytes = intake.bytes as f64 * round_trip.div_duration_f64(elapsed);
             let needed = (bytes / BYTES_PER_ROUND_TRIP).ceil() as usize;
@@ -126,7 +132,8 @@ impl Connections {
             let needed = if needed > LANES_FOR_A_FULL_ONE { MAX_CONNECTIONS } else { needed };
             intake.lanes_needed = needed.clamp(intake.lanes_needed, MAX_CONNECTIONS);
             (intake.since, intake.bytes) = (Instant::now(), 0);
-            self.begin_lanes(&mut intake, needed);
+            // The rate doubles several times while a lane is being primed.
+            self.begin_lanes(&mut intake, if needed > 1 { MAX_CONNECTIONS } else { 1 });
             self.offer_lanes(&intake);
         }
     }
