@@ -9,6 +9,7 @@ use std::fs::{self, File};
 use std::io::{BufRead, BufReader, Read};
 use std::path::Path;
 
+pub(crate) use rushes_programs::Opens;
 use rustix::fs::{AtFlags, CWD, StatxFlags, statx};
 
 /// A quick look goes no further. Each descriptor takes three calls to inspect.
@@ -46,15 +47,8 @@ pub(crate) struct Descriptor {
     pub survives_exec: bool,
 }
 
-/// A number of opens, as nearly as it is known.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub(crate) struct Opens {
-    pub least: usize,
-    pub most: usize,
-}
-
 /// How many opens a thread's descriptors belong to.
-pub(crate) fn count_opens(thread: u32, descriptors: &[Descriptor]) -> Opens {
+fn count_opens(thread: u32, descriptors: &[Descriptor]) -> Opens {
     let (mut opens, mut is_exact) = (Vec::new(), true);
     for Descriptor { number, .. } in descriptors {
         let place = opens.binary_search_by(|it| {
@@ -120,6 +114,10 @@ impl OpenFile {
             }
         }
         Some(found)
+    }
+
+    pub fn opens_of(&self, thread: u32, limit: usize) -> Option<Opens> {
+        Some(count_opens(thread, &self.descriptors_of(thread, limit)?))
     }
 
     pub fn is_at(&self, thread: u32, descriptor: u32) -> bool {

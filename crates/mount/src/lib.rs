@@ -1,7 +1,7 @@
 //! Shows a workstation's drive to programs, through FUSE.
 //!
 //! This crate owns what the kernel holds: inodes, open handles, locks within this machine, and
-//! the kernel's caches. Every rule about saves is the drive's, and every byte is in staging or
+//! the kernel's caches. It tells `programs` what each process does. Every byte is in staging or
 //! behind a reader, so a crash loses nothing here.
 //!
 //! A request is decoded in `requests` and carried out in `volume`. `inodes` explains why a file
@@ -21,7 +21,6 @@ mod mount_point;
 mod process;
 mod pruning;
 mod queued_journals;
-mod ranges;
 mod read_mode;
 mod requests;
 mod savers;

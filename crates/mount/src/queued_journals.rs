@@ -8,7 +8,7 @@ use rushes_staging::Snapshot;
 use rushes_workstation::Workstation;
 
 use crate::failure::{Result, disk_errno};
-use crate::sqlite::{Journal, Log};
+use crate::sqlite::{Journal, JournalFile, Log};
 
 /// For each journal's bytes that are not on this disk. The start waits for no network.
 const MAX_WAIT_FOR_BLOCKS: Duration = Duration::from_secs(2);
@@ -47,7 +47,7 @@ async fn fold(workstation: &Workstation, database: &Stat) -> Result<()> {
     // A version that changes nothing could only make a needless conflict.
     let whole = match soon(patch.is_in(&pages, &source)).await {
         Ok(true) => None,
-        _ => Some(workstation.stage(NO_DRAFT, &patch.apply(&pages.bytes, &source.bytes))),
+        _ => Some(workstation.stage(NO_DRAFT, &source.apply(&patch, &pages.bytes))),
     };
     let whole = whole.transpose().map_err(disk_errno)?;
     workstation.with_drive(|drive, now| {

@@ -3,13 +3,16 @@
 //!
 //! It knows no FUSE, no `/proc`, no network and no clock, and sees a drive only through [`View`].
 
+mod opens;
 pub mod released;
 mod rules;
 mod settings;
+pub mod sqlite;
 mod state;
 pub mod terms;
 mod view;
 
+pub use opens::*;
 pub use rules::bases::{Target, family};
 pub use rules::closing::Close;
 pub use rules::proof::Fate;

@@ -80,8 +80,7 @@ impl Volume {
             let restarted =
                 bytes.and_then(|it| draft.bytes.start_over(draft.bytes.revision(), &it));
             if restarted.is_none() {
-                self.workstation
-                    .with_drive(|drive, _| drive.judge_mut().fail_withdrawal(writer.id));
+                self.judge(|it, _| it.fail_withdrawal(writer.id));
             }
             Some(())
         };

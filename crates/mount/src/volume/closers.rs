@@ -1,14 +1,13 @@
-//! What a flush means: who is closing, how it is ending, and what it still holds.
+//! Finds out who is closing, how it is ending, and what it still holds.
 
 use std::sync::atomic::Ordering;
 
 use fuser::Errno;
 use rushes_drive::{Ending, Flush, Hold, NodeId, ProcessId};
+use rushes_programs::{Closing, Inspector};
 
 use super::{Handle, Locked, Volume, Writer};
-use crate::descriptors::{
-    OpenFile, Opens, QUICK_LOOK_DESCRIPTORS, count_opens, has_lost_its_client,
-};
+use crate::descriptors::{OpenFile, Opens, QUICK_LOOK_DESCRIPTORS, has_lost_its_client};
 use crate::failure::Result;
 use crate::jobs::{children_of, ending_of_fork, is_background_job};
 use crate::kernel_waits;
@@ -52,64 +51,23 @@ impl Volume {
         if is_opener && writer.opener.program == SAMBA && writer.has_lost_client(sender).await {
             return Flush { ending: Ending::Disconnected, ..flush };
         }
-        let (is_replacing, has_only_emptied) = (self.workstation).with_drive(|drive, _| {
-            (drive.judge().is_replacing(writer.id), drive.judge().has_only_emptied(writer.id))
-        });
-        let others = self.other_opens(handle, writer, closer.pid);
-        flush.hold = match closer {
-            Closer { is_starting: true, .. } => Hold::Doubtful,
-            Closer { is_exiting: true, .. } => Hold::Nothing,
-            _ => {
-                let (hold, is_held) = hold_of(file, thread, others, is_replacing).await;
-                if is_opener {
-                    *writer.is_with_opener.lock() = is_held;
-                }
-                // Counting can race with other threads, and a doubtful save can be taken back. But
-                // in doubt an emptying is no save at all.
-                if is_held == Some(false) && has_only_emptied { Hold::Nothing } else { hold }
-            }
-        };
-        if flush.hold == Hold::Descriptor {
-            return flush;
+        let mut closing = self.judge(|it, _| Closing::of(it, writer.id, is_opener));
+        (closing.is_exiting, closing.is_starting) = (closer.is_exiting, closer.is_starting);
+        closing.others = self.other_opens(handle, writer, closer.pid);
+        let looks = Looks { file, thread, pid: closer.pid, writer };
+        let (hold, is_held) = closing.by_descriptors(&looks).await;
+        if is_opener {
+            *writer.is_with_opener.lock() = is_held;
         }
-        // Beside another open, the mapping may be that one's.
-        let may_be_mapped = flush.hold == Hold::Nothing || others.most == 0 || is_replacing;
-        if may_be_mapped
-            && !closer.is_exiting
-            && !closer.is_starting
-            && writer.access == libc::O_RDWR
-            && look(move || file.is_mapped_by(thread)).await
-        {
-            *writer.mapper.lock() =
-                Some((flush, status_of(closer.pid, "Name:").unwrap_or_default()));
-            flush.hold = Hold::Mapping;
-        } else if !is_opener
-            && is_replacing
-            && let Some(pid) = parent_of(thread).filter(|it| *it != writer.opener.process.pid)
-            && look(move || {
-                file.descriptors_of(pid, usize::MAX)
-                    .is_some_and(|it| count_opens(pid, &it).least > others.most)
-            })
-            .await
-        {
-            let parent = threads.iter().map(|it| it.1).rfind(|it| it.pid == pid);
-            flush.hold = Hold::Parent(parent.unwrap_or(ProcessId { pid, started: 0 }));
+        flush.hold = closing.by_other_means(hold, &looks).await;
+        if flush.hold == Hold::Mapping {
+            let name = status_of(closer.pid, "Name:").unwrap_or_default();
+            *writer.mapper.lock() = Some((Flush { hold, ..flush }, name));
+        } else if let Hold::Parent(ProcessId { pid, .. }) = flush.hold {
             let mut scripts = writer.scripts.lock();
             scripts.retain(|it| *it != pid);
             scripts.truncate(MAX_SCRIPTS_PER_HANDLE - 1);
             scripts.insert(0, pid);
-        } else if is_replacing
-            && is_opener
-            && handle.is_sambas
-            && let Some(answer) = look(move || Answer::expect(closer.pid)).await
-        {
-            *writer.answer_to_close.lock() = Some(answer);
-            flush.hold = if flush.hold == Hold::Nothing { Hold::Provisional } else { flush.hold };
-        } else if has_only_emptied
-            && flush.hold == Hold::Nothing
-            && look(move || is_left_to_child(file, closer.pid)).await
-        {
-            flush.hold = Hold::Child;
         }
         flush
     }
@@ -156,12 +114,9 @@ impl Volume {
     async fn count_inherited(&self, handle: &Handle, writer: &Writer, is_held: Option<bool>) {
         let pid = writer.opener.process.pid;
         let (own, ancestors) = self.opens_of_family(handle, writer, pid);
-        let count = move |file: OpenFile| {
-            Some(count_opens(pid, &file.descriptors_of(pid, QUICK_LOOK_DESCRIPTORS)?))
-        };
         if ancestors > 0
             && let Some(file) = self.open_file(handle, writer.access)
-            && let Some(held) = look(move || count(file)).await
+            && let Some(held) = look(move || file.opens_of(pid, QUICK_LOOK_DESCRIPTORS)).await
         {
             let own = with_open(own, is_held);
             let (least, most) =
@@ -223,32 +178,55 @@ fn with_open(opens: Opens, is_held: Option<bool>) -> Opens {
     }
 }
 
-/// What a thread that lives on still holds, and whether counting shows this open to be among that.
-async fn hold_of(
+/// A closing thread, as `/proc` shows it.
+struct Looks<'a> {
     file: OpenFile,
     thread: u32,
-    others: Opens,
-    is_replacing: bool,
-) -> (Hold, Option<bool>) {
-    let count = move |limit| Some(count_opens(thread, &file.descriptors_of(thread, limit)?));
-    let held = match count(QUICK_LOOK_DESCRIPTORS) {
-        // Only then can a wrong guess publish half a file.
-        None if is_replacing => look(move || count(usize::MAX)).await,
-        held => held,
-    };
-    match held {
-        Some(held) if held.most == 0 => (Hold::Nothing, Some(false)),
-        Some(held) if held.least > others.most => (Hold::Descriptor, Some(true)),
-        Some(held) if held.most <= others.least => (Hold::Doubtful, Some(false)),
-        _ => (Hold::Doubtful, None),
-    }
+    pid: u32,
+    writer: &'a Writer,
 }
 
-/// A child that is about to run its program holds every descriptor for a moment, which is no hold.
-fn is_left_to_child(file: OpenFile, pid: u32) -> bool {
-    let children = children_of(pid).into_iter();
-    let held = children.filter_map(|it| file.descriptors_of(it, QUICK_LOOK_DESCRIPTORS));
-    held.flatten().any(|it| it.survives_exec)
+impl Inspector for Looks<'_> {
+    async fn count_opens(&self, is_thorough: bool) -> Option<Opens> {
+        let Self { file, thread, .. } = *self;
+        match file.opens_of(thread, QUICK_LOOK_DESCRIPTORS) {
+            None if is_thorough => look(move || file.opens_of(thread, usize::MAX)).await,
+            held => held,
+        }
+    }
+
+    async fn has_shared_mapping(&self) -> bool {
+        let Self { file, thread, .. } = *self;
+        file.access == libc::O_RDWR && look(move || file.is_mapped_by(thread)).await
+    }
+
+    async fn parent(&self) -> Option<(ProcessId, Opens)> {
+        let Self { file, thread, writer, .. } = *self;
+        let pid = parent_of(thread).filter(|it| *it != writer.opener.process.pid)?;
+        let known = writer.threads.lock().iter().map(|it| it.1).rfind(|it| it.pid == pid);
+        let held = look(move || file.opens_of(pid, usize::MAX)).await?;
+        Some((known.unwrap_or(ProcessId { pid, started: 0 }), held))
+    }
+
+    async fn awaits_answer(&self) -> bool {
+        let Self { pid, writer, .. } = *self;
+        let answer = if writer.opener.program == SAMBA {
+            look(move || Answer::expect(pid)).await
+        } else {
+            None
+        };
+        answer.map(|it| *writer.answer_to_close.lock() = Some(it)).is_some()
+    }
+
+    /// A child that is about to run its program holds every descriptor for a moment, which is no hold.
+    async fn has_left_it_to_child(&self) -> bool {
+        let Self { file, pid, .. } = *self;
+        let held = move |child| file.descriptors_of(child, QUICK_LOOK_DESCRIPTORS);
+        look(move || {
+            children_of(pid).into_iter().filter_map(held).flatten().any(|it| it.survives_exec)
+        })
+        .await
+    }
 }
 
 impl Writer {

@@ -20,7 +20,7 @@ use crate::failure::{Failure, Result, disk_errno};
 use crate::inodes::Shows;
 use crate::lock_table::Lock;
 use crate::process::Closer;
-use crate::sqlite::{Journal, LOCK_BYTES, Log};
+use crate::sqlite::{Journal, JournalFile, LOCK_BYTES, Log};
 
 /// A commit that SQLite does not sync is saved after this long.
 const UNSYNCED_COMMIT_DELAY: Duration = Duration::from_secs(1);
@@ -268,8 +268,7 @@ impl Volume {
         let Some(database) = self.databases.written_by(handle) else { return Ok(Some(ticket)) };
         let writer = handle.writer()?;
         // What another program copies over it has nothing to do with its journals.
-        let is_replaced =
-            self.workstation.with_drive(|drive, _| drive.judge().is_replacing(writer.id));
+        let is_replaced = self.judge(|it, _| it.is_replacing(writer.id));
         if is_replaced || ticket.draft != database.draft {
             return Ok(Some(ticket));
         }
@@ -401,12 +400,8 @@ impl Volume {
                 continue;
             }
             let whole = match (moment.journal, moment.adds) {
-                (Some(it), Journalled::Rollback(_)) => {
-                    it.rollback().await?.apply(&database, &it.bytes)
-                }
-                (Some(it), Journalled::Commits(_)) => {
-                    progress.log.patch.apply(&database, &it.bytes)
-                }
+                (Some(it), Journalled::Rollback(_)) => it.apply(&it.rollback().await?, &database),
+                (Some(it), Journalled::Commits(_)) => it.apply(&progress.log.patch, &database),
                 _ => database,
             };
             return Ok((whole, moment.adds));

@@ -17,7 +17,7 @@ use super::databases::blocking;
 use super::{Handle, Volume, Writer};
 use crate::failure::Result;
 use crate::foreign_commits::evidence_of;
-use crate::sqlite::SuperJournal;
+use crate::sqlite::{JournalFile, SuperJournal};
 
 /// One matters only until its transaction's journals go, a moment later.
 const MAX_SUPER_JOURNALS: usize = 4096;

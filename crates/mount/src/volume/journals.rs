@@ -12,7 +12,7 @@ use super::{Handle, Volume, Writer};
 use crate::body::AsJournal;
 use crate::descriptors::has_on_dead_mount;
 use crate::failure::Result;
-use crate::sqlite::{self, JOURNAL_HEAD_BYTES, Journal};
+use crate::sqlite::{self, JOURNAL_HEAD_BYTES, Journal, JournalFile};
 
 impl Volume {
     /// For a file that has been opened to write. It may be a journal that the hub has too.

@@ -234,7 +234,7 @@ impl Volume {
         lock: Lock,
     ) -> Result<()> {
         if let Some(writer) = handle.writer.as_ref().filter(|_| handle.is_sambas)
-            && self.workstation.with_drive(|drive, _| drive.judge().is_replacing(writer.id))
+            && self.judge(|it, _| it.is_replacing(writer.id))
             && let Some(file) = self.locks.if_held(handle.node)
         {
             if writer.has_lost_client(sender).await
@@ -287,10 +287,7 @@ impl Volume {
         let writer = handle.writer.as_ref().filter(|it| it.access == libc::O_RDWR);
         let Some(Writer { draft, .. }) = writer else { return };
         if !draft.is_shared.load(Ordering::SeqCst)
-            || self
-                .workstation
-                .with_drive(|drive, _| drive.judge().reading_of_draft(draft.id))
-                .is_none()
+            || self.judge(|it, _| it.reading_of_draft(draft.id)).is_none()
         {
             return;
         }
@@ -560,10 +557,7 @@ impl Volume {
         self.write_back_stores(&own).await;
         for other in own.iter().filter(|it| !std::ptr::eq(&***it, handle)) {
             let writer = other.writer()?;
-            if writer.is_still_its_openers()
-                && self
-                    .workstation
-                    .with_drive(|drive, _| drive.judge().has_unsaved_edits(writer.id))
+            if writer.is_still_its_openers() && self.judge(|it, _| it.has_unsaved_edits(writer.id))
             {
                 self.save_under_lock(other).await?;
             }

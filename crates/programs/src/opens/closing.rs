@@ -1,0 +1,108 @@
+//! What still holds an open file after a process has closed one descriptor of it.
+
+use crate::{HandleId, Hold, Judge, ProcessId};
+
+/// A number of opens, as nearly as it is known.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Opens {
+    pub least: usize,
+    pub most: usize,
+}
+
+/// What a platform can find out about the closing process. Looks are slow, so each is asked for only
+/// if it matters. One that cannot be made has the default answer.
+#[expect(async_fn_in_trait, reason = "callers know the type, and so whether it can be sent")]
+pub trait Inspector {
+    /// How many opens of the file it has descriptors of. Unless `is_thorough`, a long look is given up.
+    async fn count_opens(&self, _is_thorough: bool) -> Option<Opens> {
+        None
+    }
+
+    async fn has_shared_mapping(&self) -> bool {
+        false
+    }
+
+    /// Its parent, unless that is the opener, and how many opens of the file that has.
+    async fn parent(&self) -> Option<(ProcessId, Opens)> {
+        None
+    }
+
+    /// Whether it is a server, and it will soon be known if a client asked for this.
+    async fn awaits_answer(&self) -> bool {
+        false
+    }
+
+    async fn has_left_it_to_child(&self) -> bool {
+        false
+    }
+}
+
+/// What is known of a `close` without a look.
+#[derive(Clone, Copy, Default)]
+pub struct Closing {
+    pub is_exiting: bool,
+    /// It is starting another program.
+    pub is_starting: bool,
+    /// The process's other opens of the file, which look the same.
+    pub others: Opens,
+    is_opener: bool,
+    is_replacing: bool,
+    has_only_emptied: bool,
+}
+
+impl Closing {
+    pub fn of(judge: &Judge, writer: HandleId, is_opener: bool) -> Self {
+        let (is_replacing, has_only_emptied) =
+            (judge.is_replacing(writer), judge.has_only_emptied(writer));
+        Self { is_opener, is_replacing, has_only_emptied, ..Self::default() }
+    }
+
+    /// Also returns whether counting shows this open to be among the process's own.
+    pub async fn by_descriptors(self, process: &impl Inspector) -> (Hold, Option<bool>) {
+        if self.is_starting {
+            return (Hold::Doubtful, None);
+        } else if self.is_exiting {
+            return (Hold::Nothing, Some(false));
+        }
+        // Only in a replacement can a wrong guess publish half a file.
+        match process.count_opens(self.is_replacing).await {
+            Some(held) if held.most == 0 => (Hold::Nothing, Some(false)),
+            Some(held) if held.least > self.others.most => (Hold::Descriptor, Some(true)),
+            // Counting can race with other threads, and a doubtful save can be taken back. But in
+            // doubt an emptying is no save at all.
+            Some(held) if held.most <= self.others.least => {
+                (if self.has_only_emptied { Hold::Nothing } else { Hold::Doubtful }, Some(false))
+            }
+            _ => (Hold::Doubtful, None),
+        }
+    }
+
+    /// What else has the file, given the `hold` of its descriptors.
+    pub async fn by_other_means(self, hold: Hold, process: &impl Inspector) -> Hold {
+        let Self { is_opener, is_replacing, others, .. } = self;
+        // Beside another open, the mapping may be that one's.
+        let may_be_mapped = (hold == Hold::Nothing || others.most == 0 || is_replacing)
+            && !self.is_exiting
+            && !self.is_starting;
+        if hold == Hold::Descriptor {
+            hold
+        } else if may_be_mapped && process.has_shared_mapping().await {
+            Hold::Mapping
+        } else if !is_opener
+            && is_replacing
+            && let Some((parent, held)) = process.parent().await
+            && held.least > others.most
+        {
+            Hold::Parent(parent)
+        } else if is_opener && is_replacing && process.awaits_answer().await {
+            if hold == Hold::Nothing { Hold::Provisional } else { hold }
+        } else if self.has_only_emptied
+            && hold == Hold::Nothing
+            && process.has_left_it_to_child().await
+        {
+            Hold::Child
+        } else {
+            hold
+        }
+    }
+}
