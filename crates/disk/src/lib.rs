@@ -36,3 +36,8 @@ pub fn may_have_room(file: &File, bytes: u64) -> bool {
     // Some network file systems give no figures.
     disk.f_blocks == 0 || bytes <= free_blocks.saturating_mul(disk.f_frsize)
 }
+
+/// How much of a disk of this size the cache leaves free, for saves and for other programs.
+pub fn bytes_kept_free(disk_bytes: u64) -> u64 {
+    (disk_bytes / 10).min(2 << 30)
+}

@@ -74,6 +74,7 @@ impl<T: TablesMut> Step<'_, T> {
             author: caller.author.clone(),
             office: caller.office.clone(),
             holders: holders.clone(),
+            is_quick: false,
             committed: self.now(),
         };
         self.tables.put_row(&key, &row);

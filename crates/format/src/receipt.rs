@@ -21,6 +21,9 @@ pub enum Receipt {
         holders: Vec<Holder>,
         #[serde(default)]
         epoch: u64,
+        /// As in [`Self::Quick`]: what is under this root was not asked about.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        base: Option<BlockId>,
     },
     /// The store holds every block that is not also under `base`, which must be the root of an
     /// unexpired version of the same file. The save is not archived yet.
@@ -33,6 +36,15 @@ pub enum Receipt {
 }
 
 impl Receipt {
+    /// The version whose own receipt stands for the blocks that this one passes over.
+    pub fn base(&self) -> Option<BlockId> {
+        match *self {
+            Self::Store { .. } => None,
+            Self::Office { base, .. } => base,
+            Self::Quick { base, .. } => Some(base),
+        }
+    }
+
     pub fn epoch(&self) -> u64 {
         let (Self::Store { epoch, .. } | Self::Office { epoch, .. } | Self::Quick { epoch, .. }) =
             self;

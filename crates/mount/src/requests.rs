@@ -68,11 +68,7 @@ impl Requests {
         request: impl FnOnce(Arc<Volume>) -> F,
     ) {
         let _runtime = self.runtime.enter();
-        let mut request = Box::pin(request(self.volume.clone()));
-        // A new task is polled at once, which replaces this waker with a real one.
-        if request.as_mut().poll(&mut Context::from_waker(Waker::noop())).is_pending() {
-            self.runtime.spawn(request);
-        }
+        start(request(self.volume.clone()));
     }
 
     fn set_lock(&self, request: &Request, lock: LockRequest, waits: bool, reply: ReplyEmpty) {
@@ -84,6 +80,15 @@ impl Requests {
             lock_waits.lock().remove(&id);
             answer!(reply, result);
         });
+    }
+}
+
+/// Runs it on this thread until it first has to wait. Call it within the runtime.
+fn start(request: impl Future<Output = ()> + Send + 'static) {
+    let mut request = Box::pin(request);
+    // A new task is polled at once, which replaces this waker with a real one.
+    if request.as_mut().poll(&mut Context::from_waker(Waker::noop())).is_pending() {
+        tokio::spawn(request);
     }
 }
 
@@ -377,24 +382,35 @@ impl Filesystem for Requests {
         let (_turn, _runtime) = (self.solo.begin(request.pid(), data.len()), self.runtime.enter());
         let sender = (!origin.contains(WriteFlags::FUSE_WRITE_CACHE)).then(|| sender(request));
         let appends = sender.is_some() && flags.0 & libc::O_APPEND != 0;
-        let written = self.volume.write(sender, handle, (!appends).then_some(offset), data);
-        let finish = match self.volume.explained((inode, None), written) {
-            Ok(finish) => finish,
-            Err(errno) => return reply.error(errno),
-        };
-        let len = data.len() as u32;
-        // After a write that bypasses its cache the kernel sends no `fsync`, even for `O_SYNC`.
-        if let Some(sender) = sender.filter(|_| flags.0 & libc::O_DSYNC != 0) {
-            self.start(async move |volume| answer!(reply, volume.sync(sender, handle).await, () => reply.written(len)));
-        } else if sqlite::ends_super_journal_name(offset, data) {
-            self.start(async move |volume| {
-                volume.follow_named_super_journal(handle).await;
+        let (volume, len) = (self.volume.clone(), data.len() as u32);
+        let write = move |data: &[u8]| {
+            let written = volume.write(sender, handle, (!appends).then_some(offset), data);
+            let finish = match volume.explained((inode, None), written) {
+                Ok(finish) => finish,
+                Err(errno) => return reply.error(errno),
+            };
+            let volume = volume.clone();
+            // After a write that bypasses its cache the kernel sends no `fsync`, even for `O_SYNC`.
+            if let Some(sender) = sender.filter(|_| flags.0 & libc::O_DSYNC != 0) {
+                start(async move {
+                    answer!(reply, volume.sync(sender, handle).await, () => reply.written(len))
+                });
+            } else if sqlite::ends_super_journal_name(offset, data) {
+                start(async move {
+                    volume.follow_named_super_journal(handle).await;
+                    reply.written(len);
+                });
+            } else {
                 reply.written(len);
-            });
-        } else {
-            reply.written(len);
-        }
-        finish();
+            }
+            finish();
+        };
+        let Some(room) = self.volume.room_for(handle, len) else { return write(data) };
+        let data = data.to_vec();
+        tokio::spawn(async move {
+            room.await;
+            tokio::task::spawn_blocking(move || write(&data));
+        });
     }
 
     fn fallocate(

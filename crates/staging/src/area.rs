@@ -3,9 +3,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, DirBuilder, File};
 use std::io;
-use std::os::unix::fs::DirBuilderExt;
+use std::os::unix::fs::{DirBuilderExt, MetadataExt};
 use std::path::{Path, PathBuf};
-use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
 use std::sync::{Arc, Weak};
 
 use parking_lot::Mutex;
@@ -19,6 +19,9 @@ use crate::{Draft, Retained, Snapshot};
 /// There from a failed sync until the next start has recovered the drafts. It matters only until a
 /// reboot, after which what was never written reads as zeros, so it need not reach the disk.
 const FAILED_SYNC_FILE: &str = "failed-sync";
+
+/// Disk comes back a spool at a time, and each spool lengthens every record of its file.
+pub const MAX_SPOOL_BYTES: u64 = 256 << 20;
 
 /// One workstation's staged bytes.
 ///
@@ -41,6 +44,9 @@ pub(crate) struct Folder {
     pub handle: File,
     pub spares: Spares,
     pub held: Share,
+    /// A stream of writes goes on in a new spool after about this much.
+    pub spool_limit_bytes: AtomicU64,
+    pub spooled_bytes: AtomicU64,
     spools: Mutex<BTreeMap<SpoolName, Weak<Spool>>>,
     may_delete: AtomicBool,
     full: AtomicBool,
@@ -54,6 +60,8 @@ impl Staging {
             handle: File::open(path)?,
             spares: Spares::default(),
             held: Share::default(),
+            spool_limit_bytes: MAX_SPOOL_BYTES.into(),
+            spooled_bytes: 0.into(),
             spools: Mutex::default(),
             may_delete: false.into(),
             full: false.into(),
@@ -62,9 +70,9 @@ impl Staging {
         for entry in fs::read_dir(path)? {
             let entry = entry?;
             if let Some(name) = entry.file_name().to_str().and_then(SpoolName::parse) {
-                let len = match entry.metadata() {
+                let (len, disk_bytes) = match entry.metadata() {
                     Err(error) if error.kind() == io::ErrorKind::NotFound => continue,
-                    found => found?.len(),
+                    found => found.map(|it| (it.len(), it.blocks() * 512))?,
                 };
                 // This gives back what a stream had set aside, so a failure loses only space.
                 let file = File::options().write(true).open(entry.path());
@@ -74,6 +82,7 @@ impl Staging {
                 }
                 rushes_disk::read_afresh(&entry.path())?;
                 let spool = Spool::existing(&folder, name, len);
+                spool.count_disk(disk_bytes);
                 folder.register(&spool);
                 found.spools.push(spool);
             } else if entry
@@ -145,6 +154,16 @@ impl Staging {
 
     pub fn is_full(&self) -> bool {
         self.folder.full.load(SeqCst)
+    }
+
+    /// About how much of the disk its spools take.
+    pub fn spooled_bytes(&self) -> u64 {
+        self.folder.spooled_bytes.load(SeqCst)
+    }
+
+    /// With little disk, it must come back in smaller steps than [`MAX_SPOOL_BYTES`].
+    pub fn limit_spools(&self, bytes: u64) {
+        self.folder.spool_limit_bytes.store(bytes.min(MAX_SPOOL_BYTES), SeqCst);
     }
 
     /// Stops deleting, so that drafts still open at shutdown are recovered at the next start.

@@ -1,12 +1,13 @@
 //! A draft's unsynced account of its changes, read only after a crash.
 //!
-//! It recovers work that no `close` or `fsync` has acknowledged, so a power cut may shorten it.
+//! It recovers work that no `close` or `fsync` has acknowledged, so a power cut may shorten it,
+//! though never to before it was last rewritten.
 //! A new file that has only been written to needs none: its first spool is its content.
 
 use std::fs::{self, File};
 use std::io::{self, Read};
 use std::os::unix::fs::{FileExt, OpenOptionsExt};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use rushes_format::codec;
@@ -36,7 +37,7 @@ pub(crate) struct ChangeLog {
     path: PathBuf,
     file: File,
     len: u64,
-    rewrite_at: u64,
+    start_len: u64,
 }
 
 impl ChangeLog {
@@ -48,25 +49,46 @@ impl ChangeLog {
     ) -> io::Result<Self> {
         descriptors::check_spare(&folder.handle)?;
         let path = path_of(folder, draft);
-        let file =
-            File::options().write(true).create(true).truncate(true).mode(0o600).open(&path)?;
-        let mut log = Self { folder: folder.clone(), path, file, len: 0, rewrite_at: 0 };
-        log.append(revision, &Change::Start(extents.to_record()))?;
-        log.rewrite_at = 2 * log.len + REWRITE_BYTES;
-        Ok(log)
+        let (file, len) = begin(&path, extents, revision)?;
+        Ok(Self { folder: folder.clone(), path, file, len, start_len: len })
     }
 
     pub fn is_overgrown(&self) -> bool {
-        self.len > self.rewrite_at
+        self.len > 2 * self.start_len + REWRITE_BYTES
+    }
+
+    /// Makes it say only that the draft has these extents, in one step that a power cut cannot undo.
+    pub fn rewrite(&mut self, extents: &Extents, revision: u64) -> io::Result<&mut Self> {
+        let next = self.path.with_extension(format!("next.{EXTENSION}"));
+        let replace = || {
+            let (file, len) = begin(&next, extents, revision)?;
+            file.sync_data()?;
+            fs::rename(&next, &self.path).map(|()| (file, len))
+        };
+        (self.file, self.len) = replace().inspect_err(|_| _ = fs::remove_file(&next))?;
+        self.start_len = self.len;
+        self.folder.handle.sync_all().map(|()| self)
     }
 
     pub fn append(&mut self, revision: u64, change: &Change) -> io::Result<()> {
-        let body = codec::encode(&(revision, change));
-        let frame = [&(body.len() as u64).to_le_bytes()[..], &checksum(&body), &body].concat();
-        self.file.write_all_at(&frame, self.len)?;
-        self.len += frame.len() as u64;
+        self.len += write_frame(&self.file, self.len, revision, change)?;
         Ok(())
     }
+}
+
+/// A log with one frame, and its length.
+fn begin(path: &Path, extents: &Extents, revision: u64) -> io::Result<(File, u64)> {
+    let file = File::options().write(true).create(true).truncate(true).mode(0o600).open(path)?;
+    let written = write_frame(&file, 0, revision, &Change::Start(extents.to_record()));
+    // An empty log would hide a first spool from recovery.
+    Ok((file, written.inspect_err(|_| _ = fs::remove_file(path))?))
+}
+
+/// Returns its length.
+fn write_frame(file: &File, offset: u64, revision: u64, change: &Change) -> io::Result<u64> {
+    let body = codec::encode(&(revision, change));
+    let frame = [&(body.len() as u64).to_le_bytes()[..], &checksum(&body), &body].concat();
+    file.write_all_at(&frame, offset).map(|()| frame.len() as u64)
 }
 
 impl Drop for ChangeLog {

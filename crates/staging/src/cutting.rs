@@ -20,6 +20,8 @@ pub(crate) const BLOCKS_IN_FLIGHT: usize = background::MAX_THREADS;
 
 /// Bounds how long the sealing waits for the cutting.
 const CUTS_AT_ONCE: usize = 16;
+/// With those that are only recalled, as nearly all of a long recording's are at each sync.
+const MAX_CUTS: usize = 1024;
 
 /// One content, as the cutter sees it. Cheap to clone.
 ///
@@ -58,9 +60,11 @@ impl Content {
     pub async fn cut(&self, cutter: &mut Cutter, stop: u64, end: u64) -> io::Result<Vec<Cut>> {
         let (content, mut moved) = (self.clone(), cutter.clone());
         let cutting = spawn_blocking(move || {
-            let mut cuts = Vec::new();
-            while cuts.len() < CUTS_AT_ONCE && moved.offset() < stop {
-                cuts.push(content.cut_one(&mut moved, end)?);
+            let (mut cuts, mut unsealed) = (Vec::new(), 0);
+            while unsealed < CUTS_AT_ONCE && cuts.len() < MAX_CUTS && moved.offset() < stop {
+                let cut = content.cut_one(&mut moved, end)?;
+                unsealed += usize::from(cut.entry.is_none());
+                cuts.push(cut);
             }
             io::Result::Ok((cuts, moved))
         });
@@ -71,16 +75,20 @@ impl Content {
 
     fn cut_one(&self, cutter: &mut Cutter, end: u64) -> io::Result<Cut> {
         let (before, horizon) = (cutter.clone(), end.min(cutter.offset() + REACH_BYTES));
+        let in_reach = self.extents.within(cutter.offset()..horizon);
+        let stored = in_reach.filter(|extent| matches!(extent.source, Source::Stored { .. }));
+        let unseen_bytes = stored.map(|extent| extent.len).sum();
         // A cut within reach of `head` may have been made with another.
         if cutter.offset() >= MAX_INLINE_BYTES
             && let Some(cut) =
                 self.memo.as_ref().and_then(|it| it.recall(cutter, horizon, self.revision))
+            && cut.unseen_bytes == unseen_bytes
         {
             *cutter = cut.after.clone();
             return Ok(cut);
         }
         let range = cutter.cut(self, horizon)?;
-        Ok(Cut { range, horizon, before, after: cutter.clone(), entry: None })
+        Ok(Cut { range, horizon, unseen_bytes, before, after: cutter.clone(), entry: None })
     }
 
     /// Whether every byte of `range` was written here.

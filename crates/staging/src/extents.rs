@@ -1,6 +1,6 @@
 //! Where each byte of a file comes from. Gaps between extents are holes.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashMap};
 use std::io;
 use std::ops::Range;
 use std::sync::Arc;
@@ -81,16 +81,21 @@ impl Extent {
     }
 
     fn runs_into(&self, next: &Self) -> bool {
-        let same_source = match (&self.source, &next.source) {
+        self.end() == next.start && self.has_source_of(next)
+    }
+
+    /// Whether `later` has the bytes that this would have there, if it reached so far.
+    pub fn has_source_of(&self, later: &Self) -> bool {
+        let is_in_step = |own: u64, others: u64| own + (later.start - self.start) == others;
+        match (&self.source, &later.source) {
             (Source::Stored { file: a, offset }, Source::Stored { file: b, offset: next }) => {
-                a == b && offset + self.len == *next
+                a == b && is_in_step(*offset, *next)
             }
             (Source::Spooled { spool: a, offset }, Source::Spooled { spool: b, offset: next }) => {
-                Arc::ptr_eq(a, b) && offset + self.len == *next
+                Arc::ptr_eq(a, b) && is_in_step(*offset, *next)
             }
             _ => false,
-        };
-        same_source && self.end() == next.start
+        }
     }
 
     /// The spool that holds its bytes, if one does, and where they are in it.
@@ -312,6 +317,17 @@ impl Extents {
         self.iter().try_for_each(|extent| extent.check_for(Purpose::Sealing))?;
         let mut bytes = stored_bytes.unwrap_or_else(|| vec![0; self.len as usize]);
         self.read_staged(&mut bytes).map(|()| bytes)
+    }
+
+    /// The bytes that it takes from each stored file.
+    pub fn stored_ranges(&self) -> HashMap<FileRef, Vec<Range<u64>>> {
+        let mut taken = HashMap::<_, Vec<_>>::new();
+        for extent in self.iter() {
+            if let Source::Stored { file, offset } = extent.source {
+                taken.entry(file).or_default().push(offset..offset + extent.len);
+            }
+        }
+        taken
     }
 
     /// Each once.

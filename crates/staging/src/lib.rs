@@ -25,7 +25,7 @@ mod spares;
 mod spool;
 mod stored;
 
-pub use area::Staging;
+pub use area::{MAX_SPOOL_BYTES, Staging};
 pub use draft::{Draft, MAX_FILE_BYTES, MAX_INLINE_BYTES, Spooling};
 pub use extents::Piece;
 pub use seal::BlockSink;

@@ -3,12 +3,12 @@
 //!
 //! It must change no result: a committed save whose blocks are lost is sealed again without it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashSet};
 use std::ops::Range;
 
 use parking_lot::Mutex;
 use rushes_cutter::{Cutter, REACH_BYTES};
-use rushes_format::IndexEntry;
+use rushes_format::{BlockId, IndexEntry};
 
 /// Changes are tracked this coarsely.
 const CELL_BYTES: u64 = 1 << 20;
@@ -22,6 +22,8 @@ struct Known {
     changed_at: BTreeMap<u64, u64>,
     /// By their offsets, each with the revision that it was read from.
     pieces: BTreeMap<u64, (Cut, u64)>,
+    /// The index blocks of the latest sealing, which a sink has had.
+    indexes: HashSet<BlockId>,
     /// How far sealing early has come. It only goes forwards, so a file that is rewritten all day
     /// does not upload all day.
     early: Option<Cutter>,
@@ -33,6 +35,8 @@ pub(crate) struct Cut {
     pub range: Range<u64>,
     /// The end of the bytes that could have had a say in it.
     pub horizon: u64,
+    /// How many of those were stored, and so read as zeros.
+    pub unseen_bytes: u64,
     pub before: Cutter,
     pub after: Cutter,
     /// Set once a sink has its block. A piece that goes in the index has none.
@@ -54,7 +58,37 @@ impl Memo {
     }
 
     pub fn forget_sealed(&self) {
-        self.0.lock().pieces.clear();
+        let known = &mut *self.0.lock();
+        known.pieces.clear();
+        known.indexes.clear();
+    }
+
+    /// The draft now takes `range` from the store. A save that is queued may yet be sealed from its
+    /// spools, so only what lies before it is forgotten.
+    pub fn note_freed(&self, range: Range<u64>) {
+        let known = &mut *self.0.lock();
+        known.pieces = known.pieces.split_off(&range.start);
+        known.changed_at = known.changed_at.split_off(&(range.start / CELL_BYTES));
+        if known.early.as_ref().is_none_or(|early| early.offset() < range.end) {
+            let last = known.pieces.range(..range.end).next_back();
+            known.early = last.map(|(_, (cut, _))| cut.after.clone()).or(known.early.take());
+            known.early.iter_mut().for_each(|early| early.skip_to(range.end));
+        }
+    }
+
+    /// The end of the piece that `offset` falls within, or else `offset`.
+    pub fn end_of_piece_at(&self, offset: u64) -> u64 {
+        let known = self.0.lock();
+        let last = known.pieces.range(..offset).next_back();
+        last.map_or(offset, |(_, (cut, _))| cut.range.end.max(offset))
+    }
+
+    pub fn take_indexes(&self) -> HashSet<BlockId> {
+        std::mem::take(&mut self.0.lock().indexes)
+    }
+
+    pub fn set_indexes(&self, indexes: HashSet<BlockId>) {
+        self.0.lock().indexes = indexes;
     }
 
     /// The step that `cutter` is about to take at `revision`, if it has been taken before.

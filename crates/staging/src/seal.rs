@@ -1,5 +1,6 @@
 //! Turning a snapshot into blocks, on several cores and in bounded memory.
 
+use std::collections::HashSet;
 use std::io;
 use std::ops::Range;
 
@@ -12,7 +13,7 @@ use rushes_format::{FileRef, IndexEntry, Sealer, TreeBuilder, VerifiedBlock};
 use crate::Snapshot;
 use crate::cutting::{BLOCKS_IN_FLIGHT, Content};
 use crate::extents::{Extents, Source};
-use crate::memo::Cut;
+use crate::memo::{Cut, Memo};
 use crate::plan::{MIN_APPENDED_BLOCK_BYTES, Part, Plan};
 use crate::stored::{BlockSource, StoredFiles};
 
@@ -68,6 +69,12 @@ impl Snapshot {
             revision: self.revision,
         };
         let (mut tree, mut head) = (TreeBuilder::new(sealer.clone()), Bytes::new());
+        let earlier_indexes = self.memo.as_deref().map(Memo::take_indexes).unwrap_or_default();
+        let mut indexes = HashSet::new();
+        let mut is_new = |index: &VerifiedBlock| {
+            indexes.insert(index.id());
+            !earlier_indexes.contains(&index.id())
+        };
         let cutter = if content.head.len() as u64 == self.len() && !is_append {
             head = content.head;
             Cutter::open(&&head[..], self.len())?
@@ -86,7 +93,9 @@ impl Snapshot {
                         tree.push(entry);
                     }
                 }
-                for block in block.into_iter().chain(tree.take_blocks()) {
+                let mut finished = tree.take_blocks();
+                finished.retain(&mut is_new);
+                for block in block.into_iter().chain(finished) {
                     sink.add(block).await?;
                 }
             }
@@ -95,8 +104,11 @@ impl Snapshot {
         let hint = cutter.hint(0, &head);
         let (file, blocks) = tree.finish(head, hint).map_err(io::Error::other)?;
         for block in blocks {
-            sink.add(block).await?;
+            if block.id() == file.root || is_new(&block) {
+                sink.add(block).await?;
+            }
         }
+        self.memo.as_ref().inspect(|memo| memo.set_indexes(indexes));
         Ok(file)
     }
 

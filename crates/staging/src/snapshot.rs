@@ -151,13 +151,7 @@ impl Snapshot {
 
     /// The bytes that it takes from each stored file.
     pub fn stored_ranges(&self) -> HashMap<FileRef, Vec<Range<u64>>> {
-        let mut taken = HashMap::<_, Vec<_>>::new();
-        for extent in self.extents.iter() {
-            if let Source::Stored { file, offset } = extent.source {
-                taken.entry(file).or_default().push(offset..offset + extent.len);
-            }
-        }
-        taken
+        self.extents.stored_ranges()
     }
 
     /// The stored file that this is an exact copy of, if any.

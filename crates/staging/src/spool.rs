@@ -49,6 +49,8 @@ pub(crate) struct Spool {
     /// Open only while in use: a long offline queue would otherwise run out of descriptors.
     file: Mutex<Weak<File>>,
     len: AtomicU64,
+    /// Its part of the folder's count.
+    disk_bytes: AtomicU64,
     /// Bytes below this are synced and will never change.
     durable_below: AtomicU64,
     unflushed_bytes: AtomicU64,
@@ -79,6 +81,7 @@ impl Spool {
             folder: folder.clone(),
             file: Mutex::default(),
             len: len.into(),
+            disk_bytes: 0.into(),
             durable_below: 0.into(),
             unflushed_bytes: 0.into(),
             flushing: false.into(),
@@ -107,6 +110,15 @@ impl Spool {
         self.len.load(SeqCst)
     }
 
+    pub fn limit_bytes(&self) -> u64 {
+        self.folder.spool_limit_bytes.load(SeqCst)
+    }
+
+    pub fn count_disk(&self, more_bytes: u64) {
+        self.disk_bytes.fetch_add(more_bytes, SeqCst);
+        self.folder.spooled_bytes.fetch_add(more_bytes, SeqCst);
+    }
+
     pub fn write(self: &Arc<Self>, file: &Arc<File>, offset: u64, data: &[u8]) -> io::Result<()> {
         self.write_with_checksums(file, offset, data)?;
         let unflushed_bytes = self.unflushed_bytes.fetch_add(data.len() as u64, SeqCst);
@@ -128,14 +140,16 @@ impl Spool {
         let mut checksums = self.checksums.lock();
         // A full disk may take only a part, and that part must be counted.
         while !data.is_empty() {
-            let mut old = Vec::new();
+            let (mut old, mut rewritten_bytes) = (Vec::new(), 0);
             for part in checksums.covered(offset..offset + data.len() as u64) {
+                rewritten_bytes += part.end - part.start;
                 old.resize(data.len(), 0);
                 let within = (part.start - offset) as usize..(part.end - offset) as usize;
                 file.read_exact_at(&mut old[within], part.start)?;
             }
             let (written, rest) = data.split_at(file.write_at(data, offset)?);
             checksums.add(offset, &old, written);
+            self.count_disk((written.len() as u64).saturating_sub(rewritten_bytes));
             (offset, data) = (offset + written.len() as u64, rest);
             self.len.fetch_max(offset, SeqCst);
         }
@@ -301,6 +315,7 @@ impl Spool {
 impl Drop for Spool {
     fn drop(&mut self) {
         self.folder.unregister(self.name);
+        self.folder.spooled_bytes.fetch_sub(*self.disk_bytes.get_mut(), SeqCst);
         if *self.retained.get_mut() > 0 || !self.folder.may_delete() {
             return;
         }

@@ -13,7 +13,7 @@ use rushes_format::{BlockId, FileRef, Sealer, StudioSecret, VerifiedBlock};
 use tempfile::TempDir;
 
 use crate::stored::StoredFiles;
-use crate::{BlockSink, BlockSource, Piece, Snapshot, Spooling, Staging};
+use crate::{BlockSink, BlockSource, Draft, Piece, Snapshot, Spooling, Staging};
 
 const MIB: u64 = 1 << 20;
 const PIECE_BYTES: usize = 400_000;
@@ -44,6 +44,13 @@ impl BlockSink for Store {
 impl Store {
     async fn seal(&self, snapshot: &Snapshot) -> FileRef {
         snapshot.seal(&sealer(), self, &mut self.clone()).await.unwrap()
+    }
+
+    /// Returns whether there was anything to free.
+    async fn free(&self, draft: &Draft) -> bool {
+        let Some(part) = draft.oldest_part() else { return false };
+        draft.take_from_store(&part, self.seal(&part).await).unwrap();
+        true
     }
 
     async fn bytes(&self, pieces: io::Result<Vec<Piece>>) -> Vec<u8> {
@@ -117,12 +124,23 @@ fn window(model: &[u8], offset: u64, len: u64) -> std::ops::Range<usize> {
     (offset as usize).min(model.len())..((offset + len) as usize).min(model.len())
 }
 
-async fn check_random_edits(seed: u64) {
+async fn check_random_edits(seed: u64, is_short_of_disk: bool) {
     let rng = &mut StdRng::seed_from_u64(seed);
     let ((folder, staging), store) = (started(), Store::default());
     let mut saves = vec![(Snapshot::default(), Vec::new())];
     let (mut draft, mut model) = (staging.draft(0, &saves[0].0), Vec::new());
+    let mut freeing = None;
     for step in 1..60 {
+        // Whatever a program does can come between the two halves of freeing.
+        if is_short_of_disk && rng.random() {
+            staging.limit_spools(size(rng));
+            match freeing.take() {
+                None => freeing = draft.oldest_part().map(|part| (draft.clone(), part)),
+                Some((draft, part)) => {
+                    draft.take_from_store(&part, store.seal(&part).await).unwrap()
+                }
+            }
+        }
         let (offset, len) = (size(rng), size(rng));
         let (earlier, earlier_model) = saves[rng.random_range(0..saves.len())].clone();
         match rng.random_range(0..14) {
@@ -190,7 +208,45 @@ async fn check_random_edits(seed: u64) {
 #[tokio::test]
 async fn drafts_snapshots_records_and_sealed_files_all_match_a_plain_vector() {
     for seed in 0..40 {
-        check_random_edits(seed).await;
+        check_random_edits(seed, false).await;
+    }
+}
+
+#[tokio::test]
+async fn so_they_do_while_their_disk_is_being_freed() {
+    for seed in 0..40 {
+        check_random_edits(seed, true).await;
+    }
+}
+
+#[tokio::test]
+async fn s14_a_long_write_takes_a_window_of_disk_and_sends_its_bytes_about_once() {
+    for (seed, seals_early) in [(0, true), (1, true), (2, false)] {
+        let rng = &mut StdRng::seed_from_u64(seed);
+        let ((folder, staging), mut store) = (started(), Store::default());
+        let mut content = if seed == 0 { noise(rng, 32 * MIB) } else { movie(rng) };
+        staging.limit_spools(4 * MIB);
+        let draft = staging.draft(1, &Snapshot::default());
+        for piece in content.chunks(PIECE_BYTES) {
+            draft.write(draft.len(), piece).unwrap();
+            if seals_early {
+                draft.seal_settled(draft.revision(), &sealer(), &mut store).await.unwrap();
+            }
+            while staging.spooled_bytes() > 10 * MIB {
+                assert!(store.free(&draft).await, "seed {seed}");
+            }
+        }
+        draft.write(8, b"size").unwrap();
+        overwrite(&mut content, 8, b"size");
+        let saved = Snapshot::stored(store.seal(&draft.snapshot().unwrap()).await);
+        let (added, fetched) = store.traffic();
+        let allowance = content.len() as u64 / 8;
+        assert!(added < content.len() as u64 + allowance, "seed {seed}: {added} added");
+        assert!(fetched < allowance, "seed {seed}: {fetched} fetched");
+        let recovered = Staging::open(folder.path()).unwrap().recover(1).unwrap().unwrap();
+        for form in [saved, recovered.snapshot().unwrap()] {
+            assert!(store.content(&form).await == content, "seed {seed}");
+        }
     }
 }
 

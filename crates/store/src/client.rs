@@ -19,7 +19,7 @@ use tokio_util::task::AbortOnDropHandle;
 use crate::Hindrance;
 use crate::connections::Connections;
 use crate::line::Line;
-use crate::protocol::{MAX_IDS, Referral, Request, Response, Rigour};
+use crate::protocol::{MAX_IDS, Referral, Request, Response, Rigour, SurveyId};
 use crate::reach::{Choice, Reach, Stores};
 use crate::unfinished::Unfinished;
 use transfers::{pull, put};
@@ -273,27 +273,48 @@ impl StoreClient {
 
     /// A receipt, if the store finds every block of the file in its bucket now.
     pub async fn receipt(&self, root: BlockId) -> Result<Walked, StoreError> {
-        self.walk(root, Rigour::Present, Duration::ZERO).await
+        self.receipt_over(root, None).await
     }
 
-    /// As [`Self::receipt`], but it waits out an outage as the uploads before it did.
+    /// As [`Self::receipt`], but what is also under `base` is not looked for.
+    pub async fn receipt_over(
+        &self,
+        root: BlockId,
+        base: Option<BlockId>,
+    ) -> Result<Walked, StoreError> {
+        self.walk(root, base.map_or(Rigour::Present, Rigour::BroughtTo), None, Duration::ZERO).await
+    }
+
+    /// As [`Self::receipt_over`], but it waits out an outage as the uploads before it did.
     /// Their last answers can arrive before the news that the outage is over.
-    pub async fn receipt_of_upload(&self, root: BlockId) -> Result<Walked, StoreError> {
-        self.walk(root, Rigour::Present, UPLOAD_PATIENCE).await
+    pub async fn receipt_of_upload(
+        &self,
+        root: BlockId,
+        base: Option<BlockId>,
+    ) -> Result<Walked, StoreError> {
+        self.walk(root, base.map_or(Rigour::Present, Rigour::BroughtTo), None, UPLOAD_PATIENCE)
+            .await
     }
 
-    /// Like [`Self::receipt`], but the store reads and hashes every block.
-    pub async fn verify(&self, root: BlockId) -> Result<Walked, StoreError> {
-        self.walk(root, Rigour::Sound, Duration::ZERO).await
+    /// As [`Self::receipt`], for one of many files that share blocks.
+    pub async fn receipt_in(&self, survey: SurveyId, root: BlockId) -> Result<Walked, StoreError> {
+        self.walk(root, Rigour::Present, Some(survey), Duration::ZERO).await
+    }
+
+    /// Like [`Self::receipt_in`], but the store reads and hashes every block.
+    pub async fn verify(&self, survey: SurveyId, root: BlockId) -> Result<Walked, StoreError> {
+        self.walk(root, Rigour::Sound, Some(survey), Duration::ZERO).await
     }
 
     async fn walk(
         &self,
         root: BlockId,
         rigour: Rigour,
+        survey: Option<SurveyId>,
         patience: Duration,
     ) -> Result<Walked, StoreError> {
-        self.ask_within(patience, || Request::Walk { root, rigour }, Bytes::new(), walked).await
+        let request = || Request::Walk { root, rigour, survey };
+        self.ask_within(patience, request, Bytes::new(), walked).await
     }
 
     /// Waits until readers want blocks that the store lacks, and lists them, most urgent first.

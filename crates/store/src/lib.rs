@@ -28,7 +28,9 @@ pub use bucket::{
 pub use client::{Pulled, StoreClient, StoreError, Walked};
 pub use hindrance::{Hindrance, HindranceKind};
 pub use meter::{Carried, Meter, Usage};
+pub use protocol::SurveyId;
 pub use protocol::{LogSurvey, Logged, MAX_IDS, MAX_OBJECT_BYTES, MAX_SEGMENT_BYTES, Referral};
 pub use reach::Reach;
 pub use server::serve;
 pub use siblings::Siblings;
+pub use walk::{Brought, archiving_delay, brought};

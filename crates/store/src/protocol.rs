@@ -27,6 +27,10 @@ impl Protocol for Store {
 /// Chosen by the caller, so that later messages can name a transfer in progress.
 pub type TransferId = u64;
 
+/// Drawn by the caller. Walks that name the same one share their work: what one has found, the others
+/// do not look for. So draw it no earlier than the moment that their answers must be true of.
+pub type SurveyId = u64;
+
 #[derive(Serialize, Deserialize)]
 pub enum Request {
     /// Answered by `Piece`s, as the office's uplink has room for them, or at any point by `SentTo`.
@@ -74,6 +78,8 @@ pub enum Request {
     Walk {
         root: BlockId,
         rigour: Rigour,
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        survey: Option<SurveyId>,
     },
     /// Answered by `Blocks` when readers are waiting for any, most urgent first.
     Wanted,
@@ -139,6 +145,8 @@ pub struct LogSurvey {
 /// Which blocks of a file the store looks at before it gives a receipt.
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Rigour {
+    /// It finds those that are not also under this root.
+    BroughtTo(BlockId),
     /// It finds every one in the bucket.
     Present,
     /// It reads and hashes every one.

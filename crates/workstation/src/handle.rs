@@ -13,6 +13,7 @@ use rushes_staging::{Draft, Snapshot, Spooling};
 
 use crate::journal::Claim;
 use crate::neighbours::SmallRead;
+use crate::publish::{freeing, window};
 use crate::{Invalidations, Parts, ask, space};
 
 /// A running workstation. Cheap to clone, and usable from any thread.
@@ -102,6 +103,19 @@ impl Workstation {
                 draft.spool_held();
             }
         })
+    }
+
+    /// What a write must wait for, if the disk is short and the queue is draining.
+    pub fn room_for(&self, draft: &Draft, len: u64) -> Option<impl Future<Output = ()> + use<>> {
+        window::must_wait(&self.0, draft, len).then(|| {
+            let (parts, draft) = (self.0.clone(), draft.clone());
+            async move { window::wait(&parts, &draft).await }
+        })
+    }
+
+    /// For a `close`: whether bytes that the draft no longer has on this disk are known to be lost.
+    pub async fn has_lost_freed_bytes(&self, draft: &Draft) -> bool {
+        freeing::has_lost_any(&self.0, draft).await
     }
 
     /// Call it in the [`Self::with_drive`] that gave the content: staged bytes go once committed,

@@ -76,10 +76,7 @@ async fn renew(parts: &Arc<Parts>, epoch: Time) -> Result<()> {
     };
     refresh_folders(parts).await?;
     let mut shown = parts.shown_versions.0.lock().await;
-    let owner = parts.clone();
-    // A content can pass between a handle, a draft and the queue while they are looked through.
-    let twice = move || anyhow::Ok(&roots_in_use(&owner)? | &roots_in_use(&owner)?);
-    let mut roots = tokio::task::spawn_blocking(twice).await??;
+    let mut roots = roots_in_use(parts).await?;
     roots.extend(shown.iter().map(|(_, root)| *root));
     // A crash must not bring back a listing, or a save, from before all this.
     parts.local.journal.durable(parts.local.journal.mark()).await;
@@ -103,7 +100,13 @@ async fn refresh_folders(parts: &Parts) -> Result<()> {
     Ok(())
 }
 
-fn roots_in_use(parts: &Parts) -> Result<BTreeSet<BlockId>> {
+pub(crate) async fn roots_in_use(parts: &Arc<Parts>) -> Result<BTreeSet<BlockId>> {
+    let parts = parts.clone();
+    // A content can pass between a handle, a draft and the queue while they are looked through.
+    tokio::task::spawn_blocking(move || Ok(&find_roots(&parts)? | &find_roots(&parts)?)).await?
+}
+
+fn find_roots(parts: &Parts) -> Result<BTreeSet<BlockId>> {
     let (mut roots, staged) =
         (BTreeSet::from_iter(parts.readers.open_roots()), &parts.local.staged);
     for open in staged.open_drafts() {

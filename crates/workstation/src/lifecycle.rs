@@ -102,6 +102,7 @@ impl Workstation {
         parts.spawn(submit::run(parts.clone()));
         parts.spawn(follow::watch_enrolment(parts.clone()));
         parts.spawn(publish::early::run(parts.clone()));
+        parts.spawn(publish::freeing::run(parts.clone()));
         parts.spawn(publish::blockless::run(parts.clone()));
         parts.spawn(crate::holds::run(parts.clone()));
         parts.spawn(archive::run(parts.clone()));

@@ -128,6 +128,11 @@ async fn send(
     let deliver = |part: &[Submission], answered: Answered<Vec<Outcome>>| {
         metrics::counter!("rushes_operations_submitted_total").increment(part.len() as u64);
         following.expect(answered.position);
+        for (submission, outcome) in part.iter().zip(&answered.value) {
+            if matches!(outcome, Outcome::Held(rushes_ledger::Hold::NoReceipt)) {
+                crate::publish::archive::note_refused(&parts, submission);
+            }
+        }
         let outcomes = ids(part).zip(answered.value);
         local.with_drive(|drive, now| match drive.losses() == losses {
             true => drive.handle_outcomes(now, answered.position, outcomes),

@@ -82,6 +82,9 @@ enum Task {
         /// From the top of the drive
         #[arg(value_parser = parse_drive_path, default_value = "/")]
         path: DrivePath,
+        /// Go on from where the last verify of this path was stopped
+        #[arg(long)]
+        resume: bool,
     },
 }
 
@@ -106,7 +109,9 @@ impl Admin {
             Task::Retain(retain) => retain.run(&session.await?, output).await,
             Task::Collect(collect) => collect.run(&session.await?, output).await,
             Task::LetGo { machine } => retention::give_up(&session.await?, &machine).await,
-            Task::Verify { path } => verify::run(&session.await?, &path, output).await,
+            Task::Verify { path, resume } => {
+                verify::run(&session.await?, &path, resume, output).await
+            }
         }
     }
 }

@@ -1,28 +1,31 @@
 //! `rushes admin verify`: the store reads and hashes every block of every version, those of
-//! conflicts' sides and of deleted files included.
+//! conflicts' sides and of deleted files included. Blocks that versions share are read once.
 
+use std::fs;
+use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use bytesize::ByteSize;
 use futures::{StreamExt, TryStreamExt, stream};
 use indicatif::ProgressBar;
-use rushes_format::FileRef;
+use rushes_format::{FileRef, codec};
 use rushes_ledger::{Answer, Cursor, DrivePath, FileId, Located, Query, Time, Version};
-use rushes_store::{Hindrance, StoreClient, StoreError, Walked};
+use rushes_store::{Hindrance, StoreClient, StoreError, SurveyId, Walked};
 use rushes_terminal::{inert, print_json, say};
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 
 use super::output::Output;
 use crate::session::Session;
 
+const BOOKMARK_FILE: &str = "verify-bookmark";
 const FILES_AT_ONCE: usize = 8;
 const MAX_LISTED_FAULTS: usize = 1000;
 /// An office whose holders have sent nothing for this long may not hold the version at all.
 const MAX_ARCHIVING_TIME: Duration = Duration::from_hours(24);
 
-#[derive(Default, Serialize)]
+#[derive(Default, Serialize, Deserialize)]
 struct Findings {
     versions: u64,
     bytes: u64,
@@ -36,7 +39,7 @@ struct Findings {
     obstacles: Vec<Obstacle>,
 }
 
-#[derive(Serialize)]
+#[derive(Serialize, Deserialize)]
 struct Obstacle {
     path: String,
     version: u64,
@@ -44,7 +47,7 @@ struct Obstacle {
     hindrance: Hindrance,
 }
 
-#[derive(Serialize)]
+#[derive(Serialize, Deserialize)]
 struct Fault {
     path: String,
     version: u64,
@@ -52,53 +55,98 @@ struct Fault {
     blocks: Vec<String>,
 }
 
+/// What is left to do. It is kept in the data folder after each page of files, until the end.
+#[derive(Serialize, Deserialize)]
+struct Bookmark {
+    path: DrivePath,
+    survey: SurveyId,
+    /// The last is next.
+    listings: Vec<Query>,
+    findings: Findings,
+}
+
 struct Verifier<'a> {
     session: &'a Session,
     store: StoreClient,
     progress: ProgressBar,
-    findings: Findings,
+    bookmark: Bookmark,
+    bookmark_file: PathBuf,
 }
 
-pub async fn run(session: &Session, path: &DrivePath, output: Output) -> Result<()> {
+pub async fn run(session: &Session, path: &DrivePath, resumes: bool, output: Output) -> Result<()> {
     let (_stores, addresses) = watch::channel(session.hub.roster().borrow().store_addresses());
     ensure!(!addresses.borrow().is_empty(), "the studio has no store; see `rushes invite --role`");
     let store = StoreClient::start(session.enrolment.identity()?, addresses);
     let progress = ProgressBar::new_spinner();
     progress.enable_steady_tick(Duration::from_millis(200));
-    let mut verifier = Verifier { session, store, progress, findings: Findings::default() };
-
-    let mut folders = vec![FileId::ROOT];
-    if !path.0.is_empty() {
-        let asked = session.hub.query_pages(usize::MAX, |_| Query::Occupants(path.clone())).await;
-        let all: Vec<Located> = asked.with_context(|| format!("cannot find {path}"))?;
-        folders = all.iter().filter(|it| it.entry.is_folder()).map(|it| it.entry.id).collect();
-        verifier.check_files(all).await?;
+    let bookmark_file = session.enrolment.folder.join(BOOKMARK_FILE);
+    let (survey, listings, findings) = (rand::random(), Vec::new(), Findings::default());
+    let bookmark = Bookmark { path: path.clone(), survey, listings, findings };
+    let mut verifier = Verifier { session, store, progress, bookmark, bookmark_file };
+    if resumes {
+        verifier.resume()?;
+    } else {
+        verifier.begin().await?;
     }
-    for under in folders {
-        verifier.check_pages(|from| Query::Tree { under, from }).await?;
-        verifier.check_pages(|from| Query::Trash { under, from }).await?;
-    }
+    verifier.check_listings().await?;
     verifier.progress.finish_and_clear();
-    verifier.findings.sort();
-    verifier.findings.report(output)
+    verifier.bookmark.findings.sort();
+    verifier.bookmark.findings.report(output)
 }
 
 impl Verifier<'_> {
-    async fn check_pages(&mut self, query: impl Fn(Cursor) -> Query) -> Result<()> {
-        let mut next = Some(Cursor::default());
-        while let Some(from) = next.take() {
-            if let Answer::Files(page) = self.session.query(query(from)).await? {
-                self.check_files(page.items).await?;
-                next = page.next;
+    async fn begin(&mut self) -> Result<()> {
+        let (path, mut folders) = (self.bookmark.path.clone(), vec![FileId::ROOT]);
+        if !path.0.is_empty() {
+            let asked =
+                self.session.hub.query_pages(usize::MAX, |_| Query::Occupants(path.clone()));
+            let all: Vec<Located> = asked.await.with_context(|| format!("cannot find {path}"))?;
+            folders = all.iter().filter(|it| it.entry.is_folder()).map(|it| it.entry.id).collect();
+            self.check_files(all).await?;
+        }
+        let from = Cursor::default;
+        let both =
+            |under| [Query::Trash { under, from: from() }, Query::Tree { under, from: from() }];
+        self.bookmark.listings = folders.into_iter().flat_map(both).collect();
+        Ok(())
+    }
+
+    fn resume(&mut self) -> Result<()> {
+        let (path, bytes) =
+            (&self.bookmark.path, fs::read(&self.bookmark_file).unwrap_or_default());
+        let found = codec::decode(&bytes).ok().filter(|it: &Bookmark| it.path == *path);
+        self.bookmark = found.with_context(|| {
+            format!("no verify of {path} was left unfinished here; run it without --resume")
+        })?;
+        Ok(())
+    }
+
+    async fn check_listings(&mut self) -> Result<()> {
+        while let Some(mut listing) = self.bookmark.listings.last().cloned() {
+            // A folder that cannot be written must not stop the check itself.
+            let next_file = self.bookmark_file.with_extension("next");
+            let written = fs::write(&next_file, codec::encode(&self.bookmark));
+            let _ = written.and_then(|()| fs::rename(next_file, &self.bookmark_file));
+
+            self.bookmark.listings.pop();
+            let Answer::Files(page) = self.session.query(listing.clone()).await? else { continue };
+            self.check_files(page.items).await?;
+            if let Some(next) = page.next
+                && let Query::Tree { from, .. } | Query::Trash { from, .. } = &mut listing
+            {
+                *from = next;
+                self.bookmark.listings.push(listing);
             }
         }
+        let _ = fs::remove_file(&self.bookmark_file);
         Ok(())
     }
 
     async fn check_files(&mut self, files: Vec<Located>) -> Result<()> {
-        let Self { session, store, progress, findings } = self;
+        let Self { session, store, progress, bookmark: Bookmark { survey, findings, .. }, .. } =
+            self;
         let files = files.into_iter().filter(|file| !file.entry.is_folder());
-        let checks = stream::iter(files).map(|file| check_file(session, store, file));
+        let checks = stream::iter(files).map(|file| check_file(session, store, *survey, file));
         let mut checks = checks.buffer_unordered(FILES_AT_ONCE);
         while let Some(found) = checks.try_next().await? {
             findings.absorb(found);
@@ -108,7 +156,12 @@ impl Verifier<'_> {
     }
 }
 
-async fn check_file(session: &Session, store: &StoreClient, file: Located) -> Result<Findings> {
+async fn check_file(
+    session: &Session,
+    store: &StoreClient,
+    survey: SurveyId,
+    file: Located,
+) -> Result<Findings> {
     let history = |from| Query::History { file: file.entry.id, from };
     let mut findings = Findings::default();
     for version in session.hub.query_pages::<Version>(usize::MAX, history).await? {
@@ -122,7 +175,7 @@ async fn check_file(session: &Session, store: &StoreClient, file: Located) -> Re
         let is_unarchived =
             session.query(Query::UnarchivedAmong(vec![root])).await? != Answer::Roots(Vec::new());
         let age = Time::from(jiff::Timestamp::now()).since(version.committed);
-        let walked = match store.verify(root).await {
+        let walked = match store.verify(survey, root).await {
             Ok(walked) => walked,
             Err(StoreError::Hindered(hindrance)) => {
                 findings.unchecked += 1;

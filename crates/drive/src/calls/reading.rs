@@ -99,6 +99,11 @@ impl Drive {
         self.drafts.all.get(&draft).map(|draft| &draft.attributes)
     }
 
+    /// Whether the draft is of a file that never leaves this workstation.
+    pub fn is_local_draft(&self, draft: DraftId) -> bool {
+        self.drafts.all.get(&draft).is_some_and(|draft| draft.is_local)
+    }
+
     /// The ctime of a draft that has unsaved changes. Its file's is still that of the last save.
     pub fn draft_changed_ns(&self, draft: DraftId) -> Option<i64> {
         self.drafts.all.get(&draft).filter(|draft| draft.dirty).map(|draft| draft.live.changed_ns)

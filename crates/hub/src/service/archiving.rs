@@ -1,12 +1,13 @@
 //! Noticing that a version has reached the store. Its author usually says so first, but it may
 //! have been switched off while its office finished the upload.
 
-use std::time::Duration;
+use std::collections::BTreeSet;
+use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::Result;
 use futures::{StreamExt, TryStreamExt, stream};
-use rushes_ledger::{self as ledger, Answer, Cursor, Query};
-use rushes_store::{StoreClient, StoreError, Walked};
+use rushes_ledger::{self as ledger, Answer, Cursor, Query, Time, Unarchived};
+use rushes_store::{StoreClient, StoreError, Walked, archiving_delay};
 use rushes_wire::Identity;
 use tokio::sync::watch;
 
@@ -35,7 +36,13 @@ impl Service {
         let view = self.replica.view()?;
         let answer = self.read(&view, move |view| ledger::query(view, &asker, &query)).await??;
         drop(view);
-        let Answer::Unarchived(page) = answer else { unreachable!("answered with {answer:?}") };
+        let Answer::Unarchived(mut page) = answer else { unreachable!("answered with {answer:?}") };
+        // Its author goes first. A file's other versions then add little.
+        let now = Time(UNIX_EPOCH.elapsed()?.as_millis() as u64);
+        let is_due = |it: &&Unarchived| now.since(it.committed) > 2 * archiving_delay(it.size);
+        let quick = page.items.iter().filter(|it| it.is_quick);
+        let due_files = BTreeSet::from_iter(quick.filter(is_due).map(|it| it.file));
+        page.items.retain(|it| !it.is_quick || due_files.contains(&it.file));
         if page.items.is_empty() {
             return Ok(page.next);
         }
@@ -43,8 +50,9 @@ impl Service {
         let roster = self.directory.beacon().borrow().roster_for(identity.peer());
         let (_addresses, addresses) = watch::channel(roster.store_addresses());
         let store = &StoreClient::start(identity.clone(), addresses);
+        let survey = rand::random();
         let walks = stream::iter(page.items).map(|version| async move {
-            Ok::<_, StoreError>(match store.receipt(version.root).await? {
+            Ok::<_, StoreError>(match store.receipt_in(survey, version.root).await? {
                 Walked::Whole(receipt) => Some((version.root, receipt)),
                 Walked::Missing(_) => None,
             })

@@ -26,9 +26,10 @@ impl<T: TablesMut> Step<'_, T> {
         receipt: Option<&'r Receipt>,
     ) -> Result<Option<&'r Receipt>, Hold> {
         let receipt = receipt.filter(|receipt| self.is_sound(caller, receipt));
-        let receipt = receipt.filter(|receipt| match receipt {
-            Receipt::Quick { base, .. } => self.has_unexpired(site, put, *base),
-            _ => true,
+        let receipt = receipt.filter(|receipt| {
+            receipt.base().is_none_or(|base| {
+                self.has_unexpired(site, put, base) && !self.is_anothers_to_archive(caller, base)
+            })
         });
         match receipt {
             _ if put.content.blocks().is_none() => Ok(None),
@@ -51,6 +52,12 @@ impl<T: TablesMut> Step<'_, T> {
             let blocks = it.content.and_then(|content| content.blocks());
             it.expired.is_none() && blocks.is_some_and(|blocks| blocks.root == root)
         })
+    }
+
+    /// The store may then lack blocks that the caller could never send.
+    fn is_anothers_to_archive(&self, caller: &Caller, root: BlockId) -> bool {
+        let row = self.tables.row::<Unarchived>(&keys::unarchived(root));
+        row.is_some_and(|it| !it.holders.is_empty() && it.author.machine != caller.author.machine)
     }
 
     pub(super) fn is_sound(&self, caller: &Caller, receipt: &Receipt) -> bool {
@@ -105,6 +112,7 @@ impl<T: TablesMut> Step<'_, T> {
             author: caller.author.clone(),
             office: caller.office.clone(),
             holders,
+            is_quick: receipt.base().is_some(),
             committed: self.now(),
         };
         self.tables.put_row(&key, &row);

@@ -135,7 +135,8 @@ pub struct WarmOrder {
     pub ordered: Time,
 }
 
-/// Content that was committed on an office receipt, and that the store has not confirmed yet.
+/// Content that was committed on an office receipt or a quick one, and that the store has yet to
+/// confirm whole.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Unarchived {
     pub root: BlockId,
@@ -145,6 +146,9 @@ pub struct Unarchived {
     pub office: Option<String>,
     pub holders: Vec<Holder>,
     pub committed: Time,
+    /// Its receipt passed over what it inherits.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_quick: bool,
 }
 
 /// Something that one person must be told.

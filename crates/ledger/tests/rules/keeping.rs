@@ -211,7 +211,8 @@ fn g2_the_bar_voids_every_kind_of_receipt() {
     studio.step(round, RoundStep::Bar);
     let holder =
         |id| rushes_format::Holder { machine: MachineId(id), disk: rushes_format::DiskId(id) };
-    let office = |epoch| Receipt::Office { holders: [3, 4, 5].map(holder).into(), epoch };
+    let office =
+        |epoch| Receipt::Office { holders: [3, 4, 5].map(holder).into(), epoch, base: None };
     let quick = Receipt::Quick { epoch: 0, base: BlockId([1; 32]), proof: [0; 32] };
     let mut save = studio.submission(save_of(&v1, 2));
     for receipt in [RECEIPT, office(0), quick] {

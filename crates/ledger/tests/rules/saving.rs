@@ -74,7 +74,7 @@ fn an_office_receipt_needs_three_other_machines_and_is_marked_until_archived() {
     let mut save = studio.submission(save_of(&v1, 2));
     let mut send = |machines: [u64; 3]| {
         let holders = machines.map(|id| Holder { machine: MachineId(id), disk: DiskId(0) }).into();
-        save.receipt = Some(Receipt::Office { holders, epoch: 0 });
+        save.receipt = Some(Receipt::Office { holders, epoch: 0, base: None });
         studio.resend(A, &save)
     };
     for too_few in [[1, 2, 3], [2, 2, 3], [2, 3, 99]] {

@@ -14,7 +14,8 @@ fn scenario() -> (Studio, Command) {
     attributed.attributes.xattrs.insert(ByteBuf::from("user.x"), ByteBuf::from("y"));
     let holder =
         |id| rushes_format::Holder { machine: MachineId(id), disk: rushes_format::DiskId(id) };
-    let receipt = Some(Receipt::Office { holders: [3, 4, 5].map(holder).into(), epoch: 0 });
+    let receipt =
+        Some(Receipt::Office { holders: [3, 4, 5].map(holder).into(), epoch: 0, base: None });
     let submission = Submission { receipt, ..studio.submission(attributed) };
     studio.submit(B, &[submission]);
     let file = studio.conflict(A, save_of(&v1, 3));

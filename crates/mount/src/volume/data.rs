@@ -70,6 +70,16 @@ impl Volume {
         Ok(parts)
     }
 
+    /// What a write must wait for first, if anything.
+    pub fn room_for(
+        &self,
+        handle: FileHandle,
+        len: u32,
+    ) -> Option<impl Future<Output = ()> + use<>> {
+        let handle = self.handle(handle).ok()?;
+        self.workstation.room_for(&handle.writer.as_ref()?.draft.bytes, len.into())
+    }
+
     /// No `offset` appends. No `sender` is the kernel, writing mapped pages back. Once the program
     /// has its answer, the caller must run what this returns.
     pub fn write(

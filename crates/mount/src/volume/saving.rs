@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
 use fuser::{Errno, FileHandle, INodeNo, LockOwner};
-use rushes_drive::{Drive, Ending, HandleId, NodeId, Now, SnapshotTicket};
+use rushes_drive::{Drive, Ending, HandleId, Hold, NodeId, Now, SnapshotTicket};
 
 use super::locks::Unlocking;
 use super::{Handle, Locked, Volume, Writer};
@@ -65,7 +65,12 @@ impl Volume {
         if flush.ending == Ending::Disconnected {
             saved = saved.and(self.require_whole(writer));
         }
-        (saved.and(self.durable().await), killed)
+        saved = saved.and(self.durable().await);
+        let is_last = flush.process == writer.opener.process && flush.hold != Hold::Descriptor;
+        if is_last && !killed && self.workstation.has_lost_freed_bytes(&writer.draft.bytes).await {
+            saved = Err(Errno::EIO);
+        }
+        (saved, killed)
     }
 
     /// An exit closes descriptors by number, so it may end an `fcntl` lock on `node` before it closes

@@ -1,5 +1,7 @@
 //! A workstation that has run out of disk or of descriptors.
 
+mod window;
+
 use std::fs::{self, File};
 use std::io::Write;
 use std::path::PathBuf;

@@ -279,7 +279,7 @@ impl Desk<'_> {
 
 fn word_of_office(epoch: u64) -> Receipt {
     let holders = DESKS.map(|machine| Holder { machine, disk: DiskId(machine.0) });
-    Receipt::Office { holders: holders.into(), epoch }
+    Receipt::Office { holders: holders.into(), epoch, base: None }
 }
 
 /// The holders' part, for one block.

@@ -1,8 +1,10 @@
 //! A file being written.
 //!
 //! Writes go to the draft's top spool, in place. Once a snapshot refers to that spool, a write
-//! over those bytes starts a new one instead, so a snapshot never copies a large file.
+//! over those bytes starts a new one instead, so a snapshot never copies a large file. So does a
+//! long stream of writes, so that its disk can be given back a part at a time.
 
+mod freeing;
 mod writing;
 
 use std::collections::{BTreeMap, VecDeque};
@@ -52,6 +54,7 @@ struct Shared {
 struct State {
     extents: Extents,
     revision: u64,
+    written_bytes: u64,
     /// Writes that are in `extents`, and as yet in no spool and no log. Oldest first.
     held: VecDeque<(u64, Bytes)>,
     /// A caller has been asked to spool them, and no snapshot has taken them since.
@@ -104,6 +107,11 @@ impl Draft {
     /// Zero until the first change, and greater after each.
     pub fn revision(&self) -> u64 {
         self.0.state.lock().revision
+    }
+
+    /// The length of all its writes together.
+    pub fn written_bytes(&self) -> u64 {
+        self.0.state.lock().written_bytes
     }
 
     /// Up to `len` bytes from `offset`; fewer only at the end of the file.
@@ -267,8 +275,8 @@ impl Draft {
 
     fn log(&self, state: &mut State, change: Change) -> io::Result<()> {
         state.is_plain = false;
-        state.log.take_if(|log| log.is_overgrown());
         let log = match &mut state.log {
+            Some(log) if log.is_overgrown() => log.rewrite(&state.extents, state.revision)?,
             Some(log) => log,
             none => {
                 let Shared { folder, id, .. } = &*self.0;

@@ -55,6 +55,10 @@ pub(super) struct Top {
     frozen_below: u64,
     /// The disk has set space aside for these bytes.
     reserved: Range<u64>,
+    /// Of writes that were long or followed on. Scattered rewrites must stay in place, or each spool
+    /// would linger for its last few bytes.
+    streamed_bytes: u64,
+    last_write_end: u64,
 }
 
 impl Draft {
@@ -175,6 +179,7 @@ impl Draft {
         // which is the revision that recovery gives it.
         let grown_by = range.end.saturating_sub(state.extents.len());
         state.revision += grown_by.max(1);
+        state.written_bytes += range.end - range.start;
         self.0.memo.note_write(range, state.revision);
         Ok(())
     }
@@ -206,7 +211,9 @@ impl Draft {
     }
 
     fn top_for(&self, state: &mut State, offset: u64) -> io::Result<Top> {
-        if let Some(top) = state.top.as_ref().filter(|top| offset >= top.frozen_below) {
+        if let Some(top) = state.top.as_ref().filter(|top| offset >= top.frozen_below)
+            && (top.streamed_bytes < top.spool.limit_bytes() || top.reserved.contains(&offset))
+        {
             return Ok(top.clone());
         }
         // Recovery takes a layer 0 with no log for the whole content, so only a plain draft has one.
@@ -215,7 +222,9 @@ impl Draft {
         state.is_plain &= layer == 0;
         state.next_layer = layer + 1;
         state.leave_top();
-        Ok(state.top.insert(Top { spool, file, frozen_below: 0, reserved: 0..0 }).clone())
+        let (frozen_below, reserved, streamed_bytes, last_write_end) = Default::default();
+        let top = Top { spool, file, frozen_below, reserved, streamed_bytes, last_write_end };
+        Ok(state.top.insert(top).clone())
     }
 
     fn note_spooled(
@@ -226,6 +235,10 @@ impl Draft {
     ) -> io::Result<()> {
         let top = state.top.as_mut().expect("only the holder of the turn replaces it");
         top.reserved = reserved;
+        let follows_on = std::mem::replace(&mut top.last_write_end, range.end) == range.start;
+        if follows_on || range.end - range.start >= MIN_STREAMED_BYTES as u64 {
+            top.streamed_bytes += range.end - range.start;
+        }
         let source = Source::Spooled { spool: top.spool.clone(), offset: range.start };
         let extent = Extent { start: range.start, len: range.end - range.start, source };
         if !state.is_plain {
@@ -243,7 +256,8 @@ impl Top {
         self.spool.write(&self.file, offset, data)?;
         let min_bytes = if offset == 0 { MIN_FIRST_STREAMED_BYTES } else { MIN_STREAMED_BYTES };
         let is_stream = is_append && data.len() >= min_bytes;
-        let needs_more = self.reserved.end < end + RESERVED_BYTES * 3 / 4;
+        let needs_more = self.reserved.end < end + RESERVED_BYTES * 3 / 4
+            && self.streamed_bytes + RESERVED_BYTES < self.spool.limit_bytes();
         let reserve = || fallocate(&*self.file, FallocateFlags::KEEP_SIZE, end, RESERVED_BYTES);
         let can_spare = || rushes_disk::may_have_room(&self.file, 2 * RESERVED_BYTES);
         Ok(match is_stream && needs_more && can_spare() && reserve().is_ok() {

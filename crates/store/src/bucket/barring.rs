@@ -58,6 +58,11 @@ impl Bucket {
         }
     }
 
+    /// What was found under an earlier list than this no longer counts.
+    pub(crate) fn list_in_use(&self) -> u64 {
+        self.objects.barring.known().number
+    }
+
     /// Fails unless what another request has just stored still counts.
     pub(crate) async fn confirm_stored(&self, id: BlockId) -> Result<()> {
         self.confirm().await?;

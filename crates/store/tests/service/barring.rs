@@ -25,7 +25,10 @@ impl Rig {
 
     async fn assert_whole(&self, file: FileRef, blocks: &[VerifiedBlock]) {
         assert!(matches!(self.client.receipt(file.root).await, Ok(Walked::Whole(_))));
-        assert!(matches!(self.client.verify(file.root).await, Ok(Walked::Whole(_))));
+        assert!(matches!(
+            self.client.verify(rand::random(), file.root).await,
+            Ok(Walked::Whole(_))
+        ));
         for block in blocks {
             assert_eq!(self.pull(block.id()).await.as_ref(), Ok(block));
         }
@@ -48,7 +51,10 @@ async fn g2_whatever_a_store_vouches_for_outlasts_the_deletion_of_every_barred_n
             1 => rig.put(&blocks).await,
             2 => assert_eq!(rig.client.missing(&ids).await, Ok(Vec::new())),
             3 => assert!(matches!(rig.client.receipt(file.root).await, Ok(Walked::Whole(_)))),
-            _ => assert!(matches!(rig.client.verify(file.root).await, Ok(Walked::Whole(_)))),
+            _ => assert!(matches!(
+                rig.client.verify(rand::random(), file.root).await,
+                Ok(Walked::Whole(_))
+            )),
         }
         rig.delete(&names(&blocks, list - 1));
         rig.assert_whole(file, &blocks).await;

@@ -46,7 +46,7 @@ async fn a_block_that_has_vanished_gets_no_receipt_and_is_asked_for() {
         fs::remove_file(rig.file_of(lost.id())).unwrap();
         let walked = match way {
             0 => rig.client.receipt(file.root).await,
-            1 => rig.client.receipt_of_upload(file.root).await,
+            1 => rig.client.receipt_of_upload(file.root, None).await,
             _ => rig.client.missing(&[lost.id()]).await.map(Walked::Missing),
         };
         assert!(matches!(&walked, Ok(Walked::Missing(ids)) if *ids == [lost.id()]), "{walked:?}");
@@ -63,11 +63,11 @@ async fn verify_asks_for_blocks_that_are_missing_or_unreadable_and_goes_on() {
     lost.iter().for_each(|id| fs::remove_file(rig.file_of(*id)).unwrap());
     // Reading it fails as reading a bad sector does.
     std::os::unix::fs::symlink(lost[1].to_string(), rig.file_of(lost[1])).unwrap();
-    let walked = rig.client.verify(file.root).await;
+    let walked = rig.client.verify(rand::random(), file.root).await;
     assert!(matches!(&walked, Ok(Walked::Missing(ids)) if *ids == lost), "{walked:?}");
     assert!(is_asked_for(&rig, lost[0]).await && is_asked_for(&rig, lost[1]).await);
     rig.put(&blocks[..2]).await;
-    assert!(matches!(rig.client.verify(file.root).await, Ok(Walked::Whole(_))));
+    assert!(matches!(rig.client.verify(rand::random(), file.root).await, Ok(Walked::Whole(_))));
 }
 
 #[tokio::test]
@@ -78,7 +78,7 @@ async fn a_block_that_a_reader_waits_for_is_asked_for_however_many_are_damaged()
         let verify = async |id| {
             fs::create_dir_all(rig.file_of(id).with_file_name("")).unwrap();
             fs::write(rig.file_of(id), "rot").unwrap();
-            rig.client.verify(id).await.unwrap();
+            rig.client.verify(rand::random(), id).await.unwrap();
         };
         futures::future::join_all(ids.map(verify)).await;
     }
@@ -146,7 +146,7 @@ async fn a_small_change_to_a_large_file_gets_no_receipt_over_a_lost_block() {
     futures::future::join_all(blocks.iter().map(store)).await;
     assert!(matches!(rig.client.receipt(file.root).await, Ok(Walked::Whole(_))));
     fs::remove_file(rig.file_of(blocks[100].id())).unwrap();
-    let walked = rig.client.receipt_of_upload(file.root).await.unwrap();
+    let walked = rig.client.receipt_of_upload(file.root, None).await.unwrap();
     assert!(matches!(walked, Walked::Missing(_)), "it vouches for a block that is gone");
 }
 

@@ -107,7 +107,7 @@ async fn saving_a_block_again_mends_damage_that_nobody_had_noticed() {
     rig.put(&blocks).await;
     std::fs::write(rig.file_of(blocks[0].id()), b"rot").unwrap();
     rig.put(&blocks).await;
-    assert!(matches!(rig.client.verify(file.root).await, Ok(Walked::Whole(_))));
+    assert!(matches!(rig.client.verify(rand::random(), file.root).await, Ok(Walked::Whole(_))));
 }
 
 #[tokio::test]

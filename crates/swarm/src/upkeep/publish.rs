@@ -200,20 +200,24 @@ impl Publication {
         }
     }
 
-    /// A receipt for every block under `root`, added here or not.
+    /// A receipt for every block under `root`, added here or not, apart from those under `base`.
     ///
     /// An office's receipt is only as good as it is fresh, so call this again before each attempt
     /// to commit. A new publication with nothing added will do.
-    pub async fn finish(&self, root: BlockId) -> Result<Receipt, PublishError> {
+    pub async fn finish(
+        &self,
+        root: BlockId,
+        base: Option<BlockId>,
+    ) -> Result<Receipt, PublishError> {
         self.drain().await;
         self.check_progress()?;
         let delivered = self.progress.lock().delivered.clone();
         if delivered.values().all(Vec::is_empty) {
             let store = self.swarm.store();
             let walked = if delivered.is_empty() || self.swarm.can_stand_in_for_store() {
-                store.receipt(root).await
+                store.receipt_over(root, base).await
             } else {
-                store.receipt_of_upload(root).await
+                store.receipt_of_upload(root, base).await
             };
             match walked {
                 Ok(Walked::Whole(receipt)) => return Ok(receipt),
@@ -222,7 +226,7 @@ impl Publication {
                 Err(error) => return Err(error.into()),
             }
         }
-        self.swarm.gather_receipt(root, delivered, self.epoch).await
+        self.swarm.gather_receipt((root, base), delivered, self.epoch).await
     }
 
     fn check_progress(&self) -> Result<(), PublishError> {

@@ -4,8 +4,9 @@
 use std::collections::BTreeSet;
 
 use futures::{StreamExt, TryStreamExt, stream};
-use rushes_format::{BlockId, BlockKind, Holder, MachineId, Receipt, VerifiedBlock};
-use rushes_store::{StoreError, Walked};
+use parking_lot::Mutex;
+use rushes_format::{BlockId, Holder, MachineId, Receipt, VerifiedBlock};
+use rushes_store::{StoreError, Walked, brought};
 use rushes_wire::Due;
 
 use super::PublishError;
@@ -20,11 +21,11 @@ const MENDED_AT_ONCE: usize = 16;
 impl Swarm {
     pub(super) async fn gather_receipt(
         &self,
-        root: BlockId,
+        (root, base): (BlockId, Option<BlockId>),
         mut known: Whereabouts,
         epoch: u64,
     ) -> Result<Receipt, PublishError> {
-        let mut unconfirmed = self.unconfirmed_blocks(root, &known).await?;
+        let mut unconfirmed = self.unconfirmed_blocks(root, base, &known).await?;
         for round in 1..=MAX_ROUNDS + 1 {
             let mut vouchers = self.collect_vouchers(&unconfirmed, &known).await;
             // Holders let go of a block as soon as it is archived.
@@ -34,8 +35,8 @@ impl Swarm {
                 vouchers.handle_stored(id);
                 unconfirmed.remove(&id);
             }
-            if let Some(receipt) = vouchers.receipt(epoch) {
-                return Ok(receipt);
+            if let Some(Receipt::Office { holders, .. }) = vouchers.receipt(epoch) {
+                return Ok(Receipt::Office { holders, epoch, base });
             }
             if lacking.is_empty() || round > MAX_ROUNDS {
                 break;
@@ -66,44 +67,48 @@ impl Swarm {
             let mended = stream::iter(lacking).map(mend).buffer_unordered(MENDED_AT_ONCE);
             known.extend(mended.try_collect::<Vec<_>>().await?);
         }
-        match self.0.store.receipt(root).await? {
+        match self.0.store.receipt_over(root, base).await? {
             Walked::Whole(receipt) => Ok(receipt),
             Walked::Missing(ids) => Err(PublishError::Missing(ids)),
         }
     }
 
-    /// Every block under `root` that the store has not confirmed, inherited ones included.
+    /// The blocks under `root` that are not under `base`, less the subtrees that are `is_done`.
+    pub async fn blocks_brought<F: Future<Output = bool>>(
+        &self,
+        root: BlockId,
+        base: Option<BlockId>,
+        is_done: impl Fn(BlockId) -> F,
+    ) -> Result<Vec<BlockId>, PublishError> {
+        let (is_done, failure) = (&is_done, &Mutex::new(None));
+        let open = |id| async move {
+            if is_done(id).await {
+                return Ok::<_, PublishError>(Some([].into()));
+            }
+            // Without one of the base's, more blocks only count as new.
+            let block = self.fetch_to_publish(id).await.map_err(|it| *failure.lock() = Some(it));
+            Ok(block.ok().and_then(|it| Some(it.children().ok()?.into())))
+        };
+        let found = brought(root, base, open).await?;
+        match found.unopened.is_empty() {
+            true => Ok(found.blocks),
+            false => Err(failure.lock().take().unwrap_or(PublishError::Missing(found.unopened))),
+        }
+    }
+
+    /// Every such block that the store has not confirmed, those of other files included.
     async fn unconfirmed_blocks(
         &self,
         root: BlockId,
+        base: Option<BlockId>,
         known: &Whereabouts,
     ) -> Result<BTreeSet<BlockId>, PublishError> {
-        let (mut reached, mut level) = (BTreeSet::from([root]), vec![root]);
-        while !level.is_empty() {
-            let open = |id| async move {
-                // That the store has an index block says nothing of what lies under it.
-                let is_inherited = id != root && !known.contains_key(&id);
-                if is_inherited && matches!(self.0.store.receipt(id).await, Ok(Walked::Whole(_))) {
-                    return Ok((id, None));
-                }
-                let children = self.fetch_to_publish(id).await?.children();
-                children
-                    .map(|children| (id, Some(children)))
-                    .map_err(|_| PublishError::Missing(vec![id]))
-            };
-            let opened =
-                stream::iter(std::mem::take(&mut level)).map(open).buffer_unordered(MENDED_AT_ONCE);
-            for (id, children) in opened.try_collect::<Vec<_>>().await? {
-                if children.is_none() {
-                    reached.remove(&id);
-                }
-                for child in children.into_iter().flatten() {
-                    if reached.insert(child.id) && child.kind == BlockKind::Index {
-                        level.push(child.id);
-                    }
-                }
-            }
-        }
+        // That the store has an index block says nothing of what lies under it.
+        let is_archived = |id| async move {
+            let is_inherited = base.is_none() && id != root && !known.contains_key(&id);
+            is_inherited && matches!(self.0.store.receipt(id).await, Ok(Walked::Whole(_)))
+        };
+        let reached = self.blocks_brought(root, base, is_archived).await?;
         let (placed, inherited): (Vec<_>, Vec<_>) =
             reached.into_iter().partition(|id| known.contains_key(id));
         let mut unconfirmed = self.not_confirmed_by_store(&inherited).await?;

@@ -1,4 +1,5 @@
-//! This machine's saves that rest on an office receipt, until the store has all their blocks.
+//! This machine's saves that rest on an office receipt or a quick one, until the store has
+//! been seen to have all their blocks.
 //!
 //! Their holders upload them. The author keeps its staged bytes until the store's own word, tells
 //! the hub, and uploads whatever the holders stop making progress on.
@@ -11,14 +12,14 @@ use std::time::{Duration, Instant};
 use futures::{StreamExt, stream};
 use rushes_drive::{SnapshotId, Source};
 use rushes_format::{BlockId, FileRef, Receipt, VerifiedBlock, codec};
-use rushes_ledger::FileId;
 use rushes_ledger::limits::MAX_LISTED_IDS;
+use rushes_ledger::{Change, FileId, Submission};
 use rushes_staging::{BlockSink, BlockSource};
-use rushes_store::{StoreClient, Walked};
+use rushes_store::{StoreClient, SurveyId, Walked, archiving_delay};
 use rushes_wire::Due;
 use serde::{Deserialize, Serialize};
-use tokio::sync::{Mutex, watch};
-use tokio::time::sleep;
+use tokio::sync::{Mutex, Notify, watch};
+use tokio::time::timeout;
 
 use super::blocks::Fetcher;
 use crate::Parts;
@@ -35,7 +36,8 @@ const UPLOADS_AT_ONCE: usize = 32;
 /// With nothing arriving for this long at a store that is in reach, the holders are taken for gone.
 const HOLDERS_PATIENCE: Duration = Duration::from_secs(60);
 
-pub(crate) struct Archive(watch::Sender<BTreeMap<BlockId, Unarchived>>);
+/// The second field says that someone is waiting.
+pub(crate) struct Archive(watch::Sender<BTreeMap<BlockId, Unarchived>>, Notify);
 
 #[derive(Clone, Default, Serialize, Deserialize)]
 struct Unarchived {
@@ -48,13 +50,29 @@ struct Unarchived {
     /// Who holds its blocks has been watched since it was published. After a restart, nobody knows.
     #[serde(skip)]
     is_watched: bool,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    quick: Option<Quick>,
+}
+
+/// A receipt that passed over the blocks of an earlier version.
+#[derive(Clone, Serialize, Deserialize)]
+struct Quick {
+    base: BlockId,
+    /// The store has confirmed all the others.
+    is_stored: bool,
+    /// When to walk the whole file. After a restart, at once.
+    #[serde(skip)]
+    due: Option<Instant>,
+    /// Drawn when it is due, for all of its file's versions together.
+    #[serde(skip)]
+    survey: Option<SurveyId>,
 }
 
 impl Archive {
     pub fn load(journal: &Journal) -> anyhow::Result<Self> {
         let rows = journal.rows(Table::Unarchived)?;
         let rows = rows.iter().map(|(_, value)| codec::decode(value));
-        Ok(Self(watch::Sender::new(rows.collect::<Result<_, _>>()?)))
+        Ok(Self(watch::Sender::new(rows.collect::<Result<_, _>>()?), Notify::new()))
     }
 
     /// The snapshots that must outlive their place in the queue.
@@ -77,13 +95,51 @@ impl Archive {
         self.0.borrow().iter().filter_map(|(root, save)| Some((*root, files(save)?))).collect()
     }
 
+    /// If this content has been published before, the base that its next receipt may name.
+    pub(super) fn base_of(&self, root: BlockId) -> Option<Option<BlockId>> {
+        self.0.borrow().get(&root).map(|save| save.quick.as_ref().map(|it| it.base))
+    }
+
     pub async fn wait_for(&self, roots: &[BlockId]) {
+        self.set_due(roots.iter().copied(), |quick| quick.due = None);
+        self.1.notify_one();
         drop(
             self.0
                 .subscribe()
                 .wait_for(|saves| !roots.iter().any(|root| saves.contains_key(root)))
                 .await,
         );
+    }
+
+    fn set_due(&self, roots: impl Iterator<Item = BlockId>, set: impl Fn(&mut Quick)) {
+        self.0.send_modify(|saves| {
+            for root in roots {
+                saves.get_mut(&root).and_then(|save| save.quick.as_mut()).map(&set);
+            }
+        });
+    }
+
+    /// Those to walk now, each with its survey.
+    fn due(&self) -> Vec<(BlockId, SurveyId)> {
+        let (now, survey, mut due) = (Some(Instant::now()), rand::random(), Vec::new());
+        let has_come_due = |save: &Unarchived| {
+            save.quick.as_ref().is_some_and(|it| it.survey.is_none() && it.due <= now)
+        };
+        self.0.send_if_modified(|saves| {
+            let come_due = saves.values().filter(|save| has_come_due(save));
+            let files = BTreeSet::from_iter(come_due.filter_map(|save| save.file));
+            for (root, save) in saves {
+                let is_due = has_come_due(save) || save.file.is_some_and(|it| files.contains(&it));
+                let survey = match &mut save.quick {
+                    Some(quick) if is_due => Some(*quick.survey.get_or_insert(survey)),
+                    Some(quick) => quick.survey,
+                    None => Some(survey),
+                };
+                due.extend(survey.map(|it| (*root, it)));
+            }
+            false
+        });
+        due
     }
 
     fn change(
@@ -104,14 +160,51 @@ impl Archive {
 
 /// Comes before the drive hears of the receipt, so this row is on disk before the save is sent.
 pub(super) fn note_published(parts: &Parts, source: Source, file: FileRef, receipt: &Receipt) {
-    if let Receipt::Office { .. } = receipt {
+    if !matches!(receipt, Receipt::Store { .. }) {
         parts.archive.change(&parts.local.journal, file.root, |save| {
             let save =
                 save.get_or_insert_with(|| Unarchived { is_watched: true, ..Default::default() });
             if let Source::Snapshot(id) = source {
                 save.snapshots.insert(id);
             }
+            let is_stored = matches!(receipt, Receipt::Quick { .. });
+            let due = Some(Instant::now() + archiving_delay(file.size));
+            save.quick = receipt.base().map(|base| Quick { base, is_stored, due, survey: None });
         });
+    }
+}
+
+/// The hub did not take this receipt. If it named a base, the next one covers the whole file.
+pub(crate) fn note_refused(parts: &Parts, submission: &Submission) {
+    if let Change::Put(put) = &submission.operation.change
+        && let Some(file) = put.content.blocks()
+        && submission.receipt.as_ref().is_some_and(|it| it.base().is_some())
+    {
+        let forget_base =
+            |save: &mut Option<Unarchived>| save.iter_mut().for_each(|it| it.quick = None);
+        parts.archive.change(&parts.local.journal, file.root, forget_base);
+    }
+}
+
+/// For a disk that is short. A committed save whose own blocks the store has confirmed gives up its
+/// staged bytes without waiting for the walk of all that it inherits.
+pub(super) async fn free_confirmed(parts: &Parts) {
+    let queued: BTreeSet<_> = parts.local.peek(|drive| drive.snapshots().collect());
+    let holds_disk = |(root, save): (&BlockId, &Unarchived)| {
+        let is_decided = save.file.is_some() && save.snapshots.is_disjoint(&queued);
+        let quick = save.quick.clone().filter(|_| is_decided && !save.snapshots.is_empty())?;
+        Some((*root, quick, save.snapshots.clone()))
+    };
+    let saves = Vec::from_iter(parts.archive.0.borrow().iter().filter_map(holds_disk));
+    for (root, Quick { base, is_stored, .. }, snapshots) in saves {
+        let walk = parts.swarm.store().receipt_over(root, Some(base));
+        if !is_stored && !matches!(walk.await, Ok(Walked::Whole(_))) {
+            continue;
+        }
+        parts.archive.change(&parts.local.journal, root, |save| {
+            save.iter_mut().for_each(|it| it.snapshots.retain(|id| !snapshots.contains(id)));
+        });
+        snapshots.into_iter().for_each(|id| release(parts, id));
     }
 }
 
@@ -131,7 +224,9 @@ pub(crate) fn note_committed(parts: &Parts, file: FileId, content: FileRef) {
 /// Whether a committed save may rest on this machine's staged bytes, which no count of its cache shows.
 pub(crate) fn rests_on_staging(parts: &Parts) -> bool {
     let saves = parts.archive.0.borrow().clone();
-    let mut committed = saves.values().filter(|save| save.file.is_some()).peekable();
+    let is_stored = |save: &Unarchived| save.quick.as_ref().is_some_and(|it| it.is_stored);
+    let mut committed =
+        saves.values().filter(|save| save.file.is_some() && !is_stored(save)).peekable();
     committed.peek().is_some() && parts.swarm.unkept_bytes_short_of_holders() > 0
         || committed.any(|save| !save.is_watched)
 }
@@ -152,10 +247,9 @@ pub(crate) async fn run(parts: Arc<Parts>) {
             last_progress = Instant::now();
         }
         let (started, mut whole, mut missing) = (Instant::now(), Vec::new(), HashMap::new());
-        let (roots, store): (Vec<_>, _) =
-            (saves.borrow().keys().copied().collect(), parts.swarm.store());
-        let walks =
-            stream::iter(roots).map(|root| async move { (root, store.receipt(root).await) });
+        let store = parts.swarm.store();
+        let walk = |(root, survey)| async move { (root, store.receipt_in(survey, root).await) };
+        let walks = stream::iter(parts.archive.due()).map(walk);
         for (root, walked) in walks.buffer_unordered(WALKS_AT_ONCE).collect::<Vec<_>>().await {
             match walked {
                 Ok(Walked::Whole(receipt)) => whole.push((root, receipt)),
@@ -169,11 +263,17 @@ pub(crate) async fn run(parts: Arc<Parts>) {
         }
         if last_missing.iter().any(|(root, ids)| missing.get(root) != Some(ids)) {
             last_progress = Instant::now();
+            parts.publisher.window.note_progress();
+        } else if missing.is_empty() {
+            last_progress = Instant::now();
         } else if last_progress.elapsed() > HOLDERS_PATIENCE {
             upload_all(&parts, &missing).await;
+            // What they inherit may be lost for good.
+            let due = Some(Instant::now() + HOLDERS_PATIENCE);
+            parts.archive.set_due(missing.keys().copied(), |it| (it.due, it.survey) = (due, None));
         }
         last_missing = missing;
-        sleep(rest).await;
+        let _ = timeout(rest, parts.archive.1.notified()).await;
     }
 }
 

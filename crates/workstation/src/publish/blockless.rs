@@ -31,7 +31,7 @@ pub(crate) async fn run(parts: Arc<Parts>) {
         let rest = REST_PER_SAVE * saves.len() as u32;
         let searches = stream::iter(saves).map(|(id, file)| async move {
             swarm.store().is_reachable().then_some(())?;
-            swarm.publication(0).finish(file.root).await.ok().map(|_| id)
+            swarm.publication(0).finish(file.root, None).await.ok().map(|_| id)
         });
         let found: BTreeSet<_> =
             searches.buffer_unordered(SEARCHES_AT_ONCE).filter_map(ready).collect().await;

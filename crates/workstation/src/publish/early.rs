@@ -63,10 +63,10 @@ pub(crate) async fn run(parts: Arc<Parts>) {
 
         let (started, parts) = (Instant::now(), &parts);
         let sending = due.into_iter().map(|(revisions, open)| async move {
-            while send_settled(parts, &open, revisions.seen).await {}
-            (open.draft.id(), revisions.seen)
+            while send_settled(parts, &open, revisions.seen).await? {}
+            Some((open.draft.id(), revisions.seen))
         });
-        for (id, sent) in join_all(sending).await {
+        for (id, sent) in join_all(sending).await.into_iter().flatten() {
             watched.entry(id).and_modify(|revisions| revisions.sent = sent);
         }
         interval = match is_active {
@@ -76,22 +76,23 @@ pub(crate) async fn run(parts: Arc<Parts>) {
     }
 }
 
-/// Returns whether there is more to send.
-async fn send_settled(parts: &Parts, open: &OpenDraft, revision: u64) -> bool {
+/// Returns whether there is more to send, or `None` if the draft is busy.
+async fn send_settled(parts: &Parts, open: &OpenDraft, revision: u64) -> Option<bool> {
     let (swarm, publisher, len) = (&parts.swarm, &parts.publisher, open.draft.len());
     let is_open = parts.local.staged.draft(DraftId(open.draft.id())).is_ok();
     let has_a_way = swarm.store().is_reachable() || swarm.may_commit_lan_first(len);
+    if !is_open || !has_a_way {
+        return Some(false);
+    }
     // The lock is taken while a save of this draft is being published, or is waiting to be.
-    let Some(mut shared) = open.publication.try_lock().ok().filter(|_| is_open && has_a_way) else {
-        return false;
-    };
-    let publication = shared.get_or_insert_with(|| swarm.publication(len));
+    let mut shared = open.publication.try_lock().ok()?;
+    let publication = shared.publication.get_or_insert_with(|| swarm.publication(len));
     let mut sink = Sink { publication, publisher };
     let sent = open.draft.seal_settled(revision, &publisher.sealer, &mut sink).await;
-    sent.unwrap_or_else(|error| {
+    Some(sent.unwrap_or_else(|error| {
         tracing::debug!(%error, "cannot send a draft's blocks early");
         open.draft.forget_sealed();
-        *shared = None;
+        shared.publication = None;
         false
-    })
+    }))
 }

@@ -7,6 +7,8 @@ pub(crate) mod archive;
 pub(crate) mod blockless;
 mod blocks;
 pub(crate) mod early;
+pub(crate) mod freeing;
+pub(crate) mod window;
 
 use std::collections::HashMap;
 use std::io;
@@ -42,6 +44,9 @@ const USUAL_RECEIPT_TIME: Duration = Duration::from_millis(500);
 /// Frames count as one large save while this many bytes of them are waiting, however small each is.
 const MIN_RENDER_BYTES: u64 = 32 << 20;
 
+/// A save that inherits less than this has every block looked for, and is archived as it commits.
+const MIN_QUICK_INHERITED_BYTES: u64 = 24 << 20;
+
 const FIRST_RETRY_DELAY: Duration = Duration::from_millis(100);
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(10);
 
@@ -60,7 +65,14 @@ enum Failure {
 
 /// The publication that a draft's blocks are going into. Whoever seals for that draft holds the
 /// lock, so blocks that its memo calls sealed are never still on their way in another one.
-pub(crate) type SharedPublication = Arc<tokio::sync::Mutex<Option<Publication>>>;
+pub(crate) type SharedPublication = Arc<tokio::sync::Mutex<Sending>>;
+
+#[derive(Default)]
+pub(crate) struct Sending {
+    publication: Option<Publication>,
+    /// What the draft's latest save was sealed as.
+    last_save: Option<FileRef>,
+}
 
 pub(crate) struct Publisher {
     sealer: Sealer,
@@ -75,6 +87,8 @@ pub(crate) struct Publisher {
     sent_bytes: AtomicU64,
     problem: Mutex<Option<String>>,
     blocks_lost: Notify,
+    window: window::Window,
+    freed: freeing::Freed,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
@@ -122,6 +136,8 @@ impl Publisher {
             sent_bytes: 0.into(),
             problem: Mutex::default(),
             blocks_lost: Notify::new(),
+            window: Default::default(),
+            freed: Default::default(),
         }
     }
 
@@ -293,8 +309,10 @@ async fn attempt(
     let lane = parts.publisher.enter_lane(work_bytes).await;
 
     let snapshot = load(parts, source)?;
-    let publication =
-        shared.take().unwrap_or_else(|| parts.swarm.publication(waiting.weigh(work_bytes)));
+    let publication = shared
+        .publication
+        .take()
+        .unwrap_or_else(|| parts.swarm.publication(waiting.weigh(work_bytes)));
     let publication = publication.staged_since(snapshot.staged_since());
     let earlier_roots = match source {
         Source::Snapshot(id) => parts.archive.roots_of(id),
@@ -306,16 +324,42 @@ async fn attempt(
         .inspect_err(|_| snapshot.forget_sealed())
 }
 
+/// The version that the save seems to take most of its blocks from. The hub checks the guess.
+fn base_for_receipt(
+    parts: &Parts,
+    snapshot: &Snapshot,
+    last_save: Option<FileRef>,
+) -> Option<BlockId> {
+    let is_version = |(file, _): &(FileRef, u64)| !parts.publisher.freed.contains(file.root);
+    let (base, bytes) = match last_save {
+        Some(last) => (last, last.size.min(snapshot.len())),
+        None => main_source(snapshot).filter(is_version)?,
+    };
+    // A copy's source is another file.
+    (bytes >= MIN_QUICK_INHERITED_BYTES && snapshot.as_stored().is_none()).then_some(base.root)
+}
+
+/// The stored file from which it takes most bytes, and how many.
+fn main_source(snapshot: &Snapshot) -> Option<(FileRef, u64)> {
+    let taken = snapshot.stored_ranges().into_iter();
+    let totals =
+        taken.map(|(file, ranges)| (file, ranges.iter().map(|it| it.end - it.start).sum()));
+    totals.max_by_key(|(_, bytes)| *bytes)
+}
+
 async fn seal(
     parts: &Parts,
     snapshot: &Snapshot,
     earlier_roots: &[BlockId],
     publication: Publication,
-    (mut lane, sealing): (SemaphorePermit<'_>, MutexGuard<'_, Option<Publication>>),
+    (mut lane, mut sealing): (SemaphorePermit<'_>, MutexGuard<'_, Sending>),
 ) -> io::Result<(FileRef, Receipt)> {
     let (publisher, fetcher) = (&parts.publisher, Fetcher(&parts.swarm));
     let mut sink = Sink { publication: &publication, publisher };
     let file = snapshot.seal_again(earlier_roots, &publisher.sealer, &fetcher, &mut sink).await?;
+    let last_save = sealing.last_save.replace(file).filter(|last| *last != file);
+    let base = parts.archive.base_of(file.root);
+    let base = base.unwrap_or_else(|| base_for_receipt(parts, snapshot, last_save));
     // A receipt takes round trips and little memory, so the next frames move meanwhile.
     publication.drain().await;
     // The commit drops the staged bytes, and a pin's next review may be half a minute away.
@@ -323,7 +367,7 @@ async fn seal(
         publication.secure_own_copies().await;
     }
     drop(lane.split(lane.num_permits() - 1));
-    let mut finishing = std::pin::pin!(publication.finish(file.root));
+    let mut finishing = std::pin::pin!(publication.finish(file.root, base));
     let prompt = timeout(USUAL_RECEIPT_TIME, &mut finishing).await;
     drop((lane, sealing));
     let receipt = match prompt {

@@ -1,7 +1,7 @@
-//! A receipt looks for every block, and a huge file has many.
+//! A huge file has many blocks. A commit looks for those that it brings, and archiving for all.
 
 use std::collections::BTreeSet;
-use std::fs::File;
+use std::fs::{self, File};
 use std::os::unix::fs::FileExt;
 use std::sync::mpsc;
 use std::time::{Duration, Instant};
@@ -107,4 +107,103 @@ fn the_saves_of_an_open_file_do_not_read_its_earlier_edits_back_from_the_bucket(
 #[test]
 fn nor_do_they_when_they_commit_lan_first() {
     assert_edits_are_not_read_back(4);
+}
+
+#[test]
+fn a_commit_looks_only_for_what_it_changed_and_one_walk_archives_them_all() {
+    const EDIT_COUNT: u64 = 4;
+    // An office of four takes such edits on its own word.
+    for machine_count in [1, 4] {
+        let s3 = S3::start().unwrap();
+        let studio =
+            Studio::up(&Studio::spec(&[("soho", machine_count)]).over_s3(s3.proxy.address));
+        let author = studio.workstation("soho-1");
+        let blocks = |verb: &str| {
+            let requests = s3.proxy.take_answered().into_iter().map(|it| it.request);
+            let start = format!("{verb} /footage/v1/blocks/");
+            Vec::from_iter(requests.filter_map(|it| Some(it.strip_prefix(&start)?.to_owned())))
+        };
+        // The hole at its end puts its walk off for hours.
+        author.write("show/reel.mov", random_bytes(0, 20 * MIB));
+        let open = || File::options().write(true).open(author.path("show/reel.mov")).unwrap();
+        open().set_len(1 << 40).unwrap();
+        author.rushes(&["sync", ".", "--archived"]);
+        for holder in studio.workstations("soho").unwrap() {
+            studio.workstation(&holder.name).wait_for_status("protected_bytes", 0);
+        }
+        let (inherited, file) = (BTreeSet::from_iter(blocks("PUT")), open());
+        let inherited_among =
+            |ids: Vec<String>| ids.iter().filter(|it| inherited.contains(*it)).count();
+        for number in 1..=EDIT_COUNT {
+            file.write_all_at(&random_bytes(number, 9 * MIB), 100 * number * MIB).unwrap();
+            file.sync_all().unwrap();
+            author.sync();
+        }
+        assert_eq!(inherited_among(blocks("HEAD")), 0);
+        assert_eq!(author.status()["unarchived"], EDIT_COUNT);
+        author.rushes(&["sync", ".", "--archived"]);
+        assert!((20..=inherited.len()).contains(&inherited_among(blocks("HEAD"))));
+
+        let hub = studio.node("hub-1").unwrap().data;
+        succeed(rushes(&["admin", "verify", "--data"]).arg(hub));
+        assert!((20..=inherited.len()).contains(&inherited_among(blocks("GET"))));
+    }
+}
+
+#[test]
+fn an_edit_over_a_lost_block_is_not_archived_until_that_is_back() {
+    let (studio, a, b) = Studio::pair();
+    a.write("p/reel.mov", random_bytes(1, 30 * MIB));
+    sync(&a, &b);
+    studio.stop(&[&a.name]).unwrap();
+    let file = File::options().write(true).open(b.path("p/reel.mov")).unwrap();
+    let bucket = studio.node("store-1").unwrap().bucket().join("v1/blocks");
+    let found = b.shell(&format!("find {} -type f -size +600k", bucket.display()));
+    let (lost, aside) = (found.lines().next().unwrap(), studio.scratch().join("block"));
+    fs::copy(lost, &aside).and_then(|_| fs::remove_file(lost)).unwrap();
+    file.write_all_at(b"edit", 10).and_then(|()| file.sync_all()).unwrap();
+    b.sync();
+    b.rushes_fails(&["sync", ".", "--archived", "--timeout", "3s"]);
+    assert_eq!(b.status()["unarchived"], 1);
+    fs::copy(&aside, lost).unwrap();
+    studio.stop(&["store-1"]).and_then(|()| studio.start(&["store-1"])).unwrap();
+    b.rushes(&["sync", ".", "--archived"]);
+}
+
+#[test]
+fn a_verify_that_was_stopped_goes_on_from_there() {
+    let s3 = S3::start().unwrap();
+    let studio = Studio::up(&Studio::spec(&[("soho", 1)]).over_s3(s3.proxy.address));
+    let author = studio.workstation("soho-1");
+    let blocks_asked_for = || {
+        let requests = s3.proxy.take_answered().into_iter();
+        let ids = requests.filter_map(|it| Some(it.request.split_once("/blocks/")?.1.to_owned()));
+        BTreeSet::from_iter(ids)
+    };
+    let [_, deleted] = ["kept", "deleted"].map(|name| {
+        author.write(format!("show/{name}"), name);
+        author.sync();
+        blocks_asked_for()
+    });
+    author.shell("rm show/deleted");
+    author.sync();
+    let verify = |flags: &[&str]| {
+        let mut command = rushes(&["admin", "verify"]);
+        command.args(flags).arg("--data").arg(studio.node("hub-1").unwrap().data);
+        command
+    };
+    let ((reaching, reached), last) = (mpsc::channel(), deleted.first().unwrap().clone());
+    s3.proxy.set(move |request| match request.contains(&last) && reaching.send(()).is_ok() {
+        true => Treatment::Delay(PATIENCE),
+        false => AT_ONCE,
+    });
+    let mut stopped = verify(&[]).spawn().unwrap();
+    reached.recv_timeout(PATIENCE).unwrap();
+    stopped.kill().and_then(|()| stopped.wait()).unwrap();
+    drop(reached);
+    studio.crash_and_restart("store-1");
+    blocks_asked_for();
+    assert!(succeed(&mut verify(&["--resume"])).contains("2 versions"));
+    assert_eq!(blocks_asked_for(), deleted);
+    assert!(fail(&mut verify(&["--resume"])).contains("without --resume"));
 }

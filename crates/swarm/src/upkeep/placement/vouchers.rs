@@ -46,8 +46,11 @@ impl Vouchers {
     /// `None` while any block is short, and also if the store has them all: it gives that receipt.
     pub fn receipt(&self, epoch: u64) -> Option<Receipt> {
         let holders: BTreeSet<Holder> = self.blocks.values().flatten().copied().collect();
-        (!holders.is_empty() && self.short().is_empty())
-            .then(|| Receipt::Office { holders: holders.into_iter().collect(), epoch })
+        (!holders.is_empty() && self.short().is_empty()).then(|| Receipt::Office {
+            holders: holders.into_iter().collect(),
+            epoch,
+            base: None,
+        })
     }
 }
 

@@ -1,0 +1,84 @@
+//! S14: a write needs only a window of local disk.
+
+use std::fs::{self, File};
+use std::io::Write;
+use std::os::unix::fs::FileExt;
+
+use rushes_lab::load::save::close;
+
+use super::with_a_small_disk;
+use crate::support::*;
+
+const DISK_BYTES: u64 = 80 * MIB;
+const MOVIE: &str = "p/master.mov";
+
+/// An export that has written more than the whole disk holds, and is still open.
+fn overfill(author: &Workstation) -> (File, Vec<u8>) {
+    let movie = random_bytes(1, DISK_BYTES + 10 * MIB);
+    author.write(MOVIE, "");
+    let mut file = File::options().read(true).write(true).open(author.path(MOVIE)).unwrap();
+    file.write_all(&movie).unwrap();
+    (file, movie)
+}
+
+#[test]
+fn s14_a_movie_larger_than_the_disk_is_saved_with_its_header_rewritten() {
+    // An office of four sends to its own machines first.
+    for machine_count in [1, 4] {
+        let offices = [("soho", machine_count), ("leith", 1)];
+        let spec = Spec { cache_bytes: 16 * MIB, ..Studio::spec(&offices) };
+        let studio = Studio::up_after(&spec, |lab| lab.limit_disk("soho-1", DISK_BYTES));
+        let (a, b) = (studio.workstation("soho-1"), studio.workstation("leith-1"));
+        let (file, mut movie) = overfill(&a);
+        let mut freed = [0; 16];
+        file.read_exact_at(&mut freed, 3 * MIB).unwrap();
+        assert_eq!(freed, movie[3 * MIB as usize..][..16]);
+        file.write_all_at(b"size", 8).unwrap();
+        movie[8..12].copy_from_slice(b"size");
+        close(file).unwrap();
+        assert!(a.status()["cache_bytes"].as_u64().unwrap() > 8 * MIB, "the cache was emptied");
+        sync(&a, &b);
+        assert!(b.read(MOVIE) == movie);
+    }
+}
+
+#[test]
+fn s14_so_are_a_card_of_frames_and_a_recording_that_syncs() {
+    let (_studio, a, b) = with_a_small_disk(DISK_BYTES);
+    let frames = Vec::from_iter((0..15).map(|number| random_bytes(number, 6 * MIB)));
+    frames.iter().enumerate().for_each(|(at, frame)| a.write(format!("p/{at}.dpx"), frame));
+    let (mut file, take) = (File::create(a.path(MOVIE)).unwrap(), random_bytes(99, 90 * MIB));
+    for second in take.chunks(5 * MIB as usize) {
+        file.write_all(second).and_then(|()| file.sync_all()).unwrap();
+    }
+    close(file).unwrap();
+    sync(&a, &b);
+    assert!(b.read(MOVIE) == take);
+    assert!(frames.iter().enumerate().all(|(at, frame)| b.read(format!("p/{at}.dpx")) == *frame));
+}
+
+#[test]
+fn s14_offline_nothing_more_is_freed_and_a_crash_then_loses_nothing() {
+    let (studio, a, b) = with_a_small_disk(DISK_BYTES);
+    let (mut file, mut movie) = overfill(&a);
+    studio.go_offline(&a);
+    let refusal = (2..).find_map(|seed| {
+        let more = random_bytes(seed, MIB / 2);
+        file.write_all(&more).map(|()| movie.extend(more)).err()
+    });
+    assert_eq!(refusal.unwrap().raw_os_error(), Some(libc::ENOSPC));
+    studio.crash_and_restart(&a.name);
+    studio.go_online(&a);
+    sync(&a, &b);
+    let kept = b.history(MOVIE).pop().unwrap();
+    assert!(fs::read(kept["file"].as_str().unwrap()).unwrap() == movie);
+}
+
+#[test]
+fn s14_close_fails_if_the_bucket_has_lost_what_was_freed() {
+    let (studio, a, _b) = with_a_small_disk(DISK_BYTES);
+    let (file, _) = overfill(&a);
+    let blocks = studio.node("store-1").unwrap().bucket().join("v1/blocks");
+    fs::rename(&blocks, blocks.with_file_name("lost")).unwrap();
+    assert_eq!(errno(close(file)), libc::EIO);
+}

@@ -1,0 +1,161 @@
+//! Frees the disk of drafts that are still being written, once the window is filling.
+//!
+//! The order is what makes it safe: a committed hold names the blocks, the store then confirms them,
+//! the draft syncs their root and key, and only then do its spools go. Offline, none of it happens.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::{StreamExt, TryStreamExt, stream};
+use parking_lot::Mutex;
+use rushes_drive::DraftId;
+use rushes_format::BlockId;
+use rushes_ledger::limits::MAX_LISTED_IDS;
+use rushes_ledger::{Action, Keeping, Query};
+use rushes_staging::{BlockSource, Draft};
+use rushes_swarm::PublishError;
+use rushes_wire::Due;
+use tokio::task::spawn_blocking;
+use tokio::time::{sleep, timeout};
+
+use super::blocks::{Fetcher, Sink};
+use super::window::{LOOK_INTERVAL, Room};
+use super::{archive, main_source};
+use crate::staged::OpenDraft;
+use crate::{Parts, ask, holds};
+
+const DRAFTS_AT_ONCE: usize = 4;
+const UPLOADS_AT_ONCE: usize = 24;
+const RETRY_DELAY: Duration = Duration::from_millis(500);
+const RELEASE_INTERVAL: Duration = Duration::from_secs(30);
+
+/// For each draft that has a hold at the hub, the stored files that may rest on it.
+#[derive(Default)]
+pub(super) struct Freed(Mutex<BTreeMap<u64, BTreeSet<BlockId>>>);
+
+impl Freed {
+    pub fn contains(&self, root: BlockId) -> bool {
+        self.0.lock().values().any(|roots| roots.contains(&root))
+    }
+}
+
+pub(crate) async fn run(parts: Arc<Parts>) {
+    tokio::join!(keep_freeing(&parts), keep_releasing(&parts));
+}
+
+async fn keep_freeing(parts: &Parts) {
+    loop {
+        parts.publisher.window.is_filling.notified().await;
+        if parts.hub.is_online() && parts.swarm.store().is_reachable() {
+            archive::free_confirmed(parts).await;
+            let mut drafts = parts.local.staged.open_drafts();
+            drafts.retain(|open| open.draft.can_free() && is_shared(parts, &open.draft));
+            let free = |open| async move {
+                match free_some(parts, &open).await {
+                    // Another step may be due, though its writer has paused.
+                    Ok(()) => _ = Room::now(parts),
+                    Err(error) => {
+                        tracing::debug!(%error, "cannot free a draft's disk");
+                        sleep(RETRY_DELAY).await;
+                    }
+                }
+            };
+            stream::iter(drafts).for_each_concurrent(DRAFTS_AT_ONCE, free).await;
+        }
+        sleep(LOOK_INTERVAL).await;
+    }
+}
+
+fn is_shared(parts: &Parts, draft: &Draft) -> bool {
+    parts.local.peek(|drive| !drive.is_local_draft(DraftId(draft.id())))
+}
+
+async fn free_some(parts: &Parts, open: &OpenDraft) -> io::Result<()> {
+    let (Parts { swarm, publisher, .. }, draft) = (parts, open.draft.clone());
+    let mut sending = open.publication.lock().await;
+    let Some(part) = spawn_blocking(move || draft.oldest_part()).await? else { return Ok(()) };
+    let publication = sending.publication.take().unwrap_or_else(|| swarm.publication(0));
+    let mut sink = Sink { publication: &publication, publisher };
+    let sealed = part.seal(&publisher.sealer, &Fetcher(swarm), &mut sink).await;
+    let file = sealed.inspect_err(|_| part.forget_sealed())?;
+    // The link is kept busy with later blocks meanwhile. A save that overtakes these tries again.
+    drop(sending);
+    publication.drain().await;
+
+    // What it inherits is held already, by an earlier step or as the draft's base.
+    let base = main_source(&part).map(|(file, _)| file.root);
+    let blocks = swarm.blocks_brought(file.root, base, async |_| false).await;
+    let blocks = blocks.map_err(io::Error::other).inspect_err(|_| part.forget_sealed())?;
+    let draft = open.draft.clone();
+    publisher.freed.0.lock().entry(draft.id()).or_default().insert(file.root);
+    for blocks in blocks.chunks(MAX_LISTED_IDS) {
+        let hold = Keeping::HoldBlocks { draft: draft.id(), blocks: blocks.into() };
+        parts.hub.manage(Action::Keep(hold)).await.map_err(io::Error::other)?;
+    }
+    confirm(parts, &blocks).await.inspect_err(|_| part.forget_sealed())?;
+    spawn_blocking(move || draft.take_from_store(&part, file)).await?
+}
+
+/// Those that went to the office first may not be in the store yet.
+async fn confirm(parts: &Parts, blocks: &[BlockId]) -> io::Result<()> {
+    let store = parts.swarm.store();
+    let upload = |id| async move {
+        let block = Fetcher(&parts.swarm).fetch(id).await?;
+        store.put(&block, Due::Save).await.map_err(io::Error::other)
+    };
+    let missing = store.missing(blocks).await.map_err(io::Error::other)?;
+    stream::iter(missing).map(Ok).try_for_each_concurrent(UPLOADS_AT_ONCE, upload).await
+}
+
+/// Whether the bucket has lost a block that the draft has freed, and the office has no copy. Nothing is
+/// known offline, or if the store takes too long.
+pub(crate) async fn has_lost_any(parts: &Parts, draft: &Draft) -> bool {
+    /// An SMB client waits a little longer for its `close`.
+    const PATIENCE: Duration = Duration::from_secs(25);
+    let Some(roots) = parts.publisher.freed.0.lock().get(&draft.id()).cloned() else {
+        return false;
+    };
+    let search = async {
+        for file in draft.stored_files().into_iter().filter(|it| roots.contains(&it.root)) {
+            let receipt = parts.swarm.publication(0).finish(file.root, None).await;
+            if matches!(receipt, Err(PublishError::Missing(_))) {
+                return true;
+            }
+        }
+        false
+    };
+    timeout(PATIENCE, search).await.unwrap_or(false)
+}
+
+/// Ends each hold once its draft has gone, and nothing here refers to what it freed.
+async fn keep_releasing(parts: &Arc<Parts>) {
+    let (freed, mut knows_earlier_runs) = (&parts.publisher.freed.0, false);
+    loop {
+        sleep(RELEASE_INTERVAL).await;
+        let mut earlier = Vec::new();
+        if !knows_earlier_runs
+            && let Ok(held) = ask::pages::<u64>(parts, |from| Query::HeldDrafts { from }).await
+        {
+            (earlier, knows_earlier_runs) = (held, true);
+        }
+        if earlier.is_empty() && freed.lock().is_empty() {
+            continue;
+        }
+        let open =
+            BTreeSet::from_iter(parts.local.staged.open_drafts().iter().map(|it| it.draft.id()));
+        let Ok(in_use) = holds::roots_in_use(parts).await else { continue };
+        // Nothing says which files an earlier run freed, so any that is in use may be one.
+        for draft in earlier {
+            freed.lock().entry(draft).or_insert_with(|| in_use.clone());
+        }
+        let mut done = freed.lock().clone();
+        done.retain(|draft, roots| !open.contains(draft) && roots.is_disjoint(&in_use));
+        for draft in done.into_keys() {
+            if parts.hub.manage(Action::Keep(Keeping::ReleaseBlocks { draft })).await.is_ok() {
+                freed.lock().remove(&draft);
+            }
+        }
+    }
+}

@@ -1,0 +1,128 @@
+//! How much of the disk unsent bytes may take, and making writers wait for their share.
+//!
+//! Only a queue that is draining slows anyone. Otherwise writes go on until the disk is full.
+
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::{Duration, Instant};
+
+use parking_lot::Mutex;
+use rushes_staging::Draft;
+use tokio::sync::Notify;
+use tokio::time::sleep;
+
+use crate::Parts;
+
+/// A draft asks for room once for each of these that it writes, so a log or a database seldom waits.
+const STRIDE_BYTES: u64 = 1 << 20;
+
+/// The window comes back in about this many steps, and freeing begins when half of them are left.
+const STEPS: i64 = 8;
+const MIN_STEP_BYTES: i64 = 4 << 20;
+
+/// What the writes that have been let through may still need.
+const LAST_BYTES: i64 = 12 << 20;
+
+/// A `write` cannot be interrupted, and an SMB client gives up on one. So unless it would then fail,
+/// it goes ahead after this long.
+const MAX_WAIT: Duration = Duration::from_secs(10);
+/// With nothing sent or archived for this long, the queue is not draining.
+const PATIENCE: Duration = Duration::from_secs(30);
+pub(super) const LOOK_INTERVAL: Duration = Duration::from_millis(5);
+
+#[derive(Default)]
+pub(super) struct Window {
+    last_progress: Mutex<Option<Instant>>,
+    last_wait_online: Mutex<Option<Instant>>,
+    spooled_bytes: AtomicU64,
+    pub is_filling: Notify,
+}
+
+impl Window {
+    pub fn note_progress(&self) {
+        *self.last_progress.lock() = Some(Instant::now());
+    }
+}
+
+/// All in bytes.
+pub(super) struct Room {
+    /// How much more may be staged. It is negative if there is too much.
+    left: i64,
+    step: i64,
+    free: i64,
+}
+
+impl Room {
+    /// Also sets the size of the next spools, and starts the freeing.
+    pub fn now(parts: &Parts) -> Self {
+        let (staging, window) = (&parts.local.staged.staging, &parts.publisher.window);
+        let disk = rustix::fs::statvfs(&parts.data).ok().filter(|it| it.f_blocks > 0);
+        let [free, all] = disk.map_or([u64::MAX; 2], |it| {
+            [it.f_bavail, it.f_blocks].map(|blocks| blocks.saturating_mul(it.f_frsize))
+        });
+        let (staged, cached) = (staging.spooled_bytes(), parts.swarm.cache().usage().bytes);
+        if window.spooled_bytes.swap(staged, Relaxed) > staged {
+            window.note_progress();
+        }
+        let sizes = [free, rushes_disk::bytes_kept_free(all), staged, cached];
+        let room = Self::of(sizes.map(|it| it.min(1 << 60) as i64));
+        staging.limit_spools(room.step as u64);
+        if room.is_filling() {
+            window.is_filling.notify_one();
+        }
+        room
+    }
+
+    /// The cache gives way when less than `kept` is free.
+    fn of([free, kept, staged, cached]: [i64; 4]) -> Self {
+        let beside_the_cache = free - kept * 5 / 4;
+        let in_a_quarter_of_the_cache = (cached / 3 - staged).min(free - kept / 2);
+        let in_half_of_what_others_leave = (free - staged) / 2;
+        let left = beside_the_cache.max(in_a_quarter_of_the_cache);
+        let left = left.max(in_half_of_what_others_leave).min(free - LAST_BYTES);
+        Self { left, step: ((staged + left) / STEPS).max(MIN_STEP_BYTES), free }
+    }
+
+    /// Early enough for the link never to run dry, but a render that fits is left on the disk.
+    pub fn is_filling(&self) -> bool {
+        self.left < STEPS / 2 * self.step.min(rushes_staging::MAX_SPOOL_BYTES as i64)
+    }
+
+    /// A file's first write may overdraw by a step, so that small saves pass a waiting stream.
+    fn admits(&self, draft: &Draft) -> bool {
+        let overdraft = if draft.written_bytes() == 0 { self.step } else { 0 };
+        self.left + overdraft > 0 && self.free > LAST_BYTES
+    }
+}
+
+/// Whether a write of `len` bytes should [`wait`] first.
+pub(crate) fn must_wait(parts: &Parts, draft: &Draft, len: u64) -> bool {
+    let written = draft.written_bytes();
+    let asks = written == 0 || (written - 1) / STRIDE_BYTES != (written + len - 1) / STRIDE_BYTES;
+    asks && !Room::now(parts).admits(draft) && is_draining(parts)
+}
+
+pub(crate) async fn wait(parts: &Parts, draft: &Draft) {
+    let began = Instant::now();
+    while let room = Room::now(parts)
+        && !room.admits(draft)
+        && (began.elapsed() < MAX_WAIT || room.free <= LAST_BYTES)
+        && is_draining(parts)
+    {
+        sleep(LOOK_INTERVAL).await;
+    }
+}
+
+/// An outage of a few seconds does not end that, or a long export would seldom finish.
+fn is_draining(parts: &Parts) -> bool {
+    let (staged, window) = (&parts.local.staged, &parts.publisher.window);
+    if parts.hub.is_online() && parts.swarm.store().is_reachable() {
+        *window.last_wait_online.lock() = Some(Instant::now());
+    }
+    let is_recent =
+        |at: &Mutex<Option<Instant>>| at.lock().is_some_and(|at| at.elapsed() < PATIENCE);
+    is_recent(&window.last_progress)
+        && is_recent(&window.last_wait_online)
+        && !parts.stopped.is_cancelled()
+        && (staged.snapshot_count() > 0
+            || staged.open_drafts().iter().any(|it| it.draft.can_free()))
+}
