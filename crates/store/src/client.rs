@@ -196,6 +196,11 @@ impl StoreClient {
         path.unwrap_or_default().minimum + line.state.borrow().lead_time
     }
 
+    /// What the link into this office carries, once the store in use has seen it full.
+    pub fn uplink_bytes_per_s(&self) -> Option<u64> {
+        self.stores.choice.borrow().used.as_ref()?.state.borrow().uplink_bytes_per_s
+    }
+
     /// For when there is reason to think that the network is back: until one fresh attempt to reach
     /// the store has ended, requests wait for it instead of failing.
     pub fn try_again(&self) {

@@ -39,6 +39,7 @@ pub(crate) struct State {
     since: Instant,
     pub connections: Option<Arc<Connections>>,
     pub lead_time: Duration,
+    pub uplink_bytes_per_s: Option<u64>,
     pub is_impaired: bool,
     pub complaint: Option<String>,
 }
@@ -64,6 +65,7 @@ impl Line {
             since: Instant::now(),
             connections: None,
             lead_time: Duration::ZERO,
+            uplink_bytes_per_s: None,
             is_impaired: false,
             complaint: None,
         });
@@ -222,10 +224,11 @@ impl Line {
             };
             let Some(pong) = ping(connection, doubt).await else { return };
             if let Ok(Message { head: Response::Blocks(mut damaged), payload }) = pong {
-                let Condition { is_away, is_impaired, lead_time, complaint } =
+                let Condition { is_away, is_impaired, lead_time, uplink_bytes_per_s, complaint } =
                     codec::decode(&payload).unwrap_or_default();
                 let is_news = self.state.send_if_modified(|state| {
                     state.complaint = complaint;
+                    state.uplink_bytes_per_s = uplink_bytes_per_s.filter(|rate| *rate > 0);
                     state.lead_time = lead_time.min(MAX_LEAD_TIME);
                     std::mem::replace(&mut state.is_impaired, is_impaired) != is_impaired
                 });

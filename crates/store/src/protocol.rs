@@ -196,6 +196,8 @@ pub struct Condition {
     pub is_impaired: bool,
     /// How much earlier a block must be asked for, because of the bucket.
     pub lead_time: Duration,
+    /// What the link into the asker's office carries. Unknown until it has been full.
+    pub uplink_bytes_per_s: Option<u64>,
     /// For a person: what is wrong with its bucket, or has lately been.
     pub complaint: Option<String>,
 }

@@ -1,7 +1,5 @@
 //! A semaphore that admits in an [`Order`], and lets those who wait become due sooner.
 
-use std::time::Instant;
-
 use parking_lot::Mutex;
 use tokio::sync::{oneshot, watch};
 
@@ -58,9 +56,8 @@ impl Gate {
 
 impl State {
     fn admit(&mut self) {
-        let now = Instant::now();
         while self.room > 0 {
-            let Some(place) = self.order.iter(now).next().map(|(place, _)| place) else { return };
+            let Some(place) = self.order.iter().next().map(|(place, _)| place) else { return };
             self.room -= 1;
             self.order.handle_moved(place, USUAL_BLOCK_BYTES);
             // One that has just stopped waiting gives the room back as its pass is dropped.

@@ -536,6 +536,11 @@ impl Volume {
             folder: folder.0,
             name: stat.name.as_bytes().into(),
             siblings: Arc::new(siblings),
+            // Samba has a process for each of its clients.
+            program: rushes_reader::Program::new(
+                &caller.program,
+                (caller.program == SAMBA).then_some(caller.process.pid),
+            ),
         }
     }
 }

@@ -5,9 +5,9 @@
 
 use std::time::{Duration, Instant};
 
-use rushes_wire::Due;
+use rushes_wire::{Due, Turn};
 
-use super::{Forecast, Moment, Span};
+use super::{Forecast, Moment, Span, Standing};
 
 /// What a stream is led by in a warm office: enough to ride out a dead peer.
 pub const WARM_WINDOW_BYTES: u64 = 32 << 20;
@@ -49,16 +49,6 @@ const MIN_SELDOM_REST: Duration = Duration::from_millis(300);
 const MIN_STARVED_BYTES: u64 = 4 << 20;
 const MIN_STARVED_TIME: Duration = Duration::from_millis(300);
 
-/// A player that is behind never rests, so it looks like a copy, and on a copy's share it would
-/// stay behind. It has this long to catch up, and any new stream has this much to show what it is.
-const CATCH_UP_TIME: Duration = Duration::from_secs(5);
-const TRIAL_BYTES: u64 = 8 << 20;
-/// Less rest than this, or than it has waited, may be a loader's wait for a processor. It earns no
-/// time to catch up.
-const MIN_PLAYED_SECONDS: f64 = 0.1;
-/// Meanwhile its blocks fall due at this rate, so that a copy taken for one makes no player late.
-const CATCH_UP_BYTES_PER_S: f64 = 25e6;
-
 /// How a read ended.
 #[derive(Clone, Copy, Default)]
 pub struct Served {
@@ -88,12 +78,13 @@ pub struct Pace {
     /// The window moves on while a read waits, so that one slow block does not idle the link.
     overtaken_bytes: f64,
     cold_bytes_left: u64,
-    /// When it last seemed to be playing, at a rate that an uplink can carry.
-    played_at: Option<Instant>,
+    /// Its program's, and its own reads under way, when it last began one.
+    standing: Standing,
+    own_reads: u32,
 }
 
 impl Pace {
-    pub fn new(now: Instant) -> Self {
+    pub fn new(now: Instant, standing: Standing) -> Self {
         Self {
             changed_at: now,
             reads_under_way: 0,
@@ -108,20 +99,16 @@ impl Pace {
             recent_seconds: 0.0,
             overtaken_bytes: 0.0,
             cold_bytes_left: 0,
-            played_at: None,
+            standing,
+            own_reads: 0,
         }
-    }
-
-    /// For a stream that begins where no copy would.
-    pub fn presume_playing(&mut self) {
-        self.played_at = Some(self.changed_at);
     }
 
     pub fn skip_to(&mut self, now: Instant) {
         self.changed_at = now;
     }
 
-    pub fn handle_read(&mut self, now: Instant, bytes: u64) {
+    pub fn handle_read(&mut self, now: Instant, standing: Standing, bytes: u64) {
         if !self.is_waiting()
             && now - self.changed_at >= MIN_REST.max(self.longest_rest / PAUSES_PER_REST)
         {
@@ -129,13 +116,8 @@ impl Pace {
         }
         self.burst_bytes += bytes;
         self.advance(now);
-        if self.is_playing()
-            && self.own_bytes_per_s() < UPLINK_BYTES_PER_S
-            && self.recent_rest_seconds >= MIN_PLAYED_SECONDS.max(self.recent_seconds / 2.0)
-        {
-            self.played_at = Some(now);
-        }
         self.reads_under_way += 1;
+        (self.standing, self.own_reads) = (standing, self.reads_under_way);
         self.bytes += bytes;
     }
 
@@ -206,19 +188,6 @@ impl Pace {
             && self.recent_rest_seconds >= self.recent_seconds * MIN_RESTING_SHARE
     }
 
-    /// How fast its blocks fall due, if it is a player or may be one.
-    fn due_bytes_per_s(&self, now: Instant) -> Option<f64> {
-        let may_be_behind = self.bytes < TRIAL_BYTES || self.has_lately_played(now);
-        match self.is_playing() {
-            true => Some(self.own_bytes_per_s()),
-            false => may_be_behind.then_some(CATCH_UP_BYTES_PER_S),
-        }
-    }
-
-    fn has_lately_played(&self, now: Instant) -> bool {
-        self.played_at.is_some_and(|at| now - at < CATCH_UP_TIME)
-    }
-
     pub fn is_waiting(&self) -> bool {
         self.reads_under_way > 0
     }
@@ -251,9 +220,10 @@ impl Pace {
             / at.stream_count.max(1) as u64
     }
 
-    /// For a read that was foreseen.
-    pub fn due(&self, now: Instant) -> Due {
-        self.due_bytes_per_s(now).map_or(Due::NEXT, |_| Due::by(now))
+    /// For the read that has just begun.
+    pub fn due(&self, is_urgent: bool) -> Due {
+        let turn = Turn { behind: 0, stride: self.standing.stride(0, 1) };
+        if is_urgent { Due::Now(turn) } else { Due::Share(turn) }
     }
 
     /// `trusted_bytes` is how far the stream's pattern can be believed.
@@ -284,17 +254,12 @@ impl Pace {
         urgent_bytes: u64,
     ) -> Forecast {
         let has_lasted = self.bytes > MIN_STARVED_BYTES || self.waited_by(now) > MIN_STARVED_TIME;
-        let is_on_trial = !self.is_playing() && !self.has_lately_played(now);
         Forecast {
             spans,
             window_bytes,
             urgent_bytes,
-            bytes_per_s: self.due_bytes_per_s(now),
-            promised_bytes: if is_on_trial {
-                TRIAL_BYTES.saturating_sub(self.bytes)
-            } else {
-                u64::MAX
-            },
+            standing: self.standing,
+            own_reads: self.own_reads,
             is_starved: !self.is_playing() && self.cold_bytes_left > 0 && has_lasted,
         }
     }
@@ -308,24 +273,24 @@ mod tests {
     /// Reads a MiB at a time, and returns the window just as one more read begins.
     fn read(pace: &mut Pace, at: &mut Moment, count: u32, wait: Duration, rest: Duration) -> u64 {
         for _ in 0..count {
-            pace.handle_read(at.now, MIB);
+            pace.handle_read(at.now, rested(), MIB);
             at.now += wait;
             pace.handle_served(at.now, Served { bytes: MIB, was_pulled: true });
             at.now += rest;
         }
         let mut next = pace.clone();
-        next.handle_read(at.now, MIB);
+        next.handle_read(at.now, rested(), MIB);
         next.window_bytes(*at, u64::MAX) / MIB
     }
 
     #[test]
     fn a_player_is_led_by_a_time_that_grows_as_it_plays() {
         let mut at = start();
-        let mut pace = Pace::new(at.now);
+        let mut pace = Pace::new(at.now, rested());
         let early = read(&mut pace, &mut at, 50, Duration::ZERO, FRAME_TIME);
         let late = read(&mut pace, &mut at, 1000, Duration::ZERO, FRAME_TIME);
         assert!((4..=7).contains(&early) && (45..=55).contains(&late), "{early} then {late} MiB");
-        assert_eq!(pace.due(at.now), Due::by(at.now));
+        assert!(pace.is_playing());
         assert!(
             !pace.has_stopped(at.now + FRAME_TIME) && pace.has_stopped(at.now + 8 * FRAME_TIME)
         );
@@ -334,9 +299,9 @@ mod tests {
     #[test]
     fn a_stream_that_reads_seldom_is_led_by_a_read_or_two() {
         let mut at = start();
-        let mut pace = Pace::new(at.now);
+        let mut pace = Pace::new(at.now, rested());
         read(&mut pace, &mut at, 5, FRAME_TIME, Duration::from_secs(4));
-        pace.handle_read(at.now, MIB);
+        pace.handle_read(at.now, rested(), MIB);
         pace.handle_served(at.now, Served { bytes: MIB, was_pulled: true });
         assert!((MIB..3 * MIB).contains(&pace.window_bytes(at, u64::MAX)));
     }
@@ -344,72 +309,41 @@ mod tests {
     #[test]
     fn a_copy_on_a_crowded_link_is_not_taken_for_a_player() {
         let mut at = start();
-        let mut pace = Pace::new(at.now);
+        let mut pace = Pace::new(at.now, rested());
         assert!(read(&mut pace, &mut at, 50, FRAME_TIME, Duration::from_micros(200)) > 100);
-        assert_eq!(pace.due(at.now), Due::NEXT);
-    }
-
-    #[test]
-    fn a_player_that_falls_behind_keeps_its_turn_for_a_while() {
-        let mut at = start();
-        let mut pace = Pace::new(at.now);
-        read(&mut pace, &mut at, 4, 2 * FRAME_TIME, Duration::ZERO);
-        assert_eq!(pace.due(at.now), Due::by(at.now), "it was behind from the start");
-        read(&mut pace, &mut at, 50, Duration::ZERO, FRAME_TIME);
-        read(&mut pace, &mut at, 50, 2 * FRAME_TIME, Duration::ZERO);
-        assert_eq!(pace.due(at.now), Due::by(at.now));
-        read(&mut pace, &mut at, 50, 2 * FRAME_TIME, Duration::ZERO);
-        assert_eq!(pace.due(at.now), Due::NEXT);
-    }
-
-    #[test]
-    fn a_loader_that_stalls_once_is_not_taken_for_a_player_that_is_behind() {
-        let mut at = start();
-        let mut pace = Pace::new(at.now);
-        read(&mut pace, &mut at, 2, Duration::ZERO, 5 * MIN_REST);
-        read(&mut pace, &mut at, 20, FRAME_TIME, Duration::ZERO);
-        assert_eq!(pace.due(at.now), Due::NEXT);
-    }
-
-    #[test]
-    fn a_loader_that_is_short_of_processor_earns_no_time_to_catch_up() {
-        let mut at = start();
-        let mut pace = Pace::new(at.now);
-        read(&mut pace, &mut at, 50, FRAME_TIME, FRAME_TIME / 2);
-        read(&mut pace, &mut at, 10, FRAME_TIME, Duration::ZERO);
-        assert_eq!(pace.due(at.now), Due::NEXT);
+        assert!(!pace.is_playing());
     }
 
     #[test]
     fn a_loader_is_not_taken_for_a_player_while_it_is_fed_but_a_fast_player_is() {
         let mut at = start();
-        let mut pace = Pace::new(at.now);
+        let mut pace = Pace::new(at.now, rested());
         read(&mut pace, &mut at, 50, Duration::ZERO, MIN_REST);
-        assert_eq!(pace.due(at.now), Due::NEXT);
+        assert!(!pace.is_playing());
         read(&mut pace, &mut at, 250, Duration::ZERO, MIN_REST);
-        assert_eq!(pace.due(at.now), Due::by(at.now));
+        assert!(pace.is_playing());
     }
 
     #[test]
     fn pauses_make_a_player_only_if_they_are_not_waits_for_a_processor() {
         for (stall, is_playing) in [(FRAME_TIME, false), (FRAME_TIME / 2, true)] {
             let mut at = start();
-            let mut pace = Pace::new(at.now);
+            let mut pace = Pace::new(at.now, rested());
             for _ in 0..50 {
                 read(&mut pace, &mut at, 1, Duration::ZERO, FRAME_TIME);
                 pace.handle_stall(at.now, stall);
             }
-            pace.handle_read(at.now, MIB);
-            assert_eq!(pace.due(at.now) != Due::NEXT, is_playing);
+            pace.handle_read(at.now, rested(), MIB);
+            assert_eq!(pace.is_playing(), is_playing);
         }
     }
 
     #[test]
     fn the_window_moves_on_past_a_block_that_takes_two_seconds() {
         let mut at = start();
-        let mut pace = Pace::new(at.now);
+        let mut pace = Pace::new(at.now, rested());
         let usual = read(&mut pace, &mut at, 200, Duration::from_millis(8), Duration::ZERO);
-        pace.handle_read(at.now, MIB);
+        pace.handle_read(at.now, rested(), MIB);
         at.now += Duration::from_secs(2);
         assert!(pace.window_bytes(at, u64::MAX) / MIB > usual + 240);
     }

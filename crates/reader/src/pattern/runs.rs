@@ -11,7 +11,7 @@ use rushes_format::FileRef;
 use rushes_wire::Due;
 
 use super::pace::{Pace, Served};
-use super::{Forecast, Moment, REORDER_BYTES, STREAM_BYTES, Span};
+use super::{Forecast, Moment, REORDER_BYTES, STREAM_BYTES, Span, Standing};
 
 const MAX_RUNS: usize = 64;
 const MAX_STEPS_AHEAD: usize = 128;
@@ -38,6 +38,8 @@ struct Run {
     pace: Pace,
     /// How much the last seeks in this file read before they stopped, if they were scrubs.
     scrub_bytes: u64,
+    /// Its program could be believed to be seeking when it began.
+    may_seek: bool,
     /// Another run has begun since its last read, and it has never come back from that.
     is_left: bool,
     has_resumed: bool,
@@ -67,14 +69,19 @@ impl Runs {
     }
 
     /// Returns the run to name in [`Self::handle_served`], and when the read is due.
-    pub fn handle_read(&mut self, now: Instant, read: &Range<u64>) -> (u64, Due) {
-        let mut run = self.take_run(now, read);
+    pub fn handle_read(
+        &mut self,
+        now: Instant,
+        standing: Standing,
+        read: &Range<u64>,
+    ) -> (u64, Due) {
+        let mut run = self.take_run(now, standing, read);
         run.turn_by = None;
         run.turn_end.take_if(|end| read.end > *end);
         let is_seeking = run.urgent_bytes() > 0;
         run.span.end = run.span.end.max(read.end);
-        run.pace.handle_read(now, read.end - read.start);
-        let answer = (run.id, if is_seeking { Due::NOW } else { run.pace.due(now) });
+        run.pace.handle_read(now, standing, read.end - read.start);
+        let answer = (run.id, run.pace.due(is_seeking));
         self.runs.truncate(MAX_RUNS - 1);
         self.runs.push_front(run);
         answer
@@ -107,7 +114,7 @@ impl Runs {
     }
 
     /// Removes the run that `read` continues, or makes one.
-    fn take_run(&mut self, now: Instant, read: &Range<u64>) -> Run {
+    fn take_run(&mut self, now: Instant, standing: Standing, read: &Range<u64>) -> Run {
         let following = self.runs.iter().position(|run| run.is_followed_by(now, read));
         if let Some(mut run) = following.and_then(|age| self.runs.remove(age)) {
             run.has_resumed |= std::mem::take(&mut run.is_left);
@@ -133,10 +140,7 @@ impl Runs {
         }
         self.runs.iter_mut().for_each(|run| run.is_left = !run.has_resumed);
         self.runs_begun += 1;
-        let (id, span, mut pace) = (self.runs_begun, read.clone(), Pace::new(now));
-        if read.start > REORDER_BYTES {
-            pace.presume_playing();
-        }
+        let (id, span, pace) = (self.runs_begun, read.clone(), Pace::new(now, standing));
         let seeks =
             self.runs.iter().filter(|run| run.span.start > 0 && run.pace.bytes > STREAM_BYTES / 2);
         let lengths = seeks.take(2).map(|run| if run.is_scrub() { run.pace.bytes } else { 0 });
@@ -147,6 +151,7 @@ impl Runs {
             steps: None,
             pace,
             scrub_bytes,
+            may_seek: standing.may_seek(),
             is_left: false,
             has_resumed: false,
             turn_by: None,
@@ -205,7 +210,11 @@ impl Run {
 
     fn urgent_bytes(&self) -> u64 {
         let frame_bytes = SEEK_BYTES.max(self.scrub_bytes);
-        if self.steps.is_some() { 0 } else { frame_bytes.saturating_sub(self.pace.bytes) }
+        if self.steps.is_some() || !self.may_seek {
+            0
+        } else {
+            frame_bytes.saturating_sub(self.pace.bytes)
+        }
     }
 
     fn trusted_bytes(&self, at: Moment) -> u64 {
@@ -266,7 +275,7 @@ mod tests {
     fn after(starts_mib: &[u64]) -> (Runs, Moment) {
         let (mut runs, mut at) = (Runs::new(file(0, 10_000 * MIB)), start());
         for start in starts_mib {
-            let (id, _) = runs.handle_read(at.now, &(start * MIB..(start + 1) * MIB));
+            let (id, _) = runs.handle_read(at.now, rested(), &(start * MIB..(start + 1) * MIB));
             at.now += FRAME_TIME / 40;
             runs.handle_served(at.now, id, Served { bytes: MIB, was_pulled: false });
         }
@@ -283,7 +292,7 @@ mod tests {
     #[test]
     fn a_small_read_is_due_now_and_predicts_nothing() {
         let (mut runs, at) = after(&[]);
-        assert_eq!(runs.handle_read(at.now, &(500 * MIB..500 * MIB + 4096)).1, Due::NOW);
+        assert_eq!(runs.handle_read(at.now, rested(), &(500 * MIB..500 * MIB + 4096)).1, Due::NOW);
         assert!(runs.predict(at).is_empty());
     }
 
@@ -352,7 +361,7 @@ mod tests {
                     runs.expect_turn(at.now);
                     assert!(runs.predict(at)[0].window_bytes >= MIB, "turn {turn}");
                 }
-                let (id, _) = runs.handle_read(at.now, &(turn * MIB..(turn + 1) * MIB));
+                let (id, _) = runs.handle_read(at.now, rested(), &(turn * MIB..(turn + 1) * MIB));
                 runs.handle_served(at.now, id, Served { bytes: MIB, was_pulled: true });
             }
             runs.predict(at).iter().map(|forecast| forecast.window_bytes).sum::<u64>()
@@ -365,10 +374,10 @@ mod tests {
     #[test]
     fn a_cold_stream_is_led_while_its_first_large_read_still_waits() {
         let (mut runs, mut at) = after(&[]);
-        let (id, _) = runs.handle_read(at.now, &(0..4096));
+        let (id, _) = runs.handle_read(at.now, rested(), &(0..4096));
         runs.handle_served(at.now, id, Served { bytes: 4096, was_pulled: true });
         at.now += FRAME_TIME / 40;
-        runs.handle_read(at.now, &(4096..MIB));
+        runs.handle_read(at.now, rested(), &(4096..MIB));
         at.now += at.round_trip;
         assert!(runs.predict(at)[0].window_bytes > Pace::start_bytes(at));
     }
