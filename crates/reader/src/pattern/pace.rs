@@ -80,7 +80,7 @@ pub struct Pace {
     cold_bytes_left: u64,
     /// Its program's, and its own reads under way, when it last began one.
     standing: Standing,
-    own_reads: u32,
+    pub own_reads: u32,
 }
 
 impl Pace {
@@ -246,6 +246,16 @@ impl Pace {
         (wanted as u64).min(trusted_bytes).min(MAX_WINDOW_BYTES)
     }
 
+    pub fn is_starved(&self, now: Instant) -> bool {
+        let has_lasted = self.bytes > MIN_STARVED_BYTES || self.waited_by(now) > MIN_STARVED_TIME;
+        !self.is_playing() && (self.is_loading() || self.cold_bytes_left > 0 && has_lasted)
+    }
+
+    /// Whether its program has been taking all that it can get, on this stream or on others.
+    pub fn is_loading(&self) -> bool {
+        self.standing.is_loading()
+    }
+
     pub fn forecast(
         &self,
         now: Instant,
@@ -253,14 +263,13 @@ impl Pace {
         window_bytes: u64,
         urgent_bytes: u64,
     ) -> Forecast {
-        let has_lasted = self.bytes > MIN_STARVED_BYTES || self.waited_by(now) > MIN_STARVED_TIME;
         Forecast {
             spans,
             window_bytes,
             urgent_bytes,
             standing: self.standing,
             own_reads: self.own_reads,
-            is_starved: !self.is_playing() && self.cold_bytes_left > 0 && has_lasted,
+            is_starved: self.is_starved(now),
         }
     }
 }
