@@ -149,12 +149,20 @@ impl Standing {
         !self.is_copier && !self.is_loading() && self.other_reads < 2
     }
 
-    /// For a block `distance` bytes ahead of a stream that has `own_reads` of the reads under way.
-    /// The machine's streams divide one share between them.
-    pub fn stride(&self, distance: u64, own_reads: u32) -> u16 {
+    /// Among how many streams the machine's share is divided, if each has `own_reads` under way.
+    pub fn streams(&self, own_reads: u32) -> f64 {
+        ((self.rival_reads + 1.0) / f64::from(own_reads.max(1))).max(1.0)
+    }
+
+    /// For a block `distance` bytes ahead of one of so many `streams`.
+    pub fn stride(&self, distance: u64, streams: f64) -> u16 {
         let mean_debt = self.debt_seconds + distance as f64 / 2.0 / self.link_bytes_per_s;
-        let streams = (self.rival_reads + 1.0) / f64::from(own_reads.max(1));
-        (stride(self.is_copier, mean_debt) * streams.max(1.0)).round() as u16
+        (stride(self.is_copier, mean_debt) * streams).round() as u16
+    }
+
+    /// For the read that has just begun.
+    pub fn read_stride(&self) -> u16 {
+        self.stride(0, self.streams(1))
     }
 }
 
@@ -197,7 +205,7 @@ mod tests {
             desk.work("loader", [10, 80, 1]),
             Desk::new().begin("rsync"),
         ];
-        assert_eq!(standings.map(|it| it.stride(0, 1)), [1, 1, 4, 16, 128]);
+        assert_eq!(standings.map(|it| it.read_stride()), [1, 1, 4, 16, 128]);
         assert_eq!(standings.map(|it| it.may_seek()), [true, true, true, false, false]);
     }
 
@@ -213,10 +221,13 @@ mod tests {
     fn threads_and_programs_win_a_machine_no_more_and_its_copies_cost_its_player_nothing() {
         let mut desk = Desk::new();
         let eighth = (0..8).map(|_| desk.begin("cp")).collect::<Vec<_>>()[7];
-        assert_eq!([1, 8].map(|own_reads| eighth.stride(0, own_reads)), [8 * 128, 128]);
-        assert_eq!(desk.work("player", [20, 5, 35]).stride(0, 1), 1);
+        assert_eq!(
+            [1, 8].map(|own_reads| eighth.stride(0, eighth.streams(own_reads))),
+            [8 * 128, 128]
+        );
+        assert_eq!(desk.work("player", [20, 5, 35]).read_stride(), 1);
         let mut desk = Desk::new();
-        assert_eq!(["a", "b", "c"].map(|name| desk.begin(name).stride(0, 1)), [4, 8, 12]);
+        assert_eq!(["a", "b", "c"].map(|name| desk.begin(name).read_stride()), [4, 8, 12]);
         assert_eq!([(); 3].map(|()| desk.begin("pool").may_seek()), [true, true, false]);
     }
 }

@@ -222,7 +222,7 @@ impl Pace {
 
     /// For the read that has just begun.
     pub fn due(&self, is_urgent: bool) -> Due {
-        let turn = Turn { behind: 0, stride: self.standing.stride(0, 1) };
+        let turn = Turn { behind: 0, stride: self.standing.read_stride() };
         if is_urgent { Due::Now(turn) } else { Due::Share(turn) }
     }
 
@@ -268,7 +268,7 @@ impl Pace {
             window_bytes,
             urgent_bytes,
             standing: self.standing,
-            own_reads: self.own_reads,
+            streams: self.standing.streams(self.own_reads),
             is_starved: self.is_starved(now),
         }
     }

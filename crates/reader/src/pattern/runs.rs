@@ -164,7 +164,9 @@ impl Runs {
             (!run.is_left || run.pace.is_waiting()) && !run.pace.has_stopped(at.now)
                 || run.is_expected(at.now)
         };
-        self.runs.iter().filter(is_live).filter_map(|run| run.predict(self.file, at)).collect()
+        super::sharing(
+            self.runs.iter().filter(is_live).filter_map(|run| run.predict(self.file, at)),
+        )
     }
 
     /// All that the newest run would come to if it went on, and then began again.
