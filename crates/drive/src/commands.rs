@@ -159,11 +159,9 @@ impl Drive {
         self.queue.index.under.last(&file).is_some()
     }
 
-    /// The files and folders at or under which a change has entered or left the queue since the last call,
-    /// and the names that those changes fill or empty.
-    pub fn take_queue_changes(&mut self) -> (BTreeSet<FileId>, BTreeSet<ledger::Spot>) {
-        let index = &mut self.queue.index;
-        (std::mem::take(&mut index.changed), std::mem::take(&mut index.changed_names))
+    /// The names that may show another file or version since the last call.
+    pub fn take_changed_names(&mut self) -> BTreeSet<ledger::Spot> {
+        std::mem::take(&mut self.queue.index.changed_names)
     }
 
     /// The path at which queued changes leave a file or folder, if any concerns it. If they have

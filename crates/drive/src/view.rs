@@ -288,7 +288,8 @@ impl Drive {
         })
     }
 
-    pub(crate) fn stat_at(&self, spot: &Spot) -> Option<Stat> {
+    /// By the view as it is, fresh or not.
+    pub fn stat_at(&self, spot: &Spot) -> Option<Stat> {
         match self.shown_at(spot) {
             Some(shown) => Some(self.stat_of(shown)),
             None => {
@@ -405,6 +406,7 @@ impl Drive {
                 }
             } else if before.is_some() || after.is_some() {
                 self.touch(place.folder, now_ns);
+                self.queue.index.changed_names.insert(place.spot());
                 changes.push(Invalidation::Attributes(folder));
                 // The kernel may know the file under either composition of its name.
                 for name in spellings(&place.name) {

@@ -5,7 +5,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use rushes_format::{BlockId, MachineId, Receipt, codec};
 use rushes_ledger::{
-    Action, Answer, Entry, FileId, News, Outcome, Position, Query, Refusal, Submission, Time,
+    Action, Answer, Entry, FileId, News, Outcome, Position, Query, Refusal, Spot, Stretch,
+    Submission, Time,
 };
 use rushes_wire::{Certificate, Message, Protocol};
 use serde::{Deserialize, Serialize};
@@ -20,6 +21,8 @@ use crate::{
 /// How often an attached client hears from its replica.
 pub const PULSE_INTERVAL: Duration = Duration::from_millis(400);
 pub const MAX_WATCHED_FOLDERS: usize = 200_000;
+/// More listings than this on their way are not for programs that are following paths.
+pub const MAX_EXPLORED_AT_ONCE: usize = 4;
 /// The limit on a reply before compression.
 pub const MAX_REPLY_BYTES: usize = 32 << 20;
 /// Shorter replies are not worth compressing.
@@ -223,7 +226,7 @@ pub struct BackupStatus {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct FeedId(pub u64);
 
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum FeedOrder {
     Watch(FileId),
     Unwatch(FileId),
@@ -231,6 +234,8 @@ pub enum FeedOrder {
     List(FileId),
     /// As `List`, after an [`FeedMessage::Offer`] of the small folders below it.
     Explore(FileId),
+    /// As `Explore`, but a very wide folder is answered with a [`FeedMessage::Stretch`].
+    ListAround(Spot),
     /// Send a `Changes` at or after this position, even an empty one.
     Reach(Position),
 }
@@ -245,6 +250,8 @@ pub enum FeedMessage {
     Pages(Vec<ListingPage>),
     /// Whole listings at the position last sent, of folders that were not watched and now are.
     Offer(Vec<(FileId, Vec<Entry>)>),
+    /// At the position last sent. The folder is watched.
+    Stretch(FileId, Stretch),
     Reset {
         position: Position,
         history_lost: bool,

@@ -9,7 +9,7 @@
 //! for that thread, and accepted whatever has been saved meanwhile. A writer's open is begun in
 //! that lookup, as the file that it would open may have been replaced by the time it comes.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, VecDeque};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -29,6 +29,11 @@ const FIRST_SPARE_NUMBER: u64 = 1 << 63;
 
 /// Past this, the kernel is not allowed to cache further names of a folder.
 const MAX_CACHED_NAMES: usize = 1 << 18;
+
+/// The kernel forgets inodes only when it is short of memory itself. Past this many files, it is
+/// told to drop those that it met first.
+const MAX_MET_FILES: usize = 150_000;
+const DROPPED_TOGETHER: usize = 256;
 
 /// A refused thread that has not come back by now has died, or found that its path had gone.
 pub(crate) const MAX_RETRY_WAIT: Duration = Duration::from_secs(10);
@@ -154,6 +159,9 @@ pub(crate) struct Inodes {
     by_node: HashMap<NodeId, Vec<INodeNo>>,
     /// The names that the kernel may have cached in each folder.
     cached_names: HashMap<NodeId, HashMap<Name, bool>>,
+    /// The inodes of files, oldest first, each with the name that first led to it.
+    met: VecDeque<(INodeNo, NodeId, Name)>,
+    is_thinning: bool,
     retries: HashMap<u32, Retry>,
     next_spare_number: u64,
 }
@@ -167,6 +175,8 @@ impl Inodes {
             by_number: HashMap::new(),
             by_node: HashMap::new(),
             cached_names: HashMap::new(),
+            met: VecDeque::new(),
+            is_thinning: false,
             retries: HashMap::new(),
             next_spare_number: FIRST_SPARE_NUMBER,
         };
@@ -232,6 +242,31 @@ impl Inodes {
         inode.is_unlinked = false;
         inode.attributes = attributes;
         number
+    }
+
+    /// Follows a file's [`Self::look_up`]. Returns whether to start calling [`Self::next_to_thin`].
+    pub fn note_met(&mut self, number: INodeNo, folder: NodeId, name: &Name) -> bool {
+        if self.get(number).is_ok_and(|inode| inode.lookups == 1) {
+            self.met.push_back((number, folder, name.clone()));
+        }
+        self.met.len() >= MAX_MET_FILES + DROPPED_TOGETHER
+            && !std::mem::replace(&mut self.is_thinning, true)
+    }
+
+    /// Names for the kernel to drop, with their folders. An open file's path must stay.
+    pub fn next_to_thin(&mut self) -> Option<Vec<(INodeNo, Name)>> {
+        self.is_thinning = self.met.len() >= MAX_MET_FILES + DROPPED_TOGETHER;
+        self.is_thinning.then_some(())?;
+        let oldest = Vec::from_iter(self.met.drain(..DROPPED_TOGETHER));
+        let idle = oldest.into_iter().filter_map(|(number, folder, name)| {
+            self.get(number).ok().filter(|it| it.handles + it.awaited == 0)?;
+            self.uncache_name(folder, &name);
+            if self.cached_names.get(&folder).is_some_and(HashMap::is_empty) {
+                self.cached_names.remove(&folder);
+            }
+            Some((*self.of_node(folder).first()?, name))
+        });
+        Some(idle.collect())
     }
 
     pub fn forget(&mut self, number: INodeNo, lookups: u64) {

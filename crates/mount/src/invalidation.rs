@@ -60,6 +60,12 @@ impl KernelCache {
         kernel_waits::NAMES.run(move || kernel.drop_name(folder, &name)).await.ok();
     }
 
+    /// Drops names until `next` has no more, so that the kernel forgets their inodes.
+    pub fn thin(&self, next: impl FnMut() -> Option<Vec<(INodeNo, Name)>> + Send + 'static) {
+        let (kernel, names) = (self.clone(), std::iter::from_fn(next).flatten());
+        drop(kernel_waits::NAMES.run(move || names.for_each(|it| kernel.drop_name(it.0, &it.1))));
+    }
+
     fn next_to_expire(&self, folder: INodeNo) -> Option<Name> {
         let mut expiring = self.expiring.lock();
         let next = expiring.get_mut(&folder)?.pop_first();

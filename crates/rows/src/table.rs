@@ -1,6 +1,6 @@
 //! A map that knows which of its rows the journal has not been given yet.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::io;
 use std::ops::Deref;
 
@@ -15,12 +15,13 @@ const LOADED_AT_ONCE: usize = 4096;
 
 pub struct Table<const TAG: u8, K, V> {
     rows: BTreeMap<K, V>,
-    dirty: BTreeSet<K>,
+    /// Each with whether the disk may have a row for it.
+    dirty: BTreeMap<K, bool>,
 }
 
 impl<const TAG: u8, K, V> Default for Table<TAG, K, V> {
     fn default() -> Self {
-        Self { rows: BTreeMap::new(), dirty: BTreeSet::new() }
+        Self { rows: BTreeMap::new(), dirty: BTreeMap::new() }
     }
 }
 
@@ -38,19 +39,19 @@ where
     V: Serialize + DeserializeOwned,
 {
     pub fn insert(&mut self, key: K, value: V) {
-        self.dirty.insert(key.clone());
-        self.rows.insert(key, value);
+        let was_there = self.rows.insert(key.clone(), value).is_some();
+        self.dirty.entry(key).or_insert(was_there);
     }
 
     pub fn remove(&mut self, key: &K) -> Option<V> {
         let value = self.rows.remove(key)?;
-        self.dirty.insert(key.clone());
+        self.dirty.entry(key.clone()).or_insert(true);
         Some(value)
     }
 
     pub fn edit(&mut self, key: &K) -> Option<&mut V> {
         let value = self.rows.get_mut(key)?;
-        self.dirty.insert(key.clone());
+        self.dirty.entry(key.clone()).or_insert(true);
         Some(value)
     }
 
@@ -70,9 +71,9 @@ where
     }
 
     pub fn take_rows(&mut self, out: &mut Vec<Row>) {
-        for key in std::mem::take(&mut self.dirty) {
+        for (key, was_there) in std::mem::take(&mut self.dirty) {
             let value = self.rows.get(&key).map(codec::encode);
-            out.push((row_key(TAG, &key), value));
+            out.extend((was_there || value.is_some()).then(|| (row_key(TAG, &key), value)));
         }
     }
 

@@ -4,9 +4,9 @@ use std::collections::{BTreeSet, HashSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use rushes_drive::NodeId;
+use rushes_drive::{NodeId, Wanted};
 use rushes_hub_api::{Feed, FeedItem, HubError, Step, Watcher};
-use rushes_ledger::{Answer, FileId, News, Position, Query};
+use rushes_ledger::{Answer, Entry, FileId, News, Position, Query};
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 
@@ -17,6 +17,9 @@ const RETRY_DELAY: Duration = Duration::from_secs(1);
 const MAX_FIRST_ANSWER_WAIT: Duration = Duration::from_secs(3);
 /// A change in why the hub is out of reach is not announced.
 const REASON_CHECK_INTERVAL: Duration = Duration::from_millis(500);
+/// Programs wait for the drive while it takes in this many.
+const PAGE_ENTRIES: usize = 512;
+const MAX_UNSYNCED_ENTRIES: usize = 8192;
 
 /// Steers the feed, and tells how far it has been applied.
 pub(crate) struct Following {
@@ -45,9 +48,9 @@ impl Following {
         drop(timeout(MAX_FIRST_ANSWER_WAIT, state.wait_for(|state| state.has_had_answer)).await);
     }
 
-    pub fn list(&self, folder: FileId) {
+    pub fn list(&self, Wanted { folder, around }: Wanted) {
         self.state.send_modify(|state| _ = state.unlisted.insert(folder));
-        self.watcher.list(folder);
+        self.watcher.list_around(folder, around);
     }
 
     pub fn reach(&self, position: Position) {
@@ -94,8 +97,13 @@ pub(crate) async fn catch_up(parts: &Parts) -> Result<CaughtUp, HubError> {
 }
 
 pub(crate) async fn run(parts: Arc<Parts>, mut feed: Feed) {
-    let mut follower =
-        Follower { parts: &parts, position: None, has_followed: false, has_gap: false };
+    let mut follower = Follower {
+        parts: &parts,
+        position: None,
+        has_followed: false,
+        has_gap: false,
+        unsynced_entries: 0,
+    };
     loop {
         if !follower.has_gap || follower.position.is_none() {
             follower.receive(feed.next().await).await;
@@ -121,6 +129,7 @@ struct Follower<'a> {
     position: Option<Position>,
     has_followed: bool,
     has_gap: bool,
+    unsynced_entries: usize,
 }
 
 impl Follower<'_> {
@@ -128,7 +137,7 @@ impl Follower<'_> {
     async fn receive(&mut self, mut item: FeedItem) {
         let no_room = || HubError::Offline(space::NO_ROOM_FOR_NEWS.into());
         if !space::can_record(self.parts, &item).await {
-            if let FeedItem::Listing { folder, .. } = item {
+            if let FeedItem::Listing { folder, .. } | FeedItem::Stretch { folder, .. } = item {
                 item = FeedItem::NotListed { folder, error: no_room() };
             } else {
                 self.handle(FeedItem::Offline(no_room()));
@@ -137,7 +146,32 @@ impl Follower<'_> {
                 }
             }
         }
+        if let FeedItem::Listing { folder, position, entries } = &mut item {
+            self.give_all_but_last_page(*folder, *position, entries).await;
+        }
         self.handle(item);
+    }
+
+    async fn give_all_but_last_page(&mut self, folder: FileId, at: Position, all: &mut Vec<Entry>) {
+        let local = &self.parts.local;
+        if local.peek(|drive| drive.is_scanned(folder)) {
+            // So that no other program waits for a scan's listings to reach the disk, the scan does.
+            self.unsynced_entries += all.len();
+            let is_new = local.with_drive(|drive, _| drive.record_position(at));
+            if is_new || self.unsynced_entries > MAX_UNSYNCED_ENTRIES {
+                self.unsynced_entries = 0;
+                if local.journal.durable_unless_full(local.journal.mark()).await.is_ok() {
+                    local.with_drive(|drive, _| drive.handle_position_synced(at));
+                }
+            }
+        }
+        let mut rest = std::mem::take(all).into_iter();
+        while rest.len() > PAGE_ENTRIES {
+            let page = rest.by_ref().take(PAGE_ENTRIES).collect();
+            local.with_drive(|drive, now| drive.handle_page(now, folder, at, page, false));
+            tokio::task::yield_now().await;
+        }
+        *all = rest.collect();
     }
 
     fn handle(&mut self, item: FeedItem) {
@@ -167,6 +201,10 @@ impl Follower<'_> {
                     drive.handle_page(now, folder, position, entries, true)
                 });
                 listed(folder);
+            }
+            FeedItem::Stretch { folder, position, stretch } => {
+                listed(folder);
+                local.with_drive(|drive, now| drive.handle_stretch(now, folder, position, stretch));
             }
             FeedItem::NotListed { folder, error } => {
                 let refusal =

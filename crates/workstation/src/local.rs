@@ -16,7 +16,7 @@ use rushes_drive::{
     Content, Drive, Invalidation, Need, Now, Refusal, SnapshotTicket, Source, Stop, Task,
 };
 use rushes_format::MachineId;
-use rushes_ledger::{FileId, OpId, Outcome, Spot};
+use rushes_ledger::{OpId, Outcome, Spot};
 use rushes_staging::{Snapshot, Staging};
 use tokio::sync::futures::Notified;
 use tokio::sync::{Notify, mpsc, oneshot, watch};
@@ -181,8 +181,8 @@ impl Local {
     }
 
     /// Unlike [`Self::with_drive`], it wakes nobody.
-    pub fn take_queue_changes(&self) -> (BTreeSet<FileId>, BTreeSet<Spot>) {
-        self.drive.lock().take_queue_changes()
+    pub fn take_changed_names(&self) -> BTreeSet<Spot> {
+        self.drive.lock().take_changed_names()
     }
 
     fn route_tasks(&self, drive: &mut Drive) {

@@ -101,6 +101,7 @@ pub(crate) async fn can_record(parts: &Arc<Parts>, item: &FeedItem) -> bool {
     let bytes = match item {
         FeedItem::Changes { steps, .. } => steps.iter().map(|step| row_bytes(&step.news)).sum(),
         FeedItem::Listing { entries, .. } => row_bytes(entries),
+        FeedItem::Stretch { stretch, .. } => row_bytes(&stretch.entries),
         FeedItem::Reset { .. } => 0,
         FeedItem::NotListed { .. } | FeedItem::Offline(_) => return true,
     };
@@ -113,7 +114,7 @@ pub(crate) async fn can_record(parts: &Arc<Parts>, item: &FeedItem) -> bool {
 }
 
 fn row_bytes(items: &[impl Serialize]) -> u64 {
-    items.iter().map(|item| (codec::encode(item).len() + ROW_OVERHEAD_BYTES) as u64).sum()
+    items.iter().map(|item| (codec::encoded_bytes(item) + ROW_OVERHEAD_BYTES) as u64).sum()
 }
 
 /// Returns false if a commit was in the way.

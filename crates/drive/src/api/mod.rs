@@ -4,7 +4,9 @@ mod runtime;
 mod stop;
 mod tickets;
 
-pub use runtime::{Invalidation, Notice, QueuedChange, QueuedState, Source, Status, Task, Writes};
+pub use runtime::{
+    Invalidation, Notice, QueuedChange, QueuedState, Source, Status, Task, Wanted, Writes,
+};
 pub use rushes_programs::terms::*;
 pub use rushes_programs::{Pruning, Settings};
 pub use rushes_rows::{Row, RowsInMemory, StoredRows};

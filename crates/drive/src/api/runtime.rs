@@ -1,7 +1,7 @@
 //! What the drive asks of the runtime, and what it reports to people.
 
 use rushes_format::FileRef;
-use rushes_ledger::{DrivePath, FileId, Name, OpId, Outcome, Position, Time};
+use rushes_ledger::{DrivePath, FileId, Name, NameKey, OpId, Outcome, Position, Time};
 use serde::{Deserialize, Serialize};
 
 use crate::{Content, DraftId, NodeId, Row, SnapshotId};
@@ -21,7 +21,7 @@ pub struct Writes {
 pub enum Task {
     /// Watch the folder in the feed, and only then list it, at [`crate::Drive::position`] or
     /// later. Give each page to `handle_page`, or the failure to `handle_listing_failed`.
-    List(FileId),
+    List(Wanted),
     /// Ask the hub which folder the file is in, at [`crate::Drive::position`] or later. Answer with
     /// `handle_located` or `handle_unlocated`.
     Locate(FileId),
@@ -53,6 +53,19 @@ pub enum Task {
         file: FileId,
         content: FileRef,
     },
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Wanted {
+    pub folder: FileId,
+    /// Only this name is needed, so `handle_stretch` may answer.
+    pub around: Option<NameKey>,
+}
+
+impl From<FileId> for Wanted {
+    fn from(folder: FileId) -> Self {
+        Self { folder, around: None }
+    }
 }
 
 /// Content that needs a receipt.

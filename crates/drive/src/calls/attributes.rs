@@ -56,7 +56,7 @@ impl Drive {
                 let op = self.new_op(now, file, action);
                 self.queue.push(op);
             }
-        } else if let Some(known) = self.mirror.entries.edit_volatile(&file) {
+        } else if let Some(known) = self.mirror.entries.edit(&file) {
             known.changed_ns = now.wall_ns;
         }
         if patch.modified_ns.is_some() {

@@ -18,7 +18,11 @@ impl Drive {
         if folder == NodeId::ROOT && name.as_bytes() == VERSIONS_NAME.as_bytes() {
             return Ok(Stat { name: name.clone(), ..self.bare_folder(VERSIONS_FOLDER) });
         }
-        let spot = spot_of(self.enter(now, folder)?, name);
+        // A conflict's side sorts apart from its file.
+        let (key, may_be_side) =
+            (name.key(), name.as_bytes().array_windows().any(|it| it == b"(conflict, "));
+        let spot =
+            Spot { folder: self.enter_at(now, folder, (!may_be_side).then_some(&key))?, key };
         if self.unexplained_names(spot.folder, &spot.key..=&spot.key).next().is_some() {
             let reason = "a colleague has moved or deleted it, and the hub cannot be asked which";
             return Err(Errno::Offline.because(reason));
@@ -111,7 +115,10 @@ impl Drive {
 
     /// The id of a folder whose names are known well enough to use.
     pub(super) fn enter(&mut self, now: Now, folder: NodeId) -> Result<FileId, Stop> {
-        let node = folder;
+        self.enter_at(now, folder, None)
+    }
+
+    fn enter_at(&mut self, now: Now, node: NodeId, key: Option<&NameKey>) -> Result<FileId, Stop> {
         let folder = self.nodes.file(node).ok_or_else(not_found)?;
         if folder == VERSIONS_FOLDER {
             return Ok(folder);
@@ -124,7 +131,7 @@ impl Drive {
                 None => not_found(),
             });
         }
-        self.visit(now, folder)?;
+        self.visit_at(now, folder, key)?;
         Ok(folder)
     }
 
@@ -132,7 +139,7 @@ impl Drive {
     pub(super) fn revalidated(&mut self, now: Now, node: NodeId) -> Result<Shown, Stop> {
         self.nodes.file(node).map_or(Ok(()), |file| self.find_again(now, file))?;
         let shown = self.shown_as(node).ok_or_else(not_found)?;
-        match self.visit(now, shown.place.folder) {
+        match self.visit_at(now, shown.place.folder, Some(&shown.place.name.key())) {
             Err(need @ Stop::Need(_)) => Err(need),
             _ => Ok(shown),
         }

@@ -1,53 +1,54 @@
-//! Which folders are in the view: listing them, listing them again after an absence, and
-//! forgetting them.
+//! Which folders are in the view: listing them, and listing them again after an absence.
 
 use std::cmp::Reverse;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use rushes_ledger::limits::MAX_FOLDER_DEPTH;
-use rushes_ledger::{Entry, FileId, Position, Refusal, Update};
+use rushes_ledger::{Entry, FileId, NameKey, Position, Refusal, Update};
 
 use super::seeking::Search;
 use crate::state::mirror::{Freshness, Listing};
-use crate::{Drive, Errno, Invalidation, Need, NodeId, Now, Stop, Task};
+use crate::{Drive, Errno, Invalidation, Need, Now, Stop, Task, Wanted};
 
 /// After a listing fails, its folder is used as it is for this long, as if offline.
 const RETRY_AFTER: Duration = Duration::from_secs(1);
 /// After an absence, this many of the folders in use are listed again without being asked for.
 const MAX_REFRESHED: usize = 256;
 
-/// Past this, a program that stands in a folder that was forgotten long ago finds it gone.
-const MAX_EVICTED: usize = 1_000_000;
 /// A listing that was under way when the feed began again is asked for again, this many times.
 const MAX_OUTDATED_LISTINGS: u32 = 3;
+/// A shorter listing is packed only once memory is short.
+const MIN_PACKED_ENTRIES: usize = 16;
 
 #[derive(Default)]
 pub(crate) struct Listings {
-    asked: BTreeMap<FileId, Asked>,
+    pub(super) asked: BTreeMap<FileId, Asked>,
     failed: BTreeMap<FileId, Failure>,
     /// Folders whose entries were forgotten, each with its parent. A program may be standing in one.
-    evicted: BTreeMap<FileId, FileId>,
+    pub(super) evicted: BTreeMap<FileId, FileId>,
     pub(super) search: Search,
-    /// How many times each file is open. Its folder stays, so that it can be locked and looked at.
-    open_files: BTreeMap<NodeId, usize>,
     /// The folder that was last found fresh, and when.
     last_visit: Option<(Duration, FileId)>,
     /// That of the listing that ended last.
     companion: Option<FileId>,
     /// News from before this log index is older than what has been shown.
     pub floor: u64,
-    /// Forgetting folders takes a pass over all of them, so it is not tried again below this size.
-    next_eviction_size: usize,
+    /// The recorded position is known to be on the disk, and to have reached this.
+    pub synced_index: u64,
 }
 
-struct Asked {
-    at_least: u64,
+pub(super) struct Asked {
+    pub at_least: u64,
+    /// Only the names around this one are wanted.
+    pub around: Option<NameKey>,
     /// The log index of the first page.
     begun_at: Option<u64>,
     /// The other folder of the call that waits for this one, which must not be forgotten meanwhile.
     companion: Option<FileId>,
     outdated: u32,
+    /// The listing that is arriving began too early.
+    is_passed_over: bool,
 }
 
 struct Failure {
@@ -68,6 +69,15 @@ impl Listings {
         self.failed.values().map(|failure| failure.until).min()
     }
 
+    pub(super) fn companions(&self) -> impl Iterator<Item = FileId> {
+        self.asked.values().filter_map(|it| it.companion).chain(self.companion)
+    }
+
+    pub(super) fn note_answered(&mut self, folder: FileId) {
+        self.companion = self.asked.remove(&folder).and_then(|it| it.companion);
+        self.failed.remove(&folder);
+    }
+
     pub(super) fn forget(&mut self, folder: FileId) {
         self.asked.remove(&folder);
     }
@@ -76,6 +86,16 @@ impl Listings {
 impl Drive {
     /// Succeeds once the folder's names are as fresh as they can be.
     pub(crate) fn visit(&mut self, now: Now, folder: FileId) -> Result<(), Stop> {
+        self.visit_at(now, folder, None)
+    }
+
+    /// With a key, only that name need be.
+    pub(crate) fn visit_at(
+        &mut self,
+        now: Now,
+        folder: FileId,
+        key: Option<&NameKey>,
+    ) -> Result<(), Stop> {
         if self.queue.making(folder).is_some() && !self.mirror.listings.contains_key(&folder) {
             return Ok(());
         }
@@ -85,6 +105,7 @@ impl Drive {
             listing.used = Some(now.steady);
             listing.freshness
         });
+        let freshness = freshness.or_else(|| self.visit_stretch(now, folder, key?));
         let failure = self.listings.failed.get(&folder).filter(|it| now.steady < it.until);
         match (freshness, failure) {
             (Some(Freshness::Followed | Freshness::Young), _) => {
@@ -92,7 +113,7 @@ impl Drive {
                 Ok(())
             }
             (_, None) if self.online => {
-                self.ask_for(folder);
+                self.ask_around(folder, key.filter(|_| self.may_list_in_part(folder)));
                 if let Some((_, other)) = self.listings.last_visit.filter(|it| it.0 == now.steady) {
                     self.listings.asked.entry(folder).and_modify(|it| it.companion = Some(other));
                 }
@@ -151,15 +172,23 @@ impl Drive {
     }
 
     pub(crate) fn ask_for(&mut self, folder: FileId) {
-        if !self.listings.is_asked(folder) {
+        self.ask_around(folder, None);
+    }
+
+    pub(super) fn ask_around(&mut self, folder: FileId, key: Option<&NameKey>) {
+        if let Some(asked) = self.listings.asked.get_mut(&folder) {
+            asked.around.take_if(|_| key.is_none());
+        } else {
             let asked = Asked {
                 at_least: self.standing.position.index,
+                around: key.cloned(),
                 begun_at: None,
                 companion: None,
                 outdated: 0,
+                is_passed_over: false,
             };
             self.listings.asked.insert(folder, asked);
-            self.tasks.push_back(Task::List(folder));
+            self.tasks.push_back(Task::List(Wanted { folder, around: key.cloned() }));
             // The feed can overtake the first page, and its news needs somewhere to go.
             if !self.mirror.listings.contains_key(&folder) {
                 self.mirror.listings.insert(folder, Listing::default());
@@ -195,20 +224,41 @@ impl Drive {
         last: bool,
     ) {
         let Some(asked) = self.listings.asked.get_mut(&folder) else { return };
-        if position.index < asked.at_least {
-            if last && asked.begun_at.is_none() && asked.outdated < MAX_OUTDATED_LISTINGS {
+        if position.index < asked.at_least || asked.is_passed_over {
+            asked.is_passed_over = !last;
+            if !last {
+                return;
+            } else if asked.begun_at.is_none() && asked.outdated < MAX_OUTDATED_LISTINGS {
                 asked.outdated += 1;
-                return self.tasks.push_back(Task::List(folder));
+                return self.tasks.push_back(Task::List(folder.into()));
             }
             return self.handle_listing_failed(now, folder, None);
         }
         let begun_at = *asked.begun_at.get_or_insert(position.index);
-        self.reach(position);
-        let was_shown = self.mirror.listings[&folder].complete;
         // Only a whole listing says what is absent, and this one may yet fail.
         if last && let Some(listing) = self.mirror.listings.edit_volatile(&folder) {
             listing.listed_at = begun_at;
         }
+        self.take_listed(now, folder, position, entries);
+        if last {
+            let gone = self.mirror.unconfirmed(folder, begun_at).into_iter();
+            let gone = gone.map(|file| Update::Absent { folder, file }).collect();
+            self.show_updates(now, begun_at, gone);
+            self.finish_listing(now, folder);
+        }
+    }
+
+    pub(super) fn take_listed(
+        &mut self,
+        now: Now,
+        folder: FileId,
+        position: Position,
+        entries: Vec<Entry>,
+    ) {
+        self.reach(position);
+        let was_shown = self.mirror.listings[&folder].complete;
+        let is_long = !was_shown && entries.len() >= MIN_PACKED_ENTRIES;
+        let first = entries.first().filter(|_| is_long).map(|it| it.place().spot());
         let mut arrivals = Vec::new();
         for entry in entries {
             if self.mirror.entry(entry.id).map_or(was_shown, |known| *known != entry) {
@@ -219,13 +269,24 @@ impl Drive {
             }
         }
         self.judge_mut().follow_paths(now, arrivals);
-        self.view_changed = true;
-        if last {
-            let gone = self.mirror.unconfirmed(folder, begun_at).into_iter();
-            let gone = gone.map(|file| Update::Absent { folder, file }).collect();
-            self.show_updates(now, begun_at, gone);
-            self.finish_listing(now, folder);
+        first.inspect(|it| self.mirror.entries.pack_from(it));
+        // A crash that loses a first listing shows nothing older, if it spares the position.
+        self.view_changed |=
+            was_shown || !self.is_scanned(folder) || position.index > self.listings.synced_index;
+    }
+
+    /// The feed has reached `position`. Returns whether it is not yet known to be on the disk.
+    pub fn record_position(&mut self, position: Position) -> bool {
+        let is_new = position.index > self.listings.synced_index;
+        if is_new {
+            self.reach(position);
+            self.record_standing();
         }
+        is_new
+    }
+
+    pub fn handle_position_synced(&mut self, position: Position) {
+        self.listings.synced_index = position.index;
     }
 
     fn finish_listing(&mut self, now: Now, folder: FileId) {
@@ -235,11 +296,11 @@ impl Drive {
             if is_first { listings.edit(&folder) } else { listings.edit_volatile(&folder) };
         if let Some(listing) = listing {
             (listing.complete, listing.freshness) = (true, Freshness::Followed);
+            (listing.is_partial, listing.stretches) = Default::default();
             listing.used.get_or_insert(now.steady);
+            listing.first_listed = listing.first_listed.or(is_first.then_some(now.steady));
         }
-        let asked = self.listings.asked.remove(&folder);
-        self.listings.companion = asked.and_then(|it| it.companion);
-        self.listings.failed.remove(&folder);
+        self.listings.note_answered(folder);
         self.continue_walks(folder);
         self.note_searched(folder, true);
         self.evict_folders(folder);
@@ -328,68 +389,7 @@ impl Drive {
         }
     }
 
-    fn invalidate_folder(&mut self, folder: FileId) {
+    pub(super) fn invalidate_folder(&mut self, folder: FileId) {
         self.tasks.push_back(Task::Invalidate(Invalidation::Folder(self.nodes.node(folder))));
-    }
-
-    /// A kept folder, such as a pinned one, is never forgotten.
-    pub fn keep_folder(&mut self, folder: FileId, keep: bool) {
-        if keep {
-            self.kept_folders.insert(folder);
-        } else {
-            self.kept_folders.remove(&folder);
-        }
-    }
-
-    /// Call it for each open of a file, and again with `is_open` false at its release.
-    pub fn keep_file(&mut self, node: NodeId, is_open: bool) {
-        let opens = self.listings.open_files.entry(node).or_default();
-        *opens = if is_open { *opens + 1 } else { opens.saturating_sub(1) };
-        if *opens == 0 {
-            self.listings.open_files.remove(&node);
-        }
-    }
-
-    /// Forgets the folders used longest ago, leaves before their parents.
-    pub(super) fn evict_folders(&mut self, in_use: FileId) {
-        let limit = self.settings.max_view_entries;
-        if self.mirror.size() <= limit.max(self.listings.next_eviction_size) {
-            return;
-        }
-        let listings = &self.mirror.listings;
-        let parents = listings.keys().filter_map(|id| self.mirror.entry(*id)).map(|it| it.parent);
-        let open = self.drafts.all.values().map(|draft| draft.place.folder);
-        let read = self.listings.open_files.keys().filter_map(|node| self.shown_as(*node));
-        let open = open.chain(read.map(|it| it.place.folder));
-        let local = self.irreplaceable_files().map(|place| place.folder);
-        let companions = self.listings.asked.values().filter_map(|it| it.companion);
-        let companions = companions.chain(self.listings.companion);
-        let needed: BTreeSet<_> = parents
-            .chain(companions)
-            .chain(open)
-            .chain(local)
-            .chain([FileId::ROOT, in_use])
-            .collect();
-        let is_spare = |folder: &FileId| {
-            !needed.contains(folder)
-                && !self.kept_folders.contains(folder)
-                && !self.listings.is_asked(*folder)
-                && self.queue.index.under.last(folder).is_none()
-        };
-        let spare = listings.iter().filter(|(folder, _)| is_spare(folder));
-        let by_use: BTreeSet<_> = spare.map(|(folder, listing)| (listing.used, *folder)).collect();
-        for (_, folder) in by_use {
-            if self.mirror.size() <= limit - limit / 10 {
-                break;
-            }
-            let inner = self.mirror.entries_in(folder).filter(|it| it.is_folder());
-            self.listings.evicted.extend(inner.map(|it| (it.id, folder)));
-            while self.listings.evicted.len() > MAX_EVICTED {
-                self.listings.evicted.pop_first();
-            }
-            self.leave_folder(folder);
-            self.invalidate_folder(folder);
-        }
-        self.listings.next_eviction_size = self.mirror.size() + limit / 10;
     }
 }

@@ -1,5 +1,6 @@
 //! What the hub says, and what is said to it.
 
+pub(crate) mod eviction;
 mod feed;
 pub(crate) mod listings;
 mod missing;
@@ -9,6 +10,7 @@ mod revoked;
 mod seeking;
 mod sight;
 mod stranded;
+mod stretches;
 pub(crate) mod walks;
 
 use rushes_ledger::{Attributes, Entry, FileId, Place, Position, Spot, Update};
@@ -157,7 +159,7 @@ impl Drive {
 
     fn leave_folder(&mut self, folder: FileId) {
         // No news will say if these lose their names, and the bases in them must outlast that.
-        let folders = self.mirror.entries_in(folder).filter(|it| it.is_folder());
+        let folders = self.mirror.folders_in(folder);
         let known = folders.filter(|it| self.programs.has_bases_in(it.id));
         for (spot, inner) in Vec::from_iter(known.map(|it| (it.place().spot(), it.id))) {
             self.judge_mut().note_folder_left(&spot, inner, None);

@@ -38,7 +38,7 @@ pub(super) struct Search {
 impl Drive {
     /// The folder has just lost its entry.
     pub(super) fn seek(&mut self, folder: FileId) {
-        if self.mirror.listings.get(&folder).is_some_and(|it| it.complete) {
+        if self.mirror.listings.get(&folder).is_some_and(Listing::was_shown) {
             self.mirror.listings.edit(&folder).into_iter().for_each(|it| it.is_sought = true);
             self.begin_search([folder]);
         }
@@ -124,7 +124,7 @@ impl Drive {
             Update::Present(entry) if is_marker(entry) => Some(entry.parent),
             _ => None,
         }));
-        let beside = marked.into_iter().flat_map(|it| self.mirror.entries_in(it)).map(|it| it.id);
+        let beside = marked.into_iter().flat_map(|it| self.mirror.folders_in(it)).map(|it| it.id);
         beside.filter(|it| self.mirror.listings.get(it).is_some_and(is_stale)).collect()
     }
 
@@ -219,5 +219,5 @@ impl Drive {
 }
 
 fn is_stale(listing: &Listing) -> bool {
-    listing.complete && listing.freshness == Freshness::Stale
+    listing.was_shown() && listing.freshness == Freshness::Stale
 }

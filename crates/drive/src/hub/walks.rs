@@ -18,6 +18,8 @@ const MAX_FIRST_STEP: Duration = Duration::from_millis(500);
 /// A program that copies reads a folder's files before it goes on.
 const MAX_PAUSE: Duration = Duration::from_secs(30);
 const MAX_WALKS: usize = 8;
+/// A walk is a scan once it has listed one part in this many of what the view may hold.
+const SCAN_DIVISOR: usize = 10;
 /// Each time that a walk has found this many folders, it forgets those behind the program.
 const MAX_NEW_ROUTES: usize = 16_384;
 
@@ -54,6 +56,7 @@ struct Walk {
     asked: BTreeMap<FileId, Route>,
     passed_entries: usize,
     listed_folders: usize,
+    listed_entries: usize,
     /// The size of `routes` when it was last thinned.
     kept_routes: usize,
 }
@@ -112,6 +115,10 @@ impl Drive {
             if walk.level(&route).found.remove(&route).is_some() {
                 self.look_inside(&mut walk, folder, route.clone());
             }
+            let first_listed = self.mirror.listings.get(&folder).and_then(|it| it.first_listed);
+            if first_listed > Some(walk.last_step) && self.is_scan(&walk) {
+                self.note_scanned(walk.last_step, folder);
+            }
             walk.reach(&route);
             self.list_ahead(&mut walk);
         }
@@ -130,13 +137,21 @@ impl Drive {
         self.walks = walks;
     }
 
+    fn is_scan(&self, walk: &Walk) -> bool {
+        walk.listed_entries > self.settings.max_view_entries / SCAN_DIVISOR
+    }
+
     fn list_ahead(&mut self, walk: &mut Walk) {
         while let Some((route, folder)) = walk.take_next() {
             let listing = self.mirror.listings.get(&folder);
-            if listing.is_some_and(|it| it.freshness != Freshness::Stale) {
+            if listing.is_some_and(|it| it.complete && it.freshness != Freshness::Stale) {
                 self.look_inside(walk, folder, route);
             } else if self.mirror.entries.contains_key(&folder) {
+                let is_new = listing.is_none();
                 self.ask_for(folder);
+                if is_new && self.is_scan(walk) {
+                    self.note_scanned(walk.last_step, folder);
+                }
                 walk.stop_awaiting(folder);
                 walk.level(&route).asked += 1;
                 walk.asked.insert(folder, route);
@@ -145,15 +160,12 @@ impl Drive {
     }
 
     fn look_inside(&self, walk: &mut Walk, folder: FileId, route: Route) {
-        let (mut size, mut rank) = (1, 0);
-        for entry in self.mirror.entries_in(folder) {
-            size += 1;
-            if entry.is_folder() {
-                walk.add(entry.id, [&route[..], &[rank]].concat());
-                rank += 1;
-            }
+        let size = 1 + self.mirror.entries.count_in(folder);
+        for (entry, rank) in self.mirror.folders_in(folder).zip(0..) {
+            walk.add(entry.id, [&route[..], &[rank]].concat());
         }
         walk.listed_folders += 1;
+        walk.listed_entries += size;
         let level = walk.level(&route);
         level.lead_entries += size;
         level.lead_entries -= level.lead.insert(route, size).unwrap_or(0);

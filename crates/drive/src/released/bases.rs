@@ -27,7 +27,7 @@ impl Drive {
         let ops = self.queue.ops.values().map(Box::as_ref).chain(recent);
         let changed = ops.flat_map(|op| op.places());
         let open = self.drafts.all.values().map(|draft| &draft.place);
-        let listed = self.mirror.entries.values().map(|known| known.entry.place());
+        let listed = self.mirror.entries.loose().map(|it| it.place());
         let is_legacy = |place: &Place| str::from_utf8(place.name.as_bytes()).is_err();
         let mut respelt = BTreeMap::<_, BTreeSet<_>>::new();
         for place in changed.chain(open).cloned().chain(listed).filter(is_legacy) {

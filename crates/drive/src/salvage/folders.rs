@@ -29,7 +29,7 @@ impl Drive {
     /// Listing again is about to remove the folders that the hub has forgotten, and their names
     /// are needed to make them again.
     pub(super) fn remember_folder_places(&mut self) {
-        let folders = self.mirror.entries.values().map(|it| &it.entry).filter(|it| it.is_folder());
+        let folders = self.mirror.listings.keys().flat_map(|it| self.mirror.folders_in(*it));
         self.salvage.folders.former_places =
             folders.map(|entry| (entry.id, entry.place())).collect();
     }

@@ -130,7 +130,7 @@ impl Drive {
     pub fn handle_history_lost(&mut self, now: Now) {
         self.standing.position = Position::default();
         let last_number = std::mem::take(&mut self.standing.last_notice);
-        self.listings.floor = 0;
+        (self.listings.floor, self.listings.synced_index) = (0, 0);
         self.record_standing();
         self.remember_folder_places();
         self.mirror.forget_indexes();

@@ -4,22 +4,27 @@
 //! index at which it held, and an older one never replaces a newer. Entries survive a restart;
 //! their indexes need not, since nothing from before the recorded position is accepted afterwards.
 
+mod entries;
+mod pages;
+
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
-use std::ops::Bound;
+use std::io;
+use std::sync::Arc;
 use std::time::Duration;
 
 use rushes_ledger::limits::MAX_FOLDER_DEPTH;
 use rushes_ledger::{Entry, FileId, Name, NameKey, Spot};
-use rushes_rows::Table;
+use rushes_rows::{StoredRows, Table};
 use serde::{Deserialize, Serialize};
 
+use self::entries::Entries;
 use super::kept_places::KeptPlaces;
 use super::read_only::ReadOnlyFiles;
 
 /// Far more removals than can overtake one reply on its way here.
 const MAX_ABSENCES_REMEMBERED: usize = 65_536;
 
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Mirrored {
     pub entry: Entry,
     pub changed_ns: i64,
@@ -34,6 +39,8 @@ pub(crate) enum Freshness {
     Stale,
     /// Made here a moment ago, and its first listing is on its way.
     Young,
+    /// It is followed, and its `stretches` have been listed.
+    InPart,
     Followed,
 }
 
@@ -61,8 +68,33 @@ pub(crate) struct Listing {
     /// It was stale when a marker that vouches for it came.
     #[serde(skip)]
     pub is_behind_marker: bool,
+    /// When its first listing ended, if that was since the start.
     #[serde(skip)]
-    names: BTreeMap<NameKey, FileId>,
+    pub first_listed: Option<Duration>,
+    /// Only a scan of a large tree has wanted it.
+    #[serde(skip)]
+    pub is_scanned: bool,
+    /// It is not complete, and yet its entries have been shown.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_partial: bool,
+    #[serde(skip)]
+    pub stretches: Vec<Listed>,
+}
+
+/// From a key up to another, or to the end.
+pub(crate) type Keys = (NameKey, Option<NameKey>);
+
+#[derive(Debug)]
+pub(crate) struct Listed {
+    pub all: Keys,
+    /// A program that looks outside these is nearing an end.
+    pub middle: Keys,
+}
+
+impl Listing {
+    pub fn was_shown(&self) -> bool {
+        self.complete || self.is_partial
+    }
 }
 
 #[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
@@ -71,9 +103,8 @@ enum Absence {
     OfAnything(Spot),
 }
 
-#[derive(Default)]
 pub(crate) struct Mirror {
-    pub entries: Table<b'e', FileId, Box<Mirrored>>,
+    pub entries: Entries,
     pub listings: Table<b'f', FileId, Listing>,
     pub kept: KeptPlaces,
     pub read_only: ReadOnlyFiles,
@@ -84,24 +115,28 @@ pub(crate) struct Mirror {
 }
 
 impl Mirror {
-    /// A damaged disk can lose any row, or bring an old one back. An entry must still be at its name
-    /// or else unknown, since a listing passes over those that it finds unchanged.
+    pub fn load(disk: &Arc<dyn StoredRows>) -> io::Result<Self> {
+        let (listings, kept, read_only, conflicted, absences, absence_order) = Default::default();
+        let entries = Entries::load(disk)?;
+        let mut mirror =
+            Self { entries, listings, kept, read_only, conflicted, absences, absence_order };
+        mirror.listings.load(&**disk)?;
+        mirror.kept.all.load(&**disk)?;
+        Ok(mirror)
+    }
+
     pub fn rebuild(&mut self) {
         self.kept.rebuild();
-        let mut nameless = Vec::new();
-        for Mirrored { entry, .. } in self.entries.values().map(Box::as_ref) {
-            if !self.listings.contains_key(&entry.parent) {
-                self.listings.insert_volatile(entry.parent, Listing::default());
+        for folder in self.entries.parents() {
+            // A damaged disk can lose any row.
+            if !self.listings.contains_key(&folder) {
+                self.listings.insert_volatile(folder, Listing::default());
             }
-            let listing = self.listings.edit_volatile(&entry.parent).expect("it has one now");
-            if *listing.names.entry(entry.name.key()).or_insert(entry.id) != entry.id {
-                nameless.push(entry.id);
-                continue;
-            }
+        }
+        for entry in self.entries.loose() {
             self.read_only.add_sides(entry);
             self.conflicted.extend(entry.is_conflicted().then_some(entry.id));
         }
-        nameless.iter().for_each(|file| drop(self.entries.remove(file)));
     }
 
     pub fn entry(&self, file: FileId) -> Option<&Entry> {
@@ -109,22 +144,25 @@ impl Mirror {
     }
 
     pub fn is_known_since(&self, file: FileId, index: u64) -> bool {
-        self.entries.get(&file).is_some_and(|known| known.as_of > index)
+        self.entries.as_of(file) > Some(index)
     }
 
     pub fn at(&self, spot: &Spot) -> Option<FileId> {
-        self.listings.get(&spot.folder)?.names.get(&spot.key).copied()
+        self.entries.at(spot)
     }
 
     pub fn next_key(&self, after: &Spot) -> Option<&NameKey> {
-        let names = &self.listings.get(&after.folder)?.names;
-        names.range((Bound::Excluded(&after.key), Bound::Unbounded)).next().map(|(key, _)| key)
+        self.entries.next_key(after)
     }
 
     /// In the order in which programs list them.
     pub fn entries_in(&self, folder: FileId) -> impl Iterator<Item = &Entry> {
-        let files = self.listings.get(&folder).into_iter().flat_map(|it| it.names.values());
-        files.map(|file| &self.entries[file].entry)
+        self.entries.within(folder, false)
+    }
+
+    /// Likewise, without reading the files beside them from the disk.
+    pub fn folders_in(&self, folder: FileId) -> impl Iterator<Item = &Entry> {
+        self.entries.within(folder, true)
     }
 
     /// `top` and the folders below it, as far as they have listings.
@@ -132,7 +170,7 @@ impl Mirror {
         let (mut found, mut next) = (BTreeSet::new(), vec![top]);
         while let Some(folder) = next.pop() {
             if self.listings.contains_key(&folder) && found.insert(folder) {
-                next.extend(self.entries_in(folder).filter(|it| it.is_folder()).map(|it| it.id));
+                next.extend(self.folders_in(folder).map(|it| it.id));
             }
         }
         found
@@ -150,55 +188,49 @@ impl Mirror {
 
     /// Records that `entry` held at log index `index`, unless something later is known.
     pub fn present(&mut self, entry: Entry, index: u64, now_ns: Option<i64>) {
-        let known = self.entries.edit_volatile(&entry.id);
+        let known = self.entry(entry.id);
         let is_known = known.is_some();
-        if let Some(known) = known {
-            if known.as_of > index {
-                return;
-            }
-            if known.entry == entry {
-                known.as_of = index;
-                return;
-            }
+        if is_known && self.is_known_since(entry.id, index) {
+            return;
+        } else if known == Some(&entry) {
+            return self.entries.confirm(entry.id, index);
         }
-        let key = entry.name.key();
+        let spot = super::spot_of(entry.parent, &entry.name);
         let Some(listing) = self.listings.get(&entry.parent) else {
             return self.remove(entry.id, index);
         };
-        let occupant = listing.names.get(&key).copied().filter(|other| *other != entry.id);
+        let occupant = self.at(&spot).filter(|other| *other != entry.id);
         let absences = [
             Absence::FromFolder { folder: entry.parent, file: entry.id },
-            Absence::OfAnything(Spot { folder: entry.parent, key: key.clone() }),
+            Absence::OfAnything(spot.clone()),
         ];
         let is_outdated = absences.iter().any(|it| self.absences.get(it) > Some(&index))
-            || occupant.is_some_and(|other| self.entries[&other].as_of > index)
+            || occupant.is_some_and(|other| self.is_known_since(other, index))
             || (!is_known && listing.listed_at > index);
         if is_outdated {
             return;
         }
         if let Some(occupant) = occupant {
             // It has lost this name, but may have another here that a slower answer will bring.
-            self.remove(occupant, self.entries[&occupant].as_of);
+            self.remove(occupant, self.entries.as_of(occupant).unwrap_or(0));
         }
-        if self.entry(entry.id).is_some_and(|old| old.parent != entry.parent) {
+        if is_known && self.entry(entry.id).is_some_and(|old| old.parent != entry.parent) {
             self.remove(entry.id, index);
-        } else {
+        } else if is_known {
             self.forget(entry.id);
-        }
-        if let Some(listing) = self.listings.edit_volatile(&entry.parent) {
-            listing.names.insert(key, entry.id);
         }
         self.read_only.add_sides(&entry);
         self.conflicted.extend(entry.is_conflicted().then_some(entry.id));
         let committed_ns = i64::try_from(entry.committed.0).unwrap_or(0).saturating_mul(1_000_000);
         let changed_ns = now_ns.unwrap_or(committed_ns);
-        self.entries.insert(entry.id, Box::new(Mirrored { entry, changed_ns, as_of: index }));
+        self.entries.insert(spot, Mirrored { entry, changed_ns, as_of: index });
     }
 
     /// Records that `file` was not in `folder` at log index `index`.
     pub fn absent(&mut self, folder: FileId, file: FileId, index: u64) {
-        let known = self.entries.get(&file);
-        if known.is_some_and(|known| known.entry.parent == folder && known.as_of <= index) {
+        if self.entry(file).is_some_and(|it| it.parent == folder)
+            && !self.is_known_since(file, index)
+        {
             self.forget(file);
         }
         if self.listings.contains_key(&folder) {
@@ -210,33 +242,33 @@ impl Mirror {
     pub fn empty(&mut self, spot: Spot, index: u64) {
         // Its file may have another name here, which a slower answer will bring.
         if let Some(file) = self.at(&spot).filter(|file| !self.is_known_since(*file, index)) {
-            self.remove(file, self.entries[&file].as_of);
+            self.remove(file, self.entries.as_of(file).unwrap_or(0));
         }
         self.note_absence(Absence::OfAnything(spot), index);
     }
 
     /// The entries that a whole listing begun at `index` did not mention.
     pub fn unconfirmed(&self, folder: FileId, index: u64) -> Vec<FileId> {
-        let files = self.listings.get(&folder).into_iter().flat_map(|it| it.names.values());
-        files.copied().filter(|file| self.entries[file].as_of < index).collect()
+        self.entries.older_than(folder, index)
     }
 
     /// A deleted folder is empty; one that only moved out of sight keeps what is known of it.
     pub fn is_deserted(&self, folder: FileId) -> bool {
         !self.entries.contains_key(&folder)
-            && self.listings.get(&folder).is_some_and(|listing| listing.names.is_empty())
+            && self.listings.contains_key(&folder)
+            && self.entries.count_in(folder) == 0
     }
 
     pub fn drop_listing(&mut self, folder: FileId) {
-        for file in self.listings.remove(&folder).into_iter().flat_map(|it| it.names.into_values())
-        {
+        self.listings.remove(&folder);
+        for file in self.entries.drop_pages(folder) {
             self.forget(file);
         }
     }
 
     /// The log that the indexes referred to is gone.
     pub fn forget_indexes(&mut self) {
-        self.entries.values_volatile().for_each(|mirrored| mirrored.as_of = 0);
+        self.entries.forget_indexes();
         self.listings.values_volatile().for_each(|listing| listing.listed_at = 0);
         self.absences.clear();
         self.absence_order.clear();
@@ -249,10 +281,7 @@ impl Mirror {
     }
 
     pub fn forget(&mut self, file: FileId) -> Option<Entry> {
-        let entry = self.entries.remove(&file)?.entry;
-        if let Some(listing) = self.listings.edit_volatile(&entry.parent) {
-            listing.names.remove(&entry.name.key());
-        }
+        let entry = self.entries.remove(file)?.entry;
         self.read_only.remove_sides(&entry);
         self.conflicted.remove(&file);
         Some(entry)

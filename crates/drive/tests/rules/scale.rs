@@ -1,5 +1,9 @@
 //! Sizes at which anything quadratic would take hours.
 
+mod pages;
+mod scans;
+mod stretches;
+
 use rushes_ledger::AttributePatch;
 
 use crate::support::*;

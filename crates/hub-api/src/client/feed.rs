@@ -13,7 +13,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use rushes_ledger::{Entry, FileId, Position, Query};
+use rushes_ledger::{Entry, FileId, NameKey, Position, Query, Spot, Stretch};
 use rushes_wire::{Call, Priority};
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep, sleep_until};
@@ -22,14 +22,12 @@ use tokio_util::task::AbortOnDropHandle;
 use super::HubClient;
 use super::link::HubConnection;
 use crate::protocol::{
-    FeedId, FeedMessage, FeedOrder, HubProtocol, ListingPage, MAX_WATCHED_FOLDERS, Request,
-    Response, unpack,
+    FeedId, FeedMessage, FeedOrder, HubProtocol, ListingPage, MAX_EXPLORED_AT_ONCE,
+    MAX_WATCHED_FOLDERS, Request, Response, unpack,
 };
 use crate::{HubError, Step};
 
 const MAX_UNREAD_ITEMS: usize = 16;
-/// More listings than this on their way are not for programs that are following paths.
-const MAX_EXPLORED_AT_ONCE: usize = 4;
 const MAX_OFFERED_FOLDERS: usize = 256;
 const RESUBSCRIBE_DELAY: Duration = Duration::from_millis(100);
 /// A listing fails if no page has come for this long, or if it must start again after this long.
@@ -43,6 +41,8 @@ pub enum FeedItem {
     Changes { steps: Vec<Step>, position: Position },
     /// A whole folder at exactly `position`, the feed's current one.
     Listing { folder: FileId, position: Position, entries: Vec<Entry> },
+    /// Part of a very wide folder, in answer to [`Watcher::list_around`].
+    Stretch { folder: FileId, position: Position, stretch: Stretch },
     /// The hub refused the listing, or could not be reached for it.
     NotListed { folder: FileId, error: HubError },
     /// Changes before `position` were missed: treat every folder as stale, and ask again for
@@ -104,14 +104,21 @@ impl Watcher {
     /// Watches `folder` and asks for its listing. One `Listing` or `NotListed` answers all the
     /// calls made before it arrives.
     pub fn list(&self, folder: FileId) {
+        self.list_around(folder, None);
+    }
+
+    /// With a key, a `Stretch` may answer instead, and so also any `list` that is made meanwhile.
+    pub fn list_around(&self, folder: FileId, key: Option<NameKey>) {
         let mut wishes = self.0.lock();
         wishes.watched.insert(folder);
         if wishes.unlisted.is_empty() {
             wishes.unlisted_since = Some(Instant::now());
         }
         if wishes.unlisted.insert(folder) {
-            if !wishes.offered.contains_key(&folder) {
-                wishes.ask_for(folder);
+            match key {
+                _ if wishes.offered.contains_key(&folder) => {}
+                Some(key) => wishes.send(FeedOrder::ListAround(Spot { folder, key })),
+                None => wishes.ask_for(folder),
             }
             wishes.listing_wanted.notify_one();
         }
@@ -350,6 +357,11 @@ impl Follower {
                 items.push(FeedItem::Reset { position, history_lost });
             }
             FeedMessage::Offer(listings) => wishes.keep_offers(listings),
+            FeedMessage::Stretch(folder, stretch) => {
+                wishes.unlisted.remove(&folder);
+                wishes.unlisted_since = Some(Instant::now());
+                items.push(FeedItem::Stretch { folder, position: self.position, stretch });
+            }
             FeedMessage::Pages(pages) => {
                 for ListingPage { folder, entries, is_last } in pages {
                     let listed = entries.map(|entries| listing.extend(entries));

@@ -8,9 +8,12 @@ use parking_lot::Mutex;
 use rushes_format::MachineId;
 use rushes_hub_api::HubError;
 use rushes_hub_api::protocol::{
-    FeedId, FeedMessage, FeedOrder, HubProtocol, ListingPage, MAX_WATCHED_FOLDERS, Response,
+    FeedId, FeedMessage, FeedOrder, HubProtocol, ListingPage, MAX_EXPLORED_AT_ONCE,
+    MAX_WATCHED_FOLDERS, Response,
 };
-use rushes_ledger::{self as ledger, Actor, Answer, Cursor, FileId, Position, Query};
+use rushes_ledger::{
+    self as ledger, Actor, Answer, Cursor, FileId, Position, Query, Spot, StretchSizes,
+};
 use rushes_wire::{Priority, Responder};
 use tokio::sync::{Notify, mpsc};
 
@@ -152,10 +155,8 @@ impl Follower {
                 Ok(())
             }
             FeedOrder::List(folder) => self.list(id, folder).await,
-            FeedOrder::Explore(folder) => {
-                self.offer(id, folder).await?;
-                self.list(id, folder).await
-            }
+            FeedOrder::Explore(folder) => self.explore(id, folder).await,
+            FeedOrder::ListAround(spot) => self.list_around(id, spot).await,
             FeedOrder::Reach(position) => {
                 // A position from a lost history cannot be reached; the follower has been reset.
                 if replica.reach(position).await?.is_some() {
@@ -211,6 +212,23 @@ impl Follower {
             } else if is_between_folders {
                 view = self.view_in_place(id).await?;
             }
+        }
+    }
+
+    async fn explore(&mut self, id: SubscriberId, folder: FileId) -> Result<(), HubError> {
+        self.offer(id, folder).await?;
+        self.list(id, folder).await
+    }
+
+    async fn list_around(&mut self, id: SubscriberId, spot: Spot) -> Result<(), HubError> {
+        let (folder, asker) = (spot.folder, Actor::from(self.machine));
+        self.service.fanout.watch(id, folder)?;
+        let view = self.view_in_place(id).await?;
+        let read = move |view: &View| ledger::stretch(view, &asker, &spot, StretchSizes::USUAL);
+        match self.service.read(&view, read).await? {
+            Some(stretch) => self.send(FeedMessage::Stretch(folder, stretch)).await,
+            None if self.orders.len() >= MAX_EXPLORED_AT_ONCE => self.list(id, folder).await,
+            None => self.explore(id, folder).await,
         }
     }
 

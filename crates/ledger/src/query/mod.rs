@@ -4,12 +4,14 @@ mod keeping;
 mod occupants;
 mod outline;
 mod snapshots;
+mod stretch;
 mod walk;
 
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 pub use self::outline::outline;
+pub use self::stretch::{Stretch, StretchSizes, stretch};
 use self::walk::{Reach, walk};
 use crate::access::Caller;
 use crate::limits::{MAX_FORMER_IDS, MAX_LISTED_IDS, MAX_PAGE_BYTES};

@@ -37,11 +37,16 @@ pub fn outline(tables: &impl Tables, asker: &Actor, top: FileId) -> Vec<(FileId,
 
 /// It counts first, so that a folder which is too long is not decoded.
 fn listing_within(tables: &impl Tables, folder: FileId, limit: usize) -> Option<Vec<Entry>> {
+    (!has_over(tables, folder, limit)).then_some(())?;
+    let page = tables.page::<Stored>(&keys::children(folder), &Cursor::default());
+    page.next.is_none().then(|| page.items.into_iter().map(|stored| stored.entry).collect())
+}
+
+pub(super) fn has_over(tables: &impl Tables, folder: FileId, names: usize) -> bool {
     let (children, mut count) = (keys::children(folder), 0);
     tables.scan(&children, &keys::end_of(&children), &mut |_, _| {
         count += 1;
-        if count > limit { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
+        if count > names { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
     });
-    let page = (count <= limit).then(|| tables.page::<Stored>(&children, &Cursor::default()))?;
-    page.next.is_none().then(|| page.items.into_iter().map(|stored| stored.entry).collect())
+    count > names
 }

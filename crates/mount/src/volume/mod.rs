@@ -63,7 +63,7 @@ const MAX_RELEASE_WAIT: Duration = Duration::from_millis(50);
 
 pub(crate) struct Volume {
     pub workstation: Workstation,
-    pub inodes: Mutex<Inodes>,
+    pub inodes: Arc<Mutex<Inodes>>,
     pub kernel: OnceLock<KernelCache>,
     /// Set once it is mounted.
     pub device: OnceLock<Option<Device>>,
@@ -145,7 +145,7 @@ impl Volume {
         let owner = Owner::of_this_process();
         Self {
             workstation,
-            inodes: Inodes::new(owner.root_attributes()).into(),
+            inodes: Arc::new(Inodes::new(owner.root_attributes()).into()),
             kernel: OnceLock::new(),
             device: OnceLock::new(),
             locks: Locks::default(),

@@ -124,6 +124,10 @@ impl Volume {
         if let (Shows::Version(_), Ok(inode)) = (shows, locked.inodes.get(number)) {
             inode.content = stat.content().filter(|_| inode.target.is_none()).cloned();
         }
+        if shows != Shows::Folder && locked.inodes.note_met(number, folder, name) {
+            let inodes = self.inodes.clone();
+            self.kernel().thin(move || inodes.lock().next_to_thin());
+        }
         let caches_name =
             stat.draft.is_none() && locked.inodes.cache_name(folder, name, stat.is_folder());
         locked.kernel_name(number, attributes, caches_name)

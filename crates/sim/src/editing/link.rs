@@ -8,7 +8,7 @@ use std::time::Duration;
 use rushes_drive::{Content, Source};
 use rushes_format::{FileRef, Receipt};
 use rushes_ledger::{
-    Answer, Change, Cursor, FileId, Hold, News, OpId, Outcome, Position, Query, Submission,
+    Answer, Change, Cursor, FileId, Hold, News, OpId, Outcome, Position, Query, Spot, Submission,
 };
 
 use super::workstation::Run;
@@ -266,6 +266,26 @@ impl Run {
         }
         trace!(world, "{} fails to list {folder:?}: {refusal:?}", id.0);
         self.with_drive(|drive, now| drive.handle_listing_failed(now, folder, refusal));
+    }
+
+    pub async fn list_wanted(self: Rc<Self>, wanted: rushes_drive::Wanted) {
+        let (world, id, folder) = (&self.world, self.machine.id, wanted.folder);
+        let Some(key) = wanted.around else { return self.list(folder).await };
+        let spot = Spot { folder, key };
+        let (position, listing) = (world.hub.borrow().position(), self.link.listing_of(folder));
+        let stretch = world.hub.borrow().stretch(id, &spot).filter(|_| self.is_connected());
+        let Some(stretch) = stretch else { return self.list(folder).await };
+        self.link.watched.borrow_mut().insert(folder);
+        travel(world).await;
+        if self.link.listing_of(folder) == listing {
+            trace!(world, "{} lists around {spot:?} at {}", id.0, position.index);
+            world.count("stretches listed");
+            let is_delivered = self.delivers();
+            self.with_drive(|drive, now| match is_delivered {
+                true => drive.handle_stretch(now, folder, position, stretch),
+                false => drive.handle_listing_failed(now, folder, None),
+            });
+        }
     }
 
     pub async fn locate(self: Rc<Self>, file: FileId) {

@@ -289,7 +289,7 @@ impl Run {
 
     fn perform(self: &Rc<Self>, task: Task) {
         match task {
-            Task::List(folder) => self.spawn(|run| run.list(folder)),
+            Task::List(wanted) => self.spawn(|run| run.list_wanted(wanted)),
             Task::Locate(file) => self.spawn(|run| run.locate(file)),
             Task::CatchUp(position) => self.spawn(|run| run.catch_up(position)),
             Task::Unwatch(folder) => self.link.unwatch(folder),

@@ -23,12 +23,16 @@ pub(super) async fn copies(context: &Context<'_>) -> anyhow::Result<Copies> {
     let contents = walk(parts, top, drop).await?;
     // Finding a file's blocks brings its root here, so roots are counted before that.
     context.report("asking the office");
-    let roots: BTreeSet<_> = contents.files.iter().map(|file| file.root).collect();
+    let roots: BTreeSet<_> = contents.files.iter().map(|(_, file)| file.root).collect();
     let mut blocks: Vec<_> = roots.iter().copied().collect();
     let mut counts = parts.swarm.copies(&blocks).await;
 
-    let larger: Vec<_> =
-        contents.files.iter().copied().filter(|file| file.size > ALWAYS_INLINE_BYTES).collect();
+    let larger: Vec<_> = contents
+        .files
+        .iter()
+        .map(|it| it.1)
+        .filter(|file| file.size > ALWAYS_INLINE_BYTES)
+        .collect();
     let finding = stream::iter(larger).map(|file| parts.readers.blocks(file, Due::Pinning));
     let all: BTreeSet<_> =
         finding.buffered(FILES_AT_ONCE).try_concat().await?.into_iter().collect();

@@ -6,8 +6,6 @@
 
 use std::time::Duration;
 
-use rushes_ledger::{Content, Update};
-
 use super::Owner;
 use super::walk::Manner;
 use crate::Parts;
@@ -16,7 +14,7 @@ use crate::Parts;
 pub(super) const MAX_ENTRIES: usize = 250_000;
 
 /// The feed keeps listed folders current, so only the bound needs a recount as files arrive.
-const FILE_CHANGES_PER_REVIEW: usize = 10_000;
+pub(super) const FILE_CHANGES_PER_REVIEW: usize = 10_000;
 
 /// An office's desks start this far apart, on average.
 const START_GAP: Duration = Duration::from_millis(50);
@@ -54,16 +52,4 @@ pub(super) fn manner(parts: &Parts, owner: Owner) -> Manner {
         max_entries: MAX_ENTRIES.saturating_sub(others.map(|(_, it)| it.entries).sum()),
         rest_per_fetched_entry,
     }
-}
-
-/// Whether a change in the scope calls for a new walk. `file_changes` counts those that do not.
-pub(super) fn needs_review(
-    update: &Update,
-    is_known_folder: bool,
-    file_changes: &mut usize,
-) -> bool {
-    *file_changes = (*file_changes + 1) % FILE_CHANGES_PER_REVIEW;
-    is_known_folder
-        || *file_changes == 0
-        || matches!(update, Update::Present(entry) if entry.content == Content::Folder)
 }

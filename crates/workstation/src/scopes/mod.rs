@@ -6,13 +6,15 @@
 
 mod automatic;
 mod finding;
+mod holdings;
 mod listings;
 mod orders;
 mod review;
+mod survey;
 mod walk;
 mod watching;
 
-use std::collections::{BTreeMap, HashSet};
+use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -20,9 +22,9 @@ use anyhow::Context;
 use parking_lot::Mutex;
 use rushes_cache::{Cache, CacheError, PinOwner};
 use rushes_format::codec;
-use rushes_ledger::{DrivePath, FileId, News, Place, ReservationId, Update};
+use rushes_ledger::{DrivePath, FileId, News, Place, ReservationId, Spot, Update};
 use rushes_swarm::Swarm;
-use tokio::sync::watch;
+use tokio::sync::{Notify, watch};
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::Parts;
@@ -36,6 +38,8 @@ pub(crate) use walk::{list, walk};
 
 /// A program that saves many files is heard once in this time.
 const QUEUE_CHECK_INTERVAL: Duration = Duration::from_millis(200);
+/// With more changed names than this waiting, a scope is walked again instead.
+const MAX_CHANGED_NAMES: usize = 100_000;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Owner {
@@ -46,6 +50,9 @@ pub(crate) enum Owner {
     Listings(FileId),
 }
 
+/// In the cache: a scope's blocks as of some moment, and those that it has gained since.
+type PinLists = [PinOwner; 2];
+
 pub(crate) struct Scopes {
     followed: Mutex<BTreeMap<Owner, Followed>>,
     /// Makes changes to the cache's pins one at a time, each after a look at who still wants them.
@@ -53,6 +60,7 @@ pub(crate) struct Scopes {
     /// One order is listed at a time, so that they can share a bound and a pace.
     listing: tokio::sync::Mutex<()>,
     orders: orders::Orders,
+    commits: Notify,
     pub automatic: Automatic,
 }
 
@@ -60,7 +68,7 @@ struct Followed {
     /// For a pin whose file is in the trash, what last had its name.
     scope: FileId,
     path: DrivePath,
-    /// What has that path, or else the last folder on the way there. Queued changes under it matter.
+    /// What has that path, or else the last folder on the way there.
     top: FileId,
     /// The names that make up the path, which queued changes may empty or fill.
     places: Vec<Place>,
@@ -68,8 +76,8 @@ struct Followed {
     folders: HashSet<FileId>,
     /// The scope itself and the folders above it, whose own moves matter.
     chain: HashSet<FileId>,
-    /// It may hold a save that has no blocks yet.
-    awaits_commit: bool,
+    /// The names in it that have changed since a review last looked. `None` if it must be walked again.
+    changed: Option<BTreeSet<Spot>>,
     /// How many names its last walk found.
     entries: usize,
     file_changes: usize,
@@ -109,17 +117,25 @@ impl Owner {
         self.of_pins().is_some()
     }
 
-    fn of_pins(self) -> Option<PinOwner> {
-        match self {
-            Self::Pin(file) => Some(file.as_u128()),
-            Self::Reservation(id) => Some(!u128::from(id.0)),
-            Self::Warm(_) | Self::Listings(_) => None,
-        }
+    fn of_pins(self) -> Option<PinLists> {
+        let whole = match self {
+            Self::Pin(file) => file.as_u128(),
+            Self::Reservation(id) => !u128::from(id.0),
+            Self::Warm(_) | Self::Listings(_) => return None,
+        };
+        Some([whole, whole ^ (1 << 127)])
     }
 }
 
 impl Followed {
-    fn request_review(&self) {
+    fn request_walk(&mut self) {
+        self.changed = None;
+        self.standing.send_modify(|standing| standing.requested += 1);
+    }
+
+    fn note_changed(&mut self, spot: Spot) {
+        self.changed.take_if(|it| it.len() == MAX_CHANGED_NAMES);
+        self.changed.as_mut().map(|it| it.insert(spot));
         self.standing.send_modify(|standing| standing.requested += 1);
     }
 
@@ -128,12 +144,19 @@ impl Followed {
     }
 
     fn handle(&mut self, owner: Owner, update: &Update) {
-        let is_known = self.folders.contains(&update.file()) || self.chain.contains(&update.file());
-        if self.is_touched_by(update)
-            && (!matches!(owner, Owner::Listings(_))
-                || listings::needs_review(update, is_known, &mut self.file_changes))
-        {
-            self.request_review();
+        if self.chain.contains(&update.file()) {
+            return self.request_walk();
+        } else if !matches!(owner, Owner::Listings(_)) || !self.is_touched_by(update) {
+            // The drive tells of the names that it has changed.
+            return;
+        }
+        self.file_changes = (self.file_changes + 1) % listings::FILE_CHANGES_PER_REVIEW;
+        match update {
+            _ if self.folders.contains(&update.file()) || self.file_changes == 0 => {
+                self.request_walk()
+            }
+            Update::Present(new) if new.is_folder() => self.note_changed(new.place().spot()),
+            _ => {}
         }
     }
 }
@@ -146,6 +169,7 @@ impl Scopes {
             pinning: Mutex::default(),
             listing: Default::default(),
             orders,
+            commits: Notify::new(),
             automatic,
         }
     }
@@ -176,15 +200,12 @@ impl Scopes {
     }
 
     pub fn review_all(&self) {
-        self.followed.lock().values().for_each(Followed::request_review);
+        self.followed.lock().values_mut().for_each(Followed::request_walk);
     }
 
+    /// A save has blocks of its own now, which should be pinned before anything evicts them.
     pub fn note_commit(&self) {
-        self.followed
-            .lock()
-            .values()
-            .filter(|f| f.awaits_commit)
-            .for_each(Followed::request_review);
+        self.commits.notify_one();
     }
 
     /// Whether [`handle_news`] has any use for it.
@@ -218,7 +239,7 @@ pub(crate) fn start(parts: &Arc<Parts>) -> anyhow::Result<()> {
     }
     follow_reservations(parts);
     let wanted: HashSet<_> =
-        parts.scopes.followed.lock().keys().filter_map(|owner| owner.of_pins()).collect();
+        parts.scopes.followed.lock().keys().filter_map(|owner| owner.of_pins()).flatten().collect();
     for owner in
         parts.swarm.cache().pin_owners().into_iter().filter(|owner| !wanted.contains(owner))
     {
@@ -235,20 +256,23 @@ async fn follow_queue(parts: Arc<Parts>) {
         let changed = parts.local.changed();
         check_queue(&parts);
         changed.await;
-        tokio::time::sleep(QUEUE_CHECK_INTERVAL).await;
+        drop(tokio::time::timeout(QUEUE_CHECK_INTERVAL, parts.scopes.commits.notified()).await);
     }
 }
 
-/// Starts a review of each scope in which the queue has changed. Call it before saying that one is ready.
+/// Starts a review of each scope in which a name has changed. Call it before saying that one is ready.
 pub(crate) fn check_queue(parts: &Parts) {
     // Held throughout, so that another caller cannot find the changes taken and no review asked for.
-    let followed = parts.scopes.followed.lock();
-    let (changed, names) = parts.local.take_queue_changes();
-    for (owner, it) in followed.iter() {
-        let is_touched =
-            changed.contains(&it.top) || it.places.iter().any(|it| names.contains(&it.spot()));
-        if is_touched && !matches!(owner, Owner::Listings(_)) {
-            it.request_review();
+    let mut followed = parts.scopes.followed.lock();
+    let names = parts.local.take_changed_names();
+    for (_, it) in followed.iter_mut().filter(|(owner, _)| !matches!(owner, Owner::Listings(_))) {
+        if it.places.iter().any(|it| names.contains(&it.spot())) {
+            it.request_walk();
+        }
+        for spot in &names {
+            if it.folders.contains(&spot.folder) {
+                it.note_changed(spot.clone());
+            }
         }
     }
 }
@@ -334,7 +358,7 @@ fn follow(parts: &Arc<Parts>, owner: Owner, scope: FileId, path: &DrivePath) {
             places: Vec::new(),
             folders,
             chain,
-            awaits_commit: true,
+            changed: None,
             entries: 0,
             file_changes: 0,
             standing,
@@ -354,7 +378,7 @@ fn forget(parts: &Arc<Parts>, owner: Owner) -> tokio::task::JoinHandle<()> {
         let drop_pins = move |cache: &Cache| {
             let _one_at_a_time = pinner.scopes.pinning.lock();
             let pins = owner.of_pins().filter(|_| !pinner.scopes.contains(owner));
-            pins.map_or(Ok(()), |pins| cache.set_pins(pins, Vec::new()))
+            pins.into_iter().flatten().try_for_each(|pins| cache.set_pins(pins, Vec::new()))
         };
         // A list that stays is dropped at the next start.
         if let Err(error) = on_disk(&parts.swarm, drop_pins).await {

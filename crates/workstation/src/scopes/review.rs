@@ -1,26 +1,22 @@
 //! Bringing one scope up to date: list it, find its blocks, and pin or warm those that are new.
 
-use std::collections::{BTreeSet, HashMap, HashSet};
-use std::ops::Range;
+use std::collections::{BTreeSet, HashSet};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, ensure};
 use bytesize::ByteSize;
 use futures::{StreamExt, TryStreamExt, stream};
-use parking_lot::Mutex;
-use rushes_cache::{Cache, CacheError, Class, PinOwner};
-use rushes_drive::SnapshotId;
-use rushes_format::cut::DATA_BLOCK_BYTES;
-use rushes_format::{BlockId, FileRef};
+use rushes_cache::{Cache, CacheError, Class};
+use rushes_format::BlockId;
 use rushes_ledger::FileId;
 use rushes_wire::Due;
 use tokio::sync::{broadcast, watch};
 use tokio::time::{sleep, timeout};
 
-use super::finding::{Finder, Top};
-use super::walk::{Contents, Manner, walk_as};
-use super::{Owner, Standing, let_go_of_folders, listings, watching};
+use super::holdings::{Found, Holdings, Needed};
+use super::survey::Survey;
+use super::{Owner, PinLists, Standing, listings, watching};
 use crate::Parts;
 use crate::control::Progress;
 use crate::control::reports::Kept;
@@ -33,11 +29,13 @@ const WARMED_BLOCKS_AT_ONCE: usize = 96;
 /// that than the office is full. So it is fetched again.
 const REWARMED_DIVISOR: usize = 8;
 const MAX_REWARMINGS: usize = 2;
+const MAX_RECENT_PINS: usize = 2048;
+/// Of a pin, or of the room beside it, one part in this many may be old versions.
+const RETIRED_DIVISOR: u64 = 64;
 
 /// A folder that is being rendered into changes many times a second.
 const MIN_REST: Duration = Duration::from_millis(200);
 const REST_PER_LISTING_TIME: u32 = 10;
-const MAX_LISTINGS: usize = 3;
 const RETRY_DELAY: Duration = Duration::from_secs(30);
 
 #[derive(Debug)]
@@ -83,31 +81,18 @@ impl std::fmt::Display for NotInOffice {
     }
 }
 
-/// A stored file, or only the bytes that a queued save takes from it.
-#[derive(Clone, PartialEq, Eq, Hash)]
-struct Needed {
-    file: FileRef,
-    only: Option<Arc<[Range<u64>]>>,
-}
-
-impl Needed {
-    fn size(&self) -> u64 {
-        let sum = |ranges: &[Range<u64>]| ranges.iter().map(|it| it.end - it.start).sum();
-        self.only.as_deref().map_or(self.file.size, sum).min(self.file.size)
-    }
-}
-
 struct Reviewer {
     parts: Arc<Parts>,
     owner: Owner,
-    scope: FileId,
     standing: watch::Sender<Standing>,
-    /// The files that the last review left in place, with their blocks.
-    done: HashMap<Needed, Vec<BlockId>>,
-    /// How many blocks of those the office lacked when it was last asked, if they are warmed.
-    unwarmed_count: usize,
-    /// What each queued save of the last review is built on.
-    bases: HashMap<SnapshotId, Vec<Needed>>,
+    survey: Survey,
+    holdings: Holdings,
+    /// The blocks that the office lacked when it was last asked, if they are warmed.
+    unwarmed: Vec<BlockId>,
+    /// A check has found blocks gone, or back, so the next review looks for all.
+    is_in_doubt: bool,
+    /// Those that have been pinned since the whole list was written. `None` if that is due.
+    recent_pins: Option<Vec<BlockId>>,
     losses: broadcast::Receiver<BlockId>,
     checks: watching::Checks,
     listing_time: Duration,
@@ -123,13 +108,18 @@ pub(super) async fn run(
     let mut reviewer = Reviewer {
         losses: parts.swarm.losses(),
         checks: Default::default(),
-        unwarmed_count: 0,
+        survey: Survey::new(
+            parts.clone(),
+            owner,
+            if let Owner::Pin(file) = owner { file } else { scope },
+        ),
+        holdings: Holdings::default(),
+        unwarmed: Vec::new(),
+        is_in_doubt: false,
+        recent_pins: None,
         parts,
         owner,
-        scope: if let Owner::Pin(file) = owner { file } else { scope },
         standing,
-        done: HashMap::new(),
-        bases: HashMap::new(),
         listing_time: Duration::ZERO,
     };
     loop {
@@ -139,8 +129,11 @@ pub(super) async fn run(
             (review, is_thorough) = (s.requested, std::mem::take(&mut s.is_thorough))
         });
         if is_thorough {
-            reviewer.done.clear();
-            (reviewer.unwarmed_count, reviewer.checks) = Default::default();
+            (reviewer.holdings, reviewer.recent_pins) = Default::default();
+            (reviewer.unwarmed, reviewer.checks) = Default::default();
+        }
+        if is_thorough || !matches!(reviewer.standing.borrow().result, Some(Ok(_))) {
+            reviewer.parts.scopes.edit(owner, |followed| followed.changed = None);
         }
         let result = reviewer.review().await;
         let does_not_fit = result.as_ref().is_err_and(|error| {
@@ -162,6 +155,7 @@ pub(super) async fn run(
         let standing = reviewer.standing.clone();
         let watching = async {
             reviewer.watch().await;
+            reviewer.is_in_doubt = true;
             standing.send_modify(|s| s.requested += 1);
             std::future::pending().await
         };
@@ -177,49 +171,37 @@ pub(super) async fn run(
 }
 
 impl Reviewer {
-    /// Returns when the last review's verdict no longer holds.
+    /// Returns when the last review's verdict may no longer hold.
     async fn watch(&mut self) {
-        let (parts, blocks) = (self.parts.clone(), self.blocks());
-        let (swarm, blocks) = (&parts.swarm, &blocks);
-        if blocks.is_empty() {
-            std::future::pending().await
-        } else if self.owner.is_pinning() {
+        let Self { parts, holdings, checks, losses, unwarmed, .. } = self;
+        let (swarm, all) = (&parts.swarm, || holdings.blocks().collect());
+        let needs_any =
+            |ids: HashSet<_>| !ids.is_empty() && holdings.blocks().any(|it| ids.contains(&it));
+        if self.owner.is_pinning() {
+            let looking = async {
+                while !needs_any(watching::not_here(swarm, &checks.next(all).await).await) {}
+            };
             // The cache reports each copy that it finds gone, whoever was looking.
-            let looking = self.checks.until(|| async move {
-                Some(watching::not_here(swarm, blocks).await).filter(|gone| !gone.is_empty())
-            });
             let hearing = async {
-                loop {
-                    match self.losses.recv().await {
-                        Ok(id) if blocks.binary_search(&id).is_err() => {}
-                        // It may have been replaced already, by the last review or by a read.
-                        Ok(id) => match swarm.on_disk(move |cache| cache.secure(id)).await {
-                            Some(Ok(true)) => {}
-                            _ => break HashSet::from([id]),
-                        },
-                        Err(_) => break blocks.iter().copied().collect(),
+                while let Ok(id) = losses.recv().await {
+                    // It may have been replaced already, by the last review or by a read.
+                    let secure = || swarm.on_disk(move |cache| cache.secure(id));
+                    if needs_any([id].into()) && !matches!(secure().await, Some(Ok(true))) {
+                        break;
                     }
                 }
             };
-            let gone = tokio::select! {
-                gone = looking => gone,
-                gone = hearing => gone,
-            };
-            self.done.retain(|_, blocks| !blocks.iter().any(|id| gone.contains(id)));
+            tokio::select! {
+                () = looking => {}
+                () = hearing => {}
+            }
+        } else if unwarmed.is_empty() {
+            while !needs_any(watching::not_in_office(swarm, &checks.next(all).await).await) {}
         } else {
-            // Nothing is pulled again for this: orders that do not fit would evict each other for ever.
-            let was_whole = self.unwarmed_count == 0;
-            let looking = self.checks.until(|| async move {
-                let count = watching::count_not_in_office(swarm, blocks).await;
-                ((count == 0) != was_whole).then_some(count)
-            });
-            self.unwarmed_count = looking.await;
+            while let some = checks.next(|| unwarmed.clone()).await
+                && needs_any(watching::not_in_office(swarm, &some).await)
+            {}
         }
-    }
-
-    /// In order.
-    fn blocks(&self) -> Vec<BlockId> {
-        BTreeSet::from_iter(self.done.values().flatten().copied()).into_iter().collect()
     }
 
     async fn review(&mut self) -> anyhow::Result<Kept> {
@@ -228,46 +210,28 @@ impl Reviewer {
             return self.keep_listings().await;
         }
         let started = Instant::now();
-        let (kept, files) = self.needed_files().await?;
+        self.survey.update(&mut self.holdings).await?;
         self.listing_time = started.elapsed();
-
-        let current: HashSet<_> = files.iter().cloned().collect();
-        let had = self.done.len();
-        self.done.retain(|file, _| current.contains(file));
-        let new: Vec<_> = files.into_iter().filter(|file| !self.done.contains_key(file)).collect();
+        if std::mem::take(&mut self.is_in_doubt) {
+            self.look_for_all().await;
+        }
+        let new = self.holdings.unmet();
         match self.owner.of_pins() {
-            Some(_) if new.is_empty() && had == self.done.len() && had > 0 => {}
-            Some(pins) => self.pin(pins, new).await?,
+            Some(lists) => self.pin(lists, new).await?,
             None => self.warm(new).await?,
         }
-        Ok(kept)
+        Ok(self.holdings.kept())
     }
 
-    /// Those in the scope, and those from which its queued saves take any bytes.
-    async fn needed_files(&mut self) -> anyhow::Result<(Kept, Vec<Needed>)> {
-        let mut listings_left = MAX_LISTINGS;
-        loop {
-            let Contents { files, staged, .. } = self.list(Manner::PROMPT).await?;
-            let sizes = files.iter().map(|file| file.size).chain(staged.iter().map(|it| it.1));
-            let kept = Kept { files: sizes.clone().count() as u64, bytes: sizes.sum() };
-            let mut earlier = std::mem::take(&mut self.bases);
-            let ids = BTreeSet::from_iter(staged.iter().map(|(id, _)| *id));
-            for &id in &ids {
-                let load = || {
-                    let taken = self.parts.local.staged.snapshot(id).ok()?.stored_ranges();
-                    let part = |(file, only): (_, Vec<_>)| Needed { file, only: Some(only.into()) };
-                    Some(taken.into_iter().map(part).collect())
-                };
-                let bases = earlier.remove(&id).or_else(load);
-                self.bases.extend(bases.map(|bases| (id, bases)));
-                tokio::task::consume_budget().await;
-            }
-            // One that is gone has committed since it was listed, unless it is damaged.
-            listings_left -= 1;
-            if self.bases.len() == ids.len() || listings_left == 0 {
-                let whole = files.into_iter().map(|file| Needed { file, only: None });
-                return Ok((kept, whole.chain(self.bases.values().flatten().cloned()).collect()));
-            }
+    async fn look_for_all(&mut self) {
+        let (swarm, blocks) = (&self.parts.swarm, &self.holdings.distinct_blocks());
+        self.checks = Default::default();
+        if self.owner.is_pinning() {
+            let gone = watching::not_here(swarm, blocks).await;
+            self.holdings.doubt(|id| gone.contains(id));
+        } else {
+            // Nothing is pulled again for this: orders that do not fit would evict each other for ever.
+            self.unwarmed = Vec::from_iter(watching::not_in_office(swarm, blocks).await);
         }
     }
 
@@ -276,7 +240,7 @@ impl Reviewer {
         sleep(listings::start_delay(&parts)).await;
         let _one_at_a_time = parts.scopes.listing.lock().await;
         let started = Instant::now();
-        let contents = self.list(listings::manner(&parts, self.owner)).await?;
+        let (contents, _) = self.survey.look(listings::manner(&parts, self.owner)).await?;
         self.listing_time = started.elapsed().saturating_sub(contents.waited);
         match contents.is_cut_short {
             true => Err(anyhow::Error::msg(TooManyNames)),
@@ -284,49 +248,13 @@ impl Reviewer {
         }
     }
 
-    /// Also keeps the scope's folders, and those that lead to it, in the drive's view.
-    async fn list(&self, manner: Manner) -> anyhow::Result<Contents> {
-        let (parts, owner) = (&*self.parts, self.owner);
-        let finder = Finder { parts, owner, scope: self.scope };
-        let Some(Top { stat: top, mut chain, way, places }) = finder.find().await? else {
-            parts.scopes.edit(owner, |followed| followed.entries = 0);
-            return Ok(Contents::default());
-        };
-        let top_file = parts.local.peek(|drive| drive.file_id(top.node));
-        // It may leave the trash.
-        chain.insert(self.scope);
-        parts.scopes.edit(owner, |followed| {
-            followed.chain.extend(&chain);
-            followed.top = top_file.unwrap_or(followed.top);
-            followed.places = places;
-            followed.awaits_commit = true;
-        });
-        let entered = Mutex::new(way);
-        let entering = |folder| {
-            entered.lock().insert(folder);
-            parts.scopes.edit(owner, |followed| _ = followed.folders.insert(folder));
-            parts.local.with_drive(|drive, _| drive.keep_folder(folder, true));
-        };
-        let contents = walk_as(manner, parts, top, entering).await?;
-
-        let mut before = Vec::new();
-        parts.scopes.edit(owner, |followed| {
-            before.extend(std::mem::replace(&mut followed.folders, entered.into_inner()));
-            before.extend(std::mem::replace(&mut followed.chain, chain));
-            followed.awaits_commit = !contents.staged.is_empty();
-            followed.entries = contents.entries;
-        });
-        let_go_of_folders(parts, before.into_iter());
-        Ok(contents)
-    }
-
     fn blocks_of(
         &self,
-        files: Vec<Needed>,
+        files: Vec<Arc<Needed>>,
         due: Due,
-    ) -> impl futures::Stream<Item = anyhow::Result<(Needed, Vec<BlockId>)>> + use<> {
+    ) -> impl futures::Stream<Item = anyhow::Result<Found>> + use<> {
         let readers = self.parts.readers.clone();
-        let find = move |needed: Needed| {
+        let find = move |needed: Arc<Needed>| {
             let readers = readers.clone();
             async move {
                 let blocks = match &needed.only {
@@ -339,34 +267,21 @@ impl Reviewer {
         stream::iter(files).map(find).buffered(INDEXES_AT_ONCE)
     }
 
-    async fn pin(&mut self, pins: PinOwner, new: Vec<Needed>) -> anyhow::Result<()> {
-        let (parts, owner) = (self.parts.clone(), self.owner);
+    async fn pin(&mut self, lists: PinLists, new: Vec<Arc<Needed>>) -> anyhow::Result<()> {
+        let parts = self.parts.clone();
         let room_bytes = parts.swarm.cache().capacity_bytes();
-        let mut total_bytes: u64 =
-            self.done.iter().map(|(file, blocks)| stored_bytes(file, blocks)).sum();
+        let mut total_bytes = self.holdings.met_bytes;
         let (mut found, mut finding) =
             (Vec::new(), std::pin::pin!(self.blocks_of(new, Due::Pinning)));
         while let Some((file, blocks)) = finding.try_next().await? {
-            total_bytes += stored_bytes(&file, &blocks);
+            total_bytes += file.stored_bytes(&blocks);
             if total_bytes > room_bytes {
                 return Err(anyhow::Error::msg(DoesNotFit { room_bytes }));
             }
             found.push((file, blocks));
         }
 
-        let all = self
-            .done
-            .values()
-            .chain(found.iter().map(|(_, blocks)| blocks))
-            .flatten()
-            .copied()
-            .collect();
-        let pinner = parts.clone();
-        let set_pins = move |cache: &Cache| {
-            let _one_at_a_time = pinner.scopes.pinning.lock();
-            pinner.scopes.contains(owner).then(|| cache.set_pins(pins, all)).transpose()
-        };
-        super::on_disk(&parts.swarm, set_pins).await?.context("it was unpinned")?;
+        self.write_pins(lists, &found, room_bytes.saturating_sub(total_bytes)).await?;
 
         // A copy that is here may be torn, or gone, or not yet on the disk.
         let mut blocks = weighted_blocks(&found);
@@ -391,12 +306,44 @@ impl Reviewer {
         };
         let bringing = stream::iter(blocks).map(bring).buffer_unordered(PINNED_BLOCKS_AT_ONCE);
         self.show("bringing it to this machine", total_bytes, bringing).await?;
-        self.done.extend(found);
+        self.holdings.note_met(found);
         Ok(())
     }
 
-    async fn warm(&mut self, new: Vec<Needed>) -> anyhow::Result<()> {
-        self.report("finding its blocks", 0, new.iter().map(Needed::size).sum());
+    /// Writing the whole list costs as much as the pin is large. So new blocks go in a short one, and
+    /// those that are no longer needed stay pinned for a while, if they take little room.
+    async fn write_pins(
+        &mut self,
+        [whole_list, short_list]: PinLists,
+        found: &[Found],
+        spare_bytes: u64,
+    ) -> anyhow::Result<()> {
+        let Holdings { met_bytes, retired_bytes, .. } = self.holdings;
+        self.recent_pins.take_if(|_| retired_bytes > met_bytes.min(spare_bytes) / RETIRED_DIVISOR);
+        if found.is_empty() && self.recent_pins.is_some() {
+            return Ok(());
+        }
+        let new = found.iter().flat_map(|(_, blocks)| blocks).copied();
+        let recent = self.recent_pins.take().map(|it| it.into_iter().chain(new.clone()).collect());
+        let recent = recent.filter(|it: &Vec<_>| it.len() <= MAX_RECENT_PINS);
+        let all = recent.is_none().then(|| self.holdings.blocks().chain(new).collect());
+        let (parts, owner, recent) = (self.parts.clone(), self.owner, recent.unwrap_or_default());
+        if all.is_some() {
+            self.holdings.retired_bytes = 0;
+        }
+        let lists = [all.map(|it| (whole_list, it)), Some((short_list, recent.clone()))];
+        let set_pins = move |cache: &Cache| {
+            let _one_at_a_time = parts.scopes.pinning.lock();
+            let set = || lists.into_iter().flatten().try_for_each(|it| cache.set_pins(it.0, it.1));
+            parts.scopes.contains(owner).then(set).transpose()
+        };
+        super::on_disk(&self.parts.swarm, set_pins).await?.context("it was unpinned")?;
+        self.recent_pins = Some(recent);
+        Ok(())
+    }
+
+    async fn warm(&mut self, new: Vec<Arc<Needed>>) -> anyhow::Result<()> {
+        self.report("finding its blocks", 0, new.iter().map(|it| it.size()).sum());
         let found: Vec<_> = self.blocks_of(new, Due::Warming).try_collect().await?;
         let blocks = weighted_blocks(&found);
         let total_bytes = blocks.iter().map(|(_, bytes)| bytes).sum();
@@ -409,10 +356,12 @@ impl Reviewer {
         let warming = stream::iter(blocks).map(warm).buffer_unordered(WARMED_BLOCKS_AT_ONCE);
         self.show("bringing it to this office", total_bytes, warming).await?;
         let new = BTreeSet::from_iter(found.iter().flat_map(|(_, blocks)| blocks).copied());
-        self.done.extend(found);
+        self.holdings.note_met(found);
         // Its last blocks may have evicted its first.
-        let counted =
-            if self.unwarmed_count == 0 { Vec::from_iter(new.clone()) } else { self.blocks() };
+        let counted = match self.unwarmed.is_empty() {
+            true => Vec::from_iter(new.clone()),
+            false => self.holdings.distinct_blocks(),
+        };
         let swarm = &self.parts.swarm;
         let mut lacking = watching::uncopied(swarm, &counted).await;
         for _ in 0..MAX_REWARMINGS {
@@ -423,8 +372,11 @@ impl Reviewer {
             swarm.warm(&own, false).await?;
             lacking = watching::uncopied(swarm, &counted).await;
         }
-        self.unwarmed_count = lacking.len();
-        match self.unwarmed_count {
+        if lacking.is_empty() != self.unwarmed.is_empty() {
+            self.checks = Default::default();
+        }
+        self.unwarmed = lacking;
+        match self.unwarmed.len() {
             0 => Ok(()),
             block_count => Err(anyhow::Error::msg(NotInOffice { block_count })),
         }
@@ -453,15 +405,10 @@ impl Reviewer {
     }
 }
 
-/// Before compression, and leaving out holes.
-fn stored_bytes(file: &Needed, blocks: &[BlockId]) -> u64 {
-    file.size().min(blocks.len() as u64 * DATA_BLOCK_BYTES)
-}
-
 /// Each block with an equal share of its file's size, which is near enough for progress.
-fn weighted_blocks(files: &[(Needed, Vec<BlockId>)]) -> Vec<(BlockId, u64)> {
+fn weighted_blocks(files: &[Found]) -> Vec<(BlockId, u64)> {
     let weighted = files.iter().flat_map(|(file, blocks)| {
-        let share = stored_bytes(file, blocks).div_ceil(blocks.len() as u64);
+        let share = file.stored_bytes(blocks).div_ceil(blocks.len() as u64);
         blocks.iter().map(move |id| (*id, share))
     });
     weighted.collect()

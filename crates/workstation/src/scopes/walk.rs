@@ -3,11 +3,11 @@
 use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
-use futures::StreamExt;
 use futures::stream::FuturesUnordered;
+use futures::{StreamExt, TryFutureExt};
 use rushes_drive::{Content, Errno, NodeId, Refusal, SnapshotId, Stat, Stop};
 use rushes_format::FileRef;
-use rushes_ledger::FileId;
+use rushes_ledger::{FileId, Spot};
 use tokio::time::sleep;
 
 use crate::Parts;
@@ -32,11 +32,15 @@ impl Manner {
     };
 }
 
+/// A spot's digest, which takes less memory than its name.
+pub(crate) type SpotId = FileId;
+
 #[derive(Default)]
 pub(crate) struct Contents {
-    pub files: Vec<FileRef>,
+    pub files: Vec<(SpotId, FileRef)>,
     /// Queued saves, which have no blocks of their own yet, and their sizes.
-    pub staged: Vec<(SnapshotId, u64)>,
+    pub staged: Vec<(SpotId, SnapshotId, u64)>,
+    pub(super) folders: Vec<(SpotId, NodeId)>,
     pub(super) entries: usize,
     pub(super) is_cut_short: bool,
     /// For the hub and in rests, summed over the folders.
@@ -49,31 +53,34 @@ pub(crate) async fn walk(
     top: Stat,
     entering: impl Fn(FileId) + Sync,
 ) -> Result<Contents, Refusal> {
-    walk_as(Manner::PROMPT, parts, top, entering).await
+    walk_as(Manner::PROMPT, parts, vec![(FileId::ROOT, top)], entering).await
 }
 
+/// Each of `tops` comes with its folder.
 pub(super) async fn walk_as(
     manner: Manner,
     parts: &Parts,
-    top: Stat,
+    tops: Vec<(FileId, Stat)>,
     entering: impl Fn(FileId) + Sync,
 ) -> Result<Contents, Refusal> {
     let (mut contents, mut folders) = (Contents::default(), VecDeque::new());
     let mut listing = FuturesUnordered::new();
-    contents.add(&top, &mut folders);
+    tops.iter().for_each(|(folder, top)| contents.add(*folder, top, &mut folders));
     loop {
         while listing.len() < manner.folders_at_once
             && contents.entries <= manner.max_entries
             && let Some(folder) = folders.pop_front()
         {
-            listing.push(list(parts, folder, &entering, manner.rest_per_fetched_entry));
+            let id = parts.local.peek(|drive| drive.file_id(folder)).unwrap_or(folder.into());
+            let listed = list(parts, folder, &entering, manner.rest_per_fetched_entry);
+            listing.push(listed.map_ok(move |it| (id, it)));
         }
         match listing.next().await {
             None => return Ok(Contents { is_cut_short: !folders.is_empty(), ..contents }),
             Some(Err(refusal)) if refusal.errno == Errno::NotFound => {}
             Some(listed) => {
-                let (stats, waited) = listed?;
-                stats.iter().for_each(|stat| contents.add(stat, &mut folders));
+                let (folder, (stats, waited)) = listed?;
+                stats.iter().for_each(|stat| contents.add(folder, stat, &mut folders));
                 contents.waited += waited;
             }
         }
@@ -81,12 +88,16 @@ pub(super) async fn walk_as(
 }
 
 impl Contents {
-    fn add(&mut self, stat: &Stat, folders: &mut VecDeque<NodeId>) {
+    fn add(&mut self, folder: FileId, stat: &Stat, folders: &mut VecDeque<NodeId>) {
         self.entries += 1;
+        let spot = Spot { folder, key: stat.name.key() }.lock_id();
         match stat.content() {
-            Some(Content::Folder) => folders.push_back(stat.node),
-            Some(Content::Blocks(file)) => self.files.push(*file),
-            Some(Content::Staged { snapshot, size }) => self.staged.push((*snapshot, *size)),
+            Some(Content::Folder) => {
+                self.folders.push((spot, stat.node));
+                folders.push_back(stat.node);
+            }
+            Some(Content::Blocks(file)) => self.files.push((spot, *file)),
+            Some(Content::Staged { snapshot, size }) => self.staged.push((spot, *snapshot, *size)),
             Some(Content::Empty | Content::Symlink(_)) | None => {}
         }
     }

@@ -8,28 +8,30 @@ use rushes_format::BlockId;
 use rushes_swarm::Swarm;
 use tokio::time::{Instant, sleep_until};
 
-const MIN_REST: Duration = Duration::from_secs(3);
-const REST_PER_CHECKING_TIME: u32 = 50;
-const MAX_REST: Duration = Duration::from_secs(120);
+const REST: Duration = Duration::from_secs(3);
+/// A check takes this many blocks, or as many more as get through the scope in so many checks.
+const MIN_BLOCKS_PER_CHECK: usize = 2048;
+const MAX_CHECKS_PER_ROUND: usize = 200;
 const BLOCKS_PER_CALL: usize = 1024;
 
-/// When the next check is due. It outlasts reviews, or a scope that keeps changing would have none.
+/// Goes round a scope's blocks. It outlasts reviews, or a scope that keeps changing would have none.
 #[derive(Default)]
-pub(super) struct Checks(Option<Instant>);
+pub(super) struct Checks {
+    due: Option<Instant>,
+    unchecked: Vec<Vec<BlockId>>,
+}
 
 impl Checks {
-    /// Repeats `check` until it finds something.
-    pub async fn until<T, F: Future<Output = Option<T>>>(&mut self, check: impl Fn() -> F) -> T {
-        loop {
-            sleep_until(*self.0.get_or_insert_with(|| Instant::now() + MIN_REST)).await;
-            let began = Instant::now();
-            self.0 = None;
-            if let Some(found) = check().await {
-                return found;
-            }
-            let rest = (began.elapsed() * REST_PER_CHECKING_TIME).clamp(MIN_REST, MAX_REST);
-            self.0 = Some(Instant::now() + rest);
+    /// Waits, and gives the next blocks to check, of those that `all` gave when the round began.
+    pub async fn next(&mut self, all: impl FnOnce() -> Vec<BlockId>) -> Vec<BlockId> {
+        sleep_until(*self.due.get_or_insert_with(|| Instant::now() + REST)).await;
+        self.due = None;
+        if self.unchecked.is_empty() {
+            let all = all();
+            let each = MIN_BLOCKS_PER_CHECK.max(all.len().div_ceil(MAX_CHECKS_PER_ROUND));
+            self.unchecked = all.chunks(each).map(Vec::from).collect();
         }
+        self.unchecked.pop().unwrap_or_default()
     }
 }
 
@@ -46,14 +48,14 @@ pub(super) async fn not_here(swarm: &Swarm, ids: &[BlockId]) -> HashSet<BlockId>
     lacking
 }
 
-/// How many of `ids` no machine of the office has. Its keepers' word that one has is taken.
-pub(super) async fn count_not_in_office(swarm: &Swarm, ids: &[BlockId]) -> usize {
+/// Those of `ids` that no machine of the office has. Its keepers' word that one has is taken.
+pub(super) async fn not_in_office(swarm: &Swarm, ids: &[BlockId]) -> HashSet<BlockId> {
     let listed = swarm.in_office(ids.iter().copied()).await;
     let unlisted = Vec::from_iter(ids.iter().copied().filter(|id| !listed.contains(id)));
-    uncopied(swarm, &unlisted).await.len()
+    uncopied(swarm, &unlisted).await.into_iter().collect()
 }
 
-/// Which they are, on the word of the holders themselves.
+/// The same, on the word of the holders themselves.
 pub(super) async fn uncopied(swarm: &Swarm, ids: &[BlockId]) -> Vec<BlockId> {
     let copies = ids.iter().zip(swarm.copies(ids).await);
     copies.filter(|(_, count)| *count == 0).map(|(id, _)| *id).collect()

@@ -68,9 +68,7 @@ pub(crate) struct Indexes {
     pub one_below: Index<FileId>,
     /// Changes bound for the hub that are to a file or folder, or anywhere below it.
     pub under: Index<FileId>,
-    /// The keys of `under` at which one has come or gone, until the runtime takes them.
-    pub changed: BTreeSet<FileId>,
-    /// The same for the names that they fill or empty.
+    /// The names that operations or the hub's news have filled or emptied, until the runtime takes them.
     pub changed_names: BTreeSet<Spot>,
     /// The backups of a name.
     pub backups: Index<Spot>,
@@ -106,7 +104,6 @@ impl Indexes {
             op.one_above.iter().for_each(|folder| self.one_below.set(*folder, turn, present));
             for scope in op.ancestors.iter().chain([&op.file]) {
                 self.under.set(*scope, turn, present);
-                self.changed.insert(*scope);
             }
         }
     }

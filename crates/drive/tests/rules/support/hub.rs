@@ -122,6 +122,10 @@ impl Hub {
         query(&self.0.borrow().log.tables, &machine.into(), &question)
     }
 
+    pub fn stretch(&self, machine: MachineId, spot: &Spot, sizes: StretchSizes) -> Option<Stretch> {
+        stretch(&self.0.borrow().log.tables, &machine.into(), spot, sizes)
+    }
+
     pub fn seal(&self, text: &str) -> FileRef {
         let root = BlockId(blake3::hash(text.as_bytes()).into());
         self.0.borrow_mut().store.insert(root, text.into());

@@ -1,0 +1,255 @@
+//! Runs of one folder's entries, which stay on disk until they are looked at.
+//!
+//! A page's body is written once. Its header, which is all that memory keeps, says which of its entries
+//! still count, and has a fingerprint of each one's id.
+
+use std::cell::{OnceCell, RefCell};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::io;
+use std::sync::Arc;
+
+use rushes_format::codec;
+use rushes_ledger::{FileId, NameKey, Spot};
+use rushes_rows::{DiskTable, Row, StoredRows, Table};
+use serde::{Deserialize, Serialize};
+use serde_bytes::ByteBuf;
+
+use super::Mirrored;
+use crate::state::start_of;
+
+/// One for each bit of a mask.
+pub(super) const MAX_PAGE_ENTRIES: usize = 64;
+const COMPRESSION_LEVEL: i32 = -1;
+
+pub(super) type PageNumber = u32;
+pub(super) type Keyed = (NameKey, Mirrored);
+
+#[derive(Clone, Copy)]
+pub(super) struct Seat {
+    pub page: PageNumber,
+    index: usize,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Header {
+    first: Spot,
+    fingerprints: Box<[u32]>,
+    /// Masks.
+    live: u64,
+    folders: u64,
+    /// Each entry's log index.
+    #[serde(skip)]
+    as_of: Box<[u64]>,
+    #[serde(skip)]
+    body: OnceCell<Vec<Keyed>>,
+}
+
+pub(super) struct Pages {
+    headers: Table<b'p', PageNumber, Header>,
+    bodies: DiskTable<b'a', (), PageNumber, ByteBuf>,
+    /// The names of two pages never interleave.
+    by_first: BTreeMap<Spot, PageNumber>,
+    by_fingerprint: BTreeSet<(u32, PageNumber)>,
+    /// Those whose bodies are in memory, oldest first.
+    opened: RefCell<VecDeque<PageNumber>>,
+    max_opened: usize,
+    next_number: PageNumber,
+    pub entry_count: usize,
+    /// Changes with which pages and entries there are.
+    pub sum: u64,
+}
+
+pub(super) fn digest(id: u128) -> u64 {
+    const SPREAD: u128 = 0x9e37_79b9_7f4a_7c15_f39c_c060_5ced_c835;
+    ((id ^ id >> 64).wrapping_mul(SPREAD) >> 64) as u64
+}
+
+fn fingerprint(file: FileId) -> u32 {
+    (digest(file.as_u128()) >> 32) as u32
+}
+
+fn seats(page: PageNumber, mask: u64) -> impl Iterator<Item = Seat> {
+    let rests = std::iter::successors(Some(mask), |it| Some(it & it.wrapping_sub(1)));
+    rests
+        .take_while(|it| *it != 0)
+        .map(move |it| Seat { page, index: it.trailing_zeros() as usize })
+}
+
+impl Header {
+    fn digest(&self, number: PageNumber) -> u64 {
+        digest(u128::from(number) << 64 | u128::from(self.live))
+    }
+
+    fn index_keys(&self, number: PageNumber) -> impl Iterator<Item = (u32, PageNumber)> {
+        self.fingerprints.iter().map(move |it| (*it, number))
+    }
+}
+
+impl Pages {
+    pub fn load(disk: &Arc<dyn StoredRows>) -> io::Result<Self> {
+        let mut headers = Table::<_, PageNumber, Header>::default();
+        headers.load(&**disk)?;
+        let all = || headers.iter().map(|(number, it)| (*number, it));
+        let mut pages = Self {
+            bodies: DiskTable::uncached(disk.clone()),
+            by_first: all().map(|(number, it)| (it.first.clone(), number)).collect(),
+            by_fingerprint: all().flat_map(|(number, it)| it.index_keys(number)).collect(),
+            opened: RefCell::default(),
+            max_opened: disk.cached_rows().div_ceil(MAX_PAGE_ENTRIES) * 2,
+            next_number: all().next_back().map_or(0, |(last, _)| last),
+            entry_count: all().map(|(_, it)| it.live.count_ones() as usize).sum(),
+            sum: all().fold(0, |sum, (number, it)| sum ^ it.digest(number)),
+            headers,
+        };
+        pages.forget_indexes();
+        Ok(pages)
+    }
+
+    pub fn take_rows(&mut self, out: &mut Vec<Row>) {
+        self.headers.take_rows(out);
+        self.bodies.take_rows(out);
+        let opened = self.opened.get_mut();
+        for number in opened.drain(..opened.len().saturating_sub(self.max_opened)) {
+            self.headers.edit_volatile(&number).map(|it| it.body.take());
+        }
+    }
+
+    pub fn forget_indexes(&mut self) {
+        self.headers
+            .values_volatile()
+            .for_each(|it| it.as_of = vec![0; it.fingerprints.len()].into());
+    }
+
+    /// Each with its folder.
+    pub fn all(&self) -> impl Iterator<Item = (PageNumber, FileId)> {
+        self.headers.iter().map(|(number, it)| (*number, it.first.folder))
+    }
+
+    /// The one that would have that name.
+    pub fn around(&self, spot: &Spot) -> Option<(&Spot, PageNumber)> {
+        let (first, number) = self.by_first.range(..=spot).next_back()?;
+        (first.folder == spot.folder).then_some((first, *number))
+    }
+
+    /// Those of its folder that begin at or after `spot`.
+    pub fn from(&self, spot: &Spot) -> impl Iterator<Item = (&Spot, PageNumber)> + use<'_> {
+        let (later, folder) = (self.by_first.range(spot..), spot.folder);
+        later.take_while(move |(first, _)| first.folder == folder).map(|(first, it)| (first, *it))
+    }
+
+    pub fn seats_in(&self, folder: FileId, only_folders: bool) -> impl Iterator<Item = Seat> {
+        self.from(&start_of(folder)).flat_map(move |(_, page)| {
+            let Header { live, folders, .. } = self.headers[&page];
+            seats(page, if only_folders { live & folders } else { live })
+        })
+    }
+
+    pub fn get(&self, seat: Seat) -> Option<&Keyed> {
+        self.open(seat.page).1.get(seat.index)
+    }
+
+    pub fn find(&self, file: FileId) -> Option<(Seat, &Mirrored)> {
+        let print = fingerprint(file);
+        self.by_fingerprint.range((print, 0)..).take_while(|it| it.0 == print).find_map(|it| {
+            let (header, body) = self.open(it.1);
+            let likely =
+                seats(it.1, header.live).filter(|it| header.fingerprints[it.index] == print);
+            let mut found = likely.filter_map(|seat| Some((seat, &body.get(seat.index)?.1)));
+            found.find(|(_, it)| it.entry.id == file)
+        })
+    }
+
+    pub fn at(&self, spot: &Spot) -> Option<&Mirrored> {
+        let (header, body) = self.open(self.around(spot)?.1);
+        let index = body.binary_search_by(|(key, _)| key.cmp(&spot.key)).ok()?;
+        (header.live >> index & 1 == 1).then(|| &body[index].1)
+    }
+
+    pub fn next_key(&self, after: &Spot) -> Option<&NameKey> {
+        let next_in = |(_, page)| {
+            let (header, body) = self.open(page);
+            let passed = body.partition_point(|(key, _)| *key <= after.key);
+            let later = header.live & u64::MAX.unbounded_shl(passed as u32);
+            Some(&body.get(seats(page, later).next()?.index)?.0)
+        };
+        self.around(after).and_then(next_in).or_else(|| self.from(after).find_map(next_in))
+    }
+
+    pub fn as_of(&self, seat: Seat) -> u64 {
+        self.headers[&seat.page].as_of[seat.index]
+    }
+
+    pub fn confirm(&mut self, seat: Seat, index: u64) {
+        self.headers.edit_volatile(&seat.page).expect("it has a seat").as_of[seat.index] = index;
+    }
+
+    /// In key order, and between the pages that there are.
+    pub fn add(&mut self, folder: FileId, body: Vec<Keyed>) {
+        while self.headers.contains_key(&self.next_number) {
+            self.next_number = self.next_number.wrapping_add(1);
+        }
+        let (number, all) = (self.next_number, Vec::from_iter(body.iter().map(|it| &it.1)));
+        self.next_number = number.wrapping_add(1);
+        let packed = zstd::bulk::compress(&codec::encode(&all), COMPRESSION_LEVEL);
+        self.bodies.insert(((), number), packed.expect("it is all in memory").into());
+        let header = Header {
+            first: Spot { folder, key: body[0].0.clone() },
+            fingerprints: all.iter().map(|it| fingerprint(it.entry.id)).collect(),
+            live: u64::MAX >> (MAX_PAGE_ENTRIES - all.len()),
+            folders: all.iter().rfold(0, |mask, it| mask << 1 | u64::from(it.entry.is_folder())),
+            as_of: all.iter().map(|it| it.as_of).collect(),
+            body: body.into(),
+        };
+        self.entry_count += header.fingerprints.len();
+        self.sum ^= header.digest(number);
+        self.by_first.insert(header.first.clone(), number);
+        self.by_fingerprint.extend(header.index_keys(number));
+        self.headers.insert(number, header);
+        self.opened.get_mut().push_back(number);
+    }
+
+    /// Returns whether the page is now mostly waste.
+    pub fn vacate(&mut self, Seat { page, index }: Seat) -> bool {
+        let header = self.headers.edit(&page).expect("it has a seat");
+        self.sum ^= header.digest(page);
+        header.live &= !(1 << index);
+        self.sum ^= header.digest(page);
+        self.entry_count -= 1;
+        header.live.count_ones() as usize <= header.fingerprints.len() / 4
+    }
+
+    /// With its log index, which a body does not keep.
+    pub fn copy(&self, seat: Seat) -> Option<Keyed> {
+        let (key, mirrored) = self.get(seat)?.clone();
+        Some((key, Mirrored { as_of: self.as_of(seat), ..mirrored }))
+    }
+
+    pub fn take(&mut self, page: PageNumber) -> Vec<Keyed> {
+        let live = seats(page, self.headers[&page].live).filter_map(|it| self.copy(it)).collect();
+        self.remove(page);
+        live
+    }
+
+    pub fn remove(&mut self, page: PageNumber) {
+        let Some(header) = self.headers.remove(&page) else { return };
+        self.bodies.remove(&((), page));
+        self.by_first.remove(&header.first);
+        header.index_keys(page).for_each(|key| _ = self.by_fingerprint.remove(&key));
+        self.entry_count -= header.live.count_ones() as usize;
+        self.sum ^= header.digest(page);
+    }
+
+    /// A body that a damaged disk has lost is empty, until its folder is listed again.
+    fn open(&self, page: PageNumber) -> (&Header, &[Keyed]) {
+        let header = &self.headers[&page];
+        let read = || {
+            self.opened.borrow_mut().push_back(page);
+            let plain = zstd::decode_all(&self.bodies.get(&((), page))?[..]).ok()?;
+            let all: Vec<Mirrored> = codec::decode(&plain).ok()?;
+            let prints = all.iter().map(|it| fingerprint(it.entry.id));
+            prints.eq(header.fingerprints.iter().copied()).then_some(())?;
+            Some(all.into_iter().map(|it| (it.entry.name.key(), it)).collect())
+        };
+        (header, header.body.get_or_init(|| read().unwrap_or_default()))
+    }
+}

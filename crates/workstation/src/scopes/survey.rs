@@ -1,0 +1,150 @@
+//! Finding what is in a scope: by walking it once, and then by looking only at the names that change.
+
+use std::collections::{BTreeSet, HashMap, HashSet};
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use rushes_drive::Stat;
+use rushes_ledger::{FileId, Spot};
+
+use super::finding::{Finder, Top};
+use super::holdings::{Holdings, Needed};
+use super::walk::{Contents, Manner, SpotId, walk_as};
+use super::{Owner, let_go_of_folders};
+use crate::Parts;
+
+const MAX_LOOKS: usize = 3;
+
+pub(super) struct Survey {
+    parts: Arc<Parts>,
+    owner: Owner,
+    scope: FileId,
+    /// The scope's folders as last seen, and which had each name.
+    folders: HashSet<FileId>,
+    folder_names: HashMap<SpotId, Option<FileId>>,
+}
+
+impl Survey {
+    pub fn new(parts: Arc<Parts>, owner: Owner, scope: FileId) -> Self {
+        Self { parts, owner, scope, folders: HashSet::new(), folder_names: HashMap::new() }
+    }
+
+    /// They then need the scope's files, and those from which its queued saves take any bytes.
+    pub async fn update(&mut self, holdings: &mut Holdings) -> anyhow::Result<()> {
+        for _ in 0..MAX_LOOKS {
+            let (Contents { files, staged, .. }, changed) = self.look(Manner::PROMPT).await?;
+            let filled = files.iter().map(|it| it.0).chain(staged.iter().map(|it| it.0));
+            let (filled, mut is_whole) = (HashSet::from_iter(filled), true);
+            for (spot, file) in files {
+                holdings.set(spot, file.size, vec![Needed { file, only: None }]);
+                tokio::task::consume_budget().await;
+            }
+            for (spot, id, size) in staged {
+                // One that is gone has committed since it was listed, unless it is damaged.
+                let taken = self.parts.local.staged.snapshot(id).map(|it| it.stored_ranges());
+                is_whole &= taken.is_ok();
+                let part = |(file, only): (_, Vec<_>)| Needed { file, only: Some(only.into()) };
+                holdings.set(spot, size, taken.into_iter().flatten().map(part).collect());
+                tokio::task::consume_budget().await;
+            }
+            match changed {
+                Some(spots) => (spots.iter().map(Spot::lock_id))
+                    .filter(|it| !filled.contains(it))
+                    .for_each(|it| holdings.remove(it)),
+                None => holdings.keep_only(&filled),
+            }
+            if is_whole {
+                break;
+            }
+            super::check_queue(&self.parts);
+        }
+        Ok(())
+    }
+
+    /// What is at and under the names that it also returns, or with none, in the whole scope.
+    pub async fn look(
+        &mut self,
+        manner: Manner,
+    ) -> anyhow::Result<(Contents, Option<BTreeSet<Spot>>)> {
+        let (mut changed, mut entries) = (None, 0);
+        self.parts.scopes.edit(self.owner, |it| {
+            (changed, entries) = (it.changed.replace(BTreeSet::new()), it.entries)
+        });
+        let Some(tops) = changed.as_ref().and_then(|it| self.new_at(it)) else {
+            return Ok((self.walk_all(manner).await?, None));
+        };
+        let manner = Manner { max_entries: manner.max_entries.saturating_sub(entries), ..manner };
+        let (top_count, contents) = (tops.len(), self.walk(manner, tops).await?);
+        self.parts.scopes.edit(self.owner, |it| it.entries += contents.entries - top_count);
+        Ok((contents, changed))
+    }
+
+    /// `None` if one is outside the scope, or a folder has left it.
+    fn new_at(&self, spots: &BTreeSet<Spot>) -> Option<Vec<(FileId, Stat)>> {
+        let mut new = Vec::new();
+        for spot in spots {
+            self.folders.get(&spot.folder)?;
+            let (id, stat) = self.parts.local.peek(|drive| {
+                let stat = drive.stat_at(spot);
+                (stat.as_ref().and_then(|it| drive.file_id(it.node)), stat)
+            });
+            match self.folder_names.get(&spot.lock_id()) {
+                Some(known) => (*known == id).then_some(())?,
+                None => new.extend(stat.map(|it| (spot.folder, it))),
+            }
+        }
+        Some(new)
+    }
+
+    async fn walk_all(&mut self, manner: Manner) -> anyhow::Result<Contents> {
+        let (parts, owner) = (&*self.parts.clone(), self.owner);
+        (self.folders, self.folder_names) = Default::default();
+        let finder = Finder { parts, owner, scope: self.scope };
+        let Some(Top { stat: top, mut chain, mut way, places }) = finder.find().await? else {
+            parts.scopes.edit(owner, |followed| followed.entries = 0);
+            return Ok(Contents::default());
+        };
+        let top_file = parts.local.peek(|drive| drive.file_id(top.node));
+        // It may leave the trash.
+        chain.insert(self.scope);
+        parts.scopes.edit(owner, |followed| {
+            followed.chain.extend(&chain);
+            followed.top = top_file.unwrap_or(followed.top);
+            followed.places = places;
+        });
+        // A save may have come before its name was followed.
+        let top = parts.local.with_drive(|drive, now| drive.stat(now, top.node)).unwrap_or(top);
+        let contents = self.walk(manner, vec![(FileId::ROOT, top)]).await?;
+
+        way.extend(&self.folders);
+        let mut before = Vec::new();
+        parts.scopes.edit(owner, |followed| {
+            before.extend(std::mem::replace(&mut followed.folders, way));
+            before.extend(std::mem::replace(&mut followed.chain, chain));
+            followed.entries = contents.entries;
+        });
+        let_go_of_folders(parts, before.into_iter());
+        Ok(contents)
+    }
+
+    /// Also keeps the folders that it enters in the drive's view.
+    async fn walk(
+        &mut self,
+        manner: Manner,
+        tops: Vec<(FileId, Stat)>,
+    ) -> anyhow::Result<Contents> {
+        let (parts, owner, entered) = (&*self.parts, self.owner, Mutex::new(&mut self.folders));
+        let entering = |folder| {
+            entered.lock().insert(folder);
+            parts.scopes.edit(owner, |followed| _ = followed.folders.insert(folder));
+            parts.local.with_drive(|drive, _| drive.keep_folder(folder, true));
+        };
+        let contents = walk_as(manner, parts, tops, entering).await?;
+        for (spot, node) in &contents.folders {
+            // It may have merged with another since it was entered.
+            let id = parts.local.peek(|drive| drive.file_id(*node));
+            self.folder_names.insert(*spot, id.filter(|it| self.folders.contains(it)));
+        }
+        Ok(contents)
+    }
+}
