@@ -305,7 +305,7 @@ fn o71_an_editor_that_shares_a_claim_still_contests_a_deletion() {
         a.unlink_as(&painter, FRAME).unwrap();
         let claim = a.open_empty(&anns, FRAME).unwrap();
         // The claim's snapshot is slow.
-        let ticket = a.drive.flush(a.now(), claim.handle, Flush::new(anns.process, false));
+        let ticket = a.drive.flush(a.now(), claim.handle, flush_by(anns.process, false));
         let paint = a.open(&painter, FRAME, OpenFlags { truncate, append: false }).unwrap();
         a.snapshot(ticket);
         a.release(&claim);

@@ -413,7 +413,7 @@ fn emptied_before_a_crash(hold: Hold) -> String {
     let (_hub, mut a, _b) = pair_with_file();
     let editor = process();
     let opened = a.open_empty(&editor, "p/f").unwrap();
-    let flush = Flush { hold, ..Flush::new(editor.process, false) };
+    let flush = Flush { hold, ..flush_by(editor.process, false) };
     let ticket = a.drive.flush(a.now(), opened.handle, flush);
     a.snapshot(ticket);
     a.restart();
@@ -436,7 +436,7 @@ fn w4_w60_a_doubtful_close_is_told_of_if_it_can_no_longer_be_taken_back() {
         let ((_hub, mut a, _b), editor) = (pair_with_file(), process());
         let opened = a.open_empty(&editor, "p/f").unwrap();
         a.put(&opened, "half");
-        let flush = Flush { hold, ..Flush::new(editor.process, false) };
+        let flush = Flush { hold, ..flush_by(editor.process, false) };
         let ticket = a.drive.flush(a.now(), opened.handle, flush);
         a.snapshot(ticket);
         if is_crash {
@@ -457,7 +457,7 @@ fn w4_w60_a_close_that_a_crash_leaves_in_doubt_is_a_conflict_and_not_the_version
         let opened = a.open_empty(&editor, "p/f").unwrap();
         a.put(&opened, "half or all");
         for &hold in holds {
-            let flush = Flush { hold, ..Flush::new(editor.process, false) };
+            let flush = Flush { hold, ..flush_by(editor.process, false) };
             let ticket = a.drive.flush(a.now(), opened.handle, flush);
             a.snapshot(ticket);
         }
@@ -483,12 +483,12 @@ fn w57_a_line_that_is_appended_while_a_crossed_replacement_is_saved_is_still_kep
     a.drive.truncate_at_open(a.now(), crossing.handle);
     let log = a.open(&appender, "p/f", OpenFlags { append: true, truncate: false }).unwrap();
 
-    let saving = a.drive.flush(a.now(), crossed.handle, Flush::new(first.process, false));
+    let saving = a.drive.flush(a.now(), crossed.handle, flush_by(first.process, false));
     let ground = a.drive.judge_mut().route_change(log.handle, Touch::Adding).also.unwrap();
     a.put(&log, "line");
     a.snapshot(saving);
     _ = a.drive.judge_mut().route_change(crossing.handle, Touch::Overwriting);
     a.put(&crossing, "second");
-    let ticket = a.drive.flush(a.now(), log.handle, Flush::new(appender.process, false));
+    let ticket = a.drive.flush(a.now(), log.handle, flush_by(appender.process, false));
     assert_eq!(ticket.map(|it| it.draft), Some(ground), "the line has been written over");
 }

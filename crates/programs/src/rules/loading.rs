@@ -80,26 +80,6 @@ impl Judge {
             || (!is_previewer && differs(Owner::User(caller.uid)))
     }
 
-    /// The caller has read all of a version.
-    pub fn open_read(&mut self, now: Now, caller: &Caller, node: NodeId, version: OpId) {
-        if let Some(reading) = self.reading(node, version) {
-            self.note_read(now, caller, &reading, BytesRead::ALL);
-        }
-    }
-
-    /// The program has read all of its file through a read-write handle.
-    pub fn read_through(&mut self, now: Now, handle: HandleId) {
-        self.note_read_through(now, handle, BytesRead::ALL);
-    }
-
-    /// As [`Self::note_read`], for a read-write handle.
-    pub fn note_read_through(&mut self, now: Now, id: HandleId, read: BytesRead) {
-        self.note_look_through(now, id, read);
-        if read.is_exact {
-            self.note_delivery_through(now, id, read);
-        }
-    }
-
     /// As [`Self::note_look`], for a read-write handle.
     pub fn note_look_through(&mut self, now: Now, id: HandleId, read: BytesRead) {
         let Some(handle) = self.drafts().handles.get(&id) else { return };
@@ -128,15 +108,7 @@ impl Judge {
         }
     }
 
-    /// `read` is all that has been read through one open so far.
-    pub fn note_read(&mut self, now: Now, caller: &Caller, reading: &Reading, read: BytesRead) {
-        self.note_look(now, caller, reading, read);
-        if read.is_exact {
-            self.note_delivery(now, caller, reading, read);
-        }
-    }
-
-    /// The half of [`Self::note_read`] that moves bases. `read` may include what the kernel has only
+    /// `read` is all that one open has asked for so far. That may include what the kernel has only
     /// read ahead, so it proves no more than a peek.
     pub fn note_look(&mut self, now: Now, caller: &Caller, reading: &Reading, read: BytesRead) {
         let Reading { version, is_rewritten, .. } = *reading;

@@ -10,14 +10,6 @@ pub struct Flush {
     pub hold: Hold,
 }
 
-impl Flush {
-    /// For a runtime that knows no more than whether the process is dying of a signal.
-    pub fn new(process: ProcessId, is_killed: bool) -> Self {
-        let ending = if is_killed { Ending::Killed } else { Ending::None };
-        Self { process, ending, hold: Hold::Unknown }
-    }
-}
-
 /// What is ending a process's work before its time.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub enum Ending {

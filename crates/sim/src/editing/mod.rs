@@ -8,6 +8,7 @@ mod calls;
 mod clerk;
 mod faults;
 pub mod hub;
+mod kernel;
 mod link;
 mod memory;
 pub mod mount;

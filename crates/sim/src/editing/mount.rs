@@ -5,16 +5,17 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use rushes_drive::{
-    Caller, Content, Drive, Errno, Flush, Locker, NodeId, Now, OpenFlags, Opened, ProcessId, Start,
-    Stat, Stop,
+    Caller, Content, Drive, Errno, Locker, NodeId, Now, OpenFlags, Opened, ProcessId, Start, Stat,
+    Stop,
 };
 use rushes_ledger::{Change, DrivePath, LockMode, Name, OpId, Outcome};
+use rushes_programs::Closing;
 
 use super::memory::Memory;
 use super::record::{Bytes, Writing};
 use super::witness::{Motive, Standing};
 use super::workstation::Run;
-use super::{Tree, World};
+use super::{Tree, World, kernel};
 use crate::checkers::whole_reads;
 use crate::executor::trace;
 use crate::{Bug, Promise};
@@ -264,8 +265,10 @@ impl Process {
                 }
                 trace!(self.world, "{} reads {}: {shown:?}", self.label(), at.path);
                 let (stat, Some(shown)) = (stat?, shown) else { return Ok(Err(Errno::Busy)) };
-                if self.world.bug != Some(Bug::ForgetReads) {
-                    drive.judge_mut().open_read(now, &self.caller, stat.node, shown.version);
+                if let Some(reading) = drive.judge().reading(stat.node, shown.version)
+                    && self.world.bug != Some(Bug::ForgetReads)
+                {
+                    kernel::read(drive, now, &self.caller, reading, kernel::FILE_BYTES);
                 }
                 self.note_read(drive, at, &shown);
                 // A save that is sent again after a hub's restore has blocks, and is still queued.
@@ -418,7 +421,7 @@ impl Process {
     pub fn read_through(&self, file: &File) {
         let marks = self.run.machine.disk.borrow().drafts[&file.opened.draft].clone();
         self.run.witness(&self.caller, |owners, by| owners.note_load(by, &marks));
-        self.run.with_drive(|drive, now| drive.judge_mut().read_through(now, file.opened.handle));
+        self.run.with_drive(|drive, now| kernel::read_through(drive, now, file.opened.handle));
     }
 
     pub fn unlock(&self, file: &File) {
@@ -451,7 +454,7 @@ impl Process {
     /// `noted` is called the moment that the save has been made, and before it can be sent.
     pub async fn close(&self, file: File, noted: impl FnOnce(&Closed)) -> Closed {
         let Opened { handle, draft, .. } = file.opened;
-        self.flush(&file, false);
+        self.flush(&file, false).await;
         let (save, version) = self.saved(&file);
         let writing = self.note_write(handle, true);
         let standing = self.note_close(&self.run.drive.borrow(), handle, false);
@@ -467,7 +470,7 @@ impl Process {
 
     /// Closes a file that the process has not finished with, or has not changed.
     pub async fn abandon(&self, file: File, killed: bool) {
-        self.flush(&file, killed);
+        self.flush(&file, killed).await;
         self.note_close(&self.run.drive.borrow(), file.opened.handle, killed);
         if killed && self.run.is_being_written(file.opened.draft) {
             let bytes = self.run.machine.disk.borrow().drafts[&file.opened.draft].clone();
@@ -477,9 +480,10 @@ impl Process {
         self.release(file).await;
     }
 
-    fn flush(&self, file: &File, killed: bool) {
+    async fn flush(&self, file: &File, killed: bool) {
         trace!(self.world, "{} closes, killed: {killed}", self.label());
-        let flush = Flush::new(self.caller.process, killed);
+        let closing = Closing::of(self.run.drive.borrow().judge(), file.opened.handle, true);
+        let flush = kernel::close(closing, self.caller.process, killed).await;
         let ticket = self.run.with_drive(|drive, now| drive.flush(now, file.opened.handle, flush));
         self.run.snapshot(ticket);
     }

@@ -2,10 +2,12 @@
 
 mod hub;
 mod programs;
+mod reads;
 mod station;
 
 pub use hub::{Backup, Hub};
 pub use programs::{Style, process, shell};
+pub use reads::{Reads, flush_by};
 pub use rushes_drive::*;
 pub use rushes_ledger::{Change, FileId, Keep, LockMode, Name, Verdict};
 pub use station::{Station, path};

@@ -6,7 +6,7 @@ use rushes_drive::*;
 use rushes_ledger::{AttributePatch, Name};
 use rushes_save_styles::{SaveStyle, Step};
 
-use super::{Station, path};
+use super::{Reads, Station, path};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Style {
@@ -134,7 +134,7 @@ impl Station {
     }
 
     pub fn flush(&mut self, caller: &Caller, opened: &Opened, killed: bool) {
-        let flush = Flush::new(caller.process, killed);
+        let flush = super::flush_by(caller.process, killed);
         let ticket = self.drive.flush(self.now(), opened.handle, flush);
         self.snapshot(ticket);
     }
