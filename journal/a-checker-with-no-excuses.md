@@ -107,3 +107,7 @@ The first two were found before `calls` waited, and may take another course now.
 
 Each needs a blind append to a colleague's file and then its removal, on one workstation. No ordinary work is known to do that, so none has a special case.
 The rate was 2 in 30,000 before the fixes and 1 in 50,000 after, which chance could explain. Bases that are kept by name have a long tail, which is why the hub's rule stands behind them.
+
+Once the simulator ran [the mount's rules for reads](one-room-for-guesses.md), 1 of 48,000 more failed, from 760,000,000 and 761,000,000. It fails without those too.
+`calls` 760007627 breaks never-silent, but by its trace the checker is wrong. A user renames their own file away and refills its name, and that save follows a colleague's rename.
+The checker allows such a refill only at the old name, so it blames a second user who had resolved a conflict there. The checker was left as it is.

@@ -9,7 +9,7 @@ use crate::Row;
 /// A workstation's rows. Most tables are read once, at the start. The rest are read when needed,
 /// under the drive's lock, so a read must never wait for a write.
 pub trait StoredRows: Send + Sync {
-    /// These rows are about to leave in [`crate::Writes`]. Reads must show them from now on.
+    /// These rows are about to leave for the runtime. Reads must show them from now on.
     fn show(&self, rows: &[Row]);
 
     fn get(&self, key: &[u8]) -> io::Result<Option<Vec<u8>>>;
