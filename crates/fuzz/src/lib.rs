@@ -18,13 +18,14 @@ pub struct Target {
     pub run: fn(&[u8]) -> bool,
 }
 
-pub const TARGETS: [Target; 14] = [
+pub const TARGETS: [Target; 15] = [
     targets::messages::RECORDS,
     targets::messages::FRAMES,
     targets::messages::REPLIES,
     targets::messages::TOKENS,
     targets::commands::COMMANDS,
     targets::blocks::BLOCKS,
+    targets::bars::BARS,
     targets::cuts::CUTS,
     targets::pictures::DPX,
     targets::pictures::TIFF,

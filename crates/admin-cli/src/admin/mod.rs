@@ -4,6 +4,7 @@ mod access;
 mod audit;
 mod machines;
 mod output;
+mod purge;
 mod reservations;
 mod retention;
 mod status;
@@ -72,6 +73,8 @@ enum Task {
     Retain(retention::Retain),
     /// Expire what is past its retention and delete its blocks now, as a store does daily
     Collect(retention::Collect),
+    /// Destroy a deleted project and all its history, in a week or at once
+    Purge(purge::Purge),
     /// Stop keeping old versions for a workstation that will not come back
     LetGo {
         /// Its name, or its id
@@ -108,6 +111,7 @@ impl Admin {
             Task::Audit(audit) => audit.run(&session.await?, output).await,
             Task::Retain(retain) => retain.run(&session.await?, output).await,
             Task::Collect(collect) => collect.run(&session.await?, output).await,
+            Task::Purge(purge) => purge.run(&session.await?, output).await,
             Task::LetGo { machine } => retention::give_up(&session.await?, &machine).await,
             Task::Verify { path, resume } => {
                 verify::run(&session.await?, &path, resume, output).await

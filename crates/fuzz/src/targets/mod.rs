@@ -1,5 +1,6 @@
 //! The targets, by where their bytes come from.
 
+pub mod bars;
 pub mod blocks;
 pub mod commands;
 pub mod cuts;

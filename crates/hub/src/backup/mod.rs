@@ -22,6 +22,7 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use rushes_format::Role;
 use rushes_hub_api::{BackupStatus, Enrolment, Secrets};
+use rushes_ledger::rows::Rows;
 use rushes_ledger::{self as ledger, Action, Command, Member, Reply, Time, knows, members};
 use rushes_wire::{Connection, Expect, Identity, Priority, Protocol, Server};
 
@@ -136,16 +137,49 @@ impl Backups {
         if self.is_due() || self.status.lock().failure.is_some() {
             self.back_up().await?;
         }
+        self.erase_purged().await.map_err(|error| {
+            tracing::warn!("old backups still have a purged project: {error:#}");
+            error.to_string()
+        })
+    }
+
+    /// Once enough backups are from after the last purge, destroys those from before them.
+    async fn erase_purged(&self) -> Result<()> {
+        let _one_at_a_time = self.one_at_a_time.lock().await;
+        let (own, rank) = (self.own_backups(), self.rank());
+        let first = own.iter().map(|it| it.number).min().unwrap_or(0);
+        let is_older = |it: &Manifest| it.number < first && it.rank <= rank;
+        let purged_at = last_purge(&self.replica.local_view());
+        let has_it = |it: &Manifest| is_older(it) && it.position.index < purged_at;
+        if own.len() >= schedule::MIN_BACKUPS && self.listed.lock().iter().any(has_it) {
+            let shelf = self.open_shelf().await?;
+            let (older, kept): (Vec<_>, Vec<_>) =
+                shelf.list().await?.into_iter().partition(is_older);
+            ensure!(
+                own[..schedule::MIN_BACKUPS].iter().all(|it| kept.contains(it)),
+                "a new backup has gone"
+            );
+            shelf.erase(&older, &kept).await?;
+            self.note(kept);
+        }
         Ok(())
     }
 
     fn is_due(&self) -> bool {
+        let (own, segment) = (self.own_backups(), self.replica.local_view().bookmark().segment);
+        schedule::is_due(&Vec::from_iter(&own), segment, Time(self.replica.now_ms()))
+    }
+
+    /// Those of this generation and history, since the last purge.
+    fn own_backups(&self) -> Vec<Manifest> {
         let (view, rank, listed) =
             (self.replica.local_view(), self.rank(), self.listed.lock().clone());
         let is_own =
-            |it: &&Manifest| it.segment.is_some() && it.rank == rank && knows(&view, it.position);
-        let own = Vec::from_iter(listed.iter().filter(is_own));
-        schedule::is_due(&own, view.bookmark().segment, Time(self.replica.now_ms()))
+            |it: &Manifest| it.segment.is_some() && it.rank == rank && knows(&view, it.position);
+        listed
+            .into_iter()
+            .filter(|it| is_own(it) && it.position.index >= last_purge(&view))
+            .collect()
     }
 
     async fn review(&self) -> Result<()> {
@@ -260,6 +294,10 @@ impl Backups {
     fn rank(&self) -> u64 {
         self.replica.standing().map_or(0, |standing| standing.rank)
     }
+}
+
+fn last_purge(view: &View) -> u64 {
+    view.row(ledger::keys::LAST_PURGE).unwrap_or(0)
 }
 
 /// Has the running replica of this enrolment back up everything that is committed.

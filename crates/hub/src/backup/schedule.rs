@@ -7,7 +7,7 @@ use super::Manifest;
 use super::shelf::{DAY, is_within};
 
 /// So that one object that rots costs nothing.
-const MIN_BACKUPS: usize = 2;
+pub const MIN_BACKUPS: usize = 2;
 /// A restore fetches these in about a minute.
 const MAX_SEGMENTS: u64 = 50_000;
 /// A larger hub waits until its log takes about as long to fetch as its backup.

@@ -1,11 +1,12 @@
 //! Backups as the bucket holds them: slots, each with numbered parts and a manifest.
 //!
-//! The store deletes nothing, so slots are reused. Each replica writes only its own, so no two can
+//! The store deletes no backup, so slots are reused. Each replica writes only its own, so no two can
 //! spoil each other's, however late a write lands. It writes to one whose backup is no longer
 //! kept, reads the parts back, and only then adds the manifest, which puts an older backup out of
 //! those that are kept. A crash or a bad write loses only the backup that was being made.
 
 use std::cmp::Reverse;
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
@@ -169,6 +170,23 @@ impl Shelf {
         self.access.put(&manifest_name(manifest.writer, &manifest.slot), Bytes::new()).await?;
         for index in (0..manifest.parts).filter(|_| is_abandoned) {
             self.access.put(&part_name_and_label(manifest, index).0, Bytes::new()).await?;
+        }
+        Ok(())
+    }
+
+    /// Retires `older`, and empties every part that is not of a `kept` backup, as a slot that is used
+    /// again keeps the tail of a longer one. This alone writes in other replicas' slots.
+    pub async fn erase(&self, older: &[Manifest], kept: &[Manifest]) -> Result<()> {
+        let mut stale = BTreeSet::from_iter(self.access.list("hub-").await?);
+        stale.retain(|name| !name.ends_with("-manifest"));
+        for it in kept {
+            (0..it.parts).for_each(|at| _ = stale.remove(&part_name_and_label(it, at).0));
+        }
+        for name in &stale {
+            self.access.put(name, Bytes::new()).await?;
+        }
+        for manifest in older {
+            self.retire(manifest, false).await?;
         }
         Ok(())
     }

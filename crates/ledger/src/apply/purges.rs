@@ -118,6 +118,9 @@ impl<T: TablesMut> Step<'_, T> {
         let PurgeStage::Erasing(from) = &purge.stage else { return Err(Refusal::Stale) };
         if self.erase_files(project) {
             let next = self.erase_mentions(&purge, from);
+            if next.is_none() {
+                self.tables.put_row(keys::LAST_PURGE, &self.head.position.index);
+            }
             purge.stage = next.map_or(PurgeStage::Done(self.now()), PurgeStage::Erasing);
             self.tables.put_row(&keys::purge(project), &purge);
         }
@@ -126,16 +129,19 @@ impl<T: TablesMut> Step<'_, T> {
 
     /// From the leaves up, by the marks that lead to all that is deleted. Returns whether none is left.
     fn erase_files(&mut self, project: FileId) -> bool {
-        let (mut way, mut room) = (vec![project], ROWS_PER_STEP);
-        while let Some(&folder) = way.last().filter(|_| room > 0) {
-            let Some((mark, child)) = self.raw_rows(&keys::trash_in(folder), &[], 1).pop() else {
+        let (mut way, mut room) = (vec![(project, Vec::new())], ROWS_PER_STEP);
+        while let Some((folder, from)) = way.last_mut().filter(|_| room > 0) {
+            let folder = *folder;
+            let Some((mark, child)) = self.raw_rows(&keys::trash_in(folder), from, 1).pop() else {
                 way.pop();
                 continue;
             };
+            // A search from the start would pass every row that has been erased since the last flush.
+            from.clone_from(&mark);
             let child = self.tables.stored(decode(&child)).filter(|it| it.entry.parent == folder);
             match child.map(|it| it.entry.id) {
                 Some(id) if self.tables.first::<FileId>(&keys::trash_in(id)).is_some() => {
-                    way.push(id)
+                    way.push((id, Vec::new()))
                 }
                 Some(id)
                     if self.erase_rows_of(id, &mut room) && self.erase_history(id, &mut room) =>

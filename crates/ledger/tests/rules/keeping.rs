@@ -331,3 +331,149 @@ fn no_operation_brings_back_a_version_that_has_expired() {
         }
     }
 }
+
+impl Studio {
+    fn do_chores(&mut self) {
+        while let all @ [_, ..] = &chores(&self.tables)[..] {
+            all.iter().for_each(|it| assert_eq!(self.keep(HUB, it.clone()), Reply::Done));
+        }
+    }
+
+    fn take_snapshot(&mut self, id: u64, scope: FileId) {
+        let take = SnapshotStep::Take { scope, name: name(&format!("lock {id}")) };
+        assert_eq!(self.keep(A, Keeping::Snapshot(id, take)), Reply::Done);
+    }
+
+    fn frozen(&self, asker: MachineId, snapshot: u64, folder: FileId) -> Option<Vec<FrozenBody>> {
+        let (folder, from) = (FrozenFolder::Inside { snapshot, folder }, Cursor::default());
+        let Answer::Frozen(page) = self.ask(asker, Query::Frozen { folder, from }).ok()? else {
+            panic!()
+        };
+        Some(page.items.into_iter().map(|it| it.body).collect())
+    }
+
+    fn run_round(&mut self) {
+        self.expire();
+        let Ok(Answer::Collection(Some(all), _)) = self.ask(HUB, Query::Collection) else {
+            panic!()
+        };
+        for step in [RoundStep::Bar, RoundStep::End(RoundReport::default())] {
+            assert_eq!(self.step(all.running.as_ref().unwrap().id, step), Reply::Done);
+        }
+        self.do_chores();
+    }
+}
+
+#[test]
+fn a_snapshot_is_of_one_view_is_for_its_project_alone_and_leaves_no_row_if_its_leader_goes() {
+    let (mut studio, v1) = retaining();
+    let project = studio.project;
+    studio.take_snapshot(1, project);
+    let steps = chores(&studio.tables);
+    studio.commit(A, save_of(&v1, 2));
+    assert_eq!(studio.frozen(B, 1, project), None);
+    steps.into_iter().for_each(|it| _ = studio.keep(HUB, it));
+    studio.pass(100, &[]);
+    assert_eq!(studio.expire(), [0; 0]);
+    assert_eq!(studio.frozen(B, 1, project), Some(vec![FrozenBody::File(v1.made_by, bytes(1))]));
+    studio.manage(
+        HUB,
+        Action::SetUser { user: "bob".into(), admin: None, all_projects: Some(false) },
+    );
+    assert_eq!(studio.frozen(B, 1, project), None);
+
+    let rows = |studio: &Studio| studio.tables.keys().filter(|key| key[0] == b'L').count();
+    let before = rows(&studio);
+    studio.take_snapshot(2, project);
+    let first = chores(&studio.tables).remove(0);
+    assert_eq!(studio.keep(A, first.clone()), Reply::Refused(Refusal::Forbidden));
+    studio.keep(HUB, first);
+    studio.do_chores();
+    assert_eq!(rows(&studio), before);
+}
+
+#[test]
+fn g4_a_purge_waits_a_week_lapses_on_a_restore_and_leaves_no_name_or_key() {
+    let (mut studio, moved) = with_store();
+    let (film, show) = (studio.project, studio.folder(A, FileId::ROOT, "show"));
+    studio.take_snapshot(1, film);
+    studio.do_chores();
+    let folder = studio.folder(A, show.id, "secret folder");
+    let moved = studio.commit(A, rename_of(&moved, folder.id, "secret 1"));
+    let v1 = studio.create(A, folder.id, "secret 2", 77);
+    studio.commit(A, save_of(&v1, 78));
+    let file = studio.conflict(B, save_of(&v1, 79));
+    let file = studio.commit(A, resolve_of(&file, Keep::Current));
+    let file = studio.commit(A, rename_of(&file, show.id, "secret 3"));
+    studio.reserve(A, folder.id);
+    studio.manage(A, Action::Warm { office: None, scope: folder.id, at: None });
+    studio.take_snapshot(2, folder.id);
+    studio.take_snapshot(3, show.id);
+    studio.do_chores();
+    studio.pass(1, &[]);
+    [&moved, &file, &folder, &show].into_iter().for_each(|it| _ = studio.commit(A, delete_of(it)));
+
+    let (order, restore) = (
+        Keeping::Purge { project: show.id, is_now: false },
+        Change::Restore { file: show.id, version: 1, base: None },
+    );
+    assert_eq!(studio.keep(A, order.clone()), Reply::Refused(Refusal::Forbidden));
+    studio.keep(HUB, order.clone());
+    studio.commit(A, restore.clone());
+    studio.commit(A, delete_of(&show));
+    studio.pass(8, &[C]);
+    studio.run_round();
+    studio.keep(HUB, order);
+    studio.pass(6, &[C]);
+    studio.run_round();
+    assert_eq!(studio.tenure(77), Tenure::Kept);
+    studio.pass(1, &[C]);
+    assert_eq!(studio.expire(), [77, 78, 79]);
+    studio.run_round();
+
+    for (key, row) in &studio.tables {
+        let has =
+            |bytes: &[u8]| [&key[..], row].concat().windows(bytes.len()).any(|it| it == bytes);
+        assert!(!has(b"secret") && !(77..80).any(|tag| has(&[tag; 32])), "{}", key.escape_ascii());
+    }
+    assert_eq!(studio.frozen(A, 1, film), Some(vec![FrozenBody::File(moved.made_by, bytes(1))]));
+    assert_eq!(studio.refusal(A, restore), Refusal::NotFound);
+    studio.folder(A, FileId::ROOT, "show");
+    assert_eq!(studio.attempt(B, save_of(&file, 5)), Err(Hold::Purged));
+}
+
+#[test]
+fn any_operation_is_safe_beside_purges_and_none_fills_a_purged_project() {
+    for seed in 0..60 {
+        let (mut studio, file) = retaining();
+        let mut dice = Dice::new(seed, vec![FileId::ROOT, studio.project, studio.project, file.id]);
+        let (under, from) = (studio.project, Cursor::default);
+        for turn in 0..400 {
+            let change = dice.change(&mut studio);
+            drop(studio.attempt([A, B][turn % 2], change));
+            if turn == 100 {
+                studio.pass(1, &[]);
+                let Ok(Answer::Files(tree)) = studio.ask(HUB, Query::Tree { under, from: from() })
+                else {
+                    panic!()
+                };
+                for it in tree.items.into_iter().rev().chain([studio.file(under)]) {
+                    drop(studio.attempt(A, resolve_of(&it.entry, Keep::Current)));
+                    drop(studio.attempt(A, delete_of(&it.entry)));
+                }
+                if studio.keep(HUB, Keeping::Purge { project: under, is_now: true }) != Reply::Done
+                {
+                    assert!(!studio.file(under).is_project(), "seed {seed}");
+                    break;
+                }
+                studio.expire();
+            } else if turn == 200 {
+                studio.run_round();
+            } else if turn > 200 {
+                let is_inside = |id: &&FileId| matches!(studio.ask(HUB, Query::File(**id)), Ok(Answer::File(it)) if it.entry.parent == under);
+                assert_eq!(dice.ids.iter().find(is_inside), None, "seed {seed}");
+                assert!(studio.file(under).deleted.is_some(), "seed {seed}");
+            }
+        }
+    }
+}

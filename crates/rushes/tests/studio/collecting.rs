@@ -12,22 +12,22 @@ use serde_json::Value;
 
 use crate::support::*;
 
-const PLATE: &str = "film/plate.mov";
+pub const PLATE: &str = "film/plate.mov";
 
 /// A studio whose hub's days pass on command. A is in one office, and B in another.
-struct Years {
-    studio: Studio,
-    a: Workstation,
-    b: Workstation,
-    calendar: Calendar,
+pub struct Years {
+    pub studio: Studio,
+    pub a: Workstation,
+    pub b: Workstation,
+    pub calendar: Calendar,
 }
 
-fn footage(seed: u64) -> Vec<u8> {
+pub fn footage(seed: u64) -> Vec<u8> {
     random_bytes(seed, 6 * MIB)
 }
 
 impl Years {
-    fn up(adjust: impl FnOnce(Spec) -> Spec) -> Self {
+    pub fn up(adjust: impl FnOnce(Spec) -> Spec) -> Self {
         Self::up_after(adjust, |_| Ok(()))
     }
 
@@ -48,24 +48,24 @@ impl Years {
     }
 
     #[track_caller]
-    fn admin(&self, arguments: &[&str]) -> Value {
+    pub fn admin(&self, arguments: &[&str]) -> Value {
         let (hub, mut command) = (self.studio.node("hub-1").unwrap(), self.command(arguments));
         let printed = self.studio.run_on(&hub, command.arg("--json"), 2 * PATIENCE).unwrap();
         serde_json::from_str(&printed).unwrap()
     }
 
-    fn retain_a_week(&self) -> Value {
+    pub fn retain_a_week(&self) -> Value {
         self.admin(&["retain", "film", "--versions", "7d", "--trash", "1 week"])
     }
 
-    fn save(&self, path: &str, seed: u64) {
+    pub fn save(&self, path: &str, seed: u64) {
         self.a.write(path, footage(seed));
         self.a.rushes(&["sync", ".", "--archived"]);
     }
 
     /// Until every workstation that can has moved its hold on, which leaves only `holders`.
     #[track_caller]
-    fn pass(&self, days: u32, holders: &[&str]) {
+    pub fn pass(&self, days: u32, holders: &[&str]) {
         self.calendar.pass(days).unwrap();
         self.admin(&["collect"]);
         wait_until("the holds have moved on", || {
@@ -74,7 +74,7 @@ impl Years {
         });
     }
 
-    fn bucket_mib(&self) -> u64 {
+    pub fn bucket_mib(&self) -> u64 {
         let bucket = self.studio.node("store-1").unwrap().bucket();
         let mut find = Command::new("find");
         find.arg(bucket).args([

@@ -44,6 +44,7 @@ mod pictures;
 mod posix_suites;
 mod power_cuts;
 mod programs;
+mod purging;
 mod queue_faults;
 mod random_calls;
 mod reading;

@@ -9,6 +9,7 @@ mod changes;
 mod file;
 mod gate;
 mod machine;
+mod rewriting;
 mod snapshot;
 mod throttle;
 mod view;
@@ -247,6 +248,7 @@ impl State {
         self.throttle.lock().flush_began(started);
         let file = (view.flushing)
             .write_to(&view.file, view.stamp)
+            .and_then(rewriting::after_any_purge)
             .with_context(|| format!("cannot write {}", self.path.display()))
             .inspect_err(|error| self.stop_flushing(error))?;
         let mut current = self.current.lock();

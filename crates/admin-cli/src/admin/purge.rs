@@ -1,0 +1,175 @@
+//! `rushes admin purge`.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail, ensure};
+use rushes_hub_api::HubError;
+use rushes_ledger::{
+    Action, Answer, DrivePath, FileId, Keeping, Located, Position, PurgeStage, Query, Snapshot,
+    Time,
+};
+use rushes_terminal::{print_json, say};
+use serde::Serialize;
+
+use super::output::Output;
+use super::retention::{Outcome, run_round, spinner};
+use crate::session::{Session, parse_drive_path};
+
+const CHECK_INTERVAL: Duration = Duration::from_millis(100);
+const OUT_OF_REACH: [&str; 4] = [
+    "workstations' caches and their records of their own saves, until newer ones have pushed them out",
+    "names and keys in the hub's log, on its replicas and in the bucket, until later commits have pushed them out",
+    "saves that a workstation has not sent, which stay in its queue",
+    "the bucket's own versioning, and any copy of the bucket or of a file",
+];
+
+#[derive(clap::Args)]
+pub struct Purge {
+    /// A deleted folder at the top of the drive. Of several with one name, the last
+    #[arg(value_parser = parse_drive_path)]
+    project: DrivePath,
+    /// Do not wait a week, and return when its blocks have left the bucket
+    #[arg(long)]
+    now: bool,
+    /// Confirm --now, which cannot be undone
+    #[arg(long)]
+    yes: bool,
+    /// Call off a purge that has not begun
+    #[arg(long, conflicts_with = "now")]
+    cancel: bool,
+}
+
+#[derive(Serialize)]
+struct Report {
+    project: String,
+    /// These go with it.
+    snapshots: Vec<String>,
+    /// They may still have its names, keys and blocks.
+    absent_workstations: Vec<String>,
+    due: Option<String>,
+    purged: Option<String>,
+    /// It covers whatever else had expired too.
+    round: Option<Outcome>,
+    out_of_reach: &'static [&'static str],
+}
+
+impl Purge {
+    pub async fn run(self, session: &Session, output: Output) -> Result<()> {
+        let (path, (project, deleted)) = (&self.project, self.find(session).await?);
+        if self.cancel {
+            session.hub.manage(Action::Keep(Keeping::CancelPurge(project))).await?;
+            return say!("{path} will not be purged.");
+        }
+        let snapshots =
+            session.hub.query_pages(usize::MAX, |from| Query::Snapshots { from }).await?;
+        let snapshots = snapshots.into_iter().filter(|it: &Snapshot| it.project == project);
+        let mut report = Report {
+            project: path.to_string(),
+            snapshots: snapshots.map(|it| it.name.to_string()).collect(),
+            absent_workstations: absent_since(session, deleted).await?,
+            due: None,
+            purged: None,
+            round: None,
+            out_of_reach: &OUT_OF_REACH,
+        };
+        if self.now && !self.yes {
+            let holders = report.holders().map(|line| line + "\n").collect::<String>();
+            bail!("this destroys every version of {path} for good.\n{holders}To go on, add --yes");
+        }
+        let order = Action::Keep(Keeping::Purge { project, is_now: self.now });
+        let ordered =
+            session.hub.manage(order).await.with_context(|| format!("cannot purge {path}"))?;
+        let state =
+            async || state(session, project, ordered).await?.context("it has been restored");
+        if self.now && !matches!(state().await?.stage, PurgeStage::Done(_)) {
+            report.round.insert(Outcome::of(session, run_round(session).await?).await?).check()?;
+            let _progress = spinner().with_message("erasing its names");
+            while matches!(state().await?.stage, PurgeStage::Collecting | PurgeStage::Erasing(_)) {
+                tokio::time::sleep(CHECK_INTERVAL).await;
+            }
+        }
+        let purge = state().await?;
+        match purge.stage {
+            PurgeStage::Done(time) => report.purged = Some(time.to_string()),
+            _ if self.now => bail!("{path} is in use again, and will be purged once it is not"),
+            _ => report.due = Some(purge.due.to_string()),
+        }
+        if output.json { print_json(&report) } else { report.show() }
+    }
+
+    /// With the time of its deletion. It passes over those that are purged, if any other is left.
+    async fn find(&self, session: &Session) -> Result<(FileId, Time)> {
+        let path = &self.project;
+        ensure!(
+            path.0.len() == 1,
+            "{path} is not a project; name a folder at the top of the drive"
+        );
+        let all = session.hub.query_pages(usize::MAX, |_| Query::Occupants(path.clone())).await;
+        let mut found = Vec::new();
+        for it in all
+            .with_context(|| format!("cannot find {path}"))?
+            .iter()
+            .filter(|it| Located::is_project(it))
+        {
+            let purge = state(session, it.entry.id, session.position).await?;
+            let is_done = purge.is_some_and(|it| matches!(it.stage, PurgeStage::Done(_)));
+            found.extend(
+                it.deleted.as_ref().map(|deleted| (is_done, (it.entry.id, deleted.committed))),
+            );
+        }
+        let first = found.into_iter().min_by_key(|(is_done, _)| *is_done);
+        Ok(first.with_context(|| format!("{path} is not a deleted project; delete it first"))?.1)
+    }
+}
+
+async fn state(
+    session: &Session,
+    project: FileId,
+    at: Position,
+) -> Result<Option<rushes_ledger::Purge>> {
+    match session.hub.query(Query::Purge(project), at).await?.value {
+        Answer::Purge(purge) => Ok(purge),
+        _ => bail!(HubError::wrong_reply()),
+    }
+}
+
+/// The workstations that are not running, and have not listed their folders since `time`.
+async fn absent_since(session: &Session, time: Time) -> Result<Vec<String>> {
+    let Answer::Spans(spans) = session.query(Query::Spans).await? else {
+        bail!(HubError::wrong_reply())
+    };
+    let mut names =
+        BTreeMap::from_iter(session.all_members().await?.into_iter().map(|it| (it.id, it.name)));
+    for machine in session.hub.machines().await?.iter().filter(|it| it.online) {
+        names.remove(&machine.member.id);
+    }
+    Ok(spans
+        .iter()
+        .filter(|it| it.since <= time)
+        .filter_map(|it| names.remove(&it.machine))
+        .collect())
+}
+
+impl Report {
+    fn holders(&self) -> impl Iterator<Item = String> {
+        let kinds = [
+            ("Snapshots that go with it", &self.snapshots),
+            ("Workstations that are away, and may still show it", &self.absent_workstations),
+        ];
+        let kinds = kinds.into_iter().filter(|(_, names)| !names.is_empty());
+        kinds.map(|(kind, names)| format!("{kind}: {}.", names.join(", ")))
+    }
+
+    fn show(&self) -> Result<()> {
+        let project = &self.project;
+        if let Some(due) = &self.due {
+            say!("{project} will be purged after {due}. To keep it, restore it or pass --cancel.")?;
+        }
+        self.purged.iter().try_for_each(|time| say!("{project} was purged at {time}."))?;
+        self.round.iter().try_for_each(Outcome::show)?;
+        self.holders().try_for_each(|line| say!("{line}"))?;
+        say!("A purge does not reach:")?;
+        self.out_of_reach.iter().try_for_each(|what| say!("- {what}"))
+    }
+}
