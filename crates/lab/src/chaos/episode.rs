@@ -19,6 +19,7 @@ use super::audit::{Audit, Verdict};
 use super::bucket::Bucket;
 use super::dailies::Dailies;
 use super::plays_on::{Machine, plays_on};
+use super::purges;
 use super::saboteur::{self, Fault};
 use super::screening::{Reel, Viewer};
 use super::timeline::{Reading, Timeline, What, now};
@@ -98,12 +99,18 @@ impl<'a> Episode<'a> {
         let worked = self.work_under(faults);
         self.write("timeline.json", &self.timeline.events())?;
         self.write("losses.json", &*self.losses.lock())?;
-        worked?;
+        let purged = worked?;
         self.check_nodes()?;
         self.unless_it_hangs(|| self.drain()).context("the studio did not recover")?;
         self.unless_it_hangs(|| self.survey(random)).context("reading the result")?;
 
         let mut verdict = self.audit.judge()?;
+        let mount = self.lab.mount(&self.any_desk(random)?.name)?;
+        let saved_again = self.unless_it_hangs(|| purges::check(self.lab, &mount))?;
+        verdict.counts.extend([
+            ("purges".into(), purged),
+            ("reads_of_takes_saved_again".into(), saved_again),
+        ]);
         let events = [self.timeline.events(), verdict.failed_reads.clone()].concat();
         let machine = |Node { name, role, office, .. }| Machine { name, role, office };
         let machines = Vec::from_iter(self.lab.state()?.nodes.into_iter().map(machine));
@@ -233,7 +240,8 @@ impl<'a> Episode<'a> {
         Ok(())
     }
 
-    fn work_under(&self, faults: &[Fault]) -> Result<()> {
+    /// Returns how many projects were purged meanwhile.
+    fn work_under(&self, faults: &[Fault]) -> Result<u64> {
         let viewers = self.desks.iter().map(|desk| Viewer::new(self, &desk.name));
         let viewers: Vec<Viewer> = viewers.collect::<Result<_>>()?;
         self.desks.iter().try_for_each(|desk| self.start_recorder(desk))?;
@@ -245,6 +253,8 @@ impl<'a> Episode<'a> {
                 scope.spawn(|| self.dailies.review(self, &self.lab.node(&desk.name)?, random))
             });
             let viewers = Vec::from_iter(viewers.chain(reviewers));
+            let purging =
+                scope.spawn(|| Ok(purges::keep_purging(self, StdRng::seed_from_u64(!self.seed))));
             let struck = saboteur::strike(self, faults);
             thread::sleep(self.length.saturating_sub(began.elapsed()));
             self.over.store(true, Ordering::Relaxed);
@@ -257,7 +267,7 @@ impl<'a> Episode<'a> {
                 })
             });
             self.free_programs_unless(finished)?;
-            viewers.into_iter().try_for_each(parallel::join)
+            viewers.into_iter().try_for_each(parallel::join).and(parallel::join(purging))
         })
     }
 

@@ -12,6 +12,7 @@ mod dailies;
 mod disk_faults;
 mod episode;
 mod plays_on;
+mod purges;
 mod saboteur;
 mod screening;
 mod timeline;
@@ -37,7 +38,7 @@ use crate::{Lab, Links, Node, Role, Spec, TemporaryLab};
 /// Small enough that eviction is constant.
 const CACHE_BYTES: u64 = 96 * MIB;
 const NODE_DISK_BYTES: u64 = 512 * MIB;
-/// Nothing is ever removed from a bucket, so a run goes on in a new studio before it is this full.
+/// The episodes' projects are kept whole, so a run goes on in a new studio before it is this full.
 const MAX_BUCKET_BYTES: u64 = 8192 * MIB;
 /// A generous bound on what one recorder adds to the bucket in a second.
 const SAVED_BYTES_PER_SECOND: u64 = 4 * MIB;
