@@ -1,13 +1,14 @@
 //! The commands that artists use. Each finds its workstation from a path in the drive.
 
+use std::ffi::OsString;
 use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Result, anyhow};
 use jiff::Timestamp;
-use rushes_terminal::{inert, print_json, typed};
+use rushes_terminal::{inert, print_json, print_table, typed};
 use rushes_workstation::control::reports::Conflict;
-use rushes_workstation::control::{Command as Call, RestorePoint};
+use rushes_workstation::control::{Command as Call, RestorePoint, Snapshot};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
@@ -99,7 +100,23 @@ pub enum Command {
         /// As it was at this time, as in 14:30 or "2h ago". Newer files go to the trash
         #[arg(long, value_name = "TIME", value_parser = typed::past_time)]
         at: Option<(Timestamp, bool)>,
+        /// As it was when this snapshot was taken
+        #[arg(long, value_name = "NAME", conflicts_with_all = ["at", "version"])]
+        snapshot: Option<OsString>,
     },
+    /// Keep a folder as it is now, whatever its project's retention
+    Snapshot {
+        #[command(flatten)]
+        named: Named,
+        /// What to call it. No other snapshot in the project may have this name
+        #[arg(long)]
+        name: OsString,
+        /// Drop the snapshot of that name instead
+        #[arg(long)]
+        drop: bool,
+    },
+    /// List the snapshots in or around a path, with a read-only folder that shows each
+    Snapshots(Target),
     /// List what was deleted under a path
     Trash(Target),
     /// List each file of yours that was replaced or deleted unread, and the hub's other notices
@@ -152,17 +169,29 @@ impl Command {
             Self::History(Named { target }) => {
                 target.ask("show the history of", Call::History, show::history)
             }
-            Self::Restore { named, version, at } => {
+            Self::Restore { named, version, at, snapshot } => {
                 let at = at.map(|(time, is_relative)| match is_relative {
                     true => RestorePoint::Ago(time),
                     false => RestorePoint::At(time),
                 });
-                let point = version.map(RestorePoint::Version).or(at);
+                let point = version
+                    .map(RestorePoint::Version)
+                    .or(at)
+                    .or(snapshot.map(RestorePoint::Snapshot));
                 named.target.ask(
                     "restore",
                     Call::Restore(point.unwrap_or(RestorePoint::Undeleted)),
                     |all| show::restored(all, version),
                 )
+            }
+            Self::Snapshot { named, name, drop: false } => {
+                named.target.ask("snapshot", Call::Snapshot(name), |it| show_snapshots(vec![it]))
+            }
+            Self::Snapshot { named, name, drop: true } => {
+                named.target.ask("drop a snapshot of", Call::DropSnapshot(name), |()| Ok(()))
+            }
+            Self::Snapshots(target) => {
+                target.ask("list the snapshots of", Call::Snapshots, show_snapshots)
             }
             Self::Trash(target) => target.ask("list the trash of", Call::Trash, show::trash),
             Self::Notices(target) => {
@@ -216,4 +245,9 @@ impl Target {
         )?;
         if self.json { print_json(&report) } else { for_people(report) }
     }
+}
+
+fn show_snapshots(all: Vec<Snapshot>) -> Result<()> {
+    let row = |it: Snapshot| [it.name, format!("{:.0}", it.time), it.user, it.path, it.folder];
+    print_table(&["name", "time", "user", "path", "folder"], all.into_iter().map(row))
 }

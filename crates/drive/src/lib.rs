@@ -30,6 +30,7 @@ mod view;
 
 pub use api::*;
 pub use drive::Drive;
+pub use hub::frozen::SNAPSHOTS_NAME;
 pub use notices::REFUSAL;
 pub use state::read_only::side_name;
 pub use unsent::UnsentSave;

@@ -200,6 +200,9 @@ async fn run_tasks(
             Task::CatchUp(position) => parts.following.reach(position),
             Task::List(folder) => parts.following.list(folder),
             Task::Locate(file) => parts.spawn(follow::locate(parts.clone(), file)),
+            Task::ListFrozen(id, folder) => {
+                parts.spawn(crate::commands::snapshots::list_for_drive(parts.clone(), id, folder))
+            }
             Task::Unwatch(folder) => parts.following.unwatch(folder),
             Task::Publish { source, size } => publish::start(&parts, source, size),
             Task::Committed { file, content } => {

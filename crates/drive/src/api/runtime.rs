@@ -29,6 +29,8 @@ pub enum Task {
     CatchUp(Position),
     /// The folder has left the view.
     Unwatch(FileId),
+    /// Answer with `handle_frozen`.
+    ListFrozen(FileId, rushes_ledger::FrozenFolder),
     /// Seal it if it is staged, and get a receipt. Answer with `handle_published`, trying until
     /// that is possible. Each must run independently of the others, small ones first.
     Publish {

@@ -6,7 +6,7 @@
 use rushes_ledger::{Access, FileId, Name, Place, Refusal, Reservation};
 use rushes_programs::{Shown, spot_of};
 
-use crate::state::read_only::{VERSIONS_FOLDER, VERSIONS_NAME};
+use crate::state::read_only::unlisted_folder;
 use crate::{Caller, Drive, Errno, NodeId, Now, Stop};
 
 type Objection = (Errno, String);
@@ -85,7 +85,8 @@ impl Drive {
     }
 
     pub(super) fn check_not_read_only(&self, node: NodeId) -> Result<(), Stop> {
-        if self.mirror.read_only.by_node.contains_key(&node) || node == VERSIONS_FOLDER.into() {
+        let files = &self.mirror.read_only;
+        if files.by_node.contains_key(&node) || files.has_folder(node.into()) {
             return Err(read_only());
         }
         Ok(())
@@ -95,8 +96,8 @@ impl Drive {
     pub(super) fn changeable_occupant(&self, place: &Place) -> Result<Option<Shown>, Stop> {
         let spot = place.spot();
         let occupant = self.shown_at(&spot);
-        let is_special = place.folder == VERSIONS_FOLDER
-            || (place.folder == FileId::ROOT && spot.key.0 == VERSIONS_NAME.as_bytes())
+        let is_special = self.mirror.read_only.has_folder(place.folder)
+            || (place.folder == FileId::ROOT && unlisted_folder(&spot.key.0).is_some())
             || (occupant.is_none() && self.mirror.read_only.by_name.contains_key(&spot));
         if is_special { Err(read_only()) } else { Ok(occupant) }
     }

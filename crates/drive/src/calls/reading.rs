@@ -4,7 +4,8 @@ use std::ops::Bound;
 
 use rushes_ledger::{Attributes, FileId, Name, NameKey, Spot};
 
-use crate::state::read_only::{VERSIONS_FOLDER, VERSIONS_NAME};
+use crate::hub::frozen::SNAPSHOTS_FOLDER;
+use crate::state::read_only::{VERSIONS_FOLDER, unlisted_folder};
 use crate::state::{spot_of, start_of};
 use crate::view::{Shown, same_spelling};
 use crate::{DraftId, Drive, Errno, Listed, Need, NodeId, Now, ProcessId, Stat, Stop};
@@ -15,8 +16,10 @@ pub(super) fn not_found() -> Stop {
 
 impl Drive {
     pub fn lookup(&mut self, now: Now, folder: NodeId, name: &Name) -> Result<Stat, Stop> {
-        if folder == NodeId::ROOT && name.as_bytes() == VERSIONS_NAME.as_bytes() {
-            return Ok(Stat { name: name.clone(), ..self.bare_folder(VERSIONS_FOLDER) });
+        if folder == NodeId::ROOT
+            && let Some(unlisted) = unlisted_folder(name.as_bytes())
+        {
+            return Ok(Stat { name: name.clone(), ..self.bare_folder(unlisted) });
         }
         // A conflict's side sorts apart from its file.
         let (key, may_be_side) =
@@ -37,7 +40,7 @@ impl Drive {
             return Ok(stat);
         }
         let is_bare = |file: &FileId| {
-            [FileId::ROOT, VERSIONS_FOLDER].contains(file)
+            [FileId::ROOT, VERSIONS_FOLDER, SNAPSHOTS_FOLDER].contains(file)
                 || (self.mirror.listings.contains_key(file)
                     && !self.mirror.entries.contains_key(file))
         };
@@ -122,6 +125,9 @@ impl Drive {
         let folder = self.nodes.file(node).ok_or_else(not_found)?;
         if folder == VERSIONS_FOLDER {
             return Ok(folder);
+        }
+        if self.mirror.read_only.frozen.has(folder) {
+            return self.visit_frozen(folder).map(|()| folder);
         }
         let is_deleted = self.queue.index.placements.last(&folder).is_some()
             && self.position_of(folder).is_none();

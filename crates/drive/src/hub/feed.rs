@@ -17,6 +17,7 @@ impl Drive {
             self.locks.feed_index = 0;
             self.locks.ahead_of_feed.clear();
             self.distrust_folders();
+            self.doubt_snapshots();
             self.queue.retry_held(|_| true);
         }
         self.salvage.is_forgotten = false;
@@ -66,6 +67,7 @@ impl Drive {
                     let unlocked = Invalidation::Unlocked(shown.map_or(file.into(), |it| it.node));
                     self.tasks.push_back(Task::Invalidate(unlocked));
                 }
+                News::Snapshots => self.doubt_snapshots(),
                 News::Notice(notice) => self.handle_notice(*notice),
                 News::Rights(user) => self.handle_rights(user),
                 _ => {}
@@ -91,6 +93,7 @@ impl Drive {
         let previous = self.standing.rights.replace(user);
         if previous != self.standing.rights {
             self.record_standing();
+            self.doubt_snapshots();
             self.reservations.forget_ends();
             self.queue.retry_held(|hold| *hold == Hold::Forbidden);
             if previous.is_some() && self.online {

@@ -2,6 +2,7 @@
 
 pub(crate) mod eviction;
 mod feed;
+pub(crate) mod frozen;
 pub(crate) mod listings;
 mod missing;
 mod outcomes;

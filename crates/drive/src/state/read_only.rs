@@ -1,4 +1,4 @@
-//! Files that exist only to be read: the sides of conflicts, and versions from history.
+//! Files that exist only to be read: the sides of conflicts, versions from history, and snapshots.
 //!
 //! Sides are rebuilt from their entries at a start. Versions are forgotten.
 
@@ -6,8 +6,9 @@ use std::collections::{BTreeMap, VecDeque};
 
 use rushes_format::codec;
 use rushes_ledger::{self as ledger, Attributes, Entry, FileId, Name, OpId, Place, Side, Spot};
-use rushes_programs::spot_of;
+use rushes_programs::{spot_of, start_of};
 
+use crate::hub::frozen::{Frozen, SNAPSHOTS_FOLDER, SNAPSHOTS_NAME};
 use crate::{NodeId, Saved};
 
 /// The unlisted folder in the root that holds versions from history.
@@ -30,6 +31,7 @@ pub(crate) struct ReadOnlyFiles {
     pub by_node: BTreeMap<NodeId, ReadOnlyFile>,
     pub by_name: BTreeMap<Spot, NodeId>,
     versions: VecDeque<Spot>,
+    pub frozen: Frozen,
 }
 
 impl ReadOnlyFiles {
@@ -84,15 +86,25 @@ impl ReadOnlyFiles {
         side_of: Option<FileId>,
         stands_in_for: Option<Spot>,
     ) {
-        let mut hasher = blake3::Hasher::new();
-        hasher.update(&place.folder.0).update(place.name.as_bytes());
-        let mut id = [0; 16];
-        hasher.finalize_xof().fill(&mut id);
-        let node = NodeId(u128::from_be_bytes(id));
+        let node = node_named(place.folder, place.name.as_bytes());
         let attributes = Attributes { mode: 0o444, modified_ns, ..Attributes::default() };
-        self.by_name.insert(place.spot(), node);
-        self.by_node
-            .insert(node, ReadOnlyFile { place, saved, attributes, side_of, stands_in_for });
+        self.insert(node, ReadOnlyFile { place, saved, attributes, side_of, stands_in_for });
+    }
+
+    pub fn insert(&mut self, node: NodeId, file: ReadOnlyFile) {
+        self.by_name.insert(file.place.spot(), node);
+        self.by_node.insert(node, file);
+    }
+
+    pub fn empty(&mut self, folder: FileId, goes: impl Fn(&ReadOnlyFile) -> bool) {
+        let inside = self.by_name.range(start_of(folder)..).take_while(|it| it.0.folder == folder);
+        let gone = inside.filter(|(_, node)| goes(&self.by_node[node])).map(|it| it.0.clone());
+        Vec::from_iter(gone).iter().for_each(|spot| self.remove(spot));
+    }
+
+    /// Whether nothing may be made in it.
+    pub fn has_folder(&self, folder: FileId) -> bool {
+        folder == VERSIONS_FOLDER || self.frozen.has(folder)
     }
 
     fn remove(&mut self, spot: &Spot) {
@@ -100,6 +112,18 @@ impl ReadOnlyFiles {
             self.by_node.remove(&node);
         }
     }
+}
+
+pub(crate) fn node_named(folder: FileId, name: &[u8]) -> NodeId {
+    let mut id = [0; 16];
+    blake3::Hasher::new().update(&folder.0).update(name).finalize_xof().fill(&mut id);
+    NodeId(u128::from_be_bytes(id))
+}
+
+/// The unlisted folder that has this name in the root.
+pub(crate) fn unlisted_folder(name: &[u8]) -> Option<FileId> {
+    let all = [(VERSIONS_NAME, VERSIONS_FOLDER), (SNAPSHOTS_NAME, SNAPSHOTS_FOLDER)];
+    all.into_iter().find(|it| it.0.as_bytes() == name).map(|it| it.1)
 }
 
 /// The name of the read-only file that shows a conflict's side beside its file.

@@ -58,6 +58,7 @@ mod saving;
 mod shared_file_model;
 mod shut_out;
 mod smb;
+mod snapshots;
 mod stores;
 mod truthful;
 mod uneven;

@@ -21,6 +21,7 @@ fn g4_a_purge_leaves_only_what_another_project_shares_and_holds_a_late_save() {
     for (path, seed) in [(PLATE, 1), (PLATE, 2), ("film/a/b/secret.mov", 3), ("ad/same.mov", 2)] {
         it.save(path, seed);
     }
+    it.a.rushes(&["snapshot", "film", "--name", "delivered"]);
     let laptop = it.studio.workstation("away-1");
     laptop.sync();
     assert_eq!(names_in(laptop.path("film/a/b")), ["secret.mov"]);
@@ -31,7 +32,7 @@ fn g4_a_purge_leaves_only_what_another_project_shares_and_holds_a_late_save() {
     assert!(format!("{:#}", purge(&[]).unwrap_err()).contains("delete it first"));
     it.a.shell("rm -r film");
     it.a.sync();
-    assert!(format!("{:#}", purge(&["--now"]).unwrap_err()).contains("add --yes"));
+    assert!(format!("{:#}", purge(&["--now"]).unwrap_err()).contains("delivered"));
     assert!(it.admin(&["purge", "film"])["due"].is_string());
     it.calendar.pass(6).unwrap();
     it.admin(&["collect"]);
@@ -59,6 +60,7 @@ fn g4_a_purge_leaves_only_what_another_project_shares_and_holds_a_late_save() {
     assert!(report["purged"].is_string() && report["round"]["shared_blocks"] != 0, "{report}");
     assert_eq!(it.bucket_mib(), 6);
     assert_eq!(it.b.json(&["trash"]), json!([]));
+    assert_eq!(it.b.json(&["snapshots"]), json!([]));
     it.b.rushes_fails(&["restore", "film"]);
     assert!(it.b.read("ad/same.mov") == footage(2));
 

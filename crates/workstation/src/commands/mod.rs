@@ -9,6 +9,7 @@ mod notices;
 mod restore;
 mod settling;
 mod shown;
+pub(crate) mod snapshots;
 mod status;
 mod sync;
 
@@ -66,6 +67,9 @@ pub(crate) async fn run(
         Command::Resolve(choice) => conflicts::resolve(context, &choice).await.map(done),
         Command::History => history::history(context).await.map(done),
         Command::Restore(point) => restore::restore(context, point).await.map(done),
+        Command::Snapshot(name) => snapshots::take(context, &name).await.map(done),
+        Command::DropSnapshot(name) => snapshots::drop(context, &name).await.map(done),
+        Command::Snapshots => snapshots::list(context).await.map(done),
         Command::Trash => history::trash(context).await.map(done),
         Command::Notices => notices::list(context).await.map(done),
         Command::Copies => copies::copies(context).await.map(done),

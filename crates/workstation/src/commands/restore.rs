@@ -39,6 +39,9 @@ pub(super) async fn restore(
     let steps = match point {
         RestorePoint::At(time) => plan(context, on_hubs_clock(context, time, false).await?).await?,
         RestorePoint::Ago(time) => plan(context, on_hubs_clock(context, time, true).await?).await?,
+        RestorePoint::Snapshot(name) => {
+            plan(context, super::snapshots::time_of(context, &name).await?).await?
+        }
         RestorePoint::Version(number) => numbered(context, number).await?,
         RestorePoint::Undeleted => undelete(context).await?,
     };

@@ -53,6 +53,12 @@ pub enum Command {
     History,
     /// `Vec<Restored>`.
     Restore(RestorePoint),
+    /// [`Snapshot`].
+    Snapshot(OsString),
+    /// Nothing.
+    DropSnapshot(OsString),
+    /// `Vec<Snapshot>`.
+    Snapshots,
     /// `Vec<Trashed>`.
     Trash,
     /// `Vec<Notice>`.
@@ -75,14 +81,26 @@ pub enum Choice {
     Merged,
 }
 
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum RestorePoint {
+    Snapshot(OsString),
     Version(i64),
     At(Timestamp),
     /// A time that was typed as so long ago. It is on this machine's clock, which may be wrong.
     Ago(Timestamp),
     /// Out of the trash, as it was when it was deleted.
     Undeleted,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Snapshot {
+    pub name: String,
+    pub time: Timestamp,
+    pub user: String,
+    /// What it is of.
+    pub path: String,
+    /// Shows it, read-only.
+    pub folder: String,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
