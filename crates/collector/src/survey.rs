@@ -15,8 +15,8 @@ use crate::sorted::{Scratch, Set, Sorter};
 
 /// Of the 256 folders of blocks. A month of rounds then lists them all.
 const FOLDERS_PER_ROUND: u64 = 9;
-/// A round goes on to further folders until it has listed this many, so a small bucket is listed whole.
-const MIN_LISTED: u64 = 100_000;
+/// If those have fewer objects than this, the bucket is small enough to list whole.
+const MIN_SHARE: u64 = 3_000;
 
 /// An id, and then the number of its spare.
 pub const NAME: usize = ID + 8;
@@ -86,12 +86,15 @@ pub async fn listing(
         anyhow::Ok(count)
     };
     let (mut count, mut folders) = (list(SPARES_PATH.into()).await?, BTreeSet::new());
-    for turn in 0..256 {
-        if is_whole || turn < FOLDERS_PER_ROUND || count < MIN_LISTED {
-            let folder = round.wrapping_mul(FOLDERS_PER_ROUND).wrapping_add(turn) as u8;
-            count += list(format!("{BLOCKS_PATH}/{folder:02x}")).await?;
-            folders.insert(folder);
-        }
+    let mut share = 0;
+    for turn in (0..FOLDERS_PER_ROUND).filter(|_| !is_whole) {
+        let folder = round.wrapping_mul(FOLDERS_PER_ROUND).wrapping_add(turn) as u8;
+        share += list(format!("{BLOCKS_PATH}/{folder:02x}")).await?;
+        folders.insert(folder);
     }
+    if share < MIN_SHARE {
+        (share, folders) = (list(BLOCKS_PATH.into()).await?, (0..=u8::MAX).collect());
+    }
+    count += share;
     Ok(Listing { folders, count, old: old.finish()?, young: young.finish()? })
 }

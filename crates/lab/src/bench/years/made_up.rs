@@ -116,10 +116,14 @@ impl World for MadeUp {
     }
 
     fn list(&self, folder: String) -> impl Stream<Item = Result<(String, Time)>> {
-        let first =
-            folder.strip_prefix(BLOCKS_PATH).and_then(|it| u64::from_str_radix(&it[1..], 16).ok());
-        let numbers =
-            (first.unwrap_or(u64::MAX)..self.live_versions.end * BLOCKS_PER_VERSION).step_by(256);
+        let (first, step) = match folder.strip_prefix(BLOCKS_PATH) {
+            Some("") => (0, 1),
+            inner => (
+                inner.and_then(|it| u64::from_str_radix(&it[1..], 16).ok()).unwrap_or(u64::MAX),
+                256,
+            ),
+        };
+        let numbers = (first..self.live_versions.end * BLOCKS_PER_VERSION).step_by(step);
         stream::iter(numbers.map(|it| Ok((ObjectName::from(self.id(it)).to_string(), Time::ZERO))))
     }
 
