@@ -9,12 +9,12 @@ use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::time::{Duration, Instant};
 
 /// A program that has yet to show what it is goes behind those that have rested.
-const NEWCOMER_SECONDS: f64 = 0.3;
+const NEWCOMER_SECONDS: f64 = 0.15;
 /// With more debt than this, what looks like a seek is only a loader's next frame.
-const MAX_SEEKING_SECONDS: f64 = 0.4;
-const SECONDS_PER_STRIDE: f64 = 0.1;
+const MAX_SEEKING_SECONDS: f64 = 0.25;
+const SECONDS_PER_STRIDE: f64 = 0.05;
 /// Those who never rest all come to this, and share equally.
-const MAX_SECONDS: f64 = 1.5;
+const MAX_SECONDS: f64 = 0.75;
 /// A player that is filling its cache never rests either. It has over half the link beside seven copies.
 const COPIER_STRIDE: f64 = 128.0;
 /// Nobody is watching what these read. A name can only lower a program's standing.
@@ -141,6 +141,11 @@ impl Standing {
     /// Whether it has been taking all that it can get.
     pub fn is_loading(&self) -> bool {
         self.debt_seconds > MAX_SEEKING_SECONDS
+    }
+
+    /// Whether it is a copier that is well under way, and so will probably want all of its sequence.
+    pub fn is_copying(&self) -> bool {
+        self.is_copier && self.is_loading()
     }
 
     /// Whether a read that was not foreseen may go before the whole office's. One person looks at
