@@ -4,7 +4,6 @@
 //! disk                                  this cache's id
 //! blocks/X/ID.LENGTH.STANDING.DAY       one sealed block; X is the id's first hex digit
 //! pins/OWNER                            a list of block ids
-//! owed                                  a list of block ids
 //! ```
 //! A block's name holds all that the inventory needs, so nothing else has to be kept in step.
 
@@ -31,8 +30,9 @@ const KEEP_FREE_FILES: u64 = 100_000;
 const KEEP_FREE_DIVISOR_ON_SMALL_DISKS: u64 = 10;
 
 /// A protected copy's letter is a capital.
-const CLASS_LETTERS: [(Class, char); 4] =
-    [(Class::Read, 'r'), (Class::Third, 't'), (Class::Second, 's'), (Class::Last, 'l')];
+const READ_LETTER: u8 = b'r';
+/// The first release told an office's last, second and third copies apart.
+const KEPT_LETTERS: [u8; 3] = *b"lst";
 
 const UNFINISHED: &str = "part";
 
@@ -49,15 +49,17 @@ pub(crate) struct Label {
     pub day: u16,
     /// It has been released, but its file could not be renamed to say so.
     pub is_named_protected: bool,
+    pub kept_letter: u8,
 }
 
 impl Label {
     pub fn new(length: u32, standing: Standing, now: Duration) -> Self {
-        Self { length, standing, day: 0, is_named_protected: false }.used_at(now)
+        Self { length, standing, day: 0, is_named_protected: false, kept_letter: KEPT_LETTERS[0] }
+            .used_at(now)
     }
 
     pub fn used_at(self, now: Duration) -> Self {
-        Self { day: (now.as_secs() / SECONDS_PER_DAY) as u16, ..self }
+        Self { day: self.day.max((now.as_secs() / SECONDS_PER_DAY) as u16), ..self }
     }
 
     pub fn with_class(self, class: Class) -> Self {
@@ -69,7 +71,7 @@ impl Label {
     }
 
     pub fn file_name(self, id: BlockId) -> String {
-        let mut letter = CLASS_LETTERS[self.standing.class as usize].1;
+        let mut letter = char::from([READ_LETTER, self.kept_letter][self.standing.class as usize]);
         if self.standing.protected || self.is_named_protected {
             letter.make_ascii_uppercase();
         }
@@ -81,12 +83,21 @@ impl Label {
             return None;
         };
         let letter: char = letter.parse().ok()?;
-        let (class, _) = CLASS_LETTERS.into_iter().find(|c| c.1.eq_ignore_ascii_case(&letter))?;
+        let (class, kept_letter) = match u8::try_from(letter.to_ascii_lowercase()).ok()? {
+            READ_LETTER => (Class::Read, KEPT_LETTERS[0]),
+            kept => (KEPT_LETTERS.contains(&kept).then_some(Class::Kept)?, kept),
+        };
         let standing = Standing { class, protected: letter.is_ascii_uppercase() };
         let length = length.parse().ok().filter(|&bytes| bytes as usize <= MAX_BLOCK_BYTES)?;
         Some((
             id.parse().ok()?,
-            Self { length, standing, day: day.parse().ok()?, is_named_protected: false },
+            Self {
+                length,
+                standing,
+                day: day.parse().ok()?,
+                is_named_protected: false,
+                kept_letter,
+            },
         ))
     }
 }
@@ -317,18 +328,6 @@ impl Folder {
             Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
             result => result.and_then(|()| File::open(self.path.join("pins"))?.sync_all()),
         }
-    }
-
-    pub fn owed(&self) -> Vec<BlockId> {
-        read_record(&self.path.join("owed")).ok().flatten().unwrap_or_default()
-    }
-
-    pub fn write_owed(&self, ids: &[BlockId]) -> io::Result<()> {
-        self.with_folders(|| {
-            // It is missing from a bare mount point.
-            fs::metadata(self.path.join("disk"))?;
-            write_file(&self.path.join("owed"), &codec::encode(ids), true)
-        })
     }
 
     fn block_path(&self, id: BlockId, label: Label) -> PathBuf {

@@ -9,15 +9,8 @@ use rushes_format::BlockId;
 use serde::{Deserialize, Serialize};
 
 use crate::PinOwner;
+use crate::eviction::{FullCache, READ_SHARE_DIVISOR, Stamp};
 use crate::folder::Label;
-
-/// A copy unused for this long has left the working set, whatever its class. It spans a long
-/// weekend, so Friday's work is still there on Tuesday.
-const WORKING_SET_AGE: Duration = Duration::from_secs(5 * 24 * 60 * 60);
-
-/// One part in this many stays for what the machine itself read last, or an office's copies would
-/// leave its own user with no cache.
-const READ_SHARE_DIVISOR: u64 = 8;
 
 /// Protected copies take at most this share, so a store outage does not stop all caching.
 const PROTECTED_PERCENT: u64 = 80;
@@ -28,21 +21,21 @@ const PASSING_SHARE_DIVISOR: u64 = 4;
 const MAX_PASSING_BYTES: u64 = 2 << 30;
 /// Longer than read-ahead runs in front of a program.
 const PASSING_TIME: Duration = Duration::from_secs(20);
+/// A block that is wanted again after longer than this is no part of a loop.
+const MAX_LAP_TIME: Duration = Duration::from_secs(6 * 60 * 60);
 /// A loop is noticed if it is longer than the cache by fewer blocks than this.
 const MAX_EVICTIONS_REMEMBERED: usize = 1 << 16;
 
 /// A file takes whole disk blocks.
 const DISK_BLOCK_BYTES: u64 = 4096;
 
-/// Why a machine has a copy. Lower classes are evicted first.
+/// Why a machine has a copy.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum Class {
     /// This machine read or wrote it, or it is a spare; the office does not count on it.
     Read,
-    Third,
-    Second,
-    /// The one that the office gives up last.
-    Last,
+    /// One of the office's copies of its working set.
+    Kept,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -58,6 +51,14 @@ impl From<Class> for Standing {
     }
 }
 
+/// What is known of a copy without reading it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Held {
+    pub standing: Standing,
+    pub length: u32,
+    pub used: Stamp,
+}
+
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Usage {
     pub blocks: u64,
@@ -65,6 +66,16 @@ pub struct Usage {
     pub pinned_bytes: u64,
     pub protected_blocks: u64,
     pub protected_bytes: u64,
+}
+
+/// A copy that wants room.
+#[derive(Clone, Copy)]
+pub(crate) struct Incoming {
+    pub id: BlockId,
+    pub length: u32,
+    pub standing: Standing,
+    /// For a background copy, its block's last use.
+    pub copied: Option<Stamp>,
 }
 
 pub(crate) enum Admission {
@@ -80,9 +91,9 @@ pub(crate) struct Limit {
     pub copies: u64,
 }
 
-/// Each copy waits in one queue, least lately used first. The first four are the classes.
-const PINNED: usize = 4;
-const PROTECTED: usize = 5;
+/// Each copy waits in one queue, least lately used first. The first two are the classes.
+const PINNED: usize = 2;
+const PROTECTED: usize = 3;
 
 #[derive(Default)]
 struct Queue {
@@ -94,10 +105,13 @@ struct Queue {
 }
 
 impl Queue {
-    fn next_out(&self) -> Option<(u64, BlockId)> {
+    fn next_passing(&self) -> Option<BlockId> {
         let share = MAX_PASSING_BYTES.min(self.bytes / PASSING_SHARE_DIVISOR);
-        let passing = self.passing.first().filter(|_| self.passing_bytes > share);
-        passing.or(self.by_use.first()).copied()
+        self.passing.first().filter(|_| self.passing_bytes > share).map(|it| it.1)
+    }
+
+    fn oldest(&self) -> Option<Stamp> {
+        self.by_use.first().map(|it| Stamp::at(Duration::from_micros(it.0)))
     }
 }
 
@@ -114,7 +128,7 @@ struct Copy {
 #[derive(Default)]
 pub(crate) struct Inventory {
     copies: BTreeMap<BlockId, Copy>,
-    queues: [Queue; 6],
+    queues: [Queue; 4],
     pin_lists: BTreeMap<PinOwner, Vec<BlockId>>,
     pin_counts: HashMap<BlockId, u32>,
     /// When evicted copies were last used, by the start of their ids. Oldest eviction first.
@@ -128,11 +142,11 @@ impl Inventory {
         self.copies.get(&id).map(|copy| copy.label)
     }
 
-    pub fn held_in(
-        &self,
-        ids: RangeInclusive<BlockId>,
-    ) -> impl Iterator<Item = (BlockId, Standing)> {
-        self.copies.range(ids).map(|(id, copy)| (*id, copy.label.standing))
+    pub fn held_in(&self, ids: RangeInclusive<BlockId>) -> impl Iterator<Item = (BlockId, Held)> {
+        self.copies.range(ids).map(|(&id, &Copy { label, used_micros, .. })| {
+            let used = Stamp::at(Duration::from_micros(used_micros));
+            (id, Held { standing: label.standing, length: label.length, used })
+        })
     }
 
     pub fn protected(&self) -> impl Iterator<Item = BlockId> {
@@ -181,9 +195,12 @@ impl Inventory {
         };
         let used_micros = used.as_micros() as u64;
         let (place, queue) = (queue as u8, &mut self.queues[queue]);
-        let is_older_than_all = |used| queue.by_use.first().is_some_and(|first| used <= first.0);
+        let is_from_last_lap = |last: u64| {
+            used < Duration::from_micros(last) + MAX_LAP_TIME
+                && queue.by_use.first().is_some_and(|first| last <= first.0)
+        };
         let is_passing =
-            was_passing || self.evicted.remove(&short(id)).is_some_and(is_older_than_all);
+            was_passing || self.evicted.remove(&short(id)).is_some_and(is_from_last_lap);
         queue.by_use.insert((used_micros, id));
         queue.bytes += footprint(label.length);
         if is_passing {
@@ -217,6 +234,15 @@ impl Inventory {
     pub fn relabel(&mut self, id: BlockId, label: Label) {
         if let Some(copy) = self.copies.get(&id) {
             self.insert(id, label, Duration::from_micros(copy.used_micros));
+        }
+    }
+
+    /// The office has used the block, so this copy is at least that young, and is not just passing.
+    pub fn redate(&mut self, id: BlockId, used: Stamp) {
+        let copy = self.copies.get(&id).filter(|copy| !copy.label.standing.protected);
+        if let Some(&Copy { label, used_micros, .. }) = copy {
+            self.remove(id);
+            self.insert(id, label, used.unix_time().max(Duration::from_micros(used_micros)));
         }
     }
 
@@ -266,14 +292,8 @@ impl Inventory {
     }
 
     /// The next step towards room for a new copy, with `limit` bytes allowed in all.
-    pub fn admit(
-        &mut self,
-        id: BlockId,
-        length: u32,
-        standing: Standing,
-        limit: u64,
-        now: Duration,
-    ) -> Admission {
+    pub fn admit(&mut self, incoming: Incoming, limit: u64, now: Duration) -> Admission {
+        let Incoming { id, length, standing, copied } = incoming;
         let size = footprint(length);
         if standing.protected && !self.may_protect(size, limit) {
             return Admission::Refused;
@@ -283,9 +303,16 @@ impl Inventory {
             self.reserved_protected_bytes += if standing.protected { size } else { 0 };
             return Admission::Reserved;
         }
-        let outranks_all = standing.protected || self.pin_counts.contains_key(&id);
-        let class = if outranks_all { Class::Last } else { standing.class };
-        self.victim(class, size, limit, now).map_or(Admission::Refused, Admission::EvictFirst)
+        let victim = match standing.protected || self.pin_counts.contains_key(&id) {
+            true => self.victim(Class::Kept, size, None, limit, now),
+            false => self.victim(standing.class, size, copied, limit, now),
+        };
+        victim.map_or(Admission::Refused, Admission::EvictFirst)
+    }
+
+    pub fn may_copy(&self, size: u64, used: Stamp, limit: u64, now: Duration) -> bool {
+        self.usage().bytes + size <= limit
+            || self.victim(Class::Kept, size, Some(used), limit, now).is_some()
     }
 
     pub fn may_protect(&self, size: u64, limit: u64) -> bool {
@@ -298,27 +325,24 @@ impl Inventory {
         self.reserved_protected_bytes -= if standing.protected { footprint(length) } else { 0 };
     }
 
-    /// Read copies beyond their share go first, then whatever has left the working set, then
-    /// third, second and last copies. An office's copy never displaces one of a higher class.
-    fn victim(&self, incoming: Class, size: u64, limit: u64, now: Duration) -> Option<BlockId> {
-        const KEPT: [Class; 3] = [Class::Third, Class::Second, Class::Last];
-        let oldest = |class: Class| self.queues[class as usize].by_use.first().copied();
-        let incoming_read_bytes = if incoming == Class::Read { size } else { 0 };
-        let read_bytes = self.queues[Class::Read as usize].bytes + incoming_read_bytes;
-        let reads_have_their_share = read_bytes > limit / READ_SHARE_DIVISOR;
-        let stale_before = now.saturating_sub(WORKING_SET_AGE).as_micros() as u64;
-        let may_displace = |class: &Class| match incoming {
-            Class::Read => !reads_have_their_share,
-            _ => *class <= incoming,
+    fn victim(
+        &self,
+        class: Class,
+        size: u64,
+        copied: Option<Stamp>,
+        limit_bytes: u64,
+        now: Duration,
+    ) -> Option<BlockId> {
+        let [read, kept, ..] = &self.queues;
+        let full = FullCache {
+            oldest_read: read.oldest(),
+            oldest_kept: kept.oldest(),
+            read_bytes: read.bytes + if class == Class::Read { size } else { 0 },
+            limit_bytes,
+            now: Stamp::at(now),
         };
-
-        let next_out = |class: Class| self.queues[class as usize].next_out();
-        let read = next_out(Class::Read);
-        read.filter(|_| reads_have_their_share)
-            .or_else(|| KEPT.into_iter().filter_map(oldest).min().filter(|c| c.0 < stale_before))
-            .or_else(|| KEPT.into_iter().filter(may_displace).find_map(next_out))
-            .or(read.filter(|_| matches!(incoming, Class::Read | Class::Last)))
-            .map(|(_, id)| id)
+        let passing = self.queues[class as usize].next_passing().filter(|_| copied.is_none());
+        passing.or_else(|| Some(self.queues[full.victim(copied)? as usize].by_use.first()?.1))
     }
 }
 
@@ -335,22 +359,6 @@ pub fn footprint(length: u32) -> u64 {
 mod tests {
     use super::*;
 
-    #[test]
-    fn a_last_copy_that_left_the_working_set_goes_before_a_fresh_third() {
-        let (old, fresh, new) = (BlockId([1; 32]), BlockId([2; 32]), BlockId([3; 32]));
-        let mut inventory = Inventory::default();
-        let later = WORKING_SET_AGE * 2;
-        for (id, class, at) in [(old, Class::Last, Duration::ZERO), (fresh, Class::Third, later)] {
-            inventory.insert(id, Label::new(4096, class.into(), at), at);
-        }
-        let mut victim_at = |now| match inventory.admit(new, 4096, Class::Third.into(), 8192, now) {
-            Admission::EvictFirst(id) => id,
-            _ => panic!("the cache is full"),
-        };
-        assert_eq!(victim_at(WORKING_SET_AGE / 2), fresh);
-        assert_eq!(victim_at(later), old);
-    }
-
     /// Reads the blocks through a cache of 256, and returns how many were not there.
     fn misses(
         inventory: &mut Inventory,
@@ -359,13 +367,15 @@ mod tests {
     ) -> usize {
         let is_miss = |number: &u32| {
             *now += Duration::from_millis(10);
-            let (id, standing) = (BlockId::of(&number.to_le_bytes()), Class::Last.into());
+            let (id, standing) = (BlockId::of(&number.to_le_bytes()), Class::Kept.into());
             if inventory.touch(id, *now).is_some() {
                 return false;
             }
-            while let Admission::EvictFirst(out) =
-                inventory.admit(id, 4096, standing, 256 * 4096, *now)
-            {
+            while let Admission::EvictFirst(out) = inventory.admit(
+                Incoming { id, length: 4096, standing, copied: None },
+                256 * 4096,
+                *now,
+            ) {
                 inventory.evict(out);
             }
             inventory.end_reservation(4096, standing);

@@ -6,6 +6,7 @@
 //! A power cut may lose or tear any ordinary copy; a torn one fails its hash when it is next read.
 //! It loses no protected or secured copy, and no pin list.
 
+mod eviction;
 mod folder;
 mod inventory;
 
@@ -15,22 +16,27 @@ use std::io;
 use std::ops::RangeInclusive;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, OnceLock};
-use std::time::{Duration, SystemTime};
+use std::time::Duration;
 
 use bytesize::ByteSize;
 use parking_lot::{Mutex, MutexGuard};
 use rushes_format::cut::DATA_BLOCK_BYTES;
 use rushes_format::{BlockId, DiskId, VerifiedBlock};
 
+use eviction::unix_time;
+pub use eviction::{FullCache, Stamp, WORKING_SET_AGE};
 use folder::{Folder, Label, Spare};
-use inventory::{Admission, Inventory, Limit};
-pub use inventory::{Class, Standing, Usage, footprint};
+use inventory::{Admission, Incoming, Inventory, Limit};
+pub use inventory::{Class, Held, Standing, Usage, footprint};
 
 /// A smaller file has too few pages to be worth writing over.
 const MIN_RECYCLED_BYTES: u32 = 256 << 10;
 
 /// Linux has written older copies out by itself, unless it is set to wait longer.
 const WRITE_BACK_TIME: Duration = Duration::from_secs(60);
+
+/// A copy that is used again and again is reported once in each stretch of this many seconds.
+const USE_REPORT_SECONDS: u32 = 10 * 60;
 
 /// If the disk never returns, these stay in memory. Any more are found at the next start.
 const MAX_MISLAID: usize = 1 << 20;
@@ -54,6 +60,8 @@ pub enum CacheError {
 pub enum Change {
     Added(Standing),
     Regraded(Standing),
+    /// It was used again. Uses that soon follow are not reported.
+    Used,
     Evicted,
     Damaged,
 }
@@ -132,7 +140,8 @@ impl Cache {
     /// Evicts down to the capacity, and further if the disk is nearly full. Pinned and protected
     /// copies stay.
     pub fn shrink_to_fit(&self) {
-        let _ = self.make_room(BlockId([0; 32]), 0, Standing::from(Class::Last));
+        let (id, standing) = (BlockId([0; 32]), Class::Kept.into());
+        let _ = self.make_room(Incoming { id, length: 0, standing, copied: None });
     }
 
     pub fn disk_id(&self) -> DiskId {
@@ -234,12 +243,22 @@ impl Cache {
         })
     }
 
+    /// Whether [`Self::put_copy`] would find room, so that no block is fetched only to be refused.
+    pub fn has_room_for_copy(&self, length: u32, used: Stamp) -> bool {
+        self.limit().is_ok_and(|limit| {
+            let inventory = self.inventory();
+            let limit = inventory.limit_bytes(limit, length);
+            inventory.may_copy(footprint(length), used, limit, unix_time())
+        })
+    }
+
+    /// Does no I/O.
+    pub fn held(&self, id: BlockId) -> Option<Held> {
+        self.held_in(id..=id, 1).pop().map(|(_, held)| held)
+    }
+
     /// The copies with ids in `range`, in order, up to `limit`. Does no I/O.
-    pub fn held_in(
-        &self,
-        range: RangeInclusive<BlockId>,
-        limit: usize,
-    ) -> Vec<(BlockId, Standing)> {
+    pub fn held_in(&self, range: RangeInclusive<BlockId>, limit: usize) -> Vec<(BlockId, Held)> {
         self.inventory().held_in(range).take(limit).collect()
     }
 
@@ -250,12 +269,18 @@ impl Cache {
 
     /// Reads and verifies a copy, and counts it as used. A bad copy is discarded.
     pub fn get(&self, id: BlockId) -> Option<VerifiedBlock> {
-        let block = self.peek(id)?;
-        let now = unix_time();
-        if self.inventory().touch(id, now).is_some_and(|label| label != label.used_at(now)) {
+        self.peek(id).inspect(|_| self.count_use(id))
+    }
+
+    fn count_use(&self, id: BlockId) {
+        let (before, now) = (self.held(id), unix_time());
+        self.inventory().touch(id, now);
+        let stretch = |used: Stamp| used.0 / USE_REPORT_SECONDS;
+        let is_news = |it: Held| stretch(it.used) != stretch(Stamp::at(now));
+        if before.is_some_and(|it| !it.standing.protected && is_news(it)) {
             self.relabel(id, |label| label.used_at(now));
+            self.report(id, Change::Used);
         }
-        Some(block)
     }
 
     /// As [`Self::get`], for upkeep: the copy does not count as used.
@@ -268,23 +293,33 @@ impl Cache {
         })
     }
 
-    /// Keeps a copy, unsynced. If one is here already, its class can only rise.
+    /// Keeps a copy of a block that is being used, unsynced. If one is here already, its class can only rise.
     pub fn put(&self, block: &VerifiedBlock, class: Class) -> Result<(), CacheError> {
         let raise = |label: Label| label.with_class(class.max(label.standing.class));
         if self.relabel(block.id(), raise) {
+            self.count_use(block.id());
             return Ok(());
         }
-        self.write(block, Standing::from(class))
+        self.write(block, class.into(), None)
     }
 
-    /// Returns whether there is a copy.
-    pub fn set_class(&self, id: BlockId, class: Class) -> bool {
-        self.relabel(id, |label| label.with_class(class))
+    /// Keeps a background copy for the office, unsynced, of a block that was last `used` then.
+    pub fn put_copy(&self, block: &VerifiedBlock, used: Stamp) -> Result<(), CacheError> {
+        match self.regrade(block.id(), Class::Kept, used) {
+            true => Ok(()),
+            false => self.write(block, Class::Kept.into(), Some(used)),
+        }
+    }
+
+    /// Sets a copy's class, and makes it no older than `used`. Returns whether there is a copy.
+    pub fn regrade(&self, id: BlockId, class: Class, used: Stamp) -> bool {
+        self.inventory().redate(id, used);
+        self.relabel(id, |label| label.with_class(class).used_at(used.unix_time()))
     }
 
     /// Keeps a copy that is synced when this returns, and never evicted until it is released.
     pub fn protect(&self, block: &VerifiedBlock, class: Class) -> Result<(), CacheError> {
-        self.write(block, Standing { class, protected: true })
+        self.write(block, Standing { class, protected: true }, None)
     }
 
     /// Makes a protected copy an ordinary one, even on a disk that has turned read-only. A restart
@@ -314,29 +349,24 @@ impl Cache {
         Ok(())
     }
 
-    /// Keeps a keeper's list of the blocks that its office has too few copies of.
-    pub fn set_owed(&self, ids: &[BlockId]) -> Result<(), CacheError> {
-        let _listing = self.0.pinning.lock();
-        self.0.folder.write_owed(ids).map_err(|error| self.disk_error(error))
-    }
-
-    /// Empty if the list cannot be read.
-    pub fn owed(&self) -> Vec<BlockId> {
-        self.0.folder.owed()
-    }
-
     pub fn pin_owners(&self) -> Vec<PinOwner> {
         self.inventory().pin_owners().collect()
     }
 
-    fn write(&self, block: &VerifiedBlock, standing: Standing) -> Result<(), CacheError> {
+    fn write(
+        &self,
+        block: &VerifiedBlock,
+        standing: Standing,
+        copied: Option<Stamp>,
+    ) -> Result<(), CacheError> {
         let id = block.id();
         if self.standing(id).is_some_and(|old| old.protected) {
             return Ok(());
         }
         let length = block.bytes().len() as u32;
-        let spare = self.make_room(id, length, standing)?;
-        let written = self.write_in_reserved_room(block, standing, spare);
+        let incoming = Incoming { id, length, standing, copied };
+        let spare = self.make_room(incoming)?;
+        let written = self.write_in_reserved_room(block, incoming, spare);
         self.inventory().end_reservation(length, standing);
         written.map_err(|error| self.disk_error(error))
     }
@@ -344,10 +374,10 @@ impl Cache {
     fn write_in_reserved_room(
         &self,
         block: &VerifiedBlock,
-        wanted: Standing,
+        Incoming { id, standing: wanted, copied, .. }: Incoming,
         spare: Option<Spare>,
     ) -> io::Result<()> {
-        let (id, now) = (block.id(), unix_time());
+        let used = copied.map_or_else(unix_time, Stamp::unix_time);
         let _stripe = self.stripe(id);
         let old = self.inventory().label(id);
         if old.is_some_and(|old| old.standing.protected || !wanted.protected) {
@@ -355,9 +385,9 @@ impl Cache {
         }
         // An ordinary copy may be torn, so protecting one writes it afresh.
         let class = old.map_or(wanted.class, |old| old.standing.class.max(wanted.class));
-        let label = Label::new(block.bytes().len() as u32, Standing { class, ..wanted }, now);
+        let label = Label::new(block.bytes().len() as u32, Standing { class, ..wanted }, used);
         self.0.folder.write(block, label, spare)?;
-        self.inventory().insert(id, label, now);
+        self.inventory().insert(id, label, used);
         match old {
             Some(old) => {
                 if old.file_name(id) != label.file_name(id) {
@@ -381,18 +411,13 @@ impl Cache {
     }
 
     /// Evicts until `length` bytes fit, and reserves them. Returns an evicted file to write over.
-    fn make_room(
-        &self,
-        id: BlockId,
-        length: u32,
-        standing: Standing,
-    ) -> Result<Option<Spare>, CacheError> {
-        let limit = self.limit()?;
+    fn make_room(&self, incoming: Incoming) -> Result<Option<Spare>, CacheError> {
+        let (limit, length) = (self.limit()?, incoming.length);
         let mut spare = None;
         loop {
             let mut inventory = self.inventory();
             let limit = inventory.limit_bytes(limit, length);
-            let admission = inventory.admit(id, length, standing, limit, unix_time());
+            let admission = inventory.admit(incoming, limit, unix_time());
             drop(inventory);
             match admission {
                 Admission::Reserved => return Ok(spare),
@@ -480,8 +505,4 @@ impl Cache {
     fn disk_error(&self, source: io::Error) -> CacheError {
         CacheError::Disk { path: self.0.folder.path().to_owned(), source }
     }
-}
-
-fn unix_time() -> Duration {
-    SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default()
 }

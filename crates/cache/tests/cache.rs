@@ -3,7 +3,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use rushes_cache::{Cache, CacheError, Change, Class, Standing};
+use rushes_cache::{Cache, CacheError, Change, Class, Stamp, Standing, WORKING_SET_AGE};
 use rushes_format::{BlockId, DiskId, VerifiedBlock};
 
 const BLOCK_BYTES: u64 = 4096;
@@ -28,6 +28,10 @@ fn held(cache: &Cache, numbers: std::ops::Range<u64>) -> usize {
     numbers.filter(|&number| cache.contains(block(number).id())).count()
 }
 
+fn standings(cache: &Cache) -> Vec<(BlockId, Standing)> {
+    cache.held_in(EVERY_ID, 100).into_iter().map(|(id, held)| (id, held.standing)).collect()
+}
+
 fn files(dir: &Path) -> Vec<PathBuf> {
     let shelves = fs::read_dir(dir.join("blocks")).unwrap();
     shelves
@@ -37,26 +41,45 @@ fn files(dir: &Path) -> Vec<PathBuf> {
 }
 
 #[test]
-fn read_copies_go_first_then_third_second_and_last() {
+fn what_has_left_the_working_set_goes_first_then_spares_and_then_the_offices_oldest() {
     let (_dir, cache) = cache_of(16);
-    let groups = [Class::Last, Class::Second, Class::Third, Class::Read];
-    for (group, class) in (0..).zip(groups) {
-        put_all(&cache, group * 4..group * 4 + 4, class);
-    }
+    let copy = |number, age| cache.put_copy(&block(number), Stamp::now().before(age)).unwrap();
+    (0..4).for_each(|number| copy(number, WORKING_SET_AGE * 2));
+    (4..8).for_each(|number| copy(number, WORKING_SET_AGE / 4));
+    (8..12).for_each(|number| copy(number, WORKING_SET_AGE / 2));
+    put_all(&cache, 12..16, Class::Read);
     let left = || [0, 4, 8, 12].map(|first| held(&cache, first..first + 4));
-    put_all(&cache, 100..102, Class::Last);
-    assert_eq!(left(), [4, 4, 4, 2], "reads keep their share");
-    put_all(&cache, 102..107, Class::Last);
-    assert_eq!(left(), [4, 3, 0, 2]);
-    put_all(&cache, 107..111, Class::Last);
-    assert_eq!(left(), [3, 0, 0, 2]);
-    assert!(matches!(cache.put(&block(200), Class::Third), Err(CacheError::Full { .. })));
+    put_all(&cache, 100..104, Class::Kept);
+    assert_eq!(left(), [0, 4, 4, 4]);
+    put_all(&cache, 104..107, Class::Kept);
+    assert_eq!(left(), [0, 4, 3, 2], "reads keep their share");
+}
+
+#[test]
+fn a_background_copy_keeps_its_blocks_age_and_displaces_nothing_younger_that_is_counted_on() {
+    let (_dir, cache) = cache_of(16);
+    let [newer, older] = [4, 2].map(|part| Stamp::now().before(WORKING_SET_AGE / part));
+    put_all(&cache, 0..2, Class::Read);
+    put_all(&cache, 2..15, Class::Kept);
+    cache.put_copy(&block(15), older).unwrap();
+    assert!(cache.peek(block(15).id()).is_some());
+    assert_eq!(cache.held(block(15).id()).unwrap().used, older);
+    assert!(!cache.has_room_for_copy(1, older) && cache.has_room_for_copy(1, newer));
+    assert!(matches!(cache.put_copy(&block(16), older), Err(CacheError::Full { .. })));
+    cache.put_copy(&block(16), newer).unwrap();
+    assert_eq!((held(&cache, 0..15), held(&cache, 15..16)), (15, 0));
+
+    let (sender, changes) = std::sync::mpsc::channel();
+    cache.watch(move |_, change| sender.send(change).unwrap());
+    cache.get(block(16).id()).unwrap();
+    assert!(cache.held(block(16).id()).unwrap().used > newer);
+    assert_eq!(Vec::from_iter(changes.try_iter()), [Change::Used]);
 }
 
 #[test]
 fn a_long_read_leaves_the_offices_copies_and_keeps_what_was_used_last() {
     let (_dir, cache) = cache_of(16);
-    put_all(&cache, 0..8, Class::Third);
+    put_all(&cache, 0..8, Class::Kept);
     for number in 100..200 {
         put_all(&cache, number..number + 1, Class::Read);
         assert!(cache.get(block(100).id()).is_some());
@@ -70,9 +93,9 @@ fn protected_and_pinned_copies_outlast_pressure_a_restart_and_a_smaller_cache() 
     cache.protect(&block(0), Class::Read).unwrap();
     cache.set_pins(1, vec![block(1).id(), block(2).id()]).unwrap();
     cache.set_pins(2, vec![block(2).id()]).unwrap();
-    put_all(&cache, 10..50, Class::Last);
+    put_all(&cache, 10..50, Class::Kept);
     put_all(&cache, 1..3, Class::Read);
-    put_all(&cache, 50..90, Class::Last);
+    put_all(&cache, 50..90, Class::Kept);
     let disk_id = cache.disk_id();
 
     let cache = Cache::open(dir.path(), BLOCK_BYTES).unwrap();
@@ -82,13 +105,13 @@ fn protected_and_pinned_copies_outlast_pressure_a_restart_and_a_smaller_cache() 
     cache.release(block(0).id());
     cache.set_pins(1, Vec::new()).unwrap();
     let cache = Cache::open(dir.path(), BLOCK_BYTES).unwrap();
-    assert_eq!(cache.held_in(EVERY_ID, 10), [(block(2).id(), Class::Read.into())]);
+    assert_eq!(standings(&cache), [(block(2).id(), Class::Read.into())]);
 }
 
 #[test]
 fn protected_copies_cannot_take_the_whole_cache() {
     let (_dir, cache) = cache_of(16);
-    let accepted = (0..16).filter(|&n| cache.protect(&block(n), Class::Last).is_ok()).count();
+    let accepted = (0..16).filter(|&n| cache.protect(&block(n), Class::Kept).is_ok()).count();
     assert_eq!(accepted, 12);
     put_all(&cache, 100..120, Class::Read);
 }
@@ -105,18 +128,18 @@ fn a_torn_changed_or_missing_copy_is_discarded_and_reported() {
         |file| fs::remove_file(file).unwrap(),
     ];
     for harm in harms {
-        put_all(&cache, 0..1, Class::Last);
+        put_all(&cache, 0..1, Class::Kept);
         harm(&files(dir.path())[0]);
         assert_eq!(cache.get(block(0).id()), None);
         assert_eq!((cache.usage().bytes, files(dir.path()).len()), (0, 0));
     }
-    assert_eq!(*changes.lock(), [Change::Added(Class::Last.into()), Change::Damaged].repeat(3));
+    assert_eq!(*changes.lock(), [Change::Added(Class::Kept.into()), Change::Damaged].repeat(3));
 }
 
 #[test]
 fn a_copy_whose_file_was_deleted_is_not_confirmed() {
     let (dir, cache) = cache_of(16);
-    cache.protect(&block(0), Class::Last).unwrap();
+    cache.protect(&block(0), Class::Kept).unwrap();
     assert!(cache.confirm(block(0).id()).is_some_and(|standing| standing.protected));
     fs::remove_file(&files(dir.path())[0]).unwrap();
     assert_eq!((cache.confirm(block(0).id()), cache.usage().blocks), (None, 0));
@@ -125,7 +148,7 @@ fn a_copy_whose_file_was_deleted_is_not_confirmed() {
 #[test]
 fn protecting_a_torn_copy_mends_it() {
     let (dir, cache) = cache_of(16);
-    put_all(&cache, 0..1, Class::Last);
+    put_all(&cache, 0..1, Class::Kept);
     fs::write(&files(dir.path())[0], [0; 10]).unwrap();
     cache.protect(&block(0), Class::Read).unwrap();
     assert_eq!((cache.get(block(0).id()), files(dir.path()).len()), (Some(block(0)), 1));
@@ -146,7 +169,7 @@ fn a_version_1_folder_opens_and_a_crashs_leavings_are_cleared() {
 
     let cache = Cache::open(dir.path(), 1 << 20).unwrap();
     assert_eq!((cache.disk_id(), cache.pin_owners()), (DiskId(42), vec![10]));
-    assert_eq!(cache.standing(id), Some(Standing { class: Class::Second, protected: true }));
+    assert_eq!(cache.standing(id), Some(Standing { class: Class::Kept, protected: true }));
     assert_eq!((cache.get(id), files(dir.path()).len()), (Some(block(0)), 1));
 }
 
@@ -161,11 +184,11 @@ fn racing_threads_leave_the_disk_and_the_inventory_agreeing() {
                 for step in 0..1500 {
                     let dice = BlockId::of(&(thread << 32 | step).to_le_bytes()).0;
                     let block = block(u64::from(dice[0] % 48));
-                    let class = [Class::Read, Class::Third, Class::Last][usize::from(dice[1] % 3)];
+                    let class = [Class::Read, Class::Kept, Class::Kept][usize::from(dice[1] % 3)];
                     match dice[2] % 32 {
                         0 => drop(cache.protect(&block, class)),
                         1..6 => cache.release(block.id()),
-                        6..10 => drop(cache.set_class(block.id(), class)),
+                        6..10 => drop(cache.regrade(block.id(), class, Stamp::now())),
                         10..20 => drop(cache.put(&block, class)),
                         _ => assert!(cache.get(block.id()).is_none_or(|found| found == block)),
                     }
@@ -176,7 +199,7 @@ fn racing_threads_leave_the_disk_and_the_inventory_agreeing() {
     assert!(cache.usage().bytes <= 24 * BLOCK_BYTES);
     assert_eq!(files(dir.path()).len() as u64, cache.usage().blocks);
     let reopened = Cache::open(dir.path(), 24 * BLOCK_BYTES).unwrap();
-    assert_eq!(reopened.held_in(EVERY_ID, 100), cache.held_in(EVERY_ID, 100));
+    assert_eq!(standings(&reopened), standings(&cache));
 }
 
 #[test]
@@ -211,12 +234,12 @@ fn large_blocks_written_over_evicted_files_are_whole_and_leave_nothing_behind() 
 #[test]
 fn a_copy_that_cannot_be_renamed_is_released_all_the_same_and_can_be_protected_again() {
     let (dir, cache) = cache_of(8);
-    cache.protect(&block(0), Class::Last).unwrap();
+    cache.protect(&block(0), Class::Kept).unwrap();
     let name = files(dir.path())[0].display().to_string();
     fs::create_dir(name.replace(".L.", ".l.")).unwrap();
     cache.release(block(0).id());
     assert_eq!((cache.protected(), cache.get(block(0).id())), (vec![], Some(block(0))));
-    cache.protect(&block(0), Class::Last).unwrap();
+    cache.protect(&block(0), Class::Kept).unwrap();
     assert_eq!((cache.protected().len(), cache.get(block(0).id())), (1, Some(block(0))));
 }
 
@@ -225,16 +248,16 @@ fn copies_that_went_with_their_disk_come_back_with_it() {
     let dir = tempfile::tempdir().unwrap();
     let (path, away) = (dir.path().join("cache"), dir.path().join("away"));
     let cache = Cache::open(&path, 16 * BLOCK_BYTES).unwrap();
-    (0..2).for_each(|number| cache.protect(&block(number), Class::Last).unwrap());
-    put_all(&cache, 2..4, Class::Last);
+    (0..2).for_each(|number| cache.protect(&block(number), Class::Kept).unwrap());
+    put_all(&cache, 2..4, Class::Kept);
     fs::rename(&path, &away).unwrap();
     assert!((0..4).all(|number| cache.get(block(number).id()).is_none()));
     assert!(held(&cache, 0..4) == 0 && !cache.find_mislaid());
     fs::create_dir(&path).unwrap();
-    assert!(cache.protect(&block(5), Class::Last).is_err(), "it wrote in the bare mount point");
+    assert!(cache.protect(&block(5), Class::Kept).is_err(), "it wrote in the bare mount point");
 
     fs::remove_dir(&path).and_then(|()| fs::rename(&away, &path)).unwrap();
-    put_all(&cache, 1..3, Class::Third);
+    put_all(&cache, 1..3, Class::Kept);
     assert!(cache.find_mislaid() && !cache.has_mislaid());
     assert!((0..4).all(|number| cache.get(block(number).id()) == Some(block(number))));
     assert_eq!((cache.protected().len(), files(&path).len()), (2, 4));
@@ -256,7 +279,7 @@ fn a_cache_that_is_deleted_or_emptied_again_and_again_makes_its_folders_again() 
     let cache = Cache::open(&path, 16 * BLOCK_BYTES).unwrap();
     for (number, doomed) in (0..).zip(["", "blocks", "", "blocks"]) {
         fs::remove_dir_all(path.join(doomed)).unwrap();
-        cache.protect(&block(number), Class::Last).unwrap();
+        cache.protect(&block(number), Class::Kept).unwrap();
         assert!(cache.find_mislaid(), "it takes its disk to be away");
     }
 }

@@ -247,7 +247,7 @@ async fn holders_whose_oldest_blocks_are_each_others_to_archive_do_not_wait_for_
     for (swarm, order) in machines.iter().zip([[1, 0], [0, 1]]) {
         for block in order.iter().flat_map(|&keeper| &blocks[keeper]) {
             loans.push(swarm.lend(block));
-            swarm.cache().protect(block, Class::Last).unwrap();
+            swarm.cache().protect(block, Class::Kept).unwrap();
         }
     }
     drop(loans);
@@ -320,7 +320,7 @@ async fn a_holder_that_claims_blocks_and_never_archives_them_is_passed_over() {
     let claim = |_, request: Message<Request>, responder: Responder<Peers>| {
         let response = match request.head {
             Request::Upkeep(upkeep::Request::Check(ids, _)) => {
-                let standing = rushes_cache::Standing { class: Class::Last, protected: true };
+                let standing = rushes_cache::Standing { class: Class::Kept, protected: true };
                 Response::Upkeep(upkeep::Response::Checked(upkeep::Checked {
                     disk: DiskId(1),
                     is_leaving: false,
@@ -340,7 +340,7 @@ async fn a_holder_that_claims_blocks_and_never_archives_them_is_passed_over() {
     let sealer = Sealer::new(StudioSecret([1; 32]));
     let blocks = (0u32..64).flat_map(|number| sealer.seal_file(&number.to_le_bytes()).1).collect();
     let block = kept_by(identity.id(), &holder, blocks);
-    holder.cache().protect(&block, Class::Last).unwrap();
+    holder.cache().protect(&block, Class::Kept).unwrap();
     let archived = async {
         while holder.store().missing(&[block.id()]).await != Ok(Vec::new()) {
             tokio::time::sleep(Duration::from_millis(50)).await;
@@ -380,7 +380,7 @@ async fn a_block_that_the_store_has_lost_is_read_from_a_holder_whose_disk_is_slo
     let sealer = Sealer::new(StudioSecret([1; 32]));
     let blocks = (0u32..64).flat_map(|number| sealer.seal_file(&number.to_le_bytes()).1).collect();
     let block = kept_by(reader.id(), &reader, blocks);
-    holder.cache().put(&block, Class::Last).unwrap();
+    holder.cache().put(&block, Class::Kept).unwrap();
     let cache = rig.folder.path().join(holder.id().to_string());
     slow_down(cache, block.clone(), Duration::from_millis(1500));
     assert_eq!(reader.fetch(block.id(), Due::NOW).await, Ok(block));

@@ -107,8 +107,9 @@ impl Swarm {
         let is_enough =
             self.cache().standing(id).is_some_and(|own| own.protected >= standing.protected);
         // A name in memory is no copy: its file may be gone.
-        let regrade =
-            move |cache: &Cache| cache.confirm(id).is_some() && cache.set_class(id, standing.class);
+        let regrade = move |cache: &Cache| {
+            cache.confirm(id).is_some() && cache.regrade(id, standing.class, Default::default())
+        };
         if is_enough && self.on_disk(regrade).await == Some(true) {
             return Outcome::Held;
         }

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use rushes_cache::{Cache, Change, Class, Standing};
+use rushes_cache::{Change, Class, Standing};
 use rushes_format::{BlockId, MachineId};
 use rushes_office::Member;
 use rushes_wire::{Due, Message};
@@ -29,10 +29,6 @@ const EARLY_RETRY_DELAY: Duration = Duration::from_millis(100);
 /// Mends a directory that went wrong because two machines saw roster changes in different orders.
 const REFRESH_INTERVAL: Duration = Duration::from_secs(30 * 60);
 
-/// A crash loses this much of the list of blocks that are owed copies. A long list is kept less often.
-const MIN_DEBTS_REST: Duration = Duration::from_secs(1);
-const DEBTS_REST_PER_KEEPING_TIME: u32 = 20;
-
 impl Upkeep {
     pub(super) fn announce(&self, id: BlockId, cause: Cause) {
         self.announcer.lock().handle_change(id, cause);
@@ -46,7 +42,7 @@ impl Upkeep {
                 return self.has_read.notify_one();
             }
             Change::Added(_) => Cause::Read,
-            Change::Regraded(_) | Change::Evicted => Cause::Routine,
+            Change::Regraded(_) | Change::Used | Change::Evicted => Cause::Routine,
             Change::Damaged => Cause::Loss,
         };
         self.announce(id, cause);
@@ -69,26 +65,6 @@ impl Swarm {
         self.spawn(self.clone().run_announcer());
         self.spawn(self.clone().run_directory());
         self.spawn(self.clone().announce_reads());
-        self.spawn(self.clone().keep_debts());
-    }
-
-    /// Takes up the repairs that the last run left short, and keeps the list of them on disk.
-    async fn keep_debts(self) {
-        let mut kept = self.on_disk(Cache::owed).await.unwrap_or_default();
-        kept.iter().for_each(|id| self.0.upkeep.announce(*id, Cause::Loss));
-        let mut rest = MIN_DEBTS_REST;
-        loop {
-            sleep(rest).await;
-            let (began, owed) = (Instant::now(), self.0.upkeep.directory.lock().owed());
-            if owed != kept && self.write_debts(owed.clone()).await {
-                kept = owed;
-            }
-            rest = MIN_DEBTS_REST.max(began.elapsed() * DEBTS_REST_PER_KEEPING_TIME);
-        }
-    }
-
-    pub(super) async fn write_debts(&self, owed: Vec<BlockId>) -> bool {
-        matches!(self.on_disk(move |cache| cache.set_owed(&owed)).await, Some(Ok(())))
     }
 
     async fn announce_reads(self) {
@@ -134,10 +110,13 @@ impl Swarm {
                     upkeep.announcer.lock().handle_refresh();
                 }
             }
-            let due = upkeep
-                .announcer
-                .lock()
-                .poll_announcements(|ids| self.cache().held_in(ids, usize::MAX));
+            let due = upkeep.announcer.lock().poll_announcements(|ids| {
+                self.cache()
+                    .held_in(ids, usize::MAX)
+                    .into_iter()
+                    .map(|(id, held)| (id, held.standing))
+                    .collect()
+            });
             for (keeper, announcement) in due {
                 self.spawn(self.clone().deliver_announcement(keeper, announcement));
             }

@@ -170,10 +170,6 @@ impl Swarm {
                 "shutting down with blocks that the store lacks and too few machines hold; start this machine again soon"
             );
         }
-        let owed = self.0.upkeep.directory.lock().owed();
-        if !owed.is_empty() {
-            self.write_debts(owed).await;
-        }
         self.0.office.leave().await;
         self.stop();
         left.len()

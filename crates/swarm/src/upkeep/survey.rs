@@ -159,7 +159,7 @@ impl Swarm {
                 .await
                 .map_err(|error| WarmError::Unobtainable(error.cause))?;
             upkeep.background_pace.admit(block.bytes().len(), Due::Warming).await;
-            let kept = self.on_disk(move |cache| cache.put(&block, Class::Last)).await;
+            let kept = self.on_disk(move |cache| cache.put(&block, Class::Kept)).await;
             let kept = kept.ok_or_else(|| WarmError::NoRoom("the disk does not answer".into()))?;
             kept.map_err(|error| WarmError::NoRoom(error.to_string()))?;
         }

@@ -18,7 +18,7 @@ const MAX_SOURCES: usize = 4;
 
 /// The class of the office's first, second and third copy of a block, and of any further one.
 pub fn class_at(place: usize) -> Class {
-    [Class::Last, Class::Second, Class::Third].get(place).copied().unwrap_or(Class::Read)
+    if place < OFFICE_COPIES { Class::Kept } else { Class::Read }
 }
 
 /// Tells a machine to hold a block, copying it over the LAN if it has none.

@@ -166,7 +166,7 @@ impl Office {
     }
 }
 
-const THREE: &[Class] = &[Class::Third, Class::Second, Class::Last];
+const THREE: &[Class] = &[Class::Kept, Class::Kept, Class::Kept];
 
 /// Machine 100 has weight 0, so it is never a holder.
 fn office_with_a_written_file(count: u64) -> Office {
@@ -204,7 +204,7 @@ fn joins_restarts_and_evictions_move_no_data() {
 
     for id in ids(0..200) {
         let is_last =
-            |machine: &&Machine| machine.held.get(&id).is_some_and(|s| s.class == Class::Last);
+            |machine: &&Machine| machine.held.get(&id).is_some_and(|s| s.class == Class::Kept);
         let holder = office.machines.iter().find(|(_, machine)| is_last(machine)).unwrap().0.0;
         office.set(holder, id, None, Cause::Routine);
     }
@@ -261,8 +261,7 @@ fn unarchived_blocks_stay_at_four_copies_until_a_holder_lets_go() {
 #[test]
 fn blocks_placed_past_a_silent_holder_still_end_with_three_kept_copies() {
     let mut office = Office::of(4);
-    for (number, class) in
-        [(1, Class::Second), (2, Class::Third), (3, Class::Read), (4, Class::Read)]
+    for (number, class) in [(1, Class::Kept), (2, Class::Kept), (3, Class::Read), (4, Class::Read)]
     {
         ids(0..50).for_each(|id| {
             office.set(number, id, Some(Standing { class, ..PROTECTED }), Cause::Read)
@@ -281,7 +280,7 @@ fn repair_takes_unarchived_blocks_first_then_those_with_fewest_copies() {
     let [two_left, one_left, unarchived] = [(); 3].map(|()| kept_by_1.next().unwrap());
     let now = office.now;
     let directory = office.directory(MachineId(1));
-    let kept = Standing::from(Class::Last);
+    let kept = Standing::from(Class::Kept);
     for (id, standing, holders) in
         [(two_left, kept, 2..5), (one_left, kept, 2..4), (unarchived, PROTECTED, 2..6)]
     {
@@ -390,7 +389,7 @@ fn an_announcement_that_repeats_a_slot_costs_little_memory() {
 #[test]
 fn a_repair_that_ended_short_is_taken_up_as_machines_join_one_by_one() {
     let mut office = Office::of(3);
-    office.write(1, 0..100, Class::Last.into());
+    office.write(1, 0..100, Class::Kept.into());
     office.lose(2);
     office.lose(3);
     for number in 4..=6 {
@@ -398,7 +397,7 @@ fn a_repair_that_ended_short_is_taken_up_as_machines_join_one_by_one() {
         office.start(number, 1, BTreeMap::new());
     }
     office.settle();
-    office.assert_kept(0..100, &[Class::Third, Class::Second, Class::Last]);
+    office.assert_kept(0..100, &[Class::Kept, Class::Kept, Class::Kept]);
 }
 
 #[test]
@@ -434,7 +433,7 @@ fn unarchived_copies_are_counted_by_computer() {
 #[test]
 fn a_repair_that_ended_short_is_taken_up_after_its_keeper_has_restarted() {
     let mut office = Office::of(3);
-    office.write(1, 0..100, Class::Last.into());
+    office.write(1, 0..100, Class::Kept.into());
     office.lose(2);
     office.lose(3);
     office.settle();

@@ -1,0 +1,78 @@
+//! Which copy makes room for a new one. Pure, so that the simulator's caches obey the same rule.
+
+use std::time::{Duration, SystemTime};
+
+use serde::{Deserialize, Serialize};
+
+use crate::Class;
+
+/// A block unused for this long has left the working set. It spans a long weekend, so Friday's work
+/// is still there on Tuesday.
+pub const WORKING_SET_AGE: Duration = Duration::from_secs(5 * 24 * 60 * 60);
+
+/// One part in this many stays for what the machine itself read last, or an office's copies would
+/// leave its own user with no cache.
+pub(crate) const READ_SHARE_DIVISOR: u64 = 8;
+
+/// When a block was last written, warmed or read, in seconds since 1970. Copying it is no use.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Stamp(pub u32);
+
+impl Stamp {
+    pub fn now() -> Self {
+        Self::at(unix_time())
+    }
+
+    pub fn at(unix_time: Duration) -> Self {
+        Self(unix_time.as_secs().try_into().unwrap_or(u32::MAX))
+    }
+
+    pub fn unix_time(self) -> Duration {
+        Duration::from_secs(self.0.into())
+    }
+
+    pub fn since(self, earlier: Self) -> Duration {
+        self.unix_time().saturating_sub(earlier.unix_time())
+    }
+
+    pub fn before(self, time: Duration) -> Self {
+        Self::at(self.unix_time().saturating_sub(time))
+    }
+}
+
+pub(crate) fn unix_time() -> Duration {
+    SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default()
+}
+
+/// A full cache, apart from its pinned and protected copies.
+#[derive(Clone, Copy, Debug)]
+pub struct FullCache {
+    pub oldest_read: Option<Stamp>,
+    pub oldest_kept: Option<Stamp>,
+    /// With the new copy, if that is of this class.
+    pub read_bytes: u64,
+    pub limit_bytes: u64,
+    pub now: Stamp,
+}
+
+impl FullCache {
+    /// The class that gives up its oldest copy. `copied` is the last use of a block that comes as a
+    /// background copy, and is `None` for one that is being used.
+    ///
+    /// A background copy never displaces a younger one that the office counts on, so copying ends.
+    /// Nor does it displace what this machine read last. It may displace another spare, or a room's
+    /// eighty copies of one sequence would leave no room for a third of anything older.
+    pub fn victim(self, copied: Option<Stamp>) -> Option<Class> {
+        let Self { oldest_read: read, oldest_kept: kept, .. } = self;
+        let may_go = |used: &Stamp| copied.is_none_or(|copied| *used < copied);
+        let is_read_oldest = read.is_some_and(|read| kept.is_none_or(|kept| read <= kept));
+        let is_kept_stale = kept.is_some_and(|kept| self.now.since(kept) > WORKING_SET_AGE);
+        let has_spares = read.is_some() && self.read_bytes > self.limit_bytes / READ_SHARE_DIVISOR;
+        match (is_read_oldest, has_spares) {
+            (true, true) => Some(Class::Read),
+            (false, true) if !is_kept_stale => Some(Class::Read),
+            (true, false) => read.filter(may_go).map(|_| Class::Read),
+            (false, _) => kept.filter(may_go).map(|_| Class::Kept),
+        }
+    }
+}
