@@ -47,6 +47,11 @@ pub fn status(status: Status) -> Result<()> {
         ByteSize(status.cache_bytes),
         ByteSize(status.cache_capacity_bytes)
     ));
+    lines.extend(status.working_set.map(|it| {
+        let (size, span) =
+            (ByteSize(it.bytes), indicatif::HumanDuration(Duration::from_secs(it.span_s)));
+        format!("{office}'s working set: {size}, all that it used in the last {span}")
+    }));
     lines.extend(status.uplink.map(uplink));
     if !status.pulling.is_empty() {
         lines.push(format!("{office} is pulling:"));

@@ -108,6 +108,26 @@ pub struct OfficeActivity {
     pub served_bytes_per_s: u64,
     /// The fastest first.
     pub pulls: Vec<Pull>,
+    /// Unknown while none of its keepers answers.
+    pub working_set: Option<WorkingSet>,
+}
+
+/// What an office used most lately, and keeps three copies of; or one keeper's part of that.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct WorkingSet {
+    /// Of one copy.
+    pub bytes: u64,
+    /// It has all that was used within this time.
+    pub span_s: u64,
+}
+
+impl WorkingSet {
+    pub fn join(self, other: Self) -> Self {
+        Self {
+            bytes: self.bytes.saturating_add(other.bytes),
+            span_s: self.span_s.min(other.span_s),
+        }
+    }
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -7,7 +7,7 @@ use std::time::Duration;
 use rushes_ledger::{Member, Time};
 use serde::{Deserialize, Serialize};
 
-use crate::activity::Job;
+use crate::activity::{Job, WorkingSet};
 
 /// How often a running node should report.
 pub const REPORT_INTERVAL: Duration = Duration::from_secs(1);
@@ -26,7 +26,9 @@ pub struct Report {
     pub served_bytes_total: u64,
     pub cache_bytes: u64,
     pub cache_capacity_bytes: u64,
-    /// Blocks that this machine is the keeper of, by their copies in the office: one, two, more.
+    /// The part that this machine is the keeper of, if it keeps any slot.
+    pub working_set: Option<WorkingSet>,
+    /// The blocks of that part, by their copies in the office: one, two, more.
     pub kept_blocks_by_copies: [u64; 3],
     pub repairs_waiting: u64,
     pub repaired_blocks_total: u64,

@@ -46,6 +46,8 @@ pub enum Bug {
     NoWorkingSet,
     /// A holder goes on protecting a block that it has archived.
     NeverLetGo,
+    /// A holder takes a keeper's order for a use of the block.
+    CopiesAreUses,
     /// A store counts a barred name towards a receipt.
     BarredNamesCount,
     /// A store stands by what it found under a list that has ended.
@@ -123,7 +125,7 @@ impl Bug {
             | Self::LetGoOnPeersWord
             | Self::NoRepair
             | Self::NoWorkingSet => Promise::TwoLosses,
-            Self::NeverLetGo | Self::NoSpareNames => Promise::Progress,
+            Self::NeverLetGo | Self::CopiesAreUses | Self::NoSpareNames => Promise::Progress,
             Self::HoldsTimeOut | Self::HoldLeavesOutQueue | Self::FreeWithoutHold => {
                 Promise::NeverDropped
             }

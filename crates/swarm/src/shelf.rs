@@ -147,6 +147,12 @@ impl Shelf {
         self.read(id, reader, remember).await
     }
 
+    /// The copy on disk, for upkeep: it does not count as used. `None` also if the disk is late.
+    pub async fn peek(&self, id: BlockId) -> Option<VerifiedBlock> {
+        let cache = self.cache.clone();
+        self.readers[Reader::Peer as usize].call(move || cache.peek(id)).await.ok().flatten()
+    }
+
     async fn read<T: Send + 'static>(
         &self,
         id: BlockId,

@@ -136,18 +136,22 @@ fn office(activity: &OfficeActivity, machines: &[&MachineStatus], history: &[Rat
             (transfers::traffic(activity, history))
             (transfers::pulls(pulls))
             @if !more.is_empty() { p { a href="/transfers" { (more.len()) " more" } } }
-            @if !online.is_empty() { (upkeep(&online, machines)) }
+            @if !online.is_empty() { (upkeep(activity, &online, machines)) }
         }
     }
 }
 
-fn upkeep(online: &[&MachineStatus], all: &[&MachineStatus]) -> Markup {
+fn upkeep(activity: &OfficeActivity, online: &[&MachineStatus], all: &[&MachineStatus]) -> Markup {
     let sum = |figure: &dyn Fn(&Report) -> u64| total(online, figure);
     let [one, two, safe] = [0, 1, 2].map(|n| sum(&|report| report.kept_blocks_by_copies[n]));
     let copies = [("good", safe), ("warn", two), ("bad", one)];
     let (cached, capacity) = (sum(&|r| r.cache_bytes), sum(&|r| r.cache_capacity_bytes));
     html! {
         dl {
+            @if let Some(it) = activity.working_set {
+                dt { "Working set" }
+                dd { (bytes(it.bytes)) ", the last " (span(Duration::from_secs(it.span_s))) }
+            }
             dt { "Blocks by copies" }
             dd {
                 span.key.good { "3+: " (number(safe)) }

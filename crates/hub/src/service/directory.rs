@@ -164,15 +164,18 @@ impl Directory {
         let offices: BTreeSet<_> = current.filter_map(|member| member.office.as_ref()).collect();
         let answering =
             reports.iter().filter(|(_, (received, _))| received.elapsed() <= MAX_SILENCE);
-        let heard: BTreeSet<_> =
-            answering.filter_map(|(id, _)| members.get(id)?.office.as_ref()).collect();
+        let heard: Vec<_> = answering
+            .filter_map(|(id, (_, report))| Some((members.get(id)?.office.as_ref()?, report)))
+            .collect();
         let describe = |office: &String| {
+            let reports = || heard.iter().filter(|it| it.0 == office).map(|it| it.1);
             let rates = OfficeActivity {
                 office: office.clone(),
-                is_heard: heard.contains(office),
+                is_heard: reports().next().is_some(),
                 uplink: activity.uplink(now, office),
                 served_bytes_per_s: activity.served_bytes_per_s(now, office),
                 pulls: Vec::new(),
+                working_set: reports().filter_map(|it| it.working_set).reduce(|a, b| a.join(b)),
             };
             (rates, activity.pulls(now, office))
         };

@@ -1,5 +1,6 @@
 //! Three copies of the working set, and repair.
 
+use std::collections::BTreeSet;
 use std::fs;
 
 use rushes_lab::bench::disks;
@@ -96,6 +97,28 @@ fn what_one_machine_reads_gets_three_copies_from_one_pull() {
     play(&reader, shot);
     wait_for_three_copies(&studio, &reader);
     assert!(pulled_bytes(&studio) < shot.size_bytes + MIB);
+    wait_until("status says that the working set is the shot", || {
+        let bytes = reader.status()["working_set"]["bytes"].as_u64();
+        bytes.is_some_and(|bytes| (shot.size_bytes..shot.size_bytes + MIB).contains(&bytes))
+    });
+}
+
+#[test]
+fn with_full_caches_the_last_machine_is_handed_the_days_work_and_nothing_older() {
+    let spec = counting_spec(&[("soho", 8)]);
+    let studio = Studio::up(&Spec { cache_bytes: 48 * MIB, full_caches: true, ..spec });
+    let (last, shot) = (studio.workstation("soho-8"), Sequence::of_frames(9, 16 * MIB, MIB));
+    save(&studio.workstation("soho-1"), shot);
+    last.sync();
+    wait_for_archive(&last);
+    let (aged, mut others) = (studio.aged_blocks().unwrap(), studio.workstations("soho").unwrap());
+    let node = others.pop().unwrap();
+    let held = || BTreeSet::from_iter(disks::copies(&node).into_iter().map(|copy| copy.id));
+    let (held_before, pulled_before) = (held(), pulled_bytes(&studio));
+    studio.stop(&others).unwrap();
+    play(&last, shot);
+    assert_eq!(pulled_bytes(&studio), pulled_before);
+    assert!(held().difference(&held_before).all(|id| !aged.contains(id)));
 }
 
 #[test]

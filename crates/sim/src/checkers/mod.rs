@@ -1,5 +1,6 @@
 //! One checker for each promise. Each returns what went wrong, in words.
 
+pub mod copying;
 pub mod exclusive_reservations;
 pub mod guard;
 pub mod names;

@@ -2,12 +2,12 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use rushes_cache::{Class, Standing};
+use rushes_cache::{Class, Held, Standing};
 use rushes_format::BlockId;
 
 use super::require;
 
-pub type Disk = BTreeMap<BlockId, Standing>;
+pub type Disk = BTreeMap<BlockId, Held>;
 
 /// Each committed block is in the store, or synced on at least `disk_count` disks.
 pub fn check(
@@ -36,10 +36,10 @@ pub fn check_office_copies(working_set: &[BlockId], disks: &[Disk]) -> Result<()
 }
 
 pub fn check_nothing_protected(disks: &[Disk]) -> Result<(), String> {
-    let stuck = disks.iter().flatten().find(|(_, copy)| copy.protected);
+    let stuck = disks.iter().flatten().find(|(_, copy)| copy.standing.protected);
     stuck.map_or(Ok(()), |(id, _)| Err(format!("block {id:?} is still protected")))
 }
 
 fn count(disks: &[Disk], id: &BlockId, counts: impl Fn(&Standing) -> bool) -> usize {
-    disks.iter().filter(|disk| disk.get(id).is_some_and(&counts)).count()
+    disks.iter().filter(|disk| disk.get(id).is_some_and(|copy| counts(&copy.standing))).count()
 }

@@ -2,7 +2,7 @@
 
 use std::rc::Rc;
 
-use rushes_cache::{Class, Standing};
+use rushes_cache::Class;
 use rushes_format::{BlockId, Holder, MachineId};
 use rushes_office::Slot;
 use rushes_swarm::placement::{Cause, Order, RECEIPT_HOLDERS, Vouchers, class_at};
@@ -14,14 +14,14 @@ use crate::executor::trace;
 const MAX_ATTEMPTS: usize = 10;
 
 fn new_blocks(world: &World) -> Vec<BlockId> {
-    (0..world.between(1..8)).map(|_| BlockId::of(&world.next_number().to_le_bytes())).collect()
+    (0..world.between(1..8)).map(|_| world.new_block()).collect()
 }
 
 pub fn save_store_first(world: &World, at: usize) -> Vec<BlockId> {
     let (author, blocks) =
         (world.machines[at].process().expect("it is running"), new_blocks(world));
     world.store.borrow_mut().extend(&blocks);
-    blocks.iter().for_each(|&id| author.set_copy(id, Some(Class::Read.into()), Cause::Written));
+    blocks.iter().for_each(|&id| author.use_block(id, Class::Read, Cause::Written));
     blocks
 }
 
@@ -89,8 +89,7 @@ async fn deliver(author: &Rc<Process>, id: BlockId) {
     let others = roster.members().iter().map(|member| member.id);
     let sources: Vec<MachineId> = [author.id].into_iter().chain(others).collect();
     let class = class_at(roster.rank(Slot::of(id), author.id).unwrap_or(usize::MAX));
-    let standing = Standing { class, protected: true };
-    author.hold(Order { id, standing, sources: sources.clone() }).await;
+    author.hold(Order::to_protect(id, class, sources.clone(), author.clock())).await;
     let is_placed = author.place(id, RECEIPT_HOLDERS, sources).await;
     if !is_placed && author.has(id) && author.reaches_store() {
         author.world.store.borrow_mut().insert(id);

@@ -1,24 +1,30 @@
 //! One machine: its disk, and the process that runs the shipped announcer and directory over it.
 
-use std::cell::{Cell, RefCell};
+use std::cell::{Cell, RefCell, RefMut};
 use std::collections::BTreeSet;
 use std::rc::Rc;
 use std::sync::Arc;
 
-use rushes_cache::{Class, Standing};
+use rushes_cache::{Class, Held, Stamp, Standing};
 use rushes_format::{BlockId, DiskId, MachineId};
 use rushes_office::{Member, Roster, Slot};
 use rushes_swarm::placement::{
-    Announcer, Cause, Directory, Order, Outcome, UNARCHIVED_COPIES, archivers_before, class_at,
+    Announcer, Cause, Directory, Holdings, Order, Outcome, UNARCHIVED_COPIES, archivers_before,
+    class_at,
 };
 
 use super::World;
-use crate::Bug;
+use super::caches::{self, BLOCK_BYTES};
+use crate::checkers::copying;
 use crate::checkers::two_losses::Disk;
 use crate::executor::{Life, trace};
+use crate::{Bug, Promise};
+
+const MAX_LEAVING_ROUNDS: usize = 60;
 
 pub struct Machine {
-    weight: u32,
+    pub weight: u32,
+    clock_error_s: u32,
     /// A replacement enrols under a new id.
     id: Cell<Option<MachineId>>,
     pub disk: RefCell<Disk>,
@@ -41,9 +47,13 @@ pub struct Process {
 }
 
 impl Machine {
-    pub fn new(weight: u32) -> Self {
+    pub fn new(weight: u32, clock_error_s: u32) -> Self {
         let (id, disk, is_full, is_slow, is_cut, process) = Default::default();
-        Self { weight, id, disk, is_full, is_slow, is_cut, process }
+        Self { weight, clock_error_s, id, disk, is_full, is_slow, is_cut, process }
+    }
+
+    pub fn clock(&self, world: &World) -> Stamp {
+        Stamp(world.clock().0 + self.clock_error_s)
     }
 
     pub fn process(&self) -> Option<Rc<Process>> {
@@ -87,7 +97,7 @@ pub fn start(world: &Rc<World>, at: usize) {
             lent: RefCell::default(),
             is_leaving: Cell::new(false),
             announcer: RefCell::new(Announcer::new(id, alone.clone())),
-            directory: RefCell::new(Directory::new(id, alone.clone(), world.now())),
+            directory: RefCell::new(Directory::new(id, alone.clone(), None, world.now())),
             roster: RefCell::new(alone),
         });
         world.spawn(&process.life, process.clone().follow_gossip(world.rosters.borrow().len() - 1));
@@ -106,15 +116,19 @@ pub fn change_speed(world: &Rc<World>, at: usize) {
 
 /// A power cut: whatever was not synced may be gone.
 pub fn crash(world: &Rc<World>, at: usize) {
+    stop(world, at, 0.5);
+}
+
+fn stop(world: &Rc<World>, at: usize, written_share: f64) {
     let Some(process) = world.machines[at].process.take() else { return };
-    trace!(world, "{:?} crashes", process.id);
+    trace!(world, "{:?} stops", process.id);
     process.life.end();
     let is_synced =
-        |standing: &Standing| standing.protected && world.bug != Some(Bug::VouchBeforeSync);
+        |copy: &Held| copy.standing.protected && world.bug != Some(Bug::VouchBeforeSync);
     world.machines[at]
         .disk
         .borrow_mut()
-        .retain(|_, standing| is_synced(standing) || world.chance(0.5));
+        .retain(|_, copy| is_synced(copy) || world.chance(written_share));
     suspect(world, at);
 }
 
@@ -128,10 +142,11 @@ pub async fn shut_down(process: Rc<Process>) {
     for id in ids.into_iter().filter(|&id| process.protects(id)) {
         process.place(id, UNARCHIVED_COPIES, vec![process.id]).await;
     }
+    process.stay_while_needed().await;
     if !process.machine().is_cut.get() {
         world.change_members(|members| members.retain(|member| member.id != process.id));
     }
-    crash(&world, at);
+    stop(&world, at, 1.0);
 }
 
 pub fn destroy(world: &Rc<World>, at: usize) {
@@ -161,7 +176,7 @@ pub fn damage(world: &World, at: usize) {
 pub fn evict_spares(world: &World, at: usize) {
     let Some(process) = world.machines[at].process() else { return };
     let disk = world.machines[at].disk.borrow().clone();
-    for (id, _) in disk.into_iter().filter(|(_, standing)| *standing == Class::Read.into()) {
+    for (id, _) in disk.into_iter().filter(|(_, copy)| copy.standing == Class::Read.into()) {
         process.set_copy(id, None, Cause::Routine);
     }
 }
@@ -209,11 +224,27 @@ impl Process {
         self.world.store_is_up.get() && !self.machine().is_cut.get()
     }
 
-    pub fn set_copy(&self, id: BlockId, standing: Option<Standing>, cause: Cause) {
-        trace!(self.world, "{:?} has {id:?} as {standing:?}", self.id);
+    pub fn clock(&self) -> Stamp {
+        self.machine().clock(&self.world)
+    }
+
+    /// A program reads or writes the block.
+    pub fn use_block(&self, id: BlockId, class: Class, cause: Cause) {
+        let standing = self.standing(id).unwrap_or(class.into());
+        if caches::make_room(self, id, class, None) {
+            self.set_copy(
+                id,
+                Some(Held { standing, length: BLOCK_BYTES, used: self.clock() }),
+                cause,
+            );
+        }
+    }
+
+    pub fn set_copy(&self, id: BlockId, copy: Option<Held>, cause: Cause) {
+        trace!(self.world, "{:?} has {id:?} as {copy:?}", self.id);
         let mut disk = self.machine().disk.borrow_mut();
         disk.remove(&id);
-        disk.extend(standing.map(|standing| (id, standing)));
+        disk.extend(copy.map(|copy| (id, copy)));
         self.announcer.borrow_mut().handle_change(id, cause);
     }
 
@@ -236,16 +267,21 @@ impl Process {
         let (roster, mut holder_count) = (self.roster(), 0);
         for (rank, member) in roster.ranked(Slot::of(id)).enumerate() {
             if member.id != self.id && holder_count < count {
-                let standing = Standing { class: class_at(rank), protected: true };
-                let order = Order { id, standing, sources: sources.clone() };
+                let order = Order::to_protect(id, class_at(rank), sources.clone(), self.clock());
                 holder_count += usize::from(self.order(member.id, order).await == Outcome::Held);
             }
         }
         holder_count == count
     }
 
-    pub async fn hold(&self, Order { id, standing, sources }: Order) -> Outcome {
+    pub async fn hold(&self, order: Order) -> Outcome {
+        let is_use = self.world.bug == Some(Bug::CopiesAreUses);
+        let used = if is_use { self.clock() } else { order.used_by(self.clock()) };
+        let Order { id, standing, sources, .. } = order;
         if self.is_leaving.get() {
+            return Outcome::Leaving;
+        }
+        if standing == Class::Read.into() && !self.has(id) {
             return Outcome::Declined;
         }
         let mut is_at_hand = self.has(id);
@@ -262,11 +298,45 @@ impl Process {
         {
             return Outcome::Declined;
         }
-        let new = Standing { protected: standing.protected || self.protects(id), ..standing };
-        if old != Some(new) {
-            self.set_copy(id, Some(new), if old.is_some() { Cause::Routine } else { Cause::Read });
+        let copied = Some(used).filter(|_| !standing.protected);
+        // Whether there is room to protect a block is left to `is_full`, which a calm ends.
+        if !caches::make_room(self, id, standing.class, copied) && !standing.protected {
+            return Outcome::Declined;
+        }
+        let standing = Standing { protected: standing.protected || self.protects(id), ..standing };
+        let old = self.copy(id);
+        let used = old.map_or(used, |old| used.max(old.used));
+        let new = Some(Held { standing, length: BLOCK_BYTES, used });
+        if old != new {
+            self.world.check(Promise::Progress, copying::check_copy(id, &self.world.aged.borrow()));
+            self.world.copy_count.update(|count| count + usize::from(old.is_none()));
+            self.world.last_upkeep.set(self.world.now());
+            self.set_copy(id, new, if old.is_some() { Cause::Routine } else { Cause::Read });
         }
         Outcome::Held
+    }
+
+    async fn stay_while_needed(&self) {
+        for _ in 0..MAX_LEAVING_ROUNDS {
+            let (mut is_needed, keepers) = (false, self.announcer.borrow().keepers());
+            for keeper in keepers.into_iter().chain([self.id]) {
+                if let Some(keeper) = self.reach(keeper).await {
+                    keeper.directory().handle_leaving(self.id, self.world.now());
+                    keeper.send_orders();
+                    is_needed |= keeper.directory().is_rescuing(self.world.now());
+                }
+            }
+            if !is_needed {
+                return;
+            }
+            self.world.pause_ms(250..251).await;
+        }
+    }
+
+    fn directory(&self) -> RefMut<'_, Directory> {
+        let mut directory = self.directory.borrow_mut();
+        directory.set_clock(self.clock());
+        directory
     }
 
     async fn travel(&self) -> bool {
@@ -274,11 +344,15 @@ impl Process {
         !self.world.chance(self.world.message_loss.get())
     }
 
-    fn machine(&self) -> &Machine {
+    pub fn machine(&self) -> &Machine {
         &self.world.machines[self.at]
     }
 
     fn standing(&self, id: BlockId) -> Option<Standing> {
+        self.copy(id).map(|copy| copy.standing)
+    }
+
+    fn copy(&self, id: BlockId) -> Option<Held> {
         self.machine().disk.borrow().get(&id).copied()
     }
 
@@ -293,7 +367,7 @@ impl Process {
             {
                 heard_count = count;
                 self.announcer.borrow_mut().handle_roster(roster.clone(), self.world.now());
-                self.directory.borrow_mut().handle_roster(roster.clone(), self.world.now());
+                self.directory().handle_roster(roster.clone(), self.world.now());
                 self.roster.replace(roster);
             }
         }
@@ -302,46 +376,47 @@ impl Process {
     async fn run_rules(self: Rc<Self>) {
         let world = &self.world;
         loop {
-            let held = |ids| {
-                self.machine()
-                    .disk
-                    .borrow()
-                    .range(ids)
-                    .map(|(id, standing)| (*id, *standing))
-                    .collect()
+            let holdings = Holdings {
+                held_in: |ids, limit| {
+                    let disk = self.machine().disk.borrow();
+                    disk.range(ids).take(limit).map(|(id, copy)| (*id, *copy)).collect()
+                },
+                room_bytes: caches::capacity(self.machine()) as u64 * u64::from(BLOCK_BYTES),
+                clock: self.clock(),
             };
-            for (keeper, news) in self.announcer.borrow_mut().poll_announcements(held) {
+            for (keeper, news) in self.announcer.borrow_mut().poll_announcements(holdings) {
                 let me = self.clone();
                 world.spawn(&self.life, async move {
                     let reached = me.reach(keeper.id).await;
-                    let told = reached.map(|it| {
-                        it.directory.borrow_mut().handle_announcement(me.id, &news, me.world.now())
-                    });
+                    let told = reached
+                        .map(|it| it.directory().handle_announcement(me.id, &news, me.world.now()));
                     let is_acknowledged = me.travel().await && told == Some(true);
                     me.announcer
                         .borrow_mut()
                         .handle_outcome(keeper.id, (!is_acknowledged).then_some(news));
                 });
             }
-            for id in self.directory.borrow_mut().poll_short() {
-                self.announcer.borrow_mut().handle_change(id, Cause::Loss);
-            }
-            while let Some((holder, order)) = self.directory.borrow_mut().poll_order(world.now()) {
-                if world.bug == Some(Bug::NoRepair) {
-                    continue;
-                }
-                let me = self.clone();
-                let is_dropped = world.bug == Some(Bug::NoWorkingSet) && !order.standing.protected;
-                world.count("orders from keepers");
-                world.spawn(&self.life, async move {
-                    let outcome = match is_dropped {
-                        true => Outcome::Declined,
-                        false => me.order(holder.id, order.clone()).await,
-                    };
-                    me.directory.borrow_mut().handle_outcome(holder.id, &order, outcome);
-                });
-            }
+            self.send_orders();
             world.pause_ms(20..120).await;
+        }
+    }
+
+    fn send_orders(self: &Rc<Self>) {
+        let world = &self.world;
+        while let Some((holder, order)) = self.directory().poll_order(world.now()) {
+            if world.bug == Some(Bug::NoRepair) {
+                continue;
+            }
+            let me = self.clone();
+            let is_dropped = world.bug == Some(Bug::NoWorkingSet) && !order.standing.protected;
+            world.count("orders from keepers");
+            world.spawn(&self.life, async move {
+                let outcome = match is_dropped {
+                    true => Outcome::Declined,
+                    false => me.order(holder.id, order.clone()).await,
+                };
+                me.directory().handle_outcome(holder.id, &order, outcome, me.world.now());
+            });
         }
     }
 
@@ -372,7 +447,7 @@ impl Process {
                 if lets_go && self.world.bug != Some(Bug::NeverLetGo) {
                     self.set_copy(
                         id,
-                        self.standing(id).map(|standing| standing.class.into()),
+                        self.copy(id).map(|it| Held { standing: it.standing.class.into(), ..it }),
                         Cause::Routine,
                     );
                 }

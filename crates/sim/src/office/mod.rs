@@ -5,6 +5,8 @@
 //! out, so the holders alone must keep each save.
 
 mod author;
+mod caches;
+mod day;
 mod faults;
 mod machine;
 mod other_office;
@@ -14,7 +16,9 @@ use std::collections::BTreeSet;
 use std::ops::Deref;
 use std::rc::Rc;
 use std::sync::Arc;
+use std::time::Duration;
 
+use rushes_cache::Stamp;
 use rushes_format::BlockId;
 use rushes_office::{Member, Roster};
 
@@ -26,6 +30,7 @@ use crate::{Bug, Promise, Report, Trial};
 /// Longer than finding a machine dead, retelling its successor, and a few retries.
 const MENDING_MS: u64 = 15_000;
 const HOUR_MS: u64 = 3_600_000;
+const CLOCK_ERRORS_S: [u32; 5] = [0, 0, 1, 3_600, 400 * 86_400];
 
 pub struct World {
     executor: Executor,
@@ -34,6 +39,8 @@ pub struct World {
     /// Every roster so far. Each machine takes them in order, at its own pace.
     rosters: RefCell<Vec<Arc<Roster>>>,
     store: RefCell<BTreeSet<BlockId>>,
+    /// The blocks that the caches were full of at first.
+    aged: RefCell<BTreeSet<BlockId>>,
     store_is_up: Cell<bool>,
     hub_is_up: Cell<bool>,
     /// The blocks of each version, and of each side of a conflict.
@@ -44,6 +51,11 @@ pub struct World {
     is_ambushing: Cell<bool>,
     message_loss: Cell<f64>,
     last_number: Cell<u64>,
+    /// The time of day as the story began, and the hours that have been skipped since.
+    calendar: Cell<Duration>,
+    /// How many copies orders have made, and when an order last changed any.
+    copy_count: Cell<usize>,
+    last_upkeep: Cell<Duration>,
     life: Life,
 }
 
@@ -58,6 +70,14 @@ impl Deref for World {
 impl World {
     fn next_number(&self) -> u64 {
         self.last_number.replace(self.last_number.get() + 1) + 1
+    }
+
+    fn clock(&self) -> Stamp {
+        Stamp::at(self.calendar.get() + self.now())
+    }
+
+    fn new_block(&self) -> BlockId {
+        BlockId::of(&self.next_number().to_le_bytes())
     }
 
     fn roster(&self) -> Arc<Roster> {
@@ -106,10 +126,14 @@ pub fn run(trial: Trial) -> Report {
     let world = Rc::new(World {
         bug: trial.bug,
         machines: (0..executor.between(6..12))
-            .map(|number| Machine::new(u32::from(number > 0) * executor.between(1..4) as u32))
+            .map(|number| {
+                let weight = u32::from(number > 0) * executor.between(1..4) as u32;
+                Machine::new(weight, *executor.pick(&CLOCK_ERRORS_S))
+            })
             .collect(),
         rosters: RefCell::new(vec![Arc::new(Roster::new(Vec::new()))]),
         store: RefCell::default(),
+        aged: RefCell::default(),
         store_is_up: Cell::new(true),
         hub_is_up: Cell::new(true),
         committed: RefCell::default(),
@@ -117,6 +141,9 @@ pub fn run(trial: Trial) -> Report {
         is_ambushing: Cell::new(false),
         message_loss: Cell::new(0.0),
         last_number: Cell::new(0),
+        calendar: Cell::new(Duration::from_secs(1_800_000_000)),
+        copy_count: Cell::default(),
+        last_upkeep: Cell::default(),
         life: Life::default(),
         executor,
     });
@@ -128,6 +155,7 @@ pub fn run(trial: Trial) -> Report {
 
 async fn story(world: Rc<World>) {
     let everyone = 0..world.machines.len();
+    caches::fill(&world);
     everyone.clone().for_each(|at| machine::start(&world, at));
     for _ in 0..world.between(2..5) {
         faults::storm(&world).await;
@@ -166,5 +194,11 @@ async fn story(world: Rc<World>) {
         victims.into_iter().for_each(|at| machine::destroy(&world, at));
         world.pause_ms(0..5_000).await;
         victims.into_iter().for_each(|at| machine::start(&world, at));
+    }
+
+    // One in several, because it costs as much as all the rest.
+    if world.chance(0.25) {
+        world.store_is_up.set(true);
+        day::run(&world).await;
     }
 }

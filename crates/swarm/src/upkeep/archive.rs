@@ -284,12 +284,11 @@ impl Swarm {
                 roster.keeper(Slot::of(id)).is_none_or(|keeper| keeper.id == self.id())
             };
             for id in ids.into_iter().filter(is_mine) {
-                let copies = self.0.upkeep.directory.lock().copies(id);
                 // An unarchived block is listed too while a reader waits for it. Its holders send it.
-                if copies.iter().any(|(_, standing)| standing.protected) {
+                if self.direct(false, move |directory, _| directory.is_protected(id)).await {
                     continue;
                 }
-                let sources: Vec<_> = copies.into_iter().map(|(machine, _)| machine).collect();
+                let sources = self.0.upkeep.holders(id);
                 if let Some(block) = self.copy_over_lan(id, &sources, WANTED).await
                     && let Err(error) = self.upload(&block, watch::channel(WANTED).1, None).await
                 {

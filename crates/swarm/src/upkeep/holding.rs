@@ -4,26 +4,28 @@ use std::collections::{BTreeSet, HashMap};
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
+use futures::future::join_all;
 use futures::stream::FuturesUnordered;
 use futures::{StreamExt, stream};
 use parking_lot::Mutex;
-use rushes_cache::{Cache, Standing};
+use rushes_cache::{Cache, Class, Stamp, Standing};
 use rushes_format::{BlockId, MachineId, VerifiedBlock};
 use rushes_office::{RANKED_COUNT, Slot};
 use rushes_wire::Due;
 use tokio::sync::Semaphore;
-use tokio::time::Instant;
+use tokio::time::{Instant, timeout};
 
 use super::placement::{Order, Outcome, RECEIPT_HOLDERS, UNARCHIVED_COPIES, class_at};
 use super::{Request, Response};
 use crate::Swarm;
-use crate::shelf::Reader;
 
 /// Syncs overlap well, so protected copies get more turns than background ones.
 const PROTECTED_COPIES_AT_ONCE: usize = 16;
 const BACKGROUND_COPIES_AT_ONCE: usize = 8;
 const HANDED_OVER_AT_ONCE: usize = 32;
 const HAND_OVER_RETRY_DELAY: Duration = Duration::from_millis(250);
+/// A keeper that does not answer a leaving machine has most likely just left, and has a successor by then.
+const KEEPER_PATIENCE: Duration = Duration::from_secs(1);
 
 pub(super) struct Holding {
     /// Blocks of saves in progress, served from memory while their holders copy them.
@@ -69,10 +71,11 @@ impl Swarm {
         Loan(holding, block.id())
     }
 
+    /// It does not count as a use.
     pub(super) async fn own_copy(&self, id: BlockId) -> Option<VerifiedBlock> {
-        match self.0.upkeep.holding.lent(id) {
-            Some(block) => Some(block),
-            None => self.0.shelf.get(id, Reader::Peer).await.ok().flatten(),
+        match self.0.upkeep.holding.lent(id).or_else(|| self.0.shelf.in_memory(id)) {
+            None if self.cache().contains(id) => self.0.shelf.peek(id).await,
+            found => found,
         }
     }
 
@@ -92,12 +95,16 @@ impl Swarm {
 
     pub(super) async fn hold(
         &self,
-        Order { id, standing, sources }: Order,
+        order: Order,
         due: Due,
         staged_since: Option<Instant>,
     ) -> Outcome {
-        let upkeep = &self.0.upkeep;
-        if upkeep.is_leaving.load(Relaxed) || self.is_disk_stuck() {
+        let (upkeep, used) = (&self.0.upkeep, order.used_by(Stamp::now()));
+        let Order { id, standing, sources, length, .. } = order;
+        if upkeep.is_leaving.load(Relaxed) {
+            return Outcome::Leaving;
+        }
+        if self.is_disk_stuck() {
             return Outcome::Declined;
         }
         // An order that only changes a protected copy's class brings no new bytes.
@@ -108,13 +115,17 @@ impl Swarm {
             self.cache().standing(id).is_some_and(|own| own.protected >= standing.protected);
         // A name in memory is no copy: its file may be gone.
         let regrade = move |cache: &Cache| {
-            cache.confirm(id).is_some() && cache.regrade(id, standing.class, Default::default())
+            cache.confirm(id).is_some() && cache.regrade(id, standing.class, used)
         };
         if is_enough && self.on_disk(regrade).await == Some(true) {
             return Outcome::Held;
         }
 
-        if standing.protected && self.on_disk(Cache::has_room_to_protect).await != Some(true) {
+        let has_room = move |cache: &Cache| match standing {
+            Standing { protected: true, .. } => cache.has_room_to_protect(),
+            Standing { class, .. } => class == Class::Kept && cache.has_room_for_copy(length, used),
+        };
+        if self.on_disk(has_room).await != Some(true) {
             return Outcome::Declined;
         }
 
@@ -131,7 +142,7 @@ impl Swarm {
         }
         let kept = self.on_disk(move |cache| match standing {
             Standing { protected: true, class } => cache.protect(&block, class),
-            Standing { protected: false, class } => cache.put(&block, class),
+            Standing { protected: false, .. } => cache.put_copy(&block, used),
         });
         match kept.await {
             Some(Ok(())) => Outcome::Held,
@@ -182,9 +193,8 @@ impl Swarm {
             // One machine first, and the rest from it, so that this machine's port sends it once.
             let at_once = if holders.is_empty() { 1 } else { count - holders.len() };
             for (rank, machine) in candidates.by_ref().take(at_once - ordered.len()) {
-                let standing = Standing { class: class_at(rank), protected: true };
                 let sources = holders.first().copied().into_iter().chain([self.id()]).collect();
-                let order = Order { id, standing, sources };
+                let order = Order::to_protect(id, class_at(rank), sources, Stamp::now());
                 ordered.push(async move {
                     (machine, self.order(machine, order, Due::Save, staged_since).await)
                 });
@@ -202,6 +212,27 @@ impl Swarm {
         let roster = self.0.office.roster();
         let others = roster.members().iter().filter(|member| member.id != roster.host(self.id()));
         others.filter(|member| roster.is_holder(member.id) && member.weight > 0).count()
+    }
+
+    /// Tells its keepers that this machine is leaving. Returns once none of them is copying a block of
+    /// the working set that no machine which stays has.
+    pub(super) async fn stay_while_needed(&self) {
+        let mut needed_at = Instant::now();
+        loop {
+            let keepers = self.0.upkeep.announcer.lock().keepers();
+            let is_needed = |keeper| async move {
+                let reply =
+                    timeout(KEEPER_PATIENCE, self.ask(keeper, Request::Leaving)).await.ok()??;
+                Some(matches!(reply.head, Response::Early))
+            };
+            let answers = join_all(keepers.into_iter().chain([self.id()]).map(is_needed)).await;
+            if answers.contains(&Some(true)) {
+                needed_at = Instant::now();
+            } else if !answers.contains(&None) || needed_at.elapsed() >= KEEPER_PATIENCE {
+                return;
+            }
+            tokio::time::sleep(HAND_OVER_RETRY_DELAY).await;
+        }
     }
 
     /// Takes blocks out of `left` as they become safe without this machine.

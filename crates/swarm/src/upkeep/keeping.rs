@@ -3,14 +3,15 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use rushes_cache::{Change, Class, Standing};
+use rushes_cache::{Change, Class, Stamp, Standing};
 use rushes_format::{BlockId, MachineId};
 use rushes_office::Member;
 use rushes_wire::{Due, Message};
 use tokio::sync::oneshot;
+use tokio::task::spawn_blocking;
 use tokio::time::{Instant, sleep, sleep_until};
 
-use super::placement::{Announcement, Cause, Order, Outcome};
+use super::placement::{Announcement, Cause, Directory, Entry, Holdings, Order, Outcome};
 use super::{Request, Response, Upkeep};
 use crate::Swarm;
 
@@ -29,6 +30,11 @@ const EARLY_RETRY_DELAY: Duration = Duration::from_millis(100);
 /// Mends a directory that went wrong because two machines saw roster changes in different orders.
 const REFRESH_INTERVAL: Duration = Duration::from_secs(30 * 60);
 
+/// Blocks age out of the working set even if nothing happens.
+const AGEING_INTERVAL: Duration = Duration::from_secs(60);
+/// Work on more blocks than this is kept off the threads that serve reads.
+const MAX_BLOCKS_IN_PASSING: usize = 512;
+
 impl Upkeep {
     pub(super) fn announce(&self, id: BlockId, cause: Cause) {
         self.announcer.lock().handle_change(id, cause);
@@ -37,12 +43,12 @@ impl Upkeep {
 
     fn handle_change(&self, id: BlockId, change: Change) {
         let cause = match change {
-            Change::Added(Standing { class: Class::Read, protected: false }) => {
+            Change::Added(Standing { class: Class::Read, protected: false }) | Change::Used => {
                 self.merely_read.lock().push(id);
                 return self.has_read.notify_one();
             }
             Change::Added(_) => Cause::Read,
-            Change::Regraded(_) | Change::Used | Change::Evicted => Cause::Routine,
+            Change::Regraded(_) | Change::Evicted => Cause::Routine,
             Change::Damaged => Cause::Loss,
         };
         self.announce(id, cause);
@@ -79,21 +85,77 @@ impl Swarm {
         }
     }
 
+    /// Acts on the directory, and sends the orders that follow. `is_long` if it may concern many blocks.
+    pub(super) async fn direct<T: Send + 'static>(
+        &self,
+        is_long: bool,
+        act: impl FnOnce(&mut Directory, Duration) -> T + Send + 'static,
+    ) -> T {
+        let (swarm, mut directory) =
+            (self.clone(), self.0.upkeep.directory.clone().lock_owned().await);
+        let work = move || {
+            let (upkeep, timeout) = (&swarm.0.upkeep, directory.next_timeout());
+            directory.set_clock(Stamp::now());
+            let answer = act(&mut directory, upkeep.started.elapsed());
+            swarm.send_orders(&mut directory);
+            if directory.next_timeout() != timeout {
+                upkeep.has_new_timeout.notify_one();
+            }
+            answer
+        };
+        if !is_long {
+            return work();
+        }
+        match spawn_blocking(work).await.map_err(|error| error.try_into_panic()) {
+            Ok(answer) => answer,
+            Err(Ok(panic)) => std::panic::resume_unwind(panic),
+            Err(Err(_shutting_down)) => std::future::pending().await,
+        }
+    }
+
+    fn send_orders(&self, directory: &mut Directory) {
+        let upkeep = &self.0.upkeep;
+        while let Some((holder, order)) = directory.poll_order(upkeep.started.elapsed()) {
+            self.spawn(self.clone().deliver_order(holder, order));
+        }
+        // Dropping a sender is what tells its waiter.
+        upkeep.warming.lock().retain(|id, _| directory.is_working_on(*id));
+        let census = directory.census();
+        *upkeep.census.lock() = census;
+        metrics::gauge!("rushes_swarm_blocks_in_repair").set(census.repairs_waiting as f64);
+    }
+
     /// Returns whether it was taken. If not, it must be made again.
-    pub(super) fn take_announcement(&self, from: MachineId, announcement: &Announcement) -> bool {
-        let (upkeep, now) = (&self.0.upkeep, self.0.upkeep.started.elapsed());
-        let is_taken = upkeep.directory.lock().handle_announcement(from, announcement, now);
-        upkeep.has_work.notify_one();
-        is_taken
+    pub(super) async fn take_announcement(&self, from: MachineId, news: Announcement) -> bool {
+        let is_long = news.copies.len() > MAX_BLOCKS_IN_PASSING || !news.listings.is_empty();
+        self.direct(is_long, move |it, now| it.handle_announcement(from, &news, now)).await
     }
 
     /// Returns when a block in this machine's directory has as many copies as it is going to get.
     pub(super) async fn fill(&self, id: BlockId) {
-        let (upkeep, (done, finished)) = (&self.0.upkeep, oneshot::channel());
-        upkeep.directory.lock().handle_warming(id, upkeep.started.elapsed());
-        upkeep.warming.lock().entry(id).or_default().push(done);
-        upkeep.has_work.notify_one();
+        let (swarm, (done, finished)) = (self.clone(), oneshot::channel());
+        let generation = self.0.office.roster().member(self.id()).map_or(0, |me| me.generation);
+        let warm = move |directory: &mut Directory, now| {
+            // The announcer would say the same, but too late.
+            let own = Entry { id, held: swarm.cache().held(id), cause: Cause::Written };
+            let news = Announcement {
+                generation,
+                keeper_generation: generation,
+                clock: Stamp::now(),
+                room_bytes: swarm.room_bytes(),
+                listings: Vec::new(),
+                copies: vec![own],
+            };
+            directory.handle_announcement(swarm.id(), &news, now);
+            directory.handle_warming(id, now);
+            swarm.0.upkeep.warming.lock().entry(id).or_default().push(done);
+        };
+        self.direct(false, warm).await;
         let _ = finished.await;
+    }
+
+    fn room_bytes(&self) -> u64 {
+        self.cache().capacity_bytes().saturating_sub(self.cache().usage().pinned_bytes)
     }
 
     async fn run_announcer(self) {
@@ -110,13 +172,12 @@ impl Swarm {
                     upkeep.announcer.lock().handle_refresh();
                 }
             }
-            let due = upkeep.announcer.lock().poll_announcements(|ids| {
-                self.cache()
-                    .held_in(ids, usize::MAX)
-                    .into_iter()
-                    .map(|(id, held)| (id, held.standing))
-                    .collect()
-            });
+            let holdings = Holdings {
+                held_in: |ids, limit| self.cache().held_in(ids, limit),
+                room_bytes: self.room_bytes(),
+                clock: Stamp::now(),
+            };
+            let due = upkeep.announcer.lock().poll_announcements(holdings);
             for (keeper, announcement) in due {
                 self.spawn(self.clone().deliver_announcement(keeper, announcement));
             }
@@ -142,26 +203,20 @@ impl Swarm {
     async fn run_directory(self) {
         let (upkeep, mut rosters) = (&self.0.upkeep, self.0.office.watch());
         rosters.mark_changed();
+        let mut wake_at = Instant::now();
         loop {
-            let next_timeout = upkeep.directory.lock().next_timeout();
-            tokio::select! {
-                () = upkeep.has_work.notified() => {}
-                Ok(()) = rosters.changed() => {
-                    let roster = rosters.borrow_and_update().clone();
-                    upkeep.directory.lock().handle_roster(roster, upkeep.started.elapsed());
-                }
-                () = sleep_until(upkeep.started + next_timeout.unwrap_or_default()), if next_timeout.is_some() => {}
-            }
-            let mut directory = upkeep.directory.lock();
-            while let Some((holder, order)) = directory.poll_order(upkeep.started.elapsed()) {
-                self.spawn(self.clone().deliver_order(holder, order));
-            }
-            let short = directory.poll_short();
-            // Dropping a sender is what tells its waiter.
-            upkeep.warming.lock().retain(|id, _| directory.is_working_on(*id));
-            metrics::gauge!("rushes_swarm_blocks_in_repair").set(directory.job_count() as f64);
-            drop(directory);
-            short.into_iter().for_each(|id| upkeep.announce(id, Cause::Loss));
+            let roster = tokio::select! {
+                () = upkeep.has_new_timeout.notified() => None,
+                Ok(()) = rosters.changed() => Some(rosters.borrow_and_update().clone()),
+                () = sleep_until(wake_at) => None,
+            };
+            let is_busy = upkeep.census.lock().repairs_waiting > MAX_BLOCKS_IN_PASSING as u64;
+            let is_long = is_busy || roster.is_some();
+            let step = move |directory: &mut Directory, now| {
+                roster.into_iter().for_each(|roster| directory.handle_roster(roster, now));
+                directory.next_timeout().unwrap_or(Duration::MAX).min(now + AGEING_INTERVAL)
+            };
+            wake_at = upkeep.started + self.direct(is_long, step).await;
         }
     }
 
@@ -175,7 +230,9 @@ impl Swarm {
         };
         let (id, class, took_ms) = (order.id, order.standing.class, began.elapsed().as_millis());
         tracing::debug!(?id, holder = %holder.address, ?class, ?outcome, took_ms, "order");
-        self.0.upkeep.directory.lock().handle_outcome(holder.id, &order, outcome);
-        self.0.upkeep.has_work.notify_one();
+        self.direct(outcome == Outcome::Leaving, move |it, now| {
+            it.handle_outcome(holder.id, &order, outcome, now)
+        })
+        .await;
     }
 }

@@ -45,6 +45,8 @@ pub(crate) enum Request {
     Give(BlockId, Due),
     /// Answered by `Checked`. It has the receipts' epoch, as the asker knows it.
     Check(Vec<BlockId>, u64),
+    /// To a keeper: the sender is shutting down. Answered by `Noted`, or by `Early` if it should wait.
+    Leaving,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -55,7 +57,7 @@ pub(crate) enum Response {
     Outcome(Outcome),
     Block,
     Checked(Checked),
-    /// The announcement names a generation that the keeper has not heard of yet.
+    /// Ask again soon. An announcement may name a generation that the keeper has not heard of yet.
     Early,
 }
 
@@ -106,7 +108,9 @@ impl Swarm {
             Request::Warm { .. } => WARMING_TIMEOUT,
             Request::Hold(..) => ORDER_TIMEOUT,
             Request::Give(..) => TRANSFER_TIMEOUT,
-            Request::Announce(_) | Request::Where(_) | Request::Check(..) => QUESTION_TIMEOUT,
+            Request::Announce(_) | Request::Where(_) | Request::Check(..) | Request::Leaving => {
+                QUESTION_TIMEOUT
+            }
         };
         let mut rosters = self.0.office.watch();
         let member: Member = *rosters.borrow().member(to)?;
@@ -183,7 +187,7 @@ impl Swarm {
             let mut payload = Bytes::new();
             let head = match request {
                 Request::Announce(announcement) => {
-                    match self.take_announcement(from, &announcement) {
+                    match self.take_announcement(from, announcement).await {
                         true => Response::Noted,
                         false => Response::Early,
                     }
@@ -197,6 +201,13 @@ impl Swarm {
                 Request::Hold(order, due, staged_for) => {
                     let since = staged_for.and_then(|time| Instant::now().checked_sub(time));
                     Response::Outcome(self.hold(order, due, since).await)
+                }
+                Request::Leaving => {
+                    self.direct(true, move |it, now| it.handle_leaving(from, now)).await;
+                    match self.direct(false, |it, now| it.is_rescuing(now)).await {
+                        true => Response::Early,
+                        false => Response::Noted,
+                    }
                 }
                 Request::Give(id, _) => match self.own_copy(id).await {
                     Some(block) => {

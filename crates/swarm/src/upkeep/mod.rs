@@ -26,6 +26,7 @@ mod survey;
 mod voucher;
 
 use std::collections::HashMap;
+use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::time::Duration;
@@ -46,9 +47,9 @@ pub(crate) use {archive::MAX_BLOCKS_PER_PASS, messages::Checked};
 use crate::Swarm;
 use crate::lane::Lane;
 use pace::Pace;
-use placement::{Announcer, Directory, OFFICE_COPIES};
+use placement::{Announcer, Census, Directory, Locator};
 
-/// A clean shutdown waits this long for unarchived blocks to reach other machines or the store.
+/// A clean shutdown waits this long for unarchived blocks, and last copies, to reach other machines.
 const MAX_HAND_OVER_TIME: Duration = Duration::from_secs(20);
 
 const DISK_CALLS_AT_ONCE: usize = 64;
@@ -77,10 +78,7 @@ pub struct Settings {
 pub struct Status {
     /// Offered to the store, which may have had some already.
     pub uploaded_bytes_total: u64,
-    /// Blocks with one copy, with two, and with three or more.
-    pub kept_blocks_by_copies: [u64; OFFICE_COPIES],
-    pub repairs_waiting: u64,
-    pub repaired_blocks_total: u64,
+    pub census: Census,
 }
 
 pub(crate) struct Upkeep {
@@ -92,8 +90,11 @@ pub(crate) struct Upkeep {
     /// Not yet given to the announcer: at most one batch.
     merely_read: Mutex<Vec<BlockId>>,
     has_read: Notify,
-    directory: Mutex<Directory>,
-    has_work: Notify,
+    /// Reached through [`Swarm::direct`]. No read waits for it.
+    directory: Arc<tokio::sync::Mutex<Directory>>,
+    locator: Locator,
+    census: Mutex<Census>,
+    has_new_timeout: Notify,
     /// Told when the directory has finished with a block that is being warmed.
     warming: Mutex<HashMap<BlockId, Vec<oneshot::Sender<()>>>>,
     holding: holding::Holding,
@@ -110,6 +111,8 @@ pub(crate) struct Upkeep {
 
 impl Upkeep {
     pub fn new(office: &Office, settings: Settings) -> Self {
+        let limit = settings.background_bytes_per_second;
+        let directory = Directory::new(office.id(), office.roster(), limit, Duration::ZERO);
         Self {
             office: office.clone(),
             lan_first: settings.lan_first,
@@ -118,8 +121,10 @@ impl Upkeep {
             has_news: Notify::new(),
             merely_read: Mutex::default(),
             has_read: Notify::new(),
-            directory: Mutex::new(Directory::new(office.id(), office.roster(), Duration::ZERO)),
-            has_work: Notify::new(),
+            locator: directory.locator(),
+            directory: Arc::new(directory.into()),
+            census: Mutex::default(),
+            has_new_timeout: Notify::new(),
             warming: Mutex::default(),
             holding: holding::Holding::default(),
             archive: archive::Archive::default(),
@@ -136,34 +141,41 @@ impl Upkeep {
 
     /// The machines that have told this keeper that they hold the block.
     pub fn holders(&self, id: BlockId) -> Vec<MachineId> {
-        self.directory.lock().copies(id).into_iter().map(|(machine, _)| machine).collect()
+        let (mut holders, roster) = (self.locator.holders(id), self.office.roster());
+        holders.retain(|&holder| roster.member(holder).is_some());
+        holders
     }
 
-    /// How much a copy that this machine has just fetched is worth keeping.
+    /// Only the keeper's copy of a block counts from its arrival. If a holder's did, a read faster than
+    /// the keeper's orders could make second copies evict the only ones.
     pub fn class_of_read(&self, id: BlockId) -> Class {
-        let rank = self.office.roster().rank(Slot::of(id), self.office.id());
-        rank.map_or(Class::Read, placement::class_at)
+        let (roster, slot) = (self.office.roster(), Slot::of(id));
+        match roster.stand_in(slot).or(roster.keeper(slot)) {
+            Some(keeper) if keeper.id == self.office.id() => Class::Kept,
+            _ => Class::Read,
+        }
     }
 }
 
 impl Swarm {
     pub fn status(&self) -> Status {
         let upkeep = &self.0.upkeep;
-        let directory = upkeep.directory.lock();
         Status {
             uploaded_bytes_total: upkeep.uploaded_bytes.load(Relaxed),
-            kept_blocks_by_copies: directory.census(),
-            repairs_waiting: directory.job_count() as u64,
-            repaired_blocks_total: directory.repair_count(),
+            census: *upkeep.census.lock(),
         }
     }
 
-    /// Hands unarchived blocks over, says goodbye to the office, and stops. Returns how many blocks
+    /// Hands blocks over, says goodbye to the office, and stops. Returns how many unarchived blocks
     /// are left with too few copies. They stay protected on this disk, and go up at the next start.
     pub async fn shut_down(&self) -> usize {
         self.0.upkeep.is_leaving.store(true, Relaxed);
         let mut left = self.cache().protected().into_iter().collect();
-        let _ = timeout(MAX_HAND_OVER_TIME, self.hand_over(&mut left)).await;
+        let handing_over = async {
+            self.hand_over(&mut left).await;
+            self.stay_while_needed().await;
+        };
+        let _ = timeout(MAX_HAND_OVER_TIME, handing_over).await;
         if !left.is_empty() {
             tracing::warn!(
                 blocks = left.len(),

@@ -4,14 +4,14 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt, stream};
-use rushes_cache::Class;
+use rushes_cache::{Class, Stamp};
 use rushes_format::{BlockId, MachineId};
 use rushes_office::{RANKED_COUNT, Slot};
 use rushes_wire::Due;
 use serde::{Deserialize, Serialize};
 
 use super::messages::Questions;
-use super::placement::{self, Announcement, OFFICE_COPIES, UNARCHIVED_COPIES};
+use super::placement::{OFFICE_COPIES, UNARCHIVED_COPIES};
 use super::{Request, Response};
 use crate::{Cause, Swarm};
 
@@ -164,18 +164,7 @@ impl Swarm {
             kept.map_err(|error| WarmError::NoRoom(error.to_string()))?;
         }
         if is_ordered || !is_kept {
-            // The announcer would say the same, but too late for the filling below.
-            let generation = self.0.office.roster().member(self.id()).map_or(0, |me| me.generation);
-            let copies = vec![(id, cache.standing(id), placement::Cause::Routine)];
-            self.take_announcement(
-                self.id(),
-                &Announcement {
-                    generation,
-                    keeper_generation: generation,
-                    whole_slots: Vec::new(),
-                    copies,
-                },
-            );
+            self.on_disk(move |cache| cache.regrade(id, Class::Kept, Stamp::now())).await;
         }
         self.fill(id).await;
         // In a cache with little room the order's other blocks soon evict it, even before it is passed on.

@@ -3,7 +3,7 @@
 //! Paths are absolute. Nothing is escaped: whoever prints for a terminal must do that.
 
 use jiff::Timestamp;
-pub use rushes_hub_api::activity::{Flow, Purpose, Uplink};
+pub use rushes_hub_api::activity::{Flow, Purpose, Uplink, WorkingSet};
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -57,6 +57,9 @@ pub struct Status {
     /// The office's. Unknown while the hub or the store is out of reach.
     #[serde(default)]
     pub uplink: Option<Uplink>,
+    /// The office's. Unknown while the hub is out of reach.
+    #[serde(default)]
+    pub working_set: Option<WorkingSet>,
     /// What the office is pulling in this user's projects, fastest first.
     #[serde(default)]
     pub pulling: Vec<Pull>,

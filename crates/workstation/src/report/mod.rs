@@ -5,6 +5,7 @@ mod reading;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
+use rushes_hub_api::activity::WorkingSet;
 use rushes_hub_api::activity::{Coverage, Job, MAX_JOBS, Purpose, Subject};
 use rushes_hub_api::{REPORT_INTERVAL, Report};
 use rushes_ledger::FileId;
@@ -67,9 +68,11 @@ fn report(parts: &Parts, mut jobs: Vec<Job>) -> Report {
         served_bytes_total: traffic.served.bytes(),
         cache_bytes: cache.usage().bytes,
         cache_capacity_bytes: cache.capacity_bytes(),
-        kept_blocks_by_copies: upkeep.kept_blocks_by_copies,
-        repairs_waiting: upkeep.repairs_waiting,
-        repaired_blocks_total: upkeep.repaired_blocks_total,
+        working_set: (upkeep.census.span)
+            .map(|span| WorkingSet { bytes: upkeep.census.bytes, span_s: span.as_secs() }),
+        kept_blocks_by_copies: upkeep.census.blocks_by_copies,
+        repairs_waiting: upkeep.census.repairs_waiting,
+        repaired_blocks_total: upkeep.census.repair_count,
         queued_saves: queue.queued,
         held_saves: queue.held,
         not_sent_saves,

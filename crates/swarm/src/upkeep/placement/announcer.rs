@@ -8,45 +8,37 @@ use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
 
-use rushes_cache::Standing;
+use rushes_cache::{Class, Held, Stamp, WORKING_SET_AGE};
 use rushes_format::{BlockId, MachineId};
 use rushes_office::{Member, Roster, Slot};
-use serde::{Deserialize, Serialize};
 
-/// An announcement takes no further slot once it has this many entries.
+use super::locator::{self, Print, print};
+use super::news::{Announcement, Cause, Entry, Listing};
+use super::working_set::TODAY;
+
+/// An announcement takes no further slot or page once it has this many entries.
 const FULL_ANNOUNCEMENT: usize = 4096;
+/// The cache is asked for this many copies at a time, since reads wait meanwhile.
+const PAGE_COPIES: usize = 2048;
+/// One poll begins no page after it has listed this many, which takes a few milliseconds.
+const LISTED_PER_POLL: usize = 16 * PAGE_COPIES;
 
 /// For this long after a slot changes hands, its old keeper still answers for losses in it: the
 /// newcomer never heard from a holder that had just died.
 pub(super) const HAND_OVER_TIME: Duration = Duration::from_secs(10);
 
-/// Why a block is announced. When two reasons meet, the later in this list stands.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub enum Cause {
-    /// A listing, a change of standing or an eviction: never a reason to copy an archived block.
-    Routine,
-    /// It was just read, so it is in the working set.
-    Read,
-    /// It was just written or warmed, and colleagues may want it at once.
-    Written,
-    /// A copy was damaged, or the slot's keeper has gone with what it knew.
-    Loss,
-}
-
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Announcement {
-    /// The sender's.
-    pub generation: u64,
-    /// The keeper's, as the sender knows it.
-    pub keeper_generation: u64,
-    /// Slots of which `copies` lists all that the sender has.
-    pub whole_slots: Vec<Slot>,
-    pub copies: Vec<(BlockId, Option<Standing>, Cause)>,
+/// A machine's cache, as it is now.
+pub struct Holdings<F> {
+    /// Lists the copies in a range of ids, in order, up to a limit.
+    pub held_in: F,
+    pub room_bytes: u64,
+    pub clock: Stamp,
 }
 
 #[derive(Default)]
 struct Untold {
-    whole: Option<Cause>,
+    /// The slot is to be listed from here on.
+    rest: Option<(Print, Cause)>,
     blocks: BTreeMap<BlockId, Cause>,
 }
 
@@ -57,7 +49,7 @@ pub struct Announcer {
     roster: Arc<Roster>,
     untold: BTreeMap<Slot, Untold>,
     /// Slots whose keeper is suspected. Its stand-in is told once, and the keeper still hears all.
-    untold_to_stand_ins: BTreeSet<Slot>,
+    untold_to_stand_ins: BTreeMap<Slot, Untold>,
     /// Slots in which this machine has had a copy. An earlier keeper may still count it.
     ever_told: BTreeSet<Slot>,
     /// Keepers that lately lost a slot to a newcomer, and when.
@@ -72,13 +64,18 @@ impl Announcer {
             me,
             roster,
             untold: BTreeMap::new(),
-            untold_to_stand_ins: BTreeSet::new(),
+            untold_to_stand_ins: BTreeMap::new(),
             ever_told: BTreeSet::new(),
             displaced: Vec::new(),
             awaited: BTreeSet::new(),
         };
         announcer.handle_refresh();
         announcer
+    }
+
+    /// Those that may be counting on this machine.
+    pub fn keepers(&self) -> BTreeSet<MachineId> {
+        self.ever_told.iter().filter_map(|&slot| Some(self.roster.keeper(slot)?.id)).collect()
     }
 
     pub fn handle_change(&mut self, id: BlockId, cause: Cause) {
@@ -88,7 +85,7 @@ impl Announcer {
 
     /// Tells everything again.
     pub fn handle_refresh(&mut self) {
-        Slot::all().for_each(|slot| self.retell(slot, Cause::Routine));
+        Slot::all().for_each(|slot| self.retell(slot, 0, Cause::Routine));
     }
 
     pub fn handle_roster(&mut self, roster: Arc<Roster>, now: Duration) {
@@ -98,89 +95,99 @@ impl Announcer {
         }
         self.displaced.retain(|(_, _, since)| now < *since + HAND_OVER_TIME);
         for slot in Slot::all().filter(|&slot| old.keeper(slot) != roster.keeper(slot)) {
-            self.retell(slot, Cause::Routine);
+            self.retell(slot, 0, Cause::Routine);
             let was = old.keeper(slot).filter(|was| was.id != self.me);
             self.displaced.extend(was.map(|was| (slot, *was, now)));
         }
-        let has_new_stand_in = |&slot: &Slot| old.stand_in(slot) != roster.stand_in(slot);
-        self.untold_to_stand_ins.extend(Slot::all().filter(has_new_stand_in));
+        for slot in Slot::all().filter(|&slot| old.stand_in(slot) != roster.stand_in(slot)) {
+            self.untold_to_stand_ins.entry(slot).or_default().rest = Some((0, Cause::Routine));
+        }
         // A newcomer may take a slot from a keeper that is dead already, but not yet found so.
         let gone = self.displaced.extract_if(.., |(_, was, _)| roster.member(was.id) != Some(was));
         for (slot, _, _) in gone.collect::<Vec<_>>() {
-            self.retell(slot, Cause::Loss);
+            self.retell(slot, 0, Cause::Loss);
         }
     }
 
-    /// `held` lists this machine's copies in a range of ids, as they are now.
     pub fn poll_announcements(
         &mut self,
-        held: impl Fn(RangeInclusive<BlockId>) -> Vec<(BlockId, Standing)>,
+        holdings: Holdings<impl Fn(RangeInclusive<BlockId>, usize) -> Vec<(BlockId, Held)>>,
     ) -> Vec<(Member, Announcement)> {
         let generation = self.roster.member(self.me).map_or(0, |me| me.generation);
         let mut outgoing: BTreeMap<MachineId, (Member, Announcement)> = BTreeMap::new();
+        let mut listed_count = 0;
         // Says whether the slot is still untold.
         let mut tell = |keeper: Option<&Member>, slot, untold: &mut Untold| {
             let Some(keeper) = keeper else { return false };
-            let is_full =
-                |(_, so_far): &(Member, Announcement)| so_far.copies.len() >= FULL_ANNOUNCEMENT;
-            if self.awaited.contains(&keeper.id) || outgoing.get(&keeper.id).is_some_and(is_full) {
+            if self.awaited.contains(&keeper.id) {
                 return true;
             }
-            let copies = untold.entries(slot, &held);
-            // Saying of every empty slot that it is would cost a connection to every keeper.
-            if !copies.is_empty() || self.ever_told.contains(&slot) {
+            let (_, news) = outgoing.entry(keeper.id).or_insert((*keeper, Announcement::default()));
+            while news.copies.len() < FULL_ANNOUNCEMENT {
+                if let Some((id, cause)) = untold.blocks.pop_first() {
+                    let held = (holdings.held_in)(id..=id, 1).pop().map(|(_, held)| held);
+                    news.copies.push(Entry { id, held, cause });
+                } else if let Some((from, cause)) = untold.rest
+                    && listed_count < LISTED_PER_POLL
+                {
+                    let (listing, entries) = holdings.page(slot, from, cause);
+                    untold.rest = listing.range.end().checked_add(1).map(|next| (next, cause));
+                    // Saying of every empty slot that it is would cost a connection to every keeper.
+                    if listing.held.is_empty() && !self.ever_told.contains(&slot) {
+                        break;
+                    }
+                    listed_count += listing.held.len();
+                    news.listings.push(listing);
+                    news.copies.extend(entries);
+                } else {
+                    break;
+                }
                 self.ever_told.insert(slot);
-                let empty = Announcement {
-                    generation,
-                    keeper_generation: keeper.generation,
-                    whole_slots: Vec::new(),
-                    copies: Vec::new(),
-                };
-                let (_, announcement) = outgoing.entry(keeper.id).or_insert((*keeper, empty));
-                announcement.whole_slots.extend(untold.whole.map(|_| slot));
-                announcement.copies.extend(copies);
             }
-            false
+            untold.rest.is_some() || !untold.blocks.is_empty()
         };
-        self.untold.retain(|&slot, untold| tell(self.roster.keeper(slot), slot, untold));
-        self.untold_to_stand_ins.retain(|&slot| {
-            let mut listing = Untold { whole: Some(Cause::Routine), ..Untold::default() };
-            tell(self.roster.stand_in(slot), slot, &mut listing)
-        });
-        self.awaited.extend(outgoing.keys());
+        let roster = &self.roster;
+        self.untold_to_stand_ins.retain(|&slot, untold| tell(roster.stand_in(slot), slot, untold));
+        self.untold.retain(|&slot, untold| tell(roster.keeper(slot), slot, untold));
+        outgoing.retain(|_, (_, news)| !news.listings.is_empty() || !news.copies.is_empty());
+        for (keeper, news) in outgoing.values_mut() {
+            (news.generation, news.keeper_generation) = (generation, keeper.generation);
+            (news.clock, news.room_bytes) = (holdings.clock, holdings.room_bytes);
+            self.awaited.insert(keeper.id);
+        }
         outgoing.into_values().collect()
     }
 
     /// `undelivered` is the announcement, if the keeper did not acknowledge it.
     pub fn handle_outcome(&mut self, keeper: MachineId, undelivered: Option<Announcement>) {
         self.awaited.remove(&keeper);
-        if let Some(Announcement { whole_slots, copies, .. }) = undelivered {
-            whole_slots.into_iter().for_each(|slot| self.retell(slot, Cause::Routine));
-            copies.into_iter().for_each(|(id, _, cause)| self.handle_change(id, cause));
+        if let Some(Announcement { listings, copies, .. }) = undelivered {
+            listings.iter().for_each(|it| self.retell(it.slot, *it.range.start(), Cause::Routine));
+            copies.iter().for_each(|entry| self.handle_change(entry.id, entry.cause));
         }
     }
 
-    fn retell(&mut self, slot: Slot, cause: Cause) {
-        let whole = &mut self.untold.entry(slot).or_default().whole;
-        *whole = Some(cause).max(*whole);
+    fn retell(&mut self, slot: Slot, from: Print, cause: Cause) {
+        let rest = self.untold.entry(slot).or_default().rest.get_or_insert((from, cause));
+        *rest = (from.min(rest.0), cause.max(rest.1));
     }
 }
 
-impl Untold {
-    fn entries(
-        &mut self,
-        slot: Slot,
-        held: impl Fn(RangeInclusive<BlockId>) -> Vec<(BlockId, Standing)>,
-    ) -> Vec<(BlockId, Option<Standing>, Cause)> {
-        let mut entries = Vec::new();
-        if let Some(for_all) = self.whole {
-            for (id, standing) in held(slot.ids()) {
-                let cause = self.blocks.remove(&id).map_or(for_all, |own| own.max(for_all));
-                entries.push((id, Some(standing), cause));
-            }
+impl<F: Fn(RangeInclusive<BlockId>, usize) -> Vec<(BlockId, Held)>> Holdings<F> {
+    fn page(&self, slot: Slot, from: Print, cause: Cause) -> (Listing, Vec<Entry>) {
+        let mut copies = (self.held_in)(locator::ids(slot, from..=Print::MAX), PAGE_COPIES);
+        let cut = copies.get(PAGE_COPIES - 1).map(|(id, _)| print(*id));
+        if let Some(last) = cut {
+            copies.retain(|(id, _)| print(*id) < last);
+            copies.extend((self.held_in)(locator::ids(slot, last..=last), usize::MAX));
         }
-        let standing = |id| held(id..=id).pop().map(|(_, standing)| standing);
-        entries.extend(self.blocks.iter().map(|(&id, &cause)| (id, standing(id), cause)));
-        entries
+        let mut held = Vec::from_iter(copies.iter().map(|(id, _)| print(*id)));
+        held.dedup();
+        copies.retain(|(_, Held { standing, used, .. })| {
+            let age = if standing.class == Class::Kept { WORKING_SET_AGE } else { TODAY };
+            standing.protected || self.clock.since(*used) <= age
+        });
+        let entries = copies.into_iter().map(|(id, held)| Entry { id, held: Some(held), cause });
+        (Listing { slot, range: from..=cut.unwrap_or(Print::MAX), held }, entries.collect())
     }
 }

@@ -1,30 +1,30 @@
-//! A keeper's record of who holds the blocks of its slots, and the work of keeping them copied.
+//! A keeper's knowledge of who holds the blocks of its slots, and what starts work on them.
 //!
-//! It lives in memory, but for the list of blocks that are [owed](Directory::owed) copies: holders
-//! tell a new or restarted keeper again. Only a departure or damage
-//! starts a repair. An eviction never does. A join moves no archived block, but it takes up a repair
-//! or a warming that ended short for want of machines.
+//! It lives in memory: holders tell a new or restarted keeper again. Only the working set and
+//! unarchived blocks are copied. A use, a departure or damage starts that at once, and an eviction
+//! never does. Any other shortfall waits, in case the missing copies return with their machines.
 //!
 //! Repair starts when a machine is suspected: its copies stop counting, and a stand-in repairs its
 //! slots. If it answers after all, the work stops. The verdict starts the same repair again, so
 //! nothing depends on a suspicion having been heard.
 
+mod orders;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use rushes_cache::{Class, Standing};
+use rushes_cache::{Held, Stamp};
 use rushes_format::{BlockId, MachineId};
-use rushes_office::{Member, Roster, Slot};
-use serde::{Deserialize, Serialize};
+use rushes_office::{Member, Roster, SLOT_COUNT, Slot};
 
-use super::announcer::{Announcement, Cause, HAND_OVER_TIME};
-use super::plan::{Goal, OFFICE_COPIES, Order, Situation};
-
-const MAX_ORDERS_AT_ONCE: usize = 24;
-
-/// About 1 GB of memory. Blocks beyond it are still found on their slot's holders.
-const MAX_BLOCKS: usize = 8_000_000;
+use super::announcer::HAND_OVER_TIME;
+use super::jobs::Jobs;
+use super::locator::{self, Locator};
+use super::news::{Announcement, Cause, Entry, translate};
+use super::plan::{Goal, OFFICE_COPIES};
+use super::records::{Record, Records};
+use super::working_set::{Means, REPAIR_BYTES_PER_SECOND};
 
 /// How long holders take to hear of a new keeper and tell it what they have.
 const RETELLING_TIME: Duration = Duration::from_millis(600);
@@ -35,48 +35,17 @@ const FILL_DELAY: Duration = Duration::from_secs(1);
 /// An author places its own unarchived blocks. Its keeper steps in only if that has not happened.
 const PLACING_TIME: Duration = Duration::from_secs(3);
 
-const RETRY_DELAY: Duration = Duration::from_secs(2);
-const MAX_RETRY_DELAY: Duration = Duration::from_secs(10);
-/// For archived blocks. An unarchived one is retried until it is safe.
-const MAX_RETRIES: u8 = 2;
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Outcome {
-    Held,
-    /// The machine has no room, or is shutting down.
-    Declined,
-    /// It did not answer, or no source gave it the block.
-    Failed,
-}
-
-#[derive(Default)]
-struct Record {
-    /// Oldest first.
-    copies: Vec<(MachineId, Standing)>,
-    /// A holder has ended its protection, which only the store's word can make it do.
-    is_archived: bool,
-    /// Holders that have announced a protected copy. An order's answer may overtake older news.
-    told_protected: Vec<MachineId>,
-    /// It is owed three copies, by a repair or by warming, and has not had them yet.
-    is_owed: bool,
-}
-
-/// Unarchived blocks first, then those that lost a copy, then fewest copies first.
-type Urgency = (bool, bool, usize);
-
-#[derive(Clone, Copy)]
-enum Stage {
-    Delayed { until: Duration },
-    Ready(Urgency),
-    Ordered,
-}
-
-struct Job {
-    goal: Goal,
-    stage: Stage,
-    passed_over: Vec<MachineId>,
-    has_failed: bool,
-    retries: u8,
+/// A keeper's part of its office's working set.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Census {
+    /// Those with one copy, with two, and with three or more.
+    pub blocks_by_copies: [u64; OFFICE_COPIES],
+    pub bytes: u64,
+    /// It has all that was used within this time. `None` if the machine keeps no slot.
+    pub span: Option<Duration>,
+    pub repairs_waiting: u64,
+    /// How many lost copies have been replaced.
+    pub repair_count: u64,
 }
 
 /// After any `handle_*` call and at [`Self::next_timeout`], call [`Self::poll_order`] until it
@@ -85,78 +54,77 @@ pub struct Directory {
     me: MachineId,
     generation: u64,
     roster: Arc<Roster>,
-    records: BTreeMap<BlockId, Record>,
+    records: Records,
+    jobs: Jobs,
     /// The generation in which each machine announced its copies.
     generations: BTreeMap<MachineId, u64>,
+    /// What each machine last said that its cache can hold.
+    rooms: BTreeMap<MachineId, u64>,
+    means: Means,
+    /// Machines that are shutting down. Their copies can be copied, but no longer count.
+    leaving: BTreeSet<MachineId>,
+    own_slot_count: usize,
     /// Slots that have just been ours, or may be about to be, and when to forget them.
     foreign_slots: BTreeMap<Slot, Duration>,
     /// No foreign slot is forgotten before then.
     next_expiry: Duration,
     /// Until then this machine has only just joined, and may not have heard from every holder.
     informed_at: Duration,
-    jobs: BTreeMap<BlockId, Job>,
-    delayed: BTreeSet<(Duration, BlockId)>,
-    ready: BTreeSet<(Urgency, BlockId)>,
-    ordered_count: usize,
+    /// When this machine last gained a slot, and when any machine last joined.
+    gained_at: Duration,
+    joined_at: Duration,
     repair_count: u64,
-    /// Blocks that newcomers could hold, for [`Self::poll_short`].
-    short: BTreeSet<BlockId>,
-    /// If not, no record is owed.
-    may_owe: bool,
 }
 
 impl Directory {
-    pub fn new(me: MachineId, roster: Arc<Roster>, now: Duration) -> Self {
-        Self {
+    /// Call [`Self::set_clock`] next. `limit` is the operator's, in bytes a second of repair.
+    pub fn new(me: MachineId, roster: Arc<Roster>, limit: Option<u64>, now: Duration) -> Self {
+        let repair_bytes_per_second = REPAIR_BYTES_PER_SECOND.min(limit.unwrap_or(u64::MAX));
+        let mut directory = Self {
             me,
             generation: roster.member(me).map_or(0, |me| me.generation),
             roster,
-            records: BTreeMap::new(),
+            records: Records::new(),
+            jobs: Jobs::default(),
             generations: BTreeMap::new(),
+            rooms: BTreeMap::new(),
+            means: Means { repair_bytes_per_second, ..Means::default() },
+            leaving: BTreeSet::new(),
+            own_slot_count: 0,
             foreign_slots: BTreeMap::new(),
             next_expiry: now,
             informed_at: now + RETELLING_TIME,
-            jobs: BTreeMap::new(),
-            delayed: BTreeSet::new(),
-            ready: BTreeSet::new(),
-            ordered_count: 0,
+            gained_at: now,
+            joined_at: now,
             repair_count: 0,
-            short: BTreeSet::new(),
-            may_owe: false,
+        };
+        directory.track_slots(now);
+        directory
+    }
+
+    /// It follows this directory, and can be asked without it.
+    pub fn locator(&self) -> Locator {
+        self.records.locator.clone()
+    }
+
+    pub fn is_protected(&self, id: BlockId) -> bool {
+        self.records.get(id).is_some_and(Record::is_protected)
+    }
+
+    pub fn census(&self) -> Census {
+        let Records { blocks_by_copies, bytes, clock, .. } = self.records;
+        Census {
+            blocks_by_copies,
+            bytes,
+            span: (self.own_slot_count > 0).then(|| self.records.working_set.span(clock)),
+            repairs_waiting: self.jobs.count() as u64,
+            repair_count: self.repair_count,
         }
     }
 
-    /// The machines in the roster that hold `id`, oldest copy first.
-    pub fn copies(&self, id: BlockId) -> Vec<(MachineId, Standing)> {
-        let copies = self.records.get(&id).into_iter().flat_map(|record| &record.copies);
-        copies.filter(|(machine, _)| self.roster.member(*machine).is_some()).copied().collect()
-    }
-
-    pub fn is_working_on(&self, id: BlockId) -> bool {
-        self.jobs.contains_key(&id)
-    }
-
-    pub fn job_count(&self) -> usize {
-        self.jobs.len()
-    }
-
-    /// How many lost copies have been replaced.
-    pub fn repair_count(&self) -> u64 {
-        self.repair_count
-    }
-
-    /// How many blocks of this machine's slots have one copy, two, and three or more.
-    pub fn census(&self) -> [u64; OFFICE_COPIES] {
-        let mut counts = [0; OFFICE_COPIES];
-        let mine = Slot::all().filter(|&slot| self.roster.rank(slot, self.me) == Some(0));
-        for (_, record) in mine.flat_map(|slot| self.records.range(slot.ids())) {
-            counts[record.copies.len().clamp(1, OFFICE_COPIES) - 1] += 1;
-        }
-        counts
-    }
-
-    pub fn next_timeout(&self) -> Option<Duration> {
-        self.delayed.first().map(|(until, _)| *until)
+    /// The time of day gives blocks their ages. Everything else goes by `now`, which never jumps.
+    pub fn set_clock(&mut self, clock: Stamp) {
+        self.records.clock = clock;
     }
 
     /// Returns whether it was taken. Generations come only from the roster, so one that is ahead of
@@ -174,43 +142,18 @@ impl Directory {
         self.drop_expired_slots(now);
         match self.generations.get(&from) {
             Some(&known) if known > news.generation => return true,
-            Some(&known) if known < news.generation => self.forget(&[from], RETELLING_TIME, now),
+            Some(&known) if known < news.generation => self.forget(&[from], now + RETELLING_TIME),
             _ => {}
         }
         self.generations.insert(from, news.generation);
-        let listed: BTreeSet<BlockId> = news.copies.iter().map(|copy| copy.0).collect();
-        let whole_slots = BTreeSet::from_iter(&news.whole_slots);
-        let known = whole_slots.into_iter().flat_map(|slot| self.records.range(slot.ids()));
-        for id in known.map(|(id, _)| *id).filter(|id| !listed.contains(id)).collect::<Vec<_>>() {
-            self.set_copy(id, from, None);
+        if self.rooms.insert(from, news.room_bytes) != Some(news.room_bytes) {
+            self.reckon_means();
         }
-        for &(id, standing, cause) in &news.copies {
-            self.note_meaning(id, from, standing, cause);
-            self.set_copy(id, from, standing);
-            if let Some(record) = self.records.get_mut(&id) {
-                record.told_protected.retain(|machine| *machine != from);
-                record
-                    .told_protected
-                    .extend(standing.is_some_and(|it| it.protected).then_some(from));
-            }
-            let slot = Slot::of(id);
-            let is_foreign = self.roster.rank(slot, self.me) != Some(0);
-            if is_foreign {
-                self.foreign_slots.insert(slot, now + HAND_OVER_TIME);
-            }
-            let (goal, delay) = match cause {
-                Cause::Loss if standing.is_none() => (Goal::Repair, Duration::ZERO),
-                Cause::Loss => (Goal::Repair, RETELLING_TIME),
-                _ if self.stands_in(&self.roster, slot) => (Goal::Repair, RETELLING_TIME),
-                // An author that placed round a silent machine leaves a spare where a third should be.
-                _ if self.situation(id).is_unarchived => (Goal::Repair, PLACING_TIME),
-                Cause::Written => (Goal::Fill, self.informed_at.saturating_sub(now)),
-                Cause::Read => (Goal::Fill, FILL_DELAY),
-                // Two machines that put one block's copies in order could each give up a different one.
-                Cause::Routine if is_foreign => continue,
-                Cause::Routine => (Goal::Regrade, FILL_DELAY),
-            };
-            self.schedule(id, goal, now + delay);
+        self.take_listings(from, news, now);
+        for &entry in &news.copies {
+            let (theirs, ours) = (news.clock, self.records.clock);
+            let held = entry.held.map(|it| Held { used: translate(it.used, theirs, ours), ..it });
+            self.take_entry(from, Entry { held, ..entry }, now);
         }
         true
     }
@@ -219,7 +162,8 @@ impl Directory {
         let old = std::mem::replace(&mut self.roster, roster.clone());
         self.begin_generation(roster.member(self.me).map_or(0, |me| me.generation));
         self.drop_expired_slots(now);
-        self.track_slots(&old, now);
+        self.leaving.retain(|&machine| roster.member(machine) == old.member(machine));
+        self.track_slots(now);
 
         let was_told_by =
             |was: &&Member| self.generations.get(&was.id).is_some_and(|&g| g <= was.generation);
@@ -228,10 +172,11 @@ impl Directory {
             .filter(was_told_by)
             .map(|was| was.id)
             .partition(|&id| roster.member(id).is_some());
-        self.forget(&departed, Duration::ZERO, now);
+        self.forget(&departed, now);
         // It is back already, most likely with its disk.
-        self.forget(&restarted, RETELLING_TIME, now);
+        self.forget(&restarted, now + RETELLING_TIME);
         self.track_suspects(&old, now);
+        self.reckon_means();
 
         let newcomers =
             Vec::from_iter(roster.members().iter().filter(|it| old.member(it.id).is_none()));
@@ -239,117 +184,124 @@ impl Directory {
             // What it said of itself before gossip had heard of it could not be checked.
             self.generations.entry(newcomer.id).and_modify(|it| *it = newcomer.generation.min(*it));
         }
-        if !newcomers.is_empty() {
-            self.pass_on_debts();
+        if roster.members().iter().any(|member| old.member(member.id) != Some(member)) {
+            self.joined_at = now;
             if old.members().len() == 1 {
                 self.informed_at = now + RETELLING_TIME;
             }
-            let unarchived = self.records.iter().filter(|(_, record)| record.is_unarchived());
-            for id in unarchived.map(|(id, _)| *id).collect::<Vec<_>>() {
-                self.schedule(id, Goal::Regrade, now + PLACING_TIME);
+            for id in self.records.find(.., |record| record.is_owed || record.is_unarchived()) {
+                self.schedule(id, Goal::Tidy, now + PLACING_TIME);
             }
         }
     }
 
-    /// Brings a block that the office has to three copies.
+    /// Brings a block that the office has just used to the copies that it deserves.
     pub fn handle_warming(&mut self, id: BlockId, now: Duration) {
+        self.settle(now);
         self.schedule(id, Goal::Fill, now);
-        self.note_debt(id);
     }
 
-    /// Blocks to announce as a [`Cause::Loss`], because a newcomer may be their keeper by now.
-    pub fn poll_short(&mut self) -> BTreeSet<BlockId> {
-        std::mem::take(&mut self.short)
-    }
-
-    /// The blocks that are to get more copies when machines join. No holder knows that, so after a
-    /// restart announce each as a [`Cause::Loss`].
-    pub fn owed(&mut self) -> Vec<BlockId> {
-        if !self.may_owe {
-            return Vec::new();
-        }
-        let owed = self.records.iter().filter(|(_, record)| record.is_owed);
-        let owed = Vec::from_iter(owed.map(|(id, _)| *id));
-        self.may_owe = !owed.is_empty();
-        owed
-    }
-
-    fn pass_on_debts(&mut self) {
-        let owed = self.owed();
-        self.short.extend(owed);
-    }
-
-    fn note_debt(&mut self, id: BlockId) {
-        let is_owed = self.situation(id).kept().len() < OFFICE_COPIES;
-        self.records.entry(id).and_modify(|record| record.is_owed = is_owed);
-        self.may_owe |= is_owed;
-    }
-
-    pub fn poll_order(&mut self, now: Duration) -> Option<(Member, Order)> {
-        while let Some(&(_, id)) = self.delayed.first().filter(|(until, _)| *until <= now) {
-            self.make_ready(id);
-        }
-        while self.ordered_count < MAX_ORDERS_AT_ONCE {
-            let &(_, id) = self.ready.first()?;
-            let (job, situation) = (&self.jobs[&id], self.situation(id));
-            let order = situation.next_order(job.goal, &job.passed_over);
-            if let Some((member, order)) =
-                order.and_then(|(to, order)| Some((*self.roster.member(to)?, order)))
-            {
-                self.set_stage(id, Stage::Ordered);
-                self.ordered_count += 1;
-                return Some((member, order));
-            }
-            let is_hindered = situation.is_hindered_by_suspicion();
-            let must_retry =
-                situation.is_short_of_protection() && (is_hindered || !job.passed_over.is_empty());
-            let may_retry = (is_hindered || job.has_failed) && job.retries < MAX_RETRIES;
-            self.set_stage(id, Stage::Ordered);
-            let job = self.jobs.remove(&id).expect("it was ready");
-            if !job.passed_over.is_empty() && !job.has_failed {
-                // The office is full, and no join should start evictions all over it.
-                self.records.entry(id).and_modify(|record| record.is_owed = false);
-            } else if job.goal == Goal::Repair || self.records.get(&id).is_some_and(|it| it.is_owed)
-            {
-                self.note_debt(id);
-            }
-            if must_retry || may_retry {
-                self.schedule(
-                    id,
-                    job.goal,
-                    now + MAX_RETRY_DELAY.min(RETRY_DELAY * (1 + u32::from(job.retries))),
-                );
-                self.jobs.entry(id).and_modify(|next| next.retries = job.retries.saturating_add(1));
+    /// The machine is shutting down, and stays only while [`Self::is_rescuing`].
+    pub fn handle_leaving(&mut self, machine: MachineId, now: Duration) {
+        if self.roster.member(machine).is_some() && self.leaving.insert(machine) {
+            self.reckon_means();
+            for id in self.records.find(.., |record| record.copy_on(machine).is_some()) {
+                self.schedule(id, Goal::Repair, now);
             }
         }
-        None
     }
 
-    pub fn handle_outcome(&mut self, machine: MachineId, order: &Order, outcome: Outcome) {
-        let id = order.id;
-        let Some(job) = self.jobs.get_mut(&id).filter(|job| matches!(job.stage, Stage::Ordered))
-        else {
-            return;
+    fn take_listings(&mut self, from: MachineId, news: &Announcement, now: Duration) {
+        let entered = BTreeSet::from_iter(news.copies.iter().map(|entry| entry.id));
+        let mut listed_to = BTreeMap::new();
+        for listing in news.listings.iter().filter(|listing| !listing.range.is_empty()) {
+            let (slot, range) = (listing.slot, listing.range.clone());
+            // A message that went over the same ground again and again could take hours.
+            if listed_to.get(&slot).is_some_and(|end| end >= range.start()) {
+                continue;
+            }
+            listed_to.insert(slot, *range.end());
+            self.note_slot(slot, now);
+            let is_counted = |record: &Record| record.copy_on(from).is_some();
+            let mut missing = self.records.find(locator::ids(slot, range.clone()), is_counted);
+            missing.retain(|id| !entered.contains(id));
+            for id in missing {
+                self.records.set_copy(id, from, None, None);
+                self.schedule(id, Goal::Tidy, now + FILL_DELAY);
+            }
+            self.records.locator.replace(slot, from, range, &listing.held);
+        }
+    }
+
+    fn take_entry(&mut self, from: MachineId, Entry { id, held, cause }: Entry, now: Duration) {
+        let known = |records: &Records| {
+            records.get(id).map(|it| (it.used, it.copy_on(from).map(|copy| copy.standing))).unzip()
         };
-        self.ordered_count -= 1;
-        let is_still_there =
-            self.roster.member(machine).is_some() && !job.passed_over.contains(&machine);
-        if outcome == Outcome::Held && is_still_there {
-            let is_repair = job.goal == Goal::Repair;
-            self.repair_count +=
-                u64::from(is_repair && self.copies(id).iter().all(|copy| copy.0 != machine));
-            // Its own announcement follows, but the next order must not wait for that.
-            let was_protected =
-                self.copies(id).iter().any(|copy| copy.0 == machine && copy.1.protected);
-            let protected = order.standing.protected || was_protected;
-            self.set_copy(id, machine, Some(Standing { protected, ..order.standing }));
-            let generation = self.roster.member(machine).map_or(0, |member| member.generation);
-            self.generations.entry(machine).or_insert(generation);
-        } else {
-            job.passed_over.push(machine);
-            job.has_failed |= outcome != Outcome::Declined;
+        let (used_before, standing_before) = known(&self.records);
+        // The news may have overtaken the answer to the very order that made the copy.
+        if let Some(job) = self.jobs.ordered(id).filter(|_| held.is_none()) {
+            job.passed_over.push(from);
+            job.has_failed |= cause == Cause::Loss;
         }
-        self.make_ready(id);
+        self.records.set_copy(id, from, held, Some(cause));
+        self.note_slot(Slot::of(id), now);
+        let (used, standing) = known(&self.records);
+        let is_use = used > used_before;
+        if is_use {
+            self.settle(now);
+        }
+        let (goal, delay) = match cause {
+            Cause::Loss if held.is_none() => (Goal::Repair, Duration::ZERO),
+            Cause::Loss => (Goal::Repair, RETELLING_TIME),
+            _ if self.stands_in(&self.roster, Slot::of(id)) => (Goal::Repair, RETELLING_TIME),
+            // An author that placed round a silent machine leaves a spare where a third should be.
+            _ if self.records.get(id).is_some_and(Record::is_unarchived) => {
+                (Goal::Repair, PLACING_TIME)
+            }
+            _ if held.is_none() => return,
+            Cause::Written => (Goal::Fill, self.informed_at.saturating_sub(now)),
+            Cause::Read if is_use => (Goal::Fill, FILL_DELAY),
+            _ if is_use || standing != standing_before => (Goal::Tidy, FILL_DELAY),
+            _ => return,
+        };
+        self.schedule(id, goal, now + delay);
+    }
+
+    /// Moves the edges of the working set, and looks at each block that they pass.
+    fn settle(&mut self, now: Duration) {
+        for id in self.records.settle(self.means, self.own_slot_count as f64 / SLOT_COUNT as f64) {
+            self.schedule(id, Goal::Tidy, now);
+        }
+    }
+
+    /// A machine that has said nothing is taken to be like those that have, for its weight.
+    fn reckon_means(&mut self) {
+        let mut holders = Vec::from_iter(self.staying_holders());
+        if holders.iter().filter(|it| !it.is_slow).count() >= OFFICE_COPIES {
+            holders.retain(|it| !it.is_slow);
+        }
+        let told = || holders.iter().filter_map(|it| Some((*self.rooms.get(&it.id)?, it.weight)));
+        let told_bytes = told().map(|it| it.0).fold(0, u64::saturating_add);
+        // If none has, they are all empty.
+        let unit =
+            told_bytes.checked_div(told().map(|it| u64::from(it.1)).sum()).unwrap_or(u64::MAX);
+        let room = |it: &&Member| {
+            self.rooms.get(&it.id).copied().unwrap_or(unit.saturating_mul(it.weight.into()))
+        };
+        let mut rooms = Vec::from_iter(holders.iter().map(room));
+        rooms.sort_unstable();
+        let without =
+            |largest| rooms.iter().rev().skip(largest).copied().fold(0, u64::saturating_add);
+        self.means = Means {
+            machine_count: rooms.len(),
+            caches_bytes: std::array::from_fn(without),
+            ..self.means
+        };
+    }
+
+    fn staying_holders(&self) -> impl Iterator<Item = &Member> {
+        let members = self.roster.members().iter();
+        members.filter(|it| self.roster.keeps_for_others(it.id) && !self.leaving.contains(&it.id))
     }
 
     /// A keeper that was given up for dead has missed news, and holders retell only what they
@@ -357,9 +309,14 @@ impl Directory {
     fn begin_generation(&mut self, generation: u64) {
         if generation > self.generation {
             self.generation = generation;
-            self.pass_on_debts();
-            self.records.clear();
+            Slot::all().for_each(|slot| self.forget_slot(slot));
             self.generations.clear();
+        }
+    }
+
+    fn note_slot(&mut self, slot: Slot, now: Duration) {
+        if !self.records.is_own(slot) {
+            self.foreign_slots.insert(slot, now + HAND_OVER_TIME);
         }
     }
 
@@ -369,21 +326,32 @@ impl Directory {
             return;
         }
         let expired = self.foreign_slots.extract_if(.., |_, forget_at| *forget_at <= now);
-        for (slot, _) in expired {
-            self.records.extract_if(slot.ids(), |_, _| true).for_each(drop);
-        }
+        Vec::from_iter(expired).into_iter().for_each(|(slot, _)| self.forget_slot(slot));
         self.next_expiry = self.foreign_slots.values().copied().min().unwrap_or(now);
     }
 
-    fn track_slots(&mut self, old: &Roster, now: Duration) {
-        let is_mine =
-            |roster: &Roster, slot| roster.keeper(slot).is_some_and(|keeper| keeper.id == self.me);
+    fn forget_slot(&mut self, slot: Slot) {
+        self.records.find(slot.ids(), |_| true).into_iter().for_each(|id| self.cancel(id));
+        self.records.forget_slot(slot);
+    }
+
+    fn track_slots(&mut self, now: Duration) {
+        self.own_slot_count = 0;
         for slot in Slot::all() {
-            match (is_mine(old, slot), is_mine(&self.roster, slot)) {
-                (true, false) => self.foreign_slots.insert(slot, now + HAND_OVER_TIME),
-                (false, true) => self.foreign_slots.remove(&slot),
-                _ => None,
-            };
+            let is_own = self.roster.keeper(slot).is_some_and(|keeper| keeper.id == self.me);
+            self.own_slot_count += usize::from(is_own);
+            if is_own == self.records.is_own(slot) {
+                continue;
+            }
+            self.records.set_own(slot, is_own);
+            self.note_slot(slot, now);
+            if is_own {
+                self.foreign_slots.remove(&slot);
+                self.gained_at = now;
+                for id in self.records.find(slot.ids(), |_| true) {
+                    self.schedule(id, Goal::Tidy, now + FILL_DELAY);
+                }
+            }
         }
     }
 
@@ -398,145 +366,39 @@ impl Directory {
         if changed.is_empty() {
             return;
         }
-        let mut due = Vec::new();
+        let is_affected = |it: &Record| it.copies.iter().any(|it| changed.contains(&it.machine));
         for slot in Slot::all() {
-            let is_keeper = roster.rank(slot, self.me) == Some(0);
-            let records = self.records.range(slot.ids());
-            match (self.stands_in(old, slot), self.stands_in(&roster, slot)) {
-                (false, true) => due.extend(records.map(|(id, _)| (*id, RETELLING_TIME))),
+            let (due, at) = match (self.stands_in(old, slot), self.stands_in(&roster, slot)) {
+                (false, true) => (self.records.find(slot.ids(), |_| true), now + RETELLING_TIME),
                 (true, false) if roster.keeper(slot) == old.keeper(slot) => {
-                    self.records.extract_if(slot.ids(), |_, _| true).for_each(drop)
+                    self.forget_slot(slot);
+                    continue;
                 }
-                _ if is_keeper => {
-                    let is_affected = |&(machine, standing): &(MachineId, Standing)| {
-                        changed.contains(&machine) && standing != Class::Read.into()
-                    };
-                    let affected = records.filter(|(_, it)| it.copies.iter().any(is_affected));
-                    due.extend(affected.map(|(id, _)| (*id, Duration::ZERO)));
-                }
-                _ => {}
-            }
+                _ if self.records.is_own(slot) => (self.records.find(slot.ids(), is_affected), now),
+                _ => continue,
+            };
+            due.into_iter().for_each(|id| self.schedule(id, Goal::Repair, at));
         }
-        due.into_iter().for_each(|(id, delay)| self.schedule(id, Goal::Repair, now + delay));
     }
 
     /// Drops these machines' copies, and repairs each block that lost one the office counted on.
-    fn forget(&mut self, machines: &[MachineId], delay: Duration, now: Duration) {
+    fn forget(&mut self, machines: &[MachineId], repair_at: Duration) {
         if machines.is_empty() {
             return;
         }
         self.generations.retain(|machine, _| !machines.contains(machine));
-        let mut harmed = Vec::new();
-        self.records.retain(|id, record| {
-            let lost = record.copies.extract_if(.., |(machine, _)| machines.contains(machine));
-            if lost.filter(|(_, standing)| *standing != Class::Read.into()).count() > 0 {
-                harmed.push(*id);
-            }
-            !record.copies.is_empty()
-        });
-        harmed.into_iter().for_each(|id| self.schedule(id, Goal::Repair, now + delay));
-    }
-
-    /// What a change to a machine's copy says beyond the copy itself.
-    fn note_meaning(
-        &mut self,
-        id: BlockId,
-        machine: MachineId,
-        new: Option<Standing>,
-        cause: Cause,
-    ) {
-        // A protected copy that was damaged and then fetched again was not let go.
-        if let Some(record) = self.records.get_mut(&id).filter(|_| cause == Cause::Routine) {
-            let was_protected =
-                record.copies.iter().any(|copy| copy.0 == machine && copy.1.protected)
-                    && record.told_protected.contains(&machine);
-            record.is_archived |= was_protected && new.is_some_and(|new| !new.protected);
-        }
-        // The news may have overtaken the answer to the very order that made the copy.
-        if let Some(job) = self.jobs.get_mut(&id).filter(|_| new.is_none())
-            && matches!(job.stage, Stage::Ordered)
-        {
-            job.passed_over.push(machine);
-            job.has_failed |= cause == Cause::Loss;
-        }
-    }
-
-    fn set_copy(&mut self, id: BlockId, machine: MachineId, standing: Option<Standing>) {
-        if !self.records.contains_key(&id)
-            && (standing.is_none() || self.records.len() >= MAX_BLOCKS)
-        {
-            return;
-        }
-        let record = self.records.entry(id).or_default();
-        match (record.copies.iter_mut().find(|copy| copy.0 == machine), standing) {
-            (Some((_, old)), Some(new)) => *old = new,
-            (None, Some(new)) => record.copies.push((machine, new)),
-            (_, None) => record.copies.retain(|copy| copy.0 != machine),
-        }
-        if record.copies.is_empty() {
-            self.records.remove(&id);
-        }
-    }
-
-    fn schedule(&mut self, id: BlockId, goal: Goal, at: Duration) {
-        // The slot may pass to a newcomer, or this machine stop, before the repair has ended.
-        if goal == Goal::Repair {
-            self.note_debt(id);
-        }
-        if let Some(job) = self.jobs.get_mut(&id) {
-            // The more far-reaching goal sets the time, since its delay is what guards its copying.
-            let is_raised = goal > job.goal;
-            let is_as_high = goal >= job.goal;
-            job.goal = job.goal.max(goal);
-            match job.stage {
-                Stage::Delayed { until } if is_raised || is_as_high && at < until => {}
-                Stage::Ready(_) if is_raised => {}
-                _ => return,
-            }
-        } else if self.situation(id).next_order(goal, &[]).is_some() || goal == Goal::Repair {
-            let passed_over = Vec::new();
-            let job =
-                Job { goal, stage: Stage::Ordered, passed_over, has_failed: false, retries: 0 };
-            self.jobs.insert(id, job);
-        } else {
-            return;
-        }
-        self.set_stage(id, Stage::Delayed { until: at });
-    }
-
-    fn make_ready(&mut self, id: BlockId) {
-        let situation = self.situation(id);
-        let is_archived = !situation.is_unarchived;
-        let count = if is_archived { situation.copies.len() } else { situation.protected_count() };
-        self.set_stage(id, Stage::Ready((is_archived, self.jobs[&id].goal != Goal::Repair, count)));
-    }
-
-    /// Keeps `delayed` and `ready` in step with the job.
-    fn set_stage(&mut self, id: BlockId, stage: Stage) {
-        let job = self.jobs.get_mut(&id).expect("only jobs have stages");
-        match std::mem::replace(&mut job.stage, stage) {
-            Stage::Delayed { until } => self.delayed.remove(&(until, id)),
-            Stage::Ready(urgency) => self.ready.remove(&(urgency, id)),
-            Stage::Ordered => false,
+        self.rooms.retain(|machine, _| !machines.contains(machine));
+        self.records.locator.forget_machines(machines);
+        let lost = |record: &Record| {
+            let holders = record.copies.iter().map(|copy| copy.machine);
+            Vec::from_iter(holders.filter(|holder| machines.contains(holder)))
         };
-        match stage {
-            Stage::Delayed { until } => self.delayed.insert((until, id)),
-            Stage::Ready(urgency) => self.ready.insert((urgency, id)),
-            Stage::Ordered => false,
-        };
-    }
-
-    fn situation(&self, id: BlockId) -> Situation<'_> {
-        let is_unarchived = self.records.get(&id).is_some_and(Record::is_unarchived);
-        let mut copies = self.copies(id);
-        copies.retain(|(machine, _)| !self.roster.suspects().contains(machine));
-        Situation { id, copies, is_unarchived, roster: &self.roster }
-    }
-}
-
-impl Record {
-    fn is_unarchived(&self) -> bool {
-        !self.is_archived && self.copies.iter().any(|(_, standing)| standing.protected)
+        for id in self.records.find(.., |record| !lost(record).is_empty()) {
+            for machine in self.records.get(id).map(lost).unwrap_or_default() {
+                self.records.set_copy(id, machine, None, None);
+            }
+            self.schedule(id, Goal::Repair, repair_at);
+        }
     }
 }
 

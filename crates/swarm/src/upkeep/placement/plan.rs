@@ -1,12 +1,14 @@
 //! The next step that brings one block's copies to what the office wants.
 
-use std::cmp::Reverse;
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use rushes_cache::{Class, Standing};
 use rushes_format::{BlockId, MachineId};
-use rushes_office::{Roster, Slot};
-use serde::{Deserialize, Serialize};
+use rushes_office::{RANKED_COUNT, Roster, Slot};
+
+use super::locator::{Locator, print};
+use super::records::{Copy, Record};
 
 /// Losing all three of an archived block's copies costs only one more pull.
 pub const OFFICE_COPIES: usize = 3;
@@ -15,122 +17,174 @@ pub const OFFICE_COPIES: usize = 3;
 pub const UNARCHIVED_COPIES: usize = 4;
 
 const MAX_SOURCES: usize = 4;
+/// For the last copy of a block, which may go to any machine.
+const MAX_MACHINES_TRIED: usize = 2 * RANKED_COUNT;
+/// A holder is told that others have used a block once its own copy seems this much older.
+const MAX_AGE_ERROR: Duration = Duration::from_secs(3 * 60 * 60);
 
-/// The class of the office's first, second and third copy of a block, and of any further one.
-pub fn class_at(place: usize) -> Class {
-    if place < OFFICE_COPIES { Class::Kept } else { Class::Read }
+/// The class of a new block's copy on the machine of this rank.
+pub fn class_at(rank: usize) -> Class {
+    if rank < OFFICE_COPIES { Class::Kept } else { Class::Read }
 }
 
-/// Tells a machine to hold a block, copying it over the LAN if it has none.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Order {
-    pub id: BlockId,
-    /// An order sets the class, and may protect. Only the store's word ever ends protection.
-    pub standing: Standing,
-    /// In the order to try them.
-    pub sources: Vec<MachineId>,
-}
-
-/// How far a keeper may go for an archived block. Each allows all that the one before does.
+/// Why a block is looked at. When two reasons meet, the later in this list stands.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Goal {
-    /// Put the classes of its copies in order, moving no data.
-    Regrade,
-    /// Give copies to the slot's holders.
+    /// Nothing was used or lost, so a copy that is missing may be on a machine that will return.
+    Tidy,
+    /// It has been used, and goes to its slot's holders. For any other goal a copy that
+    /// somebody merely read will do, since it is there already.
     Fill,
-    /// As `Fill`, but a copy that somebody merely read will do, since it is there already.
     Repair,
 }
 
-/// One block's copies on machines that are in the roster, and not suspected.
+/// One block, and the machines that could hold it.
 pub(super) struct Situation<'a> {
     pub id: BlockId,
-    pub copies: Vec<(MachineId, Standing)>,
-    pub is_unarchived: bool,
+    pub record: &'a Record,
+    pub copies_wanted: usize,
+    /// Two machines that thinned one block's copies could each give up a different one.
+    pub is_keeper: bool,
     pub roster: &'a Roster,
+    pub leaving: &'a BTreeSet<MachineId>,
+    pub locator: &'a Locator,
 }
 
 impl Situation<'_> {
+    pub fn needs_work(&self) -> bool {
+        self.is_short() || self.regrading(&[]).is_some()
+    }
+
+    pub fn is_short(&self) -> bool {
+        self.is_short_of_protection() || self.kept().count() < self.copies_wanted
+    }
+
     pub fn is_short_of_protection(&self) -> bool {
-        self.is_unarchived && self.protected_count() < UNARCHIVED_COPIES
+        self.record.is_unarchived() && self.protected_count() < UNARCHIVED_COPIES
     }
 
     /// Whether a copy that is due might be made once a suspect has been cleared.
     pub fn is_hindered_by_suspicion(&self) -> bool {
-        let mut ranked = self.roster.ranked(Slot::of(self.id));
-        (self.is_short_of_protection() || self.kept().len() < OFFICE_COPIES)
-            && ranked.any(|member| self.roster.suspects().contains(&member.id))
+        self.is_short() && self.ranked().any(|machine| self.roster.suspects().contains(&machine))
     }
 
     /// On different computers.
     pub fn protected_count(&self) -> usize {
-        let protected = self.copies.iter().filter(|(_, standing)| standing.protected);
-        let hosts = protected.map(|(machine, _)| self.roster.host(*machine));
+        let protected = self.copies().filter(|copy| copy.standing.protected);
+        let hosts = protected.map(|copy| self.roster.host(copy.machine));
         BTreeSet::from_iter(hosts.filter(|host| self.roster.is_holder(*host))).len()
     }
 
-    /// The copies that the office counts on, the one to give up last first.
-    pub fn kept(&self) -> Vec<(MachineId, Standing)> {
-        let mut kept = self.copies.clone();
-        kept.retain(|&(machine, standing)| {
-            standing.class > Class::Read && self.roster.keeps_for_others(machine)
-        });
-        let rank = |machine| self.roster.rank(Slot::of(self.id), machine).unwrap_or(usize::MAX);
-        kept.sort_by_key(|&(machine, standing)| (Reverse(standing.class), rank(machine), machine));
-        kept
+    /// The copies that the office counts on.
+    pub fn kept(&self) -> impl Iterator<Item = &Copy> {
+        self.copies().filter(|copy| {
+            copy.standing.class == Class::Kept && self.roster.keeps_for_others(copy.machine)
+        })
     }
 
-    /// Machines in `passed_over` were full or silent, and are not asked again.
-    pub fn next_order(&self, goal: Goal, passed_over: &[MachineId]) -> Option<(MachineId, Order)> {
-        if self.copies.is_empty() {
-            return None;
+    /// Who is to hold the block, how, and whom to get it from. Machines in `passed_over` were full or
+    /// silent, and are not asked again.
+    pub fn next_step(
+        &self,
+        goal: Goal,
+        passed_over: &[MachineId],
+    ) -> Option<(MachineId, Standing, Vec<MachineId>)> {
+        let adding = || {
+            let mut sources = Some(self.sources()).filter(|it| !it.is_empty())?;
+            let keeping = || Some((self.keeping(goal, &sources, passed_over)?, Class::Kept.into()));
+            let (machine, standing) = self.protecting(passed_over).or_else(keeping)?;
+            sources.retain(|source| *source != machine);
+            sources.truncate(MAX_SOURCES);
+            Some((machine, standing, sources))
+        };
+        let regrading = || self.regrading(passed_over).map(|it| (it.0, it.1.into(), Vec::new()));
+        self.is_short().then(adding).flatten().or_else(regrading)
+    }
+
+    fn protecting(&self, passed_over: &[MachineId]) -> Option<(MachineId, Standing)> {
+        let standing = |machine| self.record.copy_on(machine).map(|copy| copy.standing);
+        let candidates = self.ranked().filter(|&machine| {
+            self.is_willing(machine, passed_over)
+                && !standing(machine).is_some_and(|it| it.protected)
+        });
+        // A copy that cannot be counted is better than none.
+        let machine = candidates.min_by_key(|it| !self.roster.is_holder(*it));
+        let machine = machine.filter(|_| self.is_short_of_protection())?;
+        let class = standing(machine).map_or(class_at(self.kept().count()), |it| it.class);
+        Some((machine, Standing { class, protected: true }))
+    }
+
+    fn keeping(
+        &self,
+        goal: Goal,
+        sources: &[MachineId],
+        passed_over: &[MachineId],
+    ) -> Option<MachineId> {
+        let kept_count = Some(self.kept().count()).filter(|count| *count < self.copies_wanted)?;
+        let is_candidate = |&machine: &MachineId| {
+            self.is_willing(machine, passed_over)
+                && self.roster.keeps_for_others(machine)
+                && self.kept().all(|copy| copy.machine != machine)
+        };
+        // With the keeper silent, a reader soon finds only a copy that is on a ranked machine.
+        let is_ranked = |machine| self.rank(machine) < RANKED_COUNT;
+        let may_stray = self.kept().filter(|it| is_ranked(it.machine)).count() + 1 >= OFFICE_COPIES;
+        let readers = self.in_turn(sources).copied().filter(|_| goal != Goal::Fill);
+        let readers = readers.filter(|&it| may_stray || is_ranked(it)).filter(is_candidate);
+        // When most of an office shuts down at once, none of a slot's own machines may be staying.
+        let may_go_anywhere = kept_count == 0 && passed_over.len() < MAX_MACHINES_TRIED;
+        let anyone = self.in_turn(self.roster.members()).take_while(|_| may_go_anywhere);
+        readers
+            .min_by_key(|&reader| self.rank(reader))
+            .or_else(|| self.ranked().chain(anyone.map(|member| member.id)).find(is_candidate))
+    }
+
+    /// A change that moves no data.
+    fn regrading(&self, passed_over: &[MachineId]) -> Option<(MachineId, Class)> {
+        let mut kept = self.kept().filter(|copy| !passed_over.contains(&copy.machine));
+        if !self.is_keeper {
+            None
+        } else if self.kept().count() > self.copies_wanted {
+            kept.max_by_key(|copy| self.rank(copy.machine)).map(|it| (it.machine, Class::Read))
+        } else {
+            kept.find(|it| {
+                !it.standing.protected && self.record.used.since(it.used) > MAX_AGE_ERROR
+            })
+            .map(|it| (it.machine, Class::Kept))
         }
-        let kept = self.kept();
-        let next_class = class_at(kept.len());
-        let standing_of =
-            |machine| self.copies.iter().find(|copy| copy.0 == machine).map(|copy| copy.1);
-        let is_willing = |machine: &MachineId| {
-            !passed_over.contains(machine) && !self.roster.suspects().contains(machine)
-        };
-        let ranked =
-            self.roster.ranked(Slot::of(self.id)).map(|member| member.id).filter(is_willing);
+    }
 
-        let protect = || {
-            let is_unprotected =
-                |&machine: &MachineId| !standing_of(machine).is_some_and(|s| s.protected);
-            // A copy that cannot be counted is better than none.
-            let machine =
-                ranked.clone().filter(is_unprotected).min_by_key(|it| !self.roster.is_holder(*it));
-            let machine = machine.filter(|_| self.is_short_of_protection())?;
-            let class = standing_of(machine).map_or(next_class, |standing| standing.class);
-            Some((machine, Standing { class, protected: true }))
-        };
-        let copy = || {
-            // With the keeper silent, a reader soon finds only a copy that is on a ranked machine.
-            let is_ranked = |machine| self.roster.rank(Slot::of(self.id), machine).is_some();
-            let may_stray =
-                kept.iter().filter(|copy| is_ranked(copy.0)).count() + 1 >= OFFICE_COPIES;
-            let readers = self.copies.iter().map(|copy| copy.0).filter(|_| goal == Goal::Repair);
-            let readers = readers.filter(|&machine| may_stray || is_ranked(machine));
-            let readers = readers
-                .filter(|machine| is_willing(machine) && self.roster.keeps_for_others(*machine));
-            let is_new = |machine: &MachineId| kept.iter().all(|copy| copy.0 != *machine);
-            let machine = readers.chain(ranked.clone()).find(is_new)?;
-            (goal > Goal::Regrade && kept.len() < OFFICE_COPIES)
-                .then_some((machine, next_class.into()))
-        };
-        let regrade = || {
-            let due = kept.iter().enumerate().map(|(place, copy)| (copy, class_at(place)));
-            let mut wrong =
-                due.filter(|(copy, class)| copy.1.class != *class && is_willing(&copy.0));
-            wrong.next().map(|(copy, class)| (copy.0, class.into()))
-        };
+    /// The newest copy first, so that copies pass along a chain and no machine sends them all.
+    fn sources(&self) -> Vec<MachineId> {
+        let mut spares = self.locator.holders(self.id);
+        spares.retain(|&machine| self.record.copy_on(machine).is_none());
+        let counted = self.record.copies.iter().rev().map(|copy| copy.machine);
+        counted.chain(self.in_turn(&spares).copied()).filter(|it| self.answers(*it)).collect()
+    }
 
-        let (machine, standing) = protect().or_else(copy).or_else(regrade)?;
-        // The newest copy first, so that copies pass along a chain and no machine sends them all.
-        let others = self.copies.iter().rev().map(|copy| copy.0).filter(|&other| other != machine);
-        let may_copy = standing.protected || goal > Goal::Regrade;
-        let sources = others.take(if may_copy { MAX_SOURCES } else { 0 }).collect();
-        Some((machine, Order { id: self.id, standing, sources }))
+    /// All of `list`, from a place that differs from block to block.
+    fn in_turn<'a, T>(&self, list: &'a [T]) -> impl Iterator<Item = &'a T> {
+        let (before, after) = list.split_at(print(self.id) as usize % list.len().max(1));
+        after.iter().chain(before)
+    }
+
+    fn copies(&self) -> impl Iterator<Item = &Copy> {
+        self.record.copies.iter().filter(|copy| self.is_willing(copy.machine, &[]))
+    }
+
+    fn answers(&self, machine: MachineId) -> bool {
+        self.roster.member(machine).is_some() && !self.roster.suspects().contains(&machine)
+    }
+
+    fn is_willing(&self, machine: MachineId, passed_over: &[MachineId]) -> bool {
+        self.answers(machine) && !self.leaving.contains(&machine) && !passed_over.contains(&machine)
+    }
+
+    fn ranked(&self) -> impl Iterator<Item = MachineId> {
+        self.roster.ranked(Slot::of(self.id)).map(|member| member.id)
+    }
+
+    fn rank(&self, machine: MachineId) -> usize {
+        self.roster.rank(Slot::of(self.id), machine).unwrap_or(RANKED_COUNT)
     }
 }

@@ -1,12 +1,20 @@
 //! An office of announcers and directories, with instant messages and copies.
 
+mod ages;
+
+use rushes_cache::{Class, Standing};
 use rushes_format::DiskId;
 
 use super::*;
-use crate::upkeep::placement::Announcer;
+use crate::upkeep::placement::news::Listing;
+use crate::upkeep::placement::{Announcer, Holdings, Order, Outcome};
+
+const BLOCK_BYTES: u32 = 1 << 20;
+const CACHE_BLOCKS: u32 = 1000;
+const BEGINNING: Stamp = Stamp(1_800_000_000);
 
 struct Machine {
-    held: BTreeMap<BlockId, Standing>,
+    held: BTreeMap<BlockId, Held>,
     announcer: Announcer,
     directory: Directory,
     is_full: bool,
@@ -19,6 +27,7 @@ struct Office {
     machines: BTreeMap<MachineId, Machine>,
     now: Duration,
     copied: Vec<BlockId>,
+    announced_bytes: usize,
 }
 
 const PROTECTED: Standing = Standing { class: Class::Read, protected: true };
@@ -35,7 +44,7 @@ impl Office {
         office
     }
 
-    fn start(&mut self, number: u64, weight: u32, held: BTreeMap<BlockId, Standing>) {
+    fn start(&mut self, number: u64, weight: u32, held: BTreeMap<BlockId, Held>) {
         let (id, generation) = (MachineId(number), self.now.as_millis() as u64);
         let address = ([127, 0, 0, 1], 1).into();
         let me = Member {
@@ -48,7 +57,7 @@ impl Office {
             switch: None,
         };
         let alone = Arc::new(Roster::new(vec![me]));
-        let directory = Directory::new(id, alone.clone(), self.now);
+        let directory = Directory::new(id, alone.clone(), None, self.now);
         let machine =
             Machine { held, announcer: Announcer::new(id, alone), directory, is_full: false };
         self.machines.insert(id, machine);
@@ -57,7 +66,7 @@ impl Office {
         self.publish_roster();
     }
 
-    fn lose(&mut self, number: u64) -> BTreeMap<BlockId, Standing> {
+    fn lose(&mut self, number: u64) -> BTreeMap<BlockId, Held> {
         self.members.retain(|member| member.id.0 != number);
         let lost = self.machines.remove(&MachineId(number)).unwrap();
         self.publish_roster();
@@ -73,10 +82,18 @@ impl Office {
         }
     }
 
+    fn clock(&self) -> Stamp {
+        Stamp::at(BEGINNING.unix_time() + self.now)
+    }
+
     fn set(&mut self, number: u64, id: BlockId, standing: Option<Standing>, cause: Cause) {
+        self.set_held(number, id, standing.map(|standing| held(standing, self.clock())), cause);
+    }
+
+    fn set_held(&mut self, number: u64, id: BlockId, held: Option<Held>, cause: Cause) {
         let machine = self.machines.get_mut(&MachineId(number)).unwrap();
         machine.held.remove(&id);
-        machine.held.extend(standing.map(|standing| (id, standing)));
+        machine.held.extend(held.map(|held| (id, held)));
         machine.announcer.handle_change(id, cause);
     }
 
@@ -100,8 +117,9 @@ impl Office {
             }
             self.copied.push(order.id);
         }
-        let protected = order.standing.protected || old.is_some_and(|old| old.protected);
-        self.set(to.0, order.id, Some(Standing { protected, ..order.standing }), Cause::Routine);
+        let protected = order.standing.protected || old.is_some_and(|old| old.standing.protected);
+        let new = held(Standing { protected, ..order.standing }, order.used_by(self.clock()));
+        self.set_held(to.0, order.id, Some(new), old.map_or(Cause::Read, |_| Cause::Routine));
         Outcome::Held
     }
 
@@ -115,43 +133,46 @@ impl Office {
     fn run_for_steps(&mut self, count: usize) {
         for _ in 0..count {
             self.now += Duration::from_millis(100);
-            let now = self.now;
+            let (now, clock) = (self.now, self.clock());
             for id in self.machines.keys().copied().collect::<Vec<_>>() {
                 let Machine { held, announcer, .. } = self.machines.get_mut(&id).unwrap();
-                let list =
-                    |range| held.range(range).map(|(id, standing)| (*id, *standing)).collect();
-                for (keeper, news) in announcer.poll_announcements(list) {
+                let holdings = Holdings {
+                    held_in: |ids, limit| {
+                        held.range(ids).take(limit).map(|it| (*it.0, *it.1)).collect()
+                    },
+                    room_bytes: u64::from(CACHE_BLOCKS * BLOCK_BYTES),
+                    clock,
+                };
+                for (keeper, news) in announcer.poll_announcements(holdings) {
+                    let sent = rushes_format::codec::encode(&news);
+                    self.announced_bytes += sent.len();
+                    let news = rushes_format::codec::decode(&sent).unwrap();
                     assert!(self.directory(keeper.id).handle_announcement(id, &news, now));
                     self.machines.get_mut(&id).unwrap().announcer.handle_outcome(keeper.id, None);
                 }
-                let Machine { announcer, directory, .. } = self.machines.get_mut(&id).unwrap();
-                directory
-                    .poll_short()
-                    .into_iter()
-                    .for_each(|id| announcer.handle_change(id, Cause::Loss));
                 while let Some((to, order)) = self.directory(id).poll_order(now) {
                     let outcome = self.obey(to.id, &order);
-                    self.directory(id).handle_outcome(to.id, &order, outcome);
+                    self.directory(id).handle_outcome(to.id, &order, outcome, now);
                 }
             }
         }
     }
 
     fn directory(&mut self, id: MachineId) -> &mut Directory {
-        &mut self.machines.get_mut(&id).unwrap().directory
+        let clock = self.clock();
+        let directory = &mut self.machines.get_mut(&id).unwrap().directory;
+        directory.set_clock(clock);
+        directory
     }
 
     fn standings(&self, id: BlockId) -> Vec<Standing> {
-        self.machines.values().filter_map(|machine| machine.held.get(&id).copied()).collect()
+        self.machines.values().filter_map(|machine| Some(machine.held.get(&id)?.standing)).collect()
     }
 
-    fn assert_kept(&self, blocks: std::ops::Range<u32>, expected: &[Class]) {
+    fn assert_kept(&self, blocks: std::ops::Range<u32>, expected: usize) {
         for id in ids(blocks) {
-            let mut classes: Vec<Class> =
-                self.standings(id).iter().map(|standing| standing.class).collect();
-            classes.retain(|&class| class != Class::Read);
-            classes.sort();
-            assert_eq!(classes, expected, "{id:?}");
+            let kept = self.standings(id).into_iter().filter(|it| it.class == Class::Kept);
+            assert_eq!(kept.count(), expected, "{id:?}");
         }
     }
 
@@ -166,14 +187,16 @@ impl Office {
     }
 }
 
-const THREE: &[Class] = &[Class::Kept, Class::Kept, Class::Kept];
+fn held(standing: Standing, used: Stamp) -> Held {
+    Held { standing, length: BLOCK_BYTES, used }
+}
 
 /// Machine 100 has weight 0, so it is never a holder.
 fn office_with_a_written_file(count: u64) -> Office {
     let mut office = Office::of(count);
     office.start(100, 0, BTreeMap::new());
     office.write(100, 0..200, Class::Read.into());
-    office.assert_kept(0..200, THREE);
+    office.assert_kept(0..200, 3);
     office
 }
 
@@ -185,7 +208,7 @@ fn losing_two_machines_again_and_again_copies_exactly_what_they_held() {
     for pair in [[1, 2], [3, 4], [5, 6]] {
         let lost: usize = pair.map(|number| office.lose(number).len()).iter().sum();
         assert_eq!(office.settle(), lost);
-        office.assert_kept(0..200, THREE);
+        office.assert_kept(0..200, 3);
     }
 }
 
@@ -196,20 +219,24 @@ fn joins_restarts_and_evictions_move_no_data() {
     assert_eq!(office.settle(), 0);
     let roster = Roster::new(office.members.clone());
     for id in ids(0..200) {
-        assert_eq!(office.directory(roster.keeper(Slot::of(id)).unwrap().id).copies(id).len(), 4);
+        assert_eq!(
+            office.directory(roster.keeper(Slot::of(id)).unwrap().id).locator().holders(id).len(),
+            4
+        );
     }
 
     office.start(1, 1, office.machines[&MachineId(1)].held.clone());
     assert_eq!(office.settle(), 0);
 
     for id in ids(0..200) {
-        let is_last =
-            |machine: &&Machine| machine.held.get(&id).is_some_and(|s| s.class == Class::Kept);
-        let holder = office.machines.iter().find(|(_, machine)| is_last(machine)).unwrap().0.0;
+        let is_kept = |machine: &&Machine| {
+            machine.held.get(&id).is_some_and(|s| s.standing.class == Class::Kept)
+        };
+        let holder = office.machines.iter().find(|(_, machine)| is_kept(machine)).unwrap().0.0;
         office.set(holder, id, None, Cause::Routine);
     }
     assert_eq!(office.settle(), 0);
-    office.assert_kept(0..200, &THREE[1..]);
+    office.assert_kept(0..200, 2);
 }
 
 #[test]
@@ -219,10 +246,10 @@ fn a_machine_that_returns_with_its_disk_leaves_spares_that_repair_uses() {
     office.settle();
     office.start(1, 1, disk);
     assert_eq!(office.settle(), 0);
-    office.assert_kept(0..200, THREE);
+    office.assert_kept(0..200, 3);
     office.lose(1);
     assert_eq!(office.settle(), 0);
-    office.assert_kept(0..200, THREE);
+    office.assert_kept(0..200, 3);
 }
 
 #[test]
@@ -232,7 +259,7 @@ fn a_damaged_copy_is_replaced_and_a_full_machine_passed_over() {
     let damaged: Vec<BlockId> = office.machines[&MachineId(1)].held.keys().copied().collect();
     damaged.iter().for_each(|&id| office.set(1, id, None, Cause::Loss));
     assert_eq!(office.settle(), damaged.len());
-    office.assert_kept(0..200, THREE);
+    office.assert_kept(0..200, 3);
 }
 
 #[test]
@@ -249,7 +276,8 @@ fn unarchived_blocks_stay_at_four_copies_until_a_holder_lets_go() {
     office.assert_protected(0..100, 4);
 
     for id in ids(0..100) {
-        let protects = |machine: &Machine| machine.held.get(&id).filter(|s| s.protected).copied();
+        let protects =
+            |machine: &Machine| Some(machine.held.get(&id)?.standing).filter(|s| s.protected);
         let (holder, was) =
             office.machines.iter().find_map(|(n, m)| Some((n.0, protects(m)?))).unwrap();
         office.set(holder, id, Some(was.class.into()), Cause::Routine);
@@ -268,7 +296,7 @@ fn blocks_placed_past_a_silent_holder_still_end_with_three_kept_copies() {
         });
     }
     assert_eq!(office.settle(), 0);
-    office.assert_kept(0..50, THREE);
+    office.assert_kept(0..50, 3);
 }
 
 #[test]
@@ -285,13 +313,7 @@ fn repair_takes_unarchived_blocks_first_then_those_with_fewest_copies() {
         [(two_left, kept, 2..5), (one_left, kept, 2..4), (unarchived, PROTECTED, 2..6)]
     {
         for holder in holders {
-            let copies = vec![(id, Some(standing), Cause::Routine)];
-            let news = Announcement {
-                generation: 0,
-                keeper_generation: 0,
-                whole_slots: Vec::new(),
-                copies,
-            };
+            let news = telling(standing, [id]);
             directory.handle_announcement(MachineId(holder), &news, now);
         }
     }
@@ -312,7 +334,7 @@ fn a_suspects_blocks_are_repaired_before_the_verdict_and_only_once() {
     office.suspects.clear();
     office.lose(1);
     assert_eq!(office.settle(), 0);
-    office.assert_kept(0..200, THREE);
+    office.assert_kept(0..200, 3);
 }
 
 #[test]
@@ -325,7 +347,7 @@ fn a_suspect_that_is_cleared_leaves_three_copies_and_costs_none_if_cleared_at_on
         office.suspects.clear();
         office.publish_roster();
         assert_eq!(office.settle(), 0);
-        office.assert_kept(0..200, THREE);
+        office.assert_kept(0..200, 3);
     }
 }
 
@@ -345,9 +367,10 @@ fn a_keeper_that_regains_a_slot_does_not_count_a_copy_that_went_meanwhile() {
     }
 }
 
-fn telling(keeper_generation: u64, ids: impl Iterator<Item = BlockId>) -> Announcement {
-    let copies = ids.map(|id| (id, Some(PROTECTED), Cause::Routine)).collect();
-    Announcement { generation: 0, keeper_generation, whole_slots: Vec::new(), copies }
+fn telling(standing: Standing, ids: impl IntoIterator<Item = BlockId>) -> Announcement {
+    let entry = |id| Entry { id, held: Some(held(standing, BEGINNING)), cause: Cause::Routine };
+    let copies = ids.into_iter().map(entry).collect();
+    Announcement { copies, clock: BEGINNING, room_bytes: 1 << 40, ..Announcement::default() }
 }
 
 #[test]
@@ -355,7 +378,7 @@ fn one_announcement_with_a_wrong_generation_does_not_end_repair() {
     for (generation, keeper_generation) in [(0, u64::MAX), (u64::MAX, 0)] {
         let mut office = Office::of(6);
         for machine in office.machines.values_mut() {
-            let wrong = Announcement { generation, ..telling(keeper_generation, ids(0..0)) };
+            let wrong = Announcement { generation, keeper_generation, ..telling(PROTECTED, []) };
             machine.directory.handle_announcement(MachineId(1), &wrong, office.now);
         }
         office.write(1, 0..100, PROTECTED);
@@ -378,10 +401,10 @@ fn an_announcement_that_repeats_a_slot_costs_little_memory() {
         id.0[..2].fill(0);
         id
     });
-    directory.handle_announcement(MachineId(2), &telling(0, in_first_slot), office.now);
-    // 20 KB on the wire. A message may be 200 times as long.
-    let (whole_slots, before) = (vec![Slot::from(0); 20_000], peak_mib());
-    let repeats = Announcement { whole_slots, ..telling(0, ids(0..0)) };
+    directory.handle_announcement(MachineId(2), &telling(PROTECTED, in_first_slot), office.now);
+    let whole = Listing { slot: Slot::from(0), range: 0..=u32::MAX, held: Vec::new() };
+    let (listings, before) = (vec![whole; 20_000], peak_mib());
+    let repeats = Announcement { listings, ..telling(PROTECTED, []) };
     directory.handle_announcement(MachineId(2), &repeats, office.now);
     assert!(peak_mib() - before < 64, "one message took {} MiB", peak_mib() - before);
 }
@@ -397,7 +420,7 @@ fn a_repair_that_ended_short_is_taken_up_as_machines_join_one_by_one() {
         office.start(number, 1, BTreeMap::new());
     }
     office.settle();
-    office.assert_kept(0..100, &[Class::Kept, Class::Kept, Class::Kept]);
+    office.assert_kept(0..100, 3);
 }
 
 #[test]
@@ -408,14 +431,9 @@ fn older_news_that_an_orders_answer_has_overtaken_does_not_pass_for_archiving() 
     let keeper = Roster::new(office.members.clone()).keeper(Slot::of(id)).unwrap().id;
     let (now, latecomer) = (office.now, MachineId(7));
     let directory = office.directory(keeper);
-    directory.set_copy(id, latecomer, Some(PROTECTED));
-    let copies = vec![(id, Some(Class::Read.into()), Cause::Routine)];
-    directory.handle_announcement(
-        latecomer,
-        &Announcement { copies, ..telling(0, ids(0..0)) },
-        now,
-    );
-    assert!(directory.situation(id).is_unarchived);
+    directory.records.set_copy(id, latecomer, Some(held(PROTECTED, BEGINNING)), None);
+    directory.handle_announcement(latecomer, &telling(Class::Read.into(), [id]), now);
+    assert!(directory.records.get(id).unwrap().is_unarchived());
 }
 
 #[test]
@@ -437,10 +455,7 @@ fn a_repair_that_ended_short_is_taken_up_after_its_keeper_has_restarted() {
     office.lose(2);
     office.lose(3);
     office.settle();
-    let owed = office.directory(MachineId(1)).owed();
     office.start(1, 1, office.machines[&MachineId(1)].held.clone());
-    let announcer = &mut office.machines.get_mut(&MachineId(1)).unwrap().announcer;
-    owed.into_iter().for_each(|id| announcer.handle_change(id, Cause::Loss));
     // The first comes before the keeper has tried the repairs again.
     office.run_for_steps(1);
     for number in 4..=6 {
