@@ -7,7 +7,7 @@
 use std::collections::{HashMap, VecDeque};
 use std::fs::{self, File};
 use std::io::{ErrorKind, Read};
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{FileExt, MetadataExt};
 use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
@@ -265,6 +265,11 @@ fn inspect(sender: Sender) -> Option<Caller> {
     let person = if program == SAMBA { u64::from(sender.uid) << u32::BITS } else { 0 };
     let process = ProcessId { pid, started: stat.started ^ person };
     Some(Caller { uid: sender.uid, process, ancestors, program })
+}
+
+pub(crate) fn is_only_thread(thread: u32) -> bool {
+    // That folder has two links, and one for each thread.
+    fs::metadata(format!("/proc/{thread}/task")).is_ok_and(|it| it.nlink() == 3)
 }
 
 #[derive(Debug, PartialEq, Eq)]

@@ -11,7 +11,7 @@ use crate::descriptors::{OpenFile, Opens, QUICK_LOOK_DESCRIPTORS, has_lost_its_c
 use crate::failure::Result;
 use crate::jobs::{children_of, ending_of_fork, is_background_job};
 use crate::kernel_waits;
-use crate::process::{Closer, Sender, is_hidden, parent_of, program_of, status_of};
+use crate::process::{Closer, Sender, is_hidden, is_only_thread, parent_of, program_of, status_of};
 use crate::read_mode::SAMBA;
 use crate::smb_answers::Answer;
 
@@ -197,7 +197,10 @@ impl Inspector for Looks<'_> {
 
     async fn has_shared_mapping(&self) -> bool {
         let Self { file, thread, .. } = *self;
-        file.access == libc::O_RDWR && look(move || file.is_mapped_by(thread)).await
+        let is_mapped = move || file.is_mapped_by(thread);
+        // Only another thread could make that wait, and leaving this one costs a `close` four wake-ups.
+        file.access == libc::O_RDWR
+            && if is_only_thread(thread) { is_mapped() } else { look(is_mapped).await }
     }
 
     async fn parent(&self) -> Option<(ProcessId, Opens)> {
