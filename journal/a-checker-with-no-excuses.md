@@ -111,3 +111,11 @@ The rate was 2 in 30,000 before the fixes and 1 in 50,000 after, which chance co
 Once the simulator ran [the mount's rules for reads](one-room-for-guesses.md), 1 of 48,000 more failed, from 760,000,000 and 761,000,000. It fails without those too.
 `calls` 760007627 breaks never-silent, but by its trace the checker is wrong. A user renames their own file away and refills its name, and that save follows a colleague's rename.
 The checker allows such a refill only at the old name, so it blames a second user who had resolved a conflict there. The checker was left as it is.
+
+Then 10,000 each of `editing` and `crowded` were run, from 762,000,000. Three failed, each of which also failed before the six were fixed.
+
+| Seed | What happens |
+|---|---|
+| `editing` 762008398 | Saying who had given a command also stored it, so it was sent again after a crash. The hub repeated its old grant, and the workstation showed a reservation that had ended. **Fixed,** with a test: a start drops any stored command |
+| `editing` 762006880 | A slow save is killed after renaming its file away. The next holder of the lock file finds the name empty, and its new file goes by an old base. The conflict is needless |
+| `crowded` 762008542 | Two workstations each make a backup of one version, the first after loading it. The second, made unread, is later replaced untold, as any backup is. The checker excuses only the first |

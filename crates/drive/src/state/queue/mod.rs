@@ -65,6 +65,9 @@ pub(crate) struct Queue {
 
 impl Queue {
     pub fn rebuild(&mut self) {
+        // Rewriting one stores it. Nobody awaits it now, and its old answer would pass for news.
+        let requests = self.ops.iter().filter(|(_, op)| op.is_request()).map(|(turn, _)| *turn);
+        Vec::from_iter(requests).iter().for_each(|turn| _ = self.ops.remove(turn));
         let turns: Vec<_> = self.ops.keys().copied().collect();
         self.next_turn = turns.last().map_or(0, |last| last + 1);
         turns.into_iter().for_each(|turn| self.admit(turn));
