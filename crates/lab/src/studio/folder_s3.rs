@@ -13,8 +13,6 @@ use walkdir::WalkDir;
 
 use super::s3::{accept_each, read_message, respond};
 
-const LISTED_DATE: &str = "<LastModified>2026-01-01T00:00:00Z</LastModified>";
-
 pub fn serve(folder: PathBuf) -> Result<SocketAddr> {
     let listener = TcpListener::bind("127.0.0.1:0")?;
     let address = listener.local_addr()?;
@@ -45,6 +43,9 @@ fn answer(
     is_conditional: bool,
     body: &[u8],
 ) -> io::Result<Vec<u8>> {
+    if target.contains("?delete") {
+        return delete_all(folder, &String::from_utf8_lossy(body));
+    }
     if let Some((_, query)) = target.split_once('?') {
         let prefix = query.split('&').find_map(|pair| pair.strip_prefix("prefix="));
         return list(
@@ -55,7 +56,9 @@ fn answer(
     }
     let key = target.splitn(3, '/').nth(2).unwrap_or_default();
     let path = object(folder, key)?;
-    if method != "PUT" {
+    if method == "DELETE" {
+        return fs::remove_file(path).map(|()| Vec::new());
+    } else if method != "PUT" {
         return fs::read(path);
     }
     fs::create_dir_all(path.with_file_name(""))?;
@@ -70,6 +73,16 @@ fn object(folder: &Path, key: &str) -> io::Result<PathBuf> {
     is_inside.then(|| folder.join(key)).ok_or(io::ErrorKind::InvalidInput.into())
 }
 
+fn delete_all(folder: &Path, request: &str) -> io::Result<Vec<u8>> {
+    for (key, _) in request.split("<Key>").filter_map(|it| it.split_once("</Key>")) {
+        match fs::remove_file(object(folder, key)?) {
+            Err(error) if error.kind() != io::ErrorKind::NotFound => return Err(error),
+            _ => {}
+        }
+    }
+    Ok("<DeleteResult><Deleted><Key>all</Key></Deleted></DeleteResult>".into())
+}
+
 fn list(folder: &Path, prefix: &str, is_one_level: bool) -> io::Result<Vec<u8>> {
     let mut page = String::from("<ListBucketResult>");
     let depth = if is_one_level { 1 } else { usize::MAX };
@@ -78,9 +91,11 @@ fn list(folder: &Path, prefix: &str, is_one_level: bool) -> io::Result<Vec<u8>> 
     {
         let key = entry.path().strip_prefix(folder).map_err(io::Error::other)?.display();
         if entry.file_type().is_file() {
-            let size = entry.metadata()?.len();
-            page +=
-                &format!("<Contents><Key>{key}</Key><Size>{size}</Size>{LISTED_DATE}</Contents>");
+            let Ok(found) = entry.metadata() else { continue };
+            let (size, date) = (found.len(), humantime::format_rfc3339_millis(found.modified()?));
+            page += &format!(
+                "<Contents><Key>{key}</Key><Size>{size}</Size><LastModified>{date}</LastModified></Contents>"
+            );
         } else if is_one_level {
             page += &format!("<CommonPrefixes><Prefix>{key}/</Prefix></CommonPrefixes>");
         }
