@@ -8,15 +8,29 @@ use std::time::{Duration, Instant};
 use parking_lot::Mutex;
 use rushes_format::FileRef;
 
-/// Decoded just ahead of programs: enough blocks to keep several cores busy.
-pub const DECODED_BYTES: u64 = 8 << 20;
+/// Opened just ahead of programs: enough blocks to keep several cores busy.
+pub const OPENED: Lead = Lead { seconds: 0.015, min_bytes: 8 << 20, max_bytes: 32 << 20 };
 /// Held in memory as it came. What is further ahead waits in the disk cache.
-pub const MEMORY_BYTES: u64 = 40 << 20;
+pub const IN_MEMORY: Lead = Lead { seconds: 0.05, min_bytes: 40 << 20, max_bytes: 104 << 20 };
 
 const START_TIME: Duration = Duration::from_secs(2);
 const MAX_STARTS: usize = 1024;
 /// Enough to keep a link busy for a program that waits for each file in turn.
 const TURNS_AHEAD: usize = 16;
+
+/// Room for what a machine's programs read in so long. A slow stream gains nothing by more, and
+/// fresh memory is dear.
+pub(crate) struct Lead {
+    pub seconds: f64,
+    pub min_bytes: u64,
+    pub max_bytes: u64,
+}
+
+impl Lead {
+    pub fn bytes_at(&self, bytes_per_s: f64) -> u64 {
+        ((bytes_per_s * self.seconds) as u64).clamp(self.min_bytes, self.max_bytes)
+    }
+}
 
 /// Something scarce, shared in proportion to what each wants when there is too little.
 #[derive(Default)]

@@ -1,47 +1,135 @@
-//! Decoded blocks, from just before a program reads them until it has.
+//! The content of data blocks, from just before a program reads them until it has.
+//!
+//! Read-ahead queues blocks for a few *openers*, which take one after another without sleeping in
+//! between. A read that gets to a block first opens it itself, so it never waits behind a guess.
 
-use std::sync::Arc;
+use std::collections::VecDeque;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::{Arc, OnceLock, Weak};
 
 use bytes::Bytes;
-use parking_lot::Mutex;
-use rushes_format::BlockKey;
-use rushes_swarm::Recent;
-use tokio::sync::OnceCell;
+use parking_lot::{Mutex, MutexGuard};
+use rushes_format::{BlockError, BlockId, BlockKey, IndexEntry, Target, VerifiedBlock};
+use rushes_swarm::{Fetch, Recent};
+use tokio_util::task::AbortOnDropHandle;
 
-use crate::budget::DECODED_BYTES;
+use crate::budget::OPENED;
 
-/// A block's key and length.
-pub type Name = (BlockKey, u64);
+const PARTLY_READ_BYTES: u64 = 16 << 20;
+/// A further opener is woken only once the others are this far behind.
+const QUEUED_PER_OPENER: usize = 2;
 
-/// Decoded once, however many want it together.
-#[derive(Default)]
+/// A data block, with all that its index says of it.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+pub(crate) struct DataRef {
+    pub id: BlockId,
+    pub key: BlockKey,
+    pub length: u64,
+}
+
+/// Opened once, however many want it together.
 pub(crate) struct Opening {
-    pub bytes: OnceCell<Bytes>,
+    data: DataRef,
+    content: OnceLock<Result<Bytes, BlockError>>,
     served_bytes: AtomicU64,
 }
 
-pub(crate) struct Opened(Mutex<Recent<Name, Arc<Opening>>>);
+pub(crate) struct Opened {
+    recent: Mutex<Recent<DataRef, Arc<Opening>>>,
+    openers: Arc<Openers>,
+}
 
-impl Opened {
-    /// Half is for blocks that are partly read.
-    pub fn new() -> Self {
-        Self(Mutex::new(Recent::new(2 * DECODED_BYTES as usize)))
+struct Openers {
+    max_count: usize,
+    queue: Mutex<Queue>,
+}
+
+#[derive(Default)]
+struct Queue {
+    blocks: VecDeque<(Weak<Opening>, Fetch)>,
+    opener_count: usize,
+}
+
+impl Opening {
+    pub fn content(&self) -> Option<&Bytes> {
+        self.content.get()?.as_ref().ok()
     }
 
-    pub fn join(&self, name: Name) -> Arc<Opening> {
-        let mut opened = self.0.lock();
-        opened.get(&name).cloned().unwrap_or_else(|| {
-            let opening = Arc::<Opening>::default();
-            opened.insert(name, opening.clone(), name.1 as usize);
+    /// Waits for a thread that has begun it, which takes no longer than starting afresh.
+    pub fn open(&self, block: &VerifiedBlock) -> Result<&Bytes, BlockError> {
+        let DataRef { id, key, length } = self.data;
+        let open = || IndexEntry { length, target: Target::Data { id, key } }.open_data(block);
+        self.content.get_or_init(open).as_ref().map_err(Clone::clone)
+    }
+}
+
+impl Opened {
+    pub fn new() -> Self {
+        let recent = Mutex::new(Recent::new((OPENED.max_bytes + PARTLY_READ_BYTES) as usize));
+        let max_count = tokio::runtime::Handle::current().metrics().num_workers();
+        Self { recent, openers: Arc::new(Openers { max_count, queue: Mutex::default() }) }
+    }
+
+    pub fn peek(&self, data: DataRef) -> Option<Bytes> {
+        self.recent.lock().get(&data)?.content().cloned()
+    }
+
+    pub fn join(&self, data: DataRef) -> Arc<Opening> {
+        let mut recent = self.recent.lock();
+        recent.get(&data).cloned().unwrap_or_else(|| {
+            let opening =
+                Arc::new(Opening { data, content: OnceLock::new(), served_bytes: 0.into() });
+            recent.insert(data, opening.clone(), data.length as usize);
             opening
         })
     }
 
-    /// A block that has been read through goes at once, so its buffer is reused while it is warm.
-    pub fn handle_served(&self, name: Name, opening: &Opening, bytes: u64) {
-        if opening.served_bytes.fetch_add(bytes, Relaxed) + bytes >= name.1 {
-            self.0.lock().remove(&name);
+    /// Has the block opened as soon as it is here. Returns the task that waits for it, if it is not.
+    /// The read that needs it reports any error.
+    pub fn open_ahead(&self, data: DataRef, fetch: Fetch) -> Option<AbortOnDropHandle<()>> {
+        let (opening, openers) = (Arc::downgrade(&self.join(data)), self.openers.clone());
+        if let Some(Ok(_)) = fetch.outcome() {
+            openers.push(opening, fetch);
+            return None;
         }
+        Some(AbortOnDropHandle::new(tokio::spawn(async move {
+            if fetch.block().await.is_ok() {
+                openers.push(opening, fetch);
+            }
+        })))
+    }
+
+    /// A block that has been read through goes at once, so its buffer is reused while it is warm.
+    pub fn handle_served(&self, opening: &Opening, bytes: u64) {
+        if opening.served_bytes.fetch_add(bytes, Relaxed) + bytes >= opening.data.length {
+            self.recent.lock().remove(&opening.data);
+        }
+    }
+}
+
+impl Openers {
+    fn push(self: Arc<Self>, opening: Weak<Opening>, fetch: Fetch) {
+        let mut queue = self.queue.lock();
+        queue.blocks.push_back((opening, fetch));
+        let is_backlog = queue.blocks.len() > QUEUED_PER_OPENER * queue.opener_count;
+        if is_backlog && queue.opener_count < self.max_count {
+            queue.opener_count += 1;
+            drop(queue);
+            tokio::task::spawn_blocking(move || self.open_queue());
+        }
+    }
+
+    fn open_queue(&self) {
+        let mut queue = self.queue.lock();
+        while let Some((opening, fetch)) = queue.blocks.pop_front() {
+            MutexGuard::unlocked(&mut queue, move || {
+                if let Some((opening, Ok(block))) = opening.upgrade().zip(fetch.outcome()) {
+                    let _ = opening.open(&block);
+                }
+                // With every core at work, the program would wait for the end of a time slice.
+                std::thread::yield_now();
+            });
+        }
+        queue.opener_count -= 1;
     }
 }

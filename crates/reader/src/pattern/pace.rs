@@ -8,9 +8,10 @@ use std::time::{Duration, Instant};
 use rushes_wire::{Due, Turn};
 
 use super::{Forecast, Moment, Span, Standing};
+use crate::budget::Lead;
 
-/// What a stream is led by in a warm office: enough to ride out a dead peer.
-pub const WARM_WINDOW_BYTES: u64 = 32 << 20;
+/// What a stream is led by in a warm office: enough to ride out a slow peer.
+const WARM_WINDOW: Lead = Lead { seconds: 0.04, min_bytes: 32 << 20, max_bytes: 88 << 20 };
 /// An uplink is taken to be at least this fast, so that a share of it does not shrink the window.
 const UPLINK_BYTES_PER_S: f64 = 125e6;
 /// How long a cold connection takes over a block.
@@ -216,7 +217,8 @@ impl Pace {
 
     /// What a cold stream may have at once: each step of a ramp would cost several round trips.
     pub fn start_bytes(at: Moment) -> u64 {
-        (at.round_trip.as_secs_f64() * START_ROUND_TRIPS * UPLINK_BYTES_PER_S) as u64
+        let rate = at.link_bytes_per_s.max(UPLINK_BYTES_PER_S);
+        (at.round_trip.as_secs_f64() * START_ROUND_TRIPS * rate) as u64
             / at.stream_count.max(1) as u64
     }
 
@@ -228,7 +230,7 @@ impl Pace {
 
     /// `trusted_bytes` is how far the stream's pattern can be believed.
     pub fn window_bytes(&self, at: Moment, trusted_bytes: u64) -> u64 {
-        let mut link_bytes = WARM_WINDOW_BYTES as f64;
+        let mut link_bytes = WARM_WINDOW.bytes_at(self.bytes_per_s()) as f64;
         if self.cold_bytes_left > 0 {
             let rate = self.bytes_per_s().max(UPLINK_BYTES_PER_S);
             link_bytes += rate * at.round_trip.as_secs_f64() * COLD_ROUND_TRIPS;
@@ -267,6 +269,7 @@ impl Pace {
             spans,
             window_bytes,
             urgent_bytes,
+            bytes_per_s: self.bytes_per_s(),
             standing: self.standing,
             streams: self.standing.streams(self.own_reads),
             is_starved: self.is_starved(now),

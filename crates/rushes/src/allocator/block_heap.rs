@@ -7,7 +7,7 @@ use std::alloc::{GlobalAlloc, Layout, System};
 use std::ops::{Range, RangeInclusive};
 use std::sync::Mutex;
 
-use memmap2::{MmapRaw, UncheckedAdvice};
+use memmap2::{Advice, MmapRaw, UncheckedAdvice};
 
 /// From just above the longest root, which is remembered, to just above the longest sealed block.
 const BLOCK_BYTES: RangeInclusive<usize> = 128 << 10..=5 << 20;
@@ -35,6 +35,9 @@ struct State {
 impl BlockHeap {
     pub fn new() -> std::io::Result<Self> {
         let memory = memmap2::MmapOptions::new().len(HEAP_BYTES).no_reserve_swap().map_anon()?;
+        // The kernel pins a FUSE reply's pages one by one as it copies them, which costs far less when
+        // they share a huge page. One that has none refuses, and gives small ones.
+        let _ = memory.advise(Advice::HugePage);
         let state = State { blocks: Vec::with_capacity(MAX_BLOCKS), touched_bytes: 0 };
         Ok(Self { memory: memory.into(), state: Mutex::new(state) })
     }
