@@ -1,6 +1,7 @@
 //! The bytes behind an open file: one version for good, or a live draft.
 
 use std::io;
+use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 
@@ -109,6 +110,11 @@ impl BodyReader {
         if let Some((_, reader)) = self.readers.lock().first() {
             reader.note_caller(thread);
         }
+    }
+
+    /// See [`FileReader::at_hand`].
+    pub fn at_hand(&self, range: &Range<u64>) -> Vec<Bytes> {
+        self.readers.lock().first().map(|(_, reader)| reader.at_hand(range)).unwrap_or_default()
     }
 
     /// Opens a stored file's reader, unless this handle has one.

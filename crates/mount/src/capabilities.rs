@@ -17,8 +17,8 @@ const REQUIRED: InitFlags = InitFlags::FUSE_ATOMIC_O_TRUNC
 const WANTED: InitFlags = InitFlags::FUSE_PARALLEL_DIROPS.union(InitFlags::FUSE_HANDLE_KILLPRIV_V2);
 
 /// Reads wait in this many slots, and so do releases. With the default of 16, a few programs
-/// waiting on the network would hold up everyone's.
-const MAX_BACKGROUND_REQUESTS: u16 = 256;
+/// waiting on the network would hold up everyone's. One read with `O_DIRECT` takes a slot for each MiB.
+const MAX_BACKGROUND_REQUESTS: u16 = 4096;
 
 const MAX_WRITE_BYTES: u32 = 1 << 20;
 

@@ -131,6 +131,11 @@ impl OpenFile {
         self.has_mapping(thread, |access| access.ends_with('s')) == Some(true)
     }
 
+    /// Whether it surely has one of any kind. That waits in the same way.
+    pub fn is_in_memory_of(&self, thread: u32) -> bool {
+        self.has_mapping(thread, |_| true) == Some(true)
+    }
+
     /// Whether it surely has none of any kind. That waits in the same way.
     pub fn is_unmapped_by(&self, thread: u32) -> bool {
         self.has_mapping(thread, |_| true) == Some(false)

@@ -59,10 +59,12 @@ impl DirectReads {
 }
 
 impl ReadModes {
-    /// `None` means through the cache.
-    pub fn choose(&self, program: &str, file_bytes: u64) -> Option<DirectReads> {
+    /// `None` means through the cache. So it is for a file that `is_mapped`, because mapping a handle
+    /// that bypasses the cache drops every program's pages.
+    pub fn choose(&self, program: &str, file_bytes: u64, is_mapped: bool) -> Option<DirectReads> {
         let is_direct = program == SAMBA
             || (file_bytes > MAX_ALWAYS_CACHED_BYTES
+                && !is_mapped
                 && self.can_bypass_cache.get().is_some()
                 && !self.has_small_reads(program, file_bytes));
         is_direct.then(|| DirectReads::by(program))
@@ -125,17 +127,17 @@ mod tests {
     #[test]
     fn only_a_long_run_of_small_reads_sends_a_program_through_the_cache() {
         let modes = ReadModes::default();
-        assert!(modes.choose("player", LARGE_FILE_BYTES).is_none());
+        assert!(modes.choose("player", LARGE_FILE_BYTES, false).is_none());
         modes.can_bypass_cache.set(()).unwrap();
-        assert!(modes.choose("player", 1000).is_none());
+        assert!(modes.choose("player", 1000, false).is_none());
 
         let [player, parser] =
-            ["player", "parser"].map(|name| modes.choose(name, LARGE_FILE_BYTES).unwrap());
+            ["player", "parser"].map(|name| modes.choose(name, LARGE_FILE_BYTES, false).unwrap());
         for read in 0..1000 {
             modes.note_read(&player, if read % 10 == 0 { 1 << 20 } else { 4096 });
             modes.note_read(&parser, 4096);
         }
-        assert!(modes.choose("player", LARGE_FILE_BYTES).is_some());
-        assert!(modes.choose("parser", LARGE_FILE_BYTES).is_none());
+        assert!(modes.choose("player", LARGE_FILE_BYTES, false).is_some());
+        assert!(modes.choose("parser", LARGE_FILE_BYTES, false).is_none());
     }
 }

@@ -337,18 +337,27 @@ impl Filesystem for Requests {
         handle: FileHandle,
         offset: u64,
         len: u32,
-        _: OpenFlags,
+        flags: OpenFlags,
         owner: Option<LockOwner>,
         reply: ReplyData,
     ) {
         // The kernel names an owner only for a read that bypasses its cache.
         let is_call = owner.is_some();
-        let (thread, _turn) = (request.pid(), self.solo.begin(request.pid(), len as usize));
+        let thread = request.pid();
+        // The kernel asks for several parts at once to fill its cache, and for `O_DIRECT`.
+        let turn = match is_call && flags.0 & libc::O_DIRECT == 0 {
+            true => self.solo.begin_lone_read(thread, len as usize),
+            false => self.solo.begin(thread, len as usize),
+        };
         self.start(async move |volume| {
             answer!(reply, unless_doomed(thread, volume.read(thread, handle, offset, len, is_call)).await, parts => {
                 reply.data_vectored(&parts.iter().map(|part| IoSlice::new(part)).collect::<Vec<_>>());
             });
         });
+        if turn.expects_large_read() {
+            let next = offset + u64::from(len);
+            self.volume.warm_up(handle, next..next + u64::from(len));
+        }
     }
 
     fn lseek(

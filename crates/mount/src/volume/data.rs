@@ -18,6 +18,7 @@ use crate::process::{self, Sender};
 use crate::read_mode::SAMBA;
 use crate::sqlite;
 
+const CACHE_LINE_BYTES: usize = 64;
 const MAX_THREADS_PER_HANDLE: usize = 64;
 
 type TellOfWrite = fn(&mut Drive, Now, HandleId, Option<ProcessId>);
@@ -78,6 +79,16 @@ impl Volume {
     ) -> Option<impl Future<Output = ()> + use<>> {
         let handle = self.handle(handle).ok()?;
         self.workstation.room_for(&handle.writer.as_ref()?.draft.bytes, len.into())
+    }
+
+    /// Draws into this core's cache whatever of a coming read is in memory.
+    pub fn warm_up(&self, handle: FileHandle, range: Range<u64>) {
+        let Ok(handle) = self.handle(handle) else { return };
+        for bytes in handle.reader.at_hand(&range) {
+            std::hint::black_box(
+                bytes.iter().step_by(CACHE_LINE_BYTES).fold(0, |all, it| all ^ it),
+            );
+        }
     }
 
     /// No `offset` appends. No `sender` is the kernel, writing mapped pages back. Once the program

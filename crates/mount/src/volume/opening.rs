@@ -11,6 +11,7 @@ use rushes_reader::Place;
 
 use super::appending::only_appends;
 use super::attributes::check_permission;
+use super::loading::look_at_process;
 use super::loading::{Load, Remains};
 use super::{Handle, KernelName, Locked, Volume, Writer};
 use crate::body::{Body, BodyReader, OpenDraft};
@@ -22,6 +23,7 @@ use crate::sqlite;
 
 /// The kernel's mark on the open that `execve` makes.
 const OPEN_TO_EXECUTE: i32 = 0x20;
+const MAX_OPENERS_INSPECTED: usize = 3;
 
 impl Volume {
     pub async fn open(
@@ -127,12 +129,13 @@ impl Volume {
         let watch = reading.as_ref().map(|(watch, _)| *watch);
         let (is_direct, file_bytes) = match &handle.reader.body {
             Body::Version(snapshot) => {
-                let reads = self.read_modes.choose(&caller.program, snapshot.len());
+                let is_mapped = self.is_mapped_already(&handle).await;
+                let reads = self.read_modes.choose(&caller.program, snapshot.len(), is_mapped);
                 let reads = reads.or_else(|| self.read_modes.to_watch(&caller.program, watch));
                 let reads = reads.or_else(|| {
                     let is_shared = snapshot.as_stored().is_some()
                         && !self.inodes.lock().claim_page_cache(number, caller.process.pid);
-                    is_shared.then(|| self.read_modes.direct(&caller.program))?
+                    (is_shared && !is_mapped).then(|| self.read_modes.direct(&caller.program))?
                 });
                 (reads.is_some_and(|reads| handle.direct_reads.set(reads).is_ok()), snapshot.len())
             }
@@ -160,6 +163,11 @@ impl Volume {
             self.workstation.note_read(stat.parent);
             *handle.unfinished_read.lock() = Some(stat);
         }
+        // Linux then bypasses its cache by itself, and asks for all the parts of a large read at once.
+        let asks_for_direct = flags & libc::O_DIRECT != 0
+            && matches!(handle.reader.body, Body::Version(_))
+            && watch != Some(Watch::Exact)
+            && !handle.is_sambas;
         let mut flags = FopenFlags::empty();
         let keeps_cache = match watch {
             // Even a direct handle's `sendfile` reads the cache. But emptying that waits for others' reads.
@@ -171,8 +179,27 @@ impl Volume {
             _ => true,
         };
         flags.set(FopenFlags::FOPEN_KEEP_CACHE, keeps_cache);
-        flags.set(FopenFlags::FOPEN_DIRECT_IO, is_direct || is_counted);
+        flags.set(FopenFlags::FOPEN_DIRECT_IO, (is_direct && !asks_for_direct) || is_counted);
         Ok((handle_number, flags))
+    }
+
+    /// Whether the opener of another handle has the inode mapped. Offline it is not asked, as the
+    /// answer may wait for that program's reads.
+    async fn is_mapped_already(&self, handle: &Arc<Handle>) -> bool {
+        let has_pages = self.inodes.lock().get(handle.inode).is_ok_and(|it| it.has_pages);
+        let file = self
+            .open_file(handle, libc::O_RDONLY)
+            .filter(|_| has_pages && self.workstation.is_online());
+        let Some(file) = file else { return false };
+        let openers = Vec::from_iter(
+            (self.handles.read().values())
+                .filter(|it| it.inode == handle.inode && !Arc::ptr_eq(it, handle))
+                .map(|it| it.opener.pid)
+                .take(MAX_OPENERS_INSPECTED),
+        );
+        let is_shared = !openers.is_empty();
+        let look = move || openers.into_iter().any(|it| file.is_in_memory_of(it));
+        is_shared && look_at_process(look).await == Some(true)
     }
 
     pub(super) async fn open_to_write(

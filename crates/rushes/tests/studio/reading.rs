@@ -5,6 +5,7 @@ use std::os::unix::fs::{FileExt, MetadataExt};
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use libc::{O_CREAT, O_RDONLY, O_RDWR, O_TRUNC, O_WRONLY};
+use rushes_lab::load::{Sequence, Viewer, Way};
 
 use crate::support::*;
 
@@ -236,5 +237,32 @@ fn a_header_fetches_the_root_block_and_a_seek_one_block() {
         let fetched = studio.traffic("soho").unwrap().rx_bytes - before;
         let allowed = if offset == 0 { 128 * KIB } else { 1280 * KIB };
         assert!(fetched <= allowed, "{length} bytes at {offset} fetched {fetched}");
+    }
+}
+
+#[test]
+fn a_new_mapping_leaves_the_pages_of_another() {
+    let (_studio, a, b) = Studio::pair();
+    let content = random_bytes(1, 5 * MIB);
+    b.write("p/set.usdc", &content);
+    sync(&b, &a);
+    let map = || Mapping::new(&File::open(a.path("p/set.usdc")).unwrap(), content.len());
+    let first = map();
+    assert!(first.bytes() == content);
+    let second = map();
+    assert!(first.is_all_in_memory() && second.bytes() == content);
+}
+
+#[test]
+fn every_way_of_reading_gets_the_right_bytes_from_several_threads() {
+    let (_studio, a, b) = Studio::pair();
+    let ways = [Way::Reads, Way::Whole, Way::Direct, Way::Rows, Way::Mapping, Way::Sendfile];
+    for (seed, way) in (1..).zip(ways) {
+        let (sequence, folder) =
+            (Sequence::of_frames(seed, 15 * MIB + 7, 3 * MIB), format!("p/{seed}"));
+        sequence.write(&b.path(&folder)).unwrap();
+        sync(&b, &a);
+        let viewer = Viewer { way, threads: 3.try_into().unwrap(), ..Viewer::default() };
+        assert_eq!(viewer.view(&sequence, &a.path(&folder)).unwrap().bytes, sequence.size_bytes);
     }
 }

@@ -27,6 +27,17 @@ impl Mapping {
         unsafe { std::slice::from_raw_parts(self.start.as_ptr().cast(), self.length) }
     }
 
+    pub fn is_all_in_memory(&self) -> bool {
+        // The least that a page can be. The kernel leaves the rest of a longer list alone.
+        let mut pages = vec![1; self.length.div_ceil(4096)];
+        // SAFETY: the range is mapped, and there is a byte for each of its pages.
+        assert_eq!(
+            unsafe { libc::mincore(self.start.as_ptr(), self.length, pages.as_mut_ptr()) },
+            0
+        );
+        pages.iter().all(|page| page & 1 == 1)
+    }
+
     pub fn store(&mut self, offset: usize, bytes: &[u8]) {
         // SAFETY: as above, and `&mut self` rules out any other view of it in this process.
         let all =
