@@ -155,6 +155,8 @@ pub(crate) struct Inodes {
     /// Files that a rename has replaced, until it is answered. Their names still lead to them.
     pub being_replaced: Vec<NodeId>,
     pub listings: HashMap<FileHandle, Listing>,
+    /// How many more files of scanned folders are listed with their attributes.
+    pub scan_credit: usize,
     by_number: HashMap<INodeNo, Box<Inode>>,
     by_node: HashMap<NodeId, Vec<INodeNo>>,
     /// The names that the kernel may have cached in each folder.
@@ -172,6 +174,7 @@ impl Inodes {
             can_expire_names: false,
             being_replaced: Vec::new(),
             listings: HashMap::new(),
+            scan_credit: 0,
             by_number: HashMap::new(),
             by_node: HashMap::new(),
             cached_names: HashMap::new(),
@@ -517,6 +520,20 @@ mod tests {
         assert_eq!(inodes.of_node(FILE), [ST_INO]);
         inodes.released(ST_INO);
         assert_eq!(inodes.of_node(FILE), []);
+    }
+
+    #[test]
+    fn the_files_met_first_are_dropped_unless_they_are_open() {
+        let (mut inodes, attributes) = with_a_reader();
+        let name = |number: usize| Name::new(number.to_string()).unwrap();
+        inodes.note_met(ST_INO, NodeId::ROOT, &name(0));
+        let starts = (1..MAX_MET_FILES + DROPPED_TOGETHER + 5).filter(|it| {
+            let number = inodes.look_up(NodeId(100 + *it as u128), version(1), attributes);
+            inodes.note_met(number, NodeId::ROOT, &name(*it))
+        });
+        assert_eq!(starts.count(), 1);
+        let oldest = Vec::from_iter((1..DROPPED_TOGETHER).map(|it| (INodeNo::ROOT, name(it))));
+        assert_eq!([inodes.next_to_thin(), inodes.next_to_thin()], [Some(oldest), None]);
     }
 
     #[test]

@@ -21,7 +21,19 @@ pub struct DiskTable<const TAG: u8, G, K, V> {
     changed: BTreeMap<Vec<u8>, Option<V>>,
     /// What the disk would answer.
     cached: RefCell<LruCache<Vec<u8>, Option<V>>>,
+    misses: RefCell<Misses>,
     key: PhantomData<(G, K)>,
+}
+
+/// A folder that is new here is asked about once for each of its names.
+const MISSES_BEFORE_ASKING_OF_GROUP: usize = 8;
+
+/// The latest reads from the disk that found nothing, all in one group.
+#[derive(Default)]
+struct Misses {
+    prefix: Vec<u8>,
+    count: usize,
+    is_group_empty: bool,
 }
 
 impl<const TAG: u8, G, K, V> DiskTable<TAG, G, K, V>
@@ -32,7 +44,13 @@ where
 {
     pub fn new(disk: Arc<dyn StoredRows>) -> Self {
         let cached = LruCache::new(disk.cached_rows()).into();
-        Self { disk, changed: BTreeMap::new(), cached, key: PhantomData }
+        Self {
+            disk,
+            changed: BTreeMap::new(),
+            cached,
+            misses: RefCell::default(),
+            key: PhantomData,
+        }
     }
 
     /// For large rows that are seldom read.
@@ -41,12 +59,23 @@ where
     }
 
     pub fn get(&self, key: &(G, K)) -> Option<V> {
-        let key = row_key(TAG, key);
+        let (group, key) = (&key.0, row_key(TAG, key));
         let mut cached = self.cached.borrow_mut();
         if let Some(known) = self.changed.get(&key).or_else(|| cached.get(&key)) {
             return known.clone();
         }
+        let mut misses = self.misses.borrow_mut();
+        if misses.is_group_empty && key.starts_with(&misses.prefix) {
+            return None;
+        }
         let value = readable(self.disk.get(&key)).map(|value| readable(codec::decode(&value)));
+        if value.is_none() {
+            let prefix = Self::prefix_of(group);
+            let count = if prefix == misses.prefix { misses.count + 1 } else { 1 };
+            let is_group_empty = count == MISSES_BEFORE_ASKING_OF_GROUP
+                && readable(self.disk.scan(&prefix, &prefix, 1)).is_empty();
+            *misses = Misses { prefix, count, is_group_empty };
+        }
         cached.insert(key, value.clone());
         value
     }
@@ -73,10 +102,15 @@ where
         !self.some_of(group, 1).is_empty()
     }
 
-    fn some_of(&self, group: &G, limit: usize) -> Vec<(K, V)> {
+    fn prefix_of(group: &G) -> Vec<u8> {
         // A pair is encoded as one part after the other, and `()` as one byte.
         let mut prefix = row_key(TAG, &(group, ()));
         prefix.pop();
+        prefix
+    }
+
+    fn some_of(&self, group: &G, limit: usize) -> Vec<(K, V)> {
+        let prefix = Self::prefix_of(group);
         let rows = self.scan(&prefix, &prefix, limit);
         rows.into_iter().map(|((_, key), value)| (key, value)).collect()
     }
@@ -91,6 +125,8 @@ where
         let first = out.len();
         for (key, value) in std::mem::take(&mut self.changed) {
             out.push((key.clone(), value.as_ref().map(codec::encode)));
+            let misses = self.misses.get_mut();
+            misses.is_group_empty &= !key.starts_with(&misses.prefix);
             self.cached.get_mut().insert(key, value);
         }
         if out.len() > first {
@@ -146,6 +182,16 @@ mod tests {
             assert_eq!(table.page(Some(&key), 3), Vec::from_iter(after.take(3)));
             assert!(table.cached.borrow().len() <= 2);
         }
+    }
+
+    #[test]
+    fn a_group_that_was_found_empty_shows_the_rows_that_it_gets_later() {
+        let mut table = DiskTable::<b'x', u8, u8, u8>::new(RowsInMemory::holding([]));
+        assert!((0..20).all(|it| table.get(&(1, it)).is_none()));
+        assert!(table.misses.borrow().is_group_empty);
+        (0..20).for_each(|it| table.insert((1, it), it));
+        table.take_rows(&mut Vec::new());
+        assert!((0..20).all(|it| table.get(&(1, it)) == Some(it)));
     }
 
     #[test]

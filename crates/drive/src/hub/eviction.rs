@@ -77,6 +77,13 @@ impl Drive {
             let all = all.filter(|(is_used, _, id)| *id != in_use && !(*is_used && is_for_scan));
             let mut all = Vec::from_iter(all);
             all.sort_unstable_by_key(|it| Reverse(*it));
+            // If it lost its start, a scan that is repeated would find nothing. It needs its latest too.
+            let (scanned, mut latest) = (all.partition_point(|(is_used, ..)| *is_used), 0);
+            let passed = all[scanned..].iter().position(|(.., id)| {
+                latest += 1 + self.mirror.entries.count_in(*id);
+                latest > limit / 10
+            });
+            passed.inspect(|it| all[scanned + it + 1..].reverse());
             eviction.spare = all.into_iter().map(|(_, used, id)| (id, used)).collect();
             eviction.goal = limit - limit / 10;
         }

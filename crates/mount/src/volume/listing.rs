@@ -6,7 +6,7 @@ use std::os::unix::ffi::OsStrExt;
 
 use fuser::{Errno, FileHandle, FileType, Generation, INodeNo, ReplyDirectoryPlus};
 use indexmap::IndexSet;
-use rushes_drive::{Listed, NodeId, Stat, Stop};
+use rushes_drive::{Content, Listed, NodeId, Stat, Stop};
 use rushes_ledger::{Name, NameKey};
 
 use super::attributes::check_permission;
@@ -26,8 +26,26 @@ pub(super) type Cursor = IndexSet<NameKey>;
 const MAX_KEPT_OFFSETS: usize = 1 << 18;
 /// A listing that is left unfinished while more names than this change shows the later ones.
 const MAX_CHANGED_NAMES: usize = 1 << 20;
+const SCAN_CREDIT_FILES: usize = 50_000;
 
 impl Locked<'_> {
+    /// `find` wants only names, and an inode for each would double its cost. `du` shows that it wants more.
+    pub(super) fn note_file_looked_up(&mut self, folder: NodeId) {
+        if self.drive.is_scanned(folder.into()) {
+            self.inodes.scan_credit = SCAN_CREDIT_FILES;
+        }
+    }
+
+    fn wants_attributes(&mut self, folder: NodeId, stat: &Stat) -> bool {
+        if !matches!(stat.content(), Some(Content::Blocks(_)))
+            || !self.drive.is_scanned(folder.into())
+        {
+            return true;
+        }
+        let credit = &mut self.inodes.scan_credit;
+        std::mem::replace(credit, credit.saturating_sub(1)) > 0
+    }
+
     /// Before a name is made or removed.
     pub(super) fn note_change_in_listings(&mut self, folder: NodeId, name: &Name) {
         for listing in self.inodes.listings.values_mut() {
@@ -152,7 +170,8 @@ impl Volume {
         let name = OsStr::from_bytes(stat.name.as_bytes());
         let inode_number = INodeNo(stat.node.inode_number());
         let mut kind = FileType::RegularFile;
-        if let Some(shows) = Shows::last_save(stat).filter(|_| stat.draft.is_none()) {
+        let is_wanted = stat.draft.is_none() && locked.wants_attributes(folder, stat);
+        if let Some(shows) = Shows::last_save(stat).filter(|_| is_wanted) {
             let entry = self.enter(locked, folder, &stat.name, stat, shows);
             if entry.attributes.ino == inode_number {
                 let _ = page.add_with_ttls(

@@ -72,6 +72,8 @@ impl Volume {
                         || stat.draft.zip(caller.as_ref()).is_some_and(is_writer);
                 if !is_file {
                     locked.inodes.note_passed(sender.thread, folder, &name);
+                } else {
+                    locked.note_file_looked_up(folder);
                 }
                 let intent =
                     locked.inodes.retry_intent(sender.thread, folder, &name).filter(|_| is_file);

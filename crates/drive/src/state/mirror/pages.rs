@@ -3,7 +3,7 @@
 //! A page's body is written once. Its header, which is all that memory keeps, says which of its entries
 //! still count, and has a fingerprint of each one's id.
 
-use std::cell::{OnceCell, RefCell};
+use std::cell::{Cell, OnceCell, RefCell};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::io;
 use std::sync::Arc;
@@ -53,6 +53,8 @@ pub(super) struct Pages {
     /// Those whose bodies are in memory, oldest first.
     opened: RefCell<VecDeque<PageNumber>>,
     max_opened: usize,
+    /// The rules ask about one file many times in a row.
+    last_found: Cell<Option<(FileId, Option<Seat>)>>,
     next_number: PageNumber,
     pub entry_count: usize,
     /// Changes with which pages and entries there are.
@@ -95,6 +97,7 @@ impl Pages {
             by_first: all().map(|(number, it)| (it.first.clone(), number)).collect(),
             by_fingerprint: all().flat_map(|(number, it)| it.index_keys(number)).collect(),
             opened: RefCell::default(),
+            last_found: Cell::default(),
             max_opened: disk.cached_rows().div_ceil(MAX_PAGE_ENTRIES) * 2,
             next_number: all().next_back().map_or(0, |(last, _)| last),
             entry_count: all().map(|(_, it)| it.live.count_ones() as usize).sum(),
@@ -149,13 +152,19 @@ impl Pages {
     }
 
     pub fn find(&self, file: FileId) -> Option<(Seat, &Mirrored)> {
+        let last = self.last_found.get().filter(|(last, _)| *last == file);
+        let seat = last.map_or_else(|| self.search(file), |(_, seat)| seat);
+        self.last_found.set(Some((file, seat)));
+        Some((seat?, &self.get(seat?)?.1))
+    }
+
+    fn search(&self, file: FileId) -> Option<Seat> {
         let print = fingerprint(file);
         self.by_fingerprint.range((print, 0)..).take_while(|it| it.0 == print).find_map(|it| {
             let (header, body) = self.open(it.1);
-            let likely =
+            let mut likely =
                 seats(it.1, header.live).filter(|it| header.fingerprints[it.index] == print);
-            let mut found = likely.filter_map(|seat| Some((seat, &body.get(seat.index)?.1)));
-            found.find(|(_, it)| it.entry.id == file)
+            likely.find(|seat| body.get(seat.index).is_some_and(|(_, it)| it.entry.id == file))
         })
     }
 
@@ -205,6 +214,7 @@ impl Pages {
         self.by_first.insert(header.first.clone(), number);
         self.by_fingerprint.extend(header.index_keys(number));
         self.headers.insert(number, header);
+        self.last_found.take();
         self.opened.get_mut().push_back(number);
     }
 
@@ -215,6 +225,7 @@ impl Pages {
         header.live &= !(1 << index);
         self.sum ^= header.digest(page);
         self.entry_count -= 1;
+        self.last_found.take();
         header.live.count_ones() as usize <= header.fingerprints.len() / 4
     }
 
@@ -233,6 +244,7 @@ impl Pages {
     pub fn remove(&mut self, page: PageNumber) {
         let Some(header) = self.headers.remove(&page) else { return };
         self.bodies.remove(&((), page));
+        self.last_found.take();
         self.by_first.remove(&header.first);
         header.index_keys(page).for_each(|key| _ = self.by_fingerprint.remove(&key));
         self.entry_count -= header.live.count_ones() as usize;
