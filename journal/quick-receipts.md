@@ -36,3 +36,8 @@ Each save of an open file offered all of its index blocks again, one for each 25
 - An edit of a large file can commit over a block that the bucket has lost. Its base lacks that block too. It stays unarchived, its author keeps its bytes, and offices are asked for the block.
 - `status` shows such a save as not archived for that delay, which is nearly two hours for 200 GB.
 - Copying or renaming a whole large file over another still looks for every block.
+
+## Measured
+
+[The manual](../docs/performance.md#large-saves) has the runs. LAN-first, the recording took 9 to 14 requests a MiB at 128 MiB and 13 to 14 at 512, against 15 to 17 and 36 to 37. Archiving the changed byte
+then took the 692 to 696 requests that its commit used to. One run at 1,152 MiB, on a shared machine under a load of 40, did not end within the 70 s that it was given.

@@ -104,3 +104,13 @@ but every reader of a draft would have to wait for that copy. It was not built.
 - **Sending a stream of small saves in groups, every 20 ms.** Three runs each on a busy machine: 804 to 893
   files a second against 750 to 979, and a p99 of 5.6 to 6.9 ms against 3.1 to 4.7.
 - **Two request threads instead of four:** 728 to 881 files a second. One run of 1,261 had suggested it.
+
+## Another look, which gained nothing
+
+The goals for large writes and rsync are [still missed](../docs/performance.md#large-saves). Noise was sent at 0.82 to 0.90 GB/s, against 0.79 to 0.96 for `01544c6b`. These are from a shared machine:
+
+- In a large write the author's own cache copy took 27% of the samples, the link 16%, and the spool's page cache 15%. The last is serial, and bounds `close` near 1.4 GB/s. A spool written with `O_DIRECT` was again not built.
+- rsync opens to read and write, so its `close` looked at its mappings on another thread, and then synced on a third. A single-threaded program's now stays on one.
+  In turn, that gave 292, 269 and 151 files a second against 220, 246 and 192, which is within the noise.
+- Writing the journal with `O_DIRECT` would save little: 8 KiB synced in 176 microseconds as now, 169 direct, and 161 with `O_DSYNC` too.
+- With every disk in memory, a trivial request still took 140 to 200 microseconds under load and tracing. Waking threads costs more than the syncs do.

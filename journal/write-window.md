@@ -39,3 +39,10 @@ confirmed what they brought, which are the terms on which a draft frees.
 - A freed range is read from the office or the store, so offline it gives EIO. `+faststart` reads the whole movie back.
 - The `close` of a file that was freed waits up to 25 s for the store to look for its blocks, and fails if one is lost. Past that it succeeds, and the commit finds any loss.
 - A large new file has a change log once it has a second spool: one small write for each of the program's.
+
+## Measured
+
+[The manual](../docs/performance.md#large-saves) has the runs on an idle machine. They overlapped two runs of `--case requests`. The uplink carried 1.01 to 1.02 of the size.
+
+One earlier run on a shared machine, with 79 MiB free, left the cache whole. On the idle one, with 66 MiB free, the cache lost half or nearly all. That is not traced. The likely cause is that the window
+ends only 3 MiB above where the cache gives way on so small a disk, and a stream sets 4 MiB aside. The margin is a fortieth of the disk, up to 512 MiB.
