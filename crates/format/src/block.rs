@@ -15,7 +15,7 @@ use bytes::{Buf, BufMut, Bytes};
 use rushes_picture::Hint;
 
 use crate::compression::Compression;
-use crate::{BlockError, BlockId, BlockKey, Sealer, buffers, compression};
+use crate::{BlockError, BlockId, BlockKey, Sealer, compression};
 
 pub const BLOCK_VERSION: u8 = 1;
 
@@ -27,9 +27,6 @@ pub const MAX_ENTRIES: usize = 1024;
 
 /// No sealed block is longer: the largest body, with room for the largest header.
 pub const MAX_BLOCK_BYTES: usize = MAX_PLAIN_BYTES + (64 << 10);
-
-/// Decompressing this much takes about as long as handing the work to another thread.
-const MAX_QUICK_BYTES: usize = 128 << 10;
 
 const FIXED_HEADER_BYTES: usize = 9;
 const CHILD_BYTES: usize = 33;
@@ -89,13 +86,6 @@ impl VerifiedBlock {
         Ok(self.parts()?.kind)
     }
 
-    /// Whether opening it may take a millisecond, which is too long for a thread that serves others.
-    pub fn is_slow_to_open(&self) -> bool {
-        self.parts().is_ok_and(|parts| {
-            parts.compression != Compression::None && parts.plain_len > MAX_QUICK_BYTES
-        })
-    }
-
     /// The blocks that this one names, in file order, repeats included. Needs no key.
     pub fn children(&self) -> Result<Vec<Child>, BlockError> {
         Ok(self.parts()?.children)
@@ -147,13 +137,17 @@ impl VerifiedBlock {
         if parts.kind != kind {
             return Err(self.malformed("it is not the kind of block that its parent names"));
         }
-        let decrypt = |plain: &mut [u8]| {
-            let header = Aad::from(parts.header);
-            cipher(key).open_separate_gather(nonce(), header, parts.body, parts.tag, plain)
-        };
-        let body =
-            buffers::fill(parts.body.len(), decrypt).map_err(|_| BlockError::WrongKey(self.id))?;
-        let plain = compression::decompress(parts.compression, body, parts.plain_len)
+        let mut body = vec![0; parts.body.len()];
+        cipher(key)
+            .open_separate_gather(
+                nonce(),
+                Aad::from(parts.header),
+                parts.body,
+                parts.tag,
+                &mut body,
+            )
+            .map_err(|_| BlockError::WrongKey(self.id))?;
+        let plain = compression::decompress(parts.compression, body.into(), parts.plain_len)
             .ok_or_else(|| self.malformed("its body does not decompress"))?;
         if plain.len() != parts.plain_len {
             return Err(self.malformed("its body is not the length that its header states"));

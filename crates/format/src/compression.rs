@@ -8,8 +8,6 @@ use bytes::Bytes;
 use rushes_picture::{Codes, Hint};
 use zstd::bulk::{Compressor, Decompressor};
 
-use crate::buffers;
-
 /// The fastest ordinary level: sealing is on the path of every save.
 const LEVEL: i32 = 1;
 
@@ -101,7 +99,9 @@ pub(crate) fn decompress(compression: Compression, body: Bytes, plain_len: usize
             Some(plain.into())
         }
         Compression::Picture => {
-            buffers::fill(plain_len, |plain| rushes_picture::decode(&body, plain)).ok()
+            let mut plain = vec![0; plain_len];
+            rushes_picture::decode(&body, &mut plain).ok()?;
+            Some(plain.into())
         }
     }
 }

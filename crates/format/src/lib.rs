@@ -4,7 +4,6 @@
 
 pub mod bars;
 mod block;
-pub mod buffers;
 pub mod codec;
 mod compression;
 pub mod cut;

@@ -11,7 +11,6 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use parking_lot::MutexGuard;
-use rushes_format::buffers;
 use rustix::fs::{FallocateFlags, fallocate};
 
 use super::{Draft, MAX_INLINE_BYTES, State, checked_range};
@@ -161,7 +160,7 @@ impl Draft {
         self.note_write(state, &range)?;
         // A small draft's bytes may stay for as long as its save is queued.
         let bytes = match spooling {
-            Spooling::Now => buffers::copy(data),
+            Spooling::Now => Bytes::copy_from_slice(data),
             _ => Bytes::copy_from_slice(data),
         };
         state.extents.put(Extent::inline(offset, bytes.clone()));
