@@ -115,11 +115,6 @@ impl Volume {
         }
     }
 
-    /// For an open whose reads may all come from the page cache.
-    pub(super) fn note_open(&self, handle: &Handle) {
-        self.with_load(handle, |it| it.look());
-    }
-
     pub(super) fn note_close(&self, handle: &Handle) {
         let may_splice =
             handle.writer.is_none() && !handle.direct_reads.get().is_none_or(DirectReads::is_samba);

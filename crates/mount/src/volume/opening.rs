@@ -150,14 +150,9 @@ impl Volume {
             .and_then(|(watch, _)| self.read_modes.to_count(&caller.program, *watch, file_bytes))
             .is_some_and(|reads| handle.direct_reads.set(reads).is_ok());
         if let Some((watch, reading)) = reading {
-            let is_trusted = watch == Watch::Trusting && !is_direct;
-            let file_bytes = if is_trusted { 0 } else { file_bytes };
-            let mut load = Load::new(Some((caller.clone(), reading)), file_bytes, is_direct);
-            load.doubts_fills = is_direct && watch == Watch::Exact;
-            *handle.load.lock() = Some(load);
-            if file_bytes == 0 || (!is_direct && watch != Watch::Exact) {
-                self.note_open(&handle);
-            }
+            *handle.load.lock() =
+                Some(Load::open(caller.clone(), reading, watch, file_bytes, is_direct));
+            self.with_load(&handle, |_| ());
         }
         if let Some((stat, Shows::Version(_))) = stat {
             self.workstation.note_read(stat.parent);
