@@ -1,6 +1,7 @@
 //! What all of a machine's searches have learnt of their peers.
 
 use std::collections::HashMap;
+use std::ops::RangeInclusive;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
@@ -12,8 +13,10 @@ use rushes_wire::Gate;
 use crate::Swarm;
 use crate::rules::search::{MIN_WITNESSES, is_own_fault};
 
-/// Enough to fill a port. More would only slow the block that a program needs first.
-const PATIENT_GETS_AT_ONCE: usize = 6;
+/// Enough to fill a port. More would only slow the block that a program needs first, so there are
+/// more only while blocks come promptly.
+const PATIENT_GETS_AT_ONCE: RangeInclusive<usize> = 6..=24;
+const PROMPT_TRANSFER: Duration = Duration::from_millis(8);
 
 /// How long a keeper that was overdue is not asked. One that can receive but hardly send would go on
 /// pulling blocks that somebody else must then pull again.
@@ -51,7 +54,7 @@ pub(crate) struct Transfers {
 impl Default for Transfers {
     fn default() -> Self {
         Self {
-            patient_turns: Gate::new(PATIENT_GETS_AT_ONCE),
+            patient_turns: Gate::new(*PATIENT_GETS_AT_ONCE.start()),
             usual_micros: AtomicU64::new(0),
             pace: Mutex::default(),
             overdue_at: Mutex::default(),
@@ -116,6 +119,7 @@ impl Swarm {
     /// `took` leaves out any wait for a turn.
     pub(crate) fn time_transfer(&self, bytes: usize, took: Duration) {
         if bytes >= MIN_TIMED_BYTES {
+            self.0.transfers.patient_turns.resize(|room| gets_at_once(room, took));
             let mut pace = self.0.transfers.pace.lock();
             let this = took.as_secs_f64() / bytes as f64;
             let best = *pace.best.get_or_insert(this);
@@ -151,5 +155,23 @@ impl Swarm {
             return Vec::new();
         }
         overdue_at.keys().copied().collect()
+    }
+}
+
+fn gets_at_once(so_far: usize, latest_took: Duration) -> usize {
+    let wanted = if latest_took < PROMPT_TRANSFER { so_far + 1 } else { so_far - 1 };
+    wanted.clamp(*PATIENT_GETS_AT_ONCE.start(), *PATIENT_GETS_AT_ONCE.end())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_fast_port_is_asked_for_more_blocks_at_once() {
+        let settled = |block_time: Duration| {
+            (0..100).fold(12, |count, _| gets_at_once(count, block_time * count as u32))
+        };
+        assert_eq!([8000, 80].map(Duration::from_micros).map(settled), [6, 24]);
     }
 }

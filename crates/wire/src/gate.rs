@@ -13,6 +13,7 @@ pub struct Gate(Mutex<State>);
 struct State {
     order: Order<oneshot::Sender<()>>,
     room: usize,
+    admitted_count: usize,
 }
 
 /// Room behind a [`Gate`], or a place in its queue, until it is dropped.
@@ -23,7 +24,14 @@ pub struct Pass<'a> {
 
 impl Gate {
     pub fn new(room: usize) -> Self {
-        Self(Mutex::new(State { order: Order::default(), room }))
+        Self(Mutex::new(State { order: Order::default(), room, admitted_count: 0 }))
+    }
+
+    /// Those who have been admitted stay.
+    pub fn resize(&self, room_for: impl FnOnce(usize) -> usize) {
+        let mut state = self.0.lock();
+        state.room = room_for(state.room);
+        state.admit();
     }
 
     /// `None` if `urgency` has come to what `needs_no_pass`.
@@ -56,9 +64,9 @@ impl Gate {
 
 impl State {
     fn admit(&mut self) {
-        while self.room > 0 {
+        while self.admitted_count < self.room {
             let Some(place) = self.order.iter().next().map(|(place, _)| place) else { return };
-            self.room -= 1;
+            self.admitted_count += 1;
             self.order.handle_moved(place, USUAL_BLOCK_BYTES);
             // One that has just stopped waiting gives the room back as its pass is dropped.
             self.order.remove(place).map(|admit| admit.send(()));
@@ -80,7 +88,7 @@ impl Drop for Pass<'_> {
     fn drop(&mut self) {
         let mut state = self.gate.0.lock();
         if state.order.remove(self.place).is_none() {
-            state.room += 1;
+            state.admitted_count -= 1;
             state.admit();
         }
     }
