@@ -1,6 +1,6 @@
 //! What the cache holds, and what goes when it is full. No I/O, and time is an argument.
 
-use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::collections::{BTreeSet, VecDeque};
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
@@ -8,9 +8,12 @@ use hashlink::LinkedHashMap;
 use rushes_format::BlockId;
 use serde::{Deserialize, Serialize};
 
-use crate::PinOwner;
 use crate::eviction::{FullCache, READ_SHARE_DIVISOR, Stamp};
-use crate::folder::Label;
+use crate::folder::{Listing, Room};
+use crate::label::{Berth, Home, Label, Tick};
+use crate::pins::Tally;
+use crate::space::{Extent, PAGE_BYTES, Space};
+use crate::table::{Entry, Table};
 
 /// Protected copies take at most this share, so a store outage does not stop all caching.
 const PROTECTED_PERCENT: u64 = 80;
@@ -26,8 +29,11 @@ const MAX_LAP_TIME: Duration = Duration::from_secs(6 * 60 * 60);
 /// A loop is noticed if it is longer than the cache by fewer blocks than this.
 const MAX_EVICTIONS_REMEMBERED: usize = 1 << 16;
 
-/// A file takes whole disk blocks.
-const DISK_BLOCK_BYTES: u64 = 4096;
+/// Gaps between copies may take one part in this many of the cache, so that most new ones fit in one.
+const SPARE_SHARE_DIVISOR: u64 = 16;
+
+/// Linux has written older copies out by itself, unless it is set to wait longer.
+const WRITE_BACK_TIME: Duration = Duration::from_secs(60);
 
 /// Why a machine has a copy.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -76,31 +82,30 @@ pub(crate) struct Incoming {
     pub standing: Standing,
     /// For a background copy, its block's last use.
     pub copied: Option<Stamp>,
+    pub in_slab: bool,
 }
 
 pub(crate) enum Admission {
-    Reserved,
+    Reserved(Option<Berth>),
     EvictFirst(BlockId),
+    MakeHoleFirst(Extent),
     Refused,
 }
 
 /// What the cache may hold in all.
 #[derive(Clone, Copy)]
 pub(crate) struct Limit {
-    pub bytes: u64,
-    pub copies: u64,
+    bytes: u64,
+    files: u64,
 }
 
-/// Each copy waits in one queue, least lately used first. The first two are the classes.
-const PINNED: usize = 2;
-const PROTECTED: usize = 3;
-
+/// The copies of one class that may be evicted.
 #[derive(Default)]
 struct Queue {
-    by_use: BTreeSet<(u64, BlockId)>,
     bytes: u64,
-    /// Those of `by_use` that are passing through.
-    passing: BTreeSet<(u64, BlockId)>,
+    /// Those that were evicted and wanted again, with all that is here used in between: they belong to
+    /// a loop that is longer than the cache. They go early, so that the rest of the loop can stay.
+    passing: BTreeSet<(Tick, BlockId)>,
     passing_bytes: u64,
 }
 
@@ -109,220 +114,229 @@ impl Queue {
         let share = MAX_PASSING_BYTES.min(self.bytes / PASSING_SHARE_DIVISOR);
         self.passing.first().filter(|_| self.passing_bytes > share).map(|it| it.1)
     }
-
-    fn oldest(&self) -> Option<Stamp> {
-        self.by_use.first().map(|it| Stamp::at(Duration::from_micros(it.0)))
-    }
-}
-
-#[derive(Clone, Copy)]
-struct Copy {
-    label: Label,
-    used_micros: u64,
-    queue: u8,
-    /// It was evicted and wanted again, and all that is here was used in between: it belongs to a loop
-    /// that is longer than the cache. It goes early, so that the rest of the loop can stay.
-    is_passing: bool,
 }
 
 #[derive(Default)]
 pub(crate) struct Inventory {
-    copies: BTreeMap<BlockId, Copy>,
-    queues: [Queue; 4],
-    pin_lists: BTreeMap<PinOwner, Vec<BlockId>>,
-    pin_counts: HashMap<BlockId, u32>,
+    table: Table,
+    pub space: Space,
+    usage: Usage,
+    /// How many of the copies that may be evicted have a file of their own.
+    file_count: u64,
+    queues: [Queue; 2],
+    /// In the order that they came, which is the order they are archived.
+    protected: BTreeSet<(Tick, BlockId)>,
+    pins: Tally,
     /// When evicted copies were last used, by the start of their ids. Oldest eviction first.
-    evicted: LinkedHashMap<u64, u64>,
+    evicted: LinkedHashMap<u64, Tick>,
+    lately_written: VecDeque<(Stamp, BlockId)>,
+    last_tick: Tick,
     reserved_bytes: u64,
     reserved_protected_bytes: u64,
 }
 
 impl Inventory {
+    pub fn new(Listing { mut entries, space }: Listing, pins: Tally) -> Self {
+        let mut inventory = Self { space, pins, ..Self::default() };
+        for entry in &mut entries {
+            let label = Label { is_pinned: inventory.pins.contains(entry.id), ..entry.label() };
+            *entry = Entry::new(entry.id, label);
+            inventory.count(entry.id, label, 1);
+        }
+        Self { table: Table::new(entries), ..inventory }
+    }
+
     pub fn label(&self, id: BlockId) -> Option<Label> {
-        self.copies.get(&id).map(|copy| copy.label)
+        self.table.get(id)
     }
 
     pub fn held_in(&self, ids: RangeInclusive<BlockId>) -> impl Iterator<Item = (BlockId, Held)> {
-        self.copies.range(ids).map(|(&id, &Copy { label, used_micros, .. })| {
-            let used = Stamp::at(Duration::from_micros(used_micros));
-            (id, Held { standing: label.standing, length: label.length, used })
-        })
+        self.table.range(ids).map(|entry| (entry.id, entry.label().held()))
     }
 
     pub fn protected(&self) -> impl Iterator<Item = BlockId> {
-        self.queues[PROTECTED].by_use.iter().map(|&(_, id)| id)
+        self.protected.iter().map(|&(_, id)| id)
     }
 
-    /// Latest first. Protected copies are left out.
-    pub fn used_since(&self, since: Duration) -> Vec<BlockId> {
-        let from = (since.as_micros() as u64, BlockId([0; 32]));
-        let queues = self.queues[..PROTECTED].iter();
-        let used = BTreeSet::from_iter(queues.flat_map(|queue| queue.by_use.range(from..)));
-        used.into_iter().rev().map(|&(_, id)| id).collect()
-    }
-
-    pub fn pin_owners(&self) -> impl Iterator<Item = PinOwner> {
-        self.pin_lists.keys().copied()
+    /// Those that a power cut could still tear, latest first.
+    pub fn lately_written(&self) -> Vec<BlockId> {
+        self.lately_written.iter().rev().map(|&(_, id)| id).collect()
     }
 
     pub fn usage(&self) -> Usage {
-        Usage {
-            blocks: self.copies.len() as u64,
-            bytes: self.queues.iter().map(|queue| queue.bytes).sum(),
-            pinned_bytes: self.queues[PINNED].bytes,
-            protected_blocks: self.queues[PROTECTED].by_use.len() as u64,
-            protected_bytes: self.queues[PROTECTED].bytes,
-        }
+        self.usage
     }
 
     pub fn room_for_reads_bytes(&self, capacity: u64) -> u64 {
-        let fixed = self.queues[PINNED].bytes + self.queues[PROTECTED].bytes;
+        let fixed = self.usage.pinned_bytes + self.usage.protected_bytes;
         // In a small office every read is one of the office's copies, and displaces an older one.
         let kept = match self.queues[Class::Read as usize].bytes {
             0 => fixed,
-            read => self.usage().bytes - read,
+            read => self.usage.bytes - read,
         };
         capacity.saturating_sub(kept).max(capacity.saturating_sub(fixed) / READ_SHARE_DIVISOR)
     }
 
-    pub fn insert(&mut self, id: BlockId, label: Label, used: Duration) {
-        let was_passing = self.copies.get(&id).is_some_and(|copy| copy.is_passing);
-        self.remove(id);
-        let queue = match label.standing {
-            Standing { protected: true, .. } => PROTECTED,
-            _ if self.pin_counts.contains_key(&id) => PINNED,
-            Standing { class, .. } => class as usize,
-        };
-        let used_micros = used.as_micros() as u64;
-        let (place, queue) = (queue as u8, &mut self.queues[queue]);
-        let is_from_last_lap = |last: u64| {
-            used < Duration::from_micros(last) + MAX_LAP_TIME
-                && queue.by_use.first().is_some_and(|first| last <= first.0)
-        };
-        let is_passing =
-            was_passing || self.evicted.remove(&short(id)).is_some_and(is_from_last_lap);
-        queue.by_use.insert((used_micros, id));
-        queue.bytes += footprint(label.length);
-        if is_passing {
-            queue.passing.insert((used_micros, id));
-            queue.passing_bytes += footprint(label.length);
-        }
-        self.copies.insert(id, Copy { label, used_micros, queue: place, is_passing });
+    /// Later than the last, unless the clock has been set back.
+    pub fn tick(&mut self, now: Duration) -> Tick {
+        let (now, next) = (Tick::at(now), Tick(self.last_tick.0 + 1));
+        self.last_tick = if next.stamp() == now.stamp() { next.max(now) } else { now };
+        self.last_tick
     }
 
-    pub fn remove(&mut self, id: BlockId) -> Option<Label> {
-        let copy = self.copies.remove(&id)?;
-        let queue = &mut self.queues[usize::from(copy.queue)];
-        queue.by_use.remove(&(copy.used_micros, id));
-        queue.bytes -= footprint(copy.label.length);
-        if queue.passing.remove(&(copy.used_micros, id)) {
-            queue.passing_bytes -= footprint(copy.label.length);
+    fn count(&mut self, id: BlockId, label: Label, sign: i64) {
+        let add = |sum: &mut u64, amount: u64| *sum = sum.strict_add_signed(sign * amount as i64);
+        let size = footprint(label.length);
+        add(&mut self.usage.blocks, 1);
+        add(&mut self.usage.bytes, size);
+        add(&mut self.file_count, (matches!(label.home, Home::File { .. }) && label.queue().is_some()).into());
+        match label.queue() {
+            Some(class) => add(&mut self.queues[class as usize].bytes, size),
+            None if !label.standing.protected => add(&mut self.usage.pinned_bytes, size),
+            None => {
+                add(&mut self.usage.protected_blocks, 1);
+                add(&mut self.usage.protected_bytes, size);
+                match sign {
+                    1 => self.protected.insert((label.used, id)),
+                    _ => self.protected.remove(&(label.used, id)),
+                };
+            }
         }
-        Some(copy.label)
+    }
+
+    /// Takes a label that has left the table out of the counts. Returns whether it was passing.
+    fn discount(&mut self, id: BlockId, label: Label) -> bool {
+        self.count(id, label, -1);
+        let queue = &mut self.queues[label.standing.class as usize];
+        let was_passing = queue.passing.remove(&(label.used, id));
+        queue.passing_bytes -= if was_passing { footprint(label.length) } else { 0 };
+        was_passing
+    }
+
+    /// Adds a copy, or replaces its label. A passing one stays so until it is used.
+    pub fn insert(&mut self, id: BlockId, label: Label) {
+        let label = Label { is_pinned: self.pins.contains(id), ..label };
+        let is_from_last_lap = self.evicted.remove(&short(id)).is_some_and(|last| {
+            label.used < last.after(MAX_LAP_TIME)
+                && self.table.oldest(label.standing.class).is_some_and(|first| last <= first.0)
+        });
+        let old = self.table.set(id, Some(label));
+        let is_still_passing = old.is_some_and(|old| self.discount(id, old) && old.used == label.used);
+        self.count(id, label, 1);
+        if let Some(class) = label.queue().filter(|_| is_from_last_lap || is_still_passing) {
+            let queue = &mut self.queues[class as usize];
+            queue.passing.insert((label.used, id));
+            queue.passing_bytes += footprint(label.length);
+        }
+    }
+
+    /// Its room in a slab stays taken until it is given to [`Space::free`].
+    pub fn remove(&mut self, id: BlockId) -> Option<Label> {
+        self.table.set(id, None).inspect(|&label| _ = self.discount(id, label))
     }
 
     /// Removes a copy, unless it was pinned or protected since it was chosen.
     pub fn evict(&mut self, id: BlockId) -> Option<Label> {
-        let copy = self.copies.get(&id).filter(|copy| usize::from(copy.queue) < PINNED)?;
-        self.evicted.insert(short(id), copy.used_micros);
+        let label = self.label(id).filter(|label| label.queue().is_some())?;
+        self.evicted.insert(short(id), label.used);
         if self.evicted.len() > MAX_EVICTIONS_REMEMBERED {
             self.evicted.pop_front();
         }
         self.remove(id)
     }
 
-    pub fn relabel(&mut self, id: BlockId, label: Label) {
-        if let Some(copy) = self.copies.get(&id) {
-            self.insert(id, label, Duration::from_micros(copy.used_micros));
-        }
+    /// The office counts on this copy, so it is not just passing.
+    pub fn settle(&mut self, id: BlockId) {
+        self.remove(id).inspect(|&label| self.insert(id, label));
     }
 
-    /// The office has used the block, so this copy is at least that young, and is not just passing.
-    pub fn redate(&mut self, id: BlockId, used: Stamp) {
-        let copy = self.copies.get(&id).filter(|copy| !copy.label.standing.protected);
-        if let Some(&Copy { label, used_micros, .. }) = copy {
-            self.remove(id);
-            self.insert(id, label, used.unix_time().max(Duration::from_micros(used_micros)));
-        }
-    }
-
+    /// Returns the label that it had.
     pub fn touch(&mut self, id: BlockId, now: Duration) -> Option<Label> {
-        let Copy { label, is_passing, used_micros, .. } = *self.copies.get(&id)?;
-        // Protected copies stay in the order that they came, which is the order they are archived.
+        let (label, used) = (self.label(id)?, self.tick(now));
         // A passing copy keeps its place when it is first read, or it would outlast its read-ahead.
-        let is_first_read = is_passing && now < Duration::from_micros(used_micros) + PASSING_TIME;
+        let is_first_read = used < label.used.after(PASSING_TIME)
+            && self.queues[label.standing.class as usize].passing.contains(&(label.used, id));
         if !label.standing.protected && !is_first_read {
-            // One that has lasted until another use is no longer passing.
-            self.remove(id);
-            self.insert(id, label, now);
+            self.insert(id, Label { used, ..label });
         }
         Some(label)
     }
 
-    pub fn set_pins(&mut self, owner: PinOwner, ids: Vec<BlockId>) {
-        let old = self.pin_lists.remove(&owner).unwrap_or_default();
-        for id in &ids {
-            *self.pin_counts.entry(*id).or_default() += 1;
-        }
-        for id in &old {
-            match self.pin_counts.get_mut(id) {
-                Some(count) if *count > 1 => *count -= 1,
-                _ => drop(self.pin_counts.remove(id)),
+    pub fn change_pins(&mut self, added: &[BlockId], removed: &[BlockId]) {
+        self.pins.change(added, removed);
+        for &id in added.iter().chain(removed) {
+            if let Some(label) = self.label(id).filter(|it| it.is_pinned != self.pins.contains(id)) {
+                self.insert(id, label);
             }
-        }
-        for &id in old.iter().chain(&ids) {
-            if let Some(label) = self.label(id) {
-                self.relabel(id, label);
-            }
-        }
-        if !ids.is_empty() {
-            self.pin_lists.insert(owner, ids);
         }
     }
 
-    /// `limit` in bytes alone, for a new copy of `length`: with too many copies, it only just does not fit.
-    pub fn limit_bytes(&self, limit: Limit, length: u32) -> u64 {
-        let Usage { blocks, bytes, .. } = self.usage();
-        match blocks + u64::from(length > 0) > limit.copies {
-            true => {
-                limit.bytes.min((bytes + self.reserved_bytes + footprint(length)).saturating_sub(1))
-            }
+    pub fn limit(&self, room: Room, capacity_bytes: u64) -> Limit {
+        Limit {
+            bytes: self.usage.bytes.saturating_add_signed(room.bytes).min(capacity_bytes),
+            files: self.file_count.saturating_add_signed(room.files),
+        }
+    }
+
+    /// `limit` in bytes alone, for a new copy of `length`: with too many files, it only just does not fit.
+    pub fn limit_bytes(&self, limit: Limit, length: u32, for_file: bool) -> u64 {
+        let needed_bytes = self.usage.bytes + self.reserved_bytes + footprint(length);
+        match self.file_count + u64::from(for_file && length > 0) > limit.files {
+            // No eviction would help.
+            true if self.file_count == 0 => 0,
+            true => limit.bytes.min(needed_bytes.saturating_sub(1)),
             false => limit.bytes,
         }
     }
 
-    /// The next step towards room for a new copy, with `limit` bytes allowed in all.
-    pub fn admit(&mut self, incoming: Incoming, limit: u64, now: Duration) -> Admission {
-        let Incoming { id, length, standing, copied } = incoming;
+    /// The next step towards room for a new copy, with `limit` bytes of the disk allowed in all.
+    pub fn admit(&mut self, incoming: Incoming, limit: u64, now: Stamp) -> Admission {
+        let Incoming { id, length, standing, copied, in_slab } = incoming;
         let size = footprint(length);
         if standing.protected && !self.may_protect(size, limit) {
             return Admission::Refused;
         }
-        if self.usage().bytes + self.reserved_bytes + size <= limit {
+        let (needed, spare) = (self.usage.bytes + self.reserved_bytes + size, self.space.spare_bytes());
+        let may_reuse = in_slab && needed + spare.saturating_sub(size) <= limit;
+        let reused = may_reuse.then(|| self.space.take_spare(length)).flatten();
+        if reused.is_some() || needed + spare <= limit {
             self.reserved_bytes += size;
             self.reserved_protected_bytes += if standing.protected { size } else { 0 };
-            return Admission::Reserved;
+            let is_written_back = |it: &mut (Stamp, _)| it.0 > now || now.since(it.0) > WRITE_BACK_TIME;
+            while self.lately_written.pop_front_if(is_written_back).is_some() {}
+            self.lately_written.push_back((now, id));
+            let hole = || in_slab.then(|| self.space.take_hole(length))?;
+            return Admission::Reserved(reused.or_else(hole));
         }
-        let victim = match standing.protected || self.pin_counts.contains_key(&id) {
+        let must_evict = needed > limit || (in_slab && spare < limit / SPARE_SHARE_DIVISOR);
+        let victim = match standing.protected || self.pins.contains(id) {
+            _ if !must_evict => None,
             true => self.victim(Class::Kept, size, None, limit, now),
             false => self.victim(standing.class, size, copied, limit, now),
         };
-        victim.map_or(Admission::Refused, Admission::EvictFirst)
+        let hole = || self.space.take_longest_spare().map(Admission::MakeHoleFirst);
+        victim.map(Admission::EvictFirst).or_else(hole).unwrap_or(Admission::Refused)
     }
 
-    pub fn may_copy(&self, size: u64, used: Stamp, limit: u64, now: Duration) -> bool {
-        self.usage().bytes + size <= limit
+    pub fn may_copy(&self, size: u64, used: Stamp, limit: u64, now: Stamp) -> bool {
+        self.usage.bytes + size <= limit
             || self.victim(Class::Kept, size, Some(used), limit, now).is_some()
     }
 
     pub fn may_protect(&self, size: u64, limit: u64) -> bool {
-        self.queues[PROTECTED].bytes + self.reserved_protected_bytes + size
+        self.usage.protected_bytes + self.reserved_protected_bytes + size
             <= limit / 100 * PROTECTED_PERCENT
     }
 
-    pub fn end_reservation(&mut self, length: u32, standing: Standing) {
-        self.reserved_bytes -= footprint(length);
-        self.reserved_protected_bytes -= if standing.protected { footprint(length) } else { 0 };
+    pub fn end_reservation(&mut self, of: Incoming, berth: Option<Berth>, written: Option<Label>) {
+        let size = footprint(of.length);
+        self.reserved_bytes -= size;
+        self.reserved_protected_bytes -= if of.standing.protected { size } else { 0 };
+        match (written, berth) {
+            (Some(label), _) => self.insert(of.id, label),
+            (None, Some(berth)) => self.space.free_berth(berth, of.length),
+            (None, None) => {}
+        }
     }
 
     fn victim(
@@ -331,18 +345,15 @@ impl Inventory {
         size: u64,
         copied: Option<Stamp>,
         limit_bytes: u64,
-        now: Duration,
+        now: Stamp,
     ) -> Option<BlockId> {
-        let [read, kept, ..] = &self.queues;
-        let full = FullCache {
-            oldest_read: read.oldest(),
-            oldest_kept: kept.oldest(),
-            read_bytes: read.bytes + if class == Class::Read { size } else { 0 },
-            limit_bytes,
-            now: Stamp::at(now),
-        };
+        let oldest = [Class::Read, Class::Kept].map(|class| self.table.oldest(class));
+        let [oldest_read, oldest_kept] = oldest.map(|it| it.map(|(used, _)| used.stamp()));
+        let read_bytes =
+            self.queues[Class::Read as usize].bytes + if class == Class::Read { size } else { 0 };
+        let full = FullCache { oldest_read, oldest_kept, read_bytes, limit_bytes, now };
         let passing = self.queues[class as usize].next_passing().filter(|_| copied.is_none());
-        passing.or_else(|| Some(self.queues[full.victim(copied)? as usize].by_use.first()?.1))
+        passing.or_else(|| Some(oldest[full.victim(copied)? as usize]?.1))
     }
 }
 
@@ -352,12 +363,40 @@ fn short(id: BlockId) -> u64 {
 
 /// What a block of this length counts for in [`Usage`].
 pub fn footprint(length: u32) -> u64 {
-    u64::from(length).next_multiple_of(DISK_BLOCK_BYTES)
+    u64::from(length).next_multiple_of(PAGE_BYTES)
 }
 
 #[cfg(test)]
 mod tests {
+    use rand::{Rng, SeedableRng, rngs::StdRng};
+
     use super::*;
+
+    /// Returns how many holes it took.
+    fn put(inventory: &mut Inventory, number: u32, length: u32, limit: u64, now: Duration) -> u32 {
+        let (standing, used) = (Class::Kept.into(), Tick::at(now));
+        let incoming = Incoming { id: id(number), length, standing, copied: None, in_slab: true };
+        let mut holes = 0;
+        loop {
+            match inventory.admit(incoming, limit, used.stamp()) {
+                Admission::EvictFirst(out) => _ = inventory.evict(out).map(|it| inventory.space.free(it)),
+                Admission::MakeHoleFirst(extent) => {
+                    inventory.space.add_hole(extent);
+                    holes += 1;
+                }
+                Admission::Refused => panic!("nothing is pinned"),
+                Admission::Reserved(berth) => {
+                    let label = Label::new(length, standing, used, Home::Slab(berth.unwrap()));
+                    inventory.end_reservation(incoming, berth, Some(label));
+                    return holes;
+                }
+            }
+        }
+    }
+
+    fn id(number: u32) -> BlockId {
+        BlockId::of(&number.to_le_bytes())
+    }
 
     /// Reads the blocks through a cache of 256, and returns how many were not there.
     fn misses(
@@ -365,24 +404,37 @@ mod tests {
         now: &mut Duration,
         blocks: std::ops::Range<u32>,
     ) -> usize {
-        let is_miss = |number: &u32| {
+        let is_miss = |&number: &u32| {
             *now += Duration::from_millis(10);
-            let (id, standing) = (BlockId::of(&number.to_le_bytes()), Class::Kept.into());
-            if inventory.touch(id, *now).is_some() {
-                return false;
-            }
-            while let Admission::EvictFirst(out) = inventory.admit(
-                Incoming { id, length: 4096, standing, copied: None },
-                256 * 4096,
-                *now,
-            ) {
-                inventory.evict(out);
-            }
-            inventory.end_reservation(4096, standing);
-            inventory.insert(id, Label::new(4096, standing, *now), *now);
-            true
+            let is_missing = inventory.touch(id(number), *now).is_none();
+            is_missing.then(|| put(inventory, number, 4096, 256 * 4096, *now)).is_some()
         };
         blocks.filter(is_miss).count()
+    }
+
+    #[test]
+    fn blocks_of_changing_sizes_that_leave_in_any_order_keep_the_cache_full_with_few_holes() {
+        const LIMIT: u64 = 1 << 30;
+        const PUTS: u32 = 10_000;
+        let (mut inventory, mut random) = (Inventory::default(), StdRng::seed_from_u64(1));
+        let (mut now, mut number) = (Duration::ZERO, 0);
+        // Sizes in a narrow range are the worst: none fits what another leaves of a gap.
+        let rounds = [(500..1024, 5), (1..200, 1), (300..600, 55), (1..1024, 10), (1024..1025, 1)];
+        for (kib, max_holes_percent) in rounds {
+            let mut holes = 0;
+            for count in 0..PUTS {
+                (now, number) = (now + Duration::from_millis(1), number + 1);
+                let length = random.random_range(kib.clone()) << 10;
+                let new_holes = put(&mut inventory, number, length, LIMIT, now);
+                // Until the earlier blocks have gone, each may leave a gap that none of these fits.
+                holes += if count > PUTS / 2 { new_holes } else { 0 };
+                let lately = number.saturating_sub(2 * inventory.usage.blocks as u32)..=number;
+                inventory.touch(id(random.random_range(lately)), now);
+                assert!(inventory.usage.bytes + inventory.space.spare_bytes() <= LIMIT);
+            }
+            let percent = inventory.usage.bytes * 100 / LIMIT;
+            assert!(holes * 100 < PUTS / 2 * max_holes_percent && percent >= 90, "{kib:?}: {holes} holes, {percent}% full");
+        }
     }
 
     #[test]

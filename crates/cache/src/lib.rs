@@ -1,39 +1,46 @@
 //! A machine's bounded store of sealed blocks: what it read, and what it keeps for its office.
 //!
 //! Calls block, and any thread may make them. The [`inventory`] in memory decides what stays, and
-//! the [`folder`] on disk is its only record, so a restart is one listing.
+//! the [`folder`] on disk is its only record, so a restart is one listing. A large cache opens before
+//! that has ended: until then it seems empty to calls that do no I/O, and the others wait.
 //!
-//! A power cut may lose or tear any ordinary copy; a torn one fails its hash when it is next read.
+//! A power cut may lose or tear any ordinary copy; a torn one fails its check when it is next read.
 //! It loses no protected or secured copy, and no pin list.
 
 mod eviction;
 mod folder;
+pub mod inspection;
 mod inventory;
+mod label;
+mod pins;
+mod space;
+mod table;
+mod writing;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::File;
 use std::io;
 use std::ops::RangeInclusive;
 use std::path::{Path, PathBuf};
-use std::sync::{Arc, OnceLock};
+use std::sync::{Arc, OnceLock, mpsc};
 use std::time::Duration;
 
+use bytes::Bytes;
 use bytesize::ByteSize;
 use parking_lot::{Mutex, MutexGuard};
-use rushes_format::cut::DATA_BLOCK_BYTES;
 use rushes_format::{BlockId, DiskId, VerifiedBlock};
 
 use eviction::unix_time;
 pub use eviction::{FullCache, Stamp, WORKING_SET_AGE};
-use folder::{Folder, Label, Spare};
-use inventory::{Admission, Incoming, Inventory, Limit};
+use folder::{Folder, Unchecked};
+use inventory::Inventory;
 pub use inventory::{Class, Held, Standing, Usage, footprint};
+use label::{Home, Label};
+pub use pins::PinOwner;
+use pins::{PinLists, Tally};
 
-/// A smaller file has too few pages to be worth writing over.
-const MIN_RECYCLED_BYTES: u32 = 256 << 10;
-
-/// Linux has written older copies out by itself, unless it is set to wait longer.
-const WRITE_BACK_TIME: Duration = Duration::from_secs(60);
+/// How long opening waits for the listing.
+const LISTING_PATIENCE: Duration = Duration::from_millis(500);
 
 /// A copy that is used again and again is reported once in each stretch of this many seconds.
 const USE_REPORT_SECONDS: u32 = 10 * 60;
@@ -66,9 +73,6 @@ pub enum Change {
     Damaged,
 }
 
-/// Whose pins a list holds, so that one owner's unpinning leaves another's in place.
-pub type PinOwner = u128;
-
 type Watcher = Box<dyn Fn(BlockId, Change) + Send + Sync>;
 
 /// Cheap to clone.
@@ -80,10 +84,11 @@ struct Shared {
     capacity_bytes: u64,
     /// Never held across I/O.
     inventory: Mutex<Inventory>,
-    /// A block's file and label change only under its stripe. No thread holds two stripes.
+    /// A block's bytes and label change only under its stripe. No thread holds two stripes.
     stripes: [Mutex<()>; 256],
-    /// Keeps the pin lists on disk in the order that they reach the inventory.
-    pinning: Mutex<()>,
+    /// Held while one is written, so that changes reach the disk and the inventory in one order.
+    pin_lists: Mutex<PinLists>,
+    listed: OnceLock<()>,
     /// Copies that could not be read while their whole disk was away.
     mislaid: Mutex<BTreeMap<BlockId, Label>>,
     watcher: OnceLock<Watcher>,
@@ -93,11 +98,11 @@ struct Shared {
 impl Cache {
     /// Opens or creates the cache in `path`, shrinking it to `capacity_bytes` if it is larger.
     pub fn open(path: &Path, capacity_bytes: u64) -> Result<Self, CacheError> {
-        Self::open_with(path, capacity_bytes, Vec::new())
+        Self::open_with(path, capacity_bytes, Vec::new()).inspect(|cache| *cache.0.listed.wait())
     }
 
     /// As [`Self::open`], for a process that will keep copies and pins there. Two would evict each
-    /// other's, and count one file as two copies.
+    /// other's, and count one file as two copies. It may return before the cache [`Self::is_listed`].
     pub fn open_alone(path: &Path, capacity_bytes: u64) -> Result<Self, CacheError> {
         match folder::lock(path) {
             Ok(None) => Err(CacheError::InUse { path: path.to_owned() }),
@@ -109,39 +114,42 @@ impl Cache {
     fn open_with(path: &Path, capacity_bytes: u64, locks: Vec<File>) -> Result<Self, CacheError> {
         let failed = |source| CacheError::Disk { path: path.to_owned(), source };
         let folder = Folder::open(path).map_err(failed)?;
-        let mut inventory = Inventory::default();
-        for (owner, ids) in folder.pin_lists() {
-            inventory.set_pins(owner, ids);
-        }
-        for (id, label) in folder.list() {
-            match inventory.label(id) {
-                // A crash came between writing a protected copy and removing the ordinary one.
-                Some(other) if other.standing.protected => folder.remove(id, label),
-                other => {
-                    other.inspect(|&other| folder.remove(id, other));
-                    inventory.insert(id, label, label.day_start());
-                }
-            }
-        }
+        let pin_lists = folder.pin_lists();
         let cache = Self(Arc::new(Shared {
             folder,
             capacity_bytes,
-            inventory: Mutex::new(inventory),
+            inventory: Mutex::default(),
             stripes: std::array::from_fn(|_| Mutex::new(())),
-            pinning: Mutex::new(()),
+            pin_lists: Mutex::new(pin_lists),
+            listed: OnceLock::new(),
             mislaid: Mutex::default(),
             watcher: OnceLock::new(),
             _locks: locks,
         }));
-        cache.shrink_to_fit();
+        let (listed, (done, finished)) = (cache.clone(), mpsc::channel::<()>());
+        let list = move || {
+            listed.list();
+            drop((listed, done));
+        };
+        std::thread::Builder::new().name("cache-listing".into()).spawn(list).map_err(failed)?;
+        let _ = finished.recv_timeout(LISTING_PATIENCE);
         Ok(cache)
     }
 
-    /// Evicts down to the capacity, and further if the disk is nearly full. Pinned and protected
-    /// copies stay.
-    pub fn shrink_to_fit(&self) {
-        let (id, standing) = (BlockId([0; 32]), Class::Kept.into());
-        let _ = self.make_room(Incoming { id, length: 0, standing, copied: None });
+    fn list(&self) {
+        let (listing, mut pins) = (self.0.folder.list(), Tally::default());
+        let pin_lists = self.0.pin_lists.lock();
+        pin_lists.values().for_each(|ids| pins.change(ids, &[]));
+        let inventory = Inventory::new(listing, pins);
+        *self.inventory() = inventory;
+        drop(pin_lists);
+        self.shrink();
+        self.0.listed.get_or_init(|| self.report_usage());
+    }
+
+    /// Whether it knows yet what it holds. No [`Change`] reports what the listing finds.
+    pub fn is_listed(&self) -> bool {
+        self.0.listed.get().is_some()
     }
 
     pub fn disk_id(&self) -> DiskId {
@@ -177,9 +185,9 @@ impl Cache {
         self.inventory().label(id).map(|label| label.standing)
     }
 
-    /// As [`Self::standing`], once the copy's file is seen to be there at its full length.
+    /// As [`Self::standing`], once the copy is seen to be there at its full length.
     pub fn confirm(&self, id: BlockId) -> Option<Standing> {
-        let label = self.inventory().label(id)?;
+        let label = self.label(id)?;
         if !self.0.folder.has(id, label) {
             self.peek(id)?;
         }
@@ -188,18 +196,27 @@ impl Cache {
 
     /// Whether there is a sound copy, which is then on stable storage. A bad copy is discarded.
     pub fn secure(&self, id: BlockId) -> Result<bool, CacheError> {
-        let _stripe = self.stripe(id);
-        let label = self.read_or_discard(id).and_then(|_| self.inventory().label(id));
-        let Some(label) = label else { return Ok(false) };
-        self.0.folder.sync(id, label).map(|()| true).map_err(|error| self.disk_error(error))
+        // A slab's sync can be long, so no stripe is held, and the copy may move meanwhile.
+        while let Some(label) = self.label(id) {
+            let synced = self.0.folder.sync(id, label);
+            if self.peek(id).is_none() {
+                break;
+            } else if self.label(id).is_some_and(|now| now.home == label.home) {
+                return synced.map(|()| true).map_err(|error| self.disk_error(error));
+            }
+        }
+        Ok(false)
     }
 
     /// Puts the copies that a power cut could still tear on stable storage, as far as the disk allows.
     pub fn sync_recent(&self) {
-        let recent = self.inventory().used_since(unix_time().saturating_sub(WRITE_BACK_TIME));
+        let (recent, mut slabs) = (self.inventory().lately_written(), BTreeSet::new());
         for id in recent {
-            let label = self.inventory().label(id);
-            let _ = label.map(|label| self.0.folder.sync(id, label));
+            let is_unsynced = |label: &Label| match label.home {
+                Home::Slab(berth) => slabs.insert(berth.slab),
+                Home::File { .. } => !label.standing.protected,
+            };
+            let _ = self.label(id).filter(is_unsynced).map(|label| self.0.folder.sync(id, label));
         }
     }
 
@@ -216,45 +233,26 @@ impl Cache {
             }
             let Some((id, label)) = self.0.mislaid.lock().pop_first() else { break };
             let _stripe = self.stripe(id);
-            let other = self.read_or_discard(id).and_then(|_| self.inventory().label(id));
+            let other = self.read_or_discard(id, Unchecked::check).and_then(|_| self.label(id));
             let is_needed =
                 other.is_none_or(|it| label.standing.protected && !it.standing.protected);
-            let is_same_file = other.is_some_and(|it| it.file_name(id) == label.file_name(id));
-            if is_needed && !is_same_file && self.0.folder.has(id, label) {
-                self.inventory().insert(id, label, unix_time());
-                other.inspect(|&other| self.0.folder.remove(id, other));
+            if other.is_some_and(|other| other.home == label.home) {
+                continue;
+            } else if is_needed && self.0.folder.has(id, label) {
+                self.inventory().insert(id, label);
+                other.inspect(|&other| self.clear_away(id, other));
                 self.report(id, Change::Added(label.standing));
-            } else if !is_same_file && other.is_some() {
-                self.0.folder.remove(id, label);
+            } else if other.is_some() {
+                self.clear_away(id, label);
             }
         }
         self.shrink_to_fit();
         true
     }
 
-    /// Whether one more block could be protected, so that none is fetched only to be refused.
-    pub fn has_room_to_protect(&self) -> bool {
-        self.limit().is_ok_and(|limit| {
-            let inventory = self.inventory();
-            inventory.may_protect(
-                DATA_BLOCK_BYTES,
-                inventory.limit_bytes(limit, DATA_BLOCK_BYTES as u32),
-            )
-        })
-    }
-
-    /// Whether [`Self::put_copy`] would find room, so that no block is fetched only to be refused.
-    pub fn has_room_for_copy(&self, length: u32, used: Stamp) -> bool {
-        self.limit().is_ok_and(|limit| {
-            let inventory = self.inventory();
-            let limit = inventory.limit_bytes(limit, length);
-            inventory.may_copy(footprint(length), used, limit, unix_time())
-        })
-    }
-
     /// Does no I/O.
     pub fn held(&self, id: BlockId) -> Option<Held> {
-        self.held_in(id..=id, 1).pop().map(|(_, held)| held)
+        self.inventory().label(id).map(Label::held)
     }
 
     /// The copies with ids in `range`, in order, up to `limit`. Does no I/O.
@@ -272,189 +270,68 @@ impl Cache {
         self.peek(id).inspect(|_| self.count_use(id))
     }
 
+    /// As [`Self::get`], for a peer, which verifies what it is given. Only a checksum is checked.
+    pub fn get_for_peer(&self, id: BlockId) -> Option<Bytes> {
+        self.read(id, Unchecked::check).inspect(|_| self.count_use(id))
+    }
+
     fn count_use(&self, id: BlockId) {
-        let (before, now) = (self.held(id), unix_time());
-        self.inventory().touch(id, now);
+        let now = unix_time();
+        let before = self.inventory().touch(id, now);
         let stretch = |used: Stamp| used.0 / USE_REPORT_SECONDS;
-        let is_news = |it: Held| stretch(it.used) != stretch(Stamp::at(now));
+        let is_news = |it: Label| stretch(it.used.stamp()) != stretch(Stamp::at(now));
         if before.is_some_and(|it| !it.standing.protected && is_news(it)) {
-            self.relabel(id, |label| label.used_at(now));
+            self.rewrite_label(id, |label| label);
             self.report(id, Change::Used);
         }
     }
 
     /// As [`Self::get`], for upkeep: the copy does not count as used.
     pub fn peek(&self, id: BlockId) -> Option<VerifiedBlock> {
-        let label = self.inventory().label(id)?;
-        self.0.folder.read(id, label).ok().flatten().or_else(|| {
-            // Most likely it was renamed or evicted meanwhile. Under the stripe, it cannot be.
+        self.read(id, Unchecked::verify)
+    }
+
+    fn read<T>(&self, id: BlockId, check: fn(Unchecked) -> Option<T>) -> Option<T> {
+        self.0.folder.read(id, self.label(id)?).ok().flatten().and_then(check).or_else(|| {
+            // Most likely it was moved or evicted meanwhile. Under the stripe, it cannot be.
             let _stripe = self.stripe(id);
-            self.read_or_discard(id)
+            self.read_or_discard(id, check)
         })
-    }
-
-    /// Keeps a copy of a block that is being used, unsynced. If one is here already, its class can only rise.
-    pub fn put(&self, block: &VerifiedBlock, class: Class) -> Result<(), CacheError> {
-        let raise = |label: Label| label.with_class(class.max(label.standing.class));
-        if self.relabel(block.id(), raise) {
-            self.count_use(block.id());
-            return Ok(());
-        }
-        self.write(block, class.into(), None)
-    }
-
-    /// Keeps a background copy for the office, unsynced, of a block that was last `used` then.
-    pub fn put_copy(&self, block: &VerifiedBlock, used: Stamp) -> Result<(), CacheError> {
-        match self.regrade(block.id(), Class::Kept, used) {
-            true => Ok(()),
-            false => self.write(block, Class::Kept.into(), Some(used)),
-        }
     }
 
     /// Sets a copy's class, and makes it no older than `used`. Returns whether there is a copy.
     pub fn regrade(&self, id: BlockId, class: Class, used: Stamp) -> bool {
-        self.inventory().redate(id, used);
-        self.relabel(id, |label| label.with_class(class).used_at(used.unix_time()))
-    }
-
-    /// Keeps a copy that is synced when this returns, and never evicted until it is released.
-    pub fn protect(&self, block: &VerifiedBlock, class: Class) -> Result<(), CacheError> {
-        self.write(block, Standing { class, protected: true }, None)
+        self.inventory().settle(id);
+        self.relabel(id, |it| Label { used: it.used.max(used.into()), ..it.with_class(class) })
     }
 
     /// Makes a protected copy an ordinary one, even on a disk that has turned read-only. A restart
     /// may undo this, which is harmless.
     pub fn release(&self, id: BlockId) {
-        let _stripe = self.stripe(id);
-        let protected = self.inventory().label(id).filter(|label| label.standing.protected);
-        let Some(old) = protected else { return };
-        let mut new = Label { standing: old.standing.class.into(), ..old };
-        if let Err(error) = self.0.folder.rename(id, old, new) {
-            tracing::warn!(%id, %error, "cannot rename a cached block");
-            if self.read_or_discard(id).is_none() && !self.contains(id) {
-                return;
-            }
-            new.is_named_protected = true;
-        }
-        self.inventory().relabel(id, new);
-        self.report(id, Change::Regraded(new.standing));
-    }
-
-    /// Replaces `owner`'s pins, durably; an empty list ends them. Pinned blocks are never evicted.
-    /// They need not be here yet: a later `put` of one displaces any copy that is not pinned.
-    pub fn set_pins(&self, owner: PinOwner, ids: Vec<BlockId>) -> Result<(), CacheError> {
-        let _pinning = self.0.pinning.lock();
-        self.0.folder.write_pin_list(owner, &ids).map_err(|error| self.disk_error(error))?;
-        self.inventory().set_pins(owner, ids);
-        Ok(())
-    }
-
-    pub fn pin_owners(&self) -> Vec<PinOwner> {
-        self.inventory().pin_owners().collect()
-    }
-
-    fn write(
-        &self,
-        block: &VerifiedBlock,
-        standing: Standing,
-        copied: Option<Stamp>,
-    ) -> Result<(), CacheError> {
-        let id = block.id();
-        if self.standing(id).is_some_and(|old| old.protected) {
-            return Ok(());
-        }
-        let length = block.bytes().len() as u32;
-        let incoming = Incoming { id, length, standing, copied };
-        let spare = self.make_room(incoming)?;
-        let written = self.write_in_reserved_room(block, incoming, spare);
-        self.inventory().end_reservation(length, standing);
-        written.map_err(|error| self.disk_error(error))
-    }
-
-    fn write_in_reserved_room(
-        &self,
-        block: &VerifiedBlock,
-        Incoming { id, standing: wanted, copied, .. }: Incoming,
-        spare: Option<Spare>,
-    ) -> io::Result<()> {
-        let used = copied.map_or_else(unix_time, Stamp::unix_time);
-        let _stripe = self.stripe(id);
-        let old = self.inventory().label(id);
-        if old.is_some_and(|old| old.standing.protected || !wanted.protected) {
-            return Ok(());
-        }
-        // An ordinary copy may be torn, so protecting one writes it afresh.
-        let class = old.map_or(wanted.class, |old| old.standing.class.max(wanted.class));
-        let label = Label::new(block.bytes().len() as u32, Standing { class, ..wanted }, used);
-        self.0.folder.write(block, label, spare)?;
-        self.inventory().insert(id, label, used);
-        match old {
-            Some(old) => {
-                if old.file_name(id) != label.file_name(id) {
-                    self.0.folder.remove(id, old);
-                }
-                self.report(id, Change::Regraded(label.standing));
-            }
-            None => self.report(id, Change::Added(label.standing)),
-        }
-        Ok(())
-    }
-
-    /// The capacity, or less if the disk is nearly full.
-    fn limit(&self) -> Result<Limit, CacheError> {
-        let (room, usage) =
-            (self.0.folder.room().map_err(|error| self.disk_error(error))?, self.usage());
-        Ok(Limit {
-            bytes: usage.bytes.saturating_add_signed(room.bytes).min(self.0.capacity_bytes),
-            copies: usage.blocks.saturating_add_signed(room.files),
-        })
-    }
-
-    /// Evicts until `length` bytes fit, and reserves them. Returns an evicted file to write over.
-    fn make_room(&self, incoming: Incoming) -> Result<Option<Spare>, CacheError> {
-        let (limit, length) = (self.limit()?, incoming.length);
-        let mut spare = None;
-        loop {
-            let mut inventory = self.inventory();
-            let limit = inventory.limit_bytes(limit, length);
-            let admission = inventory.admit(incoming, limit, unix_time());
-            drop(inventory);
-            match admission {
-                Admission::Reserved => return Ok(spare),
-                Admission::Refused => return Err(CacheError::Full { capacity_bytes: limit }),
-                Admission::EvictFirst(victim) => {
-                    let _stripe = self.stripe(victim);
-                    let evicted = self.inventory().evict(victim);
-                    if let Some(label) = evicted {
-                        if length >= MIN_RECYCLED_BYTES && label.length >= MIN_RECYCLED_BYTES {
-                            spare = self.0.folder.recycle(victim, label);
-                        } else {
-                            self.0.folder.remove(victim, label);
-                        }
-                        metrics::counter!("rushes_cache_evictions_total").increment(1);
-                        self.report(victim, Change::Evicted);
-                    }
-                }
-            }
-        }
+        self.relabel(id, |label| Label { standing: label.standing.class.into(), ..label });
     }
 
     /// Returns whether there is a copy.
     fn relabel(&self, id: BlockId, change: impl Fn(Label) -> Label) -> bool {
-        // Checked first so that the common case, no change, waits for nobody's I/O.
-        match self.inventory().label(id) {
-            None => return false,
-            Some(label) if change(label) == label => return true,
-            Some(_) => {}
-        }
+        // The common case, no change, waits for nobody's I/O.
+        self.label(id).is_some_and(|old| change(old) == old || self.rewrite_label(id, change))
+    }
+
+    /// If the disk will not take the change, it lasts until the next start.
+    fn rewrite_label(&self, id: BlockId, change: impl Fn(Label) -> Label) -> bool {
         let _stripe = self.stripe(id);
-        let Some(old) = self.inventory().label(id) else { return false };
-        let new = change(old);
-        if let Err(error) = self.0.folder.rename(id, old, new) {
-            tracing::warn!(%id, %error, "cannot rename a cached block");
-            return self.read_or_discard(id).is_some();
+        let Some(old) = self.label(id) else { return false };
+        let mut new = change(old);
+        match self.0.folder.relabel(id, new) {
+            Ok(home) => new.home = home,
+            Err(error) => {
+                tracing::warn!(%id, %error, "cannot relabel a cached block");
+                if self.read_or_discard(id, Unchecked::check).is_none() && !self.contains(id) {
+                    return false;
+                }
+            }
         }
-        self.inventory().relabel(id, new);
+        self.inventory().insert(id, new);
         if new.standing != old.standing {
             self.report(id, Change::Regraded(new.standing));
         }
@@ -462,16 +339,16 @@ impl Cache {
     }
 
     /// The caller holds the block's stripe.
-    fn read_or_discard(&self, id: BlockId) -> Option<VerifiedBlock> {
-        let label = self.inventory().label(id)?;
-        match self.0.folder.read(id, label) {
+    fn read_or_discard<T>(&self, id: BlockId, check: fn(Unchecked) -> Option<T>) -> Option<T> {
+        let label = self.label(id)?;
+        match self.0.folder.read(id, label).map(|read| read.and_then(check)) {
             Ok(Some(block)) => return Some(block),
             Ok(None) => {
                 self.inventory().remove(id);
                 if self.0.folder.is_present() {
                     tracing::warn!(%id, "discarding a damaged copy from the cache");
                     metrics::counter!("rushes_cache_damaged_total").increment(1);
-                    self.0.folder.remove(id, label);
+                    self.clear_away(id, label);
                 } else {
                     tracing::warn!(%id, "a copy is out of reach, with the cache's disk");
                     let mut mislaid = self.0.mislaid.lock();
@@ -487,11 +364,27 @@ impl Cache {
         None
     }
 
+    /// For a copy that has left the inventory. Its row is erased before another can be given it.
+    fn clear_away(&self, id: BlockId, label: Label) {
+        self.0.folder.remove(id, label);
+        self.inventory().space.free(label);
+    }
+
     fn report(&self, id: BlockId, change: Change) {
-        metrics::gauge!("rushes_cache_bytes").set(self.usage().bytes as f64);
+        self.report_usage();
         if let Some(watcher) = self.0.watcher.get() {
             watcher(id, change);
         }
+    }
+
+    fn report_usage(&self) {
+        metrics::gauge!("rushes_cache_bytes").set(self.usage().bytes as f64);
+    }
+
+    /// Waits for the listing, so it is called before any stripe is first taken.
+    fn label(&self, id: BlockId) -> Option<Label> {
+        self.0.listed.wait();
+        self.inventory().label(id)
     }
 
     fn inventory(&self) -> MutexGuard<'_, Inventory> {

@@ -1,8 +1,10 @@
 use std::fs;
+use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use parking_lot::Mutex;
+use rushes_cache::inspection::copies_in;
 use rushes_cache::{Cache, CacheError, Change, Class, Stamp, Standing, WORKING_SET_AGE};
 use rushes_format::{BlockId, DiskId, VerifiedBlock};
 
@@ -32,12 +34,21 @@ fn standings(cache: &Cache) -> Vec<(BlockId, Standing)> {
     cache.held_in(EVERY_ID, 100).into_iter().map(|(id, held)| (id, held.standing)).collect()
 }
 
+/// For each copy on the disk, the file that it is in.
 fn files(dir: &Path) -> Vec<PathBuf> {
-    let shelves = fs::read_dir(dir.join("blocks")).unwrap();
-    shelves
-        .flat_map(|s| fs::read_dir(s.unwrap().path()).unwrap())
-        .map(|f| f.unwrap().path())
-        .collect()
+    copies_in(dir).into_iter().map(|copy| copy.path).collect()
+}
+
+fn bytes_in_slabs(dir: &Path) -> u64 {
+    let paths = fs::read_dir(dir.join("blocks/v2")).unwrap().map(|file| file.unwrap().path());
+    let slabs = paths.filter(|path| path.extension().unwrap() == "slab");
+    slabs.map(|slab| fs::metadata(slab).unwrap().blocks() * 512).sum()
+}
+
+/// Each is longer or shorter than the one before, by part of a page or by many.
+fn large(number: u64) -> VerifiedBlock {
+    let bytes = number.to_le_bytes().repeat(40_000 + (number as usize * 37_003) % 90_000);
+    VerifiedBlock::verify(BlockId::of(&bytes), bytes.into()).unwrap()
 }
 
 #[test]
@@ -127,13 +138,18 @@ fn a_torn_changed_or_missing_copy_is_discarded_and_reported() {
         |file| fs::write(file, [1; BLOCK_BYTES as usize]).unwrap(),
         |file| fs::remove_file(file).unwrap(),
     ];
+    let reads: [fn(&Cache, BlockId) -> bool; 2] =
+        [|cache, id| cache.get(id).is_some(), |cache, id| cache.get_for_peer(id).is_some()];
     for harm in harms {
-        put_all(&cache, 0..1, Class::Kept);
-        harm(&files(dir.path())[0]);
-        assert_eq!(cache.get(block(0).id()), None);
-        assert_eq!((cache.usage().bytes, files(dir.path()).len()), (0, 0));
+        for (part, is_read) in ["slab", "index"].into_iter().flat_map(|it| reads.map(|r| (it, r))) {
+            put_all(&cache, 0..1, Class::Kept);
+            assert!(is_read(&cache, block(0).id()));
+            harm(&files(dir.path())[0].with_extension(part));
+            assert!(!is_read(&cache, block(0).id()));
+            assert_eq!((cache.usage().bytes, files(dir.path()).len()), (0, 0));
+        }
     }
-    assert_eq!(*changes.lock(), [Change::Added(Class::Kept.into()), Change::Damaged].repeat(3));
+    assert_eq!(*changes.lock(), [Change::Added(Class::Kept.into()), Change::Damaged].repeat(12));
 }
 
 #[test]
@@ -203,12 +219,7 @@ fn racing_threads_leave_the_disk_and_the_inventory_agreeing() {
 }
 
 #[test]
-fn large_blocks_written_over_evicted_files_are_whole_and_leave_nothing_behind() {
-    let large = |number: u64| {
-        // Each is longer or shorter than the one before, by part of a page or by many.
-        let bytes = number.to_le_bytes().repeat(40_000 + (number as usize * 37_003) % 90_000);
-        VerifiedBlock::verify(BlockId::of(&bytes), bytes.into()).unwrap()
-    };
+fn large_blocks_written_over_evicted_ones_are_whole_and_leave_nothing_behind() {
     let (dir, cache) = cache_of(1000);
     let blocks: Vec<_> = (0..60).map(large).collect();
     std::thread::scope(|scope| {
@@ -285,15 +296,108 @@ fn a_cache_that_is_deleted_or_emptied_again_and_again_makes_its_folders_again() 
 }
 
 #[test]
-fn a_shelf_or_a_pin_list_that_cannot_be_read_costs_only_itself() {
+fn a_shelf_an_index_or_a_pin_list_that_cannot_be_read_costs_only_itself() {
     let (dir, cache) = cache_of(64);
     put_all(&cache, 0..64, Class::Read);
     cache.set_pins(1, vec![block(0).id()]).unwrap();
     drop(cache);
-    let shelf = files(dir.path())[0].parent().unwrap().to_owned();
-    let lost_count = fs::read_dir(&shelf).unwrap().count();
+    let (slabs, shelf) = (files(dir.path()), dir.path().join("blocks/0"));
+    let lost_count = slabs.iter().filter(|slab| **slab == slabs[0]).count();
+    let index = slabs[0].with_extension("index");
+    fs::remove_file(&index).and_then(|()| fs::create_dir(&index)).unwrap();
     fs::remove_dir_all(&shelf).and_then(|()| fs::write(&shelf, "")).unwrap();
     fs::create_dir(dir.path().join("pins/2")).unwrap();
     let cache = Cache::open(dir.path(), 64 * BLOCK_BYTES).expect("it opens");
     assert_eq!((held(&cache, 0..64), cache.pin_owners()), (64 - lost_count, vec![1]));
+}
+
+#[test]
+fn slabs_stay_within_the_capacity_and_give_room_back_when_it_falls() {
+    let (dir, cache) = cache_of(4000);
+    // The file system's own records of a file count too.
+    let fits = |blocks: u64| bytes_in_slabs(dir.path()) <= (blocks + 8) * BLOCK_BYTES;
+    for number in 0..200 {
+        cache.put(&large(number), Class::Read).unwrap();
+        assert!(fits(4000), "after {number}");
+    }
+    assert!(!fits(3000));
+    let cache = Cache::open(dir.path(), 1000 * BLOCK_BYTES).unwrap();
+    assert!(fits(1000) && cache.get(large(199).id()) == Some(large(199)));
+}
+
+#[test]
+fn a_slab_that_was_deleted_and_made_again_confirms_none_of_its_old_copies() {
+    let (dir, cache) = cache_of(64);
+    put_all(&cache, 0..1, Class::Read);
+    fs::remove_file(&files(dir.path())[0]).unwrap();
+    put_all(&cache, 1..32, Class::Read);
+    assert_eq!((cache.confirm(block(0).id()), held(&cache, 0..32)), (None, 31));
+}
+
+/// As after a power cut that kept only some of the writes to each index.
+#[test]
+fn rows_of_evicted_copies_that_come_back_cost_no_sound_copy() {
+    let (dir, cache) = cache_of(4000);
+    (0..40).for_each(|number| cache.put(&large(number), Class::Read).unwrap());
+    let index = |slab: PathBuf| slab.with_extension("index");
+    let old = files(dir.path()).into_iter().map(index).map(|it| (fs::read(&it).unwrap(), it));
+    let old = std::collections::BTreeSet::from_iter(old);
+    (40..50).for_each(|number| cache.put(&large(number), Class::Read).unwrap());
+    for (rows, path) in old {
+        fs::write(&path, [rows, fs::read(&path).unwrap()].concat()).unwrap();
+    }
+    let reopened = Cache::open(dir.path(), 8000 * BLOCK_BYTES).unwrap();
+    (50..55).for_each(|number| reopened.put(&large(number), Class::Read).unwrap());
+    assert!(cache.held_in(EVERY_ID, 100).into_iter().all(|(id, _)| reopened.get(id).is_some()));
+}
+
+#[test]
+fn damage_to_an_index_costs_one_copy_for_each_row_and_never_a_protected_one() {
+    let (dir, cache) = cache_of(64);
+    put_all(&cache, 0..32, Class::Kept);
+    cache.protect(&block(31), Class::Kept).unwrap();
+    let index = fs::File::options().write(true).open(files(dir.path())[0].with_extension("index"));
+    index.unwrap().write_all_at(b"damage", 30).unwrap();
+    assert_eq!(held(&Cache::open(dir.path(), 1 << 20).unwrap(), 0..32), 31);
+    fs::remove_dir_all(dir.path().join("blocks/v2")).unwrap();
+    let cache = Cache::open(dir.path(), 1 << 20).unwrap();
+    assert_eq!((cache.usage().blocks, cache.get(block(31).id())), (1, Some(block(31))));
+}
+
+#[test]
+fn the_copies_of_version_1_serve_until_they_are_the_oldest_and_its_protected_ones_stay() {
+    let (dir, _) = cache_of(8);
+    fs::remove_dir(dir.path().join("blocks/v2")).unwrap();
+    for (number, letter) in (0..).zip("TRrtsl".chars()) {
+        let (id, day) = (block(number).id(), 19_000 + number);
+        let name = format!("blocks/{:x}/{id}.4096.{letter}.{day}", id.0[0] >> 4);
+        fs::write(dir.path().join(name), block(number).bytes()).unwrap();
+    }
+    let cache = Cache::open(dir.path(), 8 * BLOCK_BYTES).unwrap();
+    assert!((0..6).all(|number| cache.peek(block(number).id()) == Some(block(number))));
+    assert_eq!(cache.get_for_peer(block(3).id()).as_ref(), Some(block(3).bytes()));
+    put_all(&cache, 10..14, Class::Kept);
+    let cache = Cache::open(dir.path(), 8 * BLOCK_BYTES).unwrap();
+    let left = Vec::from_iter((0..14).filter(|number| cache.get(block(*number).id()).is_some()));
+    assert_eq!((left, cache.protected().len()), (vec![0, 1, 3, 5, 10, 11, 12, 13], 2));
+}
+
+#[test]
+fn a_cache_opens_before_it_is_listed_and_a_read_waits_for_that() {
+    let (dir, cache) = cache_of(16);
+    put_all(&cache, 0..1, Class::Kept);
+    // The listing cannot get past a pipe until somebody has opened its other end.
+    let pipe = dir.path().join("blocks/v2/99.index");
+    fs::write(pipe.with_extension("slab"), "").unwrap();
+    rustix::fs::mkfifoat(rustix::fs::CWD, &pipe, rustix::fs::Mode::RWXU).unwrap();
+    let cache = Cache::open_alone(dir.path(), 16 * BLOCK_BYTES).unwrap();
+    cache.set_pins(1, vec![block(0).id()]).unwrap();
+    std::thread::scope(|scope| {
+        let read = scope.spawn(|| cache.get(block(0).id()));
+        assert!(!cache.is_listed());
+        fs::write(&pipe, "").unwrap();
+        assert_eq!(read.join().unwrap(), Some(block(0)));
+    });
+    assert!(cache.is_listed() && cache.usage().pinned_bytes == BLOCK_BYTES);
+    fs::remove_file(dir.path().with_added_extension("lock")).unwrap();
 }

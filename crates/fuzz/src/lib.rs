@@ -18,7 +18,7 @@ pub struct Target {
     pub run: fn(&[u8]) -> bool,
 }
 
-pub const TARGETS: [Target; 15] = [
+pub const TARGETS: [Target; 16] = [
     targets::messages::RECORDS,
     targets::messages::FRAMES,
     targets::messages::REPLIES,
@@ -26,6 +26,7 @@ pub const TARGETS: [Target; 15] = [
     targets::commands::COMMANDS,
     targets::blocks::BLOCKS,
     targets::bars::BARS,
+    targets::cache::SLABS,
     targets::cuts::CUTS,
     targets::pictures::DPX,
     targets::pictures::TIFF,

@@ -2,6 +2,7 @@
 
 pub mod bars;
 pub mod blocks;
+pub mod cache;
 pub mod commands;
 pub mod cuts;
 pub mod journal;

@@ -6,10 +6,12 @@
 use std::fs::{self, File};
 use std::path::Path;
 use std::thread;
-use std::time::{Duration, Instant, SystemTime};
+use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
 use rand::{Rng, SeedableRng, rngs::StdRng, seq::SliceRandom};
+use rushes_cache::Stamp;
+use rushes_cache::inspection::list_without_bytes;
 use rushes_format::BlockId;
 
 use super::footage::{ROOM, catch_up};
@@ -36,6 +38,9 @@ pub struct Arguments {
     /// How long a colleague reads from it, and how long it then idles
     #[arg(long, default_value = "10s", value_parser = parse_duration, value_name = "TIME")]
     time: Duration,
+    /// Give each block a file, as a cache of version 1 left it
+    #[arg(long)]
+    upgraded: bool,
     #[command(flatten)]
     settings: Settings,
 }
@@ -62,12 +67,16 @@ fn measure(lab: &Lab, arguments: &Arguments, seed: u64) -> Result<Report> {
     lab.artist("sync", &show, &["--archived"])?;
     lab.stop(&[holder])?;
 
-    let now = SystemTime::UNIX_EPOCH.elapsed()?;
+    let now = Stamp::now();
     let made_up = Vec::from_iter((0..arguments.blocks).map(|_| {
-        let used = now - random.random_range(10 * DAY..60 * DAY);
+        let used = now.before(random.random_range(10 * DAY..60 * DAY));
         (BlockId(random.random()), random.random_range(BLOCK_BYTES), used)
     }));
-    plant_files(&room[0].data.join("cache"), &made_up)?;
+    let cache = room[0].data.join("cache");
+    match cache.join("blocks/v2").exists() && !arguments.upgraded {
+        true => list_without_bytes(&cache, &made_up)?,
+        false => plant_files(&cache, &made_up)?,
+    }
     let planted_bytes: u64 = made_up.into_iter().map(|(_, length, _)| u64::from(length)).sum();
 
     let (mut report, began) = (Report::default(), Instant::now());
@@ -106,13 +115,13 @@ fn measure(lab: &Lab, arguments: &Arguments, seed: u64) -> Result<Report> {
 }
 
 /// Gives each block a name, as a cache of version 1 does. Many names share one empty file.
-fn plant_files(cache: &Path, blocks: &[(BlockId, u32, Duration)]) -> Result<()> {
+fn plant_files(cache: &Path, blocks: &[(BlockId, u32, Stamp)]) -> Result<()> {
     let digits = Vec::from_iter(0..16);
     parallel::each(&digits, |digit| {
         let shelf = cache.join(format!("blocks/{digit:x}"));
         let blocks = Vec::from_iter(blocks.iter().filter(|(id, ..)| id.0[0] >> 4 == *digit));
-        let path = |&(id, length, used): &(BlockId, u32, Duration)| {
-            shelf.join(format!("{id}.{length}.l.{}", used.as_secs() / DAY.as_secs()))
+        let path = |&(id, length, used): &(BlockId, u32, Stamp)| {
+            shelf.join(format!("{id}.{length}.l.{}", used.unix_time().as_secs() / DAY.as_secs()))
         };
         for sharing in blocks.chunks(NAMES_PER_FILE) {
             let first = path(sharing[0]);

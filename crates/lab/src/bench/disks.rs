@@ -1,33 +1,38 @@
 //! Which machines hold which blocks, read from their disks and not from what they say.
 
 use std::collections::BTreeMap;
-use std::fs;
+use std::ops::Range;
 use std::path::PathBuf;
+
+use rushes_cache::Class;
+use rushes_cache::inspection::{Found, copies_in};
 
 use crate::Node;
 
 /// One block in a machine's cache.
 pub struct Copy {
     pub id: String,
+    /// The file that holds it, and where in that.
     pub path: PathBuf,
+    pub bytes: Range<u64>,
     /// Held for the office, and not merely because this machine read it.
     pub is_kept: bool,
     pub is_protected: bool,
 }
 
-/// Empty for a machine with no disk. A copy that is being renamed may be missed.
+/// Protected ones first, then the latest used. Empty for a machine with no disk.
+/// A copy that is being renamed may be missed.
 pub fn copies(node: &Node) -> Vec<Copy> {
-    let entries =
-        |folder| fs::read_dir(folder).into_iter().flatten().flatten().map(|entry| entry.path());
-    let parse = |path: PathBuf| {
-        let [id, _, standing, _] = *path.file_name()?.to_str()?.split('.').collect::<Vec<_>>()
-        else {
-            return None;
-        };
-        let is_protected = standing.chars().all(|letter| letter.is_ascii_uppercase());
-        Some(Copy { id: id.to_owned(), is_kept: standing != "r", is_protected, path })
+    let copy = |Found { id, held, path, offset }| Copy {
+        id: id.to_string(),
+        path,
+        bytes: offset..offset + u64::from(held.length),
+        is_kept: held.standing != Class::Read.into(),
+        is_protected: held.standing.protected,
     };
-    entries(node.data.join("cache/blocks")).flat_map(entries).filter_map(parse).collect()
+    let mut found = copies_in(&node.data.join("cache"));
+    found.sort_by_key(|copy| std::cmp::Reverse((copy.held.standing.protected, copy.held.used)));
+    found.into_iter().map(copy).collect()
 }
 
 pub fn kept_blocks(node: &Node) -> Vec<String> {
@@ -40,7 +45,7 @@ pub fn holders(nodes: &[Node], counts: impl Fn(&Copy) -> bool) -> BTreeMap<Strin
     for node in nodes {
         for copy in copies(node).into_iter().filter(&counts) {
             let names = holders.entry(copy.id).or_default();
-            // A copy that is being protected has two files for a moment.
+            // A copy that is being protected is in two places for a moment.
             if names.last() != Some(&node.name) {
                 names.push(node.name.clone());
             }

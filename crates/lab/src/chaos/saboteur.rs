@@ -466,29 +466,29 @@ impl Fault {
     /// A cache's damage is left for the drive to find. The store's is undone, as from a backup,
     /// since it may have had the only copy.
     fn damage(&self, node: &Node, wait: impl Fn()) -> Result<()> {
-        let folder = if node.role == Role::Store {
-            node.bucket().join("v1")
-        } else {
-            node.data.join("cache")
-        };
-        let mut blocks = Vec::new();
-        list_files(&folder.join("blocks"), &mut blocks)
-            .with_context(|| format!("listing {folder:?}"))?;
         // The newest are the ones that somebody is about to read.
-        blocks.sort_by_cached_key(|path| {
-            std::cmp::Reverse(fs::metadata(path).and_then(|file| file.modified()).ok())
-        });
+        let mut blocks = if node.role == Role::Store {
+            let (folder, mut files) = (node.bucket().join("v1/blocks"), Vec::new());
+            list_files(&folder, &mut files).with_context(|| format!("listing {folder:?}"))?;
+            let with_facts = |path| Some((fs::metadata(&path).ok()?, path));
+            let mut files = Vec::from_iter(files.into_iter().filter_map(with_facts));
+            files.sort_by_key(|(file, _)| std::cmp::Reverse(file.modified().ok()));
+            files.into_iter().map(|(file, path)| (path, 0..file.len().max(1))).collect()
+        } else {
+            Vec::from_iter(disks::copies(node).into_iter().map(|copy| (copy.path, copy.bytes)))
+        };
         blocks.truncate(4 * BLOCKS_DAMAGED);
         let mut random = StdRng::seed_from_u64(self.seed);
         let chosen = Vec::from_iter(blocks.choose_multiple(&mut random, BLOCKS_DAMAGED));
         if self.kind == Kind::DeleteBlocks {
-            return disk_faults::delete(&chosen, wait);
+            let files = std::collections::BTreeSet::from_iter(chosen.iter().map(|(path, _)| path));
+            return disk_faults::delete(&Vec::from_iter(files), wait);
         }
         let mut flipped = Vec::new();
-        for path in chosen {
+        for (path, bytes) in chosen {
             // It may have been evicted since the listing.
             let Ok(file) = File::options().read(true).write(true).open(path) else { continue };
-            let offset = random.random_range(0..file.metadata()?.len().max(1));
+            let offset = random.random_range(bytes.clone());
             flipped.extend(flip(&file, offset).map(|()| (file, offset)));
         }
         if node.role == Role::Store {

@@ -97,10 +97,7 @@ fn a_pinned_folder_that_never_stops_changing_is_checked_too() {
     laptop.sync();
     laptop.rushes(&["pin", "show"]);
     let blocks = laptop.data.join("cache/blocks");
-    let count = || {
-        let shelves = fs::read_dir(&blocks).into_iter().flatten().flatten();
-        shelves.map(|it| fs::read_dir(it.path()).map_or(0, Iterator::count)).sum::<usize>()
-    };
+    let count = || rushes_lab::bench::disks::copies(&studio.node("soho-1").unwrap()).len();
     fs::rename(&blocks, laptop.data.join("lost")).unwrap();
     let mut number = 0;
     wait_until("its blocks are back", || {

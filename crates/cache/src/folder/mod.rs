@@ -2,26 +2,33 @@
 //!
 //! ```text
 //! disk                                  this cache's id
-//! blocks/X/ID.LENGTH.STANDING.DAY       one sealed block; X is the id's first hex digit
+//! blocks/v2/N.slab, N.index             ordinary copies
+//! blocks/X/ID.LENGTH.STANDING.DAY       one copy; X is the id's first hex digit
 //! pins/OWNER                            a list of block ids
 //! ```
-//! A block's name holds all that the inventory needs, so nothing else has to be kept in step.
+
+pub(crate) mod files;
+mod listing;
+pub(crate) mod slabs;
 
 use std::fs::{self, File, TryLockError};
-use std::io::{self, Write};
+use std::io::{self, Seek, SeekFrom, Write};
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
+use bytes::Bytes;
 use parking_lot::Mutex;
-use rushes_format::{BlockId, DiskId, MAX_BLOCK_BYTES, VerifiedBlock, codec};
+use rushes_format::{BlockId, DiskId, VerifiedBlock, codec};
 use rustix::buffer::spare_capacity;
 use rustix::io::Errno;
 use serde::de::DeserializeOwned;
 
-use crate::{Class, PinOwner, Standing};
-
-const SECONDS_PER_DAY: u64 = 24 * 60 * 60;
+pub(crate) use self::listing::Listing;
+use self::slabs::{MAKE_HOLE, Row, Slabs, crc, page_offset};
+use crate::label::{Home, Label};
+use crate::pins::{PinLists, PinOwner};
+use crate::space::{Extent, PAGE_BYTES};
 
 /// The cache shrinks to leave this much of its disk free, because saves are staged there too.
 const KEEP_FREE_BYTES: u64 = 2 << 30;
@@ -29,102 +36,30 @@ const KEEP_FREE_BYTES: u64 = 2 << 30;
 const KEEP_FREE_FILES: u64 = 100_000;
 const KEEP_FREE_DIVISOR_ON_SMALL_DISKS: u64 = 10;
 
-/// A protected copy's letter is a capital.
-const READ_LETTER: u8 = b'r';
-/// The first release told an office's last, second and third copies apart.
-const KEPT_LETTERS: [u8; 3] = *b"lst";
-
 const UNFINISHED: &str = "part";
 
 /// A process that has just been killed may take this long to let go of the folder.
 const LOCK_PATIENCE: Duration = Duration::from_secs(2);
 const LOCK_RETRY_DELAY: Duration = Duration::from_millis(20);
 
-/// What a block's file name says about it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) struct Label {
-    pub length: u32,
-    pub standing: Standing,
-    /// The day of its last use, since 1970. Anything finer would cost a rename for each read.
-    pub day: u16,
-    /// It has been released, but its file could not be renamed to say so.
-    pub is_named_protected: bool,
-    pub kept_letter: u8,
+/// A copy's bytes as the disk gave them.
+pub(crate) struct Unchecked {
+    id: BlockId,
+    bytes: Bytes,
+    crc: Option<u32>,
 }
 
-impl Label {
-    pub fn new(length: u32, standing: Standing, now: Duration) -> Self {
-        Self { length, standing, day: 0, is_named_protected: false, kept_letter: KEPT_LETTERS[0] }
-            .used_at(now)
+impl Unchecked {
+    pub fn verify(self) -> Option<VerifiedBlock> {
+        VerifiedBlock::verify(self.id, self.bytes).ok()
     }
 
-    pub fn used_at(self, now: Duration) -> Self {
-        Self { day: self.day.max((now.as_secs() / SECONDS_PER_DAY) as u16), ..self }
-    }
-
-    pub fn with_class(self, class: Class) -> Self {
-        Self { standing: Standing { class, ..self.standing }, ..self }
-    }
-
-    pub fn day_start(self) -> Duration {
-        Duration::from_secs(u64::from(self.day) * SECONDS_PER_DAY)
-    }
-
-    pub fn file_name(self, id: BlockId) -> String {
-        let mut letter = char::from([READ_LETTER, self.kept_letter][self.standing.class as usize]);
-        if self.standing.protected || self.is_named_protected {
-            letter.make_ascii_uppercase();
+    /// Finds damage, but not forgery, for a tenth of the work.
+    pub fn check(self) -> Option<Bytes> {
+        match self.crc {
+            Some(expected) => (crc(&self.bytes) == expected).then_some(self.bytes),
+            None => Some(self.verify()?.bytes().clone()),
         }
-        format!("{id}.{}.{letter}.{}", self.length, self.day)
-    }
-
-    fn parse(file_name: &str) -> Option<(BlockId, Self)> {
-        let [id, length, letter, day] = *file_name.split('.').collect::<Vec<_>>() else {
-            return None;
-        };
-        let letter: char = letter.parse().ok()?;
-        let (class, kept_letter) = match u8::try_from(letter.to_ascii_lowercase()).ok()? {
-            READ_LETTER => (Class::Read, KEPT_LETTERS[0]),
-            kept => (KEPT_LETTERS.contains(&kept).then_some(Class::Kept)?, kept),
-        };
-        let standing = Standing { class, protected: letter.is_ascii_uppercase() };
-        let length = length.parse().ok().filter(|&bytes| bytes as usize <= MAX_BLOCK_BYTES)?;
-        Some((
-            id.parse().ok()?,
-            Self {
-                length,
-                standing,
-                day: day.parse().ok()?,
-                is_named_protected: false,
-                kept_letter,
-            },
-        ))
-    }
-}
-
-/// An evicted copy's file, which is removed unless it is overwritten. Overwriting spares the kernel
-/// from freeing an inode, disk space and pages only to allocate and zero them again.
-///
-/// A read that had the old copy open fails its hash, and then finds that it was evicted.
-pub(crate) struct Spare(Option<PathBuf>);
-
-impl Spare {
-    fn overwrite(mut self, bytes: &[u8], path: &Path) -> io::Result<()> {
-        let spare = self.0.as_ref().expect("it is taken only below");
-        let mut file = File::options().write(true).open(spare)?;
-        // Writing part of a page would first read the rest of it from the disk.
-        file.set_len((bytes.len() - bytes.len() % rustix::param::page_size()) as u64)?;
-        file.write_all(bytes)?;
-        fs::rename(spare, path)?;
-        self.0 = None;
-        Ok(())
-    }
-}
-
-impl Drop for Spare {
-    fn drop(&mut self) {
-        // One that will not go is cleared away at the next start.
-        let _ = self.0.take().map(fs::remove_file);
     }
 }
 
@@ -137,6 +72,8 @@ pub(crate) struct Room {
 pub(crate) struct Folder {
     path: PathBuf,
     disk_id: DiskId,
+    slabs: Slabs,
+    can_make_holes: bool,
     /// The folder itself, whatever its path leads to now.
     opened: Mutex<File>,
 }
@@ -181,7 +118,21 @@ impl Folder {
                 disk_id
             }
         };
-        Ok(Self { path: path.to_owned(), disk_id, opened: File::open(path)?.into() })
+        // Past the end of the file, so it changes nothing.
+        let make_hole = |file| rustix::fs::fallocate(file, MAKE_HOLE, PAGE_BYTES, PAGE_BYTES);
+        let trial = File::options().write(true).open(path.join("disk")).map(make_hole);
+        Ok(Self {
+            path: path.to_owned(),
+            disk_id,
+            slabs: Slabs::of(path),
+            can_make_holes: !matches!(trial, Ok(Err(Errno::OPNOTSUPP))),
+            opened: File::open(path)?.into(),
+        })
+    }
+
+    /// If not, as on exFAT, a slab could never give room back.
+    pub fn can_make_holes(&self) -> bool {
+        self.can_make_holes
     }
 
     pub fn path(&self) -> &Path {
@@ -217,48 +168,52 @@ impl Folder {
         })
     }
 
-    /// Every copy that can be found. A shelf that cannot be read costs only its own.
-    pub fn list(&self) -> Vec<(BlockId, Label)> {
-        shelves(&self.path)
-            .filter_map(|shelf| or_skip(&shelf, list_shelf(&shelf)))
-            .flatten()
-            .collect()
-    }
-
+    /// Whether a restart would find the copy, at its full length.
     pub fn has(&self, id: BlockId, label: Label) -> bool {
-        fs::metadata(self.block_path(id, label))
-            .is_ok_and(|file| file.len() == u64::from(label.length))
+        let (path, offset) = self.locate(id, label);
+        fs::metadata(path).is_ok_and(|file| file.len() >= offset + u64::from(label.length))
+            && self.listed_crc(id, label).is_ok()
     }
 
-    /// `None` if the copy is missing, unreadable or wrong.
-    pub fn read(&self, id: BlockId, label: Label) -> io::Result<Option<VerifiedBlock>> {
-        let mut bytes = Vec::with_capacity(label.length as usize);
-        let file = File::open(self.block_path(id, label));
-        match file.and_then(|file| read_into_spare_capacity(file, &mut bytes)) {
-            Ok(()) => Ok(VerifiedBlock::verify(id, bytes.into()).ok()),
-            Err(error) => match Errno::from_io_error(&error) {
-                Some(Errno::MFILE | Errno::NFILE | Errno::NOMEM) => Err(error),
-                _ => Ok(None),
-            },
-        }
+    fn listed_crc(&self, id: BlockId, label: Label) -> io::Result<Option<u32>> {
+        let Home::Slab(berth) = label.home else { return Ok(None) };
+        Ok(Some(self.slabs.row(id, berth)?.ok_or(io::ErrorKind::NotFound)?.block_crc))
     }
 
-    pub fn write(
-        &self,
-        block: &VerifiedBlock,
-        label: Label,
-        spare: Option<Spare>,
-    ) -> io::Result<()> {
-        let path = self.block_path(block.id(), label);
-        match spare {
-            Some(spare) if !label.standing.protected => spare.overwrite(block.bytes(), &path),
-            _ => self.with_folders(|| write_file(&path, block.bytes(), label.standing.protected)),
-        }
+    /// `None` if the copy is missing or unreadable.
+    pub fn read(&self, id: BlockId, label: Label) -> io::Result<Option<Unchecked>> {
+        let read = || {
+            let (path, offset) = self.locate(id, label);
+            let bytes = read_at(&File::open(path)?, offset, label.length as usize)?.into();
+            Ok(Unchecked { id, bytes, crc: self.listed_crc(id, label)? })
+        };
+        read().map(Some).or_else(|error| match Errno::from_io_error(&error) {
+            Some(Errno::MFILE | Errno::NFILE | Errno::NOMEM) => Err(error),
+            _ => Ok(None),
+        })
     }
 
-    /// Puts an ordinary copy on stable storage.
+    fn is_sound(&self, id: BlockId, label: Label) -> bool {
+        self.read(id, label).ok().is_none_or(|read| read.and_then(Unchecked::check).is_some())
+    }
+
+    pub fn write(&self, block: &VerifiedBlock, label: Label) -> io::Result<()> {
+        let (id, bytes, Label { length, used, standing, .. }) = (block.id(), block.bytes(), label);
+        self.with_folders(|| match label.home {
+            Home::Slab(berth) => {
+                let (block_crc, class) = (crc(bytes), standing.class);
+                self.slabs.write(Row { id, berth, length, block_crc, used, class }, bytes)
+            }
+            Home::File { .. } => write_file(&self.locate(id, label).0, bytes, standing.protected),
+        })
+    }
+
+    /// Puts an ordinary copy on stable storage, and with it the rest of its slab.
     pub fn sync(&self, id: BlockId, label: Label) -> io::Result<()> {
-        let path = self.block_path(id, label);
+        if let Home::Slab(berth) = label.home {
+            return self.slabs.sync(berth.slab);
+        }
+        let (path, _) = self.locate(id, label);
         File::open(&path)?.sync_data()?;
         File::open(path.with_file_name(""))?.sync_all()
     }
@@ -287,25 +242,32 @@ impl Folder {
         write_file(&self.path.join("disk"), &codec::encode(&self.disk_id), true)
     }
 
-    /// Removes a copy, but keeps its file for the next one.
-    pub fn recycle(&self, id: BlockId, label: Label) -> Option<Spare> {
-        let path = self.block_path(id, label);
-        let spare = path.with_file_name(format!("{:x}.{UNFINISHED}", rand::random::<u128>()));
-        fs::rename(path, &spare).inspect_err(|_| self.remove(id, label)).ok()?;
-        Some(Spare(Some(spare)))
+    /// Records a copy's new standing and last use. Returns where it then is.
+    pub fn relabel(&self, id: BlockId, label: Label) -> io::Result<Home> {
+        if let Home::Slab(berth) = label.home {
+            return self.slabs.write_use(berth, label.used, label.standing.class).map(|()| label.home);
+        }
+        let home = files::home(label.standing, label.used);
+        if home != label.home {
+            fs::rename(self.locate(id, label).0, self.locate(id, Label { home, ..label }).0)?;
+        }
+        Ok(home)
     }
 
-    pub fn rename(&self, id: BlockId, old: Label, new: Label) -> io::Result<()> {
-        fs::rename(self.block_path(id, old), self.block_path(id, new))
-    }
-
-    /// A file that will not go is found again, and judged again, at the next start.
+    /// A copy that will not go is found again, and judged again, at the next start.
     pub fn remove(&self, id: BlockId, label: Label) {
-        let _ = fs::remove_file(self.block_path(id, label));
+        let _ = match label.home {
+            Home::Slab(berth) => self.slabs.erase(berth),
+            Home::File { .. } => fs::remove_file(self.locate(id, label).0),
+        };
+    }
+
+    pub fn make_hole(&self, extent: Extent) -> io::Result<()> {
+        self.slabs.make_hole(extent)
     }
 
     /// Those that can be read. Each pin writes its list again when it is next reviewed.
-    pub fn pin_lists(&self) -> Vec<(PinOwner, Vec<BlockId>)> {
+    pub fn pin_lists(&self) -> PinLists {
         let read = |file: fs::DirEntry| {
             let owner = PinOwner::from_str_radix(file.file_name().to_str()?, 16).ok()?;
             Some((owner, or_skip(&file.path(), read_record(&file.path()))??))
@@ -330,32 +292,24 @@ impl Folder {
         }
     }
 
-    fn block_path(&self, id: BlockId, label: Label) -> PathBuf {
-        self.path.join(format!("blocks/{:x}/{}", id.0[0] >> 4, label.file_name(id)))
+    fn locate(&self, id: BlockId, label: Label) -> (PathBuf, u64) {
+        locate(&self.path, &self.slabs, id, label)
+    }
+}
+
+/// The file that holds a copy, and how far in.
+pub(crate) fn locate(cache: &Path, slabs: &Slabs, id: BlockId, label: Label) -> (PathBuf, u64) {
+    match label.home {
+        Home::Slab(berth) => (slabs.data_path(berth.slab), page_offset(berth.page)),
+        Home::File { letter, day } => (files::path(cache, id, label.length, letter, day), 0),
     }
 }
 
 fn make_folders(path: &Path) -> io::Result<()> {
+    let others = [Slabs::of(path).path().to_owned(), path.join("pins")];
     // One that fails must not keep the others from being made.
-    let made = Vec::from_iter(shelves(path).chain([path.join("pins")]).map(fs::create_dir_all));
+    let made = Vec::from_iter(files::shelves(path).chain(others).map(fs::create_dir_all));
     made.into_iter().collect()
-}
-
-/// Clears away the writes that a crash interrupted, if the disk lets it.
-fn list_shelf(shelf: &Path) -> io::Result<Vec<(BlockId, Label)>> {
-    let mut copies = Vec::new();
-    for file in fs::read_dir(shelf)? {
-        let name = file?.file_name();
-        match name.to_str().and_then(Label::parse) {
-            Some(copy) => copies.push(copy),
-            None if name.to_string_lossy().ends_with(UNFINISHED) => {
-                let _ = fs::remove_file(shelf.join(name));
-            }
-            None => {}
-        }
-    }
-    // A protected copy may have been named, but not synced, when the last process died.
-    File::open(shelf)?.sync_all().map(|()| copies)
 }
 
 fn or_skip<T>(path: &Path, result: io::Result<T>) -> Option<T> {
@@ -370,14 +324,14 @@ fn sync_folders(path: &Path) -> io::Result<()> {
     blocks.ancestors().take(3).try_for_each(|folder| File::open(folder)?.sync_all())
 }
 
-fn shelves(path: &Path) -> impl Iterator<Item = PathBuf> {
-    (0..16).map(move |digit| path.join(format!("blocks/{digit:x}")))
-}
-
 /// One read, with no zeroing first. `read_to_end` would creep up to the size in many small ones.
-fn read_into_spare_capacity(file: File, bytes: &mut Vec<u8>) -> io::Result<()> {
-    while bytes.len() < bytes.capacity() && rustix::io::read(&file, spare_capacity(bytes))? > 0 {}
-    Ok(())
+fn read_at(mut file: &File, offset: u64, length: usize) -> io::Result<Vec<u8>> {
+    if offset > 0 {
+        file.seek(SeekFrom::Start(offset))?;
+    }
+    let mut bytes = Vec::with_capacity(length);
+    while bytes.len() < length && rustix::io::read(file, spare_capacity(&mut bytes))? > 0 {}
+    Ok(bytes)
 }
 
 /// The file appears whole or not at all, unless the power fails and it is not `synced`.
