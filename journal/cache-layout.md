@@ -1,58 +1,51 @@
-# The cache on disk
+# The cache's layout
 
-## The problem
+Two things were wrong with a file for each block. Writing it was up to a fifth of a reader's CPU. And a cache of 8 million
+took 22 s and 2.4 GiB to mount, because every name was listed first, into three trees.
 
-Every byte that a workstation reads passes through its cache, at over 1 GB/s. The same cache holds
-the office's copies, which are evicted in a set order, and unarchived blocks, which a power cut must
-not lose. It has to restart quickly with a million blocks.
+Figures here are from a shared machine with a load of 20 to 70. [Performance](../docs/performance.md) has those of the whole.
 
-## One file a block, and nothing else
+## Writing
 
-| Option | For | Against |
+A C program replaced 1,200 blocks of 400 to 700 KiB on ext4, twice over. CPU seconds a GB, without writeback, which adds 0.06 to 0.15:
+
+| | Old block in the page cache | Not |
 |---|---|---|
-| Pack files and an index | about 20% faster to write at 1 MiB (3.1 against 2.6 GB/s in a trial of both layouts on ext4), and 2.6 times at 16 KiB | eviction by class leaves holes, so it needs a compactor; the index must survive crashes |
-| A file a block, and a database of their standing | simple names | two records to keep in step, and a write to the database for each read |
-| **A file a block, whose name holds its standing** | one record; a restart is a listing with no `stat` | a change of class is a rename; after a restart, last use is known only to the day |
+| A new file | 0.89, 1.02 | 2.35, 0.47 |
+| The evicted file, renamed and written over (as before) | 0.38, 0.43 | 1.42, 0.43 |
+| A new file, O_DIRECT | 1.37, 0.65 | 1.57, 0.42 |
+| One large file: a hole made, then filled | 0.51, 0.57 | 0.47, 0.39 |
+| **One large file, written over** | **0.08, 0.07** | **0.15, 0.16** |
+| The same, O_DIRECT | 0.25, 0.21 | 0.17, 0.13 |
 
-Only the last was built. A file a block is already twice as fast as a 10 GbE port.
+The first plan was to let the file system allocate, by making a hole for each eviction. That gains nothing. O_DIRECT would send each
+peer to the disk for what was read a moment ago. So the cache allocates pages itself, and writes over them.
 
-Ordinary copies are never synced: a torn one fails its hash and is replaced. That is not enough for a
-protected copy, because a machine vouches for it without rereading it. So a protected name appears
-only after the data is synced, and protecting an existing copy writes it afresh in case it was torn.
+Blocks leave by age of use, and a copy may arrive old, so a log would need compacting. Instead a block takes the tightest gap, and gaps may take
+a sixteenth of the capacity. Beyond that, or when the disk fills, the longest becomes a hole. Holes in 5,000 writes, in a model of 1 GiB whose order of use is scrambled, for one range of sizes after another:
 
-## Eviction
+| KiB | 500 to 1,024 | 1 to 200 | 300 to 600 | 1 to 1,024 |
+|---|---|---|---|---|
+| Tightest gap | 90 | 0 | 3,360 | 2,241 |
+| With an eighth for gaps | 0 | 0 | 1,823 | 32 |
+| **Short holes rejoin their neighbours** | 194 | 1 | 2,440 | 176 |
+| And evicting ahead, for more choice | 26 | 1 | 1,959, then 2,424 | 353 |
 
-The plan was a strict order: copies merely read, then third, second and last copies. Taken
-literally it has two faults, both of which appear once a cache is full.
+A narrow range of sizes, evicted in no order, still pays for a hole in half of its writes. Letting a block lie in two pieces would probably mend that, and was not built.
 
-- Office copies squeeze the machine's own reads down to a single block. Reads now keep an eighth.
-- Last copies from months ago outrank the third copy of today's work for ever. A copy unused for five
-  days now goes first, whatever its class.
+## What keeps a file
 
-Weighting age by class, in place of both rules, was rejected on paper: one long `cp` makes every read
-copy seconds old, and would then flush the office's last copies ahead of them.
+A protected copy may be one of the last, and its name says all about it, so no damaged index can cost one. That layout is version 1's. So
+an old cache is used where it lies, and turns into slabs as its blocks are evicted. Copying it would have taken hours, and needed the same code meanwhile.
+The price: until it has turned over, it is listed as slowly as before, though behind the mount. A released copy stays a file too.
 
-The cache also leaves 2 GiB of its disk free, or a tenth of a small one, because saves are staged on
-the same disk and matter more.
+Files are opened for each call, as before. That is how a deleted or unmounted cache is noticed.
 
-A large ordinary copy is written over the file of the copy that it evicts, which is four to seven
-times cheaper than removing one file and making another ([read-path.md](read-path.md)). A reader that
-had the old file open sees a wrong hash, and the rule below already covers that. A protected copy
-always gets a new file.
+## Memory
 
-## A loop longer than the cache
+A copy is 48 bytes, in sorted runs of up to 256. Only each run's oldest is in a tree, which keeps eviction exact.
 
-Evicting what was read longest ago removes exactly what a loop wants next: a 290 MiB movie in a 256 MiB
-cache was pulled whole on every lap. Evicting at random would keep about three quarters of it, but also
-throws out fresh read-ahead, so it was not built.
+## Serving
 
-The cache now remembers when its last 65,536 evicted copies were used. One that comes back, and was used
-before everything that is still here, belongs to such a loop (the test of the LIRS policy). These pass
-through a quarter of their class, first in and first out, and the rest of the loop stays. The quarter is
-room for read-ahead. A shot that was evicted but now fits fails the test on its second lap, and stays.
-
-## Locks
-
-One lock guards the inventory and is never held across I/O. A block's file changes only under one of
-256 stripe locks. A read takes no stripe unless it fails, since the likeliest cause is a rename; only
-a second failure, under the stripe, counts as damage.
+A peer hashed all that it served, and its reader hashed it again. Leaving the check to the reader needed a message back, and would have had
+honest peers shunned after a power cut. A CRC in the block's row finds the same damage, at the holder.

@@ -189,7 +189,10 @@ impl Inventory {
         let size = footprint(label.length);
         add(&mut self.usage.blocks, 1);
         add(&mut self.usage.bytes, size);
-        add(&mut self.file_count, (matches!(label.home, Home::File { .. }) && label.queue().is_some()).into());
+        add(
+            &mut self.file_count,
+            (matches!(label.home, Home::File { .. }) && label.queue().is_some()).into(),
+        );
         match label.queue() {
             Some(class) => add(&mut self.queues[class as usize].bytes, size),
             None if !label.standing.protected => add(&mut self.usage.pinned_bytes, size),
@@ -221,7 +224,8 @@ impl Inventory {
                 && self.table.oldest(label.standing.class).is_some_and(|first| last <= first.0)
         });
         let old = self.table.set(id, Some(label));
-        let is_still_passing = old.is_some_and(|old| self.discount(id, old) && old.used == label.used);
+        let is_still_passing =
+            old.is_some_and(|old| self.discount(id, old) && old.used == label.used);
         self.count(id, label, 1);
         if let Some(class) = label.queue().filter(|_| is_from_last_lap || is_still_passing) {
             let queue = &mut self.queues[class as usize];
@@ -265,7 +269,8 @@ impl Inventory {
     pub fn change_pins(&mut self, added: &[BlockId], removed: &[BlockId]) {
         self.pins.change(added, removed);
         for &id in added.iter().chain(removed) {
-            if let Some(label) = self.label(id).filter(|it| it.is_pinned != self.pins.contains(id)) {
+            if let Some(label) = self.label(id).filter(|it| it.is_pinned != self.pins.contains(id))
+            {
                 self.insert(id, label);
             }
         }
@@ -296,13 +301,15 @@ impl Inventory {
         if standing.protected && !self.may_protect(size, limit) {
             return Admission::Refused;
         }
-        let (needed, spare) = (self.usage.bytes + self.reserved_bytes + size, self.space.spare_bytes());
+        let (needed, spare) =
+            (self.usage.bytes + self.reserved_bytes + size, self.space.spare_bytes());
         let may_reuse = in_slab && needed + spare.saturating_sub(size) <= limit;
         let reused = may_reuse.then(|| self.space.take_spare(length)).flatten();
         if reused.is_some() || needed + spare <= limit {
             self.reserved_bytes += size;
             self.reserved_protected_bytes += if standing.protected { size } else { 0 };
-            let is_written_back = |it: &mut (Stamp, _)| it.0 > now || now.since(it.0) > WRITE_BACK_TIME;
+            let is_written_back =
+                |it: &mut (Stamp, _)| it.0 > now || now.since(it.0) > WRITE_BACK_TIME;
             while self.lately_written.pop_front_if(is_written_back).is_some() {}
             self.lately_written.push_back((now, id));
             let hole = || in_slab.then(|| self.space.take_hole(length))?;
@@ -379,7 +386,9 @@ mod tests {
         let mut holes = 0;
         loop {
             match inventory.admit(incoming, limit, used.stamp()) {
-                Admission::EvictFirst(out) => _ = inventory.evict(out).map(|it| inventory.space.free(it)),
+                Admission::EvictFirst(out) => {
+                    _ = inventory.evict(out).map(|it| inventory.space.free(it))
+                }
                 Admission::MakeHoleFirst(extent) => {
                     inventory.space.add_hole(extent);
                     holes += 1;
@@ -433,7 +442,10 @@ mod tests {
                 assert!(inventory.usage.bytes + inventory.space.spare_bytes() <= LIMIT);
             }
             let percent = inventory.usage.bytes * 100 / LIMIT;
-            assert!(holes * 100 < PUTS / 2 * max_holes_percent && percent >= 90, "{kib:?}: {holes} holes, {percent}% full");
+            assert!(
+                holes * 100 < PUTS / 2 * max_holes_percent && percent >= 90,
+                "{kib:?}: {holes} holes, {percent}% full"
+            );
         }
     }
 

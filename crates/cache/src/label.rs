@@ -43,7 +43,10 @@ pub(crate) struct Berth {
 pub(crate) enum Home {
     Slab(Berth),
     /// A file of its own, with these in its name. They are out of date if it could not be renamed.
-    File { letter: u8, day: u16 },
+    File {
+        letter: u8,
+        day: u16,
+    },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

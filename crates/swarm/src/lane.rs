@@ -14,7 +14,7 @@ use tokio::task::spawn_blocking;
 use tokio::time::{Instant, sleep_until};
 
 /// A disk that seems stuck still gets this long for each call, in case only one place on it is.
-const LAST_CHANCE: Duration = Duration::from_millis(50);
+pub(crate) const LAST_CHANCE: Duration = Duration::from_millis(50);
 
 pub(crate) struct Lane {
     turns: Arc<Semaphore>,

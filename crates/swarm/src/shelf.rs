@@ -4,8 +4,9 @@
 
 use std::collections::{HashMap, VecDeque};
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
+use bytes::Bytes;
 use parking_lot::{Mutex, MutexGuard};
 use rushes_cache::{Cache, Class};
 use rushes_format::{BlockId, VerifiedBlock};
@@ -13,7 +14,7 @@ use rushes_wire::Due;
 use tokio::task::spawn_blocking;
 use tokio::time::timeout;
 
-use crate::lane::{Lane, Late};
+use crate::lane::{LAST_CHANCE, Lane, Late};
 use crate::{FetchError, Recent, Swarm};
 
 /// Covers the time that a block takes to pass through a room.
@@ -23,9 +24,11 @@ const MIN_RECENT_BYTES: usize = 32 << 10;
 /// When the disk falls this far behind, copies that were merely read are not kept. Copies kept for
 /// the office may queue twice as deep.
 const MAX_UNWRITTEN_BYTES: usize = 24 << 20;
-const WRITES_AT_ONCE: usize = 8;
+const WRITES_AT_ONCE: usize = 4;
 /// A further writer is woken only once the others are this far behind.
-const QUEUED_PER_WRITER: usize = 3;
+const UNWRITTEN_BYTES_PER_WRITER: usize = 6 << 20;
+/// A writer that has caught up sleeps this long, so that a stream wakes it once for several blocks.
+const WRITER_REST: Duration = Duration::from_millis(2);
 /// Each kind of reader has its own share of the disk, so that neither read-ahead nor serving the
 /// office stands between a waiting program and its block.
 const READS_AT_ONCE: usize = 4;
@@ -95,7 +98,7 @@ impl Swarm {
 }
 
 /// Gives a late disk its last chance.
-pub async fn wait_out(read: Late<Option<VerifiedBlock>>) -> Option<VerifiedBlock> {
+pub async fn wait_out<T>(read: Late<Option<T>>) -> Option<T> {
     timeout(LAST_PATIENCE, read).await.ok().flatten()
 }
 
@@ -138,13 +141,32 @@ impl Shelf {
         if let Some(block) = self.in_memory(id) {
             return Ok(Some(block));
         }
-        // Even if it is late and has been given up: the peer asks again when nobody else has it.
-        let shelf = matches!(reader, Reader::Peer).then(|| self.clone());
-        let remember = move |block| {
-            shelf.inspect(|shelf| shelf.memory.lock().remember(&block));
-            block
+        self.read(id, reader, |block| block).await
+    }
+
+    /// As [`Self::get`] from the disk, but unverified.
+    pub async fn get_for_peer(
+        self: &Arc<Self>,
+        id: BlockId,
+    ) -> Result<Option<Bytes>, Late<Option<Bytes>>> {
+        if !self.may_be_on_disk(id) {
+            return Ok(None);
+        }
+        let (shelf, began) = (self.clone(), Instant::now());
+        let read = move || {
+            let bytes = shelf.cache.get_for_peer(id)?;
+            // It may have been given up, and the peer asks again when nobody else has it.
+            if began.elapsed() >= LAST_CHANCE {
+                let block = VerifiedBlock::verify(id, bytes.clone()).ok()?;
+                shelf.memory.lock().remember(&block);
+            }
+            Some(bytes)
         };
-        self.read(id, reader, remember).await
+        self.readers[Reader::Peer as usize].call(read).await
+    }
+
+    fn may_be_on_disk(&self, id: BlockId) -> bool {
+        !self.cache.is_listed() || self.cache.contains(id)
     }
 
     /// The copy on disk, for upkeep: it does not count as used. `None` also if the disk is late.
@@ -159,7 +181,7 @@ impl Shelf {
         reader: Reader,
         then: impl FnOnce(VerifiedBlock) -> T + Send + 'static,
     ) -> Result<Option<T>, Late<Option<T>>> {
-        if !self.cache.contains(id) {
+        if !self.may_be_on_disk(id) {
             return Ok(None);
         }
         let cache = self.cache.clone();
@@ -177,7 +199,8 @@ impl Shelf {
         } else if memory.unwritten.insert(id, block.clone()).is_none() {
             memory.unwritten_bytes += bytes;
             memory.queue.push_back((block.clone(), class));
-            let is_backlog = memory.queue.len() > QUEUED_PER_WRITER * memory.writer_count;
+            let is_backlog =
+                memory.unwritten_bytes > UNWRITTEN_BYTES_PER_WRITER * memory.writer_count;
             if is_backlog && memory.writer_count < WRITES_AT_ONCE {
                 memory.writer_count += 1;
                 drop(memory);
@@ -187,7 +210,6 @@ impl Shelf {
         }
     }
 
-    /// Nobody waits for it, so that a write costs one thread's waking at most.
     fn write_queue(&self) {
         let mut memory = self.memory.lock();
         while let Some((block, class)) = memory.queue.pop_front() {
@@ -197,6 +219,10 @@ impl Shelf {
             }
             memory.unwritten.remove(&block.id());
             memory.unwritten_bytes -= block.bytes().len();
+            MutexGuard::unlocked(&mut memory, || drop(block));
+            if memory.queue.is_empty() && memory.writer_count == 1 {
+                MutexGuard::unlocked(&mut memory, || std::thread::sleep(WRITER_REST));
+            }
         }
         memory.writer_count -= 1;
     }

@@ -351,9 +351,8 @@ async fn a_holder_that_claims_blocks_and_never_archives_them_is_passed_over() {
 
 /// Has each read of a cached block take `time`, as on a disk with no page cache before it.
 fn slow_down(cache: std::path::PathBuf, block: VerifiedBlock, time: Duration) {
-    let shelf = cache.join(format!("blocks/{:x}", block.id().0[0] >> 4));
-    let mut paths = std::fs::read_dir(shelf).unwrap().map(|entry| entry.unwrap().path());
-    let path = paths.find(|it| it.to_str().unwrap().contains(&block.id().to_string())).unwrap();
+    let mut copies = rushes_cache::inspection::copies_in(&cache).into_iter();
+    let path = copies.find(|copy| copy.id == block.id() && copy.offset == 0).unwrap().path;
     let next = cache.join(block.id().to_string());
     let make =
         |path: &_| std::process::Command::new("mkfifo").arg::<&std::path::Path>(path).status();

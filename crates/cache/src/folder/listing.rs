@@ -48,7 +48,8 @@ impl Folder {
             if spare.id != kept.id {
                 return false;
             }
-            let worth = |it: &Entry| (self.is_sound(it.id, it.label()), it.label().standing.protected);
+            let worth =
+                |it: &Entry| (self.is_sound(it.id, it.label()), it.label().standing.protected);
             if worth(spare) > worth(kept) {
                 std::mem::swap(spare, kept);
             }
@@ -62,7 +63,8 @@ impl Folder {
     fn list_slab(&self, slab: u32, listing: &Mutex<Listing>) -> io::Result<()> {
         let written_pages = fs::metadata(self.slabs.data_path(slab))?.len().div_ceil(PAGE_BYTES);
         let is_sound = |row: &Row| self.is_sound(row.id, row.label());
-        let rows = parse_index(slab, &self.slabs.read_index(slab)?, Tick::at(unix_time()), is_sound);
+        let rows =
+            parse_index(slab, &self.slabs.read_index(slab)?, Tick::at(unix_time()), is_sound);
         let copies = Vec::from_iter(rows.iter().map(|row| (row.berth, row.length)));
         let entries = Vec::from_iter(rows.iter().map(|row| Entry::new(row.id, row.label())));
         let mut listing = listing.lock();

@@ -30,9 +30,7 @@ use crate::label::{Home, Label};
 use crate::pins::{PinLists, PinOwner};
 use crate::space::{Extent, PAGE_BYTES};
 
-/// The cache shrinks to leave this much of its disk free, because saves are staged there too.
-const KEEP_FREE_BYTES: u64 = 2 << 30;
-/// And this many inodes, of which a disk that was made for large files has few.
+/// The cache leaves this many inodes free, of which a disk that was made for large files has few.
 const KEEP_FREE_FILES: u64 = 100_000;
 const KEEP_FREE_DIVISOR_ON_SMALL_DISKS: u64 = 10;
 
@@ -153,17 +151,17 @@ impl Folder {
 
     pub fn room(&self) -> io::Result<Room> {
         let disk = self.with_folders(|| Ok(rustix::fs::statvfs(&self.path)?))?;
-        let spare = |free: u64, all: u64, kept: u64| {
-            let kept = kept.min(all / KEEP_FREE_DIVISOR_ON_SMALL_DISKS);
-            i64::try_from(free).unwrap_or(i64::MAX) - kept as i64
-        };
+        let spare = |free: u64, kept: u64| i64::try_from(free).unwrap_or(i64::MAX) - kept as i64;
         let [free_bytes, all_bytes] = [disk.f_bavail, disk.f_blocks].map(|it| it * disk.f_frsize);
         Ok(Room {
-            bytes: spare(free_bytes, all_bytes, KEEP_FREE_BYTES),
+            bytes: spare(free_bytes, rushes_disk::bytes_kept_free(all_bytes)),
             files: match disk.f_files {
                 // It makes inodes as they are needed.
                 0 => i64::MAX,
-                all => spare(disk.f_favail, all, KEEP_FREE_FILES),
+                all => spare(
+                    disk.f_favail,
+                    KEEP_FREE_FILES.min(all / KEEP_FREE_DIVISOR_ON_SMALL_DISKS),
+                ),
             },
         })
     }
@@ -245,7 +243,10 @@ impl Folder {
     /// Records a copy's new standing and last use. Returns where it then is.
     pub fn relabel(&self, id: BlockId, label: Label) -> io::Result<Home> {
         if let Home::Slab(berth) = label.home {
-            return self.slabs.write_use(berth, label.used, label.standing.class).map(|()| label.home);
+            return self
+                .slabs
+                .write_use(berth, label.used, label.standing.class)
+                .map(|()| label.home);
         }
         let home = files::home(label.standing, label.used);
         if home != label.home {

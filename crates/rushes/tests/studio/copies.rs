@@ -205,11 +205,17 @@ fn the_scrub_replaces_a_rotten_copy_that_nobody_reads() {
 
     // A restart empties the machine's memory, and begins a pass.
     studio.kill(&["soho-2", "store-1"]).unwrap();
-    let only_copy = || disks::copies(&studio.node("soho-2").unwrap()).pop().map(|copy| copy.path);
-    let sound = fs::read(only_copy().unwrap()).unwrap();
-    fs::write(only_copy().unwrap(), vec![0; sound.len()]).unwrap();
+    let only_copy = || disks::copies(&studio.node("soho-2").unwrap()).pop();
+    let bytes_of = |copy: disks::Copy| {
+        Some(
+            fs::read(copy.path)
+                .ok()?
+                .get(copy.bytes.start as usize..copy.bytes.end as usize)?
+                .to_vec(),
+        )
+    };
+    let (sound, path) = (only_copy().and_then(bytes_of).unwrap(), only_copy().unwrap().path);
+    fs::write(&path, vec![0; fs::read(&path).unwrap().len()]).unwrap();
     studio.start(&["soho-2"]).unwrap();
-    wait_until("the copy is sound", || {
-        only_copy().and_then(|path| fs::read(path).ok()).as_ref() == Some(&sound)
-    });
+    wait_until("the copy is sound", || only_copy().and_then(bytes_of).as_ref() == Some(&sound));
 }

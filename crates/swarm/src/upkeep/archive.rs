@@ -141,6 +141,7 @@ impl Swarm {
     }
 
     async fn archive(self) {
+        self.cache_listed().await;
         loop {
             while self.cache().usage().protected_blocks == 0 {
                 self.0.upkeep.archive.has_protected.notified().await;

@@ -159,6 +159,7 @@ impl Swarm {
     }
 
     async fn run_announcer(self) {
+        self.cache_listed().await;
         let (upkeep, mut rosters) = (&self.0.upkeep, self.0.office.watch());
         rosters.mark_changed();
         let mut refresh =

@@ -170,6 +170,7 @@ impl Swarm {
     /// are left with too few copies. They stay protected on this disk, and go up at the next start.
     pub async fn shut_down(&self) -> usize {
         self.0.upkeep.is_leaving.store(true, Relaxed);
+        let _ = timeout(MAX_HAND_OVER_TIME, self.cache_listed()).await;
         let mut left = self.cache().protected().into_iter().collect();
         let handing_over = async {
             self.hand_over(&mut left).await;
@@ -193,6 +194,14 @@ impl Swarm {
         self.spawn(self.clone().scrub());
         self.spawn(self.clone().await_mislaid());
         self.spawn(self.clone().recount_placed());
+    }
+
+    /// Until this returns, the cache seems empty.
+    async fn cache_listed(&self) {
+        const CHECK_INTERVAL: Duration = Duration::from_millis(50);
+        while !self.cache().is_listed() {
+            tokio::time::sleep(CHECK_INTERVAL).await;
+        }
     }
 
     /// The copies that this machine finds damaged or missing from now on.

@@ -26,6 +26,7 @@ impl Swarm {
     }
 
     pub(super) async fn scrub(self) {
+        self.cache_listed().await;
         loop {
             // Shuffled, or a machine that restarts every day would never reach the later slots.
             let mut slots: Vec<Slot> = Slot::all().collect();

@@ -55,6 +55,9 @@ pub(super) async fn status(context: &Context<'_>) -> Status {
         let saves = count(not_sent.len() as u64, "save");
         not_safe_because.push(format!("only this machine has {saves} that could not be sent"));
     }
+    if !cache.is_listed() {
+        not_safe_because.push("it is still finding out what its cache holds for the office".into());
+    }
     let protected_bytes = parts.swarm.bytes_protected_for_others();
     if protected_bytes > 0 {
         let bytes = ByteSize(protected_bytes);
