@@ -315,7 +315,9 @@ impl Inventory {
             let hole = || in_slab.then(|| self.space.take_hole(length))?;
             return Admission::Reserved(reused.or_else(hole));
         }
-        let must_evict = needed > limit || (in_slab && spare < limit / SPARE_SHARE_DIVISOR);
+        // A background copy is in no hurry, so it pays for new pages and evicts no more than it must.
+        let may_widen_gaps = in_slab && copied.is_none() && spare < limit / SPARE_SHARE_DIVISOR;
+        let must_evict = needed > limit || may_widen_gaps;
         let victim = match standing.protected || self.pins.contains(id) {
             _ if !must_evict => None,
             true => self.victim(Class::Kept, size, None, limit, now),

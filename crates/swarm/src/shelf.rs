@@ -15,7 +15,7 @@ use tokio::task::spawn_blocking;
 use tokio::time::timeout;
 
 use crate::lane::{LAST_CHANCE, Lane, Late};
-use crate::{FetchError, Recent, Swarm};
+use crate::{Recent, Swarm};
 
 /// Covers the time that a block takes to pass through a room.
 const RECENT_BYTES: usize = 16 << 20;
@@ -78,23 +78,6 @@ impl Swarm {
     pub fn is_coming(&self, id: BlockId) -> bool {
         self.0.flights.get(id).is_some()
     }
-
-    /// [`Swarm::fetch`], and `then` on the thread that has the block in its processor's cache.
-    pub async fn fetch_then<T: Send + 'static>(
-        &self,
-        id: BlockId,
-        due: Due,
-        then: impl FnOnce(VerifiedBlock) -> T + Copy + Send + 'static,
-    ) -> Result<T, FetchError> {
-        let shelf = &self.0.shelf;
-        if !self.is_coming(id)
-            && shelf.in_memory(id).is_none()
-            && let Ok(Some(made)) = shelf.read(id, due.into(), then).await
-        {
-            return Ok(made);
-        }
-        self.fetch(id, due).await.map(then)
-    }
 }
 
 /// Gives a late disk its last chance.
@@ -141,7 +124,11 @@ impl Shelf {
         if let Some(block) = self.in_memory(id) {
             return Ok(Some(block));
         }
-        self.read(id, reader, |block| block).await
+        if !self.may_be_on_disk(id) {
+            return Ok(None);
+        }
+        let cache = self.cache.clone();
+        self.readers[reader as usize].call(move || cache.get(id)).await
     }
 
     /// As [`Self::get`] from the disk, but unverified.
@@ -173,19 +160,6 @@ impl Shelf {
     pub async fn peek(&self, id: BlockId) -> Option<VerifiedBlock> {
         let cache = self.cache.clone();
         self.readers[Reader::Peer as usize].call(move || cache.peek(id)).await.ok().flatten()
-    }
-
-    async fn read<T: Send + 'static>(
-        &self,
-        id: BlockId,
-        reader: Reader,
-        then: impl FnOnce(VerifiedBlock) -> T + Send + 'static,
-    ) -> Result<Option<T>, Late<Option<T>>> {
-        if !self.may_be_on_disk(id) {
-            return Ok(None);
-        }
-        let cache = self.cache.clone();
-        self.readers[reader as usize].call(move || cache.get(id).map(then)).await
     }
 
     /// Keeps a block that has just arrived. Returns at once.

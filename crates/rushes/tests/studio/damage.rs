@@ -4,17 +4,30 @@ use std::fs;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
+use rushes_cache::inspection::{Found, copies_in};
+
 use crate::support::*;
 
 const FILE: &str = "show/plate.exr";
 
-/// The files under `folder` that are large enough to be data blocks, with their bytes.
-fn blocks_in(folder: &Path) -> Vec<(PathBuf, Vec<u8>)> {
+/// A file, and how far into it.
+type Place = (PathBuf, u64);
+
+/// The data blocks in a bucket or in a workstation's data folder, with their bytes.
+fn blocks_in(folder: &Path) -> Vec<(Place, Vec<u8>)> {
+    if folder.join("cache").exists() {
+        let read = |Found { held, path, offset, .. }| {
+            let mut bytes = vec![0; held.length as usize];
+            fs::File::open(&path).and_then(|file| file.read_exact_at(&mut bytes, offset)).ok()?;
+            (bytes.len() as u64 > 500 * KIB).then_some(((path, offset), bytes))
+        };
+        return copies_in(&folder.join("cache")).into_iter().filter_map(read).collect();
+    }
     // A running node renames each block into place, perhaps in the middle of the listing.
     let whole_blocks = "-ignore_readdir_race -path */blocks/* -not -name *.part -size +500k";
     let listing =
         succeed(std::process::Command::new("find").arg(folder).args(whole_blocks.split(' ')));
-    let read = |path: &str| Some((PathBuf::from(path), fs::read(path).ok()?));
+    let read = |path: &str| Some(((PathBuf::from(path), 0), fs::read(path).ok()?));
     listing.lines().filter_map(read).collect()
 }
 
@@ -22,7 +35,7 @@ fn plate() -> Vec<u8> {
     random_bytes(6, 6 * MIB)
 }
 
-fn wait_for_blocks_in(folder: &Path) -> Vec<(PathBuf, Vec<u8>)> {
+fn wait_for_blocks_in(folder: &Path) -> Vec<(Place, Vec<u8>)> {
     let count = block_lengths(&plate()).into_iter().filter(|&bytes| bytes > 500 * KIB).count();
     wait_for("every block is on disk", || {
         Some(blocks_in(folder)).filter(|blocks| blocks.len() == count)
@@ -32,14 +45,19 @@ fn wait_for_blocks_in(folder: &Path) -> Vec<(PathBuf, Vec<u8>)> {
 /// Flips a bit in some blocks, shortens some, and fills the rest with another block's bytes.
 fn damage(folder: &Path) -> Vec<Vec<u8>> {
     let blocks = wait_for_blocks_in(folder);
-    for (number, (path, bytes)) in blocks.iter().enumerate() {
-        let mut bytes = bytes.clone();
+    for (number, ((path, offset), sound)) in blocks.iter().enumerate() {
+        let mut bytes = sound.clone();
         match number % 3 {
             0 => bytes[1000] ^= 1,
             1 => bytes.truncate(bytes.len() / 2),
             _ => bytes.clone_from(&blocks[0].1),
         }
-        fs::write(path, bytes).unwrap();
+        let file = fs::File::options().write(true).open(path).unwrap();
+        match path.extension().is_some_and(|it| it == "slab") {
+            true => bytes.resize(sound.len(), 0),
+            false => file.set_len(bytes.len() as u64).unwrap(),
+        }
+        file.write_all_at(&bytes, *offset).unwrap();
     }
     blocks.into_iter().map(|(_, sound)| sound).collect()
 }
@@ -92,7 +110,7 @@ fn r6_a_peer_with_a_damaged_cache_is_passed_over() {
 }
 
 /// Flips a bit wherever a frozen node has a sample of one of `blocks` in memory.
-fn damage_memory(pid: u32, blocks: &[(PathBuf, Vec<u8>)]) {
+fn damage_memory(pid: u32, blocks: &[(Place, Vec<u8>)]) {
     let memory =
         fs::File::options().read(true).write(true).open(format!("/proc/{pid}/mem")).unwrap();
     let samples: Vec<_> = blocks.iter().map(|(_, bytes)| &bytes[1000..1016]).collect();

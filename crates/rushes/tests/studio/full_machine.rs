@@ -140,13 +140,14 @@ fn the_cache_leaves_inodes_for_saves_and_status_says_when_another_program_has_ta
 
     let (hog, mut count) = (a.data.with_file_name("hog"), 0);
     fs::create_dir(&hog).unwrap();
-    wait_until("the cache has given way, and status says that the disk is full", || {
+    wait_until("status says that the disk is full", || {
         while File::create(hog.join(count.to_string())).is_ok() {
             count += 1;
         }
-        let status = a.status();
-        status["cache_bytes"] == 0 && status["notices"].to_string().contains("full disk")
+        a.status()["notices"].to_string().contains("full disk")
     });
+    let files = succeed(Command::new("find").arg(a.data.join("cache/blocks")).args(["-type", "f"]));
+    assert!(files.lines().count() <= 8, "the cache keeps more than its first slabs: {files}");
     fs::remove_dir_all(hog).unwrap();
     wait_until("saves work again", || save().is_ok());
 }
