@@ -3,7 +3,7 @@
 Two things were wrong with a file for each block. Writing it was up to a fifth of a reader's CPU. And a cache of 8 million
 took 22 s and 2.4 GiB to mount, because every name was listed first, into three trees.
 
-Figures here are from a shared machine with a load of 20 to 70. [Performance](../docs/performance.md) has those of the whole.
+Figures here are from a shared machine with a load of 20 to 70.
 
 ## Writing
 
@@ -33,6 +33,9 @@ a sixteenth of the capacity. Beyond that, or when the disk fills, the longest be
 
 A narrow range of sizes, evicted in no order, still pays for a hole in half of its writes. Letting a block lie in two pieces would probably mend that, and was not built.
 
+At first a background copy also evicted to widen a gap. A test of small caches then lost a block once, so now it does not. That test fails
+now and then without slabs too, so the cause is not proved.
+
 ## What keeps a file
 
 A protected copy may be one of the last, and its name says all about it, so no damaged index can cost one. That layout is version 1's. So
@@ -44,6 +47,7 @@ Files are opened for each call, as before. That is how a deleted or unmounted ca
 ## Memory
 
 A copy is 48 bytes, in sorted runs of up to 256. Only each run's oldest is in a tree, which keeps eviction exact.
+By itself, with its indexes in the page cache, a cache of 8 million opened in 0.5 s, was listed in 2.0 and 1.9 s, and took 380 MiB.
 
 ## Serving
 

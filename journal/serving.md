@@ -1,6 +1,6 @@
 # Serving at 10 Gbit/s
 
-Figures here are from a shared machine. [Performance](../docs/performance.md) has those of the whole.
+Figures here are from a shared machine.
 
 ## TLS
 

@@ -452,6 +452,24 @@ mod tests {
     }
 
     #[test]
+    fn a_disk_short_of_inodes_is_given_files_until_only_slabs_are_left() {
+        let (mut inventory, standing) = (Inventory::default(), Class::Kept.into());
+        let file = Label::new(4096, standing, Tick(0), Home::File { letter: b'l', day: 0 });
+        (0..3).for_each(|number| inventory.insert(id(number), file));
+        put(&mut inventory, 3, 4096, 1 << 20, Duration::from_secs(1));
+        for (files, blocks_left) in [(0, 4), (-2, 2), (-50, 1)] {
+            let limit = inventory.limit(Room { bytes: 1 << 20, files }, 1 << 20);
+            let nothing = Incoming { id: id(9), length: 0, standing, copied: None, in_slab: false };
+            while let Admission::EvictFirst(out) =
+                inventory.admit(nothing, inventory.limit_bytes(limit, 0, true), Stamp(1))
+            {
+                inventory.evict(out);
+            }
+            assert_eq!(inventory.usage.blocks, blocks_left);
+        }
+    }
+
+    #[test]
     fn a_loop_just_over_the_cache_mostly_hits_and_gives_way_to_the_next() {
         let (mut inventory, mut now) = (Inventory::default(), Duration::ZERO);
         let mut laps = |blocks: std::ops::Range<u32>| {
