@@ -1,0 +1,58 @@
+# Repair around a working set
+
+## The problem
+
+Every published figure came from nearly empty caches. With full ones, [the first design](placement-and-repair.md) fought itself.
+The lab now fills caches before they first start, with sparse blocks that match their ids, and `bench day` plays an office's day. At `01544c6b`:
+
+- A departure recopied the machine's whole cache. 88 to 92% of that had been unused for two months.
+- Each such copy was dated today, so an evening flushed the day's work: 57 to 59% was on no running machine, though it would have fitted three times.
+- A copy was announced as a read, which ordered more. Four readers with small caches made 8.7 copies of each byte.
+- A keeper had a record of about 200 bytes for every block, and counted them all each second, under the lock that reads need.
+
+## The design
+
+**Each keeper decides alone.** Slots are a fair sample, so a keeper fills its share of the office's room, newest first, and all come to nearly the same ages.
+Three edges move along one list by age, for the first, second and third copies. Counts change as the edges do.
+
+| Bound | Value | Why |
+|---|---|---|
+| Age | 5 days | A long weekend |
+| Room | 75% of the caches, less pins | Desks need the rest, and shares are uneven |
+| Budget | 150 GB of copies a machine | At 5% a minute that is 125 MB/s, a tenth of a 10 Gbit/s port |
+| Records | 400,000 a keeper | Memory |
+
+Today's work is exempt from the budget for two copies, or 33 machines could not keep 5 TB overnight. If it does not fit three times, it gets two copies
+and then one, but the newest blocks always have three. One copy cannot be repaired, so a machine that shuts down hands such blocks over, for 20 s at most.
+
+**Old blocks cost four bytes.** A keeper has a sorted list of 32-bit prints for each slot and machine. Reads use only that, under a lock of its own.
+A false match costs one more question.
+
+**A shortfall that nobody saw happen waits.** The first design kept a list of owed blocks on disk, to tell a repair that ended short from an eviction.
+A keeper now knows what it wants, so the list is gone. But at nine o'clock everything looks short until the last desk is on. So such a block waits for a
+twelfth of its age: seconds for fresh work, and an hour for yesterday's.
+
+**Clocks.** Ages travel as times of day, with the sender's clock, and are shifted by whole steps of ten minutes. Sending ages instead would let each hop make a block a little younger.
+
+## What was weighed, and what failed
+
+Only the last of each was built, unless a result is given.
+
+- **Never evicting anything younger, to the letter.** After a crowd, every cache is full of young spares of one sequence, and all would decline to repair anything older.
+  So a copy may evict a younger *spare*, beyond the eighth that the desk read last. It never evicts a younger copy that the office counts on.
+- **Three grades of copy, judged by each cache.** Last copies from five days ago then keep out third copies from a minute ago. Two grades, set by the keeper, replaced them.
+- **That lost something.** A cache no longer knows which of its copies are the only ones. A desk that read 128 MiB in 0.24 s through 48 MiB evicted 10 of 193 blocks that
+  nobody else had, before any keeper could act. Now only the keeper's copy counts from its arrival, at the price of two small orders a block in a crowd.
+  Two guesses came first, and neither cured it: leaving slack once some blocks have one copy, and giving surplus copies up without delay. Both stayed; their gains alone were not measured.
+  Listing the disks showed the cause in a minute, and a second fault: for ten seconds after it started, a keeper took the room of all 4,096 slots for its own.
+- **Counting every read as a use** would copy a long sequence again for each latecomer. Reads within ten minutes are one use.
+
+The simulator, once it had ages and full caches, failed about one seed in seven:
+
+| Found | Now |
+|---|---|
+| A slow machine keeps so few slots that its share was under one block | A share is at least a quarter of the mean |
+| With unequal caches or slow ports, the room was overrated, and three caches evicted the same oldest block | A second copy cannot use the largest cache, nor a third the two largest. Slow and leaving machines are left out |
+| A job that began by giving a copy up went on to make one, with no wait | The wait is checked before each order |
+
+One of its checks was loosened: a block that a tiny keeper evicts within a second of pulling it is not expected at night.
