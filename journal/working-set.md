@@ -43,8 +43,9 @@ Only the last of each was built, unless a result is given.
 - **Three grades of copy, judged by each cache.** Last copies from five days ago then keep out third copies from a minute ago. Two grades, set by the keeper, replaced them.
 - **That lost something.** A cache no longer knows which of its copies are the only ones. A desk that read 128 MiB in 0.24 s through 48 MiB evicted 10 of 193 blocks that
   nobody else had, before any keeper could act. Now only the keeper's copy counts from its arrival, at the price of two small orders a block in a crowd.
-  Two guesses came first, and neither cured it: leaving slack once some blocks have one copy, and giving surplus copies up without delay. Both stayed; their gains alone were not measured.
+  Two guesses came first, and neither cured it: leaving slack once some blocks have one copy, since removed, and giving surplus copies up without delay.
   Listing the disks showed the cause in a minute, and a second fault: for ten seconds after it started, a keeper took the room of all 4,096 slots for its own.
+  The test still failed 2 runs in 10, so a second or third copy now displaces nothing that the office counts on, however old, and first copies may fill seven eighths of the room.
 - **Counting every read as a use** would copy a long sequence again for each latecomer. Reads within ten minutes are one use.
 
 The simulator, once it had ages and full caches, failed about one seed in seven:

@@ -276,8 +276,8 @@ impl Process {
 
     pub async fn hold(&self, order: Order) -> Outcome {
         let is_use = self.world.bug == Some(Bug::CopiesAreUses);
-        let used = if is_use { self.clock() } else { order.used_by(self.clock()) };
-        let Order { id, standing, sources, .. } = order;
+        let Order { id, standing, sources, used, spares_since, .. } = order.by_clock(self.clock());
+        let [used, spares_since] = if is_use { [self.clock(); 2] } else { [used, spares_since] };
         if self.is_leaving.get() {
             return Outcome::Leaving;
         }
@@ -298,7 +298,7 @@ impl Process {
         {
             return Outcome::Declined;
         }
-        let copied = Some(used).filter(|_| !standing.protected);
+        let copied = Some(spares_since).filter(|_| !standing.protected);
         // Whether there is room to protect a block is left to `is_full`, which a calm ends.
         if !caches::make_room(self, id, standing.class, copied) && !standing.protected {
             return Outcome::Declined;
@@ -317,16 +317,22 @@ impl Process {
     }
 
     async fn stay_while_needed(&self) {
+        let mut needed_at = self.world.now();
         for _ in 0..MAX_LEAVING_ROUNDS {
+            let mut is_unheard = false;
             let (mut is_needed, keepers) = (false, self.announcer.borrow().keepers());
             for keeper in keepers.into_iter().chain([self.id]) {
                 if let Some(keeper) = self.reach(keeper).await {
                     keeper.directory().handle_leaving(self.id, self.world.now());
                     keeper.send_orders();
                     is_needed |= keeper.directory().is_rescuing(self.world.now());
+                } else {
+                    is_unheard = true;
                 }
             }
-            if !is_needed {
+            if is_needed {
+                needed_at = self.world.now();
+            } else if !is_unheard || (self.world.now() - needed_at).as_secs() > 0 {
                 return;
             }
             self.world.pause_ms(250..251).await;

@@ -32,6 +32,7 @@ pub(super) struct Holding {
     lent: Mutex<HashMap<BlockId, (VerifiedBlock, usize)>>,
     protected_turns: Semaphore,
     background_turns: Semaphore,
+    background_write: tokio::sync::Mutex<()>,
 }
 
 /// Keeps a block lent until it is dropped.
@@ -43,6 +44,7 @@ impl Default for Holding {
             lent: Mutex::default(),
             protected_turns: Semaphore::new(PROTECTED_COPIES_AT_ONCE),
             background_turns: Semaphore::new(BACKGROUND_COPIES_AT_ONCE),
+            background_write: Default::default(),
         }
     }
 }
@@ -99,8 +101,9 @@ impl Swarm {
         due: Due,
         staged_since: Option<Instant>,
     ) -> Outcome {
-        let (upkeep, used) = (&self.0.upkeep, order.used_by(Stamp::now()));
-        let Order { id, standing, sources, length, .. } = order;
+        let upkeep = &self.0.upkeep;
+        let Order { id, standing, sources, length, used, spares_since, .. } =
+            order.by_clock(Stamp::now());
         if upkeep.is_leaving.load(Relaxed) {
             return Outcome::Leaving;
         }
@@ -123,7 +126,9 @@ impl Swarm {
 
         let has_room = move |cache: &Cache| match standing {
             Standing { protected: true, .. } => cache.has_room_to_protect(),
-            Standing { class, .. } => class == Class::Kept && cache.has_room_for_copy(length, used),
+            Standing { class, .. } => {
+                class == Class::Kept && cache.has_room_for_copy(length, spares_since)
+            }
         };
         if self.on_disk(has_room).await != Some(true) {
             return Outcome::Declined;
@@ -137,8 +142,14 @@ impl Swarm {
             return Outcome::Failed;
         };
         let bytes = block.bytes().len();
+        let _alone;
         if !standing.protected {
             upkeep.background_pace.admit(bytes, due).await;
+            // Other copies may have been promised the same room.
+            _alone = holding.background_write.lock().await;
+            if self.on_disk(has_room).await != Some(true) {
+                return Outcome::Declined;
+            }
         }
         let kept = self.on_disk(move |cache| match standing {
             Standing { protected: true, class } => cache.protect(&block, class),

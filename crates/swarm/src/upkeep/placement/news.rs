@@ -90,6 +90,8 @@ pub struct Order {
     pub length: u32,
     /// The block's last use anywhere in the office.
     pub used: Stamp,
+    /// A new copy displaces none of the office's that was used since.
+    pub spares_since: Stamp,
     pub clock: Stamp,
 }
 
@@ -97,12 +99,14 @@ impl Order {
     /// For a block that is being saved.
     pub fn to_protect(id: BlockId, class: Class, sources: Vec<MachineId>, clock: Stamp) -> Self {
         let standing = Standing { class, protected: true };
-        Self { id, standing, sources, length: 0, used: clock, clock }
+        Self { id, standing, sources, length: 0, used: clock, spares_since: clock, clock }
     }
 
-    /// The block's last use, by the holder's clock.
-    pub fn used_by(&self, clock: Stamp) -> Stamp {
-        translate(self.used, self.clock, clock)
+    /// With its times as the holder's clock would show them.
+    pub fn by_clock(self, clock: Stamp) -> Self {
+        let [used, spares_since] =
+            [self.used, self.spares_since].map(|it| translate(it, self.clock, clock));
+        Self { used, spares_since, clock, ..self }
     }
 }
 

@@ -19,7 +19,8 @@ const TURNOVER_SECONDS: u64 = 20 * 60;
 
 /// The rest of the caches is for what each machine reads itself, and for uneven shares.
 const ROOM_PERCENT: u64 = 75;
-/// However much was used today, the newest that fill one part in this many of the room have every copy.
+/// However much was used today, the newest that fill one part in this many of the room have every
+/// copy. Their third may go beyond the room.
 const NEWEST_DIVISOR: u64 = 8;
 
 /// A keeper of very few slots has too small a sample, and might find no room for a single block.
@@ -58,21 +59,13 @@ impl Means {
         let evens = (0..copies).map(|copy| rooms[copy] / (copies - copy) as u64);
         let (even, mut room) = (evens.fold(mine(budget) / copies as u64, u64::min), rooms[0]);
         let least = even.min(room / NEWEST_DIVISOR);
-        let mut size = u64::MAX;
-        std::array::from_fn(|copy| {
-            if let Some(further) = copies.checked_sub(copy + 1) {
-                let wanted =
-                    if copy < TODAYS_COPIES { even.max(todays_bytes) } else { even }.min(size);
-                room = room.min(rooms[copy]);
-                size = wanted.min(room - least * further as u64);
-                // Some blocks will have one copy, which a cache that overflowed would evict first.
-                if copy > 0 && copy < TODAYS_COPIES {
-                    size = size.saturating_sub(wanted - size).max(least);
-                }
-                room -= size;
-            }
-            size
-        })
+        let mut sizes = [todays_bytes.min(room - least).max(even); OFFICE_COPIES];
+        for copy in 1..copies {
+            room = room.saturating_sub(sizes[0]).min(rooms[copy]);
+            let wanted = if copy < TODAYS_COPIES { sizes[0] } else { even };
+            sizes[copy..].fill(wanted.min(room).max(least));
+        }
+        sizes
     }
 }
 
@@ -103,6 +96,11 @@ impl WorkingSet {
     /// All that was used within this time deserves every copy.
     pub fn span(&self, now: Stamp) -> Duration {
         now.since(self.reaches[OFFICE_COPIES - 1].edge.0).min(WORKING_SET_AGE)
+    }
+
+    /// No block that was last used before this deserves a copy.
+    pub fn horizon(&self, now: Stamp) -> Stamp {
+        self.reaches[0].edge.0.max(now.before(WORKING_SET_AGE))
     }
 
     pub fn remembers(&self, key: Key) -> bool {
@@ -181,8 +179,8 @@ mod tests {
     fn the_budget_bounds_a_large_office_and_a_heavy_day_gets_fewer_copies() {
         assert_eq!(terabytes(333, 5 * TB), [16; 3]);
         assert_eq!(terabytes(33, 5 * TB), [5, 5, 1]);
-        assert_eq!(terabytes(33, 12 * TB), [12, 10, 1]);
-        assert_eq!(terabytes(33, 15 * TB), [15, 1, 1]);
-        assert_eq!(terabytes(33, 50 * TB), [21, 1, 1]);
+        assert_eq!(terabytes(33, 12 * TB), [12, 12, 1]);
+        assert_eq!(terabytes(33, 15 * TB), [15, 9, 1]);
+        assert_eq!(terabytes(33, 50 * TB), [23, 1, 1]);
     }
 }

@@ -118,7 +118,7 @@ impl Office {
             self.copied.push(order.id);
         }
         let protected = order.standing.protected || old.is_some_and(|old| old.standing.protected);
-        let new = held(Standing { protected, ..order.standing }, order.used_by(self.clock()));
+        let new = held(Standing { protected, ..order.standing }, order.used);
         self.set_held(to.0, order.id, Some(new), old.map_or(Cause::Read, |_| Cause::Routine));
         Outcome::Held
     }
