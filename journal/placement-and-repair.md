@@ -1,5 +1,7 @@
 # Placement and repair
 
+[The working set](working-set.md) has since replaced the grades of copy, and decides what is repaired.
+
 ## The problem
 
 An office must keep reading its working set after losing any two machines, while 5% of its machines

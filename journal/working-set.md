@@ -56,4 +56,6 @@ The simulator, once it had ages and full caches, failed about one seed in seven:
 | With unequal caches or slow ports, the room was overrated, and three caches evicted the same oldest block | A second copy cannot use the largest cache, nor a third the two largest. Slow and leaving machines are left out |
 | A job that began by giving a copy up went on to make one, with no wait | The wait is checked before each order |
 
+With a sixteenth of the room for the newest blocks, and not an eighth, about one seed in a hundred left a new block with two copies.
+
 One of its checks was loosened: a block that a tiny keeper evicts within a second of pulling it is not expected at night.

@@ -145,12 +145,6 @@ fn copies_that_a_lone_machine_could_not_repair_are_made_though_it_has_crashed_si
     survivor.rushes(&["warm", "show"]);
     studio.wipe(&["soho-2", "soho-3"]).unwrap();
     survivor.wait_for_status("office_machines", 1);
-    let blocks = survivor.data.join("cache/blocks");
-    let blocks = succeed(std::process::Command::new("find").arg(blocks).args(["-type", "f"]));
-    wait_until("it has noted every block", || {
-        let list = fs::metadata(survivor.data.join("cache/owed"));
-        list.is_ok_and(|list| list.len() >= 32 * blocks.lines().count() as u64)
-    });
     // Warming again would make the copies too.
     survivor.rushes(&["unwarm", "show"]);
     studio.crash_and_restart("soho-1");
