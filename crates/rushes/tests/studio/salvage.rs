@@ -137,14 +137,19 @@ fn h83_a_save_whose_blocks_are_gone_too_is_named_and_later_ones_come_back() {
     }
     a.sync();
     go_back();
-    a.write("film/DONE", "");
+    a.write("film/notes", "later");
     a.sync();
     assert_told(&a, "has lost its save");
     let reader = newcomer(&studio);
     assert_eq!(recovered_stories(&reader, "film/cut"), [["sound", "last"]]);
     assert_eq!(names_in(a.path("film")), names_in(reader.path("film")));
-    assert!(reader.path("film/DONE").exists());
+    assert_eq!(reader.text("film/notes"), "later");
     a.wait_for_status("safe_to_shut_down", true);
+
+    a.write("film/DONE", "");
+    wait_until("the marker is held for the lost save", || {
+        a.json(&["status"]).to_string().contains("the hub has lost /film/cut")
+    });
 }
 
 #[test]
