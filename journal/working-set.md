@@ -59,3 +59,19 @@ The simulator, once it had ages and full caches, failed about one seed in seven:
 With a sixteenth of the room for the newest blocks, and not an eighth, about one seed in a hundred left a new block with two copies.
 
 One of its checks was loosened: a block that a tiny keeper evicts within a second of pulling it is not expected at night.
+
+## Figures
+
+`rushes lab bench day`, one run each on a shared machine. The second is a debug build of `c48cd197`, with shutdowns 0.3 s apart instead of 1 s.
+
+| | `01544c6b` | `c48cd197` |
+|---|---|---|
+| Repaired after one departure, MB | 134 | 2.9 |
+| Of that, outside the working set | 88% | None |
+| Received by the three that stay, over the evening, MB | 2,380 | 297 |
+| Today's work on no running machine at night | 57% | None |
+| Copied as the others return, MB | 19.7 | 0 |
+| Today's work short of three copies at nine | 13% | None |
+| A shutdown in that evening, median and slowest, s | 0.04, 0.08 | **4.2, 10.6** |
+
+Shutdowns are the cost. Each departure gives the other keepers new slots, and a keeper that has just gained one asks all who are leaving to wait.
