@@ -29,3 +29,17 @@ and a start that finds one says that the file may be unfinished (`saving::w4_w60
 **Refuted.** The argument knew two outcomes, the version and "unfinished". Never-dropped allows a third. A start that finds a doubtful mark now sends it on a base that is no version, so it is a conflict.
 The file stays at its last save, a save that its client saw succeed is a side that cannot be overlooked, and a person looks and chooses. `saving::w4_w60_a_close_that_a_crash_leaves_in_doubt_*` replaces the known bug's test.
 The price is a needless conflict if the mount dies in the few milliseconds after a real `close`.
+
+**It came back under load.** `smb::w60_so_it_does_*` published the half once, on a busy machine. Its logs do not say which of these it met, and all are mended.
+
+| Cause | How we knew | Now |
+|---|---|---|
+| Samba's refusal of a write in flight passed for the answer | `strace` of `close-share`: `chdir("/")`, 129 bytes 10 ms later, and an exit 18 ms after that | One or two refusals, told by their size, are no answer |
+| A Samba that had exited was never seen outside the share, and after 2 s doubt meant "saved" | The same trace. The test also kills its client | An exit with no answer leaves the save unfinished |
+| So did a stall | Reading | After 10 s it is a conflict |
+| `rushes sync` was told to wait only once the mark was on disk, and any handle's release ended the wait | Reading, when a new test found `open_files` at 0 before the verdict | The doubt is the handle's, from before the mark until its release. It counts in `open_files` |
+
+Calling every "has written, and has left" a conflict was rejected on paper: `smbclient put` looks like that whenever the mount looks late.
+
+**Left.** If Samba leaves and then answers something else, such as a keep-alive, all before the mount's first look, that still passes for the answer.
+So does a request that takes it into another share. An unlock that gets no verdict keeps its lock until the file is closed.

@@ -55,7 +55,8 @@ impl Drive {
         status.queued += self.salvage.doubted_saves();
         for draft in self.drafts.all.values().filter(|it| self.is_draft_under(it, under)) {
             status.queued += u64::from(draft.mark.is_some());
-            status.open_drafts += u64::from(draft.dirty);
+            status.open_drafts +=
+                u64::from(draft.dirty || self.drafts.doubted_until(draft).is_some());
         }
         let path = self.path_of(under);
         let notices = self.notices.recent.values();

@@ -17,16 +17,6 @@ impl Drive {
     pub fn judge_mut(&mut self) -> &mut Judge {
         self
     }
-
-    pub fn note_missing(
-        &mut self,
-        now: crate::Now,
-        by: &crate::Caller,
-        folder: NodeId,
-        name: &rushes_ledger::Name,
-    ) {
-        self.judge_mut().note_missing(now, by, folder, name);
-    }
 }
 
 impl View for Drive {

@@ -2,9 +2,11 @@
 //!
 //! When a client comes back on a new connection, or a share is closed, Samba closes the old
 //! connection's files with the very calls that it makes for a client. Only the sequel differs: a
-//! client's request is answered at once, and otherwise Samba leaves the share without a word.
+//! client's request is answered at once, and otherwise Samba leaves the share. It may then
+//! refuse the requests that were on their way, and exit.
 
 use std::fs;
+use std::io::ErrorKind;
 use std::os::fd::{AsRawFd, OwnedFd};
 use std::path::Path;
 use std::time::Duration;
@@ -16,6 +18,12 @@ use crate::descriptors::sockets_of;
 use crate::process::status_of;
 use crate::savers::pidfd_of;
 
+/// An SMB error response on the wire, plain and encrypted.
+const REFUSAL_BYTES: [u64; 2] = [77, 129];
+
+/// The bytes of more refusals than this may as well be an answer and its sequel.
+const MAX_SURE_REFUSALS: u64 = 2;
+
 pub(crate) struct Answer {
     pid: u32,
     /// Its connections, with how much it had written to each.
@@ -23,7 +31,7 @@ pub(crate) struct Answer {
 }
 
 impl Answer {
-    pub const MAX_WAIT: Duration = Duration::from_secs(2);
+    pub const MAX_WAIT: Duration = Duration::from_secs(10);
 
     /// Call it before the `close` returns. `None` if the mount may not inspect the process.
     pub fn expect(pid: u32) -> Option<Self> {
@@ -38,27 +46,44 @@ impl Answer {
         (!connections.is_empty()).then_some(Self { pid, connections })
     }
 
-    /// False if in doubt.
-    pub async fn is_never_given(&self) -> bool {
+    /// `None` if nobody can tell.
+    pub async fn is_given(&self) -> Option<bool> {
         const INTERVAL: Duration = Duration::from_millis(1);
         let outcome = async {
+            let mut left_first = false;
             loop {
-                // In this order, as it may answer and leave between the two looks.
-                let has_left = self.rests_outside_shares();
-                if self.connections.iter().any(|(it, before)| bytes_written(it) != Some(*before)) {
-                    return false;
-                } else if has_left {
-                    return true;
+                // In this order, as it may answer and leave between the looks.
+                let has_left = self.is_outside_shares();
+                let is_done = has_left && self.rests();
+                match self.count_refusals() {
+                    Some(..=MAX_SURE_REFUSALS) if is_done => return Some(false),
+                    Some(..=MAX_SURE_REFUSALS) => left_first |= has_left,
+                    Some(_) if self.is_outside_shares() => return None,
+                    _ => return (!left_first).then_some(true),
                 }
                 sleep(INTERVAL).await;
             }
         };
-        timeout(Self::MAX_WAIT, outcome).await.unwrap_or(false)
+        timeout(Self::MAX_WAIT, outcome).await.ok()?
     }
 
-    fn rests_outside_shares(&self) -> bool {
-        fs::read_link(format!("/proc/{}/cwd", self.pid)).is_ok_and(|it| it == Path::new("/"))
-            && status_of(self.pid, "State:").is_some_and(|it| it.starts_with('S'))
+    /// `None` if it has written anything else.
+    fn count_refusals(&self) -> Option<u64> {
+        let count = |(socket, before): &(OwnedFd, u64)| {
+            let bytes = bytes_written(socket).unwrap_or_default().saturating_sub(*before);
+            REFUSAL_BYTES.iter().find(|it| bytes.is_multiple_of(**it)).map(|it| bytes / it)
+        };
+        self.connections.iter().map(count).sum()
+    }
+
+    /// As is one that has exited.
+    fn is_outside_shares(&self) -> bool {
+        fs::read_link(format!("/proc/{}/cwd", self.pid))
+            .map_or_else(|it| it.kind() == ErrorKind::NotFound, |it| it == Path::new("/"))
+    }
+
+    fn rests(&self) -> bool {
+        status_of(self.pid, "State:").is_none_or(|it| it.starts_with(['S', 'Z']))
     }
 }
 

@@ -20,6 +20,16 @@ impl Drive {
         is_save.then(|| self.save(now, by, Occasion::Mark))?
     }
 
+    /// It will never be known whether the handle's last `close` was meant as a save.
+    pub fn give_up_on_close(&mut self, now: Now, by: HandleId) {
+        let Some(id) = self.drafts.handles.get(&by).map(|it| it.draft) else { return };
+        self.tell_cut_short(now, id, "its client's connection may have been lost");
+        let draft = &self.drafts.all[&id];
+        if draft.mark.is_some() && draft.live.marked_by == Some(by) {
+            self.leave_to_a_person(id);
+        }
+    }
+
     /// For `fsync`, and before `unlock` through a writing handle.
     pub fn sync(&mut self, now: Now, by: HandleId) -> Option<SnapshotTicket> {
         let handle = self.drafts.handles.get_mut(&by)?;

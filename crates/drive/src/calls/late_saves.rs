@@ -60,7 +60,7 @@ impl Drive {
 
     fn late_saves(&self, now: Now, counts: impl Fn(&Draft) -> bool) -> Vec<Need> {
         let needs = self.drafts.all.iter().filter_map(|(id, draft)| {
-            let until = draft.live.closing_until.filter(|it| now.steady < *it)?;
+            let until = self.drafts.awaited_until(*id).filter(|it| now.steady < *it)?;
             (!draft.is_local && counts(draft)).then_some(Need::Release { draft: *id, until })
         });
         needs.collect()

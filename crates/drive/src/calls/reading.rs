@@ -154,7 +154,7 @@ impl Drive {
     /// Waits for a save that only a release makes, such as that of stores through a mapping.
     pub(super) fn settled(&self, now: Now, stat: Stat) -> Result<Stat, Stop> {
         if let (Some(draft), Some(_)) = (stat.draft, &stat.saved)
-            && let Some(until) = self.drafts.all[&draft].live.closing_until
+            && let Some(until) = self.drafts.awaited_until(draft)
             && now.steady < until
         {
             return Err(Need::Release { draft, until }.into());

@@ -472,6 +472,24 @@ fn w4_w60_a_close_that_a_crash_leaves_in_doubt_is_a_conflict_and_not_the_version
 }
 
 #[test]
+fn w60_a_sync_waits_from_the_moment_of_a_doubted_save_until_its_own_release() {
+    let ((_hub, mut a, _b), samba) = (pair_with_file(), process());
+    let opened = a.open_empty(&samba, "p/f").unwrap();
+    a.put(&opened, "half");
+    let other = a.open(&process(), "p/f", OpenFlags::default()).unwrap();
+    let now = a.now();
+    a.drive.judge_mut().doubt_ending(now, opened.handle, std::time::Duration::from_secs(9));
+    let flush = Flush { hold: Hold::Provisional, ..flush_by(samba.process, false) };
+    let mut ticket = a.drive.flush(now, opened.handle, flush);
+    for handle in [other.handle, opened.handle] {
+        a.snapshot(ticket);
+        assert_eq!(a.drive.late_saves_under(now, FileId::ROOT).len(), 1);
+        ticket = a.drive.release(now, handle);
+    }
+    assert!(a.drive.late_saves_under(now, FileId::ROOT).is_empty());
+}
+
+#[test]
 fn w57_a_line_that_is_appended_while_a_crossed_replacement_is_saved_is_still_kept_aside() {
     let (_hub, mut a, _b) = pair_with_file();
     let [first, second, appender] = [(); 3].map(|()| process());

@@ -72,6 +72,17 @@ impl Volume {
         flush
     }
 
+    /// Before a release. What passed for its opener's `close` may have been none.
+    pub(super) async fn late_ending(&self, writer: &Writer) -> Option<Flush> {
+        let answer = writer.answer_to_close.lock().take()?;
+        let Some(is_given) = answer.is_given().await else {
+            self.workstation.with_drive(|drive, now| drive.give_up_on_close(now, writer.id));
+            return None;
+        };
+        let (process, ending) = (writer.opener.process, Ending::Disconnected);
+        (!is_given).then_some(Flush { process, ending, hold: Hold::Unknown })
+    }
+
     /// A shell goes on after a command that SIGTERM stopped, and after a subshell too.
     async fn ending_of_child(&self, closer: Closer, process: ProcessId) -> Ending {
         let Ending::Stopped { is_fork, is_background } = closer.ending else {
@@ -252,13 +263,6 @@ impl Writer {
         {
             flush.ending = ending_of_fork(name);
         }
-    }
-
-    /// Before a release. What passed for its opener's `close` may have been none.
-    pub(super) async fn late_ending(&self) -> Option<Flush> {
-        let answer = self.answer_to_close.lock().take()?;
-        let ending = answer.is_never_given().await.then_some(Ending::Disconnected)?;
-        Some(Flush { process: self.opener.process, ending, hold: Hold::Unknown })
     }
 
     /// A process that holds only a mapping makes no flush as it dies. But it waits for its pages to

@@ -247,7 +247,7 @@ impl Volume {
                 let (volume, put_off) = (self.clone(), file.put_off.subscribe());
                 tokio::spawn(async move {
                     // Otherwise the release ends the lock. The drive knows of a failure to save.
-                    if !answer.is_never_given().await {
+                    if answer.is_given().await == Some(true) {
                         volume.end_lock(&handle, lock, Unlocking::Asked).await.ok();
                     }
                     drop(put_off);

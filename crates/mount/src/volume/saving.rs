@@ -3,6 +3,7 @@
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
+use std::time::Duration;
 
 use fuser::{Errno, FileHandle, INodeNo, LockOwner};
 use rushes_drive::{Drive, Ending, HandleId, Hold, NodeId, Now, SnapshotTicket};
@@ -18,6 +19,8 @@ use crate::smb_answers::Answer;
 
 /// A snapshot of a draft this small only reads it, which is quicker than changing threads.
 const MAX_INLINE_SNAPSHOT_BYTES: u64 = 256 << 10;
+
+const MAX_CLOSE_TIME: Duration = Duration::from_secs(3600);
 
 impl Volume {
     /// One `close` of one descriptor, of which an open file may have many.
@@ -54,12 +57,15 @@ impl Volume {
         if flush.process == writer.opener.process {
             self.check_journal_close(writer);
         }
+        let doubt_for = |wait| {
+            if writer.answer_to_close.lock().is_some() {
+                self.workstation
+                    .with_drive(|it, now| it.judge_mut().doubt_ending(now, writer.id, wait));
+            }
+        };
+        // Before the save, or `rushes sync` could send that while this waits for the disk.
+        doubt_for(MAX_CLOSE_TIME);
         let mut saved = self.save(handle, |drive, now| drive.flush(now, writer.id, flush)).await;
-        if writer.answer_to_close.lock().is_some() {
-            self.workstation.with_drive(|it, now| {
-                it.judge_mut().doubt_ending(now, writer.id, Answer::MAX_WAIT)
-            });
-        }
         saved = saved.and(self.save_commit_made_elsewhere(handle.node, writer).await);
         // A client that has gone hears nothing, and one that only seems to have must not hear "saved".
         if flush.ending == Ending::Disconnected {
@@ -70,6 +76,8 @@ impl Volume {
         if is_last && !killed && self.workstation.has_lost_freed_bytes(&writer.draft.bytes).await {
             saved = Err(Errno::EIO);
         }
+        // It must outlast the release's own wait.
+        doubt_for(2 * Answer::MAX_WAIT);
         (saved, killed)
     }
 
@@ -159,7 +167,8 @@ impl Volume {
         self.inodes.lock().released(handle.inode);
         if let Some(writer) = handle.writer.as_ref().filter(|it| it.lose_handle()) {
             // A failure has been logged, and the drive knows of it.
-            if let Some(death) = writer.late_ending().await.or_else(|| writer.death_of_mapper()) {
+            if let Some(death) = self.late_ending(writer).await.or_else(|| writer.death_of_mapper())
+            {
                 self.save(&handle, |drive, now| drive.flush(now, writer.id, death)).await.ok();
             }
             self.withdraw(&handle, writer).await;

@@ -163,10 +163,10 @@ impl Judge {
         }
     }
 
-    /// Its client may prove to have gone within `wait`, so readers wait for its release.
+    /// Its client may prove to have gone within `wait`, so once it has saved, readers wait for its release.
     pub fn doubt_ending(&mut self, now: Now, handle: HandleId, wait: Duration) {
-        if let Some(id) = self.drafts().handles.get(&handle).map(|it| it.draft) {
-            self.keep_readers_waiting(id, now.steady + wait);
+        if let Some(handle) = self.drafts_mut().handles.get_mut(&handle) {
+            handle.doubted_until = Some(now.steady + wait);
         }
     }
 

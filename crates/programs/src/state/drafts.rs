@@ -286,6 +286,16 @@ pub struct Drafts {
 }
 
 impl Drafts {
+    /// How long the draft's readers wait for a release.
+    pub fn awaited_until(&self, id: DraftId) -> Option<Duration> {
+        self.all.get(&id).and_then(|it| it.live.closing_until.max(self.doubted_until(it)))
+    }
+
+    /// `None` unless the draft's last save may prove to be a lost client's.
+    pub fn doubted_until(&self, draft: &Draft) -> Option<Duration> {
+        self.handles.get(&draft.live.marked_by?)?.doubted_until
+    }
+
     pub fn rebuild(&mut self) {
         for id in self.all.keys().copied().collect::<Vec<_>>() {
             self.index(id);

@@ -39,6 +39,8 @@ pub struct Handle {
     /// for it to replace.
     pub is_filling: bool,
     pub doubtful_close: Option<DoubtfulClose>,
+    /// Until then, its client may prove to have gone.
+    pub doubted_until: Option<std::time::Duration>,
     /// Its last `close` had only emptied the file, and left it to a child.
     pub is_left_to_child: bool,
 }
@@ -111,6 +113,7 @@ impl Handle {
             aside,
             is_filling: false,
             doubtful_close: None,
+            doubted_until: None,
             is_left_to_child: false,
         }
     }

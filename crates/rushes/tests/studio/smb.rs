@@ -218,6 +218,45 @@ ann, bob, here, there = 1, 2, '{}', '{}'",
     succeed(Command::new(program).args(["-c", &format!("{head}\n{steps}")]).current_dir(&a.mount))
 }
 
+/// Samba closes half a file with no sign that its client has gone, and goes on with `sequel`.
+/// Returns the file and the sides of its conflict.
+fn after_closing_a_half(sequel: &str) -> (String, Vec<String>) {
+    let (gateway, _studio, a, b) = Gateway::up();
+    share(&b, &a, ["p/f"]);
+    let steps = format!(
+        "client.send(b'hello'); get(ann); put(ann, b'half'); act_as(0)
+def await_verdict(): open(here + '/p/f').close()
+{sequel}"
+    );
+    as_samba(&gateway, &a, &b, &steps);
+    a.wait_for_status("open_files", 0);
+    sync(&a, &b);
+    let sides = b.conflicts().into_iter().map(|mut it| it["sides"][0]["file"].take());
+    (b.text("p/f"), sides.map(|it| fs::read_to_string(it.as_str().unwrap()).unwrap()).collect())
+}
+
+#[test]
+fn w60_the_refusal_of_a_write_in_flight_is_no_answer_to_the_close() {
+    let sequel = "os.chdir('/'); client.send(bytes(129)); await_verdict()";
+    assert_eq!(after_closing_a_half(sequel), ("v1".into(), vec![]));
+}
+
+#[test]
+fn w60_a_samba_that_exits_saves_only_what_it_has_answered() {
+    assert_eq!(after_closing_a_half("os._exit(0)"), ("v1".into(), vec![]));
+    let answered = "client.send(bytes(180)); os._exit(0)";
+    assert_eq!(after_closing_a_half(answered), ("half".into(), vec![]));
+}
+
+#[test]
+fn w60_a_close_after_which_samba_stalls_is_a_conflict() {
+    let sequel = format!(
+        "import json, time
+while json.loads(subprocess.check_output(['{RUSHES}', 'status', '--json']))['open_files']: time.sleep(0.2)"
+    );
+    assert_eq!(after_closing_a_half(&sequel), ("v1".into(), vec!["half".into()]));
+}
+
 #[test]
 fn w73_a_colleagues_shared_lock_does_not_make_a_save_empty_the_file() {
     let (gateway, _studio, a, b) = Gateway::up();
