@@ -38,4 +38,4 @@ if it leaves work unsaved. A client that has gone hears nothing. One that is the
 | A `root postexec` that tells the mount of each tidying (on paper) | The save commits, but a gateway that kept its old `smb.conf` would publish halves |
 | **Fail the `close`** | Chosen. No other work pays |
 
-`smb::w74_one_that_is_closed_behind_reads_*` has a real client compare what it was told with history, and failed before. A program that ignores the error is no better off than it was.
+`smb::w74_one_that_is_closed_behind_reads_*` has a real client compare what it was told with history. That it fails without the fix was reasoned, not run. A program that ignores the error is no better off than it was.

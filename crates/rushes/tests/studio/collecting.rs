@@ -1,5 +1,7 @@
 //! G1 to G3 and G5: retention, holds and the collector, on a folder and on MinIO.
 
+mod window;
+
 use std::fs::{self, File};
 use std::io::Read;
 use std::os::unix::fs::FileExt;

@@ -31,13 +31,21 @@ const UPLOADS_AT_ONCE: usize = 24;
 const RETRY_DELAY: Duration = Duration::from_millis(500);
 const RELEASE_INTERVAL: Duration = Duration::from_secs(30);
 
-/// For each draft that has a hold at the hub, the stored files that may rest on it.
+/// The drafts that have a hold at the hub.
 #[derive(Default)]
-pub(super) struct Freed(Mutex<BTreeMap<u64, BTreeSet<BlockId>>>);
+pub(super) struct Freed(Mutex<BTreeMap<u64, Hold>>);
+
+#[derive(Clone, Default)]
+struct Hold {
+    /// The stored files that may rest on it.
+    roots: BTreeSet<BlockId>,
+    /// The latest of them whose every block it names.
+    covered: Option<BlockId>,
+}
 
 impl Freed {
     pub fn contains(&self, root: BlockId) -> bool {
-        self.0.lock().values().any(|roots| roots.contains(&root))
+        self.0.lock().values().any(|hold| hold.roots.contains(&root))
     }
 }
 
@@ -84,18 +92,35 @@ async fn free_some(parts: &Parts, open: &OpenDraft) -> io::Result<()> {
     drop(sending);
     publication.drain().await;
 
-    // What it inherits is held already, by an earlier step or as the draft's base.
-    let base = main_source(&part).map(|(file, _)| file.root);
-    let blocks = swarm.blocks_brought(file.root, base, async |_| false).await;
-    let blocks = blocks.map_err(io::Error::other).inspect_err(|_| part.forget_sealed())?;
-    let draft = open.draft.clone();
-    publisher.freed.0.lock().entry(draft.id()).or_default().insert(file.root);
+    let (draft, base) = (open.draft.clone(), main_source(&part).map(|(file, _)| file.root));
+    let secure = async {
+        hold(parts, draft.id(), file.root).await?;
+        confirm(parts, &blocks_beyond(parts, file.root, base).await?).await
+    };
+    secure.await.inspect_err(|_| part.forget_sealed())?;
+    spawn_blocking(move || draft.take_from_store(&part, file)).await?
+}
+
+/// Inherited blocks too: the draft is about to forget their version, which may then expire.
+async fn hold(parts: &Parts, draft: u64, root: BlockId) -> io::Result<()> {
+    let freed = &parts.publisher.freed.0;
+    let covered = freed.lock().get(&draft).and_then(|it| it.covered);
+    let blocks = blocks_beyond(parts, root, covered).await?;
+    freed.lock().entry(draft).or_default().roots.insert(root);
     for blocks in blocks.chunks(MAX_LISTED_IDS) {
-        let hold = Keeping::HoldBlocks { draft: draft.id(), blocks: blocks.into() };
+        let hold = Keeping::HoldBlocks { draft, blocks: blocks.into() };
         parts.hub.manage(Action::Keep(hold)).await.map_err(io::Error::other)?;
     }
-    confirm(parts, &blocks).await.inspect_err(|_| part.forget_sealed())?;
-    spawn_blocking(move || draft.take_from_store(&part, file)).await?
+    freed.lock().entry(draft).or_default().covered = Some(root);
+    Ok(())
+}
+
+async fn blocks_beyond(
+    parts: &Parts,
+    root: BlockId,
+    base: Option<BlockId>,
+) -> io::Result<Vec<BlockId>> {
+    parts.swarm.blocks_brought(root, base, async |_| false).await.map_err(io::Error::other)
 }
 
 /// Those that went to the office first may not be in the store yet.
@@ -114,7 +139,7 @@ async fn confirm(parts: &Parts, blocks: &[BlockId]) -> io::Result<()> {
 pub(crate) async fn has_lost_any(parts: &Parts, draft: &Draft) -> bool {
     /// An SMB client waits a little longer for its `close`.
     const PATIENCE: Duration = Duration::from_secs(25);
-    let Some(roots) = parts.publisher.freed.0.lock().get(&draft.id()).cloned() else {
+    let Some(Hold { roots, .. }) = parts.publisher.freed.0.lock().get(&draft.id()).cloned() else {
         return false;
     };
     let search = async {
@@ -148,10 +173,13 @@ async fn keep_releasing(parts: &Arc<Parts>) {
         let Ok(in_use) = holds::roots_in_use(parts).await else { continue };
         // Nothing says which files an earlier run freed, so any that is in use may be one.
         for draft in earlier {
-            freed.lock().entry(draft).or_insert_with(|| in_use.clone());
+            freed
+                .lock()
+                .entry(draft)
+                .or_insert_with(|| Hold { roots: in_use.clone(), covered: None });
         }
         let mut done = freed.lock().clone();
-        done.retain(|draft, roots| !open.contains(draft) && roots.is_disjoint(&in_use));
+        done.retain(|draft, hold| !open.contains(draft) && hold.roots.is_disjoint(&in_use));
         for draft in done.into_keys() {
             if parts.hub.manage(Action::Keep(Keeping::ReleaseBlocks { draft })).await.is_ok() {
                 freed.lock().remove(&draft);
