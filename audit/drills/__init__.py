@@ -10,6 +10,7 @@ from drills import (
     names,
     notices,
     outages,
+    reading,
     recoveries,
     replicas,
     tools,
@@ -20,6 +21,6 @@ from drills.kit import DRILLS
 
 TOPICS = [
     *(access, bucket, console, copies, damage, gateway, names, notices),
-    *(outages, recoveries, replicas, tools, upgrade, wire),
+    *(outages, reading, recoveries, replicas, tools, upgrade, wire),
 ]
 __all__ = ["DRILLS"]

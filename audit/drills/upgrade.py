@@ -4,7 +4,9 @@ import os
 import shutil
 from functools import partial
 from pathlib import Path
+from random import Random
 
+import pictures
 from command import report, rushes
 from drills.kit import (
     EARLIER,
@@ -94,3 +96,39 @@ def everything_opens_after_an_upgrade(d: Drill) -> None:
     d.sync()
     rushes("resolve", d.b, "--keep=both")
     d.expect("after that", (d.b / "last").read_text, "a1")
+
+
+@drill(cache="64MiB", part=UPGRADE, launched=True)
+def an_earlier_cache_is_read_and_then_makes_way(d: Drill) -> None:
+    chance = Random(d.host.seed)
+
+    def shoot(folder: str, count: int) -> dict[str, str]:
+        frames = {f"{number}.dat": chance.randbytes(3 * MIB) for number in range(count)}
+        frames["coded.dpx"] = pictures.dpx(chance)
+        (d.a / folder).mkdir()
+        for name, data in frames.items():
+            (d.a / folder / name).write_bytes(data)
+        d.sync()
+        return {name: digest(data) for name, data in frames.items()}
+
+    saved = {"pinned": shoot("pinned", 3), "read": shoot("read", 8)}
+    rushes("pin", d.c / "pinned")
+    digests(d.c)
+    _upgrade(d, *d.host.named("hub"), STORE)
+    d.lab("kill", STORE)
+    os.environ["PATH"] = _present_path()
+    _upgrade(d, A, B, C)
+    for folder, frames in saved.items():
+        d.expect(f"{folder}, with no store", partial(digests, d.c / folder), frames)
+    d.lab("start", STORE)
+    later = shoot("later", 50)
+    d.expect("later footage", partial(digests, d.c / "later"), later)
+
+    def fits() -> bool:
+        files = (d.host.data(C) / "cache").rglob("*")
+        return 0 < sum(file.stat().st_blocks * 512 for file in files) < 72 * MIB
+
+    d.soon("the cache keeps to its size", fits, True)
+    d.lab("kill", STORE, C)
+    d.lab("start", C)
+    d.expect("the pin, afterwards", partial(digests, d.c / "pinned"), saved["pinned"])
