@@ -201,6 +201,48 @@ Each new check fails on doctored records. On 01544c6b, neither `witness` nor `sa
 and an outdated replica confirms a folder. Those last two drills at first passed there. One ended in a reservation, which seems to have had that release back itself up.
 In the other, a store was up to tell the replica that it was outdated.
 
+## With full caches
+
+A checker who wrote none of the code had twenty minutes, on a machine with a load of 30 to 100. These promises are new since `2dd05f36`.
+
+| Promise | Checked by |
+|---|---|
+| The rebuilt read path, TLS records and Rice codes keep P39, P41 and P44 to P48 | Chaos, and the drill `every_way_of_reading_gives_one_version`: O_DIRECT, threads on a mapping and `sendfile`, while frames are replaced and nodes killed |
+| Slabs survive a kill, and what an earlier release cached stays | `a_kill_in_mid_fill_leaves_no_wrong_block`, and `an_earlier_cache_is_read_and_then_makes_way` from 01544c6b |
+| A purge spares blocks that other projects share | Chaos |
+| The working set has three copies, with full caches | Only that saves outlive two losses. Copies were not counted |
+| Pins follow the feed; a folder of over 10,000 is listed in part; a scan's folders are forgotten | Only small pins and folders |
+| Retention never takes what is current, held or in a snapshot | Not checked |
+| A file may be larger than the disk; a large edit commits before it is archived | Not checked |
+| A `close` in doubt is a conflict; a marker waits for lost frames; a lock file has one holder with no bucket | Not checked |
+| Programs that rest get the uplink first | Not checked |
+
+| Build | Run | Seed | Result |
+|---|---|---|---|
+| `6e071084`, before slabs | The first and third drills | 31000, 31003 | Held |
+| | Chaos, with full caches | 31001 | Held: 13 faults, 351 saves |
+| | `work`, with 48 MiB caches | 31002 | Held |
+| `260108fd`, with slabs | The three drills | 31010 | Held |
+| | Chaos, with full caches | 31012 | Held: 24 faults, 939 saves |
+| | `work`, with 48 MiB caches | 31013 | Held |
+
+That is a small sample. Also not checked: later commits, power cuts under slabs (a kill keeps the page cache), a disaster at the hub, and the audit's other parts and drills.
+None of the new drills has been seen to fail on a faulty build. The first one's verdict does fail a doctored record.
+
+### The tests that were replaced
+
+These were read, not run.
+
+| Tests | As strict? |
+|---|---|
+| The cache's order of eviction, and the directory's copies | Yes, for the new design. Two tests that reopen a cache compare no ages |
+| The simulated office | Its checkers are. Its faults are milder: a clean shutdown no longer loses unsynced copies, though a crash does |
+| H83 and H90 | Yes, and H90's are stricter. The simulator skips a month on the drive's own word that a marker waits for lost work, so it would miss a needless hold |
+| A simulated open waits for its view | Yes: no checker changed |
+| The order of the uplink | Yes for shares and seeks. Nothing there now mixes many loaders with a player |
+| Damage inside slabs | Yes. Through a mount, a shortened copy is now zero-filled instead |
+| The cache leaves inodes | No. Nothing tests that an upgraded cache gives up its old files when inodes run out |
+
 ## What is left
 
 The manual promises less than these promises do. Each place is either a known issue or meant to be so.
