@@ -225,6 +225,7 @@ A checker who wrote none of the code had twenty minutes, on a machine with a loa
 | `260108fd`, with slabs | The three drills | 31010 | Held |
 | | Chaos, with full caches | 31012 | Held: 24 faults, 939 saves |
 | | `work`, with 48 MiB caches | 31013 | Held |
+| | `screening`, with 16 MiB caches | 31014 | Held |
 
 That is a small sample. Also not checked: later commits, power cuts under slabs (a kill keeps the page cache), a disaster at the hub, and the audit's other parts and drills.
 None of the new drills has been seen to fail on a faulty build. The first one's verdict does fail a doctored record.
