@@ -88,7 +88,7 @@ fn a_render_that_is_read_while_it_is_archived_is_neither_polled_for_nor_read_bac
 }
 
 #[test]
-fn one_changed_byte_of_a_huge_file_costs_a_lookup_for_each_block_and_they_run_in_parallel() {
+fn one_changed_byte_of_a_huge_file_commits_on_a_few_lookups_and_archives_on_all_in_parallel() {
     const BLOCK_COUNT: u64 = 400;
     let s3 = S3::start().unwrap();
     let studio = Studio::up(&Studio::spec(&[("soho", 1)]).over_s3(s3.proxy.address));
@@ -114,6 +114,9 @@ fn one_changed_byte_of_a_huge_file_costs_a_lookup_for_each_block_and_they_run_in
     });
     open().write_all_at(b"y", 10).unwrap();
     author.sync();
+    let to_commit = asked_at.try_iter().count();
+    assert!(to_commit <= 8, "it looked for {to_commit} blocks to commit");
+    author.rushes(&["sync", ".", "--archived"]);
     let asked_at = Vec::from_iter(asked_at.try_iter());
     let span = *asked_at.last().unwrap() - asked_at[0];
     assert!(span < latency * BLOCK_COUNT as u32 / 4, "the lookups took {span:?}");
