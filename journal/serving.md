@@ -36,3 +36,16 @@ The last doubles the first queue on a link of 100 Mbit/s, to 207 ms. An existing
 
 A connection carries 3 MB a round trip, and a keeper opened more only once a tenth of a second had shown the need. It now opens all of them as soon as
 the first is half full. And the blocks on the link no longer count against the 192 that are read ahead from the bucket. Neither was measured by itself.
+
+## Where it ends
+
+On an idle machine, at `601b6d56`, with the slabs and the new read path too. The builds took turns:
+
+| | Now | `01544c6b` |
+|---|---|---|
+| `desk`, DPX: the peers' CPU seconds a GB read | 0.91, 0.85, 0.85 | 1.07, 1.43, 1.17 |
+| `crowd` at 10 Gbit/s: the store's CPU seconds for 5.1 GB of DPX | 7.85, 7.89, 7.89 | 7.71, 8.44, 8.63 |
+| For 3 GiB of noise | 9.81, 9.72, 9.83 | 9.95, 10.4, 10.1 |
+
+The goal for a peer was 0.3 to 0.5, and is missed. The store hardly gained: it spends 3 s a GB, where reading, hashing and sending need about 0.7. The rest
+has not been profiled. The suspect, for both, is handing each block from thread to thread. No run has shown a store filling 10 Gbit/s, from a folder or from S3.
