@@ -11,7 +11,7 @@ They come from `bench desk` with 64 frames of 4K DPX. A cell is GB/s (the workst
 
 ## The roofline
 
-On one idle Zen 5 core, in seconds for each GB that the step handles:
+On one Zen 5 core, in seconds for each GB that the step handles:
 
 | TCP and the link's cipher | BLAKE3 | The block's cipher | Writing over cached bytes | Decoding Rice codes | One copy |
 |---|---|---|---|---|---|
@@ -68,6 +68,25 @@ any change did,** so it ranks nothing. It shows only that none is worth a factor
 The second row is the plan's "one worker from the socket to the frame". It took a little less CPU, but was slower on four cores, and puts half a millisecond
 of decoding before every answer that a peer waits for. It was never committed: in `open_ahead`, it opens the block where the task now queues it.
 The same series on a machine of its own was lost to a busy host, whose processors waited 999 s for 1,338 s of work.
+
+## Where it ends
+
+[performance.md](../docs/performance.md#playing) has the runs on a machine of their own, at `601b6d56`. They include the Rice codes, the new TLS records and the
+cache's slabs, so not all of the gain is this work's. That machine is slower: the old build took 3.2 to 3.5 CPU seconds a GB there, and 2.6 on the shared one.
+
+- **One desk on four cores is bound by CPU:** 1.5 GB/s at 2.3 s a GB, against the roofline's 4.9 and 0.82. That is 1.5 times the old build, where the goal was four.
+  The last profile, on the shared machine at 1.6 s a GB and before the slabs, gave the decoder a quarter of the workstation's and the program's samples,
+  hashing and ciphers a tenth, and waking a tenth. The rest was flat.
+- **On eight cores one thread is bound by the chain.** Four threads or `O_DIRECT` get 2.5 GB/s, and one gets 1.7. Staying awake and more waking raise the cost to 2.8 to 3.1 s a GB.
+- **The room takes 1.25 times the floor, against a limit of 0.48, and that was not traced.** Each reader spends 5.2 s a GB, over twice what a lone desk does, and gets
+  0.95 GB/s. The store uses 1.5 cores. In one run on the shared machine, at 0.95 of the floor, the store took 0.6 s to reach a steady 0.8 GB/s, and the reader stayed about 110 MB
+  behind it throughout. So there the readers kept up, and either their window or the store's connections were the limit. Look there first.
+- **A room at 24 frames a second has an eighth to spare.** With a reader lost and the store restarted in the same three seconds, no gap was over 0.29 s, but the delay was never made up.
+
+One run each at that commit: eight readers of noise at 1 Gbit/s took 1.03 of the floor, and `morning --case scrub --length 0.5` had a p99 of 188 ms for scrubs and 235 ms for first frames.
+One movie of noise, on eight cores, read at 1.42 GB/s with one thread and 1.85 with four. On four cores, `O_DIRECT`, a mapping, rows and `sendfile` got 1.63, 1.29, 1.02 and 1.03.
+
+Our wrong guess was that hand-overs were most of the gap to the prototype. Each block still has its own search, with a task, timers and three messages, and that was not redesigned.
 
 ## Not built
 
