@@ -46,3 +46,8 @@ confirmed what they brought, which are the terms on which a draft frees.
 
 One earlier run on a shared machine, with 79 MiB free, left the cache whole. On the idle one, with 66 MiB free, the cache lost half or nearly all. That is not traced. The likely cause is that the window
 ends only 3 MiB above where the cache gives way on so small a disk, and a stream sets 4 MiB aside. The margin is a fortieth of the disk, up to 512 MiB.
+
+## The margin beside the cache
+
+`s14_a_movie_larger_than_the_disk_*` found the cache emptied in 3 runs of 72. The margin was a quarter of what the cache leaves free, which on a small disk is less than
+the writes that have been let through. It now counts those too, and 160 runs passed. The benchmark was not run again.

@@ -74,7 +74,7 @@ impl Room {
 
     /// The cache gives way when less than `kept` is free.
     fn of([free, kept, staged, cached]: [i64; 4]) -> Self {
-        let beside_the_cache = free - kept * 5 / 4;
+        let beside_the_cache = free - LAST_BYTES - kept * 5 / 4;
         let in_a_quarter_of_the_cache = (cached / 3 - staged).min(free - kept / 2);
         let in_half_of_what_others_leave = (free - staged) / 2;
         let left = beside_the_cache.max(in_a_quarter_of_the_cache);
