@@ -164,9 +164,12 @@ fn w5_a_replacement_with_a_refused_write_is_unfinished_unless_a_later_write_cove
         a.sync();
         let file = program.open(a.path(name), O_WRONLY | O_TRUNC).unwrap();
         program.write(file, &chunk).unwrap();
+        // Online, the draft would free what the store has, and no write be refused.
+        studio.go_offline(&a);
         let filler = fill();
         let refused = (1..).find(|it| program.write_at(file, it * MIB, &chunk).is_err()).unwrap();
         drop(filler);
+        studio.go_online(&a);
         match retries {
             true => wait_until("there is room", || {
                 program.write_at(file, refused * MIB, &chunk).is_ok()
