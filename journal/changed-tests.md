@@ -180,3 +180,12 @@ Another model read the audit's changes and `2cba3d0d`, and ran nothing. No test 
 
 - As strict: the loss of two machines and the three drills that now cut the route to the stores, and the scripted cases in processes of their own.
 - Stricter: two of those drills prove that the save is queued, a revoked machine must refuse a cached file, and the owners' checker sees a file that has only sides.
+
+## With the write window and quick receipts
+
+| Test | Change | Why |
+|---|---|---|
+| `w5_a_replacement_with_a_refused_write_*` | The disk fills while the machine is offline | Online no write is refused now. It had written 32 GB through 8 MiB of disk when it was stopped |
+| `one_changed_byte_of_a_huge_file_*` | Each block is looked up to archive, and at most 8 to commit | It described the earlier receipts |
+| `a_commit_looks_only_for_what_it_changed_*` | The first version is saved before the other machines start | In 12 runs of 36, some of its blocks were looked up after each holder had once said that it protected nothing. None of 60 failed afterwards. Whether a keeper protects such blocks again needlessly is not traced |
+| `h83_a_save_whose_blocks_are_gone_too_*` | Its later save is an ordinary file, and a `DONE` must be held | H90's fix |

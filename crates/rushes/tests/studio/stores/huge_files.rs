@@ -123,14 +123,17 @@ fn a_commit_looks_only_for_what_it_changed_and_one_walk_archives_them_all() {
             let start = format!("{verb} /footage/v1/blocks/");
             Vec::from_iter(requests.filter_map(|it| Some(it.strip_prefix(&start)?.to_owned())))
         };
+        // Holders of the first version would offer its blocks to the store in their own time.
+        let others = &["soho-2", "soho-3", "soho-4"][..machine_count - 1];
+        others.iter().for_each(|name| studio.stop(&[name]).unwrap());
+        author.wait_for_status("office_machines", 1);
         // The hole at its end puts its walk off for hours.
         author.write("show/reel.mov", random_bytes(0, 20 * MIB));
         let open = || File::options().write(true).open(author.path("show/reel.mov")).unwrap();
         open().set_len(1 << 40).unwrap();
         author.rushes(&["sync", ".", "--archived"]);
-        for holder in studio.workstations("soho").unwrap() {
-            studio.workstation(&holder.name).wait_for_status("protected_bytes", 0);
-        }
+        others.iter().for_each(|name| studio.start(&[name]).unwrap());
+        studio.wait_for_offices().unwrap();
         let (inherited, file) = (BTreeSet::from_iter(blocks("PUT")), open());
         let inherited_among =
             |ids: Vec<String>| ids.iter().filter(|it| inherited.contains(*it)).count();
