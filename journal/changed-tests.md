@@ -189,3 +189,6 @@ Another model read the audit's changes and `2cba3d0d`, and ran nothing. No test 
 | `one_changed_byte_of_a_huge_file_*` | Each block is looked up to archive, and at most 8 to commit | It described the earlier receipts |
 | `a_commit_looks_only_for_what_it_changed_*` | The first version is saved before the other machines start | In 12 runs of 36, some of its blocks were looked up after each holder had once said that it protected nothing. None of 60 failed afterwards. Whether a keeper protects such blocks again needlessly is not traced |
 | `h83_a_save_whose_blocks_are_gone_too_*` | Its later save is an ordinary file, and a `DONE` must be held | H90's fix |
+
+A model that wrote none of them read each. `w5` no longer meets a write that is refused online. The third no longer edits a version that peers hold,
+and so no longer meets [D67](bugs/D67-archived-blocks-are-protected-again.md). Its check that every holder lets go had been dropped, and is back.

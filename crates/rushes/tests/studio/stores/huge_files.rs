@@ -150,6 +150,9 @@ fn a_commit_looks_only_for_what_it_changed_and_one_walk_archives_them_all() {
         let hub = studio.node("hub-1").unwrap().data;
         succeed(rushes(&["admin", "verify", "--data"]).arg(hub));
         assert!((20..=inherited.len()).contains(&inherited_among(blocks("GET"))));
+        for holder in studio.workstations("soho").unwrap() {
+            studio.workstation(&holder.name).wait_for_status("protected_bytes", 0);
+        }
     }
 }
 
