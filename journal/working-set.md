@@ -75,3 +75,29 @@ One of its checks was loosened: a block that a tiny keeper evicts within a secon
 | A shutdown in that evening, median and slowest, s | 0.04, 0.08 | **4.2, 10.6** |
 
 Shutdowns are the cost. Each departure gives the other keepers new slots, and a keeper that has just gained one asks all who are leaving to wait.
+
+On an idle machine of 32 cores, with disks in memory: **one run each, two hours apart and not in turn.**
+
+| `day --cache 1280MiB` | `01544c6b` | `8afff8a9`, `--gap 300ms` |
+|---|---|---|
+| Repair outside the working set | 92% of 1,303 MB | None of 42 MB |
+| Today's work on no running machine at night | 59% | None |
+| Upkeep's share of a port in the evening | 16% | 2.6% |
+| Copies for each byte pulled, by day and at night | 1.87, 2.38 | 1.89, 1.31 |
+| Copied as the others return, MB | 221 | 0 |
+| A shutdown, median and slowest, s | 0.03, 0.05 | **7.9, 20** |
+
+| `churn --for 60s`: 1,000 machines, 45 departures | `01544c6b` | `8afff8a9` |
+|---|---|---|
+| Received by idle machines, GB | 6.8 | 2.5 |
+| Longest read in the office, and cold, ms | 243, 379 | 102, 219 |
+| Back to three copies, p99, s | Not recorded | 2.8 |
+| Overtaken repairs, wrong reads, lost saves | Not recorded | None |
+
+Each machine holds only 10 MB of that working set, so the run times detection, and the budget's tenth of a port is still a reckoning.
+
+`crowd --readers 4 --idle 8 --size 40GB --cache 333MB --uplink 10gbit --lan 25gbit --case frames+churn`, at `8afff8a9`, lost two machines. The three remaining
+readers got every byte right, in 1.40 floors, with 1.007 copies on the uplink. The highest peak of memory was 149 MiB. Only 0.18 background copies were made of
+each byte, probably because at that rate a block stops being among the newest before its fill is due. A slower room was not run.
+
+80 readers in an office of 333 at a quarter rate gave no figures: after two minutes the crowd had not begun, and the run was ended. That is not traced.
