@@ -10,6 +10,7 @@ use anyhow::{Context, Result, ensure};
 use bytesize::ByteSize;
 use clap::builder::{BoolishValueParser, PathBufValueParser, TypedValueParser};
 use rushes_terminal::typed;
+use rushes_workstation::WaitForHub;
 use serde::de::Error;
 use serde::{Deserialize, Deserializer};
 
@@ -55,6 +56,13 @@ pub struct Settings {
     #[arg(long, value_name = "on|off", value_parser = BoolishValueParser::new(), hide_possible_values = true)]
     #[serde(deserialize_with = "switch_in_file")]
     pub lan_first: Option<bool>,
+    /// Have each save wait for its commit, on a gateway; with `all`, on a farm node, each open for the latest news too [default: off]
+    // Gains that the next task, on another machine, finds what this one closed. Off because each
+    // such call then takes a round trip to the hub, and a `close` its upload. Turn it on for farm
+    // nodes and gateways. See journal/waiting-for-the-hub.md.
+    #[arg(long, value_name = "off|saves|all", value_parser = waiting_level)]
+    #[serde(deserialize_with = "waiting_in_file")]
+    pub wait_for_hub: Option<WaitForHub>,
     /// The most that this machine sends to the store, as in 200mbit [default: no limit]
     // Gains room on the uplink for other traffic; that was not measured. Off because saves then
     // reach the store later. Set it on a link that is shared with other work. journal/lan-first.md
@@ -100,6 +108,7 @@ impl Settings {
             ("computer", self.computer.clone()),
             ("auto-warm", self.auto_warm.map(switch)),
             ("lan-first", self.lan_first.map(switch)),
+            ("wait-for-hub", self.wait_for_hub.map(|level| format!("{level:?}").to_lowercase())),
             ("upload-limit", self.upload_limit.map(rate)),
             ("background-limit", self.background_limit.map(rate)),
             ("threads", self.threads.map(|threads| threads.to_string())),
@@ -124,6 +133,7 @@ impl Settings {
             computer: self.computer.or(file.computer),
             auto_warm: self.auto_warm.or(file.auto_warm),
             lan_first: self.lan_first.or(file.lan_first),
+            wait_for_hub: self.wait_for_hub.or(file.wait_for_hub),
             upload_limit: self.upload_limit.or(file.upload_limit),
             background_limit: self.background_limit.or(file.background_limit),
             threads: self.threads.or(file.threads),
@@ -171,6 +181,15 @@ fn cache_size(text: &str) -> Result<u64, String> {
     }
 }
 
+fn waiting_level(text: &str) -> Result<WaitForHub, String> {
+    match text.trim().to_lowercase().as_str() {
+        "off" | "false" | "no" => Ok(WaitForHub::Off),
+        "saves" => Ok(WaitForHub::Saves),
+        "all" | "on" | "true" | "yes" => Ok(WaitForHub::All),
+        _ => Err(format!("{text:?} is not off, saves or all")),
+    }
+}
+
 /// No shell has seen a folder that is named in the file, in a service's unit or after `=`.
 pub fn at_home(folder: PathBuf) -> Result<PathBuf, String> {
     if !folder.as_os_str().as_encoded_bytes().starts_with(b"~") {
@@ -194,6 +213,10 @@ fn as_typed<'a, D: Deserializer<'a>, T>(
 
 fn cache_in_file<'a, D: Deserializer<'a>>(value: D) -> Result<Option<u64>, D::Error> {
     as_typed(value, cache_size)
+}
+
+fn waiting_in_file<'a, D: Deserializer<'a>>(value: D) -> Result<Option<WaitForHub>, D::Error> {
+    as_typed(value, waiting_level)
 }
 
 fn folder_in_file<'a, D: Deserializer<'a>>(value: D) -> Result<Option<PathBuf>, D::Error> {

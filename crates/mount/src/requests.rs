@@ -469,13 +469,17 @@ impl Filesystem for Requests {
     ) {
         let sender = sender(request);
         self.run(request, async move |volume| {
-            answer!(reply, volume.flush(sender, handle, Some(owner)).await)
+            let saved = volume.flush(sender, handle, Some(owner)).await;
+            answer!(reply, volume.await_save(sender, handle, saved).await)
         });
     }
 
     fn fsync(&self, request: &Request, _: INodeNo, handle: FileHandle, _: bool, reply: ReplyEmpty) {
         let sender = sender(request);
-        self.run(request, async move |volume| answer!(reply, volume.sync(sender, handle).await));
+        self.run(request, async move |volume| {
+            let saved = volume.sync(sender, handle).await;
+            answer!(reply, volume.await_save(sender, handle, saved).await)
+        });
     }
 
     fn release(

@@ -73,6 +73,20 @@ pub(crate) enum CaughtUp {
 
 /// Returns once programs here see every commit made before the call.
 pub(crate) async fn catch_up(parts: &Parts) -> Result<CaughtUp, HubError> {
+    let caught_up = catch_up_drive(parts).await?;
+    if let CaughtUp::Plainly = caught_up {
+        parts.local.tasks_started().await;
+        let mut state = parts.following.state.subscribe();
+        let unlisted = state.borrow().unlisted.clone();
+        drop(state.wait_for(|it| it.unlisted.is_disjoint(&unlisted)).await);
+        parts.local.journal.durable(parts.local.view_mark()).await;
+        parts.local.kernel_caught_up().await;
+    }
+    Ok(caught_up)
+}
+
+/// As [`catch_up`], for a request of the kernel's, which cannot forget a folder's names meanwhile.
+pub(crate) async fn catch_up_drive(parts: &Parts) -> Result<CaughtUp, HubError> {
     let mut state = parts.following.state.subscribe();
     let histories_lost = state.borrow().histories_lost;
     let position = parts.hub.catch_up().await?;
@@ -88,11 +102,6 @@ pub(crate) async fn catch_up(parts: &Parts) -> Result<CaughtUp, HubError> {
     if state.borrow().histories_lost != histories_lost {
         return Ok(CaughtUp::AfterLostHistory);
     }
-    parts.local.tasks_started().await;
-    let unlisted = state.borrow().unlisted.clone();
-    drop(state.wait_for(|state| state.unlisted.is_disjoint(&unlisted)).await);
-    parts.local.journal.durable(parts.local.view_mark()).await;
-    parts.local.kernel_caught_up().await;
     Ok(CaughtUp::Plainly)
 }
 

@@ -26,6 +26,7 @@ mod scopes;
 mod space;
 mod staged;
 mod submit;
+mod waiting;
 
 use std::path::PathBuf;
 
@@ -35,6 +36,7 @@ pub use export::{ExportedSave, export_queue};
 pub use handle::{Space, Workstation};
 pub use lifecycle::{Config, LOCK_FILE};
 pub use local::Invalidations;
+pub use waiting::WaitForHub;
 
 /// Everything that the runtime's tasks share.
 struct Parts {
@@ -45,6 +47,7 @@ struct Parts {
     local: local::Local,
     hub: rushes_hub_api::HubClient,
     following: follow::Following,
+    waiting: waiting::Waiting,
     swarm: rushes_swarm::Swarm,
     readers: rushes_reader::Readers,
     small_reads: tokio::sync::mpsc::Sender<neighbours::SmallRead>,

@@ -44,6 +44,7 @@ pub struct Config {
     /// The name of the computer that it runs on, which a virtual machine cannot find out.
     pub computer: Option<String>,
     pub auto_warm: bool,
+    pub wait_for_hub: crate::WaitForHub,
     pub drive: rushes_drive::Settings,
     pub swarm: rushes_swarm::Settings,
 }
@@ -81,6 +82,7 @@ impl Workstation {
             local,
             hub,
             following: Following::new(&feed),
+            waiting: crate::waiting::Waiting::new(config.wait_for_hub),
             readers: Readers::new(swarm.clone(), hub_answers),
             swarm,
             small_reads,

@@ -45,7 +45,7 @@ impl Drive {
         }
     }
 
-    pub(crate) fn can_commit(&self) -> bool {
+    pub fn can_commit(&self) -> bool {
         self.online && !self.is_stalled
     }
 

@@ -189,6 +189,7 @@ impl Volume {
         if patch != AttributePatch::default() {
             self.patch(number, &patch, |_| Ok(())).await?;
         }
+        self.await_change(sender, number).await?;
         self.attributes(number).await
     }
 

@@ -84,6 +84,7 @@ impl Locked<'_> {
 
 impl Volume {
     pub async fn open_folder(&self, sender: Sender, number: INodeNo) -> Result<FileHandle> {
+        self.await_news(sender).await?;
         let emptied = self.ask(|locked| {
             let node = locked.inodes.node(number)?;
             check_permission(

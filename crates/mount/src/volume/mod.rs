@@ -24,6 +24,7 @@ mod samba;
 mod saving;
 mod second_attempt;
 mod viewers;
+mod waiting;
 
 use std::collections::HashMap;
 use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering};

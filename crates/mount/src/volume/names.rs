@@ -102,7 +102,10 @@ impl Volume {
             });
             match entry.await? {
                 Some(entry) => return Ok(entry),
-                None => caller = Some(self.callers.identify(sender).await),
+                None => {
+                    self.await_news(sender).await?;
+                    caller = Some(self.callers.identify(sender).await);
+                }
             }
         }
     }
@@ -178,6 +181,7 @@ impl Volume {
 
     /// For a new folder or symlink. If it has a lock's name, the hub decides whose it is.
     async fn enter_made(&self, sender: Sender, made: Stat) -> Result<KernelName> {
+        self.await_commit(sender, made.node).await?;
         self.ask_until(doomed(sender.thread), |locked| {
             locked.drive.confirm_name(locked.now, &made)?;
             let now_there = found(locked.drive.lookup(locked.now, made.parent, &made.name))?;
@@ -262,18 +266,20 @@ impl Volume {
             }
             let claim = locked.drive.rename_claim(locked.now, folder, &name);
             let step = locked.drive.follow_saver(locked.now, &caller, old_folder, &old_name);
-            Ok((step, claim.map(|it| (it, old_name, name))))
+            Ok((moved.node, step, claim.map(|it| (it, old_name, name))))
         });
         let renamed = renamed.await;
         if let Some(node) = displaced {
             self.inodes.lock().being_replaced.retain(|it| *it != node);
             self.drop_attributes(node, None);
         }
-        let (step, claim) = renamed?;
+        let (moved, step, claim) = renamed?;
         if let Some(step) = step {
             self.savers.follow(&self.workstation, caller.process, step);
         }
-        let Some((claim, old_name, name)) = claim else { return Ok(()) };
+        let Some((claim, old_name, name)) = claim else {
+            return self.await_commit(sender, moved).await;
+        };
         let confirm = |is_patient| {
             let claim = &claim;
             let ask = move |locked: &mut Locked| {

@@ -32,6 +32,7 @@ impl Volume {
         number: INodeNo,
         flags: i32,
     ) -> Result<(FileHandle, FopenFlags)> {
+        self.await_news(sender).await?;
         let only_reads = flags & (libc::O_ACCMODE | libc::O_TRUNC) == libc::O_RDONLY;
         self.inodes.lock().note_open(sender.thread, (!only_reads).then_some(flags));
         let opened = if only_reads {

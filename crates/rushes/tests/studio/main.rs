@@ -65,6 +65,7 @@ mod uneven;
 mod unseen;
 mod vacated;
 mod versions;
+mod waiting_for_hub;
 mod warming;
 mod witness;
 mod writers;
