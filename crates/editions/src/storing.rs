@@ -39,7 +39,7 @@ impl<T: TablesMut> Step<'_, T> {
             saved: Time::ZERO,
             changed: None,
         };
-        Stored { entry, history_length: 0, deleted: None, merged_into: None }
+        Stored { entry, history_length: 0, deleted: None, merged_into: None, kept_bytes: None }
     }
 
     /// A history item by this operation, for [`Step::record`] to number.

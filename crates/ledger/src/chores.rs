@@ -24,7 +24,8 @@ pub fn chores(view: &impl Tables) -> Vec<Keeping> {
     }
     let purges = view.all::<Purge>(keys::PURGES).into_iter();
     let erasing = purges.filter(|it| matches!(it.stage, PurgeStage::Erasing(_)));
-    erasing.map(|it| Keeping::Erase(it.project)).collect()
+    let census = crate::tally::census(view).map(|_| Keeping::TakeCensus);
+    erasing.map(|it| Keeping::Erase(it.project)).chain(census).collect()
 }
 
 /// `None` if it would be too large.

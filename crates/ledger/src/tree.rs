@@ -17,6 +17,9 @@ pub struct Stored {
     pub deleted: Option<Deletion>,
     /// Only `editions` sets or reads it.
     pub merged_into: Option<FileId>,
+    /// Of all its versions that have not expired. `None` until it is in its folder's tally.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub kept_bytes: Option<u64>,
 }
 
 impl Stored {

@@ -4,6 +4,7 @@ mod doubt;
 mod feed;
 mod link;
 mod paged;
+mod searching;
 mod upkeep;
 
 use std::sync::Arc;
@@ -13,6 +14,7 @@ use bytes::Bytes;
 use rushes_format::{BlockId, MachineId, Receipt, Role};
 use rushes_ledger::{
     Action, Answer, Cursor, FileId, Located, Outcome, Position, Query, Refusal, Submission, Totals,
+    UsageReport,
 };
 use rushes_wire::{Identity, Priority};
 use tokio::sync::watch;
@@ -220,6 +222,13 @@ impl HubClient {
     pub async fn totals(&self) -> Result<Totals, HubError> {
         match self.query(Query::Totals, Position::default()).await?.value {
             Answer::Totals(totals) => Ok(totals),
+            _ => Err(HubError::wrong_reply()),
+        }
+    }
+
+    pub async fn usage(&self, of: FileId, at_least: Position) -> Result<UsageReport, HubError> {
+        match self.query(Query::Usage(of), at_least).await?.value {
+            Answer::Usage(report) => Ok(report),
             _ => Err(HubError::wrong_reply()),
         }
     }

@@ -39,4 +39,5 @@ paged! {
     u64 => HeldDrafts,
     Snapshot => Snapshots,
     FrozenEntry => Frozen,
+    rushes_ledger::FolderUsage => Subfolders,
 }

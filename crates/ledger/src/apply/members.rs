@@ -42,6 +42,7 @@ impl<T: TablesMut> Step<'_, T> {
             None => {
                 let member = self.new_member(applicant, Role::Hub)?;
                 self.enrol(&member);
+                self.skip_census();
                 Ok(member)
             }
         }

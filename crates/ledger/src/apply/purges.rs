@@ -119,6 +119,7 @@ impl<T: TablesMut> Step<'_, T> {
         if self.erase_files(project) {
             let next = self.erase_mentions(&purge, from);
             if next.is_none() {
+                self.tables.stored(project).inspect(|it| self.erase_tally(it));
                 self.tables.put_row(keys::LAST_PURGE, &self.head.position.index);
             }
             purge.stage = next.map_or(PurgeStage::Done(self.now()), PurgeStage::Erasing);
@@ -139,13 +140,14 @@ impl<T: TablesMut> Step<'_, T> {
             // A search from the start would pass every row that has been erased since the last flush.
             from.clone_from(&mark);
             let child = self.tables.stored(decode(&child)).filter(|it| it.entry.parent == folder);
-            match child.map(|it| it.entry.id) {
+            match child.as_ref().map(|it| it.entry.id) {
                 Some(id) if self.tables.first::<FileId>(&keys::trash_in(id)).is_some() => {
                     way.push((id, Vec::new()))
                 }
                 Some(id)
                     if self.erase_rows_of(id, &mut room) && self.erase_history(id, &mut room) =>
                 {
+                    child.iter().for_each(|it| self.erase_tally(it));
                     self.tables.delete(&keys::file(id));
                 }
                 Some(_) => {}

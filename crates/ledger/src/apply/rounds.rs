@@ -11,7 +11,7 @@ use crate::access::Caller;
 use crate::limits::{MAX_LISTED_IDS, MAX_PROBLEM_BYTES, RETENTION_NOTICE};
 use crate::rows::{Rows, RowsMut};
 use crate::tenure::{Appraiser, collection};
-use crate::tree::{FileRow, Stored, Tree};
+use crate::tree::{Stored, Tree};
 use crate::{
     Access, Collection, Content, FileId, Keeping, Policy, Refusal, Retention, Round, RoundId,
     RoundStep, TablesMut, Tenure, Version, VersionId, keys,
@@ -36,6 +36,8 @@ impl<T: TablesMut> Step<'_, T> {
             Keeping::Purge { project, is_now } => self.order_purge(caller, *project, *is_now),
             Keeping::CancelPurge(project) => self.cancel_purge(caller, *project),
             Keeping::Erase(project) => self.erase(caller, *project),
+            Keeping::TakeCensus => self.take_census(caller),
+            Keeping::Quota { project, bytes } => self.set_quota(caller, *project, *bytes),
             Keeping::AskForRound => {
                 caller.require_admin()?;
                 let collection = Collection { is_asked_for: true, ..self.collection()? };
@@ -193,7 +195,9 @@ impl<T: TablesMut> Step<'_, T> {
         self.tables.stored(file).filter(|it| it.entry.id == file).zip(version)
     }
 
-    fn expire(&mut self, mut file: Stored, mut version: Version, round: u64) {
+    fn expire(&mut self, old: Stored, mut version: Version, round: u64) {
+        let mut file = old.clone();
+        file.let_go(&version);
         let (id, Some(Content::Blocks(blocks))) = (file.entry.id, &mut version.content) else {
             return;
         };
@@ -201,8 +205,8 @@ impl<T: TablesMut> Step<'_, T> {
         if file.entry.version == version.number {
             assert!(!file.is_live(), "a current version never expires");
             file.entry.content = Content::Blocks(*blocks);
-            self.tables.put_row(&keys::file(id), &FileRow::Trashed(Box::new(file)));
         }
+        self.rewrite(&old, &file);
         self.tables.put_row(&keys::history(id, version.number), &version);
     }
 }

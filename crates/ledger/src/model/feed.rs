@@ -77,6 +77,8 @@ pub enum News {
     Archived(BlockId),
     /// One has been taken or dropped.
     Snapshots,
+    /// A project's has been set, or its size has moved by a thousandth of it, or across it.
+    Quota(FileId, Option<crate::Quota>),
     /// Of the fifth edition only.
     GivenUp,
 }

@@ -147,6 +147,13 @@ pub enum Keeping {
     CancelPurge(FileId),
     /// For the hub's leader: removes some of a purged project's rows.
     Erase(FileId),
+    /// For the hub's leader: counts some files of an earlier release.
+    TakeCensus,
+    /// For studio admins: see [`crate::Quota`].
+    Quota {
+        project: FileId,
+        bytes: Option<u64>,
+    },
     /// For studio admins.
     AskForRound,
     /// For stores. Every step but `Open` is refused as stale unless the round is the one under way.

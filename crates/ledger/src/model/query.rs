@@ -117,6 +117,18 @@ pub enum Query {
     /// [`Answer::Roots`]: those of these committed roots that are not archived yet.
     UnarchivedAmong(Vec<BlockId>),
     Totals,
+    /// Of a file or folder, in the trash or not.
+    Usage(FileId),
+    /// The usage of each folder in one, deleted or not, in no useful order.
+    Subfolders {
+        folder: FileId,
+        from: Cursor,
+    },
+    /// Live files and folders whose names match a [`crate::NamePattern`].
+    Search {
+        pattern: crate::Name,
+        leads: Vec<crate::Lead>,
+    },
     /// The strongest lock that another machine holds on a file.
     Lock(FileId),
     /// The id of the studio's bucket, and what tells it from a copy.
@@ -179,6 +191,9 @@ pub enum Answer {
     Unarchived(Page<Unarchived>),
     Roots(Vec<BlockId>),
     Totals(Totals),
+    Usage(crate::UsageReport),
+    Subfolders(Page<crate::FolderUsage>),
+    Search(crate::Findings),
     Lock(Option<LockMode>),
     Bucket(Option<(String, BucketRecord)>),
     Whereabouts(DrivePath),

@@ -3,8 +3,10 @@
 mod keeping;
 mod occupants;
 mod outline;
+mod search;
 mod snapshots;
 mod stretch;
+mod usage;
 mod walk;
 
 use serde::Serialize;
@@ -154,6 +156,9 @@ pub fn query(tables: &impl Tables, asker: &Actor, query: &Query) -> Result<Answe
         Query::HeldDrafts { from } => {
             Answer::HeldDrafts(tables.page(&keys::held_drafts(caller.author.machine), from))
         }
+        Query::Usage(id) => Answer::Usage(view.usage(*id)?),
+        Query::Subfolders { folder, from } => Answer::Subfolders(view.subfolders(*folder, from)?),
+        Query::Search { pattern, leads } => Answer::Search(view.search(pattern, leads)?),
         Query::Totals => Answer::Totals(tables.head().totals),
     })
 }

@@ -1,5 +1,7 @@
 //! Retention, holds, expiry, and the hub's part in a round.
 
+mod usage;
+
 use std::time::Duration;
 
 use crate::random::Dice;
@@ -63,8 +65,10 @@ impl Studio {
     /// Asks for every version to expire, and returns the tags of those that have.
     fn expire(&mut self) -> Vec<u8> {
         let round = self.open();
-        let all = self.appraisals(None).iter().map(|it| it.id).collect();
-        assert_eq!(self.step(round, RoundStep::Expire(all)), Reply::Done);
+        for some in self.appraisals(None).chunks(limits::MAX_LISTED_IDS) {
+            let some = some.iter().map(|it| it.id).collect();
+            assert_eq!(self.step(round, RoundStep::Expire(some)), Reply::Done);
+        }
         let expired = self.appraisals(None).into_iter().filter(|it| it.tenure == Tenure::Expired);
         expired.map(|it| it.root.0[0]).collect()
     }

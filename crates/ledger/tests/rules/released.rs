@@ -146,6 +146,17 @@ fn fifth_logs() -> Vec<(Entries, Rows)> {
     codec::decode(&zstd::decode_all(&include_bytes!("fifth-logs.zst")[..]).unwrap()).unwrap()
 }
 
+/// What each log of the first three editions and the fifth has left, as today's rules find it.
+pub fn upgraded_tables() -> impl Iterator<Item = MemoryTables> {
+    let earliest = logs().into_iter().map(|log| replayed(&log).tables);
+    let raw = |(key, row): (ByteBuf, ByteBuf)| (key.into_vec(), row.into_vec());
+    let fifth = fifth_logs().into_iter().map(move |it| it.1.into_iter().map(raw).collect());
+    earliest.chain(fifth).map(|mut tables| {
+        upgrade(&mut tables);
+        tables
+    })
+}
+
 #[test]
 fn the_fifth_edition_leaves_the_rows_that_it_left_when_it_was_released() {
     for (number, (entries, rows)) in fifth_logs().iter().enumerate() {

@@ -1,0 +1,137 @@
+//! Finding files by name.
+
+use regex::bytes::{Regex, RegexBuilder};
+use serde::{Deserialize, Serialize};
+
+use crate::{Cursor, DrivePath, FileId, Name, Refusal, Time};
+
+const SKETCH_BYTES: usize = 128;
+
+/// Some of a search. Each can be given to the hub by itself, so several may run side by side.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Lead {
+    pub folder: FileId,
+    /// It is for the folders in `folder`, and not for the names there.
+    pub goes_deeper: bool,
+    pub from: Cursor,
+}
+
+impl Lead {
+    pub fn all_under(folder: FileId) -> Vec<Self> {
+        [true, false]
+            .map(|goes_deeper| Self { folder, goes_deeper, from: Cursor::default() })
+            .into()
+    }
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Findings {
+    pub matches: Vec<Match>,
+    /// What is left to search.
+    pub leads: Vec<Lead>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Match {
+    pub path: DrivePath,
+    pub id: FileId,
+    /// `None` for a folder.
+    pub size: Option<u64>,
+    pub committed: Time,
+}
+
+/// A whole name, with the shell's `*`, `?`, `[…]` and `\`. It ignores case, as names do.
+pub struct NamePattern {
+    regex: Regex,
+    needs: NameSketch,
+}
+
+impl NamePattern {
+    pub fn new(pattern: &Name) -> Result<Self, Refusal> {
+        let key = pattern.key().0;
+        let (mut regex, mut needs, mut literal) =
+            (String::from("^"), NameSketch::default(), Vec::new());
+        for chunk in key.utf8_chunks() {
+            let mut rest = chunk.valid();
+            while !rest.is_empty() {
+                if let Some((wildcard, after)) = split_wildcard(rest) {
+                    needs.add(&std::mem::take(&mut literal));
+                    regex += &wildcard;
+                    rest = after;
+                } else {
+                    let escaped = rest.strip_prefix('\\').filter(|it| !it.is_empty());
+                    let text = escaped.unwrap_or(rest);
+                    let (letter, after) = text.split_at(text.ceil_char_boundary(1));
+                    literal.extend(letter.bytes());
+                    regex += &regex::escape(letter);
+                    rest = after;
+                }
+            }
+            literal.extend(chunk.invalid());
+            regex.extend(chunk.invalid().iter().map(|byte| format!(r"(?-u:\x{byte:02x})")));
+        }
+        needs.add(&literal);
+        let regex = RegexBuilder::new(&(regex + "$")).case_insensitive(true).build();
+        let reason = r"a range in the pattern runs backwards; for a bracket itself, write \[";
+        Ok(Self { regex: regex.map_err(|_| Refusal::Invalid(reason.into()))?, needs })
+    }
+
+    pub fn matches(&self, name_key: &[u8]) -> bool {
+        self.regex.is_match(name_key)
+    }
+
+    pub(crate) fn may_match_in(&self, names: &NameSketch) -> bool {
+        self.needs.0.iter().zip(names.0).all(|(needed, had)| needed & !had == 0)
+    }
+}
+
+/// The regular expression for a wildcard that `text` starts with, and what follows it.
+fn split_wildcard(text: &str) -> Option<(String, &str)> {
+    match text.split_at_checked(1)? {
+        ("*", rest) => Some(("(?s-u:.*)".into(), rest)),
+        ("?", rest) => Some(("(?s:.)".into(), rest)),
+        ("[", rest) => {
+            let negated = rest.strip_prefix(['!', '^']);
+            let inside = negated.unwrap_or(rest);
+            let end = inside.match_indices(']').map(|it| it.0).find(|at| *at > 0)?;
+            let (mut letters, mut class) = (&Vec::from_iter(inside[..end].chars())[..], Vec::new());
+            while let [first, rest @ ..] = letters {
+                let (last, rest) = match rest {
+                    ['-', last, rest @ ..] => (last, rest),
+                    _ => (first, rest),
+                };
+                class.push(format!("{}-{}", first.escape_unicode(), last.escape_unicode()));
+                letters = rest;
+            }
+            let sign = negated.map_or("", |_| "^");
+            Some((format!("[{sign}{}]", class.concat()), &inside[end + 1..]))
+        }
+        _ => None,
+    }
+}
+
+/// A Bloom filter of the runs of three bytes in some names, by which a search passes over a folder.
+/// Runs of digits are left out, or a sequence's frame numbers would fill it.
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct NameSketch(#[serde(with = "serde_bytes")] [u8; SKETCH_BYTES]);
+
+impl Default for NameSketch {
+    fn default() -> Self {
+        Self([0; SKETCH_BYTES])
+    }
+}
+
+impl NameSketch {
+    pub fn add(&mut self, name_key: &[u8]) {
+        for run in name_key.array_windows().filter(|it| !it.iter().all(u8::is_ascii_digit)) {
+            let [a, b, c] = run.map(|it: u8| it.to_ascii_lowercase());
+            let hash = u32::from_le_bytes([a, b, c, 0]).wrapping_mul(0x9e37_79b1);
+            let bit = (hash >> (u32::BITS - (8 * SKETCH_BYTES).ilog2())) as usize;
+            self.0[bit / 8] |= 1 << (bit % 8);
+        }
+    }
+
+    pub fn merge(&mut self, other: &Self) {
+        self.0.iter_mut().zip(other.0).for_each(|(own, other)| *own |= other);
+    }
+}
