@@ -7,6 +7,7 @@ use std::io;
 use std::ops::Range;
 
 use memchr::memmem;
+use rushes_movie::{big_endian, mxf};
 
 use crate::Source;
 
@@ -21,8 +22,7 @@ const MAX_FRAME_BYTES: u64 = 512 << 20;
 /// The next frame is usually this near. Each further search is four times as long.
 const FIRST_SEARCH_BYTES: u64 = 16 << 10;
 
-/// SMPTE's prefix for keys, and for the key of an element of essence.
-const MXF_KEY: &[u8] = b"\x06\x0e\x2b\x34";
+/// How the key of an element of essence starts.
 const MXF_ELEMENT_KEY: &[u8] = b"\x06\x0e\x2b\x34\x01\x02\x01";
 
 struct Signature {
@@ -39,13 +39,6 @@ const SIGNATURES: [Signature; 3] = [
     Signature { mark: b"\0\0\x04", offset: 0x28, frame: dnx },
     Signature { mark: MXF_ELEMENT_KEY, offset: 0, frame: mxf_picture },
 ];
-
-/// Whether a file that starts with these bytes is a MOV, an MP4 or an MXF.
-pub(crate) fn is_movie(start: &[u8]) -> bool {
-    let atom = start.get(4..8).unwrap_or_default();
-    start.starts_with(MXF_KEY)
-        || matches!(atom, b"ftyp" | b"moov" | b"mdat" | b"wide" | b"free" | b"skip")
-}
 
 /// The first frame whose header starts in `range`, of a file that goes on until `end`.
 pub(crate) fn first(
@@ -77,10 +70,6 @@ impl Signature {
         });
         frame.filter(|frame| frame.start < limit as u64 + SIGNATURE_BYTES / 2)
     }
-}
-
-fn big_endian(bytes: &[u8], range: Range<usize>) -> Option<u64> {
-    Some(bytes.get(range)?.iter().fold(0, |number, &byte| number << 8 | u64::from(byte)))
 }
 
 /// SMPTE RDD 36: the frame's length, the mark, the header's length and a version.
@@ -121,11 +110,6 @@ fn dnx(bytes: &[u8]) -> Option<Range<u64>> {
 
 /// SMPTE ST 379: a picture in any codec, as a key, a BER length and a value.
 fn mxf_picture(bytes: &[u8]) -> Option<Range<u64>> {
-    let [0x0d, 0x01, 0x03, 0x01, 0x05 | 0x15 | 0x18, _, _, _, form @ 0x81..=0x88] =
-        *bytes.get(8..17)?
-    else {
-        return None;
-    };
-    let value = 17 + usize::from(form & 0xf);
-    Some(value as u64..big_endian(bytes, 17..value)?.checked_add(value as u64)?)
+    let is_picture = matches!(bytes.get(8..13)?, [0x0d, 0x01, 0x03, 0x01, 0x05 | 0x15 | 0x18]);
+    mxf::value(bytes).filter(|_| is_picture)
 }

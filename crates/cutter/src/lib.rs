@@ -15,6 +15,7 @@ use std::sync::Arc;
 
 use mincdc::{Cdc, MinCdcHash4};
 use rushes_format::cut::{DATA_BLOCK_BYTES, HEAD_BYTES, MAX_INLINE_BYTES};
+use rushes_movie::Container;
 use rushes_picture::{Hint, Picture, Recognised};
 
 pub use whole::{seal_file, seal_source};
@@ -74,7 +75,7 @@ impl Cutter {
             Recognised::Picture(picture) => {
                 (Kind::Picture(picture.edges()[0]), Some(Arc::new(picture)))
             }
-            _ if frames::is_movie(&source.read(0..size.min(frames::SIGNATURE_BYTES))?) => {
+            _ if Container::of(&source.read(0..size.min(frames::SIGNATURE_BYTES))?).is_some() => {
                 (Kind::Movie { frame_start: 0, frame_end: 0 }, None)
             }
             _ => (Kind::Plain, None),

@@ -18,7 +18,7 @@ pub struct Target {
     pub run: fn(&[u8]) -> bool,
 }
 
-pub const TARGETS: [Target; 16] = [
+pub const TARGETS: [Target; 18] = [
     targets::messages::RECORDS,
     targets::messages::FRAMES,
     targets::messages::REPLIES,
@@ -28,6 +28,8 @@ pub const TARGETS: [Target; 16] = [
     targets::bars::BARS,
     targets::cache::SLABS,
     targets::cuts::CUTS,
+    targets::timelines::TIMELINES,
+    targets::timelines::MOVIES,
     targets::pictures::DPX,
     targets::pictures::TIFF,
     targets::pictures::EXR,

@@ -8,3 +8,4 @@ pub mod cuts;
 pub mod journal;
 pub mod messages;
 pub mod pictures;
+pub mod timelines;

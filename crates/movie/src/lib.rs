@@ -1,0 +1,130 @@
+//! MOV, MP4 and MXF: which bytes a program reads to open a movie, and to play a part of it.
+//!
+//! Only headers and indexes are read. A movie that they do not wholly explain has no [`Index`].
+
+mod mov;
+pub mod mxf;
+mod track;
+
+use std::io;
+use std::ops::Range;
+
+use track::Track;
+
+/// In seconds.
+pub type Span = Range<f64>;
+
+/// Of headers and indexes, in one movie.
+const MAX_INDEX_BYTES: u64 = 128 << 20;
+/// In all of a movie's tracks: five hours at 60 frames a second, with compressed sound.
+const MAX_UNITS: u64 = 2_000_000;
+/// A program that rounds a time may land on the frame beside it.
+const ROUNDING_S: f64 = 0.002;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Container {
+    /// MP4 too.
+    Mov,
+    Mxf,
+}
+
+impl Container {
+    /// Of the file that starts with these bytes.
+    pub fn of(start: &[u8]) -> Option<Self> {
+        match start.get(4..8) {
+            _ if start.starts_with(mxf::KEY) => Some(Self::Mxf),
+            Some(b"ftyp" | b"moov" | b"mdat" | b"wide" | b"free" | b"skip") => Some(Self::Mov),
+            _ => None,
+        }
+    }
+}
+
+pub trait Source: Sync {
+    fn size(&self) -> u64;
+    /// Gives fewer bytes only at the end of the file.
+    fn read(&self, range: Range<u64>) -> impl Future<Output = io::Result<Vec<u8>>> + Send;
+}
+
+pub struct Index {
+    /// What is neither picture nor sound.
+    structure: Vec<Range<u64>>,
+    /// The first is the picture, if there is one.
+    tracks: Vec<Track>,
+    /// The timecode of its first frame.
+    pub start_s: Option<f64>,
+}
+
+enum Failure {
+    Unexplained,
+    Read(io::Error),
+}
+
+impl From<io::Error> for Failure {
+    fn from(error: io::Error) -> Self {
+        Self::Read(error)
+    }
+}
+
+impl Index {
+    pub async fn read(source: &impl Source) -> io::Result<Option<Self>> {
+        let index = match Container::of(&source.read(0..8).await?) {
+            Some(Container::Mov) => mov::index(source).await,
+            Some(Container::Mxf) => mxf::index(source).await,
+            None => Err(Failure::Unexplained),
+        };
+        match index {
+            Ok(index) => Ok(Some(index).filter(|it| !it.tracks.is_empty())),
+            Err(Failure::Unexplained) => Ok(None),
+            Err(Failure::Read(error)) => Err(error),
+        }
+    }
+
+    pub fn duration_s(&self) -> f64 {
+        self.tracks.iter().map(Track::duration_s).fold(0.0, f64::max)
+    }
+
+    pub fn frame_count(&self) -> usize {
+        self.tracks[0].unit_count()
+    }
+
+    pub fn frames_per_s(&self) -> f64 {
+        self.tracks[0].units_per_s()
+    }
+
+    /// What it takes to open the movie and play `spans`, which count from its first frame. That
+    /// includes all that [`Self::read`] reads. The ranges may overlap, or pass the end of the file.
+    pub fn bytes_for(&self, spans: &[Span]) -> Vec<Range<u64>> {
+        // Programs decode the first frame to learn what the movie holds.
+        let spans = spans.iter().chain([&(0.0..0.0)]).map(|span| {
+            let start = span.start - ROUNDING_S;
+            // A seek takes every track to where the picture can be decoded from.
+            start - self.tracks[0].run_up_s(start)..span.end + ROUNDING_S
+        });
+        let spans = merged(spans.collect());
+        let played = self.tracks.iter().flat_map(|track| track.bytes_for(&spans));
+        self.structure.iter().cloned().chain(played).collect()
+    }
+}
+
+/// In order, with those that touch made one.
+pub fn merged<T: Copy + PartialOrd>(mut ranges: Vec<Range<T>>) -> Vec<Range<T>> {
+    ranges.retain(|it| it.start <= it.end);
+    ranges.sort_by(|a, b| a.start.partial_cmp(&b.start).expect("each compares with its end"));
+    ranges.dedup_by(|next, kept| {
+        let touches = next.start <= kept.end;
+        if touches && next.end > kept.end {
+            kept.end = next.end;
+        }
+        touches
+    });
+    ranges
+}
+
+pub fn big_endian(bytes: &[u8], range: Range<usize>) -> Option<u64> {
+    Some(bytes.get(range)?.iter().fold(0, |number, &byte| number << 8 | u64::from(byte)))
+}
+
+/// A short file cannot claim a long index.
+fn max_units(source: &impl Source) -> u64 {
+    MAX_UNITS.min(source.size() / 16)
+}

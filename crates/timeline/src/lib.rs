@@ -1,0 +1,56 @@
+//! What an editor's cut uses: reads OpenTimelineIO and Final Cut 7 XML, and gives each piece of
+//! media with the parts of it that play. Pure.
+//!
+//! Programs disagree on what some fields mean. Every reading that a known program intends is then
+//! kept, since a frame too many costs bytes, and a frame too few costs the render.
+
+mod arrangement;
+mod frames;
+mod media;
+mod otio;
+mod paths;
+#[cfg(test)]
+mod tests;
+mod xmeml;
+
+pub use frames::{Frames, Sequence};
+pub use media::{Media, Use};
+pub use paths::WrittenPath;
+use rushes_movie::Span;
+
+pub const MAX_BYTES: u64 = 256 << 20;
+
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    #[error(
+        "it is not a timeline that Rushes reads; export the cut as OpenTimelineIO (.otio) or Final Cut Pro 7 XML"
+    )]
+    OtherFormat,
+    #[error("it is not valid OpenTimelineIO: {0}")]
+    Json(serde_json::Error),
+    #[error("it is not valid XML: {0}")]
+    Xml(roxmltree::Error),
+    #[error("it is not a valid timeline: {0}")]
+    Invalid(String),
+    #[error("its sequences are nested too deeply or too often, or one contains itself")]
+    TooNested,
+}
+
+#[derive(Debug, Default)]
+pub struct Cut {
+    pub uses: Vec<Use>,
+    /// The names of the clips that play, and that say nothing of where their media is.
+    pub unlinked: Vec<String>,
+}
+
+pub fn read(bytes: &[u8]) -> Result<Cut, Error> {
+    // A byte order mark chooses UTF-16.
+    let (text, ..) = encoding_rs::UTF_8.decode(bytes);
+    let text = text.trim_start();
+    let timelines = match text.chars().next() {
+        Some('{') => otio::read(text)?,
+        Some('<') => xmeml::read(text)?,
+        _ => return Err(Error::OtherFormat),
+    };
+    arrangement::flatten(&timelines)
+}
