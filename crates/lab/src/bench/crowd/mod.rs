@@ -18,10 +18,11 @@ use self::material::Material;
 use self::outage::Outage;
 use self::round::Round;
 use super::footage::{ELSEWHERE, ROOM};
+use super::storage::Storage;
 use super::{Caches, Report, Settings, meters};
 use crate::load::Viewer;
 use crate::studio::check_memory;
-use crate::studio::s3::{Proxy, S3};
+use crate::studio::s3::{Proxy, S3, Treatment};
 use crate::units::{MIB, Rate, parse_duration, parse_size};
 use crate::{Lab, Links, Role, Spec, TemporaryLab, Wiring, pictures};
 
@@ -88,6 +89,8 @@ pub struct Arguments {
     wiring: Wiring,
     #[command(flatten)]
     caches: Caches,
+    #[command(flatten)]
+    storage: Storage,
     /// Run one round of the collector after another meanwhile
     // Gains nothing: it shows what collecting costs a crowd. Off because a studio has one round a
     // day. Turn it on after changing the collector. See journal/collector.md.
@@ -172,7 +175,9 @@ fn in_one_lab(
     meters::check_disk(
         disk_bytes.min(written_bytes).saturating_mul(disks).saturating_add(written_bytes),
     )?;
-    let s3 = outages().any(|outage| outage == Outage::Throttle).then(S3::start).transpose()?;
+    let latency = arguments.storage.bucket_latency;
+    let needs_s3 = latency.is_some() || outages().any(|outage| outage == Outage::Throttle);
+    let s3 = needs_s3.then(S3::start).transpose()?;
     let bucket = s3.as_ref().map(|s3| &s3.proxy);
     if let Some(bucket) = bucket {
         spec = Spec { stores: 0, ..spec.over_s3(bucket.address) };
@@ -193,6 +198,9 @@ fn in_one_lab(
         let (conditions, floor) = conditions(&lab, arguments, material, &spec, turns[0].0)?;
         for (number, &(case, round)) in turns.iter().enumerate() {
             eprintln!("{}, round {round} of {}", case.name, arguments.rounds);
+            if let Some((bucket, latency)) = bucket.zip(latency) {
+                bucket.set(move |_| Treatment::Delay(latency));
+            }
             let (lab, project) = (&*lab, format!("crowd-{number}"));
             let round = Round { lab, arguments, material, case, bucket, floor, project };
             rounds.push(match arguments.collecting {

@@ -2,7 +2,7 @@
 
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use jiff::Timestamp;
@@ -27,6 +27,8 @@ const CHURN_FRACTION: f64 = 0.05;
 /// Faults and late arrivals fall within this part of the floor's time.
 const FAULT_WINDOW: std::ops::Range<f64> = 0.2..0.7;
 const ARRIVAL_WINDOW: std::ops::Range<f64> = 0.0..0.75;
+/// The uplink is looked at each time that this part of the floor's time has passed.
+const TIMELINE_STEP: f64 = 0.025;
 
 #[derive(Clone, Copy)]
 enum Fault {
@@ -103,7 +105,8 @@ impl Round<'_> {
         sleep_until(start);
         let load = MachineLoad::now()?;
         let done = AtomicBool::new(false);
-        let (viewings, aside, download, outage_length) = thread::scope(|scope| {
+        let (viewings, timeline, aside, download, outage_length) = thread::scope(|scope| {
+            let timeline = scope.spawn(|| self.uplink_percents(&done));
             let outage = outage.map(|(outage, fraction)| {
                 let readers = &room[lost..arguments.readers];
                 let targets = Targets { lab, readers, bucket: self.bucket, lan: arguments.lan };
@@ -131,7 +134,14 @@ impl Round<'_> {
             let (aside, download) = (aside.map(parallel::join), download.map(parallel::join));
             let outage_length = outage.map(parallel::join).transpose()?.flatten();
             let viewings = viewings.into_iter().collect::<Result<Vec<_>>>()?;
-            anyhow::Ok((viewings, aside.transpose()?, download.transpose()?, outage_length))
+            let timeline = parallel::join(timeline)?;
+            anyhow::Ok((
+                viewings,
+                timeline,
+                aside.transpose()?,
+                download.transpose()?,
+                outage_length,
+            ))
         })?;
 
         let busy = load.busy_fraction_since()?;
@@ -140,6 +150,7 @@ impl Round<'_> {
         report
             .add("uploaded_over_one_copy", uploaded_bytes as f64 / self.floor.uplink_bytes as f64);
         report.add("machine_busy_fraction", busy);
+        report.add("uplink_percent_by_fortieth_of_floor", timeline);
         report.extend(aside.unwrap_or_default());
         if let Some(download) = download {
             report.add("download_over_floor", download.seconds / self.floor.seconds);
@@ -168,6 +179,20 @@ impl Round<'_> {
 
     fn part_of_floor(&self, fraction: f64) -> Duration {
         Duration::from_secs_f64(self.floor.seconds * fraction)
+    }
+
+    /// How full the uplink is until `done`. It tells a slow start from a slow link and from slow readers.
+    fn uplink_percents(&self, done: &AtomicBool) -> Result<String> {
+        let full_bytes_per_s = self.floor.uplink_bytes as f64 / self.floor.seconds;
+        let look = || anyhow::Ok((self.lab.traffic(ROOM)?.rx_bytes, Instant::now()));
+        let (mut last, mut percents) = (look()?, Vec::new());
+        while !done.load(Ordering::Relaxed) {
+            thread::sleep(self.part_of_floor(TIMELINE_STEP));
+            let (bytes, at) = std::mem::replace(&mut last, look()?);
+            let bytes_per_s = (last.0 - bytes) as f64 / (last.1 - at).as_secs_f64();
+            percents.push(format!("{:.0}", 100.0 * bytes_per_s / full_bytes_per_s));
+        }
+        Ok(percents.join(" "))
     }
 
     fn plan_faults(
