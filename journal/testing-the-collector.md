@@ -6,7 +6,7 @@ The short disk was 80 MiB. "Whole" means that every byte was compared and `admin
 | Tried | Outcome |
 |---|---|
 | An append that frees its disk, while its base is replaced and expires | Lost its base: [D65](bugs/D65-freed-draft-forgets-its-base.md), fixed |
-| A purge just after such a writer has left | Blocks stay: [D66](bugs/D66-purge-spares-a-finished-drafts-blocks.md), open |
+| A purge just after such a writer has left | Blocks stayed: [D66](bugs/D66-purge-spares-a-finished-drafts-blocks.md), fixed |
 | A 160 MiB export, a recording that syncs, and `ffmpeg -movflags +faststart`, beside 29 and then 9 purges of the first two's bytes | Whole on a wiped workstation. In an office of four, both runs were cut short for time |
 | The writer's machine killed in mid-window, and the same bytes purged elsewhere | Whole. It is now a test |
 | `hub restore` after a purge, under an open freed draft, and another purge | Whole on a wiped workstation |

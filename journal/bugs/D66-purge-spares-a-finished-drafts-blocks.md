@@ -8,4 +8,9 @@ reported as blocks that "other versions have too". A later purge, after the mach
 **Cause.** A draft that frees its disk holds its blocks at the hub. Its workstation ends that hold up to 30 s after the save. The hold names no project, so a purge cannot end it.
 Once it ends, the blocks are orphans, which go only when a round lists their part of the bucket.
 
-**Open,** for lack of time. A hold should name its file, so that a purge can end it. Until then the report should count held blocks apart.
+**Fix.** A hold names the operation that will save its blocks. A purge ends each hold whose save went to a file that is now in its project. The report counts held blocks apart from shared ones.
+
+Naming the draft's folder would have reached more, and was rejected: a file that is written in one project and renamed to another before it is sent would lose the only copy of its bytes.
+So the blocks of a save that the hub has never seen stay, and the report says so.
+
+**Tests.** `collecting::window::d66_*`, and `keeping::d66_*` in the ledger.

@@ -127,14 +127,17 @@ impl<'a, W: World> Round<'a, W> {
         .await?;
         self.find_lost(&live.blocks, &listing)?;
         counter.extend(&mut live, roots.unarchived).await?;
-        live.blocks.add(survey::held_blocks(self.world, self.scratch).await?);
+        let held = survey::held_blocks(self.world, self.scratch).await?;
 
         let mut expired = Count::default();
         counter.extend(&mut expired, roots.expired).await?;
         let (mut ids, mut young) = (expired.blocks.reader()?, listing.young.reader()?);
         let (mut suspects, mut kept) = (Sorter::new(self.scratch), live.blocks.reader()?);
+        let mut held_ids = held.reader()?;
         while let Some(id) = ids.next()? {
-            self.report.shared_blocks += u64::from(kept.has(&id)?);
+            let is_shared = kept.has(&id)?;
+            self.report.shared_blocks += u64::from(is_shared);
+            self.report.held_blocks += u64::from(!is_shared && held_ids.has(&id)?);
             suspects.push(record_of(BlockId(id).into()))?;
             while young.has(&id)? {
                 suspects.push(young.next()?.expect("it has one"))?;
@@ -142,6 +145,7 @@ impl<'a, W: World> Round<'a, W> {
         }
         let mut suspects = suspects.finish()?;
         suspects.add(listing.old);
+        live.blocks.add(held);
         let unused = suspects.without(&live.blocks, self.scratch)?;
         Ok((live, unused))
     }

@@ -20,7 +20,7 @@ const CHECK_INTERVAL: Duration = Duration::from_millis(100);
 const OUT_OF_REACH: [&str; 4] = [
     "workstations' caches and their records of their own saves, until newer ones have pushed them out",
     "names and keys in the hub's log, on its replicas and in the bucket, until later commits have pushed them out",
-    "saves that a workstation has not sent, which stay in its queue",
+    "saves that a workstation has not sent, which stay in its queue, and the blocks that it holds in the bucket for them",
     "the bucket's own versioning, and any copy of the bucket or of a file",
 ];
 

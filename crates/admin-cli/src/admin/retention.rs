@@ -251,6 +251,7 @@ pub struct Outcome {
     deleted_bytes: u64,
     live_blocks: u64,
     shared_blocks: u64,
+    held_blocks: u64,
     lost_blocks: u64,
     indexes_read: u64,
     objects_listed: u64,
@@ -273,6 +274,7 @@ impl Outcome {
             deleted_bytes: report.deleted_bytes,
             live_blocks: report.live_blocks,
             shared_blocks: report.shared_blocks,
+            held_blocks: report.held_blocks,
             lost_blocks: report.lost_blocks,
             indexes_read: report.indexes_read,
             objects_listed: report.objects_listed,
@@ -289,6 +291,12 @@ impl Outcome {
         )?;
         if self.shared_blocks > 0 {
             say!("Blocks that stay, as other versions have them too: {}.", self.shared_blocks)?;
+        }
+        if self.held_blocks > 0 {
+            say!(
+                "Blocks that stay, as a workstation's unsent work has them too: {}.",
+                self.held_blocks
+            )?;
         }
         if *lost_blocks > 0 {
             say!(

@@ -2,7 +2,7 @@
 
 use std::ops::Bound;
 
-use rushes_ledger::{Attributes, FileId, Name, NameKey, Spot};
+use rushes_ledger::{Attributes, FileId, Name, NameKey, OpId, Spot};
 
 use crate::hub::frozen::SNAPSHOTS_FOLDER;
 use crate::state::read_only::{VERSIONS_FOLDER, unlisted_folder};
@@ -109,6 +109,11 @@ impl Drive {
     /// Whether the draft is of a file that never leaves this workstation.
     pub fn is_local_draft(&self, draft: DraftId) -> bool {
         self.drafts.all.get(&draft).is_some_and(|draft| draft.is_local)
+    }
+
+    /// The operation that will save what has been written to it so far.
+    pub fn next_save_of(&self, draft: DraftId) -> Option<OpId> {
+        self.drafts.all.get(&draft).map(|draft| draft.next_save)
     }
 
     /// The ctime of a draft that has unsaved changes. Its file's is still that of the last save.

@@ -178,7 +178,7 @@ pub fn requests() -> Vec<Request> {
         Action::Revoke(MachineId(9)),
         Action::Keep(Keeping::Retain { project, rule }),
         Action::Keep(Keeping::Renew { since: Time(1), roots: vec![blocks.root] }),
-        Action::Keep(Keeping::HoldBlocks { draft: 1, blocks: vec![blocks.root] }),
+        Action::Keep(Keeping::HoldBlocks { draft: 1, save: OpId::NONE, blocks: vec![blocks.root] }),
         Action::Keep(Keeping::Abandon(vec![VersionId(file, 2)])),
         Action::Keep(Keeping::Snapshot(
             1,

@@ -9,7 +9,11 @@ use crate::access::{Caller, member};
 use crate::limits::{MAX_HELD_ROOTS, MAX_LISTED_IDS, ROUND_INTERVAL, SPAN_SILENCE};
 use crate::rows::{Rows, RowsMut};
 use crate::tenure::{span, spans};
-use crate::{Refusal, Span, TablesMut, Time, keys};
+use crate::tree::Tree;
+use crate::{FileId, OpId, Refusal, Span, TablesMut, Time, Verdict, keys};
+
+/// The latest. The very last is never made if the draft was closed as it freed its disk.
+const SAVES_PER_HOLD: usize = 8;
 
 impl<T: TablesMut> Step<'_, T> {
     pub(super) fn renew_span(
@@ -72,7 +76,7 @@ impl<T: TablesMut> Step<'_, T> {
         let (span, member) = found.ok_or(Refusal::NotFound)?;
         self.put_span(Span { until: span.until.min(self.now()), is_given_up: true, ..span });
         self.hold_roots(machine, BTreeSet::new())?;
-        for draft in self.tables.all(&keys::held_drafts(machine)) {
+        for (draft, _) in self.held_drafts(machine) {
             self.release_blocks(machine, draft);
         }
         self.audit(&caller.author, "let-go", member.name);
@@ -82,14 +86,19 @@ impl<T: TablesMut> Step<'_, T> {
     pub(super) fn hold_blocks(
         &mut self,
         machine: MachineId,
-        draft: u64,
+        (draft, save): (u64, OpId),
         blocks: &[BlockId],
     ) -> Result<(), Refusal> {
         span(self.tables, machine).ok_or(Refusal::Forbidden)?;
         if blocks.len() > MAX_LISTED_IDS {
             return Err(invalid(format!("hold {MAX_LISTED_IDS} blocks at a time at most")));
         }
-        self.tables.put_row(&keys::held_draft(machine, draft), &draft);
+        let key = keys::held_draft(machine, draft);
+        let (_, mut saves): (u64, Vec<OpId>) = self.tables.row(&key).unwrap_or_default();
+        saves.insert(0, save);
+        saves.dedup();
+        saves.truncate(SAVES_PER_HOLD);
+        self.tables.put_row(&key, &(draft, saves));
         self.tables.put_row(&keys::held_batch(machine, draft, blocks), &blocks);
         Ok(())
     }
@@ -99,6 +108,23 @@ impl<T: TablesMut> Step<'_, T> {
             self.tables.delete(&keys::held_batch(machine, draft, &blocks));
         }
         self.tables.delete(&keys::held_draft(machine, draft));
+    }
+
+    /// For a purge. A hold whose save is unsent stays, as that may yet go to another project.
+    pub(super) fn release_drafts_saved_in(&mut self, project: FileId) {
+        for Span { machine, .. } in spans(self.tables) {
+            for (draft, saves) in self.held_drafts(machine) {
+                let verdict = |save| self.tables.row::<Verdict>(&keys::verdict(machine, save));
+                let file = saves.into_iter().find_map(|save| verdict(save)?.file());
+                if file.is_some_and(|it| self.tables.lineage(it).ids.first() == Some(&project)) {
+                    self.release_blocks(machine, draft);
+                }
+            }
+        }
+    }
+
+    fn held_drafts(&self, machine: MachineId) -> Vec<(u64, Vec<OpId>)> {
+        self.tables.all(&keys::held_drafts(machine))
     }
 
     fn hold_roots(&mut self, machine: MachineId, roots: BTreeSet<BlockId>) -> Result<(), Refusal> {

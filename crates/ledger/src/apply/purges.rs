@@ -94,6 +94,7 @@ impl<T: TablesMut> Step<'_, T> {
                         self.set_state(snapshot, SnapshotState::Dropped);
                     }
                 }
+                self.release_drafts_saved_in(purge.project);
                 purge.stage = PurgeStage::Collecting;
                 self.tables.put_row(&keys::purge(purge.project), &purge);
             }

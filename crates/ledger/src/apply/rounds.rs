@@ -25,7 +25,9 @@ impl<T: TablesMut> Step<'_, T> {
             Keeping::Renew { since, roots } => self.renew_span(machine, *since, roots),
             Keeping::HoldRoots(roots) => self.add_roots(machine, roots),
             Keeping::Return => self.open_span(machine, None),
-            Keeping::HoldBlocks { draft, blocks } => self.hold_blocks(machine, *draft, blocks),
+            Keeping::HoldBlocks { draft, save, blocks } => {
+                self.hold_blocks(machine, (*draft, *save), blocks)
+            }
             Keeping::ReleaseBlocks { draft } => {
                 self.release_blocks(machine, *draft);
                 Ok(())

@@ -129,6 +129,8 @@ pub enum Keeping {
     /// whichever of them a store confirms stays in the bucket.
     HoldBlocks {
         draft: u64,
+        /// The operation that will save them. Purging the file that it goes to ends the hold.
+        save: OpId,
         blocks: Vec<BlockId>,
     },
     ReleaseBlocks {
@@ -199,6 +201,8 @@ pub struct RoundReport {
     pub deleted_bytes: u64,
     /// Blocks of expired versions that stay, since live ones have them too.
     pub shared_blocks: u64,
+    /// Those that stay only since a workstation holds them.
+    pub held_blocks: u64,
     /// Live blocks that the bucket was found to lack.
     pub lost_blocks: u64,
     /// Live versions whose index cannot be read. Nothing is deleted while there are any.

@@ -154,7 +154,8 @@ pub fn query(tables: &impl Tables, asker: &Actor, query: &Query) -> Result<Answe
         Query::Spans => Answer::Spans(spans(tables)),
         Query::HeldBlocks { from } => Answer::HeldBlocks(view.held_blocks(from)?),
         Query::HeldDrafts { from } => {
-            Answer::HeldDrafts(tables.page(&keys::held_drafts(caller.author.machine), from))
+            let held = tables.page(&keys::held_drafts(caller.author.machine), from);
+            Answer::HeldDrafts(held.filter_map(|(draft, _): (u64, Vec<crate::OpId>)| Some(draft)))
         }
         Query::Usage(id) => Answer::Usage(view.usage(*id)?),
         Query::Subfolders { folder, from } => Answer::Subfolders(view.subfolders(*folder, from)?),

@@ -198,7 +198,10 @@ fn named_roots_and_blocks_are_held_until_they_are_let_go() {
     assert_eq!(studio.expire(), [1]);
 
     for (machine, draft, tag) in [(A, 1, 7), (A, 1, 7), (A, 1, 8), (A, 2, 9), (B, 1, 7)] {
-        studio.keep(machine, Keeping::HoldBlocks { draft, blocks: vec![BlockId([tag; 32])] });
+        studio.keep(
+            machine,
+            Keeping::HoldBlocks { draft, save: OpId::NONE, blocks: vec![BlockId([tag; 32])] },
+        );
     }
     studio.keep(A, Keeping::ReleaseBlocks { draft: 1 });
     let (items, from) = (vec![BlockId([9; 32]), BlockId([7; 32])], Cursor::default);
@@ -480,4 +483,23 @@ fn any_operation_is_safe_beside_purges_and_none_fills_a_purged_project() {
             }
         }
     }
+}
+
+#[test]
+fn d66_a_purge_ends_only_the_holds_whose_saves_are_in_its_project() {
+    let (mut studio, elsewhere) = with_store();
+    let show = studio.folder(A, FileId::ROOT, "show");
+    let [gone, moved] = ["gone", "moved"].map(|name| studio.create(A, show.id, name, 2));
+    let saves = [gone.made_by, moved.made_by, elsewhere.made_by, OpId::from((9, 9))];
+    for (tag, save) in (0..).zip(saves) {
+        let blocks = vec![BlockId([tag; 32])];
+        studio.keep(A, Keeping::HoldBlocks { draft: tag.into(), save, blocks });
+    }
+    studio.commit(A, rename_of(&moved, studio.project, "moved"));
+    [&gone, &show].into_iter().for_each(|it| _ = studio.commit(A, delete_of(it)));
+    studio.keep(HUB, Keeping::Purge { project: show.id, is_now: true });
+    studio.open();
+    let items = [1, 2, 3].map(|tag| BlockId([tag; 32])).into();
+    let held = studio.ask(STORE, Query::HeldBlocks { from: Cursor::default() });
+    assert_eq!(held, Ok(Answer::HeldBlocks(Page { items, next: None })));
 }

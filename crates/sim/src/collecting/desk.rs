@@ -218,7 +218,10 @@ impl Desk<'_> {
     async fn write_and_free(&mut self, blocks: &[BlockId]) {
         let world = self.world;
         if !world.has(Bug::FreeWithoutHold) {
-            world.keep(self.id, Keeping::HoldBlocks { draft: 0, blocks: blocks.into() });
+            world.keep(
+                self.id,
+                Keeping::HoldBlocks { draft: 0, save: ledger::OpId::NONE, blocks: blocks.into() },
+            );
         }
         while !self.store.vouch(blocks, blocks).await {
             world.pause_ms(0..500).await;

@@ -104,11 +104,13 @@ async fn free_some(parts: &Parts, open: &OpenDraft) -> io::Result<()> {
 /// Inherited blocks too: the draft is about to forget their version, which may then expire.
 async fn hold(parts: &Parts, draft: u64, root: BlockId) -> io::Result<()> {
     let freed = &parts.publisher.freed.0;
+    let save = parts.local.peek(|drive| drive.next_save_of(DraftId(draft)));
+    let save = save.ok_or_else(|| io::Error::other("the draft has been closed"))?;
     let covered = freed.lock().get(&draft).and_then(|it| it.covered);
     let blocks = blocks_beyond(parts, root, covered).await?;
     freed.lock().entry(draft).or_default().roots.insert(root);
     for blocks in blocks.chunks(MAX_LISTED_IDS) {
-        let hold = Keeping::HoldBlocks { draft, blocks: blocks.into() };
+        let hold = Keeping::HoldBlocks { draft, save, blocks: blocks.into() };
         parts.hub.manage(Action::Keep(hold)).await.map_err(io::Error::other)?;
     }
     freed.lock().entry(draft).or_default().covered = Some(root);

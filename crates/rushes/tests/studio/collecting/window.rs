@@ -65,3 +65,16 @@ fn a_purge_of_the_same_bytes_spares_what_a_crashed_writer_had_freed() {
     assert!(fs::read(kept["file"].as_str().unwrap()).unwrap() == movie);
     it.admin(&["verify"]);
 }
+
+#[test]
+fn d66_a_purge_takes_what_a_writer_had_freed_and_saved_before_it_left() {
+    let it = with_a_small_disk();
+    it.a.write(PLATE, more_than_the_disk());
+    it.a.rushes(&["sync", ".", "--archived"]);
+    it.a.shell("rm -r film");
+    it.a.sync();
+    it.studio.kill(&["soho-1"]).unwrap();
+    let round = &it.admin(&["purge", "film", "--now", "--yes"])["round"];
+    assert!(round["shared_blocks"] == 0 && round["held_blocks"] == 0, "{round}");
+    assert_eq!(it.bucket_mib(), 0);
+}
