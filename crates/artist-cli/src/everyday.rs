@@ -121,6 +121,8 @@ pub enum Command {
     Trash(Target),
     /// List each file of yours that was replaced or deleted unread, and the hub's other notices
     Notices(Target),
+    /// Print the changes under a path as they commit, until stopped
+    Changes(Target),
     /// Ask the office who really holds a path's blocks
     Copies(Target),
 }
@@ -197,6 +199,9 @@ impl Command {
             Self::Notices(target) => {
                 target.ask("list the notices of", Call::Notices, show::notices)
             }
+            Self::Changes(target) => target.run("follow", Link::Followed, |session| {
+                crate::changes::follow(session, target.json)
+            }),
             Self::Copies(target) => target.ask("count the copies of", Call::Copies, show::copies),
         }
     }
@@ -237,13 +242,20 @@ impl Target {
         work: impl FnOnce(&Session) -> Result<T>,
         for_people: impl FnOnce(T) -> Result<()>,
     ) -> Result<()> {
-        let report = Session::find(&self.path, link).and_then(|session| work(&session)).map_err(
-            |error| {
-                let path = std::path::absolute(&self.path).unwrap_or_else(|_| self.path.clone());
-                anyhow!(inert(&format!("cannot {verb} {}: {error:#}", path.display())))
-            },
-        )?;
+        let report = self.run(verb, link, work)?;
         if self.json { print_json(&report) } else { for_people(report) }
+    }
+
+    fn run<T>(
+        &self,
+        verb: &str,
+        link: Link,
+        work: impl FnOnce(&Session) -> Result<T>,
+    ) -> Result<T> {
+        Session::find(&self.path, link).and_then(|session| work(&session)).map_err(|error| {
+            let path = std::path::absolute(&self.path).unwrap_or_else(|_| self.path.clone());
+            anyhow!(inert(&format!("cannot {verb} {}: {error:#}", path.display())))
+        })
     }
 }
 

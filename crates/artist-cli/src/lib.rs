@@ -2,6 +2,7 @@
 //!
 //! This crate parses and prints. The running workstation does the work, behind its control socket.
 
+mod changes;
 mod doctor;
 mod estimate;
 mod everyday;
@@ -16,6 +17,7 @@ mod settings;
 mod show;
 
 pub use manual::Documentation;
+pub use rushes_mount::{ECHO_COMMAND, make_echoes};
 
 #[derive(clap::Subcommand)]
 pub enum Command {

@@ -69,6 +69,17 @@ impl Session {
         self.call_within(command, None)
     }
 
+    /// For a command whose reply comes in parts.
+    pub fn follow<T: DeserializeOwned>(
+        &self,
+        command: Command,
+        on_part: impl FnMut(T) -> Result<()>,
+    ) -> Result<T> {
+        let request = Request { path: self.path.clone().into(), command };
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+        runtime.block_on(control::follow(&self.socket, &request, drop, on_part))
+    }
+
     /// The socket is on the workstation's disk, which may be just what is wrong.
     pub fn status(&self) -> Result<Status> {
         let session = self.at(&self.path);

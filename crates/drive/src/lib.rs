@@ -12,11 +12,13 @@
 //! | `calls` | Checking those calls, and queueing what they come to |
 //! | `hub` | What the hub says: listings, the feed and outcomes |
 //! | `commands`, `unsent`, `notices` | What people ask, and what they are told |
+//! | `changes` | What has happened to names, for those who watch them |
 //! | `salvage` | Getting saves back after the hub has lost history |
 //! | `released` | Converting what earlier releases stored |
 
 mod api;
 mod calls;
+mod changes;
 mod commands;
 mod drive;
 mod hub;
@@ -29,6 +31,7 @@ mod unsent;
 mod view;
 
 pub use api::*;
+pub use changes::{Backlog, Change, CommittedChange, ShownChange, What, is_within};
 pub use drive::Drive;
 pub use hub::frozen::SNAPSHOTS_NAME;
 pub use notices::REFUSAL;

@@ -386,6 +386,7 @@ impl Drive {
     }
 
     fn reporting(&mut self, now_ns: i64, mut places: Vec<Place>, change: impl FnOnce(&mut Self)) {
+        let watched = self.look_before(&places);
         places.sort_by(|a, b| (a.folder, &a.name).cmp(&(b.folder, &b.name)));
         places.dedup();
         let before: Vec<_> = places.iter().map(|place| self.stat_at(&place.spot())).collect();
@@ -416,6 +417,7 @@ impl Drive {
             self.view_changed |= !changes.is_empty();
             self.tasks.extend(changes.into_iter().map(Task::Invalidate));
         }
+        self.tell_changes_since(watched);
     }
 }
 

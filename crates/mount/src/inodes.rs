@@ -9,9 +9,9 @@
 //! for that thread, and accepted whatever has been saved meanwhile. A writer's open is begun in
 //! that lookup, as the file that it would open may have been replaced by the time it comes.
 
-use std::collections::{HashMap, VecDeque};
+use std::collections::{BTreeSet, HashMap, VecDeque};
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, SystemTime};
 
 use fuser::{Errno, FileAttr, FileHandle, INodeNo};
 use parking_lot::Mutex;
@@ -75,6 +75,7 @@ pub(crate) struct Inode {
     is_set_aside: bool,
     /// The one process that may read it through the page cache, while it is in use.
     cached_for: Option<u32>,
+    first_met: SystemTime,
     lookups: u64,
     handles: u32,
     /// By threads whose second lookup gave it.
@@ -154,6 +155,8 @@ pub(crate) struct Inodes {
     pub can_expire_names: bool,
     /// Files that a rename has replaced, until it is answered. Their names still lead to them.
     pub being_replaced: Vec<NodeId>,
+    /// The names of the echo that is under way.
+    pub echoed: Vec<(NodeId, Name)>,
     pub listings: HashMap<FileHandle, Listing>,
     /// How many more files of scanned folders are listed with their attributes.
     pub scan_credit: usize,
@@ -173,6 +176,7 @@ impl Inodes {
         let mut inodes = Self {
             can_expire_names: false,
             being_replaced: Vec::new(),
+            echoed: Vec::new(),
             listings: HashMap::new(),
             scan_credit: 0,
             by_number: HashMap::new(),
@@ -211,6 +215,24 @@ impl Inodes {
         files.map(|(number, _)| *number).collect()
     }
 
+    /// The nodes whose inodes `/proc` shows by these numbers, each with when the kernel met it.
+    pub fn shown_as(&self, numbers: &BTreeSet<u64>) -> Vec<(NodeId, SystemTime)> {
+        let mut found =
+            Vec::from_iter(numbers.iter().flat_map(|it| self.by_number.get(&INodeNo(*it))));
+        // After a `stat`, a file's later inode shows by the number of its first.
+        if found.len() < numbers.len() {
+            let later = self.by_number.iter().filter(|(number, _)| number.0 >= FIRST_SPARE_NUMBER);
+            found.extend(
+                later.map(|it| it.1).filter(|it| numbers.contains(&it.node.inode_number())),
+            );
+        }
+        found.into_iter().map(|it| (it.node, it.first_met)).collect()
+    }
+
+    pub fn look_up_again(&mut self, number: INodeNo) -> Result<()> {
+        self.get(number).map(|inode| inode.lookups += 1)
+    }
+
     /// Counts one lookup of an inode that shows this.
     pub fn look_up(&mut self, node: NodeId, shows: Shows, attributes: FileAttr) -> INodeNo {
         let number = self.find(node, shows).unwrap_or_else(|| {
@@ -236,6 +258,7 @@ impl Inodes {
                 former: None,
                 is_set_aside: false,
                 cached_for: None,
+                first_met: SystemTime::now(),
                 lookups: 0,
                 handles: 0,
                 awaited: 0,
@@ -439,7 +462,8 @@ impl Inodes {
     /// leave the others behind.
     fn note_cached(&mut self, folder: NodeId, name: &Name, is_folder: bool) -> bool {
         let names = self.cached_names.entry(folder).or_default();
-        let may_cache = name.as_bytes().is_ascii() && names.len() < MAX_CACHED_NAMES;
+        let is_echoed = self.echoed.iter().any(|it| (it.0, &it.1) == (folder, name));
+        let may_cache = name.as_bytes().is_ascii() && !is_echoed && names.len() < MAX_CACHED_NAMES;
         if may_cache {
             names.insert(name.clone(), is_folder);
         }

@@ -95,8 +95,13 @@ pub(crate) fn start(volume: Arc<Volume>, notifier: Notifier) -> io::Result<()> {
     let batches = volume.workstation.invalidations();
     thread::Builder::new().name("invalidation".into()).spawn(move || {
         // Dropping a batch tells the workstation that programs now see its changes.
-        for batch in batches {
+        for mut batch in batches {
             batch.items.iter().for_each(|invalidation| apply(&volume, invalidation));
+            for invalidation in batch.items.drain(..) {
+                if let Invalidation::Changed(change) = invalidation {
+                    volume.echoes.add(*change);
+                }
+            }
         }
     })?;
     Ok(())
@@ -125,6 +130,7 @@ fn apply(volume: &Volume, invalidation: &Invalidation) {
             kernel.drop_attributes(inode);
         }
         Invalidation::Unlocked(node) => volume.locks.wake(*node),
+        Invalidation::Changed(_) => {}
         Invalidation::AllPages => {
             let inodes = volume.inodes.lock().of_files();
             inodes.into_iter().for_each(|it| report(kernel.notifier.inval_inode(it, 0, 0)));

@@ -10,6 +10,7 @@
 mod body;
 mod capabilities;
 mod descriptors;
+mod echo;
 mod failure;
 mod foreign_commits;
 mod inodes;
@@ -40,6 +41,7 @@ use fuser::{Config, MountOption, Session, SessionACL, SessionUnmounter};
 use rushes_workstation::Workstation;
 use tokio_util::sync::CancellationToken;
 
+pub use crate::echo::{ECHO_COMMAND, make_echoes};
 use crate::requests::Requests;
 use crate::solo::Solo;
 use crate::volume::Volume;
@@ -112,10 +114,12 @@ impl Mount {
                 })?;
         solo.device.set(session.as_fd().try_clone_to_owned()?).ok();
         volume.device.get_or_init(|| descriptors::device_of(folder));
-        invalidation::start(volume, session.notifier())?;
+        invalidation::start(volume.clone(), session.notifier())?;
 
         let mount = Self { unmounter: session.unmount_callable(), ended: CancellationToken::new() };
         tokio::spawn(mount.ended.clone().run_until_cancelled_owned(pruning::run(workstation)));
+        let echoing = echo::start(volume, folder.to_owned());
+        tokio::spawn(mount.ended.clone().run_until_cancelled_owned(echoing));
         let ended = mount.ended.clone().drop_guard();
         thread::Builder::new().name("fuse".into()).spawn(move || {
             if let Err(error) = session.run() {
@@ -134,6 +138,7 @@ impl Mount {
     /// Takes the drive out of its folder. Files that are still open work until the process ends,
     /// and their unsaved bytes are recovered at the next start.
     pub async fn unmount(mut self) -> Result<()> {
+        self.ended.cancel();
         tokio::task::spawn_blocking(move || self.unmounter.unmount())
             .await?
             .context("cannot unmount the drive; remove it with `fusermount3 -uz`")

@@ -10,12 +10,14 @@ use std::os::unix::ffi::OsStrExt;
 use std::path::Path;
 use std::sync::Arc;
 use std::task::{Context, Waker};
+use std::time::Duration;
 
 use fuser::*;
 use parking_lot::Mutex;
 use tokio_util::sync::CancellationToken;
 
 use crate::capabilities;
+use crate::echo::OPENED;
 use crate::failure::{Result, disk_errno};
 use crate::lock_table::{self, Family};
 use crate::process::{Sender, unless_doomed};
@@ -71,6 +73,20 @@ impl Requests {
         start(request(self.volume.clone()));
     }
 
+    fn is_echo(&self, request: &Request) -> bool {
+        self.volume.echoes.stage.is_helper(request.pid())
+    }
+
+    fn echo_making(
+        &self,
+        folder: INodeNo,
+        name: &OsStr,
+        send: impl FnOnce(Result<KernelName>) + Send + 'static,
+    ) {
+        let name = name.to_owned();
+        self.start(async move |volume| send(volume.echo_making(folder, &name).await));
+    }
+
     fn set_lock(&self, request: &Request, lock: LockRequest, waits: bool, reply: ReplyEmpty) {
         let (id, sender) = (request.request_id(), sender(request));
         let lock_waits = self.lock_waits.clone();
@@ -102,6 +118,12 @@ fn send_entry(reply: ReplyEntry, result: Result<KernelName>) {
     });
 }
 
+fn send_created(reply: ReplyCreate, result: Result<(KernelName, FileHandle, FopenFlags)>) {
+    answer!(reply, result, (KernelName { attributes, name_time, attributes_time }, handle, flags) => {
+        reply.created_with_ttls(&attributes_time, &name_time, &attributes, Generation(0), handle, flags);
+    });
+}
+
 /// A `size` of zero asks how much room the value needs.
 fn send_xattr(reply: ReplyXattr, size: u32, result: Result<Vec<u8>>) {
     answer!(reply, result, value => match size as usize {
@@ -126,6 +148,11 @@ impl Filesystem for Requests {
 
     fn lookup(&self, request: &Request, folder: INodeNo, name: &OsStr, reply: ReplyEntry) {
         let (sender, name) = (sender(request), name.to_owned());
+        if self.is_echo(request) {
+            return self.run(request, async move |volume| {
+                send_entry(reply, volume.echo_lookup(folder, &name).await)
+            });
+        }
         self.run(request, async move |volume| {
             let began = std::time::Instant::now();
             let found = volume.look_up(sender, folder, &name).await;
@@ -155,6 +182,11 @@ impl Filesystem for Requests {
         _: bool,
         reply: ReplyAttr,
     ) {
+        if self.is_echo(request) {
+            return self.run(request, async move |volume| {
+    answer!(reply, volume.echo_attributes(inode).await, it => reply.attr(&Duration::ZERO, &it))
+});
+        }
         let sender = sender(request);
         self.run(request, async move |volume| {
             let result = volume.set_attributes(sender, inode, handle, changes).await;
@@ -190,6 +222,9 @@ impl Filesystem for Requests {
         _: &[SecurityContext],
         reply: ReplyEntry,
     ) {
+        if self.is_echo(request) {
+            return self.echo_making(folder, name, |made| send_entry(reply, made));
+        }
         if kind != FileType::RegularFile {
             let reason = "pipes, sockets and devices cannot be stored";
             let subject = (folder, Some((name, sender(request))));
@@ -216,6 +251,9 @@ impl Filesystem for Requests {
         _: &[SecurityContext],
         reply: ReplyEntry,
     ) {
+        if self.is_echo(request) {
+            return self.echo_making(folder, name, |made| send_entry(reply, made));
+        }
         let (sender, name, mode) = (sender(request), name.to_owned(), mode.bits().into());
         self.run(request, async move |volume| {
             let made = volume.make_folder(sender, folder, &name, mode).await;
@@ -256,6 +294,9 @@ impl Filesystem for Requests {
     }
 
     fn unlink(&self, request: &Request, folder: INodeNo, name: &OsStr, reply: ReplyEmpty) {
+        if self.is_echo(request) {
+            return answer!(reply, self.volume.echo_removal(folder, name));
+        }
         let (sender, name) = (sender(request), name.to_owned());
         self.run(request, async move |volume| {
             let removed = volume.unlink(sender, folder, &name).await;
@@ -264,6 +305,9 @@ impl Filesystem for Requests {
     }
 
     fn rmdir(&self, request: &Request, folder: INodeNo, name: &OsStr, reply: ReplyEmpty) {
+        if self.is_echo(request) {
+            return answer!(reply, self.volume.echo_removal(folder, name));
+        }
         let (sender, name) = (sender(request), name.to_owned());
         self.run(request, async move |volume| {
             let removed = volume.remove_folder(sender, folder, &name).await;
@@ -282,6 +326,9 @@ impl Filesystem for Requests {
         _: Option<Owner>,
         reply: ReplyEmpty,
     ) {
+        if self.is_echo(request) {
+            return answer!(reply, self.volume.echo_rename((old_folder, old_name), (folder, name)));
+        }
         let (sender, old_name, name) = (sender(request), old_name.to_owned(), name.to_owned());
         self.run(request, async move |volume| {
             let (from, to) = ((old_folder, &*old_name), (folder, &*name));
@@ -298,6 +345,9 @@ impl Filesystem for Requests {
     }
 
     fn open(&self, request: &Request, inode: INodeNo, flags: OpenFlags, _: bool, reply: ReplyOpen) {
+        if self.is_echo(request) {
+            return answer!(reply, self.volume.echo_open(inode), it => reply.opened(it.0, it.1));
+        }
         let sender = sender(request);
         self.run(request, async move |volume| {
             let opened = volume.open(sender, inode, flags.0).await;
@@ -320,13 +370,15 @@ impl Filesystem for Requests {
         _: &[SecurityContext],
         reply: ReplyCreate,
     ) {
+        if self.is_echo(request) {
+            return self.echo_making(folder, name, |made| {
+                send_created(reply, made.map(|entry| (entry, OPENED.0, OPENED.1)))
+            });
+        }
         let (sender, name, mode) = (sender(request), name.to_owned(), mode.bits().into());
         self.run(request, async move |volume| {
             let made = volume.create(sender, folder, &name, mode, flags.0).await;
-            answer!(reply, volume.explained((folder, Some((&name, sender))), made), (entry, handle, flags) => {
-                let KernelName { attributes, name_time, attributes_time } = &entry;
-                reply.created_with_ttls(attributes_time, name_time, attributes, Generation(0), handle, flags);
-            });
+            send_created(reply, volume.explained((folder, Some((&name, sender))), made));
         });
     }
 

@@ -30,6 +30,9 @@ enum Command {
     Lab(rushes_lab::Command),
     #[command(flatten)]
     Documentation(rushes_artist_cli::Documentation),
+    /// A mount starts this itself, to tell watchers of changes
+    #[command(name = rushes_artist_cli::ECHO_COMMAND, hide = true)]
+    Echo,
 }
 
 fn main() -> ExitCode {
@@ -49,6 +52,8 @@ fn run(arguments: Arguments) -> anyhow::Result<()> {
         }
         Command::Admin(rushes_admin_cli::Command::Hub(_))
         | Command::Lab(rushes_lab::Command::Bench(_)) => allocator::suit_small_records(),
+        // It has its mount's environment, and must not serve metrics at the same address.
+        Command::Echo => return rushes_artist_cli::make_echoes(),
         _ => {}
     }
     // Other commands print what they have found, and a node's news would clutter that.
@@ -62,6 +67,7 @@ fn run(arguments: Arguments) -> anyhow::Result<()> {
         Command::Artist(command) => rushes_artist_cli::run(command),
         Command::Admin(command) => rushes_admin_cli::run(command),
         Command::Lab(command) => rushes_lab::run(command),
+        Command::Echo => unreachable!("it has been run"),
         Command::Documentation(command) => command.run(Arguments::command()),
     }
 }

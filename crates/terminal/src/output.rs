@@ -44,6 +44,11 @@ pub fn print_json(report: &impl Serialize) -> Result<()> {
     print(&(escape_as_in_json(&serde_json::to_string_pretty(report)?) + "\n"))
 }
 
+/// On one line.
+pub fn json_line(report: &impl Serialize) -> Result<String> {
+    Ok(escape_as_in_json(&serde_json::to_string(report)?))
+}
+
 /// JSON escapes only the control characters below a space, and terminals obey others too.
 fn escape_as_in_json(text: &str) -> String {
     let escape = |c: char| match is_active(c) && c > ' ' {

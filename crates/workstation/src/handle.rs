@@ -189,6 +189,11 @@ impl Workstation {
         self.0.local.invalidations()
     }
 
+    /// Returns once every batch of invalidations so far has been dropped.
+    pub async fn kernel_caught_up(&self) {
+        self.0.local.kernel_caught_up().await;
+    }
+
     pub fn is_online(&self) -> bool {
         self.0.hub.is_online()
     }

@@ -219,7 +219,7 @@ async fn run_tasks(
                 tracing::info!("{} {}", notice.path, notice.text);
                 let _ = notices.try_send(notice);
             }
-            Task::Invalidate(_) | Task::DropDraft(_) | Task::Answer { .. } => {
+            Task::Invalidate(_) | Task::Changed(_) | Task::DropDraft(_) | Task::Answer { .. } => {
                 unreachable!("`Local` does these at once")
             }
         }

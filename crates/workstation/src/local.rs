@@ -21,6 +21,7 @@ use rushes_staging::{Snapshot, Staging};
 use tokio::sync::futures::Notified;
 use tokio::sync::{Notify, mpsc, oneshot, watch};
 
+use crate::commands::Listeners;
 use crate::first_reads::FirstReads;
 use crate::journal::{Journal, Table, Write};
 use crate::staged::{Staged, is_damage};
@@ -53,6 +54,7 @@ pub(crate) struct Local {
     tasks: mpsc::UnboundedSender<Errand>,
     kernel: Mutex<Option<blocking::Sender<Invalidations>>>,
     pub requests: Mutex<HashMap<OpId, oneshot::Sender<Outcome>>>,
+    pub listeners: Listeners,
     changed: Notify,
     pub has_batch: Notify,
     pub has_leases: Notify,
@@ -87,6 +89,7 @@ impl Local {
             tasks,
             kernel: Mutex::default(),
             requests: Mutex::default(),
+            listeners: Listeners::default(),
             changed: Notify::new(),
             has_batch: Notify::new(),
             has_leases: Notify::new(),
@@ -190,6 +193,7 @@ impl Local {
         while let Some(task) = drive.poll_task() {
             match task {
                 Task::Invalidate(invalidation) => items.push(invalidation),
+                Task::Changed(change) => self.listeners.tell(&change),
                 Task::DropDraft(draft) => self.staged.drop_draft(draft),
                 Task::Answer { request, outcome } => {
                     self.requests.lock().remove(&request).map(|asker| asker.send(outcome).is_ok());

@@ -43,6 +43,8 @@ pub enum Task {
     /// Its last writer has gone. Delete it once the writes taken so far are synced.
     DropDraft(DraftId),
     Invalidate(Invalidation),
+    /// For whoever has asked with [`crate::Drive::watch_tree`].
+    Changed(Box<crate::CommittedChange>),
     /// Show it on the desktop.
     Notify(Notice),
     /// The outcome of a [`crate::Drive::request`].
@@ -92,6 +94,8 @@ pub enum Invalidation {
     Unlocked(NodeId),
     /// What has been read may not be read again, even through a mapping.
     AllPages,
+    /// Programs that watch for it are to be told, once the rest of its batch is done.
+    Changed(Box<crate::ShownChange>),
 }
 
 /// Something that the person at this workstation should know.

@@ -117,6 +117,7 @@ impl Drive {
                 && !(folder == in_use || needed.contains(&folder))
                 && !(self.kept_folders.contains(&folder) || self.listings.is_asked(folder))
                 && self.queue.index.under.last(&folder).is_none()
+                && !self.is_watched(folder)
                 && !self.mirror.folders_in(folder).any(|it| listings.contains_key(&it.id));
             if is_spare {
                 work += self.mirror.entries.count_in(folder);

@@ -301,6 +301,7 @@ impl Drive {
             listing.first_listed = listing.first_listed.or(is_first.then_some(now.steady));
         }
         self.listings.note_answered(folder);
+        self.tell_of_listing(folder);
         self.continue_walks(folder);
         self.note_searched(folder, true);
         self.evict_folders(folder);
@@ -374,6 +375,7 @@ impl Drive {
     /// The feed says nothing of a stale folder, and programs may have been shown it as it was.
     pub(super) fn refresh_used_folders(&mut self) {
         self.watch_contested_saves();
+        self.check_all_watches();
         let listings =
             self.mirror.listings.iter().filter(|(_, it)| it.freshness == Freshness::Stale);
         let mut used: Vec<_> =
@@ -390,6 +392,7 @@ impl Drive {
     }
 
     pub(super) fn invalidate_folder(&mut self, folder: FileId) {
+        self.check_watch(folder);
         self.tasks.push_back(Task::Invalidate(Invalidation::Folder(self.nodes.node(folder))));
     }
 }

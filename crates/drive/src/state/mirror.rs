@@ -32,6 +32,17 @@ pub(crate) struct Mirrored {
     as_of: u64,
 }
 
+impl Mirrored {
+    /// One that came as news is dated by this machine's clock.
+    pub fn is_as_first_listed(&self) -> bool {
+        self.changed_ns == committed_ns(&self.entry)
+    }
+}
+
+fn committed_ns(entry: &Entry) -> i64 {
+    i64::try_from(entry.committed.0).unwrap_or(0).saturating_mul(1_000_000)
+}
+
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub(crate) enum Freshness {
     /// Good enough offline; online, it is listed again before use.
@@ -221,8 +232,7 @@ impl Mirror {
         }
         self.read_only.add_sides(&entry);
         self.conflicted.extend(entry.is_conflicted().then_some(entry.id));
-        let committed_ns = i64::try_from(entry.committed.0).unwrap_or(0).saturating_mul(1_000_000);
-        let changed_ns = now_ns.unwrap_or(committed_ns);
+        let changed_ns = now_ns.unwrap_or(committed_ns(&entry));
         self.entries.insert(spot, Mirrored { entry, changed_ns, as_of: index });
     }
 

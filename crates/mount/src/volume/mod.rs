@@ -47,6 +47,7 @@ pub(crate) use self::names::KernelName;
 use self::refusals::RefusedNames;
 use crate::body::{BodyReader, OpenDraft};
 use crate::descriptors::{Device, Opens};
+use crate::echo::Echoes;
 use crate::failure::{Failure, Result, disk_errno};
 use crate::inodes::Inodes;
 use crate::invalidation::KernelCache;
@@ -69,6 +70,7 @@ pub(crate) struct Volume {
     /// Set once it is mounted.
     pub device: OnceLock<Option<Device>>,
     pub locks: Locks,
+    pub echoes: Echoes,
     pub read_modes: ReadModes,
     owner: Owner,
     callers: Callers,
@@ -150,6 +152,7 @@ impl Volume {
             kernel: OnceLock::new(),
             device: OnceLock::new(),
             locks: Locks::default(),
+            echoes: Echoes::default(),
             read_modes: ReadModes::default(),
             owner,
             callers: Callers::default(),

@@ -110,6 +110,17 @@ impl Volume {
         }
     }
 
+    /// For a caller that is no program: it has no draft, and its miss is no base.
+    pub async fn look_up_for_nobody(&self, folder: INodeNo, name: &OsStr) -> Result<KernelName> {
+        self.ask(|locked| {
+            let (folder, name) = (locked.inodes.node(folder)?, Name::new(name.as_bytes())?);
+            let stat = locked.drive.lookup(locked.now, folder, &name)?;
+            let shows = Shows::last_save(&stat).or(stat.draft.map(Shows::Draft));
+            Ok(self.enter(locked, folder, &name, &stat, shows.ok_or(Errno::ENOENT)?))
+        })
+        .await
+    }
+
     /// Counts a lookup. While a file is being written, what its name leads to depends on who asks.
     pub(super) fn enter(
         &self,
@@ -132,6 +143,9 @@ impl Volume {
         if shows != Shows::Folder && locked.inodes.note_met(number, folder, name) {
             let inodes = self.inodes.clone();
             self.kernel().thin(move || inodes.lock().next_to_thin());
+        }
+        if shows == Shows::Folder && !locked.drive.is_followed(stat.node) {
+            self.echoes.note_unfollowed_folder();
         }
         let caches_name =
             stat.draft.is_none() && locked.inodes.cache_name(folder, name, stat.is_folder());

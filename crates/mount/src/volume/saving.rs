@@ -272,6 +272,12 @@ impl Volume {
             let is_clean = !draft.has_stray_pages.load(Ordering::Relaxed);
             inode.shows = draft.version().filter(|_| is_clean).map_or(inode.shows, Shows::Version);
         }
+        if let Ok(node) = locked.inodes.node(number)
+            && locked.inodes.of_node(node).len() > 1
+            && let Ok(stat) = locked.drive.stat(locked.now, node)
+        {
+            self.echoes.add_own_save(stat);
+        }
     }
 }
 

@@ -67,5 +67,6 @@ mod vacated;
 mod versions;
 mod waiting_for_hub;
 mod warming;
+mod watching;
 mod witness;
 mod writers;

@@ -429,3 +429,25 @@ fn w74_one_that_is_closed_behind_reads_commits_or_its_client_is_told() {
         ['a', 'b', 'c'].map(|it| if confirmed.contains(it) { "saved" } else { "unfinished" });
     assert_eq!(kinds, expected);
 }
+
+#[test]
+fn r15_an_smb_client_is_notified_of_a_workstations_changes() {
+    let (gateway, _studio, a, b) = Gateway::up();
+    share(&b, &a, ["p/old"]);
+    let (client, mut unbuffered) = (gateway.client(ANN, "notify p"), Command::new("stdbuf"));
+    unbuffered.args(["-oL", "smbclient"]).args(client.get_args()).current_dir(&gateway.folder);
+    let watcher = Watcher::start(&mut unbuffered);
+    // It does not say when its watch has begun.
+    wait_until("the client hears of a save", || {
+        b.shell("date +%N >> p/old");
+        sync(&b, &a);
+        watcher.lines.try_iter().any(|it| it == "0003 old")
+    });
+    for (script, action) in
+        [("echo 1 > p/f", "0001 f"), ("mv p/f p/g", "0005 g"), ("rm p/g", "0002 g")]
+    {
+        b.shell(script);
+        b.sync();
+        watcher.until(action);
+    }
+}

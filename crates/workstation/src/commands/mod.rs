@@ -1,6 +1,7 @@
 //! The artists' commands, as the running workstation carries them out.
 
 mod activity;
+mod changes;
 mod conflicts;
 mod copies;
 mod history;
@@ -20,15 +21,16 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use anyhow::{Context as _, anyhow, bail};
-use rushes_drive::{Caller, Errno, Stat, Stop};
+use rushes_drive::{Caller, Errno, Stat, Stop, is_within};
 use rushes_ledger::{
     self as ledger, Change, DrivePath, FileId, Located, Name, OpId, Outcome, Query, Verdict,
 };
-use tokio::sync::{oneshot, watch};
+use tokio::sync::{mpsc, oneshot, watch};
 
 use crate::control::server::done;
 use crate::control::{Command, Progress, Request};
 use crate::{Parts, ask};
+pub(crate) use changes::Listeners;
 pub(crate) use shown::ShownConflicts;
 
 /// One command under way.
@@ -36,6 +38,8 @@ struct Context<'a> {
     parts: &'a Arc<Parts>,
     path: DrivePath,
     progress: &'a watch::Sender<Progress>,
+    /// For a reply that comes in parts.
+    output: &'a mpsc::Sender<Vec<u8>>,
     must_finish: &'a AtomicBool,
 }
 
@@ -44,10 +48,11 @@ pub(crate) async fn run(
     parts: &Arc<Parts>,
     request: Request,
     progress: &watch::Sender<Progress>,
+    output: &mpsc::Sender<Vec<u8>>,
     must_finish: &AtomicBool,
 ) -> anyhow::Result<Vec<u8>> {
     let context =
-        &Context { parts, path: drive_path(parts, &request.path)?, progress, must_finish };
+        &Context { parts, path: drive_path(parts, &request.path)?, progress, output, must_finish };
     if matches!(request.command, Command::Release | Command::Unwarm) {
         context.see_through();
     }
@@ -72,6 +77,7 @@ pub(crate) async fn run(
         Command::Snapshots => snapshots::list(context).await.map(done),
         Command::Trash => history::trash(context).await.map(done),
         Command::Notices => notices::list(context).await.map(done),
+        Command::Changes => changes::follow(context).await.map(|never| match never {}),
         Command::Copies => copies::copies(context).await.map(done),
         Command::Settings => Ok(done(parts.local.peek(|drive| drive.settings().clone()))),
     }
@@ -193,11 +199,6 @@ impl Context<'_> {
             Outcome::Held(hold) => bail!(hold),
         }
     }
-}
-
-/// Whether `path` is `folder` or lies under it.
-fn is_within(path: &DrivePath, folder: &DrivePath) -> bool {
-    path.0.len() >= folder.0.len() && folder.0.iter().zip(&path.0).all(|(a, b)| a.key() == b.key())
 }
 
 /// For a command on many files, each of which has been tried.

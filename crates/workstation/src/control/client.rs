@@ -17,7 +17,17 @@ use super::{Progress, Request, ShortPath};
 pub async fn call<T: DeserializeOwned>(
     socket: &Path,
     request: &Request,
+    on_progress: impl FnMut(Progress),
+) -> anyhow::Result<T> {
+    follow(socket, request, on_progress, |_| Ok(())).await
+}
+
+/// As [`call`], for a command whose reply comes in parts.
+pub async fn follow<T: DeserializeOwned>(
+    socket: &Path,
+    request: &Request,
     mut on_progress: impl FnMut(Progress),
+    mut on_part: impl FnMut(T) -> anyhow::Result<()>,
 ) -> anyhow::Result<T> {
     let connected = async { UnixStream::connect(&ShortPath::to(socket)?.path).await };
     let stream = connected.await.map_err(|error| match error.kind() {
@@ -36,6 +46,7 @@ pub async fn call<T: DeserializeOwned>(
             .context("the mount runs another release of Rushes; restart it")?
         {
             Message::Progress(progress) => on_progress(progress),
+            Message::Part(part) => on_part(part)?,
             Message::Done(reply) => return Ok(reply),
             Message::Failed(reason) => bail!(reason),
         }

@@ -1,6 +1,6 @@
 //! The control socket, through which commands reach a running workstation.
 //!
-//! A connection carries one [`Request`], then [`Progress`] any number of times, then the result.
+//! A connection carries one [`Request`], then [`Progress`] or a part any number of times, then the result.
 //! Closing it cancels the wait, but not what the command has already set going.
 
 mod client;
@@ -13,7 +13,7 @@ use std::io;
 use std::os::fd::AsRawFd;
 use std::path::{Path, PathBuf};
 
-pub use client::call;
+pub use client::{call, follow};
 pub use protocol::{Choice, Command, Progress, Request, RestorePoint, Snapshot};
 
 /// Every file and folder of a mount answers this attribute with the socket's path.

@@ -63,6 +63,8 @@ pub enum Command {
     Trash,
     /// `Vec<Notice>`.
     Notices,
+    /// `Vec<Changed>`, in parts and without end.
+    Changes,
     /// `Copies`.
     Copies,
     /// [`rushes_drive::Settings`], as this workstation has them.
@@ -115,6 +117,7 @@ pub struct Progress {
 #[derive(Serialize, Deserialize)]
 pub(super) enum Message<T> {
     Progress(Progress),
+    Part(T),
     Done(T),
     Failed(String),
 }

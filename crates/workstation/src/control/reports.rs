@@ -217,3 +217,20 @@ pub struct Copies {
 pub fn count(number: u64, noun: &str) -> String {
     format!("{number} {noun}{}", if number == 1 { "" } else { "s" })
 }
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Changed {
+    /// When this workstation told of it.
+    pub time: Timestamp,
+    /// `created`, `saved`, `attributes`, `renamed` or `deleted`.
+    pub kind: String,
+    pub path: String,
+    /// The path before a rename.
+    pub from: Option<String>,
+    pub folder: bool,
+    /// The file's latest version. The size and the author are that version's.
+    pub version: u64,
+    pub size: u64,
+    pub user: String,
+    pub workstation: String,
+}

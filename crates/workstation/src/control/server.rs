@@ -14,7 +14,7 @@ use futures::{SinkExt, StreamExt, TryStreamExt};
 use rushes_format::codec;
 use serde::Serialize;
 use tokio::net::{UnixListener, UnixStream};
-use tokio::sync::watch;
+use tokio::sync::{mpsc, watch};
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
@@ -56,6 +56,10 @@ pub(crate) fn done(reply: impl Serialize) -> Vec<u8> {
     codec::encode(&Message::Done(reply))
 }
 
+pub(crate) fn part(reply: impl Serialize) -> Vec<u8> {
+    codec::encode(&Message::Part(reply))
+}
+
 async fn converse(parts: Arc<Parts>, stream: UnixStream) -> anyhow::Result<()> {
     let asker = stream.peer_cred()?.uid();
     ensure!(asker == 0 || asker == rustix::process::geteuid().as_raw(), "another user");
@@ -65,17 +69,21 @@ async fn converse(parts: Arc<Parts>, stream: UnixStream) -> anyhow::Result<()> {
     let (mut replies, mut hung_up) = frames.split();
 
     let (progress, mut shown) = watch::channel(Progress::default());
+    let (output, mut parts_to_send) = mpsc::channel(1);
     let must_finish = AtomicBool::new(false);
     let work = async {
         let request: Request = codec::decode(&frame)
             .context("this mount runs another release of Rushes than the command; restart it")?;
-        commands::run(&parts, request, &progress, &must_finish).await
+        commands::run(&parts, request, &progress, &output, &must_finish).await
     };
     let mut work = std::pin::pin!(work);
     let last = loop {
         tokio::select! {
             result = &mut work => break Some(result),
             _ = hung_up.next() => break None,
+            Some(part) = parts_to_send.recv() => if replies.send(Bytes::from(part)).await.is_err() {
+                break None;
+            },
             () = sleep(PROGRESS_INTERVAL) => if shown.has_changed()? {
                 let message = Message::<()>::Progress(shown.borrow_and_update().clone());
                 if replies.send(Bytes::from(codec::encode(&message))).await.is_err() {

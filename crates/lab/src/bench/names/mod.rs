@@ -1,7 +1,8 @@
 //! `bench names`: a desk that meets millions of names. It scans a tree, opens frames in one very wide
-//! folder, and keeps a large pin while people save in it.
+//! folder, keeps a large pin while people save in it, and hears of a farm's frames.
 
 mod planting;
+mod watching;
 
 use std::fs;
 use std::path::Path;
@@ -30,9 +31,9 @@ pub struct Arguments {
     #[arg(long, default_value_t = 200_000, value_parser = clap::value_parser!(u64).range(100..))]
     names: u64,
     /// What to measure
-    #[arg(long = "case", value_delimiter = ',', default_value = "wide,pin,scan")]
+    #[arg(long = "case", value_delimiter = ',', default_value = "wide,pin,scan,farm,watch")]
     cases: Vec<Case>,
-    /// How many saves to make in the pin, one a second
+    /// How many saves to make in the pin, one a second, and how many watchers to time
     #[arg(long, default_value_t = 30, value_parser = clap::value_parser!(u64).range(1..))]
     saves: u64,
     #[command(flatten)]
@@ -44,6 +45,8 @@ enum Case {
     Wide,
     Pin,
     Scan,
+    Farm,
+    Watch,
 }
 
 struct Bench<'a> {
@@ -71,6 +74,8 @@ fn measure(lab: &Lab, arguments: &Arguments, seed: u64) -> Result<Report> {
             Case::Wide => bench.wide(names / 20).map(|()| "wide"),
             Case::Pin => bench.pin(names * 3 / 20, arguments.saves).map(|()| "pin"),
             Case::Scan => bench.scan(names).map(|()| "scan"),
+            Case::Farm => bench.farm(names / 20, false).map(|()| "farm"),
+            Case::Watch => bench.watch(arguments.saves, names / 20).map(|()| "watch"),
         };
         report.add_section(name?, bench.report);
         lab.wipe(&[&desk.name])?;
@@ -91,7 +96,7 @@ impl Bench<'_> {
             }
             let frames = files.min(2f64.powf(planter.random.random_range(4.0..12.0)) as u64);
             let shot = planter.folder(reel, &name)?;
-            planter.frames(shot, frames, is_read.then_some(&name))?;
+            planter.frames(shot, 1..=frames, is_read.then_some(&name))?;
             shots.push(format!("{project}/{reel_name}/{name}"));
             files -= frames;
         }
@@ -128,7 +133,7 @@ impl Bench<'_> {
     fn wide(&mut self, frames: u64) -> Result<()> {
         let project = self.planter.folder(FileId::ROOT, "wide")?;
         let shot = self.planter.folder(project, "shot")?;
-        self.planter.frames(shot, frames, Some("shot"))?;
+        self.planter.frames(shot, 1..=frames, Some("shot"))?;
         self.finish_planting()?;
         let (lab, desk) = (self.lab, &self.desk.name);
         let folder = lab.mount(desk)?.join("wide/shot");

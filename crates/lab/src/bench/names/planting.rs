@@ -1,6 +1,7 @@
 //! Filling a hub far faster than a mount could. The bench stands in for the store, and gives its own
 //! receipts.
 
+use std::ops::RangeInclusive;
 use std::path::PathBuf;
 
 use anyhow::{Context, Result};
@@ -64,10 +65,15 @@ impl Planter {
     }
 
     /// Without `readable_as`, they have no blocks.
-    pub fn frames(&mut self, folder: FileId, count: u64, readable_as: Option<&str>) -> Result<()> {
+    pub fn frames(
+        &mut self,
+        folder: FileId,
+        numbers: RangeInclusive<u64>,
+        readable_as: Option<&str>,
+    ) -> Result<()> {
         let incarnation = self.random.random();
         let sealer = Sealer::new(StudioSecret(self.random.random()));
-        for number in 1..=count {
+        for number in numbers {
             let file = match readable_as {
                 Some(name) => self.store(&sealer, &frame_bytes(name, number))?,
                 None => FileRef {

@@ -7,6 +7,7 @@ mod power;
 mod steps;
 mod studio;
 mod thin_disk;
+mod watcher;
 
 use std::fmt::Debug;
 use std::path::Path;
@@ -29,6 +30,7 @@ pub use self::power::{cut_power, give_own_disk, image_of};
 pub use self::steps::SlowSave;
 pub use self::studio::{Studio, Workstation};
 pub use self::thin_disk::ThinDisk;
+pub use self::watcher::Watcher;
 
 pub const RUSHES: &str = env!("CARGO_BIN_EXE_rushes");
 

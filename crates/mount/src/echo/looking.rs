@@ -1,0 +1,96 @@
+//! When to look for watches, and what follows from each look.
+
+use std::collections::{BTreeMap, BTreeSet, HashSet};
+use std::sync::Arc;
+use std::time::{Duration, SystemTime};
+
+use rushes_drive::ShownChange;
+use tokio::time::{Instant, sleep, timeout_at};
+
+use super::watches::Watches;
+use crate::kernel_waits;
+use crate::volume::Volume;
+
+/// Looks take at most one part in this many of a core: while changes wait for one, and otherwise.
+const BUSY_DIVISOR: u32 = 200;
+const IDLE_DIVISOR: u32 = 2000;
+/// The share of this much time can be saved up, so that a new watcher's first event is prompt.
+const MAX_CREDIT: Duration = Duration::from_secs(30);
+const MIN_PAUSE: Duration = Duration::from_millis(20);
+const MAX_BUSY_PAUSE: Duration = Duration::from_secs(3);
+const MIN_IDLE_PAUSE: Duration = Duration::from_secs(1);
+const MAX_IDLE_PAUSE: Duration = Duration::from_secs(15);
+/// A watcher of a whole tree gets this long to add a folder that it has heard of.
+const ADOPTION_TIME: Duration = Duration::from_secs(2);
+
+pub(super) async fn run(volume: Arc<Volume>) -> Option<()> {
+    let (device, echoes) = ((*volume.device.get()?)?, &volume.echoes);
+    let (mut watches, mut numbers) = (Watches::default(), BTreeSet::new());
+    let (mut last_began, mut paid_at) = (SystemTime::now(), Instant::now());
+    loop {
+        let began = (SystemTime::now(), Instant::now());
+        let earlier = echoes.queues.lock().doubtful.take();
+        let look = kernel_waits::PROCESSES.run(move || (watches.find(device), watches));
+        let (found, cost);
+        ((found, cost), watches) = look.await.ok()?;
+        let news = (found != numbers).then(|| tell_drive(&volume, &found, last_began));
+        (numbers, last_began) = (found, began.0);
+        {
+            let queues = &mut *echoes.queues.lock();
+            let mut due = Vec::new();
+            if let Some(news) = news {
+                (queues.watched, due) = news;
+            }
+            queues.made.retain(|_, made| began.1 < *made + ADOPTION_TIME);
+            // A watch that is older than one of the later changes may be newer than this look.
+            let later = queues.doubtful.take().into_iter().map(|it| (it, true));
+            for (change, is_later) in earlier.into_iter().map(|it| (it, false)).chain(later) {
+                if queues.is_watched(&change) {
+                    due.push(change);
+                } else if is_later || queues.made.contains_key(&change.at.0) {
+                    queues.doubtful.push(change);
+                }
+            }
+            queues.due.put_first(due);
+        }
+        echoes.has_due.notify_one();
+
+        let ended = Instant::now();
+        paid_at = paid_at.max(ended) + cost * BUSY_DIVISOR;
+        paid_at = paid_at.min(ended + MAX_CREDIT + MAX_BUSY_PAUSE);
+        sleep(MIN_PAUSE.max(paid_at - (ended + MAX_CREDIT))).await;
+        let idle_pause = (cost * IDLE_DIVISOR).clamp(MIN_IDLE_PAUSE, MAX_IDLE_PAUSE);
+        // Guesses leave half of the credit for changes.
+        let guess_pause = paid_at - (ended + MAX_CREDIT / 2);
+        while let Some(pause) = pause(&volume, ended)
+            && let due = ended + pause.max(guess_pause).min(idle_pause)
+            && timeout_at(due, echoes.has_doubt.notified()).await.is_ok()
+        {}
+    }
+}
+
+/// How long after the last look the next is wanted. `None` if at once. A watch on a folder that is not
+/// followed shows in no other way, and is likeliest just after the kernel has met that folder.
+fn pause(volume: &Volume, last_look: Instant) -> Option<Duration> {
+    let queues = volume.echoes.queues.lock();
+    let awaits_adoption = queues.made.keys().any(|it| !queues.watched.contains(it));
+    let since_meeting = queues.met_unfollowed.map_or(Duration::MAX, |met| last_look - met);
+    (queues.doubtful.is_empty() && !awaits_adoption).then_some(since_meeting)
+}
+
+/// Returns the nodes that those inodes show, and what new watchers have missed.
+fn tell_drive(
+    volume: &Volume,
+    numbers: &BTreeSet<u64>,
+    last_look: SystemTime,
+) -> (HashSet<rushes_drive::NodeId>, Vec<ShownChange>) {
+    let met = volume.inodes.lock().shown_as(numbers);
+    let made = volume.echoes.queues.lock().made.clone();
+    let all = BTreeMap::from_iter(met.into_iter().map(|(node, met)| {
+        let since = met.max(last_look).duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default();
+        // All that is in a new folder is news.
+        (node, if made.contains_key(&node) { 0 } else { since.as_nanos() as i64 })
+    }));
+    let missed = volume.workstation.with_drive(|drive, now| drive.set_watched(now, &all));
+    (all.into_keys().collect(), missed)
+}

@@ -1,0 +1,113 @@
+//! Raises inotify's events for changes that no program here made.
+//!
+//! Linux raises them only for calls. So each change is *echoed*: a helper repeats it through the mount,
+//! which says that it is done and does nothing. Only what some program watches is echoed. A change
+//! that nobody is known to watch waits for the next look at `/proc`, and is then dropped.
+
+mod calls;
+mod helper;
+mod looking;
+mod playing;
+mod stage;
+mod watches;
+
+use std::collections::{BTreeMap, HashMap, HashSet};
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use rushes_drive::{Backlog, Drive, NodeId, ShownChange, Stat, What};
+use rushes_ledger::{Name, Spot};
+use tokio::sync::Notify;
+use tokio::time::Instant;
+
+pub use self::helper::{ECHO_COMMAND, make_echoes};
+pub(crate) use self::stage::OPENED;
+use self::stage::{BACKSTAGE, Stage};
+use crate::volume::Volume;
+
+#[derive(Default)]
+pub(crate) struct Echoes {
+    pub stage: Stage,
+    /// No other lock is taken under it.
+    queues: Mutex<Queues>,
+    has_due: Notify,
+    has_doubt: Notify,
+}
+
+#[derive(Default)]
+struct Queues {
+    due: Backlog<ShownChange>,
+    /// Their turn came, and nobody was known to watch them.
+    doubtful: Backlog<ShownChange>,
+    watched: HashSet<NodeId>,
+    /// The folders whose making has just been echoed.
+    made: HashMap<NodeId, Instant>,
+    /// When the kernel was last led to a folder that the feed says nothing of.
+    met_unfollowed: Option<Instant>,
+}
+
+impl Queues {
+    fn is_watched(&self, change: &ShownChange) -> bool {
+        let folders = change.places().map(|(folder, _)| *folder);
+        folders.chain(change.former).chain([change.file.node]).any(|it| self.watched.contains(&it))
+    }
+}
+
+impl Echoes {
+    /// Call it once the kernel has forgotten all that the change outdates.
+    pub fn add(&self, change: ShownChange) {
+        self.queues.lock().due.push(change);
+        self.has_due.notify_one();
+    }
+
+    /// A program here has saved a file that has other inodes, whose watchers Linux has not told.
+    pub fn add_own_save(&self, file: Stat) {
+        let (at, former) = ((BACKSTAGE, file.name.clone()), Some(file.node));
+        self.add(ShownChange { what: What::Saved, at, file, former });
+    }
+
+    pub fn note_unfollowed_folder(&self) {
+        self.queues.lock().met_unfollowed = Some(Instant::now());
+        self.has_doubt.notify_one();
+    }
+
+    async fn next_watched(&self) -> ShownChange {
+        loop {
+            match self.pop_watched() {
+                Some(change) => return change,
+                None => self.has_due.notified().await,
+            }
+        }
+    }
+
+    fn pop_watched(&self) -> Option<ShownChange> {
+        let mut queues = self.queues.lock();
+        loop {
+            let change = queues.due.pop()?;
+            if !queues.is_watched(&change) {
+                queues.doubtful.push(change);
+                self.has_doubt.notify_one();
+                continue;
+            }
+            if change.what == What::Created && change.file.is_folder() {
+                queues.made.insert(change.file.node, Instant::now());
+                self.has_doubt.notify_one();
+            }
+            return Some(change);
+        }
+    }
+}
+
+/// Changes are kept from this call on, and echoed while the future runs.
+pub(crate) fn start(volume: Arc<Volume>, mount_point: PathBuf) -> impl Future<Output = ()> {
+    volume.workstation.with_drive(|drive, now| drive.set_watched(now, &BTreeMap::new()));
+    async move {
+        tokio::join!(looking::run(volume.clone()), playing::Player::run(volume, mount_point));
+    }
+}
+
+fn stat_at(drive: &Drive, (folder, name): &(NodeId, Name)) -> Option<Stat> {
+    let spot = Spot { folder: drive.file_id(*folder)?, key: name.key() };
+    drive.stat_at(&spot).filter(|it| it.name == *name)
+}

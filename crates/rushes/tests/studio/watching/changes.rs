@@ -1,0 +1,82 @@
+//! `rushes changes`, and what watchers hear after an absence.
+
+use super::{created, written};
+use crate::support::*;
+
+fn follow(workstation: &Workstation, arguments: &[&str]) -> Watcher {
+    let watcher =
+        Watcher::start(rushes(&["changes"]).args(arguments).current_dir(&workstation.mount));
+    watcher.hears("Watching ");
+    watcher
+}
+
+fn next(watcher: &Watcher, on: &Workstation) -> String {
+    let change: Value =
+        serde_json::from_str(&watcher.lines.recv_timeout(PATIENCE).unwrap()).unwrap();
+    let words = ["kind", "from", "path"].into_iter().filter_map(|it| change[it].as_str());
+    Vec::from_iter(words).join(" ").replace(&format!("{}/", on.mount.display()), "")
+}
+
+#[test]
+fn changes_prints_everyones_commits_under_its_path() {
+    let (studio, a, b) = Studio::pair();
+    a.shell("mkdir -p p/in/deep p/out; echo 1 > p/in/deep/old");
+    sync(&a, &b);
+    assert!(b.rushes_fails(&["changes", "p/typo"]).contains("does not exist"));
+    let (watcher, for_people) = (follow(&b, &["p/in", "--json"]), follow(&b, &["p/out"]));
+    for (author, script, changes) in [
+        (&a, "rm p/in/deep/old", &["deleted p/in/deep/old"][..]),
+        (&a, "echo 1 > p/out/$'\\e[2J'; echo 1 > p/in/f", &["created p/in/f"]),
+        (&b, "echo 2 >> p/in/f", &["saved p/in/f"]),
+        (&a, "chmod 600 p/in/f", &["attributes p/in/f"]),
+        (&b, "mv p/in/f p/g", &["renamed p/in/f p/g"]),
+        (&a, "rm -r p/in", &["deleted p/in/deep", "deleted p/in"]),
+        (
+            &a,
+            "mkdir -p p/in/d; echo > p/in/d/f",
+            &["created p/in", "created p/in/d", "created p/in/d/f"],
+        ),
+        (&b, "mkdir p/in/e; echo > p/in/e/f", &["created p/in/e", "created p/in/e/f"]),
+        (&a, "echo > p/in/last", &["created p/in/last"]),
+    ] {
+        author.shell(script);
+        converge(&a, &b);
+        changes.iter().for_each(|it| assert_eq!(next(&watcher, &b), *it, "{script}"));
+    }
+    let line = for_people.lines.recv_timeout(PATIENCE).unwrap();
+    assert!(
+        line.contains("created") && line.ends_with(&a.user) && !line.contains('\x1b'),
+        "{line}"
+    );
+    studio.stop(&[&b.name]).unwrap();
+    for_people.hears("the workstation stopped");
+}
+
+/// A hub that has restarted cannot resume the feed, so only listings can tell.
+#[test]
+fn nothing_is_missed_after_an_absence() {
+    let (studio, a, b) = Studio::pair();
+    a.shell("mkdir p; for name in deleted moved same saved; do echo $name > p/$name; done");
+    sync(&a, &b);
+    let changes = follow(&b, &["--json"]);
+    let watcher = Watcher::inotifywait(&b.mount, &["p"]);
+    studio.go_offline(&b);
+    a.shell("cd p; rm deleted; mv moved renamed; echo 2 > saved; echo 3 > new");
+    a.sync();
+    studio.crash_and_restart("hub-1");
+    studio.go_online(&b);
+    b.sync();
+    a.write("p/last", "1");
+
+    let (new, saved) = (created("p/new"), written("p/saved"));
+    let expected =
+        format!("{new}; {saved}; DELETE p/deleted; MOVED_FROM p/moved; MOVED_TO p/renamed");
+    let (mut heard, mut expected) = (watcher.until("p/last"), Vec::from_iter(expected.split("; ")));
+    let mut printed = [(); 4].map(|()| next(&changes, &b));
+    let _ = (heard.sort(), expected.sort(), printed.sort());
+    assert_eq!(heard, expected);
+    assert_eq!(
+        printed,
+        ["created p/new", "deleted p/deleted", "renamed p/moved p/renamed", "saved p/saved"]
+    );
+}
