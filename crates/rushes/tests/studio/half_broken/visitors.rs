@@ -3,6 +3,8 @@
 use super::*;
 
 const REEL_BYTES: u64 = 16 * MIB;
+/// Numbered names would be a sequence, and one reader's read-ahead would count as the next one's traffic.
+const REELS: [&str; 3] = ["show/titles.mov", "show/chase.mov", "show/finale.mov"];
 
 #[test]
 fn a_visiting_laptop_leaves_its_home_uplink_alone_and_rejoins_when_it_is_back() {
@@ -11,13 +13,13 @@ fn a_visiting_laptop_leaves_its_home_uplink_alone_and_rejoins_when_it_is_back() 
     let studio = Studio::up(&spec);
     let [laptop, desk, author] = ["soho-4", "soho-1", "leith-1"].map(|it| studio.workstation(it));
     for seed in 0..3 {
-        author.write(format!("show/{seed}.mov"), random_bytes(seed, REEL_BYTES));
+        author.write(REELS[seed as usize], random_bytes(seed, REEL_BYTES));
     }
     author.sync();
     let read = |reader: &Workstation, seed: u64, office: &str| {
         reader.sync();
         let before = studio.traffic(office).unwrap();
-        assert!(reader.read(format!("show/{seed}.mov")) == random_bytes(seed, REEL_BYTES));
+        assert!(reader.read(REELS[seed as usize]) == random_bytes(seed, REEL_BYTES));
         let traffic = studio.traffic(office).unwrap() - before;
         traffic.rx_bytes + traffic.tx_bytes
     };
