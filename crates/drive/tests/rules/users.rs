@@ -334,3 +334,41 @@ fn a_user_who_clears_a_name_gives_no_fresh_start_over_others_work_or_to_a_runnin
         assert_eq!(hub.conflicts(), ["/p/f"], "{is_own}");
     }
 }
+
+#[test]
+fn a_save_that_follows_a_colleagues_rename_is_still_its_users() {
+    for loads in [false, true] {
+        let ((hub, mut a, mut b), editor) = (pair_with_file(), bob());
+        a.names("p");
+        a.disconnect();
+        a.write(&process(), "p/f", "ann");
+        b.rename(&process(), "p/f", "p/g").unwrap();
+        b.sync();
+        a.connect();
+        a.sync();
+        loads.then(|| a.read(&editor, "p/g"));
+        append(&mut a, &editor, "p/g", "+note");
+        a.write(&editor, "p/g", "bob");
+        a.sync();
+        assert_eq!(a.peek("p/g"), if loads { "bob" } else { "ann+note" });
+        assert_eq!(hub.conflicts().is_empty(), loads);
+    }
+}
+
+#[test]
+fn an_append_does_not_let_the_reader_of_another_file_at_that_name_delete_it() {
+    let ((hub, mut a, mut b), editor) = (pair(), process());
+    b.write(&process(), "p/f.tmp", "bob");
+    hub.pass(std::time::Duration::from_secs(3));
+    a.write(&process(), "p/f.tmp", "ann");
+    b.run();
+    a.run();
+    assert_eq!(a.read(&editor, "p/f.tmp"), "ann");
+    a.rename(&process(), "p/f.tmp", "p/f").unwrap();
+    a.sync();
+    append(&mut a, &editor, "p/f.tmp", "+note");
+    a.read(&child_of(&editor, process()), "p/f.tmp");
+    a.unlink_as(&editor, "p/f.tmp").unwrap();
+    a.sync();
+    assert_eq!(hub.conflicts(), ["/p/f.tmp"]);
+}

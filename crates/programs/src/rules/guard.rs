@@ -714,7 +714,11 @@ impl Judge {
                     // How little another had read does not make its own peek a load.
                     let had_read =
                         if owner == behind.owner { behind.had_read } else { Extent::Most };
-                    memory.put_behind(Behind { owner, is_reader: false, had_read, ..behind });
+                    // Nor does adding to this version make it forget another that it holds.
+                    let is_reader = memory.of(owner, now).is_some_and(|it| {
+                        it.origin == Origin::Reading && it.base.version() != Some(version)
+                    });
+                    memory.put_behind(Behind { owner, is_reader, had_read, ..behind });
                 }
             }
         });

@@ -3,10 +3,10 @@
 
 use std::collections::BTreeMap;
 
-use rushes_ledger::{FileId, Place, Update};
+use rushes_ledger::{FileId, OpId, Place, Update};
 
 use crate::Judge;
-use crate::state::bases::{Origin, Owner, Record};
+use crate::state::bases::{Memory, Origin, Owner, Record};
 use crate::state::behind::Behind;
 
 /// Most are deleted files, which never arrive anywhere.
@@ -14,9 +14,15 @@ const MAX_DEPARTED: usize = 65_536;
 
 /// The readers of files that have left their names, and have not been seen at another.
 #[derive(Default)]
-pub(crate) struct DepartedReaders(BTreeMap<FileId, (Place, Vec<Reader>)>);
+pub(crate) struct DepartedReaders(BTreeMap<FileId, Departed>);
 
-type Reader = (Record, Option<Behind>);
+struct Departed {
+    from: Place,
+    readers: Vec<(Record, Option<Behind>)>,
+    /// Whose work a version made here holds, which the hub's entry does not show: see [`Memory`].
+    saved_by: Option<u32>,
+    copy: Option<OpId>,
+}
 
 impl Judge {
     /// Call it before `updates` are taken in.
@@ -53,20 +59,23 @@ impl Judge {
             return;
         }
         let is_own = self.entry(file).is_none_or(|it| it.author.machine == self.machine());
+        let Memory { saved_by, copy, .. } = self.bases.get(&spot, &[]);
         self.bases.update_all(&spot, |memory| {
             let has_content = |it: &Record| match it.owner {
                 Owner::Process(_) => {
                     matches!(it.origin, Origin::Reading | Origin::Saving) && !it.is_preview
                 }
-                // It has added to a colleague's work unread, which the version does not show.
-                Owner::User(_) => is_own && memory.behind_of(it.owner).is_some(),
+                // It has saved the version, or added to a colleague's work unread.
+                Owner::User(uid) => {
+                    is_own && (saved_by == Some(uid) || memory.behind_of(it.owner).is_some())
+                }
             };
             let records = memory.records.iter().copied().filter(has_content);
             readers.extend(records.map(|it| (it, memory.behind_of(it.owner))));
         });
         let departed = &mut self.departed_readers.0;
         if !readers.is_empty()
-            && departed.insert(file, (from, readers)).is_none()
+            && departed.insert(file, Departed { from, readers, saved_by, copy }).is_none()
             && departed.len() > MAX_DEPARTED
         {
             departed.pop_first();
@@ -75,12 +84,17 @@ impl Judge {
 
     /// The hub has said where `file` is.
     pub fn note_arriving_readers(&mut self, file: FileId) {
-        let Some(to) = self.entry(file).map(|it| it.place()) else { return };
-        let Some((from, readers)) = self.departed_readers.0.remove(&file) else { return };
+        let Some(entry) = self.entry(file) else { return };
+        let (to, is_own) = (entry.place(), entry.author.machine == self.machine());
+        let Some(departed) = self.departed_readers.0.remove(&file) else { return };
+        let Departed { from, readers, saved_by, copy } = departed;
         // Anyone may replace a backup.
         let is_backup = to.name.is_backup_of(&from.name) || self.settings().is_temporary(&to.name);
         if from.spot() != to.spot() && !is_backup {
             self.bases.update_all(&to.spot(), |memory| {
+                if is_own {
+                    (memory.saved_by, memory.copy) = (saved_by, copy.or(memory.copy));
+                }
                 for (record, behind) in readers {
                     if memory.records.iter().all(|it| it.owner != record.owner) {
                         memory.set(record);
