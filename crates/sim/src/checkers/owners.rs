@@ -35,12 +35,16 @@ struct Work {
     homes: BTreeSet<(FileId, NameKey)>,
     /// It has been gone, and programs may have filled its name meanwhile.
     was_lost: bool,
+    /// So they may any of these, which it has left.
+    former_names: BTreeSet<NameKey>,
     /// When it last came to a name.
     arrived: Time,
     /// A file has properly moved on from it, so a backup of it is nobody's work (C25).
     is_superseded: bool,
     /// Nor is one at these names, to which it was renamed by a loader, or with a notice.
     backups: BTreeSet<NameKey>,
+    /// Since it went to one of those, only backups have shown it.
+    is_set_aside: bool,
     /// The hub has lost it, so its author has it back under another name (B4).
     is_salvaged: bool,
 }
@@ -99,10 +103,11 @@ impl Owners {
     /// The hub is as it was at `earlier`. What programs have done since still counts.
     pub fn put_back(&mut self, mut earlier: Self) {
         for (mark, work) in &mut self.work {
-            let Work { homes, arrived, is_superseded, .. } =
+            let Work { homes, arrived, is_superseded, is_set_aside, .. } =
                 earlier.work.remove(mark).unwrap_or_default();
             work.is_salvaged |= homes.is_empty() && arrived != work.arrived;
             (work.homes, work.arrived, work.is_superseded) = (homes, arrived, is_superseded);
+            work.is_set_aside = is_set_aside;
         }
         self.told_of_conflict = earlier.told_of_conflict;
     }
@@ -146,6 +151,7 @@ impl Owners {
         // If no program was shown it there, it is taken by whoever made what has its place.
         let is_unshown = takers.is_empty()
             || work.was_lost
+            || step.saved_at.as_ref().is_some_and(|it| work.former_names.contains(it))
             || self
                 .hidden
                 .get(&(step.machine, turn.name.clone()))
@@ -168,7 +174,7 @@ impl Owners {
             takers.iter().copied().chain(makers).any(|it| work.loaders.contains(it))
                 || work.movers.iter().any(has_moved_it)
                 || work.owners().any(is_told)
-                || (work.is_superseded && is_backup(&turn.name))
+                || ((work.is_superseded || work.is_set_aside) && is_backup(&turn.name))
                 || work.is_salvaged
                 || work.backups.contains(&turn.name),
             "{step}, at {}: {mark} went unloaded by {takers:?}, and untold to {:?}",
@@ -190,6 +196,9 @@ impl Owners {
         self.update(after.difference(&moved).filter(|_| !is_backup(&turn.name)), |it| {
             (it.arrived, it.is_superseded) = (step.time, false);
         });
+        self.update(turn.marks_before.difference(after), |it| {
+            it.former_names.insert(turn.name.clone());
+        });
         if step.conflict.is_some() || step.choice.is_some() {
             self.hidden.insert((step.machine, turn.name.clone()), step.time);
         }
@@ -201,6 +210,10 @@ impl Owners {
         self.update(after.iter().filter(|_| is_backup(&turn.name)), |it| {
             let is_told = it.owners().any(|it| is_told_by(step, &user_of(it.machine)));
             it.backups.extend(is_told.then(|| turn.name.clone()));
+            it.is_set_aside |= it.backups.contains(&turn.name);
+        });
+        self.update(after, |it| {
+            it.is_set_aside &= it.homes.iter().all(|(_, name)| is_backup(name));
         });
     }
 }
