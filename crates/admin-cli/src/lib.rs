@@ -6,6 +6,7 @@ mod claiming;
 mod collecting;
 mod enrol;
 mod hub;
+mod measuring;
 mod recovery;
 mod replicas;
 mod session;

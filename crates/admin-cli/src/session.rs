@@ -6,7 +6,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use rushes_format::Role;
 use rushes_hub_api::{Enrolment, EnrolmentError, HubClient, HubError};
-use rushes_ledger::{Answer, DrivePath, Located, Member, Name, Position, Query};
+use rushes_ledger::{Answer, DrivePath, FileId, Located, Member, Name, Position, Query};
 
 /// Covers a replica that has just been started, and an election.
 const MAX_WAIT_FOR_HUB: Duration = Duration::from_secs(10);
@@ -63,6 +63,16 @@ impl Session {
         let file = self.locate_or_deleted(path).await?;
         ensure!(file.deleted.is_none(), "{path} has been deleted");
         Ok(file)
+    }
+
+    /// Deleted or not.
+    pub async fn project(&self, path: &DrivePath) -> Result<FileId> {
+        let found = self.locate_or_deleted(path).await?;
+        ensure!(
+            found.is_project(),
+            "{path} is not a project; name a folder at the top of the drive"
+        );
+        Ok(found.entry.id)
     }
 
     pub async fn locate_or_deleted(&self, path: &DrivePath) -> Result<Located> {

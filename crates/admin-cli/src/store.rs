@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result};
 use rushes_format::{MachineId, Role};
-use rushes_hub_api::{Carried, Enrolment, HubClient, Report, UplinkTotals};
+use rushes_hub_api::{BucketSize, Carried, Enrolment, HubClient, Report, UplinkTotals};
 use rushes_store::{Backend, Bucket, Meter, Siblings, StampFile};
 use rushes_terminal::{DataFolder, stop_signal};
 use rushes_wire::Server;
@@ -14,10 +14,11 @@ use tokio::sync::watch;
 
 use crate::bucket::BucketOptions;
 use crate::claiming::Claimant;
-use crate::collecting;
+use crate::{collecting, measuring};
 
 const ACCEPTED_BUCKET_FILE: &str = "bucket-id";
 const COLLECTOR_FOLDER: &str = "collector";
+const GROWTH_FILE: &str = "bucket-growth";
 const STAMP_FILE: &str = "bucket-stamp";
 
 #[derive(clap::Subcommand)]
@@ -87,16 +88,18 @@ impl Run {
             rushes_store::serve(server, bucket.clone(), receipts, meter.clone(), Some(siblings))
                 .start();
         tracing::info!(name = enrolment.member.name, listen = %enrolment.listen, "the store is running");
+        let size = watch::Sender::default();
         let reporting = async {
-            hub.keep_reporting(|| report(&meter, trouble())).await;
+            hub.keep_reporting(|| report(&meter, trouble(), *size.borrow())).await;
             Ok(())
         };
         tokio::try_join!(
             claimant.keep_claiming(),
             list_others(&hub, identity.id(), others),
+            measuring::run(&bucket, enrolment.folder.join(GROWTH_FILE), &size),
             collecting::run(
                 (hub.clone(), identity.clone()),
-                bucket,
+                bucket.clone(),
                 enrolment.folder.join(COLLECTOR_FOLDER)
             ),
             reporting
@@ -125,7 +128,16 @@ async fn list_others(
     }
 }
 
-fn report(meter: &Meter, bucket_trouble: Option<String>) -> Report {
+fn report(
+    meter: &Meter,
+    bucket_trouble: Option<String>,
+    bucket_size: Option<BucketSize>,
+) -> Report {
+    metrics::gauge!("rushes_store_bucket_is_failing").set(u8::from(bucket_trouble.is_some()));
+    // An alert sees a counter's first rise only if it has been at zero.
+    for counter in ["rushes_store_bucket_failures_total", "rushes_store_damaged_blocks_total"] {
+        metrics::counter!(counter).increment(0);
+    }
     let carried = |rushes_store::Carried { bytes_total, capacity_bytes_per_s }| Carried {
         bytes_total,
         capacity_bytes_per_s,
@@ -133,5 +145,5 @@ fn report(meter: &Meter, bucket_trouble: Option<String>) -> Report {
     let uplinks = meter.by_office().into_iter().map(|(office, usage)| {
         (office, UplinkTotals { down: carried(usage.down), up: carried(usage.up) })
     });
-    Report { uplinks: uplinks.collect(), bucket_trouble, ..Report::default() }
+    Report { uplinks: uplinks.collect(), bucket_trouble, bucket_size, ..Report::default() }
 }

@@ -29,7 +29,9 @@ pub use error::HubError;
 pub use milestone::Milestone;
 pub use occupant::{Occupant, Reception};
 pub use protocol::{BackupStatus, Contact, HubStatus, Roster, Step};
-pub use report::{Carried, MAX_SILENCE, MachineStatus, REPORT_INTERVAL, Report, UplinkTotals};
+pub use report::{
+    BucketSize, Carried, MAX_SILENCE, MachineStatus, REPORT_INTERVAL, Report, UplinkTotals,
+};
 pub use revocation::Revocation;
 pub use sign_in::{Pass, SignInCode};
 pub use standing::Standing;

@@ -50,6 +50,8 @@ pub struct Report {
     pub uplinks: BTreeMap<String, UplinkTotals>,
     /// From a store: why it cannot use its bucket.
     pub bucket_trouble: Option<String>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub bucket_size: Option<BucketSize>,
     /// The machine's clock, which the client fills in. It can only second the replicas' clocks.
     pub clock: Option<Time>,
 }
@@ -59,6 +61,24 @@ pub struct UplinkTotals {
     /// Into the office.
     pub down: Carried,
     pub up: Carried,
+}
+
+/// Of the blocks, as a store last measured them. A large bucket's is an estimate.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct BucketSize {
+    pub blocks: u64,
+    pub bytes: u64,
+    pub measured: Time,
+    /// A week earlier, if that store has measured for so long.
+    pub since: Time,
+    pub bytes_then: u64,
+}
+
+impl BucketSize {
+    pub fn latest(machines: &[MachineStatus]) -> Option<Self> {
+        let all = machines.iter().filter_map(|it| it.report.as_ref()?.bucket_size);
+        all.max_by_key(|it| it.measured)
+    }
 }
 
 /// In bytes on the wire.

@@ -5,6 +5,7 @@ mod audit;
 mod machines;
 mod output;
 mod purge;
+mod quota;
 mod reservations;
 mod retention;
 mod status;
@@ -71,6 +72,8 @@ enum Task {
     Audit(audit::Audit),
     /// Show, preview or set how long a project keeps old versions and deleted files
     Retain(retention::Retain),
+    /// Show, preview or set how much a project may hold
+    Quota(quota::Quota),
     /// Expire what is past its retention and delete its blocks now, as a store does daily
     Collect(retention::Collect),
     /// Destroy a deleted project and all its history, in a week or at once
@@ -110,6 +113,7 @@ impl Admin {
             Task::Break { path } => reservations::end(&session.await?, &path).await,
             Task::Audit(audit) => audit.run(&session.await?, output).await,
             Task::Retain(retain) => retain.run(&session.await?, output).await,
+            Task::Quota(quota) => quota.run(&session.await?, output).await,
             Task::Collect(collect) => collect.run(&session.await?, output).await,
             Task::Purge(purge) => purge.run(&session.await?, output).await,
             Task::LetGo { machine } => retention::give_up(&session.await?, &machine).await,

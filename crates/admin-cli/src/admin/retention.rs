@@ -59,12 +59,7 @@ fn term(text: &str) -> Result<Duration, String> {
 
 impl Retain {
     pub async fn run(self, session: &Session, output: Output) -> Result<()> {
-        let (found, path) = (session.locate_or_deleted(&self.project).await?, &self.project);
-        ensure!(
-            found.is_project(),
-            "{path} is not a project; name a folder at the top of the drive"
-        );
-        let project = found.entry.id;
+        let (project, path) = (session.project(&self.project).await?, &self.project);
         let mut policy = policy_of(session, project, session.position).await?;
         let old = policy.map_or(Retention::EVERYTHING, |it| it.rule);
         let versions = self.versions.unwrap_or(old.versions);

@@ -1,10 +1,12 @@
 //! `rushes admin status`. It asks every replica itself, because it matters most with no leader.
 
 use std::path::Path;
+use std::time::Duration;
 
 use anyhow::{Result, bail};
+use bytesize::ByteSize;
 use futures::future::join_all;
-use rushes_hub_api::{BackupStatus, HubStatus};
+use rushes_hub_api::{BackupStatus, BucketSize, Enrolment, HubClient, HubStatus};
 use rushes_store::StoreClient;
 use rushes_terminal::{inert, print_json, say};
 use rushes_wire::Identity;
@@ -14,6 +16,8 @@ use tokio::sync::watch;
 use super::output::Output;
 use crate::replicas::ask;
 use crate::session::load_enrolment;
+
+const BUCKET_SIZE_PATIENCE: Duration = Duration::from_secs(1);
 
 pub async fn show(folder: Option<&Path>, output: Output) -> Result<()> {
     let enrolment = load_enrolment(folder)?;
@@ -46,6 +50,7 @@ pub async fn show(folder: Option<&Path>, output: Output) -> Result<()> {
         );
     };
     let backup = leads(status).then_some(&status.backup);
+    let size = if leads(status) { ask_bucket_size(&enrolment).await } else { None };
     if output.json {
         return print_json(&json!({
             "leader": status.leader,
@@ -60,6 +65,13 @@ pub async fn show(folder: Option<&Path>, output: Output) -> Result<()> {
             "backup_failure": backup.and_then(|backup| backup.failure.as_ref()),
             "cannot_fence": backup.map(|backup| backup.cannot_fence),
             "bucket_trouble": bucket_trouble,
+            "bucket": size.map(|it| json!({
+                "bytes": it.bytes,
+                "blocks": it.blocks,
+                "measured": it.measured.to_string(),
+                "growth_bytes": it.bytes.checked_signed_diff(it.bytes_then),
+                "growth_since": it.since.to_string(),
+            })),
             "replicas": rows,
         }));
     }
@@ -83,11 +95,23 @@ pub async fn show(folder: Option<&Path>, output: Output) -> Result<()> {
     for slow in answers.iter().flatten().filter(|status| status.has_slow_disk) {
         say!("The disk of {} has stalled, or is very slow", slow.replica)?;
     }
+    if let Some(BucketSize { bytes, measured, since, bytes_then, .. }) = size {
+        let way = if bytes < bytes_then { "less" } else { "more" };
+        let (size, change) = (ByteSize(bytes), ByteSize(bytes.abs_diff(bytes_then)));
+        say!("Stored: {size} of blocks at {measured}, {change} {way} than at {since}")?;
+    }
     for trouble in &bucket_trouble {
         say!("Bucket: {}", inert(trouble))?;
     }
     say!("Backup: {}\n", backup.map_or("only a leader knows".into(), describe_backup))?;
     output.table(&["replica", "address", "term", "position", "state"], rows)
+}
+
+/// The stores report it to the leader, which tells only studio admins.
+async fn ask_bucket_size(enrolment: &Enrolment) -> Option<BucketSize> {
+    let hub = HubClient::for_command(enrolment).ok()?;
+    let machines = tokio::time::timeout(BUCKET_SIZE_PATIENCE, hub.machines()).await;
+    BucketSize::latest(&machines.ok()?.ok()?)
 }
 
 /// What each store that answers has to say against its bucket.

@@ -13,6 +13,7 @@ mod directory;
 mod fanout;
 mod feed;
 pub(crate) mod founding;
+mod gauges;
 mod lost_members;
 pub(crate) mod node;
 mod requests;
@@ -139,6 +140,7 @@ impl Service {
             self.relay_early_news(),
             self.directory.keep_beacon_lit(&self.replica),
             self.do_chores(identity.id()),
+            self.keep_gauges(identity.id()),
             self.notice_archived(&identity)
         );
     }

@@ -5,12 +5,17 @@ use std::net::TcpStream;
 
 use crate::support::*;
 
-/// The sum of a metric over its labels.
-fn scrape(studio: &Studio, node: &str, metric: &str) -> f64 {
+fn page_of(studio: &Studio, node: &str) -> String {
     let mut stream = TcpStream::connect(studio.node(node).unwrap().metrics.unwrap()).unwrap();
     stream.write_all(b"GET /metrics HTTP/1.0\r\n\r\n").unwrap();
     let mut page = String::new();
     stream.read_to_string(&mut page).unwrap();
+    page
+}
+
+/// The sum of a metric over its labels.
+fn scrape(studio: &Studio, node: &str, metric: &str) -> f64 {
+    let page = page_of(studio, node);
     let samples = page.lines().filter(|line| line.starts_with(metric));
     samples.map(|line| line.rsplit(' ').next().unwrap().parse::<f64>().unwrap()).sum()
 }
@@ -36,6 +41,33 @@ fn every_node_serves_metrics_and_logs_json() {
         };
         assert!(!log.is_empty() && log.lines().all(is_event), "{node} logged:\n{log}");
     }
+}
+
+#[test]
+fn the_buckets_size_growth_and_failure_are_reported_and_every_alert_has_its_metric() {
+    let it = crate::collecting::Years::up(|spec| Spec { node_metrics: true, ..spec });
+    let bucket = || it.admin(&["status"])["bucket"].clone();
+    wait_until("the empty bucket is measured", || bucket()["bytes"] == 0);
+    it.save("film/plate.mov", 1);
+    it.retain_a_week();
+    it.admin(&["collect"]);
+    let mib = |figure: &Value| figure.as_u64().map(|bytes| bytes / MIB);
+    wait_until("it has grown", || mib(&bucket()["growth_bytes"]) == Some(it.bucket_mib()));
+
+    let rules = include_str!("../../../../packaging/alerts.yml");
+    let words = rules.split(|letter: char| !letter.is_ascii_lowercase() && letter != '_');
+    for metric in words.filter(|it| it.starts_with("rushes_hub") || it.starts_with("rushes_store"))
+    {
+        wait_until(&format!("{metric} is served"), || {
+            let nodes = [it.studio.leader().unwrap(), "store-1".into()];
+            nodes.iter().any(|node| page_of(&it.studio, node).contains(&format!("TYPE {metric} ")))
+        });
+    }
+    let folder = it.studio.node("store-1").unwrap().bucket();
+    std::fs::rename(folder.join("v1"), folder.join("unmounted")).unwrap();
+    wait_until("it fails", || {
+        scrape(&it.studio, "store-1", "rushes_store_bucket_is_failing") == 1.0
+    });
 }
 
 #[test]

@@ -83,6 +83,7 @@ impl Health {
     }
 
     pub fn handle_failure(&self, cause: Hindrance) {
+        metrics::counter!("rushes_store_bucket_failures_total").increment(1);
         *self.last_failure.lock() = Some(cause);
     }
 

@@ -16,6 +16,7 @@ use super::Bucket;
 pub struct Listed {
     pub path: String,
     pub written: SystemTime,
+    pub bytes: u64,
 }
 
 #[derive(Clone, Copy)]
@@ -33,6 +34,7 @@ impl Sweeping<'_> {
         let listed = |it: object_store::ObjectMeta| Listed {
             path: it.location.into(),
             written: it.last_modified.into(),
+            bytes: it.size,
         };
         self.0.objects.stream_under(folder).map_ok(listed).err_into().boxed()
     }
