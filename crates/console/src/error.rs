@@ -49,6 +49,14 @@ impl PageError {
         Self { status, reason: reason.to_string() }
     }
 
+    /// For a request that reached no page or action.
+    pub fn not_understood(status: StatusCode, is_form: bool) -> Self {
+        match is_form {
+            true => Self::new(status, crate::actions::malformed()),
+            false => Self::new(status, "no page has that address"),
+        }
+    }
+
     /// A page comes back by itself when the hub does. A form is never sent again unasked.
     pub fn page(&self, session: &Session, was_form: bool) -> Response {
         let is_passing = self.status == StatusCode::SERVICE_UNAVAILABLE;

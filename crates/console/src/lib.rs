@@ -21,7 +21,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use axum::Router;
 use axum::extract::DefaultBodyLimit;
-use axum::http::{HeaderValue, header};
+use axum::http::{HeaderValue, StatusCode, header};
 use axum::middleware::{from_fn_with_state, map_response};
 use axum::response::{Redirect, Response};
 use axum::routing::{get, post};
@@ -122,6 +122,9 @@ fn routes(site: Shared) -> Router {
         .route("/machines/{id}/revoke", post(actions::people::revoke))
         .route("/files", get(pages::files::show_root))
         .route("/files/{id}", get(pages::files::show))
+        .route("/files/{id}/find", get(pages::finding::find))
+        .route("/files/{id}/trash", get(pages::finding::trash))
+        .route("/files/{id}/restore", post(actions::restoring::restore))
         .route("/files/{id}/resolve", post(actions::files::resolve))
         .route("/files/{id}/break", post(actions::files::break_reservation))
         .route("/files/{id}/warm", post(actions::files::warm))
@@ -139,7 +142,8 @@ fn routes(site: Shared) -> Router {
         .route("/sign-out", post(pages::sign_in::sign_out))
         // A browser asks for a form's address again when its tab is restored.
         .method_not_allowed_fallback(Redirect::to("/"))
-        .route_layer(from_fn_with_state(site.clone(), sessions::guard))
+        .fallback(StatusCode::NOT_FOUND)
+        .layer(from_fn_with_state(site.clone(), sessions::guard))
         .route("/style.css", get(style))
         .route("/live.js", get(script))
         .route("/sign-in", get(pages::sign_in::show).post(pages::sign_in::submit))

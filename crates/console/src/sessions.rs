@@ -142,6 +142,9 @@ pub async fn guard(State(site): State<Shared>, mut request: Request, next: Next)
     });
     match response.extensions().get::<PageError>() {
         Some(error) => error.page(&session, is_form),
+        None if response.status().is_client_error() => {
+            PageError::not_understood(response.status(), is_form).page(&session, is_form)
+        }
         None => response,
     }
 }

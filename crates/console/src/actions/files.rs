@@ -3,13 +3,10 @@
 use axum::Form;
 use axum::extract::Path;
 use axum::response::Redirect;
-use rushes_ledger::{
-    Action, Change, Entry, FileId, Keep, OpId, Operation, Outcome, Position, Refusal,
-    ReservationId, Verdict,
-};
+use rushes_ledger::{Action, Change, Entry, FileId, Keep, OpId, ReservationId};
 use serde::{Deserialize, Serialize};
 
-use super::{drawn_once, end};
+use super::{drawn_once, end, malformed, submit};
 use crate::error::PageResult;
 use crate::pages::files::{locate, parse_id};
 use crate::sessions::Visitor;
@@ -45,43 +42,30 @@ pub async fn resolve(
 ) -> PageResult<Redirect> {
     visitor.session.check_form(&form.token)?;
     let file = parse_id(&id)?;
-    let malformed = || Refusal::Invalid("the form is malformed; open its page again".into());
+    let drawn = u64::from_le_bytes(drawn_once(&visitor, &form.nonce, &form.keep));
     let seen: Seen = serde_json::from_str(&form.seen).map_err(|_| malformed())?;
     let keep = match form.keep.as_str() {
         "current" => Keep::Current,
         "both" => {
             let mut entry = locate(&visitor, file).await?.entry;
             entry.sides.retain(|side| seen.sides.contains(&side.op));
-            Keep::Both(entry.sides_as_files(|| FileId(rand::random())))
+            let mut ids = kept_files(drawn);
+            Keep::Both(entry.sides_as_files(|| ids.next().expect("they never end")))
         }
         place => {
             let side = place.parse().ok().and_then(|place: usize| seen.sides.get(place));
             Keep::Side(*side.ok_or_else(malformed)?)
         }
     };
-    // The hub answers a repeat with the first outcome.
-    let incarnation = u64::from_le_bytes(drawn_once(&visitor, &form.nonce, &form.keep));
-    let operation = Operation {
-        id: OpId { incarnation, sequence: 0 },
-        reservation: None,
-        made: jiff::Timestamp::now().into(),
-        change: Change::Resolve { file, current: seen.current, seen: seen.sides, keep },
-    };
-    let mut outcomes = visitor.hub.submit(vec![operation.into()], Position::default()).await?.value;
-    match outcomes.pop() {
-        Some(Outcome::Decided { verdict: Verdict::Refused(refusal), .. }) => Err(refusal.into()),
-        Some(Outcome::Held(hold)) => Err(refusal_for(hold).into()),
-        _ => Ok(Redirect::to(&file_url(file))),
-    }
+    let change = Change::Resolve { file, current: seen.current, seen: seen.sides, keep };
+    submit(visitor.hub, vec![(drawn, change)]).await?;
+    let kept = if form.keep == "both" { format!("?kept={drawn}") } else { String::new() };
+    Ok(Redirect::to(&(file_url(file) + &kept)))
 }
 
-/// The console has no queue, so what a workstation would hold is simply not done.
-fn refusal_for(hold: rushes_ledger::Hold) -> Refusal {
-    match hold {
-        rushes_ledger::Hold::Reserved(reservation) => Refusal::Reserved(reservation),
-        rushes_ledger::Hold::Forbidden => Refusal::Forbidden,
-        other => Refusal::Invalid(other.to_string()),
-    }
+/// The ids of the files that a form makes of a conflict's sides, given the number that it drew.
+pub fn kept_files(drawn: u64) -> impl Iterator<Item = FileId> {
+    (1..).map(move |sequence| FileId::new(drawn, sequence))
 }
 
 #[derive(Deserialize)]

@@ -4,16 +4,22 @@
 
 pub mod files;
 pub mod people;
+pub mod restoring;
 
 use axum::response::{IntoResponse, Response};
 use maud::html;
-use rushes_hub_api::HubError;
-use rushes_ledger::{Action, Refusal};
+use rushes_hub_api::{HubClient, HubError};
+use rushes_ledger::{
+    Action, Change, FileId, Hold, OpId, Operation, Outcome, Position, Refusal, Verdict,
+};
 
 use crate::error::PageResult;
 use crate::pages::people::unrecorded;
 use crate::sessions::Visitor;
 use crate::view::layout::{Refresh, frame};
+
+/// Everyone's commits wait behind each batch.
+const CHANGES_AT_ONCE: usize = 256;
 
 /// Random, yet the same each time that one drawing of a form is sent with the same `choices`.
 fn drawn_once<const N: usize>(visitor: &Visitor, nonce: &str, choices: &str) -> [u8; N] {
@@ -22,6 +28,33 @@ fn drawn_once<const N: usize>(visitor: &Visitor, nonce: &str, choices: &str) -> 
     hasher.update(format!("{:?}", (&visitor.session.form_token, nonce, choices)).as_bytes());
     hasher.finalize_xof().fill(&mut bytes);
     bytes
+}
+
+pub fn malformed() -> Refusal {
+    Refusal::Invalid("the form is malformed; open its page again".into())
+}
+
+/// Each change has a number from [`drawn_once`], so the hub answers a repeat with the first outcome.
+/// All are tried. Returns the first refusal, or else the file that the first change landed on.
+async fn submit(hub: HubClient, changes: Vec<(u64, Change)>) -> PageResult<Option<FileId>> {
+    let operation = |(incarnation, change)| {
+        let (id, made) = (OpId { incarnation, sequence: 0 }, jiff::Timestamp::now().into());
+        Operation { id, reservation: None, made, change }.into()
+    };
+    // The console has no queue, so what a workstation would hold is simply not done.
+    let result = |outcome| match outcome {
+        Outcome::Decided { verdict: Verdict::Refused(refusal), .. } => Err(refusal),
+        Outcome::Decided { verdict, .. } => Ok(verdict.file()),
+        Outcome::Held(Hold::Reserved(reservation)) => Err(Refusal::Reserved(reservation)),
+        Outcome::Held(Hold::Forbidden) => Err(Refusal::Forbidden),
+        Outcome::Held(other) => Err(Refusal::Invalid(other.to_string())),
+    };
+    let mut results = Vec::new();
+    for batch in changes.chunks(CHANGES_AT_ONCE) {
+        let batch = batch.iter().cloned().map(operation).collect();
+        results.extend(hub.submit(batch, Position::default()).await?.value.into_iter().map(result));
+    }
+    Ok(results.into_iter().collect::<Result<Vec<_>, _>>()?.first().copied().flatten())
 }
 
 /// Confirms a change after which the visitor may be unable to open any page that would show it.

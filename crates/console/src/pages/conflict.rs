@@ -10,11 +10,13 @@ use crate::view::layout::{form_nonce, form_token};
 use crate::view::parts::{author, exact_moment, file_url, size_of_content};
 
 /// In a reserved scope only the holder may resolve it, on their workstation.
-pub fn form(visitor: &Visitor, entry: &Entry, is_reserved: bool) -> Markup {
+pub fn form(visitor: &Visitor, entry: &Entry, may_edit: bool, is_reserved: bool) -> Markup {
     let keep = |choice: &str, has_content: bool| {
         html! {
-            button.primary name="keep" value=(choice) disabled[is_reserved] {
-                @if has_content { "Keep this one" } @else { "Delete the file" }
+            @if may_edit {
+                button.primary name="keep" value=(choice) disabled[is_reserved] {
+                    @if has_content { "Keep this one" } @else { "Delete the file" }
+                }
             }
         }
     };
@@ -27,9 +29,11 @@ pub fn form(visitor: &Visitor, entry: &Entry, is_reserved: bool) -> Markup {
                     "Nobody can write to this file until its conflict is resolved. Each side \
                      opens in the same folder on any workstation, and stays in the history."
                 }
-                button name="keep" value="both" disabled[is_reserved] { "Keep all, as separate files" }
+                @if may_edit {
+                    button name="keep" value="both" disabled[is_reserved] { "Keep all, as separate files" }
+                }
             }
-            @if is_reserved {
+            @if is_reserved && may_edit {
                 p.card.notice.warn {
                     "It cannot be resolved here while it is reserved. The holder can run "
                     code { "rushes resolve" } ", or the reservation can be broken first."

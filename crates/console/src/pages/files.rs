@@ -1,5 +1,7 @@
 //! One folder or file: its entries or history, and what can be done about it.
 
+use std::collections::BTreeMap;
+
 use axum::extract::{Path, Query as Parameters, State};
 use maud::{Markup, html};
 use rushes_ledger::{
@@ -8,14 +10,17 @@ use rushes_ledger::{
 };
 use serde::Deserialize;
 
-use super::{conflict, machines, people};
+use super::finding::Sought;
+use super::{conflict, machines, people, usage};
 use crate::Shared;
+use crate::actions::files::kept_files;
+use crate::actions::restoring;
 use crate::error::PageResult;
 use crate::paging::Paging;
 use crate::sessions::Visitor;
 use crate::view::layout::{Refresh, Section, form_token, page};
 use crate::view::parts::{
-    MAX_RECORDS_READ, author, file_link, file_url, moment, row, size_of_content, table,
+    MAX_RECORDS_READ, author, bytes, file_link, file_url, moment, row, size_of_content, table,
 };
 
 /// Of a longer history, the latest versions are found with `rushes history`.
@@ -26,6 +31,36 @@ const MAX_VERSIONS_READ: usize = 100_000;
 pub struct Done {
     #[serde(default)]
     granted: bool,
+    #[serde(default)]
+    restored: bool,
+    /// See [`kept_files`].
+    kept: Option<u64>,
+}
+
+/// Finds files' projects, and asks for each folder's parent once.
+#[derive(Default)]
+pub struct Projects {
+    parents: BTreeMap<FileId, FileId>,
+}
+
+impl Projects {
+    pub async fn access_to(
+        &mut self,
+        visitor: &Visitor,
+        entry: &Entry,
+    ) -> PageResult<Option<Access>> {
+        let mut project = if entry.is_folder() { entry.id } else { FileId::ROOT };
+        let mut above = entry.parent;
+        while above != FileId::ROOT {
+            project = above;
+            above = match self.parents.get(&project) {
+                Some(known) => *known,
+                None => locate(visitor, project).await?.entry.parent,
+            };
+            self.parents.insert(project, above);
+        }
+        Ok(visitor.rights.access(project))
+    }
 }
 
 pub fn parse_id(text: &str) -> PageResult<FileId> {
@@ -37,7 +72,15 @@ pub async fn locate(visitor: &Visitor, file: FileId) -> PageResult<Located> {
 }
 
 pub async fn show_root(visitor: Visitor, Parameters(paging): Parameters<Paging>) -> PageResult {
-    let content = html! { h1 { "Projects" } (listing(&visitor, FileId::ROOT, paging).await?) };
+    let folder = FileId::ROOT;
+    let (entries, links) = paging.fetch(&visitor, |from| Query::List { folder, from }).await?;
+    let content = html! {
+        h1 { "Projects" }
+        (usage::summary(&visitor, folder).await?)
+        (Sought::default().form(folder, false))
+        (usage::of_projects(&visitor, &entries).await?)
+        (links)
+    };
     Ok(page(&visitor, Section::Files, Refresh::Live, content))
 }
 
@@ -55,25 +98,32 @@ pub async fn show(
     let Located { entry, mut path, deleted } = locate(&visitor, file).await?;
     let reserved = reservation_over(&visitor, entry.id, &path).await?;
     path.0.pop();
-    let is_run_by_visitor =
-        entry.parent == FileId::ROOT && visitor.rights.access(file) == Some(Access::Admin);
+    let access = Projects::default().access_to(&visitor, &entry).await?;
+    let may_edit = access >= Some(Access::Editor);
+    let is_run_by_visitor = entry.parent == FileId::ROOT && access == Some(Access::Admin);
     let content = html! {
         p.dim { "In " (file_link(entry.parent, &path)) }
         h1.name { bdi { (entry.name.to_string()) } }
         @if is_run_by_visitor && done.granted { p.card.notice.good role="status" { "Their access has been set." } (people::unrecorded(&visitor).await) }
-        @if let Some(reserved) = &reserved { (reservation(&visitor, entry.id, reserved)) }
+        @if done.restored && deleted.is_none() { p.card.notice.good role="status" { "It has been restored." } }
+        @if let Some(drawn) = done.kept { (kept_beside(&visitor, &entry, drawn).await) }
+        @if let Some(reserved) = &reserved { (reservation(&visitor, entry.id, access, reserved)) }
         @if let Some(deletion) = &deleted {
             div.card.notice.off {
                 p { "Deleted by " (author(&deletion.author)) ", " (moment(deletion.committed)) }
+                @if entry.is_folder() { a href={ (file_url(entry.id)) "/trash" } { "What was in it" } }
+                @if entry.is_folder() && may_edit { (restoring::button(&visitor, &entry, entry.version, false)) }
             }
             (warming(&visitor, entry.id, false).await?)
         } @else {
-            @if entry.is_conflicted() { (conflict::form(&visitor, &entry, reserved.is_some())) }
+            @if entry.is_conflicted() { (conflict::form(&visitor, &entry, may_edit, reserved.is_some())) }
             (warming(&visitor, entry.id, true).await?)
         }
         @if !entry.is_folder() {
-            (history(&visitor, &entry, deleted.is_none(), paging).await?)
+            (history(&visitor, &entry, deleted.is_none(), may_edit, paging).await?)
         } @else if deleted.is_none() {
+            (usage::summary(&visitor, entry.id).await?)
+            (Sought::default().form(entry.id, false))
             (listing(&visitor, entry.id, paging).await?)
             @if is_run_by_visitor {
                 (people::of_project(&visitor, file, &people::candidates(&site, &visitor, file).await?))
@@ -83,9 +133,27 @@ pub async fn show(
     Ok(page(&visitor, Section::Files, Refresh::Still, content))
 }
 
+async fn kept_beside(visitor: &Visitor, resolved: &Entry, drawn: u64) -> Markup {
+    let mut kept = Vec::new();
+    for id in kept_files(drawn).take(rushes_ledger::limits::MAX_SIDES) {
+        match locate(visitor, id).await {
+            Ok(it) if it.entry.parent == resolved.parent => kept.push(it.entry),
+            _ => break,
+        }
+    }
+    html! {
+        @for entry in kept {
+            div.card.notice.good role="status" { p { "Kept beside it as " (file_link(entry.id, &entry.name)) } }
+        }
+    }
+}
+
 async fn listing(visitor: &Visitor, folder: FileId, paging: Paging) -> PageResult {
     let (entries, links) = paging.fetch(visitor, |from| Query::List { folder, from }).await?;
-    let rows = entries.iter().map(|entry: &Entry| {
+    let folders = Vec::from_iter(entries.iter().filter(|it: &&Entry| it.is_folder()).cloned());
+    let mut folders = usage::of_each(visitor, &folders).await?.into_iter();
+    let rows = entries.iter().map(|entry| {
+        let inside = entry.is_folder().then(|| folders.next()).flatten();
         row(
             entry.id,
             [
@@ -93,7 +161,10 @@ async fn listing(visitor: &Visitor, folder: FileId, paging: Paging) -> PageResul
                     (file_link(entry.id, &entry.name))
                     @if entry.is_conflicted() { span.badge.bad { "conflict" } }
                 },
-                html! { (size_of_content(Some(&entry.content))) },
+                html! {
+                    (size_of_content(Some(&entry.content)))
+                    @if let Some(inside) = inside { " of " (bytes(inside.usage.current_bytes)) }
+                },
                 html! { @if !entry.is_folder() { (entry.version) } },
                 author(&entry.author),
                 moment(entry.committed),
@@ -104,28 +175,38 @@ async fn listing(visitor: &Visitor, folder: FileId, paging: Paging) -> PageResul
     Ok(html! { (table(&headings, "Nothing here that you may see.", rows)) (links) })
 }
 
-async fn history(visitor: &Visitor, entry: &Entry, is_live: bool, paging: Paging) -> PageResult {
+async fn history(
+    visitor: &Visitor,
+    entry: &Entry,
+    is_live: bool,
+    may_edit: bool,
+    paging: Paging,
+) -> PageResult {
     let query = |from| Query::History { file: entry.id, from };
     let mut versions: Vec<Version> = visitor.hub.query_pages(MAX_VERSIONS_READ, query).await?;
     versions.reverse();
     let (versions, links) = paging.cut(versions, "");
     let rows = versions.iter().map(|version| {
+        let is_current = is_live && version.number == entry.version;
+        let is_kept = version.content.is_some() && version.expired.is_none();
+        let may_restore = may_edit && is_kept && !is_current && !entry.is_conflicted();
         row(
             version.number,
             [
                 html! {
                     (version.number)
-                    @if is_live && version.number == entry.version { span.badge.good { "current" } }
+                    @if is_current { span.badge.good { "current" } }
                 },
                 html! { (describe(version.kind)) @if version.expired.is_some() { " (expired)" } },
                 html! { (size_of_content(version.content.as_ref())) },
                 author(&version.author),
                 moment(version.committed),
+                html! { @if may_restore { (restoring::button(visitor, entry, version.number, is_live)) } },
             ],
         )
     });
     let list =
-        table(&["Version", "What happened", ">Size", "By", "Committed"], "No versions.", rows);
+        table(&["Version", "What happened", ">Size", "By", "Committed", ""], "No versions.", rows);
     Ok(html! { h2 { "History" } (list) (links) })
 }
 
@@ -153,7 +234,13 @@ async fn reservation_over(
     Ok(active.into_iter().max_by_key(|it| it.path.0.len()))
 }
 
-fn reservation(visitor: &Visitor, file: FileId, reservation: &Reservation) -> Markup {
+fn reservation(
+    visitor: &Visitor,
+    file: FileId,
+    access: Option<Access>,
+    reservation: &Reservation,
+) -> Markup {
+    let may_break = access == Some(Access::Admin) || reservation.holder.user == visitor.rights.name;
     html! {
         form.card.notice.warn method="post" action={ (file_url(file)) "/break" } {
             p {
@@ -162,7 +249,7 @@ fn reservation(visitor: &Visitor, file: FileId, reservation: &Reservation) -> Ma
                 ". If it is broken, saves still to come under it become conflicts."
             }
             (form_token(&visitor.session))
-            button name="reservation" value=(reservation.id.0) { "Break the reservation" }
+            @if may_break { button name="reservation" value=(reservation.id.0) { "Break the reservation" } }
         }
     }
 }

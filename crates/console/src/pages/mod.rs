@@ -2,6 +2,7 @@
 
 pub mod conflict;
 pub mod files;
+pub mod finding;
 pub mod invitations;
 pub mod lists;
 pub mod machines;
@@ -9,3 +10,4 @@ pub mod overview;
 pub mod people;
 pub mod sign_in;
 pub mod transfers;
+pub mod usage;

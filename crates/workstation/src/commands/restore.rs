@@ -1,15 +1,13 @@
 //! `rushes restore`.
 
-use std::cmp::Reverse;
-use std::collections::{BTreeMap, BTreeSet};
-use std::time::Duration;
+use std::collections::BTreeSet;
 
 use anyhow::{Context as _, bail, ensure};
 use futures::{StreamExt, stream};
 use jiff::{SignedDuration, Timestamp};
 use rushes_ledger::{
-    self as ledger, Answer, Change, FileId, Located, OpId, Query, Refusal, RestoreStep, Seen, Time,
-    Verdict,
+    self as ledger, Answer, Change, FileId, Located, Query, Refusal, RestoreStep, Seen, Time,
+    Verdict, deleted_with,
 };
 
 use super::Context;
@@ -24,8 +22,6 @@ const RESTORES_AT_ONCE: usize = 256;
 
 /// Clocks that differ by less than this cannot be told from a slow answer.
 const CLOCK_TOLERANCE: SignedDuration = SignedDuration::from_secs(1);
-
-const MAX_PAUSE: Duration = Duration::from_secs(60);
 
 const WHOLE_DRIVE: &str = "restore the whole drive with --at TIME";
 
@@ -238,56 +234,6 @@ async fn as_last_deleted(context: &Context<'_>, live: Located) -> anyhow::Result
     }
 }
 
-/// It, and then those of `all`, which are below it, that went with it.
-fn deleted_with(mut located: Located, mut all: Vec<Located>) -> Vec<Located> {
-    let file = located.entry.id;
-    date_old_deletions(&mut located, &mut all);
-    // Parents first, so that each file is judged by a folder that is coming back.
-    all.sort_by_key(|inside| inside.path.0.len());
-    let mut folders = BTreeMap::from([(file, located.deleted.clone())]);
-    all.retain(|Located { entry, deleted, .. }| {
-        let above = folders.get(&entry.parent).and_then(Option::as_ref);
-        let is_back = above.zip(deleted.as_ref()).is_some_and(|(above, it)| above.covers(it));
-        if is_back && entry.is_folder() {
-            folders.insert(entry.id, deleted.clone());
-        }
-        is_back
-    });
-    // Of several deleted at one path, the last.
-    all.reverse();
-    let mut paths = BTreeSet::new();
-    all.retain(|inside| paths.insert(inside.path.clone()));
-    // A folder that only a file has brought back leaves no record for `left_behind`.
-    all.sort_by_key(|inside| inside.path.0.len());
-    all.insert(0, located);
-    all
-}
-
-/// The first releases did not record where a folder's deletion began.
-fn date_old_deletions(folder: &mut Located, below: &mut [Located]) {
-    let Some(last) = folder.deleted.as_ref().filter(|it| it.since.is_none()) else { return };
-    let all = below.iter().filter_map(|it| it.deleted.as_ref()).map(|it| (it.op, it.committed));
-    let first = start_of_run((last.op, last.committed), all.collect());
-    for deletion in below.iter_mut().chain([folder]).filter_map(|it| it.deleted.as_mut()) {
-        deletion.since.get_or_insert(first);
-    }
-}
-
-/// The first of one workstation's deletions that led up to `last` with no pause. An outage can
-/// part two of them, but then its workstation did nothing in between.
-fn start_of_run(last: (OpId, Time), mut all: Vec<(OpId, Time)>) -> OpId {
-    all.retain(|(op, _)| op.incarnation == last.0.incarnation && op.sequence < last.0.sequence);
-    all.sort_by_key(|(op, _)| Reverse(op.sequence));
-    let mut first = last;
-    for (op, time) in all {
-        if first.1.since(time) > MAX_PAUSE && first.0.sequence - op.sequence > 1 {
-            break;
-        }
-        first = (op, time);
-    }
-    first.0
-}
-
 fn step(Located { entry, path, deleted }: Located, version: u64) -> RestoreStep {
     let base = deleted.is_none().then_some(entry.made_by);
     RestoreStep { path, change: Change::Restore { file: entry.id, version, base } }
@@ -296,51 +242,4 @@ fn step(Located { entry, path, deleted }: Located, version: u64) -> RestoreStep 
 async fn located(context: &Context<'_>, file: FileId) -> anyhow::Result<Located> {
     ensure!(file != FileId::ROOT, WHOLE_DRIVE);
     Ok(ask::file(context.parts, Query::File(file)).await?)
-}
-
-#[cfg(test)]
-mod tests {
-    use rushes_format::MachineId;
-    use rushes_ledger::{Author, Content, Deletion, DrivePath, Entry, Name, Purpose};
-
-    use super::*;
-
-    /// As an early release left it. The folder is number 1, and the rest are in it.
-    fn trashed(number: u8, op: (u64, u64), minute: u64) -> Located {
-        let name = Name::new(number.to_string()).unwrap();
-        let author =
-            Author { user: "ann".into(), workstation: "desk".into(), machine: MachineId(op.0) };
-        let committed = Time(minute * 60_000);
-        let entry = Entry {
-            id: FileId([number; 16]),
-            parent: FileId([1; 16]),
-            name: name.clone(),
-            content: if number == 1 { Content::Folder } else { Content::Empty },
-            attributes: Default::default(),
-            version: 1,
-            made_by: OpId::NONE,
-            author: author.clone(),
-            committed: Time::ZERO,
-            sides: Vec::new(),
-            purpose: Purpose::Edit,
-            saved: Time::ZERO,
-            changed: None,
-        };
-        let deleted = Some(Deletion { op: op.into(), version: 2, author, committed, since: None });
-        Located { entry, path: DrivePath(vec![name]), deleted }
-    }
-
-    #[test]
-    fn t51_a_folder_that_an_early_release_deleted_leaves_earlier_deletions_in_the_trash() {
-        let below = vec![
-            trashed(2, (7, 10), 0),
-            trashed(3, (8, 99), 1000),
-            // The link failed after this one.
-            trashed(4, (7, 90), 500),
-            trashed(5, (7, 91), 1000),
-        ];
-        let back = deleted_with(trashed(1, (7, 100), 1000), below);
-        let back = BTreeSet::from_iter(back.iter().map(|it| it.entry.id.0[0]));
-        assert_eq!(back, [1, 4, 5].into());
-    }
 }

@@ -77,7 +77,7 @@ fn going_back_to_a_persons_page_gives_back_no_right() {
     visit.admin(&["user", "maya", "--admin", "on"]);
     visit.open("/person?name=maya", "Save rights");
     visit.click("Files");
-    visit.wait_for_text("Saved by");
+    visit.wait_for_text("In a week");
     visit.admin(&["user", "maya", "--admin", "off"]);
     visit.evaluate("history.back()");
     visit.wait_for_text("Save rights");

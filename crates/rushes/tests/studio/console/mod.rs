@@ -4,6 +4,7 @@ mod health;
 mod honest;
 mod pages;
 mod people;
+mod restoring;
 mod stalls;
 mod transfers;
 
@@ -19,10 +20,12 @@ use headless_chrome::{Browser, LaunchOptions, Tab};
 use crate::support::*;
 
 const HOSTILE: &str = "<img src=x onerror=alert(1)>\"'&amp;<script>.exr";
-const PAGES: [&str; 11] = [
+const PAGES: [&str; 13] = [
     "/",
     "/machines",
     "/files",
+    "/files/0/find",
+    "/files/0/trash",
     "/conflicts",
     "/reservations",
     "/warming",
@@ -232,7 +235,7 @@ fn a_signed_out_browser_is_refused_everything() {
     for path in PAGES {
         assert_eq!(visit.status_of(path, None, false), 401, "{path}");
     }
-    for action in ["resolve", "break", "warm", "unwarm"] {
+    for action in ["resolve", "restore", "break", "warm", "unwarm"] {
         assert_eq!(visit.status_of(&format!("/files/0/{action}"), Some(&[]), false), 401);
     }
 
@@ -330,8 +333,11 @@ fn a_person_sees_and_does_only_what_their_access_allows() {
     for (path, status) in [(secret.as_str(), 404), ("/machines", 403), ("/audit", 403)] {
         assert_eq!(visit.status_of(path, None, true), status, "{path}");
     }
+    studio.administer(&["admin", "grant", &b.user, "film", "editor"]).unwrap();
     visit.open("/conflicts", "/film/cut");
     visit.click("/film/cut");
+    visit.wait_for_text("Keep all");
+    studio.administer(&["admin", "grant", &b.user, "film", "viewer"]).unwrap();
     visit.click("Keep all");
     visit.wait_for_text("do not have the access");
 

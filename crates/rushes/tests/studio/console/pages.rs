@@ -65,7 +65,7 @@ fn a_long_folder_comes_in_pages_that_fit_a_phone() {
         visit.open(path, "Sign out");
         let fits = "document.documentElement.scrollWidth <= innerWidth && innerWidth < 520";
         assert_eq!(visit.evaluate(fits), Some(json!(true)), "{path}");
-        visit.screenshot(&format!("phone-{}", &path[1..]));
+        visit.screenshot(&format!("phone-{}", path[1..].replace('/', "-")));
     }
 
     visit.open("/files", "film");

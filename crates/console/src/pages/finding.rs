@@ -1,0 +1,141 @@
+//! Finding a file by its name, on the drive or in the trash.
+
+use std::cmp::Reverse;
+
+use axum::extract::{Path, Query as Parameters};
+use maud::{Markup, html};
+use rushes_ledger::{
+    Access, DrivePath, FileId, Located, Name, NamePattern, Position, Query, Refusal,
+};
+use serde::{Deserialize, Serialize};
+
+use super::files::{Projects, locate, parse_id};
+use crate::actions::restoring;
+use crate::error::PageResult;
+use crate::paging::Paging;
+use crate::sessions::Visitor;
+use crate::view::layout::{Refresh, Section, page};
+use crate::view::parts::{
+    MAX_RECORDS_READ, author, bytes, count, file_link, file_url, moment, number, row,
+    size_of_content, table,
+};
+
+const MAX_MATCHES: usize = 5000;
+
+#[derive(Default, Serialize, Deserialize)]
+pub struct Sought {
+    #[serde(default)]
+    name: String,
+}
+
+impl Sought {
+    /// With no `*` or `?`, it is any part of a name.
+    fn pattern(&self) -> PageResult<Name> {
+        let typed = self.name.trim();
+        let pattern = match typed.contains(['*', '?']) {
+            true => typed.to_owned(),
+            false => format!("*{}*", typed.replace('\\', r"\\").replace('[', r"\[")),
+        };
+        let advice = "type a file's name, or a part of it, without its folders";
+        Ok(Name::new(pattern).map_err(|_| Refusal::Invalid(advice.into()))?)
+    }
+
+    fn as_parameters(&self) -> String {
+        serde_urlencoded::to_string(self).expect("it is one string") + "&"
+    }
+
+    pub fn form(&self, folder: FileId, is_in_trash: bool) -> Markup {
+        let [find, trash] = ["find", "trash"].map(|page| format!("{}/{page}", file_url(folder)));
+        html! {
+            form.row.search role="search" action=(if is_in_trash { &trash } else { &find }) {
+                input type="search" name="name" value=(self.name) aria-label="Name"
+                    placeholder="Part of a name, or sh010*.exr";
+                button { "Find" }
+                @if !is_in_trash { a href={ (trash) "?" (self.as_parameters()) } { "Look in the trash" } }
+            }
+        }
+    }
+}
+
+pub async fn find(
+    visitor: Visitor,
+    Path(id): Path<String>,
+    Parameters(paging): Parameters<Paging>,
+    Parameters(sought): Parameters<Sought>,
+) -> PageResult {
+    let folder = parse_id(&id)?;
+    let scope = scope(&visitor, folder).await?;
+    let mut matches =
+        visitor.hub.find((folder, &sought.pattern()?), Position::default(), MAX_MATCHES).await?;
+    let amount = match matches.len() {
+        found @ ..=MAX_MATCHES => format!("{} found.", count(found as u64, "name")),
+        _ => {
+            format!("These are only {} of the names. Type more of it.", number(MAX_MATCHES as u64))
+        }
+    };
+    matches.truncate(MAX_MATCHES);
+    let (matches, links) = paging.cut(matches, &sought.as_parameters());
+    let rows = matches.iter().map(|it| {
+        let size = html! { (it.size.map_or("folder".into(), bytes)) };
+        row(it.id, [file_link(it.id, &it.path), size, moment(it.committed)])
+    });
+    let content = html! {
+        (scope) h1 { "Find" } (sought.form(folder, false))
+        @if !matches.is_empty() { p.dim { (amount) } }
+        (table(&["Path", ">Size", "Saved"], "Nothing here has such a name.", rows))
+        (links)
+    };
+    Ok(page(&visitor, Section::Files, Refresh::Still, content))
+}
+
+pub async fn trash(
+    visitor: Visitor,
+    Path(id): Path<String>,
+    Parameters(paging): Parameters<Paging>,
+    Parameters(sought): Parameters<Sought>,
+) -> PageResult {
+    let under = parse_id(&id)?;
+    let (scope, pattern) = (scope(&visitor, under).await?, NamePattern::new(&sought.pattern()?)?);
+    let query = |from| Query::Trash { under, from };
+    let mut all: Vec<Located> = visitor.hub.query_pages(MAX_RECORDS_READ, query).await?;
+    let is_partial = all.len() >= MAX_RECORDS_READ;
+    if sought.name.trim().is_empty() {
+        rushes_ledger::keep_outermost_deletions(&mut all);
+    }
+    all.retain(|it| pattern.matches(&it.entry.name.key().0));
+    all.sort_by_key(|it| Reverse(it.deleted.as_ref().map(|it| it.committed)));
+    let (deleted, links) = paging.cut(all, &sought.as_parameters());
+    let (mut rows, mut projects) = (Vec::new(), Projects::default());
+    for Located { entry, path, deleted } in &deleted {
+        let Some(deletion) = deleted else { continue };
+        let may_restore = projects.access_to(&visitor, entry).await? >= Some(Access::Editor);
+        let cells = [
+            file_link(entry.id, path),
+            html! { (size_of_content(Some(&entry.content))) },
+            author(&deletion.author),
+            moment(deletion.committed),
+            html! { @if may_restore { (restoring::button(&visitor, entry, entry.version, false)) } },
+        ];
+        rows.push(row(entry.id, cells));
+    }
+    let content = html! {
+        (scope) h1 { "Trash" } (sought.form(under, true))
+        @if is_partial {
+            p.card.notice.warn {
+                "Only the first " (number(MAX_RECORDS_READ as u64)) " deleted files were looked at. \
+                 Open the trash of a smaller folder."
+            }
+        }
+        (table(&["Path", ">Size", "Deleted by", "When", ""], "No such file has been deleted here.", rows))
+        (links)
+    };
+    Ok(page(&visitor, Section::Files, Refresh::Still, content))
+}
+
+async fn scope(visitor: &Visitor, folder: FileId) -> PageResult {
+    let path = match folder {
+        FileId::ROOT => DrivePath::default(),
+        _ => locate(visitor, folder).await?.path,
+    };
+    Ok(html! { p.dim { "In " (file_link(folder, &path)) } })
+}

@@ -1,0 +1,82 @@
+//! How much the drive, a project or a folder holds, and how that has grown.
+
+use futures::future::try_join_all;
+use maud::{Markup, html};
+use rushes_ledger::{Entry, FileId, Position, Quota, Time, Usage, UsageReport};
+
+use crate::error::PageResult;
+use crate::sessions::Visitor;
+use crate::view::parts::{bytes, count, file_link, number, row, table};
+use crate::view::plot;
+
+pub async fn of_each(visitor: &Visitor, entries: &[Entry]) -> PageResult<Vec<UsageReport>> {
+    let asked = entries.iter().map(|it| visitor.hub.usage(it.id, Position::default()));
+    Ok(try_join_all(asked).await?)
+}
+
+pub async fn summary(visitor: &Visitor, folder: FileId) -> PageResult {
+    let UsageReport { usage, quota, mut growth, is_complete } =
+        visitor.hub.usage(folder, Position::default()).await?;
+    if !is_complete {
+        let text = "The hub is counting its files after an upgrade, so sizes are still too small.";
+        return Ok(html! { p.card.notice.warn { (text) } });
+    }
+    growth.record(now(), usage);
+    let figure = |tint: &str, label: &str, size: u64, note: &str| {
+        html! { div { span class={ "key " (tint) } { (label) } strong { (bytes(size)) } span.dim { (note) } } }
+    };
+    Ok(html! {
+        section.card.usage {
+            div {
+                div.rates {
+                    (figure("peers", "Current", usage.current_bytes, &count(usage.files, "file")))
+                    (figure("up", "History", usage.history_bytes, "older versions"))
+                    (figure("down", "Trash", usage.trash_bytes, "deleted files"))
+                }
+                @if let Some(quota) = quota {
+                    dl {
+                        dt { "Project's quota" }
+                        dd { (bytes(quota.used_bytes)) " of " (bytes(quota.bytes)) }
+                        dd.wide { (quota_bar(quota)) }
+                    }
+                    @if quota.is_reached() { p.problem { "New writes are refused until some files are deleted." } }
+                }
+            }
+            @if growth.0.len() > 1 { (plot::growth(&growth.0)) }
+        }
+    })
+}
+
+pub async fn of_projects(visitor: &Visitor, entries: &[Entry]) -> PageResult {
+    let rows = entries.iter().zip(of_each(visitor, entries).await?).map(|(entry, report)| {
+        let Usage { files, current_bytes, history_bytes, trash_bytes, .. } = report.usage;
+        let sizes = [current_bytes, history_bytes, trash_bytes].map(bytes);
+        let figures = [number(files)].into_iter().chain(sizes).chain([weeks_growth(&report)]);
+        let name = html! {
+            (file_link(entry.id, &entry.name))
+            @if entry.is_conflicted() { span.badge.bad { "conflict" } }
+        };
+        let quota = html! {
+            @if let Some(quota) = report.quota { (bytes(quota.bytes)) (quota_bar(quota)) }
+        };
+        row(entry.id, [name].into_iter().chain(figures.map(|it| html! { (it) })).chain([quota]))
+    });
+    let headings = ["Name", ">Files", ">Current", ">History", ">Trash", ">In a week", ">Quota"];
+    Ok(table(&headings, "Nothing here that you may see.", rows))
+}
+
+/// With history and the trash, as those fill the bucket too.
+fn weeks_growth(report: &UsageReport) -> String {
+    let Some((_, then)) = report.growth.a_week_before(now()) else { return String::new() };
+    let (then, now) = (then.all_bytes(), report.usage.all_bytes());
+    format!("{}{}", if now < then { '−' } else { '+' }, bytes(now.abs_diff(then)))
+}
+
+fn quota_bar(quota: Quota) -> Markup {
+    let tint = if quota.is_reached() { "bad" } else { "good" };
+    plot::bar(&[(tint, quota.used_bytes.min(quota.bytes))], quota.bytes)
+}
+
+fn now() -> Time {
+    jiff::Timestamp::now().into()
+}

@@ -1,0 +1,146 @@
+//! Sizes, finding, the trash and restoring, and who is offered what.
+
+use super::{HOSTILE, Visit};
+use crate::support::*;
+
+impl Visit {
+    fn search_for(&self, name: &str) {
+        self.fill("name", name);
+        self.click("Find");
+    }
+
+    /// Checks that the page fits a phone, and then that its menu fits one line of a laptop.
+    #[track_caller]
+    fn look(&self, name: &str) {
+        for (width, fits) in [
+            (390, "document.documentElement.scrollWidth <= innerWidth"),
+            (1280, "document.querySelector('header').offsetHeight < 60"),
+        ] {
+            let size =
+                json!({ "width": width, "height": 900, "deviceScaleFactor": 1, "mobile": false });
+            let size: headless_chrome::protocol::cdp::Emulation::SetDeviceMetricsOverride =
+                serde_json::from_value(size).unwrap();
+            self.tab.call_method(size).unwrap();
+            wait_until("it is resized", || self.evaluate("innerWidth") == Some(json!(width)));
+            self.screenshot(&format!("{name}-{width}"));
+            assert_eq!(self.evaluate(fits), Some(json!(true)), "{name} at {width}");
+        }
+    }
+}
+
+#[test]
+fn projects_show_their_sizes_and_growth_and_a_version_is_found_and_restored() {
+    let visit = Visit::start();
+    let Visit { a, b, studio, .. } = &visit;
+    let file = format!("film/reel 1/{HOSTILE}");
+    for (path, bytes) in [(&*file, 3000), (&*file, 5000), ("advert/logo.png", 70_000)] {
+        a.write(path, vec![1; bytes]);
+        a.sync();
+    }
+    studio.administer(&["admin", "quota", "film", "20kB"]).unwrap();
+    visit.sign_in_from("hub-1");
+    visit.open("/files", "film\t1\t5.0 kB\t3.0 kB\t0 B\t+8.0 kB\t20.0 kB");
+    visit.look("projects");
+    visit.click("film");
+    visit.wait_for_text("5.0 kB of 20.0 kB");
+    assert_eq!(visit.evaluate("document.querySelectorAll('.plot polygon').length"), Some(json!(3)));
+    visit.look("project");
+
+    visit.search_for("logo");
+    visit.wait_for_text("Nothing here has such a name");
+    visit.search_for(" ONERROR ");
+    visit.expect_inert("find");
+    visit.look("find");
+    visit.click(HOSTILE);
+    visit.wait_for_text("What happened");
+    visit.look("history");
+    a.write(&file, "saved while the page was open");
+    a.sync();
+    visit.click("Restore");
+    visit.wait_for_text("That cannot be done");
+
+    visit.open(visit.current_path().strip_suffix("/restore").unwrap(), "What happened");
+    visit.send_twice("Restore");
+    let text = visit.wait_for_text("has been restored");
+    assert_eq!(text.matches("Restored from version 1").count(), 1);
+    b.sync();
+    assert_eq!(b.read(&file), [1; 3000]);
+}
+
+#[test]
+fn the_trash_gives_back_a_folder_with_what_went_with_it_and_a_file_by_itself() {
+    let visit = Visit::start();
+    let Visit { a, b, .. } = &visit;
+    share(a, b, ["film/shot/reject.exr", "film/shot/v1/1001.exr", "film/shot/v1/1002.exr"]);
+    a.shell("rm film/shot/reject.exr");
+    sync(a, b);
+    b.shell("rm -r film/shot");
+    b.sync();
+    visit.sign_in_from("soho-1");
+    visit.open("/files", "Projects");
+    visit.click("Look in the trash");
+    let text = visit.wait_for_text("/film/shot/reject.exr");
+    assert!(!text.contains("1001"), "{text}");
+    visit.look("trash");
+    visit.click_in_row("folder", "Restore");
+    visit.wait_for_text("has been restored");
+    a.sync();
+    assert_eq!(names_in(a.path("film/shot")), ["v1"]);
+    assert_eq!(names_in(a.path("film/shot/v1")), ["1001.exr", "1002.exr"]);
+
+    visit.click("Look in the trash");
+    visit.wait_for_text("Deleted by");
+    visit.search_for("*.dpx");
+    visit.wait_for_text("No such file");
+    visit.search_for("reject");
+    visit.click_in_row("reject.exr", "Restore");
+    visit.wait_for_text("has been restored");
+    a.sync();
+    assert_eq!(names_in(a.path("film/shot")), ["reject.exr", "v1"]);
+}
+
+#[test]
+fn k8_a_viewer_is_offered_no_change_and_finds_nothing_of_other_projects() {
+    let visit = Visit::start();
+    let Visit { a, b, studio, .. } = &visit;
+    visit.make_conflict("film/cut.otio");
+    share(a, b, ["film/gone.otio", "film/held", "secret/cut.otio", "secret/gone.otio"]);
+    a.shell("rm */gone.otio");
+    a.rushes(&["reserve", "film/held", "--for", "1h"]);
+    a.sync();
+    studio.administer(&["admin", "user", &b.user, "--all-projects", "off"]).unwrap();
+    studio.administer(&["admin", "grant", &b.user, "film", "viewer"]).unwrap();
+    visit.sign_in_from(&b.name);
+    for (list, file) in [
+        ("/files/0/find?name=otio", "/film/cut.otio"),
+        ("/files/0/trash", "/film/gone.otio"),
+        ("/reservations", "/film/held"),
+    ] {
+        visit.open(list, file);
+        let mut text = visit.wait_for_text(file);
+        visit.click(file);
+        text += &visit.wait_for_text("What happened");
+        for word in ["secret", "Restore", "Keep", "Break"] {
+            assert!(!text.contains(word), "{text}");
+        }
+    }
+}
+
+#[test]
+fn k8_keeping_all_names_the_new_file_and_a_wrong_address_gets_a_page() {
+    let visit = Visit::start();
+    visit.make_conflict("film/cut.otio");
+    visit.sign_in_from("hub-1");
+    visit.open("/conflicts", "/film/cut.otio");
+    visit.click("/film/cut.otio");
+    visit.send_twice("Keep all");
+    let text = visit.wait_for_text("Kept beside it as ");
+    let name = text.split_once("Kept beside it as ").unwrap().1.lines().next().unwrap();
+    visit.a.sync();
+    assert_eq!(visit.a.text(format!("film/{name}")), "from B");
+
+    for (path, status) in [("/nowhere", 404), ("/files?page=0", 400), ("/files/%ff", 400)] {
+        visit.open(path, "no page has that address");
+        assert_eq!(visit.status_of(path, None, true), status);
+    }
+}
