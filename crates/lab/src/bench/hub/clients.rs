@@ -113,12 +113,20 @@ impl Clients {
         Ok(((shots * FRAMES_PER_SHOT) as f64 / started.elapsed().as_secs_f64()) as u64)
     }
 
+    pub fn hub(&self) -> &HubClient {
+        &self.workstation(0).hub
+    }
+
+    pub fn full_shots(&self) -> usize {
+        self.tree.lock().full_shots.len()
+    }
+
     pub fn files_saved(&self) -> u64 {
         self.tree.lock().files
     }
 
     pub async fn files_at_hub(&self) -> Result<u64> {
-        let hub = &self.workstation(0).hub;
+        let hub = self.hub();
         patiently(|| hub.catch_up()).await?;
         Ok(patiently(|| hub.totals()).await?.files)
     }

@@ -5,6 +5,7 @@
 //! the store. The same load is measured on a small tree and again on the large one.
 
 pub(super) mod clients;
+mod searching;
 mod tree;
 
 use std::time::{Duration, Instant};
@@ -41,6 +42,9 @@ pub struct Arguments {
     /// How long each measurement lasts
     #[arg(long = "for", default_value = "15s", value_parser = humantime::parse_duration)]
     time: Duration,
+    /// Also time `usage` and `find` on the large tree
+    #[arg(long)]
+    search: bool,
     #[command(flatten)]
     storage: Storage,
     #[command(flatten)]
@@ -75,6 +79,11 @@ async fn measure(lab: &Lab, arguments: &Arguments, seed: u64) -> Result<Report> 
         section.add("files", clients.files_at_hub().await?);
         measure_load(lab, &clients, arguments, &mut section).await?;
         report.add_section(name, section);
+    }
+    if arguments.search {
+        announce("searching");
+        let section = searching::measure(&clients, arguments.rate, arguments.time).await?;
+        report.add_section("search", section);
     }
     report.add_section("recovery", measure_recovery(lab, &clients, arguments).await?);
     let (found, saved) = (clients.files_at_hub().await?, clients.files_saved());
