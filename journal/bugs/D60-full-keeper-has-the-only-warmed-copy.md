@@ -1,4 +1,4 @@
-# D60: `warm` can fail beside desks that are nearly full of pins (open)
+# D60: `warm` can fail beside desks that are nearly full of pins
 
 **Found by.** The author of the fix for D59. The build before D55 does it too.
 
@@ -9,9 +9,12 @@ a block "on no running machine". It says so, and nothing is lost.
 full desk's copy is the only one, and the rest of its share evicts it.
 
 **Tried.** Since D59 the next in rank keeps a block that its keeper evicts at once. An order also fetches a few lost blocks again. Neither helps when many are evicted later.
-A fix would have to weigh machines by their unpinned room, which moves slots whenever someone pins. That was not tried.
+Weighing machines by their unpinned room would move slots whenever someone pins, and was not tried.
 
-**Test.** `warming::known_bug_d60_*`.
+**Fix.** Keepers already hear each machine's unpinned room. One with under half of the usual room for its weight is cramped, and a block's first copy goes to another.
+The first attempt hung 4 runs of 12: when the cramped machine was passed over, the keeper gave up the new first copy as the surplus one, and made it again, for ever.
+
+**Tests.** `a_machine_that_is_nearly_full_of_pins_*` is certain. `warming::it_does_once_the_other_caches_*` now makes 8 orders, not 200.
 
 **Tried, and undone** (`20bf0fc9`). Each time that an order fetched a block again, that went one further down the ranking, for as long as what it lacked halved with each pass.
 Failures fell from one order in a few tens to about one in 200, and an order that did not fit could pull twice its size. Its own test passed 26 times and then failed, with four

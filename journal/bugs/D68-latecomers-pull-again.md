@@ -2,10 +2,15 @@
 
 **How it showed.** `r9_latecomers_pull_nothing_though_every_cache_is_smaller_than_the_sequence` fails in 2 runs of 36, six at a time on a busy machine, since repair went by a working set.
 
-**Tried.** Background copies can fill a cache, so that its own next read evicts the oldest, which may be the office's last. With copies leaving the reads' eighth free, 1 run of 80 still failed.
-That is no proof of a gain, so it was not kept. A keeper's own pulls can fill that room too.
+**Cause.** Logging each pull, order and eviction caught 1 run of 120. One keeper of six had 46 of the sequence's 193 blocks, where the mean is 32. That was over its share
+of the office's room, so it regraded its two oldest as spares, and its own reading evicted them 3 and 17 ms later. No cache had evicted a copy that the office counted on.
 
-**Open.** Nothing is lost. The test is unchanged.
+**Wrong guesses.** That background copies had filled the reads' eighth: leaving it free, 1 run of 80 still failed. Then that a full cache evicts its oldest counted copy, which is the one with
+no second. That fault is real, and the simulator met it (`office` 1156), but it was not in the trace.
+
+**Fix.** A keeper's first copies may exceed its share by two standard deviations of its sample. And a first copy has a class of its own, which outlasts every second and third.
+
+**Tests.** `a_small_keeper_that_has_more_than_its_share_*` and `first_copies_outlast_*`. The test is unchanged.
 
 `a_visiting_laptop_leaves_its_home_uplink_alone_*` also failed once under load, with 1.9 MB over an uplink that may carry 1.7, and then passed 12 runs.
 Padding for a store's extra connection is a guess, and is not traced.

@@ -47,8 +47,8 @@ pub(crate) fn unix_time() -> Duration {
 /// A full cache, apart from its pinned and protected copies.
 #[derive(Clone, Copy, Debug)]
 pub struct FullCache {
-    pub oldest_read: Option<Stamp>,
-    pub oldest_kept: Option<Stamp>,
+    /// By class.
+    pub oldest: [Option<Stamp>; Class::ALL.len()],
     /// With the new copy, if that is of this class.
     pub read_bytes: u64,
     pub limit_bytes: u64,
@@ -56,23 +56,35 @@ pub struct FullCache {
 }
 
 impl FullCache {
-    /// The class that gives up its oldest copy. `copied` is the last use of a block that comes as a
-    /// background copy, and is `None` for one that is being used.
+    /// The class that gives up its oldest copy. `copied` is the class and last use of a block that
+    /// comes as a background copy, and is `None` for one that is being used.
     ///
-    /// A background copy never displaces a younger one that the office counts on, so copying ends.
+    /// A background copy displaces only a lower class, or an older copy of its own, so copying ends.
     /// Nor does it displace what this machine read last. It may displace another spare, or a room's
     /// eighty copies of one sequence would leave no room for a third of anything older.
-    pub fn victim(self, copied: Option<Stamp>) -> Option<Class> {
-        let Self { oldest_read: read, oldest_kept: kept, .. } = self;
-        let may_go = |used: &Stamp| copied.is_none_or(|copied| *used < copied);
+    pub fn victim(self, copied: Option<(Class, Stamp)>) -> Option<Class> {
+        let [_, kept, first] = self.oldest;
+        let is_first_stale = first.is_some_and(|first| self.now.since(first) > WORKING_SET_AGE);
+        let classes = match kept.is_none() || is_first_stale && first < kept {
+            true => [Class::First, Class::Kept],
+            false => [Class::Kept, Class::First],
+        };
+        classes.into_iter().find_map(|class| self.spare_or(class, copied))
+    }
+
+    fn spare_or(self, class: Class, copied: Option<(Class, Stamp)>) -> Option<Class> {
+        let [read, kept] = [Class::Read, class].map(|class| self.oldest[class as usize]);
+        let may_go = |used: &Stamp| copied.is_none_or(|(_, copied)| *used < copied);
         let is_read_oldest = read.is_some_and(|read| kept.is_none_or(|kept| read <= kept));
         let is_kept_stale = kept.is_some_and(|kept| self.now.since(kept) > WORKING_SET_AGE);
         let has_spares = read.is_some() && self.read_bytes > self.limit_bytes / READ_SHARE_DIVISOR;
+        let is_worth_less = |used: &Stamp| copied.is_none_or(|copied| (class, *used) < copied);
+        let counted = kept.filter(|used| is_kept_stale || is_worth_less(used)).map(|_| class);
         match (is_read_oldest, has_spares) {
             (true, true) => Some(Class::Read),
             (false, true) if !is_kept_stale => Some(Class::Read),
-            (true, false) => read.filter(may_go).map(|_| Class::Read),
-            (false, _) => kept.filter(may_go).map(|_| Class::Kept),
+            (true, false) => read.filter(may_go).map(|_| Class::Read).or(counted),
+            (false, _) => counted,
         }
     }
 }

@@ -40,8 +40,20 @@ const WRITE_BACK_TIME: Duration = Duration::from_secs(60);
 pub enum Class {
     /// This machine read or wrote it, or it is a spare; the office does not count on it.
     Read,
-    /// One of the office's copies of its working set.
+    /// The office's second or third copy of a block of its working set.
     Kept,
+    /// The office's first, which may be its only one. It outlasts every second and third.
+    First,
+}
+
+impl Class {
+    pub const ALL: [Self; 3] = [Self::Read, Self::Kept, Self::First];
+}
+
+impl From<u8> for Class {
+    fn from(number: u8) -> Self {
+        Self::ALL.get(usize::from(number)).copied().unwrap_or(Self::Kept)
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -123,7 +135,7 @@ pub(crate) struct Inventory {
     usage: Usage,
     /// How many of the copies that may be evicted have a file of their own.
     file_count: u64,
-    queues: [Queue; 2],
+    queues: [Queue; Class::ALL.len()],
     /// In the order that they came, which is the order they are archived.
     protected: BTreeSet<(Tick, BlockId)>,
     pins: Tally,
@@ -327,9 +339,9 @@ impl Inventory {
         victim.map(Admission::EvictFirst).or_else(hole).unwrap_or(Admission::Refused)
     }
 
-    pub fn may_copy(&self, size: u64, used: Stamp, limit: u64, now: Stamp) -> bool {
+    pub fn may_copy(&self, class: Class, size: u64, used: Stamp, limit: u64, now: Stamp) -> bool {
         self.usage.bytes + size <= limit
-            || self.victim(Class::Kept, size, Some(used), limit, now).is_some()
+            || self.victim(class, size, Some(used), limit, now).is_some()
     }
 
     pub fn may_protect(&self, size: u64, limit: u64) -> bool {
@@ -356,13 +368,16 @@ impl Inventory {
         limit_bytes: u64,
         now: Stamp,
     ) -> Option<BlockId> {
-        let oldest = [Class::Read, Class::Kept].map(|class| self.table.oldest(class));
-        let [oldest_read, oldest_kept] = oldest.map(|it| it.map(|(used, _)| used.stamp()));
+        let oldest = Class::ALL.map(|class| self.table.oldest(class));
+        let ages = oldest.map(|it| it.map(|(used, _)| used.stamp()));
         let read_bytes =
             self.queues[Class::Read as usize].bytes + if class == Class::Read { size } else { 0 };
-        let full = FullCache { oldest_read, oldest_kept, read_bytes, limit_bytes, now };
+        let full = FullCache { oldest: ages, read_bytes, limit_bytes, now };
         let passing = self.queues[class as usize].next_passing().filter(|_| copied.is_none());
-        passing.or_else(|| Some(oldest[full.victim(copied)? as usize]?.1))
+        let victim = full.victim(copied.map(|used| (class, used)));
+        // A first copy that is passing may still be the only one.
+        let passing = passing.filter(|_| class != Class::First || victim != Some(Class::Kept));
+        passing.or_else(|| Some(oldest[victim? as usize]?.1))
     }
 }
 

@@ -61,7 +61,7 @@ pub(crate) struct Label {
 
 /// A slab's number, a page's and a row's each have this many.
 pub(crate) const BERTH_BITS: u32 = 18;
-const FIELD_BITS: [u32; 9] = [46, 1, 1, 1, 23, 1, BERTH_BITS, BERTH_BITS, BERTH_BITS];
+const FIELD_BITS: [u32; 9] = [46, 2, 1, 1, 23, 1, BERTH_BITS, BERTH_BITS, BERTH_BITS];
 
 impl Label {
     pub fn new(length: u32, standing: Standing, used: Tick, home: Home) -> Self {
@@ -98,14 +98,13 @@ impl Label {
     #[inline(always)]
     pub fn unpack(packed: u128) -> Self {
         let mut shift: u32 = FIELD_BITS.iter().sum();
-        let [used, kept, protected, pinned, length, in_slab, a, b, c] = FIELD_BITS.map(|bits| {
+        let [used, class, protected, pinned, length, in_slab, a, b, c] = FIELD_BITS.map(|bits| {
             shift -= bits;
             (packed >> shift) as u64 & ((1 << bits) - 1)
         });
-        let class = if kept == 1 { Class::Kept } else { Class::Read };
         Self {
             length: length as u32,
-            standing: Standing { class, protected: protected == 1 },
+            standing: Standing { class: Class::from(class as u8), protected: protected == 1 },
             used: Tick(used),
             home: match in_slab {
                 1 => Home::Slab(Berth { slab: a as u32, page: b as u32, row: c as u32 }),

@@ -67,6 +67,8 @@ pub enum CacheError {
 pub enum Change {
     Added(Standing),
     Regraded(Standing),
+    /// It is no longer protected.
+    Released,
     /// It was used again. Uses that soon follow are not reported.
     Used,
     Evicted,
@@ -332,7 +334,9 @@ impl Cache {
             }
         }
         self.inventory().insert(id, new);
-        if new.standing != old.standing {
+        if old.standing.protected && !new.standing.protected {
+            self.report(id, Change::Released);
+        } else if new.standing != old.standing {
             self.report(id, Change::Regraded(new.standing));
         }
         true

@@ -38,7 +38,7 @@ impl Entry {
 struct Run {
     entries: Vec<Entry>,
     /// By class.
-    oldest: [Option<Tick>; 2],
+    oldest: [Option<Tick>; Class::ALL.len()],
 }
 
 #[derive(Default)]
@@ -46,7 +46,7 @@ pub(crate) struct Table {
     /// By the least id that each may hold.
     runs: BTreeMap<BlockId, Run>,
     /// For each class, the runs that have a copy to evict.
-    by_age: [BTreeSet<(Tick, BlockId)>; 2],
+    by_age: [BTreeSet<(Tick, BlockId)>; Class::ALL.len()],
 }
 
 impl Table {
@@ -155,7 +155,7 @@ mod tests {
     fn any_label(random: &mut StdRng) -> Label {
         let [slab, page, row] = [(); 3].map(|()| random.random_range(0..1 << BERTH_BITS));
         let file = Home::File { letter: random.random(), day: random.random() };
-        let class = if random.random() { Class::Kept } else { Class::Read };
+        let class = Class::from(random.random_range(0..3));
         Label {
             length: random.random_range(0..=rushes_format::MAX_BLOCK_BYTES as u32),
             standing: Standing { class, protected: random.random_bool(0.2) },

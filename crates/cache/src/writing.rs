@@ -30,9 +30,10 @@ impl Cache {
     }
 
     /// Whether [`Self::put_copy`] would find room, so that no block is fetched only to be refused.
-    pub fn has_room_for_copy(&self, length: u32, used: Stamp) -> bool {
-        self.limit_bytes(false)
-            .is_some_and(|it| self.inventory().may_copy(footprint(length), used, it, Stamp::now()))
+    pub fn has_room_for_copy(&self, length: u32, class: Class, used: Stamp) -> bool {
+        self.limit_bytes(false).is_some_and(|it| {
+            self.inventory().may_copy(class, footprint(length), used, it, Stamp::now())
+        })
     }
 
     fn limit_bytes(&self, for_file: bool) -> Option<u64> {
@@ -51,10 +52,15 @@ impl Cache {
     }
 
     /// Keeps a background copy for the office, unsynced, of a block that was last `used` then.
-    pub fn put_copy(&self, block: &VerifiedBlock, used: Stamp) -> Result<(), CacheError> {
-        match self.regrade(block.id(), Class::Kept, used) {
+    pub fn put_copy(
+        &self,
+        block: &VerifiedBlock,
+        class: Class,
+        used: Stamp,
+    ) -> Result<(), CacheError> {
+        match self.regrade(block.id(), class, used) {
             true => Ok(()),
-            false => self.write(block, Class::Kept.into(), Some(used)),
+            false => self.write(block, class.into(), Some(used)),
         }
     }
 
@@ -145,6 +151,7 @@ impl Cache {
         let evicted = self.inventory().evict(id);
         if let Some(label) = evicted {
             self.clear_away(id, label);
+            tracing::trace!(?id, class = ?label.standing.class, "evicted");
             metrics::counter!("rushes_cache_evictions_total").increment(1);
             self.report(id, Change::Evicted);
         }

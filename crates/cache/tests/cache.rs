@@ -54,7 +54,9 @@ fn large(number: u64) -> VerifiedBlock {
 #[test]
 fn what_has_left_the_working_set_goes_first_then_spares_and_then_the_offices_oldest() {
     let (_dir, cache) = cache_of(16);
-    let copy = |number, age| cache.put_copy(&block(number), Stamp::now().before(age)).unwrap();
+    let copy = |number, age| {
+        cache.put_copy(&block(number), Class::Kept, Stamp::now().before(age)).unwrap()
+    };
     (0..4).for_each(|number| copy(number, WORKING_SET_AGE * 2));
     (4..8).for_each(|number| copy(number, WORKING_SET_AGE / 4));
     (8..12).for_each(|number| copy(number, WORKING_SET_AGE / 2));
@@ -72,12 +74,12 @@ fn a_background_copy_keeps_its_blocks_age_and_displaces_nothing_younger_that_is_
     let [newer, older] = [4, 2].map(|part| Stamp::now().before(WORKING_SET_AGE / part));
     put_all(&cache, 0..2, Class::Read);
     put_all(&cache, 2..15, Class::Kept);
-    cache.put_copy(&block(15), older).unwrap();
+    cache.put_copy(&block(15), Class::Kept, older).unwrap();
     assert!(cache.peek(block(15).id()).is_some());
     assert_eq!(cache.held(block(15).id()).unwrap().used, older);
-    assert!(!cache.has_room_for_copy(1, older) && cache.has_room_for_copy(1, newer));
-    assert!(matches!(cache.put_copy(&block(16), older), Err(CacheError::Full { .. })));
-    cache.put_copy(&block(16), newer).unwrap();
+    assert_eq!([older, newer].map(|it| cache.has_room_for_copy(1, Class::Kept, it)), [false, true]);
+    assert!(matches!(cache.put_copy(&block(16), Class::Kept, older), Err(CacheError::Full { .. })));
+    cache.put_copy(&block(16), Class::Kept, newer).unwrap();
     assert_eq!((held(&cache, 0..15), held(&cache, 15..16)), (15, 0));
 
     let (sender, changes) = std::sync::mpsc::channel();
@@ -85,6 +87,22 @@ fn a_background_copy_keeps_its_blocks_age_and_displaces_nothing_younger_that_is_
     cache.get(block(16).id()).unwrap();
     assert!(cache.held(block(16).id()).unwrap().used > newer);
     assert_eq!(Vec::from_iter(changes.try_iter()), [Change::Used]);
+}
+
+#[test]
+fn first_copies_outlast_younger_second_ones_until_they_leave_the_working_set() {
+    let (dir, cache) = cache_of(16);
+    let [old, stale] = [WORKING_SET_AGE / 2, WORKING_SET_AGE * 2].map(|it| Stamp::now().before(it));
+    (0..4).for_each(|number| cache.put_copy(&block(number), Class::First, stale).unwrap());
+    (4..8).for_each(|number| cache.put_copy(&block(number), Class::First, old).unwrap());
+    put_all(&cache, 8..16, Class::Kept);
+
+    let cache = Cache::open(dir.path(), 16 * BLOCK_BYTES).unwrap();
+    put_all(&cache, 16..20, Class::Kept);
+    assert_eq!((held(&cache, 0..4), held(&cache, 4..20)), (0, 16));
+    put_all(&cache, 100..120, Class::Read);
+    cache.put_copy(&block(0), Class::First, old).unwrap();
+    assert_eq!(held(&cache, 0..8), 5);
 }
 
 #[test]
@@ -200,7 +218,7 @@ fn racing_threads_leave_the_disk_and_the_inventory_agreeing() {
                 for step in 0..1500 {
                     let dice = BlockId::of(&(thread << 32 | step).to_le_bytes()).0;
                     let block = block(u64::from(dice[0] % 48));
-                    let class = [Class::Read, Class::Kept, Class::Kept][usize::from(dice[1] % 3)];
+                    let class = Class::from(dice[1] % 3);
                     match dice[2] % 32 {
                         0 => drop(cache.protect(&block, class)),
                         1..6 => cache.release(block.id()),
@@ -247,7 +265,7 @@ fn a_copy_that_cannot_be_renamed_is_released_all_the_same_and_can_be_protected_a
     let (dir, cache) = cache_of(8);
     cache.protect(&block(0), Class::Kept).unwrap();
     let name = files(dir.path())[0].display().to_string();
-    fs::create_dir(name.replace(".L.", ".l.")).unwrap();
+    fs::create_dir(name.replace(".S.", ".s.")).unwrap();
     cache.release(block(0).id());
     assert_eq!((cache.protected(), cache.get(block(0).id())), (vec![], Some(block(0))));
     cache.protect(&block(0), Class::Kept).unwrap();

@@ -61,6 +61,7 @@ impl Swarm {
 
     fn handle_pulled(&self, block: &VerifiedBlock) {
         self.0.shelf.keep(block, self.0.upkeep.class_of_read(block.id()));
+        tracing::trace!(id = ?block.id(), "pulled");
         self.0.traffic.pulled.add(block.bytes().len());
         self.0.traffic.note_pulled(block.id());
     }

@@ -16,7 +16,7 @@ use crate::{Class, Stamp, Standing};
 const SECONDS_PER_DAY: u32 = 24 * 60 * 60;
 
 pub(crate) fn home(standing: Standing, used: Tick) -> Home {
-    let letter = [b"rl", b"RL"][usize::from(standing.protected)][standing.class as usize];
+    let letter = [b"rsl", b"RSL"][usize::from(standing.protected)][standing.class as usize];
     Home::File { letter, day: (used.stamp().0 / SECONDS_PER_DAY) as u16 }
 }
 
@@ -32,8 +32,9 @@ pub(crate) fn parse_name(name: &str) -> Option<Entry> {
     let day: u16 = parts.next()?.parse().ok()?;
     let class = match letter.to_ascii_lowercase() {
         b'r' => Class::Read,
-        // Version 1 told an office's last, second and third copies apart.
-        b'l' | b's' | b't' => Class::Kept,
+        // Version 1 told an office's second and third copies apart.
+        b's' | b't' => Class::Kept,
+        b'l' => Class::First,
         _ => return None,
     };
     let standing = Standing { class, protected: letter.is_ascii_uppercase() };

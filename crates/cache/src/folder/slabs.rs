@@ -56,7 +56,7 @@ impl Row {
         let (id, mut rest) = bytes.split_first_chunk()?;
         let [page, length, block_crc, row_crc] = [(); 4].map(|()| rest.get_u32_le());
         let (used, berth) = (Tick(rest.get_u64_le()), Berth { slab, page, row });
-        let class = if rest.get_u8() == 0 { Class::Read } else { Class::Kept };
+        let class = Class::from(rest.get_u8());
         let is_sound = row_crc == crc(&bytes[..CHECKED_BYTES])
             && length as usize <= MAX_BLOCK_BYTES
             && page <= SLAB_PAGES - Extent::of(berth, length).pages;

@@ -42,13 +42,12 @@ pub fn make_room(process: &Process, id: BlockId, class: Class, copied: Option<St
     let oldest = |class| copies(class).map(|(id, copy)| (copy.used, *id)).min().unzip();
     let bytes = |count: usize| count as u64 * u64::from(BLOCK_BYTES);
     let full = FullCache {
-        oldest_read: oldest(Class::Read).0,
-        oldest_kept: oldest(Class::Kept).0,
+        oldest: Class::ALL.map(|class| oldest(class).0),
         read_bytes: bytes(copies(Class::Read).count() + usize::from(class == Class::Read)),
         limit_bytes: bytes(capacity),
         now: process.clock(),
     };
-    let victim = full.victim(copied).and_then(|class| oldest(class).1);
+    let victim = full.victim(copied.map(|used| (class, used))).and_then(|class| oldest(class).1);
     drop(disk);
     victim.inspect(|&victim| process.set_copy(victim, None, Cause::Routine)).is_some()
 }

@@ -276,8 +276,8 @@ impl Process {
 
     pub async fn hold(&self, order: Order) -> Outcome {
         let is_use = self.world.bug == Some(Bug::CopiesAreUses);
-        let Order { id, standing, sources, used, spares_since, .. } = order.by_clock(self.clock());
-        let [used, spares_since] = if is_use { [self.clock(); 2] } else { [used, spares_since] };
+        let Order { id, standing, sources, used, .. } = order.by_clock(self.clock());
+        let used = if is_use { self.clock() } else { used };
         if self.is_leaving.get() {
             return Outcome::Leaving;
         }
@@ -298,7 +298,7 @@ impl Process {
         {
             return Outcome::Declined;
         }
-        let copied = Some(spares_since).filter(|_| !standing.protected);
+        let copied = Some(used).filter(|_| !standing.protected);
         // Whether there is room to protect a block is left to `is_full`, which a calm ends.
         if !caches::make_room(self, id, standing.class, copied) && !standing.protected {
             return Outcome::Declined;
@@ -454,7 +454,7 @@ impl Process {
                     self.set_copy(
                         id,
                         self.copy(id).map(|it| Held { standing: it.standing.class.into(), ..it }),
-                        Cause::Routine,
+                        Cause::Archived,
                     );
                 }
             }

@@ -102,8 +102,7 @@ impl Swarm {
         staged_since: Option<Instant>,
     ) -> Outcome {
         let upkeep = &self.0.upkeep;
-        let Order { id, standing, sources, length, used, spares_since, .. } =
-            order.by_clock(Stamp::now());
+        let Order { id, standing, sources, length, used, .. } = order.by_clock(Stamp::now());
         if upkeep.is_leaving.load(Relaxed) {
             return Outcome::Leaving;
         }
@@ -127,7 +126,7 @@ impl Swarm {
         let has_room = move |cache: &Cache| match standing {
             Standing { protected: true, .. } => cache.has_room_to_protect(),
             Standing { class, .. } => {
-                class == Class::Kept && cache.has_room_for_copy(length, spares_since)
+                class > Class::Read && cache.has_room_for_copy(length, class, used)
             }
         };
         if self.on_disk(has_room).await != Some(true) {
@@ -153,7 +152,7 @@ impl Swarm {
         }
         let kept = self.on_disk(move |cache| match standing {
             Standing { protected: true, class } => cache.protect(&block, class),
-            Standing { protected: false, .. } => cache.put_copy(&block, used),
+            Standing { protected: false, class } => cache.put_copy(&block, class, used),
         });
         match kept.await {
             Some(Ok(())) => Outcome::Held,

@@ -49,6 +49,7 @@ impl Upkeep {
             }
             Change::Added(_) => Cause::Read,
             Change::Regraded(_) | Change::Evicted => Cause::Routine,
+            Change::Released => Cause::Archived,
             Change::Damaged => Cause::Loss,
         };
         self.announce(id, cause);

@@ -146,12 +146,11 @@ impl Upkeep {
         holders
     }
 
-    /// Only the keeper's copy of a block counts from its arrival. If a holder's did, a read faster than
-    /// the keeper's orders could make second copies evict the only ones.
+    /// Only the keeper's copy of a block counts from its arrival. The keeper grades the others.
     pub fn class_of_read(&self, id: BlockId) -> Class {
         let (roster, slot) = (self.office.roster(), Slot::of(id));
         match roster.stand_in(slot).or(roster.keeper(slot)) {
-            Some(keeper) if keeper.id == self.office.id() => Class::Kept,
+            Some(keeper) if keeper.id == self.office.id() => Class::First,
             _ => Class::Read,
         }
     }

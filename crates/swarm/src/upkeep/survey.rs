@@ -159,12 +159,12 @@ impl Swarm {
                 .await
                 .map_err(|error| WarmError::Unobtainable(error.cause))?;
             upkeep.background_pace.admit(block.bytes().len(), Due::Warming).await;
-            let kept = self.on_disk(move |cache| cache.put(&block, Class::Kept)).await;
+            let kept = self.on_disk(move |cache| cache.put(&block, Class::First)).await;
             let kept = kept.ok_or_else(|| WarmError::NoRoom("the disk does not answer".into()))?;
             kept.map_err(|error| WarmError::NoRoom(error.to_string()))?;
         }
         if is_ordered || !is_kept {
-            self.on_disk(move |cache| cache.regrade(id, Class::Kept, Stamp::now())).await;
+            self.on_disk(move |cache| cache.regrade(id, Class::First, Stamp::now())).await;
         }
         self.fill(id).await;
         // In a cache with little room the order's other blocks soon evict it, even before it is passed on.

@@ -123,17 +123,19 @@ fn a_commit_looks_only_for_what_it_changed_and_one_walk_archives_them_all() {
             let start = format!("{verb} /footage/v1/blocks/");
             Vec::from_iter(requests.filter_map(|it| Some(it.strip_prefix(&start)?.to_owned())))
         };
-        // Holders of the first version would offer its blocks to the store in their own time.
-        let others = &["soho-2", "soho-3", "soho-4"][..machine_count - 1];
-        others.iter().for_each(|name| studio.stop(&[name]).unwrap());
-        author.wait_for_status("office_machines", 1);
+        // `status` leaves out the author's own copies, which it too offers to the store.
+        let wait_until_holders_let_go = || {
+            for holder in studio.workstations("soho").unwrap() {
+                let copies = || rushes_lab::bench::disks::copies(&holder);
+                wait_until("it has let go", || !copies().iter().any(|it| it.is_protected));
+            }
+        };
         // The hole at its end puts its walk off for hours.
         author.write("show/reel.mov", random_bytes(0, 20 * MIB));
         let open = || File::options().write(true).open(author.path("show/reel.mov")).unwrap();
         open().set_len(1 << 40).unwrap();
         author.rushes(&["sync", ".", "--archived"]);
-        others.iter().for_each(|name| studio.start(&[name]).unwrap());
-        studio.wait_for_offices().unwrap();
+        wait_until_holders_let_go();
         let (inherited, file) = (BTreeSet::from_iter(blocks("PUT")), open());
         let inherited_among =
             |ids: Vec<String>| ids.iter().filter(|it| inherited.contains(*it)).count();
@@ -150,9 +152,7 @@ fn a_commit_looks_only_for_what_it_changed_and_one_walk_archives_them_all() {
         let hub = studio.node("hub-1").unwrap().data;
         succeed(rushes(&["admin", "verify", "--data"]).arg(hub));
         assert!((20..=inherited.len()).contains(&inherited_among(blocks("GET"))));
-        for holder in studio.workstations("soho").unwrap() {
-            studio.workstation(&holder.name).wait_for_status("protected_bytes", 0);
-        }
+        wait_until_holders_let_go();
     }
 }
 

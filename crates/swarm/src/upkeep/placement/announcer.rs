@@ -184,7 +184,7 @@ impl<F: Fn(RangeInclusive<BlockId>, usize) -> Vec<(BlockId, Held)>> Holdings<F> 
         let mut held = Vec::from_iter(copies.iter().map(|(id, _)| print(*id)));
         held.dedup();
         copies.retain(|(_, Held { standing, used, .. })| {
-            let age = if standing.class == Class::Kept { WORKING_SET_AGE } else { TODAY };
+            let age = if standing.class > Class::Read { WORKING_SET_AGE } else { TODAY };
             standing.protected || self.clock.since(*used) <= age
         });
         let entries = copies.into_iter().map(|(id, held)| Entry { id, held: Some(held), cause });

@@ -35,6 +35,10 @@ const FILL_DELAY: Duration = Duration::from_secs(1);
 /// An author places its own unarchived blocks. Its keeper steps in only if that has not happened.
 const PLACING_TIME: Duration = Duration::from_secs(3);
 
+/// A machine is cramped, most often by its pins, if for its weight it has less than one part in this
+/// many of the usual room.
+const CRAMPED_DIVISOR: u64 = 2;
+
 /// A keeper's part of its office's working set.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Census {
@@ -63,6 +67,7 @@ pub struct Directory {
     means: Means,
     /// Machines that are shutting down. Their copies can be copied, but no longer count.
     leaving: BTreeSet<MachineId>,
+    cramped: BTreeSet<MachineId>,
     own_slot_count: usize,
     /// Slots that have just been ours, or may be about to be, and when to forget them.
     foreign_slots: BTreeMap<Slot, Duration>,
@@ -90,6 +95,7 @@ impl Directory {
             rooms: BTreeMap::new(),
             means: Means { repair_bytes_per_second, ..Means::default() },
             leaving: BTreeSet::new(),
+            cramped: BTreeSet::new(),
             own_slot_count: 0,
             foreign_slots: BTreeMap::new(),
             next_expiry: now,
@@ -259,7 +265,7 @@ impl Directory {
                 (Goal::Repair, PLACING_TIME)
             }
             _ if held.is_none() => return,
-            Cause::Written => (Goal::Fill, self.informed_at.saturating_sub(now)),
+            Cause::Written | Cause::Archived => (Goal::Fill, self.informed_at.saturating_sub(now)),
             Cause::Read if is_use => (Goal::Fill, FILL_DELAY),
             _ if is_use || standing != standing_before => (Goal::Tidy, FILL_DELAY),
             _ => return,
@@ -288,10 +294,15 @@ impl Directory {
         let room = |it: &&Member| {
             self.rooms.get(&it.id).copied().unwrap_or(unit.saturating_mul(it.weight.into()))
         };
+        let is_cramped =
+            |it: &&&Member| room(it) / u64::from(it.weight.max(1)) < unit / CRAMPED_DIVISOR;
+        let known = holders.iter().filter(|it| self.rooms.contains_key(&it.id));
+        let cramped = known.filter(is_cramped).map(|it| it.id).collect();
         let mut rooms = Vec::from_iter(holders.iter().map(room));
         rooms.sort_unstable();
         let without =
             |largest| rooms.iter().rev().skip(largest).copied().fold(0, u64::saturating_add);
+        self.cramped = cramped;
         self.means = Means {
             machine_count: rooms.len(),
             caches_bytes: std::array::from_fn(without),

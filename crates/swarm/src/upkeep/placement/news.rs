@@ -21,6 +21,8 @@ pub enum Cause {
     Read,
     /// It was just written or warmed, and colleagues may want it at once.
     Written,
+    /// The sender has ended its protection, which only the store's word can make it do.
+    Archived,
     /// A copy was damaged, or the slot's keeper has gone with what it knew.
     Loss,
 }
@@ -54,13 +56,13 @@ pub struct Entry {
     pub cause: Cause,
 }
 
-/// With no names: the cause, then whether it is kept and protected, its length and its last use.
-type Packed = (BlockId, u8, Option<(bool, bool, u32, Stamp)>);
+/// With no names: the cause, then its class, whether it is protected, its length and its last use.
+type Packed = (BlockId, u8, Option<(u8, bool, u32, Stamp)>);
 
 impl From<Entry> for Packed {
     fn from(Entry { id, held, cause }: Entry) -> Self {
         let pack = |Held { standing, length, used }| {
-            (standing.class == Class::Kept, standing.protected, length, used)
+            (standing.class as u8, standing.protected, length, used)
         };
         (id, cause as u8, held.map(pack))
     }
@@ -68,12 +70,11 @@ impl From<Entry> for Packed {
 
 impl From<Packed> for Entry {
     fn from((id, cause, held): Packed) -> Self {
-        let held = held.map(|(is_kept, protected, length, used)| {
-            let class = if is_kept { Class::Kept } else { Class::Read };
+        let held = held.map(|(class, protected, length, used)| {
             let length = length.min(MAX_BLOCK_BYTES as u32);
-            Held { standing: Standing { class, protected }, length, used }
+            Held { standing: Standing { class: class.into(), protected }, length, used }
         });
-        let mut causes = [Cause::Read, Cause::Written, Cause::Loss].into_iter();
+        let mut causes = [Cause::Read, Cause::Written, Cause::Archived, Cause::Loss].into_iter();
         Self { id, held, cause: causes.find(|it| *it as u8 == cause).unwrap_or(Cause::Routine) }
     }
 }
@@ -90,8 +91,6 @@ pub struct Order {
     pub length: u32,
     /// The block's last use anywhere in the office.
     pub used: Stamp,
-    /// A new copy displaces none of the office's that was used since.
-    pub spares_since: Stamp,
     pub clock: Stamp,
 }
 
@@ -99,14 +98,12 @@ impl Order {
     /// For a block that is being saved.
     pub fn to_protect(id: BlockId, class: Class, sources: Vec<MachineId>, clock: Stamp) -> Self {
         let standing = Standing { class, protected: true };
-        Self { id, standing, sources, length: 0, used: clock, spares_since: clock, clock }
+        Self { id, standing, sources, length: 0, used: clock, clock }
     }
 
     /// With its times as the holder's clock would show them.
     pub fn by_clock(self, clock: Stamp) -> Self {
-        let [used, spares_since] =
-            [self.used, self.spares_since].map(|it| translate(it, self.clock, clock));
-        Self { used, spares_since, clock, ..self }
+        Self { used: translate(self.used, self.clock, clock), clock, ..self }
     }
 }
 

@@ -1,5 +1,6 @@
 //! The next step that brings one block's copies to what the office wants.
 
+use std::cmp::Reverse;
 use std::collections::BTreeSet;
 use std::time::Duration;
 
@@ -24,7 +25,11 @@ const MAX_AGE_ERROR: Duration = Duration::from_secs(3 * 60 * 60);
 
 /// The class of a new block's copy on the machine of this rank.
 pub fn class_at(rank: usize) -> Class {
-    if rank < OFFICE_COPIES { Class::Kept } else { Class::Read }
+    match rank {
+        0 => Class::First,
+        1..OFFICE_COPIES => Class::Kept,
+        _ => Class::Read,
+    }
 }
 
 /// Why a block is looked at. When two reasons meet, the later in this list stands.
@@ -47,6 +52,8 @@ pub(super) struct Situation<'a> {
     pub is_keeper: bool,
     pub roster: &'a Roster,
     pub leaving: &'a BTreeSet<MachineId>,
+    /// Machines with too little room for their share. A block's first copy belongs on another.
+    pub cramped: &'a BTreeSet<MachineId>,
     pub locator: &'a Locator,
 }
 
@@ -56,7 +63,14 @@ impl Situation<'_> {
     }
 
     pub fn is_short(&self) -> bool {
-        self.is_short_of_protection() || self.kept().count() < self.copies_wanted
+        self.is_short_of_protection()
+            || self.kept().count() < self.copies_wanted
+            || self.copies_wanted > 0 && self.lacks_first()
+    }
+
+    /// Whether none of its kept copies is likely to last.
+    fn lacks_first(&self) -> bool {
+        self.kept().all(|copy| self.cramped.contains(&copy.machine))
     }
 
     pub fn is_short_of_protection(&self) -> bool {
@@ -78,7 +92,7 @@ impl Situation<'_> {
     /// The copies that the office counts on.
     pub fn kept(&self) -> impl Iterator<Item = &Copy> {
         self.copies().filter(|copy| {
-            copy.standing.class == Class::Kept && self.roster.keeps_for_others(copy.machine)
+            copy.standing.class > Class::Read && self.roster.keeps_for_others(copy.machine)
         })
     }
 
@@ -91,7 +105,8 @@ impl Situation<'_> {
     ) -> Option<(MachineId, Standing, Vec<MachineId>)> {
         let adding = || {
             let mut sources = Some(self.sources()).filter(|it| !it.is_empty())?;
-            let keeping = || Some((self.keeping(goal, &sources, passed_over)?, Class::Kept.into()));
+            let class = if self.lacks_first() { Class::First } else { Class::Kept };
+            let keeping = || Some((self.keeping(goal, &sources, passed_over)?, class.into()));
             let (machine, standing) = self.protecting(passed_over).or_else(keeping)?;
             sources.retain(|source| *source != machine);
             sources.truncate(MAX_SOURCES);
@@ -120,11 +135,13 @@ impl Situation<'_> {
         sources: &[MachineId],
         passed_over: &[MachineId],
     ) -> Option<MachineId> {
-        let kept_count = Some(self.kept().count()).filter(|count| *count < self.copies_wanted)?;
+        let (kept_count, lacks_first) = (self.kept().count(), self.lacks_first());
+        (self.copies_wanted > if lacks_first { 0 } else { kept_count }).then_some(())?;
         let is_candidate = |&machine: &MachineId| {
             self.is_willing(machine, passed_over)
                 && self.roster.keeps_for_others(machine)
                 && self.kept().all(|copy| copy.machine != machine)
+                && !(lacks_first && self.cramped.contains(&machine))
         };
         // With the keeper silent, a reader soon finds only a copy that is on a ranked machine.
         let is_ranked = |machine| self.rank(machine) < RANKED_COUNT;
@@ -132,7 +149,7 @@ impl Situation<'_> {
         let readers = self.in_turn(sources).copied().filter(|_| goal != Goal::Fill);
         let readers = readers.filter(|&it| may_stray || is_ranked(it)).filter(is_candidate);
         // When most of an office shuts down at once, none of a slot's own machines may be staying.
-        let may_go_anywhere = kept_count == 0 && passed_over.len() < MAX_MACHINES_TRIED;
+        let may_go_anywhere = lacks_first && passed_over.len() < MAX_MACHINES_TRIED;
         let anyone = self.in_turn(self.roster.members()).take_while(|_| may_go_anywhere);
         readers
             .min_by_key(|&reader| self.rank(reader))
@@ -141,16 +158,26 @@ impl Situation<'_> {
 
     /// A change that moves no data.
     fn regrading(&self, passed_over: &[MachineId]) -> Option<(MachineId, Class)> {
-        let mut kept = self.kept().filter(|copy| !passed_over.contains(&copy.machine));
-        if !self.is_keeper {
-            None
+        let kept = || self.kept().filter(|copy| !passed_over.contains(&copy.machine));
+        let precedence = |it: &&Copy| {
+            (self.cramped.contains(&it.machine), Reverse(it.standing.class), self.rank(it.machine))
+        };
+        let first = kept().min_by_key(precedence).filter(|_| self.is_keeper)?;
+        let class =
+            |it: &Copy| if it.machine == first.machine { Class::First } else { Class::Kept };
+        if self.copies_wanted > 0 && first.standing.class != Class::First {
+            Some((first.machine, Class::First))
         } else if self.kept().count() > self.copies_wanted {
-            kept.max_by_key(|copy| self.rank(copy.machine)).map(|it| (it.machine, Class::Read))
+            let surplus =
+                kept().filter(|it| self.copies_wanted == 0 || it.machine != first.machine);
+            surplus.max_by_key(precedence).map(|it| (it.machine, Class::Read))
         } else {
-            kept.find(|it| {
-                !it.standing.protected && self.record.used.since(it.used) > MAX_AGE_ERROR
-            })
-            .map(|it| (it.machine, Class::Kept))
+            kept()
+                .find(|it| {
+                    it.standing.class != class(it)
+                        || !it.standing.protected && self.record.used.since(it.used) > MAX_AGE_ERROR
+                })
+                .map(|it| (it.machine, class(it)))
         }
     }
 

@@ -27,8 +27,6 @@ pub(super) struct Copy {
     pub machine: MachineId,
     pub standing: Standing,
     pub used: Stamp,
-    /// Its holder has announced it as protected. An order's answer may overtake older news.
-    was_told_protected: bool,
 }
 
 #[derive(Default)]
@@ -40,7 +38,6 @@ pub(super) struct Record {
     pub length: u32,
     /// Its last job ended short for want of machines.
     pub is_owed: bool,
-    /// A holder has ended its protection, which only the store's word can make it do.
     is_archived: bool,
     /// The number of copies under which it is counted, or 0 if it is not.
     counted: u8,
@@ -119,14 +116,11 @@ impl Records {
         held.inspect(|held| self.note_use(id, held, cause));
         let Some(record) = self.records.get_mut(&id) else { return };
         let place = record.copies.iter().position(|copy| copy.machine == machine);
-        let was_told = place.is_some_and(|at| record.copies[at].was_told_protected);
-        let is_released = was_told && held.is_some_and(|held| !held.standing.protected);
-        // A protected copy that was damaged and then fetched again was not let go.
-        record.is_archived |= is_released && cause == Some(Cause::Routine);
-        let new = held.filter(|held| held.standing != Class::Read.into()).map(|held| {
-            let was_told_protected = held.standing.protected && (was_told || cause.is_some());
-            Copy { machine, standing: held.standing, used: held.used, was_told_protected }
-        });
+        // It may have been protected again since it was let go.
+        record.is_archived |=
+            cause == Some(Cause::Archived) && held.is_none_or(|held| !held.standing.protected);
+        let new = held.filter(|held| held.standing != Class::Read.into());
+        let new = new.map(|Held { standing, used, .. }| Copy { machine, standing, used });
         match (place, new) {
             (Some(at), Some(new)) => record.copies[at] = new,
             (Some(at), None) => drop(record.copies.remove(at)),
@@ -151,7 +145,9 @@ impl Records {
     fn note_use(&mut self, id: BlockId, held: &Held, cause: Option<Cause>) {
         let matters = held.standing.protected || self.clock.since(held.used) <= WORKING_SET_AGE;
         let is_news = match self.records.get(&id) {
-            Some(record) if cause == Some(Cause::Written) => record.used < held.used,
+            Some(record) if matches!(cause, Some(Cause::Written | Cause::Archived)) => {
+                record.used < held.used
+            }
             Some(record) => held.used.since(record.used) > ONE_USE_TIME,
             None => matters && self.records.len() < MAX_RECORDS,
         };

@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use rushes_cache::{Stamp, WORKING_SET_AGE, footprint};
 use rushes_format::BlockId;
+use rushes_format::cut::DATA_BLOCK_BYTES;
 
 use super::OFFICE_COPIES;
 
@@ -59,7 +60,8 @@ impl Means {
         let evens = (0..copies).map(|copy| rooms[copy] / (copies - copy) as u64);
         let (even, mut room) = (evens.fold(mine(budget) / copies as u64, u64::min), rooms[0]);
         let least = even.min(room / NEWEST_DIVISOR);
-        let mut sizes = [todays_bytes.min(room - least).max(even); OFFICE_COPIES];
+        let mut sizes =
+            [todays_bytes.min(with_chance_excess(room - least)).max(even); OFFICE_COPIES];
         for copy in 1..copies {
             room = room.saturating_sub(sizes[0]).min(rooms[copy]);
             let wanted = if copy < TODAYS_COPIES { sizes[0] } else { even };
@@ -67,6 +69,13 @@ impl Means {
         }
         sizes
     }
+}
+
+/// A keeper's sample of work that just fits its office may be larger than its share, by about the square
+/// root of its number of blocks. That is no reason to give up an only copy.
+fn with_chance_excess(bytes: u64) -> u64 {
+    const DEVIATIONS: u64 = 2;
+    bytes + DEVIATIONS * (bytes / DATA_BLOCK_BYTES).isqrt() * DATA_BLOCK_BYTES
 }
 
 /// The blocks that deserve a first copy, a second or a third.
@@ -96,11 +105,6 @@ impl WorkingSet {
     /// All that was used within this time deserves every copy.
     pub fn span(&self, now: Stamp) -> Duration {
         now.since(self.reaches[OFFICE_COPIES - 1].edge.0).min(WORKING_SET_AGE)
-    }
-
-    /// No block that was last used before this deserves a copy.
-    pub fn horizon(&self, now: Stamp) -> Stamp {
-        self.reaches[0].edge.0.max(now.before(WORKING_SET_AGE))
     }
 
     pub fn remembers(&self, key: Key) -> bool {
@@ -182,5 +186,12 @@ mod tests {
         assert_eq!(terabytes(33, 12 * TB), [12, 12, 1]);
         assert_eq!(terabytes(33, 15 * TB), [15, 9, 1]);
         assert_eq!(terabytes(33, 50 * TB), [23, 1, 1]);
+    }
+
+    #[test]
+    fn a_small_keeper_that_has_more_than_its_share_by_chance_keeps_every_first_copy() {
+        let caches_bytes = [6, 5, 4].map(|count| count * (48 << 20));
+        let means = Means { machine_count: 6, caches_bytes, repair_bytes_per_second: 1 << 20 };
+        assert_eq!(means.sizes(1.0 / 6.0, 40 << 20)[0], 40 << 20);
     }
 }

@@ -151,10 +151,7 @@ impl Directory {
         let it = self.situation(id).filter(|it| is_ours(job.goal, it))?;
         let (machine, standing, sources) = it.next_step(job.goal, &job.passed_over)?;
         let (length, used, clock) = (it.record.length, it.record.used, self.records.clock);
-        // A cache's oldest copy may be the office's only one, which a second must not displace.
-        let is_further = it.kept().next().is_some();
-        let spares_since = if is_further { self.records.working_set.horizon(clock) } else { used };
-        let order = Order { id, standing, sources, length, used, spares_since, clock };
+        let order = Order { id, standing, sources, length, used, clock };
         Some((*self.roster.member(machine)?, order))
     }
 
@@ -188,6 +185,7 @@ impl Directory {
             is_keeper: self.records.is_own(Slot::of(id)),
             roster: &self.roster,
             leaving: &self.leaving,
+            cramped: &self.cramped,
             locator: &self.records.locator,
         })
     }

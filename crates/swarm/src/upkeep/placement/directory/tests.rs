@@ -18,6 +18,7 @@ struct Machine {
     announcer: Announcer,
     directory: Directory,
     is_full: bool,
+    room_blocks: u32,
 }
 
 #[derive(Default)]
@@ -58,8 +59,13 @@ impl Office {
         };
         let alone = Arc::new(Roster::new(vec![me]));
         let directory = Directory::new(id, alone.clone(), None, self.now);
-        let machine =
-            Machine { held, announcer: Announcer::new(id, alone), directory, is_full: false };
+        let machine = Machine {
+            held,
+            announcer: Announcer::new(id, alone),
+            directory,
+            is_full: false,
+            room_blocks: CACHE_BLOCKS,
+        };
         self.machines.insert(id, machine);
         self.members.retain(|member| member.id != id);
         self.members.push(me);
@@ -135,12 +141,13 @@ impl Office {
             self.now += Duration::from_millis(100);
             let (now, clock) = (self.now, self.clock());
             for id in self.machines.keys().copied().collect::<Vec<_>>() {
-                let Machine { held, announcer, .. } = self.machines.get_mut(&id).unwrap();
+                let Machine { held, announcer, room_blocks, .. } =
+                    self.machines.get_mut(&id).unwrap();
                 let holdings = Holdings {
                     held_in: |ids, limit| {
                         held.range(ids).take(limit).map(|it| (*it.0, *it.1)).collect()
                     },
-                    room_bytes: u64::from(CACHE_BLOCKS * BLOCK_BYTES),
+                    room_bytes: u64::from(*room_blocks * BLOCK_BYTES),
                     clock,
                 };
                 for (keeper, news) in announcer.poll_announcements(holdings) {
@@ -171,8 +178,10 @@ impl Office {
 
     fn assert_kept(&self, blocks: std::ops::Range<u32>, expected: usize) {
         for id in ids(blocks) {
-            let kept = self.standings(id).into_iter().filter(|it| it.class == Class::Kept);
-            assert_eq!(kept.count(), expected, "{id:?}");
+            let kept = self.standings(id).into_iter().filter(|it| it.class > Class::Read);
+            assert_eq!(kept.clone().count(), expected, "{id:?}");
+            let first_count = kept.filter(|it| it.class == Class::First).count();
+            assert!(first_count == 1 || expected < OFFICE_COPIES, "{id:?}");
         }
     }
 
@@ -230,7 +239,7 @@ fn joins_restarts_and_evictions_move_no_data() {
 
     for id in ids(0..200) {
         let is_kept = |machine: &&Machine| {
-            machine.held.get(&id).is_some_and(|s| s.standing.class == Class::Kept)
+            machine.held.get(&id).is_some_and(|s| s.standing.class > Class::Read)
         };
         let holder = office.machines.iter().find(|(_, machine)| is_kept(machine)).unwrap().0.0;
         office.set(holder, id, None, Cause::Routine);
@@ -263,6 +272,17 @@ fn a_damaged_copy_is_replaced_and_a_full_machine_passed_over() {
 }
 
 #[test]
+fn a_machine_that_is_nearly_full_of_pins_is_left_with_no_first_copy() {
+    let mut office = Office::of(4);
+    office.machines.get_mut(&MachineId(1)).unwrap().room_blocks = 100;
+    office.write(2, 0..100, Class::Read.into());
+    office.write(1, 100..1800, Class::First.into());
+    let cramped = office.machines.remove(&MachineId(1)).unwrap();
+    assert!(cramped.held.values().all(|it| it.standing.class < Class::First));
+    assert!(ids(0..1800).all(|id| office.standings(id).contains(&Class::First.into())));
+}
+
+#[test]
 fn unarchived_blocks_stay_at_four_copies_until_a_holder_lets_go() {
     let mut office = Office::of(3);
     office.write(1, 0..100, PROTECTED);
@@ -280,10 +300,21 @@ fn unarchived_blocks_stay_at_four_copies_until_a_holder_lets_go() {
             |machine: &Machine| Some(machine.held.get(&id)?.standing).filter(|s| s.protected);
         let (holder, was) =
             office.machines.iter().find_map(|(n, m)| Some((n.0, protects(m)?))).unwrap();
-        office.set(holder, id, Some(was.class.into()), Cause::Routine);
+        office.set(holder, id, Some(was.class.into()), Cause::Archived);
     }
     assert_eq!(office.settle(), 0);
     office.assert_protected(0..100, 3);
+}
+
+#[test]
+fn a_holder_that_lets_go_before_it_has_told_of_its_copy_is_not_made_to_protect_it_again() {
+    let mut office = Office::of(5);
+    for id in ids(0..50) {
+        (1..=4).for_each(|number| office.set(number, id, Some(PROTECTED), Cause::Read));
+        office.set(1, id, Some(Class::Read.into()), Cause::Archived);
+    }
+    office.settle();
+    office.assert_protected(0..50, 3);
 }
 
 #[test]
