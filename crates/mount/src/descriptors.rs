@@ -145,9 +145,8 @@ impl OpenFile {
         let maps = File::open(format!("/proc/{thread}/maps")).ok()?;
         let device = format!("{:02x}:{:02x}", self.device.0, self.device.1);
         Some(BufReader::new(maps).split(b'\n').map_while(Result::ok).any(|line| {
-            let line = String::from_utf8_lossy(&line);
-            let fields: Vec<_> = line.split_ascii_whitespace().take(5).collect();
-            matches!(fields[..], [_, access, _, on, number] if is_of_kind(access)
+            let mut fields = line.split(|it| *it == b' ').flat_map(str::from_utf8);
+            matches!([(); 5].map(|()| fields.next().unwrap_or_default()), [_, access, _, on, number] if is_of_kind(access)
                 && on == device
                 && number.parse().is_ok_and(|it| self.numbers.contains(&it)))
         }))

@@ -25,7 +25,7 @@ const BURST_ALLOWANCE: Duration = Duration::from_millis(64);
 /// Saves that wait in the journal's log are copied into its database, so many bytes get no long rest.
 const MAX_RESTING_BYTES: usize = 256 << 10;
 
-const MAX_SYNC_PATIENCE: Duration = Duration::from_millis(2);
+const MAX_SYNC_PATIENCE: Duration = Duration::from_millis(8);
 
 const RETRY_DELAY: Duration = Duration::from_millis(200);
 

@@ -39,7 +39,7 @@ pub(crate) use headroom::Claim;
 use headroom::Headroom;
 use log::Log;
 
-/// Writes that nobody waits for stay in memory this long, in the hope of sharing a sync.
+/// Writes that nobody waits for stay in memory this long, or at most twice that, in the hope of sharing a sync.
 const MAX_LAZY_DELAY: Duration = Duration::from_millis(10);
 
 const FULL_DISK_RETRY: Duration = Duration::from_millis(250);
@@ -48,6 +48,8 @@ pub(crate) struct Journal {
     disk: Arc<Disk>,
     /// Held for the whole of a commit, which keeps commits in order.
     log: Mutex<Log>,
+    /// Held by the one thread outside the runtime that may wait for the log.
+    callers_turn: Mutex<()>,
     pending: Mutex<Pending>,
     wake_committer: Condvar,
     /// The last durable mark.
@@ -60,13 +62,16 @@ pub(crate) struct Journal {
 struct Pending {
     writes: Vec<Write>,
     beforehand: Vec<Box<dyn FnOnce() + Send>>,
-    afterwards: Vec<Box<dyn FnOnce() + Send>>,
+    /// Each with the mark that it waits for, in order.
+    afterwards: Vec<(u64, Box<dyn FnOnce() + Send>)>,
     /// Counts appends; a value of it is a mark.
     appended: u64,
     /// The last mark that a commit has started on.
     taken: u64,
     /// When the committing thread must next commit, and run what is waiting.
     due: Option<Instant>,
+    /// The last mark that is due by then. Later writes have their own delay.
+    due_mark: u64,
     is_closed: bool,
 }
 
@@ -76,6 +81,7 @@ impl Journal {
         let journal = Arc::new(Self {
             disk: disk.into(),
             log: log.into(),
+            callers_turn: Mutex::default(),
             pending: Mutex::default(),
             wake_committer: Condvar::new(),
             committed: watch::Sender::new(0),
@@ -135,7 +141,7 @@ impl Journal {
     /// Runs `afterwards` soon after everything appended so far is durable.
     pub fn afterwards(&self, afterwards: impl FnOnce() + Send + 'static) {
         let pending = &mut *self.pending.lock();
-        pending.afterwards.push(Box::new(afterwards));
+        pending.afterwards.push((pending.appended, Box::new(afterwards)));
         self.commit_within(pending, MAX_LAZY_DELAY);
     }
 
@@ -146,10 +152,11 @@ impl Journal {
 
     pub async fn durable(&self, mark: u64) {
         // A thread outside the runtime is waiting for just this, and committing on it saves two
-        // wake-ups. Only one such thread is ever held up, since the others find the log taken.
+        // wake-ups. Only one such thread is ever held up.
         if !self.is_durable(mark)
             && tokio::task::try_id().is_none()
-            && let Some(log) = self.log.try_lock()
+            && let Some(_turn) = self.callers_turn.try_lock()
+            && let Some(log) = self.log.try_lock_for(MAX_LAZY_DELAY)
         {
             self.commit_through(mark, log);
         }
@@ -237,6 +244,9 @@ impl Journal {
 
     fn commit_within(&self, pending: &mut Pending, delay: Duration) {
         let due = Instant::now() + delay;
+        if pending.due.is_none() || delay.is_zero() {
+            pending.due_mark = pending.appended;
+        }
         if pending.due.is_none_or(|already| due < already) {
             pending.due = Some(due);
             self.wake_committer.notify_one();
@@ -253,11 +263,19 @@ impl Journal {
                 }
                 Some(_) => {
                     pending.due = None;
-                    let (mark, afterwards) = (pending.appended, take(&mut pending.afterwards));
+                    // In a stream of saves the programs' own commits have covered what was due.
+                    let committed = *self.committed.borrow();
+                    let mark =
+                        if committed >= pending.due_mark { committed } else { pending.appended };
+                    let ready = pending.afterwards.partition_point(|it| it.0 <= mark);
+                    let afterwards = Vec::from_iter(pending.afterwards.drain(..ready));
+                    if mark < pending.appended {
+                        self.commit_within(&mut pending, MAX_LAZY_DELAY);
+                    }
                     MutexGuard::unlocked(&mut pending, || {
                         self.durable_blocking(mark);
                         match self.is_durable(mark) {
-                            true => afterwards.into_iter().for_each(|run| run()),
+                            true => afterwards.into_iter().for_each(|(_, run)| run()),
                             // Even dropping them could delete files that the next start needs.
                             false => std::mem::forget(afterwards),
                         }
