@@ -7,6 +7,7 @@ from drills import (
     copies,
     damage,
     gateway,
+    growing,
     names,
     notices,
     outages,
@@ -20,7 +21,7 @@ from drills import (
 from drills.kit import DRILLS
 
 TOPICS = [
-    *(access, bucket, console, copies, damage, gateway, names, notices),
+    *(access, bucket, console, copies, damage, gateway, growing, names, notices),
     *(outages, reading, recoveries, replicas, tools, upgrade, wire),
 ]
 __all__ = ["DRILLS"]

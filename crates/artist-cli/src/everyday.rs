@@ -117,6 +117,14 @@ pub enum Command {
     },
     /// List the snapshots in or around a path, with a read-only folder that shows each
     Snapshots(Target),
+    /// Let colleagues read new files under a folder while they are still being written
+    Live {
+        #[command(flatten)]
+        named: Named,
+        /// Show new files only once they are closed again
+        #[arg(long)]
+        off: bool,
+    },
     /// List what was deleted under a path
     Trash(Target),
     /// List each file of yours that was replaced or deleted unread, and the hub's other notices
@@ -195,6 +203,12 @@ impl Command {
             Self::Snapshots(target) => {
                 target.ask("list the snapshots of", Call::Snapshots, show_snapshots)
             }
+            Self::Live { named, off } => named.target.with(
+                "mark",
+                Link::Followed,
+                |it| crate::live::set(it, !off),
+                |()| Ok(()),
+            ),
             Self::Trash(target) => target.ask("list the trash of", Call::Trash, show::trash),
             Self::Notices(target) => {
                 target.ask("list the notices of", Call::Notices, show::notices)

@@ -8,6 +8,7 @@ mod estimate;
 mod everyday;
 mod export;
 mod import;
+mod live;
 mod manual;
 mod node;
 mod own_disk;

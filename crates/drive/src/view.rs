@@ -13,7 +13,7 @@ use unicode_normalization::UnicodeNormalization;
 use crate::state::next_key;
 use crate::state::queue::{Action, Filling, Turn};
 use crate::state::read_only::side_names;
-use crate::{Content, Drive, Invalidation, NodeId, Saved, Stat, Task};
+use crate::{Content, Drive, Growing, Invalidation, NodeId, Saved, Stat, Task};
 
 pub(crate) use rushes_programs::Shown;
 
@@ -231,6 +231,8 @@ impl Drive {
         let version = shown.version();
         let mut drafts = self.drafts.of(shown.node);
         let draft = drafts.find(|(_, it)| it.dirty || it.live.grown_from == version);
+        let entry = self.mirror.entry(shown.file);
+        let checkpoint = entry.filter(|it| it.is_growing() && Some(it.made_by) == version);
         let stat = Stat {
             node: shown.node,
             parent: self.nodes.node(shown.place.folder),
@@ -239,7 +241,10 @@ impl Drive {
             draft: draft.map(|(id, _)| id),
             attributes: shown.attributes,
             changed_ns: shown.changed_ns,
-            conflicted: self.is_conflicted(shown.file),
+            conflicted: entry.is_some_and(Entry::is_conflicted),
+            growing: checkpoint
+                .and_then(Entry::growth)
+                .map(|it| Growing { file: shown.file, run: it.run }),
         };
         self.with_touches(shown.file, stat)
     }
@@ -255,6 +260,7 @@ impl Drive {
             attributes: self.standing.root.clone(),
             changed_ns: self.standing.root.modified_ns,
             conflicted: false,
+            growing: None,
         };
         self.with_touches(folder, stat)
     }
@@ -285,6 +291,7 @@ impl Drive {
             attributes: file.attributes.clone(),
             changed_ns: file.attributes.modified_ns,
             conflicted: false,
+            growing: None,
         })
     }
 

@@ -38,6 +38,7 @@ impl<T: TablesMut> Step<'_, T> {
             purpose: Purpose::Edit,
             saved: Time::ZERO,
             changed: None,
+            recording: None,
         };
         Stored { entry, history_length: 0, deleted: None, merged_into: None, kept_bytes: None }
     }
@@ -63,6 +64,7 @@ impl<T: TablesMut> Step<'_, T> {
             purpose,
             saved,
             expired: None,
+            run: None,
         }
     }
 

@@ -75,6 +75,7 @@ impl Sealer {
 ///
 /// An entry may be a whole subtree of another file, which is reused unread. Full nodes split in
 /// half, as in a B-tree, so the height stays logarithmic however many edits a file has had.
+#[derive(Clone)]
 pub struct TreeBuilder {
     sealer: Sealer,
     /// Entries with no parent yet. `levels[h]` holds heights up to `h`, and comes before

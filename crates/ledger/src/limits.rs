@@ -62,3 +62,6 @@ pub const PURGE_NOTICE: Duration = WEEK;
 pub const MAX_SNAPSHOTS: usize = 10_000;
 /// Files and folders in one. The leader has them all in memory while it records them.
 pub const MAX_SNAPSHOT_NAMES: usize = 2_000_000;
+
+/// A checkpoint that has stood for longer than this keeps its row, so colleagues may build on it.
+pub const CHECKPOINT_LIFE: Duration = Duration::from_secs(30);

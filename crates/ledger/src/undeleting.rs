@@ -95,6 +95,7 @@ mod tests {
             purpose: Purpose::Edit,
             saved: Time::ZERO,
             changed: None,
+            recording: None,
         };
         let deleted = Some(Deletion { op: op.into(), version: 2, author, committed, since: None });
         Located { entry, path: DrivePath(vec![name]), deleted }

@@ -89,6 +89,15 @@ impl BodyReader {
         Self { body, readers: Mutex::default() }
     }
 
+    /// See [`FileReader::grown`].
+    pub fn grown(&self, file: FileRef) -> Self {
+        let readers = self.readers.lock().first().map(|(_, it)| (file, Arc::new(it.grown(file))));
+        Self {
+            body: Body::Version(Snapshot::stored(file)),
+            readers: Vec::from_iter(readers).into(),
+        }
+    }
+
     /// Up to `len` bytes from `offset`, uncopied; fewer only at the end of the file.
     pub async fn read(&self, readers: &Readers, offset: u64, len: u64) -> Result<Vec<Bytes>> {
         let mut parts = Vec::new();

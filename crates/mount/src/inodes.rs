@@ -70,6 +70,8 @@ pub(crate) struct Inode {
     pub has_pages: bool,
     /// That of its version, when it was last looked up.
     pub content: Option<Content>,
+    /// Set if its version has been a checkpoint.
+    pub growing: Option<rushes_drive::Growing>,
     pub former: Option<Arc<Former>>,
     /// It serves only the handles that are open already.
     is_set_aside: bool,
@@ -199,10 +201,11 @@ impl Inodes {
         Ok(self.get(number)?.node)
     }
 
-    /// For how long the kernel may answer `stat` itself. Not at all, if that depends on who asks.
+    /// For how long the kernel may answer `stat` itself. Not at all, if that depends on who asks, or when.
     pub fn attributes_time(&self, number: INodeNo) -> Duration {
         let inode = self.by_number.get(&number);
-        let depends = inode.is_some_and(|it| it.former.is_some() || it.is_renamed_over);
+        let depends = inode
+            .is_some_and(|it| it.former.is_some() || it.is_renamed_over || it.growing.is_some());
         if depends { Duration::ZERO } else { CACHE_TIME }
     }
 
@@ -255,6 +258,7 @@ impl Inodes {
                 is_renamed_over: false,
                 has_pages: false,
                 content: None,
+                growing: None,
                 former: None,
                 is_set_aside: false,
                 cached_for: None,

@@ -34,6 +34,10 @@ pub enum Bug {
     NoPlaceholders,
     /// A workstation shows news from the hub before it has recorded it.
     ShowBeforeSync,
+    /// A recording stays in its run when its header is rewritten.
+    RunsOutlastRewrites,
+    /// A recording makes no last checkpoint before its header is rewritten.
+    NoLastCheckpoint,
     /// The hub ignores the reservation number that a commit carries.
     NoFencing,
     /// A holder vouches for a block that it has not synced.
@@ -91,6 +95,9 @@ pub enum Bug {
 impl Bug {
     pub fn scenario(self) -> Scenario {
         match self.breaks() {
+            _ if matches!(self, Self::RunsOutlastRewrites | Self::NoLastCheckpoint) => {
+                Scenario::Recording
+            }
             _ if (Self::BarredNamesCount..=Self::NoSpareNames).contains(&self) => {
                 Scenario::Collecting
             }
@@ -120,7 +127,8 @@ impl Bug {
             | Self::ForgetAncestors
             | Self::ForgetReads => Promise::OneOrder,
             Self::KeepingIsLoading | Self::OneUnixUser => Promise::NeverSilent,
-            Self::ShowBeforeSync => Promise::WholeReads,
+            Self::NoLastCheckpoint => Promise::Progress,
+            Self::ShowBeforeSync | Self::RunsOutlastRewrites => Promise::WholeReads,
             Self::VouchBeforeSync
             | Self::LetGoOnPeersWord
             | Self::NoRepair

@@ -24,6 +24,8 @@ pub enum Scenario {
     Crowded,
     /// Programs, their children and shells make single calls at random, on a few like names.
     Calls,
+    /// Files grow in a live folder, while colleagues follow, rename and delete them.
+    Recording,
     /// An office keeps its copies, and commits LAN-first, while its machines are lost.
     Office,
     /// Versions expire and collectors delete, while desks save the same blocks again.
@@ -49,7 +51,9 @@ impl Trial {
     pub fn run(self) -> Report {
         let thread = std::thread::Builder::new().name(format!("seed {}", self.seed));
         let run = move || match self.scenario {
-            Scenario::Editing | Scenario::Crowded | Scenario::Calls => editing::run(self),
+            Scenario::Editing | Scenario::Crowded | Scenario::Calls | Scenario::Recording => {
+                editing::run(self)
+            }
             Scenario::Collecting => collecting::run(self),
             Scenario::Office => office::run(self),
         };

@@ -73,7 +73,7 @@ impl Content {
         Ok(cuts)
     }
 
-    fn cut_one(&self, cutter: &mut Cutter, end: u64) -> io::Result<Cut> {
+    pub fn cut_one(&self, cutter: &mut Cutter, end: u64) -> io::Result<Cut> {
         let (before, horizon) = (cutter.clone(), end.min(cutter.offset() + REACH_BYTES));
         let in_reach = self.extents.within(cutter.offset()..horizon);
         let stored = in_reach.filter(|extent| matches!(extent.source, Source::Stored { .. }));

@@ -57,6 +57,8 @@ pub(crate) struct ExtentsRecord {
     /// See [`crate::Snapshot::into_remains`].
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_remains: bool,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub settled: Option<u64>,
 }
 
 impl Extent {
@@ -342,6 +344,7 @@ impl Extents {
             extents: self.iter().map(Extent::to_record).collect(),
             checksums: self.spools().map(|spool| (spool.name, spool.durable_checksums())).collect(),
             is_remains: false,
+            settled: None,
         }
     }
 }

@@ -19,6 +19,7 @@ mod held;
 mod memo;
 mod plan;
 mod released;
+mod resuming;
 mod seal;
 mod snapshot;
 mod spares;

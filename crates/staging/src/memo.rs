@@ -10,6 +10,8 @@ use parking_lot::Mutex;
 use rushes_cutter::{Cutter, REACH_BYTES};
 use rushes_format::{BlockId, IndexEntry};
 
+use crate::resuming::Progress;
+
 /// Changes are tracked this coarsely.
 const CELL_BYTES: u64 = 1 << 20;
 
@@ -27,6 +29,7 @@ struct Known {
     /// How far sealing early has come. It only goes forwards, so a file that is rewritten all day
     /// does not upload all day.
     early: Option<Cutter>,
+    progress: Option<Progress>,
 }
 
 /// One step of a cutter.
@@ -61,6 +64,7 @@ impl Memo {
         let known = &mut *self.0.lock();
         known.pieces.clear();
         known.indexes.clear();
+        known.progress = None;
     }
 
     /// The draft now takes `range` from the store. A save that is queued may yet be sealed from its
@@ -113,6 +117,14 @@ impl Memo {
             known.pieces.insert(cut.range.start, (cut, revision));
         }
         is_intact
+    }
+
+    pub fn progress(&self) -> Option<Progress> {
+        self.0.lock().progress.clone()
+    }
+
+    pub fn set_progress(&self, progress: Progress) {
+        self.0.lock().progress = Some(progress);
     }
 
     pub fn early(&self) -> Option<Cutter> {

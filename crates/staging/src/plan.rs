@@ -24,9 +24,10 @@ pub(crate) enum Part {
 pub(crate) struct Plan {
     /// The whole file, in order.
     pub parts: Vec<Part>,
-    /// A few bytes were added to an earlier save. More such versions are likely, so each must be
-    /// small: the root has no head, and the end of the file is in blocks that double in length.
-    pub is_append: bool,
+    /// Set for a checkpoint, and if a few bytes were added to an earlier save. More such versions are
+    /// likely, so each must be small: the root has no head, and the end of the file is in blocks that
+    /// double in length. From this offset on, even short ones stay out of the index.
+    pub grows_from: Option<u64>,
     position: u64,
     size: u64,
 }
@@ -34,11 +35,12 @@ pub(crate) struct Plan {
 impl Plan {
     pub async fn of(
         extents: &Extents,
+        settled: Option<u64>,
         stored: &StoredFiles<'_, impl BlockSource>,
     ) -> io::Result<Self> {
         let size = extents.len();
-        let mut plan = Self { parts: Vec::new(), is_append: false, position: 0, size };
-        let appended = appended(extents).filter(|_| size > ALWAYS_INLINE_BYTES);
+        let mut plan = Self { parts: Vec::new(), grows_from: None, position: 0, size };
+        let appended = settled.or_else(|| appended(extents)).filter(|_| size > ALWAYS_INLINE_BYTES);
         if size <= MAX_INLINE_BYTES && appended.is_none() {
             plan.parts.push(Part::Fresh(0..size));
             return Ok(plan);
@@ -77,6 +79,7 @@ impl Plan {
         }
         plan.hole(covered..size);
         if let Some(appended) = appended {
+            plan.grows_from = Some(settled.unwrap_or(0));
             plan.cut_appended(appended, extents);
         }
         plan.fresh_until(size);
@@ -85,14 +88,14 @@ impl Plan {
 
     /// Cuts that later appends will make too: at the binary digits of the length added.
     fn cut_appended(&mut self, start: u64, extents: &Extents) {
-        self.is_append = true;
-        let follows_stored =
-            extents.within(start - 1..start).any(|it| matches!(it.source, Source::Stored { .. }));
+        let follows_stored = extents
+            .within(start.saturating_sub(1)..start)
+            .any(|it| matches!(it.source, Source::Stored { .. }));
         if !follows_stored || self.position == 0 {
             self.fresh_until(start);
         }
         let added = self.size - start;
-        for digit in (MIN_APPENDED_BLOCK_BYTES.ilog2()..=added.ilog2()).rev() {
+        for digit in (MIN_APPENDED_BLOCK_BYTES.ilog2()..=added.max(1).ilog2()).rev() {
             self.fresh_until(start + (added >> digit << digit));
         }
     }

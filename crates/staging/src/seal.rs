@@ -5,8 +5,8 @@ use std::io;
 use std::ops::Range;
 
 use bytes::Bytes;
-use futures::{Stream, StreamExt, TryStreamExt, stream};
-use rushes_cutter::{Cutter, MAX_SCRAP_BYTES};
+use futures::{Stream, StreamExt, TryFutureExt, TryStreamExt, stream};
+use rushes_cutter::{Cutter, MAX_SCRAP_BYTES, REACH_BYTES};
 use rushes_format::cut::{DATA_BLOCK_BYTES, MAX_INLINE_BYTES};
 use rushes_format::{FileRef, IndexEntry, Sealer, TreeBuilder, VerifiedBlock};
 
@@ -37,7 +37,7 @@ enum Step {
 struct Sealing<'a, S> {
     content: Content,
     cutter: Cutter,
-    is_append: bool,
+    grows_from: Option<u64>,
     sealer: &'a Sealer,
     stored: &'a StoredFiles<'a, S>,
 }
@@ -57,8 +57,9 @@ impl Snapshot {
             return Ok(file);
         }
         let stored = &StoredFiles::new(source);
-        let Plan { parts, is_append, .. } = Plan::of(&self.extents, stored).await?;
-        let start = match parts.first() {
+        let mut plan = Plan::of(&self.extents, self.settled, stored).await?;
+        let grows_from = plan.grows_from;
+        let start = match plan.parts.first() {
             Some(Part::Fresh(range)) => self.extents.slice(0, range.end.min(MAX_INLINE_BYTES)),
             _ => Extents::default(),
         };
@@ -75,15 +76,23 @@ impl Snapshot {
             indexes.insert(index.id());
             !earlier_indexes.contains(&index.id())
         };
-        let cutter = if content.head.len() as u64 == self.len() && !is_append {
+        let cutter = if content.head.len() as u64 == self.len() && grows_from.is_none() {
             head = content.head;
             Cutter::open(&&head[..], self.len())?
         } else {
             let cutter = content.open_cutter().await?;
-            let sealing = Sealing { content, cutter: cutter.clone(), is_append, sealer, stored };
-            let pieces = sealing.steps(parts).map_ok(|step| sealing.take(step));
+            let mut sealing =
+                Sealing { content, cutter: cutter.clone(), grows_from, sealer, stored };
+            if let Some(progress) = self.resume(&cutter, &mut plan) {
+                (sealing.cutter, tree) = (progress.cutter, progress.tree);
+            }
+            let sealing = &sealing;
+            let pieces = sealing.steps(plan.parts).map_ok(|step| {
+                let resumption = self.resumption_after(&step);
+                sealing.take(step).map_ok(|piece| (piece, resumption))
+            });
             let mut pieces = pieces.try_buffered(BLOCKS_IN_FLIGHT).boxed();
-            while let Some(piece) = pieces.try_next().await? {
+            while let Some((piece, resumption)) = pieces.try_next().await? {
                 let mut block = None;
                 match piece {
                     Sealed::Head(bytes) => head = bytes,
@@ -98,6 +107,7 @@ impl Snapshot {
                 for block in block.into_iter().chain(finished) {
                     sink.add(block).await?;
                 }
+                resumption.into_iter().for_each(|it| self.note_progress(&cutter, it, &tree));
             }
             cutter
         };
@@ -112,10 +122,18 @@ impl Snapshot {
         Ok(file)
     }
 
+    /// The cutter after one of a checkpoint's last cuts that saw as far as any cut does.
+    fn resumption_after(&self, step: &Step) -> Option<Cutter> {
+        let (Step::Seal(cut), Some(settled)) = (step, self.settled) else { return None };
+        let is_last = (cut.horizon..cut.horizon + REACH_BYTES).contains(&settled);
+        (is_last && cut.horizon == cut.range.start + REACH_BYTES).then(|| cut.after.clone())
+    }
+
     /// About how much [`seal`](Self::seal) has to read: the staged bytes, and the blocks that
     /// they share with stored ones.
     pub fn bytes_to_seal(&self) -> u64 {
-        let staged = self.extents.iter().filter(|e| !matches!(e.source, Source::Stored { .. }));
+        let unsealed = self.extents.within(self.bytes_shown()..self.len());
+        let staged = unsealed.filter(|e| !matches!(e.source, Source::Stored { .. }));
         staged.map(|extent| extent.len.next_multiple_of(DATA_BLOCK_BYTES)).sum()
     }
 
@@ -162,12 +180,15 @@ impl<S: BlockSource> Sealing<'_, S> {
             Step::Seal(cut) => cut,
         };
         let range = cut.range.clone();
-        if range.start == 0 && !self.is_append {
+        if range.start == 0 && self.grows_from.is_none() {
             return Ok(Sealed::Head(self.content.head.slice(..range.end as usize)));
         }
         let slice = self.content.slice(&range);
-        let scrap_bytes =
-            if self.is_append { MIN_APPENDED_BLOCK_BYTES - 1 } else { MAX_SCRAP_BYTES };
+        let scrap_bytes = if self.grows_from.is_some_and(|it| it <= range.start) {
+            MIN_APPENDED_BLOCK_BYTES - 1
+        } else {
+            MAX_SCRAP_BYTES
+        };
         if slice.len() <= scrap_bytes {
             return Ok(Sealed::Inline(read(&slice, self.stored).await?));
         }

@@ -26,6 +26,9 @@ pub struct Snapshot {
     pub(crate) memo: Option<Arc<Memo>>,
     pub(crate) is_remains: bool,
     pub(crate) staged_since: Option<Instant>,
+    pub(crate) run: Option<u64>,
+    /// For a checkpoint, the last cut that every later version will make too.
+    pub(crate) settled: Option<u64>,
 }
 
 /// Keeps a recorded snapshot's spools on disk. Dropping it keeps them too, for the next start;
@@ -36,6 +39,7 @@ pub struct Retained {
     revision: u64,
     memo: Option<Arc<Memo>>,
     staged_since: Option<Instant>,
+    run: Option<u64>,
 }
 
 impl Snapshot {
@@ -58,6 +62,11 @@ impl Snapshot {
     /// Its draft's revision when it was taken.
     pub fn revision(&self) -> u64 {
         self.revision
+    }
+
+    /// Set if its draft was growing. Of two snapshots of a draft in one run, one begins with the other.
+    pub fn run(&self) -> Option<u64> {
+        self.run
     }
 
     /// When its draft was begun, or the first that this is built on, if that was in this run.
@@ -168,7 +177,7 @@ impl Snapshot {
     /// The record from which [`Staging::decode`](crate::Staging::decode) rebuilds it.
     pub fn encode(&self) -> Vec<u8> {
         let mut record = self.extents.to_record();
-        record.is_remains = self.is_remains;
+        (record.is_remains, record.settled) = (self.is_remains, self.settled);
         codec::encode(&record)
     }
 
@@ -191,7 +200,8 @@ impl Snapshot {
         for (spool, range) in extents.iter().filter_map(Extent::spooled) {
             spool.assume_durable_below(range.end);
         }
-        Ok(Self { is_remains: record.is_remains, ..Self::detached(extents) })
+        let settled = record.settled.filter(|it| *it <= extents.len());
+        Ok(Self { is_remains: record.is_remains, settled, ..Self::detached(extents) })
     }
 
     pub fn retain(&self) -> Retained {
@@ -204,6 +214,7 @@ impl Snapshot {
             revision: self.revision,
             memo: self.memo.clone(),
             staged_since: self.staged_since,
+            run: self.run,
         }
     }
 }
@@ -217,7 +228,7 @@ impl Retained {
     /// Reunites the snapshot, decoded from its record, with the blocks that its draft has sealed.
     pub fn attach(&self, decoded: Snapshot) -> Snapshot {
         let (revision, staged_since) = (self.revision, self.staged_since);
-        Snapshot { revision, memo: self.memo.clone(), staged_since, ..decoded }
+        Snapshot { revision, memo: self.memo.clone(), staged_since, run: self.run, ..decoded }
     }
 
     /// Call this once the record's deletion is durable.

@@ -662,3 +662,94 @@ fn a_draft_refuses_more_pieces_than_a_record_can_hold() {
     ];
     assert_eq!(refusals.map(|it| it.unwrap_err().raw_os_error()), [Some(libc::EFBIG); 4]);
 }
+
+mod growing {
+    use super::*;
+
+    #[tokio::test(flavor = "multi_thread")]
+    async fn within_a_run_each_snapshot_begins_with_the_last_and_seals_as_it_would_alone() {
+        for seed in 0..8 {
+            let ((_folder, staging), store) = (started(), Store::default());
+            let (mut dice, draft) = (StdRng::seed_from_u64(seed), growing_draft(&staging));
+            let (mut model, mut last, mut whole_runs) =
+                (Vec::new(), (None, Vec::new()), Vec::new());
+            staging.limit_spools(4 * MIB);
+            for _ in 0..60 {
+                let data = noise(&mut dice, 600_000);
+                let mut taken = None;
+                match dice.random_range(0..20) {
+                    0 if !last.1.is_empty() => {
+                        whole_runs.push(model.clone());
+                        let at = dice.random_range(0..last.1.len());
+                        model[at] ^= 1;
+                        _ = draft.accept(at as u64, &model[at..=at]).unwrap();
+                    }
+                    1 => taken = Some(draft.snapshot().unwrap()),
+                    2 => _ = store.free(&draft).await,
+                    3..10 => taken = draft.checkpoint().unwrap(),
+                    _ => {
+                        _ = draft.accept(model.len() as u64, &data).unwrap();
+                        model.extend(data);
+                    }
+                }
+                let ended = draft.take_ended_runs(taken.as_ref()).unwrap();
+                for (at, snapshot) in ended.iter().chain(&taken).enumerate() {
+                    let file = store.seal(snapshot).await;
+                    assert_eq!(
+                        file,
+                        store.seal(&staging.decode(&snapshot.encode()).unwrap()).await
+                    );
+                    let content = store.content(&Snapshot::stored(file)).await;
+                    match at < ended.len() {
+                        true => assert!(whole_runs.contains(&content), "seed {seed}"),
+                        false => assert!(model.starts_with(&content), "seed {seed}"),
+                    }
+                    assert!(snapshot.run() > last.0 || content.starts_with(&last.1), "seed {seed}");
+                    last = (snapshot.run(), content);
+                }
+            }
+            assert!(last.1.len() > model.len() / 2);
+        }
+    }
+
+    #[tokio::test(flavor = "multi_thread")]
+    async fn the_checkpoints_of_a_fast_stream_store_no_block_twice() {
+        let ((_folder, staging), store) = (started(), Store::default());
+        let (mut dice, draft) = (StdRng::seed_from_u64(1), growing_draft(&staging));
+        for _ in 0..20 {
+            for _ in 0..20 {
+                draft.write(draft.len(), &noise(&mut dice, 300_000)).unwrap();
+            }
+            store.seal(&draft.checkpoint().unwrap().unwrap()).await;
+        }
+        store.seal(&draft.snapshot().unwrap()).await;
+        assert!(store.traffic().0 < draft.len() * 101 / 100);
+    }
+
+    #[test]
+    fn a_gap_is_not_shown_and_a_truncation_ends_the_recording() {
+        let (_folder, staging) = started();
+        let draft = growing_draft(&staging);
+        let shown = || draft.checkpoint().unwrap().map(|it| it.len());
+        draft.set_len(MIB).unwrap();
+        draft.write(0, b"one").unwrap();
+        assert_eq!([shown(), shown(), shown()], [None, Some(3), None]);
+        draft.write(3, b"two").unwrap();
+        draft.set_len(0).unwrap();
+        let ended = draft.take_ended_runs(None).unwrap();
+        assert_eq!((ended[0].len(), ended[0].run()), (6, Some(0)));
+        assert_eq!(draft.snapshot().unwrap().run(), None);
+    }
+
+    fn growing_draft(staging: &Staging) -> Draft {
+        let draft = staging.draft(1, &Snapshot::default());
+        draft.begin_growing();
+        draft
+    }
+
+    fn noise(dice: &mut StdRng, max_bytes: usize) -> Vec<u8> {
+        let mut bytes = vec![0; dice.random_range(1..max_bytes)];
+        dice.fill_bytes(&mut bytes);
+        bytes
+    }
+}

@@ -66,11 +66,16 @@ impl Workstation {
     }
 
     /// The draft of an open, made if it is new. Call it in the [`Self::with_drive`] that opened it.
-    pub fn open_draft(&self, opened: &Opened) -> io::Result<Draft> {
+    pub fn open_draft(&self, drive: &mut Drive, opened: &Opened) -> io::Result<Draft> {
         if let Some(content) = &opened.starts_as {
             self.add_draft(opened.draft, &self.bytes_of(content)?);
         }
-        self.draft(opened.draft)
+        let draft = self.draft(opened.draft)?;
+        if opened.starts_as == Some(Content::Empty) && drive.begin_recording(opened.draft) {
+            draft.begin_growing();
+            self.0.spawn(crate::checkpoints::run(self.0.clone(), opened.draft));
+        }
+        Ok(draft)
     }
 
     /// Starts a draft that the drive has named.

@@ -5,6 +5,7 @@
 //! `scopes` keeps pins and warm orders current. This crate knows nothing of FUSE.
 
 mod ask;
+mod checkpoints;
 mod commands;
 pub mod control;
 mod desktop;

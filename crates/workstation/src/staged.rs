@@ -119,11 +119,25 @@ impl Staged {
 
     /// Takes a snapshot and puts its record in the journal, ahead of whatever will refer to it.
     pub fn record(&self, open: &OpenDraft) -> io::Result<Content> {
+        self.record_then(open, |_| Ok(()))
+    }
+
+    /// The same, with `meanwhile` between the two.
+    pub fn record_then(
+        &self,
+        open: &OpenDraft,
+        meanwhile: impl FnOnce(&Snapshot) -> io::Result<()>,
+    ) -> io::Result<Content> {
         let leave = self.journal.headroom().leave_to_carry();
         let snapshot = match &leave {
             Some(_) => open.draft.snapshot()?,
             None => open.draft.snapshot_by_reference()?,
         };
+        meanwhile(&snapshot)?;
+        self.record_snapshot(open, snapshot)
+    }
+
+    pub fn record_snapshot(&self, open: &OpenDraft, snapshot: Snapshot) -> io::Result<Content> {
         if snapshot.is_empty() {
             return Ok(Content::Empty);
         }

@@ -212,7 +212,7 @@ async fn history(
 
 fn describe(kind: VersionKind) -> String {
     match kind {
-        VersionKind::Saved => "Saved".into(),
+        VersionKind::Saved | VersionKind::Checkpoint => "Saved".into(),
         VersionKind::Restored(number) => format!("Restored from version {number}"),
         VersionKind::Chosen(number) => format!("Version {number} chosen in a conflict"),
         VersionKind::Deleted => "Deleted".into(),

@@ -13,6 +13,8 @@ pub struct SnapshotTicket {
     pub draft: DraftId,
     /// Take it, and serve it afterwards. Only bytes that are kept aside lead to one.
     pub next: Option<Box<SnapshotTicket>>,
+    /// For a recording, set it to the run that the snapshot turns out to be in.
+    pub run: Option<u64>,
     pub(crate) of: DraftId,
     pub(crate) part: Part,
     pub(crate) by: Option<HandleId>,

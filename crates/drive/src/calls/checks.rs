@@ -43,7 +43,8 @@ impl Drive {
             true => self.lack_of_right(place, file),
             false => self.objection(place, shown),
         };
-        self.refuse(now, place, objection)
+        let recorded = || Some((Errno::Busy, self.objection_of_recorder(now, shown?.file)?));
+        self.refuse(now, place, objection.or_else(recorded))
     }
 
     /// Whether `local_names` keeps a new file there. Only SQLite's index is local by its `-shm`, and that

@@ -15,7 +15,13 @@ impl Drive {
         if flush.ending != Ending::None {
             self.take_back_doubtful_close(now, by, Some(flush.process));
         }
-        let Close { draft, cut_short_by, is_save } = self.judge_mut().note_close(now, by, flush)?;
+        let close = self.judge_mut().note_close(now, by, flush);
+        let handle = self.drafts.handles.get(&by)?;
+        let draft = &self.drafts.all[&handle.draft];
+        if handle.is_closed && draft.live.handles.len() == 1 && !draft.dirty {
+            self.end_growth(now, handle.draft);
+        }
+        let Close { draft, cut_short_by, is_save } = close?;
         cut_short_by.inspect(|cause| self.note_cut_short(now, draft, flush.process, cause));
         is_save.then(|| self.save(now, by, Occasion::Mark))?
     }
@@ -85,7 +91,7 @@ impl Drive {
     /// Every ticket must come back, with `None` if there is no snapshot to be had. Take one draft's
     /// snapshots one at a time, and let nobody empty it meanwhile.
     pub fn handle_snapshot(&mut self, now: Now, ticket: SnapshotTicket, content: Option<Content>) {
-        let SnapshotTicket { of: id, occasion, changes, part, by, .. } = ticket;
+        let SnapshotTicket { of: id, occasion, changes, part, by, run, .. } = ticket;
         let Some(draft) = self.drafts.all.edit_volatile(&id) else { return };
         draft.live.tickets -= 1;
         draft.live.closing_until.take_if(|_| draft.live.tickets == 0);
@@ -115,7 +121,9 @@ impl Drive {
                     if self.drafts.all[&id].live.marked_by != by {
                         self.send_mark(now, id);
                     }
-                    self.mark(now, (id, part), content, saved);
+                    let is_growing =
+                        occasion == Occasion::Send && !has_gone && content != Content::Empty;
+                    self.mark(now, (id, part), content, saved, run.map(|it| (it, is_growing)));
                     let live = &mut self.drafts.all.edit_volatile(&id).expect("it is marked").live;
                     (live.marked_by, live.emptied, live.killed) = (by, emptied, None);
                 }
@@ -189,12 +197,22 @@ impl Drive {
         let live = &mut self.drafts.all.edit_volatile(&id)?.live;
         live.tickets += 1;
         let (changes, part) = (live.changes, Part::Whole);
-        Some(SnapshotTicket { draft: id, of: id, occasion, changes, part, by: None, next: None })
+        Some(SnapshotTicket {
+            draft: id,
+            of: id,
+            occasion,
+            changes,
+            part,
+            by: None,
+            next: None,
+            run: None,
+        })
     }
 
     pub(super) fn finish_draft(&mut self, now: Now, id: DraftId) {
         if self.drafts.all.get(&id).is_some_and(|draft| draft.live.tickets == 0) {
             self.send_mark(now, id);
+            self.end_growth(now, id);
             self.queue.stop_awaiting_save(&self.drafts.all[&id].place.spot());
             self.judge_mut().drop_ground(id);
             self.drop_prepared(id);

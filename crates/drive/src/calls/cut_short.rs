@@ -13,7 +13,7 @@ impl Drive {
     pub(super) fn note_cut_short(&mut self, now: Now, id: DraftId, writer: ProcessId, cause: &str) {
         let Some(draft) = self.drafts.all.edit_volatile(&id) else { return };
         let is_news = draft.live.killed.replace(writer).is_none();
-        if is_news && draft.live.written && self.is_first_content(id) {
+        if is_news && draft.live.written && (draft.is_growing || self.is_first_content(id)) {
             self.tell_cut_short(now, id, cause);
         }
     }

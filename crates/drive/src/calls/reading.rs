@@ -87,10 +87,10 @@ impl Drive {
     }
 
     /// Whether this process reads the draft, and not the last save.
-    pub fn sees_draft(&self, process: ProcessId, draft: DraftId) -> bool {
-        let Some(draft) = self.drafts.all.get(&draft) else { return false };
+    pub fn sees_draft(&self, process: ProcessId, id: DraftId) -> bool {
+        let Some(draft) = self.drafts.all.get(&id) else { return false };
         let mut handles = draft.live.handles.iter().map(|handle| &self.drafts.handles[handle]);
-        (draft.is_new() && draft.mark.is_none())
+        (draft.is_new() && draft.mark.is_none()) || (draft.is_growing && !self.drafts.is_being_replaced(id))
             || (draft.live.hides.is_some() && draft.live.hides == draft.live.grown_from)
             // An earlier state of a journal would not fit its database.
             || (draft.is_local && self.is_journal(&draft.place))

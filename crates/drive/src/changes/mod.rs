@@ -70,6 +70,7 @@ pub struct Looks<'a> {
     version: OpId,
     content: Content,
     attributes: &'a Attributes,
+    is_growing: bool,
 }
 
 pub trait Compared: Clone {
@@ -80,14 +81,26 @@ impl Compared for Stat {
     fn looks(&self) -> Looks<'_> {
         let version = self.saved.as_ref().map_or(OpId::NONE, |it| it.version);
         let content = self.content().cloned().unwrap_or(Content::Empty);
-        Looks { node: self.node, version, content, attributes: &self.attributes }
+        Looks {
+            node: self.node,
+            version,
+            content,
+            attributes: &self.attributes,
+            is_growing: self.is_growing(),
+        }
     }
 }
 
 impl Compared for Entry {
     fn looks(&self) -> Looks<'_> {
         let (node, content) = (self.id.into(), self.content.clone().into());
-        Looks { node, version: self.made_by, content, attributes: &self.attributes }
+        Looks {
+            node,
+            version: self.made_by,
+            content,
+            attributes: &self.attributes,
+            is_growing: self.is_growing(),
+        }
     }
 }
 
@@ -126,6 +139,7 @@ fn compare<P: Clone, F: Compared>(mut names: Vec<Comparison<P, F>>) -> Vec<Chang
             (None, Some(old)) if old.version != new.version && new.content != Content::Folder => {
                 What::Saved
             }
+            (None, Some(old)) if old.is_growing && !new.is_growing => What::Saved,
             (None, Some(old)) if old.attributes != new.attributes => What::Attributes,
             _ => continue,
         };

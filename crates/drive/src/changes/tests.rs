@@ -13,7 +13,7 @@ impl Compared for File {
     fn looks(&self) -> Looks<'_> {
         let content = if self.0.is_multiple_of(64) { Content::Folder } else { Content::Empty };
         let version = OpId { incarnation: 1, sequence: self.1 };
-        Looks { node: NodeId(self.0), version, content, attributes: &self.2 }
+        Looks { is_growing: false, node: NodeId(self.0), version, content, attributes: &self.2 }
     }
 }
 

@@ -126,6 +126,7 @@ impl Drive {
             self.doubt_lock(file);
         }
         self.mirror.present(entry, index, now_ns);
+        self.move_followers_on(file);
         if self.mirror.entry(file).is_some_and(Entry::is_folder) {
             self.note_if_back(file);
         } else if let Some(old) = patched {

@@ -87,6 +87,13 @@ impl Drive {
             if let Outcome::Decided { verdict, .. } = &outcome
                 && let Some(change) = self.remembrance_of(&self.queue.ops[&turn], Some(verdict))
             {
+                let growth =
+                    self.queue.ops[&turn].put().and_then(|it| it.growth.as_deref().copied());
+                match (growth, verdict) {
+                    (Some(growth), Verdict::Committed { .. }) => self.salvage.note_growth(growth),
+                    (Some(growth), Verdict::Conflict { .. }) => self.stop_recording(growth.run),
+                    _ => {}
+                }
                 self.remember_change(change);
             }
             match outcome {

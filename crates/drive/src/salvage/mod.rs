@@ -15,7 +15,7 @@ mod missed;
 mod recovering;
 pub(crate) mod remembered;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::sync::Arc;
 
@@ -23,7 +23,7 @@ use folders::LostFolders;
 use remembered::Recent;
 use rushes_format::MachineId;
 use rushes_ledger::limits::{MAX_FORMER_IDS, MAX_LISTED_IDS};
-use rushes_ledger::{Base, DrivePath, FileId, Notice, OpId, Place, Position, Query, Time};
+use rushes_ledger::{Base, DrivePath, FileId, InRun, Notice, OpId, Place, Position, Query, Time};
 use rushes_rows::Table;
 use serde::{Deserialize, Serialize};
 
@@ -40,6 +40,8 @@ pub(crate) struct Salvage {
     /// The saves that were begun before a loss, at names that showed no file.
     pub at_empty_names: Table<b'G', OpId, ()>,
     pub folders: LostFolders,
+    /// Where in `saves` the last checkpoint of each recording is.
+    checkpoints: BTreeMap<OpId, u64>,
     /// Since the start.
     losses: u64,
     /// The turn after the last recovered save. Whoever waits for earlier work waits for those too.
@@ -78,6 +80,7 @@ impl Salvage {
             past,
             at_empty_names,
             folders: LostFolders::default(),
+            checkpoints: BTreeMap::new(),
             losses: 0,
             queued_until: 0,
             is_forgotten: false,
@@ -98,6 +101,17 @@ impl Salvage {
 
     pub fn edit(&mut self) -> &mut Past {
         self.past.edit(&()).expect("it is there from the start")
+    }
+
+    /// The save that is about to be remembered takes the place of its recording's last checkpoint.
+    pub fn note_growth(&mut self, InRun { run, is_growing }: InRun) {
+        /// One whose end is never heard of leaves its entry behind.
+        const MAX_RECORDINGS: usize = 4096;
+        self.checkpoints.remove(&run.recording).inspect(|it| self.saves.forget(*it));
+        if self.checkpoints.len() == MAX_RECORDINGS {
+            self.checkpoints.clear();
+        }
+        self.checkpoints.extend(is_growing.then(|| (run.recording, self.saves.next_number())));
     }
 
     /// The saves that the hub may have lost.

@@ -123,6 +123,16 @@ impl<const ROWS: u8, const SPAN: u8> Recent<ROWS, SPAN> {
         self.rows.insert(((), number), change);
     }
 
+    pub(super) fn next_number(&self) -> u64 {
+        self.span[&()].next
+    }
+
+    pub(super) fn forget(&mut self, number: u64) {
+        if self.rows.get(&((), number)).is_some() {
+            self.remove(&((), number));
+        }
+    }
+
     pub(super) fn make_room(&mut self) {
         let spare = PAGE_ROWS.min(self.len().saturating_sub(MAX_REMEMBERED) as usize);
         // A page at a time, as reading the oldest costs far more than adding one.

@@ -234,8 +234,11 @@ fn s12_attributes_ride_with_an_unsent_save_and_outlast_its_commit() {
     let rsync = process();
     a.write(&rsync, "p/.f.Xy12zQ", "v2");
     let xattrs = [(b"user.a".to_vec().into(), Some(b"1".to_vec().into()))].into();
-    a.set("p/.f.Xy12zQ", AttributePatch { mode: Some(0o600), modified_ns: Some(7), xattrs })
-        .unwrap();
+    a.set(
+        "p/.f.Xy12zQ",
+        AttributePatch { mode: Some(0o600), modified_ns: Some(7), xattrs, ends_growth: false },
+    )
+    .unwrap();
     a.rename(&rsync, "p/.f.Xy12zQ", "p/f").unwrap();
     let queued = a.stat("p/f").unwrap();
     assert_eq!(a.status().queued, 1);

@@ -95,7 +95,8 @@ pub fn requests() -> Vec<Request> {
     let make =
         |folder, place| Change::MakeFolder { folder, place, attributes: Attributes::default() };
     let xattrs = [(ByteBuf::from(b"user.a".to_vec()), Some(ByteBuf::from(vec![1])))].into();
-    let patch = AttributePatch { mode: Some(0o600), modified_ns: Some(1), xattrs };
+    let patch =
+        AttributePatch { mode: Some(0o600), modified_ns: Some(1), xattrs, ends_growth: true };
     let both =
         Keep::Both(vec![KeptSide { side: op(5), file: copy, name: Name::new("g").unwrap() }]);
     let batches = [

@@ -10,9 +10,11 @@ mod day;
 mod desk;
 pub mod disks;
 mod everyday;
+mod farm;
 pub(crate) mod footage;
 mod handoff;
 mod hub;
+mod live;
 pub mod meters;
 mod morning;
 mod names;
@@ -74,6 +76,10 @@ enum Benchmark {
     Day(day::Arguments),
     /// How soon a colleague can read a fresh render
     Handoff(handoff::Arguments),
+    /// How far behind a recording its followers are, at the next desk and in another office
+    Live(live::Arguments),
+    /// Two farm nodes run tasks in turn, each on the frames of the last, with and without --wait-for-hub
+    Farm(farm::Arguments),
     /// Reads, saves and receipts over an S3 bucket that is slow (needs `minio`)
     Bucket(bucket::Arguments),
     /// Many workstations replay their queues when the hub returns
@@ -153,6 +159,8 @@ pub fn run(arguments: Arguments) -> Result<()> {
         Benchmark::Churn(arguments) => churn::run(arguments, seed),
         Benchmark::Day(arguments) => day::run(arguments, seed),
         Benchmark::Handoff(arguments) => handoff::run(arguments, seed),
+        Benchmark::Live(arguments) => live::run(arguments, seed),
+        Benchmark::Farm(arguments) => farm::run(arguments, seed),
         Benchmark::Bucket(arguments) => bucket::run(arguments, seed),
         Benchmark::Years(arguments) => years::run(arguments, seed),
         Benchmark::Reconnect(arguments) => reconnect::run(arguments, seed),

@@ -58,6 +58,9 @@ impl<T: TablesMut> Step<'_, T> {
                     item.attributes.modified_ns = modified_ns;
                 }
                 entry.attributes = item.attributes.clone();
+                if patch.ends_growth && seen == Some(entry.made_by) {
+                    entry.end_growth();
+                }
             }
         }
         self.note_set(stored.entry.id, patch);

@@ -89,6 +89,7 @@ impl<T: TablesMut> Step<'_, T> {
         let (author, writer) = (&op.caller.author, item.author.user.clone());
         stored.entry.sides.retain(|it| it.content.is_some() || it.author.machine != author.machine);
         stored.entry.sides.push(Side::of(item, reason));
+        stored.entry.end_growth();
         self.store(Some(old), &stored);
         if continued.is_none() {
             let users = [&*author.user, &stored.entry.author.user, &writer];

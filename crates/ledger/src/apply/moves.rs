@@ -199,7 +199,7 @@ impl<T: TablesMut> Step<'_, T> {
             Version { op: if is_taken { op.id } else { seen.op }, purpose: seen.purpose, ..item };
         let earlier = self.tables.version_made_by(other, item.op);
         let item = Version { kind: earlier.map_or(item.kind, |it| shown_again(it).kind), ..item };
-        let verdict = self.put_over(op, other, base, item);
+        let verdict = self.put_over(op, other, base, item, None);
         self.clear_unchecked(op, from);
         Ok(verdict)
     }

@@ -109,8 +109,12 @@ impl<T: TablesMut> Step<'_, T> {
         at: &Place,
         seen: OpId,
     ) -> Option<(Stored, Version)> {
-        let holding =
-            |stored: Stored| Some(stored.clone()).zip(self.tables.version_made_by(&stored, seen));
+        let holding = |stored: Stored| {
+            let grown =
+                || self.tables.history_backwards(&stored).find(|it| it.has_grown_from(seen));
+            let version = self.tables.version_made_by(&stored, seen).or_else(grown)?;
+            Some((stored, version))
+        };
         let present = self.file_at(site, &at.name).and_then(holding);
         present.or_else(|| holding(self.last_at(site, at)?.file))
     }

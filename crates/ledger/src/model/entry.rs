@@ -36,6 +36,8 @@ pub struct Entry {
     /// Of the fifth edition only.
     #[serde(default)]
     pub changed: Option<Stamp>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub recording: Option<Box<crate::Recording>>,
 }
 
 /// What a version is for, as its author's workstation judged.
@@ -169,6 +171,9 @@ pub struct AttributePatch {
     pub modified_ns: Option<i64>,
     /// `None` removes the attribute.
     pub xattrs: BTreeMap<ByteBuf, Option<ByteBuf>>,
+    /// The version that it is meant for was a checkpoint, and has turned out to be the last.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub ends_growth: bool,
 }
 
 /// Who did something, taken from the enrolment and never from the operation.
@@ -249,6 +254,8 @@ pub struct Version {
     /// The collector's round in which it expired. Its key is then blank, and its blocks may be gone.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub expired: Option<u64>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub run: Option<crate::Run>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -265,6 +272,8 @@ pub enum VersionKind {
     Unfinished,
     /// A placeholder that found its name taken.
     Yielded,
+    /// One that its recording has gone on from, and that may still be in use. Histories leave it out.
+    Checkpoint,
 }
 
 impl VersionKind {

@@ -45,7 +45,10 @@ pub fn query(tables: &impl Tables, asker: &Actor, query: &Query) -> Result<Answe
             Answer::Deletion(tables.row(&keys::undone_deletion(view.start(*folder)?)))
         }
         Query::History { file, from } => {
-            Answer::History(tables.page(&keys::histories(view.start(*file)?), from))
+            let page = tables.page::<Version>(&keys::histories(view.start(*file)?), from);
+            Answer::History(
+                page.filter_map(|it| (it.kind != crate::VersionKind::Checkpoint).then_some(it)),
+            )
         }
         Query::Conflicts { under, from } => Answer::Files(view.conflicts(*under, from)?),
         Query::Trash { under, from } => {

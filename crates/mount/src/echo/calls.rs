@@ -49,6 +49,8 @@ impl Call {
             (_, Some(Content::Folder)) => &[Verb::MakeFolder],
             (What::Created, Some(Content::Symlink(_))) => &[Verb::Make],
             (What::Saved, Some(Content::Symlink(_))) => &[Verb::Remove, Verb::Make],
+            (What::Created, _) if change.file.is_growing() => &[Verb::Make, Verb::Grow],
+            (What::Saved, _) if change.file.is_growing() => &[Verb::Grow],
             (What::Created, _) => &[Verb::WriteNew],
             (What::Saved, _) => &[Verb::Write],
         };
@@ -91,7 +93,7 @@ impl Call {
             add(part.at.1.as_bytes());
             scene.ways.push(way);
             // Setting times alters nothing in the kernel, so it needs no stand-in.
-            scene.parts.extend((self.verb != Verb::Touch).then_some(part));
+            scene.parts.extend((!matches!(self.verb, Verb::Touch | Verb::Grow)).then_some(part));
         }
         scene
     }

@@ -34,6 +34,8 @@ pub(super) enum Verb {
     WriteNew,
     /// MODIFY and CLOSE_WRITE.
     Write,
+    /// MODIFY alone.
+    Grow,
     /// CREATE alone.
     Make,
     MakeFolder,
@@ -94,9 +96,10 @@ fn call(verb: Verb, ways: &[Way]) -> Result<()> {
         Verb::Write => write(CWD, link_to(&hold(&folder, name)?), OFlags::empty()),
         Verb::Make => fs::mknodat(folder, name, FileType::RegularFile, Mode::RUSR, 0),
         Verb::MakeFolder => fs::mkdirat(folder, name, Mode::RWXU),
-        Verb::Touch => {
+        Verb::Touch | Verb::Grow => {
+            let access = if verb == Verb::Touch { fs::UTIME_NOW } else { fs::UTIME_OMIT };
             let file = hold(&folder, name)?;
-            fs::utimensat(CWD, link_to(&file), &times(fs::UTIME_NOW), AtFlags::empty())
+            fs::utimensat(CWD, link_to(&file), &times(access), AtFlags::empty())
         }
         Verb::Remove => fs::unlinkat(folder, name, AtFlags::empty()),
         Verb::RemoveFolder => fs::unlinkat(folder, name, AtFlags::REMOVEDIR),
@@ -155,7 +158,7 @@ mod tests {
         std::fs::write(folder.path().join("file"), "kept").unwrap();
         std::fs::create_dir(folder.path().join("folder")).unwrap();
         let way = |name: &str| vec![folder.path().into(), name.into()];
-        for verb in [WriteNew, Write, Make, MakeFolder, Touch, Remove, RemoveFolder, Rename] {
+        for verb in [WriteNew, Write, Grow, Make, MakeFolder, Touch, Remove, RemoveFolder, Rename] {
             for name in ["file", "folder", "new"] {
                 assert_eq!(call(verb, &[way(name), way("other")]), Err(Errno::XDEV));
             }

@@ -93,6 +93,7 @@ impl Player {
             let verb = match change.what {
                 What::Attributes => None,
                 What::Deleted => Some(Verb::Remove),
+                _ if former == node && change.file.is_growing() => Some(Verb::Grow),
                 _ => Some(if former == node { Verb::Write } else { Verb::Remove }),
             };
             verb.inspect(|verb| tell(*verb, self.outdated_inodes(former)));

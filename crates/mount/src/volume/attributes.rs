@@ -112,7 +112,8 @@ impl Volume {
     }
 
     pub async fn attributes(&self, number: INodeNo) -> Result<FileAttr> {
-        self.ask(|locked| self.refresh_attributes(locked, number)).await
+        let attributes = self.ask(|locked| self.refresh_attributes(locked, number)).await?;
+        self.grown(number, attributes).await
     }
 
     pub(super) fn refresh_attributes(

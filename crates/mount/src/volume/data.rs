@@ -46,6 +46,7 @@ impl Volume {
         if let Some(reads) = handle.direct_reads.get() {
             self.read_modes.note_read(reads, len);
         }
+        self.move_on(&handle, end).await?;
         let followed = handle.followed.lock().clone();
         let reader = followed.as_deref().unwrap_or(&handle.reader);
         if is_call {
@@ -104,6 +105,10 @@ impl Volume {
         let writer = handle.writer()?;
         if let Some(child) = sender.and_then(|it| writer.new_child(it.thread)) {
             self.callers.jobs.note_writer(child);
+        }
+        // Half a transaction is no database.
+        if data.starts_with(sqlite::DATABASE_MAGIC) && offset == Some(0) {
+            writer.draft.bytes.stop_growing();
         }
         let len = data.len() as u64;
         let overwrite = offset.map(|offset| match sender {
@@ -243,6 +248,10 @@ impl Volume {
     ) -> Result<u64> {
         let (source, target) = (self.handle(from.0)?, self.handle(to.0)?);
         let writer = target.writer()?;
+        // Nothing may refer to a checkpoint's blocks. On this, Linux copies the bytes.
+        if source.growing.get().is_some() {
+            return Err(Errno::EOPNOTSUPP);
+        }
         self.note_copied(&source, from.1, len);
         let (excerpt, offset) = source.reader.body.excerpt(from.1, len);
         let len = len.min(excerpt.len().saturating_sub(offset));

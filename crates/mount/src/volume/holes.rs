@@ -34,7 +34,10 @@ impl Volume {
 
     /// Bytes that are not yet stored count as data throughout, as `lseek` allows.
     pub async fn seek(&self, handle: FileHandle, offset: u64, whence: Whence) -> Result<u64> {
-        let (size, stored) = match &self.handle(handle)?.reader.body {
+        let handle = self.handle(handle)?;
+        self.move_on(&handle, u64::MAX).await?;
+        let followed = handle.followed.lock().clone();
+        let (size, stored) = match &followed.as_deref().unwrap_or(&handle.reader).body {
             Body::Version(snapshot) => (snapshot.len(), snapshot.as_stored()),
             Body::Draft(draft) => (draft.bytes.len(), None),
         };

@@ -10,6 +10,7 @@ mod data;
 mod databases;
 mod deadlocks;
 mod delivery;
+mod following;
 mod holes;
 mod joint_commits;
 mod journals;
@@ -94,7 +95,9 @@ struct Handle {
     /// It has been read or locked as only SQLite does.
     is_sqlites: AtomicBool,
     reader: BodyReader,
-    /// What a database's viewer reads in place of that.
+    /// The run that it was opened in, if that was growing.
+    growing: OnceLock<rushes_drive::Growing>,
+    /// What a follower, or a database's viewer, reads in place of `reader`.
     followed: Mutex<Option<Arc<BodyReader>>>,
     writer: Option<Writer>,
     /// Set if the handle bypasses the page cache.

@@ -139,6 +139,7 @@ impl Volume {
         }
         if let (Shows::Version(_), Ok(inode)) = (shows, locked.inodes.get(number)) {
             inode.content = stat.content().filter(|_| inode.target.is_none()).cloned();
+            inode.growing = inode.growing.or(stat.growing);
         }
         if shows != Shows::Folder && locked.inodes.note_met(number, folder, name) {
             let inodes = self.inodes.clone();

@@ -101,6 +101,10 @@ impl Volume {
                 let reading =
                     reading.map(|it| (locked.drive.judge().watch(locked.now, caller, &it), it));
                 let handle = self.add_handle(locked, caller, number, node, body, None);
+                if let Some(growing) = locked.inodes.get(number)?.growing {
+                    self.handle(handle)?.growing.get_or_init(|| growing);
+                    locked.drive.follow(growing, true);
+                }
                 Ok((handle, stat.zip(Some(shows)), reading))
             })
             .await?;
@@ -133,6 +137,9 @@ impl Volume {
                 let is_mapped = self.is_mapped_already(&handle).await;
                 let reads = self.read_modes.choose(&caller.program, snapshot.len(), is_mapped);
                 let reads = reads.or_else(|| self.read_modes.to_watch(&caller.program, watch));
+                let reads = reads.or_else(|| {
+                    handle.growing.get().and_then(|_| self.read_modes.direct(&caller.program))
+                });
                 let reads = reads.or_else(|| {
                     let is_shared = snapshot.as_stored().is_some()
                         && !self.inodes.lock().claim_page_cache(number, caller.process.pid);
@@ -447,7 +454,7 @@ impl Volume {
         base: Option<OpId>,
     ) -> Result<Writer> {
         let id = opened.draft;
-        let bytes = self.workstation.open_draft(&opened).map_err(|error| {
+        let bytes = self.workstation.open_draft(locked.drive, &opened).map_err(|error| {
             locked.abandon(opened.handle);
             disk_errno(error)
         })?;
@@ -487,7 +494,7 @@ impl Volume {
         draft: Shows,
     ) -> Result<()> {
         let inode = locked.inodes.get(number)?;
-        (inode.shows, inode.content) = (draft, None);
+        (inode.shows, inode.content, inode.growing) = (draft, None, None);
         self.kernel().drop_attributes(number);
         // Other programs must now be led to the last save.
         self.expire_soon(locked, stat);
@@ -531,6 +538,7 @@ impl Volume {
             reader,
             writer,
             direct_reads: OnceLock::new(),
+            growing: OnceLock::new(),
             followed: Default::default(),
             load: Default::default(),
             unfinished_read: Default::default(),

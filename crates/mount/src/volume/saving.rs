@@ -182,7 +182,10 @@ impl Volume {
             self.end_turn(&handle, Unlocking::Released).await.ok();
         }
         self.unlock_on_release(handle.node, number);
-        self.workstation.with_drive(|drive, _| drive.keep_file(handle.node, false));
+        self.workstation.with_drive(|drive, _| {
+            drive.keep_file(handle.node, false);
+            handle.growing.get().inspect(|it| drive.follow(**it, false));
+        });
         self.handle_released.notify_waiters();
     }
 

@@ -6,7 +6,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use rushes_ledger::{Attributes, Base, FileId, OpId, Place, Proof, Purpose, ReservationId, Spot};
+use rushes_ledger::{
+    Attributes, Base, FileId, InRun, OpId, Place, Proof, Purpose, ReservationId, Spot,
+};
 use rushes_rows::Table;
 use serde::{Deserialize, Serialize};
 
@@ -42,6 +44,9 @@ pub struct Draft {
     pub other_uid: Option<u32>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub prepared: Option<Prepared>,
+    /// Its last save was a checkpoint.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_growing: bool,
     #[serde(skip)]
     pub live: Live,
 }
@@ -107,6 +112,8 @@ pub struct Mark {
     /// Its `close` may not have been the end of the replacement.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_doubtful: bool,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub growth: Option<InRun>,
 }
 
 impl Mark {
@@ -114,6 +121,7 @@ impl Mark {
         Self {
             saved,
             is_doubtful: false,
+            growth: None,
             modified_ns,
             purpose: Purpose::Edit,
             is_cut_short: false,
@@ -170,6 +178,8 @@ pub struct Live {
     pub removed_unread: Option<OpId>,
     /// A writer that was cut short since its last save. After a crash, it is not known which.
     pub killed: Option<ProcessId>,
+    /// It is filling a new file in a live folder. See [`rushes_ledger::Run::recording`].
+    pub recording: Option<OpId>,
     pub tickets: u32,
     /// A release is due or under way that will make a save. Until then, readers wait for it.
     pub closing_until: Option<Duration>,

@@ -110,9 +110,22 @@ pub struct Stat {
     /// For `st_ctime`.
     pub changed_ns: i64,
     pub conflicted: bool,
+    /// Set if `saved` is a committed checkpoint.
+    pub growing: Option<Growing>,
+}
+
+/// A run of one file's recording, along which a reader may move on.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Growing {
+    pub file: FileId,
+    pub run: ledger::Run,
 }
 
 impl Stat {
+    pub fn is_growing(&self) -> bool {
+        self.growing.is_some()
+    }
+
     pub fn content(&self) -> Option<&Content> {
         self.saved.as_ref().map(|saved| &saved.content)
     }

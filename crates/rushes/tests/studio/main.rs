@@ -21,6 +21,7 @@ mod enrolment;
 mod farm;
 mod footage;
 mod full_machine;
+mod growing;
 mod half_broken;
 mod hub_faults;
 mod import;

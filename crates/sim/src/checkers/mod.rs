@@ -8,6 +8,7 @@ pub mod never_dropped;
 pub mod never_quiet;
 pub mod one_order;
 pub mod owners;
+pub mod recordings;
 pub mod salvage;
 pub mod two_losses;
 pub mod whole_reads;

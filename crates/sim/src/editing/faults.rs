@@ -38,8 +38,9 @@ pub struct Faults {
 impl Faults {
     pub fn draw(dice: &Executor, scenario: Scenario) -> Self {
         let is_crowded = scenario == Scenario::Crowded;
-        // Its only checker goes by one history.
-        let rewinds = if scenario == Scenario::Calls { 0.0 } else { 0.2 };
+        // Their checkers go by one history.
+        let rewinds =
+            if matches!(scenario, Scenario::Calls | Scenario::Recording) { 0.0 } else { 0.2 };
         let sometimes = |share, most: f64| match dice.chance(share) {
             true => most * dice.between(1..11) as f64 / 10.0,
             false => 0.0,

@@ -14,6 +14,7 @@ mod memory;
 pub mod mount;
 mod previewer;
 pub mod record;
+mod recording;
 mod renderer;
 mod saving;
 mod solo;
@@ -35,6 +36,7 @@ use self::record::{Bytes, Record, Store};
 use self::workstation::Machine;
 use crate::checkers::guard::Guard;
 use crate::checkers::owners::Owners;
+use crate::checkers::recordings::Recordings;
 use crate::checkers::whole_reads::Gap;
 use crate::checkers::{never_dropped, one_order, whole_reads};
 use crate::executor::{Executor, Life, trace};
@@ -56,6 +58,7 @@ pub struct World {
     guard: RefCell<Guard>,
     owners: RefCell<Owners>,
     gaps: RefCell<Vec<Gap>>,
+    recordings: RefCell<Recordings>,
     last_number: Cell<u32>,
     /// For tasks that belong to no workstation.
     life: Life,
@@ -98,6 +101,7 @@ pub fn run(trial: Trial) -> Report {
         guard: RefCell::default(),
         owners: RefCell::default(),
         gaps: RefCell::default(),
+        recordings: RefCell::default(),
         last_number: Cell::new(0),
         life: Life::default(),
     });
@@ -139,6 +143,9 @@ async fn story(world: Rc<World>, machines: Vec<Rc<Machine>>) {
     }
     if world.scenario == Scenario::Calls {
         return;
+    } else if world.scenario == Scenario::Recording {
+        world.check(Promise::NeverDropped, world.recordings.borrow().check_kept(&files));
+        return world.check(Promise::Progress, world.recordings.borrow().check_finished(&files));
     }
     let record = world.record.borrow();
     world.check(Promise::NeverDropped, never_dropped::check(&record, &files));
@@ -163,6 +170,7 @@ pub struct HubFile {
     /// `None` for a folder.
     pub content: Option<Bytes>,
     pub sides: usize,
+    pub is_growing: bool,
     /// With each item's content; `None` for a deletion.
     pub history: Vec<(rushes_ledger::Version, Option<Bytes>)>,
 }

@@ -111,7 +111,7 @@ impl Process {
         format!("{}.{}", self.run.machine.id.0, self.caller.process.pid)
     }
 
-    async fn call<T>(
+    pub async fn call<T>(
         &self,
         mut call: impl FnMut(&mut Drive, Now) -> Result<T, Stop>,
     ) -> Result<T, Errno> {

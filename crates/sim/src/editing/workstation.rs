@@ -20,7 +20,7 @@ use super::link::Link;
 use super::memory::Memory;
 use super::record::{Bytes, Tick};
 use super::witness::{Draft, OpenFile};
-use super::{World, artist, calls, clerk, previewer, renderer, solo};
+use super::{World, artist, calls, clerk, previewer, recording, renderer, solo};
 use crate::Scenario;
 use crate::executor::{Life, trace};
 
@@ -102,6 +102,10 @@ impl Machine {
         run.spawn(Run::stay_connected);
         if world.scenario == Scenario::Calls {
             return run.launch(calls::work);
+        } else if world.scenario == Scenario::Recording {
+            run.launch(recording::record);
+            run.launch(recording::meddle);
+            return run.launch(recording::follow);
         }
         run.launch(previewer::look_around);
         run.launch(solo::work);
@@ -308,7 +312,8 @@ impl Run {
                 self.answers.borrow_mut().insert(request, outcome);
             }
             Task::Invalidate(Invalidation::Name { folder, name })
-                if self.world.scenario != Scenario::Calls && self.world.fault(0.3) =>
+                if !matches!(self.world.scenario, Scenario::Calls | Scenario::Recording)
+                    && self.world.fault(0.3) =>
             {
                 self.spawn(|run| previewer::look_at(run, folder, name));
             }

@@ -5,6 +5,7 @@
 //! long stream of writes, so that its disk can be given back a part at a time.
 
 mod freeing;
+mod growth;
 mod writing;
 
 use std::collections::{BTreeMap, VecDeque};
@@ -68,6 +69,7 @@ struct State {
     log: Option<ChangeLog>,
     /// The first spool alone is the content, so recovery needs no log.
     is_plain: bool,
+    growth: growth::Growth,
 }
 
 impl Draft {
@@ -129,6 +131,7 @@ impl Draft {
     pub fn set_len(&self, len: u64) -> io::Result<()> {
         checked_range(0, len)?;
         let (_turn, state) = &mut self.lock_to_change()?;
+        self.note_cut(state, len);
         self.record(state, Change::SetLen(len))?;
         self.0.memo.forget(len..state.extents.len());
         state.extents.set_len(len);
@@ -145,6 +148,7 @@ impl Draft {
         if state.revision != revision {
             return None;
         }
+        state.growth = Default::default();
         // They need no room, which a full disk would not have.
         state.held.clear();
         self.0.memo.forget(0..MAX_FILE_BYTES);
@@ -227,6 +231,7 @@ impl Draft {
             self.spool_or_keep_held(&mut state);
         }
         let (mut extents, revision) = (state.extents.clone(), state.revision);
+        let run = state.growth.note_shown(extents.len());
         // From here on a change must be logged, or recovery could not tell that there was one.
         state.is_plain = false;
         state.is_spooling_due = false;
@@ -242,8 +247,12 @@ impl Draft {
             drop((turn, state));
             sync_spools(&extents)?;
         }
+        Ok(Snapshot { run, ..self.snapshot_of(extents, revision) })
+    }
+
+    fn snapshot_of(&self, extents: Extents, revision: u64) -> Snapshot {
         let (memo, staged_since) = (Some(self.0.memo.clone()), Some(self.0.staged_since));
-        Ok(Snapshot { revision, memo, staged_since, ..Snapshot::detached(extents) })
+        Snapshot { revision, memo, staged_since, ..Snapshot::detached(extents) }
     }
 
     fn slice(&self, offset: u64, len: u64) -> Extents {
@@ -261,6 +270,7 @@ impl Draft {
     }
 
     fn clear(&self, state: &mut State, range: Range<u64>) -> io::Result<()> {
+        self.note_change(state, range.start);
         self.record(state, Change::Clear { start: range.start, end: range.end })?;
         self.0.memo.forget(range.clone());
         state.extents.clear(range);

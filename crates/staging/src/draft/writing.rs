@@ -127,6 +127,7 @@ impl Draft {
         if range.is_empty() {
             return Ok(());
         }
+        self.note_change(state, offset);
         self.note_write(state, &range)?;
         let reserved = self.top_for(state, offset)?.write(offset, data)?;
         self.note_spooled(state, range, reserved)
@@ -150,7 +151,11 @@ impl Draft {
                 (is_append && reserved.start <= offset && range.end <= reserved.end, Spooling::Now)
             }
         };
-        if !fits || range.is_empty() || state.held.len() == MAX_HELD_WRITES {
+        if !fits
+            || state.growth.has_shown(offset)
+            || range.is_empty()
+            || state.held.len() == MAX_HELD_WRITES
+        {
             return Ok(None);
         }
         let share_bytes = state.inherited_bytes + held_bytes + data.len() as u64;

@@ -94,6 +94,7 @@ pub(super) async fn follow(context: &Context<'_>) -> anyhow::Result<Infallible> 
 
 fn describe(context: &Context, change: CommittedChange) -> Changed {
     let kind = match change.what {
+        What::Created | What::Saved if change.file.is_growing() => "growing",
         What::Created => "created",
         What::Saved => "saved",
         What::Attributes => "attributes",

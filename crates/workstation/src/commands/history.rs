@@ -69,7 +69,7 @@ pub(super) async fn history(context: &Context<'_>) -> anyhow::Result<Vec<Version
     let describe = |Item { number, version, .. }| {
         let kind = match version.kind {
             _ if version.expired.is_some() => "expired",
-            VersionKind::Saved => "saved",
+            VersionKind::Saved | VersionKind::Checkpoint => "saved",
             VersionKind::Restored(_) => "restored",
             VersionKind::Chosen(_) => "chosen",
             VersionKind::Deleted => "deleted",

@@ -77,6 +77,7 @@ impl<T: TablesMut> Step<'_, T> {
         let patch = AttributePatch {
             mode: Some(new.mode).filter(|it| *it != old.mode),
             modified_ns: Some(new.modified_ns),
+            ends_growth: false,
             xattrs: changed.map(|name| (name.clone(), new.xattrs.get(name).cloned())).collect(),
         };
         let mut attributes = old.clone();

@@ -1,0 +1,66 @@
+//! A recording has one item in its history, however many checkpoints it makes.
+//!
+//! Each takes the row of the last, whose blocks the collector then keeps only as far as the new one
+//! has them. So that is done only where nothing can rest on the last: followers move on within a run,
+//! and workstations build on no checkpoint that is fresh. Any other keeps its row, out of sight.
+
+use super::{Op, Step};
+use crate::limits::CHECKPOINT_LIFE;
+use crate::rows::{Rows, RowsMut};
+use crate::tenure::is_frozen;
+use crate::tree::{Stored, Tree};
+use crate::{Entry, InRun, Recording, TablesMut, Version, VersionId, VersionKind, keys};
+
+impl<T: TablesMut> Step<'_, T> {
+    /// As [`Self::replace_version`], for a save that may be part of a recording, or follow one.
+    pub(super) fn grow(
+        &mut self,
+        op: &Op,
+        (old, stored): (&Stored, &mut Stored),
+        item: Version,
+        growth: Option<InRun>,
+    ) {
+        let item = Version { run: growth.map(|it| it.run), ..item };
+        if let Some(last) = self.checkpoint_before(&old.entry, &item) {
+            self.supersede(stored, last, &item);
+        }
+        self.replace_version(op, old, stored, item);
+        let earlier = old.entry.run_ends().find(|it| growth.is_none_or(|new| new.run != it.run));
+        stored.entry.recording =
+            recording(growth, earlier.filter(|_| old.entry.growth().is_some()));
+    }
+
+    fn checkpoint_before(&self, old: &Entry, new: &Version) -> Option<Version> {
+        let is_continued = old.is_growing()
+            && old.growth()?.run.recording == new.run?.recording
+            && old.author.machine == new.author.machine
+            && old.content.size() <= new.content.as_ref()?.size();
+        self.tables.version(old.id, is_continued.then_some(old.version)?)
+    }
+
+    fn supersede(&mut self, stored: &mut Stored, last: Version, new: &Version) {
+        let file = stored.entry.id;
+        let may_be_in_use = last.run != new.run
+            || self.now().since(last.committed) > CHECKPOINT_LIFE
+            || is_frozen(self.tables, VersionId(file, last.number))
+            || self.tables.first::<u64>(keys::UNREADY).is_some();
+        if may_be_in_use || last.number != stored.history_length {
+            let hidden = Version { kind: VersionKind::Checkpoint, ..last };
+            return self.tables.put_row(&keys::history(file, hidden.number), &hidden);
+        }
+        stored.history_length -= 1;
+        stored.let_go(&last);
+        self.tables.delete(&keys::owners(last.op));
+        if let Some(blocks) = stored.entry.content.blocks().filter(|_| last.content != new.content)
+        {
+            self.stop_awaiting(blocks.root, file);
+        }
+    }
+}
+
+pub(super) fn recording(
+    growth: Option<InRun>,
+    earlier: Option<crate::RunEnd>,
+) -> Option<Box<Recording>> {
+    (growth.is_some() || earlier.is_some()).then(|| Recording { growth, earlier }.into())
+}
