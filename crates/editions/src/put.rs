@@ -343,7 +343,6 @@ impl<T: TablesMut> Step<'_, T> {
             purpose: Purpose::Edit,
             saved: deletion.committed,
             expired: None,
-            run: None,
         };
         Side::of(if deleted == stored.entry.id { item } else { self.record(stored, item) }, reason)
     }

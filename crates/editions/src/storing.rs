@@ -64,7 +64,6 @@ impl<T: TablesMut> Step<'_, T> {
             purpose,
             saved,
             expired: None,
-            run: None,
         }
     }
 

@@ -20,9 +20,12 @@ impl<T: TablesMut> Step<'_, T> {
         item: Version,
         growth: Option<InRun>,
     ) {
-        let item = Version { run: growth.map(|it| it.run), ..item };
-        if let Some(last) = self.checkpoint_before(&old.entry, &item) {
-            self.supersede(stored, last, &item);
+        if let Some((was, is)) = old.entry.growth().zip(growth)
+            && was.is_growing
+            && was.run.recording == is.run.recording
+            && let Some(last) = self.checkpoint_before(&old.entry, &item)
+        {
+            self.supersede(stored, last, &item, was.run != is.run);
         }
         self.replace_version(op, old, stored, item);
         let earlier = old.entry.run_ends().find(|it| growth.is_none_or(|new| new.run != it.run));
@@ -31,16 +34,14 @@ impl<T: TablesMut> Step<'_, T> {
     }
 
     fn checkpoint_before(&self, old: &Entry, new: &Version) -> Option<Version> {
-        let is_continued = old.is_growing()
-            && old.growth()?.run.recording == new.run?.recording
-            && old.author.machine == new.author.machine
+        let is_continued = old.author.machine == new.author.machine
             && old.content.size() <= new.content.as_ref()?.size();
         self.tables.version(old.id, is_continued.then_some(old.version)?)
     }
 
-    fn supersede(&mut self, stored: &mut Stored, last: Version, new: &Version) {
+    fn supersede(&mut self, stored: &mut Stored, last: Version, new: &Version, ends_run: bool) {
         let file = stored.entry.id;
-        let may_be_in_use = last.run != new.run
+        let may_be_in_use = ends_run
             || self.now().since(last.committed) > CHECKPOINT_LIFE
             || is_frozen(self.tables, VersionId(file, last.number))
             || self.tables.first::<u64>(keys::UNREADY).is_some();

@@ -110,8 +110,10 @@ impl<T: TablesMut> Step<'_, T> {
         seen: OpId,
     ) -> Option<(Stored, Version)> {
         let holding = |stored: Stored| {
-            let grown =
-                || self.tables.history_backwards(&stored).find(|it| it.has_grown_from(seen));
+            let grown = || {
+                let entry = Some(&stored.entry).filter(|it| it.has_grown_from(seen))?;
+                self.tables.version(entry.id, entry.version)
+            };
             let version = self.tables.version_made_by(&stored, seen).or_else(grown)?;
             Some((stored, version))
         };

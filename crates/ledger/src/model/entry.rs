@@ -254,8 +254,6 @@ pub struct Version {
     /// The collector's round in which it expired. Its key is then blank, and its blocks may be gone.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub expired: Option<u64>,
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub run: Option<crate::Run>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

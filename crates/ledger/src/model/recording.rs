@@ -6,7 +6,7 @@
 use rushes_format::FileRef;
 use serde::{Deserialize, Serialize};
 
-use crate::{Entry, OpId, Version};
+use crate::{Entry, OpId};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Run {
@@ -55,18 +55,17 @@ impl Entry {
         own.into_iter().chain(self.recording.as_ref().and_then(|it| it.earlier))
     }
 
+    /// Whether `op`, if it made a version of this file, made a checkpoint on the way to this one.
+    pub(crate) fn has_grown_from(&self, op: OpId) -> bool {
+        self.growth().is_some_and(|InRun { run: Run { recording, .. }, .. }| {
+            recording.incarnation == self.made_by.incarnation
+                && (recording..self.made_by).contains(&op)
+        })
+    }
+
     pub(crate) fn end_growth(&mut self) {
         if let Some(Recording { growth: Some(growth), .. }) = self.recording.as_deref_mut() {
             growth.is_growing = false;
         }
-    }
-}
-
-impl Version {
-    /// Whether `op`, if it made a version of this file, made a checkpoint on the way to this one.
-    pub(crate) fn has_grown_from(&self, op: OpId) -> bool {
-        self.run.is_some_and(|Run { recording, .. }| {
-            recording.incarnation == self.op.incarnation && (recording..self.op).contains(&op)
-        })
     }
 }
