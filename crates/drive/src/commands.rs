@@ -262,9 +262,15 @@ impl Drive {
         let file = match change {
             Change::Resolve { file, .. }
             | Change::Restore { file, .. }
+            | Change::MakeFolder { folder: file, .. }
+            | Change::DeleteFolder { folder: file, .. }
+            | Change::SetFolderAttributes { folder: file, .. }
             | Change::Reserve { scope: file, .. } => file,
+            Change::Put(ref put) if put.frozen.is_some() => {
+                self.mirror.at(&put.at.spot()).unwrap_or(put.new_file)
+            }
             // A restore to an earlier time deletes what is newer.
-            Change::Clear(ref seen) => {
+            Change::Clear(ref seen) | Change::SetAttributes { of: ref seen, .. } => {
                 self.mirror.at(&seen.at.spot()).unwrap_or_else(|| self.new_file_id())
             }
             Change::Release { reservation } => {

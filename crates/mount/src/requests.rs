@@ -590,9 +590,8 @@ impl Filesystem for Requests {
         });
     }
 
-    /// Reports this machine's disk, as that is what a write can run out of.
-    fn statfs(&self, _: &Request, _: INodeNo, reply: ReplyStatfs) {
-        answer!(reply, self.volume.workstation.space().map_err(disk_errno), space => {
+    fn statfs(&self, _: &Request, inode: INodeNo, reply: ReplyStatfs) {
+        answer!(reply, self.volume.space(inode).map_err(disk_errno), space => {
             let [total, free] = [space.total_bytes, space.free_bytes].map(|bytes| bytes / u64::from(STATFS_BLOCK_BYTES));
             let name_bytes = rushes_ledger::limits::MAX_NAME_BYTES as u32;
             reply.statfs(total, free, free, total, free, STATFS_BLOCK_BYTES, name_bytes, STATFS_BLOCK_BYTES);

@@ -6,4 +6,4 @@ mod output;
 pub mod typed;
 
 pub use node::{DataFolder, raise_open_file_limit, stop_signal};
-pub use output::{Log, complain, inert, json_line, print, print_json, print_table};
+pub use output::{Log, complain, inert, json_line, print, print_bytes, print_json, print_table};

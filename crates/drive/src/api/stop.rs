@@ -45,6 +45,7 @@ pub enum Errno {
     NameTooLong = libc::ENAMETOOLONG,
     /// Extended attributes past their limit.
     NoSpace = libc::ENOSPC,
+    OverQuota = libc::EDQUOT,
     /// An open conflict, or someone else's reservation.
     Busy = libc::EBUSY,
     /// No right to write in the project, or a conflict's side or an old version.

@@ -168,7 +168,12 @@ impl Drive {
         active.filter(|it| self.online && it.holder.machine != self.machine)
     }
 
-    fn refuse(&mut self, now: Now, place: &Place, why: Option<Objection>) -> Result<(), Stop> {
+    pub(super) fn refuse(
+        &mut self,
+        now: Now,
+        place: &Place,
+        why: Option<Objection>,
+    ) -> Result<(), Stop> {
         let Some((errno, reason)) = why else { return Ok(()) };
         self.tell_refusal(now, self.path_to(place), &reason);
         Err(errno.because(reason))

@@ -68,6 +68,8 @@ impl Drive {
                     self.tasks.push_back(Task::Invalidate(unlocked));
                 }
                 News::Snapshots => self.doubt_snapshots(),
+                News::Quota(project, Some(quota)) => _ = self.quotas.insert(project, quota),
+                News::Quota(project, None) => _ = self.quotas.remove(&project),
                 News::Notice(notice) => self.handle_notice(*notice),
                 News::Rights(user) => self.handle_rights(user),
                 _ => {}

@@ -103,7 +103,7 @@ impl Drive {
         }
         files.frozen.states.insert(folder, State::Loaded);
         files.empty(folder, |_| true);
-        for FrozenEntry { name, attributes, body } in entries {
+        for FrozenEntry { name, attributes, body, .. } in entries {
             let (node, version, content) = match body {
                 FrozenBody::File(version, content) => {
                     (node_named(folder, name.as_bytes()), version, content)

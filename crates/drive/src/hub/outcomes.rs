@@ -320,7 +320,10 @@ impl Drive {
                 (Change::Release { reservation }, Verdict::Done) => {
                     self.end_reservation(now, *reservation, position)
                 }
-                (Change::Resolve { .. } | Change::Restore { .. }, Verdict::Committed { file }) => {
+                (
+                    Change::Resolve { .. } | Change::Restore { .. } | Change::Put(_),
+                    Verdict::Committed { file },
+                ) => {
                     if let Some(place) = self.place_of(*file) {
                         self.judge_mut().note_chosen(&place.spot(), chosen_by(op.id, &change));
                     }

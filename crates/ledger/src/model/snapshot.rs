@@ -65,6 +65,8 @@ pub struct FrozenEntry {
     pub name: Name,
     pub attributes: Attributes,
     pub body: FrozenBody,
+    /// `None` for the folders that lead to a snapshot.
+    pub version: Option<VersionId>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

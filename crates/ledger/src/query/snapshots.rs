@@ -79,12 +79,12 @@ impl<T: Tables> View<'_, T> {
             FrozenBody::File(version.op, version.content?)
         };
         let attributes = Attributes { mode, modified_ns, ..Attributes::default() };
-        Some(FrozenEntry { name, attributes, body })
+        Some(FrozenEntry { name, attributes, body, version: Some(row.version) })
     }
 }
 
 fn folder_entry(name: Name, time: Time, folder: FrozenFolder) -> FrozenEntry {
     let modified_ns = time.timestamp().as_nanosecond().try_into().unwrap_or(i64::MAX);
     let attributes = Attributes { mode: 0o755, modified_ns, ..Attributes::default() };
-    FrozenEntry { name, attributes, body: FrozenBody::Folder(folder) }
+    FrozenEntry { name, attributes, body: FrozenBody::Folder(folder), version: None }
 }

@@ -24,6 +24,7 @@ mod reopening;
 mod samba;
 mod saving;
 mod second_attempt;
+mod space;
 mod viewers;
 mod waiting;
 
