@@ -14,6 +14,10 @@ pub const WORKING_SET_AGE: Duration = Duration::from_secs(5 * 24 * 60 * 60);
 /// leave its own user with no cache.
 pub(crate) const READ_SHARE_DIVISOR: u64 = 8;
 
+/// One first copy displaces another only if that is from an earlier day's work. Otherwise it does
+/// better on the next machine.
+const FIRST_COPY_LEAD: Duration = Duration::from_hours(12);
+
 /// When a block was last written, warmed or read, in seconds since 1970. Copying it is no use.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Stamp(pub u32);
@@ -78,7 +82,9 @@ impl FullCache {
         let is_read_oldest = read.is_some_and(|read| kept.is_none_or(|kept| read <= kept));
         let is_kept_stale = kept.is_some_and(|kept| self.now.since(kept) > WORKING_SET_AGE);
         let has_spares = read.is_some() && self.read_bytes > self.limit_bytes / READ_SHARE_DIVISOR;
-        let is_worth_less = |used: &Stamp| copied.is_none_or(|copied| (class, *used) < copied);
+        let lead = if class == Class::First { FIRST_COPY_LEAD } else { Duration::ZERO };
+        let is_worth_less =
+            |used: &Stamp| copied.is_none_or(|it| (class, *used) < (it.0, it.1.before(lead)));
         let counted = kept.filter(|used| is_kept_stale || is_worth_less(used)).map(|_| class);
         match (is_read_oldest, has_spares) {
             (true, true) => Some(Class::Read),

@@ -320,12 +320,13 @@ impl Process {
         let mut needed_at = self.world.now();
         for _ in 0..MAX_LEAVING_ROUNDS {
             let mut is_unheard = false;
-            let (mut is_needed, keepers) = (false, self.announcer.borrow().keepers());
+            let mut is_needed = !self.announcer.borrow().is_done();
+            let keepers = self.announcer.borrow().keepers();
             for keeper in keepers.into_iter().chain([self.id]) {
                 if let Some(keeper) = self.reach(keeper).await {
                     keeper.directory().handle_leaving(self.id, self.world.now());
                     keeper.send_orders();
-                    is_needed |= keeper.directory().is_rescuing(self.world.now());
+                    is_needed |= keeper.directory().is_rescuing(self.id);
                 } else {
                     is_unheard = true;
                 }

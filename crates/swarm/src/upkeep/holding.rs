@@ -224,11 +224,12 @@ impl Swarm {
         others.filter(|member| roster.is_holder(member.id) && member.weight > 0).count()
     }
 
-    /// Tells its keepers that this machine is leaving. Returns once none of them is copying a block of
-    /// the working set that no machine which stays has.
+    /// Tells its keepers that this machine is leaving. Returns once each of its blocks in the working
+    /// set has a first copy on a machine that stays, or cannot be given one.
     pub(super) async fn stay_while_needed(&self) {
         let mut needed_at = Instant::now();
         loop {
+            let has_told_all = self.0.upkeep.announcer.lock().is_done();
             let keepers = self.0.upkeep.announcer.lock().keepers();
             let is_needed = |keeper| async move {
                 let reply =
@@ -236,7 +237,7 @@ impl Swarm {
                 Some(matches!(reply.head, Response::Early))
             };
             let answers = join_all(keepers.into_iter().chain([self.id()]).map(is_needed)).await;
-            if answers.contains(&Some(true)) {
+            if !has_told_all || answers.contains(&Some(true)) {
                 needed_at = Instant::now();
             } else if !answers.contains(&None) || needed_at.elapsed() >= KEEPER_PATIENCE {
                 return;

@@ -204,7 +204,7 @@ impl Swarm {
                 }
                 Request::Leaving => {
                     self.direct(true, move |it, now| it.handle_leaving(from, now)).await;
-                    match self.direct(false, |it, now| it.is_rescuing(now)).await {
+                    match self.direct(true, move |it, _| it.is_rescuing(from)).await {
                         true => Response::Early,
                         false => Response::Noted,
                     }

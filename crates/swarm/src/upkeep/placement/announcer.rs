@@ -78,6 +78,11 @@ impl Announcer {
         self.ever_told.iter().filter_map(|&slot| Some(self.roster.keeper(slot)?.id)).collect()
     }
 
+    /// Whether its keepers have heard all that it has to tell.
+    pub fn is_done(&self) -> bool {
+        self.untold.is_empty() && self.awaited.is_empty()
+    }
+
     pub fn handle_change(&mut self, id: BlockId, cause: Cause) {
         let untold = self.untold.entry(Slot::of(id)).or_default().blocks.entry(id).or_insert(cause);
         *untold = cause.max(*untold);

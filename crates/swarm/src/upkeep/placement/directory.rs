@@ -66,7 +66,8 @@ pub struct Directory {
     rooms: BTreeMap<MachineId, u64>,
     means: Means,
     /// Machines that are shutting down. Their copies can be copied, but no longer count.
-    leaving: BTreeSet<MachineId>,
+    /// With each are those of its blocks that it may have to wait for.
+    leaving: BTreeMap<MachineId, BTreeSet<BlockId>>,
     cramped: BTreeSet<MachineId>,
     own_slot_count: usize,
     /// Slots that have just been ours, or may be about to be, and when to forget them.
@@ -75,8 +76,7 @@ pub struct Directory {
     next_expiry: Duration,
     /// Until then this machine has only just joined, and may not have heard from every holder.
     informed_at: Duration,
-    /// When this machine last gained a slot, and when any machine last joined.
-    gained_at: Duration,
+    /// When any machine last joined.
     joined_at: Duration,
     repair_count: u64,
 }
@@ -94,13 +94,12 @@ impl Directory {
             generations: BTreeMap::new(),
             rooms: BTreeMap::new(),
             means: Means { repair_bytes_per_second, ..Means::default() },
-            leaving: BTreeSet::new(),
+            leaving: BTreeMap::new(),
             cramped: BTreeSet::new(),
             own_slot_count: 0,
             foreign_slots: BTreeMap::new(),
             next_expiry: now,
             informed_at: now + RETELLING_TIME,
-            gained_at: now,
             joined_at: now,
             repair_count: 0,
         };
@@ -168,7 +167,7 @@ impl Directory {
         let old = std::mem::replace(&mut self.roster, roster.clone());
         self.begin_generation(roster.member(self.me).map_or(0, |me| me.generation));
         self.drop_expired_slots(now);
-        self.leaving.retain(|&machine| roster.member(machine) == old.member(machine));
+        self.leaving.retain(|&machine, _| roster.member(machine) == old.member(machine));
         self.track_slots(now);
 
         let was_told_by =
@@ -209,7 +208,8 @@ impl Directory {
 
     /// The machine is shutting down, and stays only while [`Self::is_rescuing`].
     pub fn handle_leaving(&mut self, machine: MachineId, now: Duration) {
-        if self.roster.member(machine).is_some() && self.leaving.insert(machine) {
+        if self.roster.member(machine).is_some() && !self.leaving.contains_key(&machine) {
+            self.leaving.insert(machine, BTreeSet::new());
             self.reckon_means();
             for id in self.records.find(.., |record| record.copy_on(machine).is_some()) {
                 self.schedule(id, Goal::Repair, now);
@@ -259,6 +259,9 @@ impl Directory {
         let (goal, delay) = match cause {
             Cause::Loss if held.is_none() => (Goal::Repair, Duration::ZERO),
             Cause::Loss => (Goal::Repair, RETELLING_TIME),
+            _ if held.is_some() && self.leaving.contains_key(&from) => {
+                (Goal::Repair, RETELLING_TIME)
+            }
             _ if self.stands_in(&self.roster, Slot::of(id)) => (Goal::Repair, RETELLING_TIME),
             // An author that placed round a silent machine leaves a spare where a third should be.
             _ if self.records.get(id).is_some_and(Record::is_unarchived) => {
@@ -312,7 +315,8 @@ impl Directory {
 
     fn staying_holders(&self) -> impl Iterator<Item = &Member> {
         let members = self.roster.members().iter();
-        members.filter(|it| self.roster.keeps_for_others(it.id) && !self.leaving.contains(&it.id))
+        members
+            .filter(|it| self.roster.keeps_for_others(it.id) && !self.leaving.contains_key(&it.id))
     }
 
     /// A keeper that was given up for dead has missed news, and holders retell only what they
@@ -358,7 +362,6 @@ impl Directory {
             self.note_slot(slot, now);
             if is_own {
                 self.foreign_slots.remove(&slot);
-                self.gained_at = now;
                 for id in self.records.find(slot.ids(), |_| true) {
                     self.schedule(id, Goal::Tidy, now + FILL_DELAY);
                 }

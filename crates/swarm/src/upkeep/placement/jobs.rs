@@ -11,11 +11,12 @@ use super::plan::Goal;
 
 const MAX_ORDERS_AT_ONCE: usize = 24;
 
-/// The least goes first: unarchived blocks, then repairs, then fewest copies, then the newest.
+/// The least goes first: unarchived blocks, then repairs, then no first copy, then fewest copies, then the newest.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) struct Urgency {
     pub is_archived: bool,
     pub goal: Reverse<Goal>,
+    pub has_first: bool,
     pub copy_count: u8,
     pub used: Reverse<Stamp>,
 }
@@ -71,11 +72,6 @@ impl Jobs {
     /// `None` also while enough orders are under way.
     pub fn next_ready(&self) -> Option<BlockId> {
         self.ready.first().filter(|_| self.ordered.len() < MAX_ORDERS_AT_ONCE).map(|it| it.1)
-    }
-
-    /// Those under way, and the most urgent of the rest.
-    pub fn foremost(&self) -> impl Iterator<Item = BlockId> {
-        self.ordered.iter().copied().chain(self.ready.first().map(|it| it.1))
     }
 
     /// The block must have no job.

@@ -1,7 +1,7 @@
 //! The next step that brings one block's copies to what the office wants.
 
 use std::cmp::Reverse;
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use rushes_cache::{Class, Standing};
@@ -51,7 +51,7 @@ pub(super) struct Situation<'a> {
     /// Two machines that thinned one block's copies could each give up a different one.
     pub is_keeper: bool,
     pub roster: &'a Roster,
-    pub leaving: &'a BTreeSet<MachineId>,
+    pub leaving: &'a BTreeMap<MachineId, BTreeSet<BlockId>>,
     /// Machines with too little room for their share. A block's first copy belongs on another.
     pub cramped: &'a BTreeSet<MachineId>,
     pub locator: &'a Locator,
@@ -66,6 +66,11 @@ impl Situation<'_> {
         self.is_short_of_protection()
             || self.kept().count() < self.copies_wanted
             || self.copies_wanted > 0 && self.lacks_first()
+    }
+
+    /// Whether it deserves a copy, and the office has none that outlasts a second or third.
+    pub fn is_exposed(&self) -> bool {
+        self.copies_wanted > 0 && self.kept().all(|copy| copy.standing.class != Class::First)
     }
 
     /// Whether none of its kept copies is likely to last.
@@ -113,7 +118,10 @@ impl Situation<'_> {
             Some((machine, standing, sources))
         };
         let regrading = || self.regrading(passed_over).map(|it| (it.0, it.1.into(), Vec::new()));
-        self.is_short().then(adding).flatten().or_else(regrading)
+        // A second copy is made the first before anything slower is done.
+        let promoting = self.is_exposed().then(regrading).flatten();
+        let promoting = promoting.filter(|_| !self.is_short_of_protection());
+        promoting.or_else(|| self.is_short().then(adding).flatten()).or_else(regrading)
     }
 
     fn protecting(&self, passed_over: &[MachineId]) -> Option<(MachineId, Standing)> {
@@ -204,7 +212,9 @@ impl Situation<'_> {
     }
 
     fn is_willing(&self, machine: MachineId, passed_over: &[MachineId]) -> bool {
-        self.answers(machine) && !self.leaving.contains(&machine) && !passed_over.contains(&machine)
+        self.answers(machine)
+            && !self.leaving.contains_key(&machine)
+            && !passed_over.contains(&machine)
     }
 
     fn ranked(&self) -> impl Iterator<Item = MachineId> {

@@ -1,6 +1,7 @@
 //! When each block that needs work gets its turn, and what comes of its orders.
 
 use std::cmp::Reverse;
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use rushes_cache::{Class, Held, Standing};
@@ -10,7 +11,7 @@ use rushes_office::{Member, Slot};
 use super::super::jobs::{Job, Stage, Urgency};
 use super::super::news::{Order, Outcome};
 use super::super::plan::{Goal, Situation};
-use super::{Directory, FILL_DELAY, RETELLING_TIME};
+use super::{Directory, FILL_DELAY};
 
 const RETRY_DELAY: Duration = Duration::from_secs(2);
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(10);
@@ -29,14 +30,16 @@ impl Directory {
         self.jobs.get(id).is_some_and(|(job, _)| job.goal > Goal::Tidy)
     }
 
-    /// Whether some block may yet be copied that only machines which are leaving have.
-    pub fn is_rescuing(&self, now: Duration) -> bool {
-        let is_stranded = |it: Situation| it.is_short() && it.kept().count() == 0;
-        // Holders tell of a new slot, and its repairs then wait as long again.
-        let is_unsure = now < self.gained_at + 2 * RETELLING_TIME;
-        self.staying_holders().next().is_some()
-            && (is_unsure
-                || self.jobs.foremost().filter_map(|id| self.situation(id)).any(is_stranded))
+    /// Whether a block that this leaving machine holds may yet be given a first copy elsewhere.
+    /// The machine must have told of all its copies.
+    pub fn is_rescuing(&mut self, machine: MachineId) -> bool {
+        while let Some(&id) = self.leaving.get(&machine).and_then(BTreeSet::first) {
+            if self.is_working_on(id) && self.situation(id).is_some_and(|it| it.is_exposed()) {
+                return self.staying_holders().next().is_some();
+            }
+            self.leaving.entry(machine).or_default().remove(&id);
+        }
+        false
     }
 
     pub fn next_timeout(&self) -> Option<Duration> {
@@ -107,10 +110,16 @@ impl Directory {
         if !is_ours(goal, &situation) {
             return;
         }
+        let is_short = situation.is_short();
+        if !self.leaving.is_empty() {
+            for holder in self.records.locator.holders(id) {
+                self.leaving.entry(holder).and_modify(|blocks| _ = blocks.insert(id));
+            }
+        }
         let stage = match self.jobs.get(id) {
             Some((_, Stage::Ordered)) => Stage::Ordered,
             // Delays guard copying, and room for a fast read must be made at once.
-            _ if !situation.is_short() => Stage::Delayed { until: Duration::ZERO },
+            _ if !is_short => Stage::Delayed { until: Duration::ZERO },
             // The weightier goal sets the time, since its delay is what guards its copying.
             Some((job, Stage::Delayed { until })) if job.goal == goal => {
                 Stage::Delayed { until: at.min(*until) }
@@ -144,7 +153,14 @@ impl Directory {
         let count = if is_archived { it.kept().count() } else { it.protected_count() };
         let (goal, used) = (Reverse(job.goal), Reverse(it.record.used));
         let copy_count = count.try_into().unwrap_or(u8::MAX);
-        self.jobs.put(id, job, Stage::Ready(Urgency { is_archived, goal, copy_count, used }));
+        let urgency = Urgency {
+            is_archived,
+            goal,
+            has_first: !is_archived || !it.is_exposed(),
+            copy_count,
+            used,
+        };
+        self.jobs.put(id, job, Stage::Ready(urgency));
     }
 
     fn next_order(&self, id: BlockId, job: &Job) -> Option<(Member, Order)> {

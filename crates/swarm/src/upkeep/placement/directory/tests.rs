@@ -339,7 +339,7 @@ fn repair_takes_unarchived_blocks_first_then_those_with_fewest_copies() {
     let [two_left, one_left, unarchived] = [(); 3].map(|()| kept_by_1.next().unwrap());
     let now = office.now;
     let directory = office.directory(MachineId(1));
-    let kept = Standing::from(Class::Kept);
+    let kept = Standing::from(Class::First);
     for (id, standing, holders) in
         [(two_left, kept, 2..5), (one_left, kept, 2..4), (unarchived, PROTECTED, 2..6)]
     {
