@@ -18,6 +18,8 @@ use crate::{Lab, Links, Node, Spec, TemporaryLab, parallel};
 /// Three copies of it then take a tenth of the caches.
 const CACHES_PER_WORK: u64 = 30;
 const WORK_PER_RENDER: u64 = 8;
+/// How long the office has to notice a new version, and warm it.
+const SMALL_HOURS: Duration = Duration::from_secs(30);
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -53,6 +55,7 @@ pub fn run(arguments: Arguments, seed: u64) -> Result<Report> {
     let spec = arguments.settings.apply(Spec {
         cache_bytes: arguments.cache_bytes,
         full_caches: true,
+        auto_warm: true,
         node_metrics: true,
         links: Links { lan: Some(arguments.lan), ..Links::default() },
         ..Spec::new(&[(ROOM, arguments.machines.into()), (ELSEWHERE, 1)])
@@ -77,7 +80,8 @@ fn measure(lab: &Lab, arguments: &Arguments, seed: u64) -> Result<Report> {
     report.add_section("lunch", day.lunch()?);
     report.add_section("evening", day.evening()?);
     report.add_section("night", day.night()?);
-    report.add_section("nine", day.nine()?);
+    let new_version = day.small_hours()?;
+    report.add_section("nine", day.nine(&new_version)?);
     Ok(report)
 }
 
@@ -97,7 +101,7 @@ impl Day<'_> {
     /// Half of the work is read cold, a quarter warmed, and a quarter written here.
     fn work(&mut self) -> Result<Report> {
         let (lab, quarter_bytes) = (self.lab, self.arguments.work_bytes() / 4);
-        for project in ["alone", "together", "warmed"] {
+        for project in ["alone/v001", "together", "warmed"] {
             let shot = Footage::publish(lab, project, self.sequence(quarter_bytes))?;
             self.shots.push(shot);
         }
@@ -171,8 +175,20 @@ impl Day<'_> {
         Ok(report)
     }
 
-    /// Everyone returns, and one of them plays all of yesterday's work and the render.
-    fn nine(&self) -> Result<Report> {
+    /// The other office renders a new version of what one machine, now off, has read.
+    fn small_hours(&mut self) -> Result<Footage> {
+        let (lab, size_bytes) = (self.lab, self.arguments.work_bytes() / WORK_PER_RENDER);
+        let all_pulled_bytes = meters::pulled_bytes(lab)? + size_bytes as f64;
+        let version = Footage::publish(lab, "alone/v002", self.sequence(size_bytes))?;
+        let began = Instant::now();
+        while began.elapsed() < SMALL_HOURS && meters::pulled_bytes(lab)? < all_pulled_bytes {
+            thread::sleep(SMALL_HOURS / 100);
+        }
+        meters::wait_for_copying(lab, self.staying).map(|_| version)
+    }
+
+    /// Everyone returns, and one of them plays all of yesterday's work, the render and the new version.
+    fn nine(&self, new_version: &Footage) -> Result<Report> {
         let (lab, mut report) = (self.lab, Report::default());
         let copied_bytes = meters::copied_bytes(lab, self.staying)?;
         self.in_turn(Lab::start)?;
@@ -184,6 +200,11 @@ impl Day<'_> {
         footage::catch_up(lab, reader)?;
         self.shots.iter().try_for_each(|shot| self.read(shot, reader))?;
         report.add("pulled_again_bytes", meters::pulled_bytes(lab)? - pulled_bytes);
+        let pulled_bytes = meters::pulled_bytes(lab)?;
+        self.read(new_version, reader)?;
+        let share =
+            (meters::pulled_bytes(lab)? - pulled_bytes) / new_version.sequence.size_bytes as f64;
+        report.add("new_version_pulled_percent", 100.0 * share);
         Ok(report)
     }
 

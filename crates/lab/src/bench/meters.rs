@@ -93,12 +93,15 @@ pub fn plain_stream(
 /// too kind, and the bytes would be counted as a reader's.
 pub fn wait_for_quiet_uplink(lab: &Lab, office: &str) -> Result<()> {
     const QUIET_TIME: Duration = Duration::from_secs(1);
-    const MAX_QUIET_BYTES: u64 = MIB / 4;
+    /// Twice what an idle machine hears from the hub and the store.
+    const MAX_QUIET_BYTES_PER_MACHINE: u64 = 2048;
     const MAX_WAITS: u32 = 120;
+    let machine_count = lab.workstations(office)?.len() as u64;
+    let max_quiet_bytes = (MIB / 4).max(machine_count * MAX_QUIET_BYTES_PER_MACHINE);
     for _ in 0..MAX_WAITS {
         let before = lab.traffic(office)?;
         thread::sleep(QUIET_TIME);
-        if (lab.traffic(office)? - before).rx_bytes < MAX_QUIET_BYTES {
+        if (lab.traffic(office)? - before).rx_bytes < max_quiet_bytes {
             return Ok(());
         }
     }
