@@ -256,12 +256,15 @@ impl Drive {
         entries: Vec<Entry>,
     ) {
         self.reach(position);
-        let was_shown = self.mirror.listings[&folder].complete;
+        let Listing { complete: was_shown, is_partial, .. } = self.mirror.listings[&folder];
         let is_long = !was_shown && entries.len() >= MIN_PACKED_ENTRIES;
         let first = entries.first().filter(|_| is_long).map(|it| it.place().spot());
         let mut arrivals = Vec::new();
         for entry in entries {
-            if self.mirror.entry(entry.id).map_or(was_shown, |known| *known != entry) {
+            // A stretch may have shown another file at that name.
+            let is_news =
+                || was_shown || is_partial && self.mirror.at(&entry.place().spot()).is_some();
+            if self.mirror.entry(entry.id).map_or_else(is_news, |known| *known != entry) {
                 self.show_updates(now, position.index, vec![Update::Present(Box::new(entry))]);
             } else {
                 let file = entry.id;

@@ -1,5 +1,6 @@
 //! Opening files in a very wide folder without listing it.
 
+use rushes_drive::Invalidation;
 use rushes_ledger::{FileId, StretchSizes};
 
 use crate::support::*;
@@ -80,4 +81,18 @@ fn an_outdated_save_in_a_stretch_is_a_conflict_whose_side_can_be_opened_by_name(
     c.stretches = StretchSizes { whole_up_to: 50, entries: 1 };
     let side = a.names("p/wide").into_iter().find(|it| it.contains("conflict")).unwrap();
     assert_eq!(c.peek(&format!("p/wide/{side}")), "bob");
+}
+
+#[test]
+fn the_kernel_is_told_of_a_name_in_a_stretch_that_another_file_took_during_an_absence() {
+    let (_hub, mut a, mut b) = wide_pair();
+    let old = b.stat(&frame(100)).unwrap();
+    a.unlink(&frame(100)).unwrap();
+    a.sync();
+    a.rename(&process(), &frame(5), &frame(100)).unwrap();
+    a.sync();
+    b.restart();
+    b.run();
+    assert_ne!(b.stat(&frame(100)).unwrap().node, old.node);
+    assert!(b.invalidations.contains(&Invalidation::Name { folder: old.parent, name: old.name }));
 }
