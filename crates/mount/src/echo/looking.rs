@@ -11,7 +11,7 @@ use super::watches::Watches;
 use crate::kernel_waits;
 use crate::volume::Volume;
 
-/// Looks take at most one part in this many of a core: while changes wait for one, and otherwise.
+/// Looks that find no new watch take one part in this many of a core: while changes wait, and otherwise.
 const BUSY_DIVISOR: u32 = 200;
 const IDLE_DIVISOR: u32 = 2000;
 /// The share of this much time can be saved up, so that a new watcher's first event is prompt.
@@ -34,6 +34,7 @@ pub(super) async fn run(volume: Arc<Volume>) -> Option<()> {
         let (found, cost);
         ((found, cost), watches) = look.await.ok()?;
         let news = (found != numbers).then(|| tell_drive(&volume, &found, last_began));
+        let was_in_vain = found.is_subset(&numbers);
         (numbers, last_began) = (found, began.0);
         {
             let queues = &mut *echoes.queues.lock();
@@ -56,14 +57,14 @@ pub(super) async fn run(volume: Arc<Volume>) -> Option<()> {
         echoes.has_due.notify_one();
 
         let ended = Instant::now();
-        paid_at = paid_at.max(ended) + cost * BUSY_DIVISOR;
+        paid_at = paid_at.max(ended) + cost * if was_in_vain { BUSY_DIVISOR } else { 0 };
         paid_at = paid_at.min(ended + MAX_CREDIT + MAX_BUSY_PAUSE);
         sleep(MIN_PAUSE.max(paid_at - (ended + MAX_CREDIT))).await;
         let idle_pause = (cost * IDLE_DIVISOR).clamp(MIN_IDLE_PAUSE, MAX_IDLE_PAUSE);
         // Guesses leave half of the credit for changes.
         let guess_pause = paid_at - (ended + MAX_CREDIT / 2);
-        while let Some(pause) = pause(&volume, ended)
-            && let due = ended + pause.max(guess_pause).min(idle_pause)
+        while let Some(pause) = pause(&volume, ended, guess_pause)
+            && let due = ended + pause.min(idle_pause)
             && timeout_at(due, echoes.has_doubt.notified()).await.is_ok()
         {}
     }
@@ -71,11 +72,13 @@ pub(super) async fn run(volume: Arc<Volume>) -> Option<()> {
 
 /// How long after the last look the next is wanted. `None` if at once. A watch on a folder that is not
 /// followed shows in no other way, and is likeliest just after the kernel has met that folder.
-fn pause(volume: &Volume, last_look: Instant) -> Option<Duration> {
+fn pause(volume: &Volume, last_look: Instant, guess_pause: Duration) -> Option<Duration> {
     let queues = volume.echoes.queues.lock();
-    let awaits_adoption = queues.made.keys().any(|it| !queues.watched.contains(it));
+    let unadopted = queues.made.iter().filter(|(it, _)| !queues.watched.contains(it));
     let since_meeting = queues.met_unfollowed.map_or(Duration::MAX, |met| last_look - met);
-    (queues.doubtful.is_empty() && !awaits_adoption).then_some(since_meeting)
+    let since_making = unadopted.map(|(_, made)| last_look - *made);
+    let pause = || since_making.fold(since_meeting.max(guess_pause), Duration::min);
+    queues.doubtful.is_empty().then(pause)
 }
 
 /// Returns the nodes that those inodes show, and what new watchers have missed.
