@@ -85,7 +85,7 @@ def links_attributes_and_holes_arrive(d: Drill) -> None:
         d.expect("its hole", lambda: (100 << 30) - data_at <= 16 * MIB, True)
 
 
-@drill(offices="soho=1,leith=1", part=LONG)
+@drill(part=LONG)
 def a_folder_of_many_names(d: Drill) -> None:
     every = [f"shot.{number:06}.exr" for number in range(MANY)]
     for name in every:
@@ -99,6 +99,13 @@ def a_folder_of_many_names(d: Drill) -> None:
         (d.c / name).unlink()
     d.sync()
     d.expect("after deletions", lambda: sorted(set(every) - set(names(d.a))), sample)
+    # This desk has never listed the folder.
+    reserved, scratch = d.b / every[1], d.b / "scratch"
+    rushes("reserve", reserved, "--for=1h")
+    d.lab("cut", B)
+    d.soon("it is offline", lambda: report("status", d.b)["online"], False)
+    d.expect("a reserved file is saved offline", lambda: scratch.write_text("new"), 3)
+    d.expect("by a rename", lambda: scratch.replace(reserved).read_text(), "new")
 
 
 def _refuse(d: Drill) -> list[Path]:

@@ -5,7 +5,7 @@
 
 use std::collections::HashSet;
 
-use rushes_drive::{Errno, Stat};
+use rushes_drive::{Errno, Stat, Stop};
 use rushes_hub_api::HubError;
 use rushes_ledger::{DrivePath, FileId, Place, Query, Refusal};
 
@@ -118,6 +118,13 @@ impl Finder<'_> {
     async fn locate(&self, path: &DrivePath) -> anyhow::Result<Top> {
         let located = self.parts.local.patiently(|drive, now| {
             let stat = drive.locate(now, path)?;
+            // Most saves make other names too, which offline needs all of even a very wide folder.
+            if !stat.is_folder()
+                && self.owner.is_pinning()
+                && let Err(need @ Stop::Need(_)) = drive.list(now, stat.parent, None, 0)
+            {
+                return Err(need);
+            }
             let mut chain: HashSet<_> = drive.file_id(stat.node).into_iter().collect();
             let mut places = Vec::new();
             for (depth, name) in path.0.iter().enumerate() {
