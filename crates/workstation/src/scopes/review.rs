@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeSet, HashSet};
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use bytesize::ByteSize;
@@ -12,7 +12,7 @@ use rushes_format::BlockId;
 use rushes_ledger::FileId;
 use rushes_wire::Due;
 use tokio::sync::{broadcast, watch};
-use tokio::time::{sleep, timeout};
+use tokio::time::{sleep, timeout, timeout_at};
 
 use super::holdings::{Found, Holdings, Needed};
 use super::survey::Survey;
@@ -35,7 +35,8 @@ const RETIRED_DIVISOR: u64 = 64;
 
 /// A folder that is being rendered into changes many times a second.
 const MIN_REST: Duration = Duration::from_millis(200);
-const REST_PER_LISTING_TIME: u32 = 10;
+/// Between two walks of a whole scope. It is about ten times what one takes.
+const REST_PER_WALKED_NAME: Duration = Duration::from_micros(40);
 const RETRY_DELAY: Duration = Duration::from_secs(30);
 
 #[derive(Debug)]
@@ -95,7 +96,6 @@ struct Reviewer {
     recent_pins: Option<Vec<BlockId>>,
     losses: broadcast::Receiver<BlockId>,
     checks: watching::Checks,
-    listing_time: Duration,
 }
 
 pub(super) async fn run(
@@ -120,7 +120,6 @@ pub(super) async fn run(
         parts,
         owner,
         standing,
-        listing_time: Duration::ZERO,
     };
     loop {
         super::check_queue(&reviewer.parts);
@@ -142,7 +141,8 @@ pub(super) async fn run(
                 || error.is::<NotInOffice>()
                 || matches!(error.downcast_ref(), Some(CacheError::Full { .. }))
         });
-        let will_retry = result.is_err() && !does_not_fit;
+        let has_failed = result.is_err();
+        let will_retry = has_failed && !does_not_fit;
         let patience = if will_retry { RETRY_DELAY } else { Duration::MAX };
         let result = Some(result.map_err(|error| format!("{error:#}")));
         reviewer.standing.send_modify(|s| {
@@ -151,7 +151,7 @@ pub(super) async fn run(
             (s.reviewed, s.result, s.does_not_fit) = (review, result, does_not_fit)
         });
 
-        let rest = MIN_REST.max(reviewer.listing_time * REST_PER_LISTING_TIME).min(RETRY_DELAY);
+        let (parts, walked_at) = (reviewer.parts.clone(), reviewer.survey.walked_at);
         let standing = reviewer.standing.clone();
         let watching = async {
             reviewer.watch().await;
@@ -160,8 +160,14 @@ pub(super) async fn run(
             std::future::pending().await
         };
         let resting = async {
-            drop(timeout(rest, changes.wait_for(|standing| standing.is_thorough)).await);
+            drop(timeout(MIN_REST, changes.wait_for(|standing| standing.is_thorough)).await);
             drop(timeout(patience, changes.wait_for(|standing| !standing.is_current())).await);
+            let mut names = 0;
+            parts.scopes.edit(owner, |it| {
+                names = if has_failed || it.changed.is_none() { it.entries as u32 } else { 0 }
+            });
+            let rested_at = walked_at + (REST_PER_WALKED_NAME * names).min(RETRY_DELAY);
+            drop(timeout_at(rested_at, changes.wait_for(|standing| standing.is_thorough)).await);
         };
         tokio::select! {
             () = watching => {}
@@ -209,9 +215,7 @@ impl Reviewer {
         if let Owner::Listings(_) = self.owner {
             return self.keep_listings().await;
         }
-        let started = Instant::now();
         self.survey.update(&mut self.holdings).await?;
-        self.listing_time = started.elapsed();
         if std::mem::take(&mut self.is_in_doubt) {
             self.look_for_all().await;
         }
@@ -239,9 +243,7 @@ impl Reviewer {
         let parts = self.parts.clone();
         sleep(listings::start_delay(&parts)).await;
         let _one_at_a_time = parts.scopes.listing.lock().await;
-        let started = Instant::now();
         let (contents, _) = self.survey.look(listings::manner(&parts, self.owner)).await?;
-        self.listing_time = started.elapsed().saturating_sub(contents.waited);
         match contents.is_cut_short {
             true => Err(anyhow::Error::msg(TooManyNames)),
             false => Ok(Kept { files: 0, bytes: 0 }),

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use rushes_drive::Stat;
 use rushes_ledger::{FileId, Spot};
+use tokio::time::Instant;
 
 use super::finding::{Finder, Top};
 use super::holdings::{Holdings, Needed};
@@ -22,11 +23,20 @@ pub(super) struct Survey {
     /// The scope's folders as last seen, and which had each name.
     folders: HashSet<FileId>,
     folder_names: HashMap<SpotId, Option<FileId>>,
+    /// When all of it was last walked.
+    pub walked_at: Instant,
 }
 
 impl Survey {
     pub fn new(parts: Arc<Parts>, owner: Owner, scope: FileId) -> Self {
-        Self { parts, owner, scope, folders: HashSet::new(), folder_names: HashMap::new() }
+        Self {
+            parts,
+            owner,
+            scope,
+            folders: HashSet::new(),
+            folder_names: HashMap::new(),
+            walked_at: Instant::now(),
+        }
     }
 
     /// They then need the scope's files, and those from which its queued saves take any bytes.
@@ -116,6 +126,7 @@ impl Survey {
         let top = parts.local.with_drive(|drive, now| drive.stat(now, top.node)).unwrap_or(top);
         let contents = self.walk(manner, vec![(FileId::ROOT, top)]).await?;
 
+        self.walked_at = Instant::now();
         way.extend(&self.folders);
         let mut before = Vec::new();
         parts.scopes.edit(owner, |followed| {

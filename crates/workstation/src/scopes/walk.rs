@@ -43,8 +43,6 @@ pub(crate) struct Contents {
     pub(super) folders: Vec<(SpotId, NodeId)>,
     pub(super) entries: usize,
     pub(super) is_cut_short: bool,
-    /// For the hub and in rests, summed over the folders.
-    pub(super) waited: Duration,
 }
 
 /// Everything at or under `top`. `entering` hears of each folder before it is listed.
@@ -79,9 +77,8 @@ pub(super) async fn walk_as(
             None => return Ok(Contents { is_cut_short: !folders.is_empty(), ..contents }),
             Some(Err(refusal)) if refusal.errno == Errno::NotFound => {}
             Some(listed) => {
-                let (folder, (stats, waited)) = listed?;
+                let (folder, (stats, _)) = listed?;
                 stats.iter().for_each(|stat| contents.add(folder, stat, &mut folders));
-                contents.waited += waited;
             }
         }
     }
