@@ -1,7 +1,7 @@
 //! A map that stays on disk, for rows that may be neither forgotten nor all kept in memory.
 
 use std::cell::RefCell;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt::Display;
 use std::marker::PhantomData;
 use std::sync::Arc;
@@ -25,15 +25,19 @@ pub struct DiskTable<const TAG: u8, G, K, V> {
     key: PhantomData<(G, K)>,
 }
 
-/// A folder that is new here is asked about once for each of its names.
-const MISSES_BEFORE_ASKING_OF_GROUP: usize = 8;
+/// A folder that is new here is asked about once for each of its names. So after this many misses, and
+/// each time that they double, its group's keys are read, unless that would cost more than they did.
+const MISSES_BEFORE_ASKING_OF_GROUP: usize = 4;
+const KEYS_PER_MISS: usize = 8;
+const MAX_GROUP_KEYS: usize = 1 << 16;
 
 /// The latest reads from the disk that found nothing, all in one group.
 #[derive(Default)]
 struct Misses {
     prefix: Vec<u8>,
     count: usize,
-    is_group_empty: bool,
+    /// If they have been read, the group has no others.
+    keys: Option<BTreeSet<Vec<u8>>>,
 }
 
 impl<const TAG: u8, G, K, V> DiskTable<TAG, G, K, V>
@@ -65,16 +69,23 @@ where
             return known.clone();
         }
         let mut misses = self.misses.borrow_mut();
-        if misses.is_group_empty && key.starts_with(&misses.prefix) {
+        if key.starts_with(&misses.prefix)
+            && misses.keys.as_ref().is_some_and(|it| !it.contains(&key))
+        {
             return None;
         }
         let value = readable(self.disk.get(&key)).map(|value| readable(codec::decode(&value)));
         if value.is_none() {
             let prefix = Self::prefix_of(group);
             let count = if prefix == misses.prefix { misses.count + 1 } else { 1 };
-            let is_group_empty = count == MISSES_BEFORE_ASKING_OF_GROUP
-                && readable(self.disk.scan(&prefix, &prefix, 1)).is_empty();
-            *misses = Misses { prefix, count, is_group_empty };
+            let limit = count * KEYS_PER_MISS;
+            let is_due = count >= MISSES_BEFORE_ASKING_OF_GROUP
+                && count.is_power_of_two()
+                && limit <= MAX_GROUP_KEYS;
+            let rows = is_due.then(|| readable(self.disk.scan(&prefix, &prefix, limit)));
+            let all = rows.filter(|it| it.len() < limit);
+            let keys = all.map(|it| it.into_iter().map(|(key, _)| key).collect());
+            *misses = Misses { prefix, count, keys };
         }
         cached.insert(key, value.clone());
         value
@@ -85,6 +96,11 @@ where
         if self.get(&key).as_ref() != Some(&value) {
             self.changed.insert(row_key(TAG, &key), Some(value));
         }
+    }
+
+    /// Without reading what is there. `None` removes it.
+    pub fn set(&mut self, key: &(G, K), value: Option<V>) {
+        self.changed.insert(row_key(TAG, key), value);
     }
 
     pub fn remove(&mut self, key: &(G, K)) -> Option<V> {
@@ -126,7 +142,10 @@ where
         for (key, value) in std::mem::take(&mut self.changed) {
             out.push((key.clone(), value.as_ref().map(codec::encode)));
             let misses = self.misses.get_mut();
-            misses.is_group_empty &= !key.starts_with(&misses.prefix);
+            if let Some(keys) = misses.keys.as_mut().filter(|_| key.starts_with(&misses.prefix)) {
+                keys.insert(key.clone());
+            }
+            misses.keys.take_if(|it| it.len() > MAX_GROUP_KEYS);
             self.cached.get_mut().insert(key, value);
         }
         if out.len() > first {
@@ -188,10 +207,19 @@ mod tests {
     fn a_group_that_was_found_empty_shows_the_rows_that_it_gets_later() {
         let mut table = DiskTable::<b'x', u8, u8, u8>::new(RowsInMemory::holding([]));
         assert!((0..20).all(|it| table.get(&(1, it)).is_none()));
-        assert!(table.misses.borrow().is_group_empty);
+        assert_eq!(table.misses.borrow().keys, Some(BTreeSet::new()));
         (0..20).for_each(|it| table.insert((1, it), it));
         table.take_rows(&mut Vec::new());
         assert!((0..20).all(|it| table.get(&(1, it)) == Some(it)));
+    }
+
+    #[test]
+    fn a_sparse_group_is_read_once_and_shows_all_its_rows() {
+        let mut table = DiskTable::<b'x', u8, u8, u8>::new(RowsInMemory::holding([]));
+        (0..250).step_by(5).for_each(|it| table.set(&(1, it), Some(it)));
+        table.take_rows(&mut Vec::new());
+        assert!((0..250).all(|it| table.get(&(1, it)) == (it % 5 == 0).then_some(it)));
+        assert_eq!(table.misses.borrow().count, 8);
     }
 
     #[test]

@@ -18,7 +18,7 @@ const MAX_FIRST_ANSWER_WAIT: Duration = Duration::from_secs(3);
 /// A change in why the hub is out of reach is not announced.
 const REASON_CHECK_INTERVAL: Duration = Duration::from_millis(500);
 /// Programs wait for the drive while it takes in this many.
-const PAGE_ENTRIES: usize = 512;
+const PAGE_ENTRIES: usize = 256;
 const MAX_UNSYNCED_ENTRIES: usize = 8192;
 
 /// Steers the feed, and tells how far it has been applied.

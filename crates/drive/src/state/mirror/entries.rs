@@ -229,6 +229,7 @@ impl Entries {
             return;
         }
         let before = self.pages.around(start).map(|(_, page)| page);
+        let before = before.filter(|it| !self.pages.is_full_before(*it, &start.key));
         let mut all = before.map(|page| self.pages.take(page)).unwrap_or_default();
         for spot in spots {
             let mirrored = self.take_loose(&spot);

@@ -13,6 +13,7 @@ use rushes_ledger::{FileId, NameKey, Spot};
 use rushes_rows::{DiskTable, Row, StoredRows, Table};
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
+use zstd::bulk::{Compressor, Decompressor};
 
 use super::Mirrored;
 use crate::state::start_of;
@@ -53,8 +54,11 @@ pub(super) struct Pages {
     /// Those whose bodies are in memory, oldest first.
     opened: RefCell<VecDeque<PageNumber>>,
     max_opened: usize,
-    /// The rules ask about one file many times in a row.
+    /// The rules ask about one file many times in a row, and a listing then goes on from it.
     last_found: Cell<Option<(FileId, Option<Seat>)>>,
+    /// Setting these up costs more than using them on one page.
+    compressor: Compressor<'static>,
+    decompressor: RefCell<Decompressor<'static>>,
     next_number: PageNumber,
     pub entry_count: usize,
     /// Changes with which pages and entries there are.
@@ -98,6 +102,8 @@ impl Pages {
             by_fingerprint: all().flat_map(|(number, it)| it.index_keys(number)).collect(),
             opened: RefCell::default(),
             last_found: Cell::default(),
+            compressor: Compressor::new(COMPRESSION_LEVEL)?,
+            decompressor: Decompressor::new()?.into(),
             max_opened: disk.cached_rows().div_ceil(MAX_PAGE_ENTRIES) * 2,
             next_number: all().next_back().map_or(0, |(last, _)| last),
             entry_count: all().map(|(_, it)| it.live.count_ones() as usize).sum(),
@@ -169,19 +175,41 @@ impl Pages {
     }
 
     pub fn at(&self, spot: &Spot) -> Option<&Mirrored> {
-        let (header, body) = self.open(self.around(spot)?.1);
-        let index = body.binary_search_by(|(key, _)| key.cmp(&spot.key)).ok()?;
-        (header.live >> index & 1 == 1).then(|| &body[index].1)
+        let seat = self.last_found_at(spot).or_else(|| {
+            let (_, page) = self.around(spot)?;
+            let (header, body) = self.open(page);
+            let index = body.binary_search_by(|(key, _)| key.cmp(&spot.key)).ok()?;
+            (header.live >> index & 1 == 1).then_some(Seat { page, index })
+        });
+        Some(&self.note_found(seat?)?.1)
+    }
+
+    fn last_found_at(&self, spot: &Spot) -> Option<Seat> {
+        let seat = self.last_found.get()?.1?;
+        let (key, found) = self.headers[&seat.page].body.get()?.get(seat.index)?;
+        (found.entry.parent == spot.folder && *key == spot.key).then_some(seat)
+    }
+
+    fn note_found(&self, seat: Seat) -> Option<&Keyed> {
+        self.get(seat).inspect(|(_, it)| self.last_found.set(Some((it.entry.id, Some(seat)))))
     }
 
     pub fn next_key(&self, after: &Spot) -> Option<&NameKey> {
-        let next_in = |(_, page)| {
-            let (header, body) = self.open(page);
-            let passed = body.partition_point(|(key, _)| *key <= after.key);
-            let later = header.live & u64::MAX.unbounded_shl(passed as u32);
-            Some(&body.get(seats(page, later).next()?.index)?.0)
+        let first_from = |page, index: usize| {
+            let later = self.headers[&page].live & u64::MAX.unbounded_shl(index as u32);
+            Some(&self.note_found(seats(page, later).next()?)?.0)
         };
-        self.around(after).and_then(next_in).or_else(|| self.from(after).find_map(next_in))
+        let next_in = |(_, page)| {
+            first_from(page, self.open(page).1.partition_point(|(key, _)| *key <= after.key))
+        };
+        (self.last_found_at(after).and_then(|it| first_from(it.page, it.index + 1)))
+            .or_else(|| self.around(after).into_iter().chain(self.from(after)).find_map(next_in))
+    }
+
+    /// Whether it has no room, and no name from `key` on.
+    pub fn is_full_before(&self, page: PageNumber, key: &NameKey) -> bool {
+        let (header, body) = self.open(page);
+        header.live == u64::MAX && body.last().is_some_and(|(last, _)| last < key)
     }
 
     pub fn as_of(&self, seat: Seat) -> u64 {
@@ -199,8 +227,8 @@ impl Pages {
         }
         let (number, all) = (self.next_number, Vec::from_iter(body.iter().map(|it| &it.1)));
         self.next_number = number.wrapping_add(1);
-        let packed = zstd::bulk::compress(&codec::encode(&all), COMPRESSION_LEVEL);
-        self.bodies.insert(((), number), packed.expect("it is all in memory").into());
+        let packed = self.compressor.compress(&codec::encode(&all));
+        self.bodies.set(&((), number), Some(packed.expect("it is all in memory").into()));
         let header = Header {
             first: Spot { folder, key: body[0].0.clone() },
             fingerprints: all.iter().map(|it| fingerprint(it.entry.id)).collect(),
@@ -243,7 +271,7 @@ impl Pages {
 
     pub fn remove(&mut self, page: PageNumber) {
         let Some(header) = self.headers.remove(&page) else { return };
-        self.bodies.remove(&((), page));
+        self.bodies.set(&((), page), None);
         self.last_found.take();
         self.by_first.remove(&header.first);
         header.index_keys(page).for_each(|key| _ = self.by_fingerprint.remove(&key));
@@ -256,7 +284,9 @@ impl Pages {
         let header = &self.headers[&page];
         let read = || {
             self.opened.borrow_mut().push_back(page);
-            let plain = zstd::decode_all(&self.bodies.get(&((), page))?[..]).ok()?;
+            let packed = self.bodies.get(&((), page))?;
+            let size = zstd::zstd_safe::get_frame_content_size(&packed).ok()??;
+            let plain = self.decompressor.borrow_mut().decompress(&packed, size as usize).ok()?;
             let all: Vec<Mirrored> = codec::decode(&plain).ok()?;
             let prints = all.iter().map(|it| fingerprint(it.entry.id));
             prints.eq(header.fingerprints.iter().copied()).then_some(())?;
