@@ -237,6 +237,12 @@ fn bench(arguments: &[&str]) -> Value {
 }
 
 #[test]
+fn a_watcher_hears_once_of_each_frame_that_a_farm_commits() {
+    let report = bench(&["names", "--case=watch", "--names=20000", "--saves=1"]);
+    assert_eq!(report["watch"]["frames"], 1000, "{report}");
+}
+
+#[test]
 fn queues_that_are_replayed_together_end_as_the_oracle_says_even_if_the_leader_is_killed() {
     let report = bench(&["reconnect", "--workstations=8"]);
     for run in [&report["undisturbed"], &report["leader_killed"]] {

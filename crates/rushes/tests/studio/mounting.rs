@@ -95,6 +95,10 @@ fn an_ordinary_user_mounts_through_fusermount_and_has_the_drive_alone() {
          $user cat drive/f
          $user sh -c 'echo from the user > drive/f; chmod 444 drive/f; ! echo no > drive/f'
          $user stat -c %U drive/f
+         coproc WATCH {{ exec $user inotifywait -t 60 -e close_write --format %f drive 2>&1; }}
+         exec 7<&${{WATCH[0]}}; read <&7; read <&7
+         $user ./rushes restore drive/f --version 1 >&2; cat <&7
+         $user ./rushes restore drive/f --version 2 >&2
          ls drive 2>/dev/null || echo root is kept out
          kill -9 $pid; wait $pid || true; start
          kill $pid; wait $pid; grep -c /mnt/drive /proc/self/mounts || true",
@@ -104,7 +108,7 @@ fn an_ordinary_user_mounts_through_fusermount_and_has_the_drive_alone() {
     let said = succeed(&mut in_own_namespace(&script));
     assert_eq!(
         said,
-        "from root\nnot permitted\nfrom root\ndaemon\nroot is kept out\nfrom the user\n0\n"
+        "from root\nnot permitted\nfrom root\ndaemon\nf\nroot is kept out\nfrom the user\n0\n"
     );
 }
 
