@@ -5,15 +5,16 @@
 
 use std::fs::File;
 use std::io::ErrorKind::{QuotaExceeded, StorageFull};
-use std::io::{self, Read, Write};
+use std::io::{self, Write};
 use std::path::Path;
 
 use anyhow::{Result, ensure};
 use bytes::Bytes;
 use parking_lot::Mutex;
 use rushes_format::bars::{DOOMED_PATH, ENDED_PATH, LISTS_PATH, SPARES_PATH};
+use rustix::buffer::spare_capacity;
 use rustix::fs::{Advice, AtFlags, Mode, OFlags, Stat};
-use rustix::io::Errno;
+use rustix::io::{Errno, retry_on_intr};
 
 use super::log::LOG_PATH;
 use super::objects::{Creation, ID_PATH, Outside, WRONG_ID, max_bytes};
@@ -177,8 +178,12 @@ impl Folder {
     fn read_file(&self, name: &Path) -> io::Result<Bytes> {
         let file = self.file(name, OFlags::RDONLY)?;
         let length = file.metadata()?.len().min(max_bytes(name) + 1);
-        let mut bytes = vec![0; length as usize];
-        (&file).read_exact(&mut bytes)?;
+        let mut bytes = Vec::with_capacity(length as usize);
+        while bytes.len() < length as usize {
+            if retry_on_intr(|| rustix::io::read(&file, spare_capacity(&mut bytes)))? == 0 {
+                return Err(io::ErrorKind::UnexpectedEof.into());
+            }
+        }
         Ok(bytes.into())
     }
 

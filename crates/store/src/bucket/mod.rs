@@ -315,9 +315,10 @@ impl Bucket {
         urgency: watch::Receiver<Due>,
     ) -> Result<Option<VerifiedBlock>> {
         let id = name.id;
-        let block = match self.objects.read(&path(name), depth, Some(urgency)).await {
+        let verify = move |bytes| VerifiedBlock::verify(id, bytes).ok();
+        let block = match self.objects.read(&path(name), depth, Some(urgency), verify).await {
             Ok(None) => return Ok(None),
-            Ok(Some(bytes)) => VerifiedBlock::verify(id, bytes).ok(),
+            Ok(Some(block)) => block,
             Err(error) if error.is::<Unreadable>() => None,
             Err(error) => {
                 // Nobody knows what is wrong with it, and writing it again may well be the cure.
@@ -553,7 +554,7 @@ impl Bucket {
     }
 
     async fn read_twice(&self, path: &Path) -> Result<Option<Bytes>> {
-        let read = |depth| self.objects.read(path, depth, None);
+        let read = |depth| self.objects.read(path, depth, None, |bytes| bytes);
         let read = match read(Depth::PageCache).await {
             Err(error) if error.is::<Unreadable>() => read(Depth::Disk).await,
             read => read,

@@ -320,18 +320,25 @@ impl Objects {
         3 * self.lookups.unloaded()
     }
 
-    pub async fn read(&self, path: &Path, depth: Depth, urgency: Urgency) -> Result<Option<Bytes>> {
+    /// A folder's thread runs `check` too, while the bytes are in its processor's cache.
+    pub async fn read<T: Send + 'static>(
+        &self,
+        path: &Path,
+        depth: Depth,
+        urgency: Urgency,
+        check: impl Fn(Bytes) -> T + Copy + Send + 'static,
+    ) -> Result<Option<T>> {
         let read = |room| async move {
             let name = name_of(path);
             let read = move |folder: &Folder| {
                 if depth == Depth::Disk {
                     folder.drop_cached(&name);
                 }
-                folder.read(&name)
+                Ok(folder.read(&name)?.map(check))
             };
             match self.is_folder() {
                 true => self.in_folder(read).await,
-                false => self.read_once(path, room).await,
+                false => Ok(self.read_once(path, room).await?.map(check)),
             }
         };
         let terms = self.requests.download(&self.reads, urgency);
