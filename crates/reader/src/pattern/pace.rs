@@ -18,6 +18,10 @@ const UPLINK_BYTES_PER_S: f64 = 125e6;
 const START_ROUND_TRIPS: f64 = 6.0;
 /// How long one takes that has just lost packets, during which the rest of the link must stay full.
 const COLD_ROUND_TRIPS: f64 = 32.0;
+/// A block takes a round trip, the uplink's queue and its way through the room. On a fast link, more
+/// than twice that would not fit in memory, and each block would be read back from the disk.
+const FAST_ROUND_TRIPS: u32 = 2;
+const FAST_SLACK: Duration = Duration::from_millis(40);
 const MAX_WINDOW_BYTES: u64 = 512 << 20;
 /// A stream is cold until it has read this much that the office already had.
 const COLD_MEMORY_BYTES: u64 = 64 << 20;
@@ -206,9 +210,11 @@ impl Pace {
         (!self.is_waiting() && now - self.changed_at > MIN_SILENCE).then_some(self.burst_bytes)
     }
 
-    /// Whether it has had to wait for the uplink.
+    /// Whether it has had to wait for the uplink. A first read shows that by its wait, round trips
+    /// before it is served.
     pub fn is_cold(&self, at: Moment) -> bool {
-        self.cold_bytes_left > 0 && self.waited_by(at.now) >= at.round_trip / 2
+        let is_held_up = self.is_waiting() && at.now - self.changed_at >= at.round_trip;
+        is_held_up || self.cold_bytes_left > 0 && self.waited_by(at.now) >= at.round_trip / 2
     }
 
     fn waited_by(&self, now: Instant) -> Duration {
@@ -232,8 +238,13 @@ impl Pace {
     pub fn window_bytes(&self, at: Moment, trusted_bytes: u64) -> u64 {
         let mut link_bytes = WARM_WINDOW.bytes_at(self.bytes_per_s()) as f64;
         if self.cold_bytes_left > 0 {
-            let rate = self.bytes_per_s().max(UPLINK_BYTES_PER_S);
-            link_bytes += rate * at.round_trip.as_secs_f64() * COLD_ROUND_TRIPS;
+            // A player has time to spare for the disk, and rides out an outage on what is there.
+            let rate = if self.is_playing() { self.bytes_per_s() } else { 0.0 };
+            let deep =
+                rate.max(UPLINK_BYTES_PER_S) * at.round_trip.as_secs_f64() * COLD_ROUND_TRIPS;
+            let time = FAST_ROUND_TRIPS * at.round_trip + FAST_SLACK;
+            let fast = self.bytes_per_s() * time.as_secs_f64();
+            link_bytes = fast.max(WARM_WINDOW.min_bytes as f64 + deep);
         }
         let lead = (self.rested / PLAYED_PER_LEAD).min(MAX_LEAD);
         let lead = lead.max(MIN_LEAD + MIN_LEAD_ROUND_TRIPS * at.round_trip);
@@ -281,6 +292,7 @@ impl Pace {
 mod tests {
     use super::super::testing::*;
     use super::*;
+    use crate::budget::IN_MEMORY;
 
     /// Reads a MiB at a time, and returns the window just as one more read begins.
     fn read(pace: &mut Pace, at: &mut Moment, count: u32, wait: Duration, rest: Duration) -> u64 {
@@ -347,6 +359,18 @@ mod tests {
             }
             pace.handle_read(at.now, rested(), MIB);
             assert_eq!(pace.is_playing(), is_playing);
+        }
+    }
+
+    #[test]
+    fn a_loader_on_a_fast_link_is_led_by_enough_to_fill_it_and_by_no_more_than_memory_holds() {
+        for micros in [400, 900] {
+            let (mut at, wait) = (start(), Duration::from_micros(micros));
+            let mut pace = Pace::new(at.now, rested());
+            let window = read(&mut pace, &mut at, 2000, wait, Duration::ZERO) * MIB;
+            let rate = MIB as f64 / wait.as_secs_f64();
+            let least = (3.0 * rate * at.round_trip.as_secs_f64()) as u64;
+            assert!((least..=IN_MEMORY.bytes_at(rate)).contains(&window), "{window} at {rate}");
         }
     }
 
