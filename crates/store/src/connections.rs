@@ -1,55 +1,47 @@
-//! A few connections to one store, opened as the load needs them.
+//! A few connections to one store: as many as it says that this machine should pull over.
 //!
-//! One is not enough on a long link: Linux's default socket buffers hold it to about 3 MB a round
-//! trip. But each starts cold, and takes a third of a second over a block that may be the next one
-//! due. So pulls use another only once this machine is receiving enough to need it, and it has been
-//! primed. That takes eight round trips, so it begins as soon as many pulls are queued. Padding goes
-//! last, so it ends promptly only while the uplink has room to spare.
+//! Each starts cold, and takes a third of a second over a block that may be the next one due. So pulls
+//! use another only once it has been primed. Padding goes last, so that ends promptly only while the
+//! uplink has room to spare.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use rushes_format::Role;
-use rushes_wire::{Connection, Due, Error, Expect, Identity, Result, RoundTrip};
+use rushes_wire::{Connection, Due, Error, Expect, Identity, Result, Turn};
 use tokio::sync::{Mutex, watch};
 
-use crate::line::{MIN_PRIMED_ROUND_TRIP, prime};
+use crate::line::prime;
 use crate::protocol::Store;
-use crate::uplink::TARGET_QUEUE;
+use crate::uplink::MAX_LANES;
 
-const MAX_CONNECTIONS: usize = 5;
-/// Up to this many blocks share a connection before the next is used, which keeps the first warm.
-const BLOCKS_SHARING: usize = 8;
-/// Under half of what one connection can carry, so that more are opened before it is the limit.
-const BYTES_PER_ROUND_TRIP: f64 = 1.4e6;
-const LANES_FOR_A_FULL_ONE: usize = 2;
-/// A machine that asks for this many at once may well need every connection. It also keeps the
-/// padding to 2% of what has been asked for.
-const MIN_BACKLOG_BLOCKS: usize = 48;
-/// A burst of small files would not repay the padding, so the reader must be this far behind too.
-const MIN_BACKLOG_BYTES: u64 = 32 << 20;
-const MIN_SAMPLE_TIME: Duration = Duration::from_millis(100);
-/// On a fast link, so much is a fair sample sooner.
-const MIN_SAMPLE_BYTES: usize = 3 << 20;
+/// Uploads open these as they need them.
+const UPLOAD_LANES: usize = 5;
+/// Up to this many uploads share a connection before the next is used, which keeps the first warm.
+const UPLOADS_SHARING: usize = 8;
+/// Pulls spread sooner, so that TCP speeds up on all their connections together.
+const PULLS_SHARING: usize = 2;
+/// A pull with no more than this ahead of it may have bytes on the way.
+const MAX_MOVING_PULLS: usize = 8;
+/// How long the first connection takes to become warmer than a new one.
+const COLD_ROUND_TRIPS: u32 = 6;
 
 pub(crate) struct Connections {
     identity: Identity,
     address: String,
     first: Connection<Store>,
-    lanes: [Arc<Lane>; MAX_CONNECTIONS],
-    intake: parking_lot::Mutex<Intake>,
+    opened_at: Instant,
+    lanes: [Arc<Lane>; MAX_LANES],
+    readiness: parking_lot::Mutex<Readiness>,
     /// The lanes that are both needed and primed.
-    pub is_warm: watch::Sender<[bool; MAX_CONNECTIONS]>,
+    pub is_warm: watch::Sender<[bool; MAX_LANES]>,
 }
 
-struct Intake {
-    since: Instant,
-    bytes: usize,
-    /// It never falls, as a connection that has been used stays warm.
-    lanes_needed: usize,
-    lanes_begun: usize,
-    is_primed: [bool; MAX_CONNECTIONS],
+struct Readiness {
+    needed_count: usize,
+    begun_count: usize,
+    is_primed: [bool; MAX_LANES],
 }
 
 struct Lane {
@@ -93,14 +85,14 @@ impl Connections {
         let lanes = std::array::from_fn(|n| Lane::new((n == 0).then(|| first.clone())));
         let is_primed = std::array::from_fn(|n| n == 0);
         let is_warm = watch::Sender::new(is_primed);
-        let since = Instant::now();
-        let intake = Intake { since, bytes: 0, lanes_needed: 1, lanes_begun: 1, is_primed }.into();
+        let readiness = Readiness { needed_count: 1, begun_count: 1, is_primed }.into();
         Ok(Self {
             identity: identity.clone(),
             address: address.into(),
             first,
+            opened_at: Instant::now(),
             lanes,
-            intake,
+            readiness,
             is_warm,
         })
     }
@@ -116,83 +108,67 @@ impl Connections {
         busy.filter_map(|lane| lane.connection.try_lock().ok()?.clone())
     }
 
-    pub fn handle_received(self: &Arc<Self>, bytes: usize) {
-        let mut intake = self.intake.lock();
-        if intake.since.elapsed() > 2 * MIN_SAMPLE_TIME {
-            // It has been idle.
-            (intake.since, intake.bytes) = (Instant::now(), 0);
+    /// Any others stay open, as a connection that has been used stays warm.
+    pub fn use_lanes(self: &Arc<Self>, count: usize) {
+        let mut readiness = self.readiness.lock();
+        readiness.needed_count = count.clamp(1, MAX_LANES);
+        while readiness.begun_count < readiness.needed_count {
+            tokio::spawn(self.clone().warm(readiness.begun_count));
+            readiness.begun_count += 1;
         }
-        intake.bytes += bytes;
-        let elapsed = intake.since.elapsed();
-        if elapsed >= MIN_SAMPLE_TIME || intake.bytes >= MIN_SAMPLE_BYTES {
-            let round_trip = self.first.round_trip().unwrap_or_default().minimum + TARGET_QUEUE;
-            let bytes = intake.bytes as f64 * round_trip.div_duration_f64(elapsed);
-            let needed = (bytes / BYTES_PER_ROUND_TRIP).ceil() as usize;
-            // One full connection hides how many more the link could fill, and each step is slow.
-            let needed = if needed > LANES_FOR_A_FULL_ONE { MAX_CONNECTIONS } else { needed };
-            intake.lanes_needed = needed.clamp(intake.lanes_needed, MAX_CONNECTIONS);
-            (intake.since, intake.bytes) = (Instant::now(), 0);
-            // The rate doubles several times while a lane is being primed.
-            self.begin_lanes(&mut intake, if needed > 1 { MAX_CONNECTIONS } else { 1 });
-            self.offer_lanes(&intake);
-        }
+        self.offer_lanes(&readiness);
     }
 
-    fn begin_lanes(self: &Arc<Self>, intake: &mut Intake, count: usize) {
-        let count = count.clamp(intake.lanes_begun, MAX_CONNECTIONS);
-        for n in std::mem::replace(&mut intake.lanes_begun, count)..count {
-            tokio::spawn(self.clone().warm(n));
-        }
-    }
-
-    fn offer_lanes(&self, intake: &Intake) {
-        let now = std::array::from_fn(|n| n < intake.lanes_needed && intake.is_primed[n]);
+    fn offer_lanes(&self, readiness: &Readiness) {
+        let now = std::array::from_fn(|n| n < readiness.needed_count && readiness.is_primed[n]);
         self.is_warm.send_if_modified(|is_warm| std::mem::replace(is_warm, now) != now);
     }
 
     /// If this fails, the first pull to use the lane dials it again.
     async fn warm(self: Arc<Self>, number: usize) {
-        if let Ok((connection, _)) = self.least_loaded(|n| n == number).await
+        if let Ok((connection, _)) = self.least_loaded(1, |n| n == number).await
             && !self.first.is_closed()
+            && !self.has_begun_with_a_backlog()
         {
             let _ = prime(&connection).await;
         }
-        let mut intake = self.intake.lock();
-        intake.is_primed[number] = true;
-        self.offer_lanes(&intake);
+        let mut readiness = self.readiness.lock();
+        readiness.is_primed[number] = true;
+        self.offer_lanes(&readiness);
     }
 
-    /// What is due now overtakes any load, so it takes the first, which is the warmest.
-    pub async fn for_pull(self: &Arc<Self>, due: Due) -> Result<(Connection<Store>, Load)> {
-        let is_long = |path: RoundTrip| path.minimum >= MIN_PRIMED_ROUND_TRIP;
-        if self.lanes[0].load_count() > MIN_BACKLOG_BLOCKS
-            && self.first.round_trip().is_some_and(is_long)
-            && due.behind().is_none_or(|bytes| bytes >= MIN_BACKLOG_BYTES)
-        {
-            self.begin_lanes(&mut self.intake.lock(), MAX_CONNECTIONS);
-        }
-        let (is_due_now, is_warm) = (matches!(due, Due::Now { .. }), *self.is_warm.borrow());
-        self.least_loaded(|n| if is_due_now { n == 0 } else { is_warm[n] }).await
+    /// As after a store's restart. All lanes are then equally cold, and blocks warm them as well as padding.
+    fn has_begun_with_a_backlog(&self) -> bool {
+        let round_trip = self.first.round_trip().unwrap_or_default().minimum;
+        self.opened_at.elapsed() < COLD_ROUND_TRIPS * round_trip
+            && self.lanes[0].load_count() > MAX_MOVING_PULLS
     }
 
-    /// Whether a pull that is still queued would be better off on another lane. The first few
-    /// stay, as their bytes may be on the way.
+    /// What a blank screen needs first overtakes any load, so it takes the warmest lane.
+    pub async fn for_pull(&self, due: Due) -> Result<(Connection<Store>, Load)> {
+        let is_urgent = matches!(due, Due::Now(Turn { behind: 0, .. }));
+        let is_warm = *self.is_warm.borrow();
+        self.least_loaded(PULLS_SHARING, |n| if is_urgent { n == 0 } else { is_warm[n] }).await
+    }
+
+    /// Whether a pull that is still queued would be better off on another lane.
     pub fn is_crowded(&self, load: &Load) -> bool {
         let warm = self.lanes.iter().zip(*self.is_warm.borrow()).filter(|(_, is_warm)| *is_warm);
         let least = warm.map(|(lane, _)| lane.load_count()).min().unwrap_or_default();
-        load.lane.loads.lock().range(..load.number).count() > least + BLOCKS_SHARING
+        load.lane.loads.lock().range(..load.number).count() > least + MAX_MOVING_PULLS
     }
 
     pub async fn for_upload(&self) -> Result<(Connection<Store>, Load)> {
-        self.least_loaded(|_| true).await
+        self.least_loaded(UPLOADS_SHARING, |n| n < UPLOAD_LANES).await
     }
 
     async fn least_loaded(
         &self,
+        sharing_count: usize,
         may_use: impl Fn(usize) -> bool,
     ) -> Result<(Connection<Store>, Load)> {
-        let lanes = (0..MAX_CONNECTIONS).filter(|n| may_use(*n)).map(|n| &self.lanes[n]);
-        let lane = lanes.min_by_key(|lane| (lane.load_count() + 1).max(BLOCKS_SHARING));
+        let lanes = (0..MAX_LANES).filter(|n| may_use(*n)).map(|n| &self.lanes[n]);
+        let lane = lanes.min_by_key(|lane| (lane.load_count() + 1).max(sharing_count));
         let load = lane.expect("there are lanes").load();
         let mut lane = load.lane.connection.lock().await;
         let connection = match lane.take_if(|open| !open.is_closed()) {
@@ -223,6 +199,8 @@ pub(crate) async fn dial(identity: &Identity, address: &str) -> Result<Connectio
 
 #[cfg(test)]
 mod tests {
+    use std::time::Duration;
+
     use bytes::Bytes;
     use rushes_format::{BlockId, VerifiedBlock};
     use rushes_wire::testing::TestStudio;
@@ -266,7 +244,7 @@ mod tests {
 
         let bytes = Bytes::from(vec![0; 1 << 20]);
         let block = VerifiedBlock::verify(BlockId::of(&bytes), bytes).unwrap();
-        let uploads = (0..2 * BLOCKS_SHARING).map(|_| client.put(&block, Due::Save));
+        let uploads = (0..2 * UPLOADS_SHARING).map(|_| client.put(&block, Due::Save));
         let uploads = futures::future::try_join_all(uploads);
         tokio::time::timeout(Duration::from_secs(30), uploads).await.expect("they hang").unwrap();
     }

@@ -26,6 +26,8 @@ const UNREACHABLE_TICKS: u32 = 11;
 const CONNECT_TIMEOUT: Duration = Duration::from_millis(1500);
 /// Attempts overlap, so that the end of a cut is noticed without waiting for one to time out.
 const RECONNECT_DELAY: Duration = Duration::from_millis(250);
+/// After a refusal, the delay starts at this and doubles: a store restarts within moments.
+const FIRST_RECONNECT_DELAY: Duration = Duration::from_millis(30);
 const FAILURE_LIFE: Duration = Duration::from_secs(5);
 /// No bucket is so slow that blocks should be asked for sooner than this.
 const MAX_LEAD_TIME: Duration = Duration::from_secs(10);
@@ -133,7 +135,7 @@ impl Line {
             let was_reset = tokio::select! {
                 never = priming => never,
                 never = close_stalled_lanes(&connections) => never,
-                () = self.listen(connections.first()) => false,
+                () = self.listen(&connections) => false,
                 reason = connections.first().closed() => {
                     tracing::debug!(%reason, self.address, "lost a store");
                     self.reach() == Reach::Reachable
@@ -189,7 +191,7 @@ impl Line {
     }
 
     async fn connect_promptly(&self, identity: &Identity) -> Connections {
-        let mut attempts = FuturesUnordered::new();
+        let (mut attempts, mut delay) = (FuturesUnordered::new(), FIRST_RECONNECT_DELAY);
         loop {
             attempts.push(timeout(CONNECT_TIMEOUT, self.attempt(identity)));
             let mut pause = std::pin::pin!(sleep(RECONNECT_DELAY));
@@ -202,6 +204,9 @@ impl Line {
                             Err(_) => tracing::debug!(self.address, "a store did not answer"),
                         }
                         self.set(Reach::Unreachable);
+                        let next_at = pause.deadline().min(Instant::now() + delay);
+                        pause.as_mut().reset(next_at);
+                        delay = RECONNECT_DELAY.min(2 * delay);
                     }
                     () = self.retry.notified() => {
                         attempts.clear();
@@ -215,17 +220,24 @@ impl Line {
     }
 
     /// Returns when the connection has been silent for too long.
-    async fn listen(&self, connection: &Connection<Store>) {
+    async fn listen(&self, connections: &Arc<Connections>) {
         loop {
             let doubt = || {
                 if self.reach() == Reach::Reachable {
                     self.set(Reach::Doubtful);
                 }
             };
-            let Some(pong) = ping(connection, doubt).await else { return };
+            let Some(pong) = ping(connections.first(), doubt).await else { return };
             if let Ok(Message { head: Response::Blocks(mut damaged), payload }) = pong {
-                let Condition { is_away, is_impaired, lead_time, uplink_bytes_per_s, complaint } =
-                    codec::decode(&payload).unwrap_or_default();
+                let Condition {
+                    is_away,
+                    is_impaired,
+                    lead_time,
+                    uplink_bytes_per_s,
+                    lane_count,
+                    complaint,
+                } = codec::decode(&payload).unwrap_or_default();
+                connections.use_lanes(lane_count);
                 let is_news = self.state.send_if_modified(|state| {
                     state.complaint = complaint;
                     state.uplink_bytes_per_s = uplink_bytes_per_s.filter(|rate| *rate > 0);

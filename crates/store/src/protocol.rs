@@ -108,6 +108,13 @@ pub enum Request {
     Log(LogRequest),
 }
 
+impl Request {
+    /// Whether it only tells how a transfer fares, and has no answer.
+    pub fn is_report(&self) -> bool {
+        matches!(self, Self::Received { .. } | Self::Hasten { .. } | Self::Abandon { .. })
+    }
+}
+
 /// A segment travels as the payload, of `Append` or of `Response::Object`.
 #[derive(Serialize, Deserialize)]
 pub enum LogRequest {
@@ -198,6 +205,8 @@ pub struct Condition {
     pub lead_time: Duration,
     /// What the link into the asker's office carries. Unknown until it has been full.
     pub uplink_bytes_per_s: Option<u64>,
+    /// Over how many connections the asker should pull.
+    pub lane_count: usize,
     /// For a person: what is wrong with its bucket, or has lately been.
     pub complaint: Option<String>,
 }

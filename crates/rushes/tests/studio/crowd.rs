@@ -179,11 +179,11 @@ fn a_room_shares_one_pull_with_the_hub_down() {
 }
 
 #[test]
-fn a_connection_over_a_long_uplink_is_primed_before_anything_is_read() {
+fn connections_over_a_long_uplink_are_primed_before_anything_is_read() {
     let mut spec = Studio::spec(&[("soho", 2)]);
     spec.links.rtt = Some(Duration::from_millis(30));
     let studio = Studio::up(&spec);
     let store_has_sent = || studio.traffic("store-1").unwrap().tx_bytes;
-    wait_until("both machines are primed", || store_has_sent() >= 2 * (256 << 10));
-    assert!(store_has_sent() < 3 * (256 << 10), "{} bytes", store_has_sent());
+    wait_until("five of each machine's are primed", || store_has_sent() >= 10 * (256 << 10));
+    assert!(store_has_sent() < 11 * (256 << 10), "{} bytes", store_has_sent());
 }

@@ -64,7 +64,6 @@ pub(super) async fn pull(
             }
             other => return Err(other.into()),
         };
-        connections.handle_received(payload.len());
         tell(Request::Received { transfer, bytes: payload.len() as u64 })?;
         let block_bytes = MAX_BLOCK_BYTES.min(block_bytes as usize);
         if received.is_empty() && payload.len() >= block_bytes {
