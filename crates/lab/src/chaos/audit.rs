@@ -22,7 +22,7 @@ const BRIDGE: (&str, &str) = ("bridge.py", include_str!("bridge.py"));
 /// Longer than a step's, whose limit also frees a script that is stuck in a mount.
 const PATIENCE: Duration = Duration::from_secs(300);
 
-#[derive(Deserialize)]
+#[derive(Default, Deserialize)]
 pub struct Verdict {
     pub violations: Vec<String>,
     /// How often each thing happened, to show that the run was not idle.

@@ -9,16 +9,23 @@ use rand::{Rng, SeedableRng, rngs::StdRng};
 
 use crate::Lab;
 use crate::studio::folder_s3;
-use crate::studio::s3::{self, AT_ONCE, Proxy, Treatment};
+use crate::studio::s3::{self, AT_ONCE, Minio, Proxy, Treatment};
 use crate::units::Rate;
 
-/// By store.
-pub struct Bucket(BTreeMap<String, Proxy>);
+pub struct Bucket {
+    /// By store.
+    proxies: BTreeMap<String, Proxy>,
+    _minio: Option<Minio>,
+}
 
 impl Bucket {
-    /// Has these stores use it from their next start on. Its blocks are where a folder's would be.
-    pub fn serve(lab: &Lab, stores: &[String]) -> Result<Bucket> {
-        let service = folder_s3::serve(lab.node("store-1")?.bucket())?;
+    /// Has these stores use it from their next start on. Unless it `is_minio`, its blocks are where a
+    /// folder's would be.
+    pub fn serve(lab: &Lab, stores: &[String], is_minio: bool) -> Result<Bucket> {
+        let folder = lab.node("store-1")?.bucket();
+        let service =
+            if is_minio { s3::free_address()? } else { folder_s3::serve(folder.clone())? };
+        let _minio = is_minio.then(|| Minio::start(&folder, service)).transpose()?;
         let connect = |store: &String| {
             let proxy = Proxy::before(service)?;
             proxy.serve(lab.inside(store, || Ok(TcpListener::bind(proxy.address)?))?)?;
@@ -26,7 +33,7 @@ impl Bucket {
             lab.set_arguments(store, &arguments.each_ref().map(String::as_str))?;
             Ok((store.clone(), proxy))
         };
-        stores.iter().map(connect).collect::<Result<_>>().map(Bucket)
+        Ok(Bucket { proxies: stores.iter().map(connect).collect::<Result<_>>()?, _minio })
     }
 
     /// Answers 503 to all that a store asks, for a time.
@@ -47,7 +54,7 @@ impl Bucket {
     }
 
     fn proxy(&self, store: &str) -> Result<&Proxy> {
-        self.0.get(store).context("only a store has a bucket")
+        self.proxies.get(store).context("only a store has a bucket")
     }
 
     /// Throttles, drops or stalls most of what a store asks, for a time.
@@ -76,6 +83,6 @@ impl Bucket {
 
     /// How many requests it has answered since this was last asked.
     pub fn take_request_count(&self) -> u64 {
-        self.0.values().map(|proxy| proxy.take_answered().len() as u64).sum()
+        self.proxies.values().map(|proxy| proxy.take_answered().len() as u64).sum()
     }
 }

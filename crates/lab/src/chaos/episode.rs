@@ -23,6 +23,7 @@ use super::purges;
 use super::saboteur::{self, Fault};
 use super::screening::{Reel, Viewer};
 use super::timeline::{Reading, Timeline, What, now};
+use super::years::Years;
 use crate::parallel::{self, retry};
 use crate::{Lab, Node, Role};
 
@@ -53,6 +54,8 @@ pub struct Episode<'a> {
     pub dailies: Dailies,
     /// `None` if the bucket is a folder.
     pub bucket: Option<&'a Bucket>,
+    /// It takes the place of the recorders, whose checks go by one true clock.
+    pub years: Option<&'a Years>,
     pub timeline: Timeline,
     /// Faults that struck while some workstation protected a block that the store lacked.
     pub faults_while_unarchived: AtomicU32,
@@ -83,6 +86,7 @@ impl<'a> Episode<'a> {
             reel,
             dailies: Dailies::plan(lab, format!("dailies-{number}").into(), random)?,
             bucket,
+            years: None,
             descriptors_ran_out: AtomicU32::default(),
             timeline: Timeline::default(),
             faults_while_unarchived: AtomicU32::default(),
@@ -102,10 +106,15 @@ impl<'a> Episode<'a> {
         let purged = worked?;
         self.check_nodes()?;
         self.unless_it_hangs(|| self.drain()).context("the studio did not recover")?;
-        self.unless_it_hangs(|| self.survey(random)).context("reading the result")?;
-
-        let mut verdict = self.audit.judge()?;
+        let mut verdict = Verdict::default();
+        if self.years.is_none() {
+            self.unless_it_hangs(|| self.survey(random)).context("reading the result")?;
+            verdict = self.audit.judge()?;
+        }
         let mount = self.lab.mount(&self.any_desk(random)?.name)?;
+        if let Some(years) = self.years {
+            verdict.counts = self.unless_it_hangs(|| years.check(self, &mount))?;
+        }
         let saved_again = self.unless_it_hangs(|| purges::check(self.lab, &mount))?;
         verdict.counts.extend([
             ("purges".into(), purged),
@@ -182,7 +191,7 @@ impl<'a> Episode<'a> {
         Ok(self.lab.mount(&desk.name)?.join(&self.project))
     }
 
-    fn disk_of(&self, node: &str) -> usize {
+    pub fn disk_of(&self, node: &str) -> usize {
         self.losses.lock().iter().filter(|loss| loss.machine == node).count()
     }
 
@@ -228,11 +237,17 @@ impl<'a> Episode<'a> {
         }
         fs::create_dir(&records)?;
         self.audit.run("prepare.py", &[self.project_on(author)?])?;
+        if let Some(years) = self.years {
+            years.prepare(self.lab, &self.lab.mount(&author.name)?)?;
+        }
         self.dailies.write_and_warm(self.lab, &author.name)?;
         self.drain()
     }
 
     fn start_recorder(&self, desk: &Desk) -> Result<()> {
+        if self.years.is_some() {
+            return Ok(());
+        }
         let (node, log) = (self.lab.node(&desk.name)?, format!("{}-recorder", desk.name));
         let mut command = self.audit.command("recorder.py")?;
         let recorder = self.lab.spawn_on(&node, command.args(self.arguments_on(desk)?), &log)?;
@@ -255,6 +270,13 @@ impl<'a> Episode<'a> {
             let viewers = Vec::from_iter(viewers.chain(reviewers));
             let purging =
                 scope.spawn(|| Ok(purges::keep_purging(self, StdRng::seed_from_u64(!self.seed))));
+            let passing = self.years.map(|years| {
+                for (desk, number) in self.desks.iter().zip(1..) {
+                    let random = StdRng::seed_from_u64(self.seed.rotate_left(number));
+                    scope.spawn(|| years.keep_saving(self, &desk.name, random));
+                }
+                scope.spawn(|| years.keep_passing(self))
+            });
             let struck = saboteur::strike(self, faults);
             thread::sleep(self.length.saturating_sub(began.elapsed()));
             self.over.store(true, Ordering::Relaxed);
@@ -267,7 +289,11 @@ impl<'a> Episode<'a> {
                 })
             });
             self.free_programs_unless(finished)?;
-            viewers.into_iter().try_for_each(parallel::join).and(parallel::join(purging))
+            viewers
+                .into_iter()
+                .chain(passing)
+                .try_for_each(parallel::join)
+                .and(parallel::join(purging))
         })
     }
 

@@ -16,6 +16,7 @@ mod purges;
 mod saboteur;
 mod screening;
 mod timeline;
+mod years;
 
 use std::collections::BTreeMap;
 use std::sync::atomic::Ordering;
@@ -30,7 +31,9 @@ use self::audit::Audit;
 use self::bucket::Bucket;
 use self::episode::Episode;
 use self::screening::{REELS, Reel};
+use self::years::Years;
 use crate::bench::{Caches, Report, Settings};
+use crate::studio::calendar::Calendar;
 use crate::studio::{OfficeSize, check_memory, s3};
 use crate::units::{MIB, parse_duration, parse_size};
 use crate::{Lab, Links, Node, Role, Spec, TemporaryLab};
@@ -64,6 +67,12 @@ pub struct Arguments {
     /// The size of the reel that every workstation streams
     #[arg(long = "reel", default_value = "96MiB", value_parser = parse_size, value_name = "SIZE")]
     reel_bytes: u64,
+    /// Let days pass, so that versions expire while their bytes are saved again (needs libfaketime)
+    #[arg(long)]
+    years: bool,
+    /// Keep the bucket in MinIO (needs `minio`) [default: a folder and a stand-in for S3, in turn]
+    #[arg(long)]
+    minio: bool,
     #[command(flatten)]
     links: Links,
     #[command(flatten)]
@@ -110,12 +119,15 @@ pub fn run(arguments: Arguments) -> Result<()> {
     };
     let mut has_s3 = arguments.seed % 2 == 1;
     loop {
+        let mut spec = spec.clone();
+        let calendar = arguments.years.then(|| Calendar::for_hubs_of(&mut spec));
+        let years = calendar.transpose()?.map(Years::new);
         let lab = TemporaryLab::up_after(&spec, |lab| {
             give_disks(lab, &arguments)?;
             lab.state()?.with_role(Role::Hub).try_for_each(|hub| lab.make_disk_stallable(&hub.name))
         })?;
-        let report = add_stores(&lab, &arguments, has_s3)
-            .and_then(|bucket| run.use_up(&lab, bucket.as_ref()));
+        let report = add_stores(&lab, &arguments, has_s3 || arguments.minio)
+            .and_then(|bucket| run.use_up(&lab, bucket.as_ref(), years.as_ref()));
         let report = arguments.settings.finish(&lab, report)?;
         if run.is_over() || report.has_failed() {
             return report.print(arguments.seed, arguments.json);
@@ -128,7 +140,7 @@ fn add_stores(lab: &Lab, arguments: &Arguments, has_s3: bool) -> Result<Option<B
     let stores = (0..arguments.stores).map(|_| Ok(lab.add(Role::Store, None)?.name));
     let stores: Vec<String> = stores.collect::<Result<_>>()?;
     give_disks(lab, arguments)?;
-    let bucket = has_s3.then(|| Bucket::serve(lab, &stores)).transpose()?;
+    let bucket = has_s3.then(|| Bucket::serve(lab, &stores, arguments.minio)).transpose()?;
     lab.start(&stores)?;
     Ok(bucket)
 }
@@ -168,7 +180,12 @@ impl Run<'_> {
     }
 
     /// Runs episodes until the time is over or the bucket is full, and reports on all so far.
-    fn use_up(&mut self, lab: &Lab, bucket: Option<&Bucket>) -> Result<Report> {
+    fn use_up(
+        &mut self,
+        lab: &Lab,
+        bucket: Option<&Bucket>,
+        years: Option<&Years>,
+    ) -> Result<Report> {
         let (state, audit) = (lab.state()?, Audit::unpack(lab)?);
         let workstations = Vec::from_iter(state.with_role(Role::Workstation));
         let (mut reels, mut past) = (Vec::new(), Vec::new());
@@ -182,8 +199,9 @@ impl Run<'_> {
             }
             self.episodes += 1;
             let (number, length) = (self.episodes, self.arguments.episode);
-            let episode =
+            let mut episode =
                 Episode::new(lab, &audit, bucket, &reels[turn], number, length, &mut self.random)?;
+            episode.years = years;
             let histories =
                 self.play(&episode, &state.nodes, &past).context(format!("episode {number}"))?;
             past.push((episode.project, histories));
@@ -203,8 +221,12 @@ impl Run<'_> {
         nodes: &[Node],
         past: &[(String, Histories)],
     ) -> Result<Histories> {
-        let faults =
+        let mut faults =
             saboteur::plan(nodes, episode.bucket.is_some(), episode.length, &mut self.random)?;
+        // MinIO's objects are no plain files.
+        faults.retain(|it| {
+            !(self.arguments.minio && it.kind.strikes_blocks() && it.target.starts_with("store-"))
+        });
         let (mut verdict, histories) = episode.run(&faults, &mut self.random)?;
         if let Some((project, then)) = past.choose(&mut self.random) {
             let now = episode.histories(project, &mut self.random)?;

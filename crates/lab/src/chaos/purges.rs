@@ -33,15 +33,9 @@ pub fn keep_purging(episode: &Episode, mut random: StdRng) -> u64 {
 fn purge_once(lab: &Lab, random: &mut StdRng) -> Result<()> {
     let (state, seed) = (lab.state()?, random.random::<u64>());
     let desk = state.with_role(Role::Workstation).choose(random).context("there is no desk")?;
-    let (mount, take, project) =
-        (lab.mount(&desk.name)?, lab.dir().join("take"), format!("doomed-{seed}"));
+    let (take, project) = (lab.dir().join("take"), format!("doomed-{seed}"));
     fs::write(&take, Content::new(seed).bytes(TAKE_BYTES))?;
-    // The shell stands in the mount, so nothing lands on the bare folder if that goes.
-    let on_desk = |script: String| {
-        let script = format!(r#"cd "$1" && "$0" status >/dev/null && {script}"#);
-        let mut shell = Command::new("bash");
-        lab.run_on(desk, shell.arg("-c").arg(script).args([&state.binary, &mount, &take]), PATIENCE)
-    };
+    let on_desk = |script: String| run_in_mount(lab, &desk.name, &script, &take);
     let sync = r#""$0" sync --archived --timeout=5s"#;
     on_desk(format!(
         r#"mkdir {project} && cp "$2" {project} && {sync} {project} && rm -r {project}"#
@@ -56,6 +50,14 @@ fn purge_once(lab: &Lab, random: &mut StdRng) -> Result<()> {
         ));
         parallel::join(purging).and(again).map(drop)
     })
+}
+
+/// The shell stands in the mount, so nothing lands on the bare folder if that goes. `take` is its `$2`.
+pub fn run_in_mount(lab: &Lab, desk: &str, script: &str, take: &Path) -> Result<String> {
+    let script = format!(r#"cd "$1" && "$0" status >/dev/null && {script}"#);
+    let mut shell = Command::new("bash");
+    shell.arg("-c").arg(script).args([&lab.state()?.binary, &lab.mount(desk)?, take]);
+    lab.run_on(&lab.node(desk)?, &mut shell, PATIENCE)
 }
 
 /// Once the studio has recovered. Returns how many takes were saved again.

@@ -146,7 +146,7 @@ impl Kind {
         matches!(self, Kill | KillOffline | Stop | Wipe | RollBack)
     }
 
-    fn strikes_blocks(self) -> bool {
+    pub fn strikes_blocks(self) -> bool {
         use Kind::*;
         matches!(self, Damage | DeleteBlocks | Unmount | ReadOnly | Hang)
     }

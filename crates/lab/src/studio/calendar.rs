@@ -1,23 +1,23 @@
 //! Lets days pass for a lab's hub, whose clock alone decides what expires (needs libfaketime).
 
-use std::cell::Cell;
 use std::fs;
 use std::os::unix::fs::PermissionsExt;
 
 use anyhow::{Context, Result};
+use parking_lot::Mutex;
 use tempfile::TempDir;
 
 use crate::Spec;
 
 pub struct Calendar {
     folder: TempDir,
-    days: Cell<u32>,
+    days: Mutex<u32>,
 }
 
 impl Calendar {
     /// Has the hubs of `spec` go by a new calendar, for as long as that lasts.
     pub fn for_hubs_of(spec: &mut Spec) -> Result<Self> {
-        let calendar = Self { folder: tempfile::tempdir()?, days: Cell::new(0) };
+        let calendar = Self { folder: tempfile::tempdir()?, days: Mutex::new(0) };
         let folders = fs::read_dir("/usr/lib")?.flatten();
         let mut libraries = folders.map(|it| it.path().join("faketime/libfaketimeMT.so.1"));
         let library = libraries.find(|it| it.exists()).context("libfaketime is not installed")?;
@@ -39,9 +39,10 @@ impl Calendar {
     }
 
     pub fn pass(&self, days: u32) -> Result<()> {
-        self.days.update(|passed| passed + days);
+        let mut passed = self.days.lock();
+        *passed += days;
         let [draft, offset] = ["draft", "offset"].map(|name| self.folder.path().join(name));
-        fs::write(&draft, format!("+{}d", self.days.get()))?;
+        fs::write(&draft, format!("+{passed}d"))?;
         Ok(fs::rename(draft, offset)?)
     }
 }
