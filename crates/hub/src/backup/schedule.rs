@@ -18,7 +18,8 @@ pub fn is_due(own: &[&Manifest], segment: u64, now: Time) -> bool {
     let Some(newest) = own.first().filter(|_| own.len() >= MIN_BACKUPS) else { return true };
     let uncovered = segment.saturating_sub(newest.segment.unwrap_or(0));
     (uncovered > 0 && !is_within(DAY, newest.taken, now))
-        || uncovered >= MAX_SEGMENTS.max(newest.bytes / BYTES_WORTH_A_SEGMENT)
+        || (uncovered >= MAX_SEGMENTS.max(newest.bytes / BYTES_WORTH_A_SEGMENT)
+            && !is_within(DAY / 2, newest.taken, now))
 }
 
 #[cfg(test)]
@@ -33,6 +34,7 @@ mod tests {
         assert!(is_due(&[&small], 10, soon));
         assert!(!is_due(&[&small; 2], 40_000, soon));
         assert!(is_due(&[&small; 2], 60_000, soon));
+        assert!(!is_due(&[&small; 2], 600_000, Time::ZERO + DAY / 3), "twice a day at most");
         assert!(!is_due(&[&large; 2], 60_000, soon));
         assert!(is_due(&[&large; 2], 11, tomorrow));
         assert!(!is_due(&[&small; 2], 10, tomorrow));

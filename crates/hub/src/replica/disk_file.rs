@@ -16,7 +16,6 @@ use redb::{BackendError, Database, DatabaseError, StorageBackend, StorageError};
 use rushes_disk::stalls::{USUAL_ACCESS, USUAL_WRITE, timed};
 
 use super::checksum;
-use super::paced::Pacer;
 
 const PAGE_BYTES: usize = 4096;
 /// Stands for a page that has been neither read nor written. No checksum is noted as this.
@@ -28,29 +27,23 @@ type Result<T> = std::result::Result<T, BackendError>;
 pub struct DiskFile {
     path: Arc<Path>,
     backend: FileBackend,
-    pacer: Option<Pacer>,
     page_sums: Mutex<Vec<u32>>,
 }
 
 impl DiskFile {
-    pub fn open(path: &Path, is_paced: bool) -> io::Result<Self> {
+    pub fn open(path: &Path) -> io::Result<Self> {
         rushes_disk::read_afresh(path)?;
         let file =
             File::options().read(true).write(true).create(true).truncate(false).open(path)?;
-        Ok(Self {
-            path: path.into(),
-            pacer: is_paced.then(|| file.try_clone().map(Pacer::new)).transpose()?,
-            backend: FileBackend::new(file),
-            page_sums: Mutex::default(),
-        })
+        Ok(Self { path: path.into(), backend: FileBackend::new(file), page_sums: Mutex::default() })
     }
 
-    /// With `checks`, it reads the whole file.
-    pub fn into_database(self, cache_bytes: usize, checks: bool) -> anyhow::Result<Database> {
+    /// It reads the whole file.
+    pub fn into_database(self, cache_bytes: usize) -> anyhow::Result<Database> {
         let damaged = checksum::damaged(&self.path);
         let opened = Database::builder()
             .set_cache_size(cache_bytes)
-            .set_check_integrity_on_open(checks)
+            .set_check_integrity_on_open(true)
             .create_with_backend(self);
         opened.map_err(|error| match error {
             DatabaseError::Storage(StorageError::Corrupted(_)) => {
@@ -93,15 +86,11 @@ impl StorageBackend for DiskFile {
     }
 
     fn write(&self, offset: u64, data: &[u8]) -> Result<()> {
-        if let Some(pacer) = &self.pacer {
-            pacer.handle_write(offset..offset + data.len() as u64);
-        }
         self.note_pages(offset, data, true);
         timed(&self.path, USUAL_WRITE, || self.backend.write(offset, data))
     }
 
     fn sync_data(&self) -> Result<()> {
-        self.pacer.iter().try_for_each(|pacer| pacer.write_all_out(&self.path))?;
         timed(&self.path, USUAL_ACCESS, || self.backend.sync_data())
     }
 

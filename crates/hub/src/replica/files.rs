@@ -7,12 +7,16 @@ pub fn log(dir: &Path) -> PathBuf {
 }
 
 pub fn state(dir: &Path) -> PathBuf {
+    dir.join("state")
+}
+
+pub fn released_state(dir: &Path) -> PathBuf {
     dir.join("state.redb")
 }
 
 /// A snapshot that is not complete yet. It becomes the state by a rename.
 pub fn incoming(dir: &Path) -> PathBuf {
-    dir.join("incoming.redb")
+    dir.join("incoming")
 }
 
 /// A folder with the log and the state of a replica that has had to start afresh.

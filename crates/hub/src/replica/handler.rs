@@ -175,7 +175,7 @@ async fn install(
         drop(chunks);
         let installed = raft.install_full_snapshot(vote, imported.await??.into()).await?;
         // Raft ignores a snapshot that is outdated.
-        state::remove_if_present(&files::incoming(&shared.dir))?;
+        state::folders::remove(&files::incoming(&shared.dir))?;
         Ok(installed)
     })
     .await?

@@ -125,7 +125,7 @@ impl Drop for Writer {
 
 impl LogStore {
     pub fn open(path: &Path, owner: ReplicaId) -> Result<Self> {
-        let database = DiskFile::open(path, false)?.into_database(PAGE_CACHE_BYTES, true)?;
+        let database = DiskFile::open(path)?.into_database(PAGE_CACHE_BYTES)?;
         let tail = Mutex::new(load(&database, owner)?);
         let shared = Arc::new(Shared {
             database,

@@ -20,7 +20,6 @@ mod membership;
 mod network;
 mod occupancy;
 mod pace;
-mod paced;
 mod proposer;
 mod protocol;
 mod read_ahead;

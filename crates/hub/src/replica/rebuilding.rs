@@ -79,7 +79,7 @@ impl Stopped {
 
     pub fn copy_state(&self) -> Result<Rebuilt> {
         let copy = files::incoming(&self.dir);
-        let copied = std::fs::copy(files::state(&self.dir), &copy);
+        let copied = state::folders::copy(&files::state(&self.dir), &copy);
         copied.with_context(|| format!("cannot write {}", copy.display()))?;
         self.open_rebuilt()
     }
@@ -162,8 +162,7 @@ impl Stopped {
             header.recorded = Bookmark::default();
         }))?;
         block_on(self.log.truncate_after(self.flushed.filter(|it| it.index <= last.index)))?;
-        std::fs::rename(files::incoming(&self.dir), files::state(&self.dir))?;
-        state::sync_folder_of(&files::state(&self.dir))?;
+        state::folders::replace(&files::incoming(&self.dir), &files::state(&self.dir))?;
         block_on(self.log.purge(last))?;
         Ok(position)
     }
@@ -171,7 +170,7 @@ impl Stopped {
 
 impl Drop for Stopped {
     fn drop(&mut self) {
-        let _the_next_start_does_too = state::remove_if_present(&files::incoming(&self.dir));
+        let _the_next_start_does_too = state::folders::remove(&files::incoming(&self.dir));
     }
 }
 

@@ -69,6 +69,8 @@ pub fn open_files(dir: &Path, id: MachineId) -> Result<(LogStore, State)> {
         "{} belongs to another enrolment; a replica that joins anew starts from an empty folder",
         dir.display()
     );
+    state::released::upgrade(dir)
+        .map_err(|error| cannot_open(&files::released_state(dir), error))?;
     let state = State::open(&state_path).map_err(|error| cannot_open(&state_path, error))?;
     // openraft checks this too, but an override reads the files without it.
     ensure!(
@@ -76,7 +78,8 @@ pub fn open_files(dir: &Path, id: MachineId) -> Result<(LogStore, State)> {
         "{} is missing or older than the log beside it; {REMEDY}, or see `rushes hub restore --help`",
         state_path.display()
     );
-    state::remove_if_present(&files::incoming(dir))?;
+    state::folders::remove(&files::incoming(dir))?;
+    state::folders::remove_others(&state_path)?;
     state::sync_folder_of(&log_path)?;
     Ok((log, state))
 }

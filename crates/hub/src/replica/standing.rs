@@ -256,13 +256,14 @@ pub fn open_unforked(dir: &Path, id: MachineId) -> Result<(LogStore, State)> {
         return Ok((log, state));
     }
     drop((log, state));
-    let (aside, new_log) = (files::set_aside(dir), files::incoming(dir));
+    let (aside, new_log) = (files::set_aside(dir), files::log(dir).with_extension("new"));
     if !is_empty {
         fs::create_dir_all(&aside)?;
-        for file in [files::state, files::log] {
-            state::remove_if_present(&file(&aside))?;
-            fs::hard_link(file(dir), file(&aside))?;
+        for old in [&files::log(&aside), &files::released_state(&aside), &new_log] {
+            state::folders::unless_absent(fs::remove_file(old))?;
         }
+        state::folders::copy(&files::state(dir), &files::state(&aside))?;
+        fs::hard_link(files::log(dir), files::log(&aside))?;
         state::sync_folder_of(&files::log(&aside))?;
         state::sync_folder_of(&aside)?;
         let fresh = Header { vote: None, purged: None, ..old };
@@ -270,7 +271,7 @@ pub fn open_unforked(dir: &Path, id: MachineId) -> Result<(LogStore, State)> {
         fs::rename(new_log, files::log(dir))?;
         state::sync_folder_of(&aside)?;
     }
-    fs::remove_file(files::state(dir))?;
+    state::folders::remove(&files::state(dir))?;
     let (log, state) = recovery::open_files(dir, id)?;
     block_on(log.update_header(|header| header.is_forked = false))?;
     tracing::warn!("this replica has set its files aside in {}, and rejoins", aside.display());
@@ -281,9 +282,11 @@ pub fn open_unforked(dir: &Path, id: MachineId) -> Result<(LogStore, State)> {
 pub fn take_back_if_empty(dir: &Path, id: MachineId) -> Result<()> {
     let aside = files::set_aside(dir);
     if files::log(&aside).exists() && recovery::open_files(dir, id)?.0.last_log_id().is_none() {
-        for file in [files::state, files::log].into_iter().filter(|file| file(&aside).exists()) {
-            fs::rename(file(&aside), file(dir))?;
-        }
+        state::released::upgrade(&aside)?;
+        state::folders::copy(&files::state(&aside), &files::state(dir))?;
+        fs::rename(files::log(&aside), files::log(dir))?;
+        state::sync_folder_of(&aside)?;
+        state::folders::remove(&files::state(&aside))?;
     }
     Ok(())
 }

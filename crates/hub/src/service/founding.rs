@@ -36,7 +36,8 @@ impl Founding {
                  with --data"
             );
             for file in fs::read_dir(&replica)? {
-                fs::remove_file(file?.path())?;
+                let path = file?.path();
+                if path.is_dir() { fs::remove_dir_all(path) } else { fs::remove_file(path) }?;
             }
         }
         File::create(mark)?;

@@ -27,7 +27,7 @@ impl Calendar {
         let binary = binary.map_or_else(std::env::current_exe, fs::canonicalize)?;
         std::os::unix::fs::symlink(binary, here.join("real"))?;
         let script = r#"#!/bin/bash
-            here=${0%/*}
+            here=$(dirname "$(readlink -f "$0")")
             if [[ "$1 $2" == "hub run" ]]; then
               export LD_PRELOAD=$here/faketime.so FAKETIME_TIMESTAMP_FILE=$here/offset
               export FAKETIME_NO_CACHE=1 DONT_FAKE_MONOTONIC=1

@@ -2,7 +2,6 @@
 
 use std::collections::BTreeSet;
 use std::fs;
-use std::path::{Path, PathBuf};
 use std::process::Command;
 
 use serde_json::json;
@@ -41,21 +40,20 @@ fn g4_a_purge_leaves_only_what_another_project_shares_and_holds_a_late_save() {
     wait_until("it is missed", || {
         it.admin(&["purge", "film"])["absent_workstations"] == json!(["away-1"])
     });
-    let found = succeed(
-        Command::new("find")
-            .arg(it.studio.node("hub-1").unwrap().data)
-            .args(["-name", "state.redb"]),
-    );
-    let (state, objects) = (
-        PathBuf::from(found.trim()),
-        it.studio.node("store-1").unwrap().bucket().join("v1/objects"),
-    );
+    let objects = it.studio.node("store-1").unwrap().bucket().join("v1/objects");
+    let state_has_it = || {
+        let mut grep = Command::new("grep");
+        grep.args(["-rq", "--exclude=log.redb", "secret"]);
+        grep.arg(it.studio.node("hub-1").unwrap().data.join("replica")).status().unwrap().code()
+            != Some(1)
+    };
     let backups = || {
         let all = names_in(&objects).into_iter().filter_map(|it| fs::read(objects.join(it)).ok());
         BTreeSet::from_iter(all.filter(|bytes| !bytes.is_empty()))
     };
     it.studio.administer(&["hub", "backup"]).unwrap();
     let old_backups = backups();
+    assert!(state_has_it());
     let report = it.admin(&["purge", "film", "--now", "--yes"]);
     assert!(report["purged"].is_string() && report["round"]["shared_blocks"] != 0, "{report}");
     assert_eq!(it.bucket_mib(), 6);
@@ -64,9 +62,8 @@ fn g4_a_purge_leaves_only_what_another_project_shares_and_holds_a_late_save() {
     it.b.rushes_fails(&["restore", "film"]);
     assert!(it.b.read("ad/same.mov") == footage(2));
 
-    wait_until("no backup or free page has it", || {
-        let is_in = |file: &Path| fs::read(file).unwrap().windows(6).any(|it| it == b"secret");
-        !is_in(&state) && backups().is_disjoint(&old_backups)
+    wait_until("no backup or old table has it", || {
+        !state_has_it() && backups().is_disjoint(&old_backups)
     });
 
     it.studio.crash_and_restart("hub-1");

@@ -1,107 +1,139 @@
-//! The ledger's rows on disk: one redb table, written only in whole, synced steps.
+//! The ledger's rows on disk, written only in whole, synced steps.
 
-use std::ops::Bound;
+use std::ops::RangeBounds;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::Result;
+use itertools::{Itertools, Position};
+use lsm_tree::table::filter::standard_bloom::Builder as Filter;
+use lsm_tree::{AbstractTree, InternalValue, SeqNo, Slice, Tree};
 use quick_cache::sync::Cache;
 use quick_cache::{OptionsBuilder, Weighter};
-use redb::{Cursor, Database, ReadOnlyTable, ReadableDatabase, ReadableTable, TableDefinition};
+use rushes_disk::stalls::{USUAL_ACCESS, timed};
 
-use crate::replica::checksum;
-use crate::replica::disk_file::DiskFile;
+use super::engine::{Engine, explain};
+use super::folders;
 
-const ROWS: TableDefinition<&[u8], &[u8]> = TableDefinition::new("rows");
-
-/// Enough for the inner pages of a tree of many millions of files. The kernel caches the leaves.
-const PAGE_CACHE_BYTES: usize = 512 << 20;
+/// Enough for the filters and indexes of some thirty million files. The kernel caches the rows.
+const BLOCK_CACHE_BYTES: u64 = 384 << 20;
+/// A write ends with eight syncs, and may wait for as many of a merge.
+const USUAL_ENDING: Duration = USUAL_ACCESS.saturating_mul(16);
+/// Keeps the tables of a whole state as small as merged ones.
+const BYTES_PER_APPEND: usize = 32 << 20;
 /// Rows that were read ahead, and those that every commit needs: members, users and folders.
 const ROW_CACHE_BYTES: u64 = 32 << 20;
 const TYPICAL_CACHED_ROW_BYTES: u64 = 256;
 /// The rest is for rows that were read only once, as those read ahead are until they are applied.
 const OFTEN_READ_SHARE: f64 = 0.5;
 
-pub type Row = (Vec<u8>, Vec<u8>);
+pub type Row = (Slice, Slice);
 type RowCache = Cache<Box<[u8]>, Option<Vec<u8>>, RowBytes>;
+type Bounds<'a> = (std::ops::Bound<&'a [u8]>, std::ops::Bound<&'a [u8]>);
+type Found = lsm_tree::Result<InternalValue>;
+type Find = dyn Fn(&[u8]) -> Option<Found> + Send + Sync;
+type Scan = dyn Fn(Bounds) -> Box<dyn Iterator<Item = Found>> + Send + Sync;
 
-/// One synced version of the file. It stays readable while later versions are written, and the
-/// file cannot reuse freed pages until it is dropped.
+/// One synced version of the rows. It stays readable while later versions are written, and its
+/// tables stay on the disk until it is dropped.
 #[derive(Clone)]
 pub struct StateFile {
-    rows: Arc<ReadOnlyTable<&'static [u8], &'static [u8]>>,
-    /// It belongs to this version, so nothing in it ever goes stale.
-    lately_read: Arc<RowCache>,
-    database: Arc<Database>,
+    version: Arc<Version>,
+    engine: Arc<Engine>,
     path: Arc<PathBuf>,
 }
 
+/// The tree's own reads wait for a lock that it holds while it syncs. These hold the tables instead,
+/// in types that the library does not name.
+struct Version {
+    find: Box<Find>,
+    scan: Box<Scan>,
+    lately_read: RowCache,
+}
+
 impl StateFile {
-    /// For a new file. Nothing that it holds is checked until it is read.
+    /// It is empty if there is none.
     pub fn open(path: &Path) -> Result<Self> {
-        Self::open_with(path, PAGE_CACHE_BYTES, false)
+        Self::open_with(path, BLOCK_CACHE_BYTES)
     }
 
-    /// Checks every page first.
-    pub fn recover(path: &Path) -> Result<Self> {
-        Self::open_with(path, PAGE_CACHE_BYTES, true)
+    pub fn open_with(path: &Path, cache_bytes: u64) -> Result<Self> {
+        let named = folders::named_by(path)?;
+        let folder = named.clone().unwrap_or_else(|| folders::unused(path));
+        let engine = Engine::open(&folder, cache_bytes)?;
+        match named {
+            None => folders::give_name(&folder, path)?,
+            Some(_) => folders::sync_folder_of(path)?,
+        }
+        Self::latest(Arc::new(engine), Arc::new(path.to_owned()))
     }
 
-    pub fn open_with(path: &Path, cache_bytes: usize, checks: bool) -> Result<Self> {
-        let database = DiskFile::open(path, true)?.into_database(cache_bytes, checks)?;
-        let (database, path) = (Arc::new(database), Arc::new(path.to_owned()));
-        Self::commit(database, path, |_| Ok(()))
+    /// Fills a new one, in place of any at `path`. A failure leaves none.
+    pub fn build(path: &Path, fill: impl FnOnce(Self) -> Result<Self>) -> Result<Self> {
+        folders::remove(path)?;
+        Self::open(path).and_then(fill).inspect_err(|_| drop(folders::remove(path)))
     }
 
-    /// Syncs `changes`, where no value means a removal, and returns the version that has them.
+    fn latest(engine: Arc<Engine>, path: Arc<PathBuf>) -> Result<Self> {
+        // A merge may come between these two. It changes no row.
+        let levels = engine.tree.current_version();
+        let whole = engine.tree.get_version_history_lock().latest_version();
+        let find = move |key: &[u8]| {
+            let (runs, hash) =
+                (levels.iter_levels().flat_map(|it| it.iter()), Filter::get_hash(key));
+            let mut newest_first = runs.filter_map(|run| run.get_for_key(key));
+            newest_first.find_map(|table| table.get(key, SeqNo::MAX, hash).transpose())
+        };
+        let scan = move |(from, to): Bounds| {
+            let keys = (from.map(Slice::from), to.map(Slice::from));
+            Box::new(Tree::create_internal_range(whole.clone(), &keys, SeqNo::MAX, None)) as _
+        };
+        let (find, scan, lately_read) = (Box::new(find), Box::new(scan), empty_row_cache()?);
+        Ok(Self { version: Arc::new(Version { find, scan, lately_read }), engine, path })
+    }
+
+    /// Syncs `changes`, which are in order, and returns the version that has them. No value means a removal.
     pub fn write<'a>(
         &self,
         changes: impl Iterator<Item = (&'a [u8], Option<&'a [u8]>)>,
     ) -> Result<Self> {
-        Self::commit(self.database.clone(), self.path.clone(), |table| {
-            let mut stored = Vec::new();
+        self.engine.wait_for_merges()?;
+        let write = || {
+            let mut tables = self.engine.tree.ingestion()?;
             for (key, value) in changes {
                 match value {
-                    Some(value) => drop(table.insert(key, with_checksum(key, value, &mut stored))?),
-                    None => drop(table.remove(key)?),
+                    Some(value) => tables.write(key, value)?,
+                    None => tables.write_tombstone(key)?,
                 }
             }
-            Ok(())
-        })
+            timed(&self.engine.folder, USUAL_ENDING, || tables.finish())
+        };
+        self.checked(write())?;
+        let latest = Self::latest(self.engine.clone(), self.path.clone())?;
+        self.engine.merge_in_background().map(|()| latest)
     }
 
-    /// Syncs rows that are in order and come after all that the file has, filling pages densely.
-    pub fn append(&self, rows: impl Iterator<Item = Result<Row>>) -> Result<Self> {
-        Self::commit(self.database.clone(), self.path.clone(), |table| {
-            let mut end = table.upper_bound_mut(Bound::<&[u8]>::Unbounded)?;
-            let mut stored = Vec::new();
-            for row in rows {
-                let (key, value) = row?;
-                end.insert_before(&*key, with_checksum(&key, &value, &mut stored))?;
+    /// Syncs rows that are in order, in several steps.
+    pub fn append(self, rows: impl Iterator<Item = Result<Row>>) -> Result<Self> {
+        let (mut file, mut step, mut bytes) = (self, Vec::new(), 0);
+        for (place, row) in rows.with_position() {
+            let (key, value) = row?;
+            bytes += key.len() + value.len();
+            step.push((key, value));
+            if bytes >= BYTES_PER_APPEND || matches!(place, Position::Last | Position::Only) {
+                file = file.write(step.iter().map(|(key, value)| (&**key, Some(&**value))))?;
+                (step, bytes) = (Vec::new(), 0);
             }
-            Ok(end.close()?)
-        })
+        }
+        Ok(file)
     }
 
-    fn commit(
-        database: Arc<Database>,
-        path: Arc<PathBuf>,
-        change: impl FnOnce(&mut redb::Table<&[u8], &[u8]>) -> Result<()>,
-    ) -> Result<Self> {
-        let mut transaction = database.begin_write()?;
-        // This commits in two phases, so a damaged version is never taken for an unfinished one.
-        transaction.set_quick_repair(true);
-        change(&mut transaction.open_table(ROWS)?)?;
-        transaction.commit()?;
-        let rows = Arc::new(database.begin_read()?.open_table(ROWS)?);
-        Ok(Self { rows, lately_read: Arc::new(empty_row_cache()?), database, path })
-    }
-
-    /// Atomically takes the place of the file at `path`, whose open versions stay readable.
-    pub fn move_to(self, path: &Path) -> Result<Self> {
-        std::fs::rename(&*self.path, path)?;
-        sync_folder_of(path)?;
-        Ok(Self { path: Arc::new(path.to_owned()), ..self })
+    /// Atomically takes the place of `old`, whose open versions stay readable.
+    pub fn replace(self, old: &Self) -> Result<Self> {
+        old.engine.stop_merging();
+        folders::replace(&self.path, &old.path)?;
+        Ok(Self { path: old.path.clone(), ..self })
     }
 
     pub fn path(&self) -> &Path {
@@ -109,48 +141,30 @@ impl StateFile {
     }
 
     pub fn get(&self, key: &[u8]) -> Result<Option<Vec<u8>>> {
-        if let Some(known) = self.lately_read.get(key) {
+        if let Some(known) = self.version.lately_read.get(key) {
             return Ok(known);
         }
-        let mut cursor = self.rows.lower_bound(Bound::Included(key))?;
-        let value = match cursor.peek_next()? {
-            Some((found, stored)) if found.value() == key => {
-                Some(self.checked(key, stored.value())?.to_vec())
-            }
-            _ => self.check_gap(&mut cursor, key).map(|()| None)?,
-        };
-        self.lately_read.insert(key.into(), value.clone());
+        let found = timed(&self.engine.folder, USUAL_ACCESS, || (self.version.find)(key));
+        let found = self.checked(found.transpose())?.filter(|it| !it.is_tombstone());
+        let value = found.map(|it| it.value.to_vec());
+        self.version.lately_read.insert(key.into(), value.clone());
         Ok(value)
     }
 
-    /// The rows from `start` on, in order.
-    pub fn rows_from(&self, start: &[u8]) -> Result<impl Iterator<Item = Result<Row>> + use<'_>> {
-        let mut cursor = self.rows.lower_bound(Bound::Included(start))?;
-        self.check_gap(&mut cursor, start)?;
-        Ok(std::iter::from_fn(move || cursor.next().transpose()).map(|row| {
-            let (key, stored) = row?;
-            Ok((key.value().to_vec(), self.checked(key.value(), stored.value())?.to_vec()))
-        }))
+    /// In order.
+    pub fn rows<'a>(&self, keys: impl RangeBounds<&'a [u8]>) -> impl Iterator<Item = Result<Row>> {
+        let mut rows =
+            (self.version.scan)((keys.start_bound().cloned(), keys.end_bound().cloned()));
+        let first = timed(&self.engine.folder, USUAL_ACCESS, || rows.next());
+        let rest = first.is_some().then_some(rows).into_iter().flatten();
+        first
+            .into_iter()
+            .chain(rest)
+            .map(|row| self.checked(row).map(|it| (it.key.user_key, it.value)))
     }
 
-    /// A damaged key sends a search astray, and a row then seems absent. Sound rows on both sides
-    /// show that the search for `key` ended in the right place.
-    fn check_gap(&self, cursor: &mut Cursor<&[u8], &[u8]>, key: &[u8]) -> Result<()> {
-        for (row, is_before) in [(cursor.peek_prev()?, true), (cursor.peek_next()?, false)] {
-            if let Some((found, stored)) = row {
-                self.checked(found.value(), stored.value())?;
-                ensure!((found.value() < key) == is_before, self.damaged());
-            }
-        }
-        Ok(())
-    }
-
-    fn checked<'a>(&self, key: &[u8], stored: &'a [u8]) -> Result<&'a [u8]> {
-        checksum::verify(key, stored).with_context(|| self.damaged())
-    }
-
-    fn damaged(&self) -> String {
-        checksum::damaged(&self.path)
+    fn checked<T>(&self, result: lsm_tree::Result<T>) -> Result<T> {
+        result.map_err(|error| explain(&self.engine.folder, error))
     }
 }
 
@@ -173,19 +187,6 @@ impl Weighter<Box<[u8]>, Option<Vec<u8>>> for RowBytes {
     }
 }
 
-/// Makes a file's creation or renaming survive a power cut.
-pub fn sync_folder_of(path: &Path) -> Result<()> {
-    let folder = path.parent().context("the path has no folder")?;
-    Ok(std::fs::File::open(folder)?.sync_all()?)
-}
-
-fn with_checksum<'a>(key: &[u8], value: &[u8], buffer: &'a mut Vec<u8>) -> &'a [u8] {
-    buffer.clear();
-    buffer.extend_from_slice(value);
-    checksum::append(key, buffer);
-    buffer
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -199,7 +200,7 @@ mod tests {
         let mut lost = 0;
         for (ahead, needed) in keys[ROWS_AHEAD..].iter().zip(&keys) {
             file.get(ahead).unwrap();
-            lost += usize::from(!file.lately_read.contains_key(&**needed));
+            lost += usize::from(!file.version.lately_read.contains_key(&**needed));
             file.get(needed).unwrap();
         }
         // The first were never read ahead.

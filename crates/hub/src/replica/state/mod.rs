@@ -1,14 +1,17 @@
 //! The ledger's state: applied in memory, and written to disk in the background.
 //!
 //! Applying an entry never waits for a write. Changes gather in a sorted map and reach the file
-//! in one synced transaction, in key order, together with the log id that they bring it to. A
+//! in one synced step, in key order, together with the log id that they bring it to. A
 //! crash loses the changes since the last flush, and the log brings them back: it is purged only
 //! behind the file. Only what may be shown is flushed, so the file never has what the bucket lacks.
 
 mod changes;
+mod engine;
 mod file;
+pub mod folders;
 mod gate;
 mod machine;
+pub mod released;
 mod rewriting;
 mod snapshot;
 mod throttle;
@@ -26,11 +29,12 @@ use rushes_ledger::{Command, Event, News, Position, Rules, Time};
 use tokio::sync::{Notify, broadcast, watch};
 
 use changes::Changes;
-pub use file::{StateFile, sync_folder_of};
+pub use file::StateFile;
+pub use folders::sync_folder_of;
 use gate::Gate;
 pub use gate::{Backlog, Kind};
 pub use machine::{Snapshot, StateMachine};
-pub use snapshot::{Assembly, MAX_CHUNK_BYTES, Unsound, export, import, remove_if_present};
+pub use snapshot::{Assembly, MAX_CHUNK_BYTES, Unsound, export, import};
 use throttle::Throttle;
 #[cfg(test)]
 pub use view::Progress;
@@ -40,7 +44,7 @@ pub use view::{History, View};
 use super::types::{Batch, Decided, LogEntry, StoredMembership, entry_bytes, on_disk};
 use crate::witness::Bookmark;
 
-/// A flush rewrites every page that it touches, so larger ones cost less for each change.
+/// Larger flushes leave fewer tables to merge, and more of the log for a restart to replay.
 const FLUSH_BYTES: usize = 64 << 20;
 /// Bounds how much of the log a restart replays when few changes arrive.
 const FLUSH_INTERVAL: Duration = Duration::from_secs(5);
@@ -80,7 +84,7 @@ pub struct State {
 
 impl State {
     pub fn open(path: &Path) -> Result<Self> {
-        let gate = Gate::at(StateFile::recover(path)?)?;
+        let gate = Gate::at(StateFile::open(path)?)?;
         Ok(Self {
             path: path.to_owned(),
             applied_index: watch::Sender::new(gate.latest.position.index),
@@ -293,7 +297,7 @@ impl State {
     /// Replaces the whole state with a synced file, atomically.
     pub fn install(&self, file: StateFile) -> Result<()> {
         let _locks = (self.flushing.lock(), self.applying.lock());
-        let gate = Gate::at(file.move_to(&self.path)?)?;
+        let gate = Gate::at(file.replace(&self.view().file)?)?;
         let position = gate.latest.position;
         let mut current = self.current.lock();
         let _previous = std::mem::replace(&mut *current, gate);
@@ -356,10 +360,7 @@ fn take_early(events: &mut Vec<Event>, kind: Kind) -> Arc<[Event]> {
 
 #[cfg(test)]
 mod tests {
-    use std::os::fd::AsRawFd;
-
     use futures::FutureExt;
-    use rustix::fs::{MemfdFlags, SealFlags, fcntl_add_seals, memfd_create};
 
     use super::*;
     use crate::replica::types::{LogId, Vote};
@@ -383,11 +384,11 @@ mod tests {
 
     #[tokio::test]
     async fn h63_a_flush_that_fails_for_a_backup_stops_the_replica_at_once_with_the_cause() {
-        let disk = memfd_create("state", MemfdFlags::ALLOW_SEALING).unwrap();
-        let path = PathBuf::from(format!("/proc/self/fd/{}", disk.as_raw_fd()));
+        let dir = tempfile::tempdir().unwrap();
+        let path = dir.path().join("state");
         let state = Arc::new(State::open(&path).unwrap());
         state.view().recent.set(b"row", Some(b"value"), 0);
-        fcntl_add_seals(&disk, SealFlags::WRITE).unwrap();
+        dir.close().unwrap();
         let cause = state.flushed_now().await.err().unwrap().to_string();
         assert!(cause.contains("os error"), "{cause}");
 

@@ -38,7 +38,7 @@ pub struct Unsound(String);
 #[derive(Default)]
 pub struct Assembly {
     sequence: u64,
-    last_key: Option<Vec<u8>>,
+    last_key: Option<lsm_tree::Slice>,
     is_complete: bool,
 }
 
@@ -49,8 +49,8 @@ impl Assembly {
         let bytes = zstd::bulk::decompress(compressed, MAX_CHUNK_BYTES).ok();
         let chunk = bytes.and_then(|bytes| codec::decode::<Chunk>(&bytes).ok());
         let chunk = chunk.ok_or_else(|| unsound("cannot be read"))?;
-        let rows = chunk.rows.into_iter().map(|(key, value)| (key.into_vec(), value.into_vec()));
-        let rows = rows.collect_vec();
+        let rows = chunk.rows.into_iter().map(|(key, value)| (key[..].into(), value[..].into()));
+        let rows: Vec<Row> = rows.collect_vec();
         let keys = self.last_key.iter().chain(rows.iter().map(|(key, _)| key));
         if chunk.sequence != sequence || self.is_complete || !keys.is_sorted_by(|a, b| a < b) {
             return Err(unsound("is out of order"));
@@ -80,7 +80,7 @@ pub fn export(file: StateFile) -> mpsc::Receiver<Result<Bytes>> {
 }
 
 fn read_chunks(file: &StateFile, emit: impl Fn(Bytes) -> Result<()>) -> Result<()> {
-    let mut rows = file.rows_from(b"")?.peekable();
+    let mut rows = file.rows(..).peekable();
     let mut sequence = 0;
     while rows.peek().is_some() {
         let (mut taken, mut bytes) = (Vec::new(), 0);
@@ -88,7 +88,7 @@ fn read_chunks(file: &StateFile, emit: impl Fn(Bytes) -> Result<()>) -> Result<(
             && let Some((key, value)) = rows.next().transpose()?
         {
             bytes += key.len() + value.len();
-            taken.push((key.into(), value.into()));
+            taken.push((key.to_vec().into(), value.to_vec().into()));
         }
         let chunk = Chunk { sequence, rows: taken, is_last: rows.peek().is_none() };
         emit(zstd::bulk::compress(&codec::encode(&chunk), COMPRESSION_LEVEL)?.into())?;
@@ -99,30 +99,9 @@ fn read_chunks(file: &StateFile, emit: impl Fn(Bytes) -> Result<()>) -> Result<(
 
 /// Builds a synced state file at `path`, in place of any file there. A failure leaves none.
 pub fn import(path: &Path, chunks: impl Iterator<Item = Result<Bytes>>) -> Result<View> {
-    remove_if_present(path)?;
-    let imported = build(path, chunks);
-    if imported.is_err() {
-        remove_if_present(path)?;
-    }
-    imported
-}
-
-pub fn remove_if_present(path: &Path) -> std::io::Result<()> {
-    match std::fs::remove_file(path) {
-        Err(error) if error.kind() == std::io::ErrorKind::NotFound => Ok(()),
-        result => result,
-    }
-}
-
-fn build(path: &Path, chunks: impl Iterator<Item = Result<Bytes>>) -> Result<View> {
-    // Syncing as it goes keeps the kernel from piling up gigabytes behind other files' syncs.
-    const CHUNKS_PER_SYNC: usize = 32;
-
-    let mut file = StateFile::open(path)?;
-    let mut assembly = Assembly::default();
-    for group in &chunks.chunks(CHUNKS_PER_SYNC) {
-        file = file.append(group.map(|chunk| Ok(assembly.take(&chunk?)?)).flatten_ok())?;
-    }
-    assembly.finish()?;
-    View::of(file)
+    View::of(StateFile::build(path, |new| {
+        let mut assembly = Assembly::default();
+        let file = new.append(chunks.map(|chunk| Ok(assembly.take(&chunk?)?)).flatten_ok())?;
+        Ok(assembly.finish().map(|()| file)?)
+    })?)
 }

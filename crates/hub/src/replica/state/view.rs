@@ -5,7 +5,6 @@ use std::sync::Arc;
 
 use anyhow::Result;
 use itertools::{EitherOrBoth, Itertools};
-use redb::StorageError;
 use rushes_format::codec;
 use rushes_ledger::{Position, Tables, TablesMut};
 use serde::{Deserialize, Serialize};
@@ -39,8 +38,8 @@ pub(super) struct Point {
     pub progress: Progress,
 }
 
-/// Cheap to clone, and never changes. Reads may wait for the disk. Do not keep one for long: the
-/// state file cannot reuse space while an old view exists.
+/// Cheap to clone, and never changes. Reads may wait for the disk. Do not keep one for long: its
+/// tables stay on the disk after they have been merged.
 #[derive(Clone)]
 pub struct View {
     pub(super) recent: Arc<Changes>,
@@ -124,7 +123,7 @@ impl Tables for View {
         let changes = (self.recent.range(from, to, self.stamp))
             .merge_join_by(self.flushing.range(from, to, self.stamp), |new, old| new.0.cmp(&old.0))
             .map(|change| change.into_left());
-        let stored = or_stop(self.file.rows_from(from)).map(or_stop).take_while(|row| *row.0 < *to);
+        let stored = self.file.rows(from..to).map(or_stop);
         let mut rows = changes.merge_join_by(stored, |change, row| change.0[..].cmp(&row.0));
         let _ = rows.try_for_each(|row| match row {
             EitherOrBoth::Left((key, change)) | EitherOrBoth::Both((key, change), _) => {
@@ -165,13 +164,12 @@ impl TablesMut for Draft {
     }
 }
 
-/// A replica that cannot read its state must stop, not answer differently from the others. Once
-/// a write has failed redb refuses reads too, often before the writer can say why.
+/// A replica that cannot read its state must stop, not answer differently from the others.
 fn or_stop<T>(read: Result<T>) -> T {
     read.unwrap_or_else(|error| {
         let reason = format!("cannot read its state; is its disk full or failing? {error:#}");
-        // A full disk is no bug, and gets the same ending as when the writer reports it first.
-        if let Some(StorageError::Io(_) | StorageError::PreviousIo) = error.downcast_ref() {
+        // A failing disk is no bug, and gets the same ending as when the writer reports it first.
+        if error.is::<std::io::Error>() {
             eprintln!("rushes: this hub replica has stopped: {reason}");
             std::process::exit(1);
         }
@@ -198,9 +196,9 @@ mod tests {
 
     /// Runs itself again, as the process that is to end.
     #[test]
-    fn a_read_after_a_failed_write_ends_the_process_with_its_cause_and_no_panic() {
+    fn a_failed_read_ends_the_process_with_its_cause_and_no_panic() {
         if std::env::var_os("READ_FAILS").is_some() {
-            return or_stop(Err(StorageError::PreviousIo.into()));
+            return or_stop(Err(std::io::Error::from_raw_os_error(libc::EIO).into()));
         }
         let ended = std::process::Command::new(std::env::current_exe().unwrap())
             .args(["--nocapture", "--exact", std::thread::current().name().unwrap()])

@@ -103,9 +103,12 @@ pub fn applicant(node: &Node) -> Applicant {
 }
 
 pub fn copy_files(from: &Path, to: &Path) {
-    for path in [files::log, files::state] {
-        std::fs::copy(path(from), path(to)).unwrap();
-    }
+    std::fs::copy(files::log(from), files::log(to)).unwrap();
+    copy_state(from, to);
+}
+
+pub fn copy_state(from: &Path, to: &Path) {
+    crate::replica::state::folders::copy(&files::state(from), &files::state(to)).unwrap();
 }
 
 fn rows(view: &View) -> Vec<(Vec<u8>, Vec<u8>)> {

@@ -3,6 +3,7 @@
 mod changing;
 mod damage;
 mod fixture;
+mod state_files;
 mod storage;
 mod timing;
 
@@ -48,7 +49,8 @@ async fn a_follower_commits_for_a_caller_that_cannot_reach_the_leader() {
 async fn a_survivor_that_waits_shows_how_far_its_log_goes() {
     let mut hub = Hub::of(3).await;
     hub.kill(2).await;
-    let old_state = std::fs::read(files::state(hub.nodes[2].dir.path())).unwrap();
+    let old = tempfile::tempdir().unwrap();
+    fixture::copy_state(hub.nodes[2].dir.path(), old.path());
     hub.start(2).await;
     let committed = hub.work(5).await;
     hub.assert_all_have(committed).await;
@@ -56,7 +58,7 @@ async fn a_survivor_that_waits_shows_how_far_its_log_goes() {
         hub.kill(node).await;
     }
     // As if no flush had come since.
-    std::fs::write(files::state(hub.nodes[2].dir.path()), old_state).unwrap();
+    fixture::copy_state(old.path(), hub.nodes[2].dir.path());
     hub.start(2).await;
     assert!(hub.replica(2).status().index >= committed.index);
 }

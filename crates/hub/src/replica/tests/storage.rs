@@ -13,9 +13,9 @@ use rushes_format::{MachineId, codec};
 use rushes_ledger::{Applicant, Tables};
 use tempfile::TempDir;
 
-use super::fixture::make_folder;
+use super::fixture::{copy_state, make_folder};
 use crate::replica::log_store::Header;
-use crate::replica::state::{Progress, StateFile, StateMachine};
+use crate::replica::state::{Progress, StateMachine};
 use crate::replica::types::{Batch, LogEntry, LogId, Membership, StoredMembership, Types, Vote};
 use crate::replica::*;
 
@@ -65,12 +65,13 @@ fn a_folder_is_founded_once_and_opens_only_for_its_owner() {
 fn an_override_refuses_a_state_that_is_older_than_its_log() {
     let (dir, id) = (tempfile::tempdir().unwrap(), MachineId(1));
     found_hub(dir.path());
-    let old_state = std::fs::read(files::state(dir.path())).unwrap();
+    let [old, none] = [(); 2].map(|()| tempfile::tempdir().unwrap());
+    copy_state(dir.path(), old.path());
     let stopped = Stopped::open(dir.path(), id).unwrap();
     super::take_over(stopped.copy_state().unwrap(), stopped, (Seat::default(), None));
 
-    for state in [old_state, Vec::new()] {
-        std::fs::write(files::state(dir.path()), state).unwrap();
+    for state in [old, none] {
+        copy_state(state.path(), dir.path());
         let refusal = Stopped::open(dir.path(), id).err().unwrap();
         assert!(refusal.to_string().contains("older than the log"), "{refusal:#}");
     }
@@ -81,28 +82,6 @@ fn damage(path: &Path, old: &[u8], new: &[u8]) {
         (std::fs::read(path).unwrap(), File::options().write(true).open(path).unwrap());
     for start in bytes.windows(old.len()).positions(|window| window == old) {
         file.write_all_at(new, start as u64).unwrap();
-    }
-}
-
-#[test]
-fn a_damaged_key_is_never_taken_for_a_missing_row() {
-    let dir = tempfile::tempdir().unwrap();
-    let path = files::state(dir.path());
-    // Enough for several pages, so that some keys are also damaged in the pages that lead to rows.
-    let keys: Vec<_> = (100..160).map(|number| format!("key-{number}").into_bytes()).collect();
-    let rows = keys.iter().map(|key| Ok((key.clone(), vec![0; 500])));
-    drop(StateFile::open(&path).unwrap().append(rows).unwrap());
-    let sound = std::fs::read(&path).unwrap();
-    for (damaged, garbage) in keys.iter().zip([b"aaa", b"zzz"].iter().cycle()) {
-        std::fs::write(&path, &sound).unwrap();
-        damage(&path, damaged, *garbage);
-        let file = StateFile::open(&path).unwrap();
-        assert!(file.get(damaged).unwrap_err().to_string().contains("is damaged"));
-        for key in &keys {
-            assert!(!matches!(file.get(key), Ok(None)));
-            let first = file.rows_from(key).and_then(|mut rows| rows.next().transpose());
-            assert!(first.is_err() || first.unwrap().is_some_and(|row| row.0 == *key));
-        }
     }
 }
 
@@ -142,7 +121,9 @@ fn a_file_that_does_not_open_is_told_from_one_that_is_in_use() {
 fn a_damaged_row_stops_the_replica() {
     let dir = tempfile::tempdir().unwrap();
     found_hub(dir.path());
-    damage(&files::state(dir.path()), b"project-1", b"project-7");
+    for file in super::state_files::files_of(&files::state(dir.path())) {
+        damage(&file, b"project-1", b"project-7");
+    }
     let (_, state) = recovery::open_files(dir.path(), MachineId(1)).unwrap();
     state.view().scan(b"", b"\xff", &mut |_, _| std::ops::ControlFlow::Continue(()));
 }

@@ -8,11 +8,13 @@ pub(super) mod clients;
 mod searching;
 mod tree;
 
+use std::os::unix::fs::MetadataExt;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use rushes_hub_api::Enrolment;
 use tracing::subscriber::NoSubscriber;
+use walkdir::WalkDir;
 
 use self::clients::{Clients, Pace};
 use super::meters::{self, MachineLoad};
@@ -123,10 +125,11 @@ async fn measure_load(
     let peaks: Result<Vec<_>> =
         lab.state()?.with_role(Role::Hub).map(meters::peak_memory_mib).collect();
     report.add("replica_peak_memory_mib", peaks?.into_iter().fold(0.0, f64::max));
-    let files = std::fs::read_dir(leader.data.join("replica"))?;
-    let sizes =
-        files.map(|file| Ok(std::os::unix::fs::MetadataExt::blocks(&file?.metadata()?) * 512));
-    report.add("replica_disk_mib", sizes.sum::<Result<u64>>()? / MIB);
+    // Tables come and go as they are merged.
+    let files = WalkDir::new(leader.data.join("replica")).into_iter().flatten();
+    let bytes: u64 = files.filter_map(|it| Some(it.metadata().ok()?.blocks() * 512)).sum();
+    report.add("replica_disk_mib", bytes / MIB);
+    report.add("replica_bytes_per_file", bytes / clients.files_saved());
     Ok(())
 }
 

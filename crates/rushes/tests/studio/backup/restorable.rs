@@ -81,9 +81,10 @@ fn an_init_that_was_killed_can_be_run_again_and_never_erases_a_replica() {
     succeed(&mut init(data.clone()));
 
     fs::remove_file(data.join("enrolment")).unwrap();
-    let state = fs::read(data.join("replica/state.redb")).unwrap();
+    let before = scratch.path().join("before");
+    succeed(std::process::Command::new("cp").arg("-a").args([&data.join("replica"), &before]));
     assert!(fail(&mut init(data.clone())).contains("empty folder"));
-    assert!(fs::read(data.join("replica/state.redb")).unwrap() == state);
+    succeed(std::process::Command::new("diff").arg("-r").args([&data.join("replica"), &before]));
 }
 
 #[test]

@@ -37,7 +37,9 @@ fn a_replica_with_no_room_for_the_hubs_state_stops_and_says_why() {
     let a = studio.workstation("soho-1");
     fs::create_dir(a.path("film")).unwrap();
     for number in 0..1000 {
-        std::os::unix::fs::symlink("x".repeat(4000), a.path(format!("film/{number}"))).unwrap();
+        let target =
+            String::from_iter(random_bytes(number, 4000).iter().map(|it| char::from(48 + it % 64)));
+        std::os::unix::fs::symlink(target, a.path(format!("film/{number}"))).unwrap();
     }
     a.sync();
     // Its log now starts after all that, so a newcomer must be sent the state.

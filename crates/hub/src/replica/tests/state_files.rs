@@ -1,0 +1,186 @@
+//! The state's files under damage and crashes. An error is an honest answer. Other rows are not.
+
+use std::fs;
+use std::io::{BufRead, BufReader};
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+use std::process::{Command, Stdio};
+
+use anyhow::Result;
+use rand::rngs::StdRng;
+use rand::{Rng, SeedableRng};
+use rushes_ledger::MemoryTables;
+
+use crate::replica::state::{StateFile, folders, released};
+use crate::replica::{checksum, files};
+
+const KEYS: u16 = 300;
+
+pub fn files_of(state: &Path) -> Vec<PathBuf> {
+    let folder = folders::named_by(state).unwrap().unwrap();
+    let listed = [folder.join("tables"), folder].map(|it| fs::read_dir(it).unwrap());
+    let paths = listed.into_iter().flatten().map(|it| it.unwrap().path());
+    paths.filter(|it| it.is_file()).chain([state.into()]).collect()
+}
+
+/// Each step changes a third of the rows, and the first says which step that was.
+fn changes(step: u64) -> Vec<([u8; 2], Option<Vec<u8>>)> {
+    let mut random = StdRng::seed_from_u64(step);
+    let change = |key: u16| match random.random_range(0..9) {
+        _ if key == 0 => Some(([0; 2], Some(step.to_le_bytes().into()))),
+        0 => Some((key.to_be_bytes(), None)),
+        1 | 2 => Some((key.to_be_bytes(), Some(random.random::<[u8; 8]>().repeat(20)))),
+        _ => None,
+    };
+    (0..KEYS).filter_map(change).collect()
+}
+
+fn write_step(file: StateFile, step: u64) -> StateFile {
+    file.write(changes(step).iter().map(|(key, value)| (&key[..], value.as_deref()))).unwrap()
+}
+
+fn rows_after(last: u64) -> MemoryTables {
+    let latest = std::collections::BTreeMap::from_iter((0..=last).flat_map(changes));
+    latest.into_iter().filter_map(|(key, value)| Some((key.into(), value?))).collect()
+}
+
+fn last_step(file: &StateFile) -> Option<u64> {
+    file.get(&[0; 2]).unwrap().map(|it| u64::from_le_bytes(it.try_into().unwrap()))
+}
+
+/// Panics at any wrong answer, and returns the last error.
+fn compare(file: &StateFile, model: &MemoryTables) -> Result<()> {
+    let mut outcome = Ok(());
+    for key in (0..KEYS).map(u16::to_be_bytes) {
+        let got = file.get(&key).map(|it| assert_eq!(it.as_ref(), model.get(&key[..])));
+        outcome = got.and(outcome);
+    }
+    for from in (0..KEYS).step_by(100).map(u16::to_be_bytes) {
+        let mut expected = model.range(from.to_vec()..);
+        let scanned = file.rows(&from[..]..).try_for_each(|row| {
+            row.map(|(key, value)| {
+                assert_eq!(expected.next(), Some((&key.to_vec(), &value.to_vec())))
+            })
+        });
+        outcome = scanned.map(|()| assert_eq!(expected.next(), None)).and(outcome);
+    }
+    outcome
+}
+
+#[test]
+fn no_damage_hides_or_changes_a_row_whether_the_replica_was_stopped_or_running() {
+    let dir = tempfile::tempdir().unwrap();
+    let (path, model) = (files::state(dir.path()), rows_after(2));
+    drop((0..=2).fold(StateFile::open(&path).unwrap(), write_step));
+    drop(StateFile::open(&path));
+    for name in files_of(&path) {
+        let sound = fs::read(&name).unwrap();
+        let (file, mut noticed) = (fs::File::options().write(true).open(&name).unwrap(), 0);
+        let flips = (0..sound.len()).step_by(1 + sound.len() / 150).map(Some);
+        for at in flips.chain([None]) {
+            let running = StateFile::open(&path).unwrap();
+            match at {
+                Some(at) => file.write_all_at(&[sound[at] ^ (1 << (at % 8))], at as u64).unwrap(),
+                None => file.set_len(sound.len() as u64 / 2).unwrap(),
+            }
+            let restarted = StateFile::open(&path).and_then(|it| compare(&it, &model));
+            for error in [compare(&running, &model), restarted].into_iter().filter_map(Result::err)
+            {
+                assert!(error.to_string().contains("is damaged"), "{name:?} at {at:?}: {error:#}");
+                noticed += 1;
+            }
+            file.write_all_at(&sound, 0).unwrap();
+        }
+        fs::remove_file(&name).unwrap();
+        assert!(noticed > 10 && (name == path || StateFile::open(&path).is_err()), "{name:?}");
+        fs::write(&name, sound).unwrap();
+    }
+    compare(&StateFile::open(&path).unwrap(), &model).unwrap();
+}
+
+#[test]
+fn a_merge_that_meets_damage_stops_the_writing() {
+    let dir = tempfile::tempdir().unwrap();
+    let path = files::state(dir.path());
+    let file = write_step(StateFile::open(&path).unwrap(), 0);
+    let table = fs::File::options().write(true).open(&files_of(&path)[0]).unwrap();
+    table.write_all_at(b"rot", 100).unwrap();
+    let row = || [(&[0, 0][..], Some(&[1][..]))].into_iter();
+    let error = (0..100).try_fold(file, |file, _| file.write(row())).err().unwrap();
+    assert!(format!("{error:#}").contains("is damaged"), "{error:#}");
+}
+
+/// Runs itself again, as the process that is killed.
+#[test]
+fn a_kill_amid_writes_merges_and_replacements_leaves_a_whole_step_and_none_too_old() {
+    if let Some(path) = std::env::var_os("KILLED_STATE").map(PathBuf::from) {
+        let mut file = StateFile::open(&path).unwrap();
+        for step in last_step(&file).map_or(0, |it| it + 1)..u64::MAX {
+            file = write_step(file, step);
+            println!("\nsynced {step}");
+            if step % 16 == 15 {
+                let copy =
+                    StateFile::build(&path.with_extension("copy"), |it| it.append(file.rows(..)));
+                file = copy.unwrap().replace(&file).unwrap();
+            }
+        }
+    }
+    let (dir, mut random) = (tempfile::tempdir().unwrap(), StdRng::seed_from_u64(1));
+    let path = files::state(dir.path());
+    for _ in 0..30 {
+        let mut writer = Command::new(std::env::current_exe().unwrap());
+        writer.args(["--nocapture", "--exact", std::thread::current().name().unwrap()]);
+        let mut writer = writer.env("KILLED_STATE", &path).stdout(Stdio::piped()).spawn().unwrap();
+        let lines = BufReader::new(writer.stdout.take().unwrap()).lines();
+        let mut steps = lines.filter_map(|it| it.unwrap().strip_prefix("synced ")?.parse().ok());
+        let first: u64 = steps.nth(random.random_range(0..6)).unwrap();
+        std::thread::sleep(std::time::Duration::from_micros(random.random_range(0..8000)));
+        writer.kill().and_then(|()| writer.wait()).unwrap();
+        let (synced, file) = (steps.last().unwrap_or(first), StateFile::open(&path).unwrap());
+        let found = last_step(&file).filter(|it| *it >= synced).expect("a synced step was lost");
+        compare(&file, &rows_after(found)).unwrap();
+        folders::remove_others(&path).unwrap();
+    }
+    assert_eq!(fs::read_dir(&dir).unwrap().flatten().filter(|it| it.path().is_dir()).count(), 1);
+}
+
+#[test]
+fn an_old_version_outlives_merges_and_its_folder() {
+    let dir = tempfile::tempdir().unwrap();
+    let old = write_step(StateFile::open_with(&files::state(dir.path()), 0).unwrap(), 0);
+    let new = (1..=30).fold(old.clone(), write_step);
+    StateFile::open(&files::incoming(dir.path())).unwrap().replace(&new).unwrap();
+    compare(&old, &rows_after(0)).and(compare(&new, &rows_after(30))).unwrap();
+}
+
+#[test]
+fn a_released_state_is_copied_whole_or_left_alone_and_never_replaces_a_later_one() {
+    let (dir, model) = (tempfile::tempdir().unwrap(), rows_after(9));
+    let (old, path) = (files::released_state(dir.path()), files::state(dir.path()));
+    let write_released = |rows: &MemoryTables| {
+        let database = redb::Database::create(&old).unwrap();
+        let transaction = database.begin_write().unwrap();
+        for (key, mut value) in rows.clone() {
+            checksum::append(&key, &mut value);
+            transaction.open_table(released::ROWS).unwrap().insert(&*key, &*value).unwrap();
+        }
+        transaction.commit().unwrap();
+    };
+    write_released(&model);
+    let (sound, last) = (fs::read(&old).unwrap(), model.values().next_back().unwrap());
+    let mut damaged = sound.clone();
+    for at in (0..sound.len()).filter(|at| sound[*at..].starts_with(last)) {
+        damaged[at] ^= 1;
+    }
+    fs::write(&old, damaged).unwrap();
+    assert!(released::upgrade(dir.path()).unwrap_err().to_string().contains("is damaged"));
+    assert!(old.exists() && !path.exists());
+
+    fs::write(&old, sound).unwrap();
+    for _ in 0..2 {
+        released::upgrade(dir.path()).unwrap();
+        compare(&StateFile::open(&path).unwrap(), &model).unwrap();
+        assert!(!old.exists());
+        write_released(&MemoryTables::new());
+    }
+}
