@@ -310,6 +310,7 @@ fn the_collector_spares_a_recording_and_what_was_copied_or_frozen_of_it() {
     it.admin(&["verify"]);
     let cold = it.studio.add(Role::Workstation, Some("leith")).unwrap();
     it.studio.kill(&[&it.b.name]).unwrap();
+    it.studio.start(&[&cold.name]).unwrap();
     let cold = it.studio.workstation(&cold.name);
     let frozen = Path::new(snapshot["folder"].as_str().unwrap()).strip_prefix(&it.b.mount).unwrap();
     assert!(cold.read(FEED) == feed.written);

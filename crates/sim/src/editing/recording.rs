@@ -112,7 +112,8 @@ impl Process {
     }
 
     async fn follow(&self) -> Result<(), Errno> {
-        let (at, _) = self.any_recording(Stat::is_growing).await?;
+        // On the recorder's own machine, programs read its draft.
+        let (at, _) = self.any_recording(|it| it.is_growing() && it.draft.is_none()).await?;
         let opened = self.call(|drive, now| {
             let stat = drive.lookup(now, at.folder, &at.name)?;
             Ok(stat.growing.inspect(|it| drive.follow(*it, true)).zip(Some(stat.node)))
