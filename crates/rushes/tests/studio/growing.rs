@@ -336,3 +336,21 @@ fn a_watch_folder_hears_of_a_close_only_when_the_recording_ends() {
     feed.close();
     wait_until("it is closed", || heard("CLOSE_WRITE,CLOSE feed") == 1);
 }
+
+#[test]
+fn a_follower_never_moves_on_to_another_content_that_is_restored() {
+    let (studio, a, b) = live_pair();
+    a.write(FEED, random_bytes(7, MIB));
+    a.sync();
+    a.shell(&format!(": > {FEED}"));
+    sync(&a, &b);
+    let mut writer = File::options().append(true).open(a.path(FEED)).unwrap();
+    writer.write_all(b"first").unwrap();
+    wait_until("it shows", || b.text(FEED) == "first");
+    let follower = File::open(b.path(FEED)).unwrap();
+    studio.kill(&[&a.name]).unwrap();
+    b.rushes(&["restore", FEED, "--version", "1"]);
+    b.sync();
+    assert_eq!(std::io::read_to_string(follower).unwrap(), "first");
+    File::options().append(true).open(b.path(FEED)).unwrap();
+}

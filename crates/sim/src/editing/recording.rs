@@ -20,7 +20,7 @@ use crate::{Bug, Promise};
 const EXPOSED: &str = "exposed";
 
 pub async fn record(run: Rc<Run>) {
-    repeat(run, "recorder", 1_000, Process::record).await;
+    repeat(run, "recorder", 4_000, Process::record).await;
 }
 
 pub async fn follow(run: Rc<Run>) {
