@@ -8,7 +8,7 @@ use std::ops::Range;
 use crate::description::Row;
 use crate::layout::{Field, Layout, Segment};
 use crate::predict::{SLACK, Source, Window};
-use crate::processor::Aligned;
+use crate::processor::{Aligned, Processor};
 
 /// Units are handled this many at a time, and a batch is as many steps as stay in the nearest cache.
 const STEP: usize = SLACK;
@@ -89,20 +89,20 @@ impl<'a> Packer<'a> {
     }
 
     /// Writes the window's current row to the block.
+    #[inline(never)]
+    pub fn pack(&mut self, processor: Processor, window: &Window, row: &Row, block: &mut [u8]) {
+        processor.run(
+            #[inline(always)]
+            move |processor| self.pack_row(processor, window, row, block),
+        )
+    }
+
     #[inline(always)]
-    pub fn pack(&mut self, window: &Window, row: &Row, block: &mut [u8]) {
+    fn pack_row(&mut self, processor: Processor, window: &Window, row: &Row, block: &mut [u8]) {
         let (mut plane, mut at) = (0, row.at);
         for (segment, present) in self.layout.split(row.present.clone()) {
             let unit_bytes = segment.unit_bytes();
             for batch in batches(segment.units_of(&present), unit_bytes, &present, at) {
-                let mut bit = 0;
-                for (index, field) in segment.fields.iter().enumerate() {
-                    let samples = window.row(Source::Current, plane + index, batch.unit);
-                    insert(field, bit, &samples[..batch.count], &mut self.columns);
-                    bit += field.bits;
-                }
-                let columns = &mut self.columns[..unit_bytes / 2];
-                swap_order(segment, batch.count, columns);
                 let bytes = &mut block[batch.bytes];
                 let is_whole = bytes.len() == batch.count * unit_bytes;
                 let whole = if is_whole {
@@ -110,12 +110,15 @@ impl<'a> Packer<'a> {
                 } else {
                     &mut self.padded[..batch.count * unit_bytes]
                 };
-                match columns.len() {
-                    2 => from_columns(columns, 2, whole),
-                    4 => from_columns(columns, 4, whole),
-                    6 => from_columns(columns, 6, whole),
-                    8 => from_columns(columns, 8, whole),
-                    count => from_columns(columns, count, whole),
+                let start = (plane, batch.unit);
+                match processor {
+                    #[cfg(target_arch = "x86_64")]
+                    _ if let Some(simd) = processor.avx2()
+                        && crate::packing_avx2::suits(segment) =>
+                    {
+                        crate::packing_avx2::pack(simd, segment, window, start, whole)
+                    }
+                    _ => pack_batch(segment, window, start, batch.count, &mut self.columns, whole),
                 }
                 if !is_whole {
                     bytes.copy_from_slice(&self.padded[batch.skipped..][..bytes.len()]);
@@ -123,6 +126,31 @@ impl<'a> Packer<'a> {
             }
             (plane, at) = (plane + segment.fields.len(), at + present.len());
         }
+    }
+}
+
+#[inline(always)]
+fn pack_batch(
+    segment: &Segment,
+    window: &Window,
+    (plane, unit): (usize, usize),
+    count: usize,
+    columns: &mut [Column],
+    bytes: &mut [u8],
+) {
+    let mut bit = 0;
+    for (index, field) in segment.fields.iter().enumerate() {
+        insert(field, bit, &window.row(Source::Current, plane + index, unit)[..count], columns);
+        bit += field.bits;
+    }
+    let columns = &mut columns[..bit / 16];
+    swap_order(segment, count, columns);
+    match columns.len() {
+        2 => from_columns(columns, 2, bytes),
+        4 => from_columns(columns, 4, bytes),
+        6 => from_columns(columns, 6, bytes),
+        8 => from_columns(columns, 8, bytes),
+        count => from_columns(columns, count, bytes),
     }
 }
 

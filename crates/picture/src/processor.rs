@@ -64,6 +64,16 @@ impl Processor {
         Self::all().last().unwrap_or(Self::Plain)
     }
 
+    #[cfg(target_arch = "x86_64")]
+    #[inline(always)]
+    pub fn avx2(self) -> Option<V3> {
+        match self {
+            Self::Plain => None,
+            Self::Avx2(avx2) => Some(avx2),
+            Self::Avx512(_) => V3::try_new(),
+        }
+    }
+
     /// Compiles `work` once for each choice, which it is given as a constant. That reaches only the code
     /// that is inlined into it, so it and what it calls are marked `#[inline(always)]`.
     #[inline(always)]

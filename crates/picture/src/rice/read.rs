@@ -1,7 +1,7 @@
 //! From Rice codes to residuals.
 
 use super::{EACH, MAX_LOW_BITS, Words};
-use crate::processor::Processor;
+use crate::processor::{Aligned, Processor};
 use crate::residuals::{self, RUN, ZEROS, unfold};
 use crate::streams::Input;
 
@@ -12,15 +12,24 @@ const MAX_PLACES: usize = 4096;
 
 type Places = [u8; MAX_PLACES + 64];
 
-/// For each byte, where its ones are, and how many.
-static ONES: [(u64, usize); 256] = {
-    let (mut table, mut byte) = ([(0, 0); 256], 1_usize);
+/// For each byte, where its ones are.
+static ONES: [u64; 256] = {
+    let (mut table, mut byte) = ([0; 256], 1_usize);
     while byte < 256 {
-        let (later, count) = table[byte & (byte - 1)];
-        table[byte] = (later << 8 | byte.trailing_zeros() as u64, count + 1);
+        table[byte] = table[byte & (byte - 1)] << 8 | byte.trailing_zeros() as u64;
         byte += 1;
     }
     table
+};
+
+/// Multiplying by these shifts left, by up to all 16 bits, with no count to move into a vector.
+static POWERS: Aligned<[[u16; RUN]; 17]> = {
+    let (mut table, mut bits) = ([[0; RUN]; 17], 0);
+    while bits < 16 {
+        table[bits] = [1 << bits; RUN];
+        bits += 1;
+    }
+    Aligned(table)
 };
 
 const PLACES: [u8; 256] = {
@@ -65,37 +74,22 @@ impl residuals::Reader for Reader<'_> {
     #[inline(always)]
     fn take(&mut self, classes: &[u8], runs: &mut [[i16; RUN]], last_count: usize) -> Option<()> {
         let (whole, short) = classes.split_at(classes.len() - usize::from(last_count < RUN));
-        let (lanes, mut bit, mut used) = (self.lanes, self.lane_bits_read, self.quotients.used);
-        for (&class, run) in whole.iter().zip(&mut *runs) {
-            let low_bits = usize::from(class).wrapping_sub(1);
-            if low_bits > MAX_LOW_BITS {
-                *run = (usize::from(class) == ZEROS).then_some([0; RUN])?;
-                continue;
-            }
-            let quotients = self.quotients.take(&mut used, RUN)?;
-            // Reading past the end is found out when the block is finished.
-            let first = *lanes.get(bit / 16).unwrap_or(&[[0; 2]; RUN]);
-            let second = *lanes.get(bit / 16 + 1).unwrap_or(&[[0; 2]; RUN]);
-            let (shift, mask, mut residuals) = (bit % 16, !(u16::MAX << low_bits), [0; RUN]);
-            for at in 0..RUN {
-                let low = u16::from_le_bytes(first[at]) >> shift
-                    | u16::from_le_bytes(second[at]) << 1 << (15 - shift);
-                residuals[at] = unfold(u16::from(quotients[at]) << low_bits | low & mask);
-            }
-            (*run, bit) = (residuals, bit + low_bits);
+        let mut done = self.take_found(whole, runs)?;
+        while done < whole.len() {
+            self.quotients.find_more()?;
+            done += self.take_found(&whole[done..], &mut runs[done..])?;
         }
         if let Some(&class) = short.first() {
             let run = &mut runs[whole.len()];
             *run = [0; RUN];
             if usize::from(class) != ZEROS {
                 let low_bits = Some(usize::from(class) - 1).filter(|&it| it <= MAX_LOW_BITS)?;
-                let quotients = self.quotients.take(&mut used, last_count)?;
+                let quotients = self.quotients.take(last_count)?;
                 for (residual, quotient) in run[..last_count].iter_mut().zip(quotients) {
                     *residual = unfold(u16::from(quotient) << low_bits | self.take_tail(low_bits)?);
                 }
             }
         }
-        (self.lane_bits_read, self.quotients.used) = (bit, used);
         Some(())
     }
 
@@ -108,6 +102,40 @@ impl residuals::Reader for Reader<'_> {
 }
 
 impl Reader<'_> {
+    /// Whole runs, as far as their quotients have been found. Returns how many. It is a function by
+    /// itself, and calls none, so that all its state stays in registers.
+    #[inline(never)]
+    fn take_found(&mut self, classes: &[u8], runs: &mut [[i16; RUN]]) -> Option<usize> {
+        self.quotients.processor.run(
+            #[inline(always)]
+            move |_| {
+                let Quotients { places, used, found, .. } = &mut self.quotients;
+                let mut places = &places[*used..*found];
+                let (lanes, mut bit, mut done) = (self.lanes, self.lane_bits_read, 0);
+                // Reading past the end is found out when the block is finished.
+                let last = [*lanes.last().unwrap_or(&[[0; 2]; RUN]), [[0; 2]; RUN]];
+                for (&class, run) in classes.iter().zip(runs) {
+                    let low_bits = usize::from(class).wrapping_sub(1);
+                    if low_bits > MAX_LOW_BITS {
+                        *run = (usize::from(class) == ZEROS).then_some([0; RUN])?;
+                    } else if let Some(ones) = places.first_chunk() {
+                        let words = lanes.get(bit / 16..bit / 16 + 2).unwrap_or_else(|| {
+                            std::hint::cold_path();
+                            &last
+                        });
+                        *run = join(ones, [&words[0], &words[1]], bit % 16, low_bits);
+                        (places, bit) = (&places[RUN..], bit + low_bits);
+                    } else {
+                        break;
+                    }
+                    done += 1;
+                }
+                (self.lane_bits_read, *used) = (bit, *found - places.len());
+                Some(done)
+            },
+        )
+    }
+
     #[inline(always)]
     fn take_tail(&mut self, bits: usize) -> Option<u16> {
         let word = u32::from_le_bytes(*self.tails.get(self.tail_bits_read / 8..)?.first_chunk()?);
@@ -117,32 +145,44 @@ impl Reader<'_> {
     }
 }
 
+/// A run's residuals, from the places of its ones and from its low bits, which begin at `shift`.
+#[inline(always)]
+fn join(ones: &[u8; RUN + 1], words: [&Words; 2], shift: usize, low_bits: usize) -> [i16; RUN] {
+    let (unit, rest, mut residuals) = (&POWERS.0[low_bits], &POWERS.0[16 - shift], [0; RUN]);
+    for at in 0..RUN {
+        let quotient = u16::from(ones[at + 1].wrapping_add(!ones[at]));
+        let low = u16::from_le_bytes(words[0][at]) >> shift
+            | u16::from_le_bytes(words[1][at]).wrapping_mul(rest[at]);
+        residuals[at] = unfold(quotient.wrapping_mul(unit[at]) | low & unit[at].wrapping_sub(1));
+    }
+    residuals
+}
+
 impl Quotients<'_> {
-    /// The caller keeps `used`, so that it stays in a register.
     #[inline(always)]
-    fn take(&mut self, used: &mut usize, count: usize) -> Option<[u8; RUN]> {
-        while *used + count >= self.found {
-            self.find_more(std::mem::take(used))?;
+    fn take(&mut self, count: usize) -> Option<[u8; RUN]> {
+        while self.used + count >= self.found {
+            self.find_more()?;
         }
-        let (places, mut quotients) = (&self.places[*used % MAX_PLACES..][..=RUN], [0; RUN]);
+        let (places, mut quotients) = (&self.places[self.used % MAX_PLACES..][..=RUN], [0; RUN]);
         for at in 0..RUN {
             quotients[at] = places[at + 1].wrapping_add(!places[at]);
         }
-        *used += count;
+        self.used += count;
         Some(quotients)
     }
 
-    #[cold]
     #[inline(never)]
-    fn find_more(&mut self, used: usize) -> Option<()> {
+    fn find_more(&mut self) -> Option<()> {
+        let used = std::mem::take(&mut self.used);
         self.places.copy_within(used..self.found, 0);
         let batch = self.unread.split_off(..self.unread.len().clamp(1, BATCH_BYTES))?;
         let mut padded = [0; BATCH_BYTES];
         padded[..batch.len()].copy_from_slice(batch);
-        let (places, kept) = (&mut *self.places, self.found - used);
+        let (places, kept, padded) = (&mut *self.places, self.found - used, &padded);
         self.found = self.processor.run(
             #[inline(always)]
-            |processor| {
+            move |processor| {
                 let mut found = kept;
                 for bytes in padded.as_chunks::<32>().0 {
                     for (word, bases) in bytes.as_chunks().0.iter().zip(PLACES.as_chunks().0) {
@@ -173,12 +213,14 @@ fn find_ones(
             *found += word.count_ones() as usize;
         }
         _ => {
-            for (&byte, base) in word.iter().zip(bases.iter().step_by(8)) {
-                let (ones, count) = ONES[usize::from(byte)];
-                let ones = ones + u64::from(*base) * EACH;
-                places[*found % MAX_PLACES..][..8].copy_from_slice(&ones.to_le_bytes());
-                *found += count;
+            let (places, mut count) = (&mut places[*found % MAX_PLACES..][..64], 0);
+            let mut base = u64::from(bases[0]) * EACH;
+            for &byte in word {
+                let ones = ONES[usize::from(byte)] + base;
+                places[count..][..8].copy_from_slice(&ones.to_le_bytes());
+                (count, base) = (count + byte.count_ones() as usize, base.wrapping_add(8 * EACH));
             }
+            *found += count;
         }
     }
 }
