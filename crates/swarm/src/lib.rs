@@ -116,6 +116,7 @@ impl Swarm {
             let _listener = listener;
             std::future::pending().await
         });
+        swarm.spawn(swarm.clone().end_leases());
         swarm.spawn(swarm.clone().follow_roster());
         swarm.spawn(swarm.clone().follow_outages());
         swarm.spawn(swarm.clone().follow_stalls());

@@ -11,6 +11,8 @@ use crate::Recent;
 
 /// Longer than read-ahead runs in front of a program.
 const JUST_PULLED_TIME: Duration = Duration::from_secs(20);
+/// A reader that asks later than this after a pull is not held up by the uplink.
+const FRESH_TIME: Duration = Duration::from_secs(2);
 const JUST_PULLED_MEMORY_BYTES: usize = 2 << 20;
 
 pub struct Traffic {
@@ -41,7 +43,16 @@ impl Default for Traffic {
 impl Traffic {
     /// Whether the block has only just come over the uplink, to this machine or to its keeper.
     pub fn was_just_pulled(&self, id: BlockId) -> bool {
-        self.pulled_at.lock().get(&id).is_some_and(|at| at.elapsed() < JUST_PULLED_TIME)
+        self.was_pulled_within(id, JUST_PULLED_TIME)
+    }
+
+    /// What a keeper tells those who ask.
+    pub(crate) fn is_fresh_from_uplink(&self, id: BlockId) -> bool {
+        self.was_pulled_within(id, FRESH_TIME)
+    }
+
+    fn was_pulled_within(&self, id: BlockId, time: Duration) -> bool {
+        self.pulled_at.lock().get(&id).is_some_and(|at| at.elapsed() < time)
     }
 
     pub(crate) fn note_pulled(&self, id: BlockId) {

@@ -235,9 +235,12 @@ impl Spread {
             self.small && !source.seat.is_slow
                 || source.serving < at_once && (source.served < FAIR_SERVES || coming != Some(best))
         };
+        // The keeper goes first among equals, because its answer can bring the block.
         let (source, ..) = usable
             .filter(|(_, source, drawbacks)| *drawbacks == best && is_free(source))
-            .min_by_key(|(machine, source, _)| (source.served, lot(self.block, *machine)))?;
+            .min_by_key(|&(machine, source, _)| {
+                (source.served, machine != self.keeper, lot(self.block, machine))
+            })?;
         Some(Step::Pair { reader, source })
     }
 
