@@ -115,7 +115,7 @@ impl Openers {
         if is_backlog && queue.opener_count < self.max_count {
             queue.opener_count += 1;
             drop(queue);
-            tokio::task::spawn_blocking(move || self.open_queue());
+            crate::background::spawn(move || self.open_queue());
         }
     }
 
