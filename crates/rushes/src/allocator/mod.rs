@@ -22,6 +22,10 @@ const MIN_MAPPED_BYTES: i32 = 8 << 20;
 /// Free memory kept for the next pictures' decoding.
 const MAX_SPARE_BYTES: i32 = 16 << 20;
 
+/// With one, threads slept on its lock several times for each block. Each further one keeps some
+/// memory, though never a block's.
+const MAX_ARENAS: i32 = 16;
+
 #[global_allocator]
 static ALLOCATOR: Chosen = Chosen { is_mimalloc: AtomicBool::new(false), blocks: OnceLock::new() };
 
@@ -37,12 +41,9 @@ pub fn suit_small_records() {
 }
 
 /// Call it before the process starts any thread.
-///
-/// Memory is allocated on one thread and freed on another. With an arena for each thread, which is
-/// the C library's default, every arena grows to hold a whole burst.
 pub fn suit_blocks() {
     let settings = [
-        (M_ARENA_MAX, 1),
+        (M_ARENA_MAX, MAX_ARENAS),
         (M_MMAP_THRESHOLD, MIN_MAPPED_BYTES),
         (M_TRIM_THRESHOLD, MAX_SPARE_BYTES),
     ];
