@@ -15,7 +15,7 @@ use bytes::{Buf, BufMut, Bytes};
 use rushes_picture::Hint;
 
 use crate::compression::Compression;
-use crate::{BlockError, BlockId, BlockKey, Sealer, compression};
+use crate::{BlockError, BlockId, BlockKey, Sealer, buffers, compression};
 
 pub const BLOCK_VERSION: u8 = 1;
 
@@ -137,17 +137,13 @@ impl VerifiedBlock {
         if parts.kind != kind {
             return Err(self.malformed("it is not the kind of block that its parent names"));
         }
-        let mut body = vec![0; parts.body.len()];
-        cipher(key)
-            .open_separate_gather(
-                nonce(),
-                Aad::from(parts.header),
-                parts.body,
-                parts.tag,
-                &mut body,
-            )
-            .map_err(|_| BlockError::WrongKey(self.id))?;
-        let plain = compression::decompress(parts.compression, body.into(), parts.plain_len)
+        let Parts { header, body, tag, .. } = parts;
+        let decrypt = |out: &mut _| {
+            cipher(key).open_separate_gather(nonce(), Aad::from(header), body, tag, out)
+        };
+        let body =
+            buffers::filled(body.len(), decrypt).map_err(|_| BlockError::WrongKey(self.id))?;
+        let plain = compression::decompress(parts.compression, body, parts.plain_len)
             .ok_or_else(|| self.malformed("its body does not decompress"))?;
         if plain.len() != parts.plain_len {
             return Err(self.malformed("its body is not the length that its header states"));

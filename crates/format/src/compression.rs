@@ -99,9 +99,7 @@ pub(crate) fn decompress(compression: Compression, body: Bytes, plain_len: usize
             Some(plain.into())
         }
         Compression::Picture => {
-            let mut plain = vec![0; plain_len];
-            rushes_picture::decode(&body, &mut plain).ok()?;
-            Some(plain.into())
+            crate::buffers::filled(plain_len, |plain| rushes_picture::decode(&body, plain)).ok()
         }
     }
 }

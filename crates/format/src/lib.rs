@@ -4,6 +4,7 @@
 
 pub mod bars;
 mod block;
+mod buffers;
 pub mod codec;
 mod compression;
 pub mod cut;
@@ -18,6 +19,7 @@ mod tree;
 pub use block::{
     BLOCK_VERSION, BlockKind, Child, MAX_BLOCK_BYTES, MAX_ENTRIES, MAX_PLAIN_BYTES, VerifiedBlock,
 };
+pub use buffers::reuse_buffers_on_this_thread;
 pub use error::{BlockError, TreeTooLarge};
 pub use ids::{BlockId, BlockKey, FileRef, StudioSecret};
 pub use index::{Index, IndexEntry, MAX_FILE_BYTES, MAX_HEIGHT, Target};

@@ -1,4 +1,4 @@
-//! Threads whose work can wait for a moment, though it must get its share of the processors.
+//! The openers' threads. Their work can wait for a moment, but must get its share of the processors.
 //!
 //! A program and the mount's thread wake each other for every read. While decoding takes every core,
 //! each would wait for the end of somebody's time slice, and together they would idle the rest.
@@ -14,7 +14,11 @@ const TIME_SLICE: Duration = Duration::from_millis(6);
 /// Only its blocking threads are used. They are started on demand, and end when idle.
 static POOL: LazyLock<Runtime> = LazyLock::new(|| {
     let mut builder = Builder::new_current_thread();
-    builder.thread_name("opener").on_thread_start(give_way).build().expect("it has no drivers")
+    builder.thread_name("opener").on_thread_start(|| {
+        rushes_format::reuse_buffers_on_this_thread();
+        give_way();
+    });
+    builder.build().expect("it has no drivers")
 });
 
 pub(crate) fn spawn(work: impl FnOnce() + Send + 'static) {
