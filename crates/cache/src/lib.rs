@@ -7,6 +7,7 @@
 //! A power cut may lose or tear any ordinary copy; a torn one fails its check when it is next read.
 //! It loses no protected or secured copy, and no pin list.
 
+mod at_once;
 mod eviction;
 mod folder;
 pub mod inspection;
@@ -93,6 +94,7 @@ struct Shared {
     listed: OnceLock<()>,
     /// Copies that could not be read while their whole disk was away.
     mislaid: Mutex<BTreeMap<BlockId, Label>>,
+    open_slabs: at_once::OpenSlabs,
     watcher: OnceLock<Watcher>,
     _locks: Vec<File>,
 }
@@ -125,6 +127,7 @@ impl Cache {
             pin_lists: Mutex::new(pin_lists),
             listed: OnceLock::new(),
             mislaid: Mutex::default(),
+            open_slabs: Default::default(),
             watcher: OnceLock::new(),
             _locks: locks,
         }));

@@ -52,6 +52,27 @@ fn large(number: u64) -> VerifiedBlock {
 }
 
 #[test]
+fn a_copy_is_read_at_once_only_while_it_is_sound_and_in_an_open_slab() {
+    let (dir, cache) = cache_of(4);
+    put_all(&cache, 0..4, Class::Read);
+    let at_once = |number| cache.get_at_once(block(number).id());
+    assert_eq!(at_once(0), None);
+    // An old kernel, or a tmpfs, opens none.
+    let is_open = cache.open_slab_of(block(0).id());
+    assert_eq!(at_once(0), is_open.then(|| block(0).bytes().clone()));
+
+    let copy = copies_in(dir.path()).into_iter().find(|it| it.id == block(2).id()).unwrap();
+    let slab = fs::File::options().write(true).open(copy.path).unwrap();
+    slab.write_all_at(b"torn", copy.offset).unwrap();
+    assert_eq!(at_once(2), None);
+
+    cache.close_slabs();
+    assert_eq!(at_once(0), None);
+    put_all(&cache, 4..5, Class::Read);
+    assert_eq!(cache.contains(block(0).id()), is_open, "the use is counted in the end");
+}
+
+#[test]
 fn what_has_left_the_working_set_goes_first_then_spares_and_then_the_offices_oldest() {
     let (_dir, cache) = cache_of(16);
     let copy = |number, age| {

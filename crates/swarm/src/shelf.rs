@@ -12,7 +12,7 @@ use rushes_cache::{Cache, Class};
 use rushes_format::{BlockId, VerifiedBlock};
 use rushes_wire::Due;
 use tokio::task::spawn_blocking;
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
 use crate::lane::{LAST_CHANCE, Lane, Late};
 use crate::{Recent, Swarm};
@@ -36,6 +36,8 @@ const READS_AT_ONCE: usize = 4;
 const READ_PATIENCE: Duration = Duration::from_secs(1);
 /// How long the disk is waited for when nobody else has the block: as long as a program waits.
 const LAST_PATIENCE: Duration = Duration::from_secs(30);
+/// For this long after a read for a peer, its slab is read with no other thread's help.
+const OPEN_SLAB_TIME: Duration = Duration::from_millis(500);
 
 pub const MAX_THREADS: usize = 3 * READS_AT_ONCE + WRITES_AT_ONCE;
 
@@ -146,6 +148,16 @@ impl Shelf {
             if began.elapsed() >= LAST_CHANCE {
                 let block = VerifiedBlock::verify(id, bytes.clone()).ok()?;
                 shelf.memory.lock().remember(&block);
+            } else if shelf.cache.open_slab_of(id) {
+                tokio::spawn(async move {
+                    sleep(OPEN_SLAB_TIME).await;
+                    let cache = shelf.cache.clone();
+                    let closing =
+                        shelf.readers[Reader::Peer as usize].call(move || cache.close_slabs());
+                    if let Err(late) = closing.await {
+                        late.await;
+                    }
+                });
             }
             Some(bytes)
         };

@@ -52,7 +52,7 @@ impl Row {
         row
     }
 
-    fn decode(slab: u32, row: u32, bytes: &[u8; ROW_BYTES]) -> Option<Self> {
+    pub fn decode(slab: u32, row: u32, bytes: &[u8; ROW_BYTES]) -> Option<Self> {
         let (id, mut rest) = bytes.split_first_chunk()?;
         let [page, length, block_crc, row_crc] = [(); 4].map(|()| rest.get_u32_le());
         let (used, berth) = (Tick(rest.get_u64_le()), Berth { slab, page, row });
@@ -225,6 +225,6 @@ pub(crate) fn page_offset(page: u32) -> u64 {
     u64::from(page) * PAGE_BYTES
 }
 
-fn row_offset(row: u32) -> u64 {
+pub(crate) fn row_offset(row: u32) -> u64 {
     u64::from(row) * ROW_BYTES as u64
 }

@@ -1,0 +1,108 @@
+//! Reading copies for peers on the thread that will send them, which must never wait for a disk.
+//!
+//! So it reads only what is in the page cache, from slabs that another thread has opened. Those are
+//! soon closed again, since an open slab would hide that its cache had been deleted.
+
+use std::collections::HashMap;
+use std::fs::File;
+use std::io;
+use std::os::fd::AsRawFd;
+use std::os::unix::fs::OpenOptionsExt;
+use std::path::Path;
+
+use bytes::Bytes;
+use parking_lot::{Mutex, RwLock};
+use rushes_format::BlockId;
+
+use crate::Cache;
+use crate::folder::slabs::{ROW_BYTES, Row, Slabs, crc, page_offset, row_offset};
+use crate::label::{Berth, Home};
+
+const MAX_OPEN_SLABS: usize = 64;
+/// The same on every processor. The `libc` crate has it for only a few.
+const SYS_CACHESTAT: libc::c_long = 451;
+
+#[derive(Default)]
+pub(crate) struct OpenSlabs {
+    /// Each one's data and index. Readers hold the lock, so that they are never the ones to close them.
+    files: RwLock<HashMap<u32, [File; 2]>>,
+    /// Counting a use may write to the disk.
+    uncounted: Mutex<Vec<BlockId>>,
+}
+
+impl Cache {
+    /// As [`Self::get_for_peer`], but `None` unless that takes no waiting, and the copy is sound.
+    pub fn get_at_once(&self, id: BlockId) -> Option<Bytes> {
+        let (berth, files) = (self.berth(id)?, self.0.open_slabs.files.read());
+        let [data, index] = files.get(&berth.slab)?;
+        let row = read_resident(index, row_offset(berth.row), ROW_BYTES)?;
+        let row = Row::decode(berth.slab, berth.row, row.as_array()?).filter(|it| it.id == id)?;
+        let bytes = read_resident(data, page_offset(row.berth.page), row.length as usize)?;
+        (crc(&bytes) == row.block_crc).then(|| {
+            self.0.open_slabs.uncounted.lock().push(id);
+            bytes.into()
+        })
+    }
+
+    /// Lets [`Self::get_at_once`] read from the slab of a copy that has just been read. Returns whether
+    /// it is the first that is open. The caller must then soon call [`Self::close_slabs`].
+    pub fn open_slab_of(&self, id: BlockId) -> bool {
+        let (slabs, all) = (Slabs::of(self.0.folder.path()), &self.0.open_slabs.files);
+        let has_room = |berth: &Berth| {
+            let all = all.read();
+            all.len() < MAX_OPEN_SLABS && !all.contains_key(&berth.slab)
+        };
+        let Some(Berth { slab, row, .. }) = self.berth(id).filter(has_room) else { return false };
+        let (Ok(data), Ok(index)) = (open(&slabs.data_path(slab)), open(&slabs.index_path(slab)))
+        else {
+            return false;
+        };
+        if read_resident(&index, row_offset(row), ROW_BYTES).is_none() {
+            return false;
+        }
+        // Declared first, so that it is closed after the lock is released.
+        let _displaced;
+        let mut all = all.write();
+        let is_first = all.is_empty();
+        _displaced = all.insert(slab, [data, index]);
+        is_first
+    }
+
+    pub fn close_slabs(&self) {
+        let files = std::mem::take(&mut *self.0.open_slabs.files.write());
+        drop(files);
+        let uncounted = std::mem::take(&mut *self.0.open_slabs.uncounted.lock());
+        uncounted.into_iter().for_each(|id| self.count_use(id));
+    }
+
+    fn berth(&self, id: BlockId) -> Option<Berth> {
+        let Home::Slab(berth) = self.inventory().label(id)?.home else { return None };
+        Some(berth)
+    }
+}
+
+/// Noting the time of a read could wait for the file system's journal.
+fn open(path: &Path) -> io::Result<File> {
+    File::options().read(true).custom_flags(libc::O_NOATIME).open(path)
+}
+
+/// `RWF_NOWAIT` alone would start reading what is missing, which waits if the disk's queue is full.
+/// Before Linux 6.5, and on file systems that cannot promise not to wait, it is always `None`.
+#[allow(unsafe_code)]
+fn read_resident(file: &File, offset: u64, length: usize) -> Option<Vec<u8>> {
+    let (range, mut counts) = ([offset, length as u64], [0_u64; 5]);
+    // SAFETY: these are laid out as `cachestat_range` and `cachestat`. A failure leaves the counts zero.
+    unsafe { libc::syscall(SYS_CACHESTAT, file.as_raw_fd(), &raw const range, &raw mut counts, 0) };
+    let page_bytes = rustix::param::page_size() as u64;
+    if counts[0] != (offset + length as u64).div_ceil(page_bytes) - offset / page_bytes {
+        return None;
+    }
+    let mut bytes = Vec::<u8>::with_capacity(length);
+    let room = libc::iovec { iov_base: bytes.as_mut_ptr().cast(), iov_len: length };
+    // SAFETY: the kernel writes only within `room`, and says how much of that it has filled.
+    unsafe {
+        let count = libc::preadv2(file.as_raw_fd(), &room, 1, offset as i64, libc::RWF_NOWAIT);
+        bytes.set_len(count.try_into().ok()?);
+    }
+    (bytes.len() == length).then_some(bytes)
+}
