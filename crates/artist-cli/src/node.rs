@@ -56,6 +56,8 @@ impl NodeFlags {
         let settings = self.settings.or_file_in(&enrolment.folder)?;
         let cores = std::thread::available_parallelism().map_or(1, NonZero::get);
         let threads = settings.threads.map_or(cores.min(MAX_DEFAULT_THREADS), |n| n.get().into());
+        // Each further one is mostly woken for nothing.
+        let network_threads = settings.threads.map_or(threads.div_ceil(2).max(2), |_| threads);
         let mut folder = PathBuf::new();
         if let Some((given, allow_other)) = mount {
             Mount::check(given, allow_other)?;
@@ -68,7 +70,7 @@ impl NodeFlags {
 
         let mut runtime = tokio::runtime::Builder::new_multi_thread();
         let runtime = runtime
-            .worker_threads(threads)
+            .worker_threads(network_threads)
             .max_blocking_threads(MAX_BLOCKING_THREADS)
             .enable_all()
             .build()?;

@@ -77,7 +77,7 @@ pub struct Settings {
     #[arg(long, value_name = "RATE", value_parser = typed::bits_per_second)]
     #[serde(deserialize_with = "rate_in_file")]
     pub background_limit: Option<u64>,
-    /// Threads for the network, and as many for the mount [default: one a core, up to 8]
+    /// Threads for the network, and as many for the mount [default: 2 to 4, by the cores]
     #[arg(long, value_name = "N")]
     #[serde(deserialize_with = "number_in_file")]
     pub threads: Option<NonZero<u8>>,

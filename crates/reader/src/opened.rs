@@ -19,6 +19,9 @@ const PARTLY_READ_BYTES: u64 = 16 << 20;
 /// A further opener is woken only once the others are this far behind.
 const QUEUED_PER_OPENER: usize = 2;
 
+/// Decoding a block is twice the work of fetching it.
+const OPENERS_PER_NETWORK_THREAD: usize = 2;
+
 /// A data block, with all that its index says of it.
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
 pub(crate) struct DataRef {
@@ -66,7 +69,8 @@ impl Opening {
 impl Opened {
     pub fn new() -> Self {
         let recent = Mutex::new(Recent::new((OPENED.max_bytes + PARTLY_READ_BYTES) as usize));
-        let max_count = tokio::runtime::Handle::current().metrics().num_workers();
+        let network_threads = tokio::runtime::Handle::current().metrics().num_workers();
+        let max_count = OPENERS_PER_NETWORK_THREAD * network_threads;
         Self { recent, openers: Arc::new(Openers { max_count, queue: Mutex::default() }) }
     }
 
