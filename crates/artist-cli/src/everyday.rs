@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use anyhow::{Result, anyhow};
 use jiff::Timestamp;
+use rushes_ledger::Handles;
 use rushes_terminal::{inert, print_json, print_table, typed};
 use rushes_workstation::control::reports::Conflict;
 use rushes_workstation::control::{Command as Call, RestorePoint, Snapshot};
@@ -34,6 +35,44 @@ pub struct Named {
     target: Target,
 }
 
+/// What a pin or a warm order covers.
+#[derive(clap::Args)]
+pub struct Scope {
+    #[command(flatten)]
+    named: Named,
+    /// PATH is a timeline, in OpenTimelineIO or Final Cut Pro 7 XML: take the frames that it uses
+    #[arg(long)]
+    cut: bool,
+    /// Also take this much on either side of each clip, as in 2s, or 12f for frames
+    #[arg(long, value_name = "T", requires = "cut", value_parser = handles)]
+    handles: Option<Handles>,
+}
+
+impl Scope {
+    fn cut(&self) -> Option<Handles> {
+        self.cut.then(|| self.handles.unwrap_or(Handles::NONE))
+    }
+}
+
+fn handles(text: &str) -> Result<Handles, String> {
+    let lower = text.trim().to_lowercase();
+    let frames =
+        ["f", "frame", "frames"].iter().find_map(|it| lower.strip_suffix(it)?.trim().parse().ok());
+    (frames.map(Handles::Frames).or_else(|| typed::duration(text).ok().map(Handles::Time)))
+        .ok_or_else(|| {
+            format!("{text:?} is neither a length of time, such as 2s, nor frames, such as 12f")
+        })
+}
+
+#[derive(clap::Args)]
+pub struct Ended {
+    #[command(flatten)]
+    named: Named,
+    /// Changes nothing, so that a cut can be ended as it was named.
+    #[arg(long, hide = true)]
+    cut: bool,
+}
+
 #[derive(clap::Subcommand)]
 pub enum Command {
     /// Show what is saved, held and committed, and whether it is safe to shut down
@@ -53,19 +92,19 @@ pub enum Command {
         timeout: Option<Duration>,
     },
     /// Keep a path on this machine, new versions too, for working offline
-    Pin(Named),
+    Pin(Scope),
     /// Stop keeping a path on this machine
-    Unpin(Named),
+    Unpin(Ended),
     /// Bring a path into this office, and keep it current
     Warm {
         #[command(flatten)]
-        named: Named,
+        scope: Scope,
         /// Start at this time, as in 03:00, and return at once
         #[arg(long, value_name = "TIME", value_parser = typed::future_time)]
         at: Option<Timestamp>,
     },
     /// End this office's order to keep a path warm
-    Unwarm(Named),
+    Unwarm(Ended),
     /// Take or extend the sole right to save in a path, and pin it
     Reserve {
         #[command(flatten)]
@@ -151,12 +190,18 @@ impl Command {
                 },
                 |()| Ok(()),
             ),
-            Self::Pin(Named { target }) => target.ask("pin", Call::Pin, show::pinned),
-            Self::Unpin(Named { target }) => target.ask("unpin", Call::Unpin, |()| Ok(())),
-            Self::Warm { named, at } => {
-                named.target.ask("warm", Call::Warm { at }, |kept| show::warmed(kept, at))
+            Self::Pin(scope) => scope.named.target.ask(
+                "pin",
+                scope.cut().map_or(Call::Pin, Call::PinCut),
+                show::pinned,
+            ),
+            Self::Unpin(it) => it.named.target.ask("unpin", Call::Unpin, |()| Ok(())),
+            Self::Warm { scope, at } => {
+                let call =
+                    scope.cut().map_or(Call::Warm { at }, |handles| Call::WarmCut { at, handles });
+                scope.named.target.ask("warm", call, |kept| show::warmed(kept, at))
             }
-            Self::Unwarm(Named { target }) => target.ask("unwarm", Call::Unwarm, |()| Ok(())),
+            Self::Unwarm(it) => it.named.target.ask("unwarm", Call::Unwarm, |()| Ok(())),
             Self::Reserve { named, term } => {
                 named.target.ask("reserve", Call::Reserve { term }, show::reserved)
             }

@@ -152,7 +152,9 @@ impl<'a, T: TablesMut> Step<'a, T> {
             Action::Grant { user, project, access } => self.grant(caller, user, *project, *access),
             Action::BreakReservation(id) => self.break_reservation(caller, *id),
             Action::ClaimBucket { id, replace } => self.claim_bucket(caller, id, *replace),
-            Action::Warm { office, scope, at } => self.warm(caller, office.as_deref(), *scope, *at),
+            Action::Warm { office, scope, at, .. } => {
+                self.warm(caller, office.as_deref(), *scope, *at)
+            }
             Action::Unwarm { office, scope } => self.unwarm(caller, office.as_deref(), *scope),
             _ => Err(invalid("the action is of a later edition")),
         }

@@ -125,8 +125,15 @@ impl<T: TablesMut> Step<'_, T> {
         let office = office_of(caller, office)?;
         let entry = self.live(caller, scope, Access::Viewer)?.entry;
         let (path, ordered_by) = (self.path(&entry), caller.author.clone());
-        let order =
-            WarmOrder { office, scope: entry.id, path, at, ordered_by, ordered: self.now() };
+        let order = WarmOrder {
+            office,
+            scope: entry.id,
+            path,
+            at,
+            cut: None,
+            ordered_by,
+            ordered: self.now(),
+        };
         self.tables.put_row(&keys::warm_order(&order.office, entry.id), &order);
         self.audit(&caller.author, "warm", format!("{} in {}", order.path, order.office));
         let audience = Audience::Project(self.project(&entry));

@@ -31,7 +31,7 @@ pub use draft::{Draft, MAX_FILE_BYTES, MAX_INLINE_BYTES, Spooling};
 pub use extents::Piece;
 pub use seal::BlockSink;
 pub use snapshot::{Retained, Snapshot};
-pub use stored::BlockSource;
+pub use stored::{BlockSource, StoredFiles};
 
 #[cfg(test)]
 mod tests;

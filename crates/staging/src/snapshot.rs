@@ -90,6 +90,27 @@ impl Snapshot {
         slice.read()
     }
 
+    /// As [`Self::read`], with the bytes that stored files hold.
+    pub async fn fetch(
+        &self,
+        range: Range<u64>,
+        stored: &StoredFiles<'_, impl BlockSource>,
+    ) -> io::Result<Vec<u8>> {
+        let mut all = Vec::new();
+        for piece in self.read(range.start, range.end - range.start)? {
+            let start = all.len();
+            match piece {
+                Piece::Bytes(bytes) => all.extend_from_slice(&bytes),
+                Piece::Zeros(len) => all.resize(start + len as usize, 0),
+                Piece::Stored { file, offset, len } => {
+                    all.resize(start + len as usize, 0);
+                    stored.read(file, offset, &mut all[start..]).await?;
+                }
+            }
+        }
+        Ok(all)
+    }
+
     /// Whether the two are known to be equal without fetching anything. It reads as far as they agree.
     pub fn has_bytes_of(&self, other: &Self) -> io::Result<bool> {
         let extents = self.extents.iter().chain(other.extents.iter());

@@ -24,7 +24,7 @@ pub(crate) struct Found {
     pub inline: Option<Bytes>,
 }
 
-pub(crate) struct StoredFiles<'a, S> {
+pub struct StoredFiles<'a, S> {
     source: &'a S,
     indexes: Mutex<HashMap<BlockId, Arc<Index>>>,
     /// Scattered writes leave many extents of one block.
@@ -38,7 +38,7 @@ impl<'a, S: BlockSource> StoredFiles<'a, S> {
 
     /// The entries that overlap `range`, in order. A subtree is opened
     /// unless `keep_whole` accepts its span.
-    pub async fn entries(
+    pub(crate) async fn entries(
         &self,
         file: FileRef,
         range: &Range<u64>,

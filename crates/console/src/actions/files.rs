@@ -3,7 +3,7 @@
 use axum::Form;
 use axum::extract::Path;
 use axum::response::Redirect;
-use rushes_ledger::{Action, Change, Entry, FileId, Keep, OpId, ReservationId};
+use rushes_ledger::{Action, Change, Entry, FileId, Handles, Keep, OpId, ReservationId};
 use serde::{Deserialize, Serialize};
 
 use super::{drawn_once, end, malformed, submit};
@@ -88,21 +88,30 @@ pub async fn break_reservation(
 pub struct WarmForm {
     token: String,
     office: String,
+    /// A number of frames, if the file is to be warmed as a cut.
+    #[serde(default)]
+    handles: String,
 }
 
 pub async fn warm(
     visitor: Visitor,
     Path(id): Path<String>,
-    Form(WarmForm { token, office }): Form<WarmForm>,
+    Form(WarmForm { token, office, handles }): Form<WarmForm>,
 ) -> PageResult<Redirect> {
-    manage(&visitor, &token, &id, |scope| Action::Warm { office: Some(office), scope, at: None })
-        .await
+    let cut = handles.parse().ok().map(Handles::Frames);
+    manage(&visitor, &token, &id, |scope| Action::Warm {
+        office: Some(office),
+        scope,
+        at: None,
+        cut,
+    })
+    .await
 }
 
 pub async fn unwarm(
     visitor: Visitor,
     Path(id): Path<String>,
-    Form(WarmForm { token, office }): Form<WarmForm>,
+    Form(WarmForm { token, office, .. }): Form<WarmForm>,
 ) -> PageResult<Redirect> {
     manage(&visitor, &token, &id, |scope| Action::Unwarm { office: Some(office), scope }).await
 }

@@ -114,10 +114,10 @@ pub async fn show(
                 @if entry.is_folder() { a href={ (file_url(entry.id)) "/trash" } { "What was in it" } }
                 @if entry.is_folder() && may_edit { (restoring::button(&visitor, &entry, entry.version, false)) }
             }
-            (warming(&visitor, entry.id, false).await?)
+            (warming(&visitor, &entry, false).await?)
         } @else {
             @if entry.is_conflicted() { (conflict::form(&visitor, &entry, may_edit, reserved.is_some())) }
-            (warming(&visitor, entry.id, true).await?)
+            (warming(&visitor, &entry, true).await?)
         }
         @if !entry.is_folder() {
             (history(&visitor, &entry, deleted.is_none(), may_edit, paging).await?)
@@ -254,7 +254,10 @@ fn reservation(
     }
 }
 
-async fn warming(visitor: &Visitor, file: FileId, is_live: bool) -> PageResult {
+async fn warming(visitor: &Visitor, entry: &Entry, is_live: bool) -> PageResult {
+    const HANDLE_FRAMES: [u32; 5] = [8, 12, 24, 48, 120];
+    let (file, name) = (entry.id, entry.name.key().0);
+    let may_be_cut = !entry.is_folder() && (name.ends_with(b".otio") || name.ends_with(b".xml"));
     let query = |from| Query::WarmOrders { from };
     let orders: Vec<WarmOrder> = visitor.hub.query_pages(MAX_RECORDS_READ, query).await?;
     // An order outlasts its office's last machine.
@@ -265,6 +268,13 @@ async fn warming(visitor: &Visitor, file: FileId, is_live: bool) -> PageResult {
     Ok(html! {
         form.row method="post" action={ (file_url(file)) "/warm" } {
             (form_token(&visitor.session))
+            @if is_live && may_be_cut {
+                select name="handles" aria-label="What to warm" {
+                    option value="0" { "The frames that this cut uses" }
+                    @for frames in HANDLE_FRAMES { option value=(frames) { "Those, with handles of " (frames) " frames" } }
+                    option value="" { "Only this file" }
+                }
+            }
             @for office in &offices {
                 @if orders.iter().any(|order| order.scope == file && order.office == *office) {
                     button name="office" value=(office) formaction={ (file_url(file)) "/unwarm" } {

@@ -66,7 +66,7 @@ pub async fn warming(visitor: Visitor, Parameters(paging): Parameters<Paging>) -
         row(
             format_args!("{} {}", order.scope, order.office),
             [
-                file_link(order.scope, &order.path),
+                html! { (file_link(order.scope, &order.path)) @if order.cut.is_some() { span.badge { "cut" } } },
                 html! { bdi { (order.office) } },
                 author(&order.ordered_by),
                 moment(order.at.unwrap_or(order.ordered)),

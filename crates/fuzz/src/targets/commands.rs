@@ -172,7 +172,7 @@ pub fn requests() -> Vec<Request> {
     let rule = Retention { versions: limits::MIN_RETENTION, ..Retention::EVERYTHING };
     let actions = [
         Action::Grant { user: "m3".into(), project, access: Some(Access::Viewer) },
-        Action::Warm { office: None, scope: inner, at: Some(Time(5)) },
+        Action::Warm { office: None, scope: inner, at: Some(Time(5)), cut: None },
         Action::BreakReservation(ReservationId(1)),
         Action::Invite(Invitation { id: InvitationId([2; 32]), ..invitation() }),
         Action::SetAddress("host:2".into()),

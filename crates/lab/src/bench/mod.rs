@@ -6,6 +6,7 @@ mod cache;
 mod churn;
 mod cores;
 mod crowd;
+mod cut;
 mod day;
 mod desk;
 pub mod disks;
@@ -62,6 +63,8 @@ enum Benchmark {
     Write(write::Arguments),
     /// Opening a project, copying small files in, a database and a log, over a real uplink
     Everyday(everyday::Arguments),
+    /// What pinning a cut pulls, and whether it then renders offline (needs `ffmpeg`)
+    Cut(cut::Arguments),
     /// Two workstations take turns at a file, a lock and a database (needs `sqlite3`)
     Turns(turns::Arguments),
     /// Starting, idling and serving with millions of blocks in the cache
@@ -152,6 +155,7 @@ pub fn run(arguments: Arguments) -> Result<()> {
         Benchmark::Single(arguments) => single::run(arguments, seed),
         Benchmark::Write(arguments) => write::run(arguments, seed),
         Benchmark::Everyday(arguments) => everyday::run(arguments, seed),
+        Benchmark::Cut(arguments) => cut::run(arguments, seed),
         Benchmark::Turns(arguments) => turns::run(arguments, seed),
         Benchmark::Cache(arguments) => cache::run(arguments, seed),
         Benchmark::Names(arguments) => names::run(arguments, seed),

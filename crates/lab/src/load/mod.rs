@@ -2,6 +2,7 @@
 
 pub(crate) mod commands;
 pub mod content;
+pub mod cut;
 mod manifest;
 pub mod program;
 pub mod room;

@@ -23,6 +23,7 @@ use self::find::Found;
 use self::stills::{Kind, Still};
 pub use self::writer::Revision;
 use self::writer::{Format, Job, Writer};
+pub(crate) use self::writer::{ffmpeg, run};
 use crate::bench::{Report, meters};
 use crate::load::{MANIFEST, Manifest, Source};
 use crate::units::{GIB, parse_size, show_size};

@@ -12,8 +12,8 @@ use crate::limits::{MAX_LISTED_IDS, OFFICE_RECEIPT_HOLDERS};
 use crate::rows::{Rows, RowsMut};
 use crate::tree::Tree;
 use crate::{
-    Access, Audience, FileId, Hold, News, Put, Refusal, TablesMut, Time, Unarchived, WarmOrder,
-    keys,
+    Access, Audience, FileId, Handles, Hold, News, Put, Refusal, TablesMut, Time, Unarchived,
+    WarmOrder, keys,
 };
 
 impl<T: TablesMut> Step<'_, T> {
@@ -142,6 +142,7 @@ impl<T: TablesMut> Step<'_, T> {
         office: Option<&str>,
         scope: FileId,
         at: Option<Time>,
+        cut: Option<Handles>,
     ) -> Result<(), Refusal> {
         if scope == FileId::ROOT {
             return Err(invalid("the whole drive cannot be kept warm; choose a project instead"));
@@ -150,7 +151,7 @@ impl<T: TablesMut> Step<'_, T> {
         let entry = self.live(caller, scope, Access::Viewer)?.entry;
         let (path, ordered_by) = (self.path(&entry), caller.author.clone());
         let order =
-            WarmOrder { office, scope: entry.id, path, at, ordered_by, ordered: self.now() };
+            WarmOrder { office, scope: entry.id, path, at, cut, ordered_by, ordered: self.now() };
         self.tables.put_row(&keys::warm_order(&order.office, entry.id), &order);
         self.audit(&caller.author, "warm", format!("{} in {}", order.path, order.office));
         let audience = Audience::Project(self.project(&entry));

@@ -90,6 +90,9 @@ pub enum Action {
         office: Option<String>,
         scope: FileId,
         at: Option<Time>,
+        /// Set if the scope is a timeline, and the frames that it uses are wanted too.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        cut: Option<crate::Handles>,
     },
     Unwarm {
         office: Option<String>,

@@ -131,8 +131,29 @@ pub struct WarmOrder {
     pub path: DrivePath,
     /// When to start; at once if absent.
     pub at: Option<Time>,
+    /// Set if the scope is a timeline, and the frames that it uses are wanted too.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub cut: Option<Handles>,
     pub ordered_by: Author,
     pub ordered: Time,
+}
+
+/// How much of each clip to keep on either side of what a cut uses.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Handles {
+    Time(std::time::Duration),
+    Frames(u32),
+}
+
+impl Handles {
+    pub const NONE: Self = Self::Frames(0);
+
+    pub fn seconds(self, frames_per_s: f64) -> f64 {
+        match self {
+            Self::Time(time) => time.as_secs_f64(),
+            Self::Frames(count) => f64::from(count) / frames_per_s,
+        }
+    }
 }
 
 /// Content that was committed on an office receipt or a quick one, and that the store has yet to

@@ -413,7 +413,7 @@ fn g4_a_purge_waits_a_week_lapses_on_a_restore_and_leaves_no_name_or_key() {
     let file = studio.commit(A, resolve_of(&file, Keep::Current));
     let file = studio.commit(A, rename_of(&file, show.id, "secret 3"));
     studio.reserve(A, folder.id);
-    studio.manage(A, Action::Warm { office: None, scope: folder.id, at: None });
+    studio.manage(A, Action::Warm { office: None, scope: folder.id, at: None, cut: None });
     studio.take_snapshot(2, folder.id);
     studio.take_snapshot(3, show.id);
     studio.do_chores();

@@ -24,7 +24,7 @@ fn scenario() -> (Studio, Command) {
     studio.folder(B, FileId::ROOT, "FILM");
     studio.reserve(A, v1.id);
     studio.attempt(A, Change::Lock { file: v1.id, mode: LockMode::Shared, base: None }).unwrap();
-    studio.manage(A, Action::Warm { office: None, scope: studio.project, at: None });
+    studio.manage(A, Action::Warm { office: None, scope: studio.project, at: None, cut: None });
     let changes = [
         resolve_of(&file, Keep::Side(file.sides[0].op)),
         save_of(&deleted, 5).into(),

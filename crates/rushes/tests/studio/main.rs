@@ -14,6 +14,7 @@ mod console;
 mod copies;
 mod crowd;
 mod cut_short;
+mod cuts;
 mod damage;
 mod databases;
 mod due_times;

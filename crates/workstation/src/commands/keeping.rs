@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use anyhow::{Context as _, anyhow, bail, ensure};
 use jiff::Timestamp;
-use rushes_ledger::{self as ledger, Action, Change, FileId, Query, Verdict, WarmOrder};
+use rushes_ledger::{self as ledger, Action, Change, FileId, Handles, Query, Verdict, WarmOrder};
 
 use super::settling::settle_or_fail;
 use super::{Context, is_within, sync};
@@ -12,11 +12,22 @@ use crate::control::reports::{Kept, Reservation, Reserved};
 use crate::scopes::{self, Owner};
 use crate::{ask, follow};
 
-pub(super) async fn pin(context: &Context<'_>) -> anyhow::Result<Kept> {
+/// A file that is named as a cut and is none is refused here, before any pin or order changes.
+async fn scope_of(context: &Context<'_>, cut: Option<Handles>) -> anyhow::Result<FileId> {
     sync::settle(context).await;
-    let (parts, file) = (context.parts, context.file().await?);
+    if cut.is_some()
+        && let Some((timeline, _)) = context.stat(&context.path).await?
+    {
+        context.report("reading it");
+        scopes::read_timeline(context.parts, timeline.node).await?;
+    }
+    context.file().await
+}
+
+pub(super) async fn pin(context: &Context<'_>, cut: Option<Handles>) -> anyhow::Result<Kept> {
+    let (parts, file) = (context.parts, scope_of(context, cut).await?);
     let was_pinned = parts.scopes.contains(Owner::Pin(file));
-    scopes::pin(parts, file, &context.path).await;
+    scopes::pin(parts, file, &context.path, cut).await;
     let ready = wait_until_ready(context, Owner::Pin(file)).await;
     // A pin that can never be met would only crowd out the cache. One that waits for the network stays.
     if !was_pinned && parts.scopes.does_not_fit(Owner::Pin(file)) {
@@ -51,10 +62,10 @@ pub(super) async fn unpin(context: &Context<'_>) -> anyhow::Result<()> {
 pub(super) async fn warm(
     context: &Context<'_>,
     at: Option<Timestamp>,
+    cut: Option<Handles>,
 ) -> anyhow::Result<Option<Kept>> {
-    sync::settle(context).await;
-    let scope = context.file().await?;
-    context.parts.hub.manage(Action::Warm { office: None, scope, at: at.map(Into::into) }).await?;
+    let (scope, at) = (scope_of(context, cut).await?, at.map(Into::into));
+    context.parts.hub.manage(Action::Warm { office: None, scope, at, cut }).await?;
     follow::catch_up(context.parts).await?;
     match at {
         Some(_) => Ok(None),

@@ -59,9 +59,13 @@ pub(crate) async fn run(
     match request.command {
         Command::Status => Ok(done(status::status(context).await)),
         Command::Sync { archived } => sync::sync(context, archived).await.map(done),
-        Command::Pin => keeping::pin(context).await.map(done),
+        Command::Pin => keeping::pin(context, None).await.map(done),
+        Command::PinCut(handles) => keeping::pin(context, Some(handles)).await.map(done),
         Command::Unpin => keeping::unpin(context).await.map(done),
-        Command::Warm { at } => keeping::warm(context, at).await.map(done),
+        Command::Warm { at } => keeping::warm(context, at, None).await.map(done),
+        Command::WarmCut { at, handles } => {
+            keeping::warm(context, at, Some(handles)).await.map(done)
+        }
         Command::Unwarm => keeping::unwarm(context).await.map(done),
         Command::Reserve { term } => keeping::reserve(context, term).await.map(done),
         Command::Release => keeping::release(context).await.map(done),

@@ -4,6 +4,7 @@ use std::ffi::OsString;
 use std::time::Duration;
 
 use jiff::Timestamp;
+use rushes_ledger::Handles;
 use serde::{Deserialize, Serialize};
 use tokio::net::UnixStream;
 use tokio_util::codec::{Framed, LengthDelimitedCodec};
@@ -25,17 +26,29 @@ pub enum Command {
     /// `Status`.
     Status,
     /// `Vec<String>`: what the wait could not cover, as it has left the queue unsent.
-    Sync { archived: bool },
+    Sync {
+        archived: bool,
+    },
     /// `Kept`.
     Pin,
     /// Nothing.
     Unpin,
     /// `Option<Kept>`, which is `None` for a later time.
-    Warm { at: Option<Timestamp> },
+    Warm {
+        at: Option<Timestamp>,
+    },
+    /// As `Pin` and `Warm`, for a timeline and the frames that it uses.
+    PinCut(Handles),
+    WarmCut {
+        at: Option<Timestamp>,
+        handles: Handles,
+    },
     /// Nothing.
     Unwarm,
     /// `Reserved`.
-    Reserve { term: Duration },
+    Reserve {
+        term: Duration,
+    },
     /// Nothing.
     Release,
     /// `Vec<Reservation>`.

@@ -320,7 +320,8 @@ async fn upload(
     missing: &[BlockId],
     sealing: &Mutex<()>,
 ) -> io::Result<()> {
-    let (fetcher, mut store) = (Fetcher(&parts.swarm), StoreSink(parts.swarm.store()));
+    let (fetcher, mut store) =
+        (Fetcher(&parts.swarm, rushes_wire::Due::Save), StoreSink(parts.swarm.store()));
     for &id in missing {
         match fetcher.fetch(id).await {
             Ok(block) => store.add(block).await?,

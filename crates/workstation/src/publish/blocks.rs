@@ -10,11 +10,11 @@ use rushes_wire::Due;
 
 use super::Publisher;
 
-pub(super) struct Fetcher<'a>(pub &'a Swarm);
+pub(crate) struct Fetcher<'a>(pub &'a Swarm, pub Due);
 
 impl BlockSource for Fetcher<'_> {
     async fn fetch(&self, id: BlockId) -> io::Result<VerifiedBlock> {
-        self.0.fetch(id, Due::Save).await.map_err(io::Error::other)
+        self.0.fetch(id, self.1).await.map_err(io::Error::other)
     }
 }
 

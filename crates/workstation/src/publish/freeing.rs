@@ -86,7 +86,8 @@ async fn free_some(parts: &Parts, open: &OpenDraft) -> io::Result<()> {
     let Some(part) = spawn_blocking(move || draft.oldest_part()).await? else { return Ok(()) };
     let publication = sending.publication.take().unwrap_or_else(|| swarm.publication(0));
     let mut sink = Sink { publication: &publication, publisher };
-    let sealed = part.seal(&publisher.sealer, &Fetcher(swarm), &mut sink).await;
+    let sealed =
+        part.seal(&publisher.sealer, &Fetcher(swarm, rushes_wire::Due::Save), &mut sink).await;
     let file = sealed.inspect_err(|_| part.forget_sealed())?;
     // The link is kept busy with later blocks meanwhile. A save that overtakes these tries again.
     drop(sending);
@@ -129,7 +130,7 @@ async fn blocks_beyond(
 async fn confirm(parts: &Parts, blocks: &[BlockId]) -> io::Result<()> {
     let store = parts.swarm.store();
     let upload = |id| async move {
-        let block = Fetcher(&parts.swarm).fetch(id).await?;
+        let block = Fetcher(&parts.swarm, rushes_wire::Due::Save).fetch(id).await?;
         store.put(&block, Due::Save).await.map_err(io::Error::other)
     };
     let missing = store.missing(blocks).await.map_err(io::Error::other)?;

@@ -5,7 +5,7 @@
 
 pub(crate) mod archive;
 pub(crate) mod blockless;
-mod blocks;
+pub(crate) mod blocks;
 pub(crate) mod early;
 pub(crate) mod freeing;
 pub(crate) mod window;
@@ -354,7 +354,7 @@ async fn seal(
     publication: Publication,
     (mut lane, mut sealing): (SemaphorePermit<'_>, MutexGuard<'_, Sending>),
 ) -> io::Result<(FileRef, Receipt)> {
-    let (publisher, fetcher) = (&parts.publisher, Fetcher(&parts.swarm));
+    let (publisher, fetcher) = (&parts.publisher, Fetcher(&parts.swarm, rushes_wire::Due::Save));
     let mut sink = Sink { publication: &publication, publisher };
     let file = snapshot.seal_again(earlier_roots, &publisher.sealer, &fetcher, &mut sink).await?;
     let last_save = sealing.last_save.replace(file).filter(|last| *last != file);

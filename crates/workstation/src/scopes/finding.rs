@@ -9,7 +9,7 @@ use rushes_drive::{Errno, Stat, Stop};
 use rushes_hub_api::HubError;
 use rushes_ledger::{DrivePath, FileId, Place, Query, Refusal};
 
-use super::{Owner, record_pin};
+use super::{Owner, Pinned, record_pin};
 use crate::{Parts, ask};
 
 pub(super) struct Finder<'a> {
@@ -81,7 +81,11 @@ impl Finder<'_> {
                 && (followed.scope, &followed.path) != (kept, path)
             {
                 followed.scope = kept;
-                record_pin(self.parts, file, Some((kept, path)));
+                record_pin(
+                    self.parts,
+                    file,
+                    Some(Pinned { kept, path: path.clone(), cut: followed.cut }),
+                );
             }
             followed.path = path.clone();
         });

@@ -1,10 +1,11 @@
-//! Files and folder trees that are kept current: on this machine for a pin or a reservation, and
+//! Files, folder trees and cuts that are kept current: on this machine for a pin or a reservation, and
 //! in its office for a warm order, whose listings every desk there keeps.
 //!
 //! Each scope has a task that reviews it whenever the feed or the queue says that something in it changed.
 //! Pins are in the journal; reservations and warm orders are the hub's, and are asked for again.
 
 mod automatic;
+mod cut;
 mod finding;
 mod holdings;
 mod listings;
@@ -22,8 +23,9 @@ use anyhow::Context;
 use parking_lot::Mutex;
 use rushes_cache::{Cache, CacheError, PinOwner};
 use rushes_format::codec;
-use rushes_ledger::{DrivePath, FileId, News, Place, ReservationId, Spot, Update};
+use rushes_ledger::{DrivePath, FileId, Handles, News, Place, ReservationId, Spot, Update};
 use rushes_swarm::Swarm;
+use serde::{Deserialize, Serialize};
 use tokio::sync::{Notify, watch};
 use tokio_util::task::AbortOnDropHandle;
 
@@ -32,6 +34,7 @@ use crate::control::Progress;
 use crate::control::reports::Kept;
 use crate::journal::{Table, Write};
 pub(crate) use automatic::Automatic;
+pub(crate) use cut::read_timeline;
 pub(crate) use listings::spreading_time;
 pub(crate) use orders::load as load_warm_orders;
 pub(crate) use walk::{list, walk};
@@ -53,6 +56,16 @@ pub(crate) enum Owner {
 /// In the cache: a scope's blocks as of some moment, and those that it has gained since.
 type PinLists = [PinOwner; 2];
 
+/// A pin's row in the journal. The first release stored the first two fields, in this order.
+#[derive(Serialize, Deserialize)]
+struct Pinned {
+    /// The pinned file, or what has taken its name while it is in the trash.
+    kept: FileId,
+    path: DrivePath,
+    #[serde(default)]
+    cut: Option<Handles>,
+}
+
 pub(crate) struct Scopes {
     followed: Mutex<BTreeMap<Owner, Followed>>,
     /// Makes changes to the cache's pins one at a time, each after a look at who still wants them.
@@ -68,6 +81,8 @@ struct Followed {
     /// For a pin whose file is in the trash, what last had its name.
     scope: FileId,
     path: DrivePath,
+    /// Set if it is a timeline, whose frames are kept too.
+    cut: Option<Handles>,
     /// What has that path, or else the last folder on the way there.
     top: FileId,
     /// The names that make up the path, which queued changes may empty or fill.
@@ -139,6 +154,10 @@ impl Followed {
         self.standing.send_modify(|standing| standing.requested += 1);
     }
 
+    fn hears_of_names(&self, owner: Owner) -> bool {
+        self.cut.is_some() || !matches!(owner, Owner::Listings(_))
+    }
+
     fn is_touched_by(&self, update: &Update) -> bool {
         self.folders.contains(&update.folder()) || self.chain.contains(&update.file())
     }
@@ -146,7 +165,7 @@ impl Followed {
     fn handle(&mut self, owner: Owner, update: &Update) {
         if self.chain.contains(&update.file()) {
             return self.request_walk();
-        } else if !matches!(owner, Owner::Listings(_)) || !self.is_touched_by(update) {
+        } else if self.hears_of_names(owner) || !self.is_touched_by(update) {
             // The drive tells of the names that it has changed.
             return;
         }
@@ -234,8 +253,8 @@ impl Scopes {
 /// Takes up the pins and reservations of the last run, and drops the cache's pins of any others.
 pub(crate) fn start(parts: &Arc<Parts>) -> anyhow::Result<()> {
     for (key, value) in parts.local.journal.rows(Table::Pins)? {
-        let (kept, path): (FileId, DrivePath) = codec::decode(&value)?;
-        follow(parts, Owner::Pin(FileId(key[..].try_into()?)), kept, &path);
+        let Pinned { kept, path, cut } = codec::decode(&value)?;
+        follow(parts, Owner::Pin(FileId(key[..].try_into()?)), kept, &path, cut);
     }
     follow_reservations(parts);
     let wanted: HashSet<_> =
@@ -265,7 +284,7 @@ pub(crate) fn check_queue(parts: &Parts) {
     // Held throughout, so that another caller cannot find the changes taken and no review asked for.
     let mut followed = parts.scopes.followed.lock();
     let names = parts.local.take_changed_names();
-    for (_, it) in followed.iter_mut().filter(|(owner, _)| !matches!(owner, Owner::Listings(_))) {
+    for (_, it) in followed.iter_mut().filter(|(owner, it)| it.hears_of_names(**owner)) {
         if it.places.iter().any(|it| names.contains(&it.spot())) {
             it.request_walk();
         }
@@ -302,9 +321,9 @@ pub(crate) fn handle_news(parts: &Arc<Parts>, news: News) {
     }
 }
 
-pub(crate) async fn pin(parts: &Arc<Parts>, file: FileId, path: &DrivePath) {
-    let mark = record_pin(parts, file, Some((file, path)));
-    follow(parts, Owner::Pin(file), file, path);
+pub(crate) async fn pin(parts: &Arc<Parts>, file: FileId, path: &DrivePath, cut: Option<Handles>) {
+    let mark = record_pin(parts, file, Some(Pinned { kept: file, path: path.clone(), cut }));
+    follow(parts, Owner::Pin(file), file, path, cut);
     parts.local.journal.durable(mark).await;
 }
 
@@ -314,9 +333,8 @@ pub(crate) async fn unpin(parts: &Arc<Parts>, file: FileId) {
     let _ = unpinned.await;
 }
 
-/// `kept` is the pinned file, or what has taken its name while it is in the trash, and its path.
-fn record_pin(parts: &Parts, file: FileId, kept: Option<(FileId, &DrivePath)>) -> u64 {
-    let value = kept.map(|kept| codec::encode(&kept));
+fn record_pin(parts: &Parts, file: FileId, row: Option<Pinned>) -> u64 {
+    let value = row.as_ref().map(codec::encode);
     parts.local.journal.append([Write::Row { table: Table::Pins, key: file.0.into(), value }])
 }
 
@@ -324,7 +342,7 @@ fn record_pin(parts: &Parts, file: FileId, kept: Option<(FileId, &DrivePath)>) -
 pub(crate) fn follow_reservations(parts: &Arc<Parts>) {
     let held = parts.local.peek(|drive| {
         let mine = drive.reservations().filter(|r| r.holder.machine == parts.member.id);
-        mine.map(|r| (Owner::Reservation(r.id), r.scope, r.path.clone())).collect()
+        mine.map(|r| (Owner::Reservation(r.id), r.scope, r.path.clone(), None)).collect()
     });
     follow_only(parts, |owner| matches!(owner, Owner::Reservation(_)), held);
 }
@@ -332,7 +350,7 @@ pub(crate) fn follow_reservations(parts: &Arc<Parts>) {
 fn follow_only(
     parts: &Arc<Parts>,
     is_of_kind: fn(Owner) -> bool,
-    wanted: Vec<(Owner, FileId, DrivePath)>,
+    wanted: Vec<(Owner, FileId, DrivePath, Option<Handles>)>,
 ) {
     // A reservation's scope changes when its holder deletes it and makes it again.
     let is_wanted = |owner, scope| wanted.iter().any(|it| (it.0, it.1) == (owner, scope));
@@ -343,17 +361,19 @@ fn follow_only(
     for owner in unwanted {
         forget(parts, owner);
     }
-    wanted.iter().for_each(|(owner, scope, path)| follow(parts, *owner, *scope, path));
+    wanted.iter().for_each(|(owner, scope, path, cut)| follow(parts, *owner, *scope, path, *cut));
 }
 
-fn follow(parts: &Arc<Parts>, owner: Owner, scope: FileId, path: &DrivePath) {
-    parts.scopes.followed.lock().entry(owner).or_insert_with(|| {
+fn follow(parts: &Arc<Parts>, owner: Owner, scope: FileId, path: &DrivePath, cut: Option<Handles>) {
+    let mut all = parts.scopes.followed.lock();
+    let followed = all.entry(owner).or_insert_with(|| {
         let standing = watch::Sender::new(Standing { requested: 1, ..Standing::default() });
         let task = tokio::spawn(review::run(parts.clone(), owner, scope, standing.clone()));
         let (folders, chain) = (HashSet::new(), HashSet::from([scope]));
         Followed {
             scope,
             path: path.clone(),
+            cut,
             top: scope,
             places: Vec::new(),
             folders,
@@ -365,6 +385,9 @@ fn follow(parts: &Arc<Parts>, owner: Owner, scope: FileId, path: &DrivePath) {
             _task: AbortOnDropHandle::new(task),
         }
     });
+    if std::mem::replace(&mut followed.cut, cut) != cut {
+        followed.request_walk();
+    }
 }
 
 fn forget(parts: &Arc<Parts>, owner: Owner) -> tokio::task::JoinHandle<()> {

@@ -95,12 +95,13 @@ fn follow_due(parts: &Arc<Parts>) -> Option<Duration> {
     let orders = parts.scopes.orders.by_scope.lock();
     parts.swarm.set_known_duties(orders.keys().copied().map(duty).collect());
     let due = orders.values().filter(|order| wait(order).is_zero() && is_mine(order));
-    let due = due.map(|order| (Owner::Warm(order.scope), order.scope, order.path.clone()));
+    let due =
+        due.map(|order| (Owner::Warm(order.scope), order.scope, order.path.clone(), order.cut));
     follow_only(parts, |owner| matches!(owner, Owner::Warm(_)), due.collect());
     let is_desk = !parts.mount.as_os_str().is_empty();
     let listed = orders.values().filter(|_| is_desk);
-    let listed =
-        listed.map(|order| (Owner::Listings(order.scope), order.scope, order.path.clone()));
+    let listed = listed
+        .map(|order| (Owner::Listings(order.scope), order.scope, order.path.clone(), order.cut));
     follow_only(parts, |owner| matches!(owner, Owner::Listings(_)), listed.collect());
     let waits = orders.values().map(wait);
     waits

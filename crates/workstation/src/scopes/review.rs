@@ -14,6 +14,7 @@ use rushes_wire::Due;
 use tokio::sync::{broadcast, watch};
 use tokio::time::{sleep, timeout, timeout_at};
 
+use super::cut::Missing;
 use super::holdings::{Found, Holdings, Needed};
 use super::survey::Survey;
 use super::{Owner, PinLists, Standing, listings, watching};
@@ -142,7 +143,7 @@ pub(super) async fn run(
                 || matches!(error.downcast_ref(), Some(CacheError::Full { .. }))
         });
         let has_failed = result.is_err();
-        let will_retry = has_failed && !does_not_fit;
+        let will_retry = result.as_ref().is_err_and(|it| !it.is::<Missing>()) && !does_not_fit;
         let patience = if will_retry { RETRY_DELAY } else { Duration::MAX };
         let result = Some(result.map_err(|error| format!("{error:#}")));
         reviewer.standing.send_modify(|s| {
@@ -224,7 +225,7 @@ impl Reviewer {
             Some(lists) => self.pin(lists, new).await?,
             None => self.warm(new).await?,
         }
-        Ok(self.holdings.kept())
+        self.survey.missing().map_or(Ok(self.holdings.kept()), |it| Err(anyhow::Error::msg(it)))
     }
 
     async fn look_for_all(&mut self) {

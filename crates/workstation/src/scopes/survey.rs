@@ -5,9 +5,11 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use rushes_drive::Stat;
-use rushes_ledger::{FileId, Spot};
+use rushes_ledger::{FileId, Place, Spot};
+use rushes_wire::Due;
 use tokio::time::Instant;
 
+use super::cut::{CutSurvey, Look, Missing};
 use super::finding::{Finder, Top};
 use super::holdings::{Holdings, Needed};
 use super::walk::{Contents, Manner, SpotId, walk_as};
@@ -23,6 +25,7 @@ pub(super) struct Survey {
     /// The scope's folders as last seen, and which had each name.
     folders: HashSet<FileId>,
     folder_names: HashMap<SpotId, Option<FileId>>,
+    cut: Option<CutSurvey>,
     /// When all of it was last walked.
     pub walked_at: Instant,
 }
@@ -35,18 +38,25 @@ impl Survey {
             scope,
             folders: HashSet::new(),
             folder_names: HashMap::new(),
+            cut: None,
             walked_at: Instant::now(),
         }
+    }
+
+    pub fn missing(&self) -> Option<Missing> {
+        self.cut.as_ref()?.missing()
     }
 
     /// They then need the scope's files, and those from which its queued saves take any bytes.
     pub async fn update(&mut self, holdings: &mut Holdings) -> anyhow::Result<()> {
         for _ in 0..MAX_LOOKS {
-            let (Contents { files, staged, .. }, changed) = self.look(Manner::PROMPT).await?;
+            let (Contents { files, mut only, staged, .. }, changed) =
+                self.look(Manner::PROMPT).await?;
+
             let filled = files.iter().map(|it| it.0).chain(staged.iter().map(|it| it.0));
             let (filled, mut is_whole) = (HashSet::from_iter(filled), true);
             for (spot, file) in files {
-                holdings.set(spot, file.size, vec![Needed { file, only: None }]);
+                holdings.set(spot, file.size, vec![Needed { file, only: only.remove(&spot) }]);
                 tokio::task::consume_budget().await;
             }
             for (spot, id, size) in staged {
@@ -76,15 +86,24 @@ impl Survey {
         &mut self,
         manner: Manner,
     ) -> anyhow::Result<(Contents, Option<BTreeSet<Spot>>)> {
-        let (mut changed, mut entries) = (None, 0);
+        let (mut changed, mut entries, mut handles) = (None, 0, None);
         self.parts.scopes.edit(self.owner, |it| {
-            (changed, entries) = (it.changed.replace(BTreeSet::new()), it.entries)
+            (changed, entries, handles) = (it.changed.replace(BTreeSet::new()), it.entries, it.cut)
         });
+        if self.cut.as_ref().map(|it| it.handles) != handles {
+            self.cut = handles.map(CutSurvey::new);
+        }
+        if let Some(cut) = &self.cut {
+            let others = changed.filter(|spots| {
+                !spots.iter().any(|it| !self.folders.contains(&it.folder) || cut.depends_on(it))
+            });
+            changed = others.map(|_| BTreeSet::new());
+        }
         let Some(tops) = changed.as_ref().and_then(|it| self.new_at(it)) else {
             return Ok((self.walk_all(manner).await?, None));
         };
         let manner = Manner { max_entries: manner.max_entries.saturating_sub(entries), ..manner };
-        let (top_count, contents) = (tops.len(), self.walk(manner, tops).await?);
+        let (top_count, contents) = (tops.len(), self.walk(manner, tops, &[]).await?);
         self.parts.scopes.edit(self.owner, |it| it.entries += contents.entries - top_count);
         Ok((contents, changed))
     }
@@ -112,6 +131,7 @@ impl Survey {
         let finder = Finder { parts, owner, scope: self.scope };
         let Some(Top { stat: top, mut chain, mut way, places }) = finder.find().await? else {
             parts.scopes.edit(owner, |followed| followed.entries = 0);
+            self.cut = self.cut.take().map(|it| CutSurvey::new(it.handles));
             return Ok(Contents::default());
         };
         let top_file = parts.local.peek(|drive| drive.file_id(top.node));
@@ -120,11 +140,11 @@ impl Survey {
         parts.scopes.edit(owner, |followed| {
             followed.chain.extend(&chain);
             followed.top = top_file.unwrap_or(followed.top);
-            followed.places = places;
+            followed.places = places.clone();
         });
         // A save may have come before its name was followed.
         let top = parts.local.with_drive(|drive, now| drive.stat(now, top.node)).unwrap_or(top);
-        let contents = self.walk(manner, vec![(FileId::ROOT, top)]).await?;
+        let contents = self.walk(manner, vec![(FileId::ROOT, top)], &places).await?;
 
         self.walked_at = Instant::now();
         way.extend(&self.folders);
@@ -142,7 +162,8 @@ impl Survey {
     async fn walk(
         &mut self,
         manner: Manner,
-        tops: Vec<(FileId, Stat)>,
+        mut tops: Vec<(FileId, Stat)>,
+        to_top: &[Place],
     ) -> anyhow::Result<Contents> {
         let (parts, owner, entered) = (&*self.parts, self.owner, Mutex::new(&mut self.folders));
         let entering = |folder| {
@@ -150,6 +171,16 @@ impl Survey {
             parts.scopes.edit(owner, |followed| _ = followed.folders.insert(folder));
             parts.local.with_drive(|drive, _| drive.keep_folder(folder, true));
         };
+        if let Some(cut) = &mut self.cut
+            && let Some((_, timeline)) = tops.pop()
+        {
+            let due = match owner {
+                Owner::Listings(_) => None,
+                Owner::Warm(_) => Some(Due::Warming),
+                _ => Some(Due::Pinning),
+            };
+            return cut.look(Look { parts, manner, entering, due }, timeline, to_top).await;
+        }
         let contents = walk_as(manner, parts, tops, entering).await?;
         for (spot, node) in &contents.folders {
             // It may have merged with another since it was entered.

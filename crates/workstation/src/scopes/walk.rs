@@ -1,6 +1,7 @@
 //! Listing a scope through the drive, which leaves its folders in the view for use offline.
 
-use std::collections::VecDeque;
+use std::collections::{HashMap, VecDeque};
+use std::ops::Range;
 use std::time::{Duration, Instant};
 
 use futures::stream::FuturesUnordered;
@@ -13,7 +14,7 @@ use tokio::time::sleep;
 use crate::Parts;
 
 /// Programs wait for the drive while it lists this many.
-const PAGE_ENTRIES: usize = 512;
+pub(super) const PAGE_ENTRIES: usize = 512;
 
 #[derive(Clone, Copy)]
 pub(super) struct Manner {
@@ -35,9 +36,15 @@ impl Manner {
 /// A spot's digest, which takes less memory than its name.
 pub(crate) type SpotId = FileId;
 
+pub(super) fn spot_id(folder: FileId, stat: &Stat) -> SpotId {
+    Spot { folder, key: stat.name.key() }.lock_id()
+}
+
 #[derive(Default)]
 pub(crate) struct Contents {
     pub files: Vec<(SpotId, FileRef)>,
+    /// The files of which only some bytes are wanted.
+    pub(super) only: HashMap<SpotId, Box<[Range<u64>]>>,
     /// Queued saves, which have no blocks of their own yet, and their sizes.
     pub staged: Vec<(SpotId, SnapshotId, u64)>,
     pub(super) folders: Vec<(SpotId, NodeId)>,
@@ -87,7 +94,7 @@ pub(super) async fn walk_as(
 impl Contents {
     fn add(&mut self, folder: FileId, stat: &Stat, folders: &mut VecDeque<NodeId>) {
         self.entries += 1;
-        let spot = Spot { folder, key: stat.name.key() }.lock_id();
+        let spot = spot_id(folder, stat);
         match stat.content() {
             Some(Content::Folder) => {
                 self.folders.push((spot, stat.node));

@@ -1,0 +1,174 @@
+//! Pinning and warming only the frames that a timeline uses.
+
+use std::fs;
+use std::ops::Range;
+
+use rushes_lab::load::cut::{Format, Shot, timeline};
+
+use crate::support::*;
+
+const FRAME_COUNT: u32 = 750;
+
+fn renders_offline_from_a_part(format: Format, written_as: &str) {
+    let (studio, desk, author) = Studio::pair();
+    let folder = "film/Día 1";
+    format.make(&author.path(folder), "640x360", FRAME_COUNT, 1).unwrap();
+    let shots = [149..163, 300..311, 555..556, 740..750].map(|frames| Shot { format, frames });
+    author.write("film/edit/cut.otio", timeline(&shots, written_as, FRAME_COUNT));
+    sync(&author, &desk);
+    desk.rushes(&["pin", "--cut", "film/edit/cut.otio"]);
+    let whole_bytes = fs::metadata(author.path(folder).join(format.file_name())).unwrap().len();
+    let kept_bytes = desk.status()["cache_bytes"].as_u64().unwrap();
+    assert!(kept_bytes < whole_bytes / 3, "{kept_bytes} of {whole_bytes}");
+
+    studio.go_offline(&desk);
+    studio.crash_and_restart(&desk.name);
+    wait_for_state(&desk, "pins", "ready, ");
+    for shot in shots {
+        let [here, there] = [&desk, &author].map(|it| shot.render(&it.path(folder)).unwrap());
+        assert_eq!(here, there, "{:?}", shot.frames);
+    }
+}
+
+#[track_caller]
+fn wait_for_state(desk: &Workstation, list: &str, state: &str) {
+    wait_until(state, || {
+        desk.status()[list][0]["state"].as_str().is_some_and(|it| it.starts_with(state))
+    });
+}
+
+#[test]
+fn prores_cut_on_a_mac_renders_offline() {
+    renders_offline_from_a_part(Format::Prores, "file:///Volumes/Rushes/film/Di%CC%81a%201/");
+}
+
+#[test]
+fn h264_cut_on_windows_renders_offline() {
+    renders_offline_from_a_part(Format::H264, r"R:\FILM\día 1\");
+}
+
+#[test]
+fn dnxhr_cut_on_a_share_of_its_project_renders_offline() {
+    renders_offline_from_a_part(Format::Dnxhr, r"\\gateway\show\Día 1\");
+}
+
+#[test]
+fn op_atom_renders_offline() {
+    renders_offline_from_a_part(Format::Atom, "file://localhost/R%3a/film/D%c3%ada%201/");
+}
+
+#[test]
+fn mpeg2_named_from_its_timeline_renders_offline() {
+    renders_offline_from_a_part(Format::Mpeg2, "../Día 1/");
+}
+
+fn frame(number: u32) -> String {
+    format!("film/plates/v1/a.{}.exr", 1000 + number)
+}
+
+fn write_frames(author: &Workstation, numbers: impl Iterator<Item = u32>) {
+    numbers.for_each(|it| author.write(frame(it), random_bytes(it.into(), 200 * KIB)));
+}
+
+fn readable_frames(desk: &Workstation) -> Vec<u32> {
+    let is_right = |it: &u32| {
+        fs::read(desk.path(frame(*it))).ok() == Some(random_bytes((*it).into(), 200 * KIB))
+    };
+    (0..40).filter(is_right).collect()
+}
+
+const PLATE: &str = "plates/v1/a.[1000-1039].exr";
+
+fn xml(clips: &[(&str, Range<u32>)]) -> String {
+    let items = String::from_iter(clips.iter().map(|(path, Range { start, end })| {
+        format!(
+            "<track><clipitem><start>0</start><end>{}</end><in>{start}</in><out>{end}</out>
+            <file><pathurl>file:///mnt/film/{path}</pathurl><duration>40</duration></file>
+            </clipitem></track>",
+            end - start
+        )
+    }));
+    format!(
+        "<xmeml><sequence><rate><timebase>24</timebase><ntsc>TRUE</ntsc></rate>
+        <media><video>{items}</video></media></sequence></xmeml>"
+    )
+}
+
+#[test]
+fn a_pinned_cut_follows_its_saves_across_a_restart_and_outlasts_a_broken_one() {
+    let (studio, desk, author) = Studio::pair();
+    write_frames(&author, 0..40);
+    author.write("film/cut.xml", xml(&[(PLATE, 1..4)]));
+    sync(&author, &desk);
+    assert_eq!(desk.json(&["pin", "--cut", "film/cut.xml", "--handles", "2f"])["files"], 7);
+    studio.crash_and_restart(&desk.name);
+
+    author.write("film/new", xml(&[("plates/latest/a.1000.exr", 20..22)]));
+    author.shell("cd film; ln -s v1 plates/latest; mv new cut.xml");
+    sync(&author, &desk);
+    wait_for_state(&desk, "pins", "ready, ");
+    author.write("film/cut.xml", "<xmeml><seq");
+    sync(&author, &desk);
+    wait_for_state(&desk, "pins", "it is not valid XML");
+    studio.go_offline(&desk);
+    assert_eq!(readable_frames(&desk), Vec::from_iter((0..6).chain(18..24)));
+
+    desk.read("film/cut.xml");
+    desk.write("film/cut.xml", xml(&[(PLATE, 20..21)]));
+    wait_for_state(&desk, "pins", "ready, ");
+    desk.rushes(&["unpin", "--cut", "film/cut.xml"]);
+    studio.crash_and_restart(&desk.name);
+    assert_eq!(desk.status()["pins"], json!([]));
+}
+
+#[test]
+fn missing_media_fails_having_done_the_rest_and_is_fetched_when_it_comes() {
+    let (studio, desk, author) = Studio::pair();
+    write_frames(&author, (0..40).filter(|it| *it != 6));
+    author.write("film/music.wav", random_bytes(50, 2 * MIB));
+    author.write("film/broken.mov", random_bytes(51, 2 * MIB));
+    author.write("film/late.mov", "not the one that is meant");
+    let clips = [(PLATE, 5..8), ("day2/late.mov", 0..9), ("music.wav", 3..4), ("broken.mov", 3..4)];
+    author.write("film/cut.xml", xml(&clips));
+    sync(&author, &desk);
+    for (verb, path) in [("pin", "film/music.wav"), ("warm", "film")] {
+        assert!(desk.rushes_fails(&[verb, "--cut", path]).contains("not a timeline"));
+    }
+    assert_eq!([&desk.status()["pins"], &desk.status()["warming"]], [&json!([]); 2]);
+    let error = desk.rushes_fails(&["pin", "--cut", "film/cut.xml"]);
+    assert!(error.contains("frame 1006 of") && error.contains("day2/late.mov"), "{error}");
+
+    studio.go_offline(&desk);
+    assert_eq!(readable_frames(&desk), [5, 7]);
+    assert!(desk.read("film/music.wav") == random_bytes(50, 2 * MIB));
+    assert!(desk.read("film/broken.mov") == random_bytes(51, 2 * MIB));
+    studio.go_online(&desk);
+    desk.sync();
+    write_frames(&author, 6..7);
+    author.write("film/day2/late.mov", random_bytes(52, MIB));
+    sync(&author, &desk);
+    wait_for_state(&desk, "pins", "ready, ");
+    studio.go_offline(&desk);
+    assert_eq!(readable_frames(&desk), [5, 6, 7]);
+    assert!(desk.read("film/day2/late.mov") == random_bytes(52, MIB));
+}
+
+#[test]
+fn a_warmed_cut_plays_with_the_uplink_down_on_a_desk_that_never_listed_it() {
+    let studio = Studio::with_offices(&[("soho", 2), ("leith", 1)]);
+    let [asker, desk, author] =
+        ["soho-1", "soho-2", "leith-1"].map(|name| studio.workstation(name));
+    write_frames(&author, 0..40);
+    author.write("film/edit/cut.xml", xml(&[(PLATE, 20..22)]));
+    author.sync();
+    asker.rushes(&["warm", "--cut", "film/edit/cut.xml", "--handles", "250ms"]);
+    // Nothing tells when a desk has its listings.
+    wait_until("the other desk plays it", || {
+        studio.heal(&["soho"]).unwrap();
+        desk.wait_for_status("online", true);
+        desk.sync();
+        studio.cut(&["soho"]).unwrap();
+        desk.wait_for_status("online", false);
+        readable_frames(&desk) == Vec::from_iter(14..28)
+    });
+}

@@ -1,0 +1,266 @@
+//! Finding a cut's media in the drive, from the paths that another machine knew it by.
+
+use std::collections::HashSet;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use parking_lot::Mutex;
+use rushes_drive::{Content, Errno, NodeId, Stat, Stop};
+use rushes_ledger::{FileId, Handles, Name, Place, Spot};
+use rushes_timeline::{Sequence, Use, WrittenPath};
+
+use crate::Parts;
+use crate::scopes::walk::{PAGE_ENTRIES, SpotId, list};
+
+/// Eleven hours at 24 frames a second.
+const MAX_FRAMES: usize = 1_000_000;
+const MAX_LINKS: usize = 40;
+
+/// A change to any of these may change what is found.
+#[derive(Default)]
+pub(super) struct Consulted {
+    pub spots: HashSet<SpotId>,
+    pub folders: HashSet<FileId>,
+}
+
+/// With its folder.
+type Entry = (FileId, Stat);
+
+#[derive(Default)]
+pub(super) struct Found {
+    pub files: Vec<Entry>,
+    pub is_movie: bool,
+    pub missing: Option<String>,
+}
+
+/// The folders below the root that lead to one, and that one.
+type Way = Vec<NodeId>;
+
+pub(super) struct Locator<'a> {
+    parts: &'a Parts,
+    entering: &'a (dyn Fn(FileId) + Sync),
+    to_timeline: Way,
+    consulted: Mutex<Consulted>,
+    frame_count: AtomicUsize,
+}
+
+impl<'a> Locator<'a> {
+    pub async fn new(
+        parts: &'a Parts,
+        entering: &'a (dyn Fn(FileId) + Sync),
+        timeline: &[Place],
+    ) -> Result<Self> {
+        let (to_timeline, consulted, frame_count) = Default::default();
+        let locator = Self { parts, entering, to_timeline, consulted, frame_count };
+        let names = timeline.iter().map(|it| it.name.as_bytes().to_vec()).collect();
+        let mut to_timeline = locator.follow(Way::new(), names).await?.unwrap_or_default().0;
+        to_timeline.pop();
+        Ok(Self { to_timeline, ..locator })
+    }
+
+    pub fn enter_whole(&self, folder: FileId) {
+        self.consulted.lock().folders.insert(folder);
+        (self.entering)(folder);
+    }
+
+    pub fn into_consulted(self) -> Consulted {
+        self.consulted.into_inner()
+    }
+
+    pub async fn find(&self, used: &Use, handles: Handles) -> Result<Found> {
+        for path in used.media.paths() {
+            for (from, dropped) in self.starts(&path).await? {
+                let names = path.folders[dropped..].iter().map(|it| it.clone().into()).collect();
+                if let Some((way, _)) = self.follow(from.to_vec(), names).await?
+                    && let Some(found) = self.find_in(&way, &path, used, handles).await?
+                {
+                    return Ok(found);
+                }
+            }
+        }
+        Ok(Found { missing: Some(used.media.address.clone()), ..Found::default() })
+    }
+
+    /// The folders from which `path` may lead on, each with how many of its first names to drop.
+    ///
+    /// The other machine had the drive mounted somewhere, so the path goes on from a project's name.
+    /// If it has none, that machine had one of the timeline's own folders, and the longest match wins.
+    async fn starts(&self, path: &WrittenPath) -> Result<Vec<(&[NodeId], usize)>> {
+        const MAX_DROPPED: usize = 32;
+        let droppable = &path.folders[..path.folders.len().min(MAX_DROPPED)];
+        let projects = self.look_up(&[], droppable).await?;
+        let projects = projects.iter().enumerate().filter(|it| it.1.is_some());
+        let mut starts = Vec::from_iter(projects.map(|it| (&[][..], it.0)));
+        if starts.is_empty() {
+            let own = (1..=self.to_timeline.len()).rev().map(|depth| &self.to_timeline[..depth]);
+            starts.extend(
+                (0..=droppable.len()).flat_map(|dropped| own.clone().map(move |it| (it, dropped))),
+            );
+        }
+        if path.is_relative {
+            starts.insert(0, (&self.to_timeline, 0));
+        }
+        Ok(starts)
+    }
+
+    async fn find_in(
+        &self,
+        way: &Way,
+        path: &WrittenPath,
+        used: &Use,
+        handles: Handles,
+    ) -> Result<Option<Found>> {
+        let named = self.file(way, path.name.clone()).await?;
+        let sequence = Sequence::of(&used.media, path).filter(|it| it.is_guess == named.is_some());
+        let mut found =
+            Found { files: Vec::from_iter(named), is_movie: path.is_movie(), missing: None };
+        if let Some(sequence) = sequence {
+            self.add_frames(&mut found, way, sequence, used, handles).await?;
+        }
+        Ok(Some(found).filter(|it| !it.files.is_empty()))
+    }
+
+    async fn add_frames(
+        &self,
+        found: &mut Found,
+        way: &Way,
+        mut sequence: Sequence,
+        used: &Use,
+        handles: Handles,
+    ) -> Result<()> {
+        // A folder of frames may be far wider than the cut's share of it, so it is listed only at need.
+        let mut numbers = sequence.stated(&used.media);
+        if let Some(stated) = numbers.clone().filter(|_| sequence.is_guess) {
+            sequence.is_guess = self.file(way, sequence.name(stated.end - 1)).await?.is_none();
+        }
+        if numbers.is_none() || sequence.is_guess {
+            let listing =
+                list(self.parts, last_of(way), &|it| self.enter_whole(it), Duration::ZERO).await;
+            let stats = listing
+                .map(|it| it.0)
+                .or_else(|it| if is_absence(it.errno) { Ok(Vec::new()) } else { Err(it) })?;
+            numbers = sequence
+                .find_among(stats.iter().filter_map(|it| str::from_utf8(it.name.as_bytes()).ok()));
+        }
+        let Some(numbers) = numbers else { return Ok(()) };
+        let frames = used.frames_in(&sequence, &numbers, handles.seconds(used.media.frames_per_s));
+        let wanted = frames.wanted.iter().flat_map(|it| it.clone().step_by(frames.step));
+        let wanted = Vec::from_iter(wanted.take(MAX_FRAMES + 1));
+        let count = self.frame_count.fetch_add(wanted.len(), Relaxed) + wanted.len();
+        ensure!(
+            count <= MAX_FRAMES,
+            "it uses over {MAX_FRAMES} frames of sequences; export it a reel at a time"
+        );
+
+        let names = Vec::from_iter(wanted.iter().map(|it| sequence.name(*it)));
+        let files = self.files(way, &names).await?;
+        let absent = wanted.iter().zip(&files).filter(|it| it.1.is_none()).map(|it| *it.0);
+        let mut absent =
+            absent.filter(|number| frames.required.iter().any(|it| it.contains(number)));
+        found.missing = absent.next().map(|first| match absent.count() {
+            0 => format!("frame {first} of {}", used.media.address),
+            more => format!("frame {first} and {more} more of {}", used.media.address),
+        });
+        found.files.extend(files.into_iter().flatten());
+        Ok(())
+    }
+
+    async fn file(&self, way: &Way, name: String) -> Result<Option<Entry>> {
+        Ok(self.files(way, &[name]).await?.pop().flatten())
+    }
+
+    /// What each name leads to.
+    async fn files(&self, way: &Way, names: &[String]) -> Result<Vec<Option<Entry>>> {
+        let mut entries = self.look_up(way, names).await?;
+        for entry in &mut entries {
+            if let Some((_, link)) =
+                entry.take_if(|it| matches!(it.1.content(), Some(Content::Symlink(_))))
+            {
+                *entry = self
+                    .follow(way.clone(), vec![link.name.as_bytes().into()])
+                    .await?
+                    .and_then(|it| it.1);
+            }
+        }
+        Ok(entries)
+    }
+
+    /// Goes through symlinks, as far as they stay in the drive.
+    async fn follow(
+        &self,
+        mut way: Way,
+        mut names: Vec<Vec<u8>>,
+    ) -> Result<Option<(Way, Option<Entry>)>> {
+        let (mut last, mut links) = (None, 0);
+        names.reverse();
+        while let Some(name) = names.pop() {
+            if name == b".." {
+                (_, last) = (way.pop(), None);
+                continue;
+            }
+            let Some(entry) = self.look_up(&way, &[name]).await?.pop().flatten() else {
+                return Ok(None);
+            };
+            let Some(Content::Symlink(target)) = entry.1.content() else {
+                way.push(entry.1.node);
+                last = Some(entry);
+                continue;
+            };
+            let mount = [self.parts.mount.as_os_str().as_encoded_bytes(), b"/"].concat();
+            let target = target.strip_prefix(&mount[..]).inspect(|_| way.clear()).unwrap_or(target);
+            links += 1;
+            if links > MAX_LINKS || target.starts_with(b"/") {
+                return Ok(None);
+            }
+            names.extend(
+                target
+                    .rsplit(|it| *it == b'/')
+                    .filter(|it| !matches!(*it, b"" | b"."))
+                    .map(Vec::from),
+            );
+        }
+        Ok(Some((way, last)))
+    }
+
+    /// In any case, as on the machines that editors use.
+    async fn look_up(
+        &self,
+        way: &[NodeId],
+        names: &[impl AsRef<[u8]>],
+    ) -> Result<Vec<Option<Entry>>> {
+        let (local, node, mut entries) = (&self.parts.local, last_of(way), Vec::new());
+        let folder = local.peek(|drive| drive.file_id(node)).unwrap_or(node.into());
+        (self.entering)(folder);
+        for page in names.chunks(PAGE_ENTRIES) {
+            let mut unread = page;
+            let looking = local.patiently(|drive, now| {
+                while let Some(name) = unread.first() {
+                    let mut stat = None;
+                    if let Ok(name) = Name::new(name.as_ref()) {
+                        let spot = Spot { folder, key: name.key() };
+                        self.consulted.lock().spots.insert(spot.lock_id());
+                        stat = match drive.lookup(now, node, &name) {
+                            Err(Stop::Refused(it)) if is_absence(it.errno) => drive.stat_at(&spot),
+                            found => Some(found?),
+                        };
+                    }
+                    entries.push(stat.map(|it| (folder, it)));
+                    unread = &unread[1..];
+                }
+                Ok(())
+            });
+            looking.await?;
+            tokio::task::yield_now().await;
+        }
+        Ok(entries)
+    }
+}
+
+fn last_of(way: &[NodeId]) -> NodeId {
+    way.last().copied().unwrap_or(NodeId::ROOT)
+}
+
+fn is_absence(errno: Errno) -> bool {
+    matches!(errno, Errno::NotFound | Errno::NotFolder)
+}

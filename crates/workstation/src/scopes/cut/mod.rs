@@ -1,0 +1,148 @@
+//! A scope that is a cut: a timeline's file, and the frames that it uses wherever they are in the drive.
+//!
+//! `locating` finds the media by name, and `reading` gets the bytes of timelines and of movies'
+//! indexes. Nothing is stored: a pin holds those bytes too, so a restart works it all out again offline.
+
+mod locating;
+mod reading;
+
+use std::collections::{HashMap, HashSet};
+use std::fmt;
+use std::ops::Range;
+use std::sync::Arc;
+
+use futures::{FutureExt, StreamExt, TryStreamExt, stream};
+use rushes_drive::{Content, Stat};
+use rushes_format::FileRef;
+use rushes_ledger::{FileId, Handles, Place, Spot};
+use rushes_timeline::{Cut, Use};
+use rushes_wire::Due;
+
+use super::walk::{Contents, Manner, SpotId, spot_id, walk_as};
+use crate::Parts;
+use locating::{Consulted, Locator};
+pub(crate) use reading::timeline as read_timeline;
+
+const MEDIA_AT_ONCE: usize = 16;
+const MAX_MISSING_SHOWN: usize = 10;
+
+/// What a cut uses that is not on the drive.
+#[derive(Clone, Debug, Default)]
+pub(super) struct Missing(Vec<String>);
+
+impl fmt::Display for Missing {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let (shown, others) = self.0.split_at(self.0.len().min(MAX_MISSING_SHOWN));
+        write!(f, "some of its media cannot be found on the drive: {}", shown.join(", "))?;
+        if !others.is_empty() {
+            write!(f, ", and {} more", others.len())?;
+        }
+        f.write_str(
+            "; the rest is ready, and these will follow once they are copied there or relinked",
+        )
+    }
+}
+
+/// The bytes that these uses take from a movie, or `None` for all.
+struct Trimmed {
+    uses: Vec<Use>,
+    ranges: Option<Box<[Range<u64>]>>,
+}
+
+/// What the last look found.
+pub(super) struct CutSurvey {
+    pub handles: Handles,
+    timeline: Option<(Content, Arc<Cut>)>,
+    movies: HashMap<(SpotId, FileRef), Trimmed>,
+    consulted: Consulted,
+    missing: Missing,
+}
+
+pub(super) struct Look<'a, E> {
+    pub parts: &'a Parts,
+    pub manner: Manner,
+    /// Hears of each folder before a name in it is looked at.
+    pub entering: E,
+    /// For reading movies' indexes. `None` if only names are wanted.
+    pub due: Option<Due>,
+}
+
+impl CutSurvey {
+    pub fn new(handles: Handles) -> Self {
+        let (movies, consulted, missing) = Default::default();
+        Self { handles, timeline: None, movies, consulted, missing }
+    }
+
+    pub fn depends_on(&self, spot: &Spot) -> bool {
+        self.consulted.folders.contains(&spot.folder)
+            || self.consulted.spots.contains(&spot.lock_id())
+    }
+
+    pub fn missing(&self) -> Option<Missing> {
+        (!self.missing.0.is_empty()).then(|| self.missing.clone())
+    }
+
+    /// `top` is the timeline's file, which `places` lead to.
+    pub async fn look(
+        &mut self,
+        Look { parts, manner, entering, due }: Look<'_, impl Fn(FileId) + Send + Sync>,
+        top: Stat,
+        places: &[Place],
+    ) -> anyhow::Result<Contents> {
+        let content = top.content().cloned().unwrap_or(Content::Empty);
+        let cut = match &self.timeline {
+            Some((read, cut)) if *read == content => cut.clone(),
+            _ => Arc::new(read_timeline(parts, top.node).await?),
+        };
+        self.timeline = Some((content, cut.clone()));
+
+        let locator = Locator::new(parts, &entering, places).await?;
+        let finding =
+            Vec::from_iter(cut.uses.iter().map(|it| locator.find(it, self.handles).boxed()));
+        let found: Vec<_> =
+            stream::iter(finding).buffered(manner.folders_at_once).try_collect().await?;
+        let mut missing = cut.unlinked.clone();
+        let mut tops = vec![(places.last().map_or(FileId::ROOT, |it| it.folder), top)];
+        let (mut seen, mut movies) = (HashSet::new(), HashMap::<_, Vec<_>>::new());
+        for (used, found) in cut.uses.iter().zip(found) {
+            missing.extend(found.missing);
+            for (folder, stat) in found.files {
+                let spot = spot_id(folder, &stat);
+                if let Some(Content::Blocks(file)) = stat.content().filter(|_| found.is_movie) {
+                    movies.entry((spot, *file)).or_default().push(used.clone());
+                }
+                tops.extend(seen.insert(spot).then_some((folder, stat)));
+            }
+        }
+        let mut contents = walk_as(manner, parts, tops, |it| locator.enter_whole(it)).await?;
+        (self.consulted, self.missing) = (locator.into_consulted(), Missing(missing));
+
+        if let Some(due) = due {
+            self.trim(parts, movies, due).await?;
+            let trimmed =
+                self.movies.iter().filter_map(|(key, it)| Some((key.0, it.ranges.clone()?)));
+            contents.only = trimmed.collect();
+        }
+        Ok(contents)
+    }
+
+    async fn trim(
+        &mut self,
+        parts: &Parts,
+        mut movies: HashMap<(SpotId, FileRef), Vec<Use>>,
+        due: Due,
+    ) -> anyhow::Result<()> {
+        self.movies.retain(|key, known| movies.get(key) == Some(&known.uses));
+        movies.retain(|key, _| !self.movies.contains_key(key));
+        let handles = self.handles;
+        let trim = |(key, uses): ((_, _), Vec<_>)| async move {
+            let ranges = reading::movie(parts, key.1, &uses, handles, due).await?;
+            anyhow::Ok((key, Trimmed { uses, ranges }))
+        };
+        let mut trimming = stream::iter(movies).map(trim).buffer_unordered(MEDIA_AT_ONCE);
+        while let Some((key, trimmed)) = trimming.try_next().await? {
+            self.movies.insert(key, trimmed);
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,65 @@
+//! Reading timelines and movies' indexes, with no read-ahead.
+
+use std::io;
+use std::ops::Range;
+
+use anyhow::ensure;
+use bytesize::ByteSize;
+use rushes_drive::{Content, NodeId};
+use rushes_format::FileRef;
+use rushes_ledger::Handles;
+use rushes_movie::{Index, merged};
+use rushes_staging::{Snapshot, StoredFiles};
+use rushes_timeline::{Cut, MAX_BYTES, Use};
+use rushes_wire::Due;
+
+use crate::Parts;
+use crate::publish::blocks::Fetcher;
+
+struct Opened<'a> {
+    bytes: Snapshot,
+    stored: StoredFiles<'a, Fetcher<'a>>,
+}
+
+impl rushes_movie::Source for Opened<'_> {
+    fn size(&self) -> u64 {
+        self.bytes.len()
+    }
+
+    async fn read(&self, range: Range<u64>) -> io::Result<Vec<u8>> {
+        self.bytes.fetch(range, &self.stored).await
+    }
+}
+
+pub(crate) async fn timeline(parts: &Parts, file: NodeId) -> anyhow::Result<Cut> {
+    let local = &parts.local;
+    let bytes = local.patiently(|drive, now| {
+        Ok(local.bytes_of(drive.stat(now, file)?.content().unwrap_or(&Content::Empty)))
+    });
+    let bytes = bytes.await??;
+    ensure!(bytes.len() <= MAX_BYTES, "a timeline may have {} at most", ByteSize(MAX_BYTES));
+    let fetcher = Fetcher(&parts.swarm, Due::Pinning);
+    let text = bytes.fetch(0..bytes.len(), &StoredFiles::new(&fetcher)).await?;
+    Ok(tokio::task::spawn_blocking(move || rushes_timeline::read(&text)).await??)
+}
+
+/// The bytes that `uses` take from a movie, or `None` if its index does not tell.
+pub(super) async fn movie(
+    parts: &Parts,
+    file: FileRef,
+    uses: &[Use],
+    handles: Handles,
+    due: Due,
+) -> io::Result<Option<Box<[Range<u64>]>>> {
+    let fetcher = Fetcher(&parts.swarm, due);
+    let opened = Opened { bytes: Snapshot::stored(file), stored: StoredFiles::new(&fetcher) };
+    let Some(index) = Index::read(&opened).await? else { return Ok(None) };
+    let spans =
+        uses.iter().flat_map(|it| it.spans_in(&index, handles.seconds(it.media.frames_per_s)));
+    let ranges = index.bytes_for(&Vec::from_iter(spans));
+    // The kernel asks for whole pages.
+    let page = rustix::param::page_size() as u64;
+    let paged =
+        |it: Range<u64>| it.start / page * page..it.end.next_multiple_of(page).min(file.size);
+    Ok(Some(merged(ranges.into_iter().map(paged).collect()).into()))
+}
