@@ -1,6 +1,6 @@
 //! Holding processes to some of the test machine's cores.
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use rustix::thread::{CpuSet, Pid, sched_getaffinity, sched_setaffinity};
 
 use crate::{Node, parallel};
@@ -17,6 +17,19 @@ impl Cores {
             rest.unset(core);
         }
         Ok((Cores(few), Cores(if rest.count() == 0 { all } else { rest })))
+    }
+
+    /// Those that this process may use, in equal runs of neighbours.
+    pub fn deal(among: usize) -> Result<Vec<Cores>> {
+        let all = sched_getaffinity(None)?;
+        let cores = Vec::from_iter((0..CpuSet::MAX_CPU).filter(|&core| all.is_set(core)));
+        ensure!(among <= cores.len(), "{} cores cannot be dealt among {among}", cores.len());
+        let share = |cores: &[usize]| {
+            let mut share = CpuSet::new();
+            cores.iter().for_each(|&core| share.set(core));
+            Cores(share)
+        };
+        Ok(cores.chunks(cores.len() / among).take(among).map(share).collect())
     }
 
     pub fn count(&self) -> u32 {

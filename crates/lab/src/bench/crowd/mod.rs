@@ -83,6 +83,11 @@ pub struct Arguments {
     // because every cache takes memory. Turn it on for large rooms. See journal/measurements.md.
     #[arg(long)]
     tmpfs: bool,
+    /// Hold each reader and its workstation to an equal share of the cores, as on a machine of their own
+    // Gains blocks that stay in one group of cores' cache. Off because a share cannot borrow idle
+    // cores. Turn it on for a few fast readers on a large server. See journal/ten-gigabits.md.
+    #[arg(long)]
+    own_cores: bool,
     #[command(flatten)]
     viewer: Viewer,
     #[command(flatten)]

@@ -15,6 +15,7 @@ use super::case::Case;
 use super::material::Material;
 use super::outage::{Outage, Targets};
 use crate::bench::Report;
+use crate::bench::cores::Cores;
 use crate::bench::footage::{self, ELSEWHERE, Footage, ROOM, Reader};
 use crate::bench::meters::{self, Floor, MachineLoad};
 use crate::load::Viewing;
@@ -92,14 +93,18 @@ impl Round<'_> {
 
         let start = footage::starting_time(arguments.readers);
         let mut readers: Vec<Reader> = Vec::new();
+        let shares = Cores::deal(if arguments.own_cores { arguments.readers } else { 1 })?;
         for (index, node) in room[..arguments.readers].iter().enumerate() {
+            let cores = &shares[index % shares.len()];
+            cores.confine(node)?;
             let late = case.staggered && index != lost;
             let delay = if late {
                 self.part_of_floor(random.random_range(ARRIVAL_WINDOW))
             } else {
                 Duration::ZERO
             };
-            readers.push(footage.start_viewer(lab, node, arguments.viewer, start + delay)?);
+            let view = || footage.start_viewer(lab, node, arguments.viewer, start + delay);
+            readers.push(cores.run(view)?);
         }
         let finishing = readers.split_off(lost);
         sleep_until(start);
