@@ -131,11 +131,11 @@ pub struct WarmOrder {
     pub path: DrivePath,
     /// When to start; at once if absent.
     pub at: Option<Time>,
+    pub ordered_by: Author,
+    pub ordered: Time,
     /// Set if the scope is a timeline, and the frames that it uses are wanted too.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub cut: Option<Handles>,
-    pub ordered_by: Author,
-    pub ordered: Time,
 }
 
 /// How much of each clip to keep on either side of what a cut uses.
