@@ -17,9 +17,11 @@ const IDLE_DIVISOR: u32 = 2000;
 /// The share of this much time can be saved up, so that a new watcher's first event is prompt.
 const MAX_CREDIT: Duration = Duration::from_secs(30);
 const MIN_PAUSE: Duration = Duration::from_millis(20);
-const MAX_BUSY_PAUSE: Duration = Duration::from_secs(3);
+const MAX_BUSY_PAUSE: Duration = Duration::from_secs(5);
 const MIN_IDLE_PAUSE: Duration = Duration::from_secs(1);
-const MAX_IDLE_PAUSE: Duration = Duration::from_secs(15);
+const MAX_IDLE_PAUSE: Duration = Duration::from_secs(60);
+/// By then, a program that was only passing through has had the folder listed.
+const FIRST_GUESS: Duration = Duration::from_millis(50);
 /// A watcher of a whole tree gets this long to add a folder that it has heard of.
 const ADOPTION_TIME: Duration = Duration::from_secs(2);
 
@@ -27,7 +29,9 @@ pub(super) async fn run(volume: Arc<Volume>) -> Option<()> {
     let (device, echoes) = ((*volume.device.get()?)?, &volume.echoes);
     let (mut watches, mut numbers) = (Watches::default(), BTreeSet::new());
     let (mut last_began, mut paid_at) = (SystemTime::now(), Instant::now());
+    let mut pace = Pace { last_look: paid_at, may_guess_at: paid_at, idle_pause: MAX_IDLE_PAUSE };
     loop {
+        pace.wait(&volume).await;
         let began = (SystemTime::now(), Instant::now());
         let earlier = echoes.queues.lock().doubtful.take();
         let look = kernel_waits::PROCESSES.run(move || (watches.find(device), watches));
@@ -60,25 +64,47 @@ pub(super) async fn run(volume: Arc<Volume>) -> Option<()> {
         paid_at = paid_at.max(ended) + cost * if was_in_vain { BUSY_DIVISOR } else { 0 };
         paid_at = paid_at.min(ended + MAX_CREDIT + MAX_BUSY_PAUSE);
         sleep(MIN_PAUSE.max(paid_at - (ended + MAX_CREDIT))).await;
-        let idle_pause = (cost * IDLE_DIVISOR).clamp(MIN_IDLE_PAUSE, MAX_IDLE_PAUSE);
-        // Guesses leave half of the credit for changes.
-        let guess_pause = paid_at - (ended + MAX_CREDIT / 2);
-        while let Some(pause) = pause(&volume, ended, guess_pause)
-            && let due = ended + pause.min(idle_pause)
-            && timeout_at(due, echoes.has_doubt.notified()).await.is_ok()
-        {}
+        pace = Pace {
+            last_look: ended,
+            // Guesses leave half of the credit for changes.
+            may_guess_at: ended + (paid_at - (ended + MAX_CREDIT / 2)),
+            idle_pause: (cost * IDLE_DIVISOR).clamp(MIN_IDLE_PAUSE, MAX_IDLE_PAUSE),
+        };
     }
 }
 
-/// How long after the last look the next is wanted. `None` if at once. A watch on a folder that is not
-/// followed shows in no other way, and is likeliest just after the kernel has met that folder.
-fn pause(volume: &Volume, last_look: Instant, guess_pause: Duration) -> Option<Duration> {
-    let queues = volume.echoes.queues.lock();
-    let unadopted = queues.made.iter().filter(|(it, _)| !queues.watched.contains(it));
-    let since_meeting = queues.met_unfollowed.map_or(Duration::MAX, |met| last_look - met);
-    let since_making = unadopted.map(|(_, made)| last_look - *made);
-    let pause = || since_making.fold(since_meeting.max(guess_pause), Duration::min);
-    queues.doubtful.is_empty().then(pause)
+struct Pace {
+    last_look: Instant,
+    may_guess_at: Instant,
+    idle_pause: Duration,
+}
+
+impl Pace {
+    async fn wait(&self, volume: &Volume) {
+        while let due = self.next_look(volume)
+            && due > Instant::now()
+        {
+            timeout_at(due, volume.echoes.has_doubt.notified()).await.ok();
+        }
+    }
+
+    /// A watch on a folder that is not followed shows in no other way. It is likeliest just after the
+    /// kernel has met that folder, so looks then come at doubling intervals.
+    fn next_look(&self, volume: &Volume) -> Instant {
+        let queues = &volume.echoes.queues;
+        if !queues.lock().doubtful.is_empty() {
+            return self.last_look;
+        }
+        volume.workstation.with_drive(|drive, _| {
+            queues.lock().unfollowed.retain(|(folder, _)| !drive.is_followed(*folder));
+        });
+        let queues = queues.lock();
+        let after = |met: Instant| met + FIRST_GUESS.max(2 * (self.last_look - met));
+        let guesses = queues.unfollowed.iter().map(|it| after(it.1).max(self.may_guess_at));
+        let unadopted = queues.made.iter().filter(|(it, _)| !queues.watched.contains(it));
+        let all = guesses.chain(unadopted.map(|(_, made)| after(*made)));
+        all.fold(self.last_look + self.idle_pause, Instant::min)
+    }
 }
 
 /// Returns the nodes that those inodes show, and what new watchers have missed.

@@ -11,7 +11,7 @@ mod playing;
 mod stage;
 mod watches;
 
-use std::collections::{BTreeMap, HashMap, HashSet};
+use std::collections::{BTreeMap, HashMap, HashSet, VecDeque};
 use std::path::PathBuf;
 use std::sync::Arc;
 
@@ -25,6 +25,8 @@ pub use self::helper::{ECHO_COMMAND, make_echoes};
 pub(crate) use self::stage::OPENED;
 use self::stage::{BACKSTAGE, Stage};
 use crate::volume::Volume;
+
+const MAX_UNFOLLOWED: usize = 32;
 
 #[derive(Default)]
 pub(crate) struct Echoes {
@@ -43,8 +45,8 @@ struct Queues {
     watched: HashSet<NodeId>,
     /// The folders whose making has just been echoed.
     made: HashMap<NodeId, Instant>,
-    /// When the kernel was last led to a folder that the feed says nothing of.
-    met_unfollowed: Option<Instant>,
+    /// The last folders that the kernel has met, of those that the feed says nothing of.
+    unfollowed: VecDeque<(NodeId, Instant)>,
 }
 
 impl Queues {
@@ -67,8 +69,10 @@ impl Echoes {
         self.add(ShownChange { what: What::Saved, at, file, former });
     }
 
-    pub fn note_unfollowed_folder(&self) {
-        self.queues.lock().met_unfollowed = Some(Instant::now());
+    pub fn note_unfollowed_folder(&self, folder: NodeId) {
+        let unfollowed = &mut self.queues.lock().unfollowed;
+        unfollowed.truncate(MAX_UNFOLLOWED - 1);
+        unfollowed.push_front((folder, Instant::now()));
         self.has_doubt.notify_one();
     }
 

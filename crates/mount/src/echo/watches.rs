@@ -24,7 +24,11 @@ impl Watches {
         let began = used();
         if let Ok(entries) = fs::read_dir("/proc") {
             let pids = entries.flatten().filter_map(|it| it.file_name().to_str()?.parse().ok());
-            let others = pids.filter(|it| *it != Pid::this().as_raw());
+            // Rushes watches nothing, and a gateway runs it many times over, with many sockets each.
+            let own = fs::read_link("/proc/self/exe").unwrap_or_default();
+            let is_other =
+                |pid: &i32| fs::read_link(format!("/proc/{pid}/exe")).is_ok_and(|it| it != own);
+            let others = pids.filter(is_other);
             let all = others.filter_map(|pid| {
                 let time = clock_getcpuclockid(Pid::from_raw(pid)).ok()?.now().ok()?.into();
                 let known = self.0.remove(&pid).filter(|(then, _)| *then == time);

@@ -146,7 +146,7 @@ impl Volume {
             self.kernel().thin(move || inodes.lock().next_to_thin());
         }
         if shows == Shows::Folder && !locked.drive.is_followed(stat.node) {
-            self.echoes.note_unfollowed_folder();
+            self.echoes.note_unfollowed_folder(stat.node);
         }
         let caches_name =
             stat.draft.is_none() && locked.inodes.cache_name(folder, name, stat.is_folder());

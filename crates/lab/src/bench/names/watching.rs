@@ -1,14 +1,13 @@
 //! How soon a watcher hears of colleagues' saves, and what a farm's frames cost a desk.
 
 use std::fs;
-use std::os::fd::AsFd;
-use std::path::PathBuf;
+use std::io::{BufRead, BufReader, Lines};
+use std::path::{Path, PathBuf};
+use std::process::{Child, ChildStdout, Command, Stdio};
 use std::thread;
 use std::time::{Duration, Instant};
 
-use anyhow::{Result, ensure};
-use nix::poll::{PollFd, PollFlags, PollTimeout, poll};
-use nix::sys::inotify::{AddWatchFlags, InitFlags, Inotify};
+use anyhow::{Context, Result, ensure};
 use rand::Rng;
 use rushes_ledger::FileId;
 
@@ -20,27 +19,37 @@ const FARM_STEP_FRAMES: u64 = 50;
 const FARM_STEP: Duration = Duration::from_millis(50);
 const SAVES_PER_WATCHER: u64 = 10;
 
-struct Watcher(Inotify);
+struct Watcher {
+    process: Child,
+    names: Lines<BufReader<ChildStdout>>,
+}
 
 impl Watcher {
-    fn on(folder: &PathBuf) -> Result<Self> {
-        let inotify = Inotify::init(InitFlags::IN_CLOEXEC)?;
-        inotify.add_watch(folder, AddWatchFlags::IN_CLOSE_WRITE)?;
-        Ok(Self(inotify))
+    fn on(folder: &Path) -> Result<Self> {
+        let mut command = Command::new("inotifywait");
+        command.args(["-m", "-eclose_write", "--format=%f", &format!("-t{}", PATIENCE.as_secs())]);
+        command.arg(folder).stdout(Stdio::piped()).stderr(Stdio::piped());
+        let mut process =
+            command.spawn().context("cannot run inotifywait; install inotify-tools")?;
+        let said = BufReader::new(process.stderr.take().expect("it is piped")).lines();
+        let names = BufReader::new(process.stdout.take().expect("it is piped")).lines();
+        let watcher = Self { process, names };
+        let is_ready = said.map_while(Result::ok).any(|it| it.contains("established"));
+        ensure!(is_ready, "inotifywait cannot watch {}", folder.display());
+        Ok(watcher)
     }
 
-    /// The next files that are closed, sorted.
-    fn hear(&self, count: u64) -> Result<Vec<String>> {
-        let mut names = Vec::new();
-        while (names.len() as u64) < count {
-            let mut events = [PollFd::new(self.0.as_fd(), PollFlags::POLLIN)];
-            let ready = poll(&mut events, PollTimeout::try_from(PATIENCE)?)?;
-            ensure!(ready > 0, "the watcher has heard of {} of {count} files", names.len());
-            let events = self.0.read_events()?.into_iter();
-            names.extend(events.filter_map(|it| it.name?.into_string().ok()));
-        }
+    /// The next files that are closed, sorted. There are fewer if it has lost patience.
+    fn hear(&mut self, count: u64) -> Result<Vec<String>> {
+        let mut names = self.names.by_ref().take(count as usize).collect::<Result<Vec<_>, _>>()?;
         names.sort();
         Ok(names)
+    }
+}
+
+impl Drop for Watcher {
+    fn drop(&mut self) {
+        let _ = self.process.kill().and_then(|()| self.process.wait());
     }
 }
 
@@ -58,7 +67,8 @@ impl Bench<'_> {
         let (mut firsts, mut others) = (Samples::default(), Samples::default());
         for name in (0..watchers).map(|it| format!("ingest-{it}")) {
             let (_, folder) = self.listed_folder(&name)?;
-            let (watcher, source) = (Watcher::on(&folder)?, self.lab.mount(AUTHOR)?.join(&name));
+            let (mut watcher, source) =
+                (Watcher::on(&folder)?, self.lab.mount(AUTHOR)?.join(&name));
             for number in 0..SAVES_PER_WATCHER {
                 let (began, name) = (Instant::now(), format!("{name}-{number}.xml"));
                 fs::write(source.join(&name), &name)?;
@@ -78,7 +88,7 @@ impl Bench<'_> {
         let watcher = is_watched.then(|| Watcher::on(&folder)).transpose()?;
         let (began, cpu_seconds) = (Instant::now(), meters::cpu_seconds(self.desk)?);
         thread::scope(|scope| {
-            let hearing = watcher.map(|it| scope.spawn(move || it.hear(frames)));
+            let hearing = watcher.map(|mut it| scope.spawn(move || it.hear(frames)));
             for (first, step) in (1..=frames).step_by(FARM_STEP_FRAMES as usize).zip(0..) {
                 thread::sleep((FARM_STEP * step).saturating_sub(began.elapsed()));
                 self.planter.frames(id, first..=frames.min(first + FARM_STEP_FRAMES - 1), None)?;
