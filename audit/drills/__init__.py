@@ -16,12 +16,13 @@ from drills import (
     replicas,
     tools,
     upgrade,
+    watching,
     wire,
 )
 from drills.kit import DRILLS
 
 TOPICS = [
     *(access, bucket, console, copies, damage, gateway, growing, names, notices),
-    *(outages, reading, recoveries, replicas, tools, upgrade, wire),
+    *(outages, reading, recoveries, replicas, tools, upgrade, watching, wire),
 ]
 __all__ = ["DRILLS"]
