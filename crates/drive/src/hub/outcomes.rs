@@ -85,15 +85,17 @@ impl Drive {
         for (id, outcome) in outcomes {
             let Some(turn) = self.queue.turn_of(id) else { continue };
             if let Outcome::Decided { verdict, .. } = &outcome
+                && let Some(growth) =
+                    self.queue.ops[&turn].put().and_then(|it| it.growth.as_deref().copied())
+            {
+                match verdict {
+                    Verdict::Committed { .. } => self.salvage.note_growth(growth),
+                    _ => self.stop_recording(growth.run),
+                }
+            }
+            if let Outcome::Decided { verdict, .. } = &outcome
                 && let Some(change) = self.remembrance_of(&self.queue.ops[&turn], Some(verdict))
             {
-                let growth =
-                    self.queue.ops[&turn].put().and_then(|it| it.growth.as_deref().copied());
-                match (growth, verdict) {
-                    (Some(growth), Verdict::Committed { .. }) => self.salvage.note_growth(growth),
-                    (Some(growth), Verdict::Conflict { .. }) => self.stop_recording(growth.run),
-                    _ => {}
-                }
                 self.remember_change(change);
             }
             match outcome {

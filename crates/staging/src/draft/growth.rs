@@ -64,6 +64,13 @@ impl Draft {
         self.0.state.lock().growth.run.is_some()
     }
 
+    /// Its program is being kept waiting, perhaps just before it patches what it last wrote.
+    pub fn note_held_up(&self) {
+        let state = &mut *self.0.state.lock();
+        state.growth.aged =
+            state.growth.aged.min(state.extents.len().saturating_sub(PATCHED_BYTES));
+    }
+
     /// The start of the draft, if more of it can be shown: all that was there at the last call, and
     /// as much more as comes to whole blocks. It survives a power cut once its record does.
     pub fn checkpoint(&self) -> io::Result<Option<Snapshot>> {

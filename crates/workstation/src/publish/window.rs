@@ -108,6 +108,7 @@ pub(crate) async fn wait(parts: &Parts, draft: &Draft) {
         && (began.elapsed() < MAX_WAIT || room.free <= LAST_BYTES)
         && is_draining(parts)
     {
+        draft.note_held_up();
         sleep(LOOK_INTERVAL).await;
     }
 }
