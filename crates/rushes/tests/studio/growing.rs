@@ -291,6 +291,9 @@ fn the_collector_spares_a_recording_and_what_was_copied_or_frozen_of_it() {
     let it = Years::up(|spec| spec);
     make_live(&it.a);
     it.retain_a_week();
+    let cold = it.studio.add(Role::Workstation, Some("leith")).unwrap();
+    it.studio.start(&[&cold.name]).unwrap();
+    it.studio.kill(&[&cold.name]).unwrap();
     let mut feed = Feed::start(&it.a, &it.b);
     feed.add(2 * MIB);
     feed.catch_up();
@@ -308,7 +311,6 @@ fn the_collector_spares_a_recording_and_what_was_copied_or_frozen_of_it() {
     feed.catch_up();
     it.admin(&["collect"]);
     it.admin(&["verify"]);
-    let cold = it.studio.add(Role::Workstation, Some("leith")).unwrap();
     it.studio.kill(&[&it.b.name]).unwrap();
     it.studio.start(&[&cold.name]).unwrap();
     let cold = it.studio.workstation(&cold.name);
