@@ -191,6 +191,7 @@ impl Directory {
         }
         if roster.members().iter().any(|member| old.member(member.id) != Some(member)) {
             self.joined_at = now;
+            self.records.forget_thinning(..);
             if old.members().len() == 1 {
                 self.informed_at = now + RETELLING_TIME;
             }

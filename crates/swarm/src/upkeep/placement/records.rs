@@ -38,6 +38,8 @@ pub(super) struct Record {
     pub length: u32,
     /// Its last job ended short for want of machines.
     pub is_owed: bool,
+    /// A copy has gone for want of room. It is not made again before a use, a loss or a join.
+    pub is_thinned: bool,
     is_archived: bool,
     /// The number of copies under which it is counted, or 0 if it is not.
     counted: u8,
@@ -104,6 +106,10 @@ impl Records {
         self.records.entry(id).and_modify(|record| record.is_owed = is_owed);
     }
 
+    pub fn forget_thinning(&mut self, ids: impl RangeBounds<BlockId>) {
+        self.records.range_mut(ids).for_each(|(_, record)| record.is_thinned = false);
+    }
+
     /// `cause` is `None` unless the holder has announced this itself.
     pub fn set_copy(
         &mut self,
@@ -123,7 +129,13 @@ impl Records {
         let new = new.map(|Held { standing, used, .. }| Copy { machine, standing, used });
         match (place, new) {
             (Some(at), Some(new)) => record.copies[at] = new,
-            (Some(at), None) => drop(record.copies.remove(at)),
+            (Some(at), None) => {
+                record.copies.remove(at);
+                record.is_thinned |= match held {
+                    Some(_) => self.working_set.copies_wanted((record.used, id)) < OFFICE_COPIES,
+                    None => cause == Some(Cause::Routine),
+                };
+            }
             (None, new) => record.copies.extend(new),
         }
         self.review(id);

@@ -104,6 +104,9 @@ impl Directory {
     }
 
     pub(super) fn schedule(&mut self, id: BlockId, goal: Goal, at: Duration) {
+        if goal > Goal::Tidy {
+            self.records.forget_thinning(id..=id);
+        }
         let Some(situation) = self.situation(id).filter(Situation::needs_work) else {
             return self.cancel(id);
         };
@@ -194,10 +197,11 @@ impl Directory {
 
     fn situation(&self, id: BlockId) -> Option<Situation<'_>> {
         let record = self.records.get(id)?;
+        let most = if record.is_thinned { record.copies.len().max(1) } else { usize::MAX };
         Some(Situation {
             id,
             record,
-            copies_wanted: self.records.working_set.copies_wanted((record.used, id)),
+            copies_wanted: self.records.working_set.copies_wanted((record.used, id)).min(most),
             is_keeper: self.records.is_own(Slot::of(id)),
             roster: &self.roster,
             leaving: &self.leaving,
