@@ -52,6 +52,13 @@ pub fn status(status: Status) -> Result<()> {
             (ByteSize(it.bytes), indicatif::HumanDuration(Duration::from_secs(it.span_s)));
         format!("{office}'s working set: {size}, all that it used in the last {span}")
     }));
+    let warmed = status.auto_warmed;
+    lines.extend(warmed.read_bytes.saturating_mul(100).checked_div(warmed.bytes).map(|percent| {
+        format!(
+            "Warmed automatically: {}, of which {percent}% has been read",
+            ByteSize(warmed.bytes)
+        )
+    }));
     lines.extend(status.uplink.map(uplink));
     if !status.pulling.is_empty() {
         lines.push(format!("{office} is pulling:"));

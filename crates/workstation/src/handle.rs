@@ -207,15 +207,10 @@ impl Workstation {
         &self.0.readers
     }
 
-    /// A program has opened a file in `folder` to read it, so the folder's next versions may be
+    /// A program has opened this file to read it, so its folder's next versions may be
     /// worth warming. Call it outside [`Self::with_drive`].
-    pub fn note_read(&self, folder: NodeId) {
-        let automatic = &self.0.scopes.automatic;
-        if automatic.is_on()
-            && let Some(folder) = self.0.local.peek(|drive| drive.file_id(folder))
-        {
-            automatic.note_read(folder);
-        }
+    pub fn note_read(&self, stat: &Stat) {
+        self.0.scopes.automatic.note_read(&self.0, stat);
     }
 
     /// A program is about to read the end of this file, so it may want the files around it next.

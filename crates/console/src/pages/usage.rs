@@ -15,7 +15,7 @@ pub async fn of_each(visitor: &Visitor, entries: &[Entry]) -> PageResult<Vec<Usa
 }
 
 pub async fn summary(visitor: &Visitor, folder: FileId) -> PageResult {
-    let UsageReport { usage, quota, mut growth, is_complete } =
+    let UsageReport { usage, quota, mut growth, is_complete, .. } =
         visitor.hub.usage(folder, Position::default()).await?;
     if !is_complete {
         let text = "The hub is counting its files after an upgrade, so sizes are still too small.";

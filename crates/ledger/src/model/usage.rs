@@ -94,6 +94,8 @@ impl Quota {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct UsageReport {
     pub usage: Usage,
+    /// When a folder's last changed. Zero for a file and for the root.
+    pub changed: Time,
     /// That of its project.
     pub quota: Option<Quota>,
     /// Only projects and the root have one.
@@ -107,7 +109,10 @@ pub struct FolderUsage {
     pub id: FileId,
     pub name: Name,
     pub is_deleted: bool,
+    pub created: Time,
     pub usage: Usage,
+    /// When that last changed.
+    pub changed: Time,
     /// Its own, if it is a project.
     pub quota: Option<Quota>,
 }

@@ -8,7 +8,7 @@ use crate::rows::{Rows, decode};
 use crate::tally::{Tally, census};
 use crate::tree::Tree;
 use crate::{
-    Access, ByteBuf, Cursor, FileId, FolderUsage, Growth, Page, Refusal, Tables, Usage,
+    Access, ByteBuf, Cursor, FileId, FolderUsage, Growth, Page, Refusal, Tables, Time, Usage,
     UsageReport, keys,
 };
 
@@ -16,13 +16,13 @@ impl<T: Tables> View<'_, T> {
     pub(super) fn usage(&self, id: FileId) -> Result<UsageReport, Refusal> {
         let (tables, id) = (self.tables, self.start(id)?);
         let growth = || tables.row(&keys::growth(id)).unwrap_or_default();
+        let mut changed = Time::ZERO;
         let (usage, quota, growth) = match tables.stored(id) {
             Some(stored) => {
                 let entry = &stored.entry;
-                let usage = match entry.is_folder() {
-                    true => Tally::of(tables, entry.parent, id).usage,
-                    false => stored.usage(),
-                };
+                let tally = Tally::of(tables, entry.parent, id);
+                let usage = if entry.is_folder() { tally.usage } else { stored.usage() };
+                changed = tally.changed;
                 let project = tables.lineage(entry.parent).project_of(entry);
                 let growth = if project == id { growth() } else { Growth::default() };
                 (usage, Tally::of(tables, FileId::ROOT, project).quota(), growth)
@@ -32,7 +32,7 @@ impl<T: Tables> View<'_, T> {
             }
             None => (self.usage_in_sight(), None, Growth::default()),
         };
-        Ok(UsageReport { usage, quota, growth, is_complete: census(tables).is_none() })
+        Ok(UsageReport { usage, changed, quota, growth, is_complete: census(tables).is_none() })
     }
 
     /// The top of the drive, for someone who sees only some projects.
@@ -66,7 +66,8 @@ impl<T: Tables> View<'_, T> {
             let stored = self.tables.stored(id).filter(|_| self.sees_in(folder, id))?;
             let quota = tally.quota().filter(|_| folder == FileId::ROOT);
             let (is_deleted, name) = (!stored.is_live(), stored.entry.name);
-            Some(FolderUsage { id, name, is_deleted, usage: tally.usage, quota })
+            let (created, Tally { usage, changed, .. }) = (stored.entry.committed, tally);
+            Some(FolderUsage { id, name, is_deleted, created, usage, changed, quota })
         }))
     }
 

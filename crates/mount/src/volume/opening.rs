@@ -163,7 +163,7 @@ impl Volume {
             self.with_load(&handle, |_| ());
         }
         if let Some((stat, Shows::Version(_))) = stat {
-            self.workstation.note_read(stat.parent);
+            self.workstation.note_read(&stat);
             *handle.unfinished_read.lock() = Some(stat);
         }
         // Linux then bypasses its cache by itself, and asks for all the parts of a large read at once.

@@ -480,3 +480,39 @@ fn warming_succeeds_though_some_keepers_are_nearly_full_of_pins() {
 fn it_does_once_the_other_caches_are_full_of_older_footage_too() {
     warm_beside_full_desks(32 * MIB, 28 * MIB, 8);
 }
+
+#[test]
+fn an_office_with_full_caches_warms_tonights_version_while_its_reader_is_off() {
+    let offices = crate::copies::counting_spec(&[("soho", 3), ("leith", 1)]);
+    let studio = Studio::up(&Spec { auto_warm: true, cache_bytes: 24 * MIB, ..offices });
+    let (desk, farm) = (studio.workstation("soho-1"), studio.workstation("leith-1"));
+    farm.write("q/yesterday", random_bytes(0, 64 * MIB));
+    ["p/sh1/v001/exr/1", "p/sh1/notes/1"].iter().for_each(|name| farm.write(name, name));
+    sync(&farm, &desk);
+    ["q/yesterday", "p/sh1/v001/exr/1"].iter().for_each(|name| _ = desk.read(name));
+    let wait_for_warmed = |name, bytes: u64, read_bytes: u64| {
+        let warmed = serde_json::json!({ "bytes": bytes, "read_bytes": read_bytes });
+        studio.workstation(name).wait_for_status("auto_warmed", warmed);
+    };
+    farm.write("p/sh1/v001/exr/mattes/1", random_bytes(1, MIB));
+    wait_for_warmed("soho-2", MIB, 0);
+    studio.stop(&["soho-1", "soho-2", "soho-3"]).unwrap();
+    studio.start(&["soho-2", "soho-3"]).unwrap();
+    studio.workstation("soho-2").wait_for_status("office_machines", 2);
+
+    farm.write("p/sh1/notes/2", random_bytes(2, MIB));
+    farm.write("p/sh1/v002/exr/1", random_bytes(3, 3 * MIB));
+    farm.write("r/v003/exr/1", random_bytes(4, 2 * MIB));
+    farm.write("p/sh1/v002/exr/2", random_bytes(5, 3 * MIB));
+    wait_for_warmed("soho-2", 7 * MIB, 0);
+    farm.shell("mv r/v003 p/sh1");
+    wait_for_warmed("soho-2", 9 * MIB, 0);
+
+    studio.start(&["soho-1"]).unwrap();
+    studio.wait_for_offices().unwrap();
+    let pulled_bytes = crate::copies::pulled_bytes(&studio);
+    assert!(desk.read("p/sh1/v002/exr/2") == random_bytes(5, 3 * MIB));
+    assert!(desk.read("p/sh1/v003/exr/1") == random_bytes(4, 2 * MIB));
+    assert_eq!(crate::copies::pulled_bytes(&studio), pulled_bytes);
+    wait_for_warmed("soho-3", 9 * MIB, 5 * MIB);
+}

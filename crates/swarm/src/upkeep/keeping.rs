@@ -155,7 +155,7 @@ impl Swarm {
         let _ = finished.await;
     }
 
-    fn room_bytes(&self) -> u64 {
+    pub(super) fn room_bytes(&self) -> u64 {
         self.cache().capacity_bytes().saturating_sub(self.cache().usage().pinned_bytes)
     }
 

@@ -37,7 +37,7 @@ pub(crate) enum Request {
     /// To a keeper. Answered by `Holders`.
     Where(Vec<BlockId>),
     /// To a keeper: bring this block into the office. Answered by `Warmed`.
-    Warm { id: BlockId, only_into_spare_room: bool },
+    Warm { id: BlockId, is_guess: bool },
     /// Answered by `Outcome`. A protected copy is synced first. An author says for how long it has
     /// had the block staged.
     Hold(Order, Due, Option<Duration>),
@@ -47,6 +47,8 @@ pub(crate) enum Request {
     Check(Vec<BlockId>, u64),
     /// To a keeper: the sender is shutting down. Answered by `Noted`, or by `Early` if it should wait.
     Leaving,
+    /// Answered by `Note`, or by `Early`.
+    Note(Bytes),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -57,6 +59,7 @@ pub(crate) enum Response {
     Outcome(Outcome),
     Block,
     Checked(Checked),
+    Note(Bytes),
     /// Ask again soon. An announcement may name a generation that the keeper has not heard of yet.
     Early,
 }
@@ -108,9 +111,11 @@ impl Swarm {
             Request::Warm { .. } => WARMING_TIMEOUT,
             Request::Hold(..) => ORDER_TIMEOUT,
             Request::Give(..) => TRANSFER_TIMEOUT,
-            Request::Announce(_) | Request::Where(_) | Request::Check(..) | Request::Leaving => {
-                QUESTION_TIMEOUT
-            }
+            Request::Announce(_)
+            | Request::Where(_)
+            | Request::Check(..)
+            | Request::Leaving
+            | Request::Note(_) => QUESTION_TIMEOUT,
         };
         let mut rosters = self.0.office.watch();
         let member: Member = *rosters.borrow().member(to)?;
@@ -195,8 +200,8 @@ impl Swarm {
                 Request::Where(ids) => Response::Holders(
                     ids.iter().take(MAX_IDS).map(|&id| self.0.upkeep.holders(id)).collect(),
                 ),
-                Request::Warm { id, only_into_spare_room } => {
-                    Response::Warmed(self.warm_as_keeper(id, only_into_spare_room).await)
+                Request::Warm { id, is_guess } => {
+                    Response::Warmed(self.warm_as_keeper(id, is_guess).await)
                 }
                 Request::Hold(order, due, staged_for) => {
                     let since = staged_for.and_then(|time| Instant::now().checked_sub(time));
@@ -208,6 +213,10 @@ impl Swarm {
                         true => Response::Early,
                         false => Response::Noted,
                     }
+                }
+                Request::Note(note) => {
+                    let answer = self.0.upkeep.answerer.get().and_then(|answer| answer(&note));
+                    answer.map_or(Response::Early, |it| Response::Note(it.into()))
                 }
                 Request::Give(id, _) => match self.own_copy(id).await {
                     Some(block) => {

@@ -7,16 +7,19 @@
 //! | `holding` | obeys orders to hold a block, and gives such orders for unarchived ones |
 //! | `archive`, `deferring` | uploads what this machine protects, unless another is doing so |
 //! | `placed` | whether an author's own blocks are still safe without it |
-//! | `survey`, `scrub` | `copies` and `warm`; the slow check of the disk |
+//! | `survey`, `allowance`, `notes` | `copies` and `warm`, and what automatic warming needs |
+//! | `scrub` | the slow check of the disk |
 //!
 //! The cache is the only state on disk. A crash loses the directory, which holders tell again.
 
+mod allowance;
 mod archive;
 mod deferring;
 mod epochs;
 mod holding;
 mod keeping;
 mod messages;
+mod notes;
 mod pace;
 mod placed;
 pub mod placement;
@@ -97,6 +100,8 @@ pub(crate) struct Upkeep {
     has_new_timeout: Notify,
     /// Told when the directory has finished with a block that is being warmed.
     warming: Mutex<HashMap<BlockId, Vec<oneshot::Sender<()>>>>,
+    allowance: Mutex<allowance::Allowance>,
+    answerer: notes::Answerer,
     holding: holding::Holding,
     archive: archive::Archive,
     epochs: epochs::Epochs,
@@ -126,6 +131,8 @@ impl Upkeep {
             census: Mutex::default(),
             has_new_timeout: Notify::new(),
             warming: Mutex::default(),
+            allowance: Mutex::default(),
+            answerer: Default::default(),
             holding: holding::Holding::default(),
             archive: archive::Archive::default(),
             epochs: epochs::Epochs::default(),

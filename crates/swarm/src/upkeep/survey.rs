@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt, stream};
-use rushes_cache::{Class, Stamp};
+use rushes_cache::{Class, Stamp, footprint};
 use rushes_format::{BlockId, MachineId};
 use rushes_office::{RANKED_COUNT, Slot};
 use rushes_wire::Due;
@@ -20,9 +20,6 @@ const WARMED_AT_ONCE: usize = 48;
 /// A keeper that fails is replaced within a few seconds, or was only slow.
 const MAX_KEEPERS_TRIED: usize = 8;
 const KEEPER_RETRY_DELAY: Duration = Duration::from_millis(500);
-
-/// Automatic warming stops when a cache is this full, so it never causes an eviction.
-const SPARE_ROOM_PERCENT: u64 = 80;
 
 #[derive(Debug, thiserror::Error, Serialize, Deserialize)]
 pub enum WarmError {
@@ -66,9 +63,9 @@ impl Swarm {
     }
 
     /// Brings blocks into the office, three copies each, as far as its caches hold. No block comes
-    /// to this machine unless it is a holder. With `only_into_spare_room`, nothing is evicted.
-    pub async fn warm(&self, ids: &[BlockId], only_into_spare_room: bool) -> Result<(), WarmError> {
-        let warm = |id| self.warm_block(id, only_into_spare_room);
+    /// to this machine unless it is a holder. A guess is not synced, and is held to a daily limit.
+    pub async fn warm(&self, ids: &[BlockId], is_guess: bool) -> Result<(), WarmError> {
+        let warm = |id| self.warm_block(id, is_guess);
         stream::iter(ids.to_vec()).map(Ok).try_for_each_concurrent(WARMED_AT_ONCE, warm).await
     }
 
@@ -103,13 +100,13 @@ impl Swarm {
         questions
     }
 
-    async fn warm_block(&self, id: BlockId, only_into_spare_room: bool) -> Result<(), WarmError> {
+    async fn warm_block(&self, id: BlockId, is_guess: bool) -> Result<(), WarmError> {
         // A keeper whose disk is full, read-only or stuck gives way to the next in rank.
         let (mut rank, mut refusal) = (0, None);
         for _ in 0..MAX_KEEPERS_TRIED {
             let keeper = self.0.office.roster().ranked(Slot::of(id)).nth(rank).map(|it| it.id);
             let Some(keeper) = keeper.filter(|_| rank < OFFICE_COPIES) else { break };
-            let reply = self.ask(keeper, Request::Warm { id, only_into_spare_room }).await;
+            let reply = self.ask(keeper, Request::Warm { id, is_guess }).await;
             match reply.map(|reply| reply.head) {
                 Some(Response::Warmed(Err(
                     error @ (WarmError::NoRoom(_) | WarmError::Evicted),
@@ -122,7 +119,7 @@ impl Swarm {
         }
         let outcome = match refusal {
             Some(refusal) => Err(refusal),
-            None => self.warm_as_keeper(id, only_into_spare_room).await,
+            None => self.warm_as_keeper(id, is_guess).await,
         };
         // With no room for a synced copy among the first in rank, any copy will have to do.
         // The order counts its copies afterwards.
@@ -133,19 +130,21 @@ impl Swarm {
         }
     }
 
+    fn has_guessed_enough(&self) -> bool {
+        let (upkeep, roster) = (&self.0.upkeep, self.0.office.roster());
+        let weights: f64 = roster.members().iter().map(|it| f64::from(it.weight)).sum();
+        let share = roster.member(self.id()).map_or(0.0, |me| f64::from(me.weight) / weights);
+        upkeep.allowance.lock().is_spent(share, self.room_bytes(), upkeep.started.elapsed())
+    }
+
     pub(super) async fn warm_as_keeper(
         &self,
         id: BlockId,
-        only_into_spare_room: bool,
+        is_guess: bool,
     ) -> Result<(), WarmError> {
         let (upkeep, cache) = (&self.0.upkeep, self.cache());
-        if only_into_spare_room
-            && cache.usage().bytes > cache.capacity_bytes() / 100 * SPARE_ROOM_PERCENT
-        {
-            return Ok(());
-        }
         // An order is a promise, so one copy must outlast a power cut. Others may be torn by then.
-        let is_ordered = !only_into_spare_room;
+        let is_ordered = !is_guess;
         let is_secure = || async move {
             matches!(self.on_disk(move |cache| cache.secure(id)).await, Some(Ok(true)))
         };
@@ -154,10 +153,19 @@ impl Swarm {
             false => !upkeep.holders(id).is_empty(),
         };
         if !is_kept {
+            if is_guess && self.has_guessed_enough() {
+                return Err(WarmError::NoRoom(
+                    "automatic warming has reached its daily limit".into(),
+                ));
+            }
             let block = self
                 .fetch(id, Due::Warming)
                 .await
                 .map_err(|error| WarmError::Unobtainable(error.cause))?;
+            if is_guess {
+                let bytes = footprint(block.bytes().len() as u32);
+                upkeep.allowance.lock().spend(bytes, upkeep.started.elapsed());
+            }
             upkeep.background_pace.admit(block.bytes().len(), Due::Warming).await;
             let kept = self.on_disk(move |cache| cache.put(&block, Class::First)).await;
             let kept = kept.ok_or_else(|| WarmError::NoRoom("the disk does not answer".into()))?;

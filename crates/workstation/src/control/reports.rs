@@ -63,6 +63,16 @@ pub struct Status {
     /// What the office is pulling in this user's projects, fastest first.
     #[serde(default)]
     pub pulling: Vec<Pull>,
+    #[serde(default)]
+    pub auto_warmed: AutoWarmed,
+}
+
+/// What the office has warmed by itself, in the folders that it still follows.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct AutoWarmed {
+    pub bytes: u64,
+    /// For each folder, the files that have been opened by the desk that has opened most.
+    pub read_bytes: u64,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -37,11 +37,12 @@ pub(crate) enum Table {
     Pins = 1,
     Unarchived = 2,
     ShownConflicts = 3,
+    Interests = 4,
 }
 
 impl Table {
-    pub(super) const ALL: [Self; 4] =
-        [Self::Drive, Self::Pins, Self::Unarchived, Self::ShownConflicts];
+    pub(super) const ALL: [Self; 5] =
+        [Self::Drive, Self::Pins, Self::Unarchived, Self::ShownConflicts, Self::Interests];
 
     fn stored_key(self, key: &[u8]) -> Vec<u8> {
         [&[self as u8], key].concat()

@@ -230,10 +230,7 @@ impl Scopes {
     /// Whether [`handle_news`] has any use for it.
     pub fn wants(&self, news: &News) -> bool {
         match news {
-            News::File(update) => {
-                self.automatic.wants(update)
-                    || self.followed.lock().values().any(|f| f.is_touched_by(update))
-            }
+            News::File(update) => self.followed.lock().values().any(|f| f.is_touched_by(update)),
             News::Reserved(_) | News::ReservationEnded(_) | News::Warm(_) | News::Unwarm { .. } => {
                 true
             }
@@ -266,8 +263,7 @@ pub(crate) fn start(parts: &Arc<Parts>) -> anyhow::Result<()> {
     }
     parts.spawn(follow_queue(parts.clone()));
     parts.spawn(orders::run(parts.clone()));
-    parts.spawn(automatic::run(parts.clone()));
-    Ok(())
+    automatic::start(parts)
 }
 
 async fn follow_queue(parts: Arc<Parts>) {
@@ -310,7 +306,6 @@ pub(crate) fn handle_news(parts: &Arc<Parts>, news: News) {
             for (owner, followed) in parts.scopes.followed.lock().iter_mut() {
                 followed.handle(*owner, &update);
             }
-            parts.scopes.automatic.handle(&update, parts.member.id);
         }
         News::Reserved(_) | News::ReservationEnded(_) => follow_reservations(parts),
         News::Warm(order) => {
