@@ -510,6 +510,7 @@ fn an_office_with_full_caches_warms_tonights_version_while_its_reader_is_off() {
 
     studio.start(&["soho-1"]).unwrap();
     studio.wait_for_offices().unwrap();
+    wait_for_warmed("soho-1", 9 * MIB, 0);
     let pulled_bytes = crate::copies::pulled_bytes(&studio);
     assert!(desk.read("p/sh1/v002/exr/2") == random_bytes(5, 3 * MIB));
     assert!(desk.read("p/sh1/v003/exr/1") == random_bytes(4, 2 * MIB));

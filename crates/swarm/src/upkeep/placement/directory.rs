@@ -189,14 +189,18 @@ impl Directory {
             // What it said of itself before gossip had heard of it could not be checked.
             self.generations.entry(newcomer.id).and_modify(|it| *it = newcomer.generation.min(*it));
         }
-        if roster.members().iter().any(|member| old.member(member.id) != Some(member)) {
+        let has_joined = |member: &Member| old.member(member.id) != Some(member);
+        if roster.members().iter().any(has_joined) {
             self.joined_at = now;
             self.records.forget_thinning(..);
             if old.members().len() == 1 {
                 self.informed_at = now + RETELLING_TIME;
             }
             for id in self.records.find(.., |record| record.is_owed || record.is_unarchived()) {
-                self.schedule(id, Goal::Tidy, now + PLACING_TIME);
+                // In a large office that is full, each join would have every machine asked again.
+                if self.is_protected(id) || roster.ranked(Slot::of(id)).any(has_joined) {
+                    self.schedule(id, Goal::Tidy, now + PLACING_TIME);
+                }
             }
         }
     }

@@ -36,7 +36,7 @@ pub(super) struct Record {
     /// By anyone in the office.
     pub used: Stamp,
     pub length: u32,
-    /// Its last job ended short for want of machines.
+    /// A job has ended short, for want of machines or of room.
     pub is_owed: bool,
     /// A copy has gone for want of room. It is not made again before a use, a loss or a join.
     pub is_thinned: bool,
@@ -102,8 +102,8 @@ impl Records {
         }
     }
 
-    pub fn set_owed(&mut self, id: BlockId, is_owed: bool) {
-        self.records.entry(id).and_modify(|record| record.is_owed = is_owed);
+    pub fn set_owed(&mut self, id: BlockId) {
+        self.records.entry(id).and_modify(|record| record.is_owed = true);
     }
 
     pub fn forget_thinning(&mut self, ids: impl RangeBounds<BlockId>) {

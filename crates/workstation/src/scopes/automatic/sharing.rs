@@ -7,6 +7,7 @@ use std::time::Duration;
 use futures::future::join_all;
 use rushes_format::{MachineId, codec};
 use rushes_ledger::FileId;
+use rushes_office::Roster;
 use serde::{Deserialize, Serialize};
 use tokio::time::{sleep, timeout};
 
@@ -47,17 +48,25 @@ pub(super) async fn run(parts: Arc<Parts>) {
     let mut centres = HashMap::<(MachineId, u64), Cursors>::new();
     loop {
         let roster = parts.swarm.office().roster();
-        let current = roster.ranked(0.into()).take(CENTRE_COUNT).map(|it| (it.id, it.generation));
-        let others = current.filter(|it| it.0 != parts.member.id);
-        centres = others.map(|it| (it, centres.remove(&it).unwrap_or_default())).collect();
+        let current = centres_of(&roster);
+        let others = current.iter().filter(|it| it.0 != parts.member.id);
+        centres = others.map(|it| (*it, centres.remove(it).unwrap_or_default())).collect();
         let swaps = centres.iter_mut().map(|(centre, cursors)| swap(&parts, centre.0, cursors));
         let has_more = join_all(swaps).await.contains(&Some(true));
         sleep(MIN_REST).await;
         if !has_more {
             let rest = REST_PER_MACHINE * (CENTRE_COUNT + roster.members().len()) as u32;
-            let _ = timeout(rest, parts.scopes.automatic.has_news.notified()).await;
+            let mut rosters = parts.swarm.office().watch();
+            tokio::select! {
+                _ = timeout(rest, parts.scopes.automatic.has_news.notified()) => {}
+                Ok(_) = rosters.wait_for(|roster| centres_of(roster) != current) => {}
+            }
         }
     }
+}
+
+fn centres_of(roster: &Roster) -> Vec<(MachineId, u64)> {
+    roster.ranked(0.into()).take(CENTRE_COUNT).map(|it| (it.id, it.generation)).collect()
 }
 
 /// Returns whether either has more to tell.

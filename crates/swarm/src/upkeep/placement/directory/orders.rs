@@ -181,9 +181,7 @@ impl Directory {
         let must_retry =
             it.is_short_of_protection() && (is_hindered || !job.passed_over.is_empty());
         let may_retry = (is_hindered || job.has_failed) && job.retries < MAX_RETRIES;
-        // In an office that is full, each join would only have every machine asked again.
-        let is_full = !job.passed_over.is_empty() && !job.has_failed;
-        self.records.set_owed(id, !is_full);
+        self.records.set_owed(id);
         if must_retry || may_retry {
             let retries = job.retries.saturating_add(1);
             let until = now + MAX_RETRY_DELAY.min(RETRY_DELAY * retries.into());
