@@ -16,6 +16,7 @@ use serde::de::DeserializeOwned;
 use crate::resolve::resolve;
 use crate::session::{Link, Session, all_sent};
 use crate::show;
+use crate::usage::{Paths, measure, show_usage};
 
 #[derive(clap::Args)]
 pub struct Target {
@@ -166,6 +167,16 @@ pub enum Command {
     },
     /// List what was deleted under a path
     Trash(Target),
+    /// Show how much a path and each folder in it hold, with their history and trash
+    Usage(Target),
+    /// Find files and folders by name, without listing any folder
+    Find {
+        #[command(flatten)]
+        target: Target,
+        /// A whole name in any case, with *, ? and [a-z], as in 'sh010*.exr'. Quote it
+        #[arg(long, value_name = "PATTERN", allow_hyphen_values = true)]
+        name: OsString,
+    },
     /// List each file of yours that was replaced or deleted unread, and the hub's other notices
     Notices(Target),
     /// Print the changes under a path as they commit, until stopped
@@ -229,6 +240,7 @@ impl Command {
                     true => RestorePoint::Ago(time),
                     false => RestorePoint::At(time),
                 });
+                let is_exact = snapshot.is_some();
                 let point = version
                     .map(RestorePoint::Version)
                     .or(at)
@@ -236,7 +248,10 @@ impl Command {
                 named.target.ask(
                     "restore",
                     Call::Restore(point.unwrap_or(RestorePoint::Undeleted)),
-                    |all| show::restored(all, version),
+                    |all: Vec<_>| match all.is_empty() && is_exact {
+                        true => rushes_terminal::say!("It is already as in the snapshot"),
+                        false => show::restored(all, version),
+                    },
                 )
             }
             Self::Snapshot { named, name, drop: false } => {
@@ -255,6 +270,8 @@ impl Command {
                 |()| Ok(()),
             ),
             Self::Trash(target) => target.ask("list the trash of", Call::Trash, show::trash),
+            Self::Usage(target) => target.with("measure", Link::Followed, measure, show_usage),
+            Self::Find { target, name } => target.ask("search", Call::Find(name), Paths::show),
             Self::Notices(target) => {
                 target.ask("list the notices of", Call::Notices, show::notices)
             }

@@ -16,6 +16,7 @@ mod resolve;
 mod session;
 mod settings;
 mod show;
+mod usage;
 
 pub use manual::Documentation;
 pub use rushes_mount::{ECHO_COMMAND, make_echoes};

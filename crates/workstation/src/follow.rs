@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use rushes_drive::{NodeId, Wanted};
 use rushes_hub_api::{Feed, FeedItem, HubError, Step, Watcher};
-use rushes_ledger::{Answer, Entry, FileId, News, Position, Query};
+use rushes_ledger::{Answer, Entry, FileId, FolderUsage, News, Position, Query};
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 
@@ -315,6 +315,14 @@ async fn fill_gap(parts: &Arc<Parts>) -> Result<(), HubError> {
         }
         Ok(())
     };
+    let quotas = async {
+        let projects = |from| Query::Subfolders { folder: FileId::ROOT, from };
+        let all = ask::pages::<FolderUsage>(parts, projects).await?.into_iter();
+        local.with_drive(|drive, _| {
+            drive.handle_quotas(all.filter_map(|it| Some((it.id, it.quota?))))
+        });
+        Ok(())
+    };
     let salvage = async {
         let mut missing = BTreeSet::new();
         for question in local.with_drive(|drive, _| drive.questions_after_loss()) {
@@ -330,7 +338,7 @@ async fn fill_gap(parts: &Arc<Parts>) -> Result<(), HubError> {
         });
         Ok(())
     };
-    tokio::try_join!(reservations, notices, salvage, scopes::load_warm_orders(parts))?;
+    tokio::try_join!(reservations, notices, quotas, salvage, scopes::load_warm_orders(parts))?;
     scopes::follow_reservations(parts);
     Ok(())
 }

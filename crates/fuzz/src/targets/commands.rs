@@ -178,6 +178,7 @@ pub fn requests() -> Vec<Request> {
         Action::SetAddress("host:2".into()),
         Action::Revoke(MachineId(9)),
         Action::Keep(Keeping::Retain { project, rule }),
+        Action::Keep(Keeping::Quota { project, bytes: Some(1) }),
         Action::Keep(Keeping::Renew { since: Time(1), roots: vec![blocks.root] }),
         Action::Keep(Keeping::HoldBlocks { draft: 1, save: OpId::NONE, blocks: vec![blocks.root] }),
         Action::Keep(Keeping::Abandon(vec![VersionId(file, 2)])),
@@ -198,6 +199,12 @@ pub fn requests() -> Vec<Request> {
         Query::Notices { after: 0 },
         Query::Audit { after: 0 },
         Query::Totals,
+        Query::Usage(FileId::ROOT),
+        Query::Subfolders { folder: project, from: from() },
+        Query::Search {
+            pattern: Name::new(r"*[!a-é]?\[").unwrap(),
+            leads: rushes_ledger::Lead::all_under(FileId::ROOT),
+        },
         Query::Appraisals { trial: Some((project, rule)), from: from() },
         Query::Frozen { folder: FrozenFolder::Project(project), from: from() },
     ];

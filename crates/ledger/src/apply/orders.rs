@@ -33,6 +33,7 @@ impl<T: TablesMut> Step<'_, T> {
         });
         match receipt {
             _ if put.content.blocks().is_none() => Ok(None),
+            None if self.is_from_snapshot(caller, put) => Ok(None),
             None if !self.is_inherited(caller, site, put) => Err(Hold::NoReceipt),
             sound => Ok(sound),
         }

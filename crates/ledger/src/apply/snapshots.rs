@@ -8,7 +8,7 @@ use crate::rows::{Rows, RowsMut};
 use crate::tenure::is_frozen;
 use crate::tree::Tree;
 use crate::{
-    Access, Audience, Cursor, FileId, FrozenRow, Name, News, Refusal, Snapshot, SnapshotState,
+    Access, Audience, Cursor, FileId, FrozenRow, Name, News, Put, Refusal, Snapshot, SnapshotState,
     SnapshotStep, TablesMut, Time, VersionId, keys,
 };
 
@@ -100,6 +100,16 @@ impl<T: TablesMut> Step<'_, T> {
         let state = if is_last { SnapshotState::Ready } else { filling };
         self.set_state(Snapshot { time, ..snapshot }, state);
         Ok(())
+    }
+
+    /// Whether the content is in a snapshot that the caller may see, and so has not expired.
+    pub(super) fn is_from_snapshot(&self, caller: &Caller, put: &Put) -> bool {
+        let Some((id, version @ VersionId(file, number))) = put.frozen else { return false };
+        let snapshot = self.tables.row::<Snapshot>(&keys::snapshot(id));
+        let item = self.tables.version(file, number).filter(|it| it.expired.is_none());
+        snapshot.is_some_and(|it| caller.may(Access::Viewer, it.project))
+            && self.tables.get(&keys::freezer(version, id)).is_some()
+            && item.is_some_and(|it| it.content.as_ref() == Some(&put.content))
     }
 
     pub(super) fn set_state(&mut self, snapshot: Snapshot, state: SnapshotState) {

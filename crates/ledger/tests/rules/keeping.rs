@@ -400,6 +400,25 @@ fn a_snapshot_is_of_one_view_is_for_its_project_alone_and_leaves_no_row_if_its_l
 }
 
 #[test]
+fn a_copy_out_of_a_snapshot_needs_no_receipt_but_only_of_what_that_shows_its_sender() {
+    let (mut studio, v1) = retaining();
+    let (film, advert) = (studio.project, studio.folder(A, FileId::ROOT, "advert").id);
+    studio.take_snapshot(1, film);
+    studio.do_chores();
+    studio.commit(A, save_of(&v1, 2));
+    let (user, access) = (|| "bob".to_owned(), Some(Access::Editor));
+    studio.manage(HUB, Action::SetUser { user: user(), admin: None, all_projects: Some(false) });
+    studio.manage(HUB, Action::Grant { user: user(), project: advert, access });
+    let held = [(B, 1, 1), (A, 1, 9), (A, 2, 2), (A, 1, 1)].map(|(sender, number, tag)| {
+        let frozen = Some((1, VersionId(v1.id, number)));
+        let copy = Put { frozen, ..studio.creation(advert, "copy", tag) };
+        let sent = Submission { receipt: None, ..studio.submission(copy) };
+        studio.resend(sender, &sent) == Err(Hold::NoReceipt)
+    });
+    assert_eq!(held, [true, true, true, false]);
+}
+
+#[test]
 fn g4_a_purge_waits_a_week_lapses_on_a_restore_and_leaves_no_name_or_key() {
     let (mut studio, moved) = with_store();
     let (film, show) = (studio.project, studio.folder(A, FileId::ROOT, "show"));

@@ -65,6 +65,7 @@ mod stores;
 mod truthful;
 mod uneven;
 mod unseen;
+mod usage;
 mod vacated;
 mod versions;
 mod waiting_for_hub;

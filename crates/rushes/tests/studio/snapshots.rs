@@ -9,6 +9,51 @@ use crate::collecting::{PLATE, Years, footage};
 use crate::support::*;
 
 #[test]
+fn a_restored_snapshot_has_its_own_names_whatever_has_been_moved_or_has_expired() {
+    let changes = [
+        "mv r/a r/z",
+        "mv r/a r/sub out/",
+        "mv r/sub r/old; mkdir r/sub; echo new > r/sub/c",
+        "echo later > out/x; mv out/x r/",
+        "mv r/a r/t; mv r/b r/a; mv r/t r/b",
+        "rm -r r/a r/sub; mkdir -p r/a/deep; echo i > r/a/deep/i; echo s > r/sub",
+        "chmod +x r/a; chmod 700 r/sub; rm r/link; echo f > r/link",
+        "rm -r r",
+        "rm -r r; mkdir r; echo q > r/a",
+    ];
+    let it = Years::up(|spec| spec);
+    for (number, change) in changes.iter().enumerate() {
+        it.a.shell(&format!(
+            "mkdir -p film/{number}; cd film/{number}; mkdir -p r/sub r/empty out; ln -s a r/link
+             for f in r/a r/b r/sub/c out/x; do echo $f {number} > $f; done"
+        ));
+        it.a.rushes(&["snapshot", &format!("film/{number}/r"), "--name", &number.to_string()]);
+        it.a.shell(&format!("cd film/{number}; {change}"));
+    }
+    it.a.rushes(&["sync", ".", "--archived"]);
+    it.retain_a_week();
+    it.pass(30, &[]);
+    it.admin(&["collect"]);
+    for number in 0..changes.len() {
+        it.b.rushes(&["restore", &format!("film/{number}/r"), "--snapshot", &number.to_string()]);
+        let [now, then] = [format!("film/{number}/r"), format!(".rushes-snapshots/film/{number}")]
+            .map(|at| {
+                it.b.shell(&format!("cd {at}; (find -printf '%p %M %l\\n'; grep -r .) | sort"))
+            });
+        assert_eq!(now.replace('w', "-"), then.replace('w', "-"), "case {number}");
+    }
+    it.a.sync();
+    assert_eq!(names_in(it.a.path("film/1/out")), ["a", "sub", "x"]);
+    assert_eq!(it.a.history("film/7/r/a").len(), 3);
+
+    it.a.shell("rm -r film/0/r/a film/0/r/sub");
+    it.a.rushes(&["restore", "film/0/r/sub/c", "--snapshot", "0"]);
+    assert_eq!(names_in(it.a.path("film/0/r")), ["b", "empty", "link", "sub"]);
+    assert_no_conflicts(&[&it.a, &it.b]);
+    it.admin(&["verify"]);
+}
+
+#[test]
 fn a_snapshot_outlasts_the_retention_opens_read_only_everywhere_and_is_restored_and_dropped() {
     const NAME: &str = "Bild fertig ü";
     let it = Years::up(|spec| spec);

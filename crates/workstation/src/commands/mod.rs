@@ -13,6 +13,8 @@ mod shown;
 pub(crate) mod snapshots;
 mod status;
 mod sync;
+mod thawing;
+mod usage;
 
 use std::ffi::OsStr;
 use std::os::unix::ffi::OsStrExt;
@@ -53,6 +55,7 @@ pub(crate) async fn run(
 ) -> anyhow::Result<Vec<u8>> {
     let context =
         &Context { parts, path: drive_path(parts, &request.path)?, progress, output, must_finish };
+    snapshots::require_outside(context, &request.command)?;
     if matches!(request.command, Command::Release | Command::Unwarm) {
         context.see_through();
     }
@@ -80,6 +83,8 @@ pub(crate) async fn run(
         Command::DropSnapshot(name) => snapshots::drop(context, &name).await.map(done),
         Command::Snapshots => snapshots::list(context).await.map(done),
         Command::Trash => history::trash(context).await.map(done),
+        Command::Usage => usage::usage(context).await.map(done),
+        Command::Find(pattern) => usage::find(context, pattern.as_bytes()).await.map(done),
         Command::Notices => notices::list(context).await.map(done),
         Command::Changes => changes::follow(context).await.map(|never| match never {}),
         Command::Copies => copies::copies(context).await.map(done),

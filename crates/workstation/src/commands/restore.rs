@@ -10,10 +10,10 @@ use rushes_ledger::{
     Verdict, deleted_with,
 };
 
-use super::Context;
 use super::conflicts::open_under;
 use super::history::{deleted_under, earlier_items};
 use super::settling::settle_or_fail;
+use super::{Context, snapshots, thawing};
 use crate::control::RestorePoint;
 use crate::control::reports::Restored;
 use crate::{ask, follow};
@@ -36,7 +36,7 @@ pub(super) async fn restore(
         RestorePoint::At(time) => plan(context, on_hubs_clock(context, time, false).await?).await?,
         RestorePoint::Ago(time) => plan(context, on_hubs_clock(context, time, true).await?).await?,
         RestorePoint::Snapshot(name) => {
-            plan(context, super::snapshots::time_of(context, &name).await?).await?
+            return thawing::restore(context, snapshots::covering(context, &name).await?).await;
         }
         RestorePoint::Version(number) => numbered(context, number).await?,
         RestorePoint::Undeleted => undelete(context).await?,

@@ -16,7 +16,7 @@ use rushes_ledger::{
 
 use super::settling::settle_or_fail;
 use super::{Context, is_within};
-use crate::control::Snapshot;
+use crate::control::{Command, Snapshot};
 use crate::{Parts, ask, follow};
 
 const CHECK_INTERVAL: Duration = Duration::from_millis(100);
@@ -49,11 +49,23 @@ pub(super) async fn list(context: &Context<'_>) -> Result<Vec<Snapshot>> {
     describe(context, around(context).await?).await
 }
 
-/// The time of a snapshot that covers the whole path.
-pub(super) async fn time_of(context: &Context<'_>, name: &OsStr) -> Result<ledger::Time> {
-    let ledger::Snapshot { path, time, .. } = named(context, name).await?;
-    anyhow::ensure!(is_within(&context.path, &path), "that snapshot has only {path}; restore that");
-    Ok(time)
+/// Otherwise a command would say that what a program can open does not exist.
+pub(super) fn require_outside(context: &Context<'_>, command: &Command) -> Result<()> {
+    let is_inside =
+        context.path.0.first().is_some_and(|it| it.key().0 == SNAPSHOTS_NAME.as_bytes());
+    anyhow::ensure!(
+        !is_inside || matches!(command, Command::Status | Command::Settings),
+        "it is in a snapshot, which can only be read, and online; name the project's own folder"
+    );
+    Ok(())
+}
+
+/// A snapshot that covers the whole path.
+pub(super) async fn covering(context: &Context<'_>, name: &OsStr) -> Result<ledger::Snapshot> {
+    let snapshot = named(context, name).await?;
+    let path = &snapshot.path;
+    anyhow::ensure!(is_within(&context.path, path), "that snapshot has only {path}; restore that");
+    Ok(snapshot)
 }
 
 async fn named(context: &Context<'_>, name: &OsStr) -> Result<ledger::Snapshot> {
@@ -102,7 +114,10 @@ async fn describe(context: &Context<'_>, all: Vec<ledger::Snapshot>) -> Result<V
     Ok(all.into_iter().filter_map(describe).collect())
 }
 
-async fn entries(parts: &Parts, folder: FrozenFolder) -> Result<Vec<FrozenEntry>, HubError> {
+pub(super) async fn entries(
+    parts: &Parts,
+    folder: FrozenFolder,
+) -> Result<Vec<FrozenEntry>, HubError> {
     ask::pages(parts, |from| Query::Frozen { folder, from }).await
 }
 

@@ -74,6 +74,10 @@ pub enum Command {
     Snapshots,
     /// `Vec<Trashed>`.
     Trash,
+    /// The hub's `UsageReport`, and a `FolderUsage` for each folder in it.
+    Usage,
+    /// `Vec<OsString>`: the absolute paths whose last names match this pattern.
+    Find(OsString),
     /// `Vec<Notice>`.
     Notices,
     /// `Vec<Changed>`, in parts and without end.

@@ -1,0 +1,221 @@
+//! `rushes restore --snapshot`: makes each name hold what it holds in the snapshot.
+//!
+//! A file that is still at its name, or in the trash there, gets its old version back. One that has
+//! been moved stays where it is, and its name gets a new file with the same blocks.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use anyhow::{Context as _, Result, bail, ensure};
+use futures::future::BoxFuture;
+use futures::{FutureExt, StreamExt, stream};
+use parking_lot::Mutex;
+use rushes_ledger::{
+    AttributePatch, Base, Change, DrivePath, Entry, FileId, FrozenBody, FrozenEntry, FrozenFolder,
+    Name, NameKey, OpId, Place, Put, Query, Refusal, Seen, Snapshot, Spot, Verdict, VersionId,
+};
+use tokio::sync::Semaphore;
+
+use super::Context;
+use super::history::deleted_under;
+use crate::control::reports::Restored;
+use crate::{ask, follow};
+
+const FOLDERS_AT_ONCE: usize = 16;
+const CHANGES_AT_ONCE: usize = 64;
+/// A name may have to be emptied, filled, and given its mode.
+const MAX_CHANGES_TO_A_NAME: usize = 3;
+
+struct Thaw<'a> {
+    context: &'a Context<'a>,
+    snapshot: u64,
+    began: OpId,
+    trashed: BTreeMap<FileId, Spot>,
+    turns: Semaphore,
+    results: Mutex<BTreeMap<DrivePath, Result<Option<u64>>>>,
+}
+
+type Wanted = BTreeMap<NameKey, FrozenEntry>;
+
+pub(super) async fn restore(context: &Context<'_>, snapshot: Snapshot) -> Result<Vec<Restored>> {
+    let Snapshot { id, scope, path, .. } = snapshot;
+    let (top, way) =
+        (FrozenFolder::Inside { snapshot: id, folder: scope }, &context.path.0[path.0.len()..]);
+    let mut inside = Some(top);
+    for name in way {
+        let found = wanted_in(context, inside).await?.remove(&name.key());
+        inside = folder_of(&found.context("it is not in that snapshot")?);
+    }
+    let trashed = deleted_under(context, scope).await?.into_iter();
+    let trashed = trashed.map(|it| (it.entry.id, it.entry.place().spot())).collect();
+    let mut folder = scope;
+    if let found = ask::file(context.parts, Query::File(scope)).await?
+        && found.deleted.is_some()
+    {
+        let revival = Change::Restore { file: scope, version: found.entry.version, base: None };
+        folder = context.request(revival).await?.file().unwrap_or(scope);
+        follow::catch_up(context.parts).await?;
+    }
+    context.report("comparing it with the snapshot");
+    let (turns, results) = (Semaphore::new(FOLDERS_AT_ONCE), Mutex::default());
+    let began = context.parts.local.with_drive(|drive, _| drive.new_op_id());
+    let thaw = Thaw { context, snapshot: id, began, trashed, turns, results };
+    thaw.folder((folder, path), Some(top), way).await;
+    let describe = |(path, result): (_, Result<_>)| {
+        let version = result.with_context(|| format!("{path} was not restored"))?;
+        Ok(Restored { path: context.absolute(&path), version })
+    };
+    super::all_or_first_error(thaw.results.into_inner().into_iter().map(describe).collect())
+}
+
+impl Thaw<'_> {
+    /// With nothing `frozen`, it is emptied. If `way` has any names, only that path is touched.
+    fn folder<'a>(
+        &'a self,
+        (id, path): (FileId, DrivePath),
+        frozen: Option<FrozenFolder>,
+        way: &'a [Name],
+    ) -> BoxFuture<'a, ()> {
+        async move {
+            if let Err(error) = self.try_folder((id, &path), frozen, way).await {
+                self.results.lock().insert(path, Err(error));
+            }
+        }
+        .boxed()
+    }
+
+    async fn try_folder(
+        &self,
+        (id, path): (FileId, &DrivePath),
+        frozen: Option<FrozenFolder>,
+        way: &[Name],
+    ) -> Result<()> {
+        let turn = self.turns.acquire().await?;
+        let (wanted, mut present) =
+            tokio::try_join!(wanted_in(self.context, frozen), self.list(id))?;
+        let mut names = BTreeSet::from_iter(wanted.keys().chain(present.keys()).cloned());
+        names.retain(|key| way.first().is_none_or(|next| next.key() == *key));
+        drop(turn);
+        let descend = |present: &BTreeMap<_, Entry>, are_wanted: bool| {
+            let folders = names.iter().filter_map(|key| {
+                let entry = present.get(key).filter(|it| it.is_folder())?;
+                let frozen = wanted.get(key).and_then(folder_of);
+                let (inner, way) = ((entry.id, below(path, &entry.name)), way.get(1..));
+                (frozen.is_some() == are_wanted)
+                    .then(|| self.folder(inner, frozen, way.unwrap_or_default()))
+            });
+            stream::iter(Vec::from_iter(folders)).buffer_unordered(FOLDERS_AT_ONCE).count().boxed()
+        };
+        descend(&present, false).await;
+
+        let (turn, mut unsettled) = (self.turns.acquire().await?, Vec::from_iter(names.clone()));
+        for _ in 0..MAX_CHANGES_TO_A_NAME {
+            let steps = Vec::from_iter(unsettled.into_iter().map(|key| {
+                let step = self.step((id, path), present.get(&key), wanted.get(&key));
+                step.map(|has_changed| has_changed.then_some(key)).boxed()
+            }));
+            let changed: Vec<_> =
+                stream::iter(steps).buffered(CHANGES_AT_ONCE).collect().boxed().await;
+            unsettled = changed.into_iter().flatten().collect();
+            if unsettled.is_empty() {
+                break;
+            }
+            follow::catch_up(self.context.parts).await?;
+            present = self.list(id).await?;
+        }
+        drop(turn);
+        descend(&present, true).await;
+        Ok(())
+    }
+
+    /// Takes one name a step towards the snapshot. Returns whether that has changed it.
+    async fn step(
+        &self,
+        (folder, path): (FileId, &DrivePath),
+        present: Option<&Entry>,
+        wanted: Option<&FrozenEntry>,
+    ) -> bool {
+        let (name, change) = match (present, wanted) {
+            (Some(entry), _) => (&entry.name, self.correction(entry, wanted)),
+            (None, Some(wanted)) => (&wanted.name, self.filling(folder, wanted)),
+            (None, None) => return false,
+        };
+        let Some(change) = change else { return false };
+        let changing = async {
+            // The hub would take it as one more side, in this user's name.
+            ensure!(!present.is_some_and(Entry::is_conflicted), Refusal::Conflicted);
+            match self.context.request(change).await? {
+                Verdict::Conflict { reason, .. } => bail!("{reason}; see `rushes conflicts`"),
+                _ => Ok(wanted.and_then(|it| Some(it.version?.1))),
+            }
+        };
+        let result = changing.await;
+        let has_changed = result.is_ok();
+        self.results.lock().insert(below(path, name), result);
+        has_changed
+    }
+
+    fn correction(&self, entry: &Entry, wanted: Option<&FrozenEntry>) -> Option<Change> {
+        let seen = Seen { at: entry.place(), version: entry.made_by };
+        let Some(wanted) = wanted.filter(|it| folder_of(it).is_some() == entry.is_folder()) else {
+            return Some(match entry.is_folder() {
+                true => Change::DeleteFolder { folder: entry.id, since: self.began },
+                false => Change::Clear(seen),
+            });
+        };
+        let (VersionId(file, version), mode) = (wanted.version?, wanted.attributes.mode);
+        let patch = AttributePatch { mode: Some(mode), ..AttributePatch::default() };
+        Some(match &wanted.body {
+            FrozenBody::File(_, content) if *content != entry.content => match file == entry.id {
+                true => Change::Restore { file, version, base: Some(entry.made_by) },
+                false => self.copy(wanted, seen.at, Base::RefilledUnread(entry.made_by))?,
+            },
+            _ if mode == entry.attributes.mode => return None,
+            FrozenBody::File(..) => Change::SetAttributes { of: seen, patch },
+            FrozenBody::Folder(_) => Change::SetFolderAttributes { folder: entry.id, patch },
+        })
+    }
+
+    fn filling(&self, folder: FileId, wanted: &FrozenEntry) -> Option<Change> {
+        let (VersionId(file, version), name) = (wanted.version?, wanted.name.clone());
+        let place = Place { folder, name };
+        match self.trashed.get(&file) == Some(&place.spot()) {
+            true => Some(Change::Restore { file, version, base: None }),
+            false => self.copy(wanted, place, Base::Nothing),
+        }
+    }
+
+    fn copy(&self, wanted: &FrozenEntry, place: Place, base: Base) -> Option<Change> {
+        let new = self.context.parts.local.with_drive(|drive, _| drive.new_file_id());
+        let (attributes, frozen) =
+            (wanted.attributes.clone(), Some((self.snapshot, wanted.version?)));
+        Some(match &wanted.body {
+            FrozenBody::Folder(_) => Change::MakeFolder { folder: new, place, attributes },
+            FrozenBody::File(_, content) => {
+                Put { frozen, ..Put::new(new, base, place, content.clone(), attributes) }.into()
+            }
+        })
+    }
+
+    async fn list(&self, folder: FileId) -> Result<BTreeMap<NameKey, Entry>> {
+        let all: Vec<Entry> =
+            ask::pages(self.context.parts, |from| Query::List { folder, from }).await?;
+        Ok(all.into_iter().map(|it| (it.name.key(), it)).collect())
+    }
+}
+
+async fn wanted_in(context: &Context<'_>, folder: Option<FrozenFolder>) -> Result<Wanted> {
+    let Some(folder) = folder else { return Ok(Wanted::new()) };
+    let all = super::snapshots::entries(context.parts, folder).await?;
+    Ok(all.into_iter().map(|it| (it.name.key(), it)).collect())
+}
+
+fn folder_of(entry: &FrozenEntry) -> Option<FrozenFolder> {
+    match entry.body {
+        FrozenBody::Folder(folder) => Some(folder),
+        FrozenBody::File(..) => None,
+    }
+}
+
+fn below(path: &DrivePath, name: &Name) -> DrivePath {
+    DrivePath(path.0.iter().chain([name]).cloned().collect())
+}
