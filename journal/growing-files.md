@@ -35,6 +35,9 @@ Sealing resumes from the last checkpoint's list. One is in flight at a time, so 
 | Behind, in another office | 0.79 s | 1.36 s | 3 s |
 
 The uplink carried 1.008 times the file. The recorder took 1.36 s of CPU for the first half and 1.44 s for the second.
+Over four minutes at 20 Mbit/s, the halves took 10.6 and 12.2 s, and the worst lags were 1.5 and 1.6 s. Hours were not tried.
+
+At 1 Mbit/s the worst lags were 1.6 and 1.7 s, and the uplink carried 2.9 times the file, as its tail is sent again until it fills a block.
 
 ## How it is checked
 
@@ -50,3 +53,4 @@ The simulator's `recording` scenario checks that all a follower has read is one 
 
 - A copy by reference from a checkpoint's path in `rushes history` rests on a row that may go.
 - Pins and warming orders go through the whole list of blocks at each checkpoint.
+- So does the store's walk for the archive. It is repeated less often as it gets slower, and checkpoints keep their staged bytes until it ends.

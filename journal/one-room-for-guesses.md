@@ -7,7 +7,7 @@ and the simulator ran none of that. `Drive` had `impl` blocks in 66 files, and a
 
 ## What moved
 
-`programs` is pure. It has bases, loads, proofs, writers, what a `close` comes to, the lists of programs and names, and SQLite's formats. It has three seams:
+`programs` is pure. It has bases, loads, proofs, writers, what a `close` comes to, the lists of programs and names, and SQLite's formats, connections and transactions. It has three seams:
 
 | Seam | Who fills it | With what |
 |---|---|---|
@@ -18,7 +18,7 @@ and the simulator ran none of that. `Drive` had `impl` blocks in 66 files, and a
 The drive holds `Programs`, whose fields are private to that crate. `rows` has the tables that both use. The ledger's first four editions went to `editions`.
 The fifth runs on the live rules, and stays with them.
 
-A growing file would move a reader on with `Load::follow`. A gateway or a port gives its own `Caller` and `Inspector`.
+A gateway or a port gives its own `Caller` and `Inspector`.
 
 ## Options
 
@@ -39,7 +39,7 @@ The mount's part has no such check. It passed the 169 studio tests of loads, clo
 
 ## What was not reached
 
-**It has more lines, not fewer:** 678 more, outside tests.
+**It has more lines, not fewer:** 760 more, outside tests.
 
 | Step | Lines |
 |---|---|
@@ -47,11 +47,12 @@ The mount's part has no such check. It passed the 169 studio tests of loads, clo
 | Out of the drive | +482 |
 | Out of the mount | +177 |
 | The simulator | +13 |
+| SQLite's connections: 90 fewer in the mount | +82 |
 
 The wrong guess was that the simulator's 570-line mount copied the rules. Nearly all of it records what programs saw, for the checkers. It had simply skipped those rules.
 Each seam is written twice, as a trait and its implementation, and nothing could be deleted without changing behaviour.
 
-- `mount` still follows SQLite's connections and transactions, knows Samba by name, and decides how a shell's child has ended.
+- `mount` still orders the locks, snapshots and saves of a SQLite commit, knows Samba by name, and decides how a shell's child has ended.
 - `drive` still joins a save's steps, and knows backups and scratch files by their names. Its own interface is still large.
 - The simulator's programs have one descriptor each and no mappings, and never overwrite in place. So it reaches only the plain paths of `Load` and `Closing`, and not `Remains`.
 - `Record` and `Behind` still say much the same twice. Merging them is where lines could be saved.

@@ -11,6 +11,7 @@ use parking_lot::Mutex;
 use rushes_drive::DraftId;
 use rushes_format::FileRef;
 use rushes_ledger::OpId;
+use rushes_programs::connections::AsJournal;
 use rushes_reader::{FileReader, Place, Readers};
 use rushes_staging::{Draft, Piece, Snapshot};
 
@@ -40,17 +41,6 @@ pub(crate) struct OpenDraft {
     /// The version that the bytes were equal to, and their revision at the time.
     pub equal_to: Mutex<Option<(OpId, u64)>>,
     pub as_journal: Mutex<AsJournal>,
-}
-
-/// What speaks for a draft's being a SQLite journal.
-#[derive(Clone, Copy, Default)]
-pub(crate) struct AsJournal {
-    /// It was opened under the name of an open database's journal.
-    pub has_name: bool,
-    /// That file has shown neither a database's header nor SQLite's locks.
-    pub is_guess: bool,
-    /// It has had a journal's header.
-    pub has_header: bool,
 }
 
 impl OpenDraft {

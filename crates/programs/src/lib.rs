@@ -3,6 +3,7 @@
 //!
 //! It knows no FUSE, no `/proc`, no network and no clock, and sees a drive only through [`View`].
 
+pub mod connections;
 mod opens;
 pub mod released;
 mod rules;

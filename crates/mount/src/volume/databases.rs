@@ -11,6 +11,7 @@ use std::time::Duration;
 use fuser::{Errno, LockOwner};
 use parking_lot::Mutex;
 use rushes_drive::{Content, DraftId, Drive, Locker, NodeId, Now, ProcessId, SnapshotTicket, Stat};
+use rushes_programs::connections::{Connections, Journalled, Moment, Progress};
 use rushes_staging::Snapshot;
 
 use super::joint_commits::SuperJournals;
@@ -20,7 +21,7 @@ use crate::failure::{Failure, Result, disk_errno};
 use crate::inodes::Shows;
 use crate::lock_table::Lock;
 use crate::process::Closer;
-use crate::sqlite::{Journal, JournalFile, LOCK_BYTES, Log};
+use crate::sqlite::{Journal, JournalFile, LOCK_BYTES};
 
 /// A commit that SQLite does not sync is saved after this long.
 const UNSYNCED_COMMIT_DELAY: Duration = Duration::from_secs(1);
@@ -39,32 +40,7 @@ struct Database {
     draft: DraftId,
     progress: tokio::sync::Mutex<Progress>,
     is_save_due: AtomicBool,
-    /// Those that have connected, and still have it open.
-    processes: Mutex<BTreeSet<ProcessId>>,
-    /// Those of them that take no lock, as with `nolock=1`. No unlock tells of their commits.
-    unlocked: Mutex<BTreeSet<ProcessId>>,
-}
-
-#[derive(Default)]
-struct Progress {
-    log: Log,
-    /// What the journals added to the last save.
-    saved: Journalled,
-    /// The transaction whose `fsync` was left for its commit to save.
-    deferred: Option<u32>,
-    /// The transaction that is being saved, though its journal has yet to go.
-    committing: Option<u32>,
-}
-
-/// What the journals add to the draft's own bytes.
-#[derive(Clone, Copy, Default, PartialEq, Eq)]
-enum Journalled {
-    #[default]
-    Nothing,
-    /// The undoing of this transaction.
-    Rollback(u32),
-    /// The commits up to the one with this checksum.
-    Commits([u32; 2]),
+    connections: Mutex<Connections>,
 }
 
 /// A whole database, ready for the drive.
@@ -72,15 +48,6 @@ struct Staged {
     content: Content,
     adds: Journalled,
     revision: u64,
-}
-
-/// The journal that matters, at one instant.
-#[derive(Default)]
-struct Moment<'a> {
-    journal: Option<Journal<'a>>,
-    adds: Journalled,
-    /// While this stays, the journal only grows, and covers every page written to the database.
-    generation: Option<[u32; 2]>,
 }
 
 impl Databases {
@@ -147,8 +114,8 @@ impl Volume {
         };
         let database =
             self.databases.get(node).filter(|it| it.draft == draft).unwrap_or_else(|| {
-                let (progress, is_save_due, processes, unlocked) = Default::default();
-                Database { draft, progress, is_save_due, processes, unlocked }.into()
+                let (progress, is_save_due, connections) = Default::default();
+                Database { draft, progress, is_save_due, connections }.into()
             });
         self.databases.open.lock().insert(node, database.clone());
         let Some(writer) = &handle.writer else { return Ok(()) };
@@ -159,12 +126,7 @@ impl Volume {
             let openers = self.writers_of(node).into_iter();
             let openers =
                 Vec::from_iter(openers.filter_map(|it| Some(it.writer.as_ref()?.opener.process)));
-            let mut processes = database.processes.lock();
-            processes.retain(|it| openers.contains(it));
-            processes.insert(writer.opener.process);
-            let mut unlocked = database.unlocked.lock();
-            unlocked.retain(|it| openers.contains(it));
-            unlocked.extend((!has_lock).then_some(writer.opener.process));
+            database.connections.lock().connect(writer.opener.process, has_lock, &openers);
         }
         Ok(())
     }
@@ -187,7 +149,7 @@ impl Volume {
     pub(super) fn is_connection(&self, handle: &Handle) -> bool {
         let opener = handle.writer.as_ref().map(|writer| writer.opener.process);
         let database = self.databases.written_by(handle);
-        database.zip(opener).is_some_and(|(it, opener)| it.processes.lock().contains(&opener))
+        database.zip(opener).is_some_and(|(it, opener)| it.connections.lock().has(opener))
     }
 
     /// For a connection that has found journals on the hub.
@@ -202,9 +164,7 @@ impl Volume {
         let Some(database) = self.databases.written_by(handle) else { return Ok(()) };
         let (writer, mut progress) = (handle.writer()?, database.progress.lock().await);
         let adds = self.moment(handle.node, &mut progress).await?.adds;
-        let is_behind = adds != progress.saved
-            && (matches!(adds, Journalled::Commits(_))
-                || matches!(progress.saved, Journalled::Rollback(_)));
+        let is_behind = progress.is_behind(adds);
         drop(progress);
         if is_behind {
             let by = Some(writer.opener.process);
@@ -223,15 +183,14 @@ impl Volume {
             };
             if self.follow_super_journal(handle).await? {
                 return self.prepare_commit(handle).await.map(|()| false);
-            } else if database.unlocked.lock().contains(&handle.opener) {
+            } else if database.connections.lock().takes_no_lock(handle.opener) {
                 // It has written the whole of its transaction, or undone it.
                 database.progress.lock().await.committing = Some(transaction);
                 let saved = self.publish(handle).await;
                 database.progress.lock().await.committing = None;
                 return saved.map(|()| false);
             }
-            let deferred = &mut database.progress.lock().await.deferred;
-            return Ok(*deferred.get_or_insert(transaction) != transaction);
+            return Ok(!database.progress.lock().await.defer(transaction));
         }
         let of_journal = self.workstation.with_drive(|it, _| it.database_of_journal(handle.node));
         if let Some(node) = of_journal
@@ -378,8 +337,7 @@ impl Volume {
     }
 
     async fn open_transaction(&self, node: NodeId) -> Result<Option<u32>> {
-        let [journal, _] = self.journals(node);
-        let Some(journal) = journal? else { return Ok(None) };
+        let Some(journal) = self.rollback_journal(node)? else { return Ok(None) };
         self.databases.undone_by(node, &journal).await
     }
 
@@ -399,10 +357,9 @@ impl Volume {
                 generation = moment.generation;
                 continue;
             }
-            let whole = match (moment.journal, moment.adds) {
-                (Some(it), Journalled::Rollback(_)) => it.apply(&it.rollback().await?, &database),
-                (Some(it), Journalled::Commits(_)) => it.apply(&progress.log.patch, &database),
-                _ => database,
+            let whole = match &moment.journal {
+                Some(it) => it.apply(&*progress.patch(it, moment.adds).await?, &database),
+                None => database,
             };
             return Ok((whole, moment.adds));
         }
@@ -410,24 +367,18 @@ impl Volume {
         Err(Errno::EIO)
     }
 
-    async fn moment(&self, node: NodeId, progress: &mut Progress) -> Result<Moment<'_>> {
-        let Progress { log, committing, .. } = progress;
-        let [rollback, ahead] = self.journals(node);
-        if let Some(journal) = rollback?
-            && let Some(transaction) = self.databases.undone_by(node, &journal).await?
-            && Some(transaction) != *committing
-        {
-            let (adds, generation) = (Journalled::Rollback(transaction), Some([transaction, 0]));
-            return Ok(Moment { journal: Some(journal), adds, generation });
-        }
-        let Some(journal) = ahead? else { return Ok(Moment::default()) };
-        Ok(match log.catch_up(&journal).await? {
-            Some(last) => {
-                let (adds, generation) = (Journalled::Commits(last), Some(log.salt()));
-                Moment { journal: Some(journal), adds, generation }
-            }
-            None => Moment::default(),
-        })
+    async fn moment(&self, node: NodeId, progress: &mut Progress) -> Result<Moment<Journal<'_>>> {
+        let [rollback, log] = self.journals(node);
+        let undoing = match rollback? {
+            Some(journal) => self.databases.undone_by(node, &journal).await?.zip(Some(journal)),
+            None => None,
+        };
+        progress.moment(undoing, log).await
+    }
+
+    pub(super) fn rollback_journal(&self, node: NodeId) -> Result<Option<Journal<'_>>> {
+        let [journal, _] = self.journals(node);
+        journal
     }
 
     pub(super) fn journals(&self, node: NodeId) -> [Result<Option<Journal<'_>>>; 2] {
@@ -462,7 +413,7 @@ fn hand_over(
     else {
         return;
     };
-    (progress.saved, progress.deferred) = (adds, None);
+    progress.note_saved(adds);
     let saved = drive.stat(now, handle.node).ok().and_then(|stat| stat.saved);
     let version = saved.filter(|it| it.content == content).map(|it| it.version);
     drive.note_database_saved(handle.node, version);

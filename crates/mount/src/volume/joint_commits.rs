@@ -1,7 +1,7 @@
 //! A SQLite transaction over several databases. It commits when its super-journal is removed, which
 //! lies beside the main database, on the drive or not.
 
-use std::collections::{HashMap, VecDeque};
+use std::collections::HashMap;
 use std::ffi::OsStr;
 use std::fs::File;
 use std::os::unix::ffi::OsStrExt;
@@ -11,6 +11,7 @@ use std::sync::Arc;
 use fuser::FileHandle;
 use parking_lot::Mutex;
 use rushes_drive::{NodeId, ProcessId};
+use rushes_programs::connections::SuperJournalsHere;
 
 use super::closers::look;
 use super::databases::blocking;
@@ -19,34 +20,15 @@ use crate::failure::Result;
 use crate::foreign_commits::evidence_of;
 use crate::sqlite::{JournalFile, SuperJournal};
 
-/// One matters only until its transaction's journals go, a moment later.
-const MAX_SUPER_JOURNALS: usize = 4096;
-
 #[derive(Default)]
 pub(super) struct SuperJournals {
-    /// Those on the drive, latest first, and whether each has been removed.
-    here: Mutex<VecDeque<(SuperJournal, bool)>>,
+    pub here: Mutex<SuperJournalsHere>,
     /// Each open database's last one on another disk. It is held open, as its path may mean nothing
     /// once its program has gone, and a wrong "missing" would publish half a transaction.
     elsewhere: Mutex<HashMap<NodeId, (SuperJournal, Arc<File>)>>,
 }
 
 impl SuperJournals {
-    pub fn note_creation(&self, name: &[u8]) {
-        SuperJournal::named(name).inspect(|it| self.note(*it, false));
-    }
-
-    /// Call it when a name has been unlinked.
-    pub fn note_removal(&self, name: &[u8]) {
-        SuperJournal::named(name).inspect(|it| self.note(*it, true));
-    }
-
-    fn note(&self, named: SuperJournal, is_removed: bool) {
-        let mut here = self.here.lock();
-        here.truncate(MAX_SUPER_JOURNALS - 1);
-        here.push_front((named, is_removed));
-    }
-
     pub fn forget(&self, database: NodeId) {
         self.elsewhere.lock().remove(&database);
     }
@@ -55,7 +37,7 @@ impl SuperJournals {
     pub async fn is_removed(&self, database: NodeId, named: SuperJournal) -> bool {
         match self.held(database, named) {
             Some(file) => look(move || file.metadata().is_ok_and(|it| it.nlink() == 0)).await,
-            None => self.here.lock().contains(&(named, true)),
+            None => self.here.lock().is_removed(named),
         }
     }
 
@@ -64,7 +46,7 @@ impl SuperJournals {
     }
 
     fn is_known(&self, database: NodeId, named: SuperJournal) -> bool {
-        self.here.lock().iter().any(|it| it.0 == named) || self.held(database, named).is_some()
+        self.here.lock().is_known(named) || self.held(database, named).is_some()
     }
 }
 
@@ -72,8 +54,7 @@ impl Volume {
     /// For a database's `fsync` in mid-transaction. Returns whether that transaction has a
     /// super-journal whose removal will be noticed.
     pub(super) async fn follow_super_journal(&self, handle: &Handle) -> Result<bool> {
-        let [journal, _] = self.journals(handle.node);
-        let Some(journal) = journal? else { return Ok(false) };
+        let Some(journal) = self.rollback_journal(handle.node)? else { return Ok(false) };
         let Some(named) = journal.super_journal().await? else { return Ok(false) };
         let all = &self.databases.super_journals;
         if all.is_known(handle.node, named) {
@@ -93,8 +74,7 @@ impl Volume {
     /// After that. A commit on another disk does not wait for this mount, so a crash must not lose what
     /// the `fsync` has confirmed.
     pub(super) async fn prepare_commit(&self, handle: &Handle) -> Result<()> {
-        let [journal, _] = self.journals(handle.node);
-        let Some(journal) = journal? else { return Ok(()) };
+        let Some(journal) = self.rollback_journal(handle.node)? else { return Ok(()) };
         let named = journal.super_journal().await?;
         if named.and_then(|it| self.databases.super_journals.held(handle.node, it)).is_none() {
             return Ok(());
@@ -167,7 +147,6 @@ impl Volume {
     }
 
     async fn super_journal_of(&self, database: NodeId) -> Option<SuperJournal> {
-        let [journal, _] = self.journals(database);
-        journal.ok()??.super_journal().await.ok()?
+        self.rollback_journal(database).ok()??.super_journal().await.ok()?
     }
 }

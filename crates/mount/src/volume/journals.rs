@@ -9,7 +9,6 @@ use rushes_ledger::Name;
 
 use super::closers::look;
 use super::{Handle, Volume, Writer};
-use crate::body::AsJournal;
 use crate::descriptors::has_on_dead_mount;
 use crate::failure::Result;
 use crate::sqlite::{self, JOURNAL_HEAD_BYTES, Journal, JournalFile};
@@ -32,8 +31,7 @@ impl Volume {
             Journal::new(draft.bytes.excerpt(0, JOURNAL_HEAD_BYTES), self.workstation.readers());
         // Only what has come from the hub can be unreadable, and the hub keeps that.
         let has_header = journal.has_header().await.unwrap_or(true);
-        let signs = &mut *draft.as_journal.lock();
-        *signs = AsJournal { has_name: true, is_guess, has_header: has_header || signs.has_header };
+        draft.as_journal.lock().note_open(is_guess, has_header);
         Ok(())
     }
 
@@ -52,22 +50,14 @@ impl Volume {
         self.adopt_journals(database, is_guess.then_some(opened)).await
     }
 
-    /// Any program can read as SQLite does, so what it writes has the last word. SQLite writes
-    /// nothing to a journal before its header.
     pub(super) fn check_journal_write(&self, writer: &Writer, offset: u64, data: &[u8]) {
-        let mut signs = writer.draft.as_journal.lock();
-        signs.has_header |= offset == 0 && sqlite::is_journal_header(data);
-        let lacks_header = signs.has_name && !signs.has_header;
-        drop(signs);
-        if lacks_header || sqlite::is_foreign_to_journals(offset, data) {
+        if writer.draft.as_journal.lock().is_belied_by_write(offset, data) {
             self.workstation.with_drive(|drive, now| drive.note_not_journal(now, writer.id));
         }
     }
 
-    /// For its opener's `close`. A guess that no header has borne out by then was wrong.
     pub(super) fn check_journal_close(&self, writer: &Writer) {
-        let signs = *writer.draft.as_journal.lock();
-        if signs.is_guess && !signs.has_header {
+        if writer.draft.as_journal.lock().is_belied_by_close() {
             self.workstation.with_drive(|drive, now| drive.note_not_journal(now, writer.id));
         }
     }
@@ -90,7 +80,7 @@ impl Volume {
         folder: NodeId,
         name: &Name,
     ) -> Result<Option<Arc<Handle>>> {
-        self.databases.super_journals.note_creation(name.as_bytes());
+        self.databases.super_journals.here.lock().note_creation(name.as_bytes());
         let stem = self.workstation.with_drive(|drive, _| drive.stem_of_journal(folder, name));
         let Some(Stat { node, name: stem, .. }) = stem else { return Ok(None) };
         let mut own = self.writers_of(node);

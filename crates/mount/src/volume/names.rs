@@ -215,7 +215,7 @@ impl Volume {
             let (folder, name) = locked.place_to_change(sender, folder, name)?;
             let node = locked.drive.lookup(locked.now, folder, &name)?.node;
             locked.drive.unlink(locked.now, &caller, folder, &name)?;
-            self.databases.super_journals.note_removal(name.as_bytes());
+            self.databases.super_journals.here.lock().note_removal(name.as_bytes());
             locked.inodes.note_unlinked(node);
             locked.inodes.uncache_name(folder, &name);
             Ok(node)
