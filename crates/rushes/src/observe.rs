@@ -9,7 +9,8 @@ use tracing_subscriber::EnvFilter;
 use tracing_subscriber::filter::LevelFilter;
 
 /// These libraries narrate their ordinary work at the levels that Rushes keeps for news.
-const LIBRARY_LOG_FILTER: &str = "openraft=off,fuser=error,foca=error,object_store=warn";
+const LIBRARY_LOG_FILTER: &str =
+    "openraft=off,lsm_tree=off,fuser=error,foca=error,object_store=warn";
 
 #[derive(clap::Args)]
 #[command(next_help_heading = "Monitoring, for commands that run a node")]

@@ -57,7 +57,15 @@ fn without_old_folder(name: &Path, change: impl FnOnce() -> io::Result<()>) -> R
     let old = named_by(name).unwrap_or(None);
     change()?;
     sync_folder_of(name)?;
-    Ok(old.map_or(Ok(()), fs::remove_dir_all)?)
+    old.iter().for_each(|it| discard(it));
+    Ok(())
+}
+
+/// NFS and FUSE keep a folder for as long as a file that was in it is open. The next start tries again.
+fn discard(folder: &Path) {
+    if let Err(error) = fs::remove_dir_all(folder) {
+        tracing::debug!("cannot delete {} yet: {error}", folder.display());
+    }
 }
 
 /// Deletes every state's folder beside that of `name`.
@@ -67,7 +75,7 @@ pub fn remove_others(name: &Path) -> Result<()> {
         let other = name.with_file_name(entry?.file_name());
         let is_state = other.file_name().is_some_and(|it| it.to_string_lossy().starts_with(PREFIX));
         if is_state && other != own {
-            fs::remove_dir_all(other)?;
+            discard(&other);
         }
     }
     Ok(())
