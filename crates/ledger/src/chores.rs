@@ -25,7 +25,8 @@ pub fn chores(view: &impl Tables) -> Vec<Keeping> {
     let purges = view.all::<Purge>(keys::PURGES).into_iter();
     let erasing = purges.filter(|it| matches!(it.stage, PurgeStage::Erasing(_)));
     let census = crate::tally::census(view).map(|_| Keeping::TakeCensus);
-    erasing.map(|it| Keeping::Erase(it.project)).chain(census).collect()
+    let forgetting = crate::forgetting::search(view).map(Keeping::Forget);
+    erasing.map(|it| Keeping::Erase(it.project)).chain(census).chain(forgetting).collect()
 }
 
 /// `None` if it would be too large.

@@ -51,6 +51,8 @@ pub const MIN_RETENTION: Duration = WEEK;
 /// A shorter retention starts this long after it is chosen.
 pub const RETENTION_NOTICE: Duration = WEEK;
 pub const ROUND_INTERVAL: Duration = DAY;
+/// So an expired version shows in its file's history for this long at least.
+pub const FORGETTING_INTERVAL: Duration = WEEK;
 pub const FAILED_ROUND_REST: Duration = Duration::from_hours(1);
 /// After the hub's restore no round runs unasked for this long, as the restore may be a mistake.
 pub const RECOVERY_REST: Duration = WEEK;

@@ -33,15 +33,20 @@ pub fn time(tables: &impl Tables) -> crate::Time {
     tables.head().totals.time
 }
 
-/// The position that entry `index` led to, if it has been applied.
+/// The position that entry `index` led to, if it was applied lately.
 pub fn position_at(tables: &impl Tables, index: u64) -> Option<Position> {
     tables.row(&keys::position(index)).map(|hash| Position { index, hash })
 }
 
 /// Whether `position` is in this hub's history.
 pub fn knows(tables: &impl Tables, position: Position) -> bool {
-    position == Position::default() || position_at(tables, position.index) == Some(position)
+    position == Position::default()
+        || position_at(tables, position.index) == Some(position)
+        || crate::forgetting::positions::is_packed(tables, position)
 }
+
+/// With its key.
+pub type RawRow = (Vec<u8>, Vec<u8>);
 
 pub trait Rows: Tables {
     fn row<R: DeserializeOwned>(&self, key: &[u8]) -> Option<R> {
@@ -74,6 +79,19 @@ pub trait Rows: Tables {
 
     fn first<R: DeserializeOwned>(&self, prefix: &[u8]) -> Option<R> {
         self.rows(prefix, &Cursor::default(), 1).items.pop()
+    }
+
+    /// Up to `limit` keys and rows under `prefix`, from the key `from`.
+    fn raw_rows(&self, prefix: &[u8], from: &[u8], limit: usize) -> Vec<RawRow> {
+        let (end, mut rows) = (keys::end_of(prefix), Vec::new());
+        self.scan(from.clamp(prefix, &end), &end, &mut |key, row| {
+            if rows.len() == limit {
+                return ControlFlow::Break(());
+            }
+            rows.push((key.to_vec(), row.to_vec()));
+            ControlFlow::Continue(())
+        });
+        rows
     }
 
     /// Only for prefixes whose size has a bound of its own.

@@ -70,6 +70,24 @@ impl Appraiser {
         (file, version, root): (&Stored, &Version, BlockId),
         trial: Option<Retention>,
     ) -> Tenure {
+        self.appraise(tables, (file, version, Some(root)), trial)
+    }
+
+    pub fn tenure_without_blocks(
+        &self,
+        tables: &impl Tables,
+        file: &Stored,
+        item: &Version,
+    ) -> Tenure {
+        self.appraise(tables, (file, item, None), None)
+    }
+
+    fn appraise(
+        &self,
+        tables: &impl Tables,
+        (file, version, root): (&Stored, &Version, Option<BlockId>),
+        trial: Option<Retention>,
+    ) -> Tenure {
         let is_shown = file.is_live() && file.entry.shows(version.number);
         if is_shown || is_frozen(tables, VersionId(file.entry.id, version.number)) {
             return Tenure::Kept;
@@ -84,13 +102,13 @@ impl Appraiser {
         else {
             return Tenure::Kept;
         };
-        if tables.get(&keys::unarchived(root)).is_some() {
+        if root.and_then(|root| tables.get(&keys::unarchived(root))).is_some() {
             return Tenure::Kept;
         }
         // A clock that has since been turned back may have dated it after its end.
         let made = version.committed.min(ended);
         let covering = self.spans.iter().find(|it| it.since <= ended && made <= it.until);
-        let holder = covering.map(|it| it.machine).or_else(|| tables.first(&keys::holders(root)));
+        let holder = covering.map(|it| it.machine).or_else(|| tables.first(&keys::holders(root?)));
         holder.map_or(Tenure::Due, Tenure::Held)
     }
 

@@ -1,8 +1,6 @@
 //! Destroying a deleted project. It is sealed as a round opens, that round expires its versions and
 //! deletes their blocks, and then its rows are erased. Only its own folder's stay, as a tombstone.
 
-use std::ops::ControlFlow;
-
 use super::{Step, invalid};
 use crate::access::Caller;
 use crate::limits::{MAX_LISTED_IDS, PURGE_NOTICE};
@@ -134,7 +132,8 @@ impl<T: TablesMut> Step<'_, T> {
         let (mut way, mut room) = (vec![(project, Vec::new())], ROWS_PER_STEP);
         while let Some((folder, from)) = way.last_mut().filter(|_| room > 0) {
             let folder = *folder;
-            let Some((mark, child)) = self.raw_rows(&keys::trash_in(folder), from, 1).pop() else {
+            let Some((mark, child)) = self.tables.raw_rows(&keys::trash_in(folder), from, 1).pop()
+            else {
                 way.pop();
                 continue;
             };
@@ -163,7 +162,7 @@ impl<T: TablesMut> Step<'_, T> {
 
     fn erase_rows_of(&mut self, file: FileId, room: &mut usize) -> bool {
         for prefix in keys::incidental_to(file) {
-            for (key, _) in self.raw_rows(&prefix, &[], *room) {
+            for (key, _) in self.tables.raw_rows(&prefix, &[], *room) {
                 self.tables.delete(&key);
                 *room -= 1;
             }
@@ -190,7 +189,8 @@ impl<T: TablesMut> Step<'_, T> {
     /// The audit keeps who did something and when, but not to what. Returns where to go on.
     fn erase_mentions(&mut self, purge: &Purge, from: &Cursor) -> Option<Cursor> {
         let inside = format!(" /{}/", purge.name);
-        let kinds = MENTIONING.iter().map(|prefix| self.raw_rows(prefix, &from.0, ROWS_PER_STEP));
+        let kinds =
+            MENTIONING.iter().map(|prefix| self.tables.raw_rows(prefix, &from.0, ROWS_PER_STEP));
         let rows = kinds.into_iter().find(|rows| !rows.is_empty())?;
         for (key, row) in &rows {
             let has_gone = |file| file != FileId::ROOT && self.tables.stored(file).is_none();
@@ -219,18 +219,5 @@ impl<T: TablesMut> Step<'_, T> {
             }
         }
         Some(Cursor(ByteBuf::from([&rows.last()?.0[..], b"\0"].concat())))
-    }
-
-    /// Up to `limit` keys and rows under `prefix`, from the key `from`.
-    fn raw_rows(&self, prefix: &[u8], from: &[u8], limit: usize) -> Vec<(Vec<u8>, Vec<u8>)> {
-        let (end, mut rows) = (keys::end_of(prefix), Vec::new());
-        self.tables.scan(from.clamp(prefix, &end), &end, &mut |key, row| {
-            if rows.len() == limit {
-                return ControlFlow::Break(());
-            }
-            rows.push((key.to_vec(), row.to_vec()));
-            ControlFlow::Continue(())
-        });
-        rows
     }
 }

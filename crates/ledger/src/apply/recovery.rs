@@ -6,6 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use super::Step;
 use crate::access::{Caller, member};
+use crate::forgetting::verdicts::verdict_of;
 use crate::limits::MAX_FORMER_IDS;
 use crate::rows::{Rows, RowsMut};
 use crate::{Invitation, OpId, Refusal, Reservation, Tables, TablesMut, Time, Verdict, keys};
@@ -124,8 +125,7 @@ impl<T: TablesMut> Step<'_, T> {
         op: OpId,
         former: &[MachineId],
     ) {
-        let is_decided =
-            |&machine: &MachineId| self.tables.get(&keys::verdict(machine, op)).is_some();
+        let is_decided = |&machine: &MachineId| verdict_of(self.tables, machine, op).is_some();
         // Nothing proves the claim, so the verdict itself is not told.
         if former.iter().take(MAX_FORMER_IDS).any(is_decided) && !is_decided(&sender) {
             self.tables.put_row(&keys::verdict(sender, op), &Verdict::Done);

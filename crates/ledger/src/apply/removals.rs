@@ -31,6 +31,13 @@ struct Removal {
     outdated_base: Option<OpId>,
 }
 
+pub fn forget_removals_of(tables: &mut impl TablesMut, at: &Place, file: FileId) {
+    let key = keys::removals(at.folder, &at.name);
+    let Some(mut removals) = tables.row::<Vec<Removal>>(&key) else { return };
+    removals.retain(|it| it.file != file);
+    if removals.is_empty() { tables.delete(&key) } else { tables.put_row(&key, &removals) }
+}
+
 impl<T: TablesMut> Step<'_, T> {
     pub(super) fn note_removal(&mut self, op: &Op, stored: &Stored) {
         let (entry, history_length) = (&stored.entry, stored.history_length);

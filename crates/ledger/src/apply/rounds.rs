@@ -1,6 +1,6 @@
 //! Retention, expiry, and the hub's part in a round of the collector.
 //!
-//! An expired version keeps its row, since late saves are judged by it, but loses its key. No rule
+//! An expired version loses its key at once, and its row later: see `forgetting`. No rule
 //! makes a new version of one. That, and the epoch on every receipt, is all that the collector
 //! needs of the other rules: a save either committed before the bar, or was vouched for after it.
 
@@ -8,6 +8,7 @@ use rushes_format::{BlockKey, Role};
 
 use super::{Step, bucket_record, invalid};
 use crate::access::Caller;
+use crate::forgetting::{self, Horizon};
 use crate::limits::{MAX_LISTED_IDS, MAX_PROBLEM_BYTES, RETENTION_NOTICE};
 use crate::rows::{Rows, RowsMut};
 use crate::tenure::{Appraiser, collection};
@@ -40,6 +41,12 @@ impl<T: TablesMut> Step<'_, T> {
             Keeping::Erase(project) => self.erase(caller, *project),
             Keeping::TakeCensus => self.take_census(caller),
             Keeping::Quota { project, bytes } => self.set_quota(caller, *project, *bytes),
+            Keeping::Forget(step) => {
+                self.require_hub(caller)?;
+                let gone = forgetting::forget(self.tables, step)?;
+                gone.iter().for_each(|file| self.erase_tally(file));
+                Ok(())
+            }
             Keeping::AskForRound => {
                 caller.require_admin()?;
                 let collection = Collection { is_asked_for: true, ..self.collection()? };
@@ -112,6 +119,9 @@ impl<T: TablesMut> Step<'_, T> {
             if report.problem.is_none() && round.has_barred {
                 all.collected_round = id.number;
                 self.note_purges_collected();
+                let (time, index) = (self.now(), self.head.position.index);
+                let now = Horizon { time, index, collected_round: id.number };
+                forgetting::begin_if_due(self.tables, now);
             }
             let (versions, objects) = (round.expired_versions, report.deleted_objects);
             let detail = format!("{versions} versions expired, {objects} objects deleted");

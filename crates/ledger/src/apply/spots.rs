@@ -6,7 +6,7 @@ use rushes_format::MachineId;
 use super::folders::Site;
 use super::{Op, Step};
 use crate::limits::MAX_HISTORY_SEARCH;
-use crate::rows::RowsMut;
+use crate::rows::{Rows, RowsMut};
 use crate::tree::{Departed, Stored, Tree};
 use crate::{
     Access, Base, Content, Deletion, FileId, Name, OpId, Place, Purpose, Put, SaveKind, TablesMut,
@@ -55,8 +55,17 @@ impl<T: TablesMut> Step<'_, T> {
         // The third edition did not record who emptied a name, but a deletion has its author.
         let deleter = stored.deleted.as_ref().filter(|_| stored.entry.name.key() == name.key());
         let emptied_by = emptied_by.or(deleter.map(|it| it.author.machine));
-        let version = self.tables.version(file, version)?;
+        let version =
+            self.tables.version(file, version).or_else(|| self.forgotten_version(file, version))?;
         Some(Last { version, file: stored, origin: file, emptied_by })
+    }
+
+    /// For a version that has been forgotten: one that has expired, and is nobody's base.
+    fn forgotten_version(&self, file: FileId, number: u64) -> Option<Version> {
+        let (op, purpose) = (OpId { sequence: u64::MAX, ..OpId::NONE }, Purpose::Edit);
+        let first =
+            self.tables.first(&keys::histories(file)).filter(|_| number > 0 && !self.is_fifth())?;
+        Some(Version { number, op, purpose, expired: Some(0), ..first })
     }
 
     /// How the name's file was deleted, even if a placeholder has since taken over its history.

@@ -149,6 +149,8 @@ pub enum Keeping {
     CancelPurge(FileId),
     /// For the hub's leader: removes some of a purged project's rows.
     Erase(FileId),
+    /// For the hub's leader.
+    Forget(crate::SweepStep),
     /// For the hub's leader: counts some files of an earlier release.
     TakeCensus,
     /// For studio admins: see [`crate::Quota`].

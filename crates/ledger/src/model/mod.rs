@@ -5,6 +5,7 @@ mod entry;
 mod feed;
 #[path = "../released/fifth/model.rs"]
 mod fifth;
+mod forgetting;
 mod home;
 mod ids;
 mod keeping;
@@ -24,6 +25,7 @@ pub use command::*;
 pub use entry::*;
 pub use feed::*;
 pub use fifth::*;
+pub use forgetting::*;
 pub use home::*;
 pub use ids::*;
 pub use keeping::*;

@@ -16,6 +16,8 @@ pub use self::outline::outline;
 pub use self::stretch::{Stretch, StretchSizes, stretch};
 use self::walk::{Reach, walk};
 use crate::access::Caller;
+use crate::forgetting::lifetimes::had_forgotten_files;
+use crate::forgetting::verdicts::verdict_of;
 use crate::limits::{MAX_FORMER_IDS, MAX_LISTED_IDS, MAX_PAGE_BYTES};
 use crate::rows::{Rows, knows};
 use crate::tenure::{collection, is_purged, spans};
@@ -83,8 +85,7 @@ pub fn query(tables: &impl Tables, asker: &Actor, query: &Query) -> Result<Answe
         }
         Query::Undecided { ops, formerly } => {
             let senders = || formerly.iter().take(MAX_FORMER_IDS).chain([&caller.author.machine]);
-            let is_undecided =
-                |op: &_| senders().all(|it| tables.get(&keys::verdict(*it, *op)).is_none());
+            let is_undecided = |op: &_| senders().all(|it| verdict_of(tables, *it, *op).is_none());
             Answer::Operations(ops.iter().copied().filter(is_undecided).collect())
         }
         Query::Rights => Answer::Rights(caller.user.clone()),
@@ -114,7 +115,10 @@ pub fn query(tables: &impl Tables, asker: &Actor, query: &Query) -> Result<Answe
                 }
                 if let Some(file) = record.file {
                     let path = DrivePath(tables.lineage(file).names);
-                    record.detail.insert_str(0, &path.to_string());
+                    match path.0.is_empty() && file != FileId::ROOT {
+                        true => record.detail.insert_str(0, "(a file that has expired)"),
+                        false => record.detail.insert_str(0, &path.to_string()),
+                    }
                 }
                 bytes += record.detail.len();
                 records.push(record);
@@ -262,8 +266,17 @@ impl<T: Tables> View<'_, T> {
         from: &Cursor,
     ) -> Result<Page<RestoreStep>, Refusal> {
         let under = self.start(under)?;
-        let mut page =
-            walk(self, under, Reach::Both, from, |stored| self.restore_step(stored, at))?;
+        let has_forgotten =
+            |id: &FileId| had_forgotten_files(self.tables, *id, at) && self.sees(*id);
+        let mut forgetful = Some(under).filter(has_forgotten);
+        let mut page = walk(self, under, Reach::Both, from, |stored| {
+            let folder = stored.entry.is_folder().then_some(stored.entry.id);
+            forgetful = forgetful.or(folder.filter(has_forgotten));
+            self.restore_step(stored, at)
+        })?;
+        if let Some(path) = forgetful.map(|it| DrivePath(self.tables.lineage(it).names)) {
+            return Err(Refusal::Invalid(format!("files that {path} had then have expired")));
+        }
         if from.0.is_empty() {
             let own = self.tables.stored(under).and_then(|stored| self.restore_step(stored, at));
             page.items.splice(..0, own);
@@ -282,11 +295,14 @@ impl<T: Tables> View<'_, T> {
 
     fn restore_step(&self, stored: Stored, at: Time) -> Option<RestoreStep> {
         (!is_purged(self.tables, stored.entry.id)).then_some(())?;
-        let then = self.version_at(&stored, at).filter(|version| version.content.is_some());
+        let then =
+            self.version_at(&stored, at).filter(|it| it.content.is_some() || it.expired.is_some());
         let (file, base) = (stored.entry.id, stored.is_live().then_some(stored.entry.made_by));
         let change = match then {
             Some(then)
-                if !stored.is_live() || then.content.as_ref() != Some(&stored.entry.content) =>
+                if !stored.is_live()
+                    || then.expired.is_some()
+                    || then.content.as_ref() != Some(&stored.entry.content) =>
             {
                 Change::Restore { file, version: then.number, base }
             }

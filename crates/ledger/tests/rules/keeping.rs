@@ -1,5 +1,6 @@
 //! Retention, holds, expiry, and the hub's part in a round.
 
+mod forgetting;
 mod usage;
 
 use std::time::Duration;

@@ -278,3 +278,30 @@ fn g5_a_full_bucket_is_collected_and_the_save_that_was_waiting_commits() {
     sync(&it.b, &it.a);
     assert!(it.a.read("ad/reel.mov") == reel);
 }
+
+#[test]
+fn a_disk_from_before_what_the_hub_has_forgotten_repeats_nothing_and_raises_no_alarm() {
+    let it =
+        Years::up(|spec| Spec { links: Links { namespaces: true, ..Links::default() }, ..spec });
+    (1..=3).for_each(|seed| it.save(PLATE, seed));
+    it.retain_a_week();
+    it.studio.go_offline(&it.a);
+    it.a.write("film/note.txt", "once");
+    it.studio.stop(&["soho-1"]).unwrap();
+    it.studio.back_up_disk("soho-1").unwrap();
+    it.studio.heal(&["soho-1"]).and_then(|()| it.studio.start(&["soho-1"])).unwrap();
+    it.a.sync();
+    it.a.shell("rm film/note.txt");
+    it.a.rushes(&["sync", ".", "--archived"]);
+    (0..5).for_each(|_| it.pass(8, &[]));
+    wait_until("it has forgotten", || {
+        it.b.history(PLATE).len() == 2 && !it.admin(&["audit"]).to_string().contains("note.txt")
+    });
+
+    it.studio.crash_and_restart("hub-1");
+    it.studio.roll_back_disk("soho-1").and_then(|()| it.studio.start(&["soho-1"])).unwrap();
+    sync(&it.a, &it.b);
+    assert!([&it.a, &it.b].iter().all(|desk| names_in(desk.path("film")) == ["plate.mov"]));
+    assert!(!it.a.status().to_string().contains("gone back"));
+    it.admin(&["verify"]);
+}
