@@ -13,7 +13,7 @@ use parking_lot::Mutex;
 use crate::change_log;
 use crate::held::Share;
 use crate::spares::{self, Spares};
-use crate::spool::{Spool, SpoolName, Unsealed};
+use crate::spool::{Spool, SpoolName};
 use crate::{Draft, Retained, Snapshot};
 
 /// There from a failed sync until the next start has recovered the drafts. It matters only until a
@@ -44,7 +44,6 @@ pub(crate) struct Folder {
     pub handle: File,
     pub spares: Spares,
     pub held: Share,
-    pub unsealed: Unsealed,
     /// A stream of writes goes on in a new spool after about this much.
     pub spool_limit_bytes: AtomicU64,
     pub spooled_bytes: AtomicU64,
@@ -61,7 +60,6 @@ impl Staging {
             handle: File::open(path)?,
             spares: Spares::default(),
             held: Share::default(),
-            unsealed: Unsealed::default(),
             spool_limit_bytes: MAX_SPOOL_BYTES.into(),
             spooled_bytes: 0.into(),
             spools: Mutex::default(),

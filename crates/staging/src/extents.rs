@@ -110,7 +110,11 @@ impl Extent {
 
     /// See [`Spool::check`].
     pub fn check(&self) -> io::Result<()> {
-        self.spooled().map_or(Ok(()), |(spool, range)| spool.check(range, Purpose::Reading))
+        self.check_for(Purpose::Reading)
+    }
+
+    fn check_for(&self, purpose: Purpose) -> io::Result<()> {
+        self.spooled().map_or(Ok(()), |(spool, range)| spool.check(range, purpose))
     }
 
     pub fn read(&self) -> io::Result<Piece> {
@@ -299,20 +303,12 @@ impl Extents {
 
     /// Puts the bytes that are on this machine in their places in `buffer`.
     pub fn read_staged(&self, buffer: &mut [u8]) -> io::Result<()> {
-        self.read_with(buffer, Spool::read)
-    }
-
-    fn read_with(
-        &self,
-        buffer: &mut [u8],
-        read: fn(&Spool, u64, &mut [u8]) -> io::Result<()>,
-    ) -> io::Result<()> {
         for extent in self.iter() {
             let part = &mut buffer[extent.start as usize..extent.end() as usize];
             match &extent.source {
                 Source::Stored { .. } => {}
                 Source::Inline(bytes) => part.copy_from_slice(bytes),
-                Source::Spooled { spool, offset } => read(spool, *offset, part)?,
+                Source::Spooled { spool, offset } => spool.read(*offset, part)?,
             }
         }
         Ok(())
@@ -320,8 +316,9 @@ impl Extents {
 
     /// Every byte, given the stored ones if there are any. See [`Spool::check`].
     pub fn read_checked(&self, stored_bytes: Option<Vec<u8>>) -> io::Result<Vec<u8>> {
+        self.iter().try_for_each(|extent| extent.check_for(Purpose::Sealing))?;
         let mut bytes = stored_bytes.unwrap_or_else(|| vec![0; self.len as usize]);
-        self.read_with(&mut bytes, Spool::read_to_seal).map(|()| bytes)
+        self.read_staged(&mut bytes).map(|()| bytes)
     }
 
     /// The bytes that it takes from each stored file.

@@ -3,8 +3,6 @@
 //!
 //! A spool is deleted when nothing refers to it and no recorded snapshot has retained it.
 
-mod unsealed;
-
 use std::fs::{self, File};
 use std::io;
 use std::ops::Range;
@@ -14,7 +12,6 @@ use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::SeqCst};
 use std::sync::{Arc, Once, Weak};
 use std::thread;
 
-use bytes::Bytes;
 use parking_lot::{Mutex, RwLock};
 use serde::{Deserialize, Serialize};
 
@@ -22,16 +19,9 @@ use crate::area::Folder;
 use crate::checksums::{Checksums, Purpose, Run};
 use crate::descriptors;
 use crate::draft::MAX_INLINE_BYTES;
-use unsealed::SECTOR_BYTES;
-pub(crate) use unsealed::{Unsealed, aligned_copy};
 
 /// The disk starts on a large write this early, so that `close` waits only for the tail.
 const WRITEBACK_BYTES: u64 = 1000 << 10;
-
-/// A shorter write is quicker through the page cache, as it does not wait for the disk.
-const MIN_DIRECT_BYTES: usize = 512 << 10;
-/// Direct writes leave only the disk's own cache to empty, so they are synced this many times less often.
-const DIRECT_WRITEBACK_FACTOR: usize = 16;
 
 /// Deleting more than this takes long enough to stall whoever dropped the last reference.
 const INLINE_DELETE_BYTES: u64 = 16 << 20;
@@ -131,46 +121,14 @@ impl Spool {
 
     pub fn write(self: &Arc<Self>, file: &Arc<File>, offset: u64, data: &[u8]) -> io::Result<()> {
         self.write_with_checksums(file, offset, data)?;
-        self.note_unflushed(file, data.len() as u64);
-        Ok(())
-    }
-
-    /// For an [`aligned_copy`] of a stream's next bytes.
-    pub fn append(
-        self: &Arc<Self>,
-        file: &Arc<File>,
-        offset: u64,
-        bytes: &Bytes,
-    ) -> io::Result<()> {
-        if offset != self.len() || !self.folder.unsealed.has_room() {
-            return self.write(file, offset, bytes);
-        }
-        if bytes.len() >= MIN_DIRECT_BYTES {
-            let start = offset.next_multiple_of(SECTOR_BYTES as u64);
-            let (lead, rest) = bytes.split_at((start - offset) as usize);
-            let sectors = &rest[..rest.len() - rest.len() % SECTOR_BYTES];
-            self.write(file, offset, lead)?;
-            let direct = File::options()
-                .write(true)
-                .custom_flags(libc::O_DIRECT)
-                .open(path_of(&self.folder, self.name));
-            // Whatever this leaves unwritten is written below, which then meets any real fault.
-            if direct.and_then(|it| self.write_with_checksums(&it, start, sectors)).is_ok() {
-                self.note_unflushed(file, (sectors.len() / DIRECT_WRITEBACK_FACTOR) as u64);
-            }
-        }
-        self.write(file, self.len(), &bytes[(self.len() - offset) as usize..])?;
-        self.folder.unsealed.keep(self.name, offset, bytes.clone());
-        Ok(())
-    }
-
-    fn note_unflushed(self: &Arc<Self>, file: &Arc<File>, bytes: u64) {
-        if self.unflushed_bytes.fetch_add(bytes, SeqCst) + bytes >= WRITEBACK_BYTES
+        let unflushed_bytes = self.unflushed_bytes.fetch_add(data.len() as u64, SeqCst);
+        if unflushed_bytes + data.len() as u64 >= WRITEBACK_BYTES
             && !self.flushing.swap(true, SeqCst)
         {
             let (spool, file) = (self.clone(), file.clone());
             thread::spawn(move || spool.write_back(&file));
         }
+        Ok(())
     }
 
     fn write_with_checksums(
@@ -180,7 +138,6 @@ impl Spool {
         mut data: &[u8],
     ) -> io::Result<()> {
         let mut checksums = self.checksums.lock();
-        self.folder.unsealed.forget(self.name, offset..offset + data.len() as u64);
         // A full disk may take only a part, and that part must be counted.
         while !data.is_empty() {
             let (mut old, mut rewritten_bytes) = (Vec::new(), 0);
@@ -210,25 +167,6 @@ impl Spool {
 
     /// Fails with `InvalidData` if the disk has lost the bytes. They are not checked.
     pub fn read(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
-        if self.folder.unsealed.read(self.name, offset, buffer) {
-            Ok(())
-        } else {
-            self.read_disk(offset, buffer)
-        }
-    }
-
-    /// As [`Self::check`] and [`Self::read`], for bytes that will not be wanted again soon.
-    pub fn read_to_seal(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
-        let range = offset..offset + buffer.len() as u64;
-        if !self.folder.unsealed.read(self.name, offset, buffer) {
-            self.check(range.clone(), Purpose::Sealing)?;
-            self.read_disk(offset, buffer)?;
-        }
-        self.folder.unsealed.note_sealed(self.name, range);
-        Ok(())
-    }
-
-    fn read_disk(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
         self.open().and_then(|file| file.read_exact_at(buffer, offset)).map_err(|error| {
             if !matches!(error.kind(), io::ErrorKind::NotFound | io::ErrorKind::UnexpectedEof) {
                 return error;
@@ -275,7 +213,7 @@ impl Spool {
         let mut buffer = vec![0; CHECK_BUFFER_BYTES.min(range.end - range.start) as usize];
         for offset in range.clone().step_by(CHECK_BUFFER_BYTES as usize) {
             let part = &mut buffer[..CHECK_BUFFER_BYTES.min(range.end - offset) as usize];
-            self.read_disk(offset, part)?;
+            self.read(offset, part)?;
             hasher.update(part);
         }
         Ok(Run(range.start, range.end, hasher.finalize()))
@@ -376,7 +314,6 @@ impl Spool {
 
 impl Drop for Spool {
     fn drop(&mut self) {
-        self.folder.unsealed.forget(self.name, 0..u64::MAX);
         self.folder.unregister(self.name);
         self.folder.spooled_bytes.fetch_sub(*self.disk_bytes.get_mut(), SeqCst);
         if *self.retained.get_mut() > 0 || !self.folder.may_delete() {

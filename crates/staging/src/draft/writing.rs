@@ -16,7 +16,7 @@ use rustix::fs::{FallocateFlags, fallocate};
 use super::{Draft, MAX_INLINE_BYTES, State, checked_range};
 use crate::change_log::Change;
 use crate::extents::{Extent, Source};
-use crate::spool::{Spool, SpoolName, aligned_copy};
+use crate::spool::{Spool, SpoolName};
 
 /// Each is an extent of its own in a record.
 const MAX_HELD_WRITES: usize = 64;
@@ -165,7 +165,7 @@ impl Draft {
         self.note_write(state, &range)?;
         // A small draft's bytes may stay for as long as its save is queued.
         let bytes = match spooling {
-            Spooling::Now => aligned_copy(offset, data),
+            Spooling::Now => Bytes::copy_from_slice(data),
             _ => Bytes::copy_from_slice(data),
         };
         state.extents.put(Extent::inline(offset, bytes.clone()));
@@ -194,7 +194,7 @@ impl Draft {
             while let Some((offset, bytes)) = state.held.front().cloned() {
                 let (top, range) =
                     (self.top_for(state, offset)?, offset..offset + bytes.len() as u64);
-                let reserved = MutexGuard::unlocked(state, || top.write_held(offset, &bytes))?;
+                let reserved = MutexGuard::unlocked(state, || top.write(offset, &bytes))?;
                 self.note_spooled(state, range.clone(), reserved)?;
                 state.held.pop_front();
                 let State { held, extents, .. } = &mut **state;
@@ -256,28 +256,10 @@ impl Draft {
 impl Top {
     /// Returns what is reserved afterwards.
     fn write(&self, offset: u64, data: &[u8]) -> io::Result<Range<u64>> {
-        self.write_by(offset, data.len(), || self.spool.write(&self.file, offset, data))
-    }
-
-    fn write_held(&self, offset: u64, bytes: &Bytes) -> io::Result<Range<u64>> {
-        match self.reserved.contains(&offset) {
-            true => {
-                self.write_by(offset, bytes.len(), || self.spool.append(&self.file, offset, bytes))
-            }
-            false => self.write(offset, bytes),
-        }
-    }
-
-    fn write_by(
-        &self,
-        offset: u64,
-        len: usize,
-        write: impl FnOnce() -> io::Result<()>,
-    ) -> io::Result<Range<u64>> {
-        let (end, is_append) = (offset + len as u64, offset == self.spool.len());
-        write()?;
+        let (end, is_append) = (offset + data.len() as u64, offset == self.spool.len());
+        self.spool.write(&self.file, offset, data)?;
         let min_bytes = if offset == 0 { MIN_FIRST_STREAMED_BYTES } else { MIN_STREAMED_BYTES };
-        let is_stream = is_append && len >= min_bytes;
+        let is_stream = is_append && data.len() >= min_bytes;
         let needs_more = self.reserved.end < end + RESERVED_BYTES * 3 / 4
             && self.streamed_bytes + RESERVED_BYTES < self.spool.limit_bytes();
         let reserve = || fallocate(&*self.file, FallocateFlags::KEEP_SIZE, end, RESERVED_BYTES);
