@@ -18,7 +18,9 @@ pub type Span = Range<f64>;
 const MAX_INDEX_BYTES: u64 = 128 << 20;
 /// In all of a movie's tracks: five hours at 60 frames a second, with compressed sound.
 const MAX_UNITS: u64 = 2_000_000;
-/// A program that rounds a time may land on the frame beside it.
+/// Programs read through a gap this short, rather than seek over it.
+const MAX_READ_GAP_BYTES: u64 = 64 << 10;
+/// A program that rounds a time may land on the frame before it.
 const ROUNDING_S: f64 = 0.002;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -92,17 +94,26 @@ impl Index {
     }
 
     /// What it takes to open the movie and play `spans`, which count from its first frame. That
-    /// includes all that [`Self::read`] reads. The ranges may overlap, or pass the end of the file.
+    /// includes all that [`Self::read`] reads. The last range may pass the end of the file.
     pub fn bytes_for(&self, spans: &[Span]) -> Vec<Range<u64>> {
         // Programs decode the first frame to learn what the movie holds.
-        let spans = spans.iter().chain([&(0.0..0.0)]).map(|span| {
-            let start = span.start - ROUNDING_S;
-            // A seek takes every track to where the picture can be decoded from.
-            start - self.tracks[0].run_up_s(start)..span.end + ROUNDING_S
-        });
-        let spans = merged(spans.collect());
-        let played = self.tracks.iter().flat_map(|track| track.bytes_for(&spans));
-        self.structure.iter().cloned().chain(played).collect()
+        let spans = spans.iter().chain([&(0.0..ROUNDING_S)]);
+        let spans = merged(spans.map(|it| it.start - ROUNDING_S..it.end - ROUNDING_S).collect());
+        let (picture, others) = (&self.tracks[0], &self.tracks[1..]);
+        // A seek takes every track to where the picture can be decoded from.
+        let beside = merged(spans.iter().map(|it| picture.decoding(it)).collect());
+        let played =
+            others.iter().flat_map(|it| it.bytes_for(&beside)).chain(picture.bytes_for(&spans));
+        let reaching = self
+            .structure
+            .iter()
+            .cloned()
+            .chain(played)
+            .map(|it| it.start..it.end + MAX_READ_GAP_BYTES);
+        merged(reaching.collect())
+            .into_iter()
+            .map(|it| it.start..it.end - MAX_READ_GAP_BYTES)
+            .collect()
     }
 }
 
@@ -127,4 +138,32 @@ pub fn big_endian(bytes: &[u8], range: Range<usize>) -> Option<u64> {
 /// A short file cannot claim a long index.
 fn max_units(source: &impl Source) -> u64 {
     MAX_UNITS.min(source.size() / 16)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::track::{Edit, Unit};
+    use super::*;
+
+    #[test]
+    fn a_frame_of_an_open_group_takes_the_group_before_and_the_sound_ahead_of_that() {
+        let track = |first_mib: u64, shown: [u8; 16], key_gap| {
+            let unit = |(number, shown): (u64, u8)| {
+                let start = (first_mib + number) << 20;
+                Unit {
+                    bytes: start..start + 1,
+                    shown_s: shown.into(),
+                    is_key: number % key_gap == 0,
+                }
+            };
+            let edits = vec![Edit { span: 0.0..15.0, from_s: 1.0 }];
+            Track::new((0..).zip(shown).map(unit).collect(), 16.0, edits).unwrap()
+        };
+        let picture = track(0, [0, 2, 1, 5, 3, 4, 8, 6, 7, 11, 9, 10, 14, 12, 13, 15], 3);
+        let sound = track(100, std::array::from_fn(|it| it as u8), 1);
+        let index = Index { structure: Vec::new(), tracks: vec![picture, sound], start_s: None };
+        let span = 11.5..11.9;
+        let taken = Vec::from_iter(index.bytes_for(&[span]).iter().map(|it| it.start >> 20));
+        assert_eq!(taken, Vec::from_iter((0..6).chain(9..16).chain(100..116)));
+    }
 }

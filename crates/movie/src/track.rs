@@ -28,15 +28,17 @@ pub(crate) struct Track {
     shown: Vec<u32>,
     length_s: f64,
     edits: Vec<Edit>,
-    delay_units: usize,
+    /// Read after the last that shows. A shot that starts inside a frame may end a frame late.
+    spare_units: usize,
 }
 
 impl Track {
     pub fn new(units: Vec<Unit>, length_s: f64, edits: Vec<Edit>) -> Option<Self> {
         let mut shown = Vec::from_iter(0..units.len() as u32);
         shown.sort_by(|a, b| units[*a as usize].shown_s.total_cmp(&units[*b as usize].shown_s));
-        let delay_units = if units.iter().all(|it| it.is_key) { 0 } else { DECODER_DELAY_UNITS };
-        (!units.is_empty()).then_some(Self { units, shown, length_s, edits, delay_units })
+        let spare_units =
+            1 + if units.iter().all(|it| it.is_key) { 0 } else { DECODER_DELAY_UNITS };
+        (!units.is_empty()).then_some(Self { units, shown, length_s, edits, spare_units })
     }
 
     pub fn duration_s(&self) -> f64 {
@@ -51,10 +53,12 @@ impl Track {
         self.units.len() as f64 / self.length_s
     }
 
-    /// How long before that moment of the movie its decoding starts.
-    pub fn run_up_s(&self, at_s: f64) -> f64 {
+    /// The part of the movie that passes while `span` is decoded.
+    pub fn decoding(&self, span: &Span) -> Span {
         let run_up = |own: Span| own.start - self.units[self.decoded_for(&own).start].shown_s;
-        self.own_spans(&(at_s..at_s)).map(run_up).fold(0.0, f64::max)
+        let run_up_s = self.own_spans(&(span.start..span.start)).map(run_up).fold(0.0, f64::max);
+        let margin_s = (self.spare_units + 1) as f64 / self.units_per_s();
+        span.start - run_up_s - margin_s..span.end + margin_s
     }
 
     pub fn bytes_for(&self, spans: &[Span]) -> Vec<Range<u64>> {
@@ -83,6 +87,6 @@ impl Track {
         // Frames that follow a key frame and show before it also need the group before.
         let is_start = |it: &Unit| it.is_key && it.shown_s <= own.start;
         let key = self.units[..=first as usize].iter().rposition(is_start).unwrap_or(0);
-        key..self.units.len().min(last as usize + 1 + self.delay_units)
+        key..self.units.len().min(last as usize + 1 + self.spare_units)
     }
 }

@@ -75,3 +75,30 @@ fn movie(input: &[u8]) -> bool {
         .inspect(|all| assert!(all.iter().all(|it| it.start <= it.end && it.end < 1 << 32)))
         .is_some()
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_clip_is_placed_by_its_movies_timecode_or_at_the_rate_that_it_was_given() {
+        let range = |start, frames, rate| {
+            format!(
+                r#"{{"start_time":{{"value":{start},"rate":{rate}}},"duration":{{"value":{frames},"rate":{rate}}}}}"#
+            )
+        };
+        for movie in [MOV, MXF].map(|it| index(it).unwrap()) {
+            for (available, used) in
+                [("null".into(), range(90_002, 3, 25)), (range(0, 6, 50), range(2, 3, 50))]
+            {
+                let clip = format!(
+                    r#"{{"OTIO_SCHEMA":"Clip.1","source_range":{used},"media_reference":
+                    {{"OTIO_SCHEMA":"ExternalReference.1","target_url":"a","available_range":{available}}}}}"#
+                );
+                let cut = rushes_timeline::read(clip.as_bytes()).unwrap();
+                let span = cut.uses[0].spans_in(&movie, 0.0).remove(0);
+                assert_eq!([span.start, span.end].map(|it| (it * 25.0).round()), [2.0, 5.0]);
+            }
+        }
+    }
+}

@@ -10,8 +10,8 @@ use rand::{Rng, SeedableRng};
 use super::footage::{self, AUTHOR, ELSEWHERE, ROOM};
 use super::{Report, Settings, meters};
 use crate::load::cut::{FRAMES_PER_S, Format, Shot, timeline};
-use crate::units::GIB;
-use crate::{Lab, Spec, TemporaryLab};
+use crate::units::{GIB, Rate};
+use crate::{Lab, Links, Spec, TemporaryLab};
 
 /// A clip is this many times as long as what the cut uses of it.
 const SHOOTING_RATIO: u32 = 20;
@@ -27,6 +27,8 @@ pub struct Arguments {
     /// How long each shot lasts
     #[arg(long, default_value_t = 4, value_parser = clap::value_parser!(u32).range(1..100))]
     seconds: u32,
+    #[arg(long, default_value = "1gbit", value_name = "RATE")]
+    uplink: Rate,
     #[command(flatten)]
     settings: Settings,
 }
@@ -35,7 +37,11 @@ pub fn run(arguments: Arguments, seed: u64) -> Result<Report> {
     let (all, mut report) = (<Format as clap::ValueEnum>::value_variants(), Report::default());
     let mut random = StdRng::seed_from_u64(seed);
     for &format in if arguments.formats.is_empty() { all } else { &arguments.formats } {
-        let spec = Spec { cache_bytes: GIB, ..Spec::new(&[(ROOM, 1), (ELSEWHERE, 1)]) };
+        let spec = Spec {
+            cache_bytes: GIB,
+            links: Links { uplink: Some(arguments.uplink), ..Links::default() },
+            ..Spec::new(&[(ROOM, 1), (ELSEWHERE, 1)])
+        };
         let lab = TemporaryLab::up(&arguments.settings.apply(spec))?;
         let figures =
             arguments.settings.finish(&lab, measure(&lab, &arguments, format, &mut random));

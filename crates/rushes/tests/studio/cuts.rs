@@ -12,14 +12,14 @@ const FRAME_COUNT: u32 = 750;
 fn renders_offline_from_a_part(format: Format, written_as: &str) {
     let (studio, desk, author) = Studio::pair();
     let folder = "film/Día 1";
-    format.make(&author.path(folder), "640x360", FRAME_COUNT, 1).unwrap();
+    format.make(&author.path(folder), "384x216", FRAME_COUNT, 1).unwrap();
     let shots = [149..163, 300..311, 555..556, 740..750].map(|frames| Shot { format, frames });
     author.write("film/edit/cut.otio", timeline(&shots, written_as, FRAME_COUNT));
     sync(&author, &desk);
     desk.rushes(&["pin", "--cut", "film/edit/cut.otio"]);
     let whole_bytes = fs::metadata(author.path(folder).join(format.file_name())).unwrap().len();
     let kept_bytes = desk.status()["cache_bytes"].as_u64().unwrap();
-    assert!(kept_bytes < whole_bytes / 3, "{kept_bytes} of {whole_bytes}");
+    assert!(kept_bytes < whole_bytes / 2, "{kept_bytes} of {whole_bytes}");
 
     studio.go_offline(&desk);
     studio.crash_and_restart(&desk.name);

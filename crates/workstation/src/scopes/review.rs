@@ -135,6 +135,8 @@ pub(super) async fn run(
         if is_thorough || !matches!(reviewer.standing.borrow().result, Some(Ok(_))) {
             reviewer.parts.scopes.edit(owner, |followed| followed.changed = None);
         }
+        let mut reach = reviewer.parts.swarm.store().reach();
+        reach.mark_unchanged();
         let result = reviewer.review().await;
         let does_not_fit = result.as_ref().is_err_and(|error| {
             error.is::<DoesNotFit>()
@@ -162,7 +164,11 @@ pub(super) async fn run(
         };
         let resting = async {
             drop(timeout(MIN_REST, changes.wait_for(|standing| standing.is_thorough)).await);
-            drop(timeout(patience, changes.wait_for(|standing| !standing.is_current())).await);
+            tokio::select! {
+             _ = timeout(patience, changes.wait_for(|standing| !standing.is_current())) => {}
+             // After an outage the hub is often back before the store.
+             Ok(()) = reach.changed(), if will_retry => {}
+            }
             let mut names = 0;
             parts.scopes.edit(owner, |it| {
                 names = if has_failed || it.changed.is_none() { it.entries as u32 } else { 0 }

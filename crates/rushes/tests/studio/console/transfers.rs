@@ -121,3 +121,17 @@ fn unarchived_files_are_listed_by_name() {
     visit.wait_for_text("/film/render.mov");
     visit.wait_for_text("Everything is archived");
 }
+
+#[test]
+fn a_timelines_page_warms_the_frames_that_it_uses() {
+    use rushes_lab::load::cut::{Format, Shot, timeline};
+    let visit = Visit::start();
+    (1001..1009)
+        .for_each(|it| visit.b.write(format!("film/plate.{it}.dpx"), random_bytes(it, MIB)));
+    visit.b.write("film/cut.otio", timeline(&[Shot { format: Format::Dpx, frames: 2..5 }], "", 8));
+    visit.b.sync();
+    visit.sign_in_from("hub-1");
+    visit.open("/files", "film");
+    ["film", "cut.otio", "Warm in soho"].into_iter().for_each(|it| visit.click(it));
+    wait_until("it is warm", || visit.a.status()["warming"][0]["state"] == "ready, 3.0 MiB");
+}
