@@ -26,6 +26,11 @@ impl SignInCode {
     pub fn generate() -> Self {
         Self(rand::random())
     }
+
+    /// `console` is its address, as someone typed it.
+    pub fn link(console: &str, code: &str) -> String {
+        format!("{}/sign-in?code={code}", console.trim().trim_end_matches('/'))
+    }
 }
 
 impl fmt::Debug for SignInCode {

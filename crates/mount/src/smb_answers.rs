@@ -35,14 +35,8 @@ impl Answer {
 
     /// Call it before the `close` returns. `None` if the mount may not inspect the process.
     pub fn expect(pid: u32) -> Option<Self> {
-        let process = pidfd_of(pid)?;
-        let mut connections = Vec::new();
-        for (number, _) in sockets_of(pid)? {
-            let Ok(socket) = pidfd_getfd(&process, number, PidfdGetfdFlags::empty()) else {
-                continue;
-            };
-            connections.extend(bytes_written(&socket).map(|it| (socket, it)));
-        }
+        let used = borrow_sockets(pid)?.filter_map(|it| bytes_written(&it).map(|sent| (it, sent)));
+        let connections = Vec::from_iter(used);
         (!connections.is_empty()).then_some(Self { pid, connections })
     }
 
@@ -87,9 +81,28 @@ impl Answer {
     }
 }
 
+/// False if in doubt. The kernel's tables would be sure, but take tens of milliseconds to read.
+pub(crate) fn is_connected(pid: u32) -> bool {
+    const ESTABLISHED: u8 = 1;
+    let mut infos = borrow_sockets(pid).into_iter().flatten().filter_map(|it| tcp_info(&it));
+    infos.any(|it| it.tcpi_state == ESTABLISHED)
+}
+
+fn borrow_sockets(pid: u32) -> Option<impl Iterator<Item = OwnedFd>> {
+    let process = pidfd_of(pid)?;
+    let borrow = move |(number, _)| pidfd_getfd(&process, number, PidfdGetfdFlags::empty()).ok();
+    Some(sockets_of(pid)?.into_iter().filter_map(borrow))
+}
+
 /// `None` for any socket but a TCP connection that has been used, and before Linux 4.19.
-#[allow(unsafe_code)]
 fn bytes_written(socket: &OwnedFd) -> Option<u64> {
+    let info = tcp_info(socket)?;
+    let sent = info.tcpi_bytes_sent.checked_sub(info.tcpi_bytes_retrans).filter(|it| *it > 0)?;
+    Some(sent + u64::from(info.tcpi_notsent_bytes))
+}
+
+#[allow(unsafe_code)]
+fn tcp_info(socket: &OwnedFd) -> Option<libc::tcp_info> {
     // SAFETY: the struct has only integers, so zeros are valid.
     let mut info: libc::tcp_info = unsafe { std::mem::zeroed() };
     let mut len = size_of_val(&info) as libc::socklen_t;
@@ -97,6 +110,5 @@ fn bytes_written(socket: &OwnedFd) -> Option<u64> {
     // SAFETY: the kernel writes no more than `len` bytes.
     let result =
         unsafe { libc::getsockopt(socket, libc::IPPROTO_TCP, libc::TCP_INFO, into, &raw mut len) };
-    let sent = info.tcpi_bytes_sent.checked_sub(info.tcpi_bytes_retrans).filter(|it| *it > 0)?;
-    (result == 0).then_some(sent + u64::from(info.tcpi_notsent_bytes))
+    (result == 0).then_some(info)
 }

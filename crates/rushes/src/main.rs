@@ -25,6 +25,8 @@ enum Command {
     Artist(rushes_artist_cli::Command),
     #[command(flatten)]
     Admin(rushes_admin_cli::Command),
+    /// Share the drive over SMB, with each person as themselves
+    Gateway(rushes_gateway::Command),
     /// Run a whole studio on this machine, break it and measure it
     #[command(subcommand)]
     Lab(rushes_lab::Command),
@@ -60,12 +62,14 @@ fn run(arguments: Arguments) -> anyhow::Result<()> {
     let is_quiet = match &arguments.command {
         Command::Artist(command) => !command.runs_a_node(),
         Command::Admin(command) => matches!(command, rushes_admin_cli::Command::Admin(_)),
+        Command::Gateway(command) => !command.runs_a_node(),
         _ => false,
     };
     arguments.observation.start(if is_quiet { LevelFilter::WARN } else { LevelFilter::INFO })?;
     match arguments.command {
         Command::Artist(command) => rushes_artist_cli::run(command),
         Command::Admin(command) => rushes_admin_cli::run(command),
+        Command::Gateway(command) => command.run(),
         Command::Lab(command) => rushes_lab::run(command),
         Command::Echo => unreachable!("it has been run"),
         Command::Documentation(command) => command.run(Arguments::command()),

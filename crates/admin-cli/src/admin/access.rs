@@ -183,7 +183,7 @@ impl SignIn {
             self.user.map_or_else(|| session.hub.clone(), |user| session.hub.acting_as(&user));
         let code = hub.sign_in_code(self.term).await.context("cannot make a sign-in code")?;
         match self.url {
-            Some(url) => say!("{}/sign-in?code={code}", url.trim().trim_end_matches('/'))?,
+            Some(url) => say!("{}", rushes_hub_api::SignInCode::link(&url, &code))?,
             None => say!("{code}")?,
         }
         Ok(())

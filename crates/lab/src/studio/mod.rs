@@ -10,6 +10,7 @@ pub(crate) mod delay_line;
 pub mod dns;
 mod faults;
 pub mod folder_s3;
+mod gateway;
 pub(crate) mod hung_disk;
 mod lossy_link;
 mod mounts;
@@ -35,6 +36,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use rustix::process::Signal;
 
+pub use self::gateway::Gateway;
 pub use self::lossy_link::{Loss, Way};
 pub use self::mounts::{check_memory, is_mounted};
 pub use self::network::Traffic;
@@ -123,6 +125,7 @@ impl Lab {
             let mut paths = node.mount.as_deref().into_iter().chain([node.disk(), &covered]);
             paths.try_for_each(|path| mounts::unmount(path, &self.logs()))
         })?;
+        self.gateway_mounts().try_for_each(|path| mounts::unmount(&path, &self.logs()))?;
         self.remove_network(&state)?;
         state.up = false;
         state.nodes.iter_mut().for_each(|node| (node.pid, node.paused) = (None, false));

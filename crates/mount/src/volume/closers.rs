@@ -13,7 +13,7 @@ use crate::jobs::{children_of, ending_of_fork, is_background_job};
 use crate::kernel_waits;
 use crate::process::{Closer, Sender, is_hidden, is_only_thread, parent_of, program_of, status_of};
 use crate::read_mode::SAMBA;
-use crate::smb_answers::Answer;
+use crate::smb_answers::{Answer, is_connected};
 
 /// How deep the scripts that share one redirection may be nested.
 const MAX_SCRIPTS_PER_HANDLE: usize = 16;
@@ -252,7 +252,8 @@ impl Writer {
     /// For one of Samba's. It tidies up after a client that has gone, and no longer acts as that user.
     pub(super) async fn has_lost_client(&self, sender: Sender) -> bool {
         let is_tidying = sender.uid == 0 && self.opener.uid != 0;
-        is_tidying || look(move || has_lost_its_client(sender.thread)).await
+        let pid = self.opener.process.pid;
+        is_tidying || look(move || !is_connected(pid) && has_lost_its_client(sender.thread)).await
     }
 
     /// Pages are being written back. If their mapper has gone, a fork of it has the mapping.

@@ -21,7 +21,8 @@ pub const SOCKET_XATTR: &str = "user.rushes.socket";
 /// And this one with its id. Folders that have merged have one id, and two inode numbers.
 pub const ID_XATTR: &str = "user.rushes.id";
 
-pub(crate) const SOCKET_NAME: &str = "control";
+/// In the data folder.
+pub const SOCKET_NAME: &str = "control";
 
 /// A socket address holds about 100 bytes and a data folder's path may be longer, so sockets are
 /// named through a descriptor of their folder.

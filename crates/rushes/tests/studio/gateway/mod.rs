@@ -1,0 +1,155 @@
+//! `rushes gateway`, with real Samba and its client.
+
+mod torture;
+
+use std::fs;
+use std::os::unix::process::CommandExt;
+use std::process::Command;
+
+use rushes_lab::studio::Gateway;
+use rustix::process::{Pid, Signal, kill_process};
+
+use crate::support::*;
+
+const FLAGS: [&str; 2] = ["--person-cache=16MiB", "--console=https://console.test/"];
+
+/// Ann may write everywhere. The workstation is in another office, and has made the project `p`.
+fn up() -> (Studio, Gateway, Workstation) {
+    let (studio, a, b) = Studio::pair();
+    b.write("p/f", "v1");
+    b.sync();
+    let gateway = studio.make_gateway(&a.name, &FLAGS).unwrap();
+    gateway.add("ann", &["--all-projects"]).unwrap();
+    (studio, gateway, b)
+}
+
+#[track_caller]
+fn get(gateway: &Gateway, person: &str, share: &str, file: &str) -> String {
+    gateway.ask(person, share, &format!("get {file} fetched")).unwrap();
+    fs::read_to_string(gateway.scratch.join("fetched")).unwrap()
+}
+
+fn put(gateway: &Gateway, person: &str, file: &str, text: &str) -> anyhow::Result<String> {
+    fs::write(gateway.scratch.join("edited"), text).unwrap();
+    gateway.ask(person, "rushes", &format!("put edited {file}"))
+}
+
+#[track_caller]
+fn assert_refused(result: anyhow::Result<String>, words: &str) {
+    let said = format!("{:#}", result.unwrap_err());
+    assert!(said.contains(words), "{said}");
+}
+
+fn sync_person(studio: &Studio, gateway: &Gateway, person: &str) {
+    studio.artist("sync", &gateway.mount(person), &[]).unwrap();
+}
+
+#[test]
+fn history_conflicts_notices_and_reservations_are_each_persons_own() {
+    let (studio, gateway, b) = up();
+    gateway.add("bob", &["--all-projects"]).unwrap();
+    assert_eq!(["ANN", "bob"].map(|it| get(&gateway, it, "rushes", "p/f")), ["v1"; 2]);
+    for person in ["bob", "ann"] {
+        put(&gateway, person, "p/f", person).unwrap();
+        sync_person(&studio, &gateway, person);
+    }
+    b.sync();
+    assert_eq!((b.text("p/f"), &b.history("p/f")[1]["user"]), ("bob".into(), &json!("bob")));
+    assert_eq!(b.conflicts()[0]["sides"][0]["user"], "ann");
+
+    gateway.ask("ann", "rushes", "mkdir p/cut").unwrap();
+    studio.artist("reserve", &gateway.mount("ann").join("p/cut"), &["--for=1h"]).unwrap();
+    sync_person(&studio, &gateway, "bob");
+    assert_refused(put(&gateway, "bob", "p/cut/a", "bob"), "NT_STATUS");
+    put(&gateway, "ann", "p/cut/a", "ann").unwrap();
+
+    let news = wait_for("Ann's page tells of her conflict", || {
+        let page = get(&gateway, "ann", "news", "Rushes.html");
+        (page.contains("<b>/p/f</b> has a conflict") && page.contains("href")).then_some(page)
+    });
+    assert!(news.contains("as ann") && news.contains("https://console.test/sign-in?code=console1-"));
+    assert!(get(&gateway, "bob", "news", "Rushes.html").contains("as bob"));
+}
+
+#[test]
+fn nobody_gets_past_their_own_rights_or_into_anothers_mount() {
+    let (studio, gateway, b) = up();
+    b.write("secret/f", "unreleased");
+    std::os::unix::fs::symlink(gateway.mount("ann").join("secret"), b.path("p/door")).unwrap();
+    b.sync();
+    gateway.add("bob", &[]).unwrap();
+    studio.administer(&["admin", "grant", "bob", "p", "viewer"]).unwrap();
+    ["ann", "bob"].into_iter().for_each(|it| sync_person(&studio, &gateway, it));
+
+    assert_eq!(get(&gateway, "ann", "rushes", "secret/f"), "unreleased");
+    assert_eq!(get(&gateway, "bob", "rushes", "p/f"), "v1");
+    assert_refused(put(&gateway, "bob", "p/f", "bob"), "NT_STATUS_ACCESS_DENIED");
+    for file in ["secret/f", "p/door/f"] {
+        assert_refused(gateway.ask("bob", "rushes", &format!("get {file} fetched")), "NT_STATUS");
+    }
+    for stranger in ["root", "daemon", "carl"] {
+        assert_refused(gateway.ask(stranger, "rushes", "ls"), "NT_STATUS_LOGON_FAILURE");
+    }
+    let said = fail(Command::new("ls").arg(gateway.mount("ann")).uid(1).gid(1));
+    assert!(said.contains("Permission denied"), "{said}");
+}
+
+#[test]
+fn a_killed_mount_is_started_again_and_a_killed_gateway_keeps_what_was_saved() {
+    let (studio, mut gateway, b) = up();
+    let is_mount = |pid: &u32| {
+        fs::read_to_string(format!("/proc/{pid}/cmdline")).is_ok_and(|it| it.contains("\0mount\0"))
+    };
+    let mount = gateway.processes().into_iter().find(is_mount).unwrap();
+    let mut client = gateway.client("smbclient", "ann", "rushes");
+    let mut saving = client.args(["-c", "put - p/f"]).stdin(std::process::Stdio::piped()).spawn().unwrap();
+    let is_in_drive = |pid: &u32| {
+        fs::read_link(format!("/proc/{pid}/cwd")).is_ok_and(|it| it == gateway.mount("ann"))
+    };
+    let session = wait_for("she is in", || gateway.processes().into_iter().find(is_in_drive));
+    kill_process(Pid::from_raw(mount.cast_signed()).unwrap(), Signal::KILL).unwrap();
+    wait_until("her session has ended", || !gateway.processes().contains(&session));
+    saving.kill().unwrap();
+    saving.wait().unwrap();
+    wait_until("she can read again", || gateway.ask("ann", "rushes", "get p/f fetched").is_ok());
+    assert_eq!(get(&gateway, "ann", "rushes", "p/f"), "v1");
+
+    studio.stop(&["hub-1"]).unwrap();
+    put(&gateway, "ann", "p/f", "offline").unwrap();
+    assert_eq!(get(&gateway, "ann", "rushes", "p/f"), "offline");
+    gateway.end(Signal::KILL).unwrap();
+    studio.start(&["hub-1"]).unwrap();
+    gateway.start(&FLAGS).unwrap();
+    wait_until("her save arrives", || fs::read(b.path("p/f")).is_ok_and(|it| it == b"offline"));
+
+    gateway.end(Signal::TERM).unwrap();
+    assert!(names_in(gateway.mount("ann")).is_empty());
+    // Her mount refuses to start, and nothing may be saved into the bare folder.
+    gateway.start(&["--", "--no-such-flag"]).unwrap();
+    assert_refused(put(&gateway, "ann", "stray", "lost"), "NT_STATUS_ACCESS_DENIED");
+}
+
+#[test]
+fn people_are_added_and_removed_while_it_runs_and_unsent_saves_are_kept() {
+    let (studio, gateway, _b) = up();
+    assert_refused(gateway.run(&["add", "Ann"], ""), "here already");
+    assert_refused(gateway.run(&["add", "bob"], ""), "give a token");
+    assert_refused(gateway.run(&["password", "ann", "--password-from-stdin"], "short"), "needs 8");
+    gateway.run(&["password", "ann"], "").unwrap();
+    assert_refused(gateway.ask("ann", "rushes", "ls"), "NT_STATUS_LOGON_FAILURE");
+    assert!(!gateway.run(&["remove", "ann"], "").unwrap().contains("unsent"));
+    assert!(!gateway.mount("ann").exists());
+
+    gateway.add("bob", &["--all-projects"]).unwrap();
+    let listed: Value = gateway.run(&["list", "--json"], "").unwrap().parse().unwrap();
+    let mount = gateway.mount("bob");
+    assert_eq!(listed, json!([{"name": "bob", "user": "bob", "online": true, "queued": 0, "mount": mount}]));
+    assert_eq!(get(&gateway, "bob", "rushes", "p/f"), "v1");
+    studio.stop(&["hub-1"]).unwrap();
+    put(&gateway, "bob", "p/f", "unsent").unwrap();
+    let said = gateway.run(&["remove", "bob"], "").unwrap();
+    assert_refused(gateway.ask("bob", "rushes", "ls"), "NT_STATUS_LOGON_FAILURE");
+    let (kept, exported) = (said.split('"').nth(1).unwrap(), studio.scratch().join("exported"));
+    succeed(rushes(&["export-queue", "--data", kept]).arg(&exported));
+    assert_eq!(fs::read_to_string(exported.join("p/f")).unwrap(), "unsent");
+}
