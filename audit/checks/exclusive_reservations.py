@@ -33,6 +33,8 @@ class Hold:
     # On the holder's monotonic clock.
     local_end_s: float = 0.0
     maybe_extended: bool = False
+    # The latest end of an extension that ran out before its own command returned.
+    lapsed_extension_s: float = 0.0
     saves: list[Call] = field(default_factory=list)
     resolved_paths: set[str] = field(default_factory=set)
 
@@ -54,6 +56,10 @@ def holds(evidence: Evidence, log: list[Call]) -> list[Hold]:
         if call.action == "reserve" and call.succeeded:
             answer = call.result["answer"]
             fresh = Hold(answer["number"], call.machine, call.path, hub_seconds(answer["since"]))
+            took_s = (call.ended_s or 0) - call.started_s
+            if latest and latest.local_end_s and took_s > call.arguments["term_s"] - END_MARGIN_S:
+                longest_s = latest.until_s + call.arguments["term_s"]
+                latest.lapsed_extension_s = min(longest_s, fresh.since_s)
             latest = found.setdefault(fresh.number, fresh)
             latest.until_s, latest.granted_s = hub_seconds(answer["until"]), _granted_s(call)
             outlived = (call.ended_s or 0) + call.arguments["term_s"] + END_MARGIN_S < lost_s
@@ -117,7 +123,8 @@ def _commits(evidence: Evidence, hold: Hold, restorers: dict[Version, str]) -> I
             yield f"{version} was committed during {hold}"
     for save in [] if hold.maybe_extended else hold.saves:
         for version in evidence.versions_with[save.id]:
-            if version.kind == "saved" and version.time_s > hold.until_s:
+            is_late = version.time_s > max(hold.until_s, hold.lapsed_extension_s)
+            if version.kind == "saved" and is_late:
                 yield f"{version} was made under {hold}, came after its end, and is no conflict"
 
 
