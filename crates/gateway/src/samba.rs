@@ -48,7 +48,8 @@ impl Samba {
     path = {homes}/%u/{drive}
     valid users =
     # A file has one id on every mount, so share modes hold between people.
-    vfs objects = catia fruit streams_xattr acl_xattr fileid
+    # The last module spares Samba a search of the folder for other spellings of each new name.
+    vfs objects = catia fruit streams_xattr acl_xattr fileid glusterfs_fuse
     fileid:algorithm = fsname
 
 [news]

@@ -25,6 +25,9 @@ const PREFERRED_IO_BYTES: u32 = 64 << 10;
 
 /// The other namespaces grant privileges, which must not travel between machines.
 const XATTR_NAMESPACE: &[u8] = b"user.";
+/// Samba's `glusterfs_fuse` module asks a folder this about a name that it did not find, and reads the
+/// whole folder unless it is answered. A lookup here has tried every spelling already.
+const OTHER_SPELLING_XATTR: &[u8] = b"glusterfs.get_real_filename:";
 
 #[derive(Clone, Copy)]
 pub(crate) struct Owner {
@@ -241,6 +244,9 @@ impl Volume {
                 Ok(locked.drive.file_id(node).ok_or(Errno::ENODATA)?.0.to_vec())
             };
             return self.ask(id).await;
+        }
+        if name.as_bytes().starts_with(OTHER_SPELLING_XATTR) {
+            return Err(Errno::ENODATA.into());
         }
         let name = xattr_name(name)?;
         self.ask(|locked| {

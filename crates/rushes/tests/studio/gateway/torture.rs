@@ -41,6 +41,7 @@ fn torture(suites: &[&str]) {
             fs::create_dir_all(&folder).unwrap();
             shares += &format!("[{kind}{number}]\ncopy = rushes\npath = {}\n", folder.display());
         }
+        shares += "vfs objects = catia fruit streams_xattr acl_xattr\n";
     }
     succeed(Command::new("chmod").args(["-R", "777"]).arg(plain));
     fs::write(gateway.node.data.join("gateway/samba/local.conf"), shares).unwrap();
