@@ -13,6 +13,7 @@ pub mod disks;
 mod everyday;
 mod farm;
 pub(crate) mod footage;
+mod gateway;
 mod handoff;
 mod hub;
 mod live;
@@ -71,6 +72,8 @@ enum Benchmark {
     Cache(cache::Arguments),
     /// One desk scans a huge tree, opens a very wide folder and keeps a large pin
     Names(names::Arguments),
+    /// Saves and reads over SMB, and the memory that fifty people take (needs Samba and libnss-wrapper)
+    Gateway(gateway::Arguments),
     /// Commit rate, failover and latency of a large hub
     Hub(hub::Arguments),
     /// Reads, saves and repair while machines keep leaving
@@ -159,6 +162,7 @@ pub fn run(arguments: Arguments) -> Result<()> {
         Benchmark::Turns(arguments) => turns::run(arguments, seed),
         Benchmark::Cache(arguments) => cache::run(arguments, seed),
         Benchmark::Names(arguments) => names::run(arguments, seed),
+        Benchmark::Gateway(arguments) => gateway::run(arguments, seed),
         Benchmark::Hub(arguments) => hub::run(arguments, seed),
         Benchmark::Churn(arguments) => churn::run(arguments, seed),
         Benchmark::Day(arguments) => day::run(arguments, seed),
