@@ -2,6 +2,7 @@
 
 use std::fs;
 use std::net::SocketAddr;
+use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
@@ -13,6 +14,7 @@ use crate::tool;
 
 /// It ends in the drive's share, which the gateway's settings continue.
 const SHIPPED_SETTINGS: &str = include_str!("../../../packaging/smb.conf");
+const RUNTIME_FOLDER: &str = ".samba";
 
 pub(crate) struct Samba {
     /// For its settings and passwords.
@@ -35,6 +37,9 @@ impl Samba {
     }
 
     pub async fn configure(&self, homes: &Path, listen: SocketAddr) -> Result<Service> {
+        let runtime = homes.join(RUNTIME_FOLDER);
+        fs::create_dir_all(&runtime)?;
+        fs::set_permissions(runtime, fs::Permissions::from_mode(0o755))?;
         let (folder, homes) = (as_setting(&self.folder)?, as_setting(homes)?);
         let (drive, news, port) = (Home::DRIVE, Home::NEWS, listen.port());
         let interfaces = match listen.ip() {
@@ -65,10 +70,11 @@ impl Samba {
     username map = {folder}/logins
     private dir = {folder}
     state directory = {folder}
-    cache directory = {folder}
-    lock directory = {folder}
-    pid directory = {folder}
-    ncalrpc dir = {homes}/.samba
+    # Samba looks here as each person. If it cannot, it takes others' share modes for leftovers.
+    lock directory = {homes}/{RUNTIME_FOLDER}
+    cache directory = {homes}/{RUNTIME_FOLDER}
+    pid directory = {homes}/{RUNTIME_FOLDER}
+    ncalrpc dir = {homes}/{RUNTIME_FOLDER}/rpc
     log file = {folder}/log
     include = {folder}/local.conf
 "

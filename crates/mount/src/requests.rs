@@ -350,6 +350,7 @@ impl Filesystem for Requests {
         }
         let sender = sender(request);
         self.run(request, async move |volume| {
+            volume.await_sambas_closes(sender, inode).await;
             let opened = volume.open(sender, inode, flags.0).await;
             let is_change = flags.0 & (libc::O_ACCMODE | libc::O_TRUNC) != libc::O_RDONLY;
             let opened = if is_change { volume.explained((inode, None), opened) } else { opened };

@@ -56,7 +56,10 @@ fn measure(lab: &Lab, arguments: &Arguments, content: Content) -> Result<Report>
     let read = |person: &String| {
         let mut client = gateway.client("smbclient", person, "rushes");
         client.args(["--stderr", "--timeout=120", "-c", "get own/movie -"]);
-        let mut client = client.stdout(std::process::Stdio::piped()).stderr(std::process::Stdio::null()).spawn()?;
+        let mut client = client
+            .stdout(std::process::Stdio::piped())
+            .stderr(std::process::Stdio::null())
+            .spawn()?;
         let mut hasher = blake3::Hasher::new();
         hasher.update_reader(client.stdout.take().expect("it is piped"))?;
         ensure!(client.wait()?.success(), "{person} could not read the movie");
@@ -90,17 +93,26 @@ fn measure(lab: &Lab, arguments: &Arguments, content: Content) -> Result<Report>
 }
 
 /// The same files go through Samba and straight into the person's mount.
-fn small_saves(lab: &Lab, gateway: &Gateway, person: &str, count: u64, content: Content) -> Result<Report> {
+fn small_saves(
+    lab: &Lab,
+    gateway: &Gateway,
+    person: &str,
+    count: u64,
+    content: Content,
+) -> Result<Report> {
     let write_all = |folder: std::path::PathBuf| {
         fs::create_dir(&folder)?;
-        let write = |it| fs::write(folder.join(format!("{it}.xml")), content.part(it).bytes(SMALL_FILE_BYTES));
+        let write = |it| {
+            fs::write(folder.join(format!("{it}.xml")), content.part(it).bytes(SMALL_FILE_BYTES))
+        };
         Ok((0..count).try_for_each(write)?)
     };
     let mount = gateway.mount(person);
     write_all(gateway.scratch.join("small"))?;
     let own = timed(|| write_all(mount.join("own")))?;
     lab.artist("sync", &mount, &[])?;
-    let smb = timed(|| gateway.ask(person, "rushes", "mkdir smb; cd smb; lcd small; prompt; mput *"))?;
+    let smb =
+        timed(|| gateway.ask(person, "rushes", "mkdir smb; cd smb; lcd small; prompt; mput *"))?;
     let elsewhere = lab.mount(AUTHOR)?;
     for mount in [&mount, &elsewhere] {
         lab.artist("sync", mount, &[])?;

@@ -2,6 +2,7 @@
 //! be led to another inode, so its writer takes over the one that its readers have found. They must
 //! go on seeing the version whose size they took, whatever has been saved since.
 
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use fuser::{FileAttr, INodeNo};
@@ -10,11 +11,32 @@ use rushes_drive::{Caller, Stat};
 use super::{Locked, Volume};
 use crate::body::Body;
 use crate::failure::Result;
-use crate::inodes::{Former, Inode, MAX_RETRY_WAIT, Shows};
+use crate::inodes::{Attempt, Former, Inode, MAX_RETRY_WAIT, Shows};
 use crate::process::Sender;
 use crate::read_mode::SAMBA;
 
+/// A release waits for the disk.
+const MAX_WAIT_FOR_CLOSE: Duration = Duration::from_secs(5);
+
 impl Volume {
+    /// A client may open a file as soon as a `close` has returned, which is before its release. The
+    /// draft that is going must not turn away an open that has no further attempt.
+    pub async fn await_sambas_closes(&self, sender: Sender, number: INodeNo) {
+        if self.inodes.lock().attempt(sender.thread, number) != Attempt::Reopened {
+            return;
+        }
+        let Ok(node) = self.inodes.lock().node(number) else { return };
+        let stays_open = || {
+            self.handles.read().values().any(|it| {
+                let is_closed = it.is_sambas && it.has_been_closed.load(Ordering::Relaxed);
+                it.node == node && it.writer.is_some() && !is_closed
+            })
+        };
+        let has_draft =
+            || self.locked(|it| it.drive.stat(it.now, node).is_ok_and(|stat| stat.draft.is_some()));
+        self.await_releases_for(MAX_WAIT_FOR_CLOSE, || stays_open() || !has_draft()).await;
+    }
+
     /// For `stat`, with how long the kernel may rely on the answer.
     pub async fn attributes_for(
         &self,

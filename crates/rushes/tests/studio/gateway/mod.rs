@@ -153,3 +153,43 @@ fn people_are_added_and_removed_while_it_runs_and_unsent_saves_are_kept() {
     succeed(rushes(&["export-queue", "--data", kept]).arg(&exported));
     assert_eq!(fs::read_to_string(exported.join("p/f")).unwrap(), "unsent");
 }
+
+/// Runs Python with `open_as(person, name, access)`, which shares with nobody, over one connection a login.
+fn with_opens(gateway: &Gateway, steps: &str) -> String {
+    const HEAD: &str = r"import functools, sys, uuid
+from smbprotocol import connection, exceptions, open as files, session, tree
+host, port, password = sys.argv[1:]; READ, WRITE = 1, 2
+@functools.cache
+def share_of(person):
+    link = connection.Connection(uuid.uuid4(), host, int(port)); link.connect()
+    user = session.Session(link, person, password, auth_protocol='ntlm'); user.connect()
+    share = tree.TreeConnect(user, rf'\\{host}\rushes'); share.connect(); return share
+def open_as(person, name, access):
+    file = files.Open(share_of(person), name)
+    file.create(2, access, 0, 0, files.CreateDisposition.FILE_OPEN_IF, 0); return file";
+    let [host, port] = [gateway.address.ip().to_string(), gateway.address.port().to_string()];
+    let script = format!("{HEAD}\n{steps}");
+    succeed(Command::new("python3").args(["-c", &script, &host, &port, Gateway::PASSWORD]))
+}
+
+#[test]
+fn share_modes_hold_between_people_whatever_case_they_type() {
+    let (_studio, gateway, _b) = up();
+    gateway.add("bob", &["--all-projects"]).unwrap();
+    let steps = r"held = open_as('ann', r'p\f', READ)
+try: open_as('bob', r'P\F', READ)
+except exceptions.SharingViolation: print('refused')
+held.close(); print(open_as('bob', r'P\F', READ).read(0, 2).decode())";
+    assert_eq!(with_opens(&gateway, steps), "refused\nv1\n");
+}
+
+#[test]
+fn a_file_can_be_opened_the_moment_that_another_connection_has_closed_it() {
+    let (_studio, gateway, _b) = up();
+    let steps = r"for turn in range(60):
+    open_as(['ann', 'ANN'][turn // 2 % 2], r'p\f', WRITE).close()
+    file = open_as(['ann', 'ANN'][turn % 2], r'p\f', READ | WRITE)
+    print(file.read(0, 2).decode()); file.write(b'%02d' % turn, 0); file.close()";
+    let earlier = ["v1".into()].into_iter().chain((0..59).map(|it| format!("{it:02}")));
+    assert_eq!(Vec::from_iter(with_opens(&gateway, steps).lines()), Vec::from_iter(earlier));
+}

@@ -11,6 +11,12 @@ use super::up;
 use crate::support::*;
 
 const EXCUSED: &str = include_str!("torture.tsv");
+/// Each takes most of a minute or more in a debug build, or is a benchmark.
+const TOO_LONG: [&str; 8] = [
+    "smb2.compound_find.compound_find_close", "smb2.create.bench-path-contention-shared",
+    "smb2.dir.large-files", "smb2.dir.many", "smb2.dir.modify", "smb2.dir.sorted",
+    "smb2.notify.mask", "smb2.notify.tree",
+];
 const AT_ONCE: usize = 4;
 
 fn is_excused(test: &str) -> bool {
@@ -21,7 +27,7 @@ fn tests_of(suites: &[&str]) -> Vec<String> {
     let listed = succeed(Command::new("smbtorture").arg("--list"));
     let is_chosen = |line: &&str| suites.iter().any(|it| line.starts_with(&format!("smb2.{it}.")));
     let names = listed.lines().filter(is_chosen).filter_map(|it| it.rsplit_once('.'));
-    names.map(|(test, _)| test.into()).filter(|it: &String| !is_excused(it)).collect()
+    names.map(|(test, _)| test.into()).filter(|it: &String| !TOO_LONG.contains(&&it[..])).collect()
 }
 
 /// What it printed, unless it passed.
@@ -48,17 +54,20 @@ fn torture(suites: &[&str]) {
 
     let compare = |&(number, test): &(usize, &String)| {
         let on = |kind| failure(&gateway, &format!("{kind}{number}"), test);
-        let began = std::time::Instant::now();
-        let r = on("drive").map(|said| on("plain").is_none().then(|| format!("{test}\n{said}")));
-        println!("TIME {:.1} {test} {:?}", began.elapsed().as_secs_f64(), r.as_ref().map(|it| it.is_some()));
-        Ok(r)
+        // An excuse is for what only the gateway fails, so these show that Samba itself is set up well.
+        if is_excused(test) {
+            return Ok(Err(on("plain").map(|said| format!("{test}, on a plain folder\n{said}"))));
+        }
+        let Some(said) = on("drive") else { return Ok(Ok(())) };
+        Ok(Err(on("plain").is_none().then(|| format!("{test}\n{said}"))))
     };
     let numbered = Vec::from_iter(tests.iter().enumerate());
     let outcomes = parallel::on_threads(AT_ONCE, &numbered, compare).unwrap();
-    let passed = outcomes.iter().filter(|it| it.is_none()).count();
-    let only_here = Vec::from_iter(outcomes.into_iter().flatten().flatten());
-    assert!(only_here.is_empty(), "{}", only_here.join("\n"));
-    assert!(passed * 3 > tests.len(), "only {passed} of {} passed", tests.len());
+    let passed = outcomes.iter().filter(|it| it.is_ok()).count();
+    println!("{passed} of {} passed", tests.len());
+    let faults = Vec::from_iter(outcomes.into_iter().filter_map(|it| it.err()?));
+    assert!(faults.is_empty(), "{}", faults.join("\n"));
+    assert!(passed * 2 > tests.len(), "most failed, on the plain folder too");
     super::sync_person(&studio, &gateway, "ann");
 }
 
