@@ -22,6 +22,7 @@ mod enrolment;
 mod farm;
 mod footage;
 mod full_machine;
+mod gateway;
 mod growing;
 mod half_broken;
 mod hub_faults;

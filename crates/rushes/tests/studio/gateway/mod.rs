@@ -67,7 +67,9 @@ fn history_conflicts_notices_and_reservations_are_each_persons_own() {
         let page = get(&gateway, "ann", "news", "Rushes.html");
         (page.contains("<b>/p/f</b> has a conflict") && page.contains("href")).then_some(page)
     });
-    assert!(news.contains("as ann") && news.contains("https://console.test/sign-in?code=console1-"));
+    assert!(
+        news.contains("as ann") && news.contains("https://console.test/sign-in?code=console1-")
+    );
     assert!(get(&gateway, "bob", "news", "Rushes.html").contains("as bob"));
 }
 
@@ -102,7 +104,8 @@ fn a_killed_mount_is_started_again_and_a_killed_gateway_keeps_what_was_saved() {
     };
     let mount = gateway.processes().into_iter().find(is_mount).unwrap();
     let mut client = gateway.client("smbclient", "ann", "rushes");
-    let mut saving = client.args(["-c", "put - p/f"]).stdin(std::process::Stdio::piped()).spawn().unwrap();
+    let mut saving =
+        client.args(["-c", "put - p/f"]).stdin(std::process::Stdio::piped()).spawn().unwrap();
     let is_in_drive = |pid: &u32| {
         fs::read_link(format!("/proc/{pid}/cwd")).is_ok_and(|it| it == gateway.mount("ann"))
     };
@@ -143,7 +146,10 @@ fn people_are_added_and_removed_while_it_runs_and_unsent_saves_are_kept() {
     gateway.add("bob", &["--all-projects"]).unwrap();
     let listed: Value = gateway.run(&["list", "--json"], "").unwrap().parse().unwrap();
     let mount = gateway.mount("bob");
-    assert_eq!(listed, json!([{"name": "bob", "user": "bob", "online": true, "queued": 0, "mount": mount}]));
+    assert_eq!(
+        listed,
+        json!([{"name": "bob", "user": "bob", "online": true, "queued": 0, "mount": mount}])
+    );
     assert_eq!(get(&gateway, "bob", "rushes", "p/f"), "v1");
     studio.stop(&["hub-1"]).unwrap();
     put(&gateway, "bob", "p/f", "unsent").unwrap();

@@ -13,9 +13,14 @@ use crate::support::*;
 const EXCUSED: &str = include_str!("torture.tsv");
 /// Each takes most of a minute or more in a debug build, or is a benchmark.
 const TOO_LONG: [&str; 8] = [
-    "smb2.compound_find.compound_find_close", "smb2.create.bench-path-contention-shared",
-    "smb2.dir.large-files", "smb2.dir.many", "smb2.dir.modify", "smb2.dir.sorted",
-    "smb2.notify.mask", "smb2.notify.tree",
+    "smb2.compound_find.compound_find_close",
+    "smb2.create.bench-path-contention-shared",
+    "smb2.dir.large-files",
+    "smb2.dir.many",
+    "smb2.dir.modify",
+    "smb2.dir.sorted",
+    "smb2.notify.mask",
+    "smb2.notify.tree",
 ];
 const AT_ONCE: usize = 4;
 
@@ -73,17 +78,46 @@ fn torture(suites: &[&str]) {
 
 #[test]
 fn opening_reading_and_writing() {
-    torture(&["connect", "tcon", "create", "read", "rw", "compound", "compound_async", "sharemode", "deny", "maximum_allowed"]);
+    torture(&[
+        "connect",
+        "tcon",
+        "create",
+        "read",
+        "rw",
+        "compound",
+        "compound_async",
+        "sharemode",
+        "deny",
+        "maximum_allowed",
+    ]);
 }
 
 #[test]
 fn names_and_folders() {
-    torture(&["mkdir", "dir", "compound_find", "rename", "delete-on-close-perms", "charset", "mangle"]);
+    torture(&[
+        "mkdir",
+        "dir",
+        "compound_find",
+        "rename",
+        "delete-on-close-perms",
+        "charset",
+        "mangle",
+    ]);
 }
 
 #[test]
 fn attributes_and_streams() {
-    torture(&["getinfo", "setinfo", "fileid", "streams", "ea", "timestamps", "dosmode", "openattr", "winattr"]);
+    torture(&[
+        "getinfo",
+        "setinfo",
+        "fileid",
+        "streams",
+        "ea",
+        "timestamps",
+        "dosmode",
+        "openattr",
+        "winattr",
+    ]);
 }
 
 #[test]
