@@ -8,6 +8,7 @@ use std::collections::HashMap;
 use futures::FutureExt;
 use futures::future::{BoxFuture, Shared, WeakShared};
 use parking_lot::Mutex;
+use rushes_cache::Class;
 use rushes_format::{BlockId, VerifiedBlock};
 use rushes_store::{Pulled, Referral, StoreError};
 use rushes_wire::Due;
@@ -60,7 +61,9 @@ impl Swarm {
     }
 
     fn handle_pulled(&self, block: &VerifiedBlock) {
-        self.0.shelf.keep(block, self.0.upkeep.class_of_read(block.id()));
+        // It is the office's only copy, even if this machine merely pulled it in a slow keeper's place.
+        let is_counted = self.0.office.roster().keeps_for_others(self.id());
+        self.0.shelf.keep(block, if is_counted { Class::First } else { Class::Read });
         tracing::trace!(id = ?block.id(), "pulled");
         self.0.traffic.pulled.add(block.bytes().len());
         self.0.traffic.note_pulled(block.id());

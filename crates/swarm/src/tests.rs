@@ -434,3 +434,18 @@ async fn no_save_commits_on_the_word_of_virtual_machines_whose_computers_are_unk
     rig.wait_until_all_have_met().await;
     assert!(author.may_commit_lan_first(1 << 30));
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_block_that_is_pulled_in_its_keepers_place_is_the_offices_first_copy() {
+    let mut rig = Rig::start().await;
+    let (blocks, reader) = (rig.stored_blocks(16).await, rig.honest_machine());
+    let _keeper = rig.waiting_machine();
+    rig.wait_until_all_have_met().await;
+    for id in blocks.iter().map(VerifiedBlock::id) {
+        reader.pull(id, watch::channel(Due::NOW).1, rushes_store::Referral::Refused).await.unwrap();
+        while !reader.cache().contains(id) {
+            tokio::time::sleep(Duration::from_millis(1)).await;
+        }
+        assert_eq!(reader.cache().standing(id), Some(Class::First.into()));
+    }
+}
