@@ -15,7 +15,14 @@ use crate::{
 impl<T: Tables> View<'_, T> {
     pub(super) fn usage(&self, id: FileId) -> Result<UsageReport, Refusal> {
         let (tables, id) = (self.tables, self.start(id)?);
-        let growth = || tables.row(&keys::growth(id)).unwrap_or_default();
+        let growth = || {
+            let mut growth: Growth<_> = tables.row(&keys::growth(id)).unwrap_or_default();
+            let Tally { changed, usage, .. } = Tally::of(tables, FileId::ROOT, id);
+            if changed > Time::ZERO {
+                growth.record(changed, usage);
+            }
+            growth
+        };
         let mut changed = Time::ZERO;
         let (usage, quota, growth) = match tables.stored(id) {
             Some(stored) => {

@@ -242,6 +242,7 @@ fn a_year_of_growth_keeps_its_start_and_is_finest_lately() {
     }
     let growth = studio.usage(A, project).growth;
     assert!(growth.0.len() <= 256);
+    assert_eq!(growth.a_week_before(studio.now + WEEK).unwrap().1.files, 365 * 24);
     assert_eq!(growth.0[0], (Time(began.0 - 1), Usage::default()));
     for (days_ago, hours_out) in [(1, 6), (7, 18), (300, 120)] {
         let files = growth.a_week_before(began + (372 - days_ago) * DAY).unwrap().1.files;

@@ -133,6 +133,10 @@ fn a_released_hub_and_store_open_whole_and_take_the_released_queues() {
         assert_eq!(story(&reader, "film/notes"), ["v1", "v2", "v3"]);
         assert_eq!(story(&reader, "film/disputed"), ["v1", "v2", "side:offline"]);
         assert_eq!(story(&reader, "film/rewritten"), ["v1", "unfinished:half"]);
+        let files = reader.shell(r"find film -type f ! -name '*(conflict*' -printf '%s\n'");
+        let bytes: u64 = files.lines().map(|it| it.parse::<u64>().unwrap()).sum();
+        assert_eq!(reader.json(&["usage", "film"])["current_bytes"], bytes);
+        assert_eq!(reader.json(&["find", "--name", "CUT"]), json!([reader.path("film/cut")]));
     }
 }
 
