@@ -44,7 +44,7 @@ pub struct Arguments {
     /// How long each measurement lasts
     #[arg(long = "for", default_value = "15s", value_parser = humantime::parse_duration)]
     time: Duration,
-    /// Also time `usage` and `find` on the large tree
+    /// Time `usage` and `find` on the large tree instead
     #[arg(long)]
     search: bool,
     #[command(flatten)]
@@ -74,6 +74,13 @@ async fn measure(lab: &Lab, arguments: &Arguments, seed: u64) -> Result<Report> 
     report.add("connections", arguments.connections);
     announce(format!("enrolling {} workstations", arguments.connections));
     let clients = Clients::enrol(lab, arguments.connections, seed).await?;
+    if arguments.search {
+        announce(format!("importing {} files", arguments.files));
+        report.add("import_files_per_second", clients.fill(arguments.files).await?);
+        let section = searching::measure(&clients, arguments.rate, arguments.time).await?;
+        report.add_section("search", section);
+        return Ok(report);
+    }
     for (name, files) in [("small", SMALL_TREE_FILES), ("large", arguments.files)] {
         announce(format!("importing up to {files} files"));
         let mut section = Report::default();
@@ -81,11 +88,6 @@ async fn measure(lab: &Lab, arguments: &Arguments, seed: u64) -> Result<Report> 
         section.add("files", clients.files_at_hub().await?);
         measure_load(lab, &clients, arguments, &mut section).await?;
         report.add_section(name, section);
-    }
-    if arguments.search {
-        announce("searching");
-        let section = searching::measure(&clients, arguments.rate, arguments.time).await?;
-        report.add_section("search", section);
     }
     report.add_section("recovery", measure_recovery(lab, &clients, arguments).await?);
     let (found, saved) = (clients.files_at_hub().await?, clients.files_saved());

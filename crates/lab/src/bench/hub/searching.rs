@@ -21,6 +21,8 @@ pub async fn measure(clients: &Clients, rate: u32, time: Duration) -> Result<Rep
     let files = hub.usage(FileId::ROOT, position).await?.usage.files;
     ensure!(files == clients.files_saved(), "usage counts {files} files");
 
+    let alone = clients.clone().commit(Pace::PerSecond(rate), time).await?;
+    report.add_latencies("commit_with_no_search", &alone.latencies);
     let commits = tokio::spawn(clients.clone().commit(Pace::PerSecond(rate), time));
     let (mut usage, mut finds) = (Samples::default(), PATTERNS.map(|_| Samples::default()));
     while !commits.is_finished() {
