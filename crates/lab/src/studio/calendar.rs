@@ -31,6 +31,8 @@ impl Calendar {
             if [[ "$1 $2" == "hub run" ]]; then
               export LD_PRELOAD=$here/faketime.so FAKETIME_TIMESTAMP_FILE=$here/offset
               export FAKETIME_NO_CACHE=1 DONT_FAKE_MONOTONIC=1
+            elif [[ $1 == invite ]]; then
+              set -- "$@" --for=3650d
             fi
             exec "$(readlink "$here/real")" "$@""#;
         fs::write(here.join("rushes"), script)?;

@@ -26,13 +26,13 @@ use crate::{Lab, Role, Spec, TemporaryLab};
 
 const SMALL_TREE_FILES: u64 = 100_000;
 /// What a file takes in one replica's folder, with room to spare.
-const DISK_BYTES_PER_FILE: u64 = 1600;
+const DISK_BYTES_PER_FILE: u64 = 800;
 const RECOVERY_PATIENCE: Duration = Duration::from_secs(1800);
 const FAILOVER_WINDOW: Duration = Duration::from_secs(6);
 
 #[derive(clap::Args)]
 pub struct Arguments {
-    /// Files in the large tree; each takes about 1.5 KB on each replica, under TMPDIR
+    /// Files in the large tree; each takes about 500 bytes on each replica, under TMPDIR
     #[arg(long, default_value_t = 1_000_000)]
     files: u64,
     /// Workstations, each with its own connection
