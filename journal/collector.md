@@ -29,7 +29,7 @@ Only the right-hand column was built. The reasons are reasoned, not measured.
 | A hold begins at a workstation's oldest listing | A folder that was opened once would then hold everything for years. A workstation lists its stale folders again after each round |
 | A hold covers the workstation's projects | All projects, since files move between them and access changes. One absent laptop can keep a whole drive's worth |
 
-An expired version keeps its row, because late saves are judged by it, and loses its key. Five rules copied old versions into
+An expired version loses its key at once, and [its row later](forgetting.md). Five rules copied old versions into
 new ones with no receipt, and the design had named one. A seeded test of random operations now guards them all.
 
 NFS believes for a minute that a name is absent, which would have hidden `v1/ended/N`. Linux's client asks again when a folder

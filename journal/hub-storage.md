@@ -19,6 +19,8 @@ ever. So sending one holds the log until a minute after its last chunk.
 
 ## State
 
+redb has since [given way to a log-structured tree](hub-engine.md), under the same map of changes.
+
 Three were built, and measured on a million creates in entries of 50, spread over 5,000 folders
 (`tests/direct.rs` in commit d0e95dc). The machine was heavily loaded, so only figures from one row
 group compare, and those roughly: the first pair ran one after the other, the second side by side.

@@ -9,6 +9,7 @@ reported as blocks that "other versions have too". A later purge, after the mach
 Once it ends, the blocks are orphans, which go only when a round lists their part of the bucket.
 
 **Fix.** A hold names the operation that will save its blocks. A purge ends each hold whose save went to a file that is now in its project. The report counts held blocks apart from shared ones.
+The first fix kept only the latest operation, and its test failed every other time. A draft can free its disk just after its `close`, and then names a save that is never made. The hub keeps eight.
 
 Naming the draft's folder would have reached more, and was rejected: a file that is written in one project and renamed to another before it is sent would lose the only copy of its bytes.
 So the blocks of a save that the hub has never seen stay, and the report says so.

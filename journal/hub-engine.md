@@ -1,0 +1,67 @@
+# A log-structured tree for the hub's state
+
+## The problem
+
+The goals at ten million files are 600 bytes a file and a restart in 10 s. redb took 1.7 KB a file, and 23 s at two million, since it [checks its pages only at a start](bugs/H7-flipped-bit-hides-files.md).
+[Forgetting](forgetting.md) could not close that gap: a new file with a five-letter name writes 500 bytes of rows, of which 56 are its verdict.
+The last commit with redb is the parent of 6f484bbe, "Keep the hub's state in a log-structured tree".
+
+## The choice
+
+| Option | |
+|---|---|
+| RocksDB | Not built. It would add C++ to every build |
+| fjall | Not built. It adds a journal and a table in memory, and the hub has both |
+| lsm-tree, which is fjall's lower half | Kept. Each flush is one sorted, atomic ingestion, in LZ4 blocks of 8 KiB |
+
+Reading its source showed four things to work around.
+
+- It never checks the checksum of its list of tables, and deletes any table that is not on the list. The hub checks it first.
+- Its reads wait for a lock that it holds through its syncs. So each view holds its own tables, through calls that it does not document, and the version is pinned.
+- It deletes merged tables by path, whenever they are dropped. Renaming one state's folder over another's would let the old delete the new one's tables. So folders never move, and a small file names each.
+- Its list counts unmerged writes in one byte. A flush waits at twelve.
+
+## Measured
+
+`rushes lab bench hub --files 400000 --connections 1000 --for 4s`, once each, on a shared machine with a load of about 100. The builds were half an hour of other commits apart. Only the sizes are exact.
+
+| | redb | Tree |
+|---|---|---|
+| The state, for each file | 2,090 bytes | 400 |
+| Restart after a kill | 8.4 s | 2.8 |
+| Commits a second, at 100,000 and 400,000 files | 7,892 and 10,795 | 7,705 and 7,854 |
+| Files imported a second | 31,114 and 28,862 | 28,751 and 26,715 |
+
+At 6f484bbe, on an idle 32-core virtual machine, with `--files 1000000 --connections 2000 --for 4s`:
+
+| | Three runs |
+|---|---|
+| Restart after a kill, s | 2.7, 3.1, 2.6 |
+| Replacing a replica, s | 6.9, 8.1, 8.4 |
+| A replica's disk with its log, MiB | 901, 834, 900 |
+| Commits a second | 8,609, 8,530, 8,081 |
+| Commit p99 at 2,000 a second, ms | 16, 20, 19 |
+
+The runs of 01544c6b beside those failed, as this benchmark's clients speak only their own release's protocol. A run of ten million was stopped after eight minutes, still importing.
+**So nothing is measured at ten million, and the rate was not held:** earlier runs on such a machine gave about 14,000, with 5,000 connections and before folders were tallied.
+
+The tree is kept for its size and its restart. The thread that applies is the limit. The first guess was a scan for each new file, and a trace showed that there is none.
+A profile put a quarter of that thread in the tree's filters and blocks, for rows that were not read ahead: owners, tallies, backups and the new file's id. They now are. That gain is not measured.
+
+## Crashes and damage
+
+One test flips bits throughout every file of a state, and cuts each short, with the replica stopped and running. Another kills a process amid writes, merges and replacements.
+Damage is now found when a block is read, merged or backed up, and no longer at a start. Nothing reads a follower's cold blocks.
+
+Chaos found what those tests could not. Its replicas' disks are FUSE, which, like NFS, keeps a deleted file in its folder while it is open.
+Deleting the replaced state after a purge then failed, and stopped every replica. That folder is now left for the next start.
+
+## A billion files, reckoned
+
+| | |
+|---|---|
+| Disk | 400 GB, and some 150 bytes for each old version that is kept |
+| A start | Opens 25,000 tables and keeps their descriptors: 10 to 20 s from a cold SSD |
+| Filters | 7.5 GB. They outgrow the cache at about 30 million files, and then rest on the kernel's |
+| A backup, a new replica, or the copy after a purge | One thread reads six billion rows: one to two hours. A purge's copy holds flushes up meanwhile, and so commits. **That gives out first** |
+| A round of the collector; a sweep | Hours of one core each, on the leader |
