@@ -268,18 +268,18 @@ async fn a_long_message_that_trickles_in_is_heard_until_it_stalls_and_then_arriv
     let connection = Connection::<Toy>::connect(address, &caller, HUB).await.unwrap();
     let payload = Bytes::from(vec![7; 1 << 20]);
     let mut call = connection.call(Ask::Echo, payload.clone(), Priority::Waiting);
-    for _ in 0..4 {
-        tokio::time::sleep(PAUSE).await;
+    // The echo's start comes with what the handshake has left, and must not be taken for the next drip.
+    for drip_bytes in [0, DRIP_BYTES, DRIP_BYTES, DRIP_BYTES, DRIP_BYTES] {
         let before = connection.last_heard();
-        allow.send(DRIP_BYTES).unwrap();
+        allow.send(drip_bytes).unwrap();
         let heard = async {
             while connection.last_heard() == before {
                 tokio::time::sleep(Duration::from_millis(1)).await;
             }
         };
         tokio::time::timeout(Duration::from_secs(5), heard).await.unwrap();
+        tokio::time::sleep(PAUSE).await;
     }
-    tokio::time::sleep(PAUSE).await;
     let stalled_at = connection.last_heard();
     tokio::time::sleep(PAUSE).await;
     assert_eq!(connection.last_heard(), stalled_at);
