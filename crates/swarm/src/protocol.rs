@@ -8,11 +8,8 @@
 //!       <------------------------------------------ Block
 //!   Got ------------------> (may now name the reader to others)
 //! ```
-//!
-//! A keeper that would name itself answers a reader that `has_room` with the block, if that is at hand.
 
 use std::net::SocketAddr;
-use std::time::Duration;
 
 use rushes_format::{BlockId, MAX_BLOCK_BYTES, MachineId, Role};
 use rushes_wire::{Due, Protocol};
@@ -38,8 +35,6 @@ pub(crate) enum Request {
         id: BlockId,
         due: Due,
         avoided: Avoided,
-        /// Blocks need not wait their turn for the caller's port.
-        has_room: bool,
     },
     Hasten {
         id: BlockId,
@@ -80,12 +75,6 @@ pub(crate) enum Response {
         /// The block has only just come over the uplink.
         #[serde(default)]
         was_pulled: bool,
-    },
-    /// In place of `From`, with the block as its payload.
-    Here {
-        was_pulled: bool,
-        /// How long the ask had been open, which is no part of the transfer's time.
-        waited: Duration,
     },
     /// The keeper tried the office and the store.
     Unobtainable(Cause),

@@ -95,9 +95,6 @@ impl Rig {
         let me = Contact { id: identity.id(), address };
         let lie = move |_, request: Message<Request>, responder: Responder<Peers>| {
             let (response, payload) = match request.head {
-                Request::Ask { id, .. } if id.0[31] % 2 == 0 => {
-                    (Response::Here { was_pulled: false, waited: Duration::MAX }, bytes.clone())
-                }
                 Request::Ask { .. } => (Response::naming(me, false), Bytes::new()),
                 Request::Get { .. } => (Response::Block, bytes.clone()),
                 _ => (Response::Yes, Bytes::new()),
@@ -222,29 +219,12 @@ async fn an_ask_that_a_stale_message_from_the_same_reader_displaces_is_still_ans
     let keeper = Contact::from(reader.office().roster().member(keeper.id()).unwrap());
     let connection = reader.0.links.connect(keeper).await.unwrap();
     let (id, due) = (BlockId([9; 32]), Due::NOW);
-    let ask = || Request::Ask { id, due, avoided: Default::default(), has_room: true };
+    let ask = || Request::Ask { id, due, avoided: Default::default() };
     for stale in [ask(), Request::Got { id, block_bytes: 1 }] {
         let mut live = connection.call(ask(), Bytes::new(), Priority::Waiting);
         let _stale = connection.call(stale, Bytes::new(), Priority::Waiting);
         let answer = timeout(Duration::from_secs(20), live.next()).await;
         assert!(matches!(answer.expect("no answer").unwrap().head, Response::No));
-    }
-}
-
-#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
-async fn a_keeper_answers_with_the_block_only_a_reader_that_has_room() {
-    let mut rig = Rig::start().await;
-    let (reader, keeper) = (rig.honest_machine(), rig.honest_machine());
-    rig.wait_until_all_have_met().await;
-    let block = kept_by(keeper.id(), &reader, rig.stored_blocks(32).await);
-    let keeper = Contact::from(reader.office().roster().member(keeper.id()).unwrap());
-    for has_room in [true, false, true] {
-        let (id, due, avoided) = (block.id(), Due::NOW, Default::default());
-        let ask = Request::Ask { id, due, avoided, has_room };
-        let answer =
-            reader.0.links.ask(keeper, ask, Bytes::new(), Priority::Waiting).await.unwrap();
-        assert_eq!(matches!(answer.head, Response::Here { .. }), has_room);
-        assert_eq!(answer.payload == block.bytes(), has_room);
     }
 }
 
@@ -257,7 +237,7 @@ async fn readers_that_never_report_their_blocks_hold_a_source_only_for_a_lease()
     let id = kept_by(keeper.id(), &keeper, rig.stored_blocks(96).await).id();
     let keeper = Contact::from(keeper.office().roster().member(keeper.id()).unwrap());
     for reader in readers {
-        let ask = Request::Ask { id, due: Due::NOW, avoided: Default::default(), has_room: false };
+        let ask = Request::Ask { id, due: Due::NOW, avoided: Default::default() };
         let asking = reader.0.links.ask(keeper, ask, Bytes::new(), Priority::Waiting);
         let answer = timeout(Duration::from_secs(20), asking).await.expect("no answer");
         assert!(matches!(answer.unwrap().head, Response::From { .. }));

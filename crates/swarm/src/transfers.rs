@@ -1,6 +1,6 @@
 //! What all of a machine's searches have learnt of their peers.
 
-use std::collections::{HashMap, VecDeque};
+use std::collections::HashMap;
 use std::ops::RangeInclusive;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
@@ -17,11 +17,6 @@ use crate::rules::search::{MIN_WITNESSES, is_own_fault};
 /// more only while blocks come promptly.
 const PATIENT_GETS_AT_ONCE: RangeInclusive<usize> = 6..=24;
 const PROMPT_TRANSFER: Duration = Duration::from_millis(8);
-/// Blocks need no turns at all while this much comes in so long, which is beyond 1 GbE, and while they
-/// queue for less than a frame's time.
-const TORRENT_BYTES: usize = 8 << 20;
-const TORRENT_TIME: Duration = Duration::from_millis(55);
-const MAX_UNORDERED_TRANSFER: Duration = Duration::from_millis(25);
 
 /// How long a keeper that was overdue is not asked. One that can receive but hardly send would go on
 /// pulling blocks that somebody else must then pull again.
@@ -42,35 +37,9 @@ struct Pace {
     /// In seconds a byte: the least seen, and a moving average.
     best: Option<f64>,
     lately: f64,
-    inflow: Inflow,
     reported_at: Option<Instant>,
     /// Peers that were slow though not silent: when, and how long they had taken.
     witnesses: HashMap<MachineId, (Instant, Duration)>,
-}
-
-/// The latest arrivals, of just enough blocks to make [`TORRENT_BYTES`].
-#[derive(Default)]
-struct Inflow {
-    arrivals: VecDeque<(Instant, usize)>,
-    bytes: usize,
-}
-
-impl Inflow {
-    fn handle_arrival(&mut self, now: Instant, bytes: usize) {
-        self.arrivals.push_back((now, bytes));
-        self.bytes += bytes;
-        while let Some((_, bytes)) = (self.arrivals).pop_front_if(|(at, bytes)| {
-            self.bytes - *bytes >= TORRENT_BYTES || now - *at > TORRENT_TIME
-        }) {
-            self.bytes -= bytes;
-        }
-    }
-
-    /// It outlasts a player's rest between two frames.
-    fn is_torrent(&self, now: Instant) -> bool {
-        self.bytes >= TORRENT_BYTES
-            && self.arrivals.back().is_some_and(|(at, _)| now - *at < TORRENT_TIME)
-    }
 }
 
 pub(crate) struct Transfers {
@@ -101,11 +70,6 @@ impl Transfers {
         self.average().max(self.witnessed().unwrap_or_default())
     }
 
-    /// Whether this machine's port takes blocks as fast as keepers may send them.
-    pub fn has_room(&self) -> bool {
-        self.usual() < MAX_UNORDERED_TRANSFER && self.pace.lock().inflow.is_torrent(Instant::now())
-    }
-
     /// How many times longer than usual a peer may be silent before it is replaced.
     pub fn patience(&self) -> u32 {
         self.witnessed().map_or(1, |_| FULL_LAN_PATIENCE)
@@ -124,8 +88,7 @@ impl Transfers {
         Duration::from_micros(self.usual_micros.load(Relaxed))
     }
 
-    fn record(&self, bytes: usize, took: Duration) {
-        self.pace.lock().inflow.handle_arrival(Instant::now(), bytes);
+    pub fn record(&self, took: Duration) {
         self.usual_micros.store(((self.average() * 7 + took) / 8).as_micros() as u64, Relaxed);
     }
 
@@ -155,7 +118,6 @@ impl Transfers {
 impl Swarm {
     /// `took` leaves out any wait for a turn.
     pub(crate) fn time_transfer(&self, bytes: usize, took: Duration) {
-        self.0.transfers.record(bytes, took);
         if bytes >= MIN_TIMED_BYTES {
             self.0.transfers.patient_turns.resize(|room| gets_at_once(room, took));
             let mut pace = self.0.transfers.pace.lock();
@@ -204,19 +166,6 @@ fn gets_at_once(so_far: usize, latest_took: Duration) -> usize {
 #[cfg(test)]
 mod tests {
     use super::*;
-
-    #[test]
-    fn only_a_port_beyond_one_gigabit_does_without_turns_and_only_while_blocks_come() {
-        for (micros_per_mib, is_torrent) in [(8400, false), (3400, true)] {
-            let (mut inflow, mut now) = (Inflow::default(), Instant::now());
-            for _ in 0..100 {
-                now += Duration::from_micros(micros_per_mib);
-                inflow.handle_arrival(now, 1 << 20);
-            }
-            assert_eq!(inflow.is_torrent(now), is_torrent);
-            assert!(!inflow.is_torrent(now + TORRENT_TIME));
-        }
-    }
 
     #[test]
     fn only_a_fast_port_is_asked_for_more_blocks_at_once() {

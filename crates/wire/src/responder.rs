@@ -200,11 +200,6 @@ impl<P: Protocol> Responder<P> {
         self.control.cancelled.is_cancelled()
     }
 
-    /// Of the replies to all calls on this connection.
-    pub fn unsent_bytes(&self) -> usize {
-        MAX_UNSENT_REPLY_BYTES - self.budgets.reply_bytes.available_permits()
-    }
-
     /// When bytes last arrived from the caller, even part of a message.
     pub fn last_heard(&self) -> Instant {
         self.link.gauge.last_heard()

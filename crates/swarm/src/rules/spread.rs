@@ -235,7 +235,7 @@ impl Spread {
             self.small && !source.seat.is_slow
                 || source.serving < at_once && (source.served < FAIR_SERVES || coming != Some(best))
         };
-        // The keeper goes first among equals, because its answer can bring the block.
+        // The keeper goes first among equals, so that a block's messages share one connection.
         let (source, ..) = usable
             .filter(|(_, source, drawbacks)| *drawbacks == best && is_free(source))
             .min_by_key(|&(machine, source, _)| {
