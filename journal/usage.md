@@ -25,6 +25,19 @@ A row for each name would add to a hub that must get smaller, and would not help
 already have, in eight queries side by side, each of 65,536 rows at most. A folder's tally has 1,024 bits for the runs of three bytes in its
 names, which rule most folders out. Runs of digits are left out, since one sequence has nearly all of them. So a search for a frame number reads every name.
 
+**Neither goal has been measured at ten million files.** This is one run of `lab bench hub --search --files 300000 --connections 20 --rate 200`, at `fb0f4b45`,
+with a test build, on a shared machine that had over twice as much work as cores:
+
+| | p50, ms | Slowest |
+|---|---|---|
+| `usage` | 1.8 | 8.8 |
+| `find sh0420_*`, which the sketches narrow | 8.7 | 17 |
+| `find *98765432*`, which reads every name | 254 | 392 |
+| A commit: with no search; beside searches | 44; 41 | 354; 188 |
+
+So the sketches gain about thirtyfold where they apply. `usage` reads the same few rows at any size. At this run's rate, reading every name of ten million
+would take 8 s, and miss the goal. What the tallies cost a commit was not measured by itself.
+
 ## Quotas
 
 - **They count current files only.** History stays a week at least, so counting it would leave a full project with nothing to do but wait.
