@@ -372,3 +372,38 @@ fn an_append_does_not_let_the_reader_of_another_file_at_that_name_delete_it() {
     a.sync();
     assert_eq!(hub.conflicts(), ["/p/f.tmp"]);
 }
+
+#[test]
+fn a_renamers_load_does_not_speak_for_the_user_who_removed_a_file_and_wrote_its_successor() {
+    let ((_hub, mut a, mut b), editor) = (pair(), process());
+    b.write(&process(), "p/f", "colleague's");
+    sync(&mut b, &mut a);
+    a.read(&editor, "p/f");
+    a.unlink_as(&bob(), "p/f").unwrap();
+    a.write(&bob(), "p/f.tmp", "bob");
+    a.rename(&editor, "p/f.tmp", "p/f").unwrap();
+    sync(&mut a, &mut b);
+    assert!(b.was_told("replaced"));
+}
+
+#[test]
+fn another_users_removal_counts_against_a_save_that_reaches_the_name_meanwhile() {
+    let (_hub, mut a, mut b) = pair_with_file();
+    a.read(&process(), "p/f");
+    let writer = shell();
+    let opened = a.open_empty(&writer, "p/f").unwrap();
+    a.put(&opened, "ann");
+    b.rename(&process(), "p/f", "p/g").unwrap();
+    sync(&mut b, &mut a);
+    a.divert_next_batch = true;
+    a.close(&writer, &opened);
+    a.write(&process(), "p/f", "ann again");
+    a.answer_only_first();
+    a.divert_next_batch = true;
+    a.unlink_as(&bob(), "p/g").unwrap();
+    a.answer_only_first();
+    a.run();
+    a.write(&shell(), "p/g", "afresh");
+    a.sync();
+    assert!(a.was_told("replaced"));
+}

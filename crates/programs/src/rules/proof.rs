@@ -199,6 +199,10 @@ fn is_rerender(basis: Basis) -> bool {
 
 /// The hub will never hear of `version`, so the operation that goes in its place answers for it.
 fn supersede(proof: &mut Proof, version: OpId, earlier: &Proof) {
+    // A version counts as loaded only if every one of those users has loaded it.
+    if earlier.uids.iter().any(|it| !proof.uids.contains(it)) {
+        proof.loaded.retain(|it| *it == version || earlier.loaded.contains(it));
+    }
     proof.uids = distinct(proof.uids.iter().chain(&earlier.uids).copied());
     if proof.keeps == Some(version) {
         (proof.keeps, proof.is_blind) = (earlier.keeps, proof.is_blind || earlier.is_blind);

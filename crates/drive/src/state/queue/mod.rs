@@ -39,7 +39,7 @@ pub(crate) struct Queue {
     /// Steps that were taken back, each with the name whose next change will say so.
     pub taken_back: Table<b'T', OpId, Spot>,
     /// The versions that those had removed unloaded, and by which Unix users.
-    pub removers: Table<b'R', OpId, Vec<u32>>,
+    pub removers: Table<b'R', OpId, (Spot, Vec<u32>)>,
     /// By the node of the file that is kept for each.
     pub missing: Table<b'M', NodeId, Missing>,
     pub index: Indexes,

@@ -3,7 +3,7 @@
 //! A copy of this disk that was made meanwhile still holds such a step. Put back, it would move or
 //! delete what has been saved since. So the next change at the name tells the hub of it.
 
-use rushes_ledger::{OpId, Place, SaveKind};
+use rushes_ledger::{OpId, Place, SaveKind, Spot};
 use rushes_rows::Table;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -32,21 +32,25 @@ impl Queue {
     pub fn note_removers(&mut self, turn: Turn) {
         let step = &self.ops[&turn];
         if let Some(left) = step.taken().filter(|it| !step.proof.loaded.contains(&it.version)) {
-            let earlier = self.removers.remove(&left.version).into_iter().flatten();
+            let earlier = self.removers.remove(&left.version).into_iter().flat_map(|it| it.1);
             let others = earlier.filter(|it| !step.proof.uids.contains(it));
-            self.removers.insert(left.version, others.chain(step.proof.uids.clone()).collect());
+            let uids = others.chain(step.proof.uids.clone()).collect();
+            self.removers.insert(left.version, (left.at.spot(), uids));
             trim(&mut self.removers);
         }
     }
 
     /// If one user empties a name and another fills it, they have replaced its version together.
     fn add_removers(&mut self, op: &mut Op) -> Option<()> {
-        let replaced = match &op.action {
-            Action::Clear(seen) => seen.version,
+        let (at, replaced) = match &op.action {
+            Action::Clear(seen) => (&seen.at, seen.version),
             _ if op.is_kind(SaveKind::Unfinished) => return None,
-            _ => op.put()?.base.version()?,
+            _ => op.put().and_then(|it| Some((&it.at, it.base.version()?)))?,
         };
-        for uid in self.removers.remove(&replaced)? {
+        // Another version may have come to the name while it seemed empty.
+        let is_here = |it: &(&OpId, &(Spot, _))| *it.0 == replaced || it.1.0 == at.spot();
+        let removed = Vec::from_iter(self.removers.iter().filter(is_here).map(|it| *it.0));
+        for uid in removed.iter().filter_map(|it| self.removers.remove(it)).flat_map(|it| it.1) {
             if !op.proof.uids.contains(&uid) {
                 op.proof.uids.push(uid);
                 op.proof.loaded.retain(|it| *it != replaced);
