@@ -94,7 +94,7 @@ that named no user. After that fix 1 of 45,000 from 740,000,000 failed. Each fix
 **`calls` 730003479 was the simulator's fault,** though it had been read as a lost Unix user. The drive records a draft's second user, and has the open wait for the disk.
 The mount and `editing` wait; `calls` did not, so its program wrote before its open could have returned. It now waits. No checker changed.
 
-## What still fails
+## Six more
 
 Of 80,000 fresh seeds of `calls`, from 750,000,000 (before those fixes, and replayed after them), 751,000,000 and 752,000,000, three fail the guard. None fails never-silent.
 The first two were found before `calls` waited, and may take another course now.
@@ -119,3 +119,21 @@ Then 10,000 each of `editing` and `crowded` were run, from 762,000,000. Three fa
 | `editing` 762008398 | Saying who had given a command also stored it, so it was sent again after a crash. The hub repeated its old grant, and the workstation showed a reservation that had ended. **Fixed,** with a test: a start drops any stored command |
 | `editing` 762006880 | A slow save is killed after renaming its file away. The next holder of the lock file finds the name empty, and its new file goes by an old base. The conflict is needless |
 | `crowded` 762008542 | Two workstations each make a backup of one version, the first after loading it. The second, made unread, is later replaced untold, as any backup is. The checker excuses only the first |
+
+## What still fails
+
+Those six were taken up again, with four from 60,000 seeds of `calls` from 800,000,000, and two from 150,000 more from 810,000,000.
+750003127, 762008542 and 762006880 no longer take the same course, so they were judged by their traces above.
+
+| Seeds | Whose fault | Now |
+|---|---|---|
+| 750018443 | The rules': a file that a colleague renamed forgot which user here had saved it | That goes along |
+| 752009216 | The rules': an append made a process forget that it had read another file there | It stays a reader |
+| 810047369 | The rules': another user's removal was kept by version, and a newer one came to the name | It also counts by name |
+| 810128260 | The rules': a renamer's load spoke for the user who wrote the scratch file | Each user must have loaded it |
+| 750003127, 800014023, 800022203 | The guard's checker took a machine for one person. Creating at a name that a colleague has emptied is allowed | It knows who emptied the name. A process with a base of its own is still bound |
+| 760007627, 800013707 | The owners' checker blamed whoever had once taken the work away, and not the loader or owner whose save replaced it | A save at a name that the work had left is its maker's |
+| 762008542, 800044069 | It excused one backup of work that a loader had set aside, and not a second | Any, until an ordinary name shows it again |
+| 762006880, 801006774 | Needless conflicts | Open: [O132](bugs/O132-two-needless-conflicts.md) |
+
+Each of those three changes excuses something, so five planted bugs were run on up to 150 seeds before and after. They failed the same numbers: 56, 29, 46, 11 and 2.
