@@ -87,6 +87,7 @@ One run each at that commit: eight readers of noise at 1 Gbit/s took 1.03 of the
 One movie of noise, on eight cores, read at 1.42 GB/s with one thread and 1.85 with four. On four cores, `O_DIRECT`, a mapping, rows and `sendfile` got 1.63, 1.29, 1.02 and 1.03.
 
 Our wrong guess was that hand-overs were most of the gap to the prototype. Each block still has its own search, with a task, timers and three messages, and that was not redesigned.
+[events-per-block.md](events-per-block.md) goes on from here.
 
 ## Not built
 

@@ -69,5 +69,5 @@ It gains nothing on a tmpfs, before Linux 6.5, or for a block that has left the 
   every hand-over then crosses between the processor's caches. That was not proved: these machines have no hardware counters.
 - **One thread's reads are a chain** of two wake-ups, a copy and the program's own look, which eight cores do not shorten. FUSE over io_uring would keep it on one core.
 - **aws-lc has no 256-bit VAES code,** which Zen 3 and recent Intel desktops could run. `ring` has, but lacks AVX-512 and works only in place. We reckon 0.13 s a GB, for a second cipher library.
-- **Small frames are the worst gap.** Before these changes, frames of 300 KB came at 600 to 780 a second on the shared machine, for over 2 ms of CPU each. A quarter of that is on the mount's threads.
-  That was not worked on.
+- **Small frames are the worst gap.** On the shared machine, frames of 300 KB went from 7.1 and 6.2 s a GB to 4.8 and 4.4, and their peers from 3.2 to 1.9. But they still come at only
+  800 to 900 a second. Over a third of that CPU is on the mount's threads, and the profile is flat.
