@@ -22,6 +22,9 @@ const COLD_ROUND_TRIPS: f64 = 32.0;
 /// than twice that would not fit in memory, and each block would be read back from the disk.
 const FAST_ROUND_TRIPS: u32 = 2;
 const FAST_SLACK: Duration = Duration::from_millis(40);
+/// A stream that pauses for one part in so many of its time can afford that, and rides out an outage
+/// on what is there. It is judged by its whole life, as a player that is catching up does not pause.
+const TIME_PER_PAUSED: u32 = 8;
 const MAX_WINDOW_BYTES: u64 = 512 << 20;
 /// A stream is cold until it has read this much that the office already had.
 const COLD_MEMORY_BYTES: u64 = 64 << 20;
@@ -71,6 +74,8 @@ pub struct Pace {
     pub bytes: u64,
     /// Its own time so far.
     pub rested: Duration,
+    /// The part of that which came in long rests, as between a player's frames.
+    paused: Duration,
     waited: Duration,
     longest_rest: Duration,
     /// What it has asked for since its last rest, and between that and the one before.
@@ -95,6 +100,7 @@ impl Pace {
             reads_under_way: 0,
             bytes: 0,
             rested: Duration::ZERO,
+            paused: Duration::ZERO,
             waited: Duration::ZERO,
             longest_rest: Duration::ZERO,
             burst_bytes: 0,
@@ -156,6 +162,7 @@ impl Pace {
             self.waited += elapsed;
         } else {
             self.rested += elapsed;
+            self.paused += if elapsed >= MIN_REST { elapsed } else { Duration::ZERO };
             self.recent_rest_seconds += counted;
         }
         self.recent_seconds += counted;
@@ -238,8 +245,8 @@ impl Pace {
     pub fn window_bytes(&self, at: Moment, trusted_bytes: u64) -> u64 {
         let mut link_bytes = WARM_WINDOW.bytes_at(self.bytes_per_s()) as f64;
         if self.cold_bytes_left > 0 {
-            // A player has time to spare for the disk, and rides out an outage on what is there.
-            let rate = if self.is_playing() { self.bytes_per_s() } else { 0.0 };
+            let has_time_to_spare = self.paused * TIME_PER_PAUSED > self.rested + self.waited;
+            let rate = if has_time_to_spare { self.bytes_per_s() } else { 0.0 };
             let deep =
                 rate.max(UPLINK_BYTES_PER_S) * at.round_trip.as_secs_f64() * COLD_ROUND_TRIPS;
             let time = FAST_ROUND_TRIPS * at.round_trip + FAST_SLACK;
@@ -372,6 +379,17 @@ mod tests {
             let least = (3.0 * rate * at.round_trip.as_secs_f64()) as u64;
             assert!((least..=IN_MEMORY.bytes_at(rate)).contains(&window), "{window} at {rate}");
         }
+    }
+
+    #[test]
+    fn a_fast_player_keeps_its_long_lead_while_it_catches_up() {
+        let (mut at, wait) = (start(), Duration::from_micros(700));
+        let mut pace = Pace::new(at.now, rested());
+        for _ in 0..48 {
+            read(&mut pace, &mut at, 34, wait, Duration::ZERO);
+            at.now += FRAME_TIME - 34 * wait;
+        }
+        assert_eq!(read(&mut pace, &mut at, 1500, wait, Duration::ZERO), MAX_WINDOW_BYTES / MIB);
     }
 
     #[test]
