@@ -18,8 +18,8 @@ pub type Span = Range<f64>;
 const MAX_INDEX_BYTES: u64 = 128 << 20;
 /// In all of a movie's tracks: five hours at 60 frames a second, with compressed sound.
 const MAX_UNITS: u64 = 2_000_000;
-/// Programs read through a gap this short, rather than seek over it.
-const MAX_READ_GAP_BYTES: u64 = 64 << 10;
+/// Programs read this far past what they want, and a read that is partly absent fails whole.
+const READ_BUFFER_BYTES: u64 = 64 << 10;
 /// A program that rounds a time may land on the frame before it.
 const ROUNDING_S: f64 = 0.002;
 
@@ -109,11 +109,8 @@ impl Index {
             .iter()
             .cloned()
             .chain(played)
-            .map(|it| it.start..it.end + MAX_READ_GAP_BYTES);
+            .map(|it| it.start..it.end + READ_BUFFER_BYTES);
         merged(reaching.collect())
-            .into_iter()
-            .map(|it| it.start..it.end - MAX_READ_GAP_BYTES)
-            .collect()
     }
 }
 
@@ -163,7 +160,9 @@ mod tests {
         let sound = track(100, std::array::from_fn(|it| it as u8), 1);
         let index = Index { structure: Vec::new(), tracks: vec![picture, sound], start_s: None };
         let span = 11.5..11.9;
-        let taken = Vec::from_iter(index.bytes_for(&[span]).iter().map(|it| it.start >> 20));
+        let ranges = index.bytes_for(&[span]);
+        assert!(ranges.iter().all(|it| it.end - it.start > 32 << 10), "ffmpeg's reads must fit");
+        let taken = Vec::from_iter(ranges.iter().map(|it| it.start >> 20));
         assert_eq!(taken, Vec::from_iter((0..6).chain(9..16).chain(100..116)));
     }
 }
