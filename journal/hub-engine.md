@@ -48,6 +48,10 @@ The runs of 01544c6b beside those failed, as this benchmark's clients speak only
 The tree is kept for its size and its restart. The thread that applies is the limit. The first guess was a scan for each new file, and a trace showed that there is none.
 A profile put a quarter of that thread in the tree's filters and blocks, for rows that were not read ahead: owners, tallies, backups and the new file's id. They now are. That gain is not measured.
 
+One run of two million files on the shared machine, before that change, gave 580 bytes a file with the log, and a restart in 3.0 s. **Its failover took 41 s.**
+Both followers' states were then a third smaller than the leader's, so they seem to have been far behind in applying. Nothing slows a leader for that.
+Its logs were not kept, and a run of 1.2 million failed over in 1.3 s. Followers should report what they have applied.
+
 ## Crashes and damage
 
 One test flips bits throughout every file of a state, and cuts each short, with the replica stopped and running. Another kills a process amid writes, merges and replacements.

@@ -16,6 +16,16 @@ The short disk was 80 MiB. "Whole" means that every byte was compared and `admin
 Not tried: S3, snapshots, `hub restore --backup`, and a folder known to be listed only in part.
 `s14_a_movie_larger_than_the_disk_*` failed once under load, after D65's fix. Its message was not kept.
 
+## Chaos with a retention
+
+`rushes lab chaos --years --offices soho=4,leith=1 --reel 32MiB` passes four days for each round, while every desk saves from one stock of 64 takes. The audit's recorders do not run, as they check reservations by the true clock.
+Two episodes each ran on a shared machine, with no violation and a clean `admin verify`. That is minutes, where hours are wanted.
+
+| | Faults | Saves | Rounds | Versions expired | Purges |
+|---|---|---|---|---|---|
+| A folder, seed 2 | 20 | 398 | 29 | 255 | 23 |
+| `--minio`, seed 3 | 26 | 272 | 18 | 164 | 13 |
+
 ## The replaced tests
 
 These were read, and not run again.
