@@ -389,7 +389,6 @@ fn a_renamers_load_does_not_speak_for_the_user_who_removed_a_file_and_wrote_its_
 #[test]
 fn another_users_removal_counts_against_a_save_that_reaches_the_name_meanwhile() {
     let (_hub, mut a, mut b) = pair_with_file();
-    a.read(&process(), "p/f");
     let writer = shell();
     let opened = a.open_empty(&writer, "p/f").unwrap();
     a.put(&opened, "ann");
@@ -397,13 +396,12 @@ fn another_users_removal_counts_against_a_save_that_reaches_the_name_meanwhile()
     sync(&mut b, &mut a);
     a.divert_next_batch = true;
     a.close(&writer, &opened);
-    a.write(&process(), "p/f", "ann again");
+    a.run();
+    a.write(&shell(), "p/f", "ann again");
     a.answer_only_first();
-    a.divert_next_batch = true;
     a.unlink_as(&bob(), "p/g").unwrap();
-    a.answer_only_first();
     a.run();
     a.write(&shell(), "p/g", "afresh");
     a.sync();
-    assert!(a.was_told("replaced"));
+    assert!(a.was_told("replaced"), "{:?}", a.status().notices);
 }

@@ -86,6 +86,7 @@ impl Judge {
     pub fn note_arriving_readers(&mut self, file: FileId) {
         let Some(entry) = self.entry(file) else { return };
         let (to, is_own) = (entry.place(), entry.author.machine == self.machine());
+        let version = entry.made_by;
         let Some(departed) = self.departed_readers.0.remove(&file) else { return };
         let Departed { from, readers, saved_by, copy } = departed;
         // Anyone may replace a backup.
@@ -96,7 +97,10 @@ impl Judge {
                     (memory.saved_by, memory.copy) = (saved_by, copy.or(memory.copy));
                 }
                 for (record, behind) in readers {
-                    if memory.records.iter().all(|it| it.owner != record.owner) {
+                    // Its user's earlier save may have come this way too.
+                    let is_savers = saved_by.map(Owner::User) == Some(record.owner)
+                        && record.base.version() == Some(version);
+                    if is_savers || memory.records.iter().all(|it| it.owner != record.owner) {
                         memory.set(record);
                     }
                     if let Some(behind) = behind {
