@@ -60,6 +60,23 @@ With a sixteenth of the room for the newest blocks, and not an eighth, about one
 
 One of its checks was loosened: a block that a tiny keeper evicts within a second of pulling it is not expected at night.
 
+## After thousands of seeds
+
+Thousands of seeds of `office`, and [D68](bugs/D68-latecomers-pull-again.md), changed several of those rules. Each row adds to the one above, and has seeds 0 to 1,999 unless it says otherwise.
+
+| Change | Failed | How |
+|---|---|---|
+| None | 8 | Six left a new block with two copies, and two lost some of the day's work |
+| A third grade, the **first** copy, which the keeper sets and a cache evicts last | 13 | Twelve and one |
+| So a second copy may again displace an older second. The order's horizon is gone | 6 | All lost work, five because a first copy left before another took its grade |
+| That is now done before any copying, and a leaving machine waits for it. A first copy displaces no other from the last 12 hours | 2 | Up to 0.5% more copies than two for each block |
+| A copy that went for want of room is not made again before a use, a loss or a join | 1 of 4,000 | Two copies, probably since every cache had declined a third before an empty machine joined |
+| A join retries the short blocks for which the newcomer ranks | 1 of 4,000 | One copy too many (2364). An eviction that is told in one batch with its arrival is not taken for one |
+
+Three grades failed before because each cache judged them, so old last copies stayed for ever. A keeper takes the grade away when the block leaves the working set.
+
+**Shutdowns.** A leaving machine waited while any keeper had lately gained a slot, or was rescuing anyone's block. It now tells its keepers all that it holds, and waits only for its own blocks.
+
 ## Figures
 
 `rushes lab bench day`, one run each on a shared machine. The second is a debug build of `c48cd197`, with shutdowns 0.3 s apart instead of 1 s.
@@ -100,4 +117,8 @@ Each machine holds only 10 MB of that working set, so the run times detection, a
 readers got every byte right, in 1.40 floors, with 1.007 copies on the uplink. The highest peak of memory was 149 MiB. Only 0.18 background copies were made of
 each byte, probably because at that rate a block stops being among the newest before its fill is due. A slower room was not run.
 
-80 readers in an office of 333 at a quarter rate gave no figures: after two minutes the crowd had not begun, and the run was ended. That is not traced.
+80 readers in an office of 333 at a quarter rate gave no figures: after two minutes the crowd had not begun, and the run was ended. The lab was waiting for under 256 KiB a second on the uplink, and each idle machine hears 1 KB.
+The limit now grows with the office, but that crowd has still not been run. Nor is the 1.23 of an office of 240 traced. A guess: above 128 machines no pair connects in advance, so a first crowd pays for
+thousands of handshakes. Two rounds of noise in one such lab would tell.
+
+[Three runs of each](../docs/performance.md#full-caches) have since replaced the single ones of `day`.

@@ -50,4 +50,5 @@ ends only 3 MiB above where the cache gives way on so small a disk, and a stream
 ## The margin beside the cache
 
 `s14_a_movie_larger_than_the_disk_*` found the cache emptied in 3 runs of 72. The margin was a quarter of what the cache leaves free, which on a small disk is less than
-the writes that have been let through. It now counts those too, and 160 runs passed. The benchmark was not run again.
+the writes that have been let through. It now counts those too, and 160 runs passed. The benchmark then kept 29 MiB of 31 in three runs, but its movie took 1.55 to 1.66 floors.
+Other benchmarks ran beside it, and whether they or the smaller window slowed it is not traced.

@@ -10,7 +10,11 @@ no second. That fault is real, and the simulator met it (`office` 1156), but it 
 
 **Fix.** A keeper's first copies may exceed its share by two standard deviations of its sample. And a first copy has a class of its own, which outlasts every second and third.
 
-**Tests.** `a_small_keeper_that_has_more_than_its_share_*` and `first_copies_outlast_*`. The test is unchanged.
+**A second cause** showed once in 800 more runs. A reader passed over a slow keeper, pulled in its place, and kept the office's only copy as a spare. Whoever pulls a block now has its first copy. 400 runs then passed.
+
+**Left so.** Once in those 800, with a load of 110 on 32 cores, peers were silent for half a second, and the reader pulled as it should. One of 200 earlier runs failed with no log.
+
+**Tests.** `a_block_that_is_pulled_in_its_keepers_place_*`, `a_small_keeper_that_has_more_than_its_share_*` and `first_copies_outlast_*`. The test is unchanged.
 
 `a_visiting_laptop_leaves_its_home_uplink_alone_*` also failed once under load, with 1.9 MB over an uplink that may carry 1.7, and then passed 12 runs.
 Padding for a store's extra connection is a guess, and is not traced.
