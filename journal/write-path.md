@@ -114,3 +114,30 @@ The goals for large writes and rsync are [still missed](../docs/performance.md#l
   In turn, that gave 292, 269 and 151 files a second against 220, 246 and 192, which is within the noise.
 - Writing the journal with `O_DIRECT` would save little: 8 KiB synced in 176 microseconds as now, 169 direct, and 161 with `O_DSYNC` too.
 - With every disk in memory, a trivial request still took 140 to 200 microseconds under load and tracing. Waking threads costs more than the syncs do.
+
+## Direct spools and sealing from memory, which lost
+
+Filling the spool's page cache was three quarters of the request threads' samples. So `ae8aa10b`, "Spool streams with O_DIRECT, and seal them from their buffers", kept up to 96 MiB
+of a stream until it was sealed, and wrote it past the page cache. The next commit removed it.
+
+`write --case speed --size 512MiB` on a shared and very busy machine, in turn; each figure is a median of three. The trial's build also had other changes to the links and the allocator, which flatter it.
+
+| | Until sent, GB/s | CPU s a GB | Peak memory, MiB |
+|---|---|---|---|
+| Before | 0.97, 0.87 | 2.6, 2.6 | 102, 100 |
+| Both changes | 0.69, 0.68 | 2.6, 2.3 | 144, 140 |
+| Before, again | 0.79, 0.76, 0.89 | 3.0, 2.8, 2.8 | 101, 100, 101 |
+| Sealing from memory alone | 0.82, 1.15, 0.88 | 2.7, 2.5, 2.9 | 199, 192, 168 |
+
+- One direct write at a time waits for the disk, where the page cache let it work alongside. Several in flight were not tried.
+- Sealing from memory gained less than single rounds differ (0.56 to 1.16). Its 96 MiB filled, so sending is slower than the program's writes: speeding up the spool alone cannot meet the goal.
+  In one profile the author's own cache copy took half of the sending threads' samples. That is the place to go on from.
+
+## rsync again
+
+For each file the mount made 3.0 syncs, of which two are promised, and slept 60 times. Of the request threads' samples, 43% were under the drive's lock, with no function of ours standing out,
+12% in commits, and 11% in `/proc` at `close`. About three sleeps a file were waits for a lock.
+
+Lazy commits now leave the work to a stream's own, a `close` that meets one waits on its own thread, and a batch waits 8 ms for a program's sync and not 2.
+For 1,500 files on the same machine that cut the syncs from 4,471, 4,404 and 4,531 to 4,344, 4,225 and 4,333. The time did not move: 10.1, 7.3 and 8.1 s, against 9.9, 7.7 and 8.4.
+The guess that background syncs were a large part came from a traced run, which had far more of them.
