@@ -25,6 +25,8 @@ const FAST_SLACK: Duration = Duration::from_millis(40);
 /// A stream that pauses for one part in so many of its time can afford that, and rides out an outage
 /// on what is there. It is judged by its whole life, as a player that is catching up does not pause.
 const TIME_PER_PAUSED: u32 = 8;
+/// So can any stream that is slower than this.
+const MIN_FAST_BYTES_PER_S: f64 = 400e6;
 const MAX_WINDOW_BYTES: u64 = 512 << 20;
 /// A stream is cold until it has read this much that the office already had.
 const COLD_MEMORY_BYTES: u64 = 64 << 20;
@@ -193,6 +195,11 @@ impl Pace {
         bytes.min(MAX_WINDOW_BYTES as f64)
     }
 
+    fn can_afford_disk(&self) -> bool {
+        self.paused * TIME_PER_PAUSED > self.rested + self.waited
+            || self.bytes_per_s() < MIN_FAST_BYTES_PER_S
+    }
+
     pub fn is_playing(&self) -> bool {
         let has_kept_up = self.rested >= FAST_PLAY_TIME.max(self.waited);
         self.longest_rest >= MIN_REST
@@ -245,8 +252,7 @@ impl Pace {
     pub fn window_bytes(&self, at: Moment, trusted_bytes: u64) -> u64 {
         let mut link_bytes = WARM_WINDOW.bytes_at(self.bytes_per_s()) as f64;
         if self.cold_bytes_left > 0 {
-            let has_time_to_spare = self.paused * TIME_PER_PAUSED > self.rested + self.waited;
-            let rate = if has_time_to_spare { self.bytes_per_s() } else { 0.0 };
+            let rate = if self.can_afford_disk() { self.bytes_per_s() } else { 0.0 };
             let deep =
                 rate.max(UPLINK_BYTES_PER_S) * at.round_trip.as_secs_f64() * COLD_ROUND_TRIPS;
             let time = FAST_ROUND_TRIPS * at.round_trip + FAST_SLACK;
