@@ -80,7 +80,7 @@ cache's slabs, so not all of the gain is this work's. That machine is slower: th
 - **On eight cores one thread is bound by the chain.** Four threads or `O_DIRECT` get 2.5 GB/s, and one gets 1.7. Staying awake and more waking raise the cost to 2.8 to 3.1 s a GB.
 - **The room takes 1.25 times the floor, against a limit of 0.48, and that was not traced.** Each reader spends 5.2 s a GB, over twice what a lone desk does, and gets
   0.95 GB/s. The store uses 1.5 cores. In one run on the shared machine, at 0.95 of the floor, the store took 0.6 s to reach a steady 0.8 GB/s, and the reader stayed about 110 MB
-  behind it throughout. So there the readers kept up, and either their window or the store's connections were the limit. Look there first.
+  behind it throughout. So there the readers kept up, and either their window or the store's connections were the limit. Look there first. ([It was the readers](ten-gigabits.md).)
 - **A room at 24 frames a second has an eighth to spare.** With a reader lost and the store restarted in the same three seconds, no gap was over 0.29 s, but the delay was never made up.
 
 One run each at that commit: eight readers of noise at 1 Gbit/s took 1.03 of the floor, and `morning --case scrub --length 0.5` had a p99 of 188 ms for scrubs and 235 ms for first frames.
