@@ -263,6 +263,7 @@ impl Drive {
             Change::Resolve { file, .. }
             | Change::Restore { file, .. }
             | Change::MakeFolder { folder: file, .. }
+            | Change::MoveFolder { folder: file, .. }
             | Change::DeleteFolder { folder: file, .. }
             | Change::SetFolderAttributes { folder: file, .. }
             | Change::Reserve { scope: file, .. } => file,
@@ -270,7 +271,9 @@ impl Drive {
                 self.mirror.at(&put.at.spot()).unwrap_or(put.new_file)
             }
             // A restore to an earlier time deletes what is newer.
-            Change::Clear(ref seen) | Change::SetAttributes { of: ref seen, .. } => {
+            Change::Clear(ref seen)
+            | Change::Move { from: ref seen, .. }
+            | Change::SetAttributes { of: ref seen, .. } => {
                 self.mirror.at(&seen.at.spot()).unwrap_or_else(|| self.new_file_id())
             }
             Change::Release { reservation } => {

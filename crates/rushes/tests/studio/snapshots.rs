@@ -20,6 +20,7 @@ fn a_restored_snapshot_has_its_own_names_whatever_has_been_moved_or_has_expired(
         "chmod +x r/a; chmod 700 r/sub; rm r/link; echo f > r/link",
         "rm -r r",
         "rm -r r; mkdir r; echo q > r/a",
+        "mv r/a r/A; echo new >> r/A; chmod +x r/A; mv r/sub r/SUB; mv r/b r/B",
     ];
     let it = Years::up(|spec| spec);
     for (number, change) in changes.iter().enumerate() {
@@ -49,6 +50,12 @@ fn a_restored_snapshot_has_its_own_names_whatever_has_been_moved_or_has_expired(
     it.a.shell("rm -r film/0/r/a film/0/r/sub");
     it.a.rushes(&["restore", "film/0/r/sub/c", "--snapshot", "0"]);
     assert_eq!(names_in(it.a.path("film/0/r")), ["b", "empty", "link", "sub"]);
+    it.a.shell("chmod 700 film/0/r/sub; echo later >> film/0/r/sub/c");
+    it.a.rushes(&["restore", "film/0/r/sub/c", "--snapshot", "0"]);
+    assert_eq!(
+        it.a.shell("cd film/0/r/sub; echo $(stat -c %a .) $(cat c)").trim(),
+        "700 r/sub/c 0"
+    );
     assert_no_conflicts(&[&it.a, &it.b]);
     it.admin(&["verify"]);
 }

@@ -22,8 +22,8 @@ use crate::{ask, follow};
 
 const FOLDERS_AT_ONCE: usize = 16;
 const CHANGES_AT_ONCE: usize = 64;
-/// A name may have to be emptied, filled, and given its mode.
-const MAX_CHANGES_TO_A_NAME: usize = 3;
+/// A name may have to be emptied, filled, and given its mode and its spelling.
+const MAX_CHANGES_TO_A_NAME: usize = 4;
 
 struct Thaw<'a> {
     context: &'a Context<'a>,
@@ -109,6 +109,9 @@ impl Thaw<'_> {
 
         let (turn, mut unsettled) = (self.turns.acquire().await?, Vec::from_iter(names.clone()));
         for _ in 0..MAX_CHANGES_TO_A_NAME {
+            // A folder on the way need only be there.
+            unsettled
+                .retain(|key| way.len() < 2 || !present.get(key).is_some_and(Entry::is_folder));
             let steps = Vec::from_iter(unsettled.into_iter().map(|key| {
                 let step = self.step((id, path), present.get(&key), wanted.get(&key));
                 step.map(|has_changed| has_changed.then_some(key)).boxed()
@@ -169,7 +172,7 @@ impl Thaw<'_> {
                 true => Change::Restore { file, version, base: Some(entry.made_by) },
                 false => self.copy(wanted, seen.at, Base::RefilledUnread(entry.made_by))?,
             },
-            _ if mode == entry.attributes.mode => return None,
+            _ if mode == entry.attributes.mode => respelling(entry, seen, &wanted.name)?,
             FrozenBody::File(..) => Change::SetAttributes { of: seen, patch },
             FrozenBody::Folder(_) => Change::SetFolderAttributes { folder: entry.id, patch },
         })
@@ -201,6 +204,15 @@ impl Thaw<'_> {
             ask::pages(self.context.parts, |from| Query::List { folder, from }).await?;
         Ok(all.into_iter().map(|it| (it.name.key(), it)).collect())
     }
+}
+
+/// The hub takes two spellings for one name, but programs find a file only by its own.
+fn respelling(entry: &Entry, from: Seen, name: &Name) -> Option<Change> {
+    let to = Place { folder: entry.parent, name: name.clone() };
+    (entry.name.as_bytes() != name.as_bytes()).then(|| match entry.is_folder() {
+        true => Change::MoveFolder { folder: entry.id, from: from.at, to },
+        false => Change::Move { from, to, is_render: false },
+    })
 }
 
 async fn wanted_in(context: &Context<'_>, folder: Option<FrozenFolder>) -> Result<Wanted> {
