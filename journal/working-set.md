@@ -71,7 +71,7 @@ Thousands of seeds of `office`, and [D68](bugs/D68-latecomers-pull-again.md), ch
 | So a second copy may again displace an older second. The order's horizon is gone | 6 | All lost work, five because a first copy left before another took its grade |
 | That is now done before any copying, and a leaving machine waits for it. A first copy displaces no other from the last 12 hours | 2 | Up to 0.5% more copies than two for each block |
 | A copy that went for want of room is not made again before a use, a loss or a join | 1 of 4,000 | Two copies, probably since every cache had declined a third before an empty machine joined |
-| A join retries the short blocks for which the newcomer ranks | 1 of 4,000 | One copy too many (2364). An eviction that is told in one batch with its arrival is not taken for one |
+| A join retries the short blocks for which the newcomer ranks | 1 of 4,000 | One copy too many (2364). An eviction that is told in one batch with its arrival was not taken for one. It now is, and that seed passes |
 
 Three grades failed before because each cache judged them, so old last copies stayed for ever. A keeper takes the grade away when the block leaves the working set.
 

@@ -133,7 +133,8 @@ impl Records {
                 record.copies.remove(at);
                 record.is_thinned |= match held {
                     Some(_) => self.working_set.copies_wanted((record.used, id)) < OFFICE_COPIES,
-                    None => cause == Some(Cause::Routine),
+                    // An eviction may share a batch, and so a cause, with the copy's arrival.
+                    None => cause.is_some_and(|cause| cause != Cause::Loss),
                 };
             }
             (None, new) => record.copies.extend(new),
