@@ -49,6 +49,23 @@ That pin was also 10 s behind after its first 20 saves, and 0.05 s after the nex
 The changes were not each timed alone. A first scan took 36 to 43 CPU µs a name before the table remembered empty folders, and 24 after.
 A second scan of a tree that fits the view costs 2.6 times what it did, and so does `ls -l` after a stretch. The first decodes pages that used to be in memory, and the second pays for the listing that the open was spared.
 
+## A second look
+
+Random changes were compared between two real mounts, through cuts, kills and lost feeds, in a folder of 10,100 files and in a pinned tree. The pages gave no wrong answer. Three other things were wrong:
+
+| Fault | Mend |
+|---|---|
+| After an absence, a name in a stretch that another file had taken kept its old size in the kernel | The whole listing reports it as a change |
+| A pinned or reserved file in such a folder could not be saved offline through a temporary name | Its folder is listed whole |
+| A pin of 270 files was 15 s behind after a reconnection. Its rest, ten times the last review, counted waiting for the hub | It rests only between whole walks, by its size |
+
+Four changes for speed were timed only together, in single runs on a shared machine: a listing goes on from its last seat, pages share a zstd context, a full page is not packed again,
+and a folder's few bases are read once. A second `find` over 200,000 went from 2.1 to 1.6 CPU s, and `ls -l` of 100,000 from 1.0 to 0.68. Taking in 256 entries at a time, not 512, went with them,
+and the longest wait fell from 36 ms to 18 and 37.
+
+The manual's later figures include other work on the whole process. Memory after two scans has risen from 197 MiB to 296, which was not traced.
+About half of a pin's own CPU is the check for lost copies. `ls -l` after a stretch still pays for the listing that the open was spared; together they take what they did.
+
 ## Wrong guesses
 
 - *Inodes are most of a scan's cost.* A flat profile suggested that. One with call graphs showed 38% in asking SQLite for the bases of each new name.
