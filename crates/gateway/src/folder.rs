@@ -62,14 +62,16 @@ impl Folder {
         found.with_context(|| format!("nobody here is called {name}; see `rushes gateway list`"))
     }
 
+    /// Holds a data folder for each invitation that has been tried for them.
     pub fn joining(&self, name: &Name) -> PathBuf {
         self.path.join("joining").join(name.to_string())
     }
 
-    pub fn admit(&self, name: &Name) -> Result<Person> {
+    pub fn admit(&self, name: &Name, theirs: &Enrolment) -> Result<Person> {
         let people = self.path.join("people");
-        fs::rename(self.joining(name), people.join(name.to_string()))?;
+        fs::rename(&theirs.folder, people.join(name.to_string()))?;
         File::open(people)?.sync_all()?;
+        fs::remove_dir_all(self.joining(name))?;
         self.find(name)
     }
 

@@ -76,6 +76,9 @@ fn report(status: &Status, link: Option<&str>) -> Markup {
             (if status.online { "Online." } else { "Offline: saves wait on the gateway." })
             " Changes still to be sent: " (status.queued) ". Conflicts: " (status.conflicts) "."
         }
+        @if let Some(reason) = &status.offline_reason {
+            p { "Why it is offline: " (reason) }
+        }
         @if let Some(link) = link {
             p { a href=(link) { "Open the console" } ", for conflicts, history and the trash." }
         }

@@ -5,11 +5,11 @@ use std::io::{BufRead, Read};
 use std::net::{SocketAddr, TcpListener, UdpSocket};
 use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, anyhow, ensure};
 use rand::distr::{Alphanumeric, SampleString};
 use rushes_format::Role;
-use rushes_hub_api::join::{Settings, join};
-use rushes_hub_api::{Enrolment, Token};
+use rushes_hub_api::join::{JoinError, Settings, join};
+use rushes_hub_api::{Enrolment, HubError, Token};
 use rushes_terminal::{print_json, print_table, say};
 use serde::Serialize;
 use tokio::process::Command;
@@ -90,10 +90,10 @@ impl Add {
             folder.find(name).is_err(),
             "{name} is here already; see `rushes gateway password`"
         );
-        let member = self.enrol(folder).await.context(format!("{name} cannot join"))?.member;
+        let enrolment = self.enrol(folder).await.context(format!("{name} cannot join"))?;
         name.make_account().await?;
         folder.samba.set_password(name, &password).await?;
-        let person = folder.admit(name)?;
+        let (person, member) = (folder.admit(name, &enrolment)?, enrolment.member);
         folder.samba.set_logins(&folder.people()?)?;
         drop(lock);
         say!("Joined as {}, a workstation of {}.", member.name, member.user.unwrap_or_default())?;
@@ -108,24 +108,35 @@ impl Add {
 
     async fn enrol(&self, folder: &Folder) -> Result<Enrolment> {
         let (name, own) = (&self.login.name, &folder.enrolment);
-        // An earlier attempt may have spent the token.
-        if let Ok(earlier) = Enrolment::load(&folder.joining(name)) {
+        let token: Option<Token> = self.token.as_deref().map(str::parse).transpose()?;
+        let attempt = folder.joining(name).join(match &token {
+            Some(token) => hex::encode(token.secret.id().0),
+            None => "invited-here".into(),
+        });
+        // An earlier attempt may have spent this token. One with another token may be another user's.
+        if let Ok(earlier) = Enrolment::load(&attempt) {
             return Ok(earlier);
         }
-        let token: Token = match &self.token {
-            Some(token) => token.parse()?,
+        let token = match token {
+            Some(token) => token,
             None => invite(own, name).await?.parse()?,
         };
         ensure!(token.role == Role::Workstation, "that token is for a {}", token.role);
         let listen = free_address(folder)?;
         let host = own.advertise.as_ref().and_then(|it| it.rsplit_once(':'));
         let settings = Settings {
-            folder: folder.joining(name),
+            folder: attempt,
             name: format!("{}-{name}", own.member.name),
             listen,
             advertise: host.map(|(host, _)| format!("{host}:{}", listen.port())),
         };
-        Ok(join(&token, settings).await?)
+        let revoke = format!("rushes admin revoke {}", settings.name);
+        join(&token, settings).await.map_err(|error| match error {
+            JoinError::Hub(HubError::Refused(_)) => {
+                anyhow!("{error}\nIf {name} was added here before, first run `{revoke}`")
+            }
+            _ => error.into(),
+        })
     }
 }
 

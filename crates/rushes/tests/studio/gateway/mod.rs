@@ -160,6 +160,32 @@ fn people_are_added_and_removed_while_it_runs_and_unsent_saves_are_kept() {
     assert_eq!(fs::read_to_string(exported.join("p/f")).unwrap(), "unsent");
 }
 
+#[test]
+fn an_add_that_failed_is_taken_up_only_with_the_same_token() {
+    let (studio, gateway, _b) = up();
+    let invite = |user| studio.administer(&["invite", "--office=soho", "--user", user]).unwrap();
+    let [mistaken, bobs, cats] = ["boss", "bob", "cat"].map(invite);
+    let useradd = gateway.scratch.join("bin/useradd");
+    let working = fs::read(&useradd).unwrap();
+    fs::write(&useradd, "#!/bin/sh\nexit 1\n").unwrap();
+    assert_refused(gateway.run(&["add", "bob", &mistaken], ""), "useradd failed");
+    assert_refused(gateway.run(&["add", "cat", &cats], ""), "useradd failed");
+    fs::write(useradd, working).unwrap();
+
+    assert!(gateway.run(&["add", "cat", &cats], "").unwrap().contains("a workstation of cat"));
+    let machine = format!("{}-bob", gateway.node.name);
+    assert_refused(gateway.run(&["add", "bob", &bobs], ""), &format!("admin revoke {machine}"));
+    studio.administer(&["admin", "revoke", &machine]).unwrap();
+    assert!(gateway.run(&["add", "bob", &bobs], "").unwrap().contains("a workstation of bob"));
+}
+
+#[test]
+fn a_revoked_persons_page_says_so() {
+    let (studio, gateway, _b) = up();
+    studio.administer(&["admin", "revoke", &format!("{}-ann", gateway.node.name)]).unwrap();
+    wait_until("it does", || get(&gateway, "ann", "news", "Rushes.html").contains("been revoked"));
+}
+
 /// Runs Python with `open_as(person, name, access)`, which shares with nobody, over one connection a login.
 fn with_opens(gateway: &Gateway, steps: &str) -> String {
     const HEAD: &str = r"import functools, sys, uuid
