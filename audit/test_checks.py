@@ -380,6 +380,18 @@ class Promises(DoctoredRecords):
         self.commit(self.save("ann", self.second), "saved", 51)
         self.expect("exclusive-reservations")
 
+    def test_a_slow_command_extends_only_its_own_scope_while_that_is_held(self) -> None:
+        self.reserve("ann", "booked", 1, 40)
+        self.commit(self.save("ann", self.second), "saved", 51)
+        self.reserve("ann", "booked", 2, 75)
+        slow = self.logs["ann", 0][-1]
+        slow.started_s, slow.ended_s = 5, 35
+        self.expect()
+        slow.started_s = 20
+        self.expect("exclusive-reservations")
+        slow.started_s, slow.path = 5, "elsewhere"
+        self.expect("exclusive-reservations")
+
     def test_a_hub_that_believes_a_wrong_clock(self) -> None:
         self.reserve("ann", "booked", 1, 100)
         self.reserve("ann", "booked", 2, 100 + 86_400)

@@ -32,11 +32,17 @@ class Hold:
     certain_until_s: float = 0.0
     # On the holder's monotonic clock.
     local_end_s: float = 0.0
+    # It may have ended this much later.
+    grant_took_s: float = 0.0
     maybe_extended: bool = False
     # The latest end of an extension that ran out before its own command returned.
     lapsed_extension_s: float = 0.0
     saves: list[Call] = field(default_factory=list)
     resolved_paths: set[str] = field(default_factory=set)
+
+    def could_be_extended_by(self, call: Call) -> bool:
+        is_in_time = call.started_s < self.local_end_s + self.grant_took_s + END_MARGIN_S
+        return bool(self.local_end_s) and call.path == self.scope and is_in_time
 
     def __str__(self) -> str:
         return f"reservation {self.number} of {self.scope} by {self.machine}"
@@ -57,7 +63,8 @@ def holds(evidence: Evidence, log: list[Call]) -> list[Hold]:
             answer = call.result["answer"]
             fresh = Hold(answer["number"], call.machine, call.path, hub_seconds(answer["since"]))
             took_s = (call.ended_s or 0) - call.started_s
-            if latest and latest.local_end_s and took_s > call.arguments["term_s"] - END_MARGIN_S:
+            is_slow = took_s > call.arguments["term_s"] - END_MARGIN_S
+            if latest and is_slow and latest.could_be_extended_by(call):
                 longest_s = latest.until_s + call.arguments["term_s"]
                 latest.lapsed_extension_s = min(longest_s, fresh.since_s)
             latest = found.setdefault(fresh.number, fresh)
@@ -66,6 +73,7 @@ def holds(evidence: Evidence, log: list[Call]) -> list[Hold]:
             is_certain = outlived and not may_end_unseen
             latest.certain_until_s = latest.until_s if is_certain else latest.granted_s
             latest.local_end_s = call.started_s + call.arguments["term_s"]
+            latest.grant_took_s = took_s
         elif call.action == "reserve" and latest:
             latest.maybe_extended |= unanswered
         elif call.action == "release" and latest:
