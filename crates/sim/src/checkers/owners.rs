@@ -37,6 +37,8 @@ struct Work {
     was_lost: bool,
     /// So they may any of these, which it has left.
     former_names: BTreeSet<NameKey>,
+    /// That is no excuse where it was taken after it had come back to one.
+    retakers: BTreeSet<MachineId>,
     /// When it last came to a name.
     arrived: Time,
     /// A file has properly moved on from it, so a backup of it is nobody's work (C25).
@@ -84,7 +86,11 @@ impl Owners {
     }
 
     pub fn note_taken(&mut self, by: Person, marks: &[u32]) {
-        self.update(marks, |it| _ = it.takers.insert(by));
+        self.update(marks, |it| {
+            it.takers.insert(by);
+            let is_back = it.homes.iter().any(|(_, name)| it.former_names.contains(name));
+            it.retakers.extend(is_back.then_some(by.machine));
+        });
     }
 
     pub fn note_rename(&mut self, by: Person, marks: &[u32], [from, to]: &[NameKey; 2]) {
@@ -151,7 +157,8 @@ impl Owners {
         // If no program was shown it there, it is taken by whoever made what has its place.
         let is_unshown = takers.is_empty()
             || work.was_lost
-            || step.saved_at.as_ref().is_some_and(|it| work.former_names.contains(it))
+            || (step.saved_at.as_ref().is_some_and(|it| work.former_names.contains(it))
+                && !work.retakers.contains(&step.machine))
             || self
                 .hidden
                 .get(&(step.machine, turn.name.clone()))
@@ -210,7 +217,9 @@ impl Owners {
         self.update(after.iter().filter(|_| is_backup(&turn.name)), |it| {
             let is_told = it.owners().any(|it| is_told_by(step, &user_of(it.machine)));
             it.backups.extend(is_told.then(|| turn.name.clone()));
-            it.is_set_aside |= it.backups.contains(&turn.name);
+            // A file that its author has only renamed is no backup.
+            let is_by_owner = it.movers.iter().all(|(by, _)| it.owners().any(|it| it == by));
+            it.is_set_aside |= is_told || (!is_by_owner && it.backups.contains(&turn.name));
         });
         self.update(after, |it| {
             it.is_set_aside &= it.homes.iter().all(|(_, name)| is_backup(name));
