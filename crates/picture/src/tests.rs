@@ -202,6 +202,36 @@ fn coded_bytes_of_the_wrong_length_are_refused() {
     }
 }
 
+/// Blocks are decoded into memory that others have left, so none of that may show through.
+#[test]
+fn damaged_codes_give_one_outcome_on_every_processor_whatever_the_memory_held() {
+    let (mut random, mut accepted_count) = (StdRng::seed_from_u64(6), 0);
+    for (name, file) in pictures() {
+        for (_, ending) in ENDINGS {
+            let sound = fixture(&format!("{name}.{ending}"));
+            for round in 0..120 {
+                let (mut coded, at) = (sound.clone(), random.random_range(1..sound.len()));
+                match round % 3 {
+                    0 => coded[at] ^= 1 << random.random_range(0..8),
+                    1 => coded.swap(at - 1, at),
+                    _ => coded[at.saturating_sub(40)..at].fill([0, 255][round % 2]),
+                }
+                let outcome = |processor, stale| {
+                    let mut block = vec![stale; file.len()];
+                    decode::decode(processor, &coded, &mut block).map(|()| block)
+                };
+                let plain = outcome(Processor::Plain, 0);
+                accepted_count += usize::from(plain.is_some());
+                for processor in Processor::all() {
+                    let is_alike = outcome(processor, 255) == plain;
+                    assert!(is_alike, "{name}.{ending}, round {round}, {processor:?}");
+                }
+            }
+        }
+    }
+    assert!(accepted_count > 500, "{accepted_count}");
+}
+
 /// Reaches what no writer chooses today: any fields, any order, and weights that overflow.
 #[test]
 fn any_layout_with_any_predictors_is_exact_on_every_processor() {
