@@ -73,6 +73,29 @@ fn a_copy_is_read_at_once_only_while_it_is_sound_and_in_an_open_slab() {
 }
 
 #[test]
+fn reading_at_once_never_sets_the_disk_to_work() {
+    let (dir, cache) = cache_of(16_384);
+    let blocks = Vec::from_iter((0..40).map(large));
+    blocks.iter().for_each(|block| cache.put(block, Class::Read).unwrap());
+    let slab = fs::File::open(&files(dir.path())[0]).unwrap();
+    slab.sync_all().unwrap();
+    rustix::fs::fadvise(slab, 0, None, rustix::fs::Advice::DontNeed).unwrap();
+    let asked_of_disks = || {
+        let counts = fs::read_to_string("/proc/thread-self/io").unwrap();
+        counts.lines().find(|line| line.starts_with("read_bytes")).unwrap().to_owned()
+    };
+    // The first round also brings this program's own code into memory.
+    for (round, block) in blocks.iter().enumerate() {
+        let before = asked_of_disks();
+        let at_once = cache.get_at_once(block.id());
+        assert!(round == 0 || asked_of_disks() == before, "round {round}");
+        assert!(at_once.or_else(|| cache.get_for_peer(block.id())).unwrap() == block.bytes());
+        cache.open_slab_of(block.id());
+        cache.get_at_once(blocks[0].id());
+    }
+}
+
+#[test]
 fn what_has_left_the_working_set_goes_first_then_spares_and_then_the_offices_oldest() {
     let (_dir, cache) = cache_of(16);
     let copy = |number, age| {
