@@ -21,11 +21,18 @@ use crate::label::{Berth, Home};
 const MAX_OPEN_SLABS: usize = 64;
 /// The same on every processor. The `libc` crate has it for only a few.
 const SYS_CACHESTAT: libc::c_long = 451;
+/// How far the kernel is taken to read ahead. Most disks have 128 KiB, and some virtual ones this much.
+const READ_AHEAD_BYTES: u64 = 8 << 20;
+
+struct Opened {
+    file: File,
+    bytes: u64,
+}
 
 #[derive(Default)]
 pub(crate) struct OpenSlabs {
     /// Each one's data and index. Readers hold the lock, so that they are never the ones to close them.
-    files: RwLock<HashMap<u32, [File; 2]>>,
+    files: RwLock<HashMap<u32, [Opened; 2]>>,
     /// Counting a use may write to the disk.
     uncounted: Mutex<Vec<BlockId>>,
 }
@@ -82,19 +89,23 @@ impl Cache {
 }
 
 /// Noting the time of a read could wait for the file system's journal.
-fn open(path: &Path) -> io::Result<File> {
-    File::options().read(true).custom_flags(libc::O_NOATIME).open(path)
+fn open(path: &Path) -> io::Result<Opened> {
+    let file = File::options().read(true).custom_flags(libc::O_NOATIME).open(path)?;
+    Ok(Opened { bytes: file.metadata()?.len(), file })
 }
 
 /// `RWF_NOWAIT` alone would start reading what is missing, which waits if the disk's queue is full.
+/// It may also read ahead from pages that are there, so what follows them must be there too.
 /// Before Linux 6.5, and on file systems that cannot promise not to wait, it is always `None`.
 #[allow(unsafe_code)]
-fn read_resident(file: &File, offset: u64, length: usize) -> Option<Vec<u8>> {
-    let (range, mut counts) = ([offset, length as u64], [0_u64; 5]);
+fn read_resident(Opened { file, bytes }: &Opened, offset: u64, length: usize) -> Option<Vec<u8>> {
+    let end = offset + length as u64;
+    let reach = (*bytes).clamp(end, end + READ_AHEAD_BYTES);
+    let (range, mut counts) = ([offset, reach - offset], [0_u64; 5]);
     // SAFETY: these are laid out as `cachestat_range` and `cachestat`. A failure leaves the counts zero.
     unsafe { libc::syscall(SYS_CACHESTAT, file.as_raw_fd(), &raw const range, &raw mut counts, 0) };
     let page_bytes = rustix::param::page_size() as u64;
-    if counts[0] != (offset + length as u64).div_ceil(page_bytes) - offset / page_bytes {
+    if counts[0] != reach.div_ceil(page_bytes) - offset / page_bytes {
         return None;
     }
     let mut bytes = Vec::<u8>::with_capacity(length);

@@ -21,7 +21,6 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use rushes_format::{BlockId, DiskId, VerifiedBlock, codec};
 use rustix::buffer::spare_capacity;
-use rustix::fs::{Advice, fadvise};
 use rustix::io::Errno;
 use serde::de::DeserializeOwned;
 
@@ -145,7 +144,7 @@ impl Folder {
     /// Whether the disk that the cache was opened on is there, and answers for itself.
     pub fn is_present(&self) -> bool {
         let path = self.path.join("disk");
-        let uncache = |file| Ok(fadvise(file, 0, None, Advice::DontNeed)?);
+        let uncache = |file| Ok(rustix::fs::fadvise(file, 0, None, rustix::fs::Advice::DontNeed)?);
         let found = File::open(&path).and_then(uncache).and_then(|()| read_record(&path));
         found.is_ok_and(|found| found == Some(self.disk_id))
     }
@@ -183,7 +182,7 @@ impl Folder {
     pub fn read(&self, id: BlockId, label: Label) -> io::Result<Option<Unchecked>> {
         let read = || {
             let (path, offset) = self.locate(id, label);
-            let bytes = read_at(&open_exact(&path)?, offset, label.length as usize)?.into();
+            let bytes = read_at(&File::open(path)?, offset, label.length as usize)?.into();
             Ok(Unchecked { id, bytes, crc: self.listed_crc(id, label)? })
         };
         read().map(Some).or_else(|error| match Errno::from_io_error(&error) {
@@ -327,12 +326,6 @@ fn sync_folders(path: &Path) -> io::Result<()> {
 }
 
 /// One read, with no zeroing first. `read_to_end` would creep up to the size in many small ones.
-/// With no read-ahead by the kernel. That marks pages, and whoever reads a marked page begins the next
-/// stretch, even in [`crate::Cache::get_at_once`], which would then wait for a place in the disk's queue.
-fn open_exact(path: &Path) -> io::Result<File> {
-    File::open(path).inspect(|file| _ = fadvise(file, 0, None, Advice::Random))
-}
-
 fn read_at(mut file: &File, offset: u64, length: usize) -> io::Result<Vec<u8>> {
     if offset > 0 {
         file.seek(SeekFrom::Start(offset))?;

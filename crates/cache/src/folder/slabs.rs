@@ -145,7 +145,7 @@ impl Slabs {
     /// `None` unless the row is still this block's.
     pub fn row(&self, id: BlockId, berth: Berth) -> io::Result<Option<Row>> {
         let mut bytes = [0; ROW_BYTES];
-        super::open_exact(&self.index_path(berth.slab))?
+        File::open(self.index_path(berth.slab))?
             .read_exact_at(&mut bytes, row_offset(berth.row))?;
         let row = Row::decode(berth.slab, berth.row, &bytes);
         Ok(row.filter(|row| (row.id, row.berth) == (id, berth)))
