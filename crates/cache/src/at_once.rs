@@ -6,6 +6,7 @@
 use std::collections::HashMap;
 use std::fs::File;
 use std::io;
+use std::ops::Range;
 use std::os::fd::AsRawFd;
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::Path;
@@ -21,8 +22,10 @@ use crate::label::{Berth, Home};
 const MAX_OPEN_SLABS: usize = 64;
 /// The same on every processor. The `libc` crate has it for only a few.
 const SYS_CACHESTAT: libc::c_long = 451;
-/// How far the kernel is taken to read ahead. Most disks have 128 KiB, and some virtual ones this much.
-const READ_AHEAD_BYTES: u64 = 8 << 20;
+/// Further than the kernel reads ahead: 128 KiB on most disks, and 8 MiB on some virtual ones.
+const READ_AHEAD_BYTES: u64 = 9 << 20;
+/// Short gaps between copies were never written, so they are in no page cache.
+const BYTES_PER_GAP_BYTE: u64 = 32;
 
 struct Opened {
     file: File,
@@ -101,11 +104,9 @@ fn open(path: &Path) -> io::Result<Opened> {
 fn read_resident(Opened { file, bytes }: &Opened, offset: u64, length: usize) -> Option<Vec<u8>> {
     let end = offset + length as u64;
     let reach = (*bytes).clamp(end, end + READ_AHEAD_BYTES);
-    let (range, mut counts) = ([offset, reach - offset], [0_u64; 5]);
-    // SAFETY: these are laid out as `cachestat_range` and `cachestat`. A failure leaves the counts zero.
-    unsafe { libc::syscall(SYS_CACHESTAT, file.as_raw_fd(), &raw const range, &raw mut counts, 0) };
-    let page_bytes = rustix::param::page_size() as u64;
-    if counts[0] != reach.div_ceil(page_bytes) - offset / page_bytes {
+    if missing_bytes(file, offset..end) > 0
+        || missing_bytes(file, offset..reach) > (reach - end) / BYTES_PER_GAP_BYTE
+    {
         return None;
     }
     let mut bytes = Vec::<u8>::with_capacity(length);
@@ -116,4 +117,14 @@ fn read_resident(Opened { file, bytes }: &Opened, offset: u64, length: usize) ->
         bytes.set_len(count.try_into().ok()?);
     }
     (bytes.len() == length).then_some(bytes)
+}
+
+/// Of the pages that `bytes` touches, which must be some.
+#[allow(unsafe_code)]
+fn missing_bytes(file: &File, bytes: Range<u64>) -> u64 {
+    let (range, mut counts) = ([bytes.start, bytes.end - bytes.start], [0_u64; 5]);
+    // SAFETY: these are laid out as `cachestat_range` and `cachestat`. A failure leaves the counts zero.
+    unsafe { libc::syscall(SYS_CACHESTAT, file.as_raw_fd(), &raw const range, &raw mut counts, 0) };
+    let page_bytes = rustix::param::page_size() as u64;
+    (bytes.end.div_ceil(page_bytes) - bytes.start / page_bytes).abs_diff(counts[0]) * page_bytes
 }
