@@ -24,6 +24,8 @@ pub(crate) struct KernelCache {
     /// The names that wait to be expired, in each folder that a thread is seeing to. There are at
     /// most as many as the kernel has cached.
     expiring: Arc<Mutex<HashMap<INodeNo, BTreeSet<Name>>>>,
+    /// By inode. A store can fill its page up with zeros, which the next must drop first.
+    extending: Arc<[Mutex<()>; 32]>,
 }
 
 impl KernelCache {
@@ -37,6 +39,20 @@ impl KernelCache {
     pub async fn drop_pages(&self, inode: INodeNo) {
         let notifier = self.notifier.clone();
         kernel_waits::PAGES.run(move || report(notifier.inval_inode(inode, 0, 0))).await.ok();
+    }
+
+    /// As [`Self::drop_pages`], for a file that has grown to `size` and now ends with `tail`.
+    ///
+    /// After a drop the kernel takes no size from a reply that it was already waiting for, though it
+    /// passes that on to the program. Storing bytes sets the size.
+    pub async fn extend(&self, inode: INodeNo, size: u64, tail: Vec<u8>) {
+        let Self { notifier, extending, .. } = self.clone();
+        let extend = move || {
+            let _in_turn = extending[inode.0 as usize % extending.len()].lock();
+            report(notifier.inval_inode(inode, 0, 0));
+            report(notifier.store(inode, size - tail.len() as u64, &tail));
+        };
+        kernel_waits::PAGES.run(extend).await.ok();
     }
 
     /// Not at once, as that would wait for the request that is being answered. A folder takes one
@@ -91,7 +107,11 @@ impl KernelCache {
 }
 
 pub(crate) fn start(volume: Arc<Volume>, notifier: Notifier) -> io::Result<()> {
-    volume.kernel.get_or_init(|| KernelCache { notifier, expiring: Arc::default() });
+    volume.kernel.get_or_init(|| KernelCache {
+        notifier,
+        expiring: Arc::default(),
+        extending: Arc::default(),
+    });
     let batches = volume.workstation.invalidations();
     thread::Builder::new().name("invalidation".into()).spawn(move || {
         // Dropping a batch tells the workstation that programs now see its changes.

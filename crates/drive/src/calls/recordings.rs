@@ -148,8 +148,8 @@ impl Drive {
         }
     }
 
-    /// Why a colleague's recording may not be written to. The hub keeps no checkpoint that the next
-    /// follows promptly, so nothing may be built on one. Twice its patience allows for a wrong clock.
+    /// Why a colleague's recording may not be written to or renamed. The hub keeps no checkpoint that the
+    /// next follows promptly, so nothing may be built on one. Twice its patience allows for a wrong clock.
     pub(super) fn objection_of_recorder(&self, now: Now, file: FileId) -> Option<String> {
         let entry = self.mirror.entry(file).filter(|it| it.is_growing())?;
         let has_stood = self.online && now.wall().since(entry.committed) > 2 * CHECKPOINT_LIFE;

@@ -270,7 +270,8 @@ pub enum VersionKind {
     Unfinished,
     /// A placeholder that found its name taken.
     Yielded,
-    /// One that its recording has gone on from, and that may still be in use. Histories leave it out.
+    /// In a row, one that its recording has gone on from, and that may still be in use. Histories leave
+    /// those out, and give this kind to the current one, whose row may yet go.
     Checkpoint,
 }
 

@@ -47,10 +47,13 @@ pub fn query(tables: &impl Tables, asker: &Actor, query: &Query) -> Result<Answe
             Answer::Deletion(tables.row(&keys::undone_deletion(view.start(*folder)?)))
         }
         Query::History { file, from } => {
-            let page = tables.page::<Version>(&keys::histories(view.start(*file)?), from);
-            Answer::History(
-                page.filter_map(|it| (it.kind != crate::VersionKind::Checkpoint).then_some(it)),
-            )
+            let (file, kind) = (view.start(*file)?, crate::VersionKind::Checkpoint);
+            let growing = tables.stored(file).map(|it| it.entry).filter(|it| it.is_growing());
+            let page = tables.page::<Version>(&keys::histories(file), from);
+            Answer::History(page.filter_map(|it| match &growing {
+                Some(entry) if entry.version == it.number => Some(Version { kind, ..it }),
+                _ => (it.kind != kind).then_some(it),
+            }))
         }
         Query::Conflicts { under, from } => Answer::Files(view.conflicts(*under, from)?),
         Query::Trash { under, from } => {

@@ -6,6 +6,7 @@
 use std::sync::Arc;
 
 use fuser::{FileAttr, INodeNo};
+use rushes_staging::Snapshot;
 
 use super::{Handle, Volume};
 use crate::body::{Body, BodyReader};
@@ -36,11 +37,16 @@ impl Volume {
         let known = self.inodes.lock().get(number).map(|it| (it.node, it.growing));
         let Ok((node, Some(growing))) = known else { return Ok(attributes) };
         let newest = self.ask(|it| Ok(it.drive.newest_of_run(it.now, node, growing)?)).await?;
-        let Some(size) = newest.map(|it| it.size).filter(|it| *it > attributes.size) else {
+        let Some(file) = newest.filter(|it| it.size > attributes.size) else {
             return Ok(attributes);
         };
+        let size = file.size;
         if self.inodes.lock().get(number)?.has_pages {
-            self.kernel().drop_pages(number).await;
+            let reader = BodyReader::new(Body::Version(Snapshot::stored(file)));
+            let Ok(tail) = reader.read(self.workstation.readers(), size - 1, 1).await else {
+                return Ok(attributes);
+            };
+            self.kernel().extend(number, size, tail.concat()).await;
         }
         let grown = FileAttr { size, blocks: size.div_ceil(512), ..attributes };
         self.inodes.lock().get(number)?.attributes = grown;

@@ -231,12 +231,27 @@ fn the_page_cache_shows_no_zeros_where_the_file_once_ended() {
 }
 
 #[test]
+fn the_page_cache_has_as_much_as_fstat_has_just_said() {
+    let (studio, a, b) = live_pair();
+    let (mut feed, copy) = (Feed::start(&a, &b), studio.scratch().join("copy"));
+    let (source, target) = (File::open(b.path(FEED)).unwrap(), File::create(&copy).unwrap());
+    for _ in 0..3 {
+        feed.add(10_000);
+        feed.writer.sync_all().unwrap();
+        sync(&a, &b);
+        assert_eq!(source.metadata().unwrap().len(), feed.written.len() as u64);
+        // A mapping would get SIGBUS where this stops.
+        while rustix::fs::sendfile(&target, &source, None, MIB as usize).unwrap() > 0 {}
+        assert!(fs::read(&copy).unwrap() == feed.written);
+    }
+}
+
+#[test]
 fn a_recording_is_followed_through_renames_by_either_side() {
     let (_studio, a, b) = live_pair();
     let mut feed = Feed::start(&a, &b);
-    for (by, from, to) in
-        [(&a, FEED, "film/ingest/one.mxf"), (&b, "film/ingest/one.mxf", "film/two.mxf")]
-    {
+    assert_eq!(errno(fs::rename(b.path(FEED), b.path("film/two.mxf"))), libc::EBUSY);
+    for (by, from, to) in [(&a, FEED, "film/ingest/one.mxf"), (&b, "film/ingest", "film/match")] {
         b.sync();
         by.shell(&format!("mv {from} {to}"));
         feed.add(MIB);
@@ -244,7 +259,7 @@ fn a_recording_is_followed_through_renames_by_either_side() {
     }
     feed.close();
     converge(&a, &b);
-    assert!(a.read("film/two.mxf") == feed.written);
+    assert!(a.read("film/match/one.mxf") == feed.written);
     assert_no_conflicts(&[&a, &b]);
 }
 
@@ -355,4 +370,43 @@ fn a_follower_never_moves_on_to_another_content_that_is_restored() {
     b.sync();
     assert_eq!(std::io::read_to_string(follower).unwrap(), "first");
     File::options().append(true).open(b.path(FEED)).unwrap();
+}
+
+/// An absent colleague runs `line`, which may make `made` of a checkpoint. The recording goes on, the
+/// collector runs, and the recorder's cache is lost.
+fn assert_nothing_rests_on_a_checkpoint(line: &str) {
+    let it = Years::up(|spec| spec);
+    make_live(&it.a);
+    it.retain_a_week();
+    share(&it.a, &it.b, ["film/old"]);
+    let mut writer = File::create(it.a.path(FEED)).unwrap();
+    writer.write_all(&random_bytes(1, 24 * MIB)).and_then(|()| writer.sync_all()).unwrap();
+    sync(&it.a, &it.b);
+    it.b.shell(&format!("head -c 1 {FEED} | wc -c; ls -R film"));
+    let shown = &it.b.history(FEED)[0]["file"];
+    it.studio.go_offline(&it.b);
+    it.b.shell(&format!("feed={FEED} shown={shown}; {line} || rm -f film/made"));
+    writer.write_all(&random_bytes(2, MIB)).and_then(|()| close(writer)).unwrap();
+    it.a.rushes(&["sync", ".", "--archived"]);
+    it.pass(20, &[]);
+    it.studio.kill(&[&it.a.name]).unwrap();
+    it.studio.go_online(&it.b);
+    it.b.rushes(&["sync", ".", "--archived", "--timeout", "60s"]);
+    it.b.shell("find film -type f -exec md5sum {} +");
+    it.admin(&["verify"]);
+}
+
+#[test]
+fn a_copy_from_history_does_not_rest_on_a_checkpoint() {
+    assert_nothing_rests_on_a_checkpoint(r#"cp "$shown" film/made"#);
+}
+
+#[test]
+fn a_rename_over_another_file_does_not_rest_on_a_checkpoint() {
+    assert_nothing_rests_on_a_checkpoint("mv $feed film/old");
+}
+
+#[test]
+fn a_backup_does_not_rest_on_a_checkpoint() {
+    assert_nothing_rests_on_a_checkpoint("mv $feed $feed.bak && echo new > $feed");
 }

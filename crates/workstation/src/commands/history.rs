@@ -85,7 +85,13 @@ pub(super) async fn history(context: &Context<'_>) -> anyhow::Result<Vec<Version
             size: version.content.as_ref().map_or(0, ledger::Content::size),
             kind: kind.into(),
             file: version.content.filter(|_| version.expired.is_none()).map(|content| {
-                context.openable(name, version.op, content, version.attributes.modified_ns)
+                match version.kind {
+                    // A path of its own would outlast its blocks, and so would a copy from there.
+                    VersionKind::Checkpoint => context.absolute(&context.path),
+                    _ => {
+                        context.openable(name, version.op, content, version.attributes.modified_ns)
+                    }
+                }
             }),
             earlier: Vec::new(),
         }
