@@ -48,9 +48,9 @@ The simulator's `recording` scenario checks that all a follower has read is one 
 
 - That a field could be left out of a row when it is empty. Rows are positional, and the hub panicked at the first checkpoint.
 - That only a save changes an entry's content. A restore kept the old run, so a follower moved on to other bytes. The simulator found it, in one seed of 600.
+- That only writes and copies of the file build on a checkpoint. [Its path in history and renames did too](breaking-growing-files.md).
 
 ## Still open
 
-- A copy by reference from a checkpoint's path in `rushes history` rests on a row that may go.
 - Pins and warming orders go through the whole list of blocks at each checkpoint.
 - So does the store's walk for the archive. It is repeated less often as it gets slower, and checkpoints keep their staged bytes until it ends.
