@@ -102,7 +102,7 @@ impl Use {
     pub fn frames_in(&self, sequence: &Sequence, numbers: &Range<i64>, handles_s: f64) -> Frames {
         let Media { frames_per_s: rate, numbering, .. } = &self.media;
         let step = f64::from(numbering.as_ref().map_or(1, |it| it.step.max(1)));
-        let first = numbers.start as f64;
+        let (first, doubt_s) = self.first_of(sequence, numbers);
         let stated = self.media.frame_count().filter(|_| !sequence.is_guess);
         let count = (numbers.end as f64 - first).max(stated.unwrap_or(0.0));
         let numbered = |span: &Span, margin_s: f64| {
@@ -113,7 +113,8 @@ impl Use {
         let (mut wanted, mut required) = (Vec::new(), Vec::new());
         for span in &self.spans {
             let placed = self.media.place(span, Some(first / rate), count / rate);
-            wanted.extend(placed.iter().map(|it| numbered(it, handles_s)));
+            let widened = |it: &Span| it.start + doubt_s.min(0.0)..it.end + doubt_s.max(0.0);
+            wanted.extend(placed.iter().map(|it| numbered(&widened(it), handles_s)));
             match &placed[..] {
                 [] if !sequence.is_guess => wanted.push(numbers.clone()),
                 _ if sequence.is_guess || numbering.as_ref().is_some_and(|it| it.may_have_gaps) => {
@@ -122,5 +123,18 @@ impl Use {
             }
         }
         Frames { wanted: merged(wanted), required: merged(required), step: step as usize }
+    }
+
+    /// The number of what the timeline takes for the first frame, and how much later it may be.
+    /// A name such as `a.####.exr` does not say, and its folder may have gained or lost frames at either end.
+    fn first_of(&self, sequence: &Sequence, numbers: &Range<i64>) -> (f64, f64) {
+        let (first, end, rate) =
+            (numbers.start as f64, numbers.end as f64, self.media.frames_per_s);
+        let differs = |count: &f64| sequence.first.is_none() && *count != end - first;
+        let Some(count) = self.media.frame_count().filter(differs) else { return (first, 0.0) };
+        match self.media.start_s.map(|it| (it * rate).round()) {
+            Some(start) if start > 0.0 && start < end && start + count > first => (start, 0.0),
+            _ => (first, (end - first - count) / rate),
+        }
     }
 }

@@ -227,3 +227,21 @@ fn a_sequence_gives_the_same_frames_however_it_is_named_and_counted() {
         }
     }
 }
+
+#[test]
+fn frames_keep_their_numbers_in_a_folder_that_has_more_or_fewer_than_the_timeline_knows() {
+    for numbers in [993..1041, 1000..1049, 1006..1041, 1001..1030] {
+        // By frame number, by timecode and from zero.
+        for start in [1001, 86_400, 0] {
+            let mut clip = clip("a.%04d.exr", start + 19, 5);
+            clip["media_reference"]["available_range"] = range(start, 40);
+            let used = read(clip.to_string().as_bytes()).unwrap().uses.remove(0);
+            let sequence = Sequence::of(&used.media, &used.media.paths()[0]).unwrap();
+            let Frames { wanted, required, .. } = used.frames_in(&sequence, &numbers, 0.0);
+            assert!(wanted[0].start <= 1020 && wanted[0].end >= 1025, "{wanted:?} of {numbers:?}");
+            if start == 1001 {
+                assert_eq!([wanted, required].concat(), [1020..1025, 1020..1025]);
+            }
+        }
+    }
+}
