@@ -154,6 +154,20 @@ fn missing_media_fails_having_done_the_rest_and_is_fetched_when_it_comes() {
 }
 
 #[test]
+fn a_namesake_does_not_stand_in_for_media_whose_path_is_exact() {
+    let (_studio, desk, author) = Studio::pair();
+    author.write(format!("film/{}", Format::Prores.file_name()), "not the one that is meant");
+    let shots = [Shot { format: Format::Prores, frames: 0..9 }];
+    let unseen_project = format!("{}/", desk.path("secret").display());
+    for (cut, folder) in [("film/edit/1.otio", "../day2/"), ("film/edit/2.otio", &unseen_project)] {
+        author.write(cut, timeline(&shots, folder, FRAME_COUNT));
+        sync(&author, &desk);
+        let error = desk.rushes_fails(&["pin", "--cut", cut]);
+        assert!(error.contains(folder), "{error}");
+    }
+}
+
+#[test]
 fn a_warmed_cut_plays_with_the_uplink_down_on_a_desk_that_never_listed_it() {
     let studio = Studio::with_offices(&[("soho", 2), ("leith", 1)]);
     let [asker, desk, author] =

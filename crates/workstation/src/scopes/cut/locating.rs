@@ -1,6 +1,7 @@
 //! Finding a cut's media in the drive, from the paths that another machine knew it by.
 
 use std::collections::HashSet;
+use std::path::Path;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
@@ -92,16 +93,24 @@ impl<'a> Locator<'a> {
         let projects = self.look_up(&[], droppable).await?;
         let projects = projects.iter().enumerate().filter(|it| it.1.is_some());
         let mut starts = Vec::from_iter(projects.map(|it| (&[][..], it.0)));
-        if starts.is_empty() {
+        if starts.is_empty() && !self.is_through_mount(path) {
+            // None of a relative path's names are another machine's.
+            let foreign = droppable.iter().take_while(|it| !path.is_relative || *it == "..");
             let own = (1..=self.to_timeline.len()).rev().map(|depth| &self.to_timeline[..depth]);
             starts.extend(
-                (0..=droppable.len()).flat_map(|dropped| own.clone().map(move |it| (it, dropped))),
+                (0..=foreign.count()).flat_map(|dropped| own.clone().map(move |it| (it, dropped))),
             );
         }
         if path.is_relative {
             starts.insert(0, (&self.to_timeline, 0));
         }
         Ok(starts)
+    }
+
+    /// Its next name is then a project's, even if this user sees none such.
+    fn is_through_mount(&self, path: &WrittenPath) -> bool {
+        let folder = Path::new("/").join(path.folders.join("/"));
+        !path.is_relative && folder.starts_with(&self.parts.mount)
     }
 
     async fn find_in(
