@@ -108,6 +108,26 @@ def a_folder_of_many_names(d: Drill) -> None:
     d.expect("by a rename", lambda: scratch.replace(reserved).read_text(), "new")
 
 
+@drill(part=LONG)
+def a_cut_from_a_very_wide_folder(d: Drill) -> None:
+    count = MANY // 9
+    (d.c / "plate").mkdir()
+    for number in range(count):
+        (d.c / f"plate/{number}.exr").touch()
+    (d.c / "cut.xml").write_text(
+        "<xmeml><sequence><rate><timebase>24</timebase></rate><media><video><track><clipitem>"
+        "<start>0</start><end>2</end><in>5000</in><out>5002</out><file>"
+        f"<pathurl>plate/[0-{count - 1}].exr</pathurl><duration>{count}</duration>"
+        "</file></clipitem></track></video></media></sequence></xmeml>"
+    )
+    rushes("sync", d.c, timeout_s=600)
+    d.sync()
+    rushes("pin", "--cut", d.b / "cut.xml")
+    d.lab("cut", B)
+    d.soon("it is offline", lambda: report("status", d.b)["online"], False)
+    d.expect("a player finds the sequence", lambda: len(names(d.b / "plate")), count)
+
+
 def _refuse(d: Drill) -> list[Path]:
     """Returns the paths at which changes were refused."""
     (d.a / "reserved/empty").mkdir(parents=True)

@@ -1,7 +1,8 @@
 //! Finding a cut's media in the drive, from the paths that another machine knew it by.
 
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
 use std::path::Path;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
@@ -42,6 +43,9 @@ pub(super) struct Locator<'a> {
     parts: &'a Parts,
     entering: &'a (dyn Fn(FileId) + Sync),
     to_timeline: Way,
+    is_pinning: bool,
+    /// A cut may take a thousand stills from one folder.
+    listings: Mutex<HashMap<NodeId, Arc<[String]>>>,
     consulted: Mutex<Consulted>,
     frame_count: AtomicUsize,
 }
@@ -51,9 +55,11 @@ impl<'a> Locator<'a> {
         parts: &'a Parts,
         entering: &'a (dyn Fn(FileId) + Sync),
         timeline: &[Place],
+        is_pinning: bool,
     ) -> Result<Self> {
-        let (to_timeline, consulted, frame_count) = Default::default();
-        let locator = Self { parts, entering, to_timeline, consulted, frame_count };
+        let (to_timeline, listings, consulted, frame_count) = Default::default();
+        let locator =
+            Self { parts, entering, to_timeline, is_pinning, listings, consulted, frame_count };
         let names = timeline.iter().map(|it| it.name.as_bytes().to_vec()).collect();
         let mut to_timeline = locator.follow(Way::new(), names).await?.unwrap_or_default().0;
         to_timeline.pop();
@@ -138,19 +144,14 @@ impl<'a> Locator<'a> {
         used: &Use,
         handles: Handles,
     ) -> Result<()> {
-        // A folder of frames may be far wider than the cut's share of it, so it is listed only at need.
+        // A folder of frames may be far wider than the cut's share of it, so it is searched only at need.
         let mut numbers = sequence.stated(&used.media);
         if let Some(stated) = numbers.clone().filter(|_| sequence.is_guess) {
             sequence.is_guess = self.file(way, sequence.name(stated.end - 1)).await?.is_none();
         }
         if numbers.is_none() || sequence.is_guess {
-            let listing =
-                list(self.parts, last_of(way), &|it| self.enter_whole(it), Duration::ZERO).await;
-            let stats = listing
-                .map(|it| it.0)
-                .or_else(|it| if is_absence(it.errno) { Ok(Vec::new()) } else { Err(it) })?;
-            numbers = sequence
-                .find_among(stats.iter().filter_map(|it| str::from_utf8(it.name.as_bytes()).ok()));
+            let names = self.names_in(last_of(way)).await?;
+            numbers = sequence.find_among(names.iter().map(String::as_str));
         }
         let Some(numbers) = numbers else { return Ok(()) };
         let frames = used.frames_in(&sequence, &numbers, handles.seconds(used.media.frames_per_s));
@@ -173,6 +174,20 @@ impl<'a> Locator<'a> {
         });
         found.files.extend(files.into_iter().flatten());
         Ok(())
+    }
+
+    async fn names_in(&self, folder: NodeId) -> Result<Arc<[String]>> {
+        if let Some(names) = self.listings.lock().get(&folder) {
+            return Ok(names.clone());
+        }
+        let stats = match list(self.parts, folder, &|it| self.enter_whole(it), Duration::ZERO).await
+        {
+            Err(refusal) if is_absence(refusal.errno) => Vec::new(),
+            listing => listing?.0,
+        };
+        let names = stats.iter().filter_map(|it| str::from_utf8(it.name.as_bytes()).ok());
+        let names = Arc::from_iter(names.map(String::from));
+        Ok(self.listings.lock().entry(folder).or_insert(names).clone())
     }
 
     async fn file(&self, way: &Way, name: String) -> Result<Option<Entry>> {
@@ -244,6 +259,12 @@ impl<'a> Locator<'a> {
         for page in names.chunks(PAGE_ENTRIES) {
             let mut unread = page;
             let looking = local.patiently(|drive, now| {
+                // Offline, programs list a folder to find a sequence, and only a listing says what is absent.
+                if self.is_pinning
+                    && let Err(need @ Stop::Need(_)) = drive.list(now, node, None, 0)
+                {
+                    return Err(need);
+                }
                 while let Some(name) = unread.first() {
                     let mut stat = None;
                     if let Ok(name) = Name::new(name.as_ref()) {

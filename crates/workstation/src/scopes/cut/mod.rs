@@ -96,7 +96,7 @@ impl CutSurvey {
         };
         self.timeline = Some((content, cut.clone()));
 
-        let locator = Locator::new(parts, &entering, places).await?;
+        let locator = Locator::new(parts, &entering, places, due == Some(Due::Pinning)).await?;
         let finding =
             Vec::from_iter(cut.uses.iter().map(|it| locator.find(it, self.handles).boxed()));
         let found: Vec<_> =
