@@ -36,6 +36,16 @@ impl Cache {
         })
     }
 
+    /// Whether blocks that nobody has asked for would displace no first copy of today's work.
+    pub fn has_room_for_guesses(&self) -> bool {
+        /// One part in this many is for those on their way, and for the gaps between copies.
+        const MARGIN_DIVISOR: u64 = 8;
+        let now = Stamp::now();
+        self.limit_bytes(false).is_some_and(|it| {
+            self.inventory().may_copy(Class::First, it / MARGIN_DIVISOR, now, it, now)
+        })
+    }
+
     fn limit_bytes(&self, for_file: bool) -> Option<u64> {
         let limit = self.is_listed().then(|| self.limit())?.ok()?;
         Some(self.inventory().limit_bytes(limit, DATA_BLOCK_BYTES as u32, for_file))

@@ -21,6 +21,7 @@ use tokio::time::timeout;
 use super::*;
 use crate::protocol::{Contact, Peers, Request, Response};
 
+mod guesses;
 mod offline;
 
 struct Rig {
@@ -30,6 +31,7 @@ struct Rig {
     offices: Vec<(Office, SocketAddr)>,
     /// For the machines that join next.
     is_virtual: bool,
+    cache_bytes: u64,
 }
 
 impl Rig {
@@ -40,7 +42,14 @@ impl Rig {
         let store =
             rushes_store::serve(server, bucket, ReceiptKey([1; 32]), Default::default(), None)
                 .start();
-        Self { studio, folder, store, offices: Vec::new(), is_virtual: false }
+        Self {
+            studio,
+            folder,
+            store,
+            offices: Vec::new(),
+            is_virtual: false,
+            cache_bytes: 256 << 20,
+        }
     }
 
     fn store_client(&self, identity: Identity) -> StoreClient {
@@ -83,7 +92,8 @@ impl Rig {
     fn honest_machine(&mut self) -> Swarm {
         let (identity, office, listen) = self.join_gossip();
         let cache =
-            Cache::open(&self.folder.path().join(identity.id().to_string()), 256 << 20).unwrap();
+            Cache::open(&self.folder.path().join(identity.id().to_string()), self.cache_bytes)
+                .unwrap();
         let store = self.store_client(identity.clone());
         let settings = Settings { lan_first: true, ..Settings::default() };
         Swarm::start(Parts { identity, listen, cache, office, store, settings }).unwrap()

@@ -484,12 +484,12 @@ fn it_does_once_the_other_caches_are_full_of_older_footage_too() {
 #[test]
 fn an_office_with_full_caches_warms_tonights_version_while_its_reader_is_off() {
     let offices = crate::copies::counting_spec(&[("soho", 3), ("leith", 1)]);
-    let studio = Studio::up(&Spec { auto_warm: true, cache_bytes: 24 * MIB, ..offices });
+    let studio =
+        Studio::up(&Spec { auto_warm: true, full_caches: true, cache_bytes: 24 * MIB, ..offices });
     let (desk, farm) = (studio.workstation("soho-1"), studio.workstation("leith-1"));
-    farm.write("q/yesterday", random_bytes(0, 64 * MIB));
     ["p/sh1/v001/exr/1", "p/sh1/notes/1"].iter().for_each(|name| farm.write(name, name));
     sync(&farm, &desk);
-    ["q/yesterday", "p/sh1/v001/exr/1"].iter().for_each(|name| _ = desk.read(name));
+    desk.read("p/sh1/v001/exr/1");
     let wait_for_warmed = |name, bytes: u64, read_bytes: u64| {
         let warmed = serde_json::json!({ "bytes": bytes, "read_bytes": read_bytes });
         studio.workstation(name).wait_for_status("auto_warmed", warmed);

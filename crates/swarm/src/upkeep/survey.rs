@@ -137,6 +137,11 @@ impl Swarm {
         upkeep.allowance.lock().is_spent(share, self.room_bytes(), upkeep.started.elapsed())
     }
 
+    async fn has_room_for_guesses(&self) -> bool {
+        let is_overflowing = self.0.upkeep.census.lock().is_overflowing;
+        !is_overflowing && self.on_disk(|cache| cache.has_room_for_guesses()).await == Some(true)
+    }
+
     pub(super) async fn warm_as_keeper(
         &self,
         id: BlockId,
@@ -157,6 +162,9 @@ impl Swarm {
                 return Err(WarmError::NoRoom(
                     "automatic warming has reached its daily limit".into(),
                 ));
+            }
+            if is_guess && !self.has_room_for_guesses().await {
+                return Err(WarmError::NoRoom("the cache is full of today's work".into()));
             }
             let block = self
                 .fetch(id, Due::Warming)

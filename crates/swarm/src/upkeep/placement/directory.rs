@@ -50,6 +50,8 @@ pub struct Census {
     pub repairs_waiting: u64,
     /// How many lost copies have been replaced.
     pub repair_count: u64,
+    /// Some of today's work has no room for a first copy.
+    pub is_overflowing: bool,
 }
 
 /// After any `handle_*` call and at [`Self::next_timeout`], call [`Self::poll_order`] until it
@@ -124,6 +126,7 @@ impl Directory {
             span: (self.own_slot_count > 0).then(|| self.records.working_set.span(clock)),
             repairs_waiting: self.jobs.count() as u64,
             repair_count: self.repair_count,
+            is_overflowing: self.records.working_set.is_overflowing(clock),
         }
     }
 

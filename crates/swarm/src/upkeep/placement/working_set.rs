@@ -107,6 +107,12 @@ impl WorkingSet {
         now.since(self.reaches[OFFICE_COPIES - 1].edge.0).min(WORKING_SET_AGE)
     }
 
+    /// Whether each new block now turns a first copy of this working day's into a spare.
+    pub fn is_overflowing(&self, now: Stamp) -> bool {
+        let newest_spare = self.lengths.range(..=self.reaches[0].edge).next_back();
+        newest_spare.is_some_and(|(key, _)| now.since(key.0) < TODAY / 2)
+    }
+
     pub fn remembers(&self, key: Key) -> bool {
         self.lengths.contains_key(&key)
     }
@@ -186,6 +192,18 @@ mod tests {
         assert_eq!(terabytes(33, 12 * TB), [12, 12, 1]);
         assert_eq!(terabytes(33, 15 * TB), [15, 9, 1]);
         assert_eq!(terabytes(33, 50 * TB), [23, 1, 1]);
+    }
+
+    #[test]
+    fn it_overflows_only_while_todays_work_does_not_fit() {
+        let means = Means { machine_count: 1, caches_bytes: [100 << 20, 0, 0], ..Means::default() };
+        let (mut set, now) = (WorkingSet::new(), Stamp(1_800_000_000));
+        for (numbers, is_overflowing) in [(0..50, false), (50..95, true)] {
+            numbers.for_each(|it| set.insert((now, BlockId([it; 32])), 1 << 20));
+            set.settle(means, 1.0, now);
+            assert_eq!(set.is_overflowing(now), is_overflowing);
+        }
+        assert!(!set.is_overflowing(Stamp::at(now.unix_time() + TODAY / 2)));
     }
 
     #[test]
