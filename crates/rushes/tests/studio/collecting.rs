@@ -177,7 +177,10 @@ fn g2_lan_first_saves_of_expired_bytes_commit_whole_while_rounds_run_in_two_stor
         assert!(round.wait().unwrap().success());
         it.admin(&["verify"]);
     }
-    assert_eq!(it.b.history(PLATE)[3]["kind"], "expired");
+    // The hub may have forgotten the first rows by now.
+    let history = it.b.history(PLATE);
+    let oldest_kept = history.iter().find(|it| it["kind"] != "expired").unwrap();
+    assert_eq!(oldest_kept["version"], 5, "{history:?}");
     it.b.sync();
     assert!(it.b.read(PLATE) == renders[0]);
 }
