@@ -23,7 +23,9 @@ Signing in to the console needs no second password: a read-only share holds a pa
 - **Opens were refused just after a close.** `smb2.deny.deny1` failed 7 times in 48, twelve at a time on a busy machine. `close` returns before its release, so the old draft was still
   there, and Samba's open cannot be sent to another inode. It now waits for that release: none in 48. This may also be W77's untraced error, which was not run again.
 - **We assumed that a lookup ignores case.** Samba reads a whole folder for each new name, unless its `glusterfs_fuse` module can ask the file system. The first answer was always
-  "no other spelling", and `smb2.streams.names3` caught it. The mount now gives the real name.
+  "no other spelling", and `smb2.streams.names3` caught it. At cb15238d the mount gave the real name.
+- **One frozen mount hung everyone's logins.** An independent tester found that this module, and `fileid`, look at every mount of the machine for each session. `fileid` is now told
+  each person's own. The other cannot be, so it was removed, and Samba searches the folder again.
 - `interfaces = IP/32` makes Samba find no socket at all.
 
 ## Small saves
@@ -33,7 +35,7 @@ From a shared and overloaded machine, so only the direction counts.
 | Change | By itself |
 |---|---|
 | Ask Samba's own sockets whether its client is there, before the kernel's tables | Reading those took 32 to 58 ms a close. A whole `close` now takes about 5 |
-| Answer Samba's question about spellings | 300 files took 4.8 s, against 5.1. The search grows with the folder |
+| Answer Samba's question about spellings (removed) | 300 files took 4.8 s, against 5.1. The search grows with the folder |
 | Do not sync attributes that are set on an unsaved draft | Samba does that twice a file: 1.1 and 2.3 ms, at the median |
 
 What is left of a `close` is its sync, and a look at each of Samba's 33 descriptors.

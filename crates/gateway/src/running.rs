@@ -107,6 +107,7 @@ impl Run {
         // The data folder may have been moved to a new machine.
         person.name.make_account().await?;
         let home = Home::make(&self.mounts, person)?;
+        folder.samba.name_mount(&person.name, &home.drive())?;
         let mut mount = Service::new(format!("{}'s workstation", person.name), tool::rushes());
         mount.command.arg("mount").arg(home.drive()).arg("--data").arg(&person.data);
         mount.command.args(["--allow-other", "--weight=0"]);

@@ -53,9 +53,9 @@ impl Samba {
     path = {homes}/%u/{drive}
     valid users =
     # A file has one id on every mount, so share modes hold between people.
-    # The last module spares Samba a search of the folder for other spellings of each new name.
-    vfs objects = catia fruit streams_xattr acl_xattr fileid glusterfs_fuse
+    vfs objects = catia fruit streams_xattr acl_xattr fileid
     fileid:algorithm = fsname
+    include = {folder}/mount-of-%U.conf
 
 [news]
     copy = rushes
@@ -88,6 +88,12 @@ impl Samba {
         smbd.command.args(["--foreground", "--no-process-group", "--debug-stdout", "--configfile"]);
         smbd.command.arg(self.settings_file());
         Ok(smbd)
+    }
+
+    /// Otherwise their sessions look at every mount of the machine, and wait for any that hangs.
+    pub fn name_mount(&self, name: &Name, drive: &Path) -> Result<()> {
+        let setting = format!("fileid:mntdir allow = \"{}\"\n", as_setting(drive)?);
+        Ok(fs::write(self.folder.join(format!("mount-of-{name}.conf")), setting)?)
     }
 
     /// Samba reads them at each login.

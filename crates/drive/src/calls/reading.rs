@@ -16,16 +16,6 @@ pub(super) fn not_found() -> Stop {
 
 impl Drive {
     pub fn lookup(&mut self, now: Now, folder: NodeId, name: &Name) -> Result<Stat, Stop> {
-        let stat = Some(self.find_in_any_spelling(now, folder, name)?);
-        self.settled(now, stat.filter(|it| same_spelling(&it.name, name)).ok_or_else(not_found)?)
-    }
-
-    pub fn find_in_any_spelling(
-        &mut self,
-        now: Now,
-        folder: NodeId,
-        name: &Name,
-    ) -> Result<Stat, Stop> {
         if folder == NodeId::ROOT
             && let Some(unlisted) = unlisted_folder(name.as_bytes())
         {
@@ -40,7 +30,8 @@ impl Drive {
             let reason = "a colleague has moved or deleted it, and the hub cannot be asked which";
             return Err(Errno::Offline.because(reason));
         }
-        self.stat_at(&spot).ok_or_else(not_found)
+        let stat = self.stat_at(&spot).filter(|stat| same_spelling(&stat.name, name));
+        self.settled(now, stat.ok_or_else(not_found)?)
     }
 
     /// `NotFound` once it is unlinked or replaced, so keep the last answer for open files.

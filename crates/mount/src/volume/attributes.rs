@@ -11,7 +11,7 @@ use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use fuser::{Errno, FileAttr, FileHandle, FileType, INodeNo, SetAttr, TimeOrNow, XattrFlags};
 use rushes_drive::{Content, NodeId, Stat};
-use rushes_ledger::{AttributePatch, Attributes, Name};
+use rushes_ledger::{AttributePatch, Attributes};
 use rushes_workstation::control::{ID_XATTR, SOCKET_XATTR};
 use serde_bytes::ByteBuf;
 
@@ -25,9 +25,6 @@ const PREFERRED_IO_BYTES: u32 = 64 << 10;
 
 /// The other namespaces grant privileges, which must not travel between machines.
 const XATTR_NAMESPACE: &[u8] = b"user.";
-/// Samba's `glusterfs_fuse` module asks a folder this about a name that it did not find, and reads the
-/// whole folder unless it is answered.
-const OTHER_SPELLING_XATTR: &[u8] = b"glusterfs.get_real_filename:";
 
 #[derive(Clone, Copy)]
 pub(crate) struct Owner {
@@ -244,15 +241,6 @@ impl Volume {
                 Ok(locked.drive.file_id(node).ok_or(Errno::ENODATA)?.0.to_vec())
             };
             return self.ask(id).await;
-        }
-        if let Some(wanted) = name.as_bytes().strip_prefix(OTHER_SPELLING_XATTR) {
-            let wanted = Name::new(wanted).map_err(|_| Errno::ENODATA)?;
-            let spelling = |locked: &mut Locked| {
-                let folder = locked.inodes.node(number)?;
-                let stat = found(locked.drive.find_in_any_spelling(locked.now, folder, &wanted))?;
-                Ok([stat.ok_or(Errno::ENODATA)?.name.as_bytes(), b"\0"].concat())
-            };
-            return self.ask(spelling).await;
         }
         let name = xattr_name(name)?;
         self.ask(|locked| {
