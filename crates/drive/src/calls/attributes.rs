@@ -24,8 +24,18 @@ impl Drive {
             self.record_standing();
             return Ok(());
         }
-        if let Some(id) = draft.filter(|id| self.is_part_of_save(node, *id, patch)) {
-            return self.patch_draft(now, id, patch);
+        // What is set through a draft that is going to be saved is part of that save.
+        if let Some((id, draft)) = draft.and_then(|id| Some((id, self.drafts.all.get(&id)?))) {
+            let is_time_only = patch.mode.is_none() && patch.xattrs.is_empty();
+            let is_replacement = self.drafts.is_being_replaced(id) && draft.live.is_refill;
+            if draft.attachment != Attachment::Attached
+                || draft.mark.is_some()
+                || self.shown_as(node).is_none()
+                || (draft.dirty
+                    && (is_time_only || is_replacement || self.is_conflicted(draft.file)))
+            {
+                return self.patch_draft(now, id, patch);
+            }
         }
         let shown = self.revalidated(now, node)?;
         let (file, drafts) = (shown.file, self.drafts.ids_of(node));
@@ -53,23 +63,6 @@ impl Drive {
             self.touched_ns.remove(&file);
         }
         drafts.into_iter().try_for_each(|id| self.patch_draft(now, id, patch))
-    }
-
-    /// What is set through a draft that is going to be saved is part of that save.
-    fn is_part_of_save(&self, node: NodeId, id: DraftId, patch: &AttributePatch) -> bool {
-        let Some(draft) = self.drafts.all.get(&id) else { return false };
-        let is_time_only = patch.mode.is_none() && patch.xattrs.is_empty();
-        let is_replacement = self.drafts.is_being_replaced(id) && draft.live.is_refill;
-        draft.attachment != Attachment::Attached
-            || draft.mark.is_some()
-            || self.shown_as(node).is_none()
-            || (draft.dirty && (is_time_only || is_replacement || self.is_conflicted(draft.file)))
-    }
-
-    /// Whether nothing that has been saved gets the patch, so that the draft's next save may sync it.
-    pub fn awaits_save(&self, node: NodeId, id: DraftId, patch: &AttributePatch) -> bool {
-        self.drafts.all.get(&id).is_some_and(|it| it.dirty && it.mark.is_none())
-            && self.is_part_of_save(node, id, patch)
     }
 
     pub fn has_temporary_name(&self, node: NodeId) -> bool {

@@ -283,7 +283,7 @@ impl Volume {
         patch: &AttributePatch,
         check: impl Fn(&Attributes) -> Result<()>,
     ) -> Result<()> {
-        let (node, is_synced_later) = self
+        let (node, is_scratch) = self
             .ask(|locked| {
                 check(&current_attributes(locked, number)?)?;
                 self.workstation.check_room_to_change()?;
@@ -298,14 +298,12 @@ impl Volume {
                 if let Some(modified) = patch.modified_ns.map(time_from_ns) {
                     (inode.attributes.mtime, inode.attributes.atime) = (modified, modified);
                 }
-                let is_unsaved =
-                    draft.is_some_and(|id| locked.drive.awaits_save(inode.node, id, patch));
-                Ok((inode.node, is_unsaved || locked.drive.has_temporary_name(inode.node)))
+                Ok((inode.node, locked.drive.has_temporary_name(inode.node)))
             })
             .await?;
         self.drop_attributes(node, Some(number));
-        // The coming rename syncs a scratch file, and the coming save a draft.
-        if !is_synced_later {
+        // The coming rename syncs a scratch file.
+        if !is_scratch {
             self.durable().await?;
         }
         Ok(())
