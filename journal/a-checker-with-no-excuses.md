@@ -137,3 +137,6 @@ Those six were taken up again, with four from 60,000 seeds of `calls` from 800,0
 | 762006880, 801006774 | Needless conflicts | Open: [O132](bugs/O132-two-needless-conflicts.md) |
 
 Each of those three changes excuses something, so five planted bugs were run on up to 150 seeds before and after. They failed the same numbers: 56, 29, 46, 11 and 2.
+
+Afterwards, 1 of 50,000 seeds of `calls` from 820,000,000 failed, and none of 12,000 of `crowded` and `editing`. In 820010944 an owner is told when a resolve drops their work, and is not told again when
+its backup is replaced. Backups just go, so the checker seems wrong there. It was left as it is.

@@ -199,3 +199,5 @@ and so no longer meets [D67](bugs/D67-archived-blocks-are-protected-again.md). I
 |---|---|---|
 | `a_visiting_laptop_leaves_its_home_uplink_alone_*` | Its reels were `0.mov` to `2.mov`, which is a sequence. In all of 24 runs the laptop read 4 MB ahead into the second, and up to 1.5 MB of that was counted as the next reader's. Our guess of padding was wrong: that needs a round trip of 10 ms | The reels have names that are no sequence. The limits are the same |
 | The audit's late saves | `rushes reserve` extends at once, waits for the queue, and asks again. An election made it outlast its own extension, so its answer was a new reservation, and a save inside the extension seemed late | A command that took about its whole term may have extended the last reservation, by that term at most |
+
+`g2_lan_first_saves_*` took the fourth row of a history for version 4. The hub now forgets expired rows, so it asks that version 5 be the oldest that is kept.

@@ -8,3 +8,5 @@ session waited in `newfstatat`. Without that module it did not. `fileid` probabl
 **Open.** It costs a wait, until that mount runs or is killed. Dropping the module costs more: 20 new files in a folder of 18,000
 took 7.5 to 7.6 s without it, and 0.5 to 1.2 s with it (three turns each, on a shared machine).
 A test that pauses a mount can stall a gateway's test beside it for as long.
+
+**Since mended,** as [gateway.md](../gateway.md#what-failed) says: a trace shows a session looking only at its own mount. The cost in wide folders is open.

@@ -70,6 +70,10 @@ impl Volume {
                 let wanted = if flags & OPEN_TO_EXECUTE == 0 { libc::R_OK } else { libc::X_OK };
                 check_permission(sender, mode, wanted)?;
 
+                let is_stranded = caller.program == SAMBA && kept.is_none();
+                let successor = stat.as_ref().filter(|_| is_stranded);
+                let successor = successor.and_then(|it| locked.stand_in(sender, number, it));
+                let shows = successor.unwrap_or(shows);
                 let current =
                     stat.as_ref().filter(|stat| is_for_reader(locked, caller, stat, shows));
                 let body = match (current, kept) {

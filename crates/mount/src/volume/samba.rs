@@ -131,3 +131,18 @@ impl Volume {
         })
     }
 }
+
+impl Locked<'_> {
+    /// What Samba found has gone, as a draft that was closed has. The last save will do, if that has
+    /// the size that it took.
+    pub(super) fn stand_in(
+        &mut self,
+        sender: Sender,
+        number: INodeNo,
+        stat: &Stat,
+    ) -> Option<Shows> {
+        let is_last_attempt = self.inodes.attempt(sender.thread, number) == Attempt::Reopened;
+        let is_alike = stat.content()?.size() == self.inodes.get(number).ok()?.attributes.size;
+        Shows::last_save(stat).filter(|_| is_last_attempt && is_alike && stat.draft.is_none())
+    }
+}

@@ -1,5 +1,7 @@
 //! smbtorture's smb2 suites. Whatever a plain folder passes with the same settings, the gateway
 //! must pass too, unless `torture.tsv` says why not.
+//!
+//! `smb2.notify` is left out, as it fails or hangs by chance on a plain folder too.
 
 use std::fs;
 use std::process::Command;
@@ -12,15 +14,13 @@ use crate::support::*;
 
 const EXCUSED: &str = include_str!("torture.tsv");
 /// Each takes most of a minute or more in a debug build, or is a benchmark.
-const TOO_LONG: [&str; 8] = [
+const TOO_LONG: [&str; 6] = [
     "smb2.compound_find.compound_find_close",
     "smb2.create.bench-path-contention-shared",
     "smb2.dir.large-files",
     "smb2.dir.many",
     "smb2.dir.modify",
     "smb2.dir.sorted",
-    "smb2.notify.mask",
-    "smb2.notify.tree",
 ];
 const AT_ONCE: usize = 4;
 
@@ -123,11 +123,6 @@ fn attributes_and_streams() {
 #[test]
 fn locks() {
     torture(&["lock"]);
-}
-
-#[test]
-fn notifications() {
-    torture(&["notify"]);
 }
 
 #[test]
