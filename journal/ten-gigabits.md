@@ -68,3 +68,15 @@ These were traced with full caches on the shared machine, and nothing was change
 - **Scrubs.** In ten seeds, four were over 3. Two that were traced were the first scrub of a new lab, where a block takes three round trips on a connection that has only been primed. In a third,
   the store and the workstation both logged nothing for 0.3 s, which we put down to the test machine.
 - **Lateness.** The two players that were over 0.05 s late were both mpv. One had a bad start during that same pause. The other was not explained.
+
+## Where it ends
+
+[performance.md](../docs/performance.md#playing) has alternate runs at `14412751`. The room takes 0.98 to 1.10 floors, twice the link's limit. A workstation spends 3.9 to 4.3 s a GB, where 2.6 would do, and
+the store 2.7 to 3.0. Several things are open, and none was traced:
+
+- **S3 still does not fill the link.** A lone reader went from 1.41 floors to 1.35 to 1.39, so the turns at reading were at most part of the cause.
+- One run in three with a reader lost and the store restarted had a gap of 1.05 s, and 125 late frames.
+- On noise, the room pulled 1.03, 1.11 and 1.02 copies, where `01544c6b` pulls 1.00 to 1.02. The suspect is caches that skip writes when their one disk falls behind.
+- Eighty readers peak at 91 to 96 MiB, and with `01544c6b` at 78 to 83.
+
+Not tried: 2.5 Gbit/s, more than four readers at 10, and longer sequences.
