@@ -118,7 +118,21 @@ readers got every byte right, in 1.40 floors, with 1.007 copies on the uplink. T
 each byte, probably because at that rate a block stops being among the newest before its fill is due. A slower room was not run.
 
 80 readers in an office of 333 at a quarter rate gave no figures: after two minutes the crowd had not begun, and the run was ended. The lab was waiting for under 256 KiB a second on the uplink, and each idle machine hears 1 KB.
-The limit now grows with the office, but that crowd has still not been run. Nor is the 1.23 of an office of 240 traced. A guess: above 128 machines no pair connects in advance, so a first crowd pays for
+The limit now grows with the office, and that crowd's figures are below. The 1.23 of an office of 240 is not traced. A guess: above 128 machines no pair connects in advance, so a first crowd pays for
 thousands of handshakes. Two rounds of noise in one such lab would tell.
 
 [Three runs of each](../docs/performance.md#full-caches) have since replaced the single ones of `day`.
+
+**80 readers in an office of 333** missed both goals, 0.52 of the floor and a gap of 0.5 s, in every run. [The command](../docs/performance.md#full-caches) reads
+258 MiB of DPX at a quarter rate, with a floor of 9.05 s, through full caches of 128 MiB. The lab of `6df9b110` ran both versions, in this order, on 32 cores.
+
+| Seed | Version | Slowest over the floor | Longest gap, s | Uplink over one copy | Copied over size | CPU s for each GB read | Busy | Processors' wait for the host, s |
+|---|---|---|---|---|---|---|---|---|
+| 9101 | `01544c6b` | 4.47 | 6.53 | 0.732 | 153 | 60 | 99% | 30 |
+| 9101 | `6df9b110` | 0.91 | 1.17 | 0.495 | 0.83 | 12 | 98% | 26 |
+| 9102 | `01544c6b` | 3.54 | 4.18 | 0.652 | 145 | 47 | 99% | 40 |
+| 9102 | `6df9b110` | 0.64 | 0.62 | 0.489 | 0.67 | 8.1 | 90% | 0.3 |
+| 9103 | `01544c6b` | Timed out at 140 s, with no figures | | | | | | 1,475 |
+| 9103 | `6df9b110` | 2.63 | 3.18 | 0.530 | 0.90 | 26 | 97% | 742 |
+
+The processors were the limit, and the host starved the last pair. So these runs do not tell whether separate machines would meet the goals.
