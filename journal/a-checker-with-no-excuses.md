@@ -140,3 +140,6 @@ Each of those three changes excuses something, so five planted bugs were run on 
 
 Afterwards, 1 of 50,000 seeds of `calls` from 820,000,000 failed, and none of 12,000 of `crowded` and `editing`. In 820010944 an owner is told when a resolve drops their work, and is not told again when
 its backup is replaced. Backups just go, so the checker seems wrong there. It was left as it is.
+
+At 6df9b110, with two of those excuses narrowed, 3 of 100,000 from 830,000,000 break never-silent. **They are not traced.** In 830015054 and 830073854, one Unix user takes another's work
+on the same workstation. 830079559 is at a backup's name.
