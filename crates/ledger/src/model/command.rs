@@ -20,10 +20,11 @@ pub enum Rules {
     Fourth,
     Fifth,
     Sixth,
+    Seventh,
 }
 
 impl Rules {
-    pub const LATEST: Self = Self::Sixth;
+    pub const LATEST: Self = Self::Seventh;
 }
 
 /// Every command is safe to repeat.
