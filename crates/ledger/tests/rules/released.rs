@@ -3,7 +3,8 @@
 //! `released-logs.zst` holds random logs, as `random.rs` makes them, that 8cbe9d0 applied under each
 //! edition, with the [`digest`] of each result. `fourth-logs.zst` holds such logs, with enrolment and
 //! access too, and every row that 87b3e4c made of them. `fifth-logs.zst` holds the logs of 01544c6b's
-//! own tests of the rules and of some simulator seeds, with every row. Never regenerate any.
+//! own tests of the rules and of some simulator seeds, with every row, and `sixth-logs.zst` those of
+//! e083d0a1. Never regenerate any.
 
 use std::collections::BTreeSet;
 
@@ -142,8 +143,12 @@ fn the_fourth_edition_leaves_the_rows_that_it_left_when_it_was_released() {
 
 type Entries = Vec<(Time, Vec<ByteBuf>)>;
 
+fn unpacked(logs: &[u8]) -> Vec<(Entries, Rows)> {
+    codec::decode(&zstd::decode_all(logs).unwrap()).unwrap()
+}
+
 fn fifth_logs() -> Vec<(Entries, Rows)> {
-    codec::decode(&zstd::decode_all(&include_bytes!("fifth-logs.zst")[..]).unwrap()).unwrap()
+    unpacked(include_bytes!("fifth-logs.zst"))
 }
 
 /// What each log of the first three editions and the fifth has left, as today's rules find it.
@@ -157,15 +162,24 @@ pub fn upgraded_tables() -> impl Iterator<Item = MemoryTables> {
     })
 }
 
-#[test]
-fn the_fifth_edition_leaves_the_rows_that_it_left_when_it_was_released() {
-    for (number, (entries, rows)) in fifth_logs().iter().enumerate() {
+fn assert_replays(rules: Rules, logs: &[(Entries, Rows)]) {
+    for (number, (entries, rows)) in logs.iter().enumerate() {
         let mut tables = MemoryTables::new();
         for ((now, commands), index) in entries.iter().zip(1..) {
-            replay(Rules::Fifth, &mut tables, index, *now, commands).unwrap();
+            replay(rules, &mut tables, index, *now, commands).unwrap();
         }
         assert_has_rows(&tables, rows, number);
     }
+}
+
+#[test]
+fn the_fifth_edition_leaves_the_rows_that_it_left_when_it_was_released() {
+    assert_replays(Rules::Fifth, &fifth_logs());
+}
+
+#[test]
+fn the_sixth_edition_leaves_the_rows_that_it_left_when_it_was_released() {
+    assert_replays(Rules::Sixth, &unpacked(include_bytes!("sixth-logs.zst")));
 }
 
 #[test]
