@@ -9,16 +9,18 @@ use crate::{
 };
 
 /// What to propose next, in order. Ask again only once all of it has been applied, or some has failed.
+/// The view may be behind the log, so each step is checked again as it is applied.
 pub fn chores(view: &impl Tables) -> Vec<Keeping> {
     let unready = view.all(keys::UNREADY).into_iter();
     let snapshots = unready.filter_map(|id| view.row::<Snapshot>(&keys::snapshot(id)));
     if let Some(snapshot) = snapshots.min_by_key(|it| (it.state != SnapshotState::Ordered, it.time))
     {
+        let abandon = vec![SnapshotStep::Abandon(snapshot.state)];
         let steps = match snapshot.state {
-            SnapshotState::Ordered => filling(view, &snapshot).unwrap_or(vec![SnapshotStep::Drop]),
+            SnapshotState::Ordered => filling(view, &snapshot).unwrap_or(abandon),
             SnapshotState::Dropped => vec![SnapshotStep::Clear],
             // Its view has gone with another leader.
-            _ => vec![SnapshotStep::Drop],
+            _ => abandon,
         };
         return steps.into_iter().map(|step| Keeping::Snapshot(snapshot.id, step)).collect();
     }

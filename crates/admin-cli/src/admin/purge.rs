@@ -1,13 +1,14 @@
 //! `rushes admin purge`.
 
+mod choosing;
+
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
-use rushes_hub_api::HubError;
+use rushes_hub_api::{HubClient, HubError};
 use rushes_ledger::{
-    Action, Answer, DrivePath, FileId, Keeping, Located, Position, PurgeStage, Query, Snapshot,
-    Time,
+    Action, Answer, DrivePath, FileId, Keeping, Position, PurgeStage, Query, Snapshot, Time,
 };
 use rushes_terminal::{print_json, say};
 use serde::Serialize;
@@ -26,9 +27,12 @@ const OUT_OF_REACH: [&str; 4] = [
 
 #[derive(clap::Args)]
 pub struct Purge {
-    /// A deleted folder at the top of the drive. Of several with one name, the last
+    /// A deleted folder at the top of the drive
     #[arg(value_parser = parse_drive_path)]
     project: DrivePath,
+    /// Which project, if several have had that name. They are listed when that is so
+    #[arg(long)]
+    id: Option<FileId>,
     /// Do not wait a week, and return when its blocks have left the bucket
     #[arg(long)]
     now: bool,
@@ -43,6 +47,8 @@ pub struct Purge {
 #[derive(Serialize)]
 struct Report {
     project: String,
+    id: String,
+    deleted: String,
     /// These go with it.
     snapshots: Vec<String>,
     /// They may still have its names, keys and blocks.
@@ -56,16 +62,24 @@ struct Report {
 
 impl Purge {
     pub async fn run(self, session: &Session, output: Output) -> Result<()> {
-        let (path, (project, deleted)) = (&self.project, self.find(session).await?);
+        let path = &self.project;
+        ensure!(
+            path.0.len() == 1,
+            "{path} is not a project; name a folder at the top of the drive"
+        );
         if self.cancel {
+            let project = choosing::to_cancel(session, path, self.id).await?;
             session.hub.manage(Action::Keep(Keeping::CancelPurge(project))).await?;
             return say!("{path} will not be purged.");
         }
+        let (project, deleted) = choosing::to_purge(session, path, self.id).await?;
         let snapshots =
             session.hub.query_pages(usize::MAX, |from| Query::Snapshots { from }).await?;
         let snapshots = snapshots.into_iter().filter(|it: &Snapshot| it.project == project);
         let mut report = Report {
             project: path.to_string(),
+            id: project.to_string(),
+            deleted: deleted.to_string(),
             snapshots: snapshots.map(|it| it.name.to_string()).collect(),
             absent_workstations: absent_since(session, deleted).await?,
             due: None,
@@ -81,7 +95,7 @@ impl Purge {
         let ordered =
             session.hub.manage(order).await.with_context(|| format!("cannot purge {path}"))?;
         let state =
-            async || state(session, project, ordered).await?.context("it has been restored");
+            async || state(session, project, ordered).await?.context("it has been called off");
         if self.now && !matches!(state().await?.stage, PurgeStage::Done(_)) {
             report.round.insert(Outcome::of(session, run_round(session).await?).await?).check()?;
             let _progress = spinner().with_message("erasing its names");
@@ -92,34 +106,51 @@ impl Purge {
         let purge = state().await?;
         match purge.stage {
             PurgeStage::Done(time) => report.purged = Some(time.to_string()),
-            _ if self.now => bail!("{path} is in use again, and will be purged once it is not"),
+            _ if purge.is_suspended() => bail!("{}", Order(purge)),
+            _ if self.now => {
+                bail!("{path} is reserved or being archived, and will be purged once it is not")
+            }
             _ => report.due = Some(purge.due.to_string()),
         }
         if output.json { print_json(&report) } else { report.show() }
     }
+}
 
-    /// With the time of its deletion. It passes over those that are purged, if any other is left.
-    async fn find(&self, session: &Session) -> Result<(FileId, Time)> {
-        let path = &self.project;
-        ensure!(
-            path.0.len() == 1,
-            "{path} is not a project; name a folder at the top of the drive"
-        );
-        let all = session.hub.query_pages(usize::MAX, |_| Query::Occupants(path.clone())).await;
-        let mut found = Vec::new();
-        for it in all
-            .with_context(|| format!("cannot find {path}"))?
-            .iter()
-            .filter(|it| Located::is_project(it))
-        {
-            let purge = state(session, it.entry.id, session.position).await?;
-            let is_done = purge.is_some_and(|it| matches!(it.stage, PurgeStage::Done(_)));
-            found.extend(
-                it.deleted.as_ref().map(|deleted| (is_done, (it.entry.id, deleted.committed))),
-            );
+/// A purge that is not done.
+pub struct Order(pub rushes_ledger::Purge);
+
+impl Order {
+    pub fn json(&self) -> serde_json::Value {
+        let Self(it) = self;
+        serde_json::json!({
+            "project": format!("/{}", it.name),
+            "id": it.project.to_string(),
+            "deleted": it.deleted.to_string(),
+            "due": (!it.is_suspended()).then(|| it.due.to_string()),
+            "has_begun": it.has_begun(),
+        })
+    }
+}
+
+impl std::fmt::Display for Order {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        let rushes_ledger::Purge { name, project, deleted, due, .. } = &self.0;
+        write!(f, "The purge of /{name} (--id {project}, deleted at {deleted}) ")?;
+        match &self.0 {
+            it if it.has_begun() => write!(f, "has begun"),
+            it if it.is_suspended() => write!(
+                f,
+                "is SUSPENDED, as the project came back or the hub was restored; order it again, or pass --cancel"
+            ),
+            _ => write!(f, "is due after {due}"),
         }
-        let first = found.into_iter().min_by_key(|(is_done, _)| *is_done);
-        Ok(first.with_context(|| format!("{path} is not a deleted project; delete it first"))?.1)
+    }
+}
+
+pub async fn orders(hub: &HubClient, at_least: Position) -> Result<Vec<Order>> {
+    match hub.query(Query::Purges, at_least).await?.value {
+        Answer::Purges(all) => Ok(all.into_iter().map(Order).collect()),
+        _ => bail!(HubError::wrong_reply()),
     }
 }
 
@@ -167,6 +198,7 @@ impl Report {
             say!("{project} will be purged after {due}. To keep it, restore it or pass --cancel.")?;
         }
         self.purged.iter().try_for_each(|time| say!("{project} was purged at {time}."))?;
+        say!("That is the one with id {}, deleted at {}.", self.id, self.deleted)?;
         self.round.iter().try_for_each(Outcome::show)?;
         self.holders().try_for_each(|line| say!("{line}"))?;
         say!("A purge does not reach:")?;

@@ -1,6 +1,6 @@
 //! `rushes admin retain`, `collect` and `let-go`.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
@@ -8,14 +8,15 @@ use bytesize::ByteSize;
 use indicatif::ProgressBar;
 use rushes_hub_api::HubError;
 use rushes_ledger::{
-    Action, Answer, Collection, Cursor, DrivePath, FileId, Keeping, Member, Policy, Position,
-    Query, Retention, Round, Tenure, VersionId, is_same_label,
+    Action, Answer, Appraisal, Collection, Cursor, DrivePath, FileId, Keeping, Member, Policy,
+    Position, Query, Retention, Round, Tenure, VersionId, is_same_label,
 };
 use rushes_terminal::{print_json, say, typed};
 use serde::Serialize;
 use serde_json::json;
 
 use super::output::Output;
+use super::purge::{Order, orders};
 use crate::collecting::MAX_SILENCE;
 use crate::session::{Session, parse_drive_path};
 
@@ -45,7 +46,7 @@ pub struct Collect {
     /// Only show what would expire, and which workstations hold what would otherwise
     #[arg(long)]
     dry_run: bool,
-    /// First expire the versions that the last round could not read, and so stopped for
+    /// Expire the versions that the last round could not read, if a new round cannot either
     #[arg(long, conflicts_with = "dry_run")]
     abandon_unreadable: bool,
 }
@@ -122,39 +123,47 @@ struct Preview {
     expiring: Tally,
     /// By the workstation that has held each for longest.
     held: BTreeMap<String, Tally>,
+    /// The projects that the next round destroys.
+    purging: Vec<String>,
 }
 
 impl Preview {
     async fn of(session: &Session, trial: Option<(FileId, Retention)>) -> Result<Self> {
-        let (mut preview, mut next, mut seen) = (Self::default(), Some(Cursor::default()), 0);
-        let (members, progress) = (session.all_members().await?, spinner());
-        let names = BTreeMap::from_iter(members.into_iter().map(|it| (it.id, it.name)));
-        while let Some(from) = next {
-            let answer = session.query(Query::Appraisals { trial, from }).await;
-            let Answer::Appraisals(page) = answer.context("cannot look through the history")?
-            else {
-                bail!(HubError::wrong_reply())
-            };
-            for version in &page.items {
-                let tally = match version.tenure {
-                    Tenure::Due => &mut preview.expiring,
-                    Tenure::Held(by) => {
-                        let name = names.get(&by).cloned().unwrap_or_else(|| by.to_string());
-                        preview.held.entry(name).or_default()
-                    }
-                    Tenure::Kept | Tenure::Expired => continue,
-                };
-                tally.versions += 1;
-                tally.bytes = tally.bytes.saturating_add(version.size);
+        let (mut preview, mut purged) = (Self::default(), BTreeSet::new());
+        if trial.is_none() {
+            // The hub's time stands still while nothing commits.
+            let now = session.hub.totals().await?.time.max(jiff::Timestamp::now().into());
+            let orders = orders(&session.hub, session.position).await?;
+            for Order(purge) in orders.iter().filter(|it| it.0.due <= now) {
+                preview.purging.push(format!("/{}", purge.name));
+                let whole = Some((purge.project, Retention::EVERYTHING));
+                appraise(session, whole, |version| _ = purged.insert(version.id)).await?;
             }
-            seen += page.items.len();
-            progress.set_message(format!("{seen} versions looked at"));
-            next = page.next;
         }
+        let members = session.all_members().await?;
+        let names = BTreeMap::from_iter(members.into_iter().map(|it| (it.id, it.name)));
+        appraise(session, trial, |version| {
+            let tally = match version.tenure {
+                Tenure::Expired => return,
+                _ if purged.contains(&version.id) => &mut preview.expiring,
+                Tenure::Due => &mut preview.expiring,
+                Tenure::Held(by) => {
+                    let name = names.get(&by).cloned().unwrap_or_else(|| by.to_string());
+                    preview.held.entry(name).or_default()
+                }
+                Tenure::Kept => return,
+            };
+            tally.versions += 1;
+            tally.bytes = tally.bytes.saturating_add(version.size);
+        })
+        .await?;
         Ok(preview)
     }
 
     fn show(&self) -> Result<()> {
+        for project in &self.purging {
+            say!("{project} is due to be purged, with every version.")?;
+        }
         say!("Old enough to expire: {}.", self.expiring)?;
         for (machine, tally) in &self.held {
             say!("Held for {machine}, which may have saves built on them: {tally}.")?;
@@ -166,6 +175,25 @@ impl Preview {
         }
         Ok(())
     }
+}
+
+async fn appraise(
+    session: &Session,
+    trial: Option<(FileId, Retention)>,
+    mut take: impl FnMut(&Appraisal),
+) -> Result<()> {
+    let (progress, mut next, mut seen) = (spinner(), Some(Cursor::default()), 0);
+    while let Some(from) = next {
+        let answer = session.query(Query::Appraisals { trial, from }).await;
+        let Answer::Appraisals(page) = answer.context("cannot look through the history")? else {
+            bail!(HubError::wrong_reply())
+        };
+        page.items.iter().for_each(&mut take);
+        seen += page.items.len();
+        progress.set_message(format!("{seen} versions looked at"));
+        next = page.next;
+    }
+    Ok(())
 }
 
 pub fn spinner() -> ProgressBar {
@@ -188,18 +216,43 @@ impl Collect {
                 ),
             };
         };
-        if self.abandon_unreadable {
-            let versions = all.last.map(|it| it.report.unreadable).unwrap_or_default();
-            ensure!(!versions.is_empty(), "the last round could read every version");
-            session.hub.manage(Action::Keep(Keeping::Abandon(versions))).await?;
-        }
-        let outcome = Outcome::of(session, run_round(session).await?).await?;
+        let outcome = match self.abandon_unreadable {
+            true => {
+                abandon(session, all.last.map(|it| it.report.unreadable).unwrap_or_default())
+                    .await?
+            }
+            false => Outcome::of(session, run_round(session).await?).await?,
+        };
         match output.json {
             true => print_json(&outcome)?,
             false => outcome.show()?,
         }
         outcome.check()
     }
+}
+
+/// Gives up only what the administrator has been shown, and what cannot be read even now.
+async fn abandon(session: &Session, mut versions: Vec<VersionId>) -> Result<Outcome> {
+    ensure!(!versions.is_empty(), "the last round could read every version");
+    let check = run_round(session).await?;
+    versions.retain(|it| check.report.unreadable.contains(it));
+    if versions.is_empty() {
+        return Outcome::of(session, check).await;
+    }
+    let abandoned = describe(session, &versions).await?;
+    session.hub.manage(Action::Keep(Keeping::Abandon(versions))).await?;
+    let told = || format!("{} had been given up", abandoned.join(", "));
+    let mut round = run_round(session).await.with_context(told)?;
+    round.expired_versions += check.expired_versions + abandoned.len() as u64;
+    Ok(Outcome { abandoned, ..Outcome::of(session, round).await? })
+}
+
+async fn describe(session: &Session, versions: &[VersionId]) -> Result<Vec<String>> {
+    let mut all = Vec::new();
+    for VersionId(file, number) in versions {
+        all.push(format!("{} version {number}", session.hub.locate(*file).await?.path));
+    }
+    Ok(all)
 }
 
 async fn collection(session: &Session, at_least: Position) -> Result<Option<Collection>, HubError> {
@@ -211,6 +264,7 @@ async fn collection(session: &Session, at_least: Position) -> Result<Option<Coll
 
 /// Returns a round that began after the call.
 pub async fn run_round(session: &Session) -> Result<Round> {
+    let earlier = collection(session, session.position).await?.map_or(0, |it| it.latest_number());
     let asked_at = session.hub.manage(Action::Keep(Keeping::AskForRound)).await?;
     let (progress, mut known, mut known_since) = (spinner(), None, Instant::now());
     while known_since.elapsed() < 3 * MAX_SILENCE {
@@ -219,8 +273,9 @@ pub async fn run_round(session: &Session) -> Result<Round> {
             all => all?,
         };
         match &all {
-            Some(Collection { is_asked_for: false, running: None, last: Some(last), .. }) => {
-                return Ok(last.clone());
+            Some(Collection { is_asked_for: false, running: None, last, .. }) => {
+                let own = last.clone().filter(|it| it.id.number > earlier);
+                return own.context("the hub has been restored meanwhile, so no round has run");
             }
             Some(Collection { running: Some(round), .. }) => {
                 let (versions, bytes) =
@@ -251,6 +306,7 @@ pub struct Outcome {
     indexes_read: u64,
     objects_listed: u64,
     unreadable: Vec<String>,
+    abandoned: Vec<String>,
     problem: Option<String>,
 }
 
@@ -259,10 +315,6 @@ impl Outcome {
         session: &Session,
         Round { expired_versions, report, .. }: Round,
     ) -> Result<Self> {
-        let mut unreadable = Vec::new();
-        for VersionId(file, number) in report.unreadable {
-            unreadable.push(format!("{} version {number}", session.hub.locate(file).await?.path));
-        }
         Ok(Self {
             expired_versions,
             deleted_objects: report.deleted_objects,
@@ -273,7 +325,8 @@ impl Outcome {
             lost_blocks: report.lost_blocks,
             indexes_read: report.indexes_read,
             objects_listed: report.objects_listed,
-            unreadable,
+            unreadable: describe(session, &report.unreadable).await?,
+            abandoned: Vec::new(),
             problem: report.problem,
         })
     }
@@ -284,6 +337,7 @@ impl Outcome {
         say!(
             "Versions expired: {expired_versions}. Blocks deleted: {deleted_objects}, of {bytes}. Blocks in use: {live_blocks}."
         )?;
+        self.abandoned.iter().try_for_each(|version| say!("Given up for good: {version}."))?;
         if self.shared_blocks > 0 {
             say!("Blocks that stay, as other versions have them too: {}.", self.shared_blocks)?;
         }

@@ -6,7 +6,7 @@ use std::time::Duration;
 use anyhow::{Result, bail};
 use bytesize::ByteSize;
 use futures::future::join_all;
-use rushes_hub_api::{BackupStatus, BucketSize, Enrolment, HubClient, HubStatus};
+use rushes_hub_api::{BackupStatus, BucketSize, HubClient, HubStatus};
 use rushes_store::StoreClient;
 use rushes_terminal::{inert, print_json, say};
 use rushes_wire::Identity;
@@ -14,10 +14,11 @@ use serde_json::json;
 use tokio::sync::watch;
 
 use super::output::Output;
+use super::purge::{Order, orders};
 use crate::replicas::ask;
 use crate::session::load_enrolment;
 
-const BUCKET_SIZE_PATIENCE: Duration = Duration::from_secs(1);
+const LEADER_PATIENCE: Duration = Duration::from_secs(1);
 
 pub async fn show(folder: Option<&Path>, output: Output) -> Result<()> {
     let enrolment = load_enrolment(folder)?;
@@ -50,7 +51,10 @@ pub async fn show(folder: Option<&Path>, output: Output) -> Result<()> {
         );
     };
     let backup = leads(status).then_some(&status.backup);
-    let size = if leads(status) { ask_bucket_size(&enrolment).await } else { None };
+    let (size, purges) = match HubClient::for_command(&enrolment) {
+        Ok(hub) if leads(status) => tokio::join!(ask_bucket_size(&hub), ask_purges(&hub)),
+        _ => (None, None),
+    };
     if output.json {
         return print_json(&json!({
             "leader": status.leader,
@@ -72,6 +76,7 @@ pub async fn show(folder: Option<&Path>, output: Output) -> Result<()> {
                 "growth_bytes": it.bytes.checked_signed_diff(it.bytes_then),
                 "growth_since": it.since.to_string(),
             })),
+            "purges": purges.map(|all| Vec::from_iter(all.iter().map(Order::json))),
             "replicas": rows,
         }));
     }
@@ -100,6 +105,9 @@ pub async fn show(folder: Option<&Path>, output: Output) -> Result<()> {
         let (size, change) = (ByteSize(bytes), ByteSize(bytes.abs_diff(bytes_then)));
         say!("Stored: {size} of blocks at {measured}, {change} {way} than at {since}")?;
     }
+    for order in purges.iter().flatten() {
+        say!("{}", inert(&order.to_string()))?;
+    }
     for trouble in &bucket_trouble {
         say!("Bucket: {}", inert(trouble))?;
     }
@@ -108,10 +116,13 @@ pub async fn show(folder: Option<&Path>, output: Output) -> Result<()> {
 }
 
 /// The stores report it to the leader, which tells only studio admins.
-async fn ask_bucket_size(enrolment: &Enrolment) -> Option<BucketSize> {
-    let hub = HubClient::for_command(enrolment).ok()?;
-    let machines = tokio::time::timeout(BUCKET_SIZE_PATIENCE, hub.machines()).await;
+async fn ask_bucket_size(hub: &HubClient) -> Option<BucketSize> {
+    let machines = tokio::time::timeout(LEADER_PATIENCE, hub.machines()).await;
     BucketSize::latest(&machines.ok()?.ok()?)
+}
+
+async fn ask_purges(hub: &HubClient) -> Option<Vec<Order>> {
+    tokio::time::timeout(LEADER_PATIENCE, orders(hub, Default::default())).await.ok()?.ok()
 }
 
 /// What each store that answers has to say against its bucket.

@@ -201,7 +201,8 @@ impl<T: TablesMut> Step<'_, T> {
         let old = old.ok_or(Refusal::NotFound)?;
         let (id, is_folder) = (old.entry.id, old.entry.is_folder());
         let site = self.site_of(&old);
-        op.caller.require(Access::Viewer, self.project(&old.entry))?;
+        let project = self.project(&old.entry);
+        op.caller.require(Access::Viewer, project)?;
         op.caller.require(Access::Editor, site.project(id, is_folder))?;
         self.require_unreserved_name(op.caller, &site.ancestors, id, &old.entry.name)
             .map_err(Refusal::Reserved)?;
@@ -216,6 +217,7 @@ impl<T: TablesMut> Step<'_, T> {
             && let Some(twin) = self.occupant(&site, &old.entry.name)
             && twin.entry.is_folder()
         {
+            self.end_purge_by_restoring(op.caller, project);
             return Ok(Verdict::Committed { file: twin.entry.id });
         }
         if old.entry.is_conflicted() {
@@ -235,6 +237,7 @@ impl<T: TablesMut> Step<'_, T> {
         self.settle(op, Some(&old), &mut stored, folder);
         let detail = format!("{}: version {version}", self.path(&stored.entry));
         self.audit(&op.caller.author, "restore", detail);
+        self.end_purge_by_restoring(op.caller, project);
         Ok(Verdict::Committed { file: id })
     }
 }

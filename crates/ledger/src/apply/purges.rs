@@ -8,7 +8,7 @@ use crate::rows::{Rows, RowsMut, decode};
 use crate::tenure::is_frozen;
 use crate::tree::{Stored, Tree};
 use crate::{
-    AuditRecord, ByteBuf, Cursor, FileId, Notice, Purge, PurgeStage, Refusal, Reservation,
+    AuditRecord, ByteBuf, Cursor, FileId, Notice, Purge, PurgeStage, Refusal, Reservation, Rules,
     Snapshot, SnapshotState, TablesMut, Time, Unarchived, Verdict, Version, VersionId, keys,
 };
 
@@ -17,26 +17,35 @@ const ROWS_PER_STEP: usize = 4 * MAX_LISTED_IDS;
 /// Kinds of row, in their order, that can have a file's path and are not under its id.
 const MENTIONING: [&[u8]; 3] = [keys::AUDIT, keys::NOTICES, keys::VERDICTS];
 
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Haste {
+    None,
+    Now,
+    /// See [`Purge::is_forced`].
+    Forced,
+}
+
 impl<T: TablesMut> Step<'_, T> {
     pub(super) fn order_purge(
         &mut self,
         caller: &Caller,
         project: FileId,
-        is_now: bool,
+        haste: Haste,
     ) -> Result<(), Refusal> {
         caller.require_admin()?;
         let Stored { entry, deleted, .. } = self.project_row(project)?;
         let deletion = deleted.ok_or_else(|| invalid("delete the project first"))?;
         let old = self.purge(project).filter(|it| it.deletion == deletion.op);
+        let (is_now, is_forced) = (haste != Haste::None, haste == Haste::Forced);
         let due = if is_now { self.now() } else { self.now() + PURGE_NOTICE };
-        if old.is_some_and(|it| it.has_begun() || it.due <= due) {
+        if old.is_some_and(|it| it.has_begun() || it.due <= due && !is_forced) {
             return Ok(());
         }
         if is_now {
-            self.require_at_rest(project)?;
+            self.require_at_rest(project, is_forced)?;
         }
         let (name, deleted, stage) = (entry.name, deletion.committed, PurgeStage::Waiting);
-        let purge = Purge { project, name, deletion: deletion.op, deleted, due, stage };
+        let purge = Purge { project, name, deletion: deletion.op, deleted, due, stage, is_forced };
         self.tables.put_row(&keys::purge(project), &purge);
         self.begin_collection();
         self.audit_file(&caller.author, "purge", format!(" at {due}"), Some(project));
@@ -56,36 +65,67 @@ impl<T: TablesMut> Step<'_, T> {
         Ok(())
     }
 
+    /// Whoever restores anything of a project means to keep it, even if that lands in a namesake.
+    pub(super) fn end_purge_by_restoring(&mut self, caller: &Caller, project: FileId) {
+        if self.rules >= Rules::Seventh && self.purge(project).is_some_and(|it| !it.has_begun()) {
+            let detail = " is cancelled by a restore".into();
+            self.audit_file(&caller.author, "purge", detail, Some(project));
+            self.tables.delete(&keys::purge(project));
+        }
+    }
+
+    pub(super) fn suspend_purges(&mut self, caller: &Caller) {
+        for purge in self.tables.all::<Purge>(keys::PURGES) {
+            self.suspend(caller, purge, "the hub has been restored");
+        }
+    }
+
+    fn suspend(&mut self, caller: &Caller, purge: Purge, why: &str) {
+        if !purge.has_begun() && !purge.is_suspended() {
+            let detail = format!(" is suspended, as {why}");
+            self.audit_file(&caller.author, "purge", detail, Some(purge.project));
+            self.tables.put_row(&keys::purge(purge.project), &Purge { due: Time::NEVER, ..purge });
+        }
+    }
+
     fn purge(&self, project: FileId) -> Option<Purge> {
         self.tables.row(&keys::purge(project))
     }
 
     /// Blocks that an office has yet to send would reach the bucket after the purge.
-    fn require_at_rest(&self, project: FileId) -> Result<(), Refusal> {
+    fn require_at_rest(&self, project: FileId, is_forced: bool) -> Result<(), Refusal> {
         let is_inside = |file| self.tables.lineage(file).ids.first() == Some(&project);
         let mut reservations = self.tables.all::<Reservation>(keys::RESERVATIONS).into_iter();
         if let Some(reservation) = reservations.find(|it| is_inside(it.scope)) {
             return Err(Refusal::Reserved(Box::new(reservation)));
         }
-        match self.tables.all::<Unarchived>(keys::UNARCHIVED).iter().any(|it| is_inside(it.file)) {
-            true => Err(invalid("some of its saves are still on their way to the store")),
-            false => Ok(()),
+        match is_forced || self.unarchived_in(project).is_empty() {
+            true => Ok(()),
+            false => Err(invalid("some of its saves are still on their way to the store")),
         }
+    }
+
+    fn unarchived_in(&self, project: FileId) -> Vec<Unarchived> {
+        let mut all = self.tables.all::<Unarchived>(keys::UNARCHIVED);
+        all.retain(|it| self.tables.lineage(it.file).ids.first() == Some(&project));
+        all
     }
 
     /// Seals the projects that are due. Returns when the last of those that the round is to purge
     /// was deleted.
-    pub(super) fn begin_purges(&mut self) -> Option<Time> {
+    pub(super) fn begin_purges(&mut self, caller: &Caller) -> Option<Time> {
         let mut latest = None;
         for mut purge in self.tables.all::<Purge>(keys::PURGES) {
-            let deletion = self.tables.stored(purge.project).and_then(|it| it.deleted);
-            if deletion.is_none_or(|it| it.op != purge.deletion) {
-                self.tables.delete(&keys::purge(purge.project));
+            if purge.is_overtaken(self.tables) {
+                match self.rules >= Rules::Seventh && !purge.has_begun() {
+                    true => self.suspend(caller, purge, "it has been in use again"),
+                    false => self.tables.delete(&keys::purge(purge.project)),
+                }
                 continue;
             }
             if !purge.has_begun()
                 && purge.due <= self.now()
-                && self.require_at_rest(purge.project).is_ok()
+                && self.require_at_rest(purge.project, purge.is_forced).is_ok()
             {
                 for snapshot in self.tables.all::<Snapshot>(keys::SNAPSHOTS) {
                     if snapshot.project == purge.project {
@@ -93,6 +133,9 @@ impl<T: TablesMut> Step<'_, T> {
                     }
                 }
                 self.release_drafts_saved_in(purge.project);
+                for Unarchived { root, file, .. } in self.unarchived_in(purge.project) {
+                    self.stop_awaiting(root, file);
+                }
                 purge.stage = PurgeStage::Collecting;
                 self.tables.put_row(&keys::purge(purge.project), &purge);
             }

@@ -115,6 +115,11 @@ impl<T: TablesMut> Step<'_, T> {
             "the hub goes on from the last record"
         };
         self.audit(&caller.author, "recover", detail.into());
+        if self.rules >= crate::Rules::Seventh {
+            // The lost history may have called any of these off.
+            self.call_off_rounds();
+            self.suspend_purges(caller);
+        }
         Ok(())
     }
 

@@ -6,6 +6,7 @@
 
 use rushes_format::{BlockKey, Role};
 
+use super::purges::Haste;
 use super::{Step, bucket_record, invalid};
 use crate::access::Caller;
 use crate::forgetting::{self, Horizon};
@@ -36,7 +37,10 @@ impl<T: TablesMut> Step<'_, T> {
             Keeping::GiveUp(machine) => self.give_up(caller, *machine),
             Keeping::Abandon(versions) => self.abandon(caller, versions),
             Keeping::Snapshot(id, step) => self.snapshot(caller, *id, step),
-            Keeping::Purge { project, is_now } => self.order_purge(caller, *project, *is_now),
+            Keeping::Purge { project, is_now } => {
+                self.order_purge(caller, *project, if *is_now { Haste::Now } else { Haste::None })
+            }
+            Keeping::PurgeUnarchived(project) => self.order_purge(caller, *project, Haste::Forced),
             Keeping::CancelPurge(project) => self.cancel_purge(caller, *project),
             Keeping::Erase(project) => self.erase(caller, *project),
             Keeping::TakeCensus => self.take_census(caller),
@@ -88,6 +92,13 @@ impl<T: TablesMut> Step<'_, T> {
         }
     }
 
+    /// The one that is under way, and the one that has been asked for.
+    pub(super) fn call_off_rounds(&mut self) {
+        let Some(mut all) = collection(self.tables) else { return };
+        all.stop_running("the hub was restored while it ran");
+        self.tables.put_row(keys::COLLECTION, &Collection { is_asked_for: false, ..all });
+    }
+
     fn collection(&self) -> Result<Collection, Refusal> {
         collection(self.tables).ok_or_else(|| {
             invalid("every project keeps all its history; see `rushes admin retain --help`")
@@ -137,7 +148,7 @@ impl<T: TablesMut> Step<'_, T> {
     fn open_round(&mut self, caller: &Caller, id: RoundId, epoch: u64) -> Round {
         self.close_silent_spans();
         Round {
-            purges_until: self.begin_purges(),
+            purges_until: self.begin_purges(caller),
             ..Round::new(id, caller.author.machine, self.now(), epoch)
         }
     }
@@ -194,10 +205,7 @@ impl<T: TablesMut> Step<'_, T> {
             self.expire(file, version, all.latest_number() + 1);
             self.audit_file(&caller.author, "abandon", format!(": version {}", id.1), Some(id.0));
         }
-        if let Some(mut round) = all.running.take() {
-            round.report.problem = Some("versions were given up while it ran".into());
-            all.last = Some(round);
-        }
+        all.stop_running("versions were given up while it ran");
         self.tables.put_row(keys::COLLECTION, &all);
         Ok(())
     }

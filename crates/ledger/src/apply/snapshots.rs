@@ -27,7 +27,10 @@ impl<T: TablesMut> Step<'_, T> {
                 self.require_hub(caller)?;
                 self.fill(snapshot, *view, rows, *is_last)
             }
-            (Some(snapshot), SnapshotStep::Drop) => {
+            (Some(snapshot), SnapshotStep::Abandon(seen)) if snapshot.state != *seen => {
+                Err(Refusal::Stale)
+            }
+            (Some(snapshot), SnapshotStep::Drop | SnapshotStep::Abandon(_)) => {
                 let is_own = snapshot.by.user == caller.author.user;
                 caller.require(
                     if is_own { Access::Editor } else { Access::Admin },

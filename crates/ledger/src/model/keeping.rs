@@ -7,7 +7,8 @@ use rushes_format::{BlockId, MachineId};
 use serde::{Deserialize, Serialize};
 
 use crate::limits::{FAILED_ROUND_REST, MIN_RETENTION, RECOVERY_REST, ROUND_INTERVAL};
-use crate::{Cursor, FileId, Name, OpId, Refusal, Time};
+use crate::tree::Tree;
+use crate::{Cursor, FileId, Name, OpId, Refusal, Tables, Time};
 
 /// How long a project keeps a version once it has been replaced or deleted.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -146,6 +147,8 @@ pub enum Keeping {
         project: FileId,
         is_now: bool,
     },
+    /// As a `Purge` in the next round, where a full bucket keeps its saves from being archived.
+    PurgeUnarchived(FileId),
     CancelPurge(FileId),
     /// For the hub's leader: removes some of a purged project's rows.
     Erase(FileId),
@@ -263,6 +266,13 @@ impl Collection {
         self.running.as_ref().or(self.last.as_ref()).map_or(0, |it| it.id.number)
     }
 
+    pub(crate) fn stop_running(&mut self, why: &str) {
+        if let Some(mut round) = self.running.take() {
+            round.report.problem = Some(why.into());
+            self.last = Some(round);
+        }
+    }
+
     /// Once no round is running.
     pub fn next_due(&self) -> Time {
         let after = |last: &Round| match last.report.problem {
@@ -278,11 +288,15 @@ impl Collection {
 pub struct Purge {
     pub project: FileId,
     pub name: Name,
-    /// The order lapses if this is undone.
+    /// The order is suspended if this is undone.
     pub deletion: OpId,
     pub deleted: Time,
+    /// [`Time::NEVER`] while it is suspended.
     pub due: Time,
     pub stage: PurgeStage,
+    /// It does not wait for its saves to be archived.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_forced: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -294,6 +308,19 @@ pub enum PurgeStage {
 }
 
 impl Purge {
+    /// It is carried out only if it is ordered again.
+    pub fn is_suspended(&self) -> bool {
+        self.due == Time::NEVER
+    }
+
+    /// Whether its project has been back since the order.
+    pub(crate) fn is_overtaken(&self, tables: &impl Tables) -> bool {
+        tables
+            .stored(self.project)
+            .and_then(|it| it.deleted)
+            .is_none_or(|it| it.op != self.deletion)
+    }
+
     /// Nothing can then be put in its project, or brought back from it.
     pub fn has_begun(&self) -> bool {
         self.stage != PurgeStage::Waiting

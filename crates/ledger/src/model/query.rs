@@ -157,6 +157,8 @@ pub enum Query {
         from: Cursor,
     },
     Purge(FileId),
+    /// For studio admins: those that are not done.
+    Purges,
     /// Every workstation's.
     Spans,
     /// For studio admins and stores: see [`crate::Keeping::HoldBlocks`].
@@ -203,6 +205,7 @@ pub enum Answer {
     Snapshots(Page<crate::Snapshot>),
     Frozen(Page<crate::FrozenEntry>),
     Purge(Option<crate::Purge>),
+    Purges(Vec<crate::Purge>),
     Spans(Vec<crate::Span>),
     HeldBlocks(Page<BlockId>),
     HeldDrafts(Page<u64>),

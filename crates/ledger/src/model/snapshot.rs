@@ -37,6 +37,8 @@ pub enum SnapshotStep {
     Fill { view: (u64, Time), rows: Vec<FrozenRow>, is_last: bool },
     /// For whoever took it, and the project's admins.
     Drop,
+    /// For the hub's leader: drops one that it cannot finish, if it is still in this state.
+    Abandon(SnapshotState),
     /// For the hub's leader: removes some of a dropped one's rows.
     Clear,
 }

@@ -10,8 +10,8 @@ use crate::rows::{Rows, decode};
 use crate::tenure::{Appraiser, collection};
 use crate::tree::Tree;
 use crate::{
-    Access, Appraisal, ByteBuf, Cursor, FileId, Page, Refusal, Retention, Tables, Tenure, Version,
-    VersionId, keys,
+    Access, Appraisal, ByteBuf, Cursor, FileId, Page, Purge, PurgeStage, Refusal, Retention,
+    Tables, Tenure, Time, Version, VersionId, keys,
 };
 
 impl<T: Tables> View<'_, T> {
@@ -63,6 +63,17 @@ impl<T: Tables> View<'_, T> {
             ControlFlow::Continue(())
         });
         page
+    }
+
+    pub(super) fn purges(&self) -> Result<Vec<Purge>, Refusal> {
+        self.caller.require_admin()?;
+        let mut all = self.tables.all::<Purge>(keys::PURGES);
+        all.retain(|it| !matches!(it.stage, PurgeStage::Done(_)));
+        // The next round records that.
+        all.iter_mut()
+            .filter(|it| it.is_overtaken(self.tables))
+            .for_each(|it| it.due = Time::NEVER);
+        Ok(all)
     }
 
     pub(super) fn held_blocks(&self, from: &Cursor) -> Result<Page<BlockId>, Refusal> {

@@ -161,6 +161,7 @@ pub fn query(tables: &impl Tables, asker: &Actor, query: &Query) -> Result<Answe
         Query::Snapshots { from } => Answer::Snapshots(view.snapshots(from)),
         Query::Frozen { folder, from } => Answer::Frozen(view.frozen(*folder, from)?),
         Query::Purge(project) => Answer::Purge(tables.row(&keys::purge(view.start(*project)?))),
+        Query::Purges => Answer::Purges(view.purges()?),
         Query::Spans => Answer::Spans(spans(tables)),
         Query::HeldBlocks { from } => Answer::HeldBlocks(view.held_blocks(from)?),
         Query::HeldDrafts { from } => {

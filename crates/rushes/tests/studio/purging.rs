@@ -1,5 +1,7 @@
 //! G4: destroying a finished show.
 
+mod orders;
+
 use std::collections::BTreeSet;
 use std::fs;
 use std::process::Command;

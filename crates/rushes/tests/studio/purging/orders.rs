@@ -1,0 +1,81 @@
+//! G8: commands that destroy act by id, on what is true now.
+
+use std::fs;
+
+use crate::collecting::{PLATE, Years, footage};
+use crate::support::*;
+
+fn refusal(it: &Years, arguments: &[&str]) -> String {
+    format!("{:#}", it.studio.administer(&[&["admin"], arguments].concat()).unwrap_err())
+}
+
+fn make_and_delete_film(it: &Years, seed: u64) {
+    it.save(PLATE, seed);
+    it.a.shell("rm -r film");
+    it.a.sync();
+}
+
+#[test]
+fn e1_a_purge_and_its_cancellation_never_take_a_namesake() {
+    let (it, now) = (Years::up(|spec| spec), ["purge", "film", "--now", "--yes"]);
+    make_and_delete_film(&it, 1);
+    it.admin(&["purge", "film"]);
+    make_and_delete_film(&it, 2);
+    it.studio.administer(&["admin", "purge", "film", "--cancel"]).unwrap();
+    it.pass(8, &[]);
+    assert_eq!(it.bucket_mib(), 12);
+    assert!(refusal(&it, &["purge", "film", "--cancel"]).contains("no purge of /film"));
+
+    let listed = refusal(&it, &now);
+    let latest = &listed.split_once("--id ").unwrap().1[..32];
+    it.admin(&[&now[..], &["--id", latest]].concat());
+    assert!(refusal(&it, &now).contains("and purged"), "a repeat must not take the older one");
+    assert_eq!(it.bucket_mib(), 6);
+}
+
+#[test]
+fn e27_a_live_project_is_not_called_purged_because_a_namesake_was() {
+    let (it, now) = (Years::up(|spec| spec), ["purge", "film", "--now", "--yes"]);
+    make_and_delete_film(&it, 1);
+    it.admin(&now);
+    it.save(PLATE, 2);
+    assert!(refusal(&it, &now).contains("delete it first"));
+    make_and_delete_film(&it, 3);
+    it.admin(&now);
+    assert_eq!(it.bucket_mib(), 0);
+}
+
+#[test]
+fn e31_a_dry_run_and_the_status_show_the_purge_that_the_next_round_carries_out() {
+    let it = Years::up(|spec| spec);
+    make_and_delete_film(&it, 1);
+    let order = it.admin(&["purge", "film"]);
+    assert_eq!(it.admin(&["collect", "--dry-run"])["expiring"]["versions"], 0);
+    it.calendar.pass(8).unwrap();
+    wait_until("the hub's time has moved on", || {
+        it.save("ad/spot.mov", 2);
+        it.admin(&["collect", "--dry-run"])["purging"][0] == "/film"
+    });
+    wait_until("the status has it", || it.admin(&["status"])["purges"][0]["id"] == order["id"]);
+    assert_eq!(it.admin(&["collect", "--dry-run"])["expiring"]["versions"], 1);
+    assert_eq!(it.admin(&["collect"])["expired_versions"], 1);
+}
+
+#[test]
+fn e18_a_version_that_has_come_back_since_the_last_round_is_not_abandoned() {
+    let it = Years::up(|spec| spec);
+    it.save(PLATE, 1);
+    it.a.shell(&format!("rm {PLATE}"));
+    it.a.sync();
+    it.studio.kill(&["soho-1"]).unwrap();
+    let top = it.studio.node("store-1").unwrap().bucket().join("v1");
+    fs::rename(top.join("blocks"), top.join("mislaid")).unwrap();
+    it.admin(&["retain", "film", "--versions", "365d"]);
+    assert!(refusal(&it, &["collect"]).contains("plate.mov version 1"));
+
+    fs::rename(top.join("mislaid"), top.join("blocks")).unwrap();
+    it.admin(&["collect", "--abandon-unreadable"]);
+    assert_eq!(it.bucket_mib(), 6);
+    it.b.rushes(&["restore", PLATE]);
+    assert!(it.b.read(PLATE) == footage(1));
+}

@@ -1,0 +1,13 @@
+# E18: `--abandon-unreadable` destroyed a version that had been mended
+
+**Found by** an independent test of retention and purging.
+
+**Showed.** A version that was readable again, and in a snapshot, was expired and deleted. The command said "Versions expired: 0".
+
+**Cause.** The command sent the last round's list, up to a day old.
+
+**Fix.** It runs a round first, gives up only what both lists name, and prints and counts those.
+
+**Test.** `e18_a_version_that_has_come_back_since_the_last_round_is_not_abandoned`.
+
+**Cost.** The command takes one more round.
