@@ -4,8 +4,9 @@ set -euo pipefail
 binary=$(realpath "$1") archive=$(realpath "$2") lab=$(mktemp -d)
 
 # The studio lives far in the future, so that its certificates and its reservation never expire.
+clock=+60y
 rushes() {
-    LD_PRELOAD=$(ls /usr/lib/*/faketime/libfaketimeMT.so.1) FAKETIME=+60y DONT_FAKE_MONOTONIC=1 \
+    LD_PRELOAD=$(ls /usr/lib/*/faketime/libfaketimeMT.so.1) FAKETIME=$clock DONT_FAKE_MONOTONIC=1 \
         NO_FAKE_STAT=1 timeout 120 "$binary" "$@"
 }
 lab() { rushes lab "$1" --dir "$lab" "${@:2}"; }
@@ -21,6 +22,8 @@ leave_open() {
 trap 'lab down; rm -rf "$lab"' EXIT
 pack() {
     lab down
+    # The bucket's reserve is noise that nothing reads, and would be most of the archive.
+    find "$lab/disks" -path '*/v1/reserve' -exec shred -n 0 -z {} +
     tar -C "$lab" --sparse --exclude control -cJf "$archive" disks recovery-key lab.json
 }
 # Fails if the hub has flushed the change that made this name.

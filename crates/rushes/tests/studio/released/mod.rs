@@ -1,6 +1,7 @@
 //! The disks of a studio that a released binary ran, and that was killed in the middle of its work.
 //! `make`, beside this, says what was done in it.
 
+mod keeping;
 mod saves;
 
 use std::fs;
