@@ -5,7 +5,7 @@ use std::rc::Rc;
 
 use rushes_movie::merged;
 
-use crate::{Cut, Error, Media, Span, Use};
+use crate::{Cut, Error, Media, Span, Use, limits};
 
 pub(crate) const MAX_DEPTH: usize = 64;
 /// A sequence can be used many times by one that is itself used many times.
@@ -17,7 +17,22 @@ pub(crate) const ALWAYS: Span = -1e9..1e9;
 pub(crate) enum Content {
     Media(Media),
     Unlinked(String),
-    Group(Vec<Placed>),
+    /// With the number of groups on the longest way down from it, itself included.
+    Group(Vec<Placed>, usize),
+}
+
+impl Content {
+    pub const NOTHING: Self = Self::Group(Vec::new(), 0);
+
+    /// Walking a group recurses, and so does dropping it. So none is made that is too deep for that.
+    pub fn group(members: Vec<Placed>) -> Result<Self, Error> {
+        let height_of =
+            |it: &Placed| if let Self::Group(_, height) = *it.content { height } else { 0 };
+        match members.iter().map(height_of).max().unwrap_or(0) {
+            below @ ..=MAX_DEPTH => Ok(Self::Group(members, below + 1)),
+            _ => Err(Error::TooNested),
+        }
+    }
 }
 
 pub(crate) struct Placed {
@@ -38,6 +53,10 @@ pub(crate) enum Timing {
 impl Timing {
     pub fn steady(at_s: f64, from_s: f64, speed: f64) -> Self {
         Self::Through(vec![(at_s, from_s), (at_s + 1.0, from_s + speed)])
+    }
+
+    pub fn point_count(&self) -> usize {
+        if let Self::Through(points) = self { points.len() } else { 1 }
     }
 
     fn inner(&self, outer: &Span, steps: &mut usize) -> Span {
@@ -75,13 +94,15 @@ pub(crate) fn flatten(timelines: &[Rc<Content>]) -> Result<Cut, Error> {
             Content::Media(media) => match by_address.get(&*media.address) {
                 Some(&known) if uses[known].media == *media => uses[known].spans.extend(spans),
                 _ => {
+                    limits::ADDRESS_BYTES.check(media.address.len())?;
                     by_address.insert(&media.address, uses.len());
                     uses.push(Use { media: media.clone(), spans });
                 }
             },
             Content::Unlinked(name) => _ = unlinked.insert(name.clone()),
-            Content::Group(_) => {}
+            Content::Group(..) => {}
         }
+        limits::MEDIA.check(uses.len() + unlinked.len())?;
     }
     let uses = uses.into_iter().map(|it| Use { spans: merged(it.spans), ..it }).collect();
     Ok(Cut { uses, unlinked: Vec::from_iter(unlinked) })
@@ -91,7 +112,7 @@ impl<'a> Walk<'a> {
     fn visit(&mut self, content: &'a Content, shown: Span, depth: usize) -> Result<(), Error> {
         /// Clips that only touch a trim can seem to pass it by this much.
         const SLIVER_S: f64 = 1e-6;
-        let Content::Group(group) = content else {
+        let Content::Group(group, _) = content else {
             let place = *self.places.entry(content).or_insert(self.leaves.len());
             match self.leaves.get_mut(place) {
                 Some((_, spans)) => spans.push(shown),

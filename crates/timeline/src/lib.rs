@@ -6,6 +6,7 @@
 
 mod arrangement;
 mod frames;
+mod limits;
 mod media;
 mod otio;
 mod paths;
@@ -14,11 +15,10 @@ mod tests;
 mod xmeml;
 
 pub use frames::{Frames, Sequence};
+pub use limits::MAX_BYTES;
 pub use media::{Media, Use};
 pub use paths::WrittenPath;
 use rushes_movie::Span;
-
-pub const MAX_BYTES: u64 = 256 << 20;
 
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
@@ -29,11 +29,13 @@ pub enum Error {
     #[error("it is not valid OpenTimelineIO: {0}")]
     Json(serde_json::Error),
     #[error("it is not valid XML: {0}")]
-    Xml(roxmltree::Error),
+    Xml(Box<dyn std::error::Error + Send + Sync>),
     #[error("it is not a valid timeline: {0}")]
     Invalid(String),
     #[error("its sequences are nested too deeply or too often, or one contains itself")]
     TooNested,
+    #[error("it has over {limit} {what}")]
+    TooLarge { what: &'static str, limit: usize },
 }
 
 #[derive(Debug, Default)]

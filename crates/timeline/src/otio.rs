@@ -9,7 +9,7 @@ use serde::de::IgnoredAny;
 use crate::arrangement::{Content, Placed, Timing};
 use crate::frames::Numbering;
 use crate::paths::extension;
-use crate::{Error, Media, Sequence, Span};
+use crate::{Error, Media, Sequence, Span, limits};
 
 /// What a clip with no range at all counts for in its track.
 const UNKNOWN_LENGTH_S: f64 = 86_400.0;
@@ -112,18 +112,19 @@ impl Schema {
 }
 
 pub(crate) fn read(text: &str) -> Result<Vec<Rc<Content>>, Error> {
+    limits::check_json(text)?;
     let top: Item = serde_json::from_str(text).map_err(Error::Json)?;
     if top.tracks.is_none() && top.children.is_none() && top.schema.name() != "Clip" {
         return Err(Error::Invalid("it has no tracks".into()));
     }
-    Ok(vec![Content::Group(vec![top.place(0.0)]).into()])
+    Ok(vec![Content::group(vec![top.place(0.0)?])?.into()])
 }
 
 impl Item {
-    fn place(&self, at_s: f64) -> Placed {
+    fn place(&self, at_s: f64) -> Result<Placed, Error> {
         let (content, available) = match self.schema.name() {
-            "Clip" => self.clip(),
-            _ => self.group(),
+            "Clip" => self.clip()?,
+            _ => self.group()?,
         };
         let trim = self.source_range.map(TimeRange::span).or(available.clone());
         let timings = match &trim {
@@ -132,11 +133,11 @@ impl Item {
             None => vec![Timing::Unknown],
         };
         let length_s = trim.map_or(UNKNOWN_LENGTH_S, |it| it.end - it.start);
-        Placed { during: at_s..at_s + length_s, timings, content: content.into() }
+        Ok(Placed { during: at_s..at_s + length_s, timings, content: content.into() })
     }
 
     /// With the times that it fills.
-    fn group(&self) -> (Content, Option<Span>) {
+    fn group(&self) -> Result<(Content, Option<Span>), Error> {
         let is_track = matches!(self.schema.name(), "Track" | "Sequence");
         let (mut group, mut end_s, mut lead_s) = (Vec::<Placed>::new(), 0.0, 0.0);
         let seconds = |offset: Option<Time>| offset.map_or(0.0, |it| it.seconds.max(0.0));
@@ -149,14 +150,14 @@ impl Item {
                 lead_s = seconds(child.in_offset);
                 continue;
             }
-            let placed = group.push_mut(child.place(if is_track { end_s } else { 0.0 }));
+            let placed = group.push_mut(child.place(if is_track { end_s } else { 0.0 })?);
             end_s = placed.during.end.max(end_s);
             placed.during.start -= std::mem::take(&mut lead_s);
         }
-        (Content::Group(group), Some(0.0..end_s))
+        Ok((Content::group(group)?, Some(0.0..end_s)))
     }
 
-    fn clip(&self) -> (Content, Option<Span>) {
+    fn clip(&self) -> Result<(Content, Option<Span>), Error> {
         let key = self.active_media_reference_key.as_deref().unwrap_or("DEFAULT_MEDIA");
         let active = self.media_references.as_ref().and_then(|it| it.get(key));
         let reference = active.unwrap_or(&self.media_reference).as_deref();
@@ -166,12 +167,14 @@ impl Item {
         let is_generated = reference.is_some_and(|it| it.schema.name() == "GeneratorReference")
             || self.metadata.as_ref().is_some_and(|it| it.resolve.is_some())
                 && extension(name).is_none();
+        let affixes = reference.iter().flat_map(|it| [&it.name_prefix, &it.name_suffix]).flatten();
+        limits::NAME_BYTES.check(affixes.map(String::len).sum())?;
         let content = match reference.and_then(|it| it.media(self.source_range)) {
             Some(media) => Content::Media(media),
-            None if is_generated => Content::Group(Vec::new()),
+            None if is_generated => Content::NOTHING,
             None => Content::Unlinked(name.into()),
         };
-        (content, reference.and_then(|it| it.available_range).map(TimeRange::span))
+        Ok((content, reference.and_then(|it| it.available_range).map(TimeRange::span)))
     }
 
     /// `trim` starts in the content's time, and lasts as long as the item does in its group's.

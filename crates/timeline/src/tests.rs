@@ -245,3 +245,52 @@ fn frames_keep_their_numbers_in_a_folder_that_has_more_or_fewer_than_the_timelin
         }
     }
 }
+
+fn refusal(text: impl ToString) -> String {
+    read(text.to_string().as_bytes()).map(drop).unwrap_err().to_string()
+}
+
+fn xml_sequence(id: usize, items: &str) -> String {
+    format!(
+        "<sequence id='{id}'><rate><timebase>24</timebase></rate>\
+         <media><video><track>{items}</track></video></media></sequence>"
+    )
+}
+
+#[test]
+fn d70_a_long_chain_of_sequences_is_refused() {
+    let link =
+        |id: usize| xml_sequence(id + 1, &format!("<clipitem><sequence id='{id}'/></clipitem>"));
+    let chain = xml_sequence(0, "") + &String::from_iter((0..100_000).map(link));
+    assert!(refusal(format!("<xmeml>{chain}</xmeml>")).contains("nested too deeply"));
+}
+
+#[test]
+fn d71_nothing_in_a_timeline_takes_memory_out_of_proportion() {
+    let frames = json!({"OTIO_SCHEMA": "ImageSequenceReference.1", "name_prefix": "a".repeat(256)});
+    let clips = Vec::from_iter((0..100_001).map(|it| {
+        let reference = json!({"OTIO_SCHEMA": "", "target_url": it.to_string()});
+        json!({"OTIO_SCHEMA": "Clip.1", "media_reference": reference})
+    }));
+    let many = |count, each: fn(u32) -> String| String::from_iter((0..count).map(each));
+    let graph = many(3000, |it| format!("<keyframe><when>{it}</when><value>1</value></keyframe>"));
+    let ramp = format!(
+        "<clipitem><start>0</start><end>0</end><in>0</in><filter><effect><effectid>timeremap\
+         </effectid><parameter><parameterid>graphdict</parameterid>{graph}</parameter></effect>\
+         </filter>{}</clipitem>",
+        "<file/>".repeat(2000)
+    );
+    let in_xml = |items: &str| format!("<xmeml>{}</xmeml>", xml_sequence(0, items));
+    let gaps = r#"{"OTIO_SCHEMA":""},"#.repeat(2_000_000);
+    for (text, reason) in [
+        (with(clip("", 0, 9), "media_reference", frames).to_string(), "a frame's name"),
+        (clip(&"a/".repeat(9000), 0, 9).to_string(), "a path"),
+        (group("Stack.1", &clips).to_string(), "pieces of media"),
+        (format!(r#"{{"OTIO_SCHEMA":"","children":[{gaps}{{"OTIO_SCHEMA":""}}]}}"#), "objects"),
+        (in_xml(&ramp), "speed graphs"),
+        (in_xml(&format!("<a{}/>", many(300, |it| format!(" a{it}=''")))), "one element"),
+        (in_xml(&many(2000, |it| format!("<a xmlns:n{it}='n'/>"))), "namespaces"),
+    ] {
+        assert!(refusal(text).contains(reason), "{reason}");
+    }
+}

@@ -7,7 +7,7 @@ use roxmltree::{Document, Node, NodeId, ParsingOptions};
 
 use crate::arrangement::{ALWAYS, Content, MAX_DEPTH, Placed, Timing};
 use crate::paths::extension;
-use crate::{Error, Media, Span};
+use crate::{Error, Media, Span, limits};
 
 const MAX_NODES: u32 = 16_000_000;
 
@@ -17,17 +17,17 @@ struct Reader<'a> {
     /// A file or a sequence is written out once, and elsewhere is only its id.
     definitions: HashMap<(&'a str, &'a str), Node<'a, 'a>>,
     contents: HashMap<NodeId, Rc<Content>>,
+    speed_points: usize,
 }
 
 pub(crate) fn read(text: &str) -> Result<Vec<Rc<Content>>> {
-    // No editor writes these, and they can make a short file very long.
-    if text.contains("<!ENTITY") {
-        return Err(Error::Invalid("it declares XML entities".into()));
-    }
+    limits::check_xml(text)?;
     let options = ParsingOptions { allow_dtd: true, nodes_limit: MAX_NODES, ..Default::default() };
-    let document = Document::parse_with_options(text, options).map_err(Error::Xml)?;
+    let document =
+        Document::parse_with_options(text, options).map_err(|error| Error::Xml(error.into()))?;
     let top = Some(document.root_element()).filter(|it| it.has_tag_name("xmeml"));
-    let mut reader = Reader { definitions: HashMap::new(), contents: HashMap::new() };
+    let mut reader =
+        Reader { definitions: HashMap::new(), contents: HashMap::new(), speed_points: 0 };
     for node in document.descendants().filter(|it| it.first_element_child().is_some()) {
         identity(node).map(|it| reader.definitions.entry(it).or_insert(node));
     }
@@ -93,10 +93,12 @@ impl<'a> Reader<'a> {
                     true => clip.timings(length_s)?,
                     false => vec![Timing::Unknown],
                 };
+                self.speed_points += timings.iter().map(Timing::point_count).sum::<usize>();
+                limits::SPEED_POINTS.check(self.speed_points)?;
                 group.push(Placed { during: clip.during.clone(), timings, content });
             }
         }
-        Ok(Content::Group(group))
+        Content::group(group)
     }
 }
 
@@ -111,7 +113,7 @@ fn file(node: Node, frames_per_s: f64) -> Result<Content> {
         }),
         (None, Some(name)) if extension(name).is_some() => Content::Unlinked(name.into()),
         // Titles, slugs and adjustment layers.
-        _ => Content::Group(Vec::new()),
+        _ => Content::NOTHING,
     })
 }
 

@@ -128,8 +128,8 @@ impl<'a> Locator<'a> {
     ) -> Result<Option<Found>> {
         let named = self.file(way, path.name.clone()).await?;
         let sequence = Sequence::of(&used.media, path).filter(|it| it.is_guess == named.is_some());
-        let mut found =
-            Found { files: Vec::from_iter(named), is_movie: path.is_movie(), missing: None };
+        let is_movie = path.is_movie() && sequence.is_none();
+        let mut found = Found { files: Vec::from_iter(named), is_movie, missing: None };
         if let Some(sequence) = sequence {
             self.add_frames(&mut found, way, sequence, used, handles).await?;
         }
@@ -163,16 +163,21 @@ impl<'a> Locator<'a> {
             "it uses over {MAX_FRAMES} frames of sequences; export it a reel at a time"
         );
 
-        let names = Vec::from_iter(wanted.iter().map(|it| sequence.name(*it)));
-        let files = self.files(way, &names).await?;
-        let absent = wanted.iter().zip(&files).filter(|it| it.1.is_none()).map(|it| *it.0);
-        let mut absent =
-            absent.filter(|number| frames.required.iter().any(|it| it.contains(number)));
+        let mut absent = Vec::new();
+        for page in wanted.chunks(PAGE_ENTRIES) {
+            let names = Vec::from_iter(page.iter().map(|it| sequence.name(*it)));
+            let files = self.files(way, &names).await?;
+            absent.extend(page.iter().zip(&files).filter(|it| it.1.is_none()).map(|it| *it.0));
+            found.files.extend(files.into_iter().flatten());
+        }
+        let mut absent = absent.into_iter().filter(|number| {
+            let next = frames.required.partition_point(|it| it.end <= *number);
+            frames.required.get(next).is_some_and(|it| it.contains(number))
+        });
         found.missing = absent.next().map(|first| match absent.count() {
             0 => format!("frame {first} of {}", used.media.address),
             more => format!("frame {first} and {more} more of {}", used.media.address),
         });
-        found.files.extend(files.into_iter().flatten());
         Ok(())
     }
 

@@ -97,8 +97,8 @@ impl CutSurvey {
         self.timeline = Some((content, cut.clone()));
 
         let locator = Locator::new(parts, &entering, places, due == Some(Due::Pinning)).await?;
-        let finding =
-            Vec::from_iter(cut.uses.iter().map(|it| locator.find(it, self.handles).boxed()));
+        let handles = self.handles;
+        let finding = (0..cut.uses.len()).map(|it| locator.find(&cut.uses[it], handles).boxed());
         let found: Vec<_> =
             stream::iter(finding).buffered(manner.folders_at_once).try_collect().await?;
         let mut missing = cut.unlinked.clone();
