@@ -15,6 +15,7 @@ mod inventory;
 mod label;
 mod pins;
 mod space;
+mod stocktaking;
 mod table;
 mod writing;
 
@@ -94,6 +95,7 @@ struct Shared {
     listed: OnceLock<()>,
     /// Copies that could not be read while their whole disk was away.
     mislaid: Mutex<BTreeMap<BlockId, Label>>,
+    stocktaking: Mutex<stocktaking::Stocktaking>,
     open_slabs: at_once::OpenSlabs,
     watcher: OnceLock<Watcher>,
     _locks: Vec<File>,
@@ -127,6 +129,7 @@ impl Cache {
             pin_lists: Mutex::new(pin_lists),
             listed: OnceLock::new(),
             mislaid: Mutex::default(),
+            stocktaking: Mutex::default(),
             open_slabs: Default::default(),
             watcher: OnceLock::new(),
             _locks: locks,
@@ -352,6 +355,9 @@ impl Cache {
             Ok(Some(block)) => return Some(block),
             Ok(None) => {
                 self.inventory().remove(id);
+                if !self.0.folder.has(id, label) {
+                    self.0.stocktaking.lock().is_due = true;
+                }
                 if self.0.folder.is_present() {
                     tracing::warn!(%id, "discarding a damaged copy from the cache");
                     metrics::counter!("rushes_cache_damaged_total").increment(1);

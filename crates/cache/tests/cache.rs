@@ -358,6 +358,22 @@ fn a_cache_that_is_deleted_or_emptied_again_and_again_makes_its_folders_again() 
 }
 
 #[test]
+fn d72_every_copy_that_has_left_the_disk_is_reported_though_none_is_read() {
+    for doomed in ["", "blocks", "blocks/v2"] {
+        let (dir, cache) = cache_of(1000);
+        put_all(&cache, 0..600, Class::Kept);
+        let lost = Arc::new(Mutex::new(0));
+        let counted = lost.clone();
+        cache.watch(move |_, change| *counted.lock() += usize::from(change == Change::Damaged));
+        assert!(!cache.take_stock());
+        fs::remove_dir_all(dir.path().join(doomed)).unwrap();
+        cache.protect(&block(600), Class::Kept).unwrap();
+        while cache.take_stock() {}
+        assert_eq!((*lost.lock(), held(&cache, 0..601)), (600, 1), "{doomed}");
+    }
+}
+
+#[test]
 fn a_shelf_an_index_or_a_pin_list_that_cannot_be_read_costs_only_itself() {
     let (dir, cache) = cache_of(64);
     put_all(&cache, 0..64, Class::Read);

@@ -198,7 +198,7 @@ impl Swarm {
         self.start_keeping();
         self.start_archiving();
         self.spawn(self.clone().scrub());
-        self.spawn(self.clone().await_mislaid());
+        self.spawn(self.clone().keep_stock());
         self.spawn(self.clone().recount_placed());
     }
 

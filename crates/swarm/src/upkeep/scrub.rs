@@ -1,5 +1,5 @@
-//! Rereads the cache slowly, so that a rotten copy is replaced before it is needed, and takes copies
-//! back when their disk returns.
+//! Rereads the cache slowly, so that a rotten copy is replaced before it is needed. Notices copies
+//! that have left the disk, and takes them back when their disk returns.
 
 use std::time::Duration;
 
@@ -13,12 +13,14 @@ use crate::Swarm;
 const PASS_TIME: Duration = Duration::from_secs(24 * 60 * 60);
 const MIN_PAUSE: Duration = Duration::from_millis(250);
 const MAX_PAUSE: Duration = Duration::from_secs(2);
-const RETURN_CHECK_INTERVAL: Duration = Duration::from_secs(1);
+const STOCK_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 
 impl Swarm {
-    pub(super) async fn await_mislaid(self) {
+    pub(super) async fn keep_stock(self) {
+        self.cache_listed().await;
         loop {
-            tokio::time::sleep(RETURN_CHECK_INTERVAL).await;
+            tokio::time::sleep(STOCK_CHECK_INTERVAL).await;
+            while self.on_disk(Cache::take_stock).await == Some(true) {}
             while self.cache().has_mislaid()
                 && self.on_disk(Cache::find_mislaid).await == Some(true)
             {}
