@@ -111,6 +111,7 @@ impl<'a> Claimant<'a> {
         }
         self.replace_stamp(record, self.bucket.leave_stamp().await?).await?;
         self.is_copy = false;
+        self.bucket.end_waiver();
         bail!("the hub's record has just changed")
     }
 

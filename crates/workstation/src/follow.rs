@@ -331,8 +331,17 @@ async fn fill_gap(parts: &Arc<Parts>) -> Result<(), HubError> {
                 _ => return Err(HubError::wrong_reply()),
             }
         }
+        let mut strayed = Vec::new();
+        for question in local.peek(|drive| drive.questions_of_projects(&missing)) {
+            match hub.query(question, position).await?.value {
+                Answer::Folders(folders) => strayed.extend(folders),
+                _ => return Err(HubError::wrong_reply()),
+            }
+        }
+        parts.publisher.setbacks.look_again();
         local.with_drive(|drive, now| {
             if drive.losses() == losses {
+                drive.handle_strayed(strayed);
                 drive.handle_undecided(now, position, &missing);
             }
         });

@@ -108,6 +108,7 @@ impl Workstation {
         parts.spawn(publish::blockless::run(parts.clone()));
         parts.spawn(crate::holds::run(parts.clone()));
         parts.spawn(archive::run(parts.clone()));
+        parts.spawn(publish::setbacks::run(parts.clone()));
         parts.spawn(network::follow_roster(parts.clone(), stores));
         parts.spawn(network::follow_address(parts.clone(), enrolment.clone()));
         parts.spawn(crate::gossip_key::follow(parts.clone(), enrolment.clone(), identity, keyring));

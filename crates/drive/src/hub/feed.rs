@@ -10,6 +10,8 @@ impl Drive {
     /// notices after `last_notice` should follow.
     pub fn handle_online(&mut self, now: Now, resumed: bool) {
         self.online = true;
+        // The bucket may have gone back together with the hub, which then cannot know.
+        self.queue.uploads.void_all();
         if resumed {
             self.refresh_used_folders();
         } else {

@@ -4,6 +4,7 @@
 //! the hub has, and it asks which of those changes are missing. The saves among them are queued
 //! under new names (`recovering`), in folders that are made again if need be (`folders`). Those whose
 //! blocks nobody has are looked for afterwards (`blockless`). Markers wait for them all (`missed`).
+//! None leaves its project (`strayed`). The bucket may also lack saves that the hub has (`setbacks`).
 //!
 //! The question stays open on the disk until the one transaction that queues those saves and forgets
 //! their originals. From then on they are ordinary work, so neither a crash nor a second loss needs
@@ -14,6 +15,8 @@ mod folders;
 mod missed;
 mod recovering;
 pub(crate) mod remembered;
+mod setbacks;
+mod strayed;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
@@ -40,6 +43,8 @@ pub(crate) struct Salvage {
     /// The saves that were begun before a loss, at names that showed no file.
     pub at_empty_names: Table<b'G', OpId, ()>,
     pub folders: LostFolders,
+    /// Folders that the loss has taken out of these projects.
+    strayed: BTreeSet<(FileId, FileId)>,
     /// Where in `saves` the last checkpoint of each recording is.
     checkpoints: BTreeMap<OpId, u64>,
     /// Since the start.
@@ -64,6 +69,9 @@ pub(crate) struct Past {
     /// The number of the latest notice before the hub lost history.
     #[serde(default)]
     pub last_lost_number: u64,
+    /// The hub's setback, when the bucket was last seen to have every remembered save.
+    #[serde(default)]
+    pub checked_setback: u64,
 }
 
 impl Salvage {
@@ -80,6 +88,7 @@ impl Salvage {
             past,
             at_empty_names,
             folders: LostFolders::default(),
+            strayed: BTreeSet::new(),
             checkpoints: BTreeMap::new(),
             losses: 0,
             queued_until: 0,
@@ -156,7 +165,7 @@ impl Drive {
         let past = self.salvage.edit();
         (past.is_in_doubt, past.last_lost_notice) = (true, past.last_notice);
         past.last_lost_number = past.last_lost_number.max(last_number);
-        past.may_show_lost = true;
+        (past.may_show_lost, past.checked_setback) = (true, setbacks::UNCHECKED);
         self.doubt_empty_names();
         let text = "has gone back in time: the hub has lost part of its history. Each workstation \
                     puts its lost saves beside their files, as `name (recovered, …)`; tell an \
@@ -227,7 +236,8 @@ impl Drive {
         }
         self.reach(position);
         self.salvage.edit().is_in_doubt = false;
-        let saves = self.salvage.saves.take(missing);
+        let mut saves = self.salvage.saves.take(missing);
+        self.keep_in_their_projects(&mut saves.changes);
         let others = self.salvage.others.take(missing);
         self.miss_renamed(now, &others.changes);
         self.recover_saves(now, saves);

@@ -4,7 +4,7 @@ use super::members::label;
 use super::{Step, invalid};
 use crate::access::Caller;
 use crate::rows::{Rows, RowsMut};
-use crate::{BucketRecord, Refusal, Tables, TablesMut, keys};
+use crate::{BucketRecord, Refusal, Rules, Tables, TablesMut, keys};
 
 pub fn bucket_record(tables: &impl Tables) -> BucketRecord {
     tables.row(keys::BUCKET_RECORD).unwrap_or_default()
@@ -30,7 +30,7 @@ impl<T: TablesMut> Step<'_, T> {
                     "the studio keeps its blocks in bucket {known}, and this one is {id}; point the store at the studio's folder or bucket"
                 )));
             }
-            Some(_) => self.void_receipts(None),
+            Some(_) => self.replace_bucket(None),
             None => {}
         }
         self.tables.put_row(keys::BUCKET, &id);
@@ -52,7 +52,7 @@ impl<T: TablesMut> Step<'_, T> {
             return Err(invalid("the bucket has been stamped or replaced since"));
         }
         if is_copy {
-            self.void_receipts(Some(stamp));
+            self.replace_bucket(Some(stamp));
             self.audit(&caller.author, "bucket", format!("an older copy of {id}"));
         } else {
             self.tables
@@ -61,9 +61,19 @@ impl<T: TablesMut> Step<'_, T> {
         Ok(())
     }
 
+    fn replace_bucket(&mut self, stamp: Option<[u8; 16]>) {
+        self.void_receipts(stamp);
+        if self.rules >= Rules::Seventh {
+            let record = bucket_record(self.tables);
+            let record = BucketRecord { replaced_at: Some(record.epoch), ..record };
+            self.tables.put_row(keys::BUCKET_RECORD, &record);
+        }
+    }
+
     /// By the time, so that a hub that has been restored does not use an epoch again.
     pub(super) fn void_receipts(&mut self, stamp: Option<[u8; 16]>) {
-        let epoch = self.now().0.max(bucket_record(self.tables).epoch + 1);
-        self.tables.put_row(keys::BUCKET_RECORD, &BucketRecord { epoch, stamp });
+        let record = bucket_record(self.tables);
+        let epoch = self.now().0.max(record.epoch + 1);
+        self.tables.put_row(keys::BUCKET_RECORD, &BucketRecord { epoch, stamp, ..record });
     }
 }

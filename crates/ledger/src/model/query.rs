@@ -85,6 +85,15 @@ pub enum Query {
         /// As in [`crate::Submission`].
         formerly: Vec<rushes_format::MachineId>,
     },
+    /// [`Answer::Saves`]: those of the asker's whose files still keep these roots.
+    StillKept {
+        saves: Vec<(crate::OpId, BlockId)>,
+        formerly: Vec<rushes_format::MachineId>,
+    },
+    /// [`Answer::Folders`]: those that are in another project than the one given with each.
+    Strayed(Vec<(FileId, FileId)>),
+    /// [`Answer::Setback`].
+    Setback,
     /// [`Answer::Rights`]: the asker's own.
     Rights,
     /// For the project's admins: what that user may do there, by a grant or by a wider right.
@@ -183,6 +192,11 @@ pub enum Answer {
     Notices(Vec<Notice>),
     Knows(bool),
     Operations(Vec<crate::OpId>),
+    /// Each with its file.
+    Saves(Vec<(crate::OpId, FileId)>),
+    Folders(Vec<(FileId, FileId)>),
+    /// Changes whenever the bucket may have gone back, or been replaced.
+    Setback(u64),
     Rights(User),
     Access(Option<Access>),
     Members(Page<Member>),
@@ -249,6 +263,9 @@ pub struct BucketRecord {
     pub epoch: u64,
     /// The bucket has an object of this name, and a copy that was made earlier has not.
     pub stamp: Option<[u8; 16]>,
+    /// The epoch at which another bucket, or an older copy, was last accepted.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub replaced_at: Option<u64>,
 }
 
 /// Running counts for the whole studio.

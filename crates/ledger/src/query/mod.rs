@@ -3,6 +3,7 @@
 mod keeping;
 mod occupants;
 mod outline;
+mod salvage;
 mod search;
 mod snapshots;
 mod stretch;
@@ -91,6 +92,9 @@ pub fn query(tables: &impl Tables, asker: &Actor, query: &Query) -> Result<Answe
             let is_undecided = |op: &_| senders().all(|it| verdict_of(tables, *it, *op).is_none());
             Answer::Operations(ops.iter().copied().filter(is_undecided).collect())
         }
+        Query::StillKept { saves, formerly } => Answer::Saves(view.still_kept(saves, formerly)?),
+        Query::Strayed(folders) => Answer::Folders(view.strayed(folders)?),
+        Query::Setback => Answer::Setback(view.setback()),
         Query::Rights => Answer::Rights(caller.user.clone()),
         Query::Access { user, project } => {
             caller.require(Access::Admin, *project)?;

@@ -1,5 +1,7 @@
 //! B4: the hub is lost, and the bucket goes back to last night's copy.
 
+mod blocks;
+
 use std::fs;
 use std::process::Command;
 

@@ -29,6 +29,11 @@ impl Claim {
         self.0.leave_stamp().await
     }
 
+    /// The hub has recorded that this is an older copy.
+    pub fn end_waiver(&self) {
+        self.0.stamps.end_waiver();
+    }
+
     /// From now on receipts carry `epoch`, and nothing is vouched for unless the bucket has `stamp`.
     pub fn handle_record(&self, stamp: Option<Stamp>, epoch: u64) {
         *self.0.stamps.of_hub.lock() = stamp;

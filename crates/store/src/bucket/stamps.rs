@@ -48,6 +48,8 @@ pub struct Stamps {
     pub of_hub: Mutex<Option<Stamp>>,
     /// The operator has accepted the bucket without `own` or `seen`.
     pub is_waived: bool,
+    /// A file that says so until the hub has heard, as the stamps that showed it are forgotten.
+    waiver: PathBuf,
     /// The latest that a sibling has named, which may be in another copy.
     pub heard: Mutex<Option<Stamp>>,
     /// By address. One stays when its store goes, or a copy would take over just then.
@@ -58,14 +60,23 @@ impl Stamps {
     pub fn load(file: Option<StampFile>, bucket: &str) -> Self {
         let Some(StampFile { path, waived }) = file else { return Self::default() };
         let seen = Kept::load(path.with_added_extension("seen"), bucket);
-        let mut stamps = Self { own: Kept::load(path, bucket), seen, ..Self::default() };
+        let waiver = path.with_added_extension("waived");
+        let (own, is_waived) = (Kept::load(path, bucket), waiver.exists());
+        let mut stamps = Self { own, seen, is_waived, waiver, ..Self::default() };
         let waived = waived.and_then(|name| Stamp::from_str_radix(&name, 16).ok());
-        if waived.is_some_and(|stamp| stamps.keeps(stamp)) {
+        if waived.is_some_and(|stamp| stamps.keeps(stamp))
+            && File::create(&stamps.waiver).and_then(|it| it.sync_all()).is_ok()
+        {
             stamps.is_waived = true;
             stamps.own.forget();
             stamps.seen.forget();
         }
         stamps
+    }
+
+    /// If its file will not go, the next start only tells the hub again.
+    pub fn end_waiver(&self) {
+        let _ = fs::remove_file(&self.waiver);
     }
 
     fn keeps(&self, stamp: Stamp) -> bool {
@@ -131,10 +142,30 @@ impl Kept {
         let mut file = File::create(&draft)?;
         writeln!(file, "{bucket} {stamp:032x}")?;
         file.sync_all()?;
-        fs::rename(draft, path)
+        fs::rename(draft, path)?;
+        File::open(path.with_file_name("."))?.sync_all()
     }
 }
 
 pub fn path(stamp: Stamp) -> Path {
     format!("v1/stamps/{:02x}/{stamp:032x}", stamp >> 120).into()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn e11_an_accepted_copy_is_remembered_until_the_hub_has_heard() {
+        let folder = tempfile::tempdir().unwrap();
+        let start = |waived: Option<&str>| {
+            let file =
+                StampFile { path: folder.path().join("stamp"), waived: waived.map(Into::into) };
+            Stamps::load(Some(file), "bucket")
+        };
+        start(None).own.record("bucket", 7).unwrap();
+        assert_eq!([None, Some("7"), None].map(|it| start(it).is_waived), [false, true, true]);
+        start(None).end_waiver();
+        assert!(!start(Some("7")).is_waived);
+    }
 }

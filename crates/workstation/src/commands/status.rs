@@ -39,7 +39,9 @@ pub(super) async fn status(context: &Context<'_>) -> Status {
     let office = office.ok().flatten();
     let queue = parts.local.peek(|drive| drive.status(FileId::ROOT));
     let (member, cache) = (&parts.member, parts.swarm.cache());
-    let (usage, unarchived) = (cache.usage(), parts.archive.committed().len() as u64);
+    let lacking = parts.publisher.setbacks.lacking();
+    let (usage, unarchived) =
+        (cache.usage(), (parts.archive.committed().len() + lacking.len()) as u64);
     let office_machines = parts.swarm.office().roster().members().len() as u64;
 
     let mut not_safe_because = Vec::new();
@@ -54,6 +56,11 @@ pub(super) async fn status(context: &Context<'_>) -> Status {
     if !not_sent.is_empty() {
         let saves = count(not_sent.len() as u64, "save");
         not_safe_because.push(format!("only this machine has {saves} that could not be sent"));
+    }
+    if lacking.iter().any(|it| !it.is_lost()) {
+        not_safe_because.push(
+            "the bucket may have gone back, and is not yet known to have all of its saves".into(),
+        );
     }
     if !cache.is_listed() {
         not_safe_because.push("it is still finding out what its cache holds for the office".into());

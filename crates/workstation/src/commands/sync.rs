@@ -62,8 +62,10 @@ pub(super) async fn sync(context: &Context<'_>, archived: bool) -> anyhow::Resul
             Err(error) => bail!(error),
         }
     }
+    let mut lost = Vec::new();
     if archived {
         wait_for_archive(context).await;
+        lost = lost_from_bucket(context).await;
     }
     let emptied = emptied.iter().filter(|path| is_within(path, &context.path)).map(|path| {
         format!(
@@ -71,7 +73,7 @@ pub(super) async fn sync(context: &Context<'_>, archived: bool) -> anyhow::Resul
              sync again when that has written or ended"
         )
     });
-    Ok(emptied.chain(unsent(context)).collect())
+    Ok(emptied.chain(unsent(context)).chain(lost).collect())
 }
 
 /// Lists the folders that have not been used since an absence, which would show an earlier state
@@ -209,6 +211,26 @@ async fn wait_for_archive(context: &Context<'_>) {
     }
     context.report("waiting for the store to receive what is committed");
     parts.archive.wait_for(&waiting).await;
+}
+
+/// Waits for what the bucket has lost to be sent again, and complains of each file that cannot be.
+async fn lost_from_bucket(context: &Context<'_>) -> Vec<String> {
+    let (parts, mut complaints) = (context.parts, Vec::new());
+    for save in parts.publisher.setbacks.settled().await {
+        let path = match ask::file(parts, Query::File(save.file)).await {
+            Ok(Located { entry, path, deleted }) => {
+                let mut contents =
+                    entry.sides.iter().filter_map(|it| it.content.as_ref()).chain([&entry.content]);
+                let has_it = contents.any(|it| it.blocks().is_some_and(|it| it.root == save.root));
+                (has_it && deleted.is_none()).then_some(path)
+            }
+            Err(_) => Some(save.path),
+        };
+        complaints.extend(path.filter(|it| is_within(it, &context.path)).map(|path| {
+            format!("{path} was lost when the bucket went back; save it again, or delete it")
+        }));
+    }
+    complaints
 }
 
 /// Those of the files that are at or under the path now.

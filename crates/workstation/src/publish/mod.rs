@@ -8,6 +8,7 @@ pub(crate) mod blockless;
 pub(crate) mod blocks;
 pub(crate) mod early;
 pub(crate) mod freeing;
+pub(crate) mod setbacks;
 pub(crate) mod window;
 
 use std::collections::HashMap;
@@ -87,6 +88,7 @@ pub(crate) struct Publisher {
     sent_bytes: AtomicU64,
     problem: Mutex<Option<String>>,
     blocks_lost: Notify,
+    pub setbacks: setbacks::Setbacks,
     window: window::Window,
     freed: freeing::Freed,
 }
@@ -136,6 +138,7 @@ impl Publisher {
             sent_bytes: 0.into(),
             problem: Mutex::default(),
             blocks_lost: Notify::new(),
+            setbacks: Default::default(),
             window: Default::default(),
             freed: Default::default(),
         }

@@ -90,3 +90,24 @@ fn v9_a_folder_that_has_merged_leaves_no_listing_behind() {
     assert_eq!(hub.history("p/d/notes"), ["ann"]);
     assert!(hub.entry("p/d").id != old && !has_listing(&a));
 }
+
+#[test]
+fn a31_a_lost_save_stays_in_its_project_though_its_folders_move_is_undone() {
+    for moved_to in ["closed/d", "d"] {
+        let (hub, mut a, mut b) = pair();
+        ["closed", "p/d"].iter().for_each(|folder| _ = a.mkdir(folder).unwrap());
+        sync(&mut a, &mut b);
+        let backup = hub.back_up();
+        a.write(&process(), "p/d/public", "before");
+        a.sync();
+        a.rename(&process(), "p/d", moved_to).unwrap();
+        a.mkdir(&format!("{moved_to}/e")).unwrap();
+        a.sync();
+        a.write(&process(), &format!("{moved_to}/e/script"), "secret");
+        sync(&mut a, &mut b);
+        lose(&hub, &backup, [&mut a, &mut b]);
+        (0..6).for_each(|_| a.sync());
+        let secret = format!("/{moved_to}/e/script (recovered, ann): secret");
+        assert_eq!(files(&hub), [&secret, "/p/d/public (recovered, ann): before"]);
+    }
+}

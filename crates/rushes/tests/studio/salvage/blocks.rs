@@ -1,0 +1,71 @@
+//! B7: the bucket goes back, so that the hub has a save or its receipt, and the bucket lacks its blocks.
+
+use super::*;
+
+const COMP: &str = "film/comp.exr";
+
+/// As a copy does that takes the blocks before the log.
+fn go_back_to_a_copy_without_blocks(studio: &Studio) {
+    let go_back = nightly_copy(studio);
+    let blocks = studio.scratch().join("copy/v1/blocks");
+    succeed(Command::new("find").arg(blocks).args(["-type", "f", "-delete"]));
+    go_back();
+}
+
+#[test]
+fn e11_a_receipt_ends_with_the_server_that_is_put_back() {
+    let (studio, a, b) = pair();
+    share(&a, &b, ["film/notes"]);
+    studio.stop(&["hub-1", "store-1"]).unwrap();
+    let (bucket, copy) = (studio.node("store-1").unwrap().bucket(), studio.scratch().join("copy"));
+    studio.back_up_disk("store-1").unwrap();
+    studio.back_up_disk("hub-1").unwrap();
+    succeed(Command::new("cp").arg("-a").args([&bucket, &copy]));
+    // The author hears nothing that the copy lacks.
+    studio.stop(&[&a.name, &b.name, "oslo-1"]).unwrap();
+    studio.start(&["hub-1", "store-1"]).unwrap();
+    studio.administer(&["admin", "verify"]).unwrap();
+    studio.kill(&["hub-1"]).unwrap();
+    studio.start(&[&a.name]).unwrap();
+
+    let comp = random_bytes(1, 3 * MIB);
+    a.write(COMP, &comp);
+    wait_until("it has a receipt", || a.status()["changes"][0]["state"] == "waiting");
+    ["hub-1", "store-1"].iter().for_each(|it| studio.roll_back_disk(it).unwrap());
+    fs::remove_dir_all(&bucket).unwrap();
+    succeed(Command::new("cp").arg("-a").args([&copy, &bucket]));
+    studio.start(&["hub-1", "store-1", &b.name]).unwrap();
+    a.rushes(&["sync", "--archived"]);
+    studio.wipe(&[&a.name]).unwrap();
+    b.sync();
+    assert!(b.read(COMP) == comp);
+}
+
+#[test]
+fn e12_a_save_whose_blocks_the_copy_lacks_is_archived_again() {
+    let (studio, a, b) = pair();
+    let comp = random_bytes(1, 3 * MIB);
+    a.write(COMP, &comp);
+    a.rushes(&["sync", "--archived"]);
+    go_back_to_a_copy_without_blocks(&studio);
+    a.rushes(&["sync", "--archived"]);
+    studio.wipe(&[&a.name]).unwrap();
+    b.sync();
+    assert!(b.read(COMP) == comp);
+}
+
+#[test]
+fn e12_one_that_nobody_has_is_named_as_lost_and_is_not_called_archived() {
+    let (studio, a, _) = pair();
+    a.write(COMP, random_bytes(1, 3 * MIB));
+    a.rushes(&["sync", "--archived"]);
+    studio.stop(&[&a.name]).unwrap();
+    fs::remove_dir_all(a.data.join("cache")).unwrap();
+    go_back_to_a_copy_without_blocks(&studio);
+    studio.start(&[&a.name]).unwrap();
+    assert!(a.rushes_fails(&["sync", "--archived"]).contains("/film/comp.exr was lost"));
+    assert_told(&a, "was lost when the bucket went back");
+    assert_eq!(a.status()["unarchived"], 1);
+    a.write(COMP, "made again");
+    a.rushes(&["sync", "--archived"]);
+}
