@@ -1,11 +1,12 @@
 //! Runs the collector in a store. Every store watches for a round to be due, and the hub lets one open it.
 
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
+use std::collections::HashMap;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result};
+use anyhow::Result;
 use bytes::Bytes;
 use futures::{Stream, StreamExt, TryStreamExt, stream};
 use rushes_collector::{Round, Scratch, World, collection};
@@ -15,7 +16,7 @@ use rushes_hub_api::HubClient;
 use rushes_ledger::{
     Action, Answer, Collection, Keeping, Position, Query, RoundId, RoundReport, RoundStep, Time,
 };
-use rushes_store::{Bucket, Referral, StoreClient};
+use rushes_store::{Bucket, Pulled, Referral, StoreClient};
 use rushes_wire::{Due, Identity};
 use tokio::runtime::Handle;
 use tokio::sync::watch;
@@ -42,8 +43,8 @@ pub async fn run(
 ) -> Result<()> {
     let stopped = CancellationToken::new();
     let _stop = stopped.clone().drop_guard();
-    let (position, report) = Default::default();
-    let studio = Studio { hub, identity, bucket, position, report };
+    let (position, report, pulled) = Default::default();
+    let studio = Studio { hub, identity, bucket, position, report, pulled };
     // It sorts for minutes at a time, so it has a thread to itself.
     let work = move || {
         Handle::current().block_on(async {
@@ -63,6 +64,8 @@ struct Studio {
     bucket: Arc<Bucket>,
     position: Cell<Position>,
     report: watch::Sender<RoundReport>,
+    /// Indexes that the last wait brought, which a full bucket may not have taken.
+    pulled: RefCell<HashMap<BlockId, Vec<Child>>>,
 }
 
 impl Studio {
@@ -94,9 +97,13 @@ impl Studio {
     }
 
     async fn collect(&self, state: &(Collection, u64), folder: PathBuf) -> Result<()> {
-        std::fs::create_dir_all(&folder)
-            .with_context(|| format!("cannot make {}", folder.display()))?;
-        let scratch = Scratch::in_folder(folder);
+        if let Err(error) = std::fs::create_dir_all(&folder) {
+            tracing::warn!(
+                "cannot make {}, so this round sorts in memory: {error}",
+                folder.display()
+            );
+        }
+        let scratch = Scratch { room_in: Bucket::room_beside, ..Scratch::in_folder(folder) };
         let round = Round::open(self, &scratch, state).await?;
         self.report.send_replace(RoundReport::default());
         let reporting = keep_reporting(self.hub.clone(), round.id(), self.report.subscribe());
@@ -163,16 +170,28 @@ impl World for Studio {
     }
 
     async fn children(&self, id: BlockId) -> Result<Option<Vec<Child>>> {
-        self.bucket.sweeping().children(id).await
+        let pulled = self.pulled.borrow_mut().remove(&id);
+        if pulled.is_some() { Ok(pulled) } else { self.bucket.sweeping().children(id).await }
     }
 
     /// It pulls them as a reader would, since holders send first what readers wait for.
+    /// It asks every store: only the one that a holder uses has what the bucket would not take.
     async fn wait_for(&self, ids: Vec<BlockId>) {
-        let (_stores, addresses) = watch::channel(self.hub.roster().borrow().store_addresses());
-        let (store, never) =
-            (StoreClient::start(self.identity.clone(), addresses), Default::default());
+        let addresses = self.hub.roster().borrow().store_addresses().into_iter();
+        let addresses = Vec::from_iter(addresses.map(|it| watch::Sender::new(vec![it])));
+        let start =
+            |it: &watch::Sender<_>| StoreClient::start(self.identity.clone(), it.subscribe());
+        let (stores, never) = (Vec::from_iter(addresses.iter().map(start)), Default::default());
         let pull = async |id| {
-            drop(store.pull(id, watch::channel(Due::Save).1, Referral::Refused, &never).await);
+            let pulls = stores
+                .iter()
+                .map(|it| it.pull(id, watch::channel(Due::Save).1, Referral::Refused, &never));
+            let mut pulls = stream::FuturesUnordered::from_iter(pulls);
+            while let Some(pulled) = pulls.next().await {
+                if let Ok(Pulled::Block(block)) = pulled {
+                    return self.pulled.borrow_mut().extend(block.children().map(|it| (id, it)));
+                }
+            }
         };
         let pulls = stream::iter(ids).for_each_concurrent(WANTED_AT_ONCE, pull);
         let _ = timeout(WANTED_PATIENCE, pulls).await;

@@ -9,7 +9,7 @@ use std::collections::binary_heap::PeekMut;
 use std::fs::File;
 use std::io::{self, Read, Seek, Write};
 use std::os::unix::fs::FileExt;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::rc::Rc;
 
 use snap::read::FrameDecoder;
@@ -21,11 +21,17 @@ pub struct Scratch {
     pub folder: Option<PathBuf>,
     /// What one set may take in memory while it is gathered. A round gathers four at once.
     pub sort_bytes: usize,
+    /// How many bytes may still be written in a folder. What does not fit stays in memory.
+    pub room_in: fn(&Path) -> u64,
 }
 
 impl Scratch {
     pub fn in_folder(folder: PathBuf) -> Self {
-        Self { folder: Some(folder), sort_bytes: 128 << 20 }
+        Self { folder: Some(folder), sort_bytes: 128 << 20, room_in: |_| u64::MAX }
+    }
+
+    fn folder_with_room_for(&self, bytes: u64) -> Option<&PathBuf> {
+        self.folder.as_ref().filter(|it| (self.room_in)(it) >= bytes)
     }
 }
 
@@ -54,6 +60,13 @@ impl Read for Place {
 type Records<const N: usize> = Box<dyn Iterator<Item = io::Result<[u8; N]>>>;
 
 impl<const N: usize> Run<N> {
+    fn count(&self) -> u64 {
+        match self {
+            Self::Memory(all) => all.len() as u64,
+            Self::Disk { count, .. } => *count,
+        }
+    }
+
     fn records(self) -> Records<N> {
         match self {
             Self::Memory(all) => Box::new((0..all.len()).map(move |at| Ok(all[at]))),
@@ -102,7 +115,9 @@ impl<const N: usize> Set<N> {
         name: &str,
         mut is_kept: impl FnMut(&[u8; N]) -> io::Result<bool>,
     ) -> io::Result<()> {
-        let Some(path) = scratch.folder.as_ref().map(|it| it.join(name)) else { return Ok(()) };
+        let folder =
+            scratch.folder_with_room_for(N as u64 * self.0.iter().map(Run::count).sum::<u64>());
+        let Some(path) = folder.map(|it| it.join(name)) else { return Ok(()) };
         let (draft, mut reader, mut count) = (path.with_extension("new"), self.reader()?, 0u64);
         let mut file = File::create(&draft)?;
         file.write_all(&[0; 16])?;
@@ -203,7 +218,9 @@ impl<'a, const N: usize> Sorter<'a, N> {
         let is_large = self.unsorted.len() * N >= self.scratch.sort_bytes / MIN_SPILL_SHARE;
         self.unsorted.sort_unstable();
         self.unsorted.dedup();
-        let run = match self.scratch.folder.as_ref().filter(|_| is_large) {
+        // Only a round can free a full disk, so it must not need that disk.
+        let room = || self.scratch.folder_with_room_for((self.unsorted.len() * N) as u64);
+        let run = match is_large.then(room).flatten() {
             None => Run::Memory(self.unsorted.as_slice().into()),
             Some(folder) => {
                 let file = match &self.file {
@@ -248,7 +265,8 @@ mod tests {
     fn a_set_gives_each_record_once_and_in_order_however_it_was_spilled() {
         let folder = tempfile::tempdir().unwrap();
         for (count, sort_bytes) in [(0, 2), (1, 2), (2001, 1000), (100_000, 70_000)] {
-            let scratch = Scratch { folder: Some(folder.path().into()), sort_bytes };
+            let scratch =
+                Scratch { folder: Some(folder.path().into()), sort_bytes, room_in: |_| u64::MAX };
             let (set, expected) = gathered(&scratch, count);
             assert_eq!((all(&set), set.is_empty()), (expected.clone(), count == 0));
             let mut reader = set.reader().unwrap();
@@ -261,7 +279,8 @@ mod tests {
     #[test]
     fn a_kept_set_with_any_byte_changed_or_cut_off_is_refused() {
         let folder = tempfile::tempdir().unwrap();
-        let scratch = Scratch { folder: Some(folder.path().into()), sort_bytes: 64 };
+        let scratch =
+            Scratch { folder: Some(folder.path().into()), sort_bytes: 64, room_in: |_| u64::MAX };
         let ((set, expected), path) = (gathered(&scratch, 100), folder.path().join("set"));
         set.keep(&scratch, "set", |_| Ok(true)).unwrap();
         assert_eq!(all(&Set::kept(&scratch, "set").unwrap()), expected);

@@ -14,6 +14,7 @@ mod line;
 mod meter;
 mod protocol;
 mod reach;
+mod relay;
 mod server;
 mod siblings;
 mod transfer;
@@ -29,7 +30,9 @@ pub use client::{Pulled, StoreClient, StoreError, Walked};
 pub use hindrance::{Hindrance, HindranceKind};
 pub use meter::{Carried, Meter, Usage};
 pub use protocol::SurveyId;
-pub use protocol::{LogSurvey, Logged, MAX_IDS, MAX_OBJECT_BYTES, MAX_SEGMENT_BYTES, Referral};
+pub use protocol::{
+    Fullness, LogSurvey, Logged, MAX_IDS, MAX_OBJECT_BYTES, MAX_SEGMENT_BYTES, Referral,
+};
 pub use reach::Reach;
 pub use server::serve;
 pub use siblings::Siblings;

@@ -17,7 +17,7 @@ pub const MAX_SEGMENT_BYTES: usize = 32 << 20;
 pub struct Store;
 
 impl Protocol for Store {
-    const NAME: &'static str = "rushes-store/4";
+    const NAME: &'static str = "rushes-store/5";
     const MAX_PAYLOAD_BYTES: usize = MAX_SEGMENT_BYTES;
     const MAX_HEAD_BYTES: usize = 1 << 20;
     type Request = Request;
@@ -122,7 +122,18 @@ pub enum LogRequest {
     Read(u64),
     Fetch(u64),
     Survey,
+    Fullness,
     Trim { kept: u64 },
+}
+
+/// What the bucket still has room for. Every commit takes some, so the last is kept for those that free it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Fullness {
+    #[default]
+    Roomy,
+    NoBlocks,
+    OnlyDeletions,
+    OnlyRounds,
 }
 
 /// What the hub's log has under one number.
@@ -193,6 +204,7 @@ pub enum Response {
     Ailing(crate::Hindrance),
     Logged(Logged),
     LogSurvey(LogSurvey),
+    Fullness(Option<Fullness>),
 }
 
 #[derive(Default, Serialize, Deserialize)]

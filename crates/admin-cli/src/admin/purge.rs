@@ -2,19 +2,21 @@
 
 mod choosing;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use rushes_hub_api::{HubClient, HubError};
 use rushes_ledger::{
-    Action, Answer, DrivePath, FileId, Keeping, Position, PurgeStage, Query, Snapshot, Time,
+    Action, Answer, DrivePath, FileId, Keeping, Position, PurgeStage, Query, Retention, Snapshot,
+    Time,
 };
+use rushes_store::{Fullness, StoreClient};
 use rushes_terminal::{print_json, say};
 use serde::Serialize;
 
 use super::output::Output;
-use super::retention::{Outcome, run_round, spinner};
+use super::retention::{Outcome, appraise, run_round, spinner};
 use crate::session::{Session, parse_drive_path};
 
 const CHECK_INTERVAL: Duration = Duration::from_millis(100);
@@ -24,6 +26,7 @@ const OUT_OF_REACH: [&str; 4] = [
     "saves that a workstation has not sent, which stay in its queue, and the blocks that it holds in the bucket for them",
     "the bucket's own versioning, and any copy of the bucket or of a file",
 ];
+const UNARCHIVED: &str = "blocks that the full bucket had not taken yet. Offices still send them, with no key, and a round deletes them a week later";
 
 #[derive(clap::Args)]
 pub struct Purge {
@@ -57,7 +60,7 @@ struct Report {
     purged: Option<String>,
     /// It covers whatever else had expired too.
     round: Option<Outcome>,
-    out_of_reach: &'static [&'static str],
+    out_of_reach: Vec<&'static str>,
 }
 
 impl Purge {
@@ -85,13 +88,19 @@ impl Purge {
             due: None,
             purged: None,
             round: None,
-            out_of_reach: &OUT_OF_REACH,
+            out_of_reach: OUT_OF_REACH.into(),
         };
         if self.now && !self.yes {
             let holders = report.holders().map(|line| line + "\n").collect::<String>();
             bail!("this destroys every version of {path} for good.\n{holders}To go on, add --yes");
         }
-        let order = Action::Keep(Keeping::Purge { project, is_now: self.now });
+        let order = Action::Keep(match self.now && is_stuck_unarchived(session, project).await? {
+            true => {
+                report.out_of_reach.push(UNARCHIVED);
+                Keeping::PurgeUnarchived(project)
+            }
+            false => Keeping::Purge { project, is_now: self.now },
+        });
         let ordered =
             session.hub.manage(order).await.with_context(|| format!("cannot purge {path}"))?;
         let state =
@@ -152,6 +161,30 @@ pub async fn orders(hub: &HubClient, at_least: Position) -> Result<Vec<Order>> {
         Answer::Purges(all) => Ok(all.into_iter().map(Order).collect()),
         _ => bail!(HubError::wrong_reply()),
     }
+}
+
+/// Whether it has saves that wait for room in the bucket, and no other project has their content.
+async fn is_stuck_unarchived(session: &Session, project: FileId) -> Result<bool> {
+    if session.hub.totals().await?.unarchived == 0 {
+        return Ok(false);
+    }
+    let (_stores, addresses) =
+        tokio::sync::watch::channel(session.hub.roster().borrow().store_addresses());
+    let store = StoreClient::start(session.enrolment.identity()?, addresses);
+    if store.fullness().await? <= Some(Fullness::Roomy) {
+        return Ok(false);
+    }
+    let (mut own, mut roots, mut is_shared) = (BTreeSet::new(), BTreeSet::new(), false);
+    appraise(session, Some((project, Retention::EVERYTHING)), |it| {
+        if !it.is_archived {
+            own.insert(it.id);
+            roots.insert(it.root);
+        }
+    })
+    .await?;
+    appraise(session, None, |it| is_shared |= roots.contains(&it.root) && !own.contains(&it.id))
+        .await?;
+    Ok(!own.is_empty() && !is_shared)
 }
 
 async fn state(

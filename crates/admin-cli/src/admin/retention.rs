@@ -177,7 +177,7 @@ impl Preview {
     }
 }
 
-async fn appraise(
+pub async fn appraise(
     session: &Session,
     trial: Option<(FileId, Retention)>,
     mut take: impl FnMut(&Appraisal),

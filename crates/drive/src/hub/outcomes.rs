@@ -142,7 +142,9 @@ impl Drive {
                 let wait = if is_followed { RETRY_STUCK_AFTER } else { RETRY_HELD_AFTER };
                 self.queue.put_back(turn, Some(hold), after(wait));
             }
-            Hold::Claimed => self.queue.put_back(turn, Some(hold), after(RETRY_HELD_AFTER)),
+            Hold::Claimed | Hold::BucketFull => {
+                self.queue.put_back(turn, Some(hold), after(RETRY_HELD_AFTER))
+            }
             _ => self.queue.put_back(turn, Some(hold), after(RETRY_STUCK_AFTER)),
         }
     }

@@ -137,6 +137,7 @@ struct Shared {
     /// What the replica needs before it first serves clients.
     starting: watch::Sender<Option<String>>,
     stall: watch::Sender<Option<Stall>>,
+    rationing: crate::witness::Rationing,
     addresses: Mutex<BTreeSet<String>>,
     declared_lost: Mutex<BTreeSet<ReplicaId>>,
     proposals: mpsc::Sender<proposer::Proposal>,
@@ -188,6 +189,7 @@ impl Replica {
             floor: Mutex::default(),
             starting: watch::Sender::new(Some("the other replicas to answer".into())),
             stall: watch::Sender::default(),
+            rationing: Default::default(),
             addresses: Mutex::new(hubs.into_iter().collect()),
             declared_lost: Mutex::default(),
             proposals,

@@ -84,6 +84,10 @@ impl Replica {
         self.shared.stall()
     }
 
+    pub(crate) fn rationing(&self) -> &crate::witness::Rationing {
+        &self.shared.rationing
+    }
+
     pub async fn stalled(&self) {
         drop(self.shared.stall.subscribe().wait_for(Option::is_some).await);
     }

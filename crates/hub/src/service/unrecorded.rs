@@ -4,8 +4,8 @@
 use rushes_format::Role;
 use rushes_hub_api::HubError;
 use rushes_ledger::{
-    self as ledger, Action, Actor, Answer, Change, Command, Hold, Outcome, Position, Query,
-    Refusal, Reply, Submission, Update, Verdict,
+    self as ledger, Action, Actor, Answer, Change, Command, Hold, Keeping, Outcome, Position,
+    Query, Refusal, Reply, SnapshotStep, Submission, Update, Verdict,
 };
 
 use super::Service;
@@ -46,6 +46,9 @@ impl Service {
         command: Command,
         wait: Wait,
     ) -> Result<(Position, Reply), HubError> {
+        if !self.replica.rationing().affords_all() && takes_much_room(&command) {
+            return Err(Unavailable::Unrecorded("room in the bucket, which is full".into()).into());
+        }
         let (position, reply) = self.decide(command, wait).await?;
         Ok((position.min(self.replica.local_view().position()), reply))
     }
@@ -96,12 +99,21 @@ impl Service {
             matches!(it.operation.change, Change::Lock { .. })
                 .then_some(Outcome::Held(Hold::Behind(it.operation.id)))
         };
-        let holds = Vec::from_iter(submissions.iter().map(hold_if_lock));
-        if holds.iter().all(Option::is_none) || self.replica.grants_locks() {
-            return self.judge_all(actor, submissions, holds).await;
-        }
-        let others = submissions.into_iter().filter(|it| hold_if_lock(it).is_none()).collect();
-        let (position, judged) = self.judge_all(actor, others, Vec::new()).await?;
+        let rationing = self.replica.rationing();
+        let is_afforded = |it: &Submission| rationing.affords(&it.operation.change);
+        let _turn =
+            match submissions.iter().any(|it| is_afforded(it) && !it.operation.change.is_lease()) {
+                true => rationing.turn().await,
+                false => None,
+            };
+        let hold = |it: &Submission| match is_afforded(it) {
+            true => hold_if_lock(it).filter(|_| !self.replica.grants_locks()),
+            false => Some(Outcome::Held(Hold::BucketFull)),
+        };
+        let holds = Vec::from_iter(submissions.iter().map(hold));
+        let others = submissions.into_iter().zip(&holds).filter(|(_, hold)| hold.is_none());
+        let (if_unanswered, others) = others.map(|(it, _)| (hold_if_lock(&it), it)).unzip();
+        let (position, judged) = self.judge_all(actor, others, if_unanswered).await?;
         let mut judged = judged.into_iter();
         Ok((position, holds.into_iter().filter_map(|it| it.or_else(|| judged.next())).collect()))
     }
@@ -164,6 +176,17 @@ impl Service {
             }
         }
     }
+}
+
+fn takes_much_room(command: &Command) -> bool {
+    let Command::Manage { action: Action::Keep(keeping), .. } = command else { return false };
+    matches!(
+        keeping,
+        Keeping::Snapshot(_, SnapshotStep::Take { .. } | SnapshotStep::Fill { .. })
+            | Keeping::HoldBlocks { .. }
+            | Keeping::Forget(_)
+            | Keeping::TakeCensus
+    )
 }
 
 fn is_true_in(view: &View, asker: &Actor, update: &Update) -> bool {

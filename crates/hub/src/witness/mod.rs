@@ -6,6 +6,7 @@
 //! segment that it finds in its way is either part of its own log, or the end of this hub.
 
 mod patrol;
+mod rationing;
 mod segment;
 
 use std::sync::Arc;
@@ -23,6 +24,7 @@ use tokio::sync::watch;
 use tokio::task::spawn_blocking;
 use tokio::time::{sleep, timeout};
 
+pub(crate) use rationing::Rationing;
 pub use segment::{Bookmark, Segment, SegmentKey};
 
 use crate::backup::{Backups, RecoveryKey};
@@ -78,6 +80,7 @@ impl Witness {
             self.keep_recording(),
             self.follow_stores(),
             self.tell_of_reach(),
+            self.keep_gauging(),
             self.keep_patrolling()
         );
     }
@@ -172,7 +175,12 @@ impl Witness {
         }
         if end.segment == 1 && self.store.fetch_segment(1).await?.is_none() {
             self.require_own_end().await?;
-            self.back_up().await?;
+            if let Err(error) = self.back_up().await {
+                if self.replica.rationing().is_on() {
+                    self.backups.make_room_for_first().await?;
+                }
+                return Err(error);
+            }
         }
         match self.append(segment).await? {
             Logged::Written => self.replica.handle_appended(),
@@ -180,6 +188,9 @@ impl Witness {
             Logged::Gap => return self.bridge(last).await,
             Logged::Gone => Err(Fenced(format!("segment {} is long past", end.segment)))?,
             Logged::Absent => Err(anyhow!("the store answered another question"))?,
+        }
+        if self.replica.rationing().is_on() {
+            self.gauge().await;
         }
         self.replica.record(end);
         metrics::histogram!("rushes_hub_segment_seconds").record(began.elapsed());

@@ -90,6 +90,8 @@ pub enum Hold {
     AfterLost(DrivePath),
     #[error("a colleague made that lock file while the bucket was away")]
     Claimed,
+    #[error("the bucket is full, and its last room is kept for freeing it; tell an administrator")]
+    BucketFull,
 }
 
 /// Why an operation, an action or a query was turned down.

@@ -33,7 +33,7 @@ impl Years {
         Self::up_after(adjust, |_| Ok(()))
     }
 
-    fn up_after(
+    pub fn up_after(
         adjust: impl FnOnce(Spec) -> Spec,
         prepare: impl FnOnce(&rushes_lab::Lab) -> anyhow::Result<()>,
     ) -> Self {

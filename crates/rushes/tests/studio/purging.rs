@@ -1,5 +1,6 @@
 //! G4: destroying a finished show.
 
+mod full;
 mod orders;
 
 use std::collections::BTreeSet;

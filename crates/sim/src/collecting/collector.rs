@@ -44,7 +44,7 @@ struct Collector {
 
 impl Collector {
     async fn run(&self) -> Result<()> {
-        let scratch = Scratch { folder: None, sort_bytes: 400 };
+        let scratch = Scratch { folder: None, sort_bytes: 400, room_in: |_| u64::MAX };
         let state = collection(self).await?.expect("there is a retention");
         let report = Round::open(self, &scratch, &state).await?.run().await?;
         self.world.count(if report.problem.is_none() { "whole rounds" } else { "failed rounds" });

@@ -3,20 +3,19 @@
 //! A path means whatever is mounted there at the moment. So each call opens the folder, checks the
 //! id in it, and works from that descriptor: nothing is read from, or written to, a bare mount point.
 
+pub(super) mod reserve;
+
 use std::fs::File;
-use std::io::ErrorKind::{QuotaExceeded, StorageFull};
 use std::io::{self, Write};
 use std::path::Path;
 
 use anyhow::{Result, ensure};
 use bytes::Bytes;
-use parking_lot::Mutex;
-use rushes_format::bars::{DOOMED_PATH, ENDED_PATH, LISTS_PATH, SPARES_PATH};
+use rushes_format::bars::{LISTS_PATH, SPARES_PATH};
 use rustix::buffer::spare_capacity;
 use rustix::fs::{Advice, AtFlags, Mode, OFlags, Stat};
 use rustix::io::{Errno, retry_on_intr};
 
-use super::log::LOG_PATH;
 use super::objects::{Creation, ID_PATH, Outside, WRONG_ID, max_bytes};
 use crate::HindranceKind;
 
@@ -25,13 +24,6 @@ use crate::HindranceKind;
 #[derive(Debug, thiserror::Error)]
 #[error("an object is unreadable: {0}")]
 pub struct Unreadable(pub(super) String);
-
-/// Without these nothing commits, and no space comes back.
-const VITAL_PATHS: [&str; 4] = [LOG_PATH, LISTS_PATH, ENDED_PATH, DOOMED_PATH];
-/// Room that is given up for them when the disk fills.
-const RESERVE_PATH: &str = "v1/reserve";
-/// A thousand small segments.
-const RESERVE_BYTES: usize = 4 << 20;
 
 pub struct Folder(File);
 
@@ -90,39 +82,6 @@ impl Folder {
             Err(Errno::PERM | Errno::OPNOTSUPP | Errno::NOSYS) => Ok(Creation::Refused),
             Err(error) => Err(error.into()),
         }
-    }
-
-    /// A synced file beside `name`, and what it is called.
-    fn draft(&self, name: &Path, bytes: &[u8]) -> io::Result<(String, File)> {
-        let is_vital = VITAL_PATHS.iter().any(|it| name.starts_with(it));
-        if !is_vital && !bytes.is_empty() {
-            self.keep_reserve()?;
-        }
-        match self.fill_draft(name, bytes) {
-            Err(error) if is_vital && matches!(error.kind(), StorageFull | QuotaExceeded) => {
-                self.discard(RESERVE_PATH);
-                self.fill_draft(name, bytes)
-            }
-            drafted => drafted,
-        }
-    }
-
-    /// Once the reserve has been given up, only what is vital is written until there is room for it again.
-    fn keep_reserve(&self) -> io::Result<()> {
-        static ONE_AT_A_TIME: Mutex<()> = Mutex::new(());
-        let is_there = || rustix::fs::statat(&self.0, RESERVE_PATH, AtFlags::empty()).is_ok();
-        if is_there() {
-            return Ok(());
-        }
-        let _one_at_a_time = ONE_AT_A_TIME.lock();
-        if is_there() {
-            return Ok(());
-        }
-        // Zeros would take no room on a disk that compresses.
-        let mut noise = vec![0; RESERVE_BYTES];
-        rand::fill(&mut noise[..]);
-        let (draft, _) = self.fill_draft(RESERVE_PATH.as_ref(), &noise)?;
-        Ok(rustix::fs::renameat(&self.0, &draft, &self.0, RESERVE_PATH)?)
     }
 
     fn fill_draft(&self, name: &Path, bytes: &[u8]) -> io::Result<(String, File)> {

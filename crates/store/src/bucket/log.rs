@@ -15,7 +15,7 @@ use bytes::Bytes;
 use object_store::path::Path;
 
 use super::{Ailing, Bucket};
-use crate::protocol::{LogSurvey, Logged};
+use crate::protocol::{Fullness, LogSurvey, Logged};
 
 pub const LOG_PATH: &str = "v1/log";
 const SEGMENTS_PER_CHAPTER: u64 = 10_000;
@@ -69,6 +69,16 @@ impl Bucket {
             None => self.confirm().await.map(|()| None),
             found => Ok(found),
         }
+    }
+
+    /// What the collector may still write in `folder`, whose disk may be a bucket's.
+    pub fn room_beside(folder: &std::path::Path) -> u64 {
+        super::folder::reserve::scratch_room(folder)
+    }
+
+    /// `None` while the bucket cannot tell.
+    pub(crate) async fn fullness(&self) -> Option<Fullness> {
+        if self.is_away() { None } else { self.objects.fullness().await.ok() }
     }
 
     pub async fn survey_log(&self) -> Result<LogSurvey> {

@@ -34,7 +34,7 @@ use super::log::LOG_PATH;
 use super::requests::{REQUEST_PATIENCE, Requests, Room, Terms, Urgency};
 use super::s3::{S3, S3Settings};
 use super::stamps::{self, Stamp, StampFile, Stamps};
-use crate::{Hindrance, HindranceKind};
+use crate::{Fullness, Hindrance, HindranceKind};
 
 pub const ID_PATH: &str = "v1/id";
 /// Below `v1`, as in `blocks/ab`.
@@ -308,6 +308,14 @@ impl Objects {
         });
         let trouble = self.health.trouble.borrow().clone();
         trouble.or_else(|| self.health.setback()).or(slowness).or_else(|| self.impairment())
+    }
+
+    /// An S3 service does not say.
+    pub async fn fullness(&self) -> Result<Fullness> {
+        match self.is_folder() {
+            true => self.in_folder(|folder| Ok(folder.fullness()?)).await,
+            false => Ok(Fullness::Roomy),
+        }
     }
 
     pub fn is_folder(&self) -> bool {

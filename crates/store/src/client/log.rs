@@ -4,7 +4,7 @@ use bytes::Bytes;
 use rushes_wire::Message;
 
 use super::{StoreClient, StoreError, stored};
-use crate::protocol::{LogRequest, LogSurvey, Logged, Request, Response};
+use crate::protocol::{Fullness, LogRequest, LogSurvey, Logged, Request, Response};
 
 impl StoreClient {
     pub async fn append_segment(&self, number: u64, bytes: Bytes) -> Result<Logged, StoreError> {
@@ -28,6 +28,14 @@ impl StoreClient {
             other => Err(other),
         };
         self.ask(|| Request::Log(LogRequest::Survey), Bytes::new(), survey).await
+    }
+
+    pub async fn fullness(&self) -> Result<Option<Fullness>, StoreError> {
+        let fullness = |reply: Message<Response>| match reply.head {
+            Response::Fullness(fullness) => Ok(fullness),
+            other => Err(other),
+        };
+        self.ask(|| Request::Log(LogRequest::Fullness), Bytes::new(), fullness).await
     }
 
     pub async fn trim_log(&self, kept: u64) -> Result<(), StoreError> {

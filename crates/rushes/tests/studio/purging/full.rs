@@ -1,0 +1,90 @@
+//! G5: a full bucket can always be freed.
+
+use std::ffi::OsStr;
+use std::fs;
+use std::os::unix::ffi::OsStrExt;
+use std::os::unix::fs::symlink;
+
+use crate::collecting::Years;
+use crate::support::*;
+
+/// With a finished show in `old`. A's office has enough machines for LAN-first saves.
+fn small_studio() -> Years {
+    let offices = Spec::new(&[("soho", 4), ("leith", 1)]).offices;
+    let it =
+        Years::up_after(|spec| Spec { offices, ..spec }, |lab| lab.limit_disk("store-1", 64 * MIB));
+    it.b.shell("mkdir old");
+    sync(&it.b, &it.a);
+    (1..=5).for_each(|seed| it.save(&format!("old/{seed}.mov"), seed));
+    it.a.shell("mkdir film");
+    sync(&it.a, &it.b);
+    it
+}
+
+fn fill(it: &Years) {
+    let filler = it.studio.node("store-1").unwrap().disk().join("filler");
+    assert_eq!(errno(fs::write(filler, vec![1; 64 * MIB as usize])), libc::ENOSPC);
+    let log = it.studio.node("hub-1").unwrap().log;
+    wait_until("the hub knows", || fs::read_to_string(&log).unwrap().contains("bucket is full"));
+}
+
+fn purge_old(it: &Years) {
+    it.b.sync();
+    it.b.shell("rm -r old");
+    it.b.sync();
+    assert!(
+        it.admin(&["purge", "old", "--now", "--yes"])["round"]["deleted_bytes"].as_u64()
+            >= Some(30 * MIB)
+    );
+}
+
+fn commit_unarchived(it: &Years, path: &str) -> Vec<u8> {
+    let export = random_bytes(9, 12 * MIB);
+    wait_until("the office has formed", || it.a.status()["office_machines"] == 4);
+    it.a.write(path, &export);
+    wait_until("it has committed", || it.b.path(path).exists());
+    export
+}
+
+#[test]
+fn e15_a_save_whose_index_the_full_bucket_cannot_take_stops_no_purge() {
+    let it = small_studio();
+    fill(&it);
+    let export = commit_unarchived(&it, "film/cut.mov");
+    purge_old(&it);
+    it.a.rushes(&["sync", ".", "--archived"]);
+    assert!(it.b.read("film/cut.mov") == export);
+}
+
+#[test]
+fn e15_the_project_whose_render_waits_for_room_can_itself_be_purged() {
+    let it = small_studio();
+    fill(&it);
+    commit_unarchived(&it, "old/render.mov");
+    purge_old(&it);
+}
+
+#[test]
+fn e16_changes_that_free_nothing_leave_room_for_a_deletion_and_a_purge() {
+    let it = small_studio();
+    fill(&it);
+    let targets = Vec::from_iter(random_bytes(9, 12 * MIB).into_iter().map(|byte| byte.max(1)));
+    for (number, target) in targets.chunks(4000).enumerate() {
+        symlink(OsStr::from_bytes(target), it.a.path(format!("film/{number}"))).unwrap();
+    }
+    wait_until("some are held", || it.a.status().to_string().contains("the bucket is full"));
+    purge_old(&it);
+    wait_until("all have committed", || {
+        names_in(it.b.path("film")).len() == targets.chunks(4000).len()
+    });
+}
+
+#[test]
+fn e17_a_round_sorts_more_names_than_its_full_disk_has_room_for() {
+    let it = small_studio();
+    let folder = it.studio.node("store-1").unwrap().bucket().join("v1/blocks/00");
+    fs::create_dir_all(&folder).unwrap();
+    (0..20_000).for_each(|id| fs::write(folder.join(format!("{id:064x}")), "").unwrap());
+    fill(&it);
+    purge_old(&it);
+}
