@@ -2,6 +2,7 @@
 
 mod full;
 mod orders;
+mod reach;
 
 use std::collections::BTreeSet;
 use std::fs;

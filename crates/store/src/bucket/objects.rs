@@ -49,6 +49,9 @@ const HUB_PATIENCE: Duration = Duration::from_secs(2);
 /// A probe shares its link with uploads, which show no progress until they end.
 const MAX_PROBE_ALLOWANCE: Duration = Duration::from_secs(2);
 
+/// What S3 lists in one request.
+const PAGE_OBJECTS: usize = 1000;
+
 pub enum Backend {
     Folder(PathBuf),
     S3(S3Settings),
@@ -479,6 +482,25 @@ impl Objects {
         self.store.list(Some(&folder.into()))
     }
 
+    /// As [`Self::stream_under`], for a listing of any length: each page is a request that is repeated.
+    pub fn pages_under(self: &Arc<Self>, folder: &str) -> BoxStream<'static, Result<ObjectMeta>> {
+        if self.is_folder() {
+            return self.stream_under(folder).err_into().boxed();
+        }
+        let next = |(objects, folder, after): (Arc<Self>, Path, Option<Path>)| async move {
+            let Some(after) = after else { return anyhow::Ok(None) };
+            let list = || async {
+                let rest = objects.store.list_with_offset(Some(&folder), &after);
+                Ok(rest.take(PAGE_OBJECTS).try_collect().await?)
+            };
+            let page: Vec<ObjectMeta> = objects.request(&Latency::default(), list).await?;
+            let after = page.get(PAGE_OBJECTS - 1).map(|it| it.location.clone());
+            Ok(Some((futures::stream::iter(page).map(Ok), (objects, folder, after))))
+        };
+        let first = (self.clone(), folder.into(), Some(folder.into()));
+        futures::stream::try_unfold(first, next).try_flatten().boxed()
+    }
+
     /// It goes round [`Requests`], which would send it again, and the S3 client retries nothing.
     pub async fn delete_once(&self, paths: Vec<Path>) -> Result<()> {
         if self.is_folder() {
@@ -492,7 +514,10 @@ impl Objects {
 
     async fn delete_all(&self, paths: Vec<Path>) -> Result<()> {
         let deleted = self.store.delete_stream(futures::stream::iter(paths).map(Ok).boxed());
-        Ok(deleted.map(found).try_for_each(async |_| Ok(())).await?)
+        // S3 calls an absent key deleted, so its 404 means that the whole request failed.
+        let judge =
+            |it: object_store::Result<_>| if self.is_folder() { found(it) } else { it.map(Some) };
+        Ok(deleted.map(judge).try_for_each(async |_| Ok(())).await?)
     }
 
     /// The objects and the folders that are directly in `folder`.

@@ -36,7 +36,7 @@ impl Sweeping<'_> {
             written: it.last_modified.into(),
             bytes: it.size,
         };
-        self.0.objects.stream_under(folder).map_ok(listed).err_into().boxed()
+        self.0.objects.pages_under(folder).map_ok(listed).boxed()
     }
 
     /// Fails unless what has been listed was in the studio's bucket.

@@ -1,0 +1,60 @@
+//! G4: what a purge reaches, and whether its report is true.
+
+use std::process::Command;
+use std::sync::mpsc;
+
+use rushes_lab::studio::s3::{AT_ONCE, S3, Treatment};
+
+use crate::collecting::{PLATE, Years, footage};
+use crate::support::*;
+
+const PURGE: [&str; 5] = ["admin", "purge", "film", "--now", "--yes"];
+
+fn with_deleted_film(adjust: impl FnOnce(Spec) -> Spec) -> Years {
+    let it = Years::up(adjust);
+    it.save(PLATE, 1);
+    it.b.sync();
+    assert!(it.b.read(PLATE) == footage(1));
+    it.a.shell("rm -r film");
+    it.a.sync();
+    it
+}
+
+#[test]
+fn e29_a_purge_outlasts_a_throttled_listing() {
+    let s3 = S3::start().unwrap();
+    let it = with_deleted_film(|spec| spec.over_s3(s3.proxy.address));
+    let (tell, told) = mpsc::channel();
+    let mut tell = Some(tell);
+    s3.proxy.set(move |request| {
+        let is_listing = request.contains("list-type") && request.contains("ended");
+        let Some(tell) = tell.take_if(|_| is_listing) else { return AT_ONCE };
+        tell.send(()).unwrap();
+        Treatment::refusal(503, "SlowDown")
+    });
+    it.studio.administer(&PURGE).unwrap();
+    told.try_recv().unwrap();
+}
+
+#[test]
+fn e30_a_purge_whose_delete_got_404_fails_and_the_next_deletes_its_blocks() {
+    let s3 = S3::start().unwrap();
+    let it = with_deleted_film(|spec| spec.over_s3(s3.proxy.address));
+    let (mut is_doomed, mut refusal) = (false, Some(Treatment::refusal(404, "NotFound")));
+    s3.proxy.set(move |request| {
+        is_doomed |= request.starts_with("PUT") && request.contains("/doomed/");
+        refusal.take_if(|_| is_doomed && request.contains("?delete")).unwrap_or(AT_ONCE)
+    });
+    assert!(format!("{:#}", it.studio.administer(&PURGE).unwrap_err()).contains("not delete"));
+    assert!(it.admin(&PURGE[1..])["round"]["deleted_bytes"].as_u64() >= Some(6 * MIB));
+}
+
+#[test]
+fn known_bug_u7_a_purge_leaves_its_blocks_in_a_running_workstations_cache() {
+    let it = with_deleted_film(|spec| spec);
+    it.admin(&PURGE[1..]);
+    it.b.sync();
+    let cache = it.studio.node("leith-1").unwrap().data.join("cache");
+    let used = succeed(Command::new("du").arg("-sm").arg(cache));
+    assert!(used.split_whitespace().next().unwrap().parse::<u64>().unwrap() >= 6);
+}
