@@ -1,4 +1,4 @@
-# E21: nothing committed after upgrading with a full bucket
+# E21: nothing commits after upgrading with a full bucket
 
 **Found by** an independent test of recovery.
 
@@ -6,8 +6,6 @@
 
 **Cause.** The first segment waits for a backup, and that release kept no reserve.
 
-**Fix.** The first backup may take the last of the room. If it does not fit, the hub reads the newest old backup, and gives up the older ones and the log before it.
+**Fix.** Still open. The first backup may now take the last of the room. Emptying all but the newest old backup, and the log before it, was tried: the backup still failed for want of space, for a reason that was not traced. That was taken out.
 
-**Test.** It has no test in this repository yet.
-
-**Cost.** Such a studio loses its older backups. One whose old backups and log free too little still needs more disk.
+**Test.** None yet.

@@ -1,5 +1,5 @@
 //! What 01544c6b kept in the bucket beside its backups: stretches of its log, and registers of
-//! revocations and rights. They are read only to carry on one of its backups.
+//! revocations and rights. They are only read, and only to carry on one of its backups.
 
 use std::cmp::Reverse;
 
@@ -9,7 +9,7 @@ use rushes_ledger::{Position, Register};
 use serde::Deserialize;
 
 use super::access::Outage;
-use super::{Backups, Manifest, Shelf, wait_for};
+use super::{Manifest, Shelf, wait_for};
 use crate::replica::{LogEntry, State};
 
 const MAX_EXCERPT_BYTES: usize = 64 << 20;
@@ -69,31 +69,4 @@ pub fn replay(shelf: &Shelf, rank: u64, state: &State) -> Result<()> {
 
 pub async fn registers(shelf: &Shelf) -> Result<Vec<Register>> {
     shelf.records(shelf.access.list("hub-register-").await?).await
-}
-
-impl Backups {
-    /// That release kept no room in a full bucket. This gives up all that a restore to the latest
-    /// state does not need: every backup but the newest, once that has been read, and the log before it.
-    pub(crate) async fn make_room_for_first(&self) -> Result<()> {
-        let (_one_at_a_time, shelf) = (self.one_at_a_time.lock().await, self.open_shelf().await?);
-        let all = shelf.list().await?;
-        let Some((newest, older)) = all.split_first() else { return Ok(()) };
-        for index in 0..newest.parts {
-            shelf.part(newest, index).await?;
-        }
-        for backup in older.iter().filter(|it| it.segment.is_none()) {
-            tracing::warn!("the bucket is full, so backup {} makes way", backup.number);
-            shelf.retire(backup, true).await?;
-        }
-        for name in shelf.access.list("hub-log-").await? {
-            for Stretch { manifest, .. } in shelf.records(vec![name.clone()]).await? {
-                if (manifest.rank, manifest.position.index) <= (newest.rank, newest.position.index)
-                {
-                    shelf.empty_parts(&manifest).await?;
-                    shelf.access.put(&name, Default::default()).await?;
-                }
-            }
-        }
-        Ok(())
-    }
 }

@@ -168,11 +168,7 @@ impl Shelf {
     /// Frees a slot for its owner. One that nobody will write again also gives up its space.
     pub async fn retire(&self, manifest: &Manifest, is_abandoned: bool) -> Result<()> {
         self.access.put(&manifest_name(manifest.writer, &manifest.slot), Bytes::new()).await?;
-        if is_abandoned { self.empty_parts(manifest).await } else { Ok(()) }
-    }
-
-    pub async fn empty_parts(&self, manifest: &Manifest) -> Result<()> {
-        for index in 0..manifest.parts {
+        for index in (0..manifest.parts).filter(|_| is_abandoned) {
             self.access.put(&part_name_and_label(manifest, index).0, Bytes::new()).await?;
         }
         Ok(())

@@ -175,12 +175,7 @@ impl Witness {
         }
         if end.segment == 1 && self.store.fetch_segment(1).await?.is_none() {
             self.require_own_end().await?;
-            if let Err(error) = self.back_up().await {
-                if self.replica.rationing().is_on() {
-                    self.backups.make_room_for_first().await?;
-                }
-                return Err(error);
-            }
+            self.back_up().await?;
         }
         match self.append(segment).await? {
             Logged::Written => self.replica.handle_appended(),
