@@ -16,6 +16,7 @@ use rushes_reader::{FileReader, Place, Readers};
 use rushes_staging::{Draft, Piece, Snapshot};
 
 use crate::failure::{Result, disk_errno};
+use crate::stale_pages::StalePages;
 
 /// A draft may be made of references to many stored files, and each reader holds memory.
 const MAX_READERS_PER_HANDLE: usize = 4;
@@ -38,6 +39,9 @@ pub(crate) struct OpenDraft {
     pub is_shared: AtomicBool,
     /// Pages could not be written back, so the kernel's cache holds bytes that are not here.
     pub has_stray_pages: AtomicBool,
+    pub stale_pages: Mutex<StalePages>,
+    /// Shared by programs' writes, so that the kernel is given no page in the middle of one.
+    pub filling: Arc<tokio::sync::RwLock<()>>,
     /// The version that the bytes were equal to, and their revision at the time.
     pub equal_to: Mutex<Option<(OpId, u64)>>,
     pub as_journal: Mutex<AsJournal>,

@@ -17,7 +17,7 @@ const REQUIRED: InitFlags = InitFlags::FUSE_ATOMIC_O_TRUNC
 const WANTED: InitFlags = InitFlags::FUSE_PARALLEL_DIROPS.union(InitFlags::FUSE_HANDLE_KILLPRIV_V2);
 
 /// Reads wait in this many slots, and so do releases. With the default of 16, a few programs
-/// waiting on the network would hold up everyone's. One read with `O_DIRECT` takes a slot for each MiB.
+/// waiting on the network would hold up everyone's.
 const MAX_BACKGROUND_REQUESTS: u16 = 4096;
 
 const MAX_WRITE_BYTES: u32 = 1 << 20;
@@ -26,6 +26,9 @@ pub(crate) fn negotiate(config: &mut KernelConfig, volume: &Volume) -> io::Resul
     config.add_capabilities(REQUIRED | (WANTED & config.capabilities())).map_err(|missing| {
         io::Error::other(format!("this kernel's FUSE lacks {missing:?}; upgrade Linux"))
     })?;
+    // With this the parts of one write come all at once, in any order, and an append has no offsets
+    // that can be trusted to sort them. Without it each waits for the last, and a refusal ends the call.
+    config.remove_capabilities(InitFlags::FUSE_ASYNC_DIO);
     if config.add_capabilities(InitFlags::FUSE_DIRECT_IO_ALLOW_MMAP).is_ok() {
         volume.read_modes.can_bypass_cache.get_or_init(|| ());
     }

@@ -8,6 +8,7 @@
 //! has one kernel inode for each open version.
 
 mod body;
+mod calls;
 mod capabilities;
 mod descriptors;
 mod echo;
@@ -29,6 +30,7 @@ mod smb_answers;
 mod solo;
 mod splicing;
 mod sqlite;
+mod stale_pages;
 mod volume;
 
 use std::os::fd::AsFd;

@@ -9,7 +9,7 @@ use std::io::{self, IoSlice};
 use std::os::unix::ffi::OsStrExt;
 use std::path::Path;
 use std::sync::Arc;
-use std::task::{Context, Waker};
+use std::task::{Context, Poll, Waker};
 use std::time::Duration;
 
 use fuser::*;
@@ -23,7 +23,7 @@ use crate::lock_table::{self, Family};
 use crate::process::{Sender, unless_doomed};
 use crate::solo::Solo;
 use crate::sqlite;
-use crate::volume::{KernelName, LockRequest, Volume};
+use crate::volume::{KernelName, LockRequest, Ready, Volume};
 
 const STATFS_BLOCK_BYTES: u32 = 4096;
 
@@ -445,33 +445,42 @@ impl Filesystem for Requests {
         let sender = (!origin.contains(WriteFlags::FUSE_WRITE_CACHE)).then(|| sender(request));
         let appends = sender.is_some() && flags.0 & libc::O_APPEND != 0;
         let (volume, len) = (self.volume.clone(), data.len() as u32);
-        let write = move |data: &[u8]| {
-            let written = volume.write(sender, handle, (!appends).then_some(offset), data);
-            let finish = match volume.explained((inode, None), written) {
-                Ok(finish) => finish,
+        let at = (!appends).then_some(offset);
+        let mut ready = Box::pin({
+            let volume = volume.clone();
+            async move { volume.prepare_write(sender, handle, at, len.into()).await }
+        });
+        let write = move |ready: Result<Ready>, data: &[u8]| {
+            let ready = match ready {
+                Ok(ready) => ready,
                 Err(errno) => return reply.error(errno),
             };
-            let volume = volume.clone();
-            // After a write that bypasses its cache the kernel sends no `fsync`, even for `O_SYNC`.
+            let written = volume.write(sender, handle, at, data, ready.replaced.as_deref());
+            let finish = volume.explained((inode, None), written);
+            let (volume, written) =
+                (volume.clone(), finish.as_ref().map(|_| len).map_err(|it| *it));
             if let Some(sender) = sender.filter(|_| flags.0 & libc::O_DSYNC != 0) {
                 start(async move {
-                    answer!(reply, volume.sync(sender, handle).await, () => reply.written(len))
+                    let synced = volume.sync_call(sender, handle, written).await;
+                    answer!(reply, synced, len => reply.written(len))
                 });
-            } else if sqlite::ends_super_journal_name(offset, data) {
+            } else if written.is_ok() && sqlite::ends_super_journal_name(offset, data) {
                 start(async move {
                     volume.follow_named_super_journal(handle).await;
                     reply.written(len);
                 });
             } else {
-                reply.written(len);
+                answer!(reply, written, len => reply.written(len));
             }
-            finish();
+            finish.into_iter().for_each(|finish| finish());
         };
-        let Some(room) = self.volume.room_for(handle, len) else { return write(data) };
+        if let Poll::Ready(ready) = ready.as_mut().poll(&mut Context::from_waker(Waker::noop())) {
+            return write(ready, data);
+        }
         let data = data.to_vec();
         tokio::spawn(async move {
-            room.await;
-            tokio::task::spawn_blocking(move || write(&data));
+            let ready = ready.await;
+            tokio::task::spawn_blocking(move || write(ready, &data));
         });
     }
 

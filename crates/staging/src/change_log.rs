@@ -11,6 +11,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use rushes_format::codec;
+use rustix::fs::{FallocateFlags, fallocate};
 use serde::{Deserialize, Serialize};
 
 use crate::area::Folder;
@@ -23,6 +24,9 @@ const CHECKSUM_BYTES: usize = 8;
 
 /// Past this, the log is rewritten from the map, which is smaller when writes overlap.
 const REWRITE_BYTES: u64 = 16 << 20;
+
+const MIN_ROOM_BYTES: u64 = 128 << 10;
+const ROOM_BYTES_PER_EXTENT: u64 = 128;
 
 #[derive(Serialize, Deserialize)]
 pub(crate) enum Change {
@@ -57,23 +61,63 @@ impl ChangeLog {
         self.len > 2 * self.start_len + REWRITE_BYTES
     }
 
-    /// Makes it say only that the draft has these extents, in one step that a power cut cannot undo.
-    pub fn rewrite(&mut self, extents: &Extents, revision: u64) -> io::Result<&mut Self> {
-        let next = self.path.with_extension(format!("next.{EXTENSION}"));
+    /// Makes the draft's log say only that it has these extents, in one step that a power cut cannot
+    /// undo. It takes the draft's [`LogRoom`], if there is one.
+    pub fn replace<'a>(
+        log: &'a mut Option<Self>,
+        (folder, draft): (&Arc<Folder>, u64),
+        extents: &Extents,
+        revision: u64,
+    ) -> io::Result<&'a mut Self> {
+        let (path, next) = (path_of(folder, draft), next_path_of(folder, draft));
         let replace = || {
-            let (file, len) = begin(&next, extents, revision)?;
+            let file = open_next(&next)?;
+            let len = write_frame(&file, 0, revision, &Change::Start(extents.to_record()))?;
             file.sync_data()?;
-            fs::rename(&next, &self.path).map(|()| (file, len))
+            fs::rename(&next, &path).map(|()| (file, len))
         };
-        (self.file, self.len) = replace().inspect_err(|_| _ = fs::remove_file(&next))?;
-        self.start_len = self.len;
-        self.folder.handle.sync_all().map(|()| self)
+        let (file, len) = replace().inspect_err(|_| _ = fs::remove_file(&next))?;
+        let log = match log {
+            Some(log) => {
+                (log.file, log.len, log.start_len) = (file, len, len);
+                log
+            }
+            none => none.insert(Self { folder: folder.clone(), path, file, len, start_len: len }),
+        };
+        folder.handle.sync_all().map(|()| log)
     }
 
     pub fn append(&mut self, revision: u64, change: &Change) -> io::Result<()> {
         self.len += write_frame(&self.file, self.len, revision, change)?;
         Ok(())
     }
+}
+
+/// Disk set aside for a draft's next log. No spool can be freed before that has been written.
+pub(crate) struct LogRoom(PathBuf);
+
+impl LogRoom {
+    /// A failure is no worse than not having tried.
+    pub fn keep(room: &mut Option<Self>, folder: &Folder, draft: u64, extents: &Extents) {
+        let Self(path) = room.get_or_insert_with(|| Self(next_path_of(folder, draft)));
+        let bytes = MIN_ROOM_BYTES + extents.count() as u64 * ROOM_BYTES_PER_EXTENT;
+        let _ = open_next(path).map(|file| fallocate(file, FallocateFlags::KEEP_SIZE, 0, bytes));
+    }
+}
+
+impl Drop for LogRoom {
+    fn drop(&mut self) {
+        let _ = fs::remove_file(&self.0);
+    }
+}
+
+/// It is empty if it exists, and truncating would give its room back.
+fn open_next(path: &Path) -> io::Result<File> {
+    File::options().write(true).create(true).truncate(false).mode(0o600).open(path)
+}
+
+fn next_path_of(folder: &Folder, draft: u64) -> PathBuf {
+    folder.path.join(format!("{draft}.next.{EXTENSION}"))
 }
 
 /// A log with one frame, and its length.

@@ -110,15 +110,12 @@ impl Workstation {
         })
     }
 
-    /// What a write must wait for, if the disk is short and the queue is draining.
-    pub fn room_for(&self, draft: &Draft, len: u64) -> Option<impl Future<Output = ()> + use<>> {
-        window::must_wait(&self.0, draft, len).then(|| {
-            let (parts, draft) = (self.0.clone(), draft.clone());
-            async move { window::wait(&parts, &draft).await }
-        })
+    /// A write waits for this if the disk is short and the queue is draining.
+    pub async fn room_for(&self, draft: &Draft, len: u64) -> window::Admission {
+        window::admit(&self.0, draft, len).await
     }
 
-    /// For a `close`: whether bytes that the draft no longer has on this disk are known to be lost.
+    /// For a `close`: whether bytes that the draft no longer has on this disk may be lost.
     pub async fn has_lost_freed_bytes(&self, draft: &Draft) -> bool {
         freeing::has_lost_any(&self.0, draft).await
     }

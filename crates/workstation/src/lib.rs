@@ -37,6 +37,7 @@ pub use export::{ExportedSave, export_queue};
 pub use handle::{Space, Workstation};
 pub use lifecycle::{Config, LOCK_FILE};
 pub use local::Invalidations;
+pub use publish::window::Admission;
 pub use waiting::WaitForHub;
 
 /// Everything that the runtime's tasks share.

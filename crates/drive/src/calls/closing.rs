@@ -57,7 +57,11 @@ impl Drive {
         let is_last = draft.live.handles.len() == 1;
         let is_cut_short = handle.unsaved.is_cut_short();
         let mut others = self.drafts.replacers(id).filter(|it| *it != by);
+        // An edit in place cannot be taken out of the draft, and others' changes must still be saved.
+        let has_changed =
+            |it: &HandleId| *it != by && self.drafts.handles[it].unsaved.change.is_some();
         let spoils = is_cut_short
+            && (handle.unsaved.is_replacing || !draft.live.handles.iter().any(has_changed))
             && !handle.unsaved.is_withdrawn
             && others.all(|it| self.drafts.handles[&it].aside.is_some());
         drop(others);

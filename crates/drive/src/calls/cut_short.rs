@@ -7,7 +7,7 @@ use rushes_ledger::{Base, Name, OpId, Place, Purpose, SaveKind};
 use rushes_programs::{Attachment, Shown, spot_of};
 
 use crate::state::queue::{Action, Filling, Put};
-use crate::{Content, DraftId, Drive, Now, ProcessId};
+use crate::{Content, DraftId, Drive, HandleId, Now, ProcessId};
 
 impl Drive {
     pub(super) fn note_cut_short(&mut self, now: Now, id: DraftId, writer: ProcessId, cause: &str) {
@@ -15,6 +15,19 @@ impl Drive {
         let is_news = draft.live.killed.replace(writer).is_none();
         if is_news && draft.live.written && (draft.is_growing || self.is_first_content(id)) {
             self.tell_cut_short(now, id, cause);
+        }
+    }
+
+    /// After [`Self::note_attempt`], if what the disk has refused was being written back from a mapping.
+    pub fn note_lost_stores(&mut self, now: Now, by: HandleId) {
+        let Some(id) = self.drafts.handles.get(&by).map(|it| it.draft) else { return };
+        let Some(place) = self.place_of_work(id) else { return };
+        let has_content = !self.is_first_content(id);
+        let handle = self.drafts.handles.get_mut(&by).expect("it was found");
+        handle.unsaved.has_lost_stores |= has_content;
+        if !std::mem::replace(&mut handle.is_told_of_stores, true) {
+            let text = "was not saved whole: this disk refused changes made through a mapping";
+            self.tell(now, self.path_to(&place), text);
         }
     }
 

@@ -513,3 +513,23 @@ fn w57_a_line_that_is_appended_while_a_crossed_replacement_is_saved_is_still_kep
     let ticket = a.drive.flush(a.now(), log.handle, flush_by(appender.process, false));
     assert_eq!(ticket.map(|it| it.draft), Some(ground), "the line has been written over");
 }
+
+#[test]
+fn w4_a_close_that_is_still_in_doubt_when_it_must_be_sent_is_a_conflict() {
+    for is_by_sync in [true, false] {
+        let ((_hub, mut a, _b), editor) = (pair_with_file(), process());
+        let opened = a.open_empty(&editor, "p/f").unwrap();
+        a.put(&opened, "half");
+        let flush = Flush { hold: Hold::Doubtful, ..flush_by(editor.process, false) };
+        let ticket = a.drive.flush(a.now(), opened.handle, flush);
+        a.snapshot(ticket);
+        if is_by_sync {
+            a.drive.hurry(a.now(), FileId::ROOT);
+        } else {
+            let other = a.open(&process(), "p/f", OpenFlags::default()).unwrap();
+            a.put(&other, "half and more");
+        }
+        a.sync();
+        assert_eq!((a.peek("p/f"), a.sides("p")), ("v1".into(), vec!["half".into()]));
+    }
+}

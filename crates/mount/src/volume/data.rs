@@ -13,6 +13,7 @@ use rushes_staging::Draft;
 
 use super::loading::Overwrite;
 use super::{Handle, Volume, Writer};
+use crate::body::Body;
 use crate::failure::Result;
 use crate::process::{self, Sender};
 use crate::read_mode::SAMBA;
@@ -52,6 +53,10 @@ impl Volume {
         if is_call {
             reader.note_caller(thread);
         }
+        if let (false, Body::Draft(draft)) = (is_call, &reader.body) {
+            let _no_writes = draft.filling.write().await;
+            draft.stale_pages.lock().note_fill(offset..end);
+        }
         let parts = match reader.read(self.workstation.readers(), offset, len.into()).await {
             // SQLite would report a damaged database, which programs then delete or rebuild.
             Err(Errno::EIO) if handle.is_sqlites.load(Ordering::Relaxed) => {
@@ -72,16 +77,6 @@ impl Volume {
         Ok(parts)
     }
 
-    /// What a write must wait for first, if anything.
-    pub fn room_for(
-        &self,
-        handle: FileHandle,
-        len: u32,
-    ) -> Option<impl Future<Output = ()> + use<>> {
-        let handle = self.handle(handle).ok()?;
-        self.workstation.room_for(&handle.writer.as_ref()?.draft.bytes, len.into())
-    }
-
     /// Draws into this core's cache whatever of a coming read is in memory.
     pub fn warm_up(&self, handle: FileHandle, range: Range<u64>) {
         let Ok(handle) = self.handle(handle) else { return };
@@ -100,7 +95,8 @@ impl Volume {
         handle: FileHandle,
         offset: Option<u64>,
         data: &[u8],
-    ) -> Result<impl FnOnce()> {
+        replaced: Option<&[u8]>,
+    ) -> Result<impl FnOnce() + use<>> {
         let handle = self.handle(handle)?;
         let writer = handle.writer()?;
         if let Some(child) = sender.and_then(|it| writer.new_child(it.thread)) {
@@ -119,10 +115,16 @@ impl Volume {
         // The kernel's idea of the end may date from before the draft.
         let start = |bytes: &Draft| offset.unwrap_or_else(|| bytes.len());
         let range = start(&writer.draft.bytes)..start(&writer.draft.bytes).saturating_add(len);
+        let data = &*match sender {
+            Some(_) => data.into(),
+            None => writer.draft.stale_pages.lock().mend(range.start, data),
+        };
         let is_padding = range.start >= writer.draft.bytes.len() && data.iter().all(|it| *it == 0);
         let write = |bytes: &Draft| self.workstation.write(bytes, start(bytes), data);
         let written = turn.as_ref().map_err(|errno| *errno).and_then(|turn| turn.change(write));
         if written.is_ok() {
+            replaced
+                .inspect(|it| writer.draft.stale_pages.lock().note_write(range.start, it, data));
             self.check_journal_write(writer, range.start, data);
             overwrite.into_iter().for_each(|it| self.note_overwrite(writer, it));
         } else if sender.is_none() {
@@ -188,6 +190,7 @@ impl Volume {
         let _saving = writer.draft.saving.lock().await;
         let turn = self.take_turn(writer, |_| Touch::Emptying)?;
         turn.change(|bytes| bytes.set_len(0))?;
+        writer.draft.stale_pages.lock().forget(0..u64::MAX);
         self.workstation.with_drive(tell);
         Ok(())
     }
@@ -195,6 +198,7 @@ impl Volume {
     fn resize(&self, writer: &Writer, by: Option<ProcessId>, size: u64) -> Result<()> {
         let turn = self.take_turn(writer, |len| Touch::at(size, len))?;
         turn.change(|bytes| bytes.set_len(size))?;
+        writer.draft.stale_pages.lock().forget(size..u64::MAX);
         self.note_overwrite(writer, Overwrite::CutTo(size));
         self.workstation.with_drive(|drive, now| drive.truncated(now, writer.id, by, size));
         Ok(())
@@ -229,6 +233,7 @@ impl Volume {
         {
             let turn = self.take_turn(writer, |len| Touch::at(offset, len))?;
             turn.change(|bytes| bytes.punch_hole(offset, len))?;
+            writer.draft.stale_pages.lock().forget(offset..end);
             self.note_overwrite(writer, Overwrite::Written { offset, len });
             self.note_write(Some(sender), writer, offset..end, Some(Drive::wrote));
         }
@@ -304,6 +309,8 @@ impl Volume {
             drive.note_attempt(writer.id, range, is_taken);
             if let Some(tell) = taken {
                 tell(drive, now, writer.id, process);
+            } else if sender.is_none() {
+                drive.note_lost_stores(now, writer.id);
             }
         });
     }

@@ -27,6 +27,7 @@ mod second_attempt;
 mod space;
 mod viewers;
 mod waiting;
+mod writing;
 
 use std::collections::HashMap;
 use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering};
@@ -47,6 +48,7 @@ pub(crate) use self::locks::LockRequest;
 use self::locks::Locks;
 pub(crate) use self::names::KernelName;
 use self::refusals::RefusedNames;
+pub(crate) use self::writing::Ready;
 use crate::body::{BodyReader, OpenDraft};
 use crate::descriptors::{Device, Opens};
 use crate::echo::Echoes;
@@ -130,6 +132,8 @@ struct Writer {
     /// `O_WRONLY`, `O_RDWR`, or `O_RDONLY` for an open that only truncates.
     access: i32,
     is_synchronous: bool,
+    /// A thread in the middle of such a `write`, and the bytes that it has yet to send.
+    synchronous_call: Mutex<Option<(u32, u64)>>,
     /// Its `O_TRUNC` has yet to be carried out.
     must_empty: AtomicBool,
     only_appends: bool,

@@ -170,7 +170,7 @@ impl Volume {
             self.workstation.note_read(&stat);
             *handle.unfinished_read.lock() = Some(stat);
         }
-        // Linux then bypasses its cache by itself, and asks for all the parts of a large read at once.
+        // Linux then bypasses its cache by itself.
         let asks_for_direct = flags & libc::O_DIRECT != 0
             && matches!(handle.reader.body, Body::Version(_))
             && watch != Some(Watch::Exact)
@@ -472,6 +472,8 @@ impl Volume {
                 changing,
                 is_shared,
                 has_stray_pages,
+                stale_pages: Default::default(),
+                filling: Default::default(),
                 equal_to,
                 as_journal,
             })
@@ -607,6 +609,7 @@ impl Writer {
             is_opened_as_database: sqlite::is_opened_so(flags),
             has_written: false.into(),
             refused_at: Default::default(),
+            synchronous_call: Default::default(),
         }
     }
 }

@@ -93,6 +93,7 @@ impl Judge {
                 && is_alone;
             let doubtful_close = (is_doubtful && !unsaved.is_cut_short()).then(|| DoubtfulClose {
                 process: flush.process,
+                may_be_open: flush.hold == Hold::Doubtful,
                 unsaved: unsaved.clone(),
                 grown_from: draft.live.grown_from,
             });
@@ -170,6 +171,14 @@ impl Judge {
         }
     }
 
+    /// Whether the draft's mark was made by a process that may still have the file open.
+    pub fn may_be_half_written(&self, id: DraftId) -> bool {
+        let draft = self.drafts().all.get(&id);
+        let draft = draft.filter(|it| it.mark.as_ref().is_some_and(|it| it.is_doubtful));
+        let marker = draft.and_then(|it| self.drafts().handles.get(&it.live.marked_by?));
+        marker.and_then(|it| it.doubtful_close.as_ref()).is_some_and(|it| it.may_be_open)
+    }
+
     /// Whether the handle has changes that no `fsync` can save.
     pub fn is_cut_short(&self, handle: HandleId) -> bool {
         self.drafts().handles.get(&handle).is_some_and(|it| it.unsaved.is_cut_short())
@@ -210,6 +219,7 @@ impl Judge {
             if is_held {
                 is_shared |= Some(other) != by && handle.unsaved.change.is_some();
                 handle.unsaved.settle(changes);
+                handle.is_told_of_stores = false;
                 handle.is_filling &= Some(other) != by;
                 self.drop_aside(other);
             }

@@ -61,7 +61,11 @@ impl Judge {
     /// Call it before the release of a handle whose draft has had several writers, as
     /// [`Self::route_change`]. If its replacement was cut short, the others go on without it.
     pub fn withdraw_replacement(&mut self, by: HandleId) -> Option<Withdrawal> {
-        let handle = self.drafts().handles.get(&by).filter(|it| it.unsaved.is_cut_short())?;
+        let handle = self
+            .drafts()
+            .handles
+            .get(&by)
+            .filter(|it| it.unsaved.is_replacing && it.unsaved.is_cut_short())?;
         let (id, draft) = (handle.draft, &self.drafts().all[&handle.draft]);
         let others = self.drafts().replacers(id).filter(|it| *it != by);
         // One that has no bytes of its own has not been crossed: the draft is still its own.

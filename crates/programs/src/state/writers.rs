@@ -43,12 +43,16 @@ pub struct Handle {
     pub doubted_until: Option<std::time::Duration>,
     /// Its last `close` had only emptied the file, and left it to a child.
     pub is_left_to_child: bool,
+    /// Its user has heard that stores through a mapping were lost.
+    pub is_told_of_stores: bool,
 }
 
 /// A `close` that saved a replacement, and may not have been its process's last.
 #[derive(Debug)]
 pub struct DoubtfulClose {
     pub process: ProcessId,
+    /// That process may have another descriptor. Otherwise the doubt is about its client.
+    pub may_be_open: bool,
     /// As they were before it.
     pub unsaved: Unsaved,
     pub grown_from: Option<OpId>,
@@ -72,6 +76,8 @@ pub struct Unsaved {
     pub cut: Option<Cut>,
     /// The draft has gone on without it.
     pub is_withdrawn: bool,
+    /// Pages of a mapping are among what was refused, and no program can be told of that.
+    pub has_lost_stores: bool,
     has_opener_written: bool,
     /// A process other than the opener has written and gone, as the commands of a script do.
     has_run_commands: bool,
@@ -115,6 +121,7 @@ impl Handle {
             doubtful_close: None,
             doubted_until: None,
             is_left_to_child: false,
+            is_told_of_stores: false,
         }
     }
 
@@ -203,9 +210,11 @@ impl Handle {
 }
 
 impl Unsaved {
-    /// It was replacing the content, and what it has written must not become a version.
+    /// What it has written must not become a version: it is half of a replacement, or has gaps
+    /// that its program knows nothing of.
     pub fn is_cut_short(&self) -> bool {
-        self.is_replacing && (self.cut.is_some() || self.was_refused())
+        (self.is_replacing && self.cut.is_some())
+            || ((self.is_replacing || self.has_lost_stores) && self.was_refused())
     }
 
     pub fn has_only_emptied(&self) -> bool {

@@ -1,5 +1,6 @@
 //! Several programs on one workstation that have one file open, and when their work is a save.
 
+mod large_calls;
 mod late_saves;
 mod races;
 

@@ -9,7 +9,7 @@ use std::io;
 use rushes_format::FileRef;
 
 use super::{Draft, State};
-use crate::change_log::Change;
+use crate::change_log::{ChangeLog, LogRoom};
 use crate::extents::{Extent, Source};
 use crate::snapshot::Snapshot;
 
@@ -45,10 +45,9 @@ impl Draft {
                 extents.put(Extent { start, len, source: Source::Stored { file, offset: start } });
             }
         }
-        // This changes nothing, but starts the log if there is none.
-        self.log(state, Change::SetLen(extents.len()))?;
-        state.log.as_mut().expect("just started").rewrite(&extents, state.revision)?;
-        state.extents = extents;
+        ChangeLog::replace(&mut state.log, (&self.0.folder, self.0.id), &extents, state.revision)?;
+        (state.extents, state.is_plain) = (extents, false);
+        LogRoom::keep(&mut state.log_room, &self.0.folder, self.0.id, &state.extents);
         let first_staged = part.extents.iter().find(|it| it.spooled().is_some());
         self.0.memo.note_freed(first_staged.map_or(0, |it| it.start)..part.len());
         Ok(())

@@ -18,7 +18,7 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 
 use crate::area::Folder;
-use crate::change_log::{Change, ChangeLog};
+use crate::change_log::{Change, ChangeLog, LogRoom};
 use crate::cutting::Content;
 use crate::extents::{Extent, Extents, Piece, Source};
 use crate::held::Share;
@@ -67,6 +67,7 @@ struct State {
     top: Option<Top>,
     next_layer: u64,
     log: Option<ChangeLog>,
+    log_room: Option<LogRoom>,
     /// The first spool alone is the content, so recovery needs no log.
     is_plain: bool,
     growth: growth::Growth,
@@ -285,13 +286,13 @@ impl Draft {
 
     fn log(&self, state: &mut State, change: Change) -> io::Result<()> {
         state.is_plain = false;
+        let Shared { folder, id, .. } = &*self.0;
         let log = match &mut state.log {
-            Some(log) if log.is_overgrown() => log.rewrite(&state.extents, state.revision)?,
-            Some(log) => log,
-            none => {
-                let Shared { folder, id, .. } = &*self.0;
-                none.insert(ChangeLog::start(folder, *id, &state.extents, state.revision)?)
+            log if log.as_ref().is_some_and(ChangeLog::is_overgrown) => {
+                ChangeLog::replace(log, (folder, *id), &state.extents, state.revision)?
             }
+            Some(log) => log,
+            none => none.insert(ChangeLog::start(folder, *id, &state.extents, state.revision)?),
         };
         log.append(state.revision, &change)
     }

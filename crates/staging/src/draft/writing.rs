@@ -14,7 +14,7 @@ use parking_lot::MutexGuard;
 use rustix::fs::{FallocateFlags, fallocate};
 
 use super::{Draft, MAX_INLINE_BYTES, State, checked_range};
-use crate::change_log::Change;
+use crate::change_log::{Change, LogRoom};
 use crate::extents::{Extent, Source};
 use crate::spool::{Spool, SpoolName};
 
@@ -219,6 +219,9 @@ impl Draft {
             && (top.streamed_bytes < top.spool.limit_bytes() || top.reserved.contains(&offset))
         {
             return Ok(top.clone());
+        }
+        if state.top.as_ref().is_some_and(|top| top.streamed_bytes >= RESERVED_BYTES) {
+            LogRoom::keep(&mut state.log_room, &self.0.folder, self.0.id, &state.extents);
         }
         // Recovery takes a layer 0 with no log for the whole content, so only a plain draft has one.
         let layer = state.next_layer.max((!state.is_plain).into());

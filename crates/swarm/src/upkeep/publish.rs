@@ -74,6 +74,7 @@ pub(super) type Whereabouts = BTreeMap<BlockId, Vec<MachineId>>;
 #[derive(Default)]
 struct Progress {
     delivered: Whereabouts,
+    last_arrival: Option<BlockId>,
     failure: Option<PublishError>,
 }
 
@@ -176,12 +177,21 @@ impl Publication {
         tokio::spawn(self.abandoned.clone().run_until_cancelled_owned(async move {
             let id = block.id();
             match swarm.deliver(block, to_office, since).await {
-                Ok(holders) => drop(progress.lock().delivered.insert(id, holders)),
+                Ok(holders) => {
+                    let mut progress = progress.lock();
+                    progress.delivered.insert(id, holders);
+                    progress.last_arrival = Some(id);
+                }
                 Err(error) => progress.lock().failure = Some(error),
             }
             drop(turn);
         }));
         Ok(())
+    }
+
+    /// The block that has most lately reached the store or the office.
+    pub fn last_arrival(&self) -> Option<BlockId> {
+        self.progress.lock().last_arrival
     }
 
     /// Returns once no block is on its way, and so none is in memory.

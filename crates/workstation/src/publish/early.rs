@@ -11,6 +11,7 @@ use rushes_drive::DraftId;
 use tokio::time::{Instant, sleep};
 
 use super::blocks::Sink;
+use super::freeing::is_shared;
 use crate::Parts;
 use crate::staged::OpenDraft;
 
@@ -81,7 +82,7 @@ async fn send_settled(parts: &Parts, open: &OpenDraft, revision: u64) -> Option<
     let (swarm, publisher, len) = (&parts.swarm, &parts.publisher, open.draft.len());
     let is_open = parts.local.staged.draft(DraftId(open.draft.id())).is_ok();
     let has_a_way = swarm.store().is_reachable() || swarm.may_commit_lan_first(len);
-    if !is_open || !has_a_way {
+    if !is_open || !has_a_way || !is_shared(parts, &open.draft) {
         return Some(false);
     }
     // The lock is taken while a save of this draft is being published, or is waiting to be.

@@ -76,7 +76,7 @@ async fn keep_freeing(parts: &Parts) {
     }
 }
 
-fn is_shared(parts: &Parts, draft: &Draft) -> bool {
+pub(super) fn is_shared(parts: &Parts, draft: &Draft) -> bool {
     parts.local.peek(|drive| !drive.is_local_draft(DraftId(draft.id())))
 }
 
@@ -137,8 +137,8 @@ async fn confirm(parts: &Parts, blocks: &[BlockId]) -> io::Result<()> {
     stream::iter(missing).map(Ok).try_for_each_concurrent(UPLOADS_AT_ONCE, upload).await
 }
 
-/// Whether the bucket has lost a block that the draft has freed, and the office has no copy. Nothing is
-/// known offline, or if the store takes too long.
+/// Whether the bucket has lost a block that the draft has freed, and the office has no copy. A store
+/// that fails or takes too long may have. Offline nobody can be asked, and saving must go on.
 pub(crate) async fn has_lost_any(parts: &Parts, draft: &Draft) -> bool {
     /// An SMB client waits a little longer for its `close`.
     const PATIENCE: Duration = Duration::from_secs(25);
@@ -148,13 +148,13 @@ pub(crate) async fn has_lost_any(parts: &Parts, draft: &Draft) -> bool {
     let search = async {
         for file in draft.stored_files().into_iter().filter(|it| roots.contains(&it.root)) {
             let receipt = parts.swarm.publication(0).finish(file.root, None).await;
-            if matches!(receipt, Err(PublishError::Missing(_))) {
+            if receipt.is_err_and(|it| it != PublishError::Offline) {
                 return true;
             }
         }
         false
     };
-    timeout(PATIENCE, search).await.unwrap_or(false)
+    timeout(PATIENCE, search).await.unwrap_or_else(|_| parts.swarm.store().is_reachable())
 }
 
 /// Ends each hold once its draft has gone, and nothing here refers to what it freed.
@@ -166,22 +166,23 @@ async fn keep_releasing(parts: &Arc<Parts>) {
         if !knows_earlier_runs
             && let Ok(held) = ask::pages::<u64>(parts, |from| Query::HeldDrafts { from }).await
         {
-            (earlier, knows_earlier_runs) = (held, true);
+            (knows_earlier_runs, earlier) = (held.is_empty(), held);
         }
         if earlier.is_empty() && freed.lock().is_empty() {
             continue;
         }
+        // In this order, so that a hold which begins or grows meanwhile is not judged by an older look.
+        let mut done = freed.lock().clone();
         let open =
             BTreeSet::from_iter(parts.local.staged.open_drafts().iter().map(|it| it.draft.id()));
         let Ok(in_use) = holds::roots_in_use(parts).await else { continue };
+        knows_earlier_runs |= !earlier.is_empty();
         // Nothing says which files an earlier run freed, so any that is in use may be one.
         for draft in earlier {
-            freed
-                .lock()
-                .entry(draft)
-                .or_insert_with(|| Hold { roots: in_use.clone(), covered: None });
+            let hold = || Hold { roots: in_use.clone(), covered: None };
+            freed.lock().entry(draft).or_insert_with(hold);
+            done.entry(draft).or_insert_with(hold);
         }
-        let mut done = freed.lock().clone();
         done.retain(|draft, hold| !open.contains(draft) && hold.roots.is_disjoint(&in_use));
         for draft in done.into_keys() {
             if parts.hub.manage(Action::Keep(Keeping::ReleaseBlocks { draft })).await.is_ok() {

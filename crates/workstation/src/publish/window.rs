@@ -2,10 +2,13 @@
 //!
 //! Only a queue that is draining slows anyone. Otherwise writes go on until the disk is full.
 
+use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
+use hashlink::LinkedHashSet;
 use parking_lot::Mutex;
+use rushes_format::BlockId;
 use rushes_staging::Draft;
 use tokio::sync::Notify;
 use tokio::time::sleep;
@@ -22,9 +25,16 @@ const MIN_STEP_BYTES: i64 = 4 << 20;
 /// What the writes that have been let through may still need.
 const LAST_BYTES: i64 = 12 << 20;
 
-/// A `write` cannot be interrupted, and an SMB client gives up on one. So unless it would then fail,
-/// it goes ahead after this long.
+/// A save this small passes the window, as long as it leaves the journal this much of the disk.
+const SMALL_SAVE_BYTES: u64 = 512 << 10;
+const LAST_BYTES_FOR_SMALL_SAVES: i64 = 5 << 20;
+
+/// An SMB client gives up on a `write`. So unless it would then fail, it goes ahead after this long.
 const MAX_WAIT: Duration = Duration::from_secs(10);
+/// And after this long whatever comes of it. One spool crosses a slow link in less.
+const MAX_WAIT_ON_FULL_DISK: Duration = Duration::from_secs(600);
+/// A failing upload sends the same blocks again and again.
+const REMEMBERED_ARRIVALS: usize = 1 << 14;
 /// With nothing sent or archived for this long, the queue is not draining.
 const PATIENCE: Duration = Duration::from_secs(30);
 pub(super) const LOOK_INTERVAL: Duration = Duration::from_millis(5);
@@ -34,10 +44,42 @@ pub(super) struct Window {
     last_progress: Mutex<Option<Instant>>,
     last_wait_online: Mutex<Option<Instant>>,
     spooled_bytes: AtomicU64,
+    arrivals: Mutex<LinkedHashSet<BlockId>>,
+    /// Of the writes that have been let through, and are not yet on the disk.
+    admitted_bytes: Arc<AtomicU64>,
+    /// Held from looking at the room until taking some.
+    admitting: Mutex<()>,
     pub is_filling: Notify,
 }
 
+/// One write's room on the disk. Keep it until the write has been made.
+pub struct Admission {
+    admitted_bytes: Arc<AtomicU64>,
+    bytes: u64,
+}
+
+impl Drop for Admission {
+    fn drop(&mut self) {
+        self.admitted_bytes.fetch_sub(self.bytes, Relaxed);
+    }
+}
+
 impl Window {
+    pub fn note_arrival(&self, block: BlockId) {
+        let mut arrivals = self.arrivals.lock();
+        if arrivals.insert(block) {
+            self.note_progress();
+        }
+        if arrivals.len() > REMEMBERED_ARRIVALS {
+            arrivals.pop_front();
+        }
+    }
+
+    fn reserve(&self, bytes: u64) -> Admission {
+        self.admitted_bytes.fetch_add(bytes, Relaxed);
+        Admission { admitted_bytes: self.admitted_bytes.clone(), bytes }
+    }
+
     pub fn note_progress(&self) {
         *self.last_progress.lock() = Some(Instant::now());
     }
@@ -55,6 +97,7 @@ impl Room {
     /// Also sets the size of the next spools, and starts the freeing.
     pub fn now(parts: &Parts) -> Self {
         let (staging, window) = (&parts.local.staged.staging, &parts.publisher.window);
+        let admitted = window.admitted_bytes.load(Relaxed);
         let disk = rustix::fs::statvfs(&parts.data).ok().filter(|it| it.f_blocks > 0);
         let [free, all] = disk.map_or([u64::MAX; 2], |it| {
             [it.f_bavail, it.f_blocks].map(|blocks| blocks.saturating_mul(it.f_frsize))
@@ -63,6 +106,7 @@ impl Room {
         if window.spooled_bytes.swap(staged, Relaxed) > staged {
             window.note_progress();
         }
+        let (free, staged) = (free.saturating_sub(admitted), staged + admitted);
         let sizes = [free, rushes_disk::bytes_kept_free(all), staged, cached];
         let room = Self::of(sizes.map(|it| it.min(1 << 60) as i64));
         staging.limit_spools(room.step as u64);
@@ -87,27 +131,37 @@ impl Room {
         self.left < STEPS / 2 * self.step.min(rushes_staging::MAX_SPOOL_BYTES as i64)
     }
 
-    /// A file's first write may overdraw by a step, so that small saves pass a waiting stream.
-    fn admits(&self, draft: &Draft) -> bool {
-        let overdraft = if draft.written_bytes() == 0 { self.step } else { 0 };
-        self.left + overdraft > 0 && self.free > LAST_BYTES
+    /// A file's first write may overdraw by a step, so that other saves pass a waiting stream.
+    fn admits(&self, written: u64, len: u64) -> bool {
+        let overdraft = if written == 0 { self.step } else { 0 };
+        (self.left + overdraft > 0 && self.free > LAST_BYTES)
+            || (written + len <= SMALL_SAVE_BYTES && self.free > LAST_BYTES_FOR_SMALL_SAVES)
     }
 }
 
-/// Whether a write of `len` bytes should [`wait`] first.
-pub(crate) fn must_wait(parts: &Parts, draft: &Draft, len: u64) -> bool {
-    let written = draft.written_bytes();
+/// Waits until a write of `len` bytes may go ahead.
+pub(crate) async fn admit(parts: &Parts, draft: &Draft, len: u64) -> Admission {
+    let (window, written) = (&parts.publisher.window, draft.written_bytes());
     let asks = written == 0 || (written - 1) / STRIDE_BYTES != (written + len - 1) / STRIDE_BYTES;
-    asks && !Room::now(parts).admits(draft) && is_draining(parts)
-}
-
-pub(crate) async fn wait(parts: &Parts, draft: &Draft) {
+    if !asks {
+        return window.reserve(len);
+    }
     let began = Instant::now();
-    while let room = Room::now(parts)
-        && !room.admits(draft)
-        && (began.elapsed() < MAX_WAIT || room.free <= LAST_BYTES)
-        && is_draining(parts)
-    {
+    loop {
+        {
+            let (_turn, room) = (window.admitting.lock(), Room::now(parts));
+            if room.left > 0 {
+                // The queue's time to show that it is draining starts when the room runs out.
+                window.note_progress();
+            }
+            let limit = if room.free > LAST_BYTES { MAX_WAIT } else { MAX_WAIT_ON_FULL_DISK };
+            if room.admits(draft.written_bytes(), len)
+                || began.elapsed() > limit
+                || !is_draining(parts)
+            {
+                return window.reserve(len);
+            }
+        }
         draft.note_held_up();
         sleep(LOOK_INTERVAL).await;
     }

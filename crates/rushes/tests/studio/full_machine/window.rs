@@ -6,7 +6,7 @@ use std::os::unix::fs::FileExt;
 
 use rushes_lab::load::save::close;
 
-use super::with_a_small_disk;
+use super::{Hog, with_a_small_disk};
 use crate::support::*;
 
 const DISK_BYTES: u64 = 80 * MIB;
@@ -81,4 +81,64 @@ fn s14_close_fails_if_the_bucket_has_lost_what_was_freed() {
     let blocks = studio.node("store-1").unwrap().bucket().join("v1/blocks");
     fs::rename(&blocks, blocks.with_file_name("lost")).unwrap();
     assert_eq!(errno(close(file)), libc::EIO);
+}
+
+/// Maps the movie, closes it, and only then stores all of `bytes`.
+fn edit_through_a_mapping(author: &Workstation, bytes: &[u8], meanwhile: impl FnOnce()) {
+    let file = File::options().read(true).write(true).open(author.path(MOVIE)).unwrap();
+    let mut mapping = Mapping::writable(&file, bytes.len());
+    close(file).unwrap();
+    meanwhile();
+    mapping.store(0, bytes);
+}
+
+#[test]
+fn w87_a_mapped_edit_that_is_larger_than_the_disk_keeps_every_store() {
+    let (_studio, a, b) = with_a_small_disk(DISK_BYTES);
+    let graded = random_bytes(2, 2 * DISK_BYTES);
+    a.write(MOVIE, "");
+    File::options().write(true).open(a.path(MOVIE)).unwrap().set_len(2 * DISK_BYTES).unwrap();
+    a.sync();
+    edit_through_a_mapping(&a, &graded, || ());
+    a.wait_for_status("open_files", 0);
+    sync(&a, &b);
+    assert!(b.read(MOVIE) == graded);
+}
+
+#[test]
+fn w87_a_mapped_edit_whose_stores_were_refused_is_no_version_and_its_author_is_told() {
+    let (_studio, a, b) = with_a_small_disk(DISK_BYTES);
+    let (plate, mut hog) = (random_bytes(1, 8 * MIB), None);
+    a.write(MOVIE, &plate);
+    a.sync();
+    edit_through_a_mapping(&a, &random_bytes(2, 8 * MIB), || hog = Some(Hog::start(&a)));
+    wait_until("its author is told", || a.status()["notices"].to_string().contains("mapping"));
+    hog.unwrap().end();
+    a.wait_for_status("open_files", 0);
+    sync(&a, &b);
+    assert!(b.read(MOVIE) == plate);
+}
+
+#[test]
+fn w90_a_file_that_filled_the_disk_in_an_outage_goes_on_after_it() {
+    let (studio, a, b) = with_a_small_disk(DISK_BYTES);
+    a.write(MOVIE, "");
+    a.sync();
+    studio.kill(&["store-1"]).unwrap();
+    a.wait_for_status("store_reachable", false);
+    let (file, movie) = (File::create(a.path(MOVIE)).unwrap(), random_bytes(1, 100 * MIB));
+    let write =
+        |at: &u64| file.write_all_at(&movie[(at * MIB) as usize..][..MIB as usize], at * MIB);
+    let refused = (0..100).find(|at| write(at).is_err()).unwrap();
+    // Whatever else gives way, such as the cache, is no help.
+    let hog = Hog::start(&a);
+    let spools = || names_in(a.data.join("staging")).into_iter().filter(|it| it.ends_with("spool"));
+    let before = spools().count();
+    studio.start(&["store-1"]).unwrap();
+    wait_until("a spool has been freed", || spools().count() < before);
+    hog.end();
+    (refused..100).for_each(|at| wait_until("there is room", || write(&at).is_ok()));
+    close(file).unwrap();
+    sync(&a, &b);
+    assert!(b.read(MOVIE) == movie);
 }

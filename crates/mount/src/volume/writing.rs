@@ -1,0 +1,79 @@
+//! What one part of a `write` waits for, and what follows it if it is synchronous.
+
+use fuser::FileHandle;
+use rushes_workstation::Admission;
+use tokio::sync::OwnedRwLockReadGuard;
+
+use super::Volume;
+use super::closers::look;
+use crate::calls::bytes_being_written;
+use crate::failure::Result;
+use crate::process::{Sender, unless_doomed};
+
+/// Leave to make a write. Keep it until the bytes are on the disk.
+pub(crate) struct Ready {
+    _room: Admission,
+    _no_fills: Option<OwnedRwLockReadGuard<()>>,
+    /// The bytes that it will replace, if the kernel may have them in a page.
+    pub replaced: Option<Vec<u8>>,
+}
+
+impl Volume {
+    /// The arguments are those of [`Self::write`].
+    pub async fn prepare_write(
+        &self,
+        sender: Option<Sender>,
+        handle: FileHandle,
+        offset: Option<u64>,
+        len: u64,
+    ) -> Result<Ready> {
+        let handle = self.handle(handle)?;
+        let draft = &handle.writer()?.draft;
+        let room = self.workstation.room_for(&draft.bytes, len);
+        let Some(sender) = sender else {
+            return Ok(Ready { _room: room.await, _no_fills: None, replaced: None });
+        };
+        unless_doomed(sender.thread, async {
+            let (_room, _no_fills) = (room.await, Some(draft.filling.clone().read_owned().await));
+            let start = offset.unwrap_or_else(|| draft.bytes.len());
+            let may_be_missed = handle.direct_reads.get().is_some()
+                && draft.stale_pages.lock().may_have(start..start.saturating_add(len));
+            let mut replaced = None;
+            if may_be_missed {
+                // Offline, a write must go on over bytes that are not here.
+                let old = handle.reader.read(self.workstation.readers(), start, len).await;
+                replaced = old.ok().map(|it| it.concat());
+            }
+            Ok(Ready { _room, _no_fills, replaced })
+        })
+        .await
+    }
+
+    /// After a part of a write with `O_DSYNC`, for which the kernel sends no `fsync`. The call is
+    /// saved with its last part, or with one that fails, as it then returns what was written before.
+    pub async fn sync_call(
+        &self,
+        sender: Sender,
+        number: FileHandle,
+        written: Result<u32>,
+    ) -> Result<u32> {
+        let handle = self.handle(number)?;
+        let writer = handle.writer()?;
+        let begun = writer.synchronous_call.lock().take().filter(|it| it.0 == sender.thread);
+        let Ok(len) = written else {
+            if begun.is_some() {
+                self.sync(sender, number).await.ok();
+            }
+            return written;
+        };
+        let due = match begun {
+            Some((_, due)) => Some(due),
+            None => look(move || bytes_being_written(sender.thread)).await,
+        };
+        match due.unwrap_or(0).saturating_sub(len.into()) {
+            0 => self.sync(sender, number).await?,
+            rest => *writer.synchronous_call.lock() = Some((sender.thread, rest)),
+        }
+        Ok(len)
+    }
+}
