@@ -38,4 +38,4 @@ open descriptors does not say which. Holding the save back until the release wou
 If such a save has gone by the time that its program writes again or is killed, or a crash sends it, its user is now told (`saving::w4_w60_*` in the drive's rules).
 
 After a crash it is now a conflict, and never the version, [as for W60](W60-smb-client-comes-back-as-a-new-one.md). A later `close` that is surely the last ends the doubt.
-`rushes sync` or another writer's open still sends a doubtful save as the version. Both are ordinary work, which a conflict would stop each time that a hidden program had left its file to a child.
+So it is if `rushes sync` or another writer sends it while its process may still have the file (`saving::w4_a_close_that_is_still_in_doubt_*`, which failed before). The cost is a needless conflict when a hidden program has left its finished file open in a child.

@@ -1,0 +1,13 @@
+# W90, W92, W94: writes hung, or crawled, on a full disk or bucket
+
+**Found by** an independent test of the write path.
+
+**How it showed.** Once a large open file had filled the disk, every write hung, past SIGKILL. A full bucket did the same slowly. A 100 KB save waited behind a large one.
+
+**Cause.** Freeing a spool needed a new log, for which no room was kept. A block counted as progress when it was handed over, so failing retries kept every wait alive. Small saves could overdraw the window by one step only.
+
+**Fix.** A stream sets room aside for its next log. Progress is disk that has come back, or a block that has arrived for the first time. A wait ends with its caller, and after ten minutes at most. Saves of up to 512 KiB pass while 5 MiB are free.
+
+**Test.** `full_machine::window::w90_*`, which failed before. W92 and W94 have no test of their own.
+
+**Cost.** At least 128 KiB for each draft that has filled a spool.
