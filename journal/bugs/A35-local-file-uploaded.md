@@ -8,6 +8,6 @@
 
 **Fix.** It asks.
 
-**Test.** None yet.
+**Test.** `full_machine::window::a35_*`, which failed before.
 
 **Cost.** None.

@@ -6,10 +6,10 @@
 
 **Cause.** The window did not count what it had let through, so waiting write-backs all went at once. Their ENOSPC reached no program, and only a replacement was held back.
 
-**Fix.** Each admitted write reserves its bytes until it has been made. A refused write-back gives a notice at once. While its gap is uncovered, the save of a file that had content is kept as unfinished.
+**Fix.** Each admitted write reserves its bytes until it has been made. A refused write-back gives a notice at once. While its gap is uncovered, the save of a file that had content is kept as unfinished, unless its program has had the error and calls `fsync` again.
 
 **Test.** `full_machine::window::w87_*`. The one with refused stores failed before.
 
 **Left.** A save by another writer of the same draft holds the gaps, with that notice.
 
-**Also.** The check of freed bytes at `close` took a timeout or a failing store for "nothing lost"; that `close` now fails. The release of holds forgot earlier runs after one failure, and could end a hold that began while it looked. These three have no test.
+**Also.** The check of freed bytes at `close` took a timeout or a failing store for "nothing lost"; that `close` now fails. The release of holds forgot earlier runs after one failure, and could end a hold that began while it looked. `full_machine::window::d9_*` tests the first. The other two have no test.

@@ -6,8 +6,8 @@
 
 **Cause.** Freeing a spool needed a new log, for which no room was kept. A block counted as progress when it was handed over, so failing retries kept every wait alive. Small saves could overdraw the window by one step only.
 
-**Fix.** A stream sets room aside for its next log. Progress is disk that has come back, or a block that has arrived for the first time. A wait ends with its caller, and after ten minutes at most. Saves of up to 512 KiB pass while 5 MiB are free.
+**Fix.** A stream sets room aside for its next log, and freeing goes on after an outage or a failure with no write to prompt it. Progress is disk that has come back, or a block that has arrived for the first time. A wait ends with its caller, and after ten minutes at most. Saves of up to 512 KiB pass while 5 MiB are free.
 
-**Test.** `full_machine::window::w90_*`, which failed before. W92 and W94 have no test of their own.
+**Test.** `full_machine::window::w90_*` and `w92_*`, and `w94_*` in the workstation's `publish/window.rs`. Each fails without its fix.
 
 **Cost.** At least 128 KiB for each draft that has filled a spool.

@@ -539,6 +539,7 @@ impl Filesystem for Requests {
     fn fsync(&self, request: &Request, _: INodeNo, handle: FileHandle, _: bool, reply: ReplyEmpty) {
         let sender = sender(request);
         self.run(request, async move |volume| {
+            volume.note_fsync(handle);
             let saved = volume.sync(sender, handle).await;
             answer!(reply, volume.await_save(sender, handle, saved).await)
         });

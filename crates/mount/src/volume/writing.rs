@@ -49,6 +49,14 @@ impl Volume {
         .await
     }
 
+    /// Linux fails an `fsync` itself if it has a refused write-back to report. So the program of
+    /// one that comes here has heard of them all, and asks for what is left to be saved.
+    pub fn note_fsync(&self, handle: FileHandle) {
+        if let Some(writer) = self.handle(handle).ok().as_ref().and_then(|it| it.writer.as_ref()) {
+            self.judge(|it, _| it.note_told_of_stores(writer.id));
+        }
+    }
+
     /// After a part of a write with `O_DSYNC`, for which the kernel sends no `fsync`. The call is
     /// saved with its last part, or with one that fails, as it then returns what was written before.
     pub async fn sync_call(

@@ -179,6 +179,13 @@ impl Judge {
         marker.and_then(|it| it.doubtful_close.as_ref()).is_some_and(|it| it.may_be_open)
     }
 
+    /// Its program has been given the error of every write-back that was refused.
+    pub fn note_told_of_stores(&mut self, handle: HandleId) {
+        if let Some(handle) = self.drafts_mut().handles.get_mut(&handle) {
+            handle.unsaved.has_lost_stores = false;
+        }
+    }
+
     /// Whether the handle has changes that no `fsync` can save.
     pub fn is_cut_short(&self, handle: HandleId) -> bool {
         self.drafts().handles.get(&handle).is_some_and(|it| it.unsaved.is_cut_short())

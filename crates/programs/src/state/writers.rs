@@ -76,7 +76,7 @@ pub struct Unsaved {
     pub cut: Option<Cut>,
     /// The draft has gone on without it.
     pub is_withdrawn: bool,
-    /// Pages of a mapping are among what was refused, and no program can be told of that.
+    /// Pages of a mapping are among what was refused, and no program has been told of that.
     pub has_lost_stores: bool,
     has_opener_written: bool,
     /// A process other than the opener has written and gone, as the commands of a script do.

@@ -58,22 +58,28 @@ async fn keep_freeing(parts: &Parts) {
         parts.publisher.window.is_filling.notified().await;
         if parts.hub.is_online() && parts.swarm.store().is_reachable() {
             archive::free_confirmed(parts).await;
-            let mut drafts = parts.local.staged.open_drafts();
-            drafts.retain(|open| open.draft.can_free() && is_shared(parts, &open.draft));
             let free = |open| async move {
-                match free_some(parts, &open).await {
-                    // Another step may be due, though its writer has paused.
-                    Ok(()) => _ = Room::now(parts),
-                    Err(error) => {
-                        tracing::debug!(%error, "cannot free a draft's disk");
-                        sleep(RETRY_DELAY).await;
-                    }
+                if let Err(error) = free_some(parts, &open).await {
+                    tracing::debug!(%error, "cannot free a draft's disk");
+                    sleep(RETRY_DELAY).await;
                 }
             };
-            stream::iter(drafts).for_each_concurrent(DRAFTS_AT_ONCE, free).await;
+            stream::iter(drafts_to_free(parts)).for_each_concurrent(DRAFTS_AT_ONCE, free).await;
+        } else {
+            sleep(RETRY_DELAY).await;
+        }
+        // Another step may be due, though every writer has paused or been refused.
+        if !drafts_to_free(parts).is_empty() {
+            Room::now(parts);
         }
         sleep(LOOK_INTERVAL).await;
     }
+}
+
+pub(super) fn drafts_to_free(parts: &Parts) -> Vec<OpenDraft> {
+    let mut drafts = parts.local.staged.open_drafts();
+    drafts.retain(|open| open.draft.can_free() && is_shared(parts, &open.draft));
+    drafts
 }
 
 pub(super) fn is_shared(parts: &Parts, draft: &Draft) -> bool {

@@ -13,6 +13,7 @@ use rushes_staging::Draft;
 use tokio::sync::Notify;
 use tokio::time::sleep;
 
+use super::freeing::drafts_to_free;
 use crate::Parts;
 
 /// A draft asks for room once for each of these that it writes, so a log or a database seldom waits.
@@ -178,6 +179,19 @@ fn is_draining(parts: &Parts) -> bool {
     is_recent(&window.last_progress)
         && is_recent(&window.last_wait_online)
         && !parts.stopped.is_cancelled()
-        && (staged.snapshot_count() > 0
-            || staged.open_drafts().iter().any(|it| it.draft.can_free()))
+        && (staged.snapshot_count() > 0 || !drafts_to_free(parts).is_empty())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn w94_a_small_save_passes_a_window_that_an_outage_has_overdrawn() {
+        for free in [40, 10] {
+            let room = Room::of([free, 100, 130, 0].map(|mib| mib << 20));
+            assert!(room.admits(0, 100_000));
+            assert!(!room.admits(130 << 20, 100_000));
+        }
+    }
 }

@@ -6,7 +6,7 @@ use std::os::unix::fs::FileExt;
 
 use rushes_lab::load::save::close;
 
-use super::{Hog, with_a_small_disk};
+use super::{Hog, pair_after, with_a_small_disk, without_hanging};
 use crate::support::*;
 
 const DISK_BYTES: u64 = 80 * MIB;
@@ -141,4 +141,56 @@ fn w90_a_file_that_filled_the_disk_in_an_outage_goes_on_after_it() {
     close(file).unwrap();
     sync(&a, &b);
     assert!(b.read(MOVIE) == movie);
+}
+
+#[test]
+fn d9_close_fails_if_the_store_cannot_say_that_it_has_what_was_freed() {
+    let (studio, a, _b) = with_a_small_disk(DISK_BYTES);
+    let (file, _) = overfill(&a);
+    let blocks = studio.node("store-1").unwrap().bucket().join("v1/blocks");
+    fs::rename(&blocks, blocks.with_file_name("lost")).unwrap();
+    wait_until("the bucket fails every call", || {
+        let _ = fs::remove_dir_all(&blocks);
+        std::os::unix::fs::symlink("blocks", &blocks).is_ok()
+    });
+    assert_eq!(errno(close(file)), libc::EIO);
+}
+
+#[test]
+fn w92_with_the_bucket_full_a_write_that_fills_the_disk_is_refused() {
+    let (_studio, a, _b) = pair_after(|lab| {
+        lab.limit_disk("soho-1", 48 * MIB).unwrap();
+        lab.limit_disk("store-1", 32 * MIB).unwrap();
+    });
+    a.write(MOVIE, "");
+    let (file, (tell, outcomes)) =
+        (File::create(a.path(MOVIE)).unwrap(), std::sync::mpsc::channel());
+    let refusal = (0..).find_map(|seed| {
+        let (mut file, tell) = (file.try_clone().unwrap(), tell.clone());
+        without_hanging(&a, move |_| tell.send(file.write_all(&random_bytes(seed, MIB))).unwrap());
+        outcomes.recv().unwrap().err()
+    });
+    assert_eq!(refusal.unwrap().raw_os_error(), Some(libc::ENOSPC));
+}
+
+#[test]
+fn a35_nothing_is_sent_early_of_a_file_that_stays_on_its_workstation() {
+    let (studio, a, _b) = Studio::pair();
+    let blocks = studio.node("store-1").unwrap().bucket().join("v1/blocks");
+    let mib_in_bucket = || {
+        a.shell(&format!("du -sm --apparent-size {blocks:?} 2>/dev/null | cut -f1 || true"))
+            .trim()
+            .parse()
+            .unwrap_or(0)
+    };
+    a.write(MOVIE, "");
+    let files = [(1, "p/.notes.txt.swp"), (2, MOVIE)].map(|(seed, name)| {
+        let mut file = File::create(a.path(name)).unwrap();
+        file.write_all(&random_bytes(seed, 24 * MIB)).unwrap();
+        file
+    });
+    wait_until("the movie is being sent", || mib_in_bucket() > 16);
+    drop(files);
+    a.sync();
+    assert!(mib_in_bucket() < 28);
 }
