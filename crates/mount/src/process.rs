@@ -15,7 +15,8 @@ use fuser::Errno;
 use nix::sys::signal::kill;
 use nix::unistd::Pid;
 use parking_lot::Mutex;
-use rushes_drive::{Caller, Ending, ProcessId};
+use rushes_drive::{Caller, Ending, Intent, ProcessId, Settings};
+use rushes_programs::Invocation;
 
 use crate::failure::Result;
 use crate::jobs::Jobs;
@@ -28,6 +29,9 @@ const MAX_HELD_THREADS: usize = 4;
 /// `status` lists every group of its user.
 const MAX_PROC_FILE_BYTES: u64 = 1 << 20;
 const MAX_ANCESTORS: usize = 64;
+/// A command line is read from its process's memory, which a call to this mount may have locked.
+const MAX_WAIT_FOR_ARGUMENTS: Duration = Duration::from_secs(2);
+const FORKED_WITHOUT_EXEC: u32 = libc::PF_FORKNOEXEC as u32;
 
 /// What the kernel says of a request's sender.
 #[derive(Clone, Copy, Debug)]
@@ -41,6 +45,7 @@ pub(crate) struct Sender {
 pub(crate) struct Callers {
     by_thread: Mutex<HashMap<u32, (Incarnation, Arc<Caller>)>>,
     held: Mutex<VecDeque<Held>>,
+    settings: Arc<Settings>,
     pub jobs: Jobs,
 }
 
@@ -70,6 +75,10 @@ struct Incarnation {
 }
 
 impl Callers {
+    pub fn new(settings: Settings) -> Self {
+        Self { settings: settings.into(), ..Self::default() }
+    }
+
     /// Not for a flush: see [`Closer`].
     pub async fn identify(&self, sender: Sender) -> Arc<Caller> {
         let Sender { thread, uid } = sender;
@@ -105,13 +114,24 @@ impl Callers {
         }
         // An ancestor may be inside `execve`.
         let caller = kernel_waits::PROCESSES.run(move || inspect(sender)).await;
-        let caller = Arc::new(caller.ok().flatten().unwrap_or_else(unknown));
+        let caller = caller.ok().flatten().unwrap_or_else(unknown);
+        let caller = Arc::new(Caller { intent: self.intent_of(&caller).await, ..caller });
         let mut by_thread = self.by_thread.lock();
         if by_thread.len() >= MAX_REMEMBERED_THREADS {
             by_thread.clear();
         }
         by_thread.insert(thread, (incarnation, caller.clone()));
         caller
+    }
+
+    async fn intent_of(&self, caller: &Caller) -> Intent {
+        let (settings, family) = (self.settings.clone(), rushes_programs::family(caller));
+        let intent = kernel_waits::PROCESSES.run(move || {
+            let all = Vec::from_iter(family.iter().map(|it| invocation_of(it.pid, &settings)));
+            settings.intent(&all[0], &all[1..])
+        });
+        let intent = tokio::time::timeout(MAX_WAIT_FOR_ARGUMENTS, intent).await;
+        intent.ok().and_then(|it| it.ok()).unwrap_or(Intent::Unknown)
     }
 }
 
@@ -184,7 +204,6 @@ pub(crate) struct Closer {
 impl Closer {
     /// `pid` is the thread's process, if that is known already.
     pub fn inspect(thread: u32, pid: Option<u32>) -> Self {
-        const FORKED_WITHOUT_EXEC: u32 = libc::PF_FORKNOEXEC as u32;
         let Some(pid) = pid.or_else(|| pid_of(thread)) else { return Self::default() };
         // A process gives up its memory before its files.
         let sizes = read_text(&format!("/proc/{thread}/statm"));
@@ -248,6 +267,17 @@ pub(crate) fn program_of(pid: u32) -> Option<String> {
     }
 }
 
+fn invocation_of(pid: u32, settings: &Settings) -> Invocation {
+    let program = program_of(pid).unwrap_or_default();
+    if !settings.goes_by_arguments(&program) {
+        return Invocation { program, ..Invocation::default() };
+    }
+    let line = read_text(&format!("/proc/{pid}/cmdline")).unwrap_or_default();
+    let arguments = line.split_terminator('\0').skip(1).map(String::from).collect();
+    let is_fork = Stat::of_process(pid).is_some_and(|it| it.flags & FORKED_WITHOUT_EXEC != 0);
+    Invocation { program, arguments, is_fork }
+}
+
 fn inspect(sender: Sender) -> Option<Caller> {
     let pid = pid_of(sender.thread).filter(|_| has_own_proc())?;
     let stat = Stat::of_process(pid)?;
@@ -264,7 +294,7 @@ fn inspect(sender: Sender) -> Option<Caller> {
     // which differ in the upper half of their start.
     let person = if program == SAMBA { u64::from(sender.uid) << u32::BITS } else { 0 };
     let process = ProcessId { pid, started: stat.started ^ person };
-    Some(Caller { uid: sender.uid, process, ancestors, program })
+    Some(Caller { uid: sender.uid, process, ancestors, program, intent: Intent::Unknown })
 }
 
 pub(crate) fn is_only_thread(thread: u32) -> bool {

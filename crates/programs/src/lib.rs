@@ -4,6 +4,7 @@
 //! It knows no FUSE, no `/proc`, no network and no clock, and sees a drive only through [`View`].
 
 pub mod connections;
+mod intents;
 mod opens;
 pub mod released;
 mod rules;
@@ -13,6 +14,7 @@ mod state;
 pub mod terms;
 mod view;
 
+pub use intents::Invocation;
 pub use opens::*;
 pub use rules::bases::{Target, family};
 pub use rules::closing::Close;

@@ -21,6 +21,10 @@ pub struct Settings {
     pub shells: Vec<String>,
     /// Programs whose reads do not count as the person's.
     pub previewers: Vec<String>,
+    /// Programs that start a person's programs. The children of any other previewer preview too.
+    pub launchers: Vec<String>,
+    /// Programs whose scripts can be listed as previewers or copiers, as a shell's can.
+    pub interpreters: Vec<String>,
     /// Programs that open a file to read in order to replace it, so that read is not their base.
     pub copiers: Vec<String>,
     /// Programs that load a file by mapping it, so the pages that are fetched for them count as read.
@@ -56,6 +60,8 @@ impl Default for Settings {
                 "*thumbnail* tumblerd tracker-* localsearch* baloo* nautilus dolphin thunar nemo \
                  kioworker kioslave* gvfsd* updatedb* recollindex clamd clamscan",
             ),
+            launchers: list("nautilus dolphin thunar nemo caja pcmanfm* konqueror krusader"),
+            interpreters: list("python* pypy* perl* ruby* node nodejs gjs* lua* php* tclsh*"),
             copiers: list("rsync"),
             mappers: list("git git-* blender*"),
             renderers: list(
@@ -103,6 +109,14 @@ impl Settings {
 
     pub fn is_shell(&self, program: &str) -> bool {
         any_matches(&self.shells, program.as_bytes())
+    }
+
+    pub(crate) fn runs_scripts(&self, program: &str) -> bool {
+        self.is_shell(program) || any_matches(&self.interpreters, program.as_bytes())
+    }
+
+    pub(crate) fn is_launcher(&self, program: &str) -> bool {
+        any_matches(&self.launchers, program.as_bytes())
     }
 
     pub fn is_copier(&self, program: &str) -> bool {

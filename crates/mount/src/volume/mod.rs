@@ -154,6 +154,7 @@ struct Locked<'a> {
 impl Volume {
     pub fn new(workstation: Workstation) -> Self {
         let owner = Owner::of_this_process();
+        let settings = workstation.with_drive(|drive, _| drive.settings().clone());
         Self {
             workstation,
             inodes: Arc::new(Inodes::new(owner.root_attributes()).into()),
@@ -163,7 +164,7 @@ impl Volume {
             echoes: Echoes::default(),
             read_modes: ReadModes::default(),
             owner,
-            callers: Callers::default(),
+            callers: Callers::new(settings),
             savers: Savers::default(),
             refused_names: RefusedNames::default(),
             databases: Databases::default(),

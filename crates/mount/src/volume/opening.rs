@@ -98,7 +98,8 @@ impl Volume {
                     inode.content = stat.content().cloned();
                 }
                 let reading = match shows {
-                    Shows::Version(version) => locked.drive.judge().reading(node, version),
+                    Shows::Version(version) => (locked.drive.judge().reading(node, version))
+                        .map(|it| locked.drive.judge().opened_by(locked.now, caller, it)),
                     Shows::Draft(draft) => locked.drive.judge().reading_of_draft(draft),
                     _ => None,
                 };

@@ -214,7 +214,7 @@ impl Judge {
         }
         self.bases.steps.observe(now);
         let owners = self.owners(caller);
-        let (is_previewer, mut begun) = (self.settings().is_previewer(&caller.program), Vec::new());
+        let (is_previewer, mut begun) = (self.is_previewer(caller), Vec::new());
         self.bases.update(&place.spot(), &[caller.process], |memory| {
             for owner in owners {
                 let miss = Record::by(caller, owner, Base::Nothing, Origin::Missing);

@@ -9,8 +9,8 @@ use super::proof::Fate;
 use crate::state::bases::{Extent, Memory, Origin, Owner, Record};
 use crate::state::behind::Behind;
 use crate::{
-    BytesRead, Caller, Draft, DraftId, HandleId, Judge, Live, NodeId, Now, Reach, Reading, Shown,
-    Watch,
+    BytesRead, Caller, Draft, DraftId, HandleId, Intent, Judge, Live, NodeId, Now, Reach, Reading,
+    Shown, Watch,
 };
 
 /// Enough for the shells between an editor and a command that it runs.
@@ -21,7 +21,36 @@ impl Judge {
     pub fn reading(&self, node: NodeId, version: OpId) -> Option<Reading> {
         let Shown { place, file, .. } = self.shown_as(node).filter(|it| !it.is_local)?;
         let is_colleagues = self.is_colleagues_work(&place.spot(), file, version);
-        Some(Reading { node, place, version, is_colleagues, is_rewritten: false })
+        Some(Reading {
+            node,
+            place,
+            version,
+            is_colleagues,
+            is_rewritten: false,
+            is_reopened: false,
+        })
+    }
+
+    /// Call it at the open, before any of its reads is reported.
+    pub fn opened_by(&self, now: Now, caller: &Caller, reading: Reading) -> Reading {
+        let is_reopened = caller.intent == Intent::CompareFirst && {
+            let memory = self.bases.get(&reading.place.spot(), &[caller.process]);
+            let own = memory.of(Owner::Process(caller.process), now);
+            own.is_some_and(|it| it.origin == Origin::Copying)
+        };
+        Reading { is_reopened, ..reading }
+    }
+
+    pub(crate) fn is_previewer(&self, caller: &Caller) -> bool {
+        caller.intent == Intent::Preview || self.settings().is_previewer(&caller.program)
+    }
+
+    pub(crate) fn intent(&self, caller: &Caller, reading: &Reading) -> Intent {
+        match caller.intent {
+            _ if self.is_previewer(caller) => Intent::Preview,
+            Intent::CompareFirst if reading.is_reopened => Intent::Work,
+            intent => intent,
+        }
     }
 
     /// Reading a draft is reading the version that it grew from.
@@ -33,7 +62,7 @@ impl Judge {
             || (draft.dirty && handles.any(|it| it.guarded.reach > Reach::Nothing));
         let (node, place, version) = (draft.node, draft.place.clone(), draft.live.grown_from?);
         let is_colleagues = self.is_colleagues_work(&place.spot(), draft.file, version);
-        Some(Reading { node, place, version, is_colleagues, is_rewritten })
+        Some(Reading { node, place, version, is_colleagues, is_rewritten, is_reopened: false })
     }
 
     pub fn watch(&self, now: Now, caller: &Caller, reading: &Reading) -> Watch {
@@ -75,7 +104,7 @@ impl Judge {
         };
         let knows = |it: &Owner| memory.of(*it, now).is_some() || memory.behind_of(*it).is_some();
         let mut deciders = self.deciders(caller).filter(|it| self.speaks_for(*it, caller, memory));
-        let is_previewer = self.settings().is_previewer(&caller.program);
+        let is_previewer = self.is_previewer(caller);
         deciders.find(knows).is_some_and(differs)
             || (!is_previewer && differs(Owner::User(caller.uid)))
     }
@@ -112,7 +141,8 @@ impl Judge {
     /// read ahead, so it proves no more than a peek.
     pub fn note_look(&mut self, now: Now, caller: &Caller, reading: &Reading, read: BytesRead) {
         let Reading { version, is_rewritten, .. } = *reading;
-        if !self.settings().is_previewer(&caller.program) {
+        let intent = self.intent(caller, reading);
+        if intent == Intent::Work {
             self.note_peek(caller.uid, version);
         }
         let shown = self.shown_as(reading.node);
@@ -143,20 +173,18 @@ impl Judge {
             BytesRead { bytes, is_exact: true, .. } => Extent::Bytes(bytes),
             _ => Extent::Unknown,
         };
-        if let Some(loaded) =
-            (extent == Extent::Most).then(|| self.shown_as(reading.node)).flatten()
-        {
+        let is_load = extent == Extent::Most && intent.is_for_user();
+        if let Some(loaded) = is_load.then(|| self.shown_as(reading.node)).flatten() {
             self.note_load_of_original(now, caller, &loaded, version);
         }
         let stays_outdated = read.is_copied
             && shown.as_ref().is_some_and(|it| self.holds_older(now, caller, it, version));
         let seen = Seen { version, extent, bytes: if is_rewritten { 0 } else { read.bytes } };
-        let (owners, is_previewer) =
-            (self.owners(caller), self.settings().is_previewer(&caller.program));
+        let (owners, is_previewer) = (self.owners(caller), intent == Intent::Preview);
         self.bases.update(&place.spot(), &family(caller), |memory| {
             for owner in owners {
                 match (owner, copied) {
-                    (Owner::User(_), _) if is_previewer => {}
+                    (Owner::User(_), _) if !intent.is_for_user() => {}
                     (Owner::Process(_), Some(earlier)) => {
                         memory.learn(caller, owner, earlier, Origin::Copying)
                     }
@@ -172,7 +200,7 @@ impl Judge {
             let own = memory.records.iter_mut().filter(|_| is_previewer);
             own.filter(|it| it.owner == Owner::Process(caller.process))
                 .for_each(|it| it.is_preview = true);
-            if shown.is_some() && extent == Extent::Most {
+            if shown.is_some() && is_load {
                 memory.inform_shells(caller);
             }
         });

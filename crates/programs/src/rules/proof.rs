@@ -9,7 +9,7 @@ use super::bases::family;
 use crate::state::bases::Owner;
 use crate::state::drafts::{Basis, Part};
 use crate::state::loads::{Load, Share};
-use crate::{BytesRead, Caller, DraftId, HandleId, Judge, Now, Reach, Reading};
+use crate::{BytesRead, Caller, DraftId, HandleId, Intent, Judge, Now, Reach, Reading};
 
 /// What becomes of a version.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -26,7 +26,7 @@ impl Judge {
         let place = self.shown_as(reading.node).map_or(reading.place.clone(), |it| it.place);
         if !read.is_most()
             || reading.is_rewritten
-            || self.settings().is_previewer(&by.program)
+            || self.intent(by, reading) != Intent::Work
             || self.is_making_backup(by, &place.name)
         {
             return;

@@ -37,4 +37,27 @@ pub struct Caller {
     pub ancestors: Vec<ProcessId>,
     /// The executable's file name, such as `bash`.
     pub program: String,
+    pub intent: Intent,
+}
+
+/// Why a process reads files.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Intent {
+    /// For its user. No other read is proof of a load.
+    #[default]
+    Work,
+    /// It may be that, so its user's base moves.
+    Unknown,
+    /// For a thumbnail or an index.
+    Preview,
+    /// To find what differs from other files.
+    Compare,
+    /// As that, but it opens a file again in order to copy it.
+    CompareFirst,
+}
+
+impl Intent {
+    pub(crate) fn is_for_user(self) -> bool {
+        matches!(self, Self::Work | Self::Unknown)
+    }
 }

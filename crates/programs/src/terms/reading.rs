@@ -15,6 +15,8 @@ pub struct Reading {
     pub is_colleagues: bool,
     /// Unsaved writes have replaced some of it, so no read is a load.
     pub(crate) is_rewritten: bool,
+    /// A copier has read the file through an earlier open.
+    pub(crate) is_reopened: bool,
 }
 
 /// How closely the reads of an open must be followed.

@@ -41,6 +41,7 @@ mod names;
 mod networks;
 mod offline;
 mod old_kernels;
+mod onlookers;
 mod opening_projects;
 mod outages;
 mod pictures;

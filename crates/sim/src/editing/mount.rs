@@ -103,7 +103,7 @@ impl Process {
     pub fn new(run: Rc<Run>, program: &str) -> Self {
         let process = ProcessId { pid: run.world.next_number(), started: 0 };
         let uid = USERS[usize::from(run.world.chance(run.world.faults.second_user))];
-        let caller = Caller { uid, process, ancestors: Vec::new(), program: program.into() };
+        let caller = Caller { uid, process, program: program.into(), ..Caller::default() };
         Self { world: run.world.clone(), run, caller, memory: RefCell::default() }
     }
 

@@ -48,7 +48,7 @@ pub fn process() -> Caller {
     static LAST_PID: AtomicU32 = AtomicU32::new(0);
     let pid = LAST_PID.fetch_add(1, Ordering::Relaxed) + 1;
     let process = ProcessId { pid, started: pid.into() };
-    Caller { uid: 1000, process, ancestors: Vec::new(), program: "editor".into() }
+    Caller { uid: 1000, process, program: "editor".into(), ..Caller::default() }
 }
 
 pub fn shell() -> Caller {

@@ -1,0 +1,47 @@
+//! A read that only compares or previews a colleague's version does not pass for the person's own.
+
+use crate::loading::conflicted;
+use crate::support::*;
+
+/// For each case Ann publishes `$L/$F`, Bob paints on it, and Ann runs that command before she
+/// publishes a new file of her own. Each of those must conflict.
+fn assert_no_load(cases: &[(&str, &str)]) {
+    let ((_studio, a, b), local) = (Studio::pair(), tempfile::tempdir().unwrap());
+    let run = |on: &Workstation, file: &str, command: &str| {
+        on.shell(&format!("L={}; F={file}; {command}", local.path().display()));
+    };
+    let make = "head -c 300000 /dev/urandom >";
+    a.shell("mkdir p");
+    cases.iter().for_each(|(file, _)| run(&a, file, &format!("{make} $L/$F; rsync $L/$F p/")));
+    converge(&a, &b);
+    cases.iter().for_each(|(file, _)| run(&b, file, &format!("cksum p/$F; {make} p/$F")));
+    converge(&b, &a);
+    for (file, look) in cases {
+        run(&a, file, &format!("{make} $L/$F; {look}; rsync -c $L/$F p/"));
+    }
+    converge(&a, &b);
+    assert_eq!(conflicted(&b), Vec::from_iter(cases.iter().map(|it| it.0)));
+}
+
+#[test]
+fn o136_an_rsync_that_only_compares_is_no_load() {
+    assert_no_load(&[
+        ("dry-pull", "rsync -nc p/$F $L/"),
+        ("dry-push", "rsync -nc $L/$F p/"),
+        ("skipped", "rsync -c --ignore-existing p/$F $L/"),
+        ("unfinished", "rsync -I --no-whole-file --only-write-batch=$L/batch $L/$F p/"),
+    ]);
+}
+
+#[test]
+fn o138_a_thumbnailers_script_or_child_is_no_load() {
+    let script = |first: &str, text: &str| {
+        let file = "$L/a-long-named-thumbnailer";
+        format!("printf '#!{first}\\n{text}\\n' > {file}; chmod +x {file}; {file} p/$F")
+    };
+    assert_no_load(&[
+        ("child", "cp /usr/bin/find $L/tumblerd; $L/tumblerd p/$F -exec cksum {} +"),
+        ("perl", &script("/usr/bin/env perl", "1 while <>")),
+        ("shell", &script("/bin/sh", "cksum $1; true")),
+    ]);
+}
