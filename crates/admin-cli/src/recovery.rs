@@ -136,10 +136,12 @@ impl HistoryOptions {
         ensure!(
             self.accept_loss,
             "the hub's history cannot be read beyond {since}: {loss:#}. Put that object back from a \
-             copy of the bucket, or give up what followed with --accept-loss"
+             copy of the bucket, or give up what followed, revocations too, with --accept-loss"
         );
         say!("What followed {since} is lost: {loss:#}.")?;
-        say!("Check `rushes admin audit`, and repeat any later changes by administrators.")?;
+        say!(
+            "Check `rushes admin audit`, and repeat any later revocations and other changes by administrators."
+        )?;
         Ok(())
     }
 }
@@ -156,8 +158,8 @@ fn progress_bar() -> Result<Progress> {
 /// An idle hub appends nothing, so the bucket cannot show that it is at work.
 async fn require_no_working_hub(plan: &Plan, identity: &Identity) -> Result<()> {
     match working_replica(&plan.hub_addresses(), identity).await {
-        Some(name) => bail!(
-            "the hub is working, at {name}, and a restore would stop it for good. Stop its \
+        Some(state) => bail!(
+            "the hub {state}, and a restore would stop it for good. Stop its \
              replicas first, or test the restore with --drill"
         ),
         None => Ok(()),
@@ -196,10 +198,11 @@ impl Restore {
             require_no_working_hub(&plan, &newcomer.identity()?).await?;
         }
         let known = plan.hub_addresses();
+        // Going back takes later revocations, and the way back, from the latest state.
+        self.history.judge_loss(&plan)?;
         if let Some(backup) = chosen {
             plan = plan.go_back_to(backup, true).await?;
         }
-        self.history.judge_loss(&plan)?;
         let (restored, folder) = (describe_plan(&plan), founding.path().to_owned());
         newcomer.take_over(plan, founding, (listen, address.clone())).await?;
         say!("Restored {restored} into {}.", folder.display())?;
@@ -238,11 +241,11 @@ async fn drill(
     let folder = std::fs::create_dir_all(&parent).and_then(|()| tempfile::tempdir_in(&parent));
     let folder = folder.with_context(|| format!("cannot write in {}", parent.display()))?;
     let mut plan = recovery.plan(folder.path()).await?;
-    if let Some(backup) = chosen {
-        plan = plan.go_back_to(backup, false).await?;
-    }
     if let Some(loss) = &plan.loss {
         bail!("a restore would lose changes: {loss:#}. Run `rushes hub backup` on a replica");
+    }
+    if let Some(backup) = chosen {
+        plan = plan.go_back_to(backup, false).await?;
     }
     say!("The drill restored {}, and kept nothing.", describe_plan(&plan))?;
     Ok(())

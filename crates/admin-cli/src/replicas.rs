@@ -6,9 +6,11 @@ use futures::future::join_all;
 use rushes_format::Role;
 use rushes_hub_api::protocol::{HubProtocol, Request, Response, unpack};
 use rushes_hub_api::{HubError, HubStatus};
-use rushes_wire::{Connection, Expect, Identity, Priority};
+use rushes_wire::{Connection, Error, Expect, Identity, Priority};
 
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(1);
+/// Before a replica is taken for gone.
+const SILENCE_BELIEVED: Duration = Duration::from_secs(5);
 
 pub async fn ask(address: &str, identity: &Identity) -> Result<HubStatus, HubError> {
     let asking = async {
@@ -23,9 +25,20 @@ pub async fn ask(address: &str, identity: &Identity) -> Result<HubStatus, HubErr
     }
 }
 
-/// The name of any that has a leader, and waits for nothing.
+/// Describes any that answers, unless it says that it has no leader or is waiting for something.
 pub async fn working_replica(addresses: &[String], identity: &Identity) -> Option<String> {
-    let answers = join_all(addresses.iter().map(|address| ask(address, identity))).await;
-    let is_working = |it: &HubStatus| it.leader.is_some() && it.waiting_for.is_none();
-    answers.into_iter().flatten().find(is_working).map(|it| it.replica)
+    let probe = async |address: &String| {
+        let hub = Connection::<HubProtocol>::connect(address, identity, Expect::Role(Role::Hub));
+        let answer = match tokio::time::timeout(SILENCE_BELIEVED, hub).await.ok()? {
+            Err(Error::Unreachable { .. } | Error::Untrusted(_)) => return None,
+            Err(error) => Err(error.into()),
+            Ok(_) => ask(address, identity).await,
+        };
+        match answer {
+            Ok(it) => (it.leader.is_some() && it.waiting_for.is_none())
+                .then(|| format!("is working, at {}", it.replica)),
+            Err(error) => Some(format!("may be working, at {address} ({error})")),
+        }
+    };
+    join_all(addresses.iter().map(probe)).await.into_iter().flatten().next()
 }

@@ -157,6 +157,11 @@ impl<P: Protocol> Connection<P> {
         self.shared.link.gauge.last_progress()
     }
 
+    /// Whether a long message is on its way, in either direction.
+    pub fn is_carrying(&self) -> bool {
+        self.shared.link.gauge.is_carrying()
+    }
+
     /// How much longer than usual an answer may take, behind the queues that are on the path now.
     pub fn leeway(&self) -> Duration {
         self.shared.link.gauge.leeway()

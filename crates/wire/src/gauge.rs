@@ -118,6 +118,11 @@ impl Gauge {
         *last_progress
     }
 
+    pub fn is_carrying(&self) -> bool {
+        self.promised_bytes.load(Relaxed) >= MIN_BACKLOG_BYTES as usize
+            || self.tcp_info().is_some_and(|info| is_draining(&info))
+    }
+
     pub fn leeway(&self) -> Duration {
         let round_trip = self.round_trip().map(|path| path.smoothed).max(own_queue());
         (2 * round_trip.unwrap_or_default().saturating_sub(MAX_USUAL_ROUND_TRIP)).min(MAX_LEEWAY)

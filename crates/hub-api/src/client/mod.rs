@@ -35,8 +35,9 @@ use crate::{
 /// How long a request waits for an election while replicas can be reached.
 const MAX_LEADERLESS_TIME: Duration = Duration::from_secs(5);
 const LEADERLESS_RETRY_DELAY: Duration = Duration::from_millis(100);
-/// A replica that pulses and does not answer for this long is stuck.
+/// A replica that pulses and does not answer for this long, with nothing on its way, is stuck.
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(30);
+const PROGRESS_CHECK_INTERVAL: Duration = Duration::from_millis(500);
 
 /// Cheap to clone. It stays attached to the leader, or to any serving replica while there is
 /// none. It notices silence within two seconds, and from then on every request fails at once.
@@ -355,8 +356,22 @@ impl HubClient {
                 }
             }
         };
-        let stuck = |_| HubError::Unavailable(format!("no answer in {REQUEST_TIMEOUT:?}"));
-        timeout(REQUEST_TIMEOUT, attempts).await.map_err(stuck)?
+        tokio::select! {
+            biased;
+            reply = attempts => reply,
+            () = self.standstill() => Err(HubError::Unavailable(format!("no answer in {REQUEST_TIMEOUT:?}"))),
+        }
+    }
+
+    /// A request or its answer may be, or be behind, a long message on a slow link.
+    async fn standstill(&self) {
+        let mut moved_at = Instant::now();
+        while moved_at.elapsed() < REQUEST_TIMEOUT {
+            tokio::time::sleep(PROGRESS_CHECK_INTERVAL).await;
+            if matches!(&*self.link.borrow(), Link::Attached(it) if it.is_carrying()) {
+                moved_at = Instant::now();
+            }
+        }
     }
 
     /// Waits only while the link is undecided, which the link keeper bounds.

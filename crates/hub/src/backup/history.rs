@@ -8,7 +8,7 @@ use std::sync::Arc;
 use anyhow::{Context, Error, Result, anyhow, ensure};
 use futures::{StreamExt, stream};
 use rushes_ledger::knows;
-use rushes_store::LogSurvey;
+use rushes_store::{Bucket, LogSurvey};
 use tokio_util::task::AbortOnDropHandle;
 
 use super::access::Outage;
@@ -124,6 +124,14 @@ impl History {
                     return Ok(Err(anyhow!("segment {number} of {last} is of another history")));
                 }
                 None => {
+                    if wait_for(self.shelf.access.fetch_segment(number))?
+                        .is_some_and(|it| it == Bucket::COLD)
+                    {
+                        let cold = anyhow!(
+                            "segment {number} is in cold storage, and must be brought back"
+                        );
+                        return Err(cold.context(Outage));
+                    }
                     return Ok(Err(anyhow!("segment {number} of {last} is damaged or missing")));
                 }
             }

@@ -93,6 +93,7 @@ fn cannot_open(path: &Path, error: anyhow::Error) -> anyhow::Error {
         Some(redb::DatabaseError::Storage(redb::StorageError::Corrupted(_))) => {
             anyhow!("{error:#}")
         }
+        _ if error.is::<state::released::Premature>() => error,
         _ => anyhow!("cannot open {path}: {error:#}. If it is damaged, {REMEDY}"),
     }
 }

@@ -3,6 +3,7 @@
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
+use rushes_store::StoreError;
 use tokio::time::sleep;
 
 use super::Witness;
@@ -27,17 +28,22 @@ impl Witness {
 
     /// Returns how many segments it found sound.
     async fn patrol(&self) -> Result<u32> {
-        let last = self.replica.local_view().bookmark().segment;
+        let last = self.replica.local_view().bookmark();
         let Some(backed_up) = self.backups.newest_segment() else { return Ok(0) };
-        let mut read = 0;
-        for number in backed_up + 1..=last {
-            let is_sound = match self.store.fetch_segment(number).await? {
-                Some(sealed) => self.open(number, sealed).await.is_ok(),
-                None => false,
+        let (mut read, mut reached) = (0, None);
+        for number in backed_up + 1..=last.segment {
+            let segment = match self.store.fetch_segment(number).await {
+                Ok(Some(sealed)) => self.open(number, sealed).await.ok(),
+                Ok(None) | Err(StoreError::Hindered(_)) => None,
+                Err(outage) => return Err(outage.into()),
             };
-            if !is_sound {
+            // Without conditional writes, an earlier attempt at a number can land last.
+            let follows = segment.filter(|it| reached.is_none_or(|end| it.follows(end)));
+            reached =
+                follows.map(|it| it.end()).filter(|end| number < last.segment || *end == last);
+            if reached.is_none() {
                 tracing::warn!(
-                    "the bucket has lost or damaged segment {number}; backing up past it"
+                    "a restore could not get beyond segment {number} just now; backing up past it"
                 );
                 return self.back_up().await.map(|()| 0);
             }

@@ -4,6 +4,7 @@ mod bounds;
 mod claims;
 mod copies;
 mod feed;
+mod late;
 mod members;
 mod rig;
 mod stalls;

@@ -9,6 +9,8 @@ use parking_lot::Mutex;
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 use rushes_format::{MachineId, Role};
+use rushes_hub::backup::RecoveryKey;
+use rushes_hub::witness::SegmentKey;
 use rushes_hub_api::{Answered, FeedItem, HubClient, HubError};
 use rushes_ledger::*;
 use tokio::time::{sleep, timeout};
@@ -24,6 +26,12 @@ fn segments(rig: &Rig) -> Vec<PathBuf> {
     let mut segments = Vec::from_iter(chapter.map(|it| it.unwrap().path()));
     segments.sort();
     segments
+}
+
+fn manifests(rig: &Rig) -> std::collections::BTreeSet<Vec<u8>> {
+    let objects = fs::read_dir(rig.bucket().join("v1/objects")).unwrap().flatten();
+    let manifests = objects.filter(|it| it.file_name().to_string_lossy().ends_with("manifest"));
+    std::collections::BTreeSet::from_iter(manifests.flat_map(|it| fs::read(it.path())))
 }
 
 async fn names(client: &HubClient, folder: FileId) -> Vec<String> {
@@ -283,11 +291,6 @@ async fn a_hub_that_only_renews_a_lease_writes_no_segment() {
 #[tokio::test(flavor = "multi_thread")]
 async fn the_hub_backs_up_past_a_lost_tail_and_past_a_rotten_segment() {
     let mut rig = Rig::start(1).await;
-    let manifests = |rig: &Rig| {
-        let objects = fs::read_dir(rig.bucket().join("v1/objects")).unwrap().flatten();
-        let manifests = objects.filter(|it| it.file_name().to_string_lossy().ends_with("manifest"));
-        std::collections::BTreeSet::from_iter(manifests.map(|it| fs::read(it.path()).unwrap()))
-    };
     let projects = ["a", "b", "c", "d", "e", "f"];
     for name in projects {
         make_project(&rig.admin, name).await;
@@ -297,6 +300,29 @@ async fn the_hub_backs_up_past_a_lost_tail_and_past_a_rotten_segment() {
     }
     let before = manifests(&rig);
     fs::write(segments(&rig).iter().nth_back(1).unwrap(), "rot").unwrap();
+    until(|| manifests(&rig).difference(&before).any(|it| !it.is_empty())).await;
+    rig.destroy_and_restore().await;
+    assert_eq!(names(&rig.admin, FileId::ROOT).await, projects);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn h118_the_hub_backs_up_past_a_segment_that_a_late_shorter_one_has_replaced() {
+    let mut rig = Rig::start(1).await;
+    let hub = rig.enrolments[0].clone();
+    // With two, the hub makes no more by itself.
+    for _ in 0..2 {
+        rushes_hub::backup::back_up_now(&hub).await.unwrap();
+    }
+    let projects = ["a", "b", "c"];
+    for name in projects {
+        make_project(&rig.admin, name).await;
+    }
+    let key = SegmentKey::new(&RecoveryKey(hub.secrets)).unwrap();
+    let (before, log) = (manifests(&rig), segments(&rig));
+    let (number, path) = (log.len() as u64 - 1, &log[log.len() - 2]);
+    let mut late = key.open(number, &fs::read(path).unwrap()).unwrap();
+    late.after = late.before;
+    fs::write(path, key.seal(&late).unwrap()).unwrap();
     until(|| manifests(&rig).difference(&before).any(|it| !it.is_empty())).await;
     rig.destroy_and_restore().await;
     assert_eq!(names(&rig.admin, FileId::ROOT).await, projects);

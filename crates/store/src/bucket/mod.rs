@@ -76,6 +76,9 @@ const MAX_UNHEARD_ARRIVALS: usize = 8192;
 const MAX_OBJECT_NAME_BYTES: usize = 200;
 /// After a write has failed, offers are refused for this long, so that no uplink is filled in vain.
 const WRITE_REST: Duration = Duration::from_secs(1);
+/// A refused record of the hub's is asked for again for this long.
+const REFUSAL_PATIENCE: Duration = Duration::from_secs(15);
+const REFUSAL_RETRY_DELAY: Duration = Duration::from_millis(250);
 
 /// A block has reached the bucket.
 #[derive(Clone, Copy)]
@@ -536,20 +539,33 @@ impl Bucket {
 
     /// What an object gives that twice cannot be read. No seal will pass it.
     pub const UNREADABLE: &[u8] = b"unreadable";
+    /// What one gives that is in cold storage, and may well be sound.
+    pub const COLD: &[u8] = b"in cold storage";
 
     pub async fn get_object(&self, name: &str) -> Result<Option<Bytes>> {
         let bytes = self.read_or_pass_over(&object_path(name)?).await?;
-        self.confirm().await.map(|()| bytes)
+        let unreadable = Bytes::from_static(Self::UNREADABLE);
+        self.confirm()
+            .await
+            .map(|()| bytes.map(|it| if it == Self::COLD { unreadable } else { it }))
     }
 
-    /// One object that a healthy bucket will not give must not stop the hub from using the others.
+    /// An object in cold storage must not stop the hub from using the others. Any other refusal is a
+    /// failure, as it says nothing of what the bucket holds.
     async fn read_or_pass_over(&self, path: &Path) -> Result<Option<Bytes>> {
-        match self.read_twice(path).await {
-            Err(error) if Hindrance::of(&error).kind != HindranceKind::Slow && !self.is_away() => {
-                tracing::error!("the bucket will not give its {path}: {error:#}");
-                self.confirm().await.map(|()| Some(Bytes::from_static(Self::UNREADABLE)))
+        let began = Instant::now();
+        loop {
+            let read = self.read_twice(path).await;
+            let Some(cause) = read.as_ref().err().map(Hindrance::of) else { return read };
+            if cause.kind != HindranceKind::Refused
+                || self.is_away()
+                || began.elapsed() > REFUSAL_PATIENCE
+            {
+                return read;
+            } else if !cause.is_refusal_that_may_pass() {
+                return self.confirm().await.map(|()| Some(Bytes::from_static(Self::COLD)));
             }
-            read => read,
+            tokio::time::sleep(REFUSAL_RETRY_DELAY).await;
         }
     }
 

@@ -5,12 +5,17 @@ use std::path::Path;
 use anyhow::{Context, Result};
 use redb::{ReadableDatabase, ReadableTable, TableDefinition, TableError};
 
-use super::{StateFile, folders};
+use super::{StateFile, View, folders};
 use crate::replica::disk_file::DiskFile;
-use crate::replica::{checksum, files};
+use crate::replica::{checksum, files, recording};
 
 pub(in crate::replica) const ROWS: TableDefinition<&[u8], &[u8]> = TableDefinition::new("rows");
 const CACHE_BYTES: usize = 64 << 20;
+
+/// The state is sound, and the earlier release has work left to do on it.
+#[derive(Debug, thiserror::Error)]
+#[error(transparent)]
+pub struct Premature(anyhow::Error);
 
 /// Copies such a state in `dir` to today's form, and then deletes it. A failure changes nothing.
 pub fn upgrade(dir: &Path) -> Result<()> {
@@ -21,7 +26,11 @@ pub fn upgrade(dir: &Path) -> Result<()> {
     // An earlier release that is run here by mistake leaves an empty one.
     if folders::named_by(&files::state(dir))?.is_none() {
         tracing::info!("copying {} to this release's format", old.display());
-        StateFile::build(&draft, |new| copy_rows(&old, new))?;
+        StateFile::build(&draft, |new| {
+            let new = copy_rows(&old, new)?;
+            recording::refuse_upgrade_in_recovery(&View::of(new.clone())?).map_err(Premature)?;
+            Ok(new)
+        })?;
         folders::replace(&draft, &files::state(dir))?;
     }
     Ok(std::fs::remove_file(old)?)

@@ -218,6 +218,24 @@ fn an_upgrade_is_refused_until_an_earlier_releases_recovery_is_over() {
     upgrade_after(join).unwrap();
     upgrade_after(super::fixture::make_folder(ana, 1)).unwrap();
     assert!(manage(Action::BeginRecovery).unwrap_err().to_string().contains("ana may still"));
+    // H113: the earlier release must still find its state.
+    let earlier = tempfile::tempdir().unwrap();
+    let old = crate::replica::files::released_state(earlier.path());
+    let database = redb::Database::create(&old).unwrap();
+    let copy = database.begin_write().unwrap();
+    state.flush().unwrap();
+    rushes_ledger::Tables::scan(&state.flushed().unwrap(), &[0], &[0xff; 2], &mut |key, row| {
+        let mut row = row.to_vec();
+        crate::replica::checksum::append(key, &mut row);
+        copy.open_table(crate::replica::state::released::ROWS).unwrap().insert(key, &*row).unwrap();
+        std::ops::ControlFlow::Continue(())
+    });
+    copy.commit().unwrap();
+    drop(database);
+    let refusal =
+        recovery::open_files(earlier.path(), hub).err().expect("it was converted").to_string();
+    assert!(refusal.contains("ana may still") && !refusal.contains("damaged"), "{refusal}");
+    assert!(old.exists() && !crate::replica::files::state(earlier.path()).exists());
     upgrade_after(super::fixture::make_folder(ana, 2)).unwrap();
     std::thread::sleep(Duration::from_millis(2));
     manage(Action::BeginRecovery).unwrap_err();

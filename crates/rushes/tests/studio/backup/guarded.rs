@@ -143,3 +143,63 @@ fn b4_an_old_replica_writes_nothing_beyond_a_restore_from_a_bucket_that_went_bac
     assert!(!confirms_an_invitation(&studio));
     assert_eq!(segments(&studio), restored);
 }
+
+#[test]
+fn h117_a_segment_that_the_bucket_refuses_is_asked_for_again_and_never_given_up() {
+    let s3 = S3::start().unwrap();
+    let studio = Studio::up(&Studio::spec(&[("soho", 2)]).over_s3(s3.proxy.address));
+    let key_file = save_recovery_key(&studio, "hub-1");
+    (0..2).for_each(|_| drop(back_up(&studio)));
+    commit(&studio.workstation("soho-1"), "film/cut");
+    studio.wipe(&["hub-1", "soho-1"]).unwrap();
+    let is_segment = |it: &str| it.starts_with("GET") && it.contains("/v1/log/00000000/0");
+    s3.proxy.set(move |request| match is_segment(request) {
+        true => Treatment::refusal(403, "InvalidObjectState"),
+        false => AT_ONCE,
+    });
+    let refusal = fail(&mut restore(&studio, &key_file, &["--drill"]));
+    assert!(refusal.contains("cold storage") && !refusal.contains("would lose"), "{refusal}");
+
+    let mut asked = std::collections::BTreeSet::new();
+    s3.proxy.set(move |request| match is_segment(request) && asked.insert(request.to_owned()) {
+        true => Treatment::refusal(403, "RequestTimeTooSkewed"),
+        false => AT_ONCE,
+    });
+    lose_hub(&studio, &key_file, &[]);
+    assert_has(&studio.workstation("soho-2"), &["film/cut"]);
+}
+
+#[test]
+fn a32_going_back_to_a_backup_does_not_hide_a_hole_with_revocations_behind_it() {
+    let (studio, a, b) = Studio::pair();
+    let key_file = save_recovery_key(&studio, "hub-1");
+    back_up(&studio);
+    let backup = back_up(&studio);
+    commit(&a, "film/cut");
+    let hole = segments(&studio).pop().unwrap();
+    studio.administer(&["admin", "revoke", &b.name]).unwrap();
+    studio.wipe(&["hub-1"]).unwrap();
+    fs::write(hole, "rot").unwrap();
+    let refusal = fail(&mut restore(&studio, &key_file, &["--backup", &backup]));
+    assert!(refusal.contains("revocations"), "{refusal}");
+    let said = lose_hub(&studio, &key_file, &["--backup", &backup, "--accept-loss"]);
+    assert!(said.contains("revocations"), "{said}");
+}
+
+#[test]
+fn h114_a_replica_that_will_not_say_how_it_is_does_not_count_as_gone() {
+    let (studio, a, _) = Studio::pair();
+    commit(&a, "film/cut");
+    studio.stop(&["hub-1"]).unwrap();
+    // Like one of another release, it offers no protocol that the restore speaks.
+    const NO_APPLICATION_PROTOCOL: [u8; 7] = [21, 3, 3, 0, 2, 2, 120];
+    let replica = std::net::TcpListener::bind(studio.node("hub-1").unwrap().address).unwrap();
+    std::thread::spawn(move || {
+        for mut caller in replica.incoming().flatten() {
+            drop(std::io::Write::write_all(&mut caller, &NO_APPLICATION_PROTOCOL));
+            drop(std::io::copy(&mut caller, &mut std::io::sink()));
+        }
+    });
+    let refusal = fail(&mut restore_elsewhere(&studio, &[]));
+    assert!(refusal.contains("may be working"), "{refusal}");
+}

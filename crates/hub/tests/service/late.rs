@@ -1,0 +1,102 @@
+//! B6: requests that arrive late, or slowly.
+
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use rushes_format::Role;
+use rushes_hub_api::protocol::{HubProtocol, Leader, Pulse, Request, Response, pack, unpack};
+use rushes_hub_api::{Enrolment, HubClient, HubError};
+use rushes_ledger::*;
+use rushes_wire::{Connection, Expect, Priority, Server};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::{TcpSocket, TcpStream};
+use tokio::time::sleep;
+
+use crate::rig::*;
+
+async fn admin_through(rig: &Rig, address: SocketAddr) -> HubClient {
+    let (hubs, folder) = (vec![address.to_string()], rig.bucket().join("no roster"));
+    let client = HubClient::for_command(&Enrolment { hubs, folder, ..rig.enrolments[0].clone() });
+    let client = client.unwrap();
+    client.wait_for_hub(PATIENCE).await.unwrap();
+    client
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a30_a_grant_that_arrives_after_its_withdrawal_changes_nothing() {
+    let rig = Rig::start(1).await;
+    let (ana, hub) = (rig.workstation("ana", false).await.0, &rig.enrolments[0]);
+    let (project, identity) = (make_project(&rig.admin, "film").await, hub.identity().unwrap());
+    let direct = Connection::<HubProtocol>::connect(hub.listen, &identity, Expect::Role(Role::Hub));
+    let (direct, copies) = (direct.await.unwrap(), Arc::new(Mutex::new(Vec::new())));
+    let (onward, kept) = (direct.clone(), copies.clone());
+    // It keeps a copy of every command, and holds the first back.
+    let relay = Server::bind(SocketAddr::new(hub.listen.ip(), 0), &identity).unwrap();
+    let relay = relay.serve::<HubProtocol, _>(move |_, message, responder| {
+        let (onward, request) = (onward.clone(), message.head);
+        let is_command = matches!(request, Request::Manage { .. });
+        let is_held = is_command && kept.lock().is_empty();
+        kept.lock().extend(is_command.then(|| request.clone()));
+        async move {
+            while matches!(request, Request::Attach { .. }) && !responder.is_cancelled() {
+                let pulse = Pulse { leader: Leader::Here, milestone: None, roster: None };
+                let (packing, payload) = pack(&Ok(Response::Pulse(pulse)));
+                let _ = responder.send(packing, payload, Priority::Waiting).await;
+                sleep(Duration::from_millis(100)).await;
+            }
+            let (packing, payload) = pack(&match is_held || responder.is_cancelled() {
+                true => Err(HubError::Failed("cut off".into())),
+                false => {
+                    unpack(onward.ask(request, Bytes::new(), Priority::Waiting).await.unwrap())
+                }
+            });
+            responder.finish(packing, payload, Priority::Waiting);
+        }
+    });
+    let relay = relay.start();
+    let admin = admin_through(&rig, relay.local_addr()).await;
+    let grant = |access| admin.manage(Action::Grant { user: "ana".into(), project, access });
+    let access = || rights(&rig.view(), &ana.member.id.into()).unwrap().access(project);
+
+    grant(Some(Access::Editor)).await.unwrap_err();
+    grant(Some(Access::Viewer)).await.unwrap();
+    assert_eq!(access(), Some(Access::Viewer));
+    grant(None).await.unwrap();
+    let copies = copies.lock().clone();
+    for copy in copies {
+        direct.ask(copy, Bytes::new(), Priority::Waiting).await.unwrap();
+        assert_eq!(access(), None);
+    }
+    // Those that overtake each other while their senders wait are all carried out.
+    futures::future::try_join_all((0..20).map(|_| grant(Some(Access::Editor)))).await.unwrap();
+    assert_eq!(access(), Some(Access::Editor));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn h112_a_batch_that_is_slow_to_cross_is_answered() {
+    const CROSSING: Duration = Duration::from_secs(33);
+    let rig = Rig::start(1).await;
+    let (project, hub) = (make_project(&rig.admin, "film").await, rig.enrolments[0].listen);
+    let save = |number| creation(project, &format!("{number:0250}"), Content::Empty);
+    let batch = Vec::from_iter((0..1000).map(save));
+    let time_per_byte = CROSSING / rushes_format::codec::encode(&batch).len() as u32;
+    let uplink = TcpSocket::new_v4().unwrap();
+    uplink.set_recv_buffer_size(4096).unwrap();
+    uplink.bind(SocketAddr::new(hub.ip(), 0)).unwrap();
+    let (address, uplink) = (uplink.local_addr().unwrap(), uplink.listen(8).unwrap());
+    tokio::spawn(async move {
+        let (mut from_office, mut to_office) = uplink.accept().await?.0.into_split();
+        let (mut from_hub, mut to_hub) = TcpStream::connect(hub).await?.into_split();
+        tokio::spawn(async move { tokio::io::copy(&mut from_hub, &mut to_office).await });
+        let mut piece = [0; 1024];
+        while let bytes @ 1.. = from_office.read(&mut piece).await? {
+            sleep(time_per_byte * bytes as u32).await;
+            to_hub.write_all(&piece[..bytes]).await?;
+        }
+        std::io::Result::Ok(())
+    });
+    commit(&admin_through(&rig, address).await, batch).await;
+}
