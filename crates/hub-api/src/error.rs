@@ -75,6 +75,7 @@ impl From<rushes_wire::Error> for HubError {
         match error {
             rushes_wire::Error::TooLarge { .. } => Self::TooLarge,
             rushes_wire::Error::Refused(reason) => Self::ShutOut(reason),
+            rushes_wire::Error::NotOffered => Self::Unavailable(error.to_string()),
             rushes_wire::Error::Malformed(_) => Self::Failed(error.to_string()),
             _ => Self::Offline(error.to_string()),
         }

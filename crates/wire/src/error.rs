@@ -26,6 +26,9 @@ pub enum Error {
     /// The other side will not talk to this one. Trying again does not help.
     #[error("refused: {0}")]
     Refused(String),
+    /// It says nothing of this machine, and passes once both are upgraded.
+    #[error("the other machine does not offer this service; check its address and release")]
+    NotOffered,
     #[error("malformed message: {0}")]
     Malformed(String),
     #[error("a {part} of {bytes} bytes is over the limit of {limit} for {protocol}")]
@@ -62,10 +65,7 @@ impl From<io::Error> for Error {
                 "this machine's certificate has expired; check the clocks, or `rushes join` again"
                     .into(),
             ),
-            Some(AlertReceived(NoApplicationProtocol)) => Self::Refused(
-                "the other machine does not offer this service; check its address and release"
-                    .into(),
-            ),
+            Some(AlertReceived(NoApplicationProtocol)) => Self::NotOffered,
             // Other alerts, such as the one for a record damaged on the way, judge no certificate.
             Some(AlertReceived(
                 alert @ (BadCertificate
