@@ -132,7 +132,7 @@ impl<'a, T: TablesMut> Step<'a, T> {
             }
             Command::Found(applicant) => self.found(applicant).map(drop),
             Command::Join { invitation, applicant } => self.join(*invitation, applicant).map(drop),
-            Command::TurnTimeBack(_) => Err(Refusal::Forbidden),
+            Command::TurnTimeBack(_) | Command::ManageOnce { .. } => Err(Refusal::Forbidden),
             Command::Archived { roots, .. } => {
                 roots.iter().for_each(|&root| self.mark_archived(root));
                 Ok(())

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use rushes_format::{BlockId, MachineId, Receipt, codec};
 use rushes_ledger::{
     Action, Answer, Entry, FileId, News, Outcome, Position, Query, Refusal, Spot, Stretch,
-    Submission, Time,
+    Submission, Ticket, Time,
 };
 use rushes_wire::{Certificate, Message, Protocol};
 use serde::{Deserialize, Serialize};
@@ -65,6 +65,11 @@ pub enum Request {
     Manage {
         action: Action,
         user: Option<String>,
+        /// Needed if the action has a subject.
+        ticket: Option<Ticket>,
+    },
+    Ticket {
+        id: u64,
     },
     /// Answered with a position that includes every commit made so far.
     CatchUp,
@@ -116,6 +121,7 @@ pub enum Response {
     Outcomes { position: Position, outcomes: Vec<Outcome> },
     Answer { position: Position, answer: Result<Answer, Refusal> },
     Position(Position),
+    Ticket(Ticket),
     Feed(FeedMessage),
     Machines(Vec<MachineStatus>),
     Status(HubStatus),

@@ -62,6 +62,9 @@ pub fn answer(requests: Vec<Request>) -> Vec<Response> {
         let actor = Actor::from(*machine);
         let command = match request {
             Request::Submit { submissions, .. } => Command::Submit { actor, submissions },
+            Request::Manage { action, ticket: Some(ticket), .. } => {
+                Command::ManageOnce { actor, action, ticket }
+            }
             Request::Manage { action, .. } => Command::Manage { actor, action },
             Request::Archived(roots) => {
                 Command::Archived { roots: roots.iter().map(|r| r.0).collect(), epoch: 0 }
@@ -208,7 +211,7 @@ pub fn requests() -> Vec<Request> {
         Query::Appraisals { trial: Some((project, rule)), from: from() },
         Query::Frozen { folder: FrozenFolder::Project(project), from: from() },
     ];
-    let actions = actions.map(|action| Request::Manage { action, user: None });
+    let actions = actions.map(|action| Request::Manage { action, user: None, ticket: None });
     let queries = queries.map(|query| Request::Query { query, at_least, user: None });
     submits.into_iter().chain(actions).chain(queries).collect()
 }

@@ -3,6 +3,7 @@
 mod doubt;
 mod feed;
 mod link;
+mod managing;
 mod paged;
 mod searching;
 mod upkeep;
@@ -234,10 +235,6 @@ impl HubClient {
         }
     }
 
-    pub async fn manage(&self, action: Action) -> Result<Position, HubError> {
-        self.request_position(Request::Manage { action, user: self.user.clone() }).await
-    }
-
     /// A machine that revokes itself is shut out before the answer comes, which is answer enough.
     pub async fn revoke(&self, machine: MachineId) -> Result<(), HubError> {
         match self.manage(Action::Revoke(machine)).await {
@@ -334,7 +331,7 @@ impl HubClient {
         }
     }
 
-    /// Sends `request` again after a failover. Every request is safe to repeat.
+    /// Sends `request` again after a failover. The hub knows a repeat by its ids or its ticket.
     async fn request(&self, request: Request, priority: Priority) -> Reply {
         let deadline = Instant::now() + MAX_LEADERLESS_TIME;
         let attempts = async {

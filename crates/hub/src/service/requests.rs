@@ -7,9 +7,10 @@ use rushes_format::{BlockId, MachineId, Receipt, Role};
 use rushes_hub_api::activity::OfficeActivity;
 use rushes_hub_api::protocol::{HubProtocol, PULSE_INTERVAL, Pulse, Reply, Request, Response};
 use rushes_hub_api::{HubError, HubStatus, Occupant};
+use rushes_ledger::limits::TICKET_TERM;
 use rushes_ledger::{
     self as ledger, Action, Actor, Answer, Change, Command, DrivePath, FileId, Position, Query,
-    Refusal, Submission,
+    Refusal, Submission, Ticket, Time,
 };
 use rushes_wire::{Peer, Priority, Responder};
 
@@ -69,7 +70,10 @@ impl Service {
             Request::Query { query, at_least, user } => {
                 timed("query", self.query(actor(user), query, at_least)).await
             }
-            Request::Manage { action, user } => self.manage(peer.role, actor(user), action).await,
+            Request::Manage { action, user, ticket } => {
+                self.manage(peer.role, actor(user), action, ticket).await
+            }
+            Request::Ticket { id } => self.ticket(id).await,
             Request::Archived(roots) => self.archived(roots).await,
             Request::CatchUp => self.catch_up(peer.role).await,
             Request::Machines => self.machines(actor(None)).await,
@@ -188,12 +192,29 @@ impl Service {
         Ok(Response::Answer { position, answer })
     }
 
-    async fn manage(&self, sender: Role, actor: Actor, action: Action) -> Reply {
+    async fn ticket(&self, id: u64) -> Reply {
+        let view = self.replica.catch_up_applied().await?;
+        let until = ledger::time(&view).max(Time(self.replica.now_ms())) + TICKET_TERM;
+        Ok(Response::Ticket(Ticket { id, after_index: view.position().index, until }))
+    }
+
+    async fn manage(
+        &self,
+        sender: Role,
+        actor: Actor,
+        action: Action,
+        ticket: Option<Ticket>,
+    ) -> Reply {
         if let Action::Revoke(machine) = action {
             self.unseat(&actor, machine).await?;
         }
         let wait = Wait::for_action(sender, &action);
-        Ok(Response::Position(self.commit(Command::Manage { actor, action }, wait).await?.0))
+        let command = match (action.subject(actor.machine), ticket) {
+            (None, _) => Command::Manage { actor, action },
+            (Some(_), Some(ticket)) => Command::ManageOnce { actor, action, ticket },
+            (Some(_), None) => return Err(Refusal::Late.into()),
+        };
+        Ok(Response::Position(self.commit(command, wait).await?.0))
     }
 
     /// A hub replica leaves the voters first: once revoked, it could not help to vote itself out.

@@ -79,7 +79,7 @@ impl Service {
     fn may_overfill(&self, command: &Command) -> bool {
         let view = self.replica.applied_view();
         match command {
-            Command::Manage { actor, .. } => {
+            Command::Manage { actor, .. } | Command::ManageOnce { actor, .. } => {
                 ledger::member(&view, actor.machine).is_some_and(|it| it.role == Role::Store)
                     || ledger::rights(&view, actor).is_ok_and(|it| it.admin)
             }

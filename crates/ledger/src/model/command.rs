@@ -27,13 +27,14 @@ impl Rules {
     pub const LATEST: Self = Self::Seventh;
 }
 
-/// Every command is safe to repeat.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Command {
     /// Judged in order. Replied to with [`Reply::Outcomes`], one for each.
     Submit { actor: Actor, submissions: Vec<Submission> },
     /// Replied to with [`Reply::Done`].
     Manage { actor: Actor, action: Action },
+    /// As `Manage`, for one that may have been late or repeated on its way to the hub.
+    ManageOnce { actor: Actor, action: Action, ticket: crate::Ticket },
     /// Enrols the first hub of an empty studio. Replied to with [`Reply::Joined`].
     Found(Applicant),
     /// Replied to with [`Reply::Joined`].

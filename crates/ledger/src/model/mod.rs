@@ -19,6 +19,7 @@ mod register;
 mod search;
 mod snapshot;
 mod studio;
+mod ticket;
 mod usage;
 
 pub use command::*;
@@ -40,4 +41,5 @@ pub use search::*;
 pub use serde_bytes::ByteBuf;
 pub use snapshot::*;
 pub use studio::*;
+pub use ticket::*;
 pub use usage::*;

@@ -126,6 +126,8 @@ pub enum Refusal {
     Invalid(String),
     #[error("it arrived after its reservation had ended")]
     ReservationEnded,
+    #[error("it reached the hub too late, or after a later command; check, and repeat it")]
+    Late,
 }
 
 /// The sole right of one workstation to commit in a file or a folder tree.

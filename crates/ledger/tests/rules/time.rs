@@ -40,3 +40,33 @@ fn a_restore_to_a_time_finds_versions_that_follow_one_from_the_future() {
     let Ok(Answer::RestorePlan(plan)) = studio.ask(A, question) else { panic!("no plan") };
     assert!(matches!(plan.items[0].change, Change::Restore { version: 4, .. }), "{plan:?}");
 }
+
+#[test]
+fn a30_a_command_counts_once_within_its_term_and_before_any_later_one() {
+    let mut studio = Studio::new();
+    let (project, until) = (studio.project, studio.now + MINUTE);
+    let ticket =
+        |studio: &Studio, id| Ticket { id, after_index: position(&studio.tables).index, until };
+    let keep = |keeping, ticket| Command::ManageOnce {
+        actor: HUB.into(),
+        action: Action::Keep(keeping),
+        ticket,
+    };
+    let quota = |bytes| Keeping::Quota { project, bytes: Some(bytes) };
+    let late = Reply::Refused(Refusal::Late);
+
+    let (first, overtaken) = (ticket(&studio, 1), ticket(&studio, 2));
+    assert_eq!(studio.run(keep(quota(1), first)), Reply::Done);
+    assert_eq!(studio.run(keep(quota(2), overtaken)), late);
+    assert_eq!(studio.run(keep(quota(2), ticket(&studio, 2))), Reply::Done);
+    let usage = studio.ask(HUB, Query::Usage(project));
+    assert_eq!(studio.run(keep(quota(1), ticket(&studio, 1))), Reply::Done);
+    assert_eq!(studio.ask(HUB, Query::Usage(project)), usage);
+
+    let purge = keep(Keeping::Purge { project, is_now: false }, ticket(&studio, 3));
+    studio.run(keep(Keeping::CancelPurge(project), ticket(&studio, 4)));
+    assert_eq!(studio.run(purge), late);
+
+    studio.now = until + MINUTE;
+    assert_eq!(studio.run(keep(quota(3), ticket(&studio, 5))), late);
+}
