@@ -61,10 +61,16 @@ impl Notices {
         gathered.others += 1;
         let (Gathered { number, first, others, .. }, mut shown) = (gathered.clone(), shown.clone());
         shown.path.0.truncate(shared_names(&shown.path, &notice.path));
-        shown.text = format!(
-            "holds work of yours that was replaced or deleted, perhaps by someone who had not read \
-             it: {first} and {others} more; `rushes notices` lists them"
-        );
+        let what = match notice.kind {
+            ledger::NoticeKind::NotDeleted => {
+                "files that were not deleted, as someone else had moved them"
+            }
+            _ => {
+                "work of yours that was replaced or deleted, perhaps by someone who had not read it"
+            }
+        };
+        shown.text =
+            format!("holds {what}: {first} and {others} more; `rushes notices` lists them");
         self.remove(number);
         self.alike.entry(wording(&shown)).or_default().insert(number);
         self.recent.insert(number, shown);

@@ -7,7 +7,7 @@ use crate::state::queue::{Action, Op};
 use crate::{Caller, Drive, Errno, Now, Stop};
 
 /// No system call takes a longer path.
-const MAX_PATH_BYTES: usize = 4096;
+pub(super) const MAX_PATH_BYTES: usize = 4096;
 
 impl Drive {
     /// A folder's path from the root, or from the nearest folder whose move is queued here: a save

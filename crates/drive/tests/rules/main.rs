@@ -11,6 +11,7 @@ mod leftovers;
 mod links;
 mod locks;
 mod lost_access;
+mod meant_file;
 mod names;
 mod offline;
 mod out_of_order;

@@ -167,6 +167,7 @@ pub fn requests() -> Vec<Request> {
         ancestors: vec![FileId::ROOT],
         attributes_seen: Some(Default::default()),
         folder_path: Some(Default::default()),
+        source_path: None,
     };
     let submits = batches.map(|batch| {
         let submissions = batch.into_iter().map(&mut submission).collect();

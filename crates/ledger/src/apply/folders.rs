@@ -8,7 +8,7 @@ use crate::tenure::is_purged;
 use crate::tree::{Stored, Tree, project_of};
 use crate::{
     Access, Attributes, Content, Cursor, FileId, Hold, Name, NoticeKind, OpId, Place, Refusal,
-    TablesMut, User, Verdict, VersionKind, keys,
+    Submission, TablesMut, User, Verdict, VersionKind, keys,
 };
 
 /// How many of a kept folder's files are looked at to find whom to tell.
@@ -209,6 +209,7 @@ impl<T: TablesMut> Step<'_, T> {
         op: &Op,
         id: FileId,
         since: OpId,
+        sent: &Submission,
     ) -> Result<Verdict, Stop> {
         let stored =
             self.tables.stored(id).filter(|it| it.entry.is_folder()).ok_or(Refusal::NotFound)?;
@@ -217,6 +218,9 @@ impl<T: TablesMut> Step<'_, T> {
             return Ok(Verdict::Committed { file: stored.entry.id });
         }
         self.require_unreserved_file(op.caller, &stored.entry).map_err(Hold::Reserved)?;
+        if self.spares(op, sent, &stored, None) {
+            return Ok(Verdict::Done);
+        }
         self.trash_folder(op, &stored, Some(since))
     }
 

@@ -9,7 +9,7 @@ use crate::rows::Rows;
 use crate::tree::{Departed, Stored, Tree};
 use crate::{
     Access, Base, Cursor, FileId, Hold, Name, NoticeKind, OpId, Place, Purpose, Refusal,
-    Reservation, Seen, TablesMut, Verdict, Version, VersionKind, keys,
+    Reservation, Seen, Submission, TablesMut, Verdict, Version, VersionKind, keys,
 };
 
 impl<T: TablesMut> Step<'_, T> {
@@ -19,7 +19,7 @@ impl<T: TablesMut> Step<'_, T> {
         from: &Seen,
         to: &Place,
         is_render: bool,
-        refused_by: Option<Box<Reservation>>,
+        sent: &Submission,
     ) -> Result<Verdict, Stop> {
         let (start, site) = (self.site(from.at.folder)?, self.site(to.folder)?);
         op.caller.require(Access::Viewer, start.file_project())?;
@@ -32,11 +32,16 @@ impl<T: TablesMut> Step<'_, T> {
         if is_claim(seen.purpose) != is_claim(stored.entry.purpose) {
             return Ok(Verdict::Done);
         }
-        let result = match (refused_by, self.file_at(&site, &to.name)) {
+        let result = match (refused_by(sent), self.file_at(&site, &to.name)) {
             _ if !op.caller.may(Access::Viewer, site.file_project()) => {
                 Err(Refusal::NotFound.into())
             }
             (Some(reservation), _) => Err(Refusal::Reserved(reservation).into()),
+            _ if self.is_at(&stored, &start, &from.at.name)
+                && self.has_left_path(sent, &stored, Some(to)) =>
+            {
+                Err(Refusal::Moved.into())
+            }
             (_, Some(other)) if other.entry.id != stored.entry.id => {
                 let over_backup = backed_up(from, to)
                     .and_then(|of| self.base_over_backup(&site, &other, &of.at, Base::Nothing));
@@ -77,23 +82,27 @@ impl<T: TablesMut> Step<'_, T> {
         folder: FileId,
         from: &Place,
         to: &Place,
-        known: &[FileId],
-        refused_by: Option<Box<Reservation>>,
+        sent: &Submission,
     ) -> Result<Verdict, Stop> {
         let stored = self.tables.stored(folder).filter(|stored| stored.entry.is_folder());
         let stored = stored.ok_or(Refusal::NotFound)?;
         op.caller.require(Access::Viewer, self.project(&stored.entry))?;
         let result = self.site(to.folder).and_then(|site| {
             self.require_project_control(op, &stored)?;
-            if let Some(reservation) = refused_by {
+            if let Some(reservation) = refused_by(sent) {
                 return Err(Refusal::Reserved(reservation).into());
             }
             let is_alias = |id: &FileId| {
                 *id != stored.entry.id
                     && self.tables.stored(*id).is_some_and(|it| it.entry.id == stored.entry.id)
             };
-            if known.iter().chain([&folder]).any(is_alias) && self.has_others_work(op, &stored) {
+            if sent.ancestors.iter().chain([&folder]).any(is_alias)
+                && self.has_others_work(op, &stored)
+            {
                 return Err(Refusal::NotEmpty.into());
+            }
+            if stored.entry.place() != *to && self.has_left_path(sent, &stored, Some(to)) {
+                return Err(Refusal::Moved.into());
             }
             self.move_stored(op, stored.clone(), from, &site, &to.name)
         });
@@ -237,4 +246,8 @@ impl<T: TablesMut> Step<'_, T> {
             _ => Ok(()),
         }
     }
+}
+
+fn refused_by(sent: &Submission) -> Option<Box<Reservation>> {
+    sent.resent.as_ref()?.refused_by.clone()
 }

@@ -1,0 +1,67 @@
+//! A change lands on the file that its author meant.
+
+use crate::support::*;
+
+/// Both know `p/wip/cut`. Then A goes offline, and B moves that folder `to` another path.
+fn moved_unheard(to: &str) -> (Hub, Station, Station) {
+    let (hub, mut a, mut b) = pair();
+    for folder in ["p/wip", "p/wip/cut", "p/wip/cut/sub", "p/out", "p/junk"] {
+        a.mkdir(folder).unwrap();
+    }
+    for file in ["p/wip/cut/f", "p/wip/cut/g", "p/junk/old"] {
+        a.write(&process(), file, file);
+    }
+    sync(&mut a, &mut b);
+    a.disconnect();
+    b.rename(&process(), "p/wip/cut", to).unwrap();
+    b.sync();
+    (hub, a, b)
+}
+
+#[test]
+fn o135_a_deletion_does_not_follow_a_colleagues_move_of_its_folder() {
+    for (to, is_put_aside) in [("p/out/cut", false), ("p/wip/v1", false), ("p/out/cut", true)] {
+        let ((_hub, mut a, mut b), rm) = (moved_unheard(to), process());
+        let folder = if is_put_aside { "p/junk/cut" } else { "p/wip/cut" };
+        a.rename(&process(), "p/wip/cut", folder).unwrap();
+        ["f", "g"].iter().for_each(|it| a.unlink_as(&rm, &format!("{folder}/{it}")).unwrap());
+        a.rmdir(&format!("{folder}/sub")).unwrap();
+        a.rmdir(folder).unwrap();
+        a.restart();
+        a.connect();
+        sync(&mut a, &mut b);
+        assert_eq!([a.names(to), b.names(to)], [["f", "g", "sub"]; 2]);
+        assert!(a.was_told("not deleted") && a.was_told("/f and 1 more"));
+    }
+}
+
+#[test]
+fn o135_nothing_is_moved_out_of_a_folder_by_its_old_path() {
+    for (name, to) in [("f", "p/junk/f"), ("f", "p/junk/old"), ("f", "p/wip/f"), ("sub", "p/sub")] {
+        let (_hub, mut a, mut b) = moved_unheard("p/out/cut");
+        a.rename(&process(), &format!("p/wip/cut/{name}"), to).unwrap();
+        a.connect();
+        sync(&mut a, &mut b);
+        assert_eq!(b.names("p/out/cut"), ["f", "g", "sub"]);
+        assert!(a.was_told("was not"), "{to}");
+    }
+}
+
+#[test]
+fn o135_a_rename_within_a_moved_folder_follows_while_the_old_path_is_empty() {
+    for is_refilled in [false, true] {
+        let (_hub, mut a, mut b) = moved_unheard("p/wip/v1");
+        if is_refilled {
+            b.mkdir("p/wip/cut").unwrap();
+            b.write(&process(), "p/wip/cut/f", "a copy");
+            b.sync();
+        }
+        a.rename(&process(), "p/wip/cut/f", "p/wip/cut/e").unwrap();
+        a.write(&process(), "p/wip/cut/passing", "nobody else has seen it");
+        a.unlink("p/wip/cut/passing").unwrap();
+        a.connect();
+        sync(&mut a, &mut b);
+        assert_eq!(b.names("p/wip/v1"), [if is_refilled { "f" } else { "e" }, "g", "sub"]);
+        assert_eq!(a.was_told("was not"), is_refilled);
+    }
+}
