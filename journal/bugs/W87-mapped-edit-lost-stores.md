@@ -12,4 +12,4 @@
 
 **Left.** A save by another writer of the same draft holds the gaps, with that notice.
 
-**Also.** The check of freed bytes at `close` took a timeout or a failing store for "nothing lost"; that `close` now fails. The release of holds forgot earlier runs after one failure, and could end a hold that began while it looked. `full_machine::window::d9_*` tests the first. The other two have no test.
+**Also.** The check of freed bytes at `close` took a timeout or a failing store for "nothing lost"; that `close` now fails. The release of holds forgot earlier runs after one failure, and could end a hold that began while it looked. These three have no test: one with a failing bucket passed without the fix, and was dropped.

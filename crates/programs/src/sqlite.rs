@@ -13,6 +13,9 @@ pub const WRITE_LOCK_BYTES: RangeInclusive<u64> = 120..=120;
 /// Likewise: one of them is taken, shared, as any transaction begins.
 pub const READ_LOCK_BYTES: RangeInclusive<u64> = 123..=127;
 
+/// Those of a rollback journal and of a write-ahead log.
+pub const JOURNAL_SUFFIXES: [&[u8]; 2] = [b"-journal", b"-wal"];
+
 /// The offset and length of a connection's first read, which it makes before it takes any lock.
 pub const FIRST_READ: (u64, u32) = (0, 100);
 

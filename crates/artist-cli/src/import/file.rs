@@ -1,15 +1,16 @@
 //! One file's way into the drive: copied under a hidden name, then verified and named.
 
-use std::ffi::OsString;
+use std::ffi::{OsStr, OsString};
 use std::fs::{self, File, Metadata};
 use std::io::{self, ErrorKind, Read};
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::{FileExt as _, MetadataExt, symlink};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, anyhow, ensure};
 use blake3::{Hash, Hasher};
 use indicatif::ProgressBar;
+use rushes_programs::sqlite::{JOURNAL_HEAD_BYTES, JOURNAL_SUFFIXES, is_journal_header};
 use rushes_workstation::control::Command;
 use rustix::fs::{Advice, CWD, RenameFlags, fadvise, renameat_with};
 use xattr::FileExt as _;
@@ -47,6 +48,25 @@ impl FileImport {
             false => fs::symlink_metadata(&self.destination)
                 .is_ok_and(|there| looks_the_same(&self.found, &there)),
         }
+    }
+
+    /// Whether it is one of SQLite's, and the drive has other bytes under its database's name.
+    pub fn is_journal_of_another_database(&self) -> bool {
+        let database_of = |journal: &Path| {
+            let path = journal.as_os_str().as_bytes();
+            let stem = JOURNAL_SUFFIXES.iter().find_map(|it| path.strip_suffix(*it))?;
+            Some(fs::metadata(OsStr::from_bytes(stem)).ok())
+        };
+        let Some((own, Some(there))) =
+            database_of(&self.source).zip(database_of(&self.destination))
+        else {
+            return false;
+        };
+        let mut head = [0; JOURNAL_HEAD_BYTES as usize];
+        !own.is_some_and(|it| looks_the_same(&it, &there))
+            && self.found.is_file()
+            && File::open(&self.source).and_then(|mut it| it.read_exact(&mut head)).is_ok()
+            && is_journal_header(&head)
     }
 
     pub fn copy(self, bar: &ProgressBar) -> Result<Copied> {

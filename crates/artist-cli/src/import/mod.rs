@@ -258,6 +258,10 @@ impl Importer {
         if replaces && !self.overwrite {
             bail!("the drive has a different file there; keep that, or import with --overwrite");
         }
+        ensure!(
+            self.overwrite || !file.is_journal_of_another_database(),
+            "it is the journal of a database that differs in the drive, and would damage that"
+        );
         Ok(Some(file))
     }
 

@@ -4,6 +4,7 @@
 //! this workstation, the mount folds it into each save of its database, and it goes when the draft
 //! that it belongs to does. Every version of a database is then whole, and needs no journal.
 
+mod outdated;
 mod prepared;
 mod queued;
 
@@ -11,13 +12,12 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use rushes_ledger::{Name, OpId, Place, Spot};
+use rushes_programs::sqlite::JOURNAL_SUFFIXES;
 use rushes_programs::{Attachment, Shown, family};
 
 use crate::state::queue::{Action, Filling, Put};
 use crate::{Caller, DraftId, Drive, Errno, HandleId, Locker, NodeId, Now, Reach, Stat, Stop};
 
-/// Those of a rollback journal and of a write-ahead log.
-const JOURNAL_SUFFIXES: [&[u8]; 2] = [b"-journal", b"-wal"];
 const INDEX_SUFFIX: &[u8] = b"-shm";
 
 /// The files that connections here have locked, until their last draft and lock have gone.
@@ -33,6 +33,8 @@ pub(crate) struct Database {
     /// Its rollback journal, log and index, as they were at the last rename here. Its connections
     /// keep those open, whatever they or it are called.
     parts: [Option<NodeId>; 3],
+    /// Its bytes came with a journal, which has yet to be taken from the hub.
+    needs_shared_journal: bool,
 }
 
 /// The names that a database's journals have.
@@ -78,7 +80,16 @@ impl Drive {
         }
         let draft = draft.or_else(|| self.locks.databases.get(&node)?.draft);
         let parts = self.locks.databases.get(&node).map(|it| it.parts).unwrap_or_default();
-        let database = Database { place: shown.place, draft, version, is_locked: true, parts };
+        let needs_shared_journal =
+            self.may_need_shared_journal(node) && self.has_shared_journal(node);
+        let database = Database {
+            place: shown.place,
+            draft,
+            version,
+            is_locked: true,
+            parts,
+            needs_shared_journal,
+        };
         self.locks.databases.insert(node, database);
         Ok(())
     }
@@ -125,7 +136,8 @@ impl Drive {
 
     /// The rollback journal and the write-ahead log of a file that may be a database.
     pub fn journals_of(&self, node: NodeId) -> [Option<Stat>; 2] {
-        self.shown_journals(node).map(|shown| shown.map(|it| self.stat_of(it)))
+        let is_its_own = |it: &Shown| !self.is_stranger_to(node, it);
+        self.shown_journals(node).map(|shown| shown.filter(is_its_own).map(|it| self.stat_of(it)))
     }
 
     /// The open database that this is a journal of.
@@ -192,6 +204,8 @@ impl Drive {
             self.queue.push(clear);
             self.queue.push(copy);
         }
+        let has_more = self.has_shared_journal(node);
+        self.locks.databases.entry(node).and_modify(|it| it.needs_shared_journal &= has_more);
     }
 
     /// The handle has written what no journal holds. If its file was taken for one, that becomes

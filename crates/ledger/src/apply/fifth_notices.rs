@@ -60,7 +60,7 @@ impl<T: TablesMut> Step<'_, T> {
             return;
         }
         let folder = self.tables.stored(file.parent);
-        let is_rerender = old.purpose == Purpose::Render && new.purpose != Purpose::Edit;
+        let is_rerender = old.purpose == Purpose::Render && !new.purpose.is_edit();
         let Some(folder) = folder.filter(|_| is_rerender) else {
             let kind = NoticeKind::ReplacedUnread { version: old.number };
             return self.notify(by, &[user], file, kind);

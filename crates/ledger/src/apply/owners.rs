@@ -245,7 +245,7 @@ impl<T: TablesMut> Step<'_, T> {
         };
         let is_rerender = !old.is_side
             && old.file.purpose == Purpose::Render
-            && put.is_some_and(|it| it.purpose != Purpose::Edit);
+            && put.is_some_and(|it| !it.purpose.is_edit());
         if let Some(folder) = self.tables.stored(old.file.parent).filter(|_| is_rerender) {
             let key = |user| keys::rerendered(folder.entry.id, user);
             users.retain(|user| self.is_first_in_folder(&key(*user), old.committed));

@@ -50,6 +50,14 @@ pub enum Purpose {
     /// An empty new file, other than a lock file. It only claims its name: it yields to content,
     /// and as a base it counts as nothing.
     Placeholder,
+    /// An edit by SQLite's connections on the drive. It is whole, so no journal beside it is its own.
+    Database,
+}
+
+impl Purpose {
+    pub fn is_edit(self) -> bool {
+        matches!(self, Self::Edit | Self::Database)
+    }
 }
 
 impl Entry {

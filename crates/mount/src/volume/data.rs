@@ -72,7 +72,12 @@ impl Volume {
         let is_hidden = handle.writer.is_some() && handle.direct_reads.get().is_none();
         if (is_call && (offset, len) == sqlite::FIRST_READ) || (is_hidden && offset == 0) {
             let head = parts.iter().flatten().take(sqlite::DATABASE_MAGIC.len());
-            handle.is_sqlites.fetch_or(head.eq(sqlite::DATABASE_MAGIC), Ordering::Relaxed);
+            let is_database = head.eq(sqlite::DATABASE_MAGIC);
+            handle.is_sqlites.fetch_or(is_database, Ordering::Relaxed);
+            if is_database && is_call && !self.is_stranger_open(handle.node) {
+                // It may never take a lock. If it does, that meets the same failure and reports it.
+                self.set_outdated_journals_aside(handle.node).await.ok();
+            }
         }
         Ok(parts)
     }

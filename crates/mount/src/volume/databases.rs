@@ -388,7 +388,7 @@ impl Volume {
     }
 
     /// As it is now, saved or not. Call it under the lock that gave `stat`.
-    fn journal(&self, stat: &Stat) -> Result<Journal<'_>> {
+    pub(super) fn journal(&self, stat: &Stat) -> Result<Journal<'_>> {
         let shows = stat.draft.map(Shows::Draft).or(Shows::last_save(stat));
         let body = shows.map(|shows| self.body(stat, shows)).transpose()?;
         let bytes = match body {

@@ -18,7 +18,15 @@ impl Volume {
     pub(super) async fn check_if_journal(&self, handle: &Handle, caller: &Caller) -> Result<()> {
         let place = self.workstation.with_drive(|drive, _| drive.place_of_journal(handle.node));
         let Some((folder, name)) = place else { return Ok(()) };
-        if let Some(it) = self.admit_to_journal(caller, folder, &name).await? {
+        let newcomer = self.admit_to_journal(caller, folder, &name).await?;
+        let database = self.workstation.with_drive(|it, _| it.database_of_journal(handle.node));
+        if let Some(own) = database.and_then(|it| self.connection(it, Some(caller.process)))
+            && own.opener == caller.process
+            && self.set_outdated_journals_aside(own.node).await?
+        {
+            return Err(Errno::ESTALE);
+        }
+        if let Some(it) = newcomer {
             self.adopt_unless_foreign(&it, handle.node).await?;
         }
         let database = self.workstation.with_drive(|it, _| it.database_of_journal(handle.node));
@@ -35,11 +43,47 @@ impl Volume {
         Ok(())
     }
 
+    /// Call it before a connection looks for its database's journals. Returns whether any has gone.
+    pub(super) async fn set_outdated_journals_aside(&self, database: NodeId) -> Result<bool> {
+        let mut has_any_gone = false;
+        for (node, stranger) in self.strangers_beside(database) {
+            if stranger?.has_header().await? {
+                self.ask(|it| Ok(it.drive.set_journal_aside(it.now, node)?)).await?;
+                has_any_gone = true;
+            }
+        }
+        Ok(has_any_gone)
+    }
+
+    /// It may then be the live journal of a connection that is not known for one.
+    pub(super) fn is_stranger_open(&self, database: NodeId) -> bool {
+        let strangers = self.workstation.with_drive(|it, _| it.strangers_beside(database));
+        strangers.iter().any(|it| it.draft.is_some())
+    }
+
+    fn strangers_beside(&self, database: NodeId) -> Vec<(NodeId, Result<Journal<'_>>)> {
+        self.locked(|locked| {
+            let strangers = locked.drive.strangers_beside(database);
+            strangers.iter().map(|it| (it.node, self.journal(it))).collect()
+        })
+    }
+
+    /// For a connection that has been granted a lock, and has found journals on the hub.
+    pub(super) async fn meet_shared_journals(&self, database: &Handle) -> Result<()> {
+        self.set_outdated_journals_aside(database.node).await?;
+        let has_any = self.workstation.with_drive(|it, _| it.has_shared_journal(database.node));
+        if has_any && database.writer.is_some() {
+            self.adopt_journals(database, None).await?;
+        }
+        Ok(())
+    }
+
     async fn adopt_unless_foreign(&self, database: &Handle, opened: NodeId) -> Result<()> {
         if !self.workstation.with_drive(|drive, _| drive.has_shared_journal(database.node)) {
             return Ok(());
         }
-        for journal in self.journals(database.node) {
+        let strangers = self.strangers_beside(database.node).into_iter().map(|it| it.1.map(Some));
+        for journal in Vec::from_iter(strangers.chain(self.journals(database.node))) {
             if let Some(journal) = journal?
                 && journal.is_foreign().await?
             {

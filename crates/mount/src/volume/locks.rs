@@ -388,14 +388,14 @@ impl Volume {
         let is_connection = lock.is_within(sqlite::LOCK_BYTES);
         handle.is_sqlites.fetch_or(is_connection, Ordering::Relaxed);
         let may_write = is_connection && handle.writer.is_some();
-        let has_shared_journal = may_write
+        let has_shared_journal = is_connection
             && self.workstation.with_drive(|drive, _| drive.has_shared_journal(handle.node));
         let refused_at = handle.writer.as_ref().filter(|_| is_connection).map(|it| &it.refused_at);
         let was_refused = refused_at.and_then(|it| *it.lock());
         // A write-ahead log is written under a shared lock, and works through one machine's memory.
         let is_exclusive = lock.exclusive
             || was_refused.is_some_and(|it| it.elapsed() < WRITE_INTENT_TIME)
-            || has_shared_journal
+            || (may_write && has_shared_journal)
             || (may_write && sqlite::is_logged(&handle.reader, self.workstation.readers()).await);
         let mode = if is_exclusive { LockMode::Exclusive } else { LockMode::Shared };
 
@@ -422,7 +422,7 @@ impl Volume {
         }
         match decision {
             Ok(Attempt::Granted) if has_shared_journal => {
-                let adopted = self.adopt_journals(handle, None).await;
+                let adopted = self.meet_shared_journals(handle).await;
                 adopted.map(|()| Attempt::Granted).inspect_err(|_| {
                     self.locked(|_| file.table.lock().unlock(lock.owner, lock.first, lock.last))
                 })

@@ -2,6 +2,7 @@
 
 mod connection;
 mod crashes;
+mod outdated;
 mod seeded;
 mod unlocked;
 

@@ -144,19 +144,6 @@ fn w90_a_file_that_filled_the_disk_in_an_outage_goes_on_after_it() {
 }
 
 #[test]
-fn d9_close_fails_if_the_store_cannot_say_that_it_has_what_was_freed() {
-    let (studio, a, _b) = with_a_small_disk(DISK_BYTES);
-    let (file, _) = overfill(&a);
-    let blocks = studio.node("store-1").unwrap().bucket().join("v1/blocks");
-    fs::rename(&blocks, blocks.with_file_name("lost")).unwrap();
-    wait_until("the bucket fails every call", || {
-        let _ = fs::remove_dir_all(&blocks);
-        std::os::unix::fs::symlink("blocks", &blocks).is_ok()
-    });
-    assert_eq!(errno(close(file)), libc::EIO);
-}
-
-#[test]
 fn w92_with_the_bucket_full_a_write_that_fills_the_disk_is_refused() {
     let (_studio, a, _b) = pair_after(|lab| {
         lab.limit_disk("soho-1", 48 * MIB).unwrap();

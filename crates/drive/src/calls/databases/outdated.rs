@@ -1,0 +1,46 @@
+//! Journals that a copy or a restore has put beside a database which has gone on without them.
+//! SQLite would write their old pages over its new ones.
+
+use rushes_ledger::Purpose;
+use rushes_programs::Shown;
+
+use crate::{Caller, Drive, NodeId, Now, Stat, Stop};
+
+impl Drive {
+    /// What connections on the drive have saved is whole. A copy may not be.
+    pub(super) fn may_need_shared_journal(&self, database: NodeId) -> bool {
+        self.locks.databases.get(&database).is_some_and(|it| it.needs_shared_journal)
+            || self.shown_as(database).is_none_or(|it| it.purpose != Purpose::Database)
+    }
+
+    pub(super) fn is_stranger_to(&self, database: NodeId, journal: &Shown) -> bool {
+        let writers = |node, min_changes| {
+            let drafts = self.drafts.of(node).filter(move |(_, it)| it.live.changes >= min_changes);
+            drafts
+                .flat_map(|(_, it)| &it.live.handles)
+                .map(|it| self.drafts.handles[it].opener.process)
+        };
+        let is_in_use =
+            || writers(journal.node, 1).any(|by| writers(database, 0).any(|it| it == by));
+        !journal.is_local && !self.may_need_shared_journal(database) && !is_in_use()
+    }
+
+    /// The files that have the names of its journals, and are not among [`Self::journals_of`] it.
+    pub fn strangers_beside(&self, database: NodeId) -> Vec<Stat> {
+        let named = self.shown_journals(database).into_iter().flatten();
+        let strangers = named.filter(|it| self.is_stranger_to(database, it));
+        strangers.map(|it| self.stat_of(it)).collect()
+    }
+
+    /// Removes one of those that holds a journal, before a connection can find it.
+    pub fn set_journal_aside(&mut self, now: Now, journal: NodeId) -> Result<(), Stop> {
+        let Some(shown) = self.shown_as(journal) else { return Ok(()) };
+        self.check(now, &shown.place, Some(&shown))?;
+        self.observing(now.wall_ns, vec![shown.place.clone()], |drive| {
+            drive.remove_file(now, &Caller::default(), &shown)
+        });
+        let text = "is in the trash: it would have undone later commits to its database";
+        self.tell(now, self.path_to(&shown.place), text);
+        Ok(())
+    }
+}

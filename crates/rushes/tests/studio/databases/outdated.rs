@@ -1,0 +1,64 @@
+//! A journal that arrives beside a database which has gone on without it.
+
+use std::path::PathBuf;
+
+use super::*;
+
+/// The old server's folder, whose database has come to the drive with its journal and been updated.
+fn moved_and_updated(studio: &Studio, a: &Workstation, b: &Workstation, mode: &str) -> PathBuf {
+    let folder = studio.scratch().join(mode);
+    create(&folder.join("db"), mode);
+    let work = if mode == "wal" { &insert("logged", 100) } else { BEGIN_LARGE_UPDATE };
+    Connection::open(&folder.join("db")).run(work);
+    let _ = fs::remove_file(folder.join("db-shm"));
+    fs::create_dir(a.path(mode)).unwrap();
+    a.rushes(&["import", folder.to_str().unwrap(), a.path(mode).to_str().unwrap()]);
+    sync(a, b);
+    assert_eq!(sql(&b.path(mode).join("db"), "update t set who = 'bob'"), "");
+    sync(b, a);
+    folder
+}
+
+#[test]
+fn w91_a_second_import_leaves_out_the_journal_of_a_database_that_it_leaves_alone() {
+    let (studio, a, b) = Studio::pair();
+    for mode in ["wal", "delete"] {
+        let folder = moved_and_updated(&studio, &a, &b, mode);
+        a.rushes_fails(&["import", folder.to_str().unwrap(), a.path(mode).to_str().unwrap()]);
+        assert_eq!(names_in(a.path(mode)), ["db"]);
+    }
+}
+
+#[test]
+fn w91_an_old_journal_that_is_copied_back_rolls_nothing_back() {
+    let (studio, a, b) = Studio::pair();
+    for (mode, options) in
+        [("wal", &["mode=rw", "mode=ro"][..]), ("delete", &["mode=rw", "mode=ro", "nolock=1"])]
+    {
+        let folder = moved_and_updated(&studio, &a, &b, mode);
+        for option in options {
+            a.shell(&format!("cp {}/db-* {mode}", folder.display()));
+            sync(&a, &b);
+            b.shell(&format!("cat {mode}/db-* >/dev/null"));
+            let uri = format!("file:{}?{option}", b.path(mode).join("db").display());
+            assert_eq!(sql(uri.as_ref(), CHECK), "ok\nbob", "{uri}");
+            sync(&b, &a);
+            assert_eq!(sql_on_copy(&a.path(mode).join("db"), CHECK), "ok\nbob", "{uri}");
+            assert_eq!(names_in(a.path(mode)), ["db"], "{uri}");
+        }
+    }
+    assert_told(&b, "is in the trash");
+}
+
+#[test]
+fn w91_nor_does_one_that_a_start_finds_in_the_queue() {
+    let (studio, a, b) = Studio::pair();
+    let folder = moved_and_updated(&studio, &a, &b, "wal");
+    a.read("wal/db");
+    studio.go_offline(&a);
+    a.shell(&format!("cp {}/db-wal wal", folder.display()));
+    studio.crash_and_restart(&a.name);
+    studio.go_online(&a);
+    sync(&a, &b);
+    assert_eq!(sql(&b.path("wal/db"), CHECK), "ok\nbob");
+}

@@ -1,0 +1,16 @@
+# W91: an old journal rolled a newer database back
+
+**Found by** an independent test that followed a studio's week.
+
+**Showed.** A second `import` put the old server's `-wal` beside a database that had since had 200 rows committed. The next `SELECT` applied it. `cp` did the same, with `-journal` too.
+
+**Cause.** Import judged each name alone, and the drive took any journal beside a database for its own.
+
+**Fix.** A version that SQLite's connections save on the drive is whole, and now says so (`Purpose::Database`). A journal beside one is never folded into it.
+It goes to the trash, with a notice, before a connection can find it; a connection that may not remove it is refused. Import leaves out the journal of a database that it leaves alone.
+
+**Test.** `databases::outdated::w91_*`, which failed before.
+
+**Cost.** A new value in the hub's rows and in the queue.
+
+**Left.** A version that an earlier release saved, or that a copy has made, does not say that it is whole. Until its next commit only `import` protects it.
