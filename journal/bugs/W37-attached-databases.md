@@ -40,6 +40,8 @@ The `fsync` of a database in such a commit takes one more snapshot.
 database's count of transactions has gone back by one: the part is unfinished, as before. It has committed if that database is as it was. Otherwise the part is a conflict, so the database is read-only until a person chooses.
 `w37_a_commit_that_cannot_be_proved_*` replaces the known bug's test.
 
-**Left, by reasoning, with no test.** With the main database on the drive, the super-journal is too, and a dead mount cannot show it. SQLite takes any failure to find one for a commit, so whoever next opens the database on the
-other disk keeps what was written there. That happens while no code of ours runs. The drive's part is in history as unfinished, and its author is told. Only refusing such transactions could prevent it, and that would stop
-every script that copies rows between a project's database and a local one.
+**The main database on the drive, and another elsewhere.** The super-journal is then on the drive, and a dead mount cannot show it. SQLite takes any failure to find one for a commit, so whoever opens the other database meanwhile keeps
+what was written there. The drive's part used to be kept as unfinished, and programs went on without it. Its `fsync` now keeps it, and after a crash it is a conflict. `w37_so_is_one_with_its_main_database_on_the_drive_*` failed before.
+
+**Left.** A person has to choose that side. A database on the drive that had not been synced by the crash, because it comes later in the transaction or has `synchronous=OFF`, is still only kept as unfinished, with a notice.
+Refusing such transactions would prevent both, and would stop every script that copies rows between a project's database and a local one.

@@ -13,8 +13,7 @@ impl Volume {
 
     pub(super) async fn note_fetched(&self, handle: &Handle, thread: u32, offset: u64, len: u64) {
         let is_direct = handle.direct_reads.get().is_some();
-        // A store into a mapped page fetches it too.
-        if is_direct && handle.writer.is_some() {
+        if handle.may_fill_to_store() {
             return;
         }
         let Evidence { is_first, may_be_mapped } =

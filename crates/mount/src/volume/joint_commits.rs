@@ -10,7 +10,8 @@ use std::sync::Arc;
 
 use fuser::FileHandle;
 use parking_lot::Mutex;
-use rushes_drive::{NodeId, ProcessId};
+use rushes_drive::{NodeId, ProcessId, Stat};
+use rushes_ledger::Name;
 use rushes_programs::connections::SuperJournalsHere;
 
 use super::closers::look;
@@ -19,6 +20,9 @@ use super::{Handle, Volume, Writer};
 use crate::failure::Result;
 use crate::foreign_commits::evidence_of;
 use crate::sqlite::{JournalFile, SuperJournal};
+
+/// More than the paths of all the databases that SQLite can attach.
+const MAX_LISTING_BYTES: u64 = 1 << 20;
 
 #[derive(Default)]
 pub(super) struct SuperJournals {
@@ -76,17 +80,44 @@ impl Volume {
     pub(super) async fn prepare_commit(&self, handle: &Handle) -> Result<()> {
         let Some(journal) = self.rollback_journal(handle.node)? else { return Ok(()) };
         let named = journal.super_journal().await?;
-        if named.and_then(|it| self.databases.super_journals.held(handle.node, it)).is_none() {
+        let Some(named) = named else { return Ok(()) };
+        let path = journal.super_journal_path().await?.unwrap_or_default();
+        let evidence = if self.databases.super_journals.held(handle.node, named).is_some() {
+            look(move || evidence_of(&path)).await.unwrap_or_default()
+        } else if self.reaches_another_disk(handle.opener, &path).await? {
+            // That part commits if it is opened while this mount is dead, and nothing here shows that.
+            Vec::new()
+        } else {
             return Ok(());
-        }
-        let path = journal.super_journal_path().await?;
-        let evidence = look(move || evidence_of(&path?)).await.unwrap_or_default();
+        };
         let (draft, workstation) = (handle.writer()?.draft.clone(), self.workstation.clone());
         let _saving = draft.saving.lock().await;
         let (id, bytes) = (draft.id, draft.bytes.clone());
         let content = blocking(move || workstation.stage(id, &bytes.snapshot()?)).await?;
         self.workstation.with_drive(|drive, _| drive.prepare_commit(id, content, evidence));
         Ok(())
+    }
+
+    /// Whether a super-journal on the drive lists more journals than its process has here.
+    async fn reaches_another_disk(&self, committer: ProcessId, path: &[u8]) -> Result<bool> {
+        let mut own = self.databases.nodes();
+        own.retain(|it| {
+            self.connection(*it, Some(committer)).is_some_and(|it| it.opener == committer)
+        });
+        let name_in = |path: &[u8]| Name::new(path.rsplit(|it| *it == b'/').next()?).ok();
+        let (mut here, listing) = self.locked(|locked| {
+            let journals = own.iter().filter_map(|it| locked.drive.journals_of(*it)[0].take());
+            let journals = Vec::from_iter(journals);
+            let beside =
+                |it: &Stat| locked.drive.lookup(locked.now, it.parent, &name_in(path)?).ok();
+            let listing = journals.iter().find_map(beside).map(|it| self.journal(&it));
+            (journals, listing)
+        });
+        let Some(listing) = listing.transpose()? else { return Ok(true) };
+        let paths =
+            listing.read(0, listing.size().min(MAX_LISTING_BYTES)).await?.unwrap_or_default();
+        let mut names = paths.split(|it| *it == 0).filter_map(name_in);
+        Ok(names.any(|name| here.extract_if(.., |it| it.name == name).next().is_none()))
     }
 
     /// For a write that may have named one. With `synchronous=OFF` no `fsync` follows.

@@ -62,6 +62,7 @@ impl Volume {
 
     /// A later mapping of a handle whose fills are doubted starts with the page cache empty.
     pub(super) async fn note_fill(&self, handle: &Handle, thread: u32, offset: u64, len: u64) {
+        self.look_for_writers_mapping(handle, thread).await;
         let is_doubted = self.with_load(handle, |it| it.doubts_next_fill());
         let Some(file) = self.open_file(handle, libc::O_RDONLY).filter(|_| is_doubted) else {
             return self.note_read(handle, offset, len, false);
@@ -81,6 +82,17 @@ impl Volume {
         }
     }
 
+    /// Before Linux 6.6 a writer's `read` fills the page cache, with just the requests that a fault makes.
+    async fn look_for_writers_mapping(&self, handle: &Handle, thread: u32) {
+        if let Some(writer) = handle.writer.as_ref().filter(|_| !handle.may_fill_to_store())
+            && self.with_load(handle, |it| !it.is_proven())
+            && let Some(file) = self.open_file(handle, libc::O_RDONLY)
+            && look_at_process(move || file.is_unmapped_by(thread)).await != Some(true)
+        {
+            writer.may_be_mapped.store(true, Ordering::Relaxed);
+        }
+    }
+
     /// For the source of a `copy_file_range`.
     pub(super) fn note_copied(&self, handle: &Handle, offset: u64, len: u64) {
         handle.writer.iter().for_each(|it| it.remains.lock().note_read(offset, len));
@@ -92,8 +104,7 @@ impl Volume {
 
     /// `is_call` is false where the kernel is filling its cache.
     pub(super) fn note_read(&self, handle: &Handle, offset: u64, len: u64, is_call: bool) {
-        // A store into a mapped page fetches the page too, so that is at most a peek.
-        let is_fault = !is_call && handle.writer.is_some() && handle.direct_reads.get().is_some();
+        let is_fault = !is_call && handle.may_fill_to_store();
         if let Some(writer) = handle.writer.as_ref().filter(|_| !is_fault) {
             let mut remains = writer.remains.lock();
             remains.may_be_sqlites |=
@@ -147,6 +158,15 @@ impl Volume {
 
     pub(super) fn judge<T>(&self, call: impl FnOnce(&mut Judge, Now) -> T) -> T {
         self.workstation.with_drive(|drive, now| call(drive.judge_mut(), now))
+    }
+}
+
+impl Handle {
+    /// A store into a mapped page fetches the page too, so such a fill is at most a peek.
+    pub(super) fn may_fill_to_store(&self) -> bool {
+        self.writer.as_ref().is_some_and(|it| {
+            self.direct_reads.get().is_some() || it.may_be_mapped.load(Ordering::Relaxed)
+        })
     }
 }
 

@@ -136,6 +136,8 @@ struct Writer {
     synchronous_call: Mutex<Option<(u32, u64)>>,
     /// Its `O_TRUNC` has yet to be carried out.
     must_empty: AtomicBool,
+    /// Known only where its reads go through the page cache.
+    may_be_mapped: AtomicBool,
     only_appends: bool,
     is_opened_as_database: bool,
     remains: Mutex<Remains>,

@@ -609,6 +609,7 @@ impl Writer {
             only_appends: only_appends(flags),
             is_opened_as_database: sqlite::is_opened_so(flags),
             has_written: false.into(),
+            may_be_mapped: false.into(),
             refused_at: Default::default(),
             synchronous_call: Default::default(),
         }

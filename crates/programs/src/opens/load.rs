@@ -250,7 +250,7 @@ impl Load {
         }
     }
 
-    fn is_proven(&self) -> bool {
+    pub fn is_proven(&self) -> bool {
         self.taken.proven_bytes >= self.file_bytes
     }
 

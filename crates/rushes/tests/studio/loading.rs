@@ -7,7 +7,7 @@ use std::os::unix::fs::{FileExt, PermissionsExt};
 use nix::fcntl::PosixFadviseAdvice::POSIX_FADV_WILLNEED;
 use nix::fcntl::posix_fadvise;
 
-use crate::old_kernels::with_preloaded;
+use crate::old_kernels::{on_an_old_kernel, with_preloaded};
 use crate::support::*;
 
 const PAGES: usize = 3 << 20;
@@ -18,7 +18,13 @@ fn version(letter: u8) -> Vec<u8> {
 
 /// This process has loaded each file on A, and B has saved it since.
 fn behind(files: &[&str]) -> (Studio, Workstation, Workstation) {
-    let (studio, a, b) = Studio::pair();
+    behind_in(Studio::pair(), files)
+}
+
+fn behind_in(
+    (studio, a, b): (Studio, Workstation, Workstation),
+    files: &[&str],
+) -> (Studio, Workstation, Workstation) {
     let save = |letter| {
         let mut colleague = studio.program();
         for file in files {
@@ -428,4 +434,20 @@ open('p/f', 'w').write('stale')""#
     ));
     converge(&a, &b);
     conflicted(&b)
+}
+
+#[test]
+fn o160_on_an_old_kernel_a_mapping_to_write_is_no_load_and_a_read_is_one() {
+    let (_program, studio, a, b) = on_an_old_kernel();
+    let (_studio, a, b) = behind_in((studio, a, b), &["p/mapped", "p/read"]);
+    for name in ["p/mapped", "p/read"] {
+        let file = File::options().read(true).write(true).open(a.path(name)).unwrap();
+        if name == "p/read" {
+            file.read_exact_at(&mut version(0), 0).unwrap();
+        }
+        Mapping::writable(&file, PAGES).store(0, &version(b'a'));
+        file.sync_all().unwrap();
+    }
+    converge(&a, &b);
+    assert_eq!(conflicted(&b), ["mapped"]);
 }

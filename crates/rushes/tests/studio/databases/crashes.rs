@@ -5,7 +5,7 @@ use std::io::Read;
 use std::path::Path;
 use std::process::Command;
 
-use super::connection::{Connection, sql};
+use super::connection::{Connection, sql, sql_on_copy};
 use super::{BEGIN_LARGE_UPDATE, CHECK, create, insert};
 use crate::support::*;
 
@@ -154,6 +154,31 @@ fn w37_nor_is_it_taken_for_committed_once_it_has_been_undone_there() {
 fn w37_a_commit_that_cannot_be_proved_after_a_crash_is_a_conflict() {
     let found = use_main_database_during_a_crash("one-journal", "create table other(x)");
     assert_eq!(found, ["ok\nnew", "ok\nfirst", "ok\nnew", "side"]);
+}
+
+#[test]
+fn w37_so_is_one_with_its_main_database_on_the_drive_and_another_elsewhere() {
+    let (studio, a) = alone_with_database();
+    let files = [a.path("p/one"), studio.scratch().join("two")];
+    files.iter().for_each(|it| create(it, "delete"));
+    let commit = |who| {
+        let updates = format!("update t set who = '{who}'; update two.t set who = '{who}'");
+        format!("attach '{}' as two; begin; {updates}; commit", files[1].display())
+    };
+    assert_eq!(sql(&files[0], &commit("whole")), "");
+    let mut shell = pausing(&studio);
+    shell.env("PAUSE_AT", "one-mj");
+    let mut connection = Connection::start(shell, "-batch", &files[0]);
+    connection.send(&commit("new"));
+    wait_for_pause(&connection);
+    studio.kill(&[&a.name]).unwrap();
+    drop(connection);
+    assert_eq!(sql(&files[1], CHECK), "ok\nnew");
+    studio.start(&[&a.name]).unwrap();
+    a.sync();
+    assert_eq!(sql(&files[0], CHECK), "ok\nwhole");
+    let side = a.conflicts()[0]["sides"][0]["file"].take();
+    assert_eq!(sql_on_copy(side.as_str().unwrap().as_ref(), CHECK), "ok\nnew");
 }
 
 #[test]
