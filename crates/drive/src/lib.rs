@@ -31,6 +31,7 @@ mod unsent;
 mod view;
 
 pub use api::*;
+pub use calls::awaiting::Delivery;
 pub use calls::recordings::LIVE_XATTR;
 pub use changes::{Backlog, Change, CommittedChange, ShownChange, What, is_within};
 pub use drive::Drive;

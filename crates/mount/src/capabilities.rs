@@ -32,8 +32,10 @@ pub(crate) fn negotiate(config: &mut KernelConfig, volume: &Volume) -> io::Resul
     if config.add_capabilities(InitFlags::FUSE_DIRECT_IO_ALLOW_MMAP).is_ok() {
         volume.read_modes.can_bypass_cache.get_or_init(|| ());
     }
-    volume.inodes.lock().can_expire_names =
-        config.capabilities().contains(InitFlags::FUSE_HAS_EXPIRE_ONLY);
+    // A call that waits for the hub keeps its folder locked, and no name there can be dropped.
+    volume.inodes.lock().can_expire_names = volume.workstation.waits_for_hub()
+        == rushes_workstation::WaitForHub::Off
+        && config.capabilities().contains(InitFlags::FUSE_HAS_EXPIRE_ONLY);
     config.set_max_background(MAX_BACKGROUND_REQUESTS).expect("it is above zero");
     config.set_max_write(MAX_WRITE_BYTES).expect("it is within fuser's buffer");
     Ok(())

@@ -1,13 +1,13 @@
 //! Tells the kernel what has changed behind its back.
 //!
 //! Dropping a name waits for every request in progress in its folder. So it is done on a thread
-//! that answers no request and holds no lock meanwhile.
+//! of that folder's own, which answers no request and holds no lock meanwhile.
 
-use std::collections::{BTreeSet, HashMap};
+use std::collections::{BTreeMap, HashMap};
 use std::ffi::OsStr;
 use std::io;
 use std::os::unix::ffi::OsStrExt;
-use std::sync::Arc;
+use std::sync::{Arc, mpsc};
 use std::thread;
 
 use fuser::{INodeNo, Notifier};
@@ -21,12 +21,27 @@ use crate::volume::Volume;
 #[derive(Clone)]
 pub(crate) struct KernelCache {
     notifier: Notifier,
-    /// The names that wait to be expired, in each folder that a thread is seeing to. There are at
-    /// most as many as the kernel has cached.
-    expiring: Arc<Mutex<HashMap<INodeNo, BTreeSet<Name>>>>,
+    /// The names that wait for the kernel, each once, in each folder that a thread is seeing to.
+    stale: Arc<Mutex<HashMap<INodeNo, StaleNames>>>,
     /// By inode. A store can fill its page up with zeros, which the next must drop first.
     extending: Arc<[Mutex<()>; 32]>,
 }
+
+#[derive(Default)]
+struct StaleNames {
+    names: BTreeMap<Name, Staleness>,
+    /// Dropped once the kernel has been told of those.
+    batches: Vec<Unfinished>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Staleness {
+    Expired,
+    Gone,
+}
+
+/// A batch of invalidations is finished when the last of these is dropped.
+type Unfinished = mpsc::Sender<()>;
 
 impl KernelCache {
     /// Never waits, so a request's handler may call it.
@@ -55,19 +70,21 @@ impl KernelCache {
         kernel_waits::PAGES.run(extend).await.ok();
     }
 
-    /// Not at once, as that would wait for the request that is being answered. A folder takes one
-    /// thread however many of its names wait, so one that is held delays no other.
+    /// Not at once, as that would wait for the request that is being answered.
     pub fn expire_name_soon(&self, folder: INodeNo, name: Name) {
-        let mut expiring = self.expiring.lock();
-        if !expiring.contains_key(&folder) {
+        self.note_stale(folder, name, Staleness::Expired, None);
+    }
+
+    /// A folder takes one thread however many of its names wait, so one that is held delays no other.
+    fn note_stale(&self, folder: INodeNo, name: Name, how: Staleness, batch: Option<&Unfinished>) {
+        let mut stale = self.stale.lock();
+        let stale = stale.entry(folder).or_insert_with(|| {
             let kernel = self.clone();
-            drop(kernel_waits::NAMES.run(move || {
-                while let Some(name) = kernel.next_to_expire(folder) {
-                    kernel.expire_name(folder, &name);
-                }
-            }));
-        }
-        expiring.entry(folder).or_default().insert(name);
+            drop(kernel_waits::NAMES.run(move || kernel.see_to(folder)));
+            StaleNames::default()
+        });
+        stale.names.entry(name).and_modify(|it| *it = how.max(*it)).or_insert(how);
+        stale.batches.extend(batch.cloned());
     }
 
     /// It waits for the requests in that folder, so not from one of those.
@@ -82,13 +99,22 @@ impl KernelCache {
         drop(kernel_waits::NAMES.run(move || names.for_each(|it| kernel.drop_name(it.0, &it.1))));
     }
 
-    fn next_to_expire(&self, folder: INodeNo) -> Option<Name> {
-        let mut expiring = self.expiring.lock();
-        let next = expiring.get_mut(&folder)?.pop_first();
-        if next.is_none() {
-            expiring.remove(&folder);
+    fn see_to(&self, folder: INodeNo) {
+        while let Some(stale) = self.take_stale(folder) {
+            for (name, how) in &stale.names {
+                match how {
+                    Staleness::Expired => self.expire_name(folder, name),
+                    Staleness::Gone => self.drop_name(folder, name),
+                }
+            }
         }
-        next
+    }
+
+    fn take_stale(&self, folder: INodeNo) -> Option<StaleNames> {
+        let mut stale = self.stale.lock();
+        let next = stale.remove(&folder).filter(|it| !it.names.is_empty())?;
+        stale.insert(folder, StaleNames::default());
+        Some(next)
     }
 
     /// Also outlasts a lookup that is in progress, which merely expiring the name does not.
@@ -109,14 +135,23 @@ impl KernelCache {
 pub(crate) fn start(volume: Arc<Volume>, notifier: Notifier) -> io::Result<()> {
     volume.kernel.get_or_init(|| KernelCache {
         notifier,
-        expiring: Arc::default(),
+        stale: Arc::default(),
         extending: Arc::default(),
     });
     let batches = volume.workstation.invalidations();
+    let (begun, to_finish) = mpsc::channel();
+    let changed = volume.clone();
     thread::Builder::new().name("invalidation".into()).spawn(move || {
+        for batch in batches {
+            let (unfinished, finished) = mpsc::channel();
+            batch.items.iter().for_each(|invalidation| apply(&changed, invalidation, &unfinished));
+            begun.send((batch, finished)).ok();
+        }
+    })?;
+    thread::Builder::new().name("invalidated".into()).spawn(move || {
         // Dropping a batch tells the workstation that programs now see its changes.
-        for mut batch in batches {
-            batch.items.iter().for_each(|invalidation| apply(&volume, invalidation));
+        for (mut batch, finished) in to_finish {
+            finished.recv().ok();
             for invalidation in batch.items.drain(..) {
                 if let Invalidation::Changed(change) = invalidation {
                     volume.echoes.add(*change);
@@ -127,14 +162,14 @@ pub(crate) fn start(volume: Arc<Volume>, notifier: Notifier) -> io::Result<()> {
     Ok(())
 }
 
-fn apply(volume: &Volume, invalidation: &Invalidation) {
+fn apply(volume: &Volume, invalidation: &Invalidation, batch: &Unfinished) {
     let kernel = volume.kernel();
     let inode_of = |folder: NodeId| volume.inodes.lock().of_node(folder).first().copied();
     match invalidation {
         Invalidation::Name { folder, name } => {
             volume.inodes.lock().uncache_name(*folder, name);
             if let Some(inode) = inode_of(*folder) {
-                kernel.drop_name(inode, name);
+                kernel.note_stale(inode, name.clone(), Staleness::Gone, Some(batch));
             }
         }
         Invalidation::Attributes(node) => volume.drop_attributes(*node, None),
@@ -142,10 +177,8 @@ fn apply(volume: &Volume, invalidation: &Invalidation) {
             let Some(inode) = inode_of(*folder) else { return };
             let names = volume.inodes.lock().take_cached_names(*folder);
             for (name, is_folder) in names {
-                match is_folder {
-                    true => kernel.expire_name(inode, &name),
-                    false => kernel.drop_name(inode, &name),
-                }
+                let how = if is_folder { Staleness::Expired } else { Staleness::Gone };
+                kernel.note_stale(inode, name, how, Some(batch));
             }
             kernel.drop_attributes(inode);
         }

@@ -641,16 +641,18 @@ impl Filesystem for Requests {
         reply: ReplyEmpty,
     ) {
         let (name, bytes, value) = (name.to_owned(), value.len(), Some(value.to_vec()));
+        let sender = sender(request);
         self.run(request, async move |volume| {
-            let set = volume.set_xattr(inode, &name, value, flags).await;
+            let set = volume.set_xattr(sender, inode, &name, value, flags).await;
             answer!(reply, volume.explained_xattr(inode, &name, bytes, set))
         });
     }
 
     fn removexattr(&self, request: &Request, inode: INodeNo, name: &OsStr, reply: ReplyEmpty) {
         let (name, flags) = (name.to_owned(), XattrFlags::empty());
+        let sender = sender(request);
         self.run(request, async move |volume| {
-            let removed = volume.set_xattr(inode, &name, None, flags).await;
+            let removed = volume.set_xattr(sender, inode, &name, None, flags).await;
             answer!(reply, volume.explained((inode, None), removed))
         });
     }

@@ -35,6 +35,9 @@ pub struct Settings {
     pub media_names: Vec<String>,
     /// Past this many entries, the folders used longest ago are forgotten.
     pub max_view_entries: usize,
+    /// A `close` waits for its commit, so an empty file's save cannot be left to the release.
+    #[serde(skip)]
+    pub closes_wait: bool,
 }
 
 impl Default for Settings {
@@ -74,6 +77,7 @@ impl Default for Settings {
                  *.aiff *.flac *.mp3 *.m4a *.aac *.ogg",
             ),
             max_view_entries: 1_000_000,
+            closes_wait: false,
         }
     }
 }

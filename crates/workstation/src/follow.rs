@@ -99,6 +99,7 @@ pub(crate) async fn catch_up_drive(parts: &Parts) -> Result<CaughtUp, HubError> 
         () = async { drop(state.wait_for(is_over).await) } => {}
         () = parts.hub.offline() => return Err(HubError::Offline("it stopped answering".into())),
     }
+    crate::waiting::note_answer(parts);
     if state.borrow().histories_lost != histories_lost {
         return Ok(CaughtUp::AfterLostHistory);
     }

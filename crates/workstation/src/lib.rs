@@ -38,7 +38,7 @@ pub use handle::{Space, Workstation};
 pub use lifecycle::{Config, LOCK_FILE};
 pub use local::Invalidations;
 pub use publish::window::Admission;
-pub use waiting::WaitForHub;
+pub use waiting::{NotCommitted, WaitForHub};
 
 /// Everything that the runtime's tasks share.
 struct Parts {

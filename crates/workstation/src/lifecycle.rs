@@ -55,7 +55,9 @@ impl Workstation {
     pub async fn start(config: Config, prepare: impl AsyncFnOnce(&Self)) -> anyhow::Result<Self> {
         let enrolment = &config.enrolment;
         let data = enrolment.folder.canonicalize()?;
-        let (data_lock, local, tasks, archive) = recover(enrolment, &data, config.drive.clone())?;
+        let closes_wait = config.wait_for_hub > crate::WaitForHub::Off;
+        let settings = rushes_drive::Settings { closes_wait, ..config.drive.clone() };
+        let (data_lock, local, tasks, archive) = recover(enrolment, &data, settings)?;
 
         let secret =
             enrolment.secrets.studio.clone().context("the enrolment has no studio secret")?;
@@ -112,6 +114,7 @@ impl Workstation {
         parts.spawn(network::follow_roster(parts.clone(), stores));
         parts.spawn(network::follow_address(parts.clone(), enrolment.clone()));
         parts.spawn(crate::gossip_key::follow(parts.clone(), enrolment.clone(), identity, keyring));
+        parts.spawn(crate::waiting::run(parts.clone()));
         parts.spawn(report::run(parts.clone()));
         parts.spawn(space::run(parts.clone()));
         parts.spawn(desktop::run(notice_receiver));

@@ -2,13 +2,15 @@
 //!
 //! An outage is waited out for a while. After that the machine works as any other, until it ends.
 
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
-use rushes_drive::NodeId;
+use rushes_drive::{Delivery, NodeId};
 use tokio::time::{sleep, timeout};
 
-use crate::{Workstation, follow};
+use crate::{Parts, Workstation, follow};
 
 /// As long as a read waits for the store, and less than an SMB client waits for an answer.
 const PATIENCE: Duration = Duration::from_secs(30);
@@ -20,56 +22,127 @@ pub enum WaitForHub {
     Off,
     /// A call that makes a save, or a name, returns once that is committed.
     Saves,
-    /// So does an open, or a look for a missing name, once every earlier commit shows here.
+    /// So does an open, or a look at a name, once every earlier commit shows here.
     All,
 }
 
+/// The hub is there, and has not taken the change. It stays queued, or its author has been told.
+#[derive(Debug)]
+pub struct NotCommitted;
+
 pub(crate) struct Waiting {
     level: WaitForHub,
-    /// When a waiting call first met the present outage.
-    outage: Mutex<Option<Instant>>,
+    without_hub: Outage,
+    without_commits: Outage,
+    /// The hub is there, but has for too long not said what it has committed.
+    is_unanswered: AtomicBool,
 }
 
 impl Waiting {
     pub fn new(level: WaitForHub) -> Self {
-        Self { level, outage: Mutex::default() }
+        let (without_hub, without_commits) = Default::default();
+        Self { level, without_hub, without_commits, is_unanswered: AtomicBool::new(false) }
     }
 }
 
+/// When the present outage began.
+#[derive(Default)]
+struct Outage(Mutex<Option<Instant>>);
+
+impl Outage {
+    fn has_patience(&self, is_out: bool) -> bool {
+        let mut since = self.0.lock();
+        *since = is_out.then(|| since.unwrap_or_else(Instant::now));
+        since.is_none_or(|since| since.elapsed() < PATIENCE)
+    }
+}
+
+/// Notes when each outage begins and ends, whether or not a call is waiting.
+pub(crate) async fn run(parts: Arc<Parts>) {
+    while parts.waiting.level > WaitForHub::Off {
+        waits_for_commits(&parts);
+        waits_for_news(&parts);
+        sleep(CHECK_INTERVAL).await;
+    }
+}
+
+fn waits_for_commits(parts: &Parts) -> bool {
+    let can_commit = parts.hub.is_online()
+        && parts.swarm.store().is_reachable()
+        && parts.local.peek(|drive| drive.can_commit());
+    parts.waiting.without_commits.has_patience(!can_commit)
+}
+
+fn waits_for_news(parts: &Parts) -> bool {
+    parts.waiting.without_hub.has_patience(!parts.hub.is_online())
+        && !parts.waiting.is_unanswered.load(Ordering::Relaxed)
+}
+
+/// The hub has said what it has committed, so calls ask it again.
+pub(crate) fn note_answer(parts: &Parts) {
+    parts.waiting.is_unanswered.store(false, Ordering::Relaxed);
+}
+
+async fn lacks_news(parts: &Parts) -> bool {
+    follow::catch_up_drive(parts).await.is_err_and(|it| it.is_transient())
+}
+
+/// Asks on behalf of the calls that no longer do.
+async fn ask_until_answered(parts: Arc<Parts>) {
+    while lacks_news(&parts).await {
+        sleep(CHECK_INTERVAL).await;
+    }
+    note_answer(&parts);
+}
+
 impl Workstation {
+    pub fn waits_for_hub(&self) -> WaitForHub {
+        self.0.waiting.level
+    }
+
     /// After a change to the node, waits for its commit if this machine is set to.
-    pub async fn await_commit(&self, node: NodeId) {
-        let local = &self.0.local;
-        if self.0.waiting.level < WaitForHub::Saves {
-            return;
+    pub async fn await_commit(&self, node: NodeId) -> Result<(), NotCommitted> {
+        let Parts { local, publisher, waiting, .. } = &*self.0;
+        if waiting.level < WaitForHub::Saves {
+            return Ok(());
         }
-        let Some(op) = local.with_drive(|drive, now| drive.send_at_once(now, node)) else { return };
-        while let changed = local.changed()
-            && local.peek(|drive| drive.is_undecided(op))
-            && self.has_patience()
-        {
-            _ = timeout(CHECK_INTERVAL, changed).await;
+        let (began, mut first_failure) = (Instant::now(), None);
+        for op in local.with_drive(|drive, now| drive.send_at_once(now, node)) {
+            loop {
+                let changed = local.changed();
+                match local.peek(|drive| drive.delivery_of(op)) {
+                    Delivery::Recorded => break,
+                    Delivery::Held | Delivery::Refused => return Err(NotCommitted),
+                    Delivery::Undecided if !waits_for_commits(&self.0) => return Ok(()),
+                    Delivery::Undecided => {}
+                }
+                if let Some(failed) = publisher.last_failure().filter(|it| *it > began)
+                    && failed - *first_failure.get_or_insert(failed) > PATIENCE
+                {
+                    return Err(NotCommitted);
+                }
+                _ = timeout(CHECK_INTERVAL, changed).await;
+            }
         }
+        Ok(())
     }
 
     /// Before a look at the drive, waits for everyone's earlier commits if this machine is set to.
     pub async fn await_news(&self) {
-        while self.0.waiting.level == WaitForHub::All
-            && (self.has_patience() || self.is_online())
-            && follow::catch_up_drive(&self.0).await.is_err_and(|it| it.is_transient())
-        {
-            sleep(CHECK_INTERVAL).await;
-        }
-    }
-
-    fn has_patience(&self) -> bool {
         let parts = &self.0;
-        let is_out = !(self.is_online()
-            && parts.swarm.store().is_reachable()
-            && parts.publisher.problem().is_none()
-            && parts.local.peek(|drive| drive.can_commit()));
-        let mut outage = parts.waiting.outage.lock();
-        *outage = is_out.then(|| outage.unwrap_or_else(Instant::now));
-        outage.is_none_or(|since| since.elapsed() < PATIENCE)
+        if parts.waiting.level < WaitForHub::All {
+            return;
+        }
+        let asking = async {
+            while waits_for_news(parts) && lacks_news(parts).await {
+                sleep(CHECK_INTERVAL).await;
+            }
+        };
+        if timeout(PATIENCE, asking).await.is_err()
+            && parts.hub.is_online()
+            && !parts.waiting.is_unanswered.swap(true, Ordering::Relaxed)
+        {
+            parts.spawn(ask_until_answered(parts.clone()));
+        }
     }
 }

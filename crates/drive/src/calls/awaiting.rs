@@ -5,15 +5,30 @@ use rushes_programs::is_backup_place;
 
 use crate::{Drive, NodeId, Now};
 
+/// A waiting call looks after each of the hub's answers, and this is several answers' worth.
+const MAX_LATELY_REFUSED: usize = 4096;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Delivery {
+    /// A verdict may still come by itself, if only once the hub is back.
+    Undecided,
+    Held,
+    /// Or set aside here, as it cannot be sent.
+    Refused,
+    /// The hub has it, as a version or as the side of a conflict.
+    Recorded,
+}
+
 impl Drive {
-    /// Sends the last change to the node's name without delay, and returns it.
+    /// Sends the last changes to the node and its name without delay, and returns them.
     ///
     /// Whatever may be only half of a save keeps its delay: a scratch file, a move to a backup's
     /// name, and a `close` that may not have been its program's last.
-    pub fn send_at_once(&mut self, now: Now, node: NodeId) -> Option<OpId> {
-        let place = self.shown_as(node).filter(|it| !it.is_local)?.place;
+    pub fn send_at_once(&mut self, now: Now, node: NodeId) -> Vec<OpId> {
+        let Some(shown) = self.shown_as(node).filter(|it| !it.is_local) else { return Vec::new() };
+        let place = &shown.place;
         if self.settings.is_temporary(&place.name) {
-            return None;
+            return Vec::new();
         }
         for id in self.drafts.ids_of(node) {
             let draft = &self.drafts.all[&id];
@@ -23,20 +38,34 @@ impl Drive {
                 self.send_mark(now, id);
             }
         }
-        let turn = self.queue.index.names.last(&place.spot())?;
-        let op = &self.queue.ops[&turn];
-        if op.taken().is_some_and(|from| is_backup_place(&place, &from.at)) {
-            return None;
-        }
-        let id = op.id;
-        if op.progress.delayed_at.is_some() {
-            self.queue.hasten(turn);
-        }
-        Some(id)
+        // A folder's attributes are queued by its id alone.
+        let by_id = self.queue.index.files.last(&shown.file).filter(|_| shown.is_folder());
+        let turns = [self.queue.index.names.last(&place.spot()), by_id];
+        let send = |turn| {
+            let op = &self.queue.ops[&turn];
+            if op.taken().is_some_and(|from| is_backup_place(place, &from.at)) {
+                return None;
+            }
+            let id = op.id;
+            if op.progress.delayed_at.is_some() {
+                self.queue.hasten(turn);
+            }
+            Some(id)
+        };
+        turns.into_iter().flatten().filter_map(send).collect()
     }
 
-    /// Whether a verdict may still come by itself, if only once the hub is back.
-    pub fn is_undecided(&self, op: OpId) -> bool {
-        self.queue.turn_of(op).is_some_and(|turn| !self.queue.is_stuck(turn))
+    pub fn delivery_of(&self, op: OpId) -> Delivery {
+        match self.queue.turn_of(op) {
+            Some(turn) if self.queue.is_stuck(turn) => Delivery::Held,
+            Some(_) => Delivery::Undecided,
+            None if self.lately_refused.contains(&op) => Delivery::Refused,
+            None => Delivery::Recorded,
+        }
+    }
+
+    pub(crate) fn note_refused(&mut self, op: OpId) {
+        self.lately_refused.truncate(MAX_LATELY_REFUSED - 1);
+        self.lately_refused.push_front(op);
     }
 }

@@ -212,6 +212,9 @@ impl Drive {
             let shown = op.filling().and_then(|(at, ..)| drive.mirror.at(&at.spot()));
             shown.into_iter().for_each(|file| drive.judge_mut().fall_behind(file));
             if let Verdict::Refused(refusal) = verdict {
+                if !takes_lock {
+                    drive.note_refused(op.id);
+                }
                 return drive.refused(now, turn, *op, &refusal);
             }
             drive.make_up_for_missing_saves(turn, &op, &verdict);

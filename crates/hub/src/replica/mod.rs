@@ -402,7 +402,10 @@ impl Shared {
 
     async fn catch_up(&self) -> Result<View, Unavailable> {
         let caught_up = async {
-            self.state.wait_until_applied(self.committed_index().await?).await;
+            let (index, recorded) = self.committed_index().await?;
+            self.state.wait_until_applied(index.max(recorded.position.index)).await;
+            // Again, as a later bookmark that is not applied yet may have taken its place.
+            self.state.record(recorded);
             Some(self.state.view())
         };
         let caught_up = tokio::time::timeout(CATCH_UP_TIMEOUT, caught_up).await;
@@ -444,16 +447,18 @@ impl Shared {
         Some(Target { id: Some(id), address: self.membership().get_node(&id)?.address.clone() })
     }
 
-    /// An index that covers everything committed before the call, if a leader answers.
-    async fn committed_index(&self) -> Option<u64> {
+    /// An index that covers everything committed before the call, if a leader answers, and what
+    /// that leader had shown, if it is another replica.
+    async fn committed_index(&self) -> Option<(u64, Bookmark)> {
         let (raft, leader) = (self.raft.get()?, self.leader_target()?);
         if leader.id == Some(self.id) {
-            return read_index(raft).await.ok();
+            return Some((read_index(raft).await.ok()?, Bookmark::default()));
         }
         match self.links.call(&leader, Request::ReadIndex, Bytes::new(), CATCH_UP_TIMEOUT).await {
             Ok((_, Response::ReadIndex(index, recorded))) => {
+                let end = recorded.end;
                 self.hear_recorded(recorded);
-                Some(index)
+                Some((index, end))
             }
             _ => None,
         }

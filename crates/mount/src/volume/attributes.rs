@@ -259,6 +259,7 @@ impl Volume {
     /// No `value` removes it.
     pub async fn set_xattr(
         &self,
+        sender: Sender,
         number: INodeNo,
         name: &OsStr,
         value: Option<Vec<u8>>,
@@ -274,7 +275,8 @@ impl Volume {
                 _ => Ok(()),
             }
         })
-        .await
+        .await?;
+        self.await_change(sender, number).await
     }
 
     async fn patch(

@@ -48,6 +48,7 @@ impl Volume {
         folder: INodeNo,
         name: &OsStr,
     ) -> Result<KernelName> {
+        self.await_news(sender).await?;
         // Identifying the caller is slow, and matters only for a file that is missing or being rewritten.
         let mut caller: Option<Arc<Caller>> = None;
         loop {
@@ -102,10 +103,7 @@ impl Volume {
             });
             match entry.await? {
                 Some(entry) => return Ok(entry),
-                None => {
-                    self.await_news(sender).await?;
-                    caller = Some(self.callers.identify(sender).await);
-                }
+                None => caller = Some(self.callers.identify(sender).await),
             }
         }
     }

@@ -1,6 +1,6 @@
 //! The waits of a machine that has `--wait-for-hub`. On any other they return at once.
 
-use fuser::{FileHandle, INodeNo};
+use fuser::{Errno, FileHandle, INodeNo};
 use rushes_drive::NodeId;
 
 use super::Volume;
@@ -9,11 +9,16 @@ use crate::process::{Sender, unless_doomed};
 
 impl Volume {
     pub async fn await_news(&self, sender: Sender) -> Result<()> {
-        await_unless_doomed(sender, self.workstation.await_news()).await
+        let news = async {
+            self.workstation.await_news().await;
+            Ok(())
+        };
+        unless_doomed(sender.thread, news).await
     }
 
     pub(super) async fn await_commit(&self, sender: Sender, node: NodeId) -> Result<()> {
-        await_unless_doomed(sender, self.workstation.await_commit(node)).await
+        let commit = async { self.workstation.await_commit(node).await.map_err(|_| Errno::EIO) };
+        unless_doomed(sender.thread, commit).await
     }
 
     /// After a `close` or an `fsync` that ended as `saved`.
@@ -33,12 +38,4 @@ impl Volume {
         let node = self.inodes.lock().node(inode)?;
         self.await_commit(sender, node).await
     }
-}
-
-async fn await_unless_doomed(sender: Sender, wait: impl Future<Output = ()>) -> Result<()> {
-    unless_doomed(sender.thread, async {
-        wait.await;
-        Ok(())
-    })
-    .await
 }

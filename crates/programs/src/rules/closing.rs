@@ -78,10 +78,15 @@ impl Judge {
         // A descriptor that may have a duplicate proves nothing by being closed unwritten.
         let has_emptied = unsaved.has_only_emptied()
             && matches!(flush.hold, Hold::Nothing | Hold::Child | Hold::Provisional);
+        let is_awaited_blank = self.settings().closes_wait
+            && flush.hold == Hold::Nothing
+            && (draft.is_new() || has_emptied);
         let is_save = match unsaved.is_cut_short() || draft.is_detached() {
             true => is_opener && is_alive,
             false => {
-                (unsaved.is_written || (has_emptied && !draft.live.claims_frame))
+                (unsaved.is_written
+                    || is_awaited_blank
+                    || (has_emptied && !draft.live.claims_frame))
                     && (is_opener || is_heir)
             }
         };

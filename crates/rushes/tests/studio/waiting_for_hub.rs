@@ -1,6 +1,13 @@
 //! `--wait-for-hub`: the next task, or the other gateway, finds what this machine has closed.
 
 use std::fs;
+use std::io::Write;
+use std::process::Command;
+use std::time::Duration;
+
+use rushes_lab::Spec;
+use rustix::fs::{AtFlags, statat};
+use rustix::process::{Pid, Signal, kill_process};
 
 use crate::support::*;
 
@@ -72,4 +79,162 @@ fn a_close_sits_out_a_short_outage() {
     studio.kill(&[&a.name]).unwrap();
     b.sync();
     assert_eq!(b.text("p/scene"), "v2");
+}
+
+/// While `mv` waits for an upload in `p/out`, a colleague changes that folder and then another.
+fn assert_a_waiting_move_leaves_no_name_stale(level: &str, to: &str) {
+    let mut spec = Studio::spec(&[("soho", 1), ("leith", 1)]);
+    spec.mount_arguments.extend([format!("--wait-for-hub={level}"), "--upload-limit=1mbit".into()]);
+    let studio = Studio::up(&spec);
+    let (a, b) = (studio.workstation("soho-1"), studio.workstation("leith-1"));
+    share(&b, &a, ["p/out/first", "q/wip/shot"]);
+    assert_eq!(a.shell("cat p/out/first q/wip/shot"), "v1v1");
+    a.write("p/out/reel.tmp", random_bytes(1, 30 * MIB));
+    let mut mover = Command::new("mv");
+    let mut mover =
+        mover.args(["-n", "reel.tmp", to]).current_dir(a.path("p/out")).spawn().unwrap();
+    wait_until("the rename waits", || a.status().to_string().contains(to));
+    b.shell("chmod 600 p/out/first; printf 2 > p/out/first");
+    b.sync();
+    b.shell("mv q/wip q/approved");
+    b.sync();
+    wait_until("the news arrives", || !a.path("q/wip").exists());
+    assert_eq!(mover.try_wait().unwrap(), None, "the old name lasted as long as the rename");
+    mover.kill().and_then(|()| mover.wait()).unwrap();
+}
+
+#[test]
+fn f1_a_waiting_rename_leaves_no_name_stale() {
+    assert_a_waiting_move_leaves_no_name_stale("saves", "reel.mov");
+}
+
+#[test]
+fn f1_nor_does_a_rename_that_claims_a_lock() {
+    assert_a_waiting_move_leaves_no_name_stale("off", "reel.lock");
+}
+
+#[test]
+fn f2_each_outage_is_waited_out_afresh() {
+    let (studio, a, _) = pair("saves");
+    studio.go_offline(&a);
+    a.write("p/first", "returns when patience ends");
+    studio.go_online(&a);
+    a.sync();
+    assert_waits(&studio, &a, "printf v2 > p/scene");
+}
+
+/// Runs `script` during an outage, and checks that it ends only once nothing is queued.
+fn assert_waits(studio: &Studio, node: &Workstation, script: &str) {
+    studio.go_offline(node);
+    std::thread::scope(|scope| {
+        let queued = scope.spawn(|| (node.shell(script), node.status()["queued"].clone()).1);
+        node.wait_for_status("queued", 1);
+        std::thread::sleep(Duration::from_millis(500));
+        assert!(!queued.is_finished(), "`{script}` did not wait");
+        studio.go_online(node);
+        assert_eq!(queued.join().unwrap(), 0, "{script}");
+    });
+}
+
+#[test]
+fn f3_opens_go_on_when_the_hub_is_there_but_cannot_answer() {
+    let (studio, a, b) = pair("all");
+    studio.kill(&["store-1"]).unwrap();
+    let mut maker = Command::new("mkdir").arg(b.path("p/pending")).spawn().unwrap();
+    b.wait_for_status("queued", 1);
+    assert!(maker.wait().unwrap().success());
+    studio.crash_and_restart("hub-1");
+    a.wait_for_status("online", true);
+    assert_eq!(succeed(Command::new("timeout").args(["50", "cat"]).arg(a.path("p/scene"))), "v1");
+    studio.start(&["store-1"]).unwrap();
+    b.sync();
+    b.write("p/scene", "v2");
+    assert_eq!(a.text("p/scene"), "v2");
+}
+
+#[test]
+fn f5_markers_placeholders_and_attributes_wait() {
+    let (studio, a, _) = pair("saves");
+    a.shell("mkdir p/shot");
+    for script in [
+        "touch p/DONE",
+        ": > p/f.1.exr",
+        "setfattr -n user.state -v final p/scene",
+        "setfattr -x user.state p/scene",
+        "chmod 700 p/shot",
+    ] {
+        assert_waits(&studio, &a, script);
+    }
+}
+
+#[test]
+fn f6_a_save_that_is_held_fails_and_stays_queued() {
+    let (_studio, a, b) = pair("saves");
+    let mut frame = fs::File::create(a.path("p/f.1.exr")).unwrap();
+    b.rushes(&["reserve", "p", "--for", "1h"]);
+    frame.write_all(b"frame").unwrap();
+    assert_eq!(errno(frame.sync_all()), libc::EIO);
+    drop(frame);
+    b.rushes(&["release", "p"]);
+    wait_until("it is sent", || fs::read(b.path("p/f.1.exr")).is_ok_and(|it| it == b"frame"));
+}
+
+#[test]
+fn f7_w85_no_path_leads_through_a_name_that_has_been_replaced() {
+    let (studio, a, b) = pair("all");
+    b.shell("cd p; mkdir 1 2; printf one > 1/f; printf second > 2/f; ln -s 1 latest");
+    assert_eq!(a.shell("cat p/scene p/latest/f"), "v1one");
+    studio.go_offline(&a);
+    b.shell("cd p; mv scene approved; printf new > scene; ln -sfn 2 latest");
+    std::thread::scope(|scope| {
+        let text = scope.spawn(|| a.text("p/scene"));
+        let size = scope.spawn(|| fs::metadata(a.path("p/latest/f")).unwrap().len());
+        std::thread::sleep(Duration::from_millis(500));
+        studio.go_online(&a);
+        assert_eq!((text.join().unwrap(), size.join().unwrap()), ("new".into(), 6));
+    });
+}
+
+#[test]
+fn f8_a_node_that_reaches_only_a_slow_follower_misses_no_frame() {
+    let mut spec = Spec { hubs: 3, ..Studio::spec(&[("soho", 2), ("leith", 1)]) };
+    spec.links.namespaces = true;
+    spec.mount_arguments.push("--wait-for-hub=all".into());
+    let studio = Studio::up(&spec);
+    let [a, busy, b] = ["soho-1", "soho-2", "leith-1"].map(|it| studio.workstation(it));
+    a.shell("mkdir p busy");
+    let leader = studio.leader().unwrap();
+    let mut hubs = ["hub-1", "hub-2", "hub-3"].map(|it| studio.node(it).unwrap());
+    hubs.sort_by_key(|it| it.name == leader);
+    let rules = format!(
+        "table ip parted {{ chain in {{ type filter hook input priority 0; \
+         ip saddr {{ {}, {} }} drop; }}; }}",
+        hubs[1].address.ip(),
+        hubs[2].address.ip()
+    );
+    studio.inside(&b.name, || Ok(succeed(Command::new("nft").arg(rules)))).unwrap();
+    studio.crash_and_restart(&b.name);
+    b.wait_for_status("online", true);
+    let slow = Pid::from_raw(hubs[0].pid.unwrap() as i32).unwrap();
+    let frames = std::thread::spawn(move || {
+        // From within the folder, so that the hub is asked only once for each.
+        let folder = fs::File::open(b.path("p")).unwrap();
+        let frames = (0..300).map(|it| format!("f.{it}.exr"));
+        let written = frames.inspect(|it| a.write(format!("p/{it}"), "frame"));
+        Vec::from_iter(written.filter(|it| statat(&folder, it, AtFlags::empty()).is_err()))
+    });
+    std::thread::scope(|scope| {
+        scope.spawn(|| {
+            for number in (0..).take_while(|_| !frames.is_finished()) {
+                fs::create_dir(busy.path(format!("busy/{number}"))).unwrap();
+            }
+        });
+        while !frames.is_finished() {
+            for (signal, micros) in [(Signal::STOP, 10_000), (Signal::CONT, 2_000)] {
+                kill_process(slow, signal).unwrap();
+                std::thread::sleep(Duration::from_micros(micros));
+            }
+        }
+    });
+    assert_eq!(frames.join().unwrap(), [""; 0]);
 }

@@ -87,6 +87,7 @@ pub(crate) struct Publisher {
     waiting_frame_bytes: AtomicU64,
     sent_bytes: AtomicU64,
     problem: Mutex<Option<String>>,
+    last_failure: Mutex<Option<Instant>>,
     blocks_lost: Notify,
     pub setbacks: setbacks::Setbacks,
     window: window::Window,
@@ -137,6 +138,7 @@ impl Publisher {
             waiting_frame_bytes: 0.into(),
             sent_bytes: 0.into(),
             problem: Mutex::default(),
+            last_failure: Mutex::default(),
             blocks_lost: Notify::new(),
             setbacks: Default::default(),
             window: Default::default(),
@@ -174,7 +176,12 @@ impl Publisher {
         lane.acquire_many(places as u32).await.expect("lanes are never closed")
     }
 
+    pub fn last_failure(&self) -> Option<Instant> {
+        *self.last_failure.lock()
+    }
+
     fn note_problem(&self, problem: String) {
+        *self.last_failure.lock() = Some(Instant::now());
         if self.problem.lock().replace(problem.clone()).as_ref() != Some(&problem) {
             tracing::warn!("cannot upload a save yet: {problem}");
         }
