@@ -6,7 +6,7 @@ A `stat` alone gives a replaced file's old size. With no fault, on a busy machin
 
 **Cause.** The kernel walks the path with the names that it has cached. The mount first hears of the call at the `open`, or at a missing name, and only then catches up.
 
-**Open.** `rushes sync` at the start of the task avoids it. Two mends were weighed, and neither was built:
+**Fixed** with [F7](F7-old-file-after-a-rename.md), by the first of the two mends that were weighed:
 
 | Mend | Cost |
 |---|---|

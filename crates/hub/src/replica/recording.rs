@@ -45,7 +45,7 @@ pub enum Stall {
 /// What the leader tells the others.
 #[derive(Serialize, Deserialize)]
 pub struct Recorded {
-    end: Bookmark,
+    pub(super) end: Bookmark,
     stall: Option<Stall>,
 }
 

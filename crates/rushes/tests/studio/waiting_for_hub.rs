@@ -89,7 +89,8 @@ fn assert_a_waiting_move_leaves_no_name_stale(level: &str, to: &str) {
     let (a, b) = (studio.workstation("soho-1"), studio.workstation("leith-1"));
     share(&b, &a, ["p/out/first", "q/wip/shot"]);
     assert_eq!(a.shell("cat p/out/first q/wip/shot"), "v1v1");
-    a.write("p/out/reel.tmp", random_bytes(1, 30 * MIB));
+    // Its upload ends before the kernel would ask about a name of its own accord.
+    a.write("p/out/reel.tmp", random_bytes(1, 5 * MIB));
     let mut mover = Command::new("mv");
     let mut mover =
         mover.args(["-n", "reel.tmp", to]).current_dir(a.path("p/out")).spawn().unwrap();
@@ -230,7 +231,7 @@ fn f8_a_node_that_reaches_only_a_slow_follower_misses_no_frame() {
             }
         });
         while !frames.is_finished() {
-            for (signal, micros) in [(Signal::STOP, 10_000), (Signal::CONT, 2_000)] {
+            for (signal, micros) in [(Signal::STOP, 10_000), (Signal::CONT, 500)] {
                 kill_process(slow, signal).unwrap();
                 std::thread::sleep(Duration::from_micros(micros));
             }
