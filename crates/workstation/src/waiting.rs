@@ -59,7 +59,10 @@ impl Outage {
 
 /// Notes when each outage begins and ends, whether or not a call is waiting.
 pub(crate) async fn run(parts: Arc<Parts>) {
-    while parts.waiting.level > WaitForHub::Off {
+    if parts.waiting.level == WaitForHub::Off {
+        return;
+    }
+    loop {
         waits_for_commits(&parts);
         waits_for_news(&parts);
         sleep(CHECK_INTERVAL).await;
