@@ -101,7 +101,7 @@ impl Index {
         let spans = merged(spans.map(|it| it.start - ROUNDING_S..it.end - ROUNDING_S).collect());
         let (picture, others) = (&self.tracks[0], &self.tracks[1..]);
         // A seek takes every track to where the picture can be decoded from.
-        let beside = merged(spans.iter().map(|it| picture.decoding(it)).collect());
+        let beside = merged(picture.sought(&spans).iter().map(|it| picture.decoding(it)).collect());
         let played =
             others.iter().flat_map(|it| it.bytes_for(&beside)).chain(picture.bytes_for(&spans));
         let reaching = self
@@ -164,5 +164,24 @@ mod tests {
         assert!(ranges.iter().all(|it| it.end - it.start > 32 << 10), "ffmpeg's reads must fit");
         let taken = Vec::from_iter(ranges.iter().map(|it| it.start >> 20));
         assert_eq!(taken, Vec::from_iter((0..6).chain(9..16).chain(100..116)));
+    }
+
+    #[test]
+    fn d79_a_track_that_ends_before_the_shot_keeps_the_end_at_which_a_seek_leaves_it() {
+        let track = |first_mib: u64, count: u32| {
+            let unit = |number: u32| {
+                let start = (first_mib + u64::from(number)) << 20;
+                Unit { bytes: start..start + 1, shown_s: number.into(), is_key: true }
+            };
+            let edits = vec![Edit { span: 0.0..count.into(), from_s: 0.0 }];
+            Track::new((0..count).map(unit).collect(), count.into(), edits).unwrap()
+        };
+        for (picture, sound, ends) in [(60, 20, [40, 119]), (20, 60, [19, 119])] {
+            let tracks = vec![track(0, picture), track(100, sound)];
+            let (index, span) =
+                (Index { structure: Vec::new(), tracks, start_s: None }, 40.5..41.0);
+            let taken = Vec::from_iter(index.bytes_for(&[span]).iter().map(|it| it.start >> 20));
+            assert!(ends.iter().all(|it| taken.contains(it)) && !taken.contains(&110), "{taken:?}");
+        }
     }
 }

@@ -61,8 +61,17 @@ impl Track {
         span.start - run_up_s - margin_s..span.end + margin_s
     }
 
+    /// `spans`, and where a seek to each leaves the track if it has stopped playing by then.
+    pub fn sought(&self, spans: &[Span]) -> Vec<Span> {
+        let stopped = spans.iter().filter_map(|span| {
+            let begun = self.edits.iter().filter(|it| it.span.start <= span.start);
+            begun.map(|it| it.span.end).reduce(f64::max).filter(|end| *end < span.start)
+        });
+        merged(stopped.map(|it| it..it).chain(spans.iter().cloned()).collect())
+    }
+
     pub fn bytes_for(&self, spans: &[Span]) -> Vec<Range<u64>> {
-        let own = merged(spans.iter().flat_map(|it| self.own_spans(it)).collect());
+        let own = merged(self.sought(spans).iter().flat_map(|it| self.own_spans(it)).collect());
         let first = std::iter::once(0..1);
         let decoded = merged(own.iter().map(|it| self.decoded_for(it)).chain(first).collect());
         decoded.into_iter().flat_map(|it| &self.units[it]).map(|it| it.bytes.clone()).collect()

@@ -14,6 +14,9 @@ const MAX_STEPS: usize = 5_000_000;
 /// Longer than any media, and small enough to do sums with.
 pub(crate) const ALWAYS: Span = -1e9..1e9;
 
+/// A span leaves out the frame at its end. One that is held there shows, so the span takes this much of it.
+const HELD_S: f64 = 0.011;
+
 pub(crate) enum Content {
     Media(Media),
     Unlinked(String),
@@ -72,7 +75,10 @@ impl Timing {
             return ALWAYS;
         }
         let turns = points.iter().filter(|it| outer.contains(&it.0)).map(|it| it.1);
-        turns.chain([last]).fold(first..first, |all, it| all.start.min(it)..all.end.max(it))
+        let reached = turns.chain([first, last]);
+        let all = reached.clone().fold(first..first, |all, it| all.start.min(it)..all.end.max(it));
+        let rests_at_end = reached.filter(|it| *it == all.end).count() > 1;
+        all.start..all.end + if rests_at_end { HELD_S } else { 0.0 }
     }
 }
 

@@ -4,11 +4,15 @@ use std::ops::Range;
 
 use rushes_movie::merged;
 
+use crate::paths::folded;
 use crate::{Media, Span, Use, WrittenPath};
 
 /// Times that were rounded, or counted at 23.976 for 24000/1001, miss a frame's edge by this much.
 const SLIVER_FRAMES: f64 = 0.01;
 const MAX_DIGITS: usize = 18;
+const MIN_FRAME_DIGITS: usize = 3;
+/// A clip that is further than this outside its frames counts from a timecode that they do not tell.
+const MAX_SHORTFALL_S: f64 = 600.0;
 
 /// What OpenTimelineIO says of a sequence, beyond its names.
 #[derive(Clone, Debug, PartialEq)]
@@ -45,11 +49,12 @@ impl Sequence {
     }
 
     /// From `a.[1001-1100].exr`, `a.%04d.exr`, `a.####.exr`, `a.@@@@.exr`, `a.$F4.exr` or `a.1001.exr`.
+    /// Of several such marks in a name, all but the last are plain text.
     pub fn of(media: &Media, path: &WrittenPath) -> Option<Self> {
         if let Some(numbering) = &media.numbering {
             return Some(numbering.sequence.clone());
         }
-        let name = path.is_picture().then_some(&path.name)?;
+        let name = (!path.is_clip()).then_some(&path.name)?;
         let is_digit = |it: char| it.is_ascii_digit();
         let range = || {
             let (prefix, rest) = name.rsplit_once('[')?;
@@ -62,14 +67,44 @@ impl Sequence {
             let (digits, rest) = rest.split_at(rest.find(|it| !is_digit(it))?);
             Some(Self::new(prefix, digits.parse().unwrap_or(1), rest.strip_prefix(closing)?, None))
         };
-        let last_run = |is_in: fn(char) -> bool| {
-            let (stem, suffix) = name.split_at(name.rsplit_once('.')?.0.rfind(is_in)? + 1);
-            let (prefix, run) = stem.split_at(stem.trim_end_matches(is_in).len());
-            Some(Self::new(prefix, run.len(), suffix, run.parse().ok()))
+        let run = |mark: char| {
+            let (stem, suffix) = name.split_at(name.rsplit_once('.')?.0.rfind(mark)? + 1);
+            let prefix = stem.trim_end_matches(mark);
+            Some(Self::new(prefix, stem.len() - prefix.len(), suffix, None))
         };
-        (range().or_else(|| format("%", "d")).or_else(|| format("$F", "")))
-            .or_else(|| last_run(|it| matches!(it, '#' | '@')))
-            .or_else(|| Some(Self { is_guess: true, ..last_run(is_digit)? }))
+        let marked = [range(), format("%", "d"), format("$F", ""), run('#'), run('@')];
+        let marked = marked.into_iter().flatten().filter(|it| !it.suffix.starts_with(is_digit));
+        marked.max_by_key(|it| it.prefix.len()).or_else(|| Self::starting_at(media, path).pop())
+    }
+
+    /// Those of which a file that exists may be the first frame: one for each number in its name.
+    pub fn starting_at(media: &Media, path: &WrittenPath) -> Vec<Self> {
+        if path.is_clip() || media.frame_count() == Some(1.0) {
+            return Vec::new();
+        }
+        let (name, mut end) = (&path.name, 0);
+        let runs = name.as_bytes().chunk_by(|a, b| a.is_ascii_digit() == b.is_ascii_digit());
+        let guesses = runs.filter_map(|run| {
+            let start = end;
+            end += run.len();
+            let first = Some(number(&name[start..end])?);
+            Some(Self {
+                is_guess: true,
+                ..Self::new(&name[..start], run.len(), &name[end..], first)
+            })
+        });
+        guesses.collect()
+    }
+
+    /// Whether a guess is numbered as only frames are, so that those which it lacks are missing.
+    pub fn is_surely_frames(&self, media: &Media, path: &WrittenPath, has_second: bool) -> bool {
+        let is_usual = self.prefix.ends_with('.') && self.suffix.starts_with('.');
+        let is_version = self.prefix.ends_with(['v', 'V']);
+        self.digits >= MIN_FRAME_DIGITS
+            && match has_second {
+                true => is_usual || path.is_of_frames() && !is_version,
+                false => is_usual && path.is_of_frames() && media.frame_count().is_some(),
+            }
     }
 
     pub fn name(&self, number: i64) -> String {
@@ -85,16 +120,31 @@ impl Sequence {
 
     /// Its numbers by the names in its folder. It takes their padding, as one `#` can mean four digits.
     pub fn find_among<'a>(&mut self, names: impl Iterator<Item = &'a str>) -> Option<Range<i64>> {
-        let (prefix, suffix) = (self.prefix.to_lowercase(), self.suffix.to_lowercase());
-        let numbered = Vec::from_iter(names.filter_map(|name| {
-            let name = name.to_lowercase();
-            let digits = name.strip_prefix(&prefix)?.strip_suffix(&suffix)?;
-            Some((i64::from(digits.parse::<u32>().ok()?), digits.len()))
-        }));
+        let numbered = self.numbered(names);
         let (&(first, digits), &(last, _)) = (numbered.iter().min()?, numbered.iter().max()?);
-        self.digits = digits;
+        if !self.is_guess {
+            self.digits = digits;
+        }
         Some(self.first.unwrap_or(first)..last + 1)
     }
+
+    pub fn count_among<'a>(&self, names: impl Iterator<Item = &'a str>) -> usize {
+        self.numbered(names).len()
+    }
+
+    /// The number of each name that is one of its own, and how many digits that has.
+    fn numbered<'a>(&self, names: impl Iterator<Item = &'a str>) -> Vec<(i64, usize)> {
+        let (prefix, suffix) = (folded(&self.prefix), folded(&self.suffix));
+        Vec::from_iter(names.filter_map(|name| {
+            let name = folded(name);
+            let digits = name.strip_prefix(&prefix)?.strip_suffix(&suffix)?;
+            Some((number(digits)?, digits.len()))
+        }))
+    }
+}
+
+fn number(digits: &str) -> Option<i64> {
+    digits.parse::<u32>().ok().map(i64::from)
 }
 
 impl Use {
@@ -110,15 +160,32 @@ impl Use {
             let end = ((span.end + margin_s) * rate - SLIVER_FRAMES).ceil().max(start + 1.0);
             (first + start - start % step) as i64..(first + end.min(count)) as i64
         };
+        let may_lack = sequence.is_guess || numbering.as_ref().is_some_and(|it| it.may_have_gaps);
+        // With no length stated, the folder may not have them all yet. The reading that fits best tells.
+        let beyond = |span: &Span| {
+            let (start, end) = (span.start * rate + SLIVER_FRAMES, span.end * rate - SLIVER_FRAMES);
+            let origins = [first, 0.0].into_iter().chain(self.media.start_s.map(|it| it * rate));
+            let readings = origins.map(|it| (start - it).floor()..(end - it).ceil());
+            let readings = readings.filter(|it| it.end > 0.0 || sequence.first.is_none());
+            let shortfall = |it: &Span| (-it.start).max(it.end - count).max(0.0);
+            let best = readings.min_by(|a, b| shortfall(a).total_cmp(&shortfall(b)))?;
+            let start = best.start.max(if sequence.first.is_some() { 0.0 } else { -first });
+            (1.0..MAX_SHORTFALL_S * rate)
+                .contains(&shortfall(&best))
+                .then_some((first + start - start % step) as i64..(first + best.end) as i64)
+        };
         let (mut wanted, mut required) = (Vec::new(), Vec::new());
         for span in &self.spans {
+            if let Some(frames) = beyond(span).filter(|_| stated.is_none() && !may_lack) {
+                wanted.push(frames.clone());
+                required.push(frames);
+            }
             let placed = self.media.place(span, Some(first / rate), count / rate);
             let widened = |it: &Span| it.start + doubt_s.min(0.0)..it.end + doubt_s.max(0.0);
             wanted.extend(placed.iter().map(|it| numbered(&widened(it), handles_s)));
             match &placed[..] {
                 [] if !sequence.is_guess => wanted.push(numbers.clone()),
-                _ if sequence.is_guess || numbering.as_ref().is_some_and(|it| it.may_have_gaps) => {
-                }
+                _ if may_lack => {}
                 placed => required.extend(placed.iter().map(|it| numbered(it, 0.0))),
             }
         }

@@ -36,14 +36,22 @@ impl Media {
     /// Counts `span` from the first frame. Unless the timeline's own start puts it inside the media,
     /// it may count from the media's timecode or from zero. It is empty if none does.
     pub(crate) fn place(&self, span: &Span, timecode_s: Option<f64>, duration_s: f64) -> Vec<Span> {
-        let from = |start_s: f64| {
-            let placed = span.start - start_s..span.end - start_s;
-            (placed.end >= 0.0 && placed.start < duration_s).then_some(placed)
-        };
+        let from = |start_s| counted_from(span, start_s, duration_s);
         match self.start_s.and_then(from) {
             Some(placed) => vec![placed],
             None => timecode_s.into_iter().chain([0.0]).filter_map(from).collect(),
         }
+    }
+
+    /// Times are counts of frames, and timelines write 24 for 23.976, or the reverse. These turn its
+    /// seconds into the movie's, where they differ. A movie of no standard rate may have either.
+    fn recounts(&self, movie: &Index) -> Vec<f64> {
+        let pace = |rate: f64| rate / rate.round();
+        let (written, real) = (pace(self.frames_per_s), pace(movie.frames_per_s()));
+        let standard = [1.0, 1.0 / 1.001];
+        let known = standard.into_iter().find(|it| (it - real).abs() < 1e-5);
+        let paces = standard.into_iter().filter(|it| known.is_none_or(|known| known == *it));
+        paces.map(|it| written / it).filter(|it| (1e-9..0.01).contains(&(it - 1.0).abs())).collect()
     }
 }
 
@@ -55,10 +63,29 @@ impl Use {
             true => self.media.frames_per_s / movie.frames_per_s(),
             false => 1.0,
         };
-        let placed = self.spans.iter().flat_map(|span| {
-            let placed = self.media.place(span, movie.start_s, movie.duration_s() / stretch);
-            if placed.is_empty() { vec![ALWAYS] } else { placed }
-        });
-        placed.map(|it| (it.start - handles_s) * stretch..(it.end + handles_s) * stretch).collect()
+        let stretches = Vec::from_iter([stretch].into_iter().chain(self.media.recounts(movie)));
+        let mut spans = Vec::new();
+        for span in &self.spans {
+            let count = spans.len();
+            for stretch in &stretches {
+                let (timecode_s, duration_s) =
+                    (movie.start_s.map(|it| it / stretch), movie.duration_s() / stretch);
+                let mut placed = self.media.place(span, timecode_s, duration_s);
+                // It may have been rendered again from another timecode.
+                let moved = timecode_s.filter(|_| self.media.start_s.is_some_and(|it| it > 0.0));
+                placed.extend(moved.and_then(|it| counted_from(span, it, duration_s)));
+                let real =
+                    |it: Span| (it.start - handles_s) * stretch..(it.end + handles_s) * stretch;
+                spans.extend(placed.into_iter().map(real));
+            }
+            spans.extend((spans.len() == count).then_some(ALWAYS));
+        }
+        spans
     }
+}
+
+/// `None` if that puts it outside the media.
+fn counted_from(span: &Span, start_s: f64, duration_s: f64) -> Option<Span> {
+    let placed = span.start - start_s..span.end - start_s;
+    (placed.end >= 0.0 && placed.start < duration_s).then_some(placed)
 }

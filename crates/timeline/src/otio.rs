@@ -1,8 +1,11 @@
 //! OpenTimelineIO, as its own library, Resolve, Premiere, Hiero and the adapter for Avid's AAF write it.
 
+use std::borrow::Cow;
 use std::collections::BTreeMap;
 use std::rc::Rc;
+use std::sync::LazyLock;
 
+use regex::Regex;
 use serde::Deserialize;
 use serde::de::IgnoredAny;
 
@@ -113,11 +116,24 @@ impl Schema {
 
 pub(crate) fn read(text: &str) -> Result<Vec<Rc<Content>>, Error> {
     limits::check_json(text)?;
-    let top: Item = serde_json::from_str(text).map_err(Error::Json)?;
+    let top: Item = serde_json::from_str(&strict(text)).map_err(Error::Json)?;
     if top.tracks.is_none() && top.children.is_none() && top.schema.name() != "Clip" {
         return Err(Error::Invalid("it has no tracks".into()));
     }
     Ok(vec![Content::group(vec![top.place(0.0)?])?.into()])
+}
+
+/// OpenTimelineIO writes numbers that JSON does not have. They become `null`.
+fn strict(text: &str) -> Cow<'_, str> {
+    static STRING_OR_NUMBER: LazyLock<Regex> = LazyLock::new(|| {
+        Regex::new(r#"(?s)"(?:[^"\\]|\\.)*"?|-?(?:NaN|Infinity|Inf)"#).expect("it is valid")
+    });
+    let (mut mended, mut copied) = (String::new(), 0);
+    for number in STRING_OR_NUMBER.find_iter(text).filter(|it| !it.as_str().starts_with('"')) {
+        mended.extend([&text[copied..number.start()], "null"]);
+        copied = number.end();
+    }
+    if copied == 0 { text.into() } else { (mended + &text[copied..]).into() }
 }
 
 impl Item {
@@ -127,8 +143,14 @@ impl Item {
             _ => self.group()?,
         };
         let trim = self.source_range.map(TimeRange::span).or(available.clone());
+        // A converted EDL has its record timecode where a track's trim would be.
+        let is_no_trim = |trim: &Span| {
+            self.schema.name() != "Clip"
+                && available.as_ref().is_some_and(|it| !it.contains(&trim.start))
+        };
         let timings = match &trim {
             _ if self.enabled == Some(false) => Vec::new(),
+            Some(trim) if is_no_trim(trim) => vec![Timing::Unknown],
             Some(trim) => self.timings(at_s, trim, available),
             None => vec![Timing::Unknown],
         };

@@ -1,12 +1,23 @@
 //! Paths and URLs as Macs, Windows and Linux write them.
 
 use percent_encoding::percent_decode_str;
+use unicode_normalization::UnicodeNormalization;
 
 const MOVIE_EXTENSIONS: [&str; 6] = ["mov", "qt", "mp4", "m4v", "m4a", "mxf"];
-const PICTURE_EXTENSIONS: [&str; 18] = [
-    "ari", "arx", "bmp", "cin", "dng", "dpx", "exr", "hdr", "j2c", "j2k", "jp2", "jpeg", "jpg",
-    "png", "sgi", "tga", "tif", "tiff",
+/// With movies, these are never frames of a sequence. Any other file may be.
+const CLIP_EXTENSIONS: [&str; 17] = [
+    "aac", "aif", "aifc", "aiff", "avi", "braw", "bwf", "crm", "flac", "m2ts", "mkv", "mp3", "mpg",
+    "mts", "r3d", "wav", "webm",
 ];
+/// Numbered files of these kinds are frames, where JPEGs and raw photographs are as often stills.
+const FRAME_EXTENSIONS: [&str; 16] = [
+    "ari", "arx", "bmp", "cin", "dng", "dpx", "exr", "j2c", "j2k", "jp2", "png", "sgi", "sxr",
+    "tga", "tif", "tiff",
+];
+/// Cameras carry a long clip of these kinds on from `_001` to `_002`.
+const SPANNED_EXTENSIONS: [&str; 2] = ["crm", "r3d"];
+/// Each name in one of these is a mount.
+const FOLDERS_OF_MOUNTS: [&str; 3] = ["Volumes", "media", "mnt"];
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct WrittenPath {
@@ -15,6 +26,8 @@ pub struct WrittenPath {
     /// `..` comes only at the start.
     pub folders: Vec<String>,
     pub name: String,
+    /// How many of `folders` say only where something was mounted, and nothing of what is in it.
+    pub mount_depth: usize,
 }
 
 impl WrittenPath {
@@ -39,7 +52,17 @@ impl WrittenPath {
             }
         }
         let name = folders.pop().unwrap_or_default();
-        Self { is_relative: !path.starts_with(['/', '\\']), folders, name }
+        let slashes = path.len() - path.trim_start_matches(['/', '\\']).len();
+        let host = usize::from(folders.first().is_some_and(|it| it == "localhost"));
+        let is_share = host == 0 && (slashes == 2 || slashes > 3);
+        let mount_depth = match folders.get(host) {
+            _ if slashes == 0 => folders.iter().take_while(|it| *it == "..").count(),
+            Some(letter) if letter.ends_with(':') => host + 1,
+            _ if scheme(text).is_some_and(|it| it.len() == 1) => 0,
+            Some(first) if is_share || FOLDERS_OF_MOUNTS.contains(&&**first) => host + 2,
+            _ => host + 1,
+        };
+        Self { is_relative: slashes == 0, folders, name, mount_depth }
     }
 
     /// Cameras' raw formats can look like these inside, and keep more than their index tells.
@@ -47,9 +70,35 @@ impl WrittenPath {
         has_extension(&self.name, &MOVIE_EXTENSIONS)
     }
 
-    pub(crate) fn is_picture(&self) -> bool {
-        has_extension(&self.name, &PICTURE_EXTENSIONS)
+    pub(crate) fn is_clip(&self) -> bool {
+        self.is_movie() || has_extension(&self.name, &CLIP_EXTENSIONS)
     }
+
+    pub(crate) fn is_of_frames(&self) -> bool {
+        has_extension(&self.name, &FRAME_EXTENSIONS)
+    }
+
+    /// If it is one part of a clip, this tells the names of all the parts, and of their sidecars.
+    pub fn parts(&self) -> Option<impl Fn(&str) -> bool + use<>> {
+        fn unnumbered(stem: &str) -> Option<&str> {
+            let (clip, number) = stem.rsplit_once('_')?;
+            number.bytes().all(|it| it.is_ascii_digit()).then_some(clip)
+        }
+        let stem = |name: &str| folded(name.rsplit_once('.').map_or(name, |it| it.0));
+        let clip = unnumbered(&stem(&self.name))?.to_owned();
+        has_extension(&self.name, &SPANNED_EXTENSIONS).then_some(move |name: &str| {
+            let stem = stem(name);
+            stem == clip || unnumbered(&stem) == Some(&clip)
+        })
+    }
+}
+
+/// Names are the same in any case, and however their accents are composed.
+pub(crate) fn folded(name: &str) -> String {
+    if name.is_ascii() {
+        return name.to_ascii_lowercase();
+    }
+    name.nfd().flat_map(char::to_uppercase).flat_map(char::to_lowercase).collect()
 }
 
 /// Or a drive's letter.

@@ -196,7 +196,8 @@ fn addresses_from_any_system_become_names() {
         ("file:///film/50% #2?.mov", "/film/50% #2?.mov"),
         ("../.././plates/a.mov", "../../plates/a.mov"),
     ] {
-        let WrittenPath { is_relative, folders, name } = WrittenPath::readings(address).remove(0);
+        let WrittenPath { is_relative, folders, name, .. } =
+            WrittenPath::readings(address).remove(0);
         assert_eq!(
             format!("{}{}/{name}", if is_relative { "" } else { "/" }, folders.join("/")),
             expected
@@ -293,4 +294,33 @@ fn d71_nothing_in_a_timeline_takes_memory_out_of_proportion() {
     ] {
         assert!(refusal(text).contains(reason), "{reason}");
     }
+}
+
+#[test]
+fn d86_a_range_that_is_not_in_its_track_hides_nothing() {
+    for start in [-86_400, -5, 86_400] {
+        let track = group("Track.1", &[clip("a", 100, 20), clip("b", 0, 4)]);
+        assert_eq!(played(with(track, "source_range", range(start, 24))), "a 100-120, b 0-4");
+    }
+}
+
+#[test]
+fn d88_the_frame_that_a_shot_freezes_on_is_taken() {
+    let frozen = |it| with(it, "effects", json!([{"OTIO_SCHEMA": "FreezeFrame.1"}]));
+    let held = clip("a.####.exr", 15, 9);
+    for freeze in [frozen(held.clone()), frozen(group("Stack.1", &[held]))] {
+        let track = group("Track.1", &[clip("a.####.exr", 5, 10), freeze]);
+        let used = read(track.to_string().as_bytes()).unwrap().uses.remove(0);
+        let sequence = Sequence::of(&used.media, &used.media.paths()[0]).unwrap();
+        let Frames { wanted, required, .. } = used.frames_in(&sequence, &(1000..1040), 0.0);
+        assert_eq!([wanted, required].concat(), [1005..1016, 1005..1016]);
+    }
+}
+
+#[test]
+fn d90_numbers_that_only_opentimelineio_writes_are_read() {
+    let address = r#"a" NaN, -Infinity\"#;
+    let text = with(clip(address, 0, 9), "metadata", json!({"focus": "?"})).to_string();
+    let text = text.replace(r#""?""#, "[NaN,-NaN, Inf, -Inf, Infinity,-Infinity]");
+    assert_eq!(played(text), format!("{address} 0-9"));
 }

@@ -101,4 +101,20 @@ mod tests {
             }
         }
     }
+
+    #[test]
+    fn d87_a_timecode_is_a_count_of_frames_whichever_way_its_rate_is_written() {
+        for movie in [MOV, MXF].map(|it| index(it).unwrap()) {
+            let time = |value| format!(r#"{{"value":{value},"rate":{}}}"#, 25.0 / 1.001);
+            let clip = format!(
+                r#"{{"OTIO_SCHEMA":"Clip.1","source_range":{{"start_time":{},"duration":{}}},
+                "media_reference":{{"OTIO_SCHEMA":"ExternalReference.1","target_url":"a"}}}}"#,
+                time(90_002),
+                time(3)
+            );
+            let cut = rushes_timeline::read(clip.as_bytes()).unwrap();
+            let span = cut.uses[0].spans_in(&movie, 0.0).remove(0);
+            assert_eq!([span.start, span.end].map(|it| (it * 25.0).round()), [2.0, 5.0]);
+        }
+    }
 }

@@ -186,3 +186,81 @@ fn a_warmed_cut_plays_with_the_uplink_down_on_a_desk_that_never_listed_it() {
         readable_frames(&desk) == Vec::from_iter(14..28)
     });
 }
+
+/// Saves a small file for each number, which takes the place of the `*`.
+fn write_numbered(desk: &Workstation, pattern: &str, numbers: Range<u32>) {
+    for path in numbers.map(|it| format!("film/{}", pattern.replace('*', &it.to_string()))) {
+        desk.write(&path, &path);
+    }
+}
+
+fn without_lengths(xml: String) -> String {
+    xml.replace("<duration>40</duration>", "")
+}
+
+/// How many files a pin of `timeline` takes, beside itself.
+fn media_pinned(desk: &Workstation, timeline: String) -> u64 {
+    desk.write("film/cut.xml", timeline);
+    desk.json(&["pin", "--cut", "film/cut.xml"])["files"].as_u64().unwrap() - 1
+}
+
+fn refusal_of(desk: &Workstation, timeline: String) -> String {
+    desk.write("film/cut.xml", timeline);
+    desk.rushes_fails(&["pin", "--cut", "film/cut.xml"])
+}
+
+#[test]
+fn d78_d91_a_sequence_is_found_from_its_first_frame_however_that_is_named() {
+    let (_studio, desk, _) = Studio::pair();
+    let names = ["sh010_*_v2.exr", "a.*.4k.dpx", "Take #3.*.exr", "t@2x.*.png", "a [1-2].*.exr"];
+    for name in names.into_iter().chain(["50%d.*.exr", "a.*.sxr", "a_*.CR2", "cafe\u{301}.*.exr"]) {
+        write_numbered(&desk, name, 1001..1011);
+        for mark in ["1001", "####"] {
+            let cut = xml(&[(&name.replace('*', mark).replace("e\u{301}", "é"), 0..6)]);
+            assert_eq!(media_pinned(&desk, cut.clone()), 6, "{name} as {mark}");
+            assert_eq!(media_pinned(&desk, without_lengths(cut)), 6, "{name} as {mark}");
+        }
+    }
+}
+
+#[test]
+fn d92_a_spanned_clip_is_taken_with_all_its_parts() {
+    let (_studio, desk, _) = Studio::pair();
+    write_numbered(&desk, "A001_C001_00*.R3D", 1..4);
+    write_numbered(&desk, "A001_C002_00*.R3D", 1..3);
+    assert_eq!(media_pinned(&desk, xml(&[("A001_C001_001.R3D", 30..35)])), 3);
+}
+
+#[test]
+fn t58_a_namesake_of_media_in_an_unknown_folder_is_not_called_ready() {
+    let (_studio, desk, _) = Studio::pair();
+    desk.write("film/A001.wav", "sound");
+    let from = |folder| xml(&[("A001.wav", 0..9)]).replace("file:///mnt/film/", folder);
+    for mount in ["/Volumes/X/", r"\\gateway\show\", r"R:\", "file://localhost/R%3a/"] {
+        assert_eq!(media_pinned(&desk, from(mount)), 1);
+    }
+    for folder in ["/Volumes/X/day2/", r"\\gateway\show\day2\", r"R:\secret\"] {
+        let error = refusal_of(&desk, from(folder));
+        assert!(error.contains(folder) && error.contains("may be another"), "{error}");
+    }
+}
+
+#[test]
+fn t59_frames_that_a_render_has_not_reached_are_missing_and_stills_lack_none() {
+    let (_studio, desk, _) = Studio::pair();
+    for name in ["a.*.exr", "b_*.dpx", "IMG_*.jpg", "A*.wav"] {
+        write_numbered(&desk, name, 1001..1006);
+    }
+    for name in ["a.1001.exr", "b_1001.dpx", "a.####.exr"] {
+        for (frames, first) in [(2..9, "frame 1006 and 3"), (7..9, "frame 1008 and 1")] {
+            let cut = xml(&[(name, frames)]);
+            for error in [cut.clone(), without_lengths(cut)].map(|it| refusal_of(&desk, it)) {
+                assert!(error.contains(first), "{error}");
+            }
+        }
+    }
+    write_numbered(&desk, "logo_v00*.png", 1..3);
+    let others = xml(&[("IMG_1001.jpg", 9..30), ("A1001.wav", 0..30), ("logo_v001.png", 9..30)]);
+    assert_eq!(media_pinned(&desk, others.clone()), 3);
+    assert_eq!(media_pinned(&desk, without_lengths(others)), 3);
+}

@@ -1,6 +1,7 @@
 //! Finding a cut's media in the drive, from the paths that another machine knew it by.
 
 use std::collections::{HashMap, HashSet};
+use std::ops::Range;
 use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
@@ -35,6 +36,9 @@ pub(super) struct Found {
     pub is_movie: bool,
     pub missing: Option<String>,
 }
+
+/// With the numbers that it has.
+type Numbered = (Sequence, Range<i64>);
 
 /// The folders below the root that lead to one, and that one.
 type Way = Vec<NodeId>;
@@ -76,17 +80,25 @@ impl<'a> Locator<'a> {
     }
 
     pub async fn find(&self, used: &Use, handles: Handles) -> Result<Found> {
+        let (address, mut namesake) = (&used.media.address, None);
         for path in used.media.paths() {
             for (from, dropped) in self.starts(&path).await? {
                 let names = path.folders[dropped..].iter().map(|it| it.clone().into()).collect();
                 if let Some((way, _)) = self.follow(from.to_vec(), names).await?
                     && let Some(found) = self.find_in(&way, &path, used, handles).await?
                 {
-                    return Ok(found);
+                    if from.is_empty() || dropped <= path.mount_depth {
+                        return Ok(found);
+                    }
+                    // What was dropped may be a project that this user cannot see, or a folder yet to come.
+                    let doubt =
+                        format!("{address} (a file of that name was taken, which may be another)");
+                    namesake.get_or_insert(Found { missing: Some(doubt), ..found });
+                    break;
                 }
             }
         }
-        Ok(Found { missing: Some(used.media.address.clone()), ..Found::default() })
+        Ok(namesake.unwrap_or(Found { missing: Some(address.clone()), ..Found::default() }))
     }
 
     /// The folders from which `path` may lead on, each with how many of its first names to drop.
@@ -127,33 +139,79 @@ impl<'a> Locator<'a> {
         handles: Handles,
     ) -> Result<Option<Found>> {
         let named = self.file(way, path.name.clone()).await?;
-        let sequence = Sequence::of(&used.media, path).filter(|it| it.is_guess == named.is_some());
-        let is_movie = path.is_movie() && sequence.is_none();
+        let is_movie = path.is_movie() && named.is_some();
         let mut found = Found { files: Vec::from_iter(named), is_movie, missing: None };
-        if let Some(sequence) = sequence {
+        let sequences = match found.files.is_empty() {
+            true => Vec::from_iter(self.marked_in(way, path, used).await?),
+            false => self.started_by(way, path, used).await?,
+        };
+        for sequence in sequences {
             self.add_frames(&mut found, way, sequence, used, handles).await?;
         }
+        if let Some(is_part) = path.parts().filter(|_| !found.files.is_empty()) {
+            let names = self.names_in(last_of(way)).await?;
+            let parts = Vec::from_iter(names.iter().filter(|it| is_part(it)).cloned());
+            found.files.extend(self.files(way, &parts).await?.into_iter().flatten());
+        }
         Ok(Some(found).filter(|it| !it.files.is_empty()))
+    }
+
+    /// The sequence for which a name such as `a.####.exr` stands.
+    async fn marked_in(
+        &self,
+        way: &Way,
+        path: &WrittenPath,
+        used: &Use,
+    ) -> Result<Option<Numbered>> {
+        let Some(mut sequence) = Sequence::of(&used.media, path).filter(|it| !it.is_guess) else {
+            return Ok(None);
+        };
+        // A folder of frames may be far wider than the cut's share of it, so it is searched only at need.
+        let mut numbers = sequence.stated(&used.media);
+        if numbers.is_none() {
+            let names = self.names_in(last_of(way)).await?;
+            numbers = sequence.find_among(names.iter().map(String::as_str));
+        }
+        Ok(numbers.map(|it| (sequence, it)))
+    }
+
+    /// The sequences that a file may start. If its folder leaves that in doubt, all are taken.
+    async fn started_by(&self, way: &Way, path: &WrittenPath, used: &Use) -> Result<Vec<Numbered>> {
+        let mut guesses = Vec::new();
+        for mut guess in Sequence::starting_at(&used.media, path) {
+            let (second, stated) = (guess.first.unwrap_or(0) + 1, guess.stated(&used.media));
+            let has_second = self.file(way, guess.name(second)).await?.is_some();
+            if let Some(stated) = stated.filter(|_| has_second) {
+                guess.is_guess = self.file(way, guess.name(stated.end - 1)).await?.is_none();
+            }
+            guesses.push((guess, has_second));
+        }
+        let whole = guesses.iter().map(|it| &it.0).filter(|it| !it.is_guess);
+        let whole =
+            Vec::from_iter(whole.filter_map(|it| Some((it.clone(), it.stated(&used.media)?))));
+        if guesses.is_empty() || !whole.is_empty() {
+            return Ok(whole);
+        }
+        let listing = self.names_in(last_of(way)).await?;
+        let names = || listing.iter().map(String::as_str);
+        guesses.sort_by_cached_key(|it| it.0.count_among(names()));
+        let likeliest_first = guesses.into_iter().rev().enumerate();
+        let found = likeliest_first.filter_map(|(rank, (mut guess, has_second))| {
+            let numbers = guess.find_among(names())?;
+            guess.is_guess = rank > 0 || !guess.is_surely_frames(&used.media, path, has_second);
+            Some((guess, numbers))
+        });
+        Ok(found.collect())
     }
 
     async fn add_frames(
         &self,
         found: &mut Found,
         way: &Way,
-        mut sequence: Sequence,
+        (sequence, numbers): Numbered,
         used: &Use,
         handles: Handles,
     ) -> Result<()> {
-        // A folder of frames may be far wider than the cut's share of it, so it is searched only at need.
-        let mut numbers = sequence.stated(&used.media);
-        if let Some(stated) = numbers.clone().filter(|_| sequence.is_guess) {
-            sequence.is_guess = self.file(way, sequence.name(stated.end - 1)).await?.is_none();
-        }
-        if numbers.is_none() || sequence.is_guess {
-            let names = self.names_in(last_of(way)).await?;
-            numbers = sequence.find_among(names.iter().map(String::as_str));
-        }
-        let Some(numbers) = numbers else { return Ok(()) };
         let frames = used.frames_in(&sequence, &numbers, handles.seconds(used.media.frames_per_s));
         let wanted = frames.wanted.iter().flat_map(|it| it.clone().step_by(frames.step));
         let wanted = Vec::from_iter(wanted.take(MAX_FRAMES + 1));
@@ -174,10 +232,11 @@ impl<'a> Locator<'a> {
             let next = frames.required.partition_point(|it| it.end <= *number);
             frames.required.get(next).is_some_and(|it| it.contains(number))
         });
-        found.missing = absent.next().map(|first| match absent.count() {
+        let missing = absent.next().map(|first| match absent.count() {
             0 => format!("frame {first} of {}", used.media.address),
             more => format!("frame {first} and {more} more of {}", used.media.address),
         });
+        found.missing = found.missing.take().or(missing);
         Ok(())
     }
 
