@@ -16,7 +16,7 @@ The last reverses a choice in [overnight-warming.md](overnight-warming.md). Gues
 The cache's check alone passed its test and changed nothing in the lab: the working set had first made spares of that work. With both, none of it was pulled again, and `bench day` still pulls nothing at nine.
 `an_office_with_full_caches_warms_tonights_version_*` filled its caches with a "yesterday" that it had read seconds before. It now starts with old blocks, and asserts the same.
 
-[T58 to T60](bugs/T58-cut-is-ready-without-its-media.md) are open.
+[T58](bugs/T58-namesake-called-ready.md), [T59](bugs/T59-unfinished-render-called-ready.md) and [T60](bugs/T60-warming-slows-other-programs.md) were left open then.
 
 ## Held
 
