@@ -201,3 +201,11 @@ and so no longer meets [D67](bugs/D67-archived-blocks-are-protected-again.md). I
 | The audit's late saves | `rushes reserve` extends at once, waits for the queue, and asks again. An election made it outlast its own extension, so its answer was a new reservation, and a save inside the extension seemed late | A command that took about its whole term may have extended the last reservation, by that term at most |
 
 `g2_lan_first_saves_*` took the fourth row of a history for version 4. The hub now forgets expired rows, so it asks that version 5 be the oldest that is kept.
+
+## With the fixes of needless conflicts
+
+| Check | Change | Why |
+|---|---|---|
+| never-silent | Tightened as in [U3](bugs/U3-owners-checker.md). Work whose loss is told while only backups show it counts as lost, whatever name it left | It asked for a second notice when the backup went: [U2](bugs/U2-rare-seeds.md) |
+| one-order | A process that has never read a name may replace a save of the same Unix user that was there at its open, by another such process | It asked for the conflict that is [O147](bugs/O147-writers-in-turn-froze-a-file.md) |
+| one-order | One that has never read a name ending in `@` may replace what was there at its open. never-silent still asks for the notice | It asked for the conflict that is [O146](bugs/O146-leftover-scratch-file-froze-saves.md) |

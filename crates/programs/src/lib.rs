@@ -18,6 +18,7 @@ pub use intents::Invocation;
 pub use opens::*;
 pub use rules::bases::{Target, family};
 pub use rules::closing::Close;
+pub use rules::fresh_starts::Beginning;
 pub use rules::proof::Fate;
 pub use rules::pruning::Pruning;
 pub use rules::renaming::{extends, is_backup_place, unread_basis};

@@ -203,6 +203,11 @@ impl Drive {
             {
                 drive.judge_mut().note_deletion_contested(&seen.at.spot());
             }
+            if let (Action::Move { to, is_back: true, .. }, Verdict::Refused(_)) =
+                (&op.action, &verdict)
+            {
+                drive.judge_mut().note_move_refused(now, &to.spot());
+            }
             if let (Some(put), Verdict::Committed { file }) = (op.put(), &verdict)
                 && put.base.may_follow()
             {

@@ -214,7 +214,7 @@ fn o84_a_refill_is_a_replacement_however_late_unless_it_is_a_log_or_a_strangers(
             a.sync();
             let opened = a.open(writer, "p/f", flags).unwrap();
             if flags.append {
-                a.drive.note_appending(opened.handle);
+                a.drive.note_appending(a.now(), opened.handle);
             }
             a.put(&opened, "half");
             if is_crash {

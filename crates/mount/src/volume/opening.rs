@@ -165,7 +165,8 @@ impl Volume {
         if let Some((watch, reading)) = reading {
             *handle.load.lock() =
                 Some(Load::open(caller.clone(), reading, watch, file_bytes, is_direct));
-            self.with_load(&handle, |_| ());
+            let sees_reads = is_counted || watch == rushes_drive::Watch::Uncached;
+            self.with_load(&handle, |it| _ = sees_reads.then(|| it.expect_every_read()));
         }
         if let Some((stat, Shows::Version(_))) = stat {
             self.workstation.note_read(&stat);
@@ -335,7 +336,7 @@ impl Volume {
                         if flags & libc::O_TRUNC != 0 {
                             locked.drive.note_filling(opened.handle);
                         } else if flags & libc::O_APPEND != 0 {
-                            locked.drive.note_appending(opened.handle);
+                            locked.drive.note_appending(locked.now, opened.handle);
                         }
                         let writer =
                             self.start_writer(locked, sender, &caller, flags, opened, None)?;

@@ -29,6 +29,8 @@ pub struct Load {
     pub is_spliced_blindly: bool,
     /// How many bytes the last look was of.
     told: Option<u64>,
+    /// That was a [`Finding::Open`].
+    is_bare: bool,
     taken: Taken,
     /// Each writes a row, so few reads make one.
     unreported: Vec<Finding>,
@@ -62,6 +64,8 @@ pub struct Meter {
 }
 
 enum Finding {
+    /// A look that has read nothing.
+    Open(BytesRead),
     Look(BytesRead),
     Delivery(BytesRead),
 }
@@ -99,6 +103,13 @@ impl Load {
         load
     }
 
+    /// Call it after [`Self::open`] if no `read` can be answered unseen by the page cache.
+    pub fn expect_every_read(&mut self) {
+        if let [Finding::Look(read @ BytesRead { file_bytes: 1.., .. })] = self.unreported[..] {
+            (self.unreported[0], self.is_bare) = (Finding::Open(read), true);
+        }
+    }
+
     pub fn has_findings(&self) -> bool {
         !self.unreported.is_empty()
     }
@@ -106,6 +117,9 @@ impl Load {
     pub fn report(&mut self, judge: &mut Judge, now: Now, writer: Option<HandleId>) {
         for finding in self.unreported.drain(..) {
             match (finding, &self.reader, writer) {
+                (Finding::Open(read), Some((by, of)), _) => {
+                    judge.note_look(now, by, &Reading { is_bare: true, ..of.clone() }, read)
+                }
                 (Finding::Look(read), Some((by, of)), _) => judge.note_look(now, by, of, read),
                 (Finding::Delivery(read), Some((by, of)), _) => {
                     judge.note_delivery(now, by, of, read)
@@ -114,7 +128,7 @@ impl Load {
                 (Finding::Delivery(read), _, Some(id)) => {
                     judge.note_delivery_through(now, id, read)
                 }
-                (_, None, None) => {}
+                (_, None, None) | (Finding::Open(_), None, _) => {}
             }
         }
     }
@@ -227,7 +241,7 @@ impl Load {
 
     /// `sendfile` may have read cached pages unseen. That is a first base, as any open through the cache is.
     pub fn note_close(&mut self, may_have_spliced: bool) {
-        if may_have_spliced && self.told.is_none() && !self.doubts_fills {
+        if may_have_spliced && (self.told.is_none() || self.is_bare) && !self.doubts_fills {
             self.is_exact = false;
             self.look();
         } else if self.told.is_some_and(|told| told < self.taken.read.bytes()) {
@@ -238,6 +252,7 @@ impl Load {
     pub fn look(&mut self) {
         let read = self.part(self.taken.read.bytes());
         self.unreported.push(Finding::Look(read));
+        self.is_bare = false;
         (self.told, self.taken.is_over) = (Some(read.bytes), read.is_most());
     }
 

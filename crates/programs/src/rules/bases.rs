@@ -80,6 +80,10 @@ impl Judge {
         if self.last_queued_at(&place.spot()).is_some_and(|it| it.is_deletion) {
             memory.note_unfinished_deletion();
         }
+        for record in &mut memory.records {
+            let turn = record.turn.filter(|turn| target.is_some_and(|it| it.version == *turn));
+            record.base = turn.map_or(record.base, Base::Edited);
+        }
         let own = memory.of(Owner::Process(caller.process), now);
         let is_render = self.settings().is_render(&caller.program, &place.name)
             && own.is_none_or(|it| it.origin != Origin::Reading);
@@ -203,6 +207,7 @@ impl Judge {
         let Some(folder) = self.file_of(folder) else { return };
         let place = Place { folder, name: name.clone() };
         if self.shown_at(&place.spot()).is_none() {
+            self.note_miss_under_lock(now, caller, &place);
             self.note_miss(now, caller, &place);
         }
     }
@@ -235,6 +240,12 @@ impl Judge {
             }
         });
         self.bases.first_reads.extend(begun.into_iter().map(|it| (place.spot(), it)));
+    }
+
+    /// Call it before [`Self::note_save`], for content that was written for that name.
+    pub(crate) fn pass_turn(&mut self, now: Now, author: &Caller, saved: &Seen) {
+        let pass = |it: &mut Memory| it.pass_turn(now, author, saved.version);
+        self.bases.update(&saved.at.spot(), &family(author), pass);
     }
 
     /// A child's save counts as its ancestors', if they have a base there.
@@ -414,6 +425,7 @@ impl Judge {
         };
         self.bases.update(&left.place.spot(), &family, |memory| {
             memory.outlast_file(now.wall_ns);
+            memory.free_others_who_missed(caller);
             memory.behind.iter_mut().for_each(|it| it.moved = (!is_finished).then_some(version));
             if is_colleagues {
                 memory.mark_unread(version);
@@ -542,6 +554,13 @@ impl Judge {
         self.bases.update(spot, &[], Memory::note_unfinished_deletion);
     }
 
+    /// The hub has refused to move a file to `spot`. Those who knew it there have seen no colleague remove it.
+    pub fn note_move_refused(&mut self, now: Now, spot: &Spot) {
+        if self.file_at(spot).is_none() {
+            self.bases.update(spot, &[], |memory| memory.outlast_file(now.wall_ns));
+        }
+    }
+
     /// A person here has restored the file, or resolved its conflict. A program with the file loaded
     /// knows nothing of that, and choosing a colleague's version is not loading it. Otherwise the
     /// person knows what they chose, though among several users it is not known who that was.
@@ -636,6 +655,25 @@ impl Memory {
         }
     }
 
+    /// A user's programs that only write a file take turns at it (C6). One that has removed it is in
+    /// the middle of its own turn.
+    fn pass_turn(&mut self, now: Now, author: &Caller, saved: OpId) {
+        let family = Vec::from_iter(family(author).into_iter().map(Owner::Process));
+        let has_read = self.records.iter().any(|it| family.contains(&it.owner) && it.has_read());
+        let last = self.of(Owner::User(author.uid), now).map(|it| it.base);
+        let last = last.filter(|_| !has_read && self.saved_by == Some(author.uid));
+        let emptier = self.emptier.map(|it| Owner::Process(it.process));
+        for record in &mut self.records {
+            if (record.origin, record.uid, Some(record.turn.map_or(record.base, Base::Edited)))
+                == (Origin::Saving, Some(author.uid), last)
+                && Some(record.owner) != emptier
+                && self.behind.iter().all(|it| it.owner != record.owner)
+            {
+                record.turn = Some(saved);
+            }
+        }
+    }
+
     fn note_unfinished_deletion(&mut self) {
         for record in &mut self.records {
             record.outlasts_file |= has_loaded(record.owner, record.origin);
@@ -654,13 +692,19 @@ impl Memory {
         let old = self.records.iter().find(|it| it.owner == owner);
         let is_reader = old.is_some_and(|it| it.origin == Origin::Reading);
         let is_preview = old.is_some_and(|it| it.is_preview);
+        let has_only_opened = origin != Origin::Reading && old.is_some_and(|it| it.has_only_opened);
         let is_own_save = (origin == Origin::Saving && owner == Owner::User(caller.uid))
             || old.is_some_and(|it| it.is_own_save && it.base == base);
         let origin = match old {
             Some(old) if is_reader || origin == Origin::Missing => old.origin,
             _ => origin,
         };
-        self.set(Record { is_preview, is_own_save, ..Record::by(caller, owner, base, origin) });
+        self.set(Record {
+            is_preview,
+            is_own_save,
+            has_only_opened,
+            ..Record::by(caller, owner, base, origin)
+        });
     }
 
     fn read_as_little_as(&mut self, old: &Record) {
@@ -698,6 +742,18 @@ impl Memory {
             let is_miss =
                 |it: &&mut Record| it.origin == Origin::Missing && it.base == Base::Edited(version);
             self.records.iter_mut().filter(is_miss).for_each(|it| it.base = Base::Unread(version));
+        }
+    }
+
+    /// To another user a removal is a colleague's, so one who has never had the file may make one.
+    fn free_others_who_missed(&mut self, remover: &Caller) {
+        let is_other = |it: &&mut Record| {
+            it.origin == Origin::Missing && it.user().is_some_and(|uid| uid != remover.uid)
+        };
+        for record in self.records.iter_mut().filter(is_other) {
+            record.outlasts_file = false;
+            let behind = self.behind.iter_mut().filter(|it| it.owner == record.owner);
+            behind.for_each(|it| it.is_removed_here = false);
         }
     }
 

@@ -209,8 +209,7 @@ impl Judge {
                 }
                 let replaced =
                     (at > 0).then(|| self.replaced_folder(&formers, &place.name)).flatten();
-                let has_read =
-                    |it| memory.of(it, now).is_some_and(|it| it.origin == Origin::Reading);
+                let has_read = |it| memory.of(it, now).is_some_and(|it| it.has_read());
                 let has_no_base = record.is_none_or(|it| it.origin == Origin::Missing);
                 let is_for_reader = self.deciders(caller).any(|it| {
                     has_read(it)
@@ -246,7 +245,8 @@ impl Judge {
             && shown.and_then(|it| it.version()) == target.map(|it| it.version);
         if let Some(target) = target
             && (self.is_turn_under_lock(caller, &known, target)
-                || self.is_over_link(&known, target))
+                || self.is_over_link(&known, target)
+                || (reach == Reach::Whole && self.is_over_leftover(&known, place)))
         {
             let is_known = basis.base.version() == Some(target.version);
             let base = if is_known { basis.base } else { Base::Unread(target.version) };
@@ -469,7 +469,7 @@ impl Judge {
     /// Writers that take turns under an exclusive lock, and never read the file, build on nothing.
     fn is_turn_under_lock(&self, caller: &Caller, known: &Knowledge, target: Target) -> bool {
         self.is_locked_by(target.file, &family(caller))
-            && !known.is_reader()
+            && (!known.is_reader() || known.record.is_some_and(|it| it.has_only_opened))
             && !known.is_for_reader
             && known.behind.is_none_or(|it| it.is_local || !it.is_copied)
     }
@@ -691,8 +691,9 @@ impl Judge {
         let behind = match known.map(|it| (it.behind, it.record)) {
             Some((Some(behind), _)) => behind,
             _ if !is_colleagues => return,
-            known => {
-                let has_peeked = known.and_then(|it| it.1).is_some();
+            _ => {
+                // It has missed no other version, so it may go on changing parts.
+                let has_peeked = true;
                 let record =
                     Record::new(Owner::User(writer.uid), Base::Edited(version), Origin::Saving);
                 Behind { has_peeked, missed_user, is_unloaded: true, ..Behind::of(&record) }
@@ -745,7 +746,7 @@ impl Knowledge {
         self.behind.is_some_and(|it| !it.is_local)
     }
 
-    fn is_reader(&self) -> bool {
+    pub(crate) fn is_reader(&self) -> bool {
         self.behind.is_some_and(|it| it.is_reader)
             || self.record.is_some_and(|it| it.origin == Origin::Reading)
     }

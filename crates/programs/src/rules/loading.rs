@@ -28,6 +28,7 @@ impl Judge {
             is_colleagues,
             is_rewritten: false,
             is_reopened: false,
+            is_bare: false,
         })
     }
 
@@ -62,7 +63,15 @@ impl Judge {
             || (draft.dirty && handles.any(|it| it.guarded.reach > Reach::Nothing));
         let (node, place, version) = (draft.node, draft.place.clone(), draft.live.grown_from?);
         let is_colleagues = self.is_colleagues_work(&place.spot(), draft.file, version);
-        Some(Reading { node, place, version, is_colleagues, is_rewritten, is_reopened: false })
+        Some(Reading {
+            node,
+            place,
+            version,
+            is_colleagues,
+            is_rewritten,
+            is_reopened: false,
+            is_bare: false,
+        })
     }
 
     pub fn watch(&self, now: Now, caller: &Caller, reading: &Reading) -> Watch {
@@ -80,7 +89,7 @@ impl Judge {
             _ if own.is_some_and(|it| it.extent == Extent::Most) => settled,
             // Read-ahead would pass for a load, and the author would not hear of a save after a peek.
             Some(users) if users.has_caught_up => Watch::Exact,
-            Some(users) if users.extent != Extent::Most => Watch::Casual,
+            Some(users) if users.extent != Extent::Most || users.has_only_opened => Watch::Casual,
             Some(_) => settled,
             None => Watch::Uncached,
         }
@@ -140,7 +149,7 @@ impl Judge {
     /// `read` is all that one open has asked for so far. That may include what the kernel has only
     /// read ahead, so it proves no more than a peek.
     pub fn note_look(&mut self, now: Now, caller: &Caller, reading: &Reading, read: BytesRead) {
-        let Reading { version, is_rewritten, .. } = *reading;
+        let Reading { version, is_rewritten, is_bare, .. } = *reading;
         let intent = self.intent(caller, reading);
         if intent == Intent::Work {
             self.note_peek(caller.uid, version);
@@ -179,7 +188,8 @@ impl Judge {
         }
         let stays_outdated = read.is_copied
             && shown.as_ref().is_some_and(|it| self.holds_older(now, caller, it, version));
-        let seen = Seen { version, extent, bytes: if is_rewritten { 0 } else { read.bytes } };
+        let seen =
+            Seen { version, extent, is_bare, bytes: if is_rewritten { 0 } else { read.bytes } };
         let (owners, is_previewer) = (self.owners(caller), intent == Intent::Preview);
         self.bases.update(&place.spot(), &family(caller), |memory| {
             for owner in owners {
@@ -280,6 +290,7 @@ struct Seen {
     version: OpId,
     extent: Extent,
     bytes: u64,
+    is_bare: bool,
 }
 
 impl Memory {
@@ -320,6 +331,10 @@ impl Memory {
             Some(old) => !old.is_own_save && old.origin != Origin::Missing,
             None => is_behind,
         };
+        let has_only_opened = seen.is_bare
+            && !old
+                .map_or(self.behind_of(owner).is_some_and(|it| it.is_reader), |it| it.has_read());
+        let record = Record { has_only_opened, ..record };
         self.set(Record { extent, had_read, has_caught_up, has_older, has_copied, ..record });
     }
 

@@ -3,10 +3,12 @@
 pub mod bases;
 pub mod closing;
 pub mod emptiers;
+pub mod fresh_starts;
 pub mod guard;
 pub mod inheriting;
 pub mod links;
 pub mod loading;
+pub mod lock_files;
 pub mod ordered;
 pub mod proof;
 pub mod pruning;

@@ -66,6 +66,12 @@ pub(crate) struct Record {
     /// Only in a row of its own. Otherwise it is in [`Memory::behind`].
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub spilled_behind: Option<Behind>,
+    /// It counts as a reader for opens through which it was seen to read nothing, as `flock` makes.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub has_only_opened: bool,
+    /// A later version that it may replace, as neither it nor anyone who has saved since has read the file.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub turn: Option<OpId>,
 }
 
 /// Stands for a folder's path.
@@ -127,6 +133,8 @@ impl Record {
             inherited_at: None,
             uid: None,
             spilled_behind: None,
+            has_only_opened: false,
+            turn: None,
         }
     }
 
@@ -141,6 +149,10 @@ impl Record {
             Owner::User(uid) => Some(uid),
             Owner::Process(_) => self.uid,
         }
+    }
+
+    pub fn has_read(&self) -> bool {
+        self.origin == Origin::Reading && !self.has_only_opened
     }
 
     pub fn holds_at(&self, wall_ns: i64) -> bool {

@@ -92,6 +92,7 @@ impl Memory {
         for it in own {
             (it.has_peeked, it.is_local) = (false, false);
             it.is_reader |= behind.is_reader;
+            it.had_read = it.had_read.max(behind.had_read);
             it.missed_user |= behind.missed_user;
         }
     }

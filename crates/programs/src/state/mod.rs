@@ -19,6 +19,7 @@ use self::bases::Bases;
 use self::loads::Loads;
 use self::works::Works;
 use crate::Now;
+use crate::rules::lock_files::Vigil;
 use crate::rules::readers::DepartedReaders;
 
 /// Who has known what. A drive holds it, and cannot look inside.
@@ -28,14 +29,15 @@ pub struct Programs {
     pub(crate) works: Works,
     pub(crate) departed_readers: DepartedReaders,
     pub(crate) ordered_copies: VecDeque<FileId>,
+    pub(crate) vigils: VecDeque<Vigil>,
 }
 
 impl Programs {
     pub fn load(disk: &Arc<dyn StoredRows>) -> io::Result<Self> {
         let (mut bases, loads) = (Bases::new(disk), Loads::new(disk.clone()));
         bases.steps.load(&**disk)?;
-        let (works, departed_readers, ordered_copies) = Default::default();
-        Ok(Self { bases, loads, works, departed_readers, ordered_copies })
+        let (works, departed_readers, ordered_copies, vigils) = Default::default();
+        Ok(Self { bases, loads, works, departed_readers, ordered_copies, vigils })
     }
 
     pub fn take_rows(&mut self, out: &mut Vec<Row>) {

@@ -17,6 +17,8 @@ pub struct Reading {
     pub(crate) is_rewritten: bool,
     /// A copier has read the file through an earlier open.
     pub(crate) is_reopened: bool,
+    /// This look is the open itself, and any read will be another.
+    pub(crate) is_bare: bool,
 }
 
 /// How closely the reads of an open must be followed.

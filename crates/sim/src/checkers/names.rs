@@ -49,6 +49,8 @@ pub struct Turn {
     pub folder: FileId,
     pub name: NameKey,
     pub label: String,
+    /// Those that had the name before and afterwards.
+    pub files: Vec<FileId>,
     pub before: Option<Shown>,
     pub after: Option<Shown>,
     /// Those of its version and its sides. A creation that came too late has only sides.
@@ -296,6 +298,7 @@ impl Names {
             entry.into_iter().flat_map(|it| contents_of(store, it)).flatten().collect()
         };
         Turn {
+            files: old.iter().chain(self.entries.get(&key)).map(|it| it.id).collect(),
             marks_before: marks(old.as_ref()),
             marks_after: marks(self.entries.get(&key)),
             is_conflicted: self.entries.get(&key).is_some_and(Entry::is_conflicted),

@@ -23,22 +23,23 @@ pub struct Person {
 /// What one write added.
 #[derive(Clone, Default)]
 struct Work {
+    writer: Option<Person>,
     /// Who has made a version that holds it, by writing, appending, renaming or restoring.
     makers: BTreeSet<Person>,
+    /// Those of them who had loaded it by the time that the hub showed that version.
+    owners: BTreeSet<Person>,
     /// Its writer is one.
     loaders: BTreeSet<Person>,
-    /// Who has emptied, unlinked, renamed over or made a backup of a file that held it.
-    takers: BTreeSet<Person>,
+    /// Who has emptied, unlinked, renamed over or made a backup of a file that held it, in order.
+    takers: Vec<Person>,
+    /// Who has asked to resolve or restore such a file, in order.
+    choosers: Vec<Person>,
+    /// Who has renamed it, and to where.
+    placers: BTreeSet<(Person, NameKey)>,
     /// Who has renamed it, and from where. If that name is refilled, the hub may hear of that first.
     movers: BTreeSet<(Person, NameKey)>,
     /// The names that show it.
     homes: BTreeSet<(FileId, NameKey)>,
-    /// It has been gone, and programs may have filled its name meanwhile.
-    was_lost: bool,
-    /// So they may any of these, which it has left.
-    former_names: BTreeSet<NameKey>,
-    /// That is no excuse where it was taken after it had come back to one.
-    retakers: BTreeSet<MachineId>,
     /// When it last came to a name.
     arrived: Time,
     /// A file has properly moved on from it, so a backup of it is nobody's work (C25).
@@ -56,18 +57,11 @@ impl Work {
     fn is_lost_with(&self, name: &NameKey) -> bool {
         self.homes.iter().all(|(_, other)| is_backup(other) && !is_backup(name))
     }
-
-    /// Its writer, and whoever has taken it over.
-    fn owners(&self) -> impl Iterator<Item = &Person> {
-        self.makers.intersection(&self.loaders)
-    }
 }
 
 #[derive(Clone, Default)]
 pub struct Owners {
     work: BTreeMap<u32, Work>,
-    /// When a machine last learnt that a name holds other than what its programs had been shown.
-    hidden: BTreeMap<(MachineId, NameKey), Time>,
     /// Who has been told of each open conflict, and so that its sides may be dropped.
     told_of_conflict: BTreeMap<(FileId, NameKey), BTreeSet<String>>,
     /// When each user was last told that all their frames in a folder may be replaced (C20).
@@ -78,6 +72,7 @@ impl Owners {
     /// `marks` is all that the file holds now, and ends with the new one.
     pub fn note_write(&mut self, by: Person, marks: &[u32]) {
         self.note_load(by, &marks[marks.len() - 1..]);
+        self.update(marks.last(), |it| (it.writer, it.owners) = (Some(by), [by].into()));
         self.note_kept(by, marks);
     }
 
@@ -86,16 +81,24 @@ impl Owners {
     }
 
     pub fn note_taken(&mut self, by: Person, marks: &[u32]) {
-        self.update(marks, |it| {
-            it.takers.insert(by);
-            let is_back = it.homes.iter().any(|(_, name)| it.former_names.contains(name));
-            it.retakers.extend(is_back.then_some(by.machine));
-        });
+        self.update(marks, |it| it.takers.push(by));
+    }
+
+    /// An open file may have lost its name already, so this counts only if nobody has taken that.
+    pub fn note_taken_from_draft(&mut self, by: Person, marks: &[u32]) {
+        self.update(marks, |it| it.takers.insert(0, by));
+    }
+
+    pub fn note_choice(&mut self, by: Person, marks: &[u32]) {
+        self.update(marks, |it| it.choosers.push(by));
     }
 
     pub fn note_rename(&mut self, by: Person, marks: &[u32], [from, to]: &[NameKey; 2]) {
         self.note_kept(by, marks);
-        self.update(marks, |it| _ = it.movers.insert((by, from.clone())));
+        self.update(marks, |it| {
+            it.movers.insert((by, from.clone()));
+            it.placers.insert((by, to.clone()));
+        });
         if is_backup(to) {
             self.note_taken(by, marks);
             self.update(marks, |it| it.backups.extend(it.loaders.get(&by).map(|_| to.clone())));
@@ -128,49 +131,44 @@ impl Owners {
         for turn in &step.turns {
             let home = (turn.folder, turn.name.clone());
             self.update(&turn.marks_before, |it| _ = it.homes.remove(&home));
-            self.update(&turn.marks_after, |it| _ = it.homes.insert(home.clone()));
+            self.update(&turn.marks_after, |it| {
+                it.homes.insert(home.clone());
+                let heirs = it.makers.intersection(&it.loaders);
+                it.owners.extend(heirs.filter(|it| it.machine == step.machine));
+            });
         }
         let mut lost = BTreeSet::new();
         for turn in &step.turns {
             let before = &turn.marks_before;
-            for mark in before.difference(&kept).filter(|it| self.work[it].is_lost_with(&turn.name))
-            {
-                self.check_loss(step, turn, *mark)?;
-                lost.insert(*mark);
+            for &mark in before.difference(&kept) {
+                let work = &self.work[&mark];
+                // Once that is told, the backups that are left are of nobody's work.
+                let is_told = work.homes.iter().all(|(_, name)| is_backup(name))
+                    && work.owners.iter().any(|it| is_told_by(step, &user_of(it.machine), mark));
+                if is_told || work.is_lost_with(&turn.name) {
+                    self.check_loss(step, turn, mark)?;
+                    lost.insert(mark);
+                }
             }
         }
-        self.update(&lost, |it| (it.is_superseded, it.was_lost) = (true, true));
+        self.update(&lost, |it| it.is_superseded = true);
         step.turns.iter().for_each(|turn| self.note_turn(step, turn));
-        let refused = step.saved_at.clone().filter(|_| step.turns.is_empty());
-        self.hidden.extend(refused.map(|name| ((step.machine, name), step.time)));
         Ok(())
     }
 
     fn check_loss(&self, step: &Step, turn: &Turn, mark: u32) -> Result<(), String> {
         let work = &self.work[&mark];
-        let takers = Vec::from_iter(work.takers.iter().filter(|it| it.machine == step.machine));
+        let takers = self.takers(step, work);
         let has_moved_it = |(by, from): &(Person, NameKey)| {
             (by.machine, from) == (step.machine, &turn.name)
-                && (takers.is_empty() || work.loaders.contains(by))
+                && (work.loaders.contains(by)
+                    || work.takers.iter().all(|it| it.machine != by.machine))
         };
         let is_side = turn.before.iter().all(|it| !it.bytes.contains(&mark));
-        // If no program was shown it there, it is taken by whoever made what has its place.
-        let is_unshown = takers.is_empty()
-            || work.was_lost
-            || (step.saved_at.as_ref().is_some_and(|it| work.former_names.contains(it))
-                && !work.retakers.contains(&step.machine))
-            || self
-                .hidden
-                .get(&(step.machine, turn.name.clone()))
-                .is_some_and(|it| work.arrived <= *it);
-        let successor = step.content.as_ref().or(turn.after.as_ref().map(|it| &it.bytes));
-        let successor = successor.and_then(|it| it.last()).filter(|_| is_unshown);
-        let makers = successor.into_iter().flat_map(|it| &self.work[it].makers);
-        let makers = makers.filter(|it| it.machine == step.machine);
         let warned = self.told_of_conflict.get(&(turn.folder, turn.name.clone()));
         let is_told = |owner: &Person| {
             let user = user_of(owner.machine);
-            is_told_by(step, &user)
+            is_told_by(step, &user, mark)
                 || (is_side && warned.is_some_and(|it| it.contains(&user)))
                 || self
                     .told_of_frames
@@ -178,17 +176,34 @@ impl Owners {
                     .is_some_and(|it| work.arrived <= *it && turn.after.is_some())
         };
         require!(
-            takers.iter().copied().chain(makers).any(|it| work.loaders.contains(it))
+            takers.iter().any(|it| work.loaders.contains(it))
                 || work.movers.iter().any(has_moved_it)
-                || work.owners().any(is_told)
+                || work.owners.iter().any(is_told)
                 || ((work.is_superseded || work.is_set_aside) && is_backup(&turn.name))
                 || work.is_salvaged
                 || work.backups.contains(&turn.name),
             "{step}, at {}: {mark} went unloaded by {takers:?}, and untold to {:?}",
             turn.label,
-            Vec::from_iter(work.owners())
+            work.owners
         );
         Ok(())
+    }
+
+    /// Whose step it is: one who put its content at its name, or else the last to take the work.
+    fn takers(&self, step: &Step, work: &Work) -> Vec<Person> {
+        let is_here = |it: &Person| it.machine == step.machine;
+        let Some(new) = step.content.iter().flatten().last().map(|it| &self.work[it]) else {
+            let all = if step.choice.is_some() { &work.choosers } else { &work.takers };
+            return Vec::from_iter(all.iter().copied().rfind(is_here));
+        };
+        let placers = new.placers.iter().filter(|(_, to)| step.saved_at.as_ref() == Some(to));
+        let placers = Vec::from_iter(placers.map(|it| it.0).filter(is_here));
+        let may_have_begun_there = placers.is_empty()
+            || new.movers.iter().any(|(_, from)| step.saved_at.as_ref() == Some(from));
+        placers
+            .into_iter()
+            .chain(new.writer.filter(|it| is_here(it) && may_have_begun_there))
+            .collect()
     }
 
     fn note_notices(&mut self, step: &Step) {
@@ -203,24 +218,19 @@ impl Owners {
         self.update(after.difference(&moved).filter(|_| !is_backup(&turn.name)), |it| {
             (it.arrived, it.is_superseded) = (step.time, false);
         });
-        self.update(turn.marks_before.difference(after), |it| {
-            it.former_names.insert(turn.name.clone());
-        });
-        if step.conflict.is_some() || step.choice.is_some() {
-            self.hidden.insert((step.machine, turn.name.clone()), step.time);
-        }
         let told = self.told_of_conflict.entry((turn.folder, turn.name.clone())).or_default();
         let notices = step.notices.iter().filter(|it| matches!(it.kind, NoticeKind::Conflict(_)));
         told.extend(notices.map(|it| it.user.clone()));
         told.retain(|_| turn.is_conflicted);
         // Its owner may be told as soon as it is made a backup.
-        self.update(after.iter().filter(|_| is_backup(&turn.name)), |it| {
-            let is_told = it.owners().any(|it| is_told_by(step, &user_of(it.machine)));
+        for &mark in after.iter().filter(|_| is_backup(&turn.name)) {
+            let it = self.work.entry(mark).or_default();
+            let is_told = it.owners.iter().any(|it| is_told_by(step, &user_of(it.machine), mark));
             it.backups.extend(is_told.then(|| turn.name.clone()));
             // A file that its author has only renamed is no backup.
-            let is_by_owner = it.movers.iter().all(|(by, _)| it.owners().any(|it| it == by));
+            let is_by_owner = it.movers.iter().all(|(by, _)| it.owners.iter().any(|it| it == by));
             it.is_set_aside |= is_told || (!is_by_owner && it.backups.contains(&turn.name));
-        });
+        }
         self.update(after, |it| {
             it.is_set_aside &= it.homes.iter().all(|(_, name)| is_backup(name));
         });
@@ -232,8 +242,13 @@ fn is_backup(name: &NameKey) -> bool {
     ["~", "1", ".tmp"].iter().any(|it| name.0.ends_with(it.as_bytes()))
 }
 
-fn is_told_by(step: &Step, user: &str) -> bool {
+/// The notice must be of a file from which the step has taken that mark.
+fn is_told_by(step: &Step, user: &str, mark: u32) -> bool {
     use NoticeKind::{DeletedUnread, ReplacedInDoubt, ReplacedUnread};
-    let mut kinds = step.notices.iter().filter(|it| it.user == user).map(|it| &it.kind);
+    let held = |file| {
+        step.turns.iter().any(|it| it.marks_before.contains(&mark) && it.files.contains(file))
+    };
+    let mut kinds =
+        step.notices.iter().filter(|it| it.user == user && held(&it.file)).map(|it| &it.kind);
     kinds.any(|it| matches!(it, ReplacedUnread { .. } | ReplacedInDoubt { .. } | DeletedUnread))
 }

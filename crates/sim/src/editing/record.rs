@@ -60,6 +60,8 @@ impl Store {
 /// What a process knows of a name.
 #[derive(Clone, Debug, Default)]
 pub struct Knowledge {
+    /// It has read a file there, whatever it has saved since.
+    pub has_read: bool,
     /// What it last read or saved there.
     pub contents: Option<Contents>,
     /// Set if it read them.
@@ -96,6 +98,7 @@ pub struct Grounds {
 #[derive(Clone, Debug)]
 pub struct Writing {
     pub by: ProcessId,
+    pub uid: u32,
     pub name: NameKey,
     /// Several, if another program renamed or truncated the file while it was open.
     pub grounds: Vec<Grounds>,

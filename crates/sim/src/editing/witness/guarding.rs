@@ -39,7 +39,11 @@ impl Process {
 
     pub(super) fn guard_write(&self, drive: &Drive, at: &Location, marks: &Bytes) {
         if let ([first], false) = (&marks[..], self.is_exempt(at)) {
-            self.tell_guard(drive, at, |guard, by, at| guard.note_deed(by, at, Deed::Save(*first)));
+            self.tell_guard(drive, at, |guard, by, spot| {
+                guard.note_deed(by, spot, Deed::Save(*first));
+                // Those who only write it take turns at a scratch name, as under a lock.
+                at.path.ends_with('@').then(|| guard.note_lock(by.machine, spot));
+            });
         }
     }
 

@@ -19,7 +19,8 @@ impl Process {
         let earlier = record.removals(self.run.machine.id, &name);
         let follows = earlier.flat_map(|it| it.shown.iter().cloned()).collect();
         drop(record);
-        let known = Knowledge { follows, ..known };
+        let has_read = known.has_read || self.memory.borrow().get(drive, at).has_read;
+        let known = Knowledge { follows, has_read, ..known };
         if self.caller.program != previewer::PROGRAM {
             self.inform_user(drive, at, known.clone());
         }
@@ -41,6 +42,7 @@ impl Process {
         let known = Knowledge {
             contents: Some(only(bytes)),
             version: Some(*version),
+            has_read: true,
             ..Knowledge::default()
         };
         self.learn(drive, at, known);
@@ -123,6 +125,7 @@ impl Process {
         let merged_in = moved_in.chain(memory.saved_before_merge(drive, at)).collect();
         Writing {
             by: self.caller.process,
+            uid: self.caller.uid,
             name: at.name.key(),
             grounds: vec![Grounds {
                 own,

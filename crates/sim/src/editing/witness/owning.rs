@@ -16,9 +16,11 @@ impl Run {
     /// A program is about to empty or remove a file with this last save and draft.
     pub fn witness_taking(&self, by: &Caller, saved: Option<&Bytes>, draft: Option<DraftId>) {
         let disk = self.machine.disk.borrow();
-        for marks in saved.into_iter().chain(draft.and_then(|it| disk.drafts.get(&it))) {
-            self.witness(by, |owners, by| owners.note_taken(by, marks));
-        }
+        let draft = draft.and_then(|it| disk.drafts.get(&it));
+        self.witness(by, |owners, by| {
+            saved.inspect(|it| owners.note_taken(by, it));
+            draft.inspect(|it| owners.note_taken_from_draft(by, it));
+        });
     }
 }
 
@@ -31,7 +33,7 @@ impl Process {
         let Ok(Answer::File(found)) = ask(Query::File(*file)) else { return };
         let sides = found.entry.sides.into_iter().flat_map(|it| it.content);
         for content in sides.chain([found.entry.content]) {
-            self.run.witness(&self.caller, |owners, by| owners.note_taken(by, &marks(content)));
+            self.run.witness(&self.caller, |owners, by| owners.note_choice(by, &marks(content)));
         }
         if let Change::Restore { version, .. } = change
             && let Ok(Answer::History(page)) =

@@ -1,0 +1,111 @@
+//! The courses that rare seeds of the simulator took.
+
+use crate::guard::{PEEK, append, child_of, read_part};
+use crate::support::*;
+
+fn other_user() -> Caller {
+    Caller { uid: 1001, ..process() }
+}
+
+fn told(station: &Station) -> Vec<String> {
+    let notices = station.status().notices.into_iter();
+    notices.filter(|it| it.text.contains("was replaced")).map(|it| it.path.to_string()).collect()
+}
+
+fn resolve(hub: &Hub, on: &mut Station, file: &str) {
+    let entry = hub.entry(file);
+    let seen = entry.sides.iter().map(|it| it.op).collect();
+    on.request(Change::Resolve {
+        file: entry.id,
+        current: entry.made_by,
+        seen,
+        keep: Keep::Current,
+    });
+}
+
+#[test]
+fn calls_910013985_a_peek_at_a_file_that_passed_through_a_name_makes_no_later_peek_a_load() {
+    let ((hub, mut a, mut b), editor) = (pair_with_file(), process());
+    read_part(&mut b, &editor, "p/f", PEEK);
+    a.write(&process(), "p/f", "v2");
+    sync(&mut a, &mut b);
+    b.rename(&child_of(&editor, process()), "p/f", "p/g").unwrap();
+    b.rename(&process(), "p/g", "p/f").unwrap();
+    append(&mut b, &child_of(&editor, process()), "p/g", "bob");
+    sync(&mut b, &mut a);
+    a.write(&process(), "p/g", "ann");
+    sync(&mut a, &mut b);
+    read_part(&mut b, &process(), "p/g", PEEK);
+    b.write(&shell(), "p/g", "stale");
+    b.sync();
+    assert_eq!(hub.history("p/g"), ["bob", "ann", "side:stale"]);
+}
+
+#[test]
+fn crowded_910012541_a_name_to_which_its_file_could_not_return_is_no_fresh_start() {
+    let ((hub, mut a, mut b), editor) = (pair_with_file(), process());
+    a.disconnect();
+    a.rename(&editor, "p/f", "p/g").unwrap();
+    a.sync();
+    a.rename(&process(), "p/g", "p/f").unwrap();
+    let opened = a.open(&editor, "p/f", OpenFlags { truncate: false, append: true }).unwrap();
+    a.put(&opened, "v1+ann");
+    a.close(&editor, &opened);
+    b.write(&process(), "p/f", "bob");
+    b.disconnect();
+    b.write(&process(), "p/g", "rival");
+    a.connect();
+    a.run();
+    b.connect();
+    sync(&mut b, &mut a);
+    assert_eq!((hub.conflicts(), a.stat("p/f").is_ok()), (vec!["/p/g".into()], false));
+    a.save(&editor, "p/f", "stale", Style::Rsync).unwrap();
+    a.sync();
+    assert_eq!((hub.conflicts().len(), a.peek("p/f")), (2, "bob".into()));
+}
+
+/// And 830073854. Their last step is the owner's own, so it needs no notice.
+#[test]
+fn u2_calls_830015054_a_user_is_told_only_of_the_copy_that_another_user_replaces() {
+    let (_hub, mut a, _b) = pair_with_file();
+    let editor = process();
+    a.rename(&editor, "p/f", "p/f.tmp").unwrap();
+    a.write(&editor, "p/g", "v1");
+    a.rename(&other_user(), "p/f.tmp", "p/f").unwrap();
+    a.write(&other_user(), "p/f", "other");
+    a.sync();
+    a.write(&editor, "p/g", "own");
+    a.sync();
+    assert_eq!(told(&a), ["/p/f"]);
+}
+
+#[test]
+fn u2_calls_830079559_work_that_is_replaced_at_a_temporary_name_is_told_and_its_backup_goes() {
+    let ((hub, mut a, mut b), editor) = (pair_with_file(), process());
+    b.rename(&editor, "p/f", "p/f~").unwrap();
+    let opened = b.open_empty(&editor, "p/f").unwrap();
+    b.put(&opened, "bob");
+    b.rename(&process(), "p/f", "p/g.tmp").unwrap();
+    b.close(&editor, &opened);
+    sync(&mut b, &mut a);
+    assert_eq!((told(&a).len(), a.peek("p/f~")), (1, "v1".into()));
+    third(&hub).write(&process(), "p/f~", "cy");
+    a.sync();
+    assert_eq!((told(&a).len(), a.peek("p/f~")), (1, "cy".into()));
+}
+
+#[test]
+fn u33_calls_820010944_work_that_a_resolve_drops_at_a_temporary_name_is_told() {
+    let (hub, mut a, mut b) = pair_with_file();
+    let (mut c, editor) = (third(&hub), process());
+    b.write(&editor, "p/g.tmp", "bob");
+    sync(&mut b, &mut c);
+    c.write(&process(), "p/g.tmp", "cy");
+    sync(&mut c, &mut b);
+    b.rename(&editor, "p/f", "p/g.tmp").unwrap();
+    sync(&mut b, &mut a);
+    assert!(told(&a).is_empty());
+    resolve(&hub, &mut b, "p/g.tmp");
+    a.sync();
+    assert_eq!(told(&a), ["/p/g.tmp"]);
+}
