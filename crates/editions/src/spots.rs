@@ -48,7 +48,7 @@ impl<T: TablesMut> Step<'_, T> {
     }
 
     pub(super) fn last_in(&self, folder: FileId, name: &Name) -> Option<Last> {
-        let Departed { file, version, emptied_by, leads_to } =
+        let Departed { file, version, emptied_by, leads_to, .. } =
             self.tables.departed(folder, name)?;
         Some(Last {
             version: self.tables.version(file, version)?,

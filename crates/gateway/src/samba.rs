@@ -79,7 +79,7 @@ impl Samba {
     include = {folder}/local.conf
 "
         );
-        fs::write(self.settings_file(), settings)?;
+        update(&self.settings_file(), &settings)?;
         tool::run(Command::new("testparm").arg("-s").arg(self.settings_file()), "").await?;
         drop(std::net::TcpListener::bind(listen).with_context(|| {
             format!("cannot listen on {listen}; if another Samba runs here, stop that")
@@ -93,15 +93,13 @@ impl Samba {
     /// Otherwise their sessions look at every mount of the machine, and wait for any that hangs.
     pub fn name_mount(&self, name: &Name, drive: &Path) -> Result<()> {
         let setting = format!("fileid:mntdir allow = \"{}\"\n", as_setting(drive)?);
-        Ok(fs::write(self.folder.join(format!("mount-of-{name}.conf")), setting)?)
+        update(&self.folder.join(format!("mount-of-{name}.conf")), &setting)
     }
 
     /// Samba reads them at each login.
     pub fn set_logins(&self, people: &[Person]) -> Result<()> {
         let line = |it: &Person| format!("!{} = {}\n", it.name.account(), it.name);
-        let draft = self.folder.join("logins.new");
-        fs::write(&draft, String::from_iter(people.iter().map(line)))?;
-        Ok(fs::rename(draft, self.folder.join("logins"))?)
+        update(&self.folder.join("logins"), &String::from_iter(people.iter().map(line)))
     }
 
     pub async fn set_password(&self, name: &Name, password: &str) -> Result<()> {
@@ -134,6 +132,16 @@ impl Samba {
         }
         Ok(())
     }
+}
+
+/// Replaces it in one step, and only if it differs, so that a start needs no room on the disk.
+fn update(file: &Path, text: &str) -> Result<()> {
+    if !fs::read(file).is_ok_and(|it| it == text.as_bytes()) {
+        let draft = file.with_added_extension("new");
+        fs::write(&draft, text)?;
+        fs::rename(draft, file)?;
+    }
+    Ok(())
 }
 
 /// Samba's settings have no way to quote.

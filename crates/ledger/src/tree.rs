@@ -47,11 +47,20 @@ pub struct Departed {
     /// The file that edits made at the name are for, if that is not `file`.
     #[serde(default)]
     pub leads_to: Option<FileId>,
+    /// The operation, if that was a checkpoint. The next one takes its number.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub checkpoint: Option<crate::OpId>,
 }
 
 impl Departed {
     pub fn of(entry: &Entry) -> Self {
-        Self { file: entry.id, version: entry.version, emptied_by: None, leads_to: None }
+        Self {
+            file: entry.id,
+            version: entry.version,
+            emptied_by: None,
+            leads_to: None,
+            checkpoint: None,
+        }
     }
 }
 

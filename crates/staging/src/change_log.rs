@@ -124,7 +124,6 @@ fn next_path_of(folder: &Folder, draft: u64) -> PathBuf {
 fn begin(path: &Path, extents: &Extents, revision: u64) -> io::Result<(File, u64)> {
     let file = File::options().write(true).create(true).truncate(true).mode(0o600).open(path)?;
     let written = write_frame(&file, 0, revision, &Change::Start(extents.to_record()));
-    // An empty log would hide a first spool from recovery.
     Ok((file, written.inspect_err(|_| _ = fs::remove_file(path))?))
 }
 
@@ -147,13 +146,7 @@ impl Drop for ChangeLog {
 pub(crate) fn replay(folder: &Folder, draft: u64) -> io::Result<Option<(Extents, u64)>> {
     let log = match fs::read(path_of(folder, draft)) {
         Ok(log) => log,
-        Err(error) if error.kind() == io::ErrorKind::NotFound => {
-            let spool = folder.spool(SpoolName { draft, layer: 0 });
-            return Ok(spool.map(|spool| {
-                let len = spool.len();
-                (Extents::whole(len, Source::Spooled { spool, offset: 0 }), len)
-            }));
-        }
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Vec::new(),
         Err(error) => return Err(error),
     };
     let mut rest = log.as_slice();
@@ -168,7 +161,12 @@ pub(crate) fn replay(folder: &Folder, draft: u64) -> io::Result<Option<(Extents,
             Change::SetLen(len) => extents.set_len(len),
         }
     }
-    Ok(state)
+    // A power cut can leave a new log its name and nothing else.
+    Ok(state.or_else(|| {
+        let spool = folder.spool(SpoolName { draft, layer: 0 })?;
+        let len = spool.len();
+        Some((Extents::whole(len, Source::Spooled { spool, offset: 0 }), len))
+    }))
 }
 
 /// `None` at the end of the log, or at a frame that the crash tore.

@@ -606,6 +606,19 @@ fn an_edit_whose_log_was_lost_is_not_taken_for_the_whole_file() {
 }
 
 #[test]
+fn w95_a_log_that_never_reached_the_disk_hides_no_first_spool() {
+    for left in [&[][..], &[0; 4096]] {
+        let (folder, staging) = started();
+        let draft = staging.draft(1, &Snapshot::default());
+        draft.write(0, b"take").unwrap();
+        draft.set_len(100).unwrap();
+        std::fs::write(folder.path().join("1.changes"), left).unwrap();
+        let recovered = Staging::open(folder.path()).unwrap().recover(1).unwrap();
+        assert_eq!(recovered.map(|it| it.len()), Some(4));
+    }
+}
+
+#[test]
 fn a_damaged_record_is_an_error_or_a_readable_file_and_never_a_panic() {
     let (rng, (_folder, staging)) = (&mut StdRng::seed_from_u64(3), started());
     let draft = staging.draft(1, &Snapshot::stored(sealer().seal_file(&[1; 5000]).0));

@@ -18,7 +18,8 @@ impl Drive {
         let close = self.judge_mut().note_close(now, by, flush);
         let handle = self.drafts.handles.get(&by)?;
         let draft = &self.drafts.all[&handle.draft];
-        if handle.is_closed && draft.live.handles.len() == 1 && !draft.dirty {
+        let has_saved_last = draft.live.marked_by == Some(by) && handle.unsaved.change.is_none();
+        if handle.is_closed && (has_saved_last || (draft.live.handles.len() == 1 && !draft.dirty)) {
             self.end_growth(now, handle.draft);
         }
         let Close { draft, cut_short_by, is_save } = close?;

@@ -54,7 +54,7 @@ impl<T: TablesMut> Step<'_, T> {
             _ => {
                 let mut moved = stored.clone();
                 moved.entry.purpose = match stored.entry.purpose {
-                    Purpose::Placeholder => Purpose::Placeholder,
+                    kept @ (Purpose::Placeholder | Purpose::Database) => kept,
                     _ if is_render && stored.entry.made_by == from.version => Purpose::Render,
                     _ => Purpose::Edit,
                 };

@@ -49,7 +49,7 @@ impl<T: TablesMut> Step<'_, T> {
     }
 
     pub(super) fn last_in(&self, folder: FileId, name: &Name) -> Option<Last> {
-        let Departed { file, version, emptied_by, leads_to } =
+        let Departed { file, version, emptied_by, leads_to, checkpoint } =
             self.tables.departed(folder, name)?;
         let stored = self.tables.stored(leads_to.unwrap_or(file))?;
         // The third edition did not record who emptied a name, but a deletion has its author.
@@ -57,6 +57,7 @@ impl<T: TablesMut> Step<'_, T> {
         let emptied_by = emptied_by.or(deleter.map(|it| it.author.machine));
         let version =
             self.tables.version(file, version).or_else(|| self.forgotten_version(file, version))?;
+        let version = Version { op: checkpoint.unwrap_or(version.op), ..version };
         Some(Last { version, file: stored, origin: file, emptied_by })
     }
 
@@ -152,11 +153,17 @@ impl<T: TablesMut> Step<'_, T> {
     /// Leads edits made at `at` to the row's file. If the name has a last version, it keeps it.
     pub(super) fn lead(&mut self, at: &Place, row: Departed) {
         let earlier = self.tables.departed(at.folder, &at.name);
-        let (file, version) = earlier.map_or((row.file, row.version), |it| (it.file, it.version));
-        self.leave(at, Departed { file, version, leads_to: Some(row.file), ..row });
+        let &Departed { file, version, checkpoint, .. } = earlier.as_ref().unwrap_or(&row);
+        self.leave(at, Departed { file, version, checkpoint, leads_to: Some(row.file), ..row });
     }
 
-    pub(super) fn leave(&mut self, at: &Place, row: Departed) {
+    pub(super) fn leave(&mut self, at: &Place, mut row: Departed) {
+        if self.rules >= crate::Rules::Seventh
+            && let Some(Stored { entry, .. }) = self.tables.stored(row.file)
+            && (entry.is_growing() && entry.version == row.version)
+        {
+            row.checkpoint.get_or_insert(entry.made_by);
+        }
         self.tables.put_row(&keys::departed(at.folder, &at.name), &row);
     }
 

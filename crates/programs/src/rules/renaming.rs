@@ -140,7 +140,8 @@ impl Judge {
     }
 
     /// The draft that a rename is meant for, if the file's last save is only what that began on: an
-    /// empty file, as `mkstemp` leaves, or a scratch file's old content. That must not replace another.
+    /// empty file, as `mkstemp` leaves, a scratch file's old content, or a checkpoint. That must not
+    /// replace another.
     pub fn unfinished_draft(
         &self,
         caller: &Caller,
@@ -148,9 +149,10 @@ impl Judge {
         replaces: bool,
     ) -> Option<DraftId> {
         let [id] = self.drafts().ids_of(source.node)[..] else { return None };
-        let live = &self.drafts().all[&id].live;
+        let crate::Draft { live, is_growing, .. } = &self.drafts().all[&id];
         let mut handles = live.handles.iter().map(|it| &self.drafts().handles[it]);
         let is_filling = handles.any(|it| match source.has_content() {
+            true if *is_growing => replaces && it.unsaved.change.is_some(),
             // One that has been crossed began before another replacement, which may be the last save.
             true => replaces && it.unsaved.is_replacing && it.aside.is_none(),
             false if it.unsaved.is_written => true,

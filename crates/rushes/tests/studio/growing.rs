@@ -410,3 +410,57 @@ fn a_rename_over_another_file_does_not_rest_on_a_checkpoint() {
 fn a_backup_does_not_rest_on_a_checkpoint() {
     assert_nothing_rests_on_a_checkpoint("mv $feed $feed.bak && echo new > $feed");
 }
+
+#[test]
+fn w97_a_recording_that_is_renamed_over_a_file_replaces_it_only_when_it_is_whole() {
+    let (studio, a, b) = live_pair();
+    for crashes in [false, true] {
+        let name = format!("film/ingest/{crashes}.mxf");
+        a.write(&name, "old");
+        sync(&a, &b);
+        let mut feed = Feed::start(&a, &b);
+        feed.add(5000);
+        fs::rename(a.path(FEED), a.path(&name)).unwrap();
+        feed.add(5000);
+        sync(&a, &b);
+        assert_eq!(b.read(&name).len(), 3);
+        if crashes {
+            studio.crash_and_restart(&a.name)
+        } else {
+            feed.close()
+        }
+        sync(&a, &b);
+        let saved = b.history(&name).into_iter().filter(|it| it["kind"] == "saved");
+        let sizes = Vec::from_iter(saved.map(|it| it["size"].as_u64().unwrap()));
+        assert_eq!(sizes, if crashes { &[3][..] } else { &[3, 15_000] });
+    }
+}
+
+#[test]
+fn w98_the_name_that_a_recording_left_while_it_grew_takes_the_next() {
+    let (_studio, a, b) = live_pair();
+    let mut feed = Feed::start(&a, &b);
+    a.shell(&format!("mv {FEED} film/ingest/today/first.mxf"));
+    a.sync();
+    feed.add(5000);
+    feed.close();
+    a.sync();
+    a.shell(&format!("printf second > {FEED}"));
+    sync(&a, &b);
+    assert_no_conflicts(&[&a, &b]);
+    assert_eq!(b.text(FEED), "second");
+    assert!(b.read("film/ingest/today/first.mxf") == feed.written);
+}
+
+#[test]
+fn w101_the_saves_of_a_recordings_other_writers_are_all_in_its_history() {
+    let (_studio, a, b) = live_pair();
+    let maker = File::options().append(true).create(true).open(a.path(FEED)).unwrap();
+    for text in ["AAAA", "BBBB", "CCCC"] {
+        a.shell(&format!("printf {text} | dd of={FEED} conv=notrunc,fsync status=none"));
+        a.sync();
+    }
+    close(maker).unwrap();
+    sync(&a, &b);
+    assert_eq!(story(&b, FEED), ["AAAA", "BBBB", "CCCC"]);
+}

@@ -80,3 +80,19 @@ fn g5_a_full_project_refuses_new_writers_and_keeps_every_save() {
     b.sync();
     b.write("film/new", "there is room");
 }
+
+#[test]
+fn w103_u11_a_full_project_lets_a_save_that_has_begun_be_finished() {
+    let (studio, a, b) = Studio::pair();
+    share(&a, &b, ["film/one", "film/two", "film/cut"]);
+    studio.administer(&["admin", "quota", "film", "4MiB"]).unwrap();
+    a.write("film/movie", random_bytes(1, 5 * MIB));
+    wait_until("it is full", || fs::File::options().append(true).open(a.path("film/cut")).is_err());
+    fs::File::options().write(true).open(a.path("film/movie")).unwrap().write_all(b"size").unwrap();
+    a.shell("cd film; rm one; sh -c 'printf new > one'; mv two two.bak; sh -c 'printf new > two'");
+    sync(&a, &b);
+    assert_eq!([b.text("film/one"), b.text("film/two")], ["new"; 2]);
+    assert!(b.read("film/movie").starts_with(b"size"));
+    wait_until("it is full", || fs::File::options().append(true).open(b.path("film/cut")).is_err());
+    assert_eq!(errno(fs::File::options().write(true).open(b.path("film/movie"))), libc::EDQUOT);
+}

@@ -135,6 +135,34 @@ fn damage_to_any_page_is_noticed_and_costs_only_the_rows_near_it() {
 }
 
 #[test]
+fn u9_a_page_that_goes_back_to_an_earlier_content_is_noticed() {
+    let folder = TempDir::new().unwrap();
+    let journal = open(folder.path()).unwrap();
+    let [old, new] = [b"old", b"new"].map(|value| {
+        journal.append((1..100).map(|key| put(key, &value.repeat(100))));
+        for _ in 0..3 {
+            journal.durable_blocking(journal.append([put(0, value)]));
+            while !journal.reclaim() {}
+        }
+        fs::read(folder.path().join("queue.db")).unwrap()
+    });
+    let has = |page: &[u8], word: &[u8]| page.windows(word.len()).any(|it| it == word);
+    let pages = old.chunks(PAGE_BYTES).zip(new.chunks(PAGE_BYTES)).enumerate();
+    let mut noticed = 0;
+    for (number, (stale, _)) in pages.filter(|(_, (a, b))| has(a, b"oldold") && has(b, b"newnew")) {
+        let (started, _copy) = with_damage((&journal, &folder), "queue.db", |bytes| {
+            bytes[number * PAGE_BYTES..][..PAGE_BYTES].copy_from_slice(stale)
+        });
+        let rows = started.rows(Table::Pins).unwrap();
+        let is_all_there = rows.iter().filter(|it| it.1.starts_with(b"new")).count() == 100;
+        assert!(is_all_there || started.set_aside_folder().is_some(), "page {number}");
+        noticed += usize::from(!is_all_there);
+        started.close();
+    }
+    assert!(noticed > 3);
+}
+
+#[test]
 fn a_damaged_header_or_schema_costs_no_row() {
     let folder = TempDir::new().unwrap();
     let journal = open(folder.path()).unwrap();

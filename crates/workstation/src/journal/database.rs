@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use std::path::Path;
 
 use anyhow::ensure;
+use rusqlite::config::DbConfig;
 use rusqlite::{Connection, OpenFlags, OptionalExtension, ToSql, params};
 use serde::{Deserialize, Serialize};
 
@@ -120,6 +121,11 @@ impl Database {
             "it has format version {version}, and this release reads {FORMAT_VERSION}; upgrade Rushes"
         );
         Ok(Self(connection))
+    }
+
+    /// Closing would delete SQLite's log, and with it the room that a start on a full disk needs.
+    pub fn keep_log_at_close(&self) -> rusqlite::Result<()> {
+        self.0.set_db_config(DbConfig::SQLITE_DBCONFIG_NO_CKPT_ON_CLOSE, true).map(drop)
     }
 
     pub fn version(&self) -> rusqlite::Result<u32> {

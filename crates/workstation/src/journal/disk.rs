@@ -85,13 +85,15 @@ impl Disk {
                 }
                 unfolded.push_back((generation, replay.writes.into()));
             }
+            let for_reading = Database::open(&folder.join("queue.db"))?;
+            database.keep_log_at_close().and(for_reading.keep_log_at_close())?;
             let disk = Self {
                 folder: folder.into(),
                 logs,
                 pages: pages.into(),
                 folded: folded.into(),
                 unfolded: unfolded.into(),
-                drive_rows: DriveRows::new(Database::open(&folder.join("queue.db"))?).into(),
+                drive_rows: DriveRows::new(for_reading).into(),
                 headroom,
                 set_aside_folder,
             };

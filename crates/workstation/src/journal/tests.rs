@@ -201,3 +201,17 @@ const STORED_LOG: &str = "\
     010000000000000059000000000000005f7c97a54c47f384019381a3526f7783a57461626c65a450\
     696e73a36b6579c40101a576616c7565c4017681ab507574536e617073686f7483a2696402a77370\
     6f6f6c6564c3a67265636f7264c4017281ae44656c657465536e617073686f7403";
+
+#[test]
+fn w96_a_clean_stop_keeps_the_room_that_the_next_start_needs() {
+    let folder = TempDir::new().unwrap();
+    let staging = Staging::open(&folder.path().join("staging")).unwrap().into();
+    let disk = Disk::open(folder.path(), Headroom::new(folder.path(), staging)).unwrap();
+    let room = || {
+        let found = fs::metadata(folder.path().join("queue.db-wal"));
+        found.map_or(0, |it| std::os::unix::fs::MetadataExt::blocks(&it))
+    };
+    let before = room();
+    drop(disk);
+    assert!(before > 0 && room() == before);
+}
