@@ -605,6 +605,31 @@ fn an_edit_whose_log_was_lost_is_not_taken_for_the_whole_file() {
     assert!(Staging::open(folder.path()).unwrap().recover(1).unwrap().is_none());
 }
 
+#[tokio::test]
+async fn w102_the_records_of_a_log_grow_with_its_lines_and_not_with_their_square() {
+    for reopens in [true, false] {
+        let (rng, (_folder, staging)) = (&mut StdRng::seed_from_u64(1), started());
+        let (mut draft, mut log) = (staging.draft(1, &Snapshot::default()), Vec::new());
+        let (mut queue, mut record_bytes) = (Vec::new(), 0);
+        for number in 2..2002 {
+            let line = noise(rng, 25);
+            let _ = draft.accept(draft.len(), &line).unwrap();
+            log.extend(line);
+            let save = draft.snapshot().unwrap();
+            draft.note_recorded(save.revision());
+            record_bytes += save.encode().len() as u64;
+            if reopens {
+                draft = staging.draft(number, &staging.decode(&save.encode()).unwrap());
+            }
+            queue.push(save);
+        }
+        assert!(record_bytes + staging.spooled_bytes() < 6 * MIB, "{record_bytes}");
+        for (count, save) in (1..).zip(&queue).step_by(37) {
+            assert!(Store::default().content(save).await == log[..25 * count]);
+        }
+    }
+}
+
 #[test]
 fn w95_a_log_that_never_reached_the_disk_hides_no_first_spool() {
     for left in [&[][..], &[0; 4096]] {

@@ -55,11 +55,12 @@ impl Draft {
 }
 
 impl State {
-    /// The layer and the end of each extent in one of the draft's spools that takes no more writes.
-    fn retired(&self, draft: u64) -> impl Iterator<Item = (u64, u64)> {
+    /// The end of each extent in a spool that takes no more of the draft's writes, and its layer
+    /// unless it is an earlier draft's.
+    fn retired(&self, draft: u64) -> impl Iterator<Item = (Option<u64>, u64)> {
         let spooled = self.extents.iter().filter_map(|it| Some((it.spooled()?.0.name, it.end())));
         spooled
-            .filter(move |(name, _)| name.draft == draft && name.layer + 1 < self.next_layer)
-            .map(|(name, end)| (name.layer, end))
+            .map(move |(name, end)| ((name.draft == draft).then_some(name.layer), end))
+            .filter(|(layer, _)| layer.is_none_or(|it| it + 1 < self.next_layer))
     }
 }

@@ -5,6 +5,7 @@
 //! long stream of writes, so that its disk can be given back a part at a time.
 
 mod freeing;
+mod gathering;
 mod growth;
 mod writing;
 
@@ -64,6 +65,8 @@ struct State {
     inherited_bytes: u64,
     /// Covers both, from the first change on. A stream's held writes have room on the disk instead.
     share: Share,
+    /// How many of its records have carried bytes since it was last synced.
+    carriers: u64,
     top: Option<Top>,
     next_layer: u64,
     log: Option<ChangeLog>,
@@ -228,15 +231,21 @@ impl Draft {
     fn snapshot_carrying(&self, max_inline_bytes: u64) -> io::Result<Snapshot> {
         let (turn, mut state) = (self.0.spooling.lock(), self.0.state.lock());
         let loose_bytes: u64 = state.extents.iter().filter(|e| is_loose(e)).map(|e| e.len).sum();
-        if loose_bytes > max_inline_bytes {
+        let is_repetitive = state.would_repeat_too_much(loose_bytes);
+        let is_carried = loose_bytes <= max_inline_bytes && !is_repetitive;
+        state.carriers = if is_carried { state.carriers + 1 } else { 0 };
+        if !is_carried {
             self.spool_or_keep_held(&mut state);
+        }
+        if is_repetitive && let Err(error) = self.gather(&mut state) {
+            tracing::debug!(%error, "a draft's small pieces stay apart");
         }
         let (mut extents, revision) = (state.extents.clone(), state.revision);
         let run = state.growth.note_shown(extents.len());
         // From here on a change must be logged, or recovery could not tell that there was one.
         state.is_plain = false;
         state.is_spooling_due = false;
-        if loose_bytes <= max_inline_bytes {
+        if is_carried {
             for extent in extents.iter_mut().filter(|extent| is_loose(extent)) {
                 extent.check()?;
                 if let Piece::Bytes(bytes) = extent.read()? {

@@ -54,8 +54,8 @@ pub(super) struct Top {
     frozen_below: u64,
     /// The disk has set space aside for these bytes.
     reserved: Range<u64>,
-    /// Of writes that were long or followed on. Scattered rewrites must stay in place, or each spool
-    /// would linger for its last few bytes.
+    /// Of writes that were long, followed on or filled a gap. Scattered rewrites must stay in place,
+    /// or each spool would linger for its last few bytes.
     streamed_bytes: u64,
     last_write_end: u64,
 }
@@ -108,8 +108,7 @@ impl Draft {
     fn spool_inherited(&self, state: &mut State) -> io::Result<()> {
         for extent in state.extents.clone().iter() {
             if let Source::Inline(bytes) = &extent.source {
-                let reserved = self.top_for(state, extent.start)?.write(extent.start, bytes)?;
-                self.note_spooled(state, extent.start..extent.end(), reserved)?;
+                self.spool(state, extent.start, bytes)?;
             }
         }
         state.inherited_bytes = 0;
@@ -129,8 +128,12 @@ impl Draft {
         }
         self.note_change(state, offset);
         self.note_write(state, &range)?;
+        self.spool(state, offset, data)
+    }
+
+    pub(super) fn spool(&self, state: &mut State, offset: u64, data: &[u8]) -> io::Result<()> {
         let reserved = self.top_for(state, offset)?.write(offset, data)?;
-        self.note_spooled(state, range, reserved)
+        self.note_spooled(state, offset..offset + data.len() as u64, reserved)
     }
 
     /// Their programs have been answered, so a failure is left for the next change to meet.
@@ -220,7 +223,11 @@ impl Draft {
         {
             return Ok(top.clone());
         }
-        if state.top.as_ref().is_some_and(|top| top.streamed_bytes >= RESERVED_BYTES) {
+        if state
+            .top
+            .as_ref()
+            .is_some_and(|top| top.streamed_bytes >= RESERVED_BYTES.min(top.spool.limit_bytes()))
+        {
             LogRoom::keep(&mut state.log_room, &self.0.folder, self.0.id, &state.extents);
         }
         // Recovery takes a layer 0 with no log for the whole content, so only a plain draft has one.
@@ -243,7 +250,8 @@ impl Draft {
         let top = state.top.as_mut().expect("only the holder of the turn replaces it");
         top.reserved = reserved;
         let follows_on = std::mem::replace(&mut top.last_write_end, range.end) == range.start;
-        if follows_on || range.end - range.start >= MIN_STREAMED_BYTES as u64 {
+        let is_new = || state.extents.within(range.clone()).next().is_none();
+        if follows_on || is_new() || range.end - range.start >= MIN_STREAMED_BYTES as u64 {
             top.streamed_bytes += range.end - range.start;
         }
         let source = Source::Spooled { spool: top.spool.clone(), offset: range.start };

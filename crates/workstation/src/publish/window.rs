@@ -110,10 +110,14 @@ impl Room {
         let (free, staged) = (free.saturating_sub(admitted), staged + admitted);
         let sizes = [free, rushes_disk::bytes_kept_free(all), staged, cached];
         let room = Self::of(sizes.map(|it| it.min(1 << 60) as i64));
-        staging.limit_spools(room.step as u64);
+        let mut streams = 1;
         if room.is_filling() {
             window.is_filling.notify_one();
+            let drafts = parts.local.staged.open_drafts();
+            streams = drafts.iter().filter(|it| it.draft.written_bytes() >= STRIDE_BYTES).count();
         }
+        // The spools that are still being written cannot be freed, so together they get two steps.
+        staging.limit_spools((2 * room.step as u64 / streams.max(2) as u64).max(STRIDE_BYTES));
         room
     }
 

@@ -181,3 +181,45 @@ fn a35_nothing_is_sent_early_of_a_file_that_stays_on_its_workstation() {
     a.sync();
     assert!(mib_in_bucket() < 28);
 }
+
+#[test]
+fn w93_so_is_a_movie_that_is_appended_to_by_one_open_after_another() {
+    let (_studio, a, b) = with_a_small_disk(DISK_BYTES);
+    let movie = random_bytes(1, DISK_BYTES + 20 * MIB);
+    a.write(MOVIE, "");
+    for part in movie.chunks(2 * MIB as usize) {
+        File::options().append(true).open(a.path(MOVIE)).unwrap().write_all(part).unwrap();
+    }
+    sync(&a, &b);
+    assert!(b.read(MOVIE) == movie);
+}
+
+#[test]
+fn w93_so_is_one_that_is_filled_in_two_places_by_turns() {
+    let (_studio, a, b) = with_a_small_disk(DISK_BYTES);
+    let movie = random_bytes(1, DISK_BYTES + 20 * MIB);
+    a.write(MOVIE, "");
+    let (file, half) = (File::create(a.path(MOVIE)).unwrap(), movie.len() / 2);
+    for at in (0..half).step_by(1 << 16).flat_map(|at| [at, half + at]) {
+        file.write_all_at(&movie[at..][..1 << 16], at as u64).unwrap();
+    }
+    close(file).unwrap();
+    sync(&a, &b);
+    assert!(b.read(MOVIE) == movie);
+}
+
+#[test]
+fn w93_so_are_sixteen_tracks_that_grow_side_by_side() {
+    let (_studio, a, b) = with_a_small_disk(DISK_BYTES);
+    a.write(MOVIE, "");
+    let tracks = Vec::from_iter((0..16).map(|it| (format!("p/{it}"), random_bytes(it, 7 * MIB))));
+    let files = Vec::from_iter(tracks.iter().map(|it| File::create(a.path(&it.0)).unwrap()));
+    for at in (0..7 << 20).step_by(1 << 20) {
+        for (mut file, (_, track)) in files.iter().zip(&tracks) {
+            file.write_all(&track[at..][..1 << 20]).unwrap();
+        }
+    }
+    files.into_iter().for_each(|it| close(it).unwrap());
+    sync(&a, &b);
+    assert!(tracks.iter().all(|(name, track)| b.read(name) == *track));
+}
