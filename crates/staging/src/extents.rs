@@ -205,10 +205,6 @@ impl Extents {
         self.by_start.values()
     }
 
-    pub fn iter_mut(&mut self) -> impl Iterator<Item = &mut Extent> {
-        self.by_start.values_mut()
-    }
-
     /// The extents inside `range`, clipped to it.
     pub fn within(&self, range: Range<u64>) -> impl Iterator<Item = Extent> {
         let straddling = self.by_start.range(..range.start).next_back();

@@ -251,8 +251,12 @@ impl Spool {
         self.len()
     }
 
+    pub fn durable_below(&self) -> u64 {
+        self.durable_below.load(SeqCst)
+    }
+
     pub fn is_durable_below(&self, end: u64) -> bool {
-        end <= self.durable_below.load(SeqCst)
+        end <= self.durable_below()
     }
 
     /// Syncs the spool and its name. The caller has made sure that nothing below `end` changes.

@@ -109,6 +109,13 @@ impl Drive {
     pub(crate) fn stop_recording(&mut self, run: Run) {
         let mut drafts = self.drafts.all.iter();
         if let Some((&id, _)) = drafts.find(|(_, it)| it.live.recording == Some(run.recording)) {
+            self.end_recording(id);
+        }
+    }
+
+    /// It makes no more checkpoints, as when it replaces a file: half a take must not.
+    pub(super) fn end_recording(&mut self, id: DraftId) {
+        if self.is_recording(id) {
             self.drafts.relink(id, |it| (it.live.recording, it.is_growing) = (None, false));
         }
     }

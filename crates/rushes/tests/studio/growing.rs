@@ -413,8 +413,8 @@ fn a_backup_does_not_rest_on_a_checkpoint() {
 
 #[test]
 fn w97_a_recording_that_is_renamed_over_a_file_replaces_it_only_when_it_is_whole() {
-    let (studio, a, b) = live_pair();
     for crashes in [false, true] {
+        let (studio, a, b) = live_pair();
         let name = format!("film/ingest/{crashes}.mxf");
         a.write(&name, "old");
         sync(&a, &b);

@@ -59,8 +59,8 @@ impl State {
     /// unless it is an earlier draft's.
     fn retired(&self, draft: u64) -> impl Iterator<Item = (Option<u64>, u64)> {
         let spooled = self.extents.iter().filter_map(|it| Some((it.spooled()?.0.name, it.end())));
-        spooled
-            .map(move |(name, end)| ((name.draft == draft).then_some(name.layer), end))
-            .filter(|(layer, _)| layer.is_none_or(|it| it + 1 < self.next_layer))
+        spooled.map(move |(name, end)| ((name.draft == draft).then_some(name.layer), end)).filter(
+            |(layer, _)| layer.map_or(self.written_bytes > 0, |it| it + 1 < self.next_layer),
+        )
     }
 }

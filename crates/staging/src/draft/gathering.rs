@@ -4,19 +4,22 @@
 //! long as its saves are queued.
 
 use std::io;
+use std::ops::Range;
 
-use super::{Draft, MAX_INLINE_BYTES, State};
+use super::{Draft, State};
 use crate::extents::{Piece, Source};
 
 /// Fewer records than this cost less than a sync.
 const MIN_REPEATS: u64 = 16;
+const MAX_REPEATED_BYTES: u64 = 64 << 10;
+const MAX_RUN_BYTES: u64 = 1 << 20;
 
 impl State {
     pub(super) fn would_repeat_too_much(&self, loose_bytes: u64) -> bool {
         let inline = self.extents.iter().filter(|it| matches!(it.source, Source::Inline(_)));
         // Each earlier draft has left at least one piece.
         let repeats = self.carriers + inline.count().saturating_sub(self.held.len()) as u64;
-        repeats >= MIN_REPEATS && repeats.saturating_mul(loose_bytes) > MAX_INLINE_BYTES
+        repeats >= MIN_REPEATS && repeats.saturating_mul(loose_bytes) > MAX_REPEATED_BYTES
     }
 }
 
@@ -27,25 +30,31 @@ impl Draft {
         if !state.held.is_empty() {
             return Ok(());
         }
-        let (mut moved_bytes, mut moved_from) = (0, 0);
-        for extent in state.extents.clone().iter().rev() {
-            let is_due = match &extent.source {
-                Source::Inline(_) => true,
-                Source::Spooled { .. } => {
-                    extent.end() == moved_from
-                        && extent.len <= MAX_INLINE_BYTES.min(2 * moved_bytes)
-                }
-                Source::Stored { .. } => false,
+        let mut runs = Vec::<Range<u64>>::new();
+        for extent in state.extents.iter().rev() {
+            let next = runs.last_mut().filter(|it| it.start == extent.end());
+            let is_short = |run: &Range<u64>| {
+                extent.len <= 2 * (run.end - run.start) && run.end - extent.start <= MAX_RUN_BYTES
             };
-            if is_due && moved_bytes < 4 * MAX_INLINE_BYTES {
-                extent.check()?;
-                if let Piece::Bytes(bytes) = extent.read()? {
-                    self.spool(state, extent.start, &bytes)?;
-                }
-                (moved_bytes, moved_from) = (moved_bytes + extent.len, extent.start);
+            match (&extent.source, next) {
+                (Source::Inline(_), Some(run)) => run.start = extent.start,
+                (Source::Inline(_), None) => runs.push(extent.start..extent.end()),
+                (Source::Spooled { .. }, Some(run)) if is_short(run) => run.start = extent.start,
+                _ => {}
             }
         }
-        state.inherited_bytes = super::inline_bytes(&state.extents);
+        // Each is one write, however many pieces it had.
+        for run in runs.into_iter().rev() {
+            let (slice, mut bytes) =
+                (state.extents.slice(run.start, run.end - run.start), Vec::new());
+            slice.check()?;
+            for piece in slice.read()? {
+                let Piece::Bytes(piece) = piece else { return Ok(()) };
+                bytes.extend(piece);
+            }
+            self.spool(state, run.start, &bytes)?;
+        }
+        state.inherited_bytes = 0;
         Ok(())
     }
 }

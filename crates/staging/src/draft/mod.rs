@@ -246,10 +246,14 @@ impl Draft {
         state.is_plain = false;
         state.is_spooling_due = false;
         if is_carried {
-            for extent in extents.iter_mut().filter(|extent| is_loose(extent)) {
-                extent.check()?;
-                if let Piece::Bytes(bytes) = extent.read()? {
-                    extent.source = Source::Inline(bytes);
+            for extent in state.extents.iter().filter(|it| is_loose(it)) {
+                let Some((spool, range)) = extent.spooled() else { continue };
+                let synced_bytes = spool.durable_below().saturating_sub(range.start);
+                for rest in state.extents.within(extent.start + synced_bytes..extent.end()) {
+                    rest.check()?;
+                    if let Piece::Bytes(bytes) = rest.read()? {
+                        extents.put(Extent::inline(rest.start, bytes));
+                    }
                 }
             }
         } else {

@@ -71,8 +71,22 @@ pub(crate) type SharedPublication = Arc<tokio::sync::Mutex<Sending>>;
 #[derive(Default)]
 pub(crate) struct Sending {
     publication: Option<Publication>,
-    /// What the draft's latest save was sealed as.
-    last_save: Option<FileRef>,
+    /// What the draft's latest saves were sealed as, by their revisions and lengths.
+    saves: std::collections::BTreeMap<(u64, u64), FileRef>,
+}
+
+impl Sending {
+    /// Returns the save that it follows. In a backlog each is sealed again at its turn, so that
+    /// need not be the one that was sealed last.
+    fn note_sealed(&mut self, revision: u64, file: FileRef) -> Option<FileRef> {
+        const REMEMBERED_SAVES: usize = 4096;
+        let before = self.saves.range(..(revision, file.size)).next_back().map(|it| *it.1);
+        self.saves.insert((revision, file.size), file);
+        if self.saves.len() > REMEMBERED_SAVES {
+            self.saves.pop_first();
+        }
+        before.filter(|it| *it != file)
+    }
 }
 
 pub(crate) struct Publisher {
@@ -367,7 +381,7 @@ async fn seal(
     let (publisher, fetcher) = (&parts.publisher, Fetcher(&parts.swarm, rushes_wire::Due::Save));
     let mut sink = Sink { publication: &publication, publisher };
     let file = snapshot.seal_again(earlier_roots, &publisher.sealer, &fetcher, &mut sink).await?;
-    let last_save = sealing.last_save.replace(file).filter(|last| *last != file);
+    let last_save = sealing.note_sealed(snapshot.revision(), file);
     let base = parts.archive.base_of(file.root);
     let base = base.unwrap_or_else(|| base_for_receipt(parts, snapshot, last_save));
     // A receipt takes round trips and little memory, so the next frames move meanwhile.
@@ -385,4 +399,20 @@ async fn seal(
         Err(_) => finishing.await,
     };
     Ok((file, receipt.map_err(io::Error::other)?))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn w100_a_save_follows_the_one_before_it_whichever_was_sealed_last() {
+        let sealer = Sealer::new(rushes_format::StudioSecret([7; 32]));
+        let file = |revision| sealer.seal_file(&vec![1; revision as usize]).0;
+        let mut sending = Sending::default();
+        for revision in [1, 2, 3, 1, 4, 2, 5] {
+            let before = (revision > 1).then(|| file(revision - 1));
+            assert_eq!(sending.note_sealed(revision, file(revision)), before);
+        }
+    }
 }
