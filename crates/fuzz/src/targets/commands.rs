@@ -82,6 +82,7 @@ pub fn answer(requests: Vec<Request>) -> Vec<Response> {
             responses.push(Response::Outcomes { position, outcomes });
         }
     }
+    assert!(tables.keys().all(|key| key.len() <= u16::MAX.into()), "no replica could store a key");
     responses
 }
 
@@ -215,4 +216,40 @@ pub fn requests() -> Vec<Request> {
     let actions = actions.map(|action| Request::Manage { action, user: None, ticket: None });
     let queries = queries.map(|query| Request::Query { query, at_least, user: None });
     submits.into_iter().chain(actions).chain(queries).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use rmpv::Value;
+
+    use super::*;
+
+    /// Makes the `skipped`th string of `value` very long. Returns whether it has that many.
+    fn lengthen(value: &mut Value, skipped: &mut usize) -> bool {
+        const BYTES: usize = 70_000;
+        *value = match value {
+            Value::Array(all) => return all.iter_mut().any(|it| lengthen(it, skipped)),
+            Value::Map(all) => return all.iter_mut().any(|(_, it)| lengthen(it, skipped)),
+            Value::String(_) if *skipped == 0 => "a".repeat(BYTES).into(),
+            Value::Binary(_) if *skipped == 0 => vec![b'a'; BYTES].into(),
+            other => {
+                *skipped -= usize::from(other.as_slice().is_some());
+                return false;
+            }
+        };
+        true
+    }
+
+    #[test]
+    fn d4_no_long_field_of_any_request_becomes_a_key() {
+        let sound = rmpv::decode::read_value(&mut &codec::encode(&requests())[1..]).unwrap();
+        let tried = (0..).map_while(|mut skipped| {
+            let (mut value, mut input) = (sound.clone(), vec![codec::RECORD_VERSION]);
+            lengthen(&mut value, &mut skipped).then(|| {
+                rmpv::encode::write_value(&mut input, &value).unwrap();
+                (COMMANDS.run)(&input)
+            })
+        });
+        assert!(tried.filter(|was_read| *was_read).count() > 5);
+    }
 }

@@ -118,3 +118,18 @@ async fn a_follower_that_missed_more_news_than_a_message_holds_is_given_it_in_se
         }
     }
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn d4_a_cursor_that_is_longer_than_any_key_stops_no_replica() {
+    let rig = Rig::start(1).await;
+    let folder = make_project(&rig.admin, "film").await;
+    let from = || Cursor(vec![b'a'; 70_000].into());
+    for query in [
+        Query::Members { from: from() },
+        Query::List { folder, from: from() },
+        Query::Subfolders { folder, from: from() },
+    ] {
+        let answered = rig.admin.query_or_refusal(query, Position::default()).await;
+        assert_eq!(answered.err(), None);
+    }
+}

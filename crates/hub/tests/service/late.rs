@@ -77,12 +77,13 @@ async fn a30_a_grant_that_arrives_after_its_withdrawal_changes_nothing() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn h112_a_batch_that_is_slow_to_cross_is_answered() {
-    const CROSSING: Duration = Duration::from_secs(33);
+    const CROSSING: Duration = Duration::from_secs(36);
     let rig = Rig::start(1).await;
     let (project, hub) = (make_project(&rig.admin, "film").await, rig.enrolments[0].listen);
-    let save = |number| creation(project, &format!("{number:0250}"), Content::Empty);
+    let target = || Vec::from_iter((0..1000).map(|_| rand::random_range(1..=255))).into();
+    let save = |number| creation(project, &format!("{number}"), Content::Symlink(target()));
     let batch = Vec::from_iter((0..1000).map(save));
-    let time_per_byte = CROSSING / rushes_format::codec::encode(&batch).len() as u32;
+    let began = std::time::Instant::now();
     let uplink = TcpSocket::new_v4().unwrap();
     uplink.set_recv_buffer_size(4096).unwrap();
     uplink.bind(SocketAddr::new(hub.ip(), 0)).unwrap();
@@ -93,10 +94,13 @@ async fn h112_a_batch_that_is_slow_to_cross_is_answered() {
         tokio::spawn(async move { tokio::io::copy(&mut from_hub, &mut to_office).await });
         let mut piece = [0; 1024];
         while let bytes @ 1.. = from_office.read(&mut piece).await? {
-            sleep(time_per_byte * bytes as u32).await;
+            if began.elapsed() < CROSSING {
+                sleep(Duration::from_millis(50)).await;
+            }
             to_hub.write_all(&piece[..bytes]).await?;
         }
         std::io::Result::Ok(())
     });
     commit(&admin_through(&rig, address).await, batch).await;
+    assert!(began.elapsed() > CROSSING);
 }

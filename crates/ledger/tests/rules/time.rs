@@ -70,3 +70,15 @@ fn a30_a_command_counts_once_within_its_term_and_before_any_later_one() {
     studio.now = until + MINUTE;
     assert_eq!(studio.run(keep(quota(3), ticket(&studio, 5))), late);
 }
+
+#[test]
+fn h119_a_late_request_does_not_weaken_the_lock_that_followed_it() {
+    let (mut studio, file) = with_file();
+    let lock = |mode| Change::Lock { file: file.id, mode, base: None };
+    for (sequence, mode) in [(2, LockMode::Exclusive), (1, LockMode::Shared)] {
+        let id = OpId { incarnation: 77, sequence };
+        let operation = Operation { id, reservation: None, made: Time::ZERO, change: lock(mode) };
+        studio.run(Command::Submit { actor: A.into(), submissions: vec![operation.into()] });
+    }
+    assert!(matches!(studio.refusal(B, lock(LockMode::Shared)), Refusal::Locked(_)));
+}

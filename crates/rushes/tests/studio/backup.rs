@@ -3,6 +3,7 @@
 mod destroyed;
 mod gone_back;
 mod guarded;
+mod late;
 mod later_log;
 mod restorable;
 mod returning;

@@ -281,6 +281,11 @@ impl State {
         self.flushing.lock()
     }
 
+    #[cfg(test)]
+    pub fn block_applying(&self) -> impl Sized {
+        self.applying.lock()
+    }
+
     pub async fn flushed_now(self: &Arc<Self>) -> std::io::Result<View> {
         let state = self.clone();
         on_disk(move || state.flush().and_then(|()| state.flushed())).await

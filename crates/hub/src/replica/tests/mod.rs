@@ -6,6 +6,7 @@ mod fixture;
 mod state_files;
 mod storage;
 mod timing;
+mod unfit;
 
 use rushes_format::{MachineId, Role};
 use rushes_ledger::{Change, FileId, InvitationId};

@@ -203,3 +203,49 @@ fn h114_a_replica_that_will_not_say_how_it_is_does_not_count_as_gone() {
     let refusal = fail(&mut restore_elsewhere(&studio, &[]));
     assert!(refusal.contains("may be working"), "{refusal}");
 }
+
+#[test]
+fn h125_undoing_a_mistaken_restore_brings_back_the_rights_that_nobody_withdrew() {
+    let (studio, a, _) = Studio::pair();
+    let key_file = save_recovery_key(&studio, "hub-1");
+    commit(&a, "film/cut");
+    let grant = |user, access| {
+        wait_for("a grant", || studio.administer(&["admin", "grant", user, "film", access]).ok())
+    };
+    for user in ["kept", "withdrawn"] {
+        grant(user, "viewer");
+    }
+    let early = back_up(&studio);
+    for user in ["kept", "withdrawn"] {
+        grant(user, "editor");
+    }
+    let late = back_up(&studio);
+    lose_hub(&studio, &key_file, &["--backup", &early]);
+    grant("withdrawn", "editor");
+    grant("withdrawn", "viewer");
+    let said = lose_hub(&studio, &key_file, &["--backup", &late]);
+    grant("other", "viewer");
+    let users = users(&studio);
+    let edits = |user| users.lines().any(|it| it.starts_with(user) && it.contains("editor"));
+    assert!(edits("kept") && !edits("withdrawn"), "{users}");
+    assert!(said.contains("than in that backup: withdrawn."), "{said}");
+}
+
+#[test]
+fn h115_a_lone_replica_that_went_back_catches_up_through_a_store_that_it_never_knew() {
+    let (studio, a, b) = Studio::pair();
+    commit(&a, "film/cut");
+    studio.stop(&["hub-1"]).unwrap();
+    studio.back_up_disk("hub-1").unwrap();
+    studio.start(&["hub-1"]).unwrap();
+    commit(&a, "film/sound");
+    studio.start(&[&studio.add(rushes_format::Role::Store, None).unwrap().name]).unwrap();
+    studio.stop(&["store-1"]).unwrap();
+    studio.administer(&["admin", "revoke", "store-1"]).unwrap();
+    commit(&a, "film/grade");
+    studio.kill(&["hub-1"]).unwrap();
+    studio.roll_back_disk("hub-1").unwrap();
+    studio.start(&["hub-1"]).unwrap();
+    commit(&a, "film/titles");
+    assert_has(&b, &["film/cut", "film/sound", "film/grade", "film/titles"]);
+}

@@ -237,3 +237,13 @@ fn h10_a_first_days_disk_that_reaches_nobody_who_knows_confirms_nothing() {
     start_and_wait(&studio, "hub-1");
     assert!(!confirms_an_invitation(&studio), "an outdated replica has confirmed a change");
 }
+
+#[test]
+fn known_bug_h9_h10_an_outdated_replica_that_reaches_nobody_who_knows_gives_old_answers() {
+    let (studio, _, b) = studio_whose_founder_went_back();
+    studio.stop(&["store-1", &b.name]).unwrap();
+    start_and_wait(&studio, "hub-1");
+    let data = studio.node("hub-1").unwrap().data;
+    let machines = succeed(rushes(&["admin", "machines", "--data"]).arg(data));
+    assert!(machines.contains("hub-1") && !machines.contains("hub-2"), "{machines}");
+}
