@@ -299,3 +299,17 @@ fn b4_work_in_a_lost_project_is_held_until_its_author_has_access_again() {
     (0..5).for_each(|_| sync(&mut a, &mut b));
     assert_eq!((a.status().queued, b.names("new/shot").len()), (0, 2));
 }
+
+#[test]
+fn a33_a_listing_from_before_rights_that_a_query_brought_early_is_not_trusted() {
+    let (hub, mut a, _) = with_closed_project();
+    a.connect();
+    let rights = hub.query(rushes_format::MachineId(1), rushes_ledger::Query::Rights);
+    let Ok(rushes_ledger::Answer::Rights(mut early)) = rights else { panic!("{rights:?}") };
+    early.projects.insert(hub.entry("archive").id, Access::Editor);
+    a.drive.handle_rights(early);
+    assert_eq!(a.names(""), ["p"]);
+    grant(&hub, "archive", Some(Access::Editor));
+    a.sync();
+    assert_eq!(a.names(""), ["archive", "p"]);
+}

@@ -3,6 +3,7 @@
 
 mod folders;
 mod markers;
+mod naming;
 mod unanswered;
 mod views;
 

@@ -231,3 +231,13 @@ fn a_released_replica_is_overridden_with_all_of_its_log_and_can_then_be_restored
     assert_has_the_backed_up_history(&reader);
     assert!(reader.path("film/only-in-the-log").is_dir());
 }
+
+#[test]
+fn h129_an_export_leaves_an_earlier_releases_queue_as_it_is() {
+    let studio = released_studio("01544c6b.tar.xz");
+    let (data, exported) = (studio.workstation("leith-1").data, studio.scratch().join("exported"));
+    let before = fs::read(data.join("queue.db")).unwrap();
+    succeed(rushes(&["export-queue", "--data"]).args([&data, &exported]));
+    assert!(fs::read(data.join("queue.db")).unwrap() == before);
+    assert_eq!(names_in(&exported), ["film"]);
+}
