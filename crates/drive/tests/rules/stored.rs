@@ -152,3 +152,23 @@ fn every_table_has_a_tag_of_its_own() {
     }
     assert!(tags.len() > 10, "{tags:?}");
 }
+
+#[test]
+fn h122_the_commits_of_version_4_are_converted_once_and_deleted_a_few_at_a_time() {
+    let (_hub, mut a, _) = pair();
+    a.disk.rows = rows_in(include_str!("set-aside-v4.txt"));
+    let commit = a.disk.rows[&b"K\x01\x92\xc0\x00"[..]].clone();
+    for number in 256..1256u16 {
+        a.disk.rows.insert([&b"K\x01\x92\xc0\xcd"[..], &number.to_be_bytes()].concat(), commit.clone());
+    }
+    let count = |a: &Station, tags: &[u8]| a.disk.rows.keys().filter(|it| tags.contains(&it[0])).count();
+    a.start();
+    a.record();
+    let (left, converted) = (count(&a, b"K"), count(&a, b"SO"));
+    assert!(left > 500 && converted >= 1000, "{left} are left, and {converted} converted");
+    for _ in 0..100 {
+        a.start();
+        a.record();
+    }
+    assert_eq!((count(&a, b"K"), count(&a, b"SO")), (0, converted));
+}

@@ -239,7 +239,7 @@ fn h115_a_lone_replica_that_went_back_catches_up_through_a_store_that_it_never_k
     studio.back_up_disk("hub-1").unwrap();
     studio.start(&["hub-1"]).unwrap();
     commit(&a, "film/sound");
-    studio.start(&[&studio.add(rushes_format::Role::Store, None).unwrap().name]).unwrap();
+    studio.start(&[&studio.add(Role::Store, None).unwrap().name]).unwrap();
     studio.stop(&["store-1"]).unwrap();
     studio.administer(&["admin", "revoke", "store-1"]).unwrap();
     commit(&a, "film/grade");
