@@ -332,6 +332,10 @@ impl StoreClient {
         self.ask(|| Request::PutObject { name: name.into() }, bytes, stored).await
     }
 
+    pub async fn delete_objects(&self, names: &[String]) -> Result<(), StoreError> {
+        self.ask(|| Request::DeleteObjects(names.into()), Bytes::new(), stored).await
+    }
+
     pub async fn get_object(&self, name: &str) -> Result<Bytes, StoreError> {
         let object = |reply: Message<Response>| match reply.head {
             Response::Object => Ok(reply.payload),

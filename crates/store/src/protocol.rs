@@ -93,6 +93,7 @@ pub enum Request {
     GetObject {
         name: String,
     },
+    DeleteObjects(Vec<String>),
     ListObjects {
         prefix: String,
     },

@@ -159,9 +159,12 @@ fn h122_the_commits_of_version_4_are_converted_once_and_deleted_a_few_at_a_time(
     a.disk.rows = rows_in(include_str!("set-aside-v4.txt"));
     let commit = a.disk.rows[&b"K\x01\x92\xc0\x00"[..]].clone();
     for number in 256..1256u16 {
-        a.disk.rows.insert([&b"K\x01\x92\xc0\xcd"[..], &number.to_be_bytes()].concat(), commit.clone());
+        a.disk
+            .rows
+            .insert([&b"K\x01\x92\xc0\xcd"[..], &number.to_be_bytes()].concat(), commit.clone());
     }
-    let count = |a: &Station, tags: &[u8]| a.disk.rows.keys().filter(|it| tags.contains(&it[0])).count();
+    let count =
+        |a: &Station, tags: &[u8]| a.disk.rows.keys().filter(|it| tags.contains(&it[0])).count();
     a.start();
     a.record();
     let (left, converted) = (count(&a, b"K"), count(&a, b"SO"));

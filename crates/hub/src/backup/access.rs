@@ -9,6 +9,7 @@ use rushes_wire::Identity;
 use tokio::sync::watch;
 
 pub const STORE_CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
+const DELETED_AT_ONCE: usize = 500;
 
 pub enum Source {
     /// Addresses, of which one must answer.
@@ -57,6 +58,17 @@ impl Access {
             Self::Direct(bucket) => bucket.put_object(name, bytes).await.context(Outage),
             Self::Store(store) => store.put_object(name, bytes).await.context(Outage),
         }
+    }
+
+    /// In order.
+    pub async fn delete(&self, names: &[String]) -> Result<()> {
+        for names in names.chunks(DELETED_AT_ONCE) {
+            match self {
+                Self::Direct(bucket) => bucket.delete_objects(names).await.context(Outage)?,
+                Self::Store(store) => store.delete_objects(names).await.context(Outage)?,
+            }
+        }
+        Ok(())
     }
 
     pub async fn list(&self, prefix: &str) -> Result<Vec<String>> {

@@ -23,7 +23,7 @@ use parking_lot::Mutex;
 use rushes_format::Role;
 use rushes_hub_api::{BackupStatus, Enrolment, Secrets};
 use rushes_ledger::rows::Rows;
-use rushes_ledger::{self as ledger, Action, Command, Member, Reply, Time, knows, members};
+use rushes_ledger::{self as ledger, Action, Command, Reply, Time, knows, members};
 use rushes_wire::{Connection, Expect, Identity, Priority, Protocol, Server};
 
 pub use access::Source;
@@ -153,8 +153,11 @@ impl Backups {
         let has_it = |it: &Manifest| is_older(it) && it.position.index < purged_at;
         if own.len() >= schedule::MIN_BACKUPS && self.listed.lock().iter().any(has_it) {
             let shelf = self.open_shelf().await?;
-            let (older, kept): (Vec<_>, Vec<_>) =
-                shelf.list().await?.into_iter().partition(is_older);
+            let (older, kept): (Vec<_>, Vec<_>) = shelf
+                .list_whole(Time(self.replica.now_ms()))
+                .await?
+                .into_iter()
+                .partition(is_older);
             ensure!(
                 own[..schedule::MIN_BACKUPS].iter().all(|it| kept.contains(it)),
                 "a new backup has gone"
@@ -187,7 +190,7 @@ impl Backups {
         self.heed_released_registers(&shelf).await?;
         let keeps_conditions = shelf.access.survey_log().await?.keeps_conditions;
         self.status.lock().cannot_fence = keeps_conditions == Some(false);
-        let mut existing = shelf.list().await?;
+        let mut existing = shelf.list_whole(Time(self.replica.now_ms())).await?;
         self.note(existing.clone());
         self.take_stranded(&mut existing, &self.replica.local_view());
         let surplus = shelf::surplus(&existing);
@@ -250,7 +253,8 @@ impl Backups {
         };
         let followed = tokio::time::timeout(STORE_CONNECT_TIMEOUT, followed).await;
         ensure!(followed.is_ok(), NOT_FOLLOWED);
-        let (mut existing, export) = (shelf.list().await?, self.replica.export().await?);
+        let (mut existing, export) =
+            (shelf.list_whole(Time(self.replica.now_ms())).await?, self.replica.export().await?);
         let (rank, next) = (self.rank(), shelf.segment(export.segment + 1).await?);
         ensure!(next.is_none_or(|it| it.before == export.position), OUTDATED);
         ensure!(existing.iter().all(|it| it.segment.is_none() || it.rank <= rank), OUTDATED);
@@ -265,12 +269,16 @@ impl Backups {
             ..Manifest::default()
         };
         drop(view);
-        for old in shelf::surplus(&existing) {
-            let is_writer = |it: &Member| Some(it.id) == old.writer && it.revoked.is_none();
-            let is_abandoned = !members.iter().any(is_writer);
-            if is_abandoned || old.writer == Some(me) {
-                shelf.retire(old, is_abandoned).await?;
+        let idle = members.iter().filter(|it| it.id == me || it.revoked.is_some());
+        let idle = Vec::from_iter(idle.map(|it| it.id));
+        let tidying = async {
+            for old in shelf::surplus(&existing) {
+                shelf.retire(old).await?;
             }
+            shelf.sweep(&idle).await
+        };
+        if let Err(error) = tidying.await {
+            tracing::warn!("old backups stay in the bucket: {error:#}");
         }
         let manifest = shelf.put(draft, export, (&existing, stranded)).await?;
         tracing::debug!("backup {} took {} bytes", manifest.number, manifest.bytes);

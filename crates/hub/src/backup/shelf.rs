@@ -1,8 +1,7 @@
 //! Backups as the bucket holds them: slots, each with numbered parts and a manifest.
 //!
-//! The store deletes no backup, so slots are reused. Each replica writes only its own, so no two can
-//! spoil each other's, however late a write lands. It writes to one whose backup is no longer
-//! kept, reads the parts back, and only then adds the manifest, which puts an older backup out of
+//! No slot is used twice, so no name has two contents, however late a write or a deletion lands. A
+//! replica reads the parts back, and only then adds the manifest, which puts an older backup out of
 //! those that are kept. A crash or a bad write loses only the backup that was being made.
 
 use std::cmp::Reverse;
@@ -14,7 +13,6 @@ use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use rushes_format::{MachineId, codec};
 use rushes_ledger::{Position, Time};
-use rushes_store::Bucket;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
@@ -23,7 +21,7 @@ use super::key::{Cipher, RecoveryKey};
 use crate::replica::{Assembly, Export};
 use crate::witness::{Segment, SegmentKey};
 
-/// A slot's name is its kind and a number.
+/// A slot's name has its attempt, its kind and its number.
 const RECENT: &str = "recent-";
 const RECENT_KEPT: usize = 2;
 /// Backups that are asked for, or that a long log calls for, displace none of these.
@@ -32,7 +30,8 @@ const DAILY_KEPT: usize = 7;
 pub const DAY: Duration = Duration::from_secs(24 * 60 * 60);
 /// It sorts after every part's name, so that a listing need not pass those.
 const MANIFEST_PREFIX: &str = "hub-shelf-";
-const MAX_SLOTS_PASSED: usize = 64;
+/// It goes before the record, so that a release which could not read the log refuses the backup too.
+const MANIFEST_VERSION: [u8; 1] = [2];
 const MANIFESTS_READ_AT_ONCE: usize = 16;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -99,49 +98,47 @@ impl Shelf {
         Ok(opened.and_then(|it| it.inspect_err(|error| tracing::warn!("{error:#}")).ok()))
     }
 
-    /// Makes a backup of `export`. `draft` says who writes it, when, and for which hub. No backup
-    /// of `existing` that is kept, and none of `stranded`, is written over.
+    /// As [`Self::list`], without any manifest that has landed after its parts were deleted.
+    pub async fn list_whole(&self, now: Time) -> Result<Vec<Manifest>> {
+        let mut whole = Vec::new();
+        for manifest in self.list().await? {
+            if self.access.get(&part_name_and_label(&manifest, 0).0).await?.is_some() {
+                whole.push(manifest);
+            } else if !is_within(DAY * DAILY_KEPT as u32, manifest.taken, now) {
+                self.retire(&manifest).await?;
+            }
+        }
+        Ok(whole)
+    }
+
+    /// Makes a backup of `export`. `draft` says who writes it, when, and for which hub.
     pub async fn put(
         &self,
         draft: Manifest,
         mut export: Export,
         (existing, stranded): (&[Manifest], Vec<Manifest>),
     ) -> Result<Manifest> {
-        let writer = draft.writer.expect("every new backup has one");
+        let number = existing.iter().chain(&stranded).map(|it| it.number).max().unwrap_or(0) + 1;
+        let attempt = rand::random();
         let mut manifest = Manifest {
-            number: existing.iter().chain(&stranded).map(|it| it.number).max().unwrap_or(0) + 1,
-            slot: self.free_slot(existing, stranded, writer, draft.taken).await?,
-            attempt: rand::random(),
+            number,
+            slot: format!("{attempt:016x}-{}{number}", next_kind(existing, draft.taken)),
+            attempt,
             position: export.position,
             segment: Some(export.segment),
             ..draft
         };
-        while let Some(part) = export.chunks.recv().await {
-            self.put_part(&mut manifest, &part?).await?;
-        }
-        self.finish(&manifest).await.map(|()| manifest)
-    }
-
-    /// As [`next_slot`]. It passes over one that a listing has missed, which may hold a sound backup.
-    async fn free_slot(
-        &self,
-        existing: &[Manifest],
-        mut kept: Vec<Manifest>,
-        writer: MachineId,
-        now: Time,
-    ) -> Result<String> {
-        loop {
-            let slot = next_slot(existing, &kept, writer, now);
-            let name = manifest_name(Some(writer), &slot);
-            let sealed = self.access.get(&name).await?;
-            if sealed.as_deref() != Some(Bucket::UNREADABLE)
-                && self.open_record::<Manifest>(&name, sealed)?.is_none()
-            {
-                return Ok(slot);
+        let writing = async {
+            while let Some(part) = export.chunks.recv().await {
+                self.put_part(&mut manifest, &part?).await?;
             }
-            ensure!(kept.len() < MAX_SLOTS_PASSED, "the bucket's {name} cannot be read");
-            kept.push(Manifest { writer: Some(writer), slot, ..Manifest::default() });
+            self.finish(&manifest).await
+        };
+        let written = writing.await;
+        if written.is_err() {
+            let _swept_otherwise = self.retire(&manifest).await;
         }
+        written.map(|()| manifest)
     }
 
     /// Those that can be read.
@@ -162,31 +159,49 @@ impl Shelf {
             tracing::warn!("the store's {name} cannot be read, is damaged, or is another studio's");
             return Ok(None);
         };
-        Ok(Some(codec::decode(&record)?))
+        Ok(Some(codec::decode(record.strip_prefix(&MANIFEST_VERSION).unwrap_or(&record))?))
     }
 
-    /// Frees a slot for its owner. One that nobody will write again also gives up its space.
-    pub async fn retire(&self, manifest: &Manifest, is_abandoned: bool) -> Result<()> {
-        self.access.put(&manifest_name(manifest.writer, &manifest.slot), Bytes::new()).await?;
-        for index in (0..manifest.parts).filter(|_| is_abandoned) {
-            self.access.put(&part_name_and_label(manifest, index).0, Bytes::new()).await?;
+    pub async fn retire(&self, manifest: &Manifest) -> Result<()> {
+        self.access.delete(&[manifest_name(manifest.writer, &manifest.slot)]).await?;
+        let parts = (0..manifest.parts).map(|index| part_name_and_label(manifest, index).0);
+        self.access.delete(&Vec::from_iter(parts)).await
+    }
+
+    /// Deletes the parts that have no manifest, of `writers` that are making no backup just now.
+    pub async fn sweep(&self, writers: &[MachineId]) -> Result<()> {
+        let names = self.access.list("hub-").await?;
+        fn slot(name: &str) -> Option<&str> {
+            name.strip_prefix("hub-")?.rsplit_once('-').map(|(slot, _)| slot)
+        }
+        let writers = Vec::from_iter(writers.iter().map(|it| format!("{:016x}-", it.0)));
+        for parts in Vec::from_iter(names.chunk_by(|a, b| slot(a) == slot(b))) {
+            let Some(slot) = slot(&parts[0]) else { continue };
+            if writers.iter().any(|it| slot.starts_with(it)) {
+                let name = format!("{MANIFEST_PREFIX}{slot}-manifest");
+                // Earlier releases emptied the manifest of a slot that was free.
+                let manifest = self.access.get(&name).await?;
+                if manifest.map_or(!names.contains(&name), |it| it.is_empty()) {
+                    self.access.delete(parts).await?;
+                }
+            }
         }
         Ok(())
     }
 
-    /// Retires `older`, and empties every part that is not of a `kept` backup, as a slot that is used
-    /// again keeps the tail of a longer one. This alone writes in other replicas' slots.
+    /// Retires `older`, and deletes every part that is not of a `kept` backup.
     pub async fn erase(&self, older: &[Manifest], kept: &[Manifest]) -> Result<()> {
         let mut stale = BTreeSet::from_iter(self.access.list("hub-").await?);
         stale.retain(|name| !name.ends_with("-manifest"));
-        for it in kept {
-            (0..it.parts).for_each(|at| _ = stale.remove(&part_name_and_label(it, at).0));
+        // Each of `older` stays listed until all of it has gone, so that a failure is tried again.
+        let firsts = older.iter().map(|it| (it, 1));
+        for (it, parts) in kept.iter().map(|it| (it, it.parts)).chain(firsts) {
+            (0..parts).for_each(|at| _ = stale.remove(&part_name_and_label(it, at).0));
         }
-        for name in &stale {
-            self.access.put(name, Bytes::new()).await?;
-        }
-        for manifest in older {
-            self.retire(manifest, false).await?;
+        self.access.delete(&Vec::from_iter(stale)).await?;
+        for it in older {
+            let last = [part_name_and_label(it, 0).0, manifest_name(it.writer, &it.slot)];
+            self.access.delete(&last).await?;
         }
         Ok(())
     }
@@ -210,7 +225,8 @@ impl Shelf {
         }
         assembly.finish()?;
         let name = manifest_name(manifest.writer, &manifest.slot);
-        self.access.put(&name, self.cipher.seal(&name, &codec::encode(manifest))?).await?;
+        let record = [&MANIFEST_VERSION[..], &codec::encode(manifest)].concat();
+        self.access.put(&name, self.cipher.seal(&name, &record)?).await?;
         ensure!(self.list().await?.contains(manifest), "{name} does not read back");
         Ok(())
     }
@@ -227,12 +243,11 @@ impl Shelf {
 
 /// Those of `existing`, which is newest first, that are no longer kept.
 pub fn surplus(existing: &[Manifest]) -> Vec<&Manifest> {
-    let beyond =
-        |(kind, kept)| existing.iter().filter(move |it| it.slot.starts_with(kind)).skip(kept);
+    let beyond = |(kind, kept)| existing.iter().filter(move |it| it.slot.contains(kind)).skip(kept);
     let mut surplus: Vec<_> =
         [(RECENT, RECENT_KEPT), (DAILY, DAILY_KEPT)].into_iter().flat_map(beyond).collect();
     // A recent one that nothing displaces would keep the whole log from being trimmed.
-    let last_daily = existing.iter().filter(|it| it.slot.starts_with(DAILY)).nth(DAILY_KEPT - 1);
+    let last_daily = existing.iter().filter(|it| it.slot.contains(DAILY)).nth(DAILY_KEPT - 1);
     surplus.extend(existing.iter().skip_while(|it| Some(*it) != last_daily).skip(1));
     existing.iter().filter(|it| surplus.contains(it)).collect()
 }
@@ -269,16 +284,9 @@ pub fn is_within(span: Duration, time: Time, now: Time) -> bool {
     now.since(time).max(time.since(now)) < span
 }
 
-/// One of `writer`'s with no backup that is kept: a daily one if none is from the last day.
-fn next_slot(existing: &[Manifest], stranded: &[Manifest], writer: MachineId, now: Time) -> String {
-    let surplus = surplus(existing);
-    let is_taken = |slot: &str| {
-        let mut own = existing.iter().chain(stranded).filter(|it| it.writer == Some(writer));
-        own.any(|it| it.slot == slot && !surplus.contains(&it))
-    };
-    let is_todays = |it: &Manifest| it.slot.starts_with(DAILY) && is_within(DAY, it.taken, now);
-    let kind = if existing.iter().any(is_todays) { RECENT } else { DAILY };
-    (1..).map(|number| format!("{kind}{number}")).find(|it| !is_taken(it)).expect("one is free")
+fn next_kind(existing: &[Manifest], now: Time) -> &'static str {
+    let is_todays = |it: &Manifest| it.slot.contains(DAILY) && is_within(DAY, it.taken, now);
+    if existing.iter().any(is_todays) { RECENT } else { DAILY }
 }
 
 fn manifest_name(writer: Option<MachineId>, slot: &str) -> String {
@@ -298,7 +306,7 @@ fn part_name_and_label(manifest: &Manifest, index: u64) -> (String, String) {
 #[cfg(test)]
 mod tests {
     use rushes_hub_api::Secrets;
-    use rushes_store::Backend;
+    use rushes_store::{Backend, Bucket};
 
     use super::*;
 
@@ -321,6 +329,36 @@ mod tests {
             assert!(complaint().await.unwrap_err().contains(why));
         }
         assert_eq!(shelf.list().await.unwrap(), []);
+    }
+
+    #[tokio::test]
+    async fn h116_h128_what_a_failed_backup_leaves_is_swept_and_no_earlier_release_reads_a_new_one()
+    {
+        let (folder, key) =
+            (tempfile::tempdir().unwrap(), RecoveryKey(Secrets::generate().unwrap()));
+        let bucket = Bucket::open(&Backend::Folder(folder.path().into())).await.unwrap();
+        let shelf = Shelf::new(Access::Direct(bucket.into()), &key).unwrap();
+        let (replica, writer) = (tempfile::tempdir().unwrap(), MachineId(1));
+        let rows = crate::replica::StateFile::open(&replica.path().join("state")).unwrap();
+        let rows = rows.write([(&b"a"[..], Some(&b"row"[..]))].into_iter()).unwrap();
+        drop(rows);
+        let state = crate::replica::State::open(&replica.path().join("state")).unwrap();
+        let put = async || {
+            let draft = Manifest { writer: Some(writer), ..Manifest::default() };
+            shelf.put(draft, Export::of(state.flushed().unwrap()), (&[], Vec::new())).await.unwrap()
+        };
+        let (sound, late) = (put().await, put().await);
+        let name = manifest_name(late.writer, &late.slot);
+        let sealed = shelf.access.get(&name).await.unwrap().unwrap();
+        let as_before = codec::decode::<Manifest>(&shelf.cipher.open(&name, &sealed).unwrap());
+        assert!(as_before.unwrap_err().to_string().contains("upgrade"));
+
+        shelf.access.delete(std::slice::from_ref(&name)).await.unwrap();
+        shelf.sweep(&[MachineId(2)]).await.unwrap();
+        shelf.part(&late, 0).await.unwrap();
+        shelf.sweep(&[writer]).await.unwrap();
+        shelf.access.put(&name, sealed).await.unwrap();
+        assert_eq!(shelf.list_whole(Time::ZERO).await.unwrap(), [sound]);
     }
 
     #[test]
@@ -355,7 +393,7 @@ mod tests {
                 let taken = Time::ZERO + DAY / 24 * number;
                 let (number, writer) =
                     (u64::from(number), MachineId(u64::from(number / 5 % replicas)));
-                let (slot, writer) = (next_slot(&kept, &[], writer, taken), Some(writer));
+                let (slot, writer) = (format!("{}{number}", next_kind(&kept, taken)), Some(writer));
                 assert!(kept.iter().all(|it| (it.writer, &it.slot) != (writer, &slot)));
                 kept.insert(0, Manifest { number, writer, slot, taken, ..Manifest::default() });
                 let surplus: Vec<_> = surplus(&kept).into_iter().cloned().collect();

@@ -537,6 +537,12 @@ impl Bucket {
         self.objects.write(&object_path(name)?, &bytes).await.map(drop)
     }
 
+    /// It may land late, so those names must never be written again.
+    pub async fn delete_objects(&self, names: &[String]) -> Result<()> {
+        let paths = names.iter().map(|name| object_path(name)).collect::<Result<_>>()?;
+        self.objects.delete_for_good(paths).await
+    }
+
     /// What an object gives that twice cannot be read. No seal will pass it.
     pub const UNREADABLE: &[u8] = b"unreadable";
     /// What one gives that is in cold storage, and may well be sound.

@@ -512,6 +512,11 @@ impl Objects {
         self.delete_all(paths).await
     }
 
+    /// As [`Self::delete_once`], but repeated like any other request.
+    pub async fn delete_for_good(&self, paths: Vec<Path>) -> Result<()> {
+        self.request(&Latency::default(), || self.delete_once(paths.clone())).await
+    }
+
     async fn delete_all(&self, paths: Vec<Path>) -> Result<()> {
         let deleted = self.store.delete_stream(futures::stream::iter(paths).map(Ok).boxed());
         // S3 calls an absent key deleted, so its 404 means that the whole request failed.
