@@ -101,7 +101,9 @@ impl Folder {
     /// A spare's folder, or a list's, goes with the last object in it.
     pub fn delete(&self, name: &Path) -> io::Result<()> {
         absent_as_none(rustix::fs::unlinkat(&self.0, name, AtFlags::empty()).map_err(Into::into))?;
-        let has_own_folder = name.starts_with(SPARES_PATH) || name.starts_with(LISTS_PATH);
+        let has_own_folder = [SPARES_PATH, LISTS_PATH, super::objects::ballots::BALLOTS_PATH]
+            .iter()
+            .any(|it| name.starts_with(it));
         if let Some(folder) = name.parent().filter(|_| has_own_folder) {
             let _ = rustix::fs::unlinkat(&self.0, folder, AtFlags::REMOVEDIR);
         }

@@ -91,7 +91,13 @@ impl Bucket {
             }
         }
         // A restore's drill may have only the right to read.
-        Ok(LogSurvey { last, keeps_conditions: self.objects.keeps_conditions().await.ok() })
+        let keeps_conditions = self.objects.keeps_conditions().await.ok();
+        while keeps_conditions == Some(false)
+            && self.objects.finish_creating(&segment_path(last + 1)).await.unwrap_or(false)
+        {
+            last += 1;
+        }
+        Ok(LogSurvey { last, keeps_conditions })
     }
 
     /// Marks the chapters that end before segment `kept`, and deletes those that were marked a day ago.
@@ -103,6 +109,7 @@ impl Bucket {
                 continue;
             };
             if SystemTime::from(mark.last_modified).elapsed().is_ok_and(|age| age >= MARK_NOTICE) {
+                self.objects.delete_ballots_under(&chapter_path(chapter)).await?;
                 let deleted = self.objects.delete_level(&chapter_path(chapter)).await;
                 deleted.with_context(|| format!("cannot delete {}", chapter_path(chapter)))?;
             }

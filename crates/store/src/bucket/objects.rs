@@ -1,6 +1,7 @@
 //! Single requests to a folder or an S3 service. Every durable write of the store is here, and a
 //! crash loses only those that have not returned.
 
+pub mod ballots;
 mod once;
 
 use std::fs::File;

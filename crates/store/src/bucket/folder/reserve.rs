@@ -17,9 +17,10 @@ use rustix::io::Errno;
 use super::Folder;
 use crate::Fullness;
 use crate::bucket::log::LOG_PATH;
+use crate::bucket::objects::ballots::BALLOTS_PATH;
 
 /// Without these nothing commits, and no space comes back.
-const VITAL_PATHS: [&str; 4] = [LOG_PATH, LISTS_PATH, ENDED_PATH, DOOMED_PATH];
+const VITAL_PATHS: [&str; 5] = [LOG_PATH, BALLOTS_PATH, LISTS_PATH, ENDED_PATH, DOOMED_PATH];
 const BACKUPS_PATH: &str = "v1/objects";
 const FOR_ANY_COMMIT: (&str, u64) = ("v1/reserve", 4 << 20);
 const FOR_DELETIONS: (&str, u64) = ("v1/reserve-deletions", 3 << 20);

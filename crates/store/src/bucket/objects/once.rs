@@ -43,20 +43,25 @@ impl Objects {
         self.blame(self.keeps_conditions.get_or_try_init(probe).await.copied())
     }
 
-    /// Returns whether this call wrote the object, which is then on stable storage. Unless the bucket
-    /// [`Self::keeps_conditions`], two calls at the same moment can both do so.
+    /// Returns whether this call wrote these bytes, which are then on stable storage.
     pub async fn create(&self, path: &Path, bytes: &Bytes) -> Result<bool> {
-        let keeps_conditions = self.keeps_conditions().await?;
-        let create = |room| async move {
-            match keeps_conditions {
-                true => self.create_once(path, bytes, room).await,
-                false => self.write_if_absent(path, bytes, room).await,
-            }
-        };
-        // Every commit waits for one of these, so they wait for no block.
+        if self.keeps_conditions().await? {
+            let terms = self.requests.upload(&self.creations, bytes.len(), None);
+            let created = self.transfer(&terms, |room| self.create_once(path, bytes, room));
+            return Ok(self.counted(&self.health.writing, created).await? == Creation::Made);
+        }
+        if self.look_up(path).await?.is_some() {
+            return Ok(false);
+        }
+        let agreed = self.agree_on(path, bytes.clone()).await?;
+        self.write_at_once(path, &agreed).await.map(|()| agreed == bytes)
+    }
+
+    /// Every commit waits for these, so they wait for no block.
+    pub(super) async fn write_at_once(&self, path: &Path, bytes: &Bytes) -> Result<()> {
         let terms = self.requests.upload(&self.creations, bytes.len(), None);
-        Ok(self.counted(&self.health.writing, self.transfer(&terms, create)).await?
-            == Creation::Made)
+        let written = self.transfer(&terms, |room| self.write_once(path, bytes, room));
+        self.counted(&self.health.writing, written).await.map(drop)
     }
 
     pub(super) async fn create_once(

@@ -1,0 +1,74 @@
+//! How writers agree on an object's one content, where the bucket has no conditional writes.
+//!
+//! ```text
+//! v1/ballots/PATH/ROUND-for-HASH   empty: somebody wants that content
+//! v1/ballots/PATH/ROUND-is-HASH    the content, from a writer that then saw no other wanted
+//! ```
+//!
+//! A round has at most one `is`. Its writer has won if it still sees no rival afterwards, since any
+//! later rival must then see the `is`, and take that content into the next round in place of its own.
+//! No name has two contents, so a write may land at any time. Listings must show every earlier write.
+
+use anyhow::{Context, Result, bail, ensure};
+use bytes::Bytes;
+use object_store::path::Path;
+use rushes_format::BlockId;
+
+use super::{Depth, Objects};
+
+pub const BALLOTS_PATH: &str = "v1/ballots";
+const MAX_ROUNDS: u32 = 100;
+
+impl Objects {
+    /// The only content that anybody will ever write at `path`.
+    pub(super) async fn agree_on(&self, path: &Path, mut wanted: Bytes) -> Result<Bytes> {
+        let folder = ballots_of(path);
+        for round in 0..MAX_ROUNDS {
+            let [votes, contents] = ["for", "is"].map(|kind| format!("{folder}/{round}-{kind}-"));
+            let hash = BlockId::of(&wanted);
+            let own = format!("{votes}{hash}");
+            let is_alone =
+                |all: &[String]| all.iter().all(|it| !it.starts_with(&votes) || *it == own);
+            let write_and_list = async |name: &str, bytes: &Bytes| {
+                self.write_at_once(&name.into(), bytes).await?;
+                let all = self.paths_under(&folder).await?;
+                ensure!(all.iter().any(|it| it == name), "the bucket does not list {name} yet");
+                Ok(all)
+            };
+            let mut all = write_and_list(&own, &Bytes::new()).await?;
+            if is_alone(&all) {
+                all = write_and_list(&format!("{contents}{hash}"), &wanted).await?;
+                if is_alone(&all) {
+                    return Ok(wanted);
+                }
+            }
+            if let Some(rival) = all.iter().find(|it| it.starts_with(&contents)) {
+                wanted = self.read_ballot(rival).await?;
+            }
+        }
+        bail!("the writers of {path} cannot agree")
+    }
+
+    /// Finishes for a writer that may have won, and whose write may yet land. Returns whether there was one.
+    pub async fn finish_creating(&self, path: &Path) -> Result<bool> {
+        let all = self.paths_under(&ballots_of(path)).await?;
+        let Some(begun) = all.iter().find(|it| it.contains("-is-")) else { return Ok(false) };
+        self.create(path, &self.read_ballot(begun).await?).await.map(|_| true)
+    }
+
+    pub async fn delete_ballots_under(&self, folder: &Path) -> Result<()> {
+        let all = self.stream_under(&ballots_of(folder));
+        let all: Vec<_> = futures::TryStreamExt::try_collect(all).await?;
+        self.delete_once(all.into_iter().map(|it| it.location).collect()).await
+    }
+
+    async fn read_ballot(&self, name: &str) -> Result<Bytes> {
+        let content = self.read(&name.into(), Depth::PageCache, None, |bytes| bytes).await?;
+        let sound = content.filter(|it| name.ends_with(&BlockId::of(it).to_string()));
+        sound.with_context(|| format!("{name} is missing or damaged"))
+    }
+}
+
+fn ballots_of(path: &Path) -> String {
+    path.as_ref().replacen("v1", BALLOTS_PATH, 1)
+}
