@@ -153,8 +153,10 @@ impl StateFile {
 
     /// In order.
     pub fn rows<'a>(&self, keys: impl RangeBounds<&'a [u8]>) -> impl Iterator<Item = Result<Row>> {
+        // The tree panics at a longer bound, and every key is far shorter.
+        let cut = |key: &&'a [u8]| &key[..key.len().min(u16::MAX.into())];
         let mut rows =
-            (self.version.scan)((keys.start_bound().cloned(), keys.end_bound().cloned()));
+            (self.version.scan)((keys.start_bound().map(cut), keys.end_bound().map(cut)));
         let first = timed(&self.engine.folder, USUAL_ACCESS, || rows.next());
         let rest = first.is_some().then_some(rows).into_iter().flatten();
         first
