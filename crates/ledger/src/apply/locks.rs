@@ -88,6 +88,12 @@ impl Lease {
         self.until > now && !self.is_held_by(caller)
     }
 
+    fn was_granted_after(&self, request: OpId) -> bool {
+        self.granted.is_some_and(|it| {
+            it.incarnation == request.incarnation && it.sequence > request.sequence
+        })
+    }
+
     /// A release ends only what its own run of the workstation had asked for before it. Any other
     /// lease is left to its own release, or to lapse.
     fn is_ended_by(&self, release: OpId) -> bool {
@@ -174,6 +180,10 @@ impl<T: TablesMut> Step<'_, T> {
         project: Option<FileId>,
     ) -> Verdict {
         let mut leases = self.leases(id);
+        let is_later = |it: &Lease| it.is_held_by(op.caller) && it.was_granted_after(op.id);
+        if self.rules >= crate::Rules::Seventh && leases.iter().any(is_later) {
+            return Verdict::Refused(Refusal::Late);
+        }
         leases.retain(|it| it.binds(op.caller, self.now()));
         let (holder, until) = (op.caller.author.clone(), self.now() + LOCK_LEASE);
         let (granted, wanted) = (Some(op.id), None);
