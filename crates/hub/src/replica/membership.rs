@@ -45,7 +45,9 @@ impl Replica {
             return Err(shared.not_leader().into());
         }
         let membership = shared.membership();
-        let Some(seat) = membership.get_node(&id) else { return Ok(()) };
+        let Some(seat) = membership.get_node(&id) else {
+            return shared.note_membership().await.map_err(|_| shared.not_leader().into());
+        };
         let mut voters = goal_voters(&membership);
         if voters.remove(&id) && voters.is_empty() {
             return Err(RemoveError::LastVoter(seat.name.clone()));
@@ -56,7 +58,7 @@ impl Replica {
         let removed = async {
             set_voters(shared, raft, voters).await?;
             raft.change_membership(ChangeMembers::RemoveNodes([id].into()), false).await?;
-            anyhow::Ok(())
+            shared.note_membership().await
         };
         removed.await.map_err(|_| shared.not_leader().into())
     }
@@ -113,6 +115,7 @@ pub async fn reconcile(shared: &Shared, raft: &Raft) -> Result<()> {
                         .await?;
                     return Ok(());
                 } else if is_enrolled(shared, predecessor) {
+                    shared.note_membership().await?;
                     let action = Action::Revoke(MachineId(predecessor));
                     proposer::propose(
                         shared,

@@ -38,10 +38,7 @@ pub async fn reconcile_membership(shared: Arc<Shared>) -> Result<()> {
     loop {
         tokio::time::sleep(LEADER_INTERVAL).await;
         shared.log.set_only_copy(shared.membership().voter_ids().count() < 2);
-        let applied = *shared.state.view().progress.membership.log_id();
-        if applied > shared.log.header().membership {
-            shared.log.update_header(|header| header.membership = applied).await?;
-        }
+        shared.note_membership().await?;
         if raft.is_leader()
             && let Err(error) = membership::reconcile(&shared, raft).await
         {
@@ -101,6 +98,17 @@ pub async fn watch_raft(shared: Arc<Shared>) -> Result<()> {
 }
 
 impl Shared {
+    /// A replica is revoked only after this. A restart would otherwise wait for it, and refuse to hear it.
+    pub(super) async fn note_membership(&self) -> Result<()> {
+        let applied = *self.state.view().progress.membership.log_id();
+        if applied > self.log.header().membership {
+            self.log
+                .update_header(|header| header.membership = header.membership.max(applied))
+                .await?;
+        }
+        Ok(())
+    }
+
     pub(super) fn hold_log(&self) {
         *self.log_held_until.lock() = Some(Instant::now() + LOG_HOLD);
     }
