@@ -15,6 +15,11 @@ use super::state::{self, View};
 use super::types::{Raft, Types, Vote};
 use super::{Replica, Shared, admission, files, membership};
 
+/// A few seconds' work, if each is as large as can be.
+const MAX_UNAPPLIED_ENTRIES: u64 = 64;
+/// Well within the leader's patience for an append.
+const MAX_APPEND_DELAY: std::time::Duration = std::time::Duration::from_secs(5);
+
 /// A snapshot that is being written to a file of its own. Dropping it removes that file.
 pub struct IncomingSnapshot {
     transfer: u64,
@@ -87,7 +92,12 @@ async fn answer(shared: &Arc<Shared>, peer: &Peer, message: Message<Call>) -> Re
             Response::Ruling(shared.rule_on(claim).context("it does not lead")?)
         }
         Request::Testify(_) => Response::Witness(admission::testify(shared).await?),
-        Request::Append(append) => raft()?.append_entries(append).await?.into(),
+        Request::Append(append) => {
+            if !append.entries.is_empty() {
+                keep_up(shared).await;
+            }
+            raft()?.append_entries(append).await?.into()
+        }
         Request::Vote(request) => Response::Vote(raft()?.vote(checked(shared, request)?).await?),
         Request::PreVote(request) => {
             Response::Vote(raft()?.pre_vote(checked(shared, request)?).await?)
@@ -119,6 +129,15 @@ async fn answer(shared: &Arc<Shared>, peer: &Peer, message: Message<Call>) -> Re
             Response::Admitted { generation, rank: shared.log.header().rank, floor }
         }
     })
+}
+
+/// A successor must apply its whole backlog before it serves. So a follower takes entries no faster
+/// than it applies them, and the leader commits no faster than a majority does.
+async fn keep_up(shared: &Shared) {
+    let committed = shared.with_metrics(|now| now.local_committed).flatten();
+    let needed = committed.map_or(0, |it| it.index).saturating_sub(MAX_UNAPPLIED_ENTRIES);
+    let applied = shared.state.wait_until_applied(needed);
+    let _taken_anyway = tokio::time::timeout(MAX_APPEND_DELAY, applied).await;
 }
 
 fn checked(shared: &Shared, request: VoteRequest<Types>) -> Result<VoteRequest<Types>> {
