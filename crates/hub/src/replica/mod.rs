@@ -114,8 +114,16 @@ pub struct Export {
 
 impl Export {
     pub(crate) fn of(flushed: View) -> Self {
+        Self::reporting(flushed, |_| {})
+    }
+
+    fn reporting(flushed: View, on_damage: impl FnOnce(&anyhow::Error) + Send + 'static) -> Self {
         let Bookmark { segment, position } = flushed.bookmark();
-        Self { position, segment, chunks: state::export(state::Snapshot::from(flushed).snapshot) }
+        Self {
+            position,
+            segment,
+            chunks: state::export(state::Snapshot::from(flushed).snapshot, on_damage),
+        }
     }
 }
 
@@ -346,7 +354,7 @@ impl Replica {
 
     /// Everything shown before the call.
     pub async fn export(&self) -> Result<Export> {
-        Ok(Export::of(self.shared.state.flushed_now().await?))
+        Ok(Export::reporting(self.shared.state.flushed_now().await?, self.shared.on_damage()))
     }
 
     /// Returns once the replica first serves clients.
@@ -400,6 +408,18 @@ impl Shared {
     fn fail(&self, error: &anyhow::Error) {
         self.set_starting(Some(format!("this replica to be repaired: {error:#}")));
         drop(self.failure.set(format!("{error:#}")));
+    }
+
+    /// Only a leader backs up and fills new replicas, so it makes way if the others are a majority.
+    fn on_damage(self: &Arc<Self>) -> impl FnOnce(&anyhow::Error) + use<> {
+        let shared = self.clone();
+        move |error| {
+            let voters = Vec::from_iter(shared.membership().voter_ids());
+            let others = voters.iter().filter(|id| **id != shared.id && shared.is_up(**id));
+            if others.count() > voters.len() / 2 {
+                shared.fail(error);
+            }
+        }
     }
 
     async fn catch_up(&self) -> Result<View, Unavailable> {

@@ -102,7 +102,7 @@ impl Client {
         tracing::info!("{} is behind the log, and is sent the whole state", self.target.address);
         self.shared.hold_log();
         let transfer = rand::random();
-        let mut chunks = state::export(file);
+        let mut chunks = state::export(file, self.shared.on_damage());
         while let Some(chunk) = chunks.recv().await {
             self.shared.hold_log();
             self.call(Request::SnapshotChunk { transfer }, chunk?, SNAPSHOT_STEP_TIMEOUT, Some)

@@ -69,10 +69,16 @@ impl Assembly {
 const CHUNKS_AHEAD: usize = 2;
 
 /// Reads on another thread, until the end, an error, or the receiver is dropped.
-pub fn export(file: StateFile) -> mpsc::Receiver<Result<Bytes>> {
+pub fn export(
+    file: StateFile,
+    on_damage: impl FnOnce(&anyhow::Error) + Send + 'static,
+) -> mpsc::Receiver<Result<Bytes>> {
     let (sender, chunks) = mpsc::channel(CHUNKS_AHEAD);
     tokio::task::spawn_blocking(move || {
         if let Err(error) = read_chunks(&file, |chunk| Ok(sender.blocking_send(Ok(chunk))?)) {
+            if !sender.is_closed() {
+                on_damage(&error);
+            }
             let _receiver_left = sender.blocking_send(Err(error));
         }
     });

@@ -2,7 +2,7 @@
 
 use tokio::time::timeout;
 
-use super::fixture::{Hub, eventually};
+use super::fixture::Hub;
 use super::state_files::files_of;
 use crate::replica::*;
 
@@ -20,7 +20,7 @@ async fn h121_a_leader_whose_export_meets_damage_stops() {
     }
     let mut chunks = replica.export().await.unwrap().chunks;
     assert!(chunks.recv().await.unwrap().is_err());
-    eventually("it to stop", async || replica.shared.failure.get().cloned()).await;
+    assert!(replica.shared.failure.get().is_some());
 }
 
 #[tokio::test(flavor = "multi_thread")]
