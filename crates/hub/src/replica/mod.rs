@@ -410,7 +410,7 @@ impl Shared {
         drop(self.failure.set(format!("{error:#}")));
     }
 
-    /// Only a leader backs up and fills new replicas, so it makes way if the others are a majority.
+    /// Only a leader backs up and fills new replicas, so it makes way. It stops unless its vote is needed.
     fn on_damage(self: &Arc<Self>) -> impl FnOnce(&anyhow::Error) + use<> {
         let shared = self.clone();
         move |error| {
@@ -418,6 +418,10 @@ impl Shared {
             let others = voters.iter().filter(|id| **id != shared.id && shared.is_up(**id));
             if others.count() > voters.len() / 2 {
                 shared.fail(error);
+            } else if let Some(raft) = shared.raft.get().filter(|it| it.is_leader()).cloned() {
+                tokio::spawn(async move {
+                    membership::hand_over(&shared, &raft, voters.into_iter()).await
+                });
             }
         }
     }
