@@ -92,6 +92,7 @@ async fn keep_current(hub: &HubClient, mut enrolment: Enrolment, identity: &Iden
     let mut renewal_check = Instant::now();
     loop {
         hub.online().await;
+        let stores = hub.roster().borrow().stores.clone();
         let chores = async {
             announce_address(hub, &mut enrolment).await?;
             if renewal_check <= Instant::now() {
@@ -107,17 +108,19 @@ async fn keep_current(hub: &HubClient, mut enrolment: Enrolment, identity: &Iden
                 RETRY_DELAY
             }
         };
-        sleep(delay).await;
+        let mut rosters = hub.roster();
+        drop(tokio::time::timeout(delay, rosters.wait_for(|it| it.stores != stores)).await);
     }
 }
 
 /// A hub replica's address is part of the Raft membership, so it is never changed this way.
 async fn announce_address(hub: &HubClient, enrolment: &mut Enrolment) -> Outcome {
     let address = enrolment.advertised_address().await?;
-    // A restored hub may have an earlier one.
-    let is_outdated = |it: &Contact| it.id == enrolment.member.id && it.address != address;
+    // A hub that has gone back may have an earlier one, or none.
+    let is_own = |it: &Contact| it.id == enrolment.member.id && it.address == address;
     let is_known = enrolment.member.address.as_ref() == Some(&address)
-        && !hub.roster().borrow().stores.iter().any(is_outdated);
+        && (enrolment.member.role != Role::Store
+            || hub.roster().borrow().stores.iter().any(is_own));
     if enrolment.member.role == Role::Hub || is_known {
         return Ok(());
     }

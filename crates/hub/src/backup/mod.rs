@@ -291,6 +291,14 @@ impl Backups {
         shelf::take_stranded(existing, |it| knows(view, it), lost_at, now)
     }
 
+    pub(crate) async fn last_segment_at(
+        &self,
+        store: &str,
+    ) -> Result<Option<crate::witness::Segment>> {
+        let access = Access::open(&self.identity, Source::Stores(vec![store.into()])).await?;
+        Shelf::new(access, &self.key)?.last_segment().await
+    }
+
     async fn open_shelf(&self) -> Result<Shelf> {
         ensure!(!self.replica.store_addresses().is_empty(), NO_STORE);
         Shelf::new(

@@ -289,14 +289,15 @@ async fn last_segment_if_alone(enrolment: &Enrolment) -> Result<Option<Segment>>
         return Ok(None);
     }
     let access = Access::open(&enrolment.identity()?, Source::Stores(stores)).await?;
-    let shelf = Shelf::new(access, &RecoveryKey(enrolment.secrets.clone()))?;
-    shelf.segment(shelf.access.survey_log().await?.last).await
+    Shelf::new(access, &RecoveryKey(enrolment.secrets.clone()))?.last_segment().await
 }
 
 fn catch_up(enrolment: &Enrolment, last: Option<Segment>) -> Result<()> {
     let (dir, id) = (replica_folder(&enrolment.folder), enrolment.member.id);
     let Some(stopped) = Stopped::open_if_short(&dir, id, last)? else { return Ok(()) };
-    let stores = Source::Stores(enrolment.last_roster().store_addresses());
+    let mut stores = enrolment.last_roster().store_addresses();
+    stores.extend(stopped.unknown_store().filter(|it| !stores.contains(it)));
+    let stores = Source::Stores(stores);
     let recovery = wait_for(Recovery::of_replica(enrolment, stores, Box::new(|_, _| ())));
     let latest = recovery.context(Outage).and_then(|Recovery { history, .. }| {
         ensure!(history.highest_rank() <= stopped.rank(), "the hub has been recovered since");

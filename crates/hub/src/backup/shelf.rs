@@ -98,6 +98,10 @@ impl Shelf {
         Ok(opened.and_then(|it| it.inspect_err(|error| tracing::warn!("{error:#}")).ok()))
     }
 
+    pub async fn last_segment(&self) -> Result<Option<Segment>> {
+        self.segment(self.access.survey_log().await?.last).await
+    }
+
     /// As [`Self::list`], without any manifest that has landed after its parts were deleted.
     pub async fn list_whole(&self, now: Time) -> Result<Vec<Manifest>> {
         let mut whole = Vec::new();

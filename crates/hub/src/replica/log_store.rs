@@ -65,6 +65,9 @@ pub struct Header {
     /// It has stopped in order to take the bucket's history.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_short_of_bucket: bool,
+    /// The address of the store that showed it so, if its own state lacks that store.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub unknown_store: Option<String>,
     /// The bucket has at least this much of the log.
     #[serde(default)]
     pub recorded: Bookmark,

@@ -69,6 +69,10 @@ impl Stopped {
         Ok(block_on(self.log.update_header(|header| header.is_short_of_bucket = false))?)
     }
 
+    pub fn unknown_store(&self) -> Option<String> {
+        self.log.header().unknown_store
+    }
+
     pub fn rank(&self) -> u64 {
         self.log.header().rank
     }

@@ -59,12 +59,13 @@ impl Replica {
     /// Only the bucket can tell the only voter that its disk has not gone back. Raft's own entries
     /// prove nothing, since the lost history may have the very same.
     pub async fn require_checked_disk(&self) -> Result<(), Unavailable> {
+        if self.has_unchecked_disk() { self.prove_current().await } else { Ok(()) }
+    }
+
+    pub fn has_unchecked_disk(&self) -> bool {
         let is_alone =
             |it: View| it.progress.is_gated && it.is_only_voter(MachineId(self.shared.id));
-        if !self.shared.is_disk_checked.load(Relaxed) && is_alone(self.applied_view()) {
-            self.prove_current().await?;
-        }
-        Ok(())
+        !self.shared.is_disk_checked.load(Relaxed) && is_alone(self.applied_view())
     }
 
     /// Commits an entry that changes nothing. The bucket takes none from an outdated hub.
@@ -152,14 +153,18 @@ impl Replica {
 
     /// For a fenced replica. With no other voter to bring it up to date, it takes the bucket's
     /// history as it starts. The header stays marked if that cannot be done, so it tries only once.
-    pub async fn restart_if_alone(&self) -> Result<()> {
+    pub async fn restart_if_alone(&self, unknown_store: Option<&str>) -> Result<()> {
         let shared = &self.shared;
         let header = shared.log.header();
         if shared.membership().voter_ids().eq([shared.id])
             && !header.is_short_of_bucket
             && header.outdated().is_none()
         {
-            shared.log.update_header(|header| header.is_short_of_bucket = true).await?;
+            let noted = (true, unknown_store.map(String::from));
+            shared
+                .log
+                .update_header(|it| (it.is_short_of_bucket, it.unknown_store) = noted)
+                .await?;
             tracing::warn!("this disk has gone back; restarting to take the bucket's history");
             let _told_twice = shared.needs_restart.set(());
         }

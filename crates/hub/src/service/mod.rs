@@ -18,6 +18,7 @@ mod lost_members;
 pub(crate) mod node;
 mod requests;
 mod sign_in;
+mod unknown_stores;
 mod unrecorded;
 
 use std::sync::Arc;
@@ -61,6 +62,8 @@ struct Service {
     fanout: Fanout,
     feeds: Feeds,
     codes: OpenCodes,
+    /// Stores that are not enrolled, and have no history that this replica lacks.
+    heard_out: parking_lot::Mutex<std::collections::BTreeSet<MachineId>>,
     read_slots: Semaphore,
     application_slots: Semaphore,
 }
@@ -87,6 +90,7 @@ impl Service {
             fanout: Fanout::new(view.position()),
             feeds: Feeds::default(),
             codes: OpenCodes::default(),
+            heard_out: Default::default(),
             read_slots: Semaphore::new(MAX_CONCURRENT_READS),
             application_slots: Semaphore::new(MAX_CONCURRENT_APPLICATIONS),
             replica,

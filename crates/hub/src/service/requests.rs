@@ -36,6 +36,9 @@ impl Service {
         if may_be_large && responder.take_turn().await.is_err() {
             return;
         }
+        if let Err(reason) = self.hear_out_if_unknown(peer, &request).await {
+            return finish(responder, &Err(reason), Priority::Waiting);
+        }
         let actor = |user| Actor { machine: peer.id, user };
         let reply = match request {
             Request::Submit { user: Some(_), .. }

@@ -11,7 +11,11 @@ use super::Service;
 
 impl Service {
     /// Fails for as long as the store is to wait.
-    pub(super) async fn hear_out_if_unknown(&self, peer: &Peer, request: &Request) -> Result<(), HubError> {
+    pub(super) async fn hear_out_if_unknown(
+        &self,
+        peer: &Peer,
+        request: &Request,
+    ) -> Result<(), HubError> {
         if peer.role != Role::Store
             || !matches!(request, Request::Manage { .. } | Request::Query { .. })
             || !self.replica.has_unchecked_disk()
@@ -33,6 +37,8 @@ impl Service {
                 tracing::warn!("{} is not enrolled here, and gives no log: {error:#}", peer.name);
             }
         }
-        Err(HubError::Unavailable("it does not know this store, and its disk may have gone back".into()))
+        Err(HubError::Unavailable(
+            "it does not know this store, and its disk may have gone back".into(),
+        ))
     }
 }

@@ -144,7 +144,7 @@ impl Witness {
         self.has_looked_back.store(false, Relaxed);
         if error.is::<Fenced>() {
             self.replica.set_stall(Some(Stall::Fenced(error.to_string())));
-            if let Err(error) = self.replica.restart_if_alone().await {
+            if let Err(error) = self.replica.restart_if_alone(None).await {
                 tracing::warn!("cannot restart to take the bucket's history: {error:#}");
             }
             return sleep(FENCED_RETRY_DELAY).await;
