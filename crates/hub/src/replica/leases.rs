@@ -16,8 +16,7 @@ const CHECK_INTERVAL: Duration = Duration::from_millis(250);
 impl Replica {
     /// Not while a holder may have been kept from renewing its lease.
     pub fn grants_locks(&self) -> bool {
-        self.shared.state.backlog().bytes < MAX_BACKLOG_TO_GRANT_BYTES
-            && !self.shared.log.header().withholds_locks
+        self.shared.has_room_for_locks() && !self.shared.log.header().withholds_locks
     }
 
     /// Whether there is room for anything that goes into the log without waiting for the bucket.
@@ -27,6 +26,10 @@ impl Replica {
 }
 
 impl Shared {
+    pub(super) fn has_room_for_locks(&self) -> bool {
+        self.state.backlog().bytes < MAX_BACKLOG_TO_GRANT_BYTES
+    }
+
     fn takes_unrecorded(&self) -> bool {
         self.state.backlog().bytes < MAX_BACKLOG_TO_RENEW_BYTES
     }

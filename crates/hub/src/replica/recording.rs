@@ -174,7 +174,8 @@ impl Replica {
 
 impl Shared {
     fn stall(&self) -> Option<String> {
-        self.stall.borrow().clone().map(|(Stall::Away(what) | Stall::Fenced(what))| what)
+        let (Stall::Away(what) | Stall::Fenced(what)) = self.stall.borrow().clone()?;
+        Some(if self.has_room_for_locks() { what } else { what + "; new locks now wait too" })
     }
 
     pub(super) fn fenced(&self) -> Option<String> {
