@@ -204,8 +204,12 @@ impl Restore {
             plan = plan.go_back_to(backup, true).await?;
         }
         let (restored, folder) = (describe_plan(&plan), founding.path().to_owned());
+        let confined = plan.confined_users().join(", ");
         newcomer.take_over(plan, founding, (listen, address.clone())).await?;
         say!("Restored {restored} into {}.", folder.display())?;
+        if !confined.is_empty() {
+            say!("Later withdrawals leave these users with less than in that backup: {confined}.")?;
+        }
         if !known.contains(&address) {
             let known = known.join(", ");
             say!(

@@ -7,6 +7,7 @@
 mod access;
 mod history;
 mod key;
+mod parting;
 mod released;
 mod restore;
 mod schedule;

@@ -20,7 +20,7 @@ use tokio::time::timeout;
 
 use super::access::{Access, Outage, Source};
 use super::history::{History, Latest, Progress};
-use super::{Manifest, RecoveryKey, Shelf, released, wait_for};
+use super::{Manifest, RecoveryKey, Shelf, parting, released, wait_for};
 use crate::replica::{Export, Rebuilt, Seat, Stopped};
 use crate::service::founding::Founding;
 use crate::service::{replica_folder, seat_of};
@@ -184,15 +184,28 @@ impl Plan {
         let going_back = move || {
             let Self { id, history, rebuilt, stopped, mut registers, .. } = self;
             let history = history.expect("the backup is from a bucket");
-            registers.extend(ledger::register(&rebuilt.state.view()));
+            let latest = rebuilt.state.view();
+            let mut pages = ledger::register(&latest);
+            let has_parted = !ledger::knows(&latest, backup.position);
+            let changes = has_parted.then(|| parting::changes_of_rights(&latest));
+            drop(latest);
             if keeps_latest && history.backups[0].position != rebuilt.state.view().position() {
                 back_up(&history, &rebuilt, id)?;
             }
             drop(rebuilt);
             let (rebuilt, history) = (history.import(&stopped, &backup)?, Some(history));
+            if let Some(changes) = changes {
+                parting::spare_untouched_users(&mut pages, changes, &rebuilt.state.view());
+            }
+            registers.extend(pages);
             Ok(Self { id, history, rebuilt, stopped, registers, base: Some(backup), loss: None })
         };
         spawn_blocking(going_back).await?
+    }
+
+    /// Those who will have less than in the backup, as a later history took it away.
+    pub fn confined_users(&self) -> Vec<String> {
+        parting::confined_users(&self.registers, &self.rebuilt.state.view())
     }
 
     pub fn position(&self) -> Position {
