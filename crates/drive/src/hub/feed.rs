@@ -73,7 +73,8 @@ impl Drive {
                 News::Quota(project, Some(quota)) => _ = self.quotas.insert(project, quota),
                 News::Quota(project, None) => _ = self.quotas.remove(&project),
                 News::Notice(notice) => self.handle_notice(*notice),
-                News::Rights(user) => self.handle_rights(user),
+                // A query may have brought them early, ahead of listings that were made without them.
+                News::Rights(user) => self.take_rights(user),
                 _ => {}
             }
         }
@@ -94,15 +95,19 @@ impl Drive {
     }
 
     pub fn handle_rights(&mut self, user: User) {
+        if self.standing.rights.as_ref() != Some(&user) {
+            self.take_rights(user);
+        }
+    }
+
+    fn take_rights(&mut self, user: User) {
         let previous = self.standing.rights.replace(user);
-        if previous != self.standing.rights {
-            self.record_standing();
-            self.doubt_snapshots();
-            self.reservations.forget_ends();
-            self.queue.retry_held(|hold| *hold == Hold::Forbidden);
-            if previous.is_some() && self.online {
-                self.distrust_folders();
-            }
+        self.record_standing();
+        self.doubt_snapshots();
+        self.reservations.forget_ends();
+        self.queue.retry_held(|hold| *hold == Hold::Forbidden);
+        if previous.is_some() && self.online {
+            self.distrust_folders();
         }
     }
 
