@@ -5,25 +5,34 @@
 
 use std::ops::ControlFlow;
 
-use rushes_ledger::rows::{Rows, decode};
+use rushes_ledger::rows::{RawRow, Rows, decode};
 use rushes_ledger::{AuditRecord, Register, Registered, Tables, User, keys};
 
-/// Each record's detail starts with its user's name.
-pub fn changes_of_rights(latest: &impl Tables) -> Vec<AuditRecord> {
+pub struct Trail {
+    /// Each one's detail starts with its user's name.
+    changes: Vec<AuditRecord>,
+    /// The marks of the histories that were given up for this one.
+    given_up: Vec<RawRow>,
+}
+
+pub fn trail(latest: &impl Tables) -> Trail {
     let mut changes = Vec::new();
     latest.scan(keys::AUDIT, &keys::end_of(keys::AUDIT), &mut |_, row| {
         let record: AuditRecord = decode(row);
         changes.extend(matches!(&*record.action, "rights" | "grant").then_some(record));
         ControlFlow::Continue(())
     });
-    changes
+    Trail { changes, given_up: latest.raw_rows(keys::AWAITS_REGISTERS, &[], usize::MAX) }
 }
 
-pub fn spare_untouched_users(
-    registers: &mut [Register],
-    mut changes: Vec<AuditRecord>,
-    restored: &impl Tables,
-) {
+pub fn spare_untouched_users(registers: &mut [Register], trail: Trail, restored: &impl Tables) {
+    let Trail { mut changes, mut given_up } = trail;
+    given_up.retain(|(key, _)| restored.get(key).is_none());
+    // Otherwise something may have been withdrawn in a stretch that neither state has.
+    let own = rushes_ledger::register(restored);
+    if !given_up.into_iter().map(|(key, _)| key).eq(own.iter().map(keys::heeded)) {
+        return;
+    }
     changes.retain(|it| restored.row(&keys::audit(it.number)).as_ref() != Some(it));
     let is_touched = |user: &User| {
         let mut rests = changes.iter().filter_map(|it| it.detail.strip_prefix(&user.name));

@@ -187,15 +187,15 @@ impl Plan {
             let latest = rebuilt.state.view();
             let mut pages = ledger::register(&latest);
             let has_parted = !ledger::knows(&latest, backup.position);
-            let changes = has_parted.then(|| parting::changes_of_rights(&latest));
+            let trail = has_parted.then(|| parting::trail(&latest));
             drop(latest);
             if keeps_latest && history.backups[0].position != rebuilt.state.view().position() {
                 back_up(&history, &rebuilt, id)?;
             }
             drop(rebuilt);
             let (rebuilt, history) = (history.import(&stopped, &backup)?, Some(history));
-            if let Some(changes) = changes {
-                parting::spare_untouched_users(&mut pages, changes, &rebuilt.state.view());
+            if let Some(trail) = trail {
+                parting::spare_untouched_users(&mut pages, trail, &rebuilt.state.view());
             }
             registers.extend(pages);
             Ok(Self { id, history, rebuilt, stopped, registers, base: Some(backup), loss: None })

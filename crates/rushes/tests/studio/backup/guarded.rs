@@ -219,8 +219,11 @@ fn h125_undoing_a_mistaken_restore_brings_back_the_rights_that_nobody_withdrew()
     for user in ["kept", "withdrawn"] {
         grant(user, "editor");
     }
-    let late = back_up(&studio);
-    lose_hub(&studio, &key_file, &["--backup", &early]);
+    studio.wipe(&["hub-1"]).unwrap();
+    succeed(&mut restore(&studio, &key_file, &["--backup", &early]));
+    let listed = succeed(&mut restore(&studio, &key_file, &["--list"]));
+    let late = listed.lines().nth(1).unwrap().split(' ').nth(1).unwrap().to_owned();
+    studio.start(&["hub-1"]).unwrap();
     grant("withdrawn", "editor");
     grant("withdrawn", "viewer");
     let said = lose_hub(&studio, &key_file, &["--backup", &late]);
