@@ -93,8 +93,9 @@ impl Drive {
                     _ => self.stop_recording(growth.run),
                 }
             }
-            if let Outcome::Decided { verdict, .. } = &outcome
-                && let Some(change) = self.remembrance_of(&self.queue.ops[&turn], Some(verdict))
+            if let Outcome::Decided { verdict, updates } = &outcome
+                && let Some(change) =
+                    self.remembrance_of(&self.queue.ops[&turn], Some(verdict), updates)
             {
                 self.remember_change(change);
             }

@@ -33,7 +33,7 @@ impl Drive {
         let later = take_table::<b'C', Turn, Op>(disk, &mut deletions)?;
         recent.extend(later.into_iter().map(|(_, op)| op));
         for op in &recent {
-            self.remembrance_of(op, None).into_iter().for_each(|it| self.remember_change(it));
+            self.remembrance_of(op, None, &[]).into_iter().for_each(|it| self.remember_change(it));
         }
         self.convert_commits(disk, &mut deletions)?;
 

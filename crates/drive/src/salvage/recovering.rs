@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use rushes_ledger::{Base, DrivePath, FileId, Name, OpId, Place, Purpose, SaveKind, Spot};
 
 use super::remembered::{Deed, Missing, Remembered, Way};
-use crate::state::queue::{Action, Filling, Progress, Put};
+use crate::state::queue::{Action, Filling, Marker, Progress, Put};
 use crate::{Drive, Now};
 
 impl Drive {
@@ -47,6 +47,26 @@ impl Drive {
         self.salvage.queued_until = self.queue.next_turn;
     }
 
+    /// An import or rsync saves under a name that means nothing to anybody, and renames later.
+    pub(super) fn give_lasting_names(&self, saves: &mut [Remembered], others: &[Remembered]) {
+        let mut renames = BTreeMap::<_, Vec<_>>::new();
+        for other in others {
+            if let Deed::Rename { from } = &other.deed {
+                renames.entry(from).or_default().push(other);
+            }
+        }
+        for save in saves {
+            let mut later = renames.get(&save.way.path()).into_iter().flatten();
+            if let Some(to) = later.find(|it| it.made >= save.made).and_then(|it| it.way.0.last())
+                && let Some(at) = save.way.0.last_mut().filter(|it| it.folder == to.folder)
+                && (at.name.as_bytes().starts_with(b".") || self.settings.is_temporary(&at.name))
+                && !to.name.is_backup_of(&at.name)
+            {
+                at.name = to.name.clone();
+            }
+        }
+    }
+
     fn queue_recovered(&mut self, now: Now, file: FileId, put: Put, way: Way) -> OpId {
         let at = put.at.clone();
         let mut op = self.new_op(now, file, Action::Put(put));
@@ -57,6 +77,8 @@ impl Drive {
         }
         // No program's later step may take it back, or join it to a save.
         (op.reservation, op.progress, op.recovers) = (None, Progress::default(), Some(way));
+        // Under its new name an empty file vouches for nothing.
+        op.marker.take_if(|it| matches!(it, Marker::Empty));
         let id = op.id;
         self.observing(now.wall_ns, vec![at], |drive| drive.queue.push(op));
         id

@@ -171,7 +171,12 @@ impl<const ROWS: u8, const SPAN: u8> Recent<ROWS, SPAN> {
 
 impl Drive {
     /// Call it before the view takes in the verdict. Early releases kept none.
-    pub(crate) fn remembrance_of(&self, op: &Op, verdict: Option<&Verdict>) -> Option<Remembered> {
+    pub(crate) fn remembrance_of(
+        &self,
+        op: &Op,
+        verdict: Option<&Verdict>,
+        updates: &[ledger::Update],
+    ) -> Option<Remembered> {
         let sealed = op.content().and_then(|content| match content {
             Content::Blocks(file) => Some(*file),
             _ => self.queue.uploads.sealed(content),
@@ -187,8 +192,16 @@ impl Drive {
             let (attributes, kind) = (filling.attributes.clone(), SaveKind::Ordinary);
             deed = Deed::Save { content, attributes, kind };
         }
+        // What comes out of the trash is not in the view yet.
+        let answered = |file| {
+            updates.iter().find_map(|update| match update {
+                ledger::Update::Present(entry) if entry.id == file => Some(entry.place()),
+                _ => None,
+            })
+        };
         let place = op.places().last().cloned().or_else(|| self.place_of(op.file));
-        let above = |place: &Place| self.last_known_place(place.folder);
+        let place = place.or_else(|| answered(op.file));
+        let above = |it: &Place| self.last_known_place(it.folder).or_else(|| answered(it.folder));
         let mut way =
             Vec::from_iter(std::iter::successors(place, above).take(MAX_FOLDER_DEPTH + 1));
         way.reverse();
