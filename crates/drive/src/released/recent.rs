@@ -50,8 +50,11 @@ impl Drive {
         disk: &dyn StoredRows,
         deletions: &mut Vec<Row>,
     ) -> io::Result<()> {
-        let commits = take_table::<b'K', ((), u64), Commit>(disk, deletions)?;
-        for ((), span) in take_table::<b'k', (), Span>(disk, deletions)? {
+        let mut commits = take_table::<b'K', ((), u64), Commit>(disk, &mut self.needless)?;
+        let spans = take_table::<b'k', (), Span>(disk, deletions)?;
+        // The span goes with the conversion. Commits that outlast it have been converted.
+        commits.retain(|_| !spans.is_empty());
+        for ((), span) in spans {
             let Span { unsent, last_forgotten, last_notice, last_lost_notice, machines } = span;
             let is_in_doubt = !unsent.is_empty();
             *self.salvage.edit() =
