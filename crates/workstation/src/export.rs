@@ -7,7 +7,7 @@ use std::ffi::OsStr;
 use std::fs::{self, File};
 use std::io;
 use std::os::unix::ffi::OsStrExt;
-use std::os::unix::fs::symlink;
+use std::os::unix::fs::{PermissionsExt, symlink};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, ensure};
@@ -19,8 +19,8 @@ use rushes_ledger::{DrivePath, Name};
 use rushes_staging::BlockSource;
 use serde::Serialize;
 
-use crate::journal::set_aside;
-use crate::lifecycle::recover;
+use crate::journal::{copying, set_aside};
+use crate::lifecycle::{lock_data_folder, recover};
 use crate::local::Local;
 
 #[derive(Serialize)]
@@ -48,18 +48,35 @@ pub async fn export_queue(
     folder: &Path,
     all_committed: bool,
 ) -> anyhow::Result<Vec<ExportedSave>> {
-    let (_data_lock, local, ..) = recover(enrolment, &enrolment.folder, settings)?;
+    let cannot = || format!("cannot export into {}", folder.display());
+    let copy = prepare(&enrolment.folder, folder).with_context(cannot)?;
+    let data = copy.as_ref().map_or(&*enrolment.folder, |(_, copy)| copy.path());
+    let (_data_lock, local, ..) = recover(enrolment, data, settings)?;
     let exported = write_saves(&local, cache_folder, folder, all_committed).await;
     local.close();
     // What a damaged queue has lost cannot be listed.
     let aside = enrolment.folder.join(set_aside::FOLDER);
-    let lost = aside.exists().then(|| ExportedSave {
+    let lost = (aside.exists() || data.join(set_aside::FOLDER).exists()).then(|| ExportedSave {
         path: String::new(),
         file: aside.to_string_lossy().into(),
         problem: Some(set_aside::EXPLANATION.into()),
     });
     let exported = exported.map(|saves| saves.into_iter().chain(lost).collect());
-    exported.with_context(|| format!("cannot export into {}", folder.display()))
+    exported.with_context(cannot)
+}
+
+/// Makes `folder`, with a passing copy of the queue in it if that is an earlier release's.
+fn prepare(data: &Path, folder: &Path) -> anyhow::Result<Option<(File, tempfile::TempDir)>> {
+    let data_lock = lock_data_folder(data)?;
+    fs::create_dir_all(folder)?;
+    ensure!(fs::read_dir(folder)?.next().is_none(), "it is not empty; name a new folder");
+    if !copying::may_be_earlier(data) {
+        return Ok(None);
+    }
+    let private = fs::Permissions::from_mode(0o700);
+    let copy = tempfile::Builder::new().permissions(private).tempdir_in(folder)?;
+    copying::copy(data, copy.path())?;
+    Ok(Some((data_lock, copy)))
 }
 
 async fn write_saves(
@@ -68,8 +85,6 @@ async fn write_saves(
     folder: &Path,
     all_committed: bool,
 ) -> anyhow::Result<Vec<ExportedSave>> {
-    fs::create_dir_all(folder)?;
-    ensure!(fs::read_dir(folder)?.next().is_none(), "it is not empty; name a new folder");
     let cache = CacheOnly(Cache::open(cache_folder, u64::MAX / 128)?);
     let mut saves: Vec<_> = local.peek(|drive| {
         drive.committed_saves(all_committed).chain(drive.unsent_saves()).enumerate().collect()

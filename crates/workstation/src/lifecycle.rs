@@ -176,7 +176,7 @@ fn complete_checksums(parts: &Arc<Parts>) {
 }
 
 /// Makes the folder private, and this process its only user until the file is dropped.
-fn lock_data_folder(data: &Path) -> anyhow::Result<File> {
+pub(crate) fn lock_data_folder(data: &Path) -> anyhow::Result<File> {
     let open = || {
         fs::set_permissions(data, Permissions::from_mode(0o700))?;
         File::options().write(true).create(true).truncate(false).open(data.join(LOCK_FILE))

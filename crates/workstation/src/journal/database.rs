@@ -15,7 +15,7 @@ use super::seal;
 /// drive's rows go by file id, and the drive converts them; such a release would overlook the new ones.
 /// Version 4 adds fields to those rows, the seal, and a mark in unused logs. Version 5 has rows
 /// and operations of the sixth edition, parts of which an earlier release would drop.
-const FORMAT_VERSION: u32 = 5;
+pub(super) const FORMAT_VERSION: u32 = 5;
 
 /// SQLite takes no row of 1 GB.
 pub(crate) const MAX_WRITE_BYTES: u64 = 900_000_000;

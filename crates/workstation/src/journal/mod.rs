@@ -4,6 +4,7 @@
 //! them, and never one that [`Journal::durable`] has returned for. Each full log is folded into the
 //! `database` in the background; by then most of its saves have been sent, and cancel out.
 
+pub(crate) mod copying;
 mod cut_off;
 #[cfg(test)]
 mod damage_tests;
