@@ -33,6 +33,7 @@ const STATE_WORD: usize = 0;
 const FLAGS_WORD: usize = 1;
 const SEGMENT_BYTES_WORD: usize = 4;
 const UNACKED_SEGMENTS_WORD: usize = 6;
+const UNSENDING_MILLIS_WORD: usize = 11;
 const SILENT_MILLIS_WORD: usize = 13;
 const UNACKED_MILLIS_WORD: usize = 14;
 const RTT_WORD: usize = 17;
@@ -104,8 +105,8 @@ impl Gauge {
     pub fn last_progress(&self) -> Instant {
         let mut last_progress = self.last_progress.lock();
         *last_progress = self.last_heard().max(*last_progress);
-        if let Some(info) = self.tcp_info().filter(is_draining)
-            && let silence = Duration::from_millis(info[UNACKED_MILLIS_WORD].into())
+        if let Some(info) = self.tcp_info()
+            && let Some(silence) = since_backlog_moved(&info)
             && silence + ARRIVAL_PRECISION < last_progress.elapsed()
         {
             *last_progress = Instant::now() - silence;
@@ -120,7 +121,10 @@ impl Gauge {
 
     pub fn is_carrying(&self) -> bool {
         self.promised_bytes.load(Relaxed) >= MIN_BACKLOG_BYTES as usize
-            || self.tcp_info().is_some_and(|info| is_draining(&info))
+            || self
+                .tcp_info()
+                .and_then(|info| since_backlog_moved(&info))
+                .is_some_and(|it| it < MAX_LEEWAY)
     }
 
     pub fn leeway(&self) -> Duration {
@@ -201,9 +205,11 @@ fn unacked_bytes(info: &TcpInfo) -> u32 {
     sent_bytes.wrapping_sub(info[ACKED_BYTES_WORD])
 }
 
-/// Whether much is waiting to be delivered, and is on its way.
-fn is_draining(info: &TcpInfo) -> bool {
-    unacked_bytes(info).saturating_add(info[UNSENT_BYTES_WORD]) >= MIN_BACKLOG_BYTES
-        && info[UNACKED_SEGMENTS_WORD] > 0
-        && timeouts_in_a_row(info) == 0
+/// `None` unless much is waiting to be delivered, over a path that works.
+fn since_backlog_moved(info: &TcpInfo) -> Option<Duration> {
+    let is_long = unacked_bytes(info).saturating_add(info[UNSENT_BYTES_WORD]) >= MIN_BACKLOG_BYTES;
+    // Behind a shut window, as a slow proxy's mostly is, even a frozen process's kernel answers probes.
+    let word =
+        if info[UNACKED_SEGMENTS_WORD] > 0 { UNACKED_MILLIS_WORD } else { UNSENDING_MILLIS_WORD };
+    (is_long && timeouts_in_a_row(info) == 0).then(|| Duration::from_millis(info[word].into()))
 }
