@@ -54,6 +54,8 @@ impl Service {
                 let pulses = || self.pulse(peer, &responder);
                 let heard = async {
                     self.replica.hear(standing).await?;
+                    // Judging it would wait for the bucket.
+                    let milestone = milestone.filter(|_| !self.is_to_be_heard_out(peer));
                     self.replica.check_milestone(milestone).await
                 };
                 let reason = match (heard.await, occupant) {

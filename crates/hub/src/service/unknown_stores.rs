@@ -10,18 +10,21 @@ use rushes_wire::Peer;
 use super::Service;
 
 impl Service {
+    pub(super) fn is_to_be_heard_out(&self, peer: &Peer) -> bool {
+        peer.role == Role::Store
+            && self.replica.has_unchecked_disk()
+            && ledger::member(&self.replica.applied_view(), peer.id).is_none()
+            && !self.heard_out.lock().contains(&peer.id)
+    }
+
     /// Fails for as long as the store is to wait.
     pub(super) async fn hear_out_if_unknown(
         &self,
         peer: &Peer,
         request: &Request,
     ) -> Result<(), HubError> {
-        if peer.role != Role::Store
-            || !matches!(request, Request::Manage { .. } | Request::Query { .. })
-            || !self.replica.has_unchecked_disk()
-            || ledger::member(&self.replica.applied_view(), peer.id).is_some()
-            || self.heard_out.lock().contains(&peer.id)
-        {
+        let needs_member = matches!(request, Request::Manage { .. } | Request::Query { .. });
+        if !(needs_member && self.is_to_be_heard_out(peer)) {
             return Ok(());
         }
         if let Request::Manage { action: Action::SetAddress(address), .. } = request {
