@@ -6,7 +6,7 @@
 
 **Cause.** A request ended after 30 s although its bytes were moving, and was sent again whole.
 
-**Fix.** The 30 s count from when the connection last carried a long message, in either direction.
+**Fix.** The 30 s count from when the connection last carried a long message, in either direction. Bytes that a slow proxy takes count too.
 
 **Test.** `h112_a_batch_that_is_slow_to_cross_is_answered`.
 

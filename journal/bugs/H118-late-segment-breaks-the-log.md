@@ -10,4 +10,4 @@
 
 **Test.** `h118_the_hub_backs_up_past_a_segment_that_a_late_shorter_one_has_replaced`.
 
-**Left.** If every replica is lost before the next patrol, what followed the break is lost.
+**Later.** The fix of [U8](U8-segments-without-conditional-writes.md) removed the cause.

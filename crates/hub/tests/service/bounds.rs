@@ -133,3 +133,21 @@ async fn d4_a_cursor_that_is_longer_than_any_key_stops_no_replica() {
         assert_eq!(answered.err(), None);
     }
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn known_bug_h120_new_locks_wait_once_an_outage_has_filled_the_backlog_and_the_status_says_so()
+ {
+    let mut rig = Rig::start(1).await;
+    make_project(&rig.admin, "film").await;
+    rig.stop_store().await;
+    let replica = &rig.hubs[0].as_ref().unwrap().replica;
+    until(|| replica.stall().is_some()).await;
+    // These are refused, and take the room of 90,000 locks.
+    for _ in 0..17 {
+        let (actor, action) =
+            (rig.enrolments[0].member.id.into(), Action::SetAddress("a".repeat(8 << 20)));
+        replica.decide(Command::Manage { actor, action }).await.unwrap();
+    }
+    assert!(!replica.grants_locks());
+    assert!(replica.stall().unwrap().contains("locks"));
+}

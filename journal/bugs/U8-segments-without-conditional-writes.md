@@ -1,0 +1,15 @@
+# U8: without conditional writes, one segment could replace another
+
+**Found by** a review of the known limits.
+
+**Showed.** An old hub's last segment landed after a restore had used its number. The next restore stopped there.
+
+**Cause.** A store looked whether the name was free, and then wrote it.
+
+**Fix.** On such a bucket the writers first agree on the content, through objects that are named by their hash, and listings (`store/src/bucket/objects/ballots.rs`). A restore finishes a segment that may have been agreed on.
+
+**Test.** `u8_without_conditional_writes_an_old_hubs_late_segment_replaces_none_of_the_restored_ones`.
+
+**Cost.** On such buckets only: a commit takes six requests in a row and not two, and the log is stored twice.
+
+**Left.** It relies on listings that show every finished write.
