@@ -28,6 +28,17 @@ impl Drive {
         }
     }
 
+    /// The others of a conflicted file and its sides, given any one.
+    pub fn rivals_of(&self, node: NodeId) -> Vec<Stat> {
+        let Some(entry) = self.file_id(node).and_then(|it| self.mirror.entry(it)) else {
+            return Vec::new();
+        };
+        let sides = entry.sides.iter().map(|side| self.name_of_side(entry, side));
+        let names = sides.chain(entry.is_conflicted().then(|| entry.name.clone()));
+        let stats = names.filter_map(|it| self.stat_at(&crate::state::spot_of(entry.parent, &it)));
+        stats.filter(|it| it.node != node).collect()
+    }
+
     /// Whether `file` is `top`, or lies under it, as this workstation shows them now.
     pub fn is_under(&self, file: FileId, top: FileId) -> bool {
         self.lineage(file).contains(&top)

@@ -21,7 +21,7 @@ use crate::{Cause, upkeep};
 pub(crate) struct Peers;
 
 impl Protocol for Peers {
-    const NAME: &'static str = "rushes-peers/4";
+    const NAME: &'static str = "rushes-peers/5";
     const MAX_PAYLOAD_BYTES: usize = MAX_BLOCK_BYTES;
     const CALLERS: &'static [Role] = &[Role::Workstation];
     type Request = Request;
@@ -63,6 +63,10 @@ pub(crate) enum Request {
     PortRate,
     /// Answered by `Yes` or `No`.
     Knows {
+        duty: BlockId,
+    },
+    /// Answered by `Yes` once this machine has done its own part of it, or by `No`.
+    DoPart {
         duty: BlockId,
     },
 }

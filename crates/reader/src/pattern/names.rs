@@ -5,9 +5,9 @@ const MAX_DIGITS: usize = 18;
 /// versions.
 const NEIGHBOURS: [i64; 12] = [1, -1, 2, -2, 3, -3, 4, -4, 6, -6, 10, -10];
 /// Files of these kinds hold many frames, or none, whatever their number suggests.
-const CLIP_EXTENSIONS: [&str; 16] = [
-    "mov", "mp4", "m4v", "mxf", "mkv", "avi", "webm", "mts", "r3d", "braw", "crm", "wav", "bwf",
-    "aif", "aiff", "flac",
+const CLIP_EXTENSIONS: [&str; 18] = [
+    "mov", "mp4", "m4v", "m4a", "qt", "mxf", "mkv", "avi", "webm", "mts", "r3d", "braw", "crm",
+    "wav", "bwf", "aif", "aiff", "flac",
 ];
 
 /// What the frames of one sequence have in common: `shot.` and `.exr` in `shot.1001.exr`.

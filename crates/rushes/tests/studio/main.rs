@@ -51,6 +51,7 @@ mod programs;
 mod purging;
 mod queue_faults;
 mod random_calls;
+mod readiness;
 mod reading;
 mod reading_ahead;
 mod released;

@@ -3,11 +3,14 @@
 use std::time::Duration;
 
 use rushes_wire::Due;
-use tokio::sync::Mutex;
+use tokio::sync::{Mutex, Semaphore, SemaphorePermit};
 use tokio::time::{Instant, sleep_until};
 
 /// Time not used lately may be made up, or the timer's coarseness would slow small blocks.
 const BURST: Duration = Duration::from_millis(50);
+
+/// What one block at a time can bring over a long link.
+const BYTES_PER_SECOND_AND_TURN: u64 = 2 << 20;
 
 pub(super) struct Pace {
     bytes_per_second: Option<u64>,
@@ -15,6 +18,7 @@ pub(super) struct Pace {
     queues: [Mutex<()>; Due::CLASSES],
     /// Waiters queue on the lock, so one that gives up has reserved nothing.
     paid_until: Mutex<Instant>,
+    turns: Semaphore,
 }
 
 impl Pace {
@@ -23,11 +27,21 @@ impl Pace {
             bytes_per_second,
             queues: Default::default(),
             paid_until: Mutex::new(Instant::now()),
+            turns: Semaphore::new(
+                1 + (bytes_per_second.unwrap_or(0) / BYTES_PER_SECOND_AND_TURN) as usize,
+            ),
         }
     }
 
     pub fn is_limited(&self) -> bool {
         self.bytes_per_second.is_some()
+    }
+
+    /// For bytes that can be counted only once they have come. Hold it until they are admitted.
+    pub async fn turn_on_credit(&self) -> SemaphorePermit<'_> {
+        let turn = self.turns.acquire().await.expect("it is never closed");
+        self.admit(0, Due::Warming).await;
+        turn
     }
 
     pub async fn admit(&self, bytes: usize, due: Due) {

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use rushes_cache::{Class, Stamp, footprint};
-use rushes_format::{BlockId, MachineId};
+use rushes_format::{BlockId, MachineId, VerifiedBlock};
 use rushes_office::{RANKED_COUNT, Slot};
 use rushes_wire::Due;
 use serde::{Deserialize, Serialize};
@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 use super::messages::Questions;
 use super::placement::{OFFICE_COPIES, UNARCHIVED_COPIES};
 use super::{Request, Response};
-use crate::{Cause, Swarm};
+use crate::{Cause, FetchError, Swarm};
 
 const WARMED_AT_ONCE: usize = 48;
 
@@ -101,33 +101,74 @@ impl Swarm {
     }
 
     async fn warm_block(&self, id: BlockId, is_guess: bool) -> Result<(), WarmError> {
-        // A keeper whose disk is full, read-only or stuck gives way to the next in rank.
-        let (mut rank, mut refusal) = (0, None);
-        for _ in 0..MAX_KEEPERS_TRIED {
-            let keeper = self.0.office.roster().ranked(Slot::of(id)).nth(rank).map(|it| it.id);
-            let Some(keeper) = keeper.filter(|_| rank < OFFICE_COPIES) else { break };
+        // A keeper whose disk is full, read-only or stuck, or that has no route to the store, gives way.
+        let (mut refusers, mut refusal) = (BTreeSet::new(), None);
+        let (mut silences, mut evictions, mut outages) = (0, 0, 0);
+        while silences < MAX_KEEPERS_TRIED
+            && evictions.max(outages) < OFFICE_COPIES
+            && !(is_guess && refusers.len() == OFFICE_COPIES)
+        {
+            let roster = self.0.office.roster();
+            let line = || {
+                roster
+                    .ranked(Slot::of(id))
+                    .chain(roster.members().iter().filter(|it| it.weight > 0))
+            };
+            let Some(keeper) = line().map(|it| it.id).find(|it| !refusers.contains(it)) else {
+                break;
+            };
             let reply = self.ask(keeper, Request::Warm { id, is_guess }).await;
-            match reply.map(|reply| reply.head) {
-                Some(Response::Warmed(Err(
-                    error @ (WarmError::NoRoom(_) | WarmError::Evicted),
-                ))) => {
-                    (rank, refusal) = (rank + 1, Some(error));
+            let Some(Response::Warmed(outcome)) = reply.map(|reply| reply.head) else {
+                silences += 1;
+                tokio::time::sleep(KEEPER_RETRY_DELAY).await;
+                continue;
+            };
+            match outcome {
+                Err(WarmError::NoRoom(_)) => {}
+                Err(WarmError::Evicted) => evictions += 1,
+                Err(WarmError::Unobtainable(Cause::Offline)) => outages += 1,
+                Ok(()) if refusers.len() >= RANKED_COUNT => {
+                    self.wait_until_counted(id).await;
+                    return Ok(());
                 }
-                Some(Response::Warmed(result)) => return result,
-                _ => tokio::time::sleep(KEEPER_RETRY_DELAY).await,
+                _ => return outcome,
             }
+            refusers.insert(keeper);
+            refusal = outcome.err();
         }
         let outcome = match refusal {
+            None | Some(WarmError::Unobtainable(_)) => self.warm_as_keeper(id, is_guess).await,
             Some(refusal) => Err(refusal),
-            None => self.warm_as_keeper(id, is_guess).await,
         };
-        // With no room for a synced copy among the first in rank, any copy will have to do.
+        // With no room for a synced copy, any copy will have to do.
         // The order counts its copies afterwards.
         match outcome {
             Err(WarmError::Evicted) => Ok(()),
             Err(WarmError::NoRoom(_)) if self.copies(&[id]).await != [0] => Ok(()),
             outcome => outcome,
         }
+    }
+
+    /// A copy on a machine that has no rank for it is found only once its keeper has heard.
+    async fn wait_until_counted(&self, id: BlockId) {
+        for _ in 0..MAX_KEEPERS_TRIED {
+            if self.copies(&[id]).await != [0] {
+                break;
+            }
+            tokio::time::sleep(KEEPER_RETRY_DELAY).await;
+        }
+    }
+
+    /// As [`Self::fetch`], but warming waits for the background limit first.
+    pub async fn fetch_paced(&self, id: BlockId, due: Due) -> Result<VerifiedBlock, FetchError> {
+        let pace = &self.0.upkeep.background_pace;
+        if due != Due::Warming || !pace.is_limited() || self.has(id) {
+            return self.fetch(id, due).await;
+        }
+        let _turn = pace.turn_on_credit().await;
+        let block = self.fetch(id, due).await?;
+        pace.admit(block.bytes().len(), due).await;
+        Ok(block)
     }
 
     fn has_guessed_enough(&self) -> bool {
@@ -167,14 +208,13 @@ impl Swarm {
                 return Err(WarmError::NoRoom("the cache is full of today's work".into()));
             }
             let block = self
-                .fetch(id, Due::Warming)
+                .fetch_paced(id, Due::Warming)
                 .await
                 .map_err(|error| WarmError::Unobtainable(error.cause))?;
             if is_guess {
                 let bytes = footprint(block.bytes().len() as u32);
                 upkeep.allowance.lock().spend(bytes, upkeep.started.elapsed());
             }
-            upkeep.background_pace.admit(block.bytes().len(), Due::Warming).await;
             let kept = self.on_disk(move |cache| cache.put(&block, Class::First)).await;
             let kept = kept.ok_or_else(|| WarmError::NoRoom("the disk does not answer".into()))?;
             kept.map_err(|error| WarmError::NoRoom(error.to_string()))?;

@@ -18,6 +18,10 @@ async fn scope_of(context: &Context<'_>, cut: Option<Handles>) -> anyhow::Result
     if cut.is_some()
         && let Some((timeline, _)) = context.stat(&context.path).await?
     {
+        // A side has its file's pin, and so could not have frames of its own.
+        let is_side = !timeline.conflicted
+            && context.parts.local.peek(|it| !it.rivals_of(timeline.node).is_empty());
+        ensure!(!is_side, "it is a side of a conflict; resolve that, or name a copy of it");
         context.report("reading it");
         scopes::read_timeline(context.parts, timeline.node).await?;
     }
@@ -70,9 +74,11 @@ pub(super) async fn warm(
     match at {
         Some(_) => Ok(None),
         None => {
-            let ready = wait_until_ready(context, Owner::Warm(scope));
-            let spread = tokio::time::sleep(scopes::spreading_time(context.parts));
-            tokio::join!(ready, spread).0.map(Some)
+            let ready = wait_until_ready(context, Owner::Warm(scope)).await;
+            // Even if some of it failed, the rest is to play.
+            context.report("giving this office's workstations its listings");
+            let listed = scopes::wait_for_desks(context.parts, scope).await;
+            ready.and_then(|kept| listed.map(|()| Some(kept)))
         }
     }
 }

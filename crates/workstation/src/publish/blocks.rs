@@ -14,7 +14,7 @@ pub(crate) struct Fetcher<'a>(pub &'a Swarm, pub Due);
 
 impl BlockSource for Fetcher<'_> {
     async fn fetch(&self, id: BlockId) -> io::Result<VerifiedBlock> {
-        self.0.fetch(id, self.1).await.map_err(io::Error::other)
+        self.0.fetch_paced(id, self.1).await.map_err(io::Error::other)
     }
 }
 

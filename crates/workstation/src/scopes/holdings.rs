@@ -7,6 +7,7 @@ use std::sync::Arc;
 
 use rushes_format::cut::DATA_BLOCK_BYTES;
 use rushes_format::{BlockId, FileRef};
+use rushes_ledger::Name;
 
 use super::walk::SpotId;
 use crate::control::reports::Kept;
@@ -37,6 +38,8 @@ struct Need {
     names: u32,
     /// Set once they are in place.
     blocks: Option<Box<[BlockId]>>,
+    /// Until then, what to call it.
+    name: Option<Name>,
 }
 
 struct Named {
@@ -74,6 +77,18 @@ impl Holdings {
         self.names.insert(spot, named);
     }
 
+    pub fn set_name(&mut self, spot: SpotId, name: &Name) {
+        for needed in self.names.get(&spot).iter().flat_map(|it| &it.needs) {
+            if let Some(need) = self.needs.get_mut(needed).filter(|it| it.blocks.is_none()) {
+                need.name = Some(name.clone());
+            }
+        }
+    }
+
+    pub fn name_of(&self, unmet: &Needed) -> Option<&Name> {
+        self.needs.get(unmet)?.name.as_ref()
+    }
+
     pub fn remove(&mut self, spot: SpotId) {
         let Some(Named { size, needs }) = self.names.remove(&spot) else { return };
         self.bytes -= size;
@@ -106,7 +121,8 @@ impl Holdings {
     pub fn note_met(&mut self, found: Vec<Found>) {
         for (needed, blocks) in found {
             self.met_bytes += needed.stored_bytes(&blocks);
-            self.needs.entry(needed).or_default().blocks = Some(blocks.into());
+            let need = self.needs.entry(needed).or_default();
+            (need.blocks, need.name) = (Some(blocks.into()), None);
         }
         self.unmet();
     }

@@ -4,11 +4,18 @@
 //! Hundreds of desks hear of an order at once, so they take turns, and each keeps a bounded number
 //! of entries.
 
+use std::sync::Arc;
 use std::time::Duration;
 
+use anyhow::ensure;
+use futures::FutureExt;
+use rushes_format::BlockId;
+use rushes_ledger::FileId;
+
 use super::Owner;
+use super::orders::duty;
 use super::walk::Manner;
-use crate::Parts;
+use crate::{Parts, follow};
 
 /// For all of an office's orders together. It is a quarter of what a workstation's view may hold.
 pub(super) const MAX_ENTRIES: usize = 250_000;
@@ -18,9 +25,6 @@ pub(super) const FILE_CHANGES_PER_REVIEW: usize = 10_000;
 
 /// An office's desks start this far apart, on average.
 const START_GAP: Duration = Duration::from_millis(50);
-
-/// A few round trips, in which a desk lists an ordinary shot.
-const LISTING_ALLOWANCE: Duration = Duration::from_millis(500);
 
 /// A whole office then asks the hub for about 50,000 entries a second, for each folder at once.
 const REST_PER_ENTRY_AND_DESK: Duration = Duration::from_micros(20);
@@ -34,12 +38,41 @@ pub(super) fn start_delay(parts: &Parts) -> Duration {
     (START_GAP * other_desks(parts)).mul_f64(rand::random())
 }
 
-/// How long after an order the last desk of the office has had its turn.
-pub(crate) fn spreading_time(parts: &Parts) -> Duration {
-    match other_desks(parts) {
-        0 => Duration::ZERO,
-        desks => START_GAP * desks + LISTING_ALLOWANCE,
+/// Returns once each desk that is online, and whose user can see the order, has its listings.
+pub(crate) async fn wait_for_desks(parts: &Parts, scope: FileId) -> anyhow::Result<()> {
+    let count = parts.swarm.wait_for_parts(duty(scope)).await;
+    ensure!(
+        count == 0,
+        "it is in this office, but {count} of its workstations could not list all of it, and will not open that offline; see `rushes status` there, or warm it again"
+    );
+    Ok(())
+}
+
+pub(super) fn answer_givers(parts: &Arc<Parts>) {
+    let weak = Arc::downgrade(parts);
+    parts.swarm.set_own_part(Box::new(move |duty| {
+        let parts = weak.upgrade();
+        Box::pin(async move { has_listed(&*parts?, duty).await }.map(|it| it.unwrap_or(true)))
+    }));
+}
+
+/// Waits for a listing of the order as it is now. `None` if this desk is offline, or has no such order.
+async fn has_listed(parts: &Parts, asked: BlockId) -> Option<bool> {
+    follow::catch_up_drive(parts).await.ok()?;
+    super::check_queue(parts);
+    let is_asked = |owner: &Owner| matches!(owner, Owner::Listings(it) if duty(*it) == asked);
+    let (mut standing, mut review) = (None, 0);
+    if let Some((_, followed)) = parts.scopes.followed.lock().iter().find(|it| is_asked(it.0)) {
+        followed.standing.send_modify(|it| {
+            it.requested += u64::from(matches!(it.result, Some(Err(_))));
+            review = it.requested;
+        });
+        standing = Some(followed.standing.subscribe());
     }
+    let is_listed =
+        matches!(standing?.wait_for(|it| it.reviewed >= review).await.ok()?.result, Some(Ok(_)));
+    parts.local.journal.durable(parts.local.view_mark()).await;
+    Some(is_listed)
 }
 
 pub(super) fn manner(parts: &Parts, owner: Owner) -> Manner {

@@ -6,6 +6,7 @@
 
 mod automatic;
 mod cut;
+mod failures;
 mod finding;
 mod holdings;
 mod listings;
@@ -35,7 +36,7 @@ use crate::control::reports::Kept;
 use crate::journal::{Table, Write};
 pub(crate) use automatic::Automatic;
 pub(crate) use cut::read_timeline;
-pub(crate) use listings::spreading_time;
+pub(crate) use listings::wait_for_desks;
 pub(crate) use orders::load as load_warm_orders;
 pub(crate) use walk::{list, walk};
 
@@ -263,6 +264,7 @@ pub(crate) fn start(parts: &Arc<Parts>) -> anyhow::Result<()> {
     }
     parts.spawn(follow_queue(parts.clone()));
     parts.spawn(orders::run(parts.clone()));
+    listings::answer_givers(parts);
     automatic::start(parts)
 }
 

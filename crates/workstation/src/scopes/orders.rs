@@ -1,14 +1,14 @@
 //! The office's warm orders, and which of them this machine carries out.
 //!
-//! The machine that gave an order carries it out. While that one is off, others whose users can see
-//! it stand in. Two doing the same work cost no uplink traffic.
+//! The machine that gave an order carries it out. While that one is off, has no hub or cannot see it, others
+//! that can stand in. Two doing the same work cost no uplink traffic.
 //! Every desk keeps the listings of every order that its user can see, even before it is due.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::{StreamExt, stream};
+use futures::{FutureExt, StreamExt, stream};
 use parking_lot::Mutex;
 use rushes_format::BlockId;
 use rushes_hub_api::HubError;
@@ -24,13 +24,16 @@ const ORDERS_ASKED_AT_ONCE: usize = 16;
 /// A machine that has just started has not met its office, and would take on every order.
 const MIN_STAND_IN_UPTIME: Duration = Duration::from_secs(10);
 
+/// A machine may hear of its own order, or find the hub again, this much later than others do.
+const GIVERS_GRACE: Duration = Duration::from_secs(5);
+
 /// Also catches up with a clock that was set, or a machine that slept.
 const MAX_CHECK_INTERVAL: Duration = Duration::from_secs(10);
 
 #[derive(Default)]
 pub(super) struct Orders {
     by_scope: Mutex<BTreeMap<FileId, WarmOrder>>,
-    /// Those whose machines were off at the last check, and that then fell to this one.
+    /// Those that their machines could not carry out at the last check, and that then fell to this one.
     inherited: Mutex<BTreeSet<FileId>>,
     changed: Notify,
 }
@@ -56,29 +59,55 @@ pub(super) fn change(parts: &Arc<Parts>, office: &str, scope: FileId, order: Opt
 }
 
 pub(super) async fn run(parts: Arc<Parts>) {
+    let mut disowned = BTreeMap::new();
     loop {
         // Asking can be slow, and must not hold up this machine's own orders.
         follow_due(&parts);
-        *parts.scopes.orders.inherited.lock() = find_inherited(&parts).await;
+        if parts.hub.offline_reason().is_none() {
+            *parts.scopes.orders.inherited.lock() = find_inherited(&parts, &mut disowned).await;
+        }
         let next_check = follow_due(&parts).unwrap_or(Duration::MAX);
         let _ = timeout(next_check, parts.scopes.orders.changed.notified()).await;
     }
 }
 
-fn duty(scope: FileId) -> BlockId {
+pub(super) fn duty(scope: FileId) -> BlockId {
     BlockId::of(&scope.0)
 }
 
-async fn find_inherited(parts: &Parts) -> BTreeSet<FileId> {
-    if parts.local.now().steady < MIN_STAND_IN_UPTIME {
+/// `disowned` has the orders whose machines are on and do not own to them, and since when.
+async fn find_inherited(
+    parts: &Parts,
+    disowned: &mut BTreeMap<FileId, Duration>,
+) -> BTreeSet<FileId> {
+    let (now, roster) = (parts.local.now().steady, parts.swarm.office().roster());
+    if now < MIN_STAND_IN_UPTIME {
         return BTreeSet::new();
     }
-    let roster = parts.swarm.office().roster();
-    let is_orphan = |order: &&WarmOrder| roster.member(order.ordered_by.machine).is_none();
-    let orphans: Vec<_> =
-        parts.scopes.orders.by_scope.lock().values().filter(is_orphan).map(|it| it.scope).collect();
-    let ask = |scope| async move { parts.swarm.must_do(duty(scope)).await.then_some(scope) };
-    let answers = stream::iter(orphans).map(ask).buffer_unordered(ORDERS_ASKED_AT_ONCE);
+    let givers: &BTreeMap<_, _> = &parts
+        .scopes
+        .orders
+        .by_scope
+        .lock()
+        .values()
+        .map(|it| (it.scope, it.ordered_by.machine))
+        .collect();
+    let others = givers.keys().copied().filter(|it| givers[it] != parts.member.id);
+    let (on, mut orphans): (Vec<_>, Vec<_>) =
+        others.partition(|it| roster.member(givers[it]).is_some());
+    let unknown =
+        those(on, |it| async move { !parts.swarm.knows(givers[&it], duty(it)).await }).await;
+    *disowned = unknown.into_iter().map(|it| (it, *disowned.get(&it).unwrap_or(&now))).collect();
+    orphans.extend(disowned.iter().filter(|it| *it.1 + GIVERS_GRACE <= now).map(|it| *it.0));
+    those(orphans, |it| parts.swarm.must_do(duty(it))).await
+}
+
+async fn those<F: Future<Output = bool>>(
+    scopes: Vec<FileId>,
+    test: impl Fn(FileId) -> F,
+) -> BTreeSet<FileId> {
+    let ask = |scope| test(scope).map(move |passes| passes.then_some(scope));
+    let answers = stream::iter(scopes).map(ask).buffer_unordered(ORDERS_ASKED_AT_ONCE);
     answers.filter_map(std::future::ready).collect().await
 }
 
@@ -93,7 +122,9 @@ fn follow_due(parts: &Arc<Parts>) -> Option<Duration> {
 
     // Held throughout, so that an older list of orders cannot be followed after a newer one.
     let orders = parts.scopes.orders.by_scope.lock();
-    parts.swarm.set_known_duties(orders.keys().copied().map(duty).collect());
+    // With no hub it hears of no new versions.
+    let can_follow = parts.hub.offline_reason().is_none();
+    parts.swarm.set_known_duties(orders.keys().copied().filter(|_| can_follow).map(duty).collect());
     let due = orders.values().filter(|order| wait(order).is_zero() && is_mine(order));
     let due =
         due.map(|order| (Owner::Warm(order.scope), order.scope, order.path.clone(), order.cut));

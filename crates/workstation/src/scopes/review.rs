@@ -6,7 +6,8 @@ use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use bytesize::ByteSize;
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{StreamExt, stream};
+use parking_lot::Mutex;
 use rushes_cache::{Cache, CacheError, Class};
 use rushes_format::BlockId;
 use rushes_ledger::FileId;
@@ -15,6 +16,7 @@ use tokio::sync::{broadcast, watch};
 use tokio::time::{sleep, timeout, timeout_at};
 
 use super::cut::Missing;
+use super::failures::Failures;
 use super::holdings::{Found, Holdings, Needed};
 use super::survey::Survey;
 use super::{Owner, PinLists, Standing, listings, watching};
@@ -95,6 +97,8 @@ struct Reviewer {
     is_in_doubt: bool,
     /// Those that have been pinned since the whole list was written. `None` if that is due.
     recent_pins: Option<Vec<BlockId>>,
+    /// A pin that has outgrown the cache keeps the files that fit. One that never fitted keeps none.
+    has_fitted: bool,
     losses: broadcast::Receiver<BlockId>,
     checks: watching::Checks,
 }
@@ -118,6 +122,8 @@ pub(super) async fn run(
         unwarmed: Vec::new(),
         is_in_doubt: false,
         recent_pins: None,
+        has_fitted: (owner.of_pins().iter().flatten())
+            .any(|it| parts.swarm.cache().pin_owners().contains(it)),
         parts,
         owner,
         standing,
@@ -138,14 +144,15 @@ pub(super) async fn run(
         let mut reach = reviewer.parts.swarm.store().reach();
         reach.mark_unchanged();
         let result = reviewer.review().await;
-        let does_not_fit = result.as_ref().is_err_and(|error| {
-            error.is::<DoesNotFit>()
-                || error.is::<TooManyNames>()
-                || error.is::<NotInOffice>()
-                || matches!(error.downcast_ref(), Some(CacheError::Full { .. }))
+        let is_final = result.as_ref().is_err_and(|error| {
+            error.is::<DoesNotFit>() || error.is::<TooManyNames>() || error.is::<NotInOffice>()
         });
-        let has_failed = result.is_err();
-        let will_retry = result.as_ref().is_err_and(|it| !it.is::<Missing>()) && !does_not_fit;
+        // Room comes back as other pins end, protected copies are archived, or the disk is cleared.
+        let is_full = result
+            .as_ref()
+            .is_err_and(|it| matches!(it.downcast_ref(), Some(CacheError::Full { .. })));
+        let (has_failed, does_not_fit) = (result.is_err(), is_final || is_full);
+        let will_retry = result.as_ref().is_err_and(|it| !it.is::<Missing>()) && !is_final;
         let patience = if will_retry { RETRY_DELAY } else { Duration::MAX };
         let result = Some(result.map_err(|error| format!("{error:#}")));
         reviewer.standing.send_modify(|s| {
@@ -226,11 +233,14 @@ impl Reviewer {
         if std::mem::take(&mut self.is_in_doubt) {
             self.look_for_all().await;
         }
-        let new = self.holdings.unmet();
+        let mut new = self.holdings.unmet();
+        // Small files come first. Those of about one size, as frames are, stay in order.
+        new.sort_by_key(|it| it.size().checked_ilog(16));
         match self.owner.of_pins() {
             Some(lists) => self.pin(lists, new).await?,
             None => self.warm(new).await?,
         }
+        self.survey.take_trouble().map_or(Ok(()), Err)?;
         self.survey.missing().map_or(Ok(self.holdings.kept()), |it| Err(anyhow::Error::msg(it)))
     }
 
@@ -261,16 +271,16 @@ impl Reviewer {
         &self,
         files: Vec<Arc<Needed>>,
         due: Due,
-    ) -> impl futures::Stream<Item = anyhow::Result<Found>> + use<> {
+    ) -> impl futures::Stream<Item = (Arc<Needed>, anyhow::Result<Vec<BlockId>>)> + use<> {
         let readers = self.parts.readers.clone();
         let find = move |needed: Arc<Needed>| {
             let readers = readers.clone();
             async move {
                 let blocks = match &needed.only {
-                    Some(ranges) => readers.blocks_in(needed.file, ranges, due).await?,
-                    None => readers.blocks(needed.file, due).await?,
+                    Some(ranges) => readers.blocks_in(needed.file, ranges, due).await,
+                    None => readers.blocks(needed.file, due).await,
                 };
-                Ok((needed, blocks))
+                (needed, blocks.map_err(Into::into))
             }
         };
         stream::iter(files).map(find).buffered(INDEXES_AT_ONCE)
@@ -282,22 +292,31 @@ impl Reviewer {
         let mut total_bytes = self.holdings.met_bytes;
         let (mut found, mut finding) =
             (Vec::new(), std::pin::pin!(self.blocks_of(new, Due::Pinning)));
-        while let Some((file, blocks)) = finding.try_next().await? {
-            total_bytes += file.stored_bytes(&blocks);
-            if total_bytes > room_bytes {
-                return Err(anyhow::Error::msg(DoesNotFit { room_bytes }));
+        let (mut failures, too_large) =
+            (Failures::default(), || anyhow::Error::msg(DoesNotFit { room_bytes }));
+        let mut has_outgrown = false;
+        while let Some((file, blocks)) = finding.next().await {
+            match blocks {
+                Ok(blocks) if total_bytes + file.stored_bytes(&blocks) > room_bytes => {
+                    has_outgrown = true;
+                    break;
+                }
+                Ok(blocks) => {
+                    total_bytes += file.stored_bytes(&blocks);
+                    found.push((file, blocks));
+                }
+                Err(error) => failures.add(file, error),
             }
-            found.push((file, blocks));
         }
+        if has_outgrown && !self.has_fitted {
+            return Err(too_large());
+        }
+        self.has_fitted = true;
 
         self.write_pins(lists, &found, room_bytes.saturating_sub(total_bytes)).await?;
 
         // A copy that is here may be torn, or gone, or not yet on the disk.
-        let mut blocks = weighted_blocks(&found);
-        let mut seen = HashSet::new();
-        blocks.retain(|(id, _)| seen.insert(*id));
-        let total_bytes = blocks.iter().map(|(_, bytes)| bytes).sum();
-        let bring = |(id, bytes)| {
+        let bring = |id, _| {
             let swarm = parts.swarm.clone();
             async move {
                 if !super::on_disk(&swarm, move |cache| cache.secure(id)).await? {
@@ -310,13 +329,14 @@ impl Reviewer {
                         "this machine's disk does not keep what is written to it"
                     );
                 }
-                Ok(bytes)
+                Ok(())
             }
         };
-        let bringing = stream::iter(blocks).map(bring).buffer_unordered(PINNED_BLOCKS_AT_ONCE);
-        self.show("bringing it to this machine", total_bytes, bringing).await?;
-        self.holdings.note_met(found);
-        Ok(())
+        let doing = "bringing it to this machine";
+        let met = self.meet(doing, found, PINNED_BLOCKS_AT_ONCE, &mut failures, bring).await;
+        self.holdings.note_met(met);
+        failures.into_result(&self.holdings)?;
+        if has_outgrown { Err(too_large()) } else { Ok(()) }
     }
 
     /// Writing the whole list costs as much as the pin is large. So new blocks go in a short one, and
@@ -353,17 +373,22 @@ impl Reviewer {
 
     async fn warm(&mut self, new: Vec<Arc<Needed>>) -> anyhow::Result<()> {
         self.report("finding its blocks", 0, new.iter().map(|it| it.size()).sum());
-        let found: Vec<_> = self.blocks_of(new, Due::Warming).try_collect().await?;
-        let blocks = weighted_blocks(&found);
-        let total_bytes = blocks.iter().map(|(_, bytes)| bytes).sum();
+        let (mut found, mut failures) = (Vec::new(), Failures::default());
+        let mut finding = std::pin::pin!(self.blocks_of(new, Due::Warming));
+        while let Some((file, blocks)) = finding.next().await {
+            match blocks {
+                Ok(blocks) => found.push((file, blocks)),
+                Err(error) => failures.add(file, error),
+            }
+        }
         let parts = &self.parts;
-        let warm = |(id, bytes)| async move {
+        let warm = |id, bytes| async move {
             parts.swarm.warm(&[id], false).await?;
             parts.scopes.automatic.count_warmed(bytes);
-            Ok(bytes)
+            Ok(())
         };
-        let warming = stream::iter(blocks).map(warm).buffer_unordered(WARMED_BLOCKS_AT_ONCE);
-        self.show("bringing it to this office", total_bytes, warming).await?;
+        let doing = "bringing it to this office";
+        let found = self.meet(doing, found, WARMED_BLOCKS_AT_ONCE, &mut failures, warm).await;
         let new = BTreeSet::from_iter(found.iter().flat_map(|(_, blocks)| blocks).copied());
         self.holdings.note_met(found);
         // Its last blocks may have evicted its first.
@@ -378,33 +403,61 @@ impl Reviewer {
             if own.is_empty() || own.len() > new.len().div_ceil(REWARMED_DIVISOR) {
                 break;
             }
-            swarm.warm(&own, false).await?;
+            // Whatever this fails to bring is counted as lacking.
+            let _ = swarm.warm(&own, false).await;
             lacking = watching::uncopied(swarm, &counted).await;
         }
         if lacking.is_empty() != self.unwarmed.is_empty() {
             self.checks = Default::default();
         }
         self.unwarmed = lacking;
+        failures.into_result(&self.holdings)?;
         match self.unwarmed.len() {
             0 => Ok(()),
             block_count => Err(anyhow::Error::msg(NotInOffice { block_count })),
         }
     }
 
-    /// Runs `work`, each item of which is a number of bytes done.
-    async fn show(
+    /// Brings each file's blocks until one of them fails, and returns the files that had no failure.
+    /// `bring` is also given the block's share of its file's size.
+    async fn meet<F: Future<Output = anyhow::Result<()>>>(
         &self,
         doing: &str,
-        total_bytes: u64,
-        work: impl futures::Stream<Item = anyhow::Result<u64>>,
-    ) -> anyhow::Result<()> {
-        let (mut work, mut done_bytes) = (std::pin::pin!(work), 0);
+        mut found: Vec<Found>,
+        at_once: usize,
+        failures: &mut Failures,
+        bring: impl Fn(BlockId, u64) -> F,
+    ) -> Vec<Found> {
+        let blocks = weighted_blocks(&found);
+        let (total_bytes, mut done_bytes) = (blocks.iter().map(|it| it.2).sum(), 0);
+        let (failures, brought) = (&Mutex::new(failures), &Mutex::new(HashSet::new()));
+        let (files, bring) = (&found, &bring);
+        let step = |(place, id, bytes): (usize, _, _)| async move {
+            let file = &files[place].0;
+            if failures.lock().is_out_of_room {
+                failures.lock().pass_over(file.clone());
+            }
+            if failures.lock().contains(file) {
+                return 0;
+            }
+            let is_brought = brought.lock().contains(&id);
+            if !is_brought && let Err(error) = bring(id, bytes).await {
+                failures.lock().add(file.clone(), error);
+                return 0;
+            }
+            brought.lock().insert(id);
+            bytes
+        };
+        let mut work = stream::iter(blocks).map(step).buffer_unordered(at_once);
         self.report(doing, 0, total_bytes);
-        while let Some(bytes) = work.try_next().await? {
+        while let Some(bytes) = work.next().await {
             done_bytes += bytes;
             self.report(doing, done_bytes, total_bytes);
+            tokio::task::consume_budget().await;
         }
-        Ok(())
+        drop(work);
+        found.retain(|it| !failures.lock().contains(&it.0));
+        found
     }
 
     fn report(&self, doing: &str, done_bytes: u64, total_bytes: u64) {
@@ -414,11 +467,11 @@ impl Reviewer {
     }
 }
 
-/// Each block with an equal share of its file's size, which is near enough for progress.
-fn weighted_blocks(files: &[Found]) -> Vec<(BlockId, u64)> {
-    let weighted = files.iter().flat_map(|(file, blocks)| {
+/// Each block with its file's place, and an equal share of its size, which is near enough for progress.
+fn weighted_blocks(files: &[Found]) -> Vec<(usize, BlockId, u64)> {
+    let weighted = files.iter().enumerate().flat_map(|(place, (file, blocks))| {
         let share = file.stored_bytes(blocks).div_ceil(blocks.len() as u64);
-        blocks.iter().map(move |id| (*id, share))
+        blocks.iter().map(move |id| (place, *id, share))
     });
     weighted.collect()
 }

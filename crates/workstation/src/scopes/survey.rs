@@ -47,10 +47,15 @@ impl Survey {
         self.cut.as_ref()?.missing()
     }
 
+    /// Why the last look could not tell what a cut takes from some movie.
+    pub fn take_trouble(&mut self) -> Option<anyhow::Error> {
+        self.cut.as_mut()?.trouble.take()
+    }
+
     /// They then need the scope's files, and those from which its queued saves take any bytes.
     pub async fn update(&mut self, holdings: &mut Holdings) -> anyhow::Result<()> {
         for _ in 0..MAX_LOOKS {
-            let (Contents { files, mut only, staged, .. }, changed) =
+            let (Contents { files, mut only, staged, names, .. }, changed) =
                 self.look(Manner::PROMPT).await?;
 
             let filled = files.iter().map(|it| it.0).chain(staged.iter().map(|it| it.0));
@@ -65,6 +70,10 @@ impl Survey {
                 is_whole &= taken.is_ok();
                 let part = |(file, only): (_, Vec<_>)| Needed { file, only: Some(only.into()) };
                 holdings.set(spot, size, taken.into_iter().flatten().map(part).collect());
+                tokio::task::consume_budget().await;
+            }
+            for (spot, name) in names {
+                holdings.set_name(spot, &name);
                 tokio::task::consume_budget().await;
             }
             match changed {
@@ -144,7 +153,10 @@ impl Survey {
         });
         // A save may have come before its name was followed.
         let top = parts.local.with_drive(|drive, now| drive.stat(now, top.node)).unwrap_or(top);
-        let contents = self.walk(manner, vec![(FileId::ROOT, top)], &places).await?;
+        // A file and its conflict's sides have one id, and so one pin.
+        let rivals = parts.local.peek(|drive| drive.rivals_of(top.node));
+        let tops = rivals.into_iter().chain([top]).map(|it| (FileId::ROOT, it));
+        let contents = self.walk(manner, tops.collect(), &places).await?;
 
         self.walked_at = Instant::now();
         way.extend(&self.folders);

@@ -8,7 +8,7 @@ use futures::stream::FuturesUnordered;
 use futures::{StreamExt, TryFutureExt};
 use rushes_drive::{Content, Errno, NodeId, Refusal, SnapshotId, Stat, Stop};
 use rushes_format::FileRef;
-use rushes_ledger::{FileId, Spot};
+use rushes_ledger::{FileId, Name, Spot};
 use tokio::time::sleep;
 
 use crate::Parts;
@@ -48,6 +48,7 @@ pub(crate) struct Contents {
     /// Queued saves, which have no blocks of their own yet, and their sizes.
     pub staged: Vec<(SpotId, SnapshotId, u64)>,
     pub(super) folders: Vec<(SpotId, NodeId)>,
+    pub(super) names: Vec<(SpotId, Name)>,
     pub(super) entries: usize,
     pub(super) is_cut_short: bool,
 }
@@ -95,6 +96,7 @@ impl Contents {
     fn add(&mut self, folder: FileId, stat: &Stat, folders: &mut VecDeque<NodeId>) {
         self.entries += 1;
         let spot = spot_id(folder, stat);
+        self.names.push((spot, stat.name.clone()));
         match stat.content() {
             Some(Content::Folder) => {
                 self.folders.push((spot, stat.node));

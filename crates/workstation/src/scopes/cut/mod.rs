@@ -56,6 +56,8 @@ pub(super) struct CutSurvey {
     movies: HashMap<(SpotId, FileRef), Trimmed>,
     consulted: Consulted,
     missing: Missing,
+    /// A movie whose index cannot be read stops no other.
+    pub trouble: Option<anyhow::Error>,
 }
 
 pub(super) struct Look<'a, E> {
@@ -70,7 +72,7 @@ pub(super) struct Look<'a, E> {
 impl CutSurvey {
     pub fn new(handles: Handles) -> Self {
         let (movies, consulted, missing) = Default::default();
-        Self { handles, timeline: None, movies, consulted, missing }
+        Self { handles, timeline: None, movies, consulted, missing, trouble: None }
     }
 
     pub fn depends_on(&self, spot: &Spot) -> bool {
@@ -118,31 +120,42 @@ impl CutSurvey {
         (self.consulted, self.missing) = (locator.into_consulted(), Missing(missing));
 
         if let Some(due) = due {
-            self.trim(parts, movies, due).await?;
-            let trimmed =
-                self.movies.iter().filter_map(|(key, it)| Some((key.0, it.ranges.clone()?)));
-            contents.only = trimmed.collect();
+            let keys = Vec::from_iter(movies.keys().copied());
+            let failed = self.trim(parts, movies, due).await;
+            let ranges =
+                |key| self.movies.get(&key).map_or(Some([].into()), |it| it.ranges.clone());
+            contents.only = keys.into_iter().filter_map(|it| Some((it.0, ranges(it)?))).collect();
+            self.trouble =
+                failed.map(|(spot, error)| match contents.names.iter().find(|it| it.0 == spot) {
+                    Some((_, name)) => error.context(format!("it lacks {name}")),
+                    None => error,
+                });
         }
         Ok(contents)
     }
 
+    /// Returns the first movie that could not be read.
     async fn trim(
         &mut self,
         parts: &Parts,
         mut movies: HashMap<(SpotId, FileRef), Vec<Use>>,
         due: Due,
-    ) -> anyhow::Result<()> {
+    ) -> Option<(SpotId, anyhow::Error)> {
         self.movies.retain(|key, known| movies.get(key) == Some(&known.uses));
         movies.retain(|key, _| !self.movies.contains_key(key));
         let handles = self.handles;
         let trim = |(key, uses): ((_, _), Vec<_>)| async move {
-            let ranges = reading::movie(parts, key.1, &uses, handles, due).await?;
-            anyhow::Ok((key, Trimmed { uses, ranges }))
+            let ranges = reading::movie(parts, key.1, &uses, handles, due).await;
+            (key, ranges.map(|ranges| Trimmed { uses, ranges }))
         };
         let mut trimming = stream::iter(movies).map(trim).buffer_unordered(MEDIA_AT_ONCE);
-        while let Some((key, trimmed)) = trimming.try_next().await? {
-            self.movies.insert(key, trimmed);
+        let mut failed = None;
+        while let Some((key, trimmed)) = trimming.next().await {
+            match trimmed {
+                Ok(trimmed) => _ = self.movies.insert(key, trimmed),
+                Err(error) => _ = failed.get_or_insert((key.0, error.into())),
+            }
         }
-        Ok(())
+        failed
     }
 }

@@ -1,0 +1,197 @@
+//! A pin or an order is met file by file and desk by desk, and is ready only once that is checked.
+
+use std::fs::{self, File};
+use std::io::Read;
+use std::process::Command;
+use std::time::{Duration, Instant};
+
+use crate::support::*;
+
+fn far_pair(cache_bytes: u64) -> (Studio, Workstation, Workstation) {
+    let studio = Studio::up(&Spec { cache_bytes, ..Studio::spec(&[("soho", 1), ("leith", 1)]) });
+    let (desk, author) = (studio.workstation("soho-1"), studio.workstation("leith-1"));
+    (studio, desk, author)
+}
+
+#[track_caller]
+fn wait_for_words(desk: &Workstation, list: &str, words: &str) -> String {
+    let mut said = String::new();
+    wait_until(words, || {
+        let says = desk.status()[list].to_string();
+        if says != said {
+            println!("{says}");
+        }
+        said = says;
+        said.contains(words)
+    });
+    said
+}
+
+#[test]
+fn d77_a_pin_of_a_conflicted_file_or_of_its_side_keeps_both() {
+    let studio = Studio::with_offices(&[("home", 1), ("soho", 2)]);
+    let [desk, first, second] = ["home-1", "soho-1", "soho-2"].map(|it| studio.workstation(it));
+    let save = |author: &Workstation, text: &str| {
+        ["a", "b"]
+            .iter()
+            .for_each(|it| author.write(format!("film/{it}/mix"), [it, text].concat()));
+        converge(&first, &second);
+    };
+    save(&second, "base");
+    ["film/a/mix", "film/b/mix"].iter().for_each(|it| _ = first.read(it));
+    save(&first, "first");
+    save(&second, "second");
+    desk.sync();
+    let both = |folder: &str| {
+        let names = names_in(first.path(folder));
+        assert_eq!(names.len(), 2);
+        Vec::from_iter(names.iter().map(|it| format!("{folder}/{it}")))
+    };
+    let paths = Vec::from_iter(both("film/a").into_iter().chain(both("film/b").into_iter().rev()));
+    paths.iter().for_each(|it| _ = desk.rushes(&["pin", it]));
+    studio.go_offline(&desk);
+    paths.iter().for_each(|it| assert_eq!(desk.text(it), first.text(it)));
+}
+
+#[test]
+fn d75_a_file_that_cannot_be_had_stops_no_other() {
+    for (verb, list) in [("pin", "pins"), ("warm", "warming")] {
+        let (studio, desk, author) = far_pair(256 * MIB);
+        author.write("film/edit/cut", "first");
+        sync(&author, &desk);
+        desk.rushes(&[verb, "film/edit"]);
+        studio.kill(&[&desk.name]).unwrap();
+        author.write("film/edit/a.mov", random_bytes(1, MIB));
+        author.rushes(&["sync", "--archived"]);
+        let bucket = studio.node("store-1").unwrap().bucket();
+        succeed(
+            Command::new("find").arg(bucket).args("-type f -path */blocks/* -delete".split(' ')),
+        );
+        studio.crash_and_restart("store-1");
+        author.write("film/edit/cut", random_bytes(2, 3 * MIB));
+        author.wait_for_status("store_reachable", true);
+        author.sync();
+        // Its office would mend the store.
+        studio.kill(&[&author.name]).unwrap();
+        studio.start(&[&desk.name]).unwrap();
+        desk.sync();
+        let state = wait_for_words(&desk, list, "no sound copy");
+        studio.go_offline(&desk);
+        assert!(desk.read("film/edit/cut") == random_bytes(2, 3 * MIB));
+        assert!(state.contains("a.mov"), "{state}");
+    }
+}
+
+#[test]
+fn d75_a_pin_that_outgrows_the_cache_follows_the_files_that_fit() {
+    let (studio, desk, author) = far_pair(32 * MIB);
+    author.write("film/edit/cut", "first");
+    sync(&author, &desk);
+    desk.rushes(&["pin", "film/edit"]);
+    studio.kill(&[&desk.name]).unwrap();
+    author.write("film/edit/a.mov", random_bytes(1, 40 * MIB));
+    author.write("film/edit/cut", random_bytes(2, 3 * MIB));
+    author.sync();
+    studio.start(&[&desk.name]).unwrap();
+    wait_for_words(&desk, "pins", "larger than this machine's cache");
+    studio.go_offline(&desk);
+    assert!(desk.read("film/edit/cut") == random_bytes(2, 3 * MIB));
+}
+
+#[test]
+fn d76_a_pin_catches_up_once_the_cache_has_room_again() {
+    let (studio, desk, author) = far_pair(32 * MIB);
+    author.write("film/edit/mix", "first");
+    author.write("film/reel", random_bytes(1, 24 * MIB));
+    sync(&author, &desk);
+    ["film/edit", "film/reel"].iter().for_each(|it| _ = desk.rushes(&["pin", it]));
+    author.write("film/edit/mix", random_bytes(2, 16 * MIB));
+    author.rushes(&["sync", "--archived"]);
+    desk.sync();
+    assert!(desk.rushes_fails(&["pin", "film/edit"]).contains("is full"));
+    desk.rushes(&["unpin", "film/reel"]);
+    wait_for_words(&desk, "pins", "ready, 16");
+    studio.go_offline(&desk);
+    assert!(desk.read("film/edit/mix") == random_bytes(2, 16 * MIB));
+}
+
+#[test]
+fn d73_warm_returns_once_every_desk_can_open_it() {
+    let mut spec = Studio::spec(&[("soho", 2)]);
+    spec.links.rtt = Some(Duration::from_millis(80));
+    let studio = Studio::up(&spec);
+    let (asker, desk) = (studio.workstation("soho-1"), studio.workstation("soho-2"));
+    let frames = Vec::from_iter((0..100).map(|it| format!("film/shots/{it}/comp/1001.exr")));
+    frames.iter().for_each(|it| fs::create_dir_all(asker.path(folder_of(it))).unwrap());
+    frames.iter().for_each(|it| asker.write(it, it));
+    asker.wait_for_status("office_machines", 2);
+    asker.rushes(&["warm", "film/shots"]);
+    studio.cut(&["soho"]).unwrap();
+    desk.wait_for_status("online", false);
+    frames.iter().for_each(|it| assert_eq!(desk.text(it), *it));
+}
+
+#[test]
+fn d80_the_cached_parts_of_numbered_clips_play_on_when_the_network_drops() {
+    let (studio, desk, author) = far_pair(256 * MIB);
+    let clips = [1, 2, 3].map(|it| (format!("film/A001C00{it}.mov"), random_bytes(it, 24 * MIB)));
+    clips.iter().for_each(|(path, bytes)| author.write(path, bytes));
+    sync(&author, &desk);
+    let play = || {
+        for (path, bytes) in &clips {
+            let mut start = [0; 4096];
+            File::open(desk.path(path)).unwrap().read_exact(&mut start).unwrap();
+            assert!(bytes.starts_with(&start));
+            std::thread::sleep(Duration::from_millis(100));
+        }
+    };
+    play();
+    std::thread::scope(|scope| {
+        let cutting = scope.spawn(|| studio.go_offline(&desk));
+        while !cutting.is_finished() {
+            play();
+        }
+    });
+    (0..10).for_each(|_| play());
+}
+
+#[test]
+fn d83_the_office_takes_over_an_order_that_its_giver_can_no_longer_see() {
+    let studio = Studio::with_offices(&[("soho", 2), ("leith", 1)]);
+    let [giver, desk, author] = ["soho-1", "soho-2", "leith-1"].map(|it| studio.workstation(it));
+    author.write("film/plates/old", random_bytes(1, MIB));
+    sync(&author, &giver);
+    giver.rushes(&["warm", "film/plates"]);
+    studio.administer(&["admin", "user", &giver.user, "--all-projects", "off"]).unwrap();
+    wait_until("it has lost the project", || names_in(giver.path("")).is_empty());
+    author.write("film/plates/new", random_bytes(2, 2 * MIB));
+    sync(&author, &desk);
+    wait_for_words(&desk, "warming", "ready, 3.0 MiB");
+    studio.cut(&["soho"]).unwrap();
+    desk.wait_for_status("online", false);
+    assert!(desk.read("film/plates/new") == random_bytes(2, 2 * MIB));
+}
+
+#[test]
+fn d84_warming_is_never_ahead_of_the_background_limit() {
+    let mut spec = Studio::spec(&[("soho", 1), ("leith", 1)]);
+    spec.links.namespaces = true;
+    spec.mount_arguments.push("--background-limit=16mbit".into());
+    let studio = Studio::up(&spec);
+    let (desk, author) = (studio.workstation("soho-1"), studio.workstation("leith-1"));
+    (0..90).for_each(|it| author.write(format!("film/small/{it}"), random_bytes(it, 100 * KIB)));
+    author.write("film/large/reel", random_bytes(99, 9 * MIB));
+    sync(&author, &desk);
+    for scope in ["film/small", "film/large"] {
+        let (began, before) = (Instant::now(), studio.traffic("soho").unwrap().rx_bytes);
+        std::thread::scope(|threads| {
+            let warming = threads.spawn(|| desk.rushes(&["warm", scope]));
+            wait_until("it is warm", || {
+                let pulled = studio.traffic("soho").unwrap().rx_bytes - before;
+                let allowed = 2200 * began.elapsed().as_millis() as u64 + 3 * MIB;
+                assert!(pulled <= allowed, "{scope}: {pulled} bytes, where {allowed} were allowed");
+                warming.is_finished()
+            });
+        });
+    }
+}
