@@ -41,5 +41,16 @@ The price is a needless conflict if the mount dies in the few milliseconds after
 
 Calling every "has written, and has left" a conflict was rejected on paper: `smbclient put` looks like that whenever the mount looks late.
 
-**Left.** If Samba leaves and then answers something else, such as a keep-alive, all before the mount's first look, that still passes for the answer.
-So does a request that takes it into another share. An unlock that gets no verdict keeps its lock until the file is closed.
+**Other answers passed for that of the `close`,** and a review found that a failure of `pidfd_getfd`, as before Linux 5.6, passed for a save.
+
+| Samba's sequel | Now |
+|---|---|
+| It answers a keep-alive, or the end of a share | Told by its size, that is no answer |
+| It goes into another share | It has left |
+| It has left by the first look, and wrote more than a `close`'s answer and a farewell | The save counts, and its person is told that it may be unfinished |
+| Its sockets cannot be borrowed | The same, unless it is seen idle in the share within a second |
+
+A conflict in the last two would stop ordinary saves on a busy or old machine. `smb::clients::w60_*` has the tests.
+
+**Left.** In those two the half is the version, though told. It is untold if Samba has left and come back to the same share before the mount's first look.
+An unlock that gets no verdict keeps its lock until the file is closed.

@@ -27,6 +27,7 @@ mod read_mode;
 mod requests;
 mod savers;
 mod smb_answers;
+mod smb_clients;
 mod solo;
 mod splicing;
 mod sqlite;

@@ -22,6 +22,7 @@ use crate::failure::Result;
 use crate::jobs::Jobs;
 use crate::kernel_waits;
 use crate::read_mode::SAMBA;
+use crate::smb_clients::client_of;
 
 const MAX_REMEMBERED_THREADS: usize = 1024;
 /// Each takes a descriptor.
@@ -162,8 +163,9 @@ pub(crate) fn has_ended(process: ProcessId) -> bool {
     // Zero stands for every caller that could not be identified.
     let Ok(pid @ 1..) = i32::try_from(process.pid) else { return false };
     kill(Pid::from_raw(pid), None) == Err(nix::Error::ESRCH)
-        || Stat::of_process(process.pid)
-            .is_some_and(|stat| stat.started as u32 != process.started as u32)
+        || Stat::of_process(process.pid).is_some_and(|stat| {
+            !process.is_client() && stat.started as u32 != process.started as u32
+        })
 }
 
 /// Completes once a thread that is waiting for an answer has a fatal signal, which Linux records as
@@ -290,10 +292,8 @@ fn inspect(sender: Sender) -> Option<Caller> {
         parent = ancestor.parent;
     }
     let program = program_of(pid).unwrap_or(stat.name);
-    // One `smbd` serves everyone on a connection. To the drive it is a process for each of them,
-    // which differ in the upper half of their start.
-    let person = if program == SAMBA { u64::from(sender.uid) << u32::BITS } else { 0 };
-    let process = ProcessId { pid, started: stat.started ^ person };
+    let process = ProcessId { pid, started: stat.started };
+    let process = if program == SAMBA { client_of(process, sender.uid) } else { process };
     Some(Caller { uid: sender.uid, process, ancestors, program, intent: Intent::Unknown })
 }
 

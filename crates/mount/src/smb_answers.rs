@@ -8,72 +8,133 @@
 use std::fs;
 use std::io::ErrorKind;
 use std::os::fd::{AsRawFd, OwnedFd};
-use std::path::Path;
+use std::path::PathBuf;
 use std::time::Duration;
 
 use rustix::process::{PidfdGetfdFlags, pidfd_getfd};
 use tokio::time::{sleep, timeout};
 
 use crate::descriptors::sockets_of;
-use crate::process::status_of;
+use crate::process::{read_text, status_of};
 use crate::savers::pidfd_of;
 
-/// An SMB error response on the wire, plain and encrypted.
-const REFUSAL_BYTES: [u64; 2] = [77, 129];
+/// Responses on the wire, plain and encrypted.
+const SIZES: [Sizes; 2] =
+    [Sizes { refusal: 77, bare: 72, close: 128 }, Sizes { refusal: 129, bare: 124, close: 180 }];
 
-/// The bytes of more refusals than this may as well be an answer and its sequel.
-const MAX_SURE_REFUSALS: u64 = 2;
+/// The bytes of more other responses than this may as well be an answer and its sequel.
+const MAX_SURE_OTHERS: u64 = 2;
+
+/// Without sight of its connections, Samba must be caught waiting for its next request.
+const MAX_BLIND_WAIT: Duration = Duration::from_secs(1);
+
+struct Sizes {
+    refusal: u64,
+    /// To a keep-alive, or to the end of a share or session.
+    bare: u64,
+    close: u64,
+}
+
+impl Sizes {
+    /// `None` unless those bytes are refusals and a few bare responses.
+    fn count_others(&self, bytes: u64) -> Option<u64> {
+        (0..=MAX_SURE_OTHERS).find_map(|bare| {
+            let rest = bytes.checked_sub(bare * self.bare)?;
+            rest.is_multiple_of(self.refusal).then(|| bare + rest / self.refusal)
+        })
+    }
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Outcome {
+    Given,
+    Withheld,
+    /// What was seen is what follows any save, but the answer itself could not be made out.
+    Likely,
+    Unknown,
+}
 
 pub(crate) struct Answer {
     pid: u32,
-    /// Its connections, with how much it had written to each.
-    connections: Vec<(OwnedFd, u64)>,
+    share: PathBuf,
+    /// Its connections, with how much it had written to each. `None` if Linux will not lend them.
+    connections: Option<Vec<(OwnedFd, u64)>>,
 }
 
 impl Answer {
     pub const MAX_WAIT: Duration = Duration::from_secs(10);
 
-    /// Call it before the `close` returns. `None` if the mount may not inspect the process.
+    /// Call it before the `close` returns. `None` if the mount may not inspect the process, or that
+    /// has no client.
     pub fn expect(pid: u32) -> Option<Self> {
-        let used = borrow_sockets(pid)?.filter_map(|it| bytes_written(&it).map(|sent| (it, sent)));
-        let connections = Vec::from_iter(used);
-        (!connections.is_empty()).then_some(Self { pid, connections })
+        let used = |it| bytes_written(&it).map(|sent| (it, sent));
+        let connections =
+            borrow_sockets(pid).map(|all| Vec::from_iter(all.into_iter().filter_map(used)));
+        let share = folder_of(pid).ok()?;
+        (!connections.as_ref().is_some_and(Vec::is_empty)).then_some(Self {
+            pid,
+            share,
+            connections,
+        })
     }
 
-    /// `None` if nobody can tell.
-    pub async fn is_given(&self) -> Option<bool> {
+    pub async fn outcome(&self) -> Outcome {
         const INTERVAL: Duration = Duration::from_millis(1);
+        let mut left_first = false;
         let outcome = async {
-            let mut left_first = false;
             loop {
-                // In this order, as it may answer and leave between the looks.
-                let has_left = self.is_outside_shares();
-                let is_done = has_left && self.rests();
-                match self.count_refusals() {
-                    Some(..=MAX_SURE_REFUSALS) if is_done => return Some(false),
-                    Some(..=MAX_SURE_REFUSALS) => left_first |= has_left,
-                    Some(_) if self.is_outside_shares() => return None,
-                    _ => return (!left_first).then_some(true),
+                match self.look(&mut left_first) {
+                    Some(outcome) => return outcome,
+                    None => sleep(INTERVAL).await,
                 }
-                sleep(INTERVAL).await;
             }
         };
-        timeout(Self::MAX_WAIT, outcome).await.ok()?
+        match self.connections {
+            Some(_) => timeout(Self::MAX_WAIT, outcome).await.unwrap_or(Outcome::Unknown),
+            None => timeout(MAX_BLIND_WAIT, outcome).await.unwrap_or(Outcome::Likely),
+        }
     }
 
-    /// `None` if it has written anything else.
-    fn count_refusals(&self) -> Option<u64> {
-        let count = |(socket, before): &(OwnedFd, u64)| {
-            let bytes = bytes_written(socket).unwrap_or_default().saturating_sub(*before);
-            REFUSAL_BYTES.iter().find(|it| bytes.is_multiple_of(**it)).map(|it| bytes / it)
+    fn look(&self, left_first: &mut bool) -> Option<Outcome> {
+        let Some(connections) = &self.connections else {
+            let waits_in = read_text(&format!("/proc/{}/wchan", self.pid)).unwrap_or_default();
+            let is_idle = waits_in.contains("poll");
+            return self
+                .has_left()
+                .then_some(Outcome::Likely)
+                .or(is_idle.then_some(Outcome::Given));
         };
-        self.connections.iter().map(count).sum()
+        // In this order, as it may answer and leave between the looks.
+        let has_left = self.has_left();
+        let is_done = has_left && self.rests();
+        let sent = Vec::from_iter(connections.iter().map(|(socket, before)| {
+            bytes_written(socket).unwrap_or_default().saturating_sub(*before)
+        }));
+        let others = sent.iter().map(|bytes| SIZES.iter().find_map(|it| it.count_others(*bytes)));
+        let is_last_answer = |bytes: &u64| {
+            SIZES.iter().any(|it| {
+                bytes.checked_sub(it.close).and_then(|rest| it.count_others(rest)).is_some()
+            })
+        };
+        match others.sum() {
+            Some(..=MAX_SURE_OTHERS) => {
+                *left_first |= has_left;
+                is_done.then_some(Outcome::Withheld)
+            }
+            _ if *left_first => Some(Outcome::Unknown),
+            _ if !self.has_left() => Some(Outcome::Given),
+            Some(_) => Some(Outcome::Unknown),
+            None if sent.iter().any(is_last_answer) => Some(Outcome::Given),
+            None => Some(Outcome::Likely),
+        }
     }
 
-    /// As is one that has exited.
-    fn is_outside_shares(&self) -> bool {
-        fs::read_link(format!("/proc/{}/cwd", self.pid))
-            .map_or_else(|it| it.kind() == ErrorKind::NotFound, |it| it == Path::new("/"))
+    /// As has one that has exited, or is in another share.
+    pub fn has_left(&self) -> bool {
+        let is_elsewhere = |it: PathBuf| {
+            it.parent().is_none() || !(it.starts_with(&self.share) || self.share.starts_with(it))
+        };
+        folder_of(self.pid).map_or_else(|it| it.kind() == ErrorKind::NotFound, is_elsewhere)
     }
 
     fn rests(&self) -> bool {
@@ -88,10 +149,16 @@ pub(crate) fn is_connected(pid: u32) -> bool {
     infos.any(|it| it.tcpi_state == ESTABLISHED)
 }
 
-fn borrow_sockets(pid: u32) -> Option<impl Iterator<Item = OwnedFd>> {
+fn folder_of(pid: u32) -> std::io::Result<PathBuf> {
+    fs::read_link(format!("/proc/{pid}/cwd"))
+}
+
+/// `None` before Linux 5.6, under a filter of system calls, or for want of descriptors.
+fn borrow_sockets(pid: u32) -> Option<Vec<OwnedFd>> {
     let process = pidfd_of(pid)?;
-    let borrow = move |(number, _)| pidfd_getfd(&process, number, PidfdGetfdFlags::empty()).ok();
-    Some(sockets_of(pid)?.into_iter().filter_map(borrow))
+    let borrow = |(number, _)| pidfd_getfd(&process, number, PidfdGetfdFlags::empty());
+    let is_open = |it: &Result<_, _>| !matches!(it, Err(rustix::io::Errno::BADF));
+    sockets_of(pid)?.into_iter().map(borrow).filter(is_open).map(Result::ok).collect()
 }
 
 /// `None` for any socket but a TCP connection that has been used, and before Linux 4.19.

@@ -3,9 +3,13 @@
 use rushes_ledger::{AttributePatch, Attributes, FileId, Spot};
 use rushes_programs::Attachment;
 
+use super::joining::{delay, is_delayed};
 use super::reading::not_found;
-use crate::state::queue::{Action, Marker, Turn};
+use crate::state::queue::{Action, Marker, Op, Turn};
 use crate::{DraftId, Drive, Errno, NodeId, Now, Stop};
+
+/// Samba keeps each named stream in such an attribute.
+const STREAM_PREFIX: &[u8] = b"user.DosStream.";
 
 impl Drive {
     /// `draft` is set if the kernel's node is a draft's, whether or not it still has a name.
@@ -27,12 +31,14 @@ impl Drive {
         // What is set through a draft that is going to be saved is part of that save.
         if let Some((id, draft)) = draft.and_then(|id| Some((id, self.drafts.all.get(&id)?))) {
             let is_time_only = patch.mode.is_none() && patch.xattrs.is_empty();
-            let is_replacement = self.drafts.is_being_replaced(id) && draft.live.is_refill;
+            let is_outdated =
+                draft.basis.base.version() != self.shown_as(node).and_then(|it| it.version());
+            let may_not_count =
+                self.drafts.is_being_replaced(id) || is_outdated || self.is_conflicted(draft.file);
             if draft.attachment != Attachment::Attached
                 || draft.mark.is_some()
                 || self.shown_as(node).is_none()
-                || (draft.dirty
-                    && (is_time_only || is_replacement || self.is_conflicted(draft.file)))
+                || (draft.dirty && (is_time_only || may_not_count))
             {
                 return self.patch_draft(now, id, patch);
             }
@@ -47,13 +53,17 @@ impl Drive {
                 true => self.queue.index.files.last(&file),
                 false => self.last_edit_at(&of.at.spot()),
             };
-            if !last.is_some_and(|turn| self.fold_attributes(now, turn, patch)) {
+            let is_step = removes_streams(patch) && !shown.is_local;
+            if is_step || !last.is_some_and(|turn| self.fold_attributes(now, turn, patch)) {
                 self.check(now, &shown.place, Some(&shown))?;
                 let action = match shown.is_folder() {
                     true => Action::SetFolderAttributes(patch.clone()),
                     false => Action::SetAttributes { of, patch: patch.clone() },
                 };
-                let op = self.new_op(now, file, action);
+                let mut op = self.new_op(now, file, action);
+                if is_step {
+                    delay(&mut op, now);
+                }
                 self.queue.push(op);
             }
         } else if let Some(known) = self.mirror.entries.edit(&file) {
@@ -63,6 +73,17 @@ impl Drive {
             self.touched_ns.remove(&file);
         }
         drafts.into_iter().try_for_each(|id| self.patch_draft(now, id, patch))
+    }
+
+    /// Samba deletes a file in steps: each of its streams, and then its name. The streams must stay
+    /// with the file, which may be restored, or outlive the deletion.
+    pub(super) fn take_back_stream_removals(&mut self, now: Now, file: FileId) {
+        while let Some(turn) = self.queue.index.files.last(&file)
+            && is_stream_removal(&self.queue.ops[&turn])
+            && is_delayed(&self.queue.ops[&turn], now)
+        {
+            self.queue.remove(turn);
+        }
     }
 
     pub fn has_temporary_name(&self, node: NodeId) -> bool {
@@ -90,7 +111,8 @@ impl Drive {
     fn fold_attributes(&mut self, now: Now, turn: Turn, patch: &AttributePatch) -> bool {
         let op = &self.queue.ops[&turn];
         // A marker's new time must also follow the work that has been queued behind it.
-        let can_change = !op.is_request() && op.marker != Some(Marker::Listed);
+        let can_change =
+            !op.is_request() && !is_stream_removal(op) && op.marker != Some(Marker::Listed);
         let is_unsent = op.is_local() || (op.progress.never_sent && can_change);
         let Some(op) = is_unsent.then(|| self.queue.ops.edit(&turn)).flatten() else {
             return false;
@@ -108,6 +130,16 @@ impl Drive {
         op.queued_ns = now.wall_ns;
         true
     }
+}
+
+pub(super) fn is_stream_removal(op: &Op) -> bool {
+    matches!(&op.action, Action::SetAttributes { patch, .. } | Action::SetFolderAttributes(patch)
+        if removes_streams(patch))
+}
+
+fn removes_streams(AttributePatch { mode, modified_ns, xattrs, .. }: &AttributePatch) -> bool {
+    (mode.is_none() && modified_ns.is_none())
+        && xattrs.iter().all(|(name, value)| name.starts_with(STREAM_PREFIX) && value.is_none())
 }
 
 fn patched(attributes: &Attributes, patch: &AttributePatch) -> Result<Attributes, Stop> {

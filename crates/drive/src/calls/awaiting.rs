@@ -3,6 +3,7 @@
 use rushes_ledger::OpId;
 use rushes_programs::is_backup_place;
 
+use super::attributes::is_stream_removal;
 use crate::{Drive, NodeId, Now};
 
 /// A waiting call looks after each of the hub's answers, and this is several answers' worth.
@@ -23,7 +24,7 @@ impl Drive {
     /// Sends the last changes to the node and its name without delay, and returns them.
     ///
     /// Whatever may be only half of a save keeps its delay: a scratch file, a move to a backup's
-    /// name, and a `close` that may not have been its program's last.
+    /// name, the removal of a stream, and a `close` that may not have been its program's last.
     pub fn send_at_once(&mut self, now: Now, node: NodeId) -> Vec<OpId> {
         let Some(shown) = self.shown_as(node).filter(|it| !it.is_local) else { return Vec::new() };
         let place = &shown.place;
@@ -43,7 +44,9 @@ impl Drive {
         let turns = [self.queue.index.names.last(&place.spot()), by_id];
         let send = |turn| {
             let op = &self.queue.ops[&turn];
-            if op.taken().is_some_and(|from| is_backup_place(place, &from.at)) {
+            if is_stream_removal(op)
+                || op.taken().is_some_and(|from| is_backup_place(place, &from.at))
+            {
                 return None;
             }
             let id = op.id;

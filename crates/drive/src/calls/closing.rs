@@ -27,6 +27,13 @@ impl Drive {
         is_save.then(|| self.save(now, by, Occasion::Mark))?
     }
 
+    /// The handle's last `close` counts as a save, and its user is told that it may be half of one.
+    pub fn doubt_close(&mut self, now: Now, by: HandleId, cause: &str) {
+        if let Some(id) = self.drafts.handles.get(&by).map(|it| it.draft) {
+            self.tell_cut_short(now, id, cause);
+        }
+    }
+
     /// It will never be known whether the handle's last `close` was meant as a save.
     pub fn give_up_on_close(&mut self, now: Now, by: HandleId) {
         let Some(id) = self.drafts.handles.get(&by).map(|it| it.draft) else { return };

@@ -94,6 +94,9 @@ impl Drive {
             || (draft.live.hides.is_some() && draft.live.hides == draft.live.grown_from)
             // An earlier state of a journal would not fit its database.
             || (draft.is_local && self.is_journal(&draft.place))
+            || draft.live.marked_by.is_some_and(|it| {
+                self.judge().may_be_resumed(it) && self.drafts.handles[&it].opener.process == process
+            })
             // Once it has closed and all is saved, it gets the save, which later writers cannot alter.
             || handles.any(|handle| {
                 (handle.opener.process == process || handle.writers.contains(&process))

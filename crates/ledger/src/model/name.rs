@@ -9,6 +9,7 @@ use unicode_normalization::UnicodeNormalization;
 
 use crate::FileId;
 use crate::limits::MAX_NAME_BYTES;
+const FORK_PREFIX: &[u8] = b"._";
 
 /// One valid path component. `==` compares spelling; compare [`Name::key`]s for "the same name".
 #[derive(Clone, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -54,6 +55,16 @@ impl Name {
             // In Shift-JIS or Big5 a byte that looks like a letter can be half of a character.
             Err(_) => self.0.clone(),
         })
+    }
+
+    /// Whether it is the name under which Samba keeps a Mac's resource fork.
+    pub fn is_fork(&self) -> bool {
+        self.as_bytes().starts_with(FORK_PREFIX)
+    }
+
+    /// That of this file's resource fork, unless it would be too long.
+    pub fn fork(&self) -> Option<Self> {
+        Self::new(&[FORK_PREFIX, self.as_bytes()].concat()[..]).ok()
     }
 
     /// Whether programs give this name to the old content of `original`, as in `f~`, `plan.bak` or

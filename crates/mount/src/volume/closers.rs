@@ -4,7 +4,7 @@ use std::sync::atomic::Ordering;
 
 use fuser::Errno;
 use rushes_drive::{Ending, Flush, Hold, NodeId, ProcessId};
-use rushes_programs::{Closing, Inspector};
+use rushes_programs::{Closing, Inspector, looks_cut_short};
 
 use super::{Handle, Locked, Volume, Writer};
 use crate::descriptors::{OpenFile, Opens, QUICK_LOOK_DESCRIPTORS, has_lost_its_client};
@@ -13,7 +13,7 @@ use crate::jobs::{children_of, ending_of_fork, is_background_job};
 use crate::kernel_waits;
 use crate::process::{Closer, Sender, is_hidden, is_only_thread, parent_of, program_of, status_of};
 use crate::read_mode::SAMBA;
-use crate::smb_answers::{Answer, is_connected};
+use crate::smb_answers::{Answer, Outcome, is_connected};
 
 /// How deep the scripts that share one redirection may be nested.
 const MAX_SCRIPTS_PER_HANDLE: usize = 16;
@@ -51,6 +51,13 @@ impl Volume {
         if is_opener && writer.opener.program == SAMBA && writer.has_lost_client(sender).await {
             return Flush { ending: Ending::Disconnected, ..flush };
         }
+        if handle.is_sambas && self.judge(|it, _| it.is_replacing(writer.id)) {
+            let last = self.workstation.with_drive(|drive, now| drive.stat(now, handle.node));
+            let last = last.ok().and_then(|it| Some(it.content()?.size())).unwrap_or(0);
+            let written = writer.written_bytes.load(Ordering::Relaxed);
+            let is_short = looks_cut_short(writer.draft.bytes.len(), written, last);
+            writer.is_closed_short.store(is_short, Ordering::Relaxed);
+        }
         let mut closing = self.judge(|it, _| Closing::of(it, writer.id, is_opener));
         (closing.is_exiting, closing.is_starting) = (closer.is_exiting, closer.is_starting);
         closing.others = self.other_opens(handle, writer, closer.pid);
@@ -75,12 +82,16 @@ impl Volume {
     /// Before a release. What passed for its opener's `close` may have been none.
     pub(super) async fn late_ending(&self, writer: &Writer) -> Option<Flush> {
         let answer = writer.answer_to_close.lock().take()?;
-        let Some(is_given) = answer.is_given().await else {
-            self.workstation.with_drive(|drive, now| drive.give_up_on_close(now, writer.id));
-            return None;
-        };
+        let outcome = answer.outcome().await;
+        self.workstation.with_drive(|drive, now| match outcome {
+            Outcome::Unknown => drive.give_up_on_close(now, writer.id),
+            Outcome::Likely => {
+                drive.doubt_close(now, writer.id, "its client's connection may have been lost")
+            }
+            Outcome::Given | Outcome::Withheld => {}
+        });
         let (process, ending) = (writer.opener.process, Ending::Disconnected);
-        (!is_given).then_some(Flush { process, ending, hold: Hold::Unknown })
+        (outcome == Outcome::Withheld).then_some(Flush { process, ending, hold: Hold::Unknown })
     }
 
     /// A shell goes on after a command that SIGTERM stopped, and after a subshell too.

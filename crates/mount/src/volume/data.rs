@@ -306,6 +306,11 @@ impl Volume {
     ) {
         let is_taken = taken.is_some();
         writer.has_written.fetch_or(is_taken, Ordering::Relaxed);
+        if is_taken {
+            writer
+                .written_bytes
+                .fetch_add(range.end.saturating_sub(range.start), Ordering::Relaxed);
+        }
         let process = sender.and_then(|sender| writer.process_of(sender.thread));
         if sender.is_none() {
             writer.note_stores();

@@ -8,6 +8,7 @@ use crate::process::read_text;
 
 impl Volume {
     pub(super) fn note_delivered(&self, handle: &Handle, offset: u64, len: u64) {
+        let Some((offset, len)) = handle.as_programs(offset, len) else { return };
         self.with_load(handle, |it| it.note_delivered(offset, len));
     }
 

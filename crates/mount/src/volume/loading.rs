@@ -52,6 +52,12 @@ impl Volume {
         Err(Errno::EPERM)
     }
 
+    pub(super) fn begin_load(&self, handle: &Handle, mut load: Load) {
+        let stat = || self.workstation.with_drive(|drive, now| drive.stat(now, handle.node));
+        load.is_fork = handle.is_sambas && stat().is_ok_and(|it| it.name.is_fork());
+        *handle.load.lock() = Some(load);
+    }
+
     pub(super) fn begin_fill(&self, handle: &Handle, thread: u32) -> Fill<'_> {
         if let Ok(inode) = self.inodes.lock().get(handle.inode) {
             inode.has_pages = true;
@@ -104,6 +110,7 @@ impl Volume {
 
     /// `is_call` is false where the kernel is filling its cache.
     pub(super) fn note_read(&self, handle: &Handle, offset: u64, len: u64, is_call: bool) {
+        let Some((offset, len)) = handle.as_programs(offset, len) else { return };
         let is_fault = !is_call && handle.may_fill_to_store();
         if let Some(writer) = handle.writer.as_ref().filter(|_| !is_fault) {
             let mut remains = writer.remains.lock();
@@ -167,6 +174,13 @@ impl Handle {
         self.writer.as_ref().is_some_and(|it| {
             self.direct_reads.get().is_some() || it.may_be_mapped.load(Ordering::Relaxed)
         })
+    }
+}
+
+impl Handle {
+    /// See [`Load::as_programs`].
+    pub(super) fn as_programs(&self, offset: u64, len: u64) -> Option<(u64, u64)> {
+        self.load.lock().as_ref().map_or(Some((offset, len)), |it| it.as_programs(offset, len))
     }
 }
 

@@ -21,7 +21,7 @@ use crate::failure::{Failure, Result, found};
 use crate::inodes::Shows;
 use crate::lock_table::{Family, Lock, LockTable, Owner};
 use crate::process::{Sender, doomed};
-use crate::smb_answers::Answer;
+use crate::smb_answers::{Answer, Outcome};
 use crate::sqlite;
 
 const MAX_LOCKS_PER_FILE: usize = 10_000;
@@ -247,7 +247,10 @@ impl Volume {
                 let (volume, put_off) = (self.clone(), file.put_off.subscribe());
                 tokio::spawn(async move {
                     // Otherwise the release ends the lock. The drive knows of a failure to save.
-                    if answer.is_given().await == Some(true) {
+                    let outcome = answer.outcome().await;
+                    if outcome == Outcome::Given
+                        || (outcome == Outcome::Likely && !answer.has_left())
+                    {
                         volume.end_lock(&handle, lock, Unlocking::Asked).await.ok();
                     }
                     drop(put_off);

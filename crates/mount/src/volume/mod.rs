@@ -21,6 +21,7 @@ mod names;
 mod opening;
 mod refusals;
 mod reopening;
+mod resuming;
 mod samba;
 mod saving;
 mod second_attempt;
@@ -142,6 +143,9 @@ struct Writer {
     is_opened_as_database: bool,
     remains: Mutex<Remains>,
     has_written: AtomicBool,
+    written_bytes: AtomicU64,
+    /// Samba has closed a replacement whose program may have been killed.
+    is_closed_short: AtomicBool,
     /// When another machine last kept it from writing to its database.
     refused_at: Mutex<Option<Instant>>,
 }

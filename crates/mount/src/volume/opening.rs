@@ -18,7 +18,7 @@ use crate::body::{Body, BodyReader, OpenDraft};
 use crate::failure::{Failure, Result, disk_errno, found};
 use crate::inodes::{Attempt, Intent, Shows};
 use crate::process::{Sender, doomed, unless_doomed};
-use crate::read_mode::{DirectReads, SAMBA};
+use crate::read_mode::SAMBA;
 use crate::sqlite;
 
 /// The kernel's mark on the open that `execve` makes.
@@ -153,9 +153,10 @@ impl Volume {
                 (reads.is_some_and(|reads| handle.direct_reads.set(reads).is_ok()), snapshot.len())
             }
             // Otherwise a page read just before a write that bypasses the cache could stay there.
-            Body::Draft(draft) => {
-                (self.read_modes.can_bypass_cache.get().is_some(), draft.bytes.len())
-            }
+            Body::Draft(draft) => (
+                handle.is_sambas || self.read_modes.can_bypass_cache.get().is_some(),
+                draft.bytes.len(),
+            ),
         };
         // In all else this stays an open through the cache: it sets a base, and a peek has no size.
         let is_counted = (reading.as_ref())
@@ -163,8 +164,8 @@ impl Volume {
             .and_then(|(watch, _)| self.read_modes.to_count(&caller.program, *watch, file_bytes))
             .is_some_and(|reads| handle.direct_reads.set(reads).is_ok());
         if let Some((watch, reading)) = reading {
-            *handle.load.lock() =
-                Some(Load::open(caller.clone(), reading, watch, file_bytes, is_direct));
+            let load = Load::open(caller.clone(), reading, watch, file_bytes, is_direct);
+            self.begin_load(&handle, load);
             let sees_reads = is_counted || watch == rushes_drive::Watch::Uncached;
             self.with_load(&handle, |it| _ = sees_reads.then(|| it.expect_every_read()));
         }
@@ -242,6 +243,9 @@ impl Volume {
                 check_permission(sender, stat.attributes.mode, wanted_access(flags))?;
                 if flags & libc::O_TRUNC != 0 {
                     locked.admit_emptying(sender, node)?;
+                }
+                if let Some(it) = self.resume_replacement(locked, sender, caller, number, flags) {
+                    return Ok(it);
                 }
                 if let Some(replacer) = self.replacer_to_reopen(locked, caller, number, flags) {
                     match locked.inodes.attempt(sender.thread, number) {
@@ -488,9 +492,7 @@ impl Volume {
     fn can_be_reopened(&self, number: INodeNo) -> bool {
         let handles = self.handles.read();
         let mut here = handles.values().filter(|handle| handle.inode == number);
-        here.all(|handle| {
-            handle.writer.is_none() && handle.direct_reads.get().is_some_and(DirectReads::is_samba)
-        })
+        here.all(|handle| handle.writer.is_none() && handle.is_sambas)
     }
 
     /// Turns an inode that nobody has open into a new draft's.
@@ -515,7 +517,7 @@ impl Volume {
         let Ok(handle) = self.handle(number) else { return FopenFlags::empty() };
         let Some(Writer { draft, .. }) = &handle.writer else { return FopenFlags::empty() };
         let reads = self.read_modes.choose_for_writer(&caller.program);
-        *handle.load.lock() = Some(Load::new(None, draft.bytes.len(), reads.is_some()));
+        self.begin_load(&handle, Load::new(None, draft.bytes.len(), reads.is_some()));
         match reads {
             Some(reads) => {
                 handle.direct_reads.get_or_init(|| reads);
@@ -610,6 +612,8 @@ impl Writer {
             only_appends: only_appends(flags),
             is_opened_as_database: sqlite::is_opened_so(flags),
             has_written: false.into(),
+            written_bytes: 0.into(),
+            is_closed_short: false.into(),
             may_be_mapped: false.into(),
             refused_at: Default::default(),
             synchronous_call: Default::default(),

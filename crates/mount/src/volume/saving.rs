@@ -162,6 +162,7 @@ impl Volume {
 
     /// The end of an open file, after its last descriptor and mapping. No program waits for this.
     pub async fn release(&self, number: FileHandle) {
+        self.await_second_open(number).await;
         let Some(handle) = self.handles.write().remove(&number) else { return };
         // First, so that the inode is free for the next writer by the time the draft has gone.
         self.inodes.lock().released(handle.inode);
@@ -170,6 +171,9 @@ impl Volume {
             if let Some(death) = self.late_ending(writer).await.or_else(|| writer.death_of_mapper())
             {
                 self.save(&handle, |drive, now| drive.flush(now, writer.id, death)).await.ok();
+            } else if writer.is_closed_short.load(Ordering::Relaxed) {
+                let cause = "it is short, as if its program had been killed";
+                self.workstation.with_drive(|drive, now| drive.doubt_close(now, writer.id, cause));
             }
             self.withdraw(&handle, writer).await;
             self.check_open_journals(handle.node);
@@ -197,7 +201,7 @@ impl Volume {
     }
 
     /// Tells the drive of an event, and gives it the snapshots that it asks for.
-    async fn save(
+    pub(super) async fn save(
         &self,
         handle: &Handle,
         event: impl FnOnce(&mut Drive, Now) -> Option<SnapshotTicket>,

@@ -37,6 +37,17 @@ pub trait Inspector {
     }
 }
 
+/// A client closes the files of a program that it has killed, as that program would have. The only
+/// sign is a replacement that is short: of the size that it was given, or of the `last` save, by much
+/// or at the end of a buffer.
+pub fn looks_cut_short(size: u64, written: u64, last: u64) -> bool {
+    const BUFFER_BYTES: u64 = 4096;
+    let is_far_shorter = size < last - last / 4;
+    written < size
+        || (size < last && size.is_multiple_of(BUFFER_BYTES))
+        || (last > BUFFER_BYTES && is_far_shorter)
+}
+
 /// What is known of a `close` without a look.
 #[derive(Clone, Copy, Default)]
 pub struct Closing {

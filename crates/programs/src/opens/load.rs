@@ -15,6 +15,9 @@ use crate::{BytesRead, Caller, HandleId, Judge, Now, Reading, Watch};
 /// More than the kernel fetches beyond what a program has touched.
 const READ_AHEAD_BYTES: u64 = 512 << 10;
 
+/// What precedes a resource fork in its AppleDouble file.
+const FORK_HEADER_BYTES: u64 = 82;
+
 #[derive(Default)]
 pub struct Load {
     /// `None` for a handle that can write, whose reads are those of its draft.
@@ -27,6 +30,8 @@ pub struct Load {
     pub doubts_fills: bool,
     /// A call has taken an unknown part through that cache. Later ones are not looked into.
     pub is_spliced_blindly: bool,
+    /// Samba has it open as a Mac's resource fork.
+    pub is_fork: bool,
     /// How many bytes the last look was of.
     told: Option<u64>,
     /// That was a [`Finding::Open`].
@@ -145,6 +150,16 @@ impl Load {
             // Having looked before, it sees the others' writes as on a local disk. That is no peek.
             self.told = self.told.map(|_| u64::MAX);
             self.reader.iter_mut().for_each(|(_, it)| *it = reading.clone());
+        }
+    }
+
+    /// The offset and length that a read counts as. Samba reads a fork's file from its start whenever it
+    /// parses the header, and from after that for a client.
+    pub fn as_programs(&self, offset: u64, len: u64) -> Option<(u64, u64)> {
+        match offset {
+            0 if self.is_fork => None,
+            FORK_HEADER_BYTES if self.is_fork => Some((0, len.saturating_add(offset))),
+            _ => Some((offset, len)),
         }
     }
 

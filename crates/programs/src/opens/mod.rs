@@ -6,6 +6,6 @@ mod load;
 mod ranges;
 mod remains;
 
-pub use closing::{Closing, Inspector, Opens};
+pub use closing::{Closing, Inspector, Opens, looks_cut_short};
 pub use load::{Evidence, Load, Meter};
 pub use remains::{Overwrite, Remains};

@@ -223,6 +223,23 @@ impl Judge {
         draft.live.emptied.is_some() && marker.is_some_and(|it| it.is_left_to_child)
     }
 
+    /// Whether a client has emptied its file and closed it, and that can still be taken back.
+    pub fn may_be_resumed(&self, by: HandleId) -> bool {
+        self.drafts().handles.get(&by).is_some_and(|handle| {
+            let Draft { mark, live, .. } = &self.drafts().all[&handle.draft];
+            let is_emptying =
+                mark.is_some() && live.emptied.is_some() && live.marked_by == Some(by);
+            is_emptying && handle.is_closed && handle.opener.process.is_client()
+        })
+    }
+
+    /// That client has opened the file again. Its first change carries the replacement on.
+    pub fn resume(&mut self, by: HandleId) {
+        if let Some(handle) = self.drafts_mut().handles.get_mut(&by) {
+            (handle.is_closed, handle.doubted_until) = (false, None);
+        }
+    }
+
     /// Settles the writers whose changes a save holds. Returns whether any but `by` had some.
     pub fn settle(&mut self, id: DraftId, part: Part, by: Option<HandleId>, changes: u64) -> bool {
         let mut is_shared = false;

@@ -300,6 +300,13 @@ impl Memory {
 
     fn note_read(&mut self, now: Now, caller: &Caller, owner: Owner, seen: Seen, is_shown: bool) {
         let old = self.of(owner, now);
+        // A client that is new here may have come back under another name, with all that its user had.
+        if owner.is_client()
+            && old.is_none()
+            && let Some(users) = self.behind_of(Owner::User(caller.uid))
+        {
+            self.put_behind(Behind { owner, ..users });
+        }
         let is_behind = self.behind_of(owner).is_some();
         let is_same = old.is_some_and(|it| it.base.version() == Some(seen.version));
         let needed = self.behind_of(owner).or(old.as_ref().map(Behind::of)).map(|it| it.had_read);
@@ -326,7 +333,7 @@ impl Memory {
         let had_read = needed.filter(|it| *it > extent && !is_load);
         let has_copied = old.and_then(|it| it.has_copied).filter(|_| !is_load);
         let has_older = match old {
-            _ if owner != Owner::User(caller.uid) => false,
+            _ if owner != Owner::User(caller.uid) && !owner.is_client() => false,
             Some(old) if is_same => old.has_older,
             Some(old) => !old.is_own_save && old.origin != Origin::Missing,
             None => is_behind,

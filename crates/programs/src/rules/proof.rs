@@ -31,13 +31,16 @@ impl Judge {
         {
             return;
         }
-        let known = self.bases.get(&place.spot(), &[]).of(Owner::User(by.uid), now);
+        let memory = self.bases.get(&place.spot(), &[by.process]);
+        let [known, own] =
+            [Owner::User(by.uid), Owner::Process(by.process)].map(|it| memory.of(it, now));
         let load = Load {
             version,
             uid: by.uid,
             share: if read.bytes < read.file_bytes { Share::Half } else { Share::All },
             process: Some(by.process).filter(|_| !self.settings().is_shell(&by.program)),
-            has_older: known.is_none_or(|it| it.has_older || it.base.version() != Some(version)),
+            has_older: known.is_none_or(|it| it.has_older || it.base.version() != Some(version))
+                || own.is_some_and(|it| it.has_older),
         };
         self.loads.add(load);
         // A filter renames a file away, and reads it under its new name.
@@ -75,6 +78,8 @@ impl Judge {
         let is_replaced = fate == Fate::Replaced;
         self.loads.of(version, by.uid).any(|load| {
             match load.process.is_some_and(|it| family(by).contains(&it)) {
+                // A client is many programs, and that read may have been its file browser's preview.
+                true if by.process.is_client() => !(is_replaced && load.has_older),
                 // A copier reads a file only to find what it need not write.
                 true => !(is_replaced && self.settings().is_copier(&by.program)),
                 false => load.share == Share::All && !(is_replaced && load.has_older),

@@ -10,6 +10,9 @@ use crate::{Judge, Now, ProcessId};
 /// A step holds the drive's lock, so it must be too short for playback to notice.
 const ROWS_PER_STEP: usize = 128;
 
+/// A client may come back, so at each name this many of a person's keep their bases while they are away.
+const MAX_CLIENTS_AWAY: usize = 16;
+
 /// One pass over the bases.
 #[derive(Default)]
 pub struct Pruning {
@@ -54,7 +57,8 @@ impl Judge {
         }
 
         pruning.is_over = names.is_empty() && spilled.is_empty();
-        let has_ended = |owner| matches!(owner, Owner::Process(it) if pruning.has_ended[&it]);
+        let is_away = |owner| matches!(owner, Owner::Process(it) if pruning.has_ended[&it]);
+        let has_ended = |owner: Owner| is_away(owner) && !owner.is_client();
         let unstepped_ns = now.wall_ns.saturating_sub(self.bases.steps.total_ns());
         for record in records.filter(|it| has_ended(it.owner)) {
             if let (Owner::Process(process), Some(version)) = (record.owner, record.base.version())
@@ -63,9 +67,13 @@ impl Judge {
             }
         }
         for (key, mut memory) in names {
+            for owner in memory.earliest_clients().into_iter().filter(|it| is_away(*it)) {
+                memory.records.retain(|it| it.owner != owner);
+                memory.catch_up(owner);
+            }
             memory.records.retain(|it| it.holds_at(unstepped_ns) && !has_ended(it.owner));
             memory.behind.retain(|it| !has_ended(it.owner));
-            memory.emptier.take_if(|it| has_ended(Owner::Process(it.process)));
+            memory.emptier.take_if(|it| is_away(Owner::Process(it.process)));
             memory.informed.retain(|_| !memory.behind.is_empty());
             memory.saved_by.take_if(|_| memory.records.is_empty());
             memory.forget_expired(now, unstepped_ns);
@@ -85,6 +93,16 @@ impl Judge {
 }
 
 impl Memory {
+    /// Those after which their person has had too many others here.
+    fn earliest_clients(&self) -> Vec<Owner> {
+        let mut counts = BTreeMap::<_, usize>::new();
+        let clients = self.records.iter().rev().filter(|it| it.owner.is_client());
+        let earliest = clients.filter(|it| {
+            *counts.entry(it.uid).and_modify(|count| *count += 1).or_insert(1) > MAX_CLIENTS_AWAY
+        });
+        earliest.map(|it| it.owner).collect()
+    }
+
     fn forget_expired(&mut self, now: Now, unstepped_ns: i64) {
         self.misses.retain(|&(_, until_ns)| unstepped_ns < until_ns);
         let is_unused = self.records.is_empty() && self.behind.is_empty() && !self.has_spilled;

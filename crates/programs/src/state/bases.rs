@@ -24,6 +24,12 @@ pub(crate) enum Owner {
     User(u32),
 }
 
+impl Owner {
+    pub fn is_client(self) -> bool {
+        matches!(self, Self::Process(it) if it.is_client())
+    }
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Record {
     pub owner: Owner,
@@ -48,7 +54,7 @@ pub(crate) struct Record {
     /// A user has saved this version, and read nothing there since.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_own_save: bool,
-    /// A user has read an older version since last saving there.
+    /// A user has read an older version since last saving there, or a client has had one.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub has_older: bool,
     /// A later version that it has only copied to another file. It may delete that, but not save over it.
@@ -293,6 +299,10 @@ pub(crate) struct Bases {
     pub first_reads: Vec<(Spot, Record)>,
 }
 
+fn spilled_key(spot: &Spot, process: ProcessId) -> (FileId, (NameKey, ProcessId)) {
+    (spot.folder, (spot.key.clone(), process.canonical()))
+}
+
 impl Bases {
     pub fn new(disk: &Arc<dyn StoredRows>) -> Self {
         let (names, spilled) = (DiskTable::new(disk.clone()), DiskTable::new(disk.clone()));
@@ -311,7 +321,7 @@ impl Bases {
         memory.shift_terms(self.steps.total_ns());
         for &process in processes.iter().filter(|_| memory.has_spilled) {
             if memory.records.iter().all(|record| record.owner != Owner::Process(process)) {
-                let spilled = self.spilled.get(&(spot.folder, (spot.key.clone(), process)));
+                let spilled = self.spilled.get(&spilled_key(spot, process));
                 // It has missed whatever has happened to the name since, so it errs on the safe side.
                 let Some(mut record) = spilled else { continue };
                 let behind = record.spilled_behind.take();
@@ -330,7 +340,7 @@ impl Bases {
     ) {
         let mut memory = self.get(spot, processes);
         for &process in processes.iter().filter(|_| memory.has_spilled) {
-            self.spilled.remove(&(spot.folder, (spot.key.clone(), process)));
+            self.spilled.remove(&spilled_key(spot, process));
         }
         change(&mut memory);
         let mut excess = memory.records.len().saturating_sub(MAX_RECORDS_IN_ROW);
@@ -340,7 +350,7 @@ impl Bases {
                 let spilled_behind =
                     memory.behind.extract_if(.., |it| it.owner == record.owner).next();
                 let record = Record { spilled_behind, ..*record };
-                self.spilled.insert((spot.folder, (spot.key.clone(), process)), record);
+                self.spilled.insert(spilled_key(spot, process), record);
                 excess -= 1;
                 false
             }

@@ -1,5 +1,7 @@
 //! Who is calling, and when.
 
+use std::cmp::Ordering;
+use std::hash::{Hash, Hasher};
 use std::time::Duration;
 
 use rushes_ledger::Time;
@@ -21,12 +23,61 @@ impl Now {
 }
 
 /// A whole process, not a thread. The start time tells apart two users of one pid.
-#[derive(
-    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
-)]
+///
+/// Or a file server's client, which is the same whichever of the server's processes acts for it.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct ProcessId {
     pub pid: u32,
     pub started: u64,
+}
+
+impl ProcessId {
+    /// No start time has it.
+    const CLIENT_BIT: u64 = 1 << 63;
+
+    /// `key` stands for one person at one machine, and `pid` is serving them.
+    pub fn of_client(key: u64, pid: u32) -> Self {
+        Self { pid, started: key | Self::CLIENT_BIT }
+    }
+
+    pub fn is_client(self) -> bool {
+        self.started & Self::CLIENT_BIT != 0
+    }
+
+    /// The same for all that are equal.
+    pub(crate) fn canonical(self) -> Self {
+        if self.is_client() { Self { pid: 0, ..self } } else { self }
+    }
+
+    fn identity(self) -> (u32, u64) {
+        (self.canonical().pid, self.started)
+    }
+}
+
+impl PartialEq for ProcessId {
+    fn eq(&self, other: &Self) -> bool {
+        self.identity() == other.identity()
+    }
+}
+
+impl Eq for ProcessId {}
+
+impl PartialOrd for ProcessId {
+    fn partial_cmp(&self, other: &Self) -> Option<Ordering> {
+        Some(self.cmp(other))
+    }
+}
+
+impl Ord for ProcessId {
+    fn cmp(&self, other: &Self) -> Ordering {
+        self.identity().cmp(&other.identity())
+    }
+}
+
+impl Hash for ProcessId {
+    fn hash<H: Hasher>(&self, state: &mut H) {
+        self.identity().hash(state);
+    }
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]

@@ -1,5 +1,7 @@
 //! A mount shared through Samba, with the configuration that is shipped.
 
+mod clients;
+
 use std::fs::{self, Permissions};
 use std::net::{Ipv4Addr, TcpListener, TcpStream};
 use std::os::unix::fs::PermissionsExt;

@@ -6,7 +6,7 @@ use anyhow::{Context as _, bail, ensure};
 use futures::{StreamExt, stream};
 use jiff::{SignedDuration, Timestamp};
 use rushes_ledger::{
-    self as ledger, Answer, Change, FileId, Located, Query, Refusal, RestoreStep, Seen, Time,
+    self as ledger, Answer, Change, FileId, Located, OpId, Query, Refusal, RestoreStep, Seen, Time,
     Verdict, deleted_with,
 };
 
@@ -19,6 +19,9 @@ use crate::control::reports::Restored;
 use crate::{ask, follow};
 
 const RESTORES_AT_ONCE: usize = 256;
+
+/// How many ids a busy workstation may draw between two calls of one program.
+const MAX_IDS_WITHIN_A_DELETION: u64 = 64;
 
 /// Clocks that differ by less than this cannot be told from a slow answer.
 const CLOCK_TOLERANCE: SignedDuration = SignedDuration::from_secs(1);
@@ -184,6 +187,7 @@ async fn undelete(context: &Context<'_>) -> anyhow::Result<Vec<RestoreStep>> {
             continue;
         }
         let mut steps = Vec::new();
+        let fork = fork_deleted_with(context, &located).await?;
         let below = match located.entry.is_folder() {
             true => deleted_under(context, located.entry.id).await?,
             false => Vec::new(),
@@ -195,6 +199,7 @@ async fn undelete(context: &Context<'_>) -> anyhow::Result<Vec<RestoreStep>> {
             let version = it.entry.version;
             steps.extend((!has_twin).then(|| step(it, version)));
         }
+        steps.extend(fork);
         if !steps.is_empty() {
             return Ok(steps);
         }
@@ -205,6 +210,27 @@ async fn undelete(context: &Context<'_>) -> anyhow::Result<Vec<RestoreStep>> {
         "a folder has that name again, and the deleted one has nothing left to give it"
     );
     bail!("it is not in the trash; choose what to restore with --version or --at")
+}
+
+/// To a Mac that is part of the file, and Samba deletes the two together.
+async fn fork_deleted_with(
+    context: &Context<'_>,
+    file: &Located,
+) -> anyhow::Result<Option<RestoreStep>> {
+    let mut path = file.path.clone();
+    let Some(name) = path.0.pop().and_then(|it| it.fork()) else { return Ok(None) };
+    path.0.push(name);
+    let deletion = |it: &Located| it.deleted.as_ref().map(|it| it.op);
+    let is_pair = |(fork, file): (OpId, OpId)| {
+        fork.incarnation == file.incarnation
+            && fork.sequence.abs_diff(file.sequence) <= MAX_IDS_WITHIN_A_DELETION
+    };
+    let forks: Vec<Located> = ask::pages(context.parts, |_| Query::Occupants(path.clone())).await?;
+    let fork =
+        forks.into_iter().next().filter(|it| deletion(it).zip(deletion(file)).is_some_and(is_pair));
+    // Otherwise it would become the fork of the file that has the name now.
+    let is_free = context.stat(&file.path).await?.is_none();
+    Ok(fork.filter(|_| is_free).map(|it| (it.entry.version, it)).map(|(last, it)| step(it, last)))
 }
 
 /// What a restore of this folder has yet to bring back, if it was cut short.

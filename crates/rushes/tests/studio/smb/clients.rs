@@ -1,0 +1,177 @@
+//! What is a client's own, though Samba makes every call: its bases, loads, streams and closes.
+
+use super::*;
+use crate::old_kernels::with_preloaded;
+
+impl Gateway {
+    /// Runs Python after `client.py`, and returns what it prints.
+    fn play(&self, a: &Workstation, b: &Workstation, steps: &str) -> String {
+        let program = format!("{}\n{steps}\nsync()", include_str!("client.py"));
+        let mut python = Command::new("python3");
+        python.args(["-uc", &program, &self.port.to_string(), PASSWORD, RUSHES]);
+        succeed(python.args([&a.mount, &b.mount]))
+    }
+}
+
+/// The file, and the side of its conflict.
+#[track_caller]
+fn both(b: &Workstation, name: &str) -> [String; 2] {
+    let side = b.json(&["conflicts", name])[0]["sides"][0]["file"].clone();
+    let side = side.as_str().unwrap_or_else(|| panic!("{name} has no conflict"));
+    [b.read(name), fs::read(side).unwrap()].map(|it| String::from_utf8_lossy(&it).into())
+}
+
+#[test]
+fn o139_a_machines_bases_outlast_its_connection_and_are_not_its_persons_other_machines() {
+    let (gateway, _studio, a, b) = Gateway::up();
+    share(&b, &a, ["p/f", "p/g"]);
+    let steps = "laptop, desktop = Client(ANN), Client(ANN)
+for name in 'fg': laptop.get(name); desktop.get(name)
+laptop.drop()
+for name in 'fg': desktop.put(name, b'desktop')
+sync(); laptop = Client(ANN, laptop.guid)
+laptop.put('f', b'stale'); laptop.put('g', laptop.get('g') + b' and laptop')";
+    gateway.play(&a, &b, steps);
+    assert_eq!(both(&b, "p/f"), ["desktop", "stale"]);
+    assert_eq!(b.text("p/g"), "desktop and laptop");
+}
+
+#[test]
+fn o139_a_peek_on_a_new_connection_is_no_load_whatever_the_client_calls_itself() {
+    let (gateway, _studio, a, b) = Gateway::up();
+    share(&b, &a, ["p/f", "p/g"]);
+    let steps = "ann = Client(ANN); ann.get('f'); ann.get('g'); ann.drop()
+colleague('seq 9999 | tee f > g')
+for name, guid in ('f', ann.guid), ('g', None):
+    ann = Client(ANN, guid); ann.get(name, 512); ann.put(name, b'stale')";
+    gateway.play(&a, &b, steps);
+    assert_eq!([&both(&b, "p/f")[1], &both(&b, "p/g")[1]], ["stale"; 2]);
+}
+
+#[test]
+fn u4_a_read_by_a_client_that_had_an_older_version_does_not_silence_the_notice() {
+    let (gateway, _studio, a, b) = Gateway::up();
+    share(&b, &a, ["p/loaded", "p/fresh"]);
+    let steps = "colleague('printf v1 > saved')
+ann = Client(ANN); ann.get('loaded'); ann.put('saved', ann.get('saved') + b'!')
+colleague('cat saved; echo work | tee loaded saved fresh')
+for name in 'fresh', 'loaded', 'saved':
+    ann.get(name); ann.put(name, b'mine'); sync()
+    print(name in subprocess.check_output([rushes, 'notices', '--json', there + '/p/' + name], text=True))";
+    assert_eq!(gateway.play(&a, &b, steps), "v1!work\nFalse\nTrue\nTrue\n");
+    assert_no_conflicts(&[&a, &b]);
+}
+
+#[test]
+fn o140_sambas_own_read_of_a_resource_fork_is_no_load() {
+    let (gateway, _studio, a, b) = Gateway::up();
+    share(&b, &a, ["p/f", "p/g"]);
+    let steps = "ann, bob = Client(ANN), Client(BOB)
+for fork in 'f:AFP_Resource', 'g:AFP_Resource':
+    ann.put(fork, b'first'); sync(); ann.get(fork); bob.get(fork); bob.put(fork, b'bob'); sync()
+ann.put(fork, ann.get(fork) + b' and ann'); ann.put('f:AFP_Resource', b'stale')";
+    gateway.play(&a, &b, steps);
+    let [kept, side] = both(&b, "p/._f");
+    assert!(kept.ends_with("bob") && side.ends_with("stale"));
+    assert!(b.read("p/._g").ends_with(b"bob and ann"));
+}
+
+#[test]
+fn o141_a_save_that_does_not_count_leaves_the_versions_streams() {
+    let (gateway, _studio, a, b) = Gateway::up();
+    share(&b, &a, ["p/stale", "p/cut", "p/good"]);
+    let steps = "ann, bob, names = Client(ANN), Client(BOB), ['stale', 'cut', 'good']
+for name in names: ann.get(name); bob.put(name + ':note', b'approved')
+colleague('echo work > stale')
+ann.put('stale', b'mine'); ann.put('good', b'mine'); ann.open('cut', WRITE, OVERWRITE).write(b'half'); ann.drop()";
+    gateway.play(&a, &b, steps);
+    a.wait_for_status("open_files", 0);
+    sync(&a, &b);
+    assert_eq!(["p/stale", "p/cut", "p/good"].map(|it| has_note(&b, it)), [true, true, false]);
+}
+
+fn has_note(b: &Workstation, name: &str) -> bool {
+    b.shell(&format!("python3 -c 'import os; print(os.listxattr(\"{name}\"))'")).contains("note")
+}
+
+#[test]
+fn o162_a_file_that_is_deleted_is_restored_with_its_streams_and_its_fork() {
+    let (gateway, _studio, a, b) = Gateway::up();
+    share(&b, &a, ["p/f", "p/g"]);
+    let steps = "ann = Client(ANN)
+for name in 'f:note', 'f:AFP_Resource', 'g:note': ann.put(name, b'approved')
+sync(); ann.delete('f'); ann.delete('g:note'); colleague(rushes + ' restore f > /dev/null')
+print(ann.get('f:note'), ann.get('f:AFP_Resource'))";
+    assert_eq!(gateway.play(&a, &b, steps), "b'approved' b'approved'\n");
+    assert!(!has_note(&b, "p/g"));
+}
+
+/// A client may set the size before each write, so filling that proves nothing.
+#[test]
+fn u1_a_replacement_that_is_closed_short_is_told() {
+    let (gateway, _studio, a, b) = Gateway::up();
+    share(&b, &a, ["p/sized"]);
+    let steps = "colleague('head -c 50000 /dev/zero | tee sized short whole > grown'); ann = Client(ANN)
+for name, size, written in ('sized', 60000, 55001), ('short', 0, 25001), ('whole', 0, 49001), ('grown', 9000, 9000):
+    ann.get(name); file = ann.open(name, WRITE, OVERWRITE); ann.set_size(file, size); file.write(b'x' * written); file.close()
+    sync(); print(any('unfinished' in it and name in it for it in subprocess.check_output([rushes, 'status', here], text=True).splitlines()))";
+    assert_eq!(gateway.play(&a, &b, steps), "True\nTrue\nFalse\nTrue\n");
+}
+
+#[test]
+fn w60_no_other_answer_passes_for_that_of_the_close() {
+    for sequel in ["client.send(bytes(124))", "client.send(bytes(129 + 124))"] {
+        let sequel =
+            format!("import time; {sequel}; time.sleep(0.3); os.chdir('/'); await_verdict()");
+        assert_eq!(after_closing_a_half(&sequel), ("v1".into(), vec![]));
+    }
+}
+
+/// Samba closes half a file, and goes on with `sequel`.
+fn assert_half_is_told(studio: &Studio, a: &Workstation, b: &Workstation, sequel: &str) {
+    share(b, a, ["p/f"]);
+    let steps =
+        format!("client.send(b'hello'); get(0); put(0, b'half'); {sequel}; open(here + '/p/f')");
+    as_samba(&Gateway { folder: studio.scratch(), port: 0 }, a, b, &steps);
+    a.wait_for_status("open_files", 0);
+    assert_told(a, "may be unfinished");
+}
+
+#[test]
+fn w60_a_close_after_which_samba_answers_in_another_share_is_told() {
+    let (studio, a, b) = Studio::pair();
+    assert_half_is_told(&studio, &a, &b, "os.chdir('/usr'); client.send(bytes(208))");
+}
+
+#[test]
+fn w60_so_is_one_after_which_it_leaves_if_linux_will_not_lend_its_sockets() {
+    let (_program, studio, a, b) = with_preloaded(include_str!("no_pidfd_getfd.c"));
+    assert_half_is_told(&studio, &a, &b, "os.chdir('/')");
+}
+
+#[test]
+fn f10_a_replacement_in_two_opens_is_one_save() {
+    let (gateway, _studio, a, b) = Gateway::up();
+    share(&b, &a, ["p/cut", "p/good", "p/stale", "p/empty"]);
+    let steps = "ann = Client(ANN); ann.get('stale'); colleague('printf work > stale')
+def begin(name): ann.delete(name); ann.open(name, WRITE, CREATE).close(); return ann.open(name, WRITE)
+for name in 'good', 'stale': file = begin(name); file.write(b'mine'); file.close()
+ann.delete('empty'); ann.open('empty', WRITE, CREATE).close()
+begin('cut').write(b'half'); ann.drop()";
+    gateway.play(&a, &b, steps);
+    a.wait_for_status("open_files", 0);
+    sync(&a, &b);
+    assert_eq!([b.text("p/cut"), b.text("p/empty")], ["v1", ""]);
+    assert_eq!(story(&b, "p/good"), ["v1", "mine"]);
+    assert_eq!(both(&b, "p/stale"), ["work", "mine"]);
+}
+
+#[test]
+fn f12_a_new_file_can_be_saved_again_while_it_is_being_read() {
+    let (gateway, _studio, a, b) = Gateway::up();
+    share(&b, &a, ["p/other"]);
+    let steps = "ann = Client(ANN); file = ann.open('f', WRITE, CREATE); file.write(b'first')
+reader = ann.open('f'); reader.read(0, 5); file.close(); ann.put('f', b'second')";
+    gateway.play(&a, &b, steps);
+    assert_eq!(b.text("p/f"), "second");
+}
