@@ -4,6 +4,7 @@
 //! leaves its writers' changes unsaved.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use rushes_format::FileRef;
 use rushes_ledger::limits::CHECKPOINT_LIFE;
@@ -12,13 +13,23 @@ use rushes_programs::Part;
 use serde_bytes::Bytes;
 
 use crate::state::queue::Action;
-use crate::{Content, DraftId, Drive, Growing, NodeId, Now, Stop};
+use crate::{Content, DraftId, Drive, Growing, NodeId, Now, Stop, Task};
 
 /// A folder that has this extended attribute is live, with all below it.
 pub const LIVE_XATTR: &str = "user.rushes.live";
 
-/// How many follow each run, and its longest version.
-pub(crate) type Followed = BTreeMap<Growing, (usize, Option<FileRef>)>;
+/// How often the hub is asked where a recording has gone, while its follower waits for more.
+const SEEK_INTERVAL: Duration = Duration::from_secs(1);
+
+pub(crate) type Followed = BTreeMap<Growing, FollowedRun>;
+
+#[derive(Default)]
+pub(crate) struct FollowedRun {
+    followers: usize,
+    /// Its longest version, and the file of that. A rename can go on as a copy, with another id.
+    newest: Option<(FileRef, FileId)>,
+    sought_at: Option<Duration>,
+}
 
 impl Drive {
     /// For a new draft that is empty. Returns whether it makes checkpoints.
@@ -122,7 +133,7 @@ impl Drive {
 
     /// Call it for each open of a checkpoint, and again with `is_open` false at its release.
     pub fn follow(&mut self, growing: Growing, is_open: bool) {
-        let (followers, _) = self.followed.entry(growing).or_default();
+        let FollowedRun { followers, .. } = self.followed.entry(growing).or_default();
         *followers = if is_open { *followers + 1 } else { *followers - 1 };
         match *followers {
             0 => _ = self.followed.remove(&growing),
@@ -137,20 +148,45 @@ impl Drive {
         node: NodeId,
         growing: Growing,
     ) -> Result<Option<FileRef>, Stop> {
+        let Some((newest, file)) = self.followed.get(&growing).and_then(|it| it.newest) else {
+            return self.revisit(now, node).map(|()| None);
+        };
+        self.revisit(now, if file == growing.file { node } else { self.nodes.node(file) })?;
+        if self.online
+            && self.mirror.entry(file).is_none()
+            && let Some(run) = self.followed.get_mut(&growing)
+            && run.sought_at.is_none_or(|it| it + SEEK_INTERVAL <= now.steady)
+        {
+            run.sought_at = Some(now.steady);
+            self.tasks.push_back(Task::Locate(file));
+        }
+        Ok(Some(newest))
+    }
+
+    pub(crate) fn has_followers(&self, file: FileId) -> bool {
+        self.followed.values().any(|it| it.newest.is_some_and(|it| it.1 == file))
+    }
+
+    fn revisit(&mut self, now: Now, node: NodeId) -> Result<(), Stop> {
         // After an absence, a folder is listed again only when it is used.
         if let Err(need @ Stop::Need(_)) = self.revalidated(now, node) {
             return Err(need);
         }
-        Ok(self.followed.get(&growing).and_then(|(_, newest)| *newest))
+        Ok(())
     }
 
     pub(crate) fn move_followers_on(&mut self, file: FileId) {
         let entry = (!self.followed.is_empty()).then(|| self.mirror.entry(file)).flatten();
-        for end in entry.into_iter().flat_map(|it| it.run_ends()) {
-            if let Some((_, newest)) = self.followed.get_mut(&Growing { file, run: end.run })
-                && newest.is_none_or(|it| it.size <= end.content.size)
-            {
-                *newest = Some(end.content);
+        let Some(entry) = entry else { return };
+        for end in entry.run_ends() {
+            // Only its recorder can carry a run on in another file.
+            let is_recorders = entry.made_by.incarnation == end.run.recording.incarnation;
+            for (of, FollowedRun { newest, .. }) in &mut self.followed {
+                if (of.run == end.run && (of.file == file || is_recorders))
+                    && newest.is_none_or(|it| it.0.size <= end.content.size)
+                {
+                    *newest = Some((end.content, file));
+                }
             }
         }
     }

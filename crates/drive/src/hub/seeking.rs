@@ -166,6 +166,9 @@ impl Drive {
 
     /// Answers [`Task::Locate`] with the file's folder. `None` if it is deleted or out of sight.
     pub fn handle_located(&mut self, file: FileId, folder: Option<FileId>) {
+        if let Some(folder) = folder.filter(|_| self.online && self.has_followers(file)) {
+            self.ask_for(folder);
+        }
         let search = &mut self.listings.search;
         if search.locating.extract_if(.., |it| *it == file).count() > 0 {
             search.unasked.extend(folder);

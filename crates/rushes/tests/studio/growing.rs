@@ -464,3 +464,22 @@ fn w101_the_saves_of_a_recordings_other_writers_are_all_in_its_history() {
     sync(&a, &b);
     assert_eq!(story(&b, FEED), ["AAAA", "BBBB", "CCCC"]);
 }
+
+#[test]
+fn w99_a_follower_goes_on_when_its_recording_is_moved_or_rotated() {
+    let rotation = format!("film/ingest/today/first.mxf; printf next > {FEED}");
+    for rest in ["season/week/day/match.mxf", &rotation] {
+        let (_studio, a, b) = live_pair();
+        fs::create_dir_all(a.path("season/week/day")).unwrap();
+        let mut feed = Feed::start(&a, &b);
+        feed.catch_up();
+        a.shell(&format!("mv {FEED} {rest}"));
+        for _ in 0..2 {
+            feed.add(5000);
+            feed.catch_up();
+        }
+        feed.add(5000);
+        feed.close();
+        feed.catch_up();
+    }
+}

@@ -373,3 +373,14 @@ fn w55_a_commit_succeeds_though_a_colleague_has_renamed_the_database() {
     sync(&a, &b);
     assert_eq!(sql_on_copy(&b.path("p/new"), CHECK), "ok\nhalf");
 }
+
+#[test]
+fn known_bug_w104_a_logged_database_does_not_open_at_its_path_in_history() {
+    let (_studio, a, _b) = Studio::pair();
+    create(&a.path("p/db"), "wal");
+    a.sync();
+    let version = a.history("p/db").pop().unwrap()["file"].take();
+    let version = Path::new(version.as_str().unwrap());
+    assert_eq!(sql_on_copy(version, CHECK), "ok\nfirst");
+    assert_ne!(Connection::open_with("-readonly", version).run(CHECK), "ok\nfirst");
+}

@@ -223,3 +223,16 @@ fn w93_so_are_sixteen_tracks_that_grow_side_by_side() {
     sync(&a, &b);
     assert!(tracks.iter().all(|(name, track)| b.read(name) == *track));
 }
+
+#[test]
+fn known_bug_w93_a_replacement_through_two_descriptors_stalls_on_a_short_disk() {
+    let (_studio, a, _b) = with_a_small_disk(DISK_BYTES);
+    a.write(MOVIE, "the last export");
+    let one = File::create(a.path(MOVIE)).unwrap();
+    let files = [one, File::options().write(true).open(a.path(MOVIE)).unwrap()];
+    assert!((0..100).any(|at| {
+        let (part, began) = (random_bytes(at, MIB), std::time::Instant::now());
+        files[at as usize % 2].write_all_at(&part, at * MIB).is_err()
+            || began.elapsed().as_secs() >= 10
+    }));
+}

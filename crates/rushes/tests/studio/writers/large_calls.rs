@@ -8,8 +8,8 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use super::alone_with_file;
 use crate::support::*;
 
-#[test]
-fn w86_an_asynchronous_append_keeps_its_order() {
+/// Appends a frame three times by AIO, with `flag` too.
+fn append_asynchronously(flag: &str) -> (Studio, Workstation) {
     let (studio, a) = alone_with_file();
     let (source, frame) = (studio.scratch().join("frame"), random_bytes(1, 16 * MIB));
     fs::write(&source, &frame).unwrap();
@@ -20,7 +20,7 @@ setup, submit, wait = dict(x86_64=(206, 209, 208), aarch64=(0, 2, 4))[platform.m
 call = lambda *words: ctypes.CDLL(None).syscall(*map(ctypes.c_long, words))
 buffer, at = lambda it: ctypes.create_string_buffer(it, len(it)), ctypes.addressof
 frame, context, event = buffer(open({source:?}, 'rb').read()), ctypes.c_long(), buffer(bytes(32))
-fd = os.open('p/take', os.O_WRONLY | os.O_CREAT | os.O_APPEND)
+fd = os.open('p/take', os.O_WRONLY | os.O_CREAT | os.O_APPEND | {flag})
 request = buffer(struct.pack('QIIHhIQQqQII', 0, 0, 0, 1, 0, fd, at(frame), len(frame), 0, 0, 0, 0))
 requests = ctypes.c_long(at(request))
 assert call(setup, 1, at(context)) == 0
@@ -33,6 +33,18 @@ END"
     ));
     a.sync();
     assert!(a.read("p/take") == frame.repeat(3));
+    (studio, a)
+}
+
+#[test]
+fn w86_an_asynchronous_append_keeps_its_order() {
+    append_asynchronously("0");
+}
+
+#[test]
+fn known_bug_w89_each_part_of_a_synchronous_write_by_aio_is_a_version() {
+    let (_studio, a) = append_asynchronously("os.O_DSYNC");
+    assert!(a.history("p/take").len() > 3);
 }
 
 #[test]
