@@ -65,3 +65,52 @@ fn o135_a_rename_within_a_moved_folder_follows_while_the_old_path_is_empty() {
         assert_eq!(a.was_told("was not"), is_refilled);
     }
 }
+
+#[test]
+fn o137_a_base_follows_a_link_however_often_it_is_repointed() {
+    for (target, file) in [("", "f"), ("/f", "f"), ("", "s/f"), ("/s", "s/f"), ("/s/f", "s/f")] {
+        for (last, reloads) in [(3, false), (5, false), (3, true)] {
+            let ((hub, mut a, mut b), editor) = (pair(), process());
+            for version in 1..=last {
+                b.mkdir(&format!("p/v{version}")).unwrap();
+                b.mkdir(&format!("p/v{version}/s")).unwrap();
+                b.write(&process(), &format!("p/v{version}/{file}"), &format!("bob {version}"));
+                if version > 1 {
+                    b.unlink("p/latest").unwrap();
+                }
+                b.symlink("p/latest", &format!("v{version}{target}")).unwrap();
+                sync(&mut b, &mut a);
+                if version == 1 {
+                    a.read(&editor, &format!("p/v1/{file}"));
+                }
+            }
+            let newest = format!("p/v{last}/{file}");
+            a.read(&if reloads { editor.clone() } else { process() }, &newest);
+            a.write(&editor, &newest, "ann");
+            a.sync();
+            assert_eq!(hub.conflicts().is_empty(), reloads, "{target} {newest}");
+        }
+    }
+}
+
+#[test]
+fn o163_a_read_at_a_folders_earlier_path_is_no_reload_at_the_one_that_it_takes() {
+    for reloads in [false, true] {
+        let ((hub, mut a, mut b), editor) = (pair(), process());
+        for folder in ["p/new", "p/cut"] {
+            b.mkdir(folder).unwrap();
+            b.write(&process(), &format!("{folder}/f"), folder);
+            sync(&mut b, &mut a);
+            a.read(&editor, &format!("{folder}/f"));
+        }
+        b.rename(&process(), "p/cut", "p/old").unwrap();
+        b.rename(&process(), "p/new", "p/cut").unwrap();
+        sync(&mut b, &mut a);
+        if reloads {
+            a.read(&editor, "p/cut/f");
+        }
+        a.write(&editor, "p/cut/f", "ann");
+        a.sync();
+        assert_eq!(hub.conflicts().is_empty(), reloads);
+    }
+}

@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use rushes_ledger::{Base, Content, FileId, Name, OpId, Place, Purpose, Spot};
 
 use super::replaced_folders::Former;
-use crate::state::bases::{Extent, Memory, Origin, Owner, PathKey, Record};
+use crate::state::bases::{Extent, Memory, Origin, Owner, PathKey, Record, has_loaded};
 use crate::state::behind::Behind;
 use crate::{Caller, Judge, Now, spot_of, start_of};
 
@@ -231,7 +231,13 @@ impl Memory {
             if missed.is_some_and(|it| it.version != behind.base()) {
                 self.widen(behind.owner, behind.inherited_at);
             }
-            if own.is_some_and(|it| it.extent >= behind.had_read || it.had_read.is_some()) {
+            // What a program read at this folder's earlier path is not what it has open from this one.
+            let holds_former = missed.is_some()
+                && behind.inherited_at.is_some()
+                && record.is_some_and(|it| has_loaded(it.owner, it.origin));
+            if !holds_former
+                && own.is_some_and(|it| it.extent >= behind.had_read || it.had_read.is_some())
+            {
                 continue;
             }
             record.filter(|_| own.is_none()).into_iter().for_each(|it| self.set(it));

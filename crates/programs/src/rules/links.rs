@@ -25,9 +25,10 @@ impl Judge {
             }),
             Update::Absent { file, .. } => [self.entry(*file), None],
         });
-        let links = changed.flatten().filter_map(|it| Some((it.place(), self.old_target(it)?)));
-        for (link, from) in Vec::from_iter(links) {
-            self.leave_lead(&link.spot(), Lead::new(from, LeadKind::Here));
+        let links = changed.flatten().map(|it| (it, self.leads_of(it)));
+        let links = links.filter(|it| !it.1.is_empty()).map(|(it, leads)| (it.place(), leads));
+        for (link, leads) in Vec::from_iter(links) {
+            leads.into_iter().for_each(|it| self.leave_lead(&link.spot(), it));
         }
     }
 
@@ -91,9 +92,9 @@ impl Judge {
     /// The folder that had the path of `place` may have had a link there.
     pub(crate) fn follow_former_link(&mut self, now: Now, former: FileId, place: &Place) {
         let spot = Spot { folder: former, key: place.name.key() };
-        let target = self.file_at(&spot).and_then(|it| self.old_target(self.entry(it)?));
+        let link = self.file_at(&spot).and_then(|it| self.entry(it));
         let mut leads = self.bases.get(&spot, &[]).leads;
-        leads.extend(target.map(|from| Lead::new(from, LeadKind::Here)));
+        leads.extend(link.into_iter().flat_map(|it| self.leads_of(it)));
         if let Some(file) = self.file_at(&place.spot()).filter(|_| !leads.is_empty()) {
             leads.into_iter().for_each(|it| self.leave_lead(&place.spot(), it));
             self.follow_leads(now, file);
@@ -129,9 +130,26 @@ impl Judge {
                     (Some(from), None) => {
                         self.leave_lead(&to, Lead::new(LinkTarget::Folder(from), kind))
                     }
-                    (None, _) => self.pass_bases(now, from, &to, kind),
+                    (None, _) => {
+                        self.pass_bases(now, from.clone(), &to, kind);
+                        self.pass_leads(now, &from, &to);
+                    }
                 }
             }
+        }
+    }
+
+    /// Bases that are still waiting at `from`, as its folder was never listed, go on like those that came.
+    fn pass_leads(&mut self, now: Now, from: &Spot, to: &Spot) {
+        let leads = self.bases.get(from, &[]).leads;
+        match self.shown_at(to).filter(|_| !leads.is_empty()) {
+            Some(shown) => {
+                // They are away meanwhile, since links can lead in a circle.
+                self.bases.update(from, &[], |memory| memory.leads.clear());
+                self.pass_on(now, &shown.place, shown.is_folder(), leads.clone());
+                leads.into_iter().rev().for_each(|it| self.leave_lead(from, it));
+            }
+            None => leads.into_iter().rev().for_each(|it| self.leave_lead(to, it)),
         }
     }
 
@@ -167,12 +185,18 @@ impl Judge {
         }
     }
 
-    fn old_target(&self, link: &Entry) -> Option<LinkTarget> {
-        let Content::Symlink(path) = &link.content else { return None };
+    /// What was known through `link`: at its target, or waiting on the way there.
+    fn leads_of(&self, link: &Entry) -> Vec<Lead> {
+        let Content::Symlink(path) = &link.content else { return Vec::new() };
         let (folder, parts) = self.begin_link(link.parent, path);
-        let (place, rest) = self.walk_links(folder, parts, true)?;
-        let folder = self.folder_at(&place.spot(), true);
-        rest.is_empty().then(|| folder.map_or(LinkTarget::File(place.spot()), LinkTarget::Folder))
+        let Some((place, rest)) = self.walk_links(folder, parts, true) else { return Vec::new() };
+        let (spot, rest) = (place.spot(), Vec::from(rest));
+        let waiting =
+            self.bases.get(&spot, &[]).leads.into_iter().filter_map(|it| {
+                Some(Lead { rest: it.rest.strip_prefix(&rest[..])?.to_vec(), ..it })
+            });
+        let target = self.folder_at(&spot, true).map_or(LinkTarget::File(spot), LinkTarget::Folder);
+        waiting.chain(rest.is_empty().then(|| Lead::new(target, LeadKind::Here))).collect()
     }
 
     /// With `is_past`, an empty name has the folder that last left it.
