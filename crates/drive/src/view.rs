@@ -402,7 +402,6 @@ impl Drive {
             let after = self.stat_at(&place.spot());
             let identity = |stat: &Stat| (stat.node, stat.name.clone());
             let version = |stat: &Stat| stat.saved.as_ref().map(|saved| saved.version);
-            let folder = self.nodes.node(place.folder);
             let mut changes = Vec::new();
             if let (Some(before), Some(after)) = (&before, &after)
                 && identity(before) == identity(after)
@@ -415,10 +414,12 @@ impl Drive {
             } else if before.is_some() || after.is_some() {
                 self.touch(place.folder, now_ns);
                 self.queue.index.changed_names.insert(place.spot());
-                changes.push(Invalidation::Attributes(folder));
-                // The kernel may know the file under either composition of its name.
-                for name in spellings(&place.name) {
-                    changes.push(Invalidation::Name { folder, name });
+                for folder in self.nodes.all_of(place.folder) {
+                    changes.push(Invalidation::Attributes(folder));
+                    // The kernel may know the file under either composition of its name.
+                    for name in spellings(&place.name) {
+                        changes.push(Invalidation::Name { folder, name });
+                    }
                 }
             }
             self.view_changed |= !changes.is_empty();

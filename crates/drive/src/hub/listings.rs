@@ -396,6 +396,7 @@ impl Drive {
 
     pub(super) fn invalidate_folder(&mut self, folder: FileId) {
         self.check_watch(folder);
-        self.tasks.push_back(Task::Invalidate(Invalidation::Folder(self.nodes.node(folder))));
+        self.tasks
+            .extend(self.nodes.all_of(folder).map(Invalidation::Folder).map(Task::Invalidate));
     }
 }

@@ -21,18 +21,27 @@ pub(crate) struct Nodes {
     /// needs one, because a colleague's edit can bring it back.
     spares: BTreeSet<NodeId>,
     spares_made: u128,
-    /// Nodes of folders that the hub merged into others, which a program may still be standing in.
-    merged: BTreeMap<NodeId, FileId>,
+    /// Folders that the hub merged into others.
+    merged: BTreeMap<FileId, FileId>,
+    /// The nodes of those that merged into each. The last had its name here, and goes on showing it,
+    /// since programs stand in that one and watch it.
+    adopted: BTreeMap<FileId, Vec<NodeId>>,
 }
 
 impl Nodes {
     pub fn node(&self, file: FileId) -> NodeId {
-        self.node_of.get(&file).copied().unwrap_or(file.into())
+        let adopted = || self.adopted.get(&file)?.last();
+        self.node_of.get(&file).or_else(adopted).copied().unwrap_or(file.into())
+    }
+
+    /// Every node under which the kernel may have names of `folder`.
+    pub fn all_of(&self, folder: FileId) -> impl Iterator<Item = NodeId> {
+        [folder.into()].into_iter().chain(self.adopted.get(&folder).into_iter().flatten().copied())
     }
 
     /// `None` if another node has taken its file.
     pub fn file(&self, node: NodeId) -> Option<FileId> {
-        let merged = self.merged.get(&node).map(|into| self.merged_into(*into));
+        let merged = self.merged.get(&node.into()).map(|into| self.merged_into(*into));
         let bound = merged.or_else(|| self.file_of.get(&node).copied());
         bound.or_else(|| Some(FileId::from(node)).filter(|file| !self.node_of.contains_key(file)))
     }
@@ -59,17 +68,28 @@ impl Nodes {
 
     pub fn merge(&mut self, from: FileId, into: FileId) {
         self.unmerge(into);
-        self.merged.insert(self.node(from), into);
+        self.unmerge(from);
+        self.merged.insert(from, into);
+        let nodes = Vec::from_iter(self.all_of(from));
+        self.adopted.remove(&from);
+        self.adopted.entry(into).or_default().extend(nodes);
     }
 
     /// The hub has a folder of that id. One that has lost history may merge differently this time.
     pub fn unmerge(&mut self, folder: FileId) {
-        self.merged.remove(&self.node(folder));
+        let former = self.merged_into(folder);
+        if self.merged.remove(&folder).is_some() {
+            for node in self.adopted.remove(&former).into_iter().flatten() {
+                if node != folder.into() {
+                    self.adopted.entry(self.merged_into(node.into())).or_default().push(node);
+                }
+            }
+        }
     }
 
     pub fn merged_into(&self, file: FileId) -> FileId {
         // A folder that is merged into has just been unmerged itself, so there is no cycle.
-        let next = |file: &FileId| self.merged.get(&self.node(*file)).copied();
+        let next = |file: &FileId| self.merged.get(file).copied();
         std::iter::successors(Some(file), next).last().unwrap_or(file)
     }
 

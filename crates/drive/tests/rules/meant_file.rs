@@ -114,3 +114,23 @@ fn o163_a_read_at_a_folders_earlier_path_is_no_reload_at_the_one_that_it_takes()
         assert_eq!(hub.conflicts().is_empty(), reloads);
     }
 }
+
+#[test]
+fn o143_a_folder_that_merges_keeps_its_node_and_is_kept_fresh() {
+    let (_hub, mut a, mut b) = pair();
+    a.disconnect();
+    let node = a.mkdir("p/out").unwrap().node;
+    let theirs = b.mkdir("p/out").unwrap().node;
+    b.write(&process(), "p/out/f", "old");
+    b.sync();
+    a.connect();
+    a.sync();
+    assert_eq!([a.stat("p/out").unwrap().node, a.stat("p/out/f").unwrap().parent], [node; 2]);
+    a.invalidations.clear();
+    b.write(&process(), "p/out/f", "new");
+    sync(&mut b, &mut a);
+    for folder in [node, theirs] {
+        let name = path("f").0.remove(0);
+        assert!(a.invalidations.contains(&rushes_drive::Invalidation::Name { folder, name }));
+    }
+}
