@@ -209,3 +209,7 @@ and so no longer meets [D67](bugs/D67-archived-blocks-are-protected-again.md). I
 | never-silent | Tightened as in [U3](bugs/U3-owners-checker.md). Work whose loss is told while only backups show it counts as lost, whatever name it left | It asked for a second notice when the backup went: [U2](bugs/U2-rare-seeds.md) |
 | one-order | A process that has never read a name may replace a save of the same Unix user that was there at its open, by another such process | It asked for the conflict that is [O147](bugs/O147-writers-in-turn-froze-a-file.md) |
 | one-order | One that has never read a name ending in `@` may replace what was there at its open. never-silent still asks for the notice | It asked for the conflict that is [O146](bugs/O146-leftover-scratch-file-froze-saves.md) |
+
+Since O134 a move to a lasting name is no first step of a save. Four tests of a step that is taken back had used such a name, and now use `f.in` or `f.copy`, with the same assertions:
+`o47_a_refill_that_a_crash_cuts_short_*`, `s7_an_old_disk_does_not_make_a_step_*`, `a_reservation_stays_with_a_name_that_is_refilled_*` and `known_bug_o131_*`.
+`o84_a_release_waits_for_a_bystanders_step_*` gains `f.in`, and asks that the move to `taken` is not taken back.

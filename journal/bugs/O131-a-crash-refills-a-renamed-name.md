@@ -13,3 +13,5 @@ and a program that keeps its old version under an unlisted name would then lose 
 **Test.** `restarting::lone_writer::known_bug_o131_*`.
 
 **Challenged again,** by a model that did not write the argument. Could the old content stay away if the new file is still empty? An editor's is empty too, between its `open` and its first write, and that is when its file most needs to stay. Both contents are kept and the user is told. It holds.
+
+**Narrowed** by [O134](O134-new-file-follows-a-colleagues-move.md): a move to a lasting name stays a move (`o131_a_move_to_a_lasting_name_outlasts_such_a_crash`). It is left after an unlink, and after a rename to a name such as `f.in`.

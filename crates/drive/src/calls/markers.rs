@@ -1,6 +1,6 @@
 //! Which changes are markers, such as a `DONE` file beside a render.
 
-use rushes_ledger::{FileId, Place, SaveKind};
+use rushes_ledger::{FileId, Place, Purpose, SaveKind};
 
 use crate::state::queue::{Action, Marked, Marker, Op, Turn};
 use crate::{Content, Drive, Now};
@@ -13,6 +13,7 @@ impl Drive {
     /// near it that have been closed and not yet released.
     pub(super) fn note_if_marker(&mut self, now: Now, op: &mut Op) {
         self.note_if_lock(op);
+        self.note_unmarking(op);
         op.marker = self.marker(op);
         let Some(marked) = op.marked() else { return };
         self.review_missing_saves();
@@ -23,6 +24,19 @@ impl Drive {
         for id in near.collect::<Vec<_>>() {
             self.send_mark(now, id);
         }
+    }
+
+    /// A marker's removal stops waiting for a refill once other work follows it.
+    fn note_unmarking(&mut self, op: &mut Op) {
+        let removals = self.queue.unmarkings_for(Turn::MAX, op);
+        for turn in Vec::from_iter(removals.filter(|it| self.queue.ops[it].awaits_refill)) {
+            self.queue.hasten(turn);
+        }
+        let Some(from) = op.taken().map(|it| &it.at) else { return };
+        let is_blank =
+            self.shown_at(&from.spot()).is_some_and(|it| it.purpose == Purpose::Placeholder);
+        op.unmarks =
+            self.marked_from(from, is_blank).map(|(Marked::Near(it) | Marked::Under(it))| it);
     }
 
     /// Whether the work in `folder` is part of what is `marked`.

@@ -275,12 +275,16 @@ fn hand_over(aside: Option<&str>, next: impl Fn(&mut Station, &Caller)) -> (Opti
 
 #[test]
 fn o84_a_release_waits_for_a_bystanders_step_which_only_its_own_refill_takes_back() {
-    for aside in [None, Some("p/taken"), Some("p/f~"), Some("p/f.old")] {
+    for aside in [None, Some("p/taken"), Some("p/f.in"), Some("p/f~"), Some("p/f.old")] {
         assert_eq!(hand_over(aside, |_, _| {}), (None, 15), "{aside:?}");
         let by_another = |a: &mut Station, _: &Caller| _ = a.open_empty(&process(), "p/f").unwrap();
         assert_eq!(hand_over(aside, by_another), (None, 0), "{aside:?}");
         let begun = |a: &mut Station, it: &Caller| _ = a.open_empty(it, "p/f").unwrap();
-        assert!(matches!(hand_over(aside, begun), (Some(it), 0..=1) if it == "v1"), "{aside:?}");
+        let left = (aside != Some("p/taken")).then_some("v1");
+        assert!(
+            matches!(hand_over(aside, begun), (it, 0..=1) if it.as_deref() == left),
+            "{aside:?}"
+        );
     }
 }
 

@@ -134,3 +134,136 @@ fn o143_a_folder_that_merges_keeps_its_node_and_is_kept_fresh() {
         assert!(a.invalidations.contains(&rushes_drive::Invalidation::Name { folder, name }));
     }
 }
+
+#[test]
+fn o134_a_new_file_does_not_follow_the_one_that_was_moved_from_its_name() {
+    for (is_one_process, is_renamed_there) in
+        [(false, false), (true, false), (false, true), (true, true)]
+    {
+        let ((_hub, mut a, mut b), mover) = (pair_with_file(), process());
+        let writer = if is_one_process { mover.clone() } else { process() };
+        let old = a.read(&mover, "p/f");
+        a.disconnect();
+        b.rename(&process(), "p/f", "p/approved").unwrap();
+        b.sync();
+        a.rename(&mover, "p/f", "p/played").unwrap();
+        match is_renamed_there {
+            true => a.save(&writer, "p/f", "new", Style::Rsync).unwrap(),
+            false => a.write(&writer, "p/f", "new"),
+        }
+        a.connect();
+        sync(&mut a, &mut b);
+        assert_eq!(b.peek("p/approved"), old);
+        assert_eq!(b.peek("p/f"), "new");
+        assert!(a.was_told("was not moved"));
+    }
+}
+
+#[test]
+fn o134_a_refill_follows_a_rename_only_if_it_is_one_programs_save() {
+    for aside in [None, Some("p/f.old"), Some("p/f.tmp"), Some("p/f.in")] {
+        for (is_one_process, has_read) in [(false, true), (true, false), (true, true)] {
+            let ((_hub, mut a, mut b), first) = (pair_with_file(), process());
+            let old = a.read(&if has_read { first.clone() } else { process() }, "p/f");
+            a.disconnect();
+            b.rename(&process(), "p/f", "p/approved").unwrap();
+            b.sync();
+            match aside {
+                Some(aside) => a.rename(&first, "p/f", aside).unwrap(),
+                None => a.unlink_as(&first, "p/f").unwrap(),
+            }
+            a.write(&if is_one_process { first } else { process() }, "p/f", "new");
+            a.connect();
+            sync(&mut a, &mut b);
+            assert_eq!(
+                b.peek("p/approved"),
+                if is_one_process { "new" } else { &old },
+                "{aside:?}"
+            );
+            assert!(is_one_process || b.peek("p/f") == "new");
+        }
+    }
+}
+
+#[test]
+fn o153_renumbered_frames_take_their_histories_along() {
+    for is_slow in [false, true] {
+        let (hub, mut a, mut b) = pair();
+        let frame = |number: u32| format!("p/s.100{number}.exr");
+        (1..4).for_each(|it| b.write(&process(), &frame(it), &it.to_string()));
+        let shift = |by: &mut Station, other: &mut Station, steps: [(u32, u32); 3]| {
+            sync(other, by);
+            for (from, to) in steps {
+                by.rename(&process(), &frame(from), &frame(to)).unwrap();
+                is_slow.then(|| by.sync());
+            }
+            sync(by, other);
+        };
+        shift(&mut a, &mut b, [(1, 0), (2, 1), (3, 2)]);
+        (1..4).for_each(|it| assert_eq!(hub.history(&frame(it - 1)), [it.to_string()]));
+        shift(&mut b, &mut a, [(2, 3), (1, 2), (0, 1)]);
+        (1..4).for_each(|it| assert_eq!(hub.history(&frame(it)), [it.to_string()]));
+        assert!(hub.conflicts().is_empty() && !a.was_told("") && !b.was_told(""));
+    }
+}
+
+#[test]
+fn o144_a_markers_removal_shows_before_the_saves_that_follow_it() {
+    let markers = [("p/DONE", "first"), ("p/READY", "")];
+    for ((marker, text), is_renamed) in markers.into_iter().flat_map(|it| [(it, false), (it, true)])
+    {
+        let ((hub, mut a, mut b), script) = (pair(), process());
+        a.mkdir("p/s").unwrap();
+        for (name, text) in [("p/s/1.exr", "old"), ("p/s/2.exr", "old"), (marker, text)] {
+            a.write(&script, name, text);
+        }
+        sync(&mut a, &mut b);
+        a.stall_uploads_from = 10;
+        match is_renamed {
+            true => a.rename(&script, marker, &format!("{marker}.old")).unwrap(),
+            false => a.unlink_as(&script, marker).unwrap(),
+        }
+        for (name, text) in
+            [("p/s/1.exr", "new"), ("p/s/2.exr", "a long new frame"), (marker, text)]
+        {
+            a.write(&script, name, text);
+        }
+        for _ in 0..2 {
+            a.run();
+            b.run();
+            assert_eq!(["p/s/1.exr", "p/s/2.exr"].map(|it| b.peek(it)), ["new", "old"]);
+            assert!(b.stat(marker).is_err(), "{marker} {is_renamed}");
+            hub.pass(std::time::Duration::from_secs(3));
+        }
+    }
+}
+
+#[test]
+fn o137_a_base_follows_its_path_through_any_mix_of_swaps_and_links() {
+    // Each step puts a new folder at `latest`, or a link to one, or swaps the folder that it leads to.
+    for (code, file) in (0..81).flat_map(|it| [(it, "f"), (it, "s/f")]) {
+        let ((hub, mut a, mut b), editor) = (pair(), process());
+        let (steps, mut real) = ([1, 3, 9, 27].map(|it| code / it % 3), String::from("p/latest"));
+        for (nth, step) in steps.into_iter().enumerate() {
+            let leaving = if step == 2 { &real } else { "p/latest" };
+            if nth > 0 {
+                b.rename(&process(), leaving, &format!("p/old{nth}")).unwrap();
+            }
+            real = ["p/latest".into(), format!("p/v{nth}"), real][step].clone();
+            b.mkdir(&real).unwrap();
+            b.mkdir(&format!("{real}/s")).unwrap();
+            b.write(&process(), &format!("{real}/{file}"), &format!("bob {nth}"));
+            if step == 1 {
+                b.symlink("p/latest", &format!("v{nth}")).unwrap();
+            }
+            sync(&mut b, &mut a);
+            if nth == 0 {
+                a.read(&editor, &format!("{real}/{file}"));
+            }
+        }
+        a.read(&process(), &format!("{real}/{file}"));
+        a.write(&editor, &format!("{real}/{file}"), "ann");
+        a.sync();
+        assert_eq!(hub.conflicts().len(), 1, "{steps:?} {file}");
+    }
+}

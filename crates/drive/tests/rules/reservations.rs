@@ -156,9 +156,9 @@ fn a_reservation_stays_with_a_name_that_is_refilled_and_not_with_the_inode() {
     let (hub, mut a, _b) = pair_with_file();
     let editor = process();
     reserve(&hub, &mut a, "p/f");
-    a.rename(&editor, "p/f", "p/copy").unwrap();
+    a.rename(&editor, "p/f", "p/f.copy").unwrap();
     a.write(&editor, "p/f", "v2");
-    let opened = ["p/f", "p/copy"].map(|file| a.open_empty(&editor, file).unwrap());
+    let opened = ["p/f", "p/f.copy"].map(|file| a.open_empty(&editor, file).unwrap());
     hub.pass(2 * HOUR);
     for opened in &opened {
         a.put(opened, "late");
@@ -166,7 +166,7 @@ fn a_reservation_stays_with_a_name_that_is_refilled_and_not_with_the_inode() {
     }
     a.sync();
     assert_eq!(hub.history("p/f"), ["v1", "v2", "side:late"]);
-    assert_eq!(hub.history("p/copy"), ["v1", "late"]);
+    assert_eq!(hub.history("p/f.copy"), ["v1", "late"]);
 }
 
 #[test]

@@ -179,17 +179,17 @@ fn s7_an_old_disk_does_not_make_a_step_that_was_taken_back() {
         let editor = process();
         match first_step {
             "unlink" => a.unlink_as(&editor, "p/f").unwrap(),
-            _ => a.rename(&editor, "p/f", "p/g").unwrap(),
+            _ => a.rename(&editor, "p/f", "p/f.in").unwrap(),
         }
         a.record();
         let old_disk = a.disk.clone();
         if first_step == "rename and back" {
-            a.rename(&editor, "p/g", "p/f").unwrap();
+            a.rename(&editor, "p/f.in", "p/f").unwrap();
         }
         a.open_empty(&editor, "p/f").unwrap();
         a.restart();
         a.write(&editor, "p/f", "v2");
-        _ = a.unlink("p/g");
+        _ = a.unlink("p/f.in");
         a.sync();
         a.disk = old_disk;
         a.start();

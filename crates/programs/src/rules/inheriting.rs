@@ -26,21 +26,22 @@ impl Judge {
         let mut files = BTreeMap::<FileId, Vec<Place>>::new();
         for arrival in arrivals {
             self.follow_leads(now, arrival);
-            match self.entry(arrival).filter(|it| !it.is_folder()) {
-                Some(entry) => files.entry(entry.parent).or_default().push(entry.place()),
-                None if self.is_listed(arrival) => {
-                    for folder in self.heirs(arrival, self.former_folders(arrival)) {
-                        let inner = self.entries_in(folder).filter(|it| !it.is_folder());
-                        files.entry(folder).or_default().extend(inner.map(|it| it.place()));
-                    }
+            if let Some(entry) = self.entry(arrival) {
+                files.entry(entry.parent).or_default().push(entry.place());
+            }
+            if self.is_listed(arrival) {
+                for folder in self.heirs(arrival, self.former_folders(arrival)) {
+                    files
+                        .entry(folder)
+                        .or_default()
+                        .extend(self.entries_in(folder).map(|it| it.place()));
                 }
-                None => {}
             }
         }
         for (folder, places) in files {
             let formers = self.former_folders(folder);
-            for (former, place) in places.iter().filter_map(|it| formers.first().zip(Some(it))) {
-                self.follow_former_link(now, former.folder, place);
+            for former in &formers {
+                places.iter().for_each(|it| self.follow_former_link(now, former.folder, it));
             }
             if formers.iter().any(|it| self.bases.names.has_group(&it.folder)) {
                 for place in places {

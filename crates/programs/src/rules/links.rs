@@ -6,7 +6,7 @@ use std::collections::VecDeque;
 use rushes_ledger::{Content, Entry, FileId, Name, Place, Spot, Update};
 
 use crate::state::bases::{Departure, Lead, LeadKind, LinkTarget, Memory, Origin, Owner, Record};
-use crate::{Caller, Judge, Now};
+use crate::{Caller, Judge, Now, spot_of};
 
 /// How many links one may lead through.
 const MAX_LINKS: u32 = 8;
@@ -45,7 +45,7 @@ impl Judge {
         // The name may have been a file's or a folder's, and never a link's.
         let own =
             (is_colleagues && !memory.records.is_empty()).then(|| LinkTarget::File(place.spot()));
-        let own = own.into_iter().chain(memory.last_folder().map(LinkTarget::Folder));
+        let own = own.into_iter().chain(memory.departed_folders().map(LinkTarget::Folder));
         leads.extend(own.filter(|_| is_link).map(|from| Lead::new(from, LeadKind::Relocated)));
         self.pass_on(now, &place, self.entry(file).is_some_and(Entry::is_folder), leads);
     }
@@ -125,15 +125,15 @@ impl Judge {
             let known = self.bases.names.group(&from).into_iter().map(|it| it.0);
             for key in Vec::from_iter(inner.map(|it| it.name.key()).chain(known)) {
                 let [from, to] = [from, to].map(|folder| Spot { folder, key: key.clone() });
-                match (self.folder_at(&from, true), self.folder_at(&to, false)) {
-                    (Some(from), Some(to)) => next.push((from, to)),
-                    (Some(from), None) => {
-                        self.leave_lead(&to, Lead::new(LinkTarget::Folder(from), kind))
+                for from in self.folders_ever_at(&from).into_iter().rev() {
+                    match self.folder_at(&to, false) {
+                        Some(to) => next.push((from, to)),
+                        None => self.leave_lead(&to, Lead::new(LinkTarget::Folder(from), kind)),
                     }
-                    (None, _) => {
-                        self.pass_bases(now, from.clone(), &to, kind);
-                        self.pass_leads(now, &from, &to);
-                    }
+                }
+                if self.folder_at(&from, true).is_none() {
+                    self.pass_bases(now, from.clone(), &to, kind);
+                    self.pass_leads(now, &from, &to);
                 }
             }
         }
@@ -195,15 +195,40 @@ impl Judge {
             self.bases.get(&spot, &[]).leads.into_iter().filter_map(|it| {
                 Some(Lead { rest: it.rest.strip_prefix(&rest[..])?.to_vec(), ..it })
             });
-        let target = self.folder_at(&spot, true).map_or(LinkTarget::File(spot), LinkTarget::Folder);
-        waiting.chain(rest.is_empty().then(|| Lead::new(target, LeadKind::Here))).collect()
+        // A folder that was never listed here has not taken over from those that had its path.
+        let formers = self.formers_of(&place).into_iter().map(|it| spot_of(it.folder, &place.name));
+        let mut spots = Vec::from_iter([spot].into_iter().chain(formers));
+        for name in rest.iter().filter_map(|it| Name::new(&it[..]).ok()) {
+            spots = spots
+                .iter()
+                .flat_map(|it| self.folders_ever_at(it))
+                .map(|it| spot_of(it, &name))
+                .collect();
+        }
+        let targets = spots.into_iter().flat_map(|spot| {
+            let folders = self.folders_ever_at(&spot).into_iter().map(LinkTarget::Folder);
+            self.folder_at(&spot, true)
+                .is_none()
+                .then_some(LinkTarget::File(spot))
+                .into_iter()
+                .chain(folders)
+        });
+        waiting.chain(targets.rev().map(|it| Lead::new(it, LeadKind::Here))).collect()
+    }
+
+    /// Latest first.
+    fn folders_ever_at(&self, spot: &Spot) -> Vec<FileId> {
+        self.folder_at(spot, false)
+            .into_iter()
+            .chain(self.bases.get(spot, &[]).departed_folders())
+            .collect()
     }
 
     /// With `is_past`, an empty name has the folder that last left it.
     fn folder_at(&self, spot: &Spot, is_past: bool) -> Option<FileId> {
         match self.shown_at(spot) {
             Some(shown) => shown.is_folder().then_some(shown.file),
-            None => is_past.then(|| self.bases.get(spot, &[]).last_folder())?,
+            None => is_past.then(|| self.bases.get(spot, &[]).departed_folders().next())?,
         }
     }
 
@@ -258,10 +283,11 @@ impl Lead {
 }
 
 impl Memory {
-    fn last_folder(&self) -> Option<FileId> {
-        match self.departure? {
-            Departure::Folder { folder, .. } => Some(folder),
+    /// Latest first.
+    fn departed_folders(&self) -> impl Iterator<Item = FileId> {
+        self.departure.iter().chain(&self.earlier).filter_map(|it| match it {
+            Departure::Folder { folder, .. } => Some(*folder),
             Departure::File { .. } => None,
-        }
+        })
     }
 }

@@ -73,6 +73,11 @@ pub struct Basis {
 }
 
 impl Basis {
+    /// The same, for a save that must not follow a rename.
+    pub fn staying(self) -> Self {
+        Self { base: self.base.staying(), ..self }
+    }
+
     pub fn knows_no_file(&self) -> bool {
         self.base == Base::Nothing || self.base.is_unread()
     }

@@ -70,6 +70,8 @@ pub(crate) struct Indexes {
     pub under: Index<FileId>,
     /// The names that operations or the hub's news have filled or emptied, until the runtime takes them.
     pub changed_names: BTreeSet<Spot>,
+    /// The removals of markers, by the folder that they vouched for.
+    pub unmarkings: Index<FileId>,
     /// The backups of a name.
     pub backups: Index<Spot>,
     /// The files in a folder that stay on this workstation.
@@ -86,6 +88,7 @@ impl Indexes {
         if let Some((.., filling)) = op.filling() {
             self.nodes.set(filling.node, turn, present);
         }
+        op.unmarks.into_iter().for_each(|it| self.unmarkings.set(it, turn, present));
         if let Some(spot) = &op.backup_of {
             self.backups.set(spot.clone(), turn, present);
         }

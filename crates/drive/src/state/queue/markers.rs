@@ -11,6 +11,9 @@ use serde::{Deserialize, Serialize};
 
 use super::{Op, Queue, Turn};
 
+/// A save follows this many of a folder's latest removals of markers. Any empty file can be one.
+const MAX_UNMARKINGS: usize = 64;
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum Marker {
     /// Its name is one of `marker_names`.
@@ -59,6 +62,15 @@ impl Queue {
         self.waiters.set(last, turn, true);
         self.waiting_markers.insert(turn);
         None
+    }
+
+    /// The removals, before `turn`, of markers that would seem to vouch for what `op` puts below them.
+    pub fn unmarkings_for(&self, turn: Turn, op: &Op) -> impl Iterator<Item = Turn> {
+        let at = op.filling().filter(|_| !op.is_local()).map(|(at, ..)| at);
+        let above = op.ancestors.iter().filter(move |_| at.is_some());
+        let removals = above
+            .flat_map(move |it| self.index.unmarkings.before(it, turn).rev().take(MAX_UNMARKINGS));
+        removals.filter(move |it| self.ops[it].taken().is_some_and(|it| Some(&it.at) != at))
     }
 
     /// An operation has been held, so what is behind it no longer counts.

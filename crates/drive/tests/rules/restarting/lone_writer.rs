@@ -89,7 +89,7 @@ fn o47_a_refill_that_a_crash_cuts_short_is_unfinished() {
     for is_slow in [false, true] {
         let (hub, mut a, mut b) = pair_with_file();
         let editor = process();
-        a.rename(&editor, "p/f", "p/g").unwrap();
+        a.rename(&editor, "p/f", "p/f.in").unwrap();
         if is_slow {
             a.sync();
         }
@@ -98,22 +98,31 @@ fn o47_a_refill_that_a_crash_cuts_short_is_unfinished() {
         a.restart();
         a.sync();
         sync(&mut a, &mut b);
-        assert_eq!(b.peek("p/g"), "v1");
+        assert_eq!(b.peek("p/f.in"), "v1");
         assert_eq!(b.stat("p/f").is_err(), is_slow);
-        assert_eq!(hub.history(if is_slow { "p/g" } else { "p/f" }), ["v1", "unfinished:half"]);
+        assert_eq!(hub.history(if is_slow { "p/f.in" } else { "p/f" }), ["v1", "unfinished:half"]);
     }
 }
 
 #[test]
 #[should_panic(expected = "the old name has the old content again")]
 fn known_bug_o131_a_rename_outlasts_a_crash_while_its_old_name_is_being_filled() {
+    crash_while_refilling("p/f.in");
+}
+
+#[test]
+fn o131_a_move_to_a_lasting_name_outlasts_such_a_crash() {
+    crash_while_refilling("p/g");
+}
+
+fn crash_while_refilling(to: &str) {
     let ((_hub, mut a, mut b), editor) = (pair_with_file(), process());
     let old = a.read(&editor, "p/f");
-    a.rename(&editor, "p/f", "p/g").unwrap();
+    a.rename(&editor, "p/f", to).unwrap();
     a.open_empty(&editor, "p/f").unwrap();
     a.restart();
     sync(&mut a, &mut b);
-    assert_eq!(b.peek("p/g"), old);
+    assert_eq!(b.peek(to), old);
     let is_back = b.stat("p/f").is_ok() && b.peek("p/f") == old;
     assert!(!is_back, "the old name has the old content again");
 }
