@@ -32,11 +32,15 @@ impl Drive {
         for turn in Vec::from_iter(removals.filter(|it| self.queue.ops[it].awaits_refill)) {
             self.queue.hasten(turn);
         }
-        let Some(from) = op.taken().map(|it| &it.at) else { return };
-        let is_blank =
-            self.shown_at(&from.spot()).is_some_and(|it| it.purpose == Purpose::Placeholder);
-        op.unmarks =
-            self.marked_from(from, is_blank).map(|(Marked::Near(it) | Marked::Under(it))| it);
+        if let Some(Marked::Under(top)) = op.taken().and_then(|it| self.marked_from(&it.at, false)) {
+            op.unmarks = Some(top);
+        }
+    }
+
+    /// Whether the step at `turn` takes an empty marker from `place`.
+    pub(super) fn takes_empty_marker(&self, turn: Turn, place: &Place) -> bool {
+        self.shown_before(&place.spot(), turn).is_some_and(|it| it.purpose == Purpose::Placeholder)
+            && self.marked_from(place, true).is_some()
     }
 
     /// Whether the work in `folder` is part of what is `marked`.

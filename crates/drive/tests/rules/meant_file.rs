@@ -226,7 +226,7 @@ fn o144_a_markers_removal_shows_before_the_saves_that_follow_it() {
         for (name, text) in
             [("p/s/1.exr", "new"), ("p/s/2.exr", "a long new frame"), (marker, text)]
         {
-            a.write(&script, name, text);
+            a.write(&if text.is_empty() { process() } else { script.clone() }, name, text);
         }
         for _ in 0..2 {
             a.run();

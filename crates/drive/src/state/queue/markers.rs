@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{Op, Queue, Turn};
 
-/// A save follows this many of a folder's latest removals of markers. Any empty file can be one.
+/// A save follows this many of a folder's latest removals of markers. Each frame can have its own.
 const MAX_UNMARKINGS: usize = 64;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
