@@ -62,6 +62,9 @@ impl Notices {
         let (Gathered { number, first, others, .. }, mut shown) = (gathered.clone(), shown.clone());
         shown.path.0.truncate(shared_names(&shown.path, &notice.path));
         let what = match notice.kind {
+            ledger::NoticeKind::InReplacedFolder => {
+                "saves of yours, as someone else had put another folder in their folder's place"
+            }
             ledger::NoticeKind::NotDeleted => {
                 "files that were not deleted, as someone else had moved them"
             }

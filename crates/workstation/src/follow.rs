@@ -314,6 +314,7 @@ async fn fill_gap(parts: &Arc<Parts>) -> Result<(), HubError> {
         {
             local.with_drive(|drive, _| notices.into_iter().for_each(|n| drive.handle_notice(n)));
         }
+        local.with_drive(|drive, _| drive.handle_end_of_notices());
         Ok(())
     };
     let quotas = async {

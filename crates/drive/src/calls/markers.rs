@@ -32,7 +32,8 @@ impl Drive {
         for turn in Vec::from_iter(removals.filter(|it| self.queue.ops[it].awaits_refill)) {
             self.queue.hasten(turn);
         }
-        if let Some(Marked::Under(top)) = op.taken().and_then(|it| self.marked_from(&it.at, false)) {
+        if let Some(Marked::Under(top)) = op.taken().and_then(|it| self.marked_from(&it.at, false))
+        {
             op.unmarks = Some(top);
         }
     }

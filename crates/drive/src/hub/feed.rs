@@ -16,6 +16,7 @@ impl Drive {
             self.refresh_used_folders();
         } else {
             self.listings.floor = self.standing.position.index;
+            self.has_missed_notices = true;
             self.locks.feed_index = 0;
             self.locks.ahead_of_feed.clear();
             self.distrust_folders();
@@ -72,9 +73,10 @@ impl Drive {
                 News::Snapshots => self.doubt_snapshots(),
                 News::Quota(project, Some(quota)) => _ = self.quotas.insert(project, quota),
                 News::Quota(project, None) => _ = self.quotas.remove(&project),
-                News::Notice(notice) => self.handle_notice(*notice),
                 // A query may have brought them early, ahead of listings that were made without them.
                 News::Rights(user) => self.take_rights(user),
+                // It would move `last_notice` past those that were missed, and it comes again with them.
+                News::Notice(notice) if !self.has_missed_notices => self.handle_notice(*notice),
                 _ => {}
             }
         }
@@ -109,6 +111,11 @@ impl Drive {
         if previous.is_some() && self.online {
             self.distrust_folders();
         }
+    }
+
+    /// The hub has no notice after [`Self::last_notice`].
+    pub fn handle_end_of_notices(&mut self) {
+        self.has_missed_notices = false;
     }
 
     pub fn handle_notice(&mut self, notice: ledger::Notice) {

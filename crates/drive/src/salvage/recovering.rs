@@ -119,5 +119,5 @@ fn recovered_name(way: &Way, name: &Name, note: &str) -> Name {
     let names = way.0.iter().map(|it| it.name.as_bytes());
     let is_ref = names.skip_while(|it| !it.ends_with(b".git")).any(|it| it == b"refs");
     let hidden = is_ref.then(|| Name::new([b".", name.as_bytes()].concat()).ok()).flatten();
-    hidden.as_ref().unwrap_or(name).with_note(note)
+    hidden.as_ref().unwrap_or(name).with_distinct_note(note)
 }

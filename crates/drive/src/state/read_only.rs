@@ -146,5 +146,5 @@ pub(crate) fn side_names(entry: &Entry, side: &Side) -> [Name; 2] {
     let number = if has_twin { format!(" #{}", side.version) } else { String::new() };
     let time = side.saved_at().timestamp().strftime("%Y-%m-%d %H.%M.%S");
     let note = format!("conflict, {}, {time}{number}", side.author.user);
-    [entry.name.with_note(&note), entry.name.with_note(&format!("{note}, side"))]
+    [entry.name.with_distinct_note(&note), entry.name.with_distinct_note(&format!("{note}, side"))]
 }

@@ -6,6 +6,7 @@ mod bystanders;
 mod come_back;
 mod conflicts;
 mod guard;
+mod late_names;
 mod late_saves;
 mod leftovers;
 mod links;

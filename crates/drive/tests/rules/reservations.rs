@@ -6,7 +6,7 @@ use crate::support::*;
 
 const HOUR: Duration = Duration::from_secs(3600);
 
-fn reserve(hub: &Hub, station: &mut Station, scope: &str) -> ReservationId {
+pub fn reserve(hub: &Hub, station: &mut Station, scope: &str) -> ReservationId {
     match station.request(Change::Reserve { scope: hub.entry(scope).id, term: HOUR }) {
         Verdict::Reserved(reservation) => reservation.id,
         other => panic!("{other:?}"),

@@ -26,10 +26,14 @@ impl<T: TablesMut> Step<'_, T> {
         let found = self.find_seen(&start, &from.at, from.version);
         let found =
             found.filter(|(stored, seen)| self.may_have_seen(op, &start, &from.at, stored, seen));
-        let (stored, seen) = found.ok_or(Refusal::Moved)?;
+        let Some((stored, seen)) = found else {
+            self.tell_of_lost_source(op, &start, &from.at, Refusal::Moved);
+            return Err(Refusal::Moved.into());
+        };
         // A claim's rename takes no frame along, and a deleted frame's takes no claim.
         let is_claim = |purpose| purpose == Purpose::Placeholder;
         if is_claim(seen.purpose) != is_claim(stored.entry.purpose) {
+            self.tell_of_lost_source(op, &start, &from.at, Refusal::Stale);
             return Ok(Verdict::Done);
         }
         let result = match (refused_by(sent), self.file_at(&site, &to.name)) {
@@ -115,6 +119,15 @@ impl<T: TablesMut> Step<'_, T> {
         let page = self.tables.rows::<Stored>(&children, &Cursor::default(), MAX_PAGE_ITEMS);
         let is_others = |it: &Stored| it.entry.author.machine != op.caller.author.machine;
         page.next.is_some() || page.items.iter().any(is_others)
+    }
+
+    /// What the sender saw is not to be found, so the notice is about the name that it had.
+    fn tell_of_lost_source(&mut self, op: &Op, site: &Site, at: &Place, refusal: Refusal) {
+        if self.rules >= crate::Rules::Seventh {
+            let id = self.file_at(site, &at.name).map_or(site.folder(), |it| it.entry.id);
+            let named = self.blank(op, id, Place { folder: site.folder(), name: at.name.clone() });
+            self.tell_sender(op, &named, NoticeKind::NotMoved(refusal));
+        }
     }
 
     fn tell_if_refused(

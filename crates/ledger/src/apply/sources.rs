@@ -45,13 +45,24 @@ impl<T: TablesMut> Step<'_, T> {
     ) -> bool {
         let stays = self.has_left_path(sent, stored, to);
         if stays {
-            let (by, entry) = (&op.caller.author, &stored.entry);
-            let work = sent.proof.work.unwrap_or(OpId { sequence: 0, ..op.id });
-            // These are not gathered with the notices of what the same work did delete.
-            let work = OpId { sequence: !work.sequence, ..work };
-            let part = Some(PartOfWork { work, committed: entry.committed });
-            self.notify_of_part(by, &[&by.user], entry, NoticeKind::NotDeleted, part);
+            self.tell_sender_of_part(op, sent, stored, NoticeKind::NotDeleted);
         }
         stays
+    }
+
+    /// The notices of one kind about one piece of work are shown as one.
+    pub(super) fn tell_sender_of_part(
+        &mut self,
+        op: &Op,
+        sent: &Submission,
+        about: &Stored,
+        kind: NoticeKind,
+    ) {
+        let (by, entry) = (&op.caller.author, &about.entry);
+        let work = sent.proof.work.unwrap_or(OpId { sequence: 0, ..op.id });
+        let kinds_bit = if kind == NoticeKind::NotDeleted { 1 << 63 } else { 1 << 62 };
+        let work = OpId { sequence: work.sequence ^ kinds_bit, ..work };
+        let part = Some(PartOfWork { work, committed: crate::Time::ZERO });
+        self.notify_of_part(by, &[&by.user], entry, kind, part);
     }
 }

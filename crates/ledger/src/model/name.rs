@@ -94,6 +94,14 @@ impl Name {
         }
     }
 
+    /// As [`Self::with_note`]. If the stem is shortened, the note tells it from others that begin alike.
+    pub fn with_distinct_note(&self, note: &str) -> Self {
+        match self.0.len() + note.len() + " ()".len() > MAX_NAME_BYTES {
+            true => self.with_note(&format!("{note}, {:.8}", blake3::hash(&self.0).to_hex())),
+            false => self.with_note(note),
+        }
+    }
+
     /// `shot.exr` becomes `shot (note).exr`, its stem shortened if the name would be too long.
     pub fn with_note(&self, note: &str) -> Self {
         const MAX_NOTE_BYTES: usize = 160;

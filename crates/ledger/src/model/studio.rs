@@ -222,6 +222,10 @@ pub enum NoticeKind {
          version {version} in `rushes history`"
     )]
     ReplacedInDoubt { version: u64 },
+    #[error(
+        "holds your save, as someone else had moved its folder here and put another in its place"
+    )]
+    InReplacedFolder,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

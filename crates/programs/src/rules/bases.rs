@@ -419,11 +419,15 @@ impl Judge {
         self.bases.steps.observe(now);
         let is_colleagues = self.is_colleagues_work(&left.place.spot(), left.file, version);
         let family = family(caller);
+        let is_link =
+            left.saved.as_ref().is_some_and(|it| matches!(it.content, crate::Content::Symlink(_)));
         let is_callers = |it: &&mut Record| match it.owner {
             Owner::Process(process) => family.contains(&process),
             Owner::User(_) => true,
         };
         self.bases.update(&left.place.spot(), &family, |memory| {
+            // Nobody can load a link, so whoever removes one has missed nothing by it.
+            memory.misses.retain(|(uid, _)| !is_link || *uid != caller.uid);
             memory.outlast_file(now.wall_ns);
             memory.free_others_who_missed(caller);
             memory.behind.iter_mut().for_each(|it| it.moved = (!is_finished).then_some(version));
@@ -619,6 +623,15 @@ impl Judge {
                     || memory.behind_of(owner).is_some_and(|it| it.is_reader)
             })
         })
+    }
+
+    /// Whether a program here has read a file at that name.
+    pub fn was_read_at(&self, spot: &Spot) -> bool {
+        self.bases
+            .get(spot, &[])
+            .records
+            .iter()
+            .any(|it| it.origin == Origin::Reading && !it.is_preview)
     }
 
     pub fn note_folder_made(&mut self, spot: &Spot) {

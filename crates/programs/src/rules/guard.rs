@@ -478,8 +478,11 @@ impl Judge {
     fn is_over_link(&self, known: &Knowledge, target: Target) -> bool {
         let entry = self.entry(target.file);
         matches!(known.owner, Owner::User(_))
-            && self.is_colleagues(target.file, target.version)
-            && entry.is_some_and(|it| matches!(it.content, Content::Symlink(_)))
+            && (self.is_colleagues(target.file, target.version)
+                || known.behind.is_some_and(|it| it.missed_link))
+            && entry.is_some_and(|it| {
+                it.made_by == target.version && matches!(it.content, Content::Symlink(_))
+            })
     }
 
     /// A save of the draft is being queued. If it buries what its writers had missed, that is over.

@@ -155,7 +155,8 @@ impl Run {
                         drive.handle_reservations(now, hub.position(), all.items)
                     }
                     Ok(Answer::Notices(all)) => {
-                        all.into_iter().for_each(|it| drive.handle_notice(it))
+                        all.into_iter().for_each(|it| drive.handle_notice(it));
+                        drive.handle_end_of_notices()
                     }
                     other => panic!("{question:?} got {other:?}"),
                 }

@@ -1,0 +1,144 @@
+//! Renames and saves that arrive after their names have changed.
+
+use crate::support::*;
+
+#[test]
+fn o145_a_rename_that_is_undone_is_told() {
+    for first in ["one", ""] {
+        let (_hub, mut a, mut b) = pair();
+        a.write(&process(), "p/f", first);
+        sync(&mut a, &mut b);
+        a.disconnect();
+        a.rename(&process(), "p/f", "p/approved").unwrap();
+        let moves = if first.is_empty() { vec![] } else { vec!["p/one", "p/two"] };
+        for to in moves {
+            b.rename(&process(), "p/f", to).unwrap();
+            b.sync();
+            b.write(&process(), "p/f", "next");
+        }
+        b.write(&process(), "p/f", "filled");
+        b.sync();
+        a.connect();
+        a.sync();
+        assert!(a.was_told("was not moved"), "{first:?}");
+    }
+}
+
+#[test]
+fn o157_an_edit_follows_a_rename_from_a_name_that_only_looks_temporary() {
+    let ((_hub, mut a, mut b), editor) = (pair(), process());
+    a.write(&process(), "p/sedan.obj", "first");
+    sync(&mut a, &mut b);
+    a.read(&editor, "p/sedan.obj");
+    a.disconnect();
+    a.write(&editor, "p/sedan.obj", "edit");
+    b.rename(&process(), "p/sedan.obj", "p/final").unwrap();
+    b.sync();
+    a.connect();
+    sync(&mut a, &mut b);
+    assert_eq!((b.names("p"), b.peek("p/final")), (vec!["final".into()], "edit".into()));
+}
+
+#[test]
+fn u30_saves_that_go_to_a_replaced_folder_are_told_once() {
+    for is_replaced in [false, true] {
+        let ((_hub, mut a, mut b), editor) = (pair(), process());
+        a.mkdir("p/cut").unwrap();
+        sync(&mut a, &mut b);
+        a.disconnect();
+        b.rename(&process(), "p/cut", "p/old").unwrap();
+        is_replaced.then(|| b.mkdir("p/cut").unwrap());
+        b.sync();
+        ["p/cut/f", "p/cut/g"].iter().for_each(|it| a.write(&editor, it, "late"));
+        a.connect();
+        sync(&mut a, &mut b);
+        assert_eq!(b.names("p/old"), ["f", "g"]);
+        assert_eq!(a.status().notices.len(), usize::from(is_replaced));
+    }
+}
+
+#[test]
+fn o158_a_link_is_replaced_without_a_conflict() {
+    for first in ["first", ""] {
+        let (hub, mut a, mut b) = pair();
+        let link = |it: &mut Station, target| {
+            it.symlink("p/Cu1", target).unwrap();
+            it.rename(&process(), "p/Cu1", "p/latest").unwrap();
+        };
+        a.write(&shell(), "p/latest", first);
+        sync(&mut a, &mut b);
+        link(&mut b, "take1");
+        sync(&mut b, &mut a);
+        if first.is_empty() {
+            a.unlink("p/latest").unwrap();
+            a.write(&shell(), "p/latest", "note");
+        } else {
+            link(&mut a, "take2");
+            a.sync();
+            a.write(&shell(), "p/new", "note");
+            a.rename(&process(), "p/new", "p/latest").unwrap();
+        }
+        sync(&mut a, &mut b);
+        assert!(hub.conflicts().is_empty(), "{first:?}");
+        assert_eq!(b.peek("p/latest"), "note");
+    }
+}
+
+#[test]
+fn o159_long_names_that_differ_at_the_end_each_show_their_side() {
+    let (_hub, mut a, mut b) = pair();
+    a.disconnect();
+    for name in [1, 2].map(|it| format!("p/{}_{it}.txt", "x".repeat(235))) {
+        a.write(&process(), &name, "ann");
+        b.write(&process(), &name, "bob");
+    }
+    b.sync();
+    a.connect();
+    sync(&mut a, &mut b);
+    assert_eq!(b.sides("p").len(), 2);
+}
+
+#[test]
+fn o164_a_notice_from_the_feed_hides_none_of_an_absence() {
+    let (_hub, mut a, mut b) = pair();
+    ["p/grade", "p/other"].iter().for_each(|it| a.write(&process(), it, "work"));
+    sync(&mut a, &mut b);
+    let before = a.drive.last_notice();
+    // The feed has started afresh, and what it missed is yet to be asked for.
+    a.drive.handle_online(a.now(), false);
+    b.unlink("p/other").unwrap();
+    sync(&mut b, &mut a);
+    assert_eq!(a.drive.last_notice(), before);
+    a.connect();
+    assert!(a.was_told("was deleted"));
+}
+
+#[test]
+fn known_bug_o152_a_late_rename_is_dropped_and_its_deletions_are_kept() {
+    let (hub, mut a, _b) = pair_with_file();
+    crate::reservations::reserve(&hub, &mut a, "p");
+    a.disconnect();
+    a.write(&process(), "p/packing", "all of f");
+    a.rename(&process(), "p/packing", "p/archive").unwrap();
+    a.unlink("p/f").unwrap();
+    hub.pass(std::time::Duration::from_secs(2 * 3600));
+    a.connect();
+    a.sync();
+    assert_eq!(hub.conflicts().len(), 2);
+    assert!(hub.conflicts().iter().all(|it| !it.contains("archive")));
+}
+
+#[test]
+fn known_bug_o155_a_branch_shows_before_its_objects() {
+    let ((hub, mut a, mut b), git) = (pair(), process());
+    ["p/objects", "p/refs", "p/refs/heads"].iter().for_each(|it| _ = a.mkdir(it).unwrap());
+    a.sync();
+    a.stall_uploads_from = 10;
+    a.write(&git, "p/objects/pack", "a long upload");
+    a.write(&git, "p/refs/heads/main.lock", "tip");
+    a.rename(&git, "p/refs/heads/main.lock", "p/refs/heads/main").unwrap();
+    hub.pass(std::time::Duration::from_secs(3));
+    a.run();
+    b.sync();
+    assert_eq!((b.peek("p/refs/heads/main"), b.names("p/objects").len()), ("tip".into(), 0));
+}
