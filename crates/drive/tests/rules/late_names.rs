@@ -113,19 +113,41 @@ fn o164_a_notice_from_the_feed_hides_none_of_an_absence() {
     assert!(a.was_told("was deleted"));
 }
 
-#[test]
-fn known_bug_o152_a_late_rename_is_dropped_and_its_deletions_are_kept() {
+/// A does `work` offline under a reservation, and returns after that has ended.
+fn after_late(work: impl Fn(&mut Station)) -> (Hub, Station) {
     let (hub, mut a, _b) = pair_with_file();
     crate::reservations::reserve(&hub, &mut a, "p");
     a.disconnect();
-    a.write(&process(), "p/packing", "all of f");
-    a.rename(&process(), "p/packing", "p/archive").unwrap();
-    a.unlink("p/f").unwrap();
+    work(&mut a);
     hub.pass(std::time::Duration::from_secs(2 * 3600));
     a.connect();
     a.sync();
-    assert_eq!(hub.conflicts().len(), 2);
-    assert!(hub.conflicts().iter().all(|it| !it.contains("archive")));
+    (hub, a)
+}
+
+#[test]
+fn o152_keeping_a_late_laptops_new_files_gives_them_the_names_that_it_had() {
+    let takes = ["p/one", "p/three", "p/two"];
+    let (hub, mut a) = after_late(|a| {
+        for take in takes {
+            a.write(&process(), "p/recording", take);
+            a.rename(&process(), "p/recording", take).unwrap();
+        }
+    });
+    for take in takes {
+        let entry = hub.entry(take);
+        let (side, file, current) = (entry.sides[0].op, entry.id, entry.made_by);
+        let keep = rushes_ledger::Keep::Side(side);
+        a.request(rushes_ledger::Change::Resolve { file, current, seen: vec![side], keep });
+        assert_eq!(a.peek(take), take);
+    }
+    assert_eq!(a.names("p"), ["f", "one", "three", "two"]);
+}
+
+#[test]
+fn known_bug_o152_a_late_rename_of_a_committed_file_is_dropped() {
+    let (hub, a) = after_late(|a| a.rename(&process(), "p/f", "p/g").unwrap());
+    assert!(hub.find("p/g").is_none() && a.was_told("was not moved"));
 }
 
 #[test]

@@ -1,14 +1,14 @@
 //! Moving files and folders. A move's base is the name that it starts from.
 
 use super::backups::backed_up;
-use super::conflicts::shown_again;
+use super::conflicts::{is_last_content, shown_again};
 use super::folders::Site;
 use super::{Op, Step, Stop};
 use crate::limits::MAX_PAGE_ITEMS;
 use crate::rows::Rows;
 use crate::tree::{Departed, Stored, Tree};
 use crate::{
-    Access, Base, Cursor, FileId, Hold, Name, NoticeKind, OpId, Place, Purpose, Refusal,
+    Access, Base, Cursor, FileId, Hold, Name, NoticeKind, OpId, Place, Purpose, Put, Refusal,
     Reservation, Seen, Submission, TablesMut, Verdict, Version, VersionKind, keys,
 };
 
@@ -54,6 +54,12 @@ impl<T: TablesMut> Step<'_, T> {
             // Someone else has made the same move.
             (_, Some(_)) if !self.is_at(&stored, &start, &from.at.name) => {
                 Ok(Verdict::Committed { file: stored.entry.id })
+            }
+            (_, None)
+                if self.is_late_creation(op, &stored, from)
+                    && self.is_at(&stored, &start, &from.at.name) =>
+            {
+                self.save_late_as(op, from, &seen, &site, to)
             }
             _ => {
                 let mut moved = stored.clone();
@@ -196,6 +202,40 @@ impl<T: TablesMut> Step<'_, T> {
         }
         self.store(Some(&old), &stored);
         Ok(Verdict::Committed { file: entry.id })
+    }
+
+    /// Whether `op` is late, and all that there is of the file is the sender's own side.
+    fn is_late_creation(&self, op: &Op, stored: &Stored, from: &Seen) -> bool {
+        self.rules >= crate::Rules::Seventh
+            && op.is_late
+            && is_last_content(op, stored, Some(from.version))
+    }
+
+    /// Such a side goes to its new name, so that keeping it gives what its sender had.
+    fn save_late_as(
+        &mut self,
+        op: &Op,
+        from: &Seen,
+        seen: &Version,
+        site: &Site,
+        to: &Place,
+    ) -> Result<Verdict, Stop> {
+        op.caller.require(Access::Editor, site.file_project())?;
+        let content = seen.content.clone().ok_or(Refusal::NotFound)?;
+        let id = FileId::new(op.id.incarnation, op.id.sequence);
+        let put = Put::new(id, Base::Nothing, to.clone(), content, seen.attributes.clone());
+        self.require_free(op, site, &put, None)?;
+        self.require_clearable(op, from)?;
+        let item = self.item(op, VersionKind::Saved, seen.content.clone(), &seen.attributes);
+        let verdict = self.put_afresh(
+            op,
+            site,
+            &put,
+            None,
+            Version { op: seen.op, purpose: seen.purpose, ..item },
+        );
+        self.clear_unchecked(op, from);
+        Ok(verdict)
     }
 
     /// Two people gave different files one name, which is the same as both creating it.
