@@ -267,3 +267,15 @@ fn o137_a_base_follows_its_path_through_any_mix_of_swaps_and_links() {
         assert_eq!(hub.conflicts().len(), 1, "{steps:?} {file}");
     }
 }
+
+#[test]
+fn known_bug_o135_a_late_replacement_conflicts_with_what_its_deletion_spared() {
+    let (hub, mut a, mut b) = moved_unheard("p/wip/v1");
+    a.unlink("p/wip/cut/f").unwrap();
+    hub.pass(std::time::Duration::from_secs(3));
+    a.run();
+    a.write(&process(), "p/wip/cut/f", "new");
+    a.connect();
+    sync(&mut a, &mut b);
+    assert_eq!((hub.conflicts().len(), b.peek("p/wip/v1/f")), (1, "p/wip/cut/f".into()));
+}
