@@ -6,8 +6,8 @@
 
 **Cause.** A leftover scratch file had bases like any other. Nothing undid the rename to a backup when the rename after it failed.
 
-**Fix.** Whoever has never read a temporary name that extends a neighbour's replaces what is there, unread, so its owner is told.
+**Fix.** Whoever has never read a temporary name that extends a neighbour's replaces what is there, unread, so its owner is told. If a save's last rename is refused for its source, the file is put back. Letting that rename through would have published the colleague's scratch file, which the name shows.
 
 **Test.** `needless::o146_*`.
 
-**Left.** A refused last rename still leaves the name empty.
+**Left.** Two saves that really race for the scratch name still conflict there.

@@ -193,3 +193,19 @@ fn o146_a_colleagues_leftover_scratch_file_is_replaced_with_a_notice() {
     sync(&mut b, &mut a);
     assert_eq!((hub.conflicts(), a.peek("p/f")), (vec![], "bob".into()));
 }
+
+#[test]
+fn o146_a_file_stays_if_the_last_rename_of_its_save_is_refused() {
+    let ((hub, mut a, mut b), ann) = (pair_with_file(), process());
+    a.read(&ann, "p/f");
+    a.write(&ann, "p/f@", "ann");
+    b.write(&process(), "p/f@", "bob");
+    sync(&mut b, &mut a);
+    assert_eq!(hub.conflicts(), ["/p/f@"]);
+    a.rename(&ann, "p/f", "p/f1").unwrap();
+    let folder = a.stat("p").unwrap().node;
+    a.drive.follow_saver(a.now(), &ann, folder, &Name::new("f").unwrap()).unwrap();
+    assert_eq!(a.rename(&ann, "p/f@", "p/f"), Err(Errno::Busy));
+    sync(&mut a, &mut b);
+    assert_eq!([a.peek("p/f"), b.peek("p/f")], ["v1"; 2]);
+}
