@@ -207,6 +207,7 @@ and so no longer meets [D67](bugs/D67-archived-blocks-are-protected-again.md). I
 | Check | Change | Why |
 |---|---|---|
 | never-silent | Tightened as in [U3](bugs/U3-owners-checker.md). Work whose loss is told while only backups show it counts as lost, whatever name it left | It asked for a second notice when the backup went: [U2](bugs/U2-rare-seeds.md) |
+| `work_that_its_author_renamed_to_a_backups_name_*` | Its four cases use `take.bak`. With `take2`, three are as before, one of them as a known bug, and the fourth must now be told | It asked for the silence that is [U6](bugs/U6-small-silences.md) |
 | one-order | A process that has never read a name may replace a save of the same Unix user that was there at its open, by another such process | It asked for the conflict that is [O147](bugs/O147-writers-in-turn-froze-a-file.md) |
 | one-order | One that has never read a name ending in `@` may replace what was there at its open. never-silent still asks for the notice | It asked for the conflict that is [O146](bugs/O146-leftover-scratch-file-froze-saves.md) |
 

@@ -12,6 +12,7 @@ mod settings;
 pub mod sqlite;
 mod state;
 pub mod terms;
+mod undoing;
 mod view;
 
 pub use intents::Invocation;
@@ -30,4 +31,5 @@ pub use state::behind::Guarded;
 pub use state::drafts::*;
 pub use state::writers::{Cut, Handle, Unsaved};
 use terms::*;
+pub use undoing::undoes;
 pub use view::{Judge, Queued, Shown, View, spot_of, start_of};

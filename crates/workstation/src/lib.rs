@@ -24,6 +24,7 @@ mod publish;
 mod report;
 mod revoked;
 mod scopes;
+mod second_look;
 mod space;
 mod staged;
 mod submit;

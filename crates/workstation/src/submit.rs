@@ -108,13 +108,14 @@ async fn keep_sending(parts: &Arc<Parts>, stalled: &StalledSince) {
 async fn send(
     parts: Arc<Parts>,
     stalled: StalledSince,
-    batch: Vec<Submission>,
+    mut batch: Vec<Submission>,
     (position, losses): (rushes_ledger::Position, u64),
     patience: Duration,
 ) {
     let Parts { local, hub, following, .. } = &*parts;
     // An operation that the hub may have seen must come back unaltered after a crash.
     local.journal.durable_within(local.journal.mark(), patience).await;
+    crate::second_look::review(&parts, &mut batch).await;
     let (sent, is_of_leases) =
         (Instant::now(), batch.iter().all(|it| it.operation.change.is_lease()));
     let note = |answer: &Result<_, _>| {

@@ -8,6 +8,7 @@ mod missing;
 mod outcomes;
 mod refused;
 mod revoked;
+mod second_look;
 mod seeking;
 mod sight;
 mod stranded;

@@ -14,12 +14,14 @@ use crate::limits::MAX_HISTORY_SEARCH;
 use crate::rows::{Rows, RowsMut};
 use crate::tree::{Stored, Tree};
 use crate::{
-    Author, Base, Change, Content, Entry, Member, NoticeKind, OpId, PartOfWork, Person, Proof,
-    Purpose, Submission, TablesMut, Time, Version, keys,
+    Author, Base, Change, Content, Entry, Member, Name, NoticeKind, OpId, PartOfWork, Person,
+    Proof, Purpose, Rules, Submission, TablesMut, Time, Version, keys,
 };
 
 /// Two users of a machine are enough, as whoever replaces their work differs from one of them.
 const MAX_OWNERS_PER_MACHINE: usize = 2;
+/// Each save on a colleague's version reads up to this many of its file's.
+const MAX_PUT_BACK_SEARCH: usize = 256;
 /// A render that goes on for longer than this is announced again.
 const FOLDER_NOTICE_LIFE: Duration = Duration::from_secs(24 * 3600);
 
@@ -32,6 +34,9 @@ struct Owners {
     is_deleted_untold: bool,
     /// It was made at a backup's name, with content that the original had already had.
     is_made_as_copy: bool,
+    /// It was moved to a name such as `take2`, by no step of a save.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    is_numbered_by_hand: bool,
 }
 
 impl Owners {
@@ -111,7 +116,11 @@ impl<T: TablesMut> Step<'_, T> {
             let is_it = |it: &mut Held| (it.file.id, it.op) == (left.file.id, left.op);
             let is_passing = traffic.arrived.extract_if(.., is_it).next().is_some();
             // The operation may go on to make another backup there.
-            if !is_passing && (left.is_side || !self.is_superseded_backup(&left.file)) {
+            let is_backup = || {
+                self.is_superseded_backup(&left.file)
+                    && !self.owners_of(left.op, &left.author).is_numbered_by_hand
+            };
+            if !is_passing && (left.is_side || !is_backup()) {
                 traffic.left.push(left);
             }
         }
@@ -139,6 +148,15 @@ impl<T: TablesMut> Step<'_, T> {
         if is_recorded && matches!(change, Change::Put(_) | Change::Restore { .. }) {
             self.note_authors(op, change, proof, &arrived);
         }
+        if let Change::Move { from, to, .. } = change
+            && self.is_numbered(&to.name)
+            && !self.is_numbered(&from.at.name)
+            && to.name.is_backup_of(&from.at.name)
+        {
+            arrived
+                .iter()
+                .for_each(|new| self.edit_owners(new.op, |it| it.is_numbered_by_hand = true));
+        }
         for old in left {
             let owners = self.owners_of(old.op, &old.author);
             let is_another = |it: &Person| senders(op, proof).any(|sender| !sender.is(*it));
@@ -148,7 +166,8 @@ impl<T: TablesMut> Step<'_, T> {
             let others =
                 owners.people.iter().copied().filter(|it| is_another(it) && !has_heard(it));
             let others = Vec::from_iter(others);
-            let is_loaded = proof.loaded.contains(&old.op);
+            let is_loaded = proof.loaded.contains(&old.op)
+                && (others.is_empty() || !self.puts_back(change, &old));
             let is_kept = !is_loaded && self.bequeath(op, proof, &old, &owners.people, &arrived);
             let is_deleted_untold =
                 is_loaded && !others.is_empty() && matches!(change, Change::Clear(_));
@@ -161,6 +180,24 @@ impl<T: TablesMut> Step<'_, T> {
         }
     }
 
+    /// Whether it saves what the file held before `old`. Then no load shows that `old` was seen.
+    fn puts_back(&self, change: &Change, old: &Held) -> bool {
+        let Change::Put(put) = change else { return false };
+        let mut numbers = (1..old.number).rev().take(MAX_PUT_BACK_SEARCH);
+        self.rules >= Rules::Seventh
+            && put.content.blocks().is_some()
+            && put.content != old.content
+            && numbers.any(|number| {
+                let earlier = self.tables.version(old.file.id, number);
+                earlier.is_some_and(|it| it.content.as_ref() == Some(&put.content))
+            })
+    }
+
+    /// People number their files too, so only a program's save makes a backup at such a name.
+    fn is_numbered(&self, name: &Name) -> bool {
+        self.rules >= Rules::Seventh && name.as_bytes().last().is_some_and(u8::is_ascii_digit)
+    }
+
     fn note_authors(&mut self, op: &Op, change: &Change, proof: &Proof, arrived: &[Held]) {
         let is_unloaded = |it: &OpId| !proof.loaded.contains(it);
         let kept = match *change {
@@ -170,7 +207,9 @@ impl<T: TablesMut> Step<'_, T> {
                 .map(|it| self.owners_of(it.op, &it.author)),
             _ => proof.keeps.filter(is_unloaded).and_then(|it| self.tables.row(&keys::owners(it))),
         };
-        let is_copy = arrived.iter().any(|it| it.op == op.id && self.is_in_originals_history(it));
+        let is_copy = arrived.iter().any(|it| {
+            it.op == op.id && !self.is_numbered(&it.file.name) && self.is_in_originals_history(it)
+        });
         self.edit_owners(op.id, |owners| {
             owners.is_made_as_copy |= is_copy && owners.people.is_empty();
             owners.add(senders(op, proof).chain(kept.unwrap_or_default().people));

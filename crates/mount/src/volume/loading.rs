@@ -144,6 +144,8 @@ impl Volume {
     /// Call it before the drive hears of the change.
     pub(super) fn note_overwrite(&self, writer: &Writer, overwrite: Overwrite) {
         let reach = writer.remains.lock().note_overwrite(overwrite);
+        let lost = writer.remains.lock().take_lost();
+        lost.inspect(|lost| self.judge(|it, _| it.note_lost_unread(writer.id, *lost)));
         reach.inspect(|reach| self.judge(|it, now| it.guard_change(now, writer.id, *reach)));
     }
 

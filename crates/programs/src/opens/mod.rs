@@ -8,4 +8,4 @@ mod remains;
 
 pub use closing::{Closing, Inspector, Opens, looks_cut_short};
 pub use load::{Evidence, Load, Meter};
-pub use remains::{Overwrite, Remains};
+pub use remains::{LostUnread, Overwrite, Remains};

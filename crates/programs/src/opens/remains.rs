@@ -11,6 +11,8 @@ pub struct Remains {
     met: Ranges,
     /// How many of them had gone before it read them.
     lost_unread: u64,
+    /// How many of those have been reported.
+    reported: u64,
     is_appender: bool,
     /// It has called `read`, as opposed to touching a mapped page.
     has_read: bool,
@@ -49,12 +51,24 @@ impl Remains {
         }
     }
 
+    /// What [`crate::Judge::note_lost_unread`] has yet to be told.
+    pub fn take_lost(&mut self) -> Option<LostUnread> {
+        let bytes = self.lost_unread - std::mem::replace(&mut self.reported, self.lost_unread);
+        (bytes > 0).then_some(LostUnread { bytes, file_bytes: self.bytes })
+    }
+
     /// Returns how many of those bytes it had not met before.
     fn meet(&mut self, offset: u64, len: u64) -> u64 {
         let before = self.met.bytes();
         self.met.add(offset..offset.saturating_add(len).min(self.bytes));
         self.met.bytes().saturating_sub(before)
     }
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct LostUnread {
+    pub bytes: u64,
+    pub file_bytes: u64,
 }
 
 /// What is about to be done to a writer's bytes.

@@ -3,13 +3,13 @@
 //! A version counts as loaded if the changing process, or an ancestor, has read half of it. So it
 //! does if any program of that user's has read all of it, and none may hold an older one.
 
-use rushes_ledger::{Base, FileId, OpId, Proof, Purpose, Seen};
+use rushes_ledger::{Base, FileId, OpId, Proof, Purpose, Seen, Spot};
 
 use super::bases::family;
 use crate::state::bases::Owner;
 use crate::state::drafts::{Basis, Part};
 use crate::state::loads::{Load, Share};
-use crate::{BytesRead, Caller, DraftId, HandleId, Intent, Judge, Now, Reach, Reading};
+use crate::{BytesRead, Caller, DraftId, HandleId, Intent, Judge, LostUnread, Now, Reach, Reading};
 
 /// What becomes of a version.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -34,6 +34,11 @@ impl Judge {
         let memory = self.bases.get(&place.spot(), &[by.process]);
         let [known, own] =
             [Owner::User(by.uid), Owner::Process(by.process)].map(|it| memory.of(it, now));
+        // Half of its user's own save may be only what they have appended.
+        if read.bytes < read.file_bytes && !reading.is_colleagues && memory.saved_by == Some(by.uid)
+        {
+            return;
+        }
         let load = Load {
             version,
             uid: by.uid,
@@ -41,6 +46,7 @@ impl Judge {
             process: Some(by.process).filter(|_| !self.settings().is_shell(&by.program)),
             has_older: known.is_none_or(|it| it.has_older || it.base.version() != Some(version))
                 || own.is_some_and(|it| it.has_older),
+            allowance: None,
         };
         self.loads.add(load);
         // A filter renames a file away, and reads it under its new name.
@@ -64,7 +70,7 @@ impl Judge {
     }
 
     pub(crate) fn note_peek(&mut self, uid: u32, version: OpId) {
-        self.loads.add(Load { version, uid, share: Share::Peek, process: None, has_older: false });
+        self.loads.add(Load::peek(version, uid));
     }
 
     pub(crate) fn note_reach(&mut self, by: HandleId, reach: Reach) {
@@ -72,6 +78,25 @@ impl Judge {
         if let Some(draft) = id.and_then(|it| self.drafts_mut().all.edit_volatile(&it)) {
             draft.live.reach = draft.live.reach.max(Some(reach));
         }
+    }
+
+    /// A writer is about to replace so many more of its file's bytes unread.
+    pub fn note_lost_unread(&mut self, by: HandleId, lost: LostUnread) {
+        let id = self.drafts().handles.get(&by).map(|it| it.draft);
+        if let Some(draft) = id.and_then(|it| self.drafts_mut().all.edit_volatile(&it)) {
+            let bytes = draft.live.lost_unread.bytes.saturating_add(lost.bytes);
+            draft.live.lost_unread = LostUnread { bytes, ..lost };
+        }
+    }
+
+    /// However little, by any of those users.
+    pub fn was_read(&self, version: OpId, uids: &[u32]) -> bool {
+        uids.iter().any(|uid| self.loads.of(version, *uid).next().is_some())
+    }
+
+    pub fn has_several_users(&self, spot: &Spot) -> bool {
+        let records = self.bases.get(spot, &[]).records;
+        records.iter().filter(|it| matches!(it.owner, Owner::User(_))).count() > 1
     }
 
     pub(crate) fn has_loaded(&self, by: &Caller, version: OpId, fate: Fate) -> bool {
@@ -117,6 +142,8 @@ impl Judge {
         op: OpId,
         authors: &[Caller],
     ) -> Proof {
+        let draft = self.drafts_mut().all.edit_volatile(&id);
+        let lost = draft.map(|it| std::mem::take(&mut it.live.lost_unread)).unwrap_or_default();
         let draft = &self.drafts().all[&id];
         let (grown_from, reach) = (draft.live.grown_from, draft.live.reach);
         let (renamer, is_shared) = (draft.live.renamer.clone(), draft.live.was_shared);
@@ -134,10 +161,16 @@ impl Judge {
         proof.keeps = grown_from.filter(|_| !is_whole || (is_shared && part != Part::Own));
         if let Some(kept) = proof.keeps.filter(|_| is_whole || reach == Some(Reach::Part)) {
             let has_looked = |uid: &u32| self.loads.of(kept, *uid).next().is_some();
-            proof.is_blind = is_whole || !proof.uids.iter().all(has_looked);
+            let is_unseen = is_whole || !proof.uids.iter().all(has_looked);
+            // Patches add up. Once that has been told, the count begins again.
+            let peeks = proof.uids.iter().flat_map(|uid| self.loads.of(kept, *uid));
+            let first = (lost.bytes > 0).then_some(lost.file_bytes / 2);
+            let before = peeks.filter_map(|it| it.allowance).min().or(first);
+            let allowance = before.and_then(|it| it.checked_sub(lost.bytes));
+            proof.is_blind = is_unseen || (before.is_some() && allowance.is_none());
             // A database goes on to its next commit without another look.
-            let uids = proof.uids.iter().filter(|_| !proof.is_blind);
-            uids.for_each(|uid| self.note_peek(*uid, op));
+            let uids = proof.uids.iter().filter(|_| !is_unseen);
+            uids.for_each(|uid| self.loads.add(Load { allowance, ..Load::peek(op, *uid) }));
         }
         earlier.into_iter().for_each(|(version, earlier)| supersede(&mut proof, version, &earlier));
         proof

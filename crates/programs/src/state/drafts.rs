@@ -142,6 +142,7 @@ pub struct Live {
     pub grown_from: Option<OpId>,
     /// How much of that its unsaved changes have taken away.
     pub reach: Option<Reach>,
+    pub lost_unread: crate::LostUnread,
     /// It has had two writers at once.
     pub was_shared: bool,
     /// Who has renamed it, unsaved, to the name of its next save.

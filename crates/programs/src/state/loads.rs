@@ -32,9 +32,16 @@ pub(crate) struct Load {
     pub process: Option<ProcessId>,
     /// Its user had read an older version since last saving the file, and may still hold that.
     pub has_older: bool,
+    /// If its user's patches made that version: how many more bytes they may replace unread and untold.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub allowance: Option<u64>,
 }
 
 impl Load {
+    pub fn peek(version: OpId, uid: u32) -> Self {
+        Self { version, uid, share: Share::Peek, process: None, has_older: false, allowance: None }
+    }
+
     /// Whether `other` would prove nothing more.
     fn covers(&self, other: &Self) -> bool {
         let is_for_all = self.share == Share::All && !self.has_older;
@@ -94,7 +101,7 @@ mod tests {
         let mut loads = Loads::new(RowsInMemory::holding([]));
         let version = |it| OpId { incarnation: 7, sequence: it as u64 * ROWS };
         for version in (0..=MAX_LOADS_IN_ROW).map(version) {
-            loads.add(Load { version, uid: 1, share: Share::All, process: None, has_older: false });
+            loads.add(Load { share: Share::All, ..Load::peek(version, 1) });
         }
         let known = (0..2 * MAX_LOADS_IN_ROW).filter(|it| loads.of(version(*it), 1).count() > 0);
         assert!(known.eq(1..=MAX_LOADS_IN_ROW));

@@ -17,6 +17,7 @@ mod cut_short;
 mod cuts;
 mod damage;
 mod databases;
+mod discarded;
 mod due_times;
 mod enrolment;
 mod farm;
