@@ -34,6 +34,8 @@ struct Work {
     takers: Vec<Person>,
     /// Who has asked to resolve or restore such a file, in order.
     choosers: Vec<Person>,
+    /// Who last unlinked it at each name, on each machine.
+    unlinkers: BTreeMap<(MachineId, NameKey), Person>,
     /// Who has renamed it, and to where.
     placers: BTreeSet<(Person, NameKey)>,
     /// Who has renamed it, and from where. If that name is refilled, the hub may hear of that first.
@@ -87,6 +89,10 @@ impl Owners {
     /// An open file may have lost its name already, so this counts only if nobody has taken that.
     pub fn note_taken_from_draft(&mut self, by: Person, marks: &[u32]) {
         self.update(marks, |it| it.takers.insert(0, by));
+    }
+
+    pub fn note_unlink(&mut self, by: Person, marks: &[u32], at: &NameKey) {
+        self.update(marks, |it| _ = it.unlinkers.insert((by.machine, at.clone()), by));
     }
 
     pub fn note_choice(&mut self, by: Person, marks: &[u32]) {
@@ -158,7 +164,11 @@ impl Owners {
 
     fn check_loss(&self, step: &Step, turn: &Turn, mark: u32) -> Result<(), String> {
         let work = &self.work[&mark];
-        let takers = self.takers(step, work);
+        let unlinker = work.unlinkers.get(&(step.machine, turn.name.clone()));
+        let is_deletion = step.taken.is_some() && step.content.is_none() && step.turns.len() == 1;
+        let takers = unlinker
+            .filter(|_| is_deletion)
+            .map_or_else(|| self.takers(step, work), |it| vec![*it]);
         let has_moved_it = |(by, from): &(Person, NameKey)| {
             (by.machine, from) == (step.machine, &turn.name)
                 && (work.loaders.contains(by)
