@@ -14,3 +14,7 @@ the base moves and nothing is proved, so the owner is told.
 
 **Cost:** the first call of each thread reads the executable's name of each ancestor, and the command lines of shells, interpreters and copiers.
 A round trip through an rsync daemon now gives a notice.
+
+**A regression, mended:** an independent test found that option values with a colon, and a studio's own scripts, made a real copy out set no base.
+A doubtful command line is now `Unknown`, and any read that is only guessed to be a look still sets a user's first base:
+`onlookers::o136_a_copy_out_*`. The default `tracker-*` became `tracker-extract*` and `tracker-miner*`.

@@ -36,8 +36,10 @@ impl Settings {
     /// A script has its own name beside its interpreter's.
     fn is_named(&self, it: &Invocation, is_listed: fn(&Self, &str) -> bool) -> bool {
         let words = it.arguments.iter().filter(|_| self.runs_scripts(&it.program));
-        // After `-c` comes a program's text, and no name.
-        let mut words = words.take_while(|it| !has_letter(it, 'c'));
+        // After one of these options comes a program's text, and no name.
+        let letters = if self.is_shell(&it.program) { &['c'][..] } else { &['c', 'e', 'E'] };
+        let mut words = words
+            .take_while(|it| !it.starts_with('-') || it.starts_with("--") || !it.contains(letters));
         let script = words.find(|it| !it.starts_with('-')).and_then(|it| it.rsplit('/').next());
         script.into_iter().chain([&*it.program]).any(|it| is_listed(self, it))
     }
@@ -48,13 +50,17 @@ fn intent_of_rsync(Invocation { arguments, is_fork, .. }: &Invocation) -> Intent
     let has = |long: &str| arguments.iter().any(|it| it == long);
     let has_either = |letter, long| has(long) || arguments.iter().any(|it| has_letter(it, letter));
     let is_remote = |it: &String| it.split(['/', ' ']).next().is_some_and(|it| it.contains(':'));
-    let mut sources = arguments.iter().filter(|it| !it.starts_with('-')).rev().skip(1);
-    let is_sender = if has("--server") { has("--sender") } else { !sources.any(is_remote) };
+    let paths = Vec::from_iter(arguments.iter().filter(|it| !it.starts_with('-')));
+    let may_pull = !has("--server") && paths.iter().rev().skip(1).any(|it| is_remote(it));
+    // Among more than two, any may be an option's value.
+    let is_sender = if has("--server") { has("--sender") } else { !(may_pull && paths.len() == 2) };
     // These take their orders from the connection.
     if arguments.is_empty() || has("--daemon") || (has("--sender") && has_either('s', "-s")) {
         Intent::Unknown
     } else if *is_fork || !is_sender || has_either('n', "--dry-run") || has("--list-only") {
         Intent::Compare
+    } else if may_pull {
+        Intent::Unknown
     } else if has_either('c', "--checksum") {
         Intent::CompareFirst
     } else {
@@ -95,6 +101,8 @@ mod tests {
             ("rsync --server -logDtpre.iLsfxCIvu . b/", Intent::Compare),
             ("fork rsync --daemon", Intent::Unknown),
             ("rsync", Intent::Unknown),
+            ("rsync -a --chown a:b a/ b/", Intent::Unknown),
+            ("rsync -a a/ host:b/ --exclude x", Intent::Unknown),
         ] {
             assert_eq!(intent(line), expected, "{line}");
         }
@@ -109,6 +117,10 @@ mod tests {
             ("nautilus < bash", Intent::Preview),
             ("krita < nautilus < gvfsd", Intent::Work),
             ("cat thumbnail.png < bash -c thumbnail", Intent::Work),
+            (
+                "cp < bash -ec x/thumbnail.png < perl -e thumbnail < bash tracker-export.sh",
+                Intent::Work,
+            ),
             ("python3 paint.py thumbnail.png", Intent::Work),
         ] {
             assert_eq!(intent(line), expected, "{line}");

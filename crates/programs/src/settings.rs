@@ -60,8 +60,8 @@ impl Default for Settings {
             ),
             shells: list("sh bash dash zsh fish ksh csh tcsh ash busybox"),
             previewers: list(
-                "*thumbnail* tumblerd tracker-* localsearch* baloo* nautilus dolphin thunar nemo \
-                 kioworker kioslave* gvfsd* updatedb* recollindex clamd clamscan",
+                "*thumbnail* tumblerd tracker-extract* tracker-miner* localsearch* baloo* nautilus \
+                 dolphin thunar nemo kioworker kioslave* gvfsd* updatedb* recollindex clamd clamscan",
             ),
             launchers: list("nautilus dolphin thunar nemo caja pcmanfm* konqueror krusader"),
             interpreters: list("python* pypy* perl* ruby* node nodejs gjs* lua* php* tclsh*"),

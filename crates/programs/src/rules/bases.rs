@@ -142,7 +142,13 @@ impl Judge {
     }
 
     /// Whether its user has found the name missing, or it or its user a folder on the way there.
-    fn has_missed(&self, now: Now, caller: &Caller, place: &Place, memory: &Memory) -> bool {
+    pub(crate) fn has_missed(
+        &self,
+        now: Now,
+        caller: &Caller,
+        place: &Place,
+        memory: &Memory,
+    ) -> bool {
         let shows_miss = |memory: &Memory| {
             let own = memory.of(Owner::Process(caller.process), now);
             own.is_some_and(|it| it.origin == Origin::Missing)

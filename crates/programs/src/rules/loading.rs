@@ -186,6 +186,13 @@ impl Judge {
         if let Some(loaded) = is_load.then(|| self.shown_as(reading.node)).flatten() {
             self.note_load_of_original(now, caller, &loaded, version);
         }
+        // An intent is a guess, and a first base can only add a conflict.
+        let user = Owner::User(caller.uid);
+        let is_users_first = !intent.is_for_user()
+            && !self.settings().is_previewer(&caller.program)
+            && (memory.of(user, now).is_none() && memory.behind_of(user).is_none())
+            && self.formers_of(&place).is_empty()
+            && !self.has_missed(now, caller, &place, &memory);
         let stays_outdated = read.is_copied
             && shown.as_ref().is_some_and(|it| self.holds_older(now, caller, it, version));
         let seen =
@@ -194,7 +201,7 @@ impl Judge {
         self.bases.update(&place.spot(), &family(caller), |memory| {
             for owner in owners {
                 match (owner, copied) {
-                    (Owner::User(_), _) if !intent.is_for_user() => {}
+                    (Owner::User(_), _) if !intent.is_for_user() && !is_users_first => {}
                     (Owner::Process(_), Some(earlier)) => {
                         memory.learn(caller, owner, earlier, Origin::Copying)
                     }

@@ -45,3 +45,20 @@ fn o138_a_thumbnailers_script_or_child_is_no_load() {
         ("shell", &script("/bin/sh", "cksum $1; true")),
     ]);
 }
+
+#[test]
+fn o136_a_copy_out_that_seems_only_to_look_still_sets_a_first_base() {
+    let ((_studio, a, b), local) = (Studio::pair(), tempfile::tempdir().unwrap());
+    let local = local.path().display();
+    b.shell("mkdir p; for f in equal option script; do echo v1 > p/$f; done");
+    converge(&b, &a);
+    a.shell(&format!(
+        "L={local}; echo v1 > $L/equal; rsync -c p/equal $L/; rsync --exclude a:b p/option $L/
+         echo 'cp p/script $1; true' > $L/thumbnails.sh; sh $L/thumbnails.sh $L"
+    ));
+    b.shell("for f in p/*; do echo bob > $f; done");
+    converge(&b, &a);
+    a.shell(&format!("for f in equal option script; do cp {local}/$f p/; done"));
+    converge(&a, &b);
+    assert_eq!(conflicted(&b), ["equal", "option", "script"]);
+}
