@@ -38,4 +38,7 @@ open descriptors does not say which. Holding the save back until the release wou
 If such a save has gone by the time that its program writes again or is killed, or a crash sends it, its user is now told (`saving::w4_w60_*` in the drive's rules).
 
 After a crash it is now a conflict, and never the version, [as for W60](W60-smb-client-comes-back-as-a-new-one.md). A later `close` that is surely the last ends the doubt.
-So it is if `rushes sync` or another writer sends it while its process may still have the file (`saving::w4_a_close_that_is_still_in_doubt_*`, which failed before). The cost is a needless conflict when a hidden program has left its finished file open in a child.
+`rushes sync` or another writer's open still sends a doubtful save as the version (`saving::known_bug_w4_*`).
+
+**Tried, and undone.** Making that a conflict too. But a `close` is also in doubt when threads of one process open and close the file at once. Plain use then made conflicts and EBUSY,
+and `replacing::opens_that_race_with_saves_*` failed. A fix must tell that passing doubt from a hidden program's.

@@ -10,6 +10,6 @@
 
 **Test.** `writers::large_calls::w86_*`, which failed before.
 
-**Cost.** Submitting asynchronous I/O that bypasses the page cache now waits for it, and the parts of a large `O_DIRECT` read come one at a time. Not measured.
+**Cost.** Submitting asynchronous I/O that bypasses the page cache now waits for it, and the parts of a large `O_DIRECT` read come one at a time. An independent test on a busy machine found cold direct reads at a depth of 32 four to six times slower, and cached 8 MiB ones about a third slower.
 
 **Left.** `pwritev2` with `RWF_NOAPPEND` still appends.

@@ -11,3 +11,6 @@
 **Test.** `writers::large_calls::w89_*`, which failed before.
 
 **Left.** Where Linux does not show the call, each part is still a save: for AIO and io_uring, and under Yama for a mount that is not root. The last part must be saved before it is answered, and there it cannot be told from the others.
+
+**A fault of the fix,** found by an independent test. A call that Linux cut short was left unsaved, waiting for its rest. Now each part is saved if the process has a limit of file size, or the end of a buffer cannot be read
+(`w89_a_synchronous_write_that_linux_cuts_short_*`). A buffer that is unreadable only in its middle, or becomes so during the call, still leaves that write and the thread's next ones unsaved until that many bytes have come, or an `fsync` or `close`.

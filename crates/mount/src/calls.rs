@@ -12,8 +12,9 @@ const SETTLING_INTERVAL: Duration = Duration::from_micros(50);
 /// Linux cuts a longer call short.
 const MAX_CALL_BYTES: u64 = 0x7fff_f000;
 
-/// All the bytes of the call that the thread is waiting in, if Linux shows that. It blocks.
-pub(crate) fn bytes_being_written(thread: u32) -> Option<u64> {
+/// All the bytes of the call that the thread is waiting in, if Linux shows that and will send
+/// them all. It blocks.
+pub(crate) fn bytes_being_written(thread: u32, first_part: u64) -> Option<u64> {
     let began = Instant::now();
     let call = loop {
         let call = read_text(&format!("/proc/{thread}/syscall"))?;
@@ -24,20 +25,42 @@ pub(crate) fn bytes_being_written(thread: u32) -> Option<u64> {
     };
     let word = |at| call.split_ascii_whitespace().nth(at);
     let argument = |at| u64::from_str_radix(word(at)?.strip_prefix("0x")?, 16).ok();
-    let bytes = match word(0)?.parse().ok()? {
-        libc::SYS_write | libc::SYS_pwrite64 => argument(3)?,
+    let buffers = match word(0)?.parse().ok()? {
+        libc::SYS_write | libc::SYS_pwrite64 => vec![[argument(2)?, argument(3)?]],
         libc::SYS_writev | libc::SYS_pwritev | libc::SYS_pwritev2 => {
-            bytes_of_vectors(thread, argument(2)?, argument(3)?)?
+            buffers_at(thread, argument(2)?, argument(3)?)?
         }
         _ => return None,
     };
-    Some(bytes.min(MAX_CALL_BYTES))
+    let bytes = buffers.iter().fold(0, |all: u64, [_, len]| all.saturating_add(*len));
+    let bytes = bytes.min(MAX_CALL_BYTES);
+    (bytes <= first_part || is_sent_whole(thread, &buffers)?).then_some(bytes)
 }
 
-fn bytes_of_vectors(thread: u32, address: u64, count: u64) -> Option<u64> {
+/// Linux ends a call early at the process's limit of file size, and at memory that it cannot read.
+#[allow(unsafe_code)]
+fn is_sent_whole(thread: u32, buffers: &[[u64; 2]]) -> Option<bool> {
+    let limits = std::fs::read_to_string(format!("/proc/{thread}/limits")).ok()?;
+    let limit = limits.lines().find_map(|it| it.strip_prefix("Max file size"))?;
+    let has_its_end = |[start, len]: &[u64; 2]| {
+        let mut byte = 0_u8;
+        let here = libc::iovec { iov_base: (&raw mut byte).cast(), iov_len: 1 };
+        let there = libc::iovec { iov_base: start.wrapping_add(len - 1) as *mut _, iov_len: 1 };
+        // SAFETY: only `byte` is written, and the kernel checks the other process's address.
+        unsafe { libc::process_vm_readv(thread.cast_signed(), &here, 1, &there, 1, 0) == 1 }
+    };
+    Some(
+        limit.trim_start().starts_with("unlimited")
+            && buffers.iter().filter(|it| it[1] > 0).all(has_its_end),
+    )
+}
+
+/// The address and length of each.
+fn buffers_at(thread: u32, address: u64, count: u64) -> Option<Vec<[u64; 2]>> {
     let count = count.min(libc::UIO_MAXIOV as u64) as usize;
     let mut vectors = vec![0; count * size_of::<libc::iovec>()];
     File::open(format!("/proc/{thread}/mem")).ok()?.read_exact_at(&mut vectors, address).ok()?;
-    let lengths = vectors.as_chunks().0.iter().skip(1).step_by(2);
-    Some(lengths.fold(0, |all: u64, it| all.saturating_add(usize::from_ne_bytes(*it) as u64)))
+    let words =
+        Vec::from_iter(vectors.as_chunks().0.iter().map(|it| usize::from_ne_bytes(*it) as u64));
+    Some(words.as_chunks().0.to_vec())
 }

@@ -76,7 +76,7 @@ impl Volume {
         };
         let due = match begun {
             Some((_, due)) => Some(due),
-            None => look(move || bytes_being_written(sender.thread)).await,
+            None => look(move || bytes_being_written(sender.thread, len.into())).await,
         };
         match due.unwrap_or(0).saturating_sub(len.into()) {
             0 => self.sync(sender, number).await?,

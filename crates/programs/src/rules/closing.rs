@@ -98,7 +98,6 @@ impl Judge {
                 && is_alone;
             let doubtful_close = (is_doubtful && !unsaved.is_cut_short()).then(|| DoubtfulClose {
                 process: flush.process,
-                may_be_open: flush.hold == Hold::Doubtful,
                 unsaved: unsaved.clone(),
                 grown_from: draft.live.grown_from,
             });
@@ -179,14 +178,6 @@ impl Judge {
         if let Some(handle) = self.drafts_mut().handles.get_mut(&handle) {
             handle.doubted_until = Some(now.steady + wait);
         }
-    }
-
-    /// Whether the draft's mark was made by a process that may still have the file open.
-    pub fn may_be_half_written(&self, id: DraftId) -> bool {
-        let draft = self.drafts().all.get(&id);
-        let draft = draft.filter(|it| it.mark.as_ref().is_some_and(|it| it.is_doubtful));
-        let marker = draft.and_then(|it| self.drafts().handles.get(&it.live.marked_by?));
-        marker.and_then(|it| it.doubtful_close.as_ref()).is_some_and(|it| it.may_be_open)
     }
 
     /// Its program has been given the error of every write-back that was refused.

@@ -51,8 +51,6 @@ pub struct Handle {
 #[derive(Debug)]
 pub struct DoubtfulClose {
     pub process: ProcessId,
-    /// That process may have another descriptor. Otherwise the doubt is about its client.
-    pub may_be_open: bool,
     /// As they were before it.
     pub unsaved: Unsaved,
     pub grown_from: Option<OpId>,

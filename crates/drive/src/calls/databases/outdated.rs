@@ -1,6 +1,8 @@
 //! Journals that a copy or a restore has put beside a database which has gone on without them.
 //! SQLite would write their old pages over its new ones.
 
+use std::time::Duration;
+
 use rushes_ledger::Purpose;
 use rushes_programs::Shown;
 
@@ -10,7 +12,27 @@ impl Drive {
     /// What connections on the drive have saved is whole. A copy may not be.
     pub(super) fn may_need_shared_journal(&self, database: NodeId) -> bool {
         self.locks.databases.get(&database).is_some_and(|it| it.needs_shared_journal)
-            || self.shown_as(database).is_none_or(|it| it.purpose != Purpose::Database)
+            || self.shown_as(database).is_none_or(|it| {
+                it.purpose != Purpose::Database
+                    || self
+                        .shown_journals(database)
+                        .iter()
+                        .flatten()
+                        .any(|of| self.continues(of, &it))
+            })
+    }
+
+    /// Whether the journal has brought a time with it that is later than the database's last commit.
+    /// That of a plain copy is only when it was saved here, and proves nothing.
+    fn continues(&self, journal: &Shown, database: &Shown) -> bool {
+        let time = |wall_ns| Now { wall_ns, steady: Duration::ZERO }.wall();
+        let entry =
+            self.mirror.entry(journal.file).filter(|it| Some(it.made_by) == journal.version());
+        let saved = entry.map_or(time(journal.changed_ns), |it| it.saved_at());
+        let written_ns = journal.attributes.modified_ns;
+        !journal.is_local
+            && written_ns > database.attributes.modified_ns
+            && saved.since(time(written_ns)) > Duration::from_millis(1)
     }
 
     pub(super) fn is_stranger_to(&self, database: NodeId, journal: &Shown) -> bool {
@@ -39,7 +61,7 @@ impl Drive {
         self.observing(now.wall_ns, vec![shown.place.clone()], |drive| {
             drive.remove_file(now, &Caller::default(), &shown)
         });
-        let text = "is in the trash: it would have undone later commits to its database";
+        let text = "is in the trash: it could have undone later commits to its database";
         self.tell(now, self.path_to(&shown.place), text);
         Ok(())
     }

@@ -62,3 +62,16 @@ fn w91_nor_does_one_that_a_start_finds_in_the_queue() {
     sync(&a, &b);
     assert_eq!(sql(&b.path("wal/db"), CHECK), "ok\nbob");
 }
+
+#[test]
+fn w91_a_later_log_that_comes_back_beside_its_unchanged_database_is_applied() {
+    let (studio, a, b) = Studio::pair();
+    let home = studio.scratch().join("home");
+    create(&a.path("p/db"), "wal");
+    a.sync();
+    a.shell(&format!("cp -a p {home:?}"));
+    Connection::open(&home.join("db")).run(&insert("home", 100));
+    a.shell(&format!("cp -a {home:?}/db-wal p"));
+    sync(&a, &b);
+    assert_eq!(sql(&b.path("p/db"), CHECK), "ok\nfirst,home");
+}

@@ -96,3 +96,25 @@ fn w88_stores_through_a_mapping_undo_no_write_to_other_bytes_of_their_page() {
     assert_eq!(places().filter(|at| !saved[*at..].starts_with(b"RECORD!!")).count(), 0);
     assert!(saved.chunks(4096).all(|page| page.starts_with(&count.to_be_bytes())));
 }
+
+#[test]
+fn w89_a_synchronous_write_that_linux_cuts_short_is_saved_too() {
+    let (studio, a) = alone_with_file();
+    let source = studio.scratch().join("source");
+    fs::write(&source, [1; 8192]).unwrap();
+    a.shell(&format!(
+        "python3 - <<'END'
+import mmap, os, resource
+fd, source = os.open('p/f', os.O_WRONLY | os.O_DSYNC), os.open({source:?}, os.O_RDWR)
+pages = mmap.mmap(source, 8192)
+os.ftruncate(source, 4096)
+assert os.write(fd, pages) == 4096
+resource.setrlimit(resource.RLIMIT_FSIZE, (5000, -1))
+assert os.write(fd, bytes(2000)) == 904
+os.pwrite(fd, b'last', 0)
+END"
+    ));
+    a.sync();
+    let sizes = Vec::from_iter(a.history("p/f").iter().map(|it| it["size"].as_u64().unwrap()));
+    assert_eq!(sizes, [3, 4096, 5000, 5000]);
+}
