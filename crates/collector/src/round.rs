@@ -122,7 +122,7 @@ impl<'a, W: World> Round<'a, W> {
             self.world,
             self.scratch,
             (self.id.number, own.purges_until.is_some()),
-            young_since,
+            survey::salvageable_until(self.world, all.recovered).await?..young_since,
         )
         .await?;
         self.find_lost(&live.blocks, &listing)?;

@@ -1,12 +1,14 @@
 //! What the hub has, and what the bucket has.
 
 use std::collections::BTreeSet;
+use std::ops::Range;
 use std::pin::pin;
 
 use anyhow::{Result, bail};
 use futures::TryStreamExt;
 use rushes_format::BlockId;
 use rushes_format::bars::{BLOCKS_PATH, ObjectName, SPARES_PATH};
+use rushes_ledger::limits::ROUND_INTERVAL;
 use rushes_ledger::{Answer, Appraisal, Cursor, Query, Time};
 
 use crate::World;
@@ -59,6 +61,20 @@ pub async fn held_blocks(world: &impl World, scratch: &Scratch) -> Result<Ids> {
     Ok(held.finish()?)
 }
 
+/// The blocks of a history that was lost at `recovered` are in no version, and a workstation that has
+/// not renewed since may yet bring its saves back. Returns the time before which they were written.
+pub async fn salvageable_until(world: &impl World, recovered: Time) -> Result<Time> {
+    if recovered == Time::ZERO {
+        return Ok(Time::ZERO);
+    }
+    let Answer::Spans(spans) = world.ask_hub(Query::Spans).await? else {
+        bail!("the hub gave the wrong answer")
+    };
+    let is_awaited = spans.iter().any(|it| !it.is_given_up && it.since < recovered);
+    // The bucket's clock is not the hub's.
+    Ok(if is_awaited { recovered + ROUND_INTERVAL } else { Time::ZERO })
+}
+
 /// Every spare, and some folders of plain names.
 pub struct Listing {
     /// By the first byte of their ids.
@@ -73,14 +89,15 @@ pub async fn listing(
     world: &impl World,
     scratch: &Scratch,
     (round, is_whole): (u64, bool),
-    young_since: Time,
+    orphaned: Range<Time>,
 ) -> Result<Listing> {
     let (mut old, mut young) = (Sorter::new(scratch), Sorter::new(scratch));
     let mut list = async |folder| {
         let (mut objects, mut count) = (pin!(world.list(folder)), 0);
         while let Some((path, written)) = objects.try_next().await? {
             let Some(name) = ObjectName::parse(&path) else { continue };
-            if written < young_since { &mut old } else { &mut young }.push(record_of(name))?;
+            if orphaned.contains(&written) { &mut old } else { &mut young }
+                .push(record_of(name))?;
             count += 1;
         }
         anyhow::Ok(count)

@@ -1,14 +1,16 @@
 //! Whether a version may expire. Previews, the collector's survey and expiry itself all ask here.
 
+use std::time::Duration;
+
 use rushes_format::{BlockId, MachineId, Role};
 
 use crate::access::{member, members};
-use crate::limits::MAX_HISTORY_SEARCH;
+use crate::limits::{MAX_HISTORY_SEARCH, RETENTION_NOTICE};
 use crate::rows::Rows;
-use crate::tree::{Stored, Tree};
+use crate::tree::{Lineage, Stored, Tree};
 use crate::{
-    Collection, FileId, Member, Policy, Purge, Retention, Snapshot, SnapshotState, Span, Tables,
-    Tenure, Time, Version, VersionId, VersionKind, keys,
+    Collection, FileId, Member, Policy, Purge, Retention, Rules, Snapshot, SnapshotState, Span,
+    Tables, Tenure, Time, Version, VersionId, VersionKind, keys,
 };
 
 const DAY_MS: u64 = 24 * 3600 * 1000;
@@ -22,6 +24,23 @@ pub fn is_frozen(tables: &impl Tables, version: VersionId) -> bool {
     let all = tables.all(&keys::freezers(version)).into_iter();
     all.filter_map(|id| tables.row::<Snapshot>(&keys::snapshot(id)))
         .any(|it| it.state != SnapshotState::Dropped)
+}
+
+/// A snapshot belongs to the project that its folder is in now. Its row names the one where it was taken.
+pub fn project_of_snapshot(tables: &impl Tables, rules: Rules, snapshot: &Snapshot) -> FileId {
+    let lineage = (rules >= Rules::Seventh).then(|| tables.lineage(snapshot.scope));
+    lineage.and_then(|it| it.ids.first().copied()).unwrap_or(snapshot.project)
+}
+
+/// When a file came to its project, if that project's retention does not apply to it yet.
+pub fn recent_arrival(
+    tables: &impl Tables,
+    above: &Lineage,
+    file: FileId,
+    now: Time,
+) -> Option<Time> {
+    let times = above.ids.iter().chain([&file]).filter_map(|it| tables.row(&keys::arrival(*it)));
+    times.max().filter(|arrived: &Time| now < *arrived + RETENTION_NOTICE)
 }
 
 pub fn is_purged(tables: &impl Tables, project: FileId) -> bool {
@@ -48,6 +67,7 @@ fn span_of(tables: &impl Tables, member: &Member) -> Option<Span> {
 }
 
 pub struct Appraiser {
+    pub rules: Rules,
     now: Time,
     /// No conflict that ended without a record did so later.
     began: Time,
@@ -55,12 +75,12 @@ pub struct Appraiser {
 }
 
 impl Appraiser {
-    pub fn new(tables: &impl Tables) -> Self {
+    pub fn new(tables: &impl Tables, rules: Rules) -> Self {
         let (now, mut spans) = (crate::time(tables), spans(tables));
         spans.retain(|it| !it.is_given_up);
         // Those that are away are the ones to name.
         spans.sort_by_key(|it| it.until);
-        Self { now, began: collection(tables).map_or(now, |it| it.began), spans }
+        Self { rules, now, began: collection(tables).map_or(now, |it| it.began), spans }
     }
 
     /// Under `trial`, or else under its project's retention.
@@ -89,10 +109,12 @@ impl Appraiser {
         trial: Option<Retention>,
     ) -> Tenure {
         let is_shown = file.is_live() && file.entry.shows(version.number);
-        if is_shown || is_frozen(tables, VersionId(file.entry.id, version.number)) {
+        let id = VersionId(file.entry.id, version.number);
+        if is_shown || is_frozen(tables, id) {
             return Tenure::Kept;
         }
-        let project = tables.lineage(file.entry.parent).project_of(&file.entry);
+        let above = tables.lineage(file.entry.parent);
+        let project = above.project_of(&file.entry);
         if is_purged(tables, project) {
             return Tenure::Due;
         }
@@ -102,14 +124,25 @@ impl Appraiser {
         else {
             return Tenure::Kept;
         };
-        if root.and_then(|root| tables.get(&keys::unarchived(root))).is_some() {
+        if root.and_then(|root| tables.get(&keys::unarchived(root))).is_some()
+            || trial.is_none() && recent_arrival(tables, &above, id.0, self.now).is_some()
+        {
             return Tenure::Kept;
         }
         // A clock that has since been turned back may have dated it after its end.
         let made = version.committed.min(ended);
-        let covering = self.spans.iter().find(|it| it.since <= ended && made <= it.until);
+        let last_shown = ended.max(self.last_in_snapshot(tables, id));
+        let covering = self.spans.iter().find(|it| it.since <= last_shown && made <= it.until);
         let holder = covering.map(|it| it.machine).or_else(|| tables.first(&keys::holders(root?)));
         holder.map_or(Tenure::Due, Tenure::Held)
+    }
+
+    /// A workstation may have opened or copied it until then. Zero if it has been in none.
+    fn last_in_snapshot(&self, tables: &impl Tables, id: VersionId) -> Time {
+        match self.rules >= Rules::Seventh && tables.first::<u64>(&keys::freezers(id)).is_some() {
+            true => self.now,
+            false => tables.row(&keys::thawed(id)).unwrap_or(Time::ZERO),
+        }
     }
 
     /// When a version was last shown, if that is longer ago than `rule` keeps it.
@@ -121,9 +154,16 @@ impl Appraiser {
         rule: Retention,
     ) -> Option<Time> {
         let id = file.entry.id;
+        let daily = |ended: Time| match version.committed.0 / DAY_MS == ended.0 / DAY_MS {
+            // With no daily term chosen, it is that of versions.
+            false if rule.daily > rule.versions => rule.daily,
+            _ => Duration::ZERO,
+        };
+        // Earlier editions gave a deleted version one term, by its file's present state.
+        let also = |term| if self.rules >= Rules::Seventh { term } else { Duration::ZERO };
         let (ended, term) = match (&file.deleted, version.kind) {
             (Some(deletion), _) if file.entry.version == version.number => {
-                (deletion.committed, rule.trash)
+                (deletion.committed, rule.trash.max(also(daily(deletion.committed))))
             }
             (_, VersionKind::Side(_)) => {
                 (tables.row(&keys::side_ended(id)).unwrap_or(self.began), rule.versions)
@@ -133,9 +173,9 @@ impl Appraiser {
                 let later = (version.number + 1..=file.history_length).take(MAX_HISTORY_SEARCH);
                 let mut later = later.filter_map(|number| tables.version(id, number));
                 let next = later.find(|it| it.kind.took_effect())?;
-                let saw_midnight = version.committed.0 / DAY_MS != next.committed.0 / DAY_MS;
-                let daily = if saw_midnight { rule.daily } else { rule.versions };
-                (next.committed, rule.versions.max(daily))
+                let trash =
+                    if next.kind == VersionKind::Deleted { rule.trash } else { Duration::ZERO };
+                (next.committed, rule.versions.max(daily(next.committed)).max(also(trash)))
             }
         };
         (self.now.since(ended) > term).then_some(ended)

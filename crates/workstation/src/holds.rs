@@ -14,7 +14,7 @@ use anyhow::{Result, bail, ensure};
 use rushes_format::BlockId;
 use rushes_hub_api::HubError;
 use rushes_ledger::limits::{MAX_LISTED_IDS, ROUND_INTERVAL};
-use rushes_ledger::{Action, Answer, FileId, Keeping, Query, Time};
+use rushes_ledger::{Action, Answer, Keeping, Query, Time};
 use tokio::sync::Mutex;
 use tokio::time::sleep;
 
@@ -90,7 +90,7 @@ async fn renew(parts: &Arc<Parts>, epoch: Time) -> Result<()> {
 async fn refresh_folders(parts: &Parts) -> Result<()> {
     let caught_up = async || {
         ensure!(matches!(catch_up(parts).await?, CaughtUp::Plainly), "the hub has lost history");
-        Ok(parts.local.peek(|drive| drive.stale_folders(FileId::ROOT)))
+        Ok(parts.local.peek(|drive| drive.all_stale_folders()))
     };
     for folders in caught_up().await?.chunks(LISTINGS_AT_ONCE) {
         parts.local.with_drive(|drive, _| drive.refresh(folders.iter().copied()));

@@ -155,6 +155,12 @@ impl Drive {
         tree.filter(|it| is_stale(&self.mirror.listings[it])).collect()
     }
 
+    /// Likewise, with those to which no path leads for now: their entries come back with them.
+    pub fn all_stale_folders(&self) -> Vec<FileId> {
+        let stale = self.mirror.listings.iter().filter(|(_, it)| is_stale(it)).map(|(id, _)| *id);
+        stale.filter(|it| !self.mirror.is_deserted(*it)).collect()
+    }
+
     /// Lists those that are still stale.
     pub fn refresh(&mut self, folders: impl IntoIterator<Item = FileId>) {
         for folder in folders {

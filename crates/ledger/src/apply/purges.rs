@@ -128,7 +128,7 @@ impl<T: TablesMut> Step<'_, T> {
                 && self.require_at_rest(purge.project, purge.is_forced).is_ok()
             {
                 for snapshot in self.tables.all::<Snapshot>(keys::SNAPSHOTS) {
-                    if snapshot.project == purge.project {
+                    if self.project_of_snapshot(&snapshot) == purge.project {
                         self.set_state(snapshot, SnapshotState::Dropped);
                     }
                 }

@@ -47,7 +47,7 @@ impl<T: TablesMut> Step<'_, T> {
             Keeping::Quota { project, bytes } => self.set_quota(caller, *project, *bytes),
             Keeping::Forget(step) => {
                 self.require_hub(caller)?;
-                let gone = forgetting::forget(self.tables, step)?;
+                let gone = forgetting::forget(self.tables, self.rules, step)?;
                 gone.iter().for_each(|file| self.erase_tally(file));
                 Ok(())
             }
@@ -178,7 +178,7 @@ impl<T: TablesMut> Step<'_, T> {
     }
 
     fn expire_due(&mut self, versions: &[VersionId], round: u64) -> u64 {
-        let appraiser = Appraiser::new(self.tables);
+        let appraiser = Appraiser::new(self.tables, self.rules);
         let mut expire = |id: &VersionId| {
             let (file, version) = self.unexpired(*id)?;
             let root = version.content.as_ref()?.blocks()?.root;

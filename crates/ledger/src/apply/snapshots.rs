@@ -5,11 +5,11 @@ use super::{Step, invalid};
 use crate::access::Caller;
 use crate::limits::{MAX_LISTED_IDS, MAX_SNAPSHOTS};
 use crate::rows::{Rows, RowsMut};
-use crate::tenure::is_frozen;
+use crate::tenure::{is_frozen, project_of_snapshot};
 use crate::tree::Tree;
 use crate::{
-    Access, Audience, Cursor, FileId, FrozenRow, Name, News, Put, Refusal, Snapshot, SnapshotState,
-    SnapshotStep, TablesMut, Time, VersionId, keys,
+    Access, Audience, Cursor, FileId, FrozenRow, Name, News, Put, Refusal, Rules, Snapshot,
+    SnapshotState, SnapshotStep, TablesMut, Time, VersionId, keys,
 };
 
 impl<T: TablesMut> Step<'_, T> {
@@ -34,7 +34,7 @@ impl<T: TablesMut> Step<'_, T> {
                 let is_own = snapshot.by.user == caller.author.user;
                 caller.require(
                     if is_own { Access::Editor } else { Access::Admin },
-                    snapshot.project,
+                    self.project_of_snapshot(&snapshot),
                 )?;
                 let detail = format!("{}: {}", snapshot.path, snapshot.name);
                 self.audit(&caller.author, "drop-snapshot", detail);
@@ -50,6 +50,10 @@ impl<T: TablesMut> Step<'_, T> {
         }
     }
 
+    pub(super) fn project_of_snapshot(&self, snapshot: &Snapshot) -> FileId {
+        project_of_snapshot(self.tables, self.rules, snapshot)
+    }
+
     fn order(
         &mut self,
         caller: &Caller,
@@ -63,7 +67,9 @@ impl<T: TablesMut> Step<'_, T> {
         };
         let (project, all) = (self.project(&entry), self.tables.all::<Snapshot>(keys::SNAPSHOTS));
         let mut others = all.iter().filter(|it| it.state != SnapshotState::Dropped);
-        if others.any(|it| it.project == project && it.name.key() == name.key()) {
+        // One that has been moved away may come back.
+        let is_near = |it: &Snapshot| [it.project, self.project_of_snapshot(it)].contains(&project);
+        if others.any(|it| it.name.key() == name.key() && is_near(it)) {
             return Err(invalid("the project has a snapshot of that name; choose another"));
         }
         if all.len() >= MAX_SNAPSHOTS {
@@ -110,14 +116,14 @@ impl<T: TablesMut> Step<'_, T> {
         let Some((id, version @ VersionId(file, number))) = put.frozen else { return false };
         let snapshot = self.tables.row::<Snapshot>(&keys::snapshot(id));
         let item = self.tables.version(file, number).filter(|it| it.expired.is_none());
-        snapshot.is_some_and(|it| caller.may(Access::Viewer, it.project))
+        snapshot.is_some_and(|it| caller.may(Access::Viewer, self.project_of_snapshot(&it)))
             && self.tables.get(&keys::freezer(version, id)).is_some()
             && item.is_some_and(|it| it.content.as_ref() == Some(&put.content))
     }
 
     pub(super) fn set_state(&mut self, snapshot: Snapshot, state: SnapshotState) {
         if matches!(state, SnapshotState::Ready | SnapshotState::Dropped) {
-            self.announce(Audience::Project(snapshot.project), News::Snapshots);
+            self.announce(Audience::Project(self.project_of_snapshot(&snapshot)), News::Snapshots);
         }
         match state {
             SnapshotState::Ready => self.tables.delete(&keys::unready(snapshot.id)),
@@ -132,8 +138,14 @@ impl<T: TablesMut> Step<'_, T> {
         {
             self.tables.delete(&keys::frozen(id, folder, &name));
             self.tables.delete(&keys::freezer(version, id));
+            let stored = self.tables.stored(file);
+            let is_old =
+                stored.as_ref().is_some_and(|it| !(it.is_live() && it.entry.shows(number)));
+            if is_old && self.rules >= Rules::Seventh {
+                self.tables.put_row(&keys::thawed(version), &self.now());
+            }
             // Its file has been purged, and it was left only for snapshots of other projects.
-            if self.tables.stored(file).is_none() && !is_frozen(self.tables, version) {
+            if stored.is_none() && !is_frozen(self.tables, version) {
                 self.tables.delete(&keys::history(file, number));
             }
         }

@@ -9,7 +9,8 @@ use crate::rows::{RawRow, Rows, RowsMut, decode};
 use crate::tenure::{Appraiser, is_purged};
 use crate::tree::{Departed, Stored, Tree};
 use crate::{
-    FileId, Needless, Place, Snapshot, Tables, TablesMut, Tenure, Time, Version, VersionId, keys,
+    FileId, Needless, Place, Rules, Snapshot, Tables, TablesMut, Tenure, Time, Version, VersionId,
+    keys,
 };
 
 pub struct Judge {
@@ -27,9 +28,9 @@ enum Fate {
 }
 
 impl Judge {
-    pub fn new(tables: &impl Tables, horizon: Horizon) -> Self {
+    pub fn new(tables: &impl Tables, rules: Rules, horizon: Horizon) -> Self {
         let snapshots = tables.all::<Snapshot>(keys::SNAPSHOTS).iter().map(|it| it.time).collect();
-        Self { horizon, appraiser: Appraiser::new(tables), snapshots }
+        Self { horizon, appraiser: Appraiser::new(tables, rules), snapshots }
     }
 
     pub fn search(&self, tables: &impl Tables, rows: &[RawRow]) -> Vec<(Needless, usize)> {
@@ -62,7 +63,10 @@ impl Judge {
                 tables.put_row(&key, &Version { expired, ..item.clone() });
             } else if fate == Fate::Goes {
                 tables.delete(&key);
-                if tables.get(&keys::recorded_again(item.op)).is_none() {
+                tables.delete(&keys::thawed(VersionId(id, item.number)));
+                // The operation that deleted this file may have made a version of another.
+                let is_its_own = item.content.is_some() || self.appraiser.rules < Rules::Seventh;
+                if is_its_own && tables.get(&keys::recorded_again(item.op)).is_none() {
                     tables.delete(&keys::owners(item.op));
                 }
                 if !staying.is_empty() && !staying.contains(&item.committed) {
@@ -144,7 +148,8 @@ fn forget_file(tables: &mut impl TablesMut, Stored { entry, .. }: &Stored) {
     for place in tables.row(&keys::last_place(entry.id)).into_iter().chain([entry.place()]) {
         forget_at(tables, &place, entry.id);
     }
-    let own = [keys::file, keys::last_place, keys::side_ended, keys::lock].map(|key| key(entry.id));
+    let own = [keys::file, keys::last_place, keys::side_ended, keys::lock, keys::arrival]
+        .map(|key| key(entry.id));
     for key in own.into_iter().chain([keys::trash(entry.parent, &entry.name, entry.id)]) {
         tables.delete(&key);
     }

@@ -15,7 +15,7 @@ use self::histories::Judge;
 use crate::limits::FORGETTING_INTERVAL;
 use crate::rows::{RawRow, Rows, RowsMut};
 use crate::tree::Stored;
-use crate::{Cursor, Needless, Refusal, SweepStep, Tables, TablesMut, Time, keys};
+use crate::{Cursor, Needless, Refusal, Rules, SweepStep, Tables, TablesMut, Time, keys};
 
 /// The audit follows the notes that forgetting history leaves.
 const PASSES: [&[u8]; 5] =
@@ -57,7 +57,7 @@ fn cursor(key: &[u8]) -> Cursor {
 pub fn search(view: &impl Tables) -> Option<SweepStep> {
     let Sweep { last_began: horizon, next, .. } = view.row(keys::FORGETTING)?;
     let mut step = SweepStep { from: next.clone()?, found: Vec::new(), next };
-    let (judge, mut weight) = (Judge::new(view, horizon), 0);
+    let (judge, mut weight) = (Judge::new(view, Rules::LATEST, horizon), 0);
     for _ in 0..MAX_PAGES_PER_STEP {
         let Some(from) = step.next.take_if(|_| weight < PAGE_ROWS) else { break };
         let pass = PASSES.iter().position(|it| from.0.starts_with(it)).unwrap_or(0);
@@ -97,10 +97,14 @@ fn search_page(
 }
 
 /// Returns the files that have gone altogether.
-pub fn forget(tables: &mut impl TablesMut, step: &SweepStep) -> Result<Vec<Stored>, Refusal> {
+pub fn forget(
+    tables: &mut impl TablesMut,
+    rules: Rules,
+    step: &SweepStep,
+) -> Result<Vec<Stored>, Refusal> {
     let sweep = tables.row::<Sweep>(keys::FORGETTING);
     let sweep = sweep.filter(|it| it.next.as_ref() == Some(&step.from)).ok_or(Refusal::Stale)?;
-    let (judge, mut gone) = (Judge::new(tables, sweep.last_began), Vec::new());
+    let (judge, mut gone) = (Judge::new(tables, rules, sweep.last_began), Vec::new());
     for &found in &step.found {
         match found {
             Needless::History(first, count) => gone.extend(judge.forget(tables, first, count)),

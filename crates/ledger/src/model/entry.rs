@@ -119,6 +119,11 @@ impl Content {
         }
     }
 
+    /// Whether it is what is left of an expired version, which nobody can read.
+    pub fn has_expired(&self) -> bool {
+        self.blocks().is_some_and(|it| it.key.0 == [0; 32])
+    }
+
     pub fn blocks(&self) -> Option<FileRef> {
         match self {
             Self::Blocks(file) => Some(*file),

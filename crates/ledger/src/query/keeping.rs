@@ -24,7 +24,7 @@ impl<T: Tables> View<'_, T> {
             Some((project, _)) => self.caller.require(Access::Admin, project)?,
             None => self.caller.require_store()?,
         }
-        let (tables, appraiser) = (self.tables, Appraiser::new(self.tables));
+        let (tables, appraiser) = (self.tables, Appraiser::new(self.tables, crate::Rules::LATEST));
         let collected = collection(tables).map_or(0, |it| it.collected_round);
         Ok(self.all_versions(from).filter_map(|(id, version)| {
             let blocks = version.content.as_ref()?.blocks()?;

@@ -4,23 +4,44 @@ use std::collections::BTreeMap;
 
 use super::View;
 use crate::rows::Rows;
+use crate::tenure::project_of_snapshot;
 use crate::tree::Tree;
 use crate::{
     Access, Attributes, Cursor, FileId, FrozenBody, FrozenEntry, FrozenFolder, FrozenRow, Name,
-    Page, Refusal, Snapshot, SnapshotState, Tables, Time, VersionId, keys,
+    Page, Refusal, Rules, Snapshot, SnapshotState, Tables, Time, VersionId, keys,
 };
 
 impl<T: Tables> View<'_, T> {
     pub(super) fn snapshots(&self, from: &Cursor) -> Page<Snapshot> {
         self.page_of(keys::SNAPSHOTS, from, |snapshot: Snapshot| {
             let path = self.find(snapshot.scope).map_or(snapshot.path.clone(), |it| it.path);
-            self.sees_snapshot(&snapshot).then_some(Snapshot { path, ..snapshot })
+            let (project, name) = (self.home_of(&snapshot), self.name_of_snapshot(&snapshot));
+            self.sees_snapshot(&snapshot).then_some(Snapshot { path, project, name, ..snapshot })
         })
+    }
+
+    fn home_of(&self, snapshot: &Snapshot) -> FileId {
+        project_of_snapshot(self.tables, Rules::LATEST, snapshot)
+    }
+
+    /// One that has come from another project gives way to a namesake.
+    fn name_of_snapshot(&self, snapshot: &Snapshot) -> Name {
+        let (Snapshot { id, name, .. }, home) = (snapshot, self.home_of(snapshot));
+        let is_namesake = |it: &Snapshot| {
+            it.id != *id
+                && it.state != SnapshotState::Dropped
+                && it.name.key() == name.key()
+                && self.home_of(it) == home
+        };
+        match home != snapshot.project && self.tables.all(keys::SNAPSHOTS).iter().any(is_namesake) {
+            true => name.with_note(&format!("moved, {:x}", id % (1 << 24))),
+            false => name.clone(),
+        }
     }
 
     fn sees_snapshot(&self, snapshot: &Snapshot) -> bool {
         snapshot.state != SnapshotState::Dropped
-            && self.caller.may(Access::Viewer, snapshot.project)
+            && self.caller.may(Access::Viewer, self.home_of(snapshot))
     }
 
     pub(super) fn frozen(
@@ -32,6 +53,7 @@ impl<T: Tables> View<'_, T> {
         Ok(match folder {
             FrozenFolder::Top => {
                 let all = self.tables.all(keys::SNAPSHOTS).into_iter().filter(is_shown);
+                let all = all.map(|it| Snapshot { project: self.home_of(&it), ..it });
                 let projects = BTreeMap::from_iter(all.map(|it| (it.project, it)));
                 let entry = |it: Snapshot| {
                     folder_entry(
@@ -63,9 +85,10 @@ impl<T: Tables> View<'_, T> {
     fn name_of_project(&self, snapshot: &Snapshot) -> Name {
         match self.tables.stored(snapshot.project) {
             Some(it) if it.is_live() && it.entry.parent == FileId::ROOT => it.entry.name,
-            _ => {
+            gone => {
+                let name = gone.map_or_else(|| snapshot.path.0[0].clone(), |it| it.entry.name);
                 let digest = blake3::hash(&snapshot.project.0).to_hex();
-                snapshot.path.0[0].with_note(&format!("gone, {}", &digest[..6]))
+                name.with_note(&format!("gone, {}", &digest[..6]))
             }
         }
     }

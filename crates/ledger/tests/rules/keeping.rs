@@ -2,6 +2,7 @@
 
 mod forgetting;
 mod orders;
+mod terms;
 mod usage;
 
 use std::time::Duration;

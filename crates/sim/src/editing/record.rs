@@ -41,7 +41,7 @@ impl Store {
     pub fn seal(&mut self, bytes: &Bytes) -> FileRef {
         let mut root = BlockId([0; 32]);
         root.0[..8].copy_from_slice(&(self.references.len() as u64).to_be_bytes());
-        let new = FileRef { root, key: BlockKey([0; 32]), size: bytes.len() as u64 };
+        let new = FileRef { root, key: BlockKey([1; 32]), size: bytes.len() as u64 };
         let file = *self.references.entry(bytes.clone()).or_insert(new);
         self.sealed.insert(file.root, bytes.clone());
         file

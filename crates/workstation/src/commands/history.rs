@@ -127,6 +127,7 @@ pub(super) async fn trash(context: &Context<'_>) -> anyhow::Result<Vec<Trashed>>
             (folders.into_iter().map(|it| it.entry.id).collect(), files)
         }
     };
+    all.retain(|it| !it.entry.content.has_expired());
     for folder in folders {
         all.extend(deleted_under(context, folder).await?);
     }

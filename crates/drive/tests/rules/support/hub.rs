@@ -129,7 +129,7 @@ impl Hub {
     pub fn seal(&self, text: &str) -> FileRef {
         let root = BlockId(blake3::hash(text.as_bytes()).into());
         self.0.borrow_mut().store.insert(root, text.into());
-        FileRef { root, key: BlockKey([0; 32]), size: text.len() as u64 }
+        FileRef { root, key: BlockKey([1; 32]), size: text.len() as u64 }
     }
 
     pub fn text(&self, content: &Content) -> String {
