@@ -341,7 +341,7 @@ impl Drive {
     pub fn show_version(
         &mut self,
         name: &Name,
-        version: OpId,
+        version: (ledger::VersionId, OpId),
         content: ledger::Content,
         modified_ns: i64,
     ) -> DrivePath {

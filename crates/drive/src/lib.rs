@@ -24,6 +24,7 @@ mod drive;
 mod hub;
 mod judging;
 mod notices;
+mod origins;
 mod released;
 mod salvage;
 mod state;

@@ -5,6 +5,8 @@
 //! the collector's rounds, and so never in a studio that keeps everything. A renewal that is late,
 //! or never comes, only keeps more.
 
+pub(crate) mod gate;
+
 use std::collections::{BTreeSet, VecDeque};
 use std::io::ErrorKind;
 use std::sync::Arc;
@@ -14,7 +16,7 @@ use anyhow::{Result, bail, ensure};
 use rushes_format::BlockId;
 use rushes_hub_api::HubError;
 use rushes_ledger::limits::{MAX_LISTED_IDS, ROUND_INTERVAL};
-use rushes_ledger::{Action, Answer, Keeping, Query, Time};
+use rushes_ledger::{Action, Answer, Keeping, Query, Snapshot, Time};
 use tokio::sync::Mutex;
 use tokio::time::sleep;
 
@@ -34,18 +36,31 @@ pub(crate) struct ShownVersions(Mutex<VecDeque<(Time, BlockId)>>);
 
 /// Call it before giving a program paths to old versions, with the oldest first.
 pub(crate) async fn hold_shown(parts: &Parts, mut roots: Vec<BlockId>) {
-    let epoch = parts.hub.roster().borrow().receipt_epoch;
     let mut shown = parts.shown_versions.0.lock().await;
     roots.truncate(MAX_LISTED_IDS);
-    roots.retain(|root| !shown.contains(&(Time(epoch), *root)));
-    shown.extend(roots.iter().map(|root| (Time(epoch), *root)));
-    let surplus = shown.len().saturating_sub(MAX_LISTED_IDS);
-    shown.drain(..surplus);
+    roots.retain(|root| note_shown(parts, &mut shown, *root));
     // History must open while nothing can be committed. Nothing expires then, either.
-    if epoch > 0 && !roots.is_empty() {
+    if parts.hub.roster().borrow().receipt_epoch > 0 && !roots.is_empty() {
         let holding = parts.hub.manage(Action::Keep(Keeping::HoldRoots(roots)));
         drop(tokio::time::timeout(FIRST_RETRY_DELAY, holding).await);
     }
+}
+
+/// As [`hold_shown`], where the hub's word is needed.
+async fn hold_for_certain(parts: &Parts, root: BlockId) -> Result<()> {
+    let mut shown = parts.shown_versions.0.lock().await;
+    note_shown(parts, &mut shown, root);
+    parts.hub.manage(Action::Keep(Keeping::HoldRoots(vec![root]))).await?;
+    Ok(())
+}
+
+/// Returns whether it is new in this epoch.
+fn note_shown(parts: &Parts, shown: &mut VecDeque<(Time, BlockId)>, root: BlockId) -> bool {
+    let item = (Time(parts.hub.roster().borrow().receipt_epoch), root);
+    let is_new = !shown.contains(&item);
+    shown.extend(is_new.then_some(item));
+    shown.drain(..shown.len().saturating_sub(MAX_LISTED_IDS));
+    is_new
 }
 
 pub(crate) async fn run(parts: Arc<Parts>) {
@@ -75,6 +90,7 @@ async fn renew(parts: &Arc<Parts>, epoch: Time) -> Result<()> {
         bail!(HubError::wrong_reply())
     };
     refresh_folders(parts).await?;
+    forget_dropped_snapshots(parts).await?;
     let mut shown = parts.shown_versions.0.lock().await;
     let mut roots = roots_in_use(parts).await?;
     roots.extend(shown.iter().map(|(_, root)| *root));
@@ -100,15 +116,33 @@ async fn refresh_folders(parts: &Parts) -> Result<()> {
     Ok(())
 }
 
+async fn forget_dropped_snapshots(parts: &Parts) -> Result<()> {
+    let mut gone = parts.local.peek(|drive| drive.snapshots_shown());
+    if !gone.is_empty() {
+        for kept in ask::pages::<Snapshot>(parts, |from| Query::Snapshots { from }).await? {
+            gone.remove(&kept.id);
+        }
+        parts.local.with_drive(|drive, _| drive.forget_snapshots(&gone));
+    }
+    Ok(())
+}
+
 pub(crate) async fn roots_in_use(parts: &Arc<Parts>) -> Result<BTreeSet<BlockId>> {
+    look(parts, |it| Ok(&BTreeSet::from_iter(it.readers.open_roots()) | &unsent_roots(it)?)).await
+}
+
+async fn look(
+    parts: &Arc<Parts>,
+    find_roots: fn(&Parts) -> Result<BTreeSet<BlockId>>,
+) -> Result<BTreeSet<BlockId>> {
     let parts = parts.clone();
     // A content can pass between a handle, a draft and the queue while they are looked through.
     tokio::task::spawn_blocking(move || Ok(&find_roots(&parts)? | &find_roots(&parts)?)).await?
 }
 
-fn find_roots(parts: &Parts) -> Result<BTreeSet<BlockId>> {
-    let (mut roots, staged) =
-        (BTreeSet::from_iter(parts.readers.open_roots()), &parts.local.staged);
+/// Those that drafts and saves refer to.
+fn unsent_roots(parts: &Parts) -> Result<BTreeSet<BlockId>> {
+    let (mut roots, staged) = (BTreeSet::new(), &parts.local.staged);
     for open in staged.open_drafts() {
         roots.extend(open.draft.stored_files().iter().map(|file| file.root));
     }

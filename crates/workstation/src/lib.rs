@@ -58,6 +58,7 @@ struct Parts {
     archive: publish::archive::Archive,
     scopes: scopes::Scopes,
     shown_versions: holds::ShownVersions,
+    gate: holds::gate::Gate,
     shown_conflicts: commands::ShownConflicts,
     /// Those that a `release` is to end once their saves are sent, unless a `reserve` comes first.
     to_release: parking_lot::Mutex<std::collections::BTreeSet<rushes_ledger::ReservationId>>,

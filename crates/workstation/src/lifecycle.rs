@@ -80,6 +80,7 @@ impl Workstation {
             control_socket,
             shown_conflicts: ShownConflicts::load(&local.journal)?,
             shown_versions: Default::default(),
+            gate: Default::default(),
             to_release: Default::default(),
             local,
             hub,
@@ -109,6 +110,7 @@ impl Workstation {
         parts.spawn(publish::freeing::run(parts.clone()));
         parts.spawn(publish::blockless::run(parts.clone()));
         parts.spawn(crate::holds::run(parts.clone()));
+        parts.spawn(crate::holds::gate::run(parts.clone()));
         parts.spawn(archive::run(parts.clone()));
         parts.spawn(publish::setbacks::run(parts.clone()));
         parts.spawn(network::follow_roster(parts.clone(), stores));

@@ -2,7 +2,7 @@
 //!
 //! Each of its folders is asked of the hub when a program first enters it. Nothing of it is recorded.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use rushes_format::codec;
 use rushes_ledger::{
@@ -45,7 +45,7 @@ impl Frozen {
         matches!(self.states.get(&folder), Some(State::Asked { .. }))
     }
 
-    fn hubs_name_for(&self, folder: FileId) -> Option<FrozenFolder> {
+    pub fn hubs_name_for(&self, folder: FileId) -> Option<FrozenFolder> {
         let top = (folder == SNAPSHOTS_FOLDER).then_some(FrozenFolder::Top);
         top.or_else(|| self.folders.get(&folder).copied())
     }
@@ -118,8 +118,33 @@ impl Drive {
                 (Place { folder, name }, Saved { version, content: content.into() });
             files.insert(
                 node,
-                ReadOnlyFile { place, saved, attributes, side_of: None, stands_in_for: None },
+                ReadOnlyFile {
+                    place,
+                    saved,
+                    attributes,
+                    side_of: None,
+                    stands_in_for: None,
+                    version: None,
+                },
             );
+        }
+    }
+
+    /// Those that a program can have entered.
+    pub fn snapshots_shown(&self) -> BTreeSet<u64> {
+        self.mirror.read_only.frozen.folders.values().filter_map(snapshot_of).collect()
+    }
+
+    /// They have been dropped. A program that stands in one can open nothing more there.
+    pub fn forget_snapshots(&mut self, gone: &BTreeSet<u64>) {
+        let files = &mut self.mirror.read_only;
+        let has_gone = |it: &FrozenFolder| snapshot_of(it).is_some_and(|it| gone.contains(&it));
+        let folders = files.frozen.folders.iter().filter(|it| has_gone(it.1)).map(|it| *it.0);
+        for folder in Vec::from_iter(folders) {
+            if files.frozen.states.remove(&folder).is_some() {
+                files.empty(folder, |_| true);
+                self.tasks.push_back(Task::Invalidate(Invalidation::Folder(folder.into())));
+            }
         }
     }
 
@@ -136,4 +161,8 @@ impl Drive {
             was_asked
         });
     }
+}
+
+fn snapshot_of(folder: &FrozenFolder) -> Option<u64> {
+    if let FrozenFolder::Inside { snapshot, .. } = folder { Some(*snapshot) } else { None }
 }

@@ -5,7 +5,9 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use rushes_format::codec;
-use rushes_ledger::{self as ledger, Attributes, Entry, FileId, Name, OpId, Place, Side, Spot};
+use rushes_ledger::{
+    self as ledger, Attributes, Entry, FileId, Name, OpId, Place, Side, Spot, VersionId,
+};
 use rushes_programs::{spot_of, start_of};
 
 use crate::hub::frozen::{Frozen, SNAPSHOTS_FOLDER, SNAPSHOTS_NAME};
@@ -24,6 +26,8 @@ pub(crate) struct ReadOnlyFile {
     pub side_of: Option<FileId>,
     /// It shows only while a real file has this name, which is the side's own.
     pub stands_in_for: Option<Spot>,
+    /// Set in [`VERSIONS_FOLDER`], whose paths outlast their holds.
+    pub version: Option<VersionId>,
 }
 
 #[derive(Default)]
@@ -56,7 +60,7 @@ impl ReadOnlyFiles {
     pub fn add_version(
         &mut self,
         name: &Name,
-        version: OpId,
+        (id, version): (VersionId, OpId),
         content: ledger::Content,
         modified_ns: i64,
     ) -> Name {
@@ -68,8 +72,9 @@ impl ReadOnlyFiles {
         let spot = place.spot();
         if !self.by_name.contains_key(&spot) {
             self.add(place, Saved { version, content: content.into() }, modified_ns, None, None);
-            self.versions.push_back(spot);
+            self.versions.push_back(spot.clone());
         }
+        self.by_node.entry(self.by_name[&spot]).and_modify(|file| file.version = Some(id));
         if self.versions.len() > MAX_VERSIONS_SHOWN
             && let Some(oldest) = self.versions.pop_front()
         {
@@ -88,7 +93,10 @@ impl ReadOnlyFiles {
     ) {
         let node = node_named(place.folder, place.name.as_bytes());
         let attributes = Attributes { mode: 0o444, modified_ns, ..Attributes::default() };
-        self.insert(node, ReadOnlyFile { place, saved, attributes, side_of, stands_in_for });
+        self.insert(
+            node,
+            ReadOnlyFile { place, saved, attributes, side_of, stands_in_for, version: None },
+        );
     }
 
     pub fn insert(&mut self, node: NodeId, file: ReadOnlyFile) {

@@ -8,9 +8,11 @@ use super::{Step, invalid};
 use crate::access::{Caller, member};
 use crate::limits::{MAX_HELD_ROOTS, MAX_LISTED_IDS, ROUND_INTERVAL, SPAN_SILENCE};
 use crate::rows::{Rows, RowsMut};
-use crate::tenure::{span, spans};
+use crate::tenure::{is_purged, span, spans};
 use crate::tree::Tree;
-use crate::{FileId, OpId, Refusal, Span, TablesMut, Time, Verdict, keys};
+use crate::{
+    Access, FileId, OpId, Purge, PurgeStage, Refusal, Span, TablesMut, Time, Verdict, keys,
+};
 
 /// The latest. The very last is never made if the draft was closed as it freed its disk.
 const SAVES_PER_HOLD: usize = 8;
@@ -79,8 +81,46 @@ impl<T: TablesMut> Step<'_, T> {
         for (draft, _) in self.held_drafts(machine) {
             self.release_blocks(machine, draft);
         }
+        self.tables.delete(&keys::borrowed(machine));
         self.audit(&caller.author, "let-go", member.name);
         Ok(())
+    }
+
+    pub(super) fn borrow(&mut self, caller: &Caller, projects: &[FileId]) -> Result<(), Refusal> {
+        let key = keys::borrowed(caller.author.machine);
+        span(self.tables, caller.author.machine).ok_or(Refusal::Forbidden)?;
+        if projects.len() > MAX_LISTED_IDS {
+            return Err(invalid(format!("borrow from {MAX_LISTED_IDS} projects at most")));
+        }
+        let old: Vec<FileId> = self.tables.row(&key).unwrap_or_default();
+        let is_under_way = |it: &Purge| it.has_begun() && !matches!(it.stage, PurgeStage::Done(_));
+        let can_lend = |&project: &FileId| match project {
+            FileId::ROOT => !self.tables.all(keys::PURGES).iter().any(is_under_way),
+            _ => caller.may(Access::Viewer, project) && !is_purged(self.tables, project),
+        };
+        if !projects.iter().all(|it| old.contains(it) || can_lend(it)) {
+            return Err(Refusal::NotFound);
+        }
+        match projects {
+            [] => self.tables.delete(&key),
+            _ => self.tables.put_row(&key, &projects),
+        }
+        Ok(())
+    }
+
+    pub(super) fn require_unborrowed(&self, project: FileId) -> Result<(), Refusal> {
+        let borrows = |machine| {
+            let all: Vec<FileId> = self.tables.row(&keys::borrowed(machine)).unwrap_or_default();
+            all.contains(&project) || all.contains(&FileId::ROOT)
+        };
+        let borrower = spans(self.tables).into_iter().find(|it| borrows(it.machine));
+        match borrower.and_then(|it| member(self.tables, it.machine)).map(|it| it.name) {
+            Some(name) => Err(invalid(format!(
+                "{name} has yet to send a copy that may need its blocks; wait for that, or see \
+                 `rushes admin let-go --help`"
+            ))),
+            None => Ok(()),
+        }
     }
 
     pub(super) fn hold_blocks(

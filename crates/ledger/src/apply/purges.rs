@@ -99,6 +99,7 @@ impl<T: TablesMut> Step<'_, T> {
         if let Some(reservation) = reservations.find(|it| is_inside(it.scope)) {
             return Err(Refusal::Reserved(Box::new(reservation)));
         }
+        self.require_unborrowed(project)?;
         match is_forced || self.unarchived_in(project).is_empty() {
             true => Ok(()),
             false => Err(invalid("some of its saves are still on their way to the store")),

@@ -34,6 +34,7 @@ impl<T: TablesMut> Step<'_, T> {
                 self.release_blocks(machine, *draft);
                 Ok(())
             }
+            Keeping::Borrow(projects) => self.borrow(caller, projects),
             Keeping::GiveUp(machine) => self.give_up(caller, *machine),
             Keeping::Abandon(versions) => self.abandon(caller, versions),
             Keeping::Snapshot(id, step) => self.snapshot(caller, *id, step),

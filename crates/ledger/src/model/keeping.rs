@@ -137,6 +137,9 @@ pub enum Keeping {
     ReleaseBlocks {
         draft: u64,
     },
+    /// The projects whose blocks a workstation's unsent copies in other projects refer to. None of them
+    /// is purged meanwhile. The top of the drive stands for all.
+    Borrow(Vec<FileId>),
     /// For studio admins: ends all that a workstation holds.
     GiveUp(MachineId),
     /// For studio admins: expires versions whose blocks are lost, whatever holds them.

@@ -174,6 +174,10 @@ pub enum Query {
     HeldBlocks {
         from: Cursor,
     },
+    /// See [`crate::Keeping::Borrow`].
+    Borrowed,
+    /// The project that a version is in, unless it has expired or is being purged.
+    ProjectOf(crate::VersionId),
     /// The numbers under which the asker holds blocks.
     HeldDrafts {
         from: Cursor,
@@ -223,6 +227,7 @@ pub enum Answer {
     Spans(Vec<crate::Span>),
     HeldBlocks(Page<BlockId>),
     HeldDrafts(Page<u64>),
+    Projects(Vec<FileId>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

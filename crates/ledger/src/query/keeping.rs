@@ -7,7 +7,7 @@ use rushes_format::BlockId;
 use super::View;
 use crate::limits::MAX_PAGE_ITEMS;
 use crate::rows::{Rows, decode};
-use crate::tenure::{Appraiser, collection};
+use crate::tenure::{Appraiser, collection, is_purged};
 use crate::tree::Tree;
 use crate::{
     Access, Appraisal, ByteBuf, Cursor, FileId, Page, Purge, PurgeStage, Refusal, Retention,
@@ -63,6 +63,13 @@ impl<T: Tables> View<'_, T> {
             ControlFlow::Continue(())
         });
         page
+    }
+
+    pub(super) fn project_of(&self, VersionId(file, number): VersionId) -> Option<FileId> {
+        self.tables.version(file, number).filter(|it| it.expired.is_none())?;
+        let entry = self.find(file)?.entry;
+        let project = self.tables.lineage(entry.parent).project_of(&entry);
+        (!is_purged(self.tables, project)).then_some(project)
     }
 
     pub(super) fn purges(&self) -> Result<Vec<Purge>, Refusal> {

@@ -168,6 +168,10 @@ pub fn query(tables: &impl Tables, asker: &Actor, query: &Query) -> Result<Answe
         Query::Purges => Answer::Purges(view.purges()?),
         Query::Spans => Answer::Spans(spans(tables)),
         Query::HeldBlocks { from } => Answer::HeldBlocks(view.held_blocks(from)?),
+        Query::Borrowed => {
+            Answer::Projects(tables.row(&keys::borrowed(caller.author.machine)).unwrap_or_default())
+        }
+        Query::ProjectOf(version) => Answer::Projects(Vec::from_iter(view.project_of(*version))),
         Query::HeldDrafts { from } => {
             let held = tables.page(&keys::held_drafts(caller.author.machine), from);
             Answer::HeldDrafts(held.filter_map(|(draft, _): (u64, Vec<crate::OpId>)| Some(draft)))

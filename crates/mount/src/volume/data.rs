@@ -268,6 +268,8 @@ impl Volume {
         if len == 0 {
             return Ok(0);
         }
+        let asking = self.workstation.leave_to_refer(&excerpt, [source.node, target.node]);
+        let leave = asking.await.map_err(|_| Errno::EOPNOTSUPP)?;
         let mut head = Vec::new();
         if self.workstation.with_drive(|it, _| it.database_of_journal(target.node)).is_some() {
             let (readers, len) = (self.workstation.readers(), len.min(sqlite::JOURNAL_HEAD_BYTES));
@@ -289,6 +291,7 @@ impl Volume {
             );
             copied?;
         }
+        drop(leave);
         self.note_delivered(&source, from.1, len);
         if writer.is_synchronous {
             self.sync(sender, to.0).await?;

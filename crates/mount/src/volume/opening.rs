@@ -123,6 +123,9 @@ impl Volume {
             let readers = self.workstation.readers();
             readers.note_call(sender.thread, began);
             let opening = async {
+                if self.workstation.has_expired(handle.node, file.root).await {
+                    return Err(Errno::ENOENT);
+                }
                 handle.reader.reader(readers, file, place).await?;
                 // The hub's silence is noticed first, as an idle link to the store is not probed.
                 if !self.workstation.is_online() {

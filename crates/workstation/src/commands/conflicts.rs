@@ -94,7 +94,7 @@ fn describe(context: &Context<'_>, path: &DrivePath, entry: &Entry) -> Conflict 
 fn side_file(context: &Context<'_>, entry: &Entry, side: &ledger::Side) -> String {
     context.openable(
         &entry.name,
-        side.op,
+        (ledger::VersionId(entry.id, side.version), side.op),
         side.content.clone().unwrap_or(ledger::Content::Empty),
         side.modified_ns,
     )
@@ -211,7 +211,7 @@ async fn refuse_superseded_side(
             && *file
                 == *context.openable(
                     &entry.name,
-                    item.op,
+                    (ledger::VersionId(entry.id, item.number), item.op),
                     item.content.unwrap_or(ledger::Content::Empty),
                     item.attributes.modified_ns,
                 )

@@ -66,7 +66,8 @@ pub(super) async fn history(context: &Context<'_>) -> anyhow::Result<Vec<Version
     let contents = earlier.iter().chain(&own).filter(|it| it.version.expired.is_none());
     let roots = contents.filter_map(|it| Some(it.version.content.as_ref()?.blocks()?.root));
     holds::hold_shown(context.parts, roots.collect()).await;
-    let describe = |Item { number, version, .. }| {
+    let describe = |Item { number, file, version }| {
+        let id = (ledger::VersionId(file, version.number), version.op);
         let kind = match version.kind {
             _ if version.expired.is_some() => "expired",
             VersionKind::Saved | VersionKind::Checkpoint => "saved",
@@ -88,9 +89,7 @@ pub(super) async fn history(context: &Context<'_>) -> anyhow::Result<Vec<Version
                 match version.kind {
                     // A path of its own would outlast its blocks, and so would a copy from there.
                     VersionKind::Checkpoint => context.absolute(&context.path),
-                    _ => {
-                        context.openable(name, version.op, content, version.attributes.modified_ns)
-                    }
+                    _ => context.openable(name, id, content, version.attributes.modified_ns),
                 }
             }),
             earlier: Vec::new(),

@@ -161,7 +161,7 @@ impl Context<'_> {
     fn openable(
         &self,
         name: &Name,
-        op: OpId,
+        version: (ledger::VersionId, OpId),
         content: ledger::Content,
         modified_ns: i64,
     ) -> String {
@@ -171,14 +171,14 @@ impl Context<'_> {
             &self
                 .parts
                 .local
-                .with_drive(|drive, _| drive.show_version(&name, op, content, modified_ns)),
+                .with_drive(|drive, _| drive.show_version(&name, version, content, modified_ns)),
         )
     }
 
     fn openable_entry(&self, entry: &ledger::Entry) -> String {
         self.openable(
             &entry.name,
-            entry.made_by,
+            (ledger::VersionId(entry.id, entry.version), entry.made_by),
             entry.content.clone(),
             entry.attributes.modified_ns,
         )

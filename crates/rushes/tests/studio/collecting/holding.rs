@@ -1,5 +1,8 @@
 //! G6: whatever a workstation can open or has copied, it holds.
 
+use std::fs::{self, File};
+use std::os::fd::AsRawFd;
+
 use serde_json::json;
 
 use super::{PLATE, Years, footage};
@@ -13,7 +16,7 @@ fn with_a_laptop() -> Years {
 
 fn stop_with_no_cache(it: &Years, name: &str) {
     it.studio.stop(&[name]).unwrap();
-    std::fs::remove_dir_all(it.studio.node(name).unwrap().data.join("cache")).unwrap();
+    fs::remove_dir_all(it.studio.node(name).unwrap().data.join("cache")).unwrap();
 }
 
 #[test]
@@ -70,4 +73,70 @@ fn e14_a_lost_historys_blocks_wait_for_the_laptop_that_can_bring_them_back() {
     it.studio.start(&["leith-1"]).unwrap();
     let back = wait_for("it is recovered", || recovered(&it.a, PLATE).pop());
     assert!(it.a.read(back) == footage(2));
+}
+
+#[test]
+fn e22_the_paths_of_expired_versions_open_no_more_and_those_of_kept_ones_do() {
+    let it = Years::up(|spec| spec);
+    [(PLATE, 1), ("ad/cut.mov", 3)].into_iter().for_each(|(path, seed)| it.save(path, seed));
+    it.a.rushes(&["snapshot", "film", "--name", "lock"]);
+    [PLATE, "ad/cut.mov"].into_iter().for_each(|path| it.save(path, 2));
+    it.retain_a_week();
+    it.b.sync();
+    let [expiring, kept] = [PLATE, "ad/cut.mov"].map(|path| it.b.history(path)[0]["file"].clone());
+    let snapshot = File::open(it.b.path(".rushes-snapshots/film/lock")).unwrap();
+    let inside = format!("/proc/self/fd/{}/plate.mov", snapshot.as_raw_fd());
+    assert!(fs::read(&inside).unwrap() == footage(1));
+    it.a.rushes(&["snapshot", "film", "--name", "lock", "--drop"]);
+    wait_until("it expires", || {
+        it.calendar.pass(2).unwrap();
+        it.admin(&["collect"]);
+        it.bucket_mib() == 12
+    });
+    for path in [expiring.as_str().unwrap(), &inside] {
+        assert_eq!(errno(File::open(path)), libc::ENOENT, "{path}");
+    }
+    it.b.shell(&format!("cp {kept} film/back.mov"));
+    sync(&it.b, &it.a);
+    assert!(it.a.read("film/back.mov") == footage(3));
+}
+
+const PURGE: [&str; 5] = ["admin", "purge", "film", "--now", "--yes"];
+
+#[test]
+fn e4_offline_a_copy_into_another_project_needs_its_bytes() {
+    let it = with_a_laptop();
+    it.a.write("film/hero.mov", random_bytes(2, 48 * MIB));
+    [(PLATE, 1), ("ad/titles.mov", 3)].into_iter().for_each(|(path, seed)| it.save(path, seed));
+    it.b.sync();
+    it.b.shell("ls ad; cat film/plate.mov > /dev/null; head -c 4096 film/hero.mov > /dev/null");
+    it.studio.go_offline(&it.b);
+    it.b.shell("cp film/plate.mov ad && ! cp film/hero.mov ad && rm ad/hero.mov");
+    it.a.shell("rm -r film");
+    it.a.sync();
+    it.admin(&PURGE[1..]);
+    stop_with_no_cache(&it, "leith-1");
+    it.studio.heal(&["leith-1"]).and_then(|()| it.studio.start(&["leith-1"])).unwrap();
+    sync(&it.b, &it.a);
+    assert!(it.a.read("ad/plate.mov") == footage(1));
+}
+
+#[test]
+fn e4_a_purge_waits_for_a_copy_that_was_made_online_and_has_not_been_sent() {
+    let it = with_a_laptop();
+    [(PLATE, 1), ("ad/titles.mov", 3)].into_iter().for_each(|(path, seed)| it.save(path, seed));
+    it.b.sync();
+    let mut copy = File::create(it.b.path("ad/plate.mov")).unwrap();
+    std::io::copy(&mut File::open(it.b.path(PLATE)).unwrap(), &mut copy).unwrap();
+    it.studio.go_offline(&it.b);
+    drop(copy);
+    stop_with_no_cache(&it, "leith-1");
+    it.a.shell("rm -r film");
+    it.a.sync();
+    let refusal = format!("{:#}", it.studio.administer(&PURGE).unwrap_err());
+    assert!(refusal.contains("leith-1 has yet to send"), "{refusal}");
+    it.studio.heal(&["leith-1"]).and_then(|()| it.studio.start(&["leith-1"])).unwrap();
+    sync(&it.b, &it.a);
+    wait_until("it can be purged", || it.studio.administer(&PURGE).is_ok());
+    assert!(it.b.read("ad/plate.mov") == footage(1));
 }

@@ -1,0 +1,151 @@
+//! The gate that every copy by reference passes, and every open of a version from history.
+//!
+//! The span holds what is current, and what is in a snapshot. It does not hold older versions, and
+//! a purge overrides it. So a copy from history, or into another project, first needs the hub's word
+//! that its blocks will stay. Without that, the program copies the bytes.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, bail, ensure};
+use rushes_drive::NodeId;
+use rushes_format::BlockId;
+use rushes_hub_api::HubError;
+use rushes_ledger::{Action, Answer, FileId, Keeping, Query};
+use rushes_staging::Snapshot;
+use tokio::sync::{Mutex, Notify, OwnedMutexGuard};
+use tokio::time::{sleep, timeout};
+
+use super::{hold_for_certain, hold_shown, look, unsent_roots};
+use crate::{Parts, Workstation, ask};
+
+/// How long a program waits for the hub's word.
+const PATIENCE: Duration = Duration::from_secs(3);
+/// After that, so that each of a folder's files does not wait in turn.
+const REST: Duration = Duration::from_secs(30);
+const RETURN_INTERVAL: Duration = Duration::from_secs(1);
+
+#[derive(Default)]
+pub(crate) struct Gate {
+    /// `None` until the hub has said what an earlier run left.
+    loan: Arc<Mutex<Option<Loan>>>,
+    has_borrowed: Notify,
+    unanswered: parking_lot::Mutex<Option<Instant>>,
+}
+
+/// See [`Keeping::Borrow`].
+#[derive(Default)]
+struct Loan {
+    /// The projects that the hub may have recorded, and those that it has.
+    asked: BTreeSet<FileId>,
+    granted: BTreeSet<FileId>,
+    roots: BTreeSet<BlockId>,
+}
+
+/// Keep it until the draft has the references.
+pub struct LeaveToRefer {
+    _loan: Option<OwnedMutexGuard<Option<Loan>>>,
+}
+
+impl Workstation {
+    /// Call it once `node` is open as `root`. False too if the hub cannot say, as reading harms nothing.
+    pub async fn has_expired(&self, node: NodeId, root: BlockId) -> bool {
+        let parts = &self.0;
+        let Some(version) = parts.local.peek(|it| it.version_shown_as(node)) else { return false };
+        let asking = async {
+            hold_shown(parts, vec![root]).await;
+            projects(parts, Query::ProjectOf(version)).await
+        };
+        promptly(parts, asking).await.is_ok_and(|found| found.is_empty())
+    }
+
+    /// Whether the draft of `to` may refer to the blocks of `excerpt`, which is part of `from`.
+    pub async fn leave_to_refer(
+        &self,
+        excerpt: &Snapshot,
+        [from, to]: [NodeId; 2],
+    ) -> Result<LeaveToRefer> {
+        let (parts, roots) =
+            (&self.0, Vec::from_iter(excerpt.stored_files().iter().map(|it| it.root)));
+        let (version, [mut source, target]) = parts.local.peek(|drive| {
+            (drive.version_shown_as(from), [from, to].map(|it| drive.project_of_file(it)))
+        });
+        if let Some((version, &root)) = version.zip(roots.first()) {
+            let asking = async {
+                hold_for_certain(parts, root).await?;
+                projects(parts, Query::ProjectOf(version)).await?.pop().context("it has expired")
+            };
+            source = Some(promptly(parts, asking).await?);
+        }
+        if roots.is_empty() || source.is_some_and(|it| it == FileId::ROOT || Some(it) == target) {
+            return Ok(LeaveToRefer { _loan: None });
+        }
+        let borrowing = async {
+            let mut guard = parts.gate.loan.clone().lock_owned().await;
+            let (loan, project) = (known(parts, &mut guard).await?, source.unwrap_or(FileId::ROOT));
+            parts.gate.has_borrowed.notify_one();
+            if !loan.granted.contains(&project) {
+                loan.asked.insert(project);
+                let all = Vec::from_iter(loan.granted.iter().copied().chain([project]));
+                parts.hub.manage(Action::Keep(Keeping::Borrow(all))).await?;
+                loan.granted.insert(project);
+            }
+            loan.roots.extend(roots);
+            Ok(LeaveToRefer { _loan: Some(guard) })
+        };
+        promptly(parts, borrowing).await
+    }
+}
+
+async fn promptly<T>(parts: &Parts, asking: impl Future<Output = Result<T>>) -> Result<T> {
+    let is_resting = parts.gate.unanswered.lock().is_some_and(|it| it.elapsed() < REST);
+    ensure!(parts.hub.is_online() && !is_resting, "the hub is out of reach");
+    let answer = timeout(PATIENCE, asking).await;
+    answer.inspect_err(|_| *parts.gate.unanswered.lock() = Some(Instant::now()))?
+}
+
+async fn projects(parts: &Parts, query: Query) -> Result<Vec<FileId>> {
+    match ask::one(parts, query).await? {
+        Answer::Projects(all) => Ok(all),
+        _ => bail!(HubError::wrong_reply()),
+    }
+}
+
+async fn known<'a>(parts: &Arc<Parts>, loan: &'a mut Option<Loan>) -> Result<&'a mut Loan> {
+    if let Some(loan) = loan {
+        return Ok(loan);
+    }
+    let granted = BTreeSet::from_iter(projects(parts, Query::Borrowed).await?);
+    // Nothing says which of an earlier run's saves were such copies.
+    let roots =
+        if granted.is_empty() { BTreeSet::new() } else { look(parts, unsent_roots).await? };
+    Ok(loan.insert(Loan { asked: granted.clone(), granted, roots }))
+}
+
+/// Ends the loan if its copies have all been sent. Returns whether there is now none.
+async fn give_back(parts: &Arc<Parts>) -> Result<bool> {
+    let mut guard = parts.gate.loan.lock().await;
+    let loan = known(parts, &mut guard).await?;
+    if !loan.asked.is_empty() && loan.roots.is_disjoint(&look(parts, unsent_roots).await?) {
+        loan.granted.clear();
+        parts.hub.manage(Action::Keep(Keeping::Borrow(Vec::new()))).await?;
+        *loan = Loan::default();
+    }
+    Ok(loan.asked.is_empty())
+}
+
+/// So that a purge can follow a `sync` at once.
+pub(crate) async fn give_back_now(parts: &Arc<Parts>) {
+    drop(timeout(PATIENCE, give_back(parts)).await);
+}
+
+pub(crate) async fn run(parts: Arc<Parts>) {
+    loop {
+        parts.hub.online().await;
+        if let Ok(true) = give_back(&parts).await {
+            parts.gate.has_borrowed.notified().await;
+        }
+        sleep(RETURN_INTERVAL).await;
+    }
+}
