@@ -105,7 +105,8 @@ async fn granted_at(session: &Session, typed: &str, path: &DrivePath) -> Result<
         let user = users(session).await?.into_iter().find(|it| is_same_label(typed, &it.name));
         for project in user.into_iter().flat_map(|user| user.projects.into_keys()) {
             if project != FileId::ROOT
-                && keys(&session.hub.locate(project).await?.path) == keys(path)
+                && let Some(found) = session.hub.locate_granted(project).await?
+                && keys(&found.path) == keys(path)
             {
                 projects.push(project);
             }
@@ -199,15 +200,18 @@ pub async fn list(session: &Session, output: Output) -> Result<()> {
     let users = users(session).await?;
     let mut names = BTreeMap::from([(FileId::ROOT, "/".to_owned())]);
     for &project in users.iter().flat_map(|user| user.projects.keys()) {
-        if let Entry::Vacant(unnamed) = names.entry(project) {
-            unnamed.insert(session.hub.locate(project).await?.project_label());
+        if let Entry::Vacant(unnamed) = names.entry(project)
+            && let Some(found) = session.hub.locate_granted(project).await?
+        {
+            unnamed.insert(found.project_label());
         }
     }
 
     let rows = users.into_iter().map(|user| {
         // Deleted projects can share a name, and the greater access is the one to know of.
-        let mut projects =
-            Vec::from_iter(user.projects.iter().map(|(id, access)| (*access, &names[id])));
+        let mut projects = Vec::from_iter(
+            user.projects.iter().filter_map(|(id, access)| Some((*access, names.get(id)?))),
+        );
         projects.sort();
         let projects = projects.into_iter().map(|(access, name)| (name, word(access)));
         json!({

@@ -141,7 +141,18 @@ impl Preview {
             }
         }
         let members = session.all_members().await?;
-        let names = BTreeMap::from_iter(members.into_iter().map(|it| (it.id, it.name)));
+        let is_unique =
+            |name| members.iter().filter(|it| is_same_label(name, &it.name)).count() == 1;
+        let names = BTreeMap::from_iter(members.iter().map(|it| {
+            (
+                it.id,
+                if is_unique(&it.name) {
+                    it.name.clone()
+                } else {
+                    format!("{} (id {})", it.name, it.id)
+                },
+            )
+        }));
         appraise(session, trial, |version| {
             let tally = match version.tenure {
                 Tenure::Expired => return,
@@ -371,12 +382,20 @@ pub async fn give_up(session: &Session, name: &str) -> Result<()> {
     let mut members = session.all_members().await?;
     members.retain(|it| it.user.is_some() && is_meant(it));
     ensure!(!members.is_empty(), "no workstation is named {name:?}; see `rushes admin machines`");
+    let [member] = &members[..] else {
+        let describe = |it: &Member| {
+            let state = it.revoked.map_or("in use".into(), |time| format!("revoked {time}"));
+            format!("\n  {}: joined {}, {state}", it.id, it.joined)
+        };
+        let all = String::from_iter(members.iter().map(describe));
+        bail!("several workstations have been named {name:?}; give the id of one:{all}")
+    };
     let machines = session.hub.machines().await?;
-    members.retain(|member| !machines.iter().any(|it| it.online && it.member.id == member.id));
-    ensure!(!members.is_empty(), "{name} is running, and lets go by itself after the next round");
-    for member in members {
-        session.hub.manage(Action::Keep(Keeping::GiveUp(member.id))).await?;
-    }
+    ensure!(
+        !machines.iter().any(|it| it.online && it.member.id == member.id),
+        "{name} is running, and lets go by itself after the next round"
+    );
+    session.hub.manage(Action::Keep(Keeping::GiveUp(member.id))).await?;
     say!(
         "{name} no longer holds any version. If it comes back with a save that was built on one which has expired, that save may be set aside as damaged."
     )

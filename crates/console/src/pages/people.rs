@@ -138,7 +138,7 @@ async fn projects(visitor: &Visitor, user: &User) -> PageResult {
         html! { (form_token(&visitor.session)) input type="hidden" name="user" value=(user.name); };
     let mut former = Vec::new();
     for &id in user.projects.keys().filter(|id| projects.iter().all(|(live, _)| live != *id)) {
-        former.push((id, visitor.hub.locate(id).await?.project_label()));
+        former.extend(visitor.hub.locate_granted(id).await?.map(|it| (id, it.project_label())));
     }
     let rows = projects.iter().chain(&former).filter_map(|(id, name)| {
         let access = user.projects.get(id)?;

@@ -6,6 +6,7 @@ pub(crate) mod frozen;
 pub(crate) mod listings;
 mod missing;
 mod outcomes;
+mod purged;
 mod refused;
 mod revoked;
 mod second_look;

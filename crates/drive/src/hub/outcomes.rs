@@ -143,6 +143,10 @@ impl Drive {
                 let wait = if is_followed { RETRY_STUCK_AFTER } else { RETRY_HELD_AFTER };
                 self.queue.put_back(turn, Some(hold), after(wait));
             }
+            Hold::Purged => {
+                self.queue.put_back(turn, Some(hold), after(RETRY_STUCK_AFTER));
+                self.drop_needless_in_purged(now, turn);
+            }
             Hold::Claimed | Hold::BucketFull => {
                 self.queue.put_back(turn, Some(hold), after(RETRY_HELD_AFTER))
             }
@@ -218,6 +222,9 @@ impl Drive {
             let shown = op.filling().and_then(|(at, ..)| drive.mirror.at(&at.spot()));
             shown.into_iter().for_each(|file| drive.judge_mut().fall_behind(file));
             if let Verdict::Refused(refusal) = verdict {
+                if !drive.mirror.entries.contains_key(&op.file) {
+                    drive.tell_if_moved_from_nowhere(now, &op, &refusal);
+                }
                 if !takes_lock {
                     drive.note_refused(op.id);
                 }

@@ -42,7 +42,7 @@ impl Drive {
     }
 
     /// Whether a name that the save has had is since emptied, or has content that is not waiting too.
-    fn is_superseded(&self, turn: Turn) -> bool {
+    pub(super) fn is_superseded(&self, turn: Turn) -> bool {
         let mut spots = Vec::from_iter(self.queue.ops[&turn].places().map(Place::spot));
         for (_, op) in self.queue.ops.range(turn + 1..) {
             if op.is_local() || !op.places().any(|place| spots.contains(&place.spot())) {

@@ -221,6 +221,14 @@ impl HubClient {
         }
     }
 
+    /// A grant can outlast its project, if that was moved into another and purged with it.
+    pub async fn locate_granted(&self, project: FileId) -> Result<Option<Located>, HubError> {
+        match self.locate(project).await {
+            Err(HubError::Refused(rushes_ledger::Refusal::NotFound)) => Ok(None),
+            found => found.map(Some),
+        }
+    }
+
     pub async fn totals(&self) -> Result<Totals, HubError> {
         match self.query(Query::Totals, Position::default()).await?.value {
             Answer::Totals(totals) => Ok(totals),

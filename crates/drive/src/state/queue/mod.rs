@@ -80,6 +80,9 @@ impl Queue {
 
     pub fn push(&mut self, mut op: Op) {
         self.add_taken_back(&mut op);
+        if op.taken().is_some() {
+            self.retry_held(|hold| *hold == rushes_ledger::Hold::Purged);
+        }
         if let Some(put) = op.put().filter(|put| put.filling.content.size() > 0) {
             self.unmark(&put.at.spot());
         }

@@ -140,3 +140,42 @@ fn e4_a_purge_waits_for_a_copy_that_was_made_online_and_has_not_been_sent() {
     wait_until("it can be purged", || it.studio.administer(&PURGE).is_ok());
     assert!(it.b.read("ad/plate.mov") == footage(1));
 }
+
+/// The laptop runs `script` offline, and comes back after `film` has been purged.
+fn late_for_a_purge(script: &str) -> Years {
+    let it = with_a_laptop();
+    it.a.shell("mkdir -p film/luts ad/kept; for f in film/{a,b,luts/{c,d}} ad/kept/e; do echo v1 > $f; done");
+    sync(&it.a, &it.b);
+    it.b.shell("grep -r v1 .");
+    it.studio.go_offline(&it.b);
+    it.b.shell(script);
+    it.a.shell("rm -r film");
+    it.a.sync();
+    it.admin(&PURGE[1..]);
+    it.studio.go_online(&it.b);
+    it
+}
+
+#[test]
+fn e25_a_late_move_out_of_a_purged_project_is_told_of() {
+    let it = late_for_a_purge("mv film/luts film/a ad");
+    for path in ["ad/luts", "ad/a"] {
+        let is_it = |line: &str| line.contains(path) && line.contains("was not moved");
+        wait_until("it is told", || it.b.rushes(&["status"]).lines().any(is_it));
+    }
+    it.b.sync();
+}
+
+#[test]
+fn e34_a_queue_drains_once_its_saves_in_a_purged_project_are_deleted() {
+    let it = late_for_a_purge(
+        "cd film; mkdir new; for f in a luts/c new/f; do echo v2 >> $f; done; chmod +x b luts/d; mv ../ad/kept .",
+    );
+    wait_until("the move is undone", || it.b.path("ad/kept/e").exists());
+    assert!(it.b.rushes_fails(&["sync", "."]).contains("purged"));
+    assert_eq!(it.b.shell("cd film; cat a luts/c new/f"), "v1\nv2\nv1\nv2\nv2\n");
+    it.b.shell("rm -r film");
+    wait_until("it drains", || it.b.status()["changes"] == json!([]));
+    sync(&it.b, &it.a);
+    assert_eq!(it.a.shell("find . -type f"), "./ad/kept/e\n");
+}

@@ -79,3 +79,39 @@ fn e18_a_version_that_has_come_back_since_the_last_round_is_not_abandoned() {
     it.b.rushes(&["restore", PLATE]);
     assert!(it.b.read(PLATE) == footage(1));
 }
+
+#[test]
+fn e33_letting_go_of_a_name_never_takes_a_namesake() {
+    let it = Years::up(|spec| spec);
+    for (folder, more) in [("dead", &[][..]), ("new", &["--replace", "laptop"])] {
+        let invite = [&["invite", "--user", "eve", "--office", "soho"], more].concat();
+        let token = it.studio.administer(&invite).unwrap();
+        let mut join = rushes(&["join", token.trim(), "--name", "laptop", "--data"]);
+        join.arg(it.studio.scratch().join(folder));
+        it.studio.run_on(&it.studio.node("soho-1").unwrap(), &mut join, PATIENCE).unwrap();
+    }
+    let said = format!("{:#}", it.studio.administer(&["admin", "let-go", "laptop"]).unwrap_err());
+    let dead = said.lines().find(|it| it.contains("revoked")).unwrap().split(':').next().unwrap();
+    it.studio.administer(&["admin", "let-go", dead.trim()]).unwrap();
+    assert_eq!(it.admin(&["audit"]).to_string().matches("let-go").count(), 1);
+}
+
+#[test]
+fn a36_access_is_listed_and_withdrawn_after_a_granted_project_is_purged_inside_another() {
+    let it = Years::up(|spec| spec);
+    let grant = |project, level| {
+        it.studio.administer(&["admin", "grant", &it.b.user, project, level]).unwrap();
+    };
+    it.a.shell("mkdir teaser secret done");
+    it.a.sync();
+    ["teaser", "secret"].into_iter().for_each(|project| grant(project, "admin"));
+    it.a.shell("mv teaser done");
+    it.a.sync();
+    it.a.shell("rm -r done");
+    it.a.sync();
+    it.admin(&["purge", "done", "--now", "--yes"]);
+    assert!(it.admin(&["users"]).to_string().contains("secret"));
+    it.studio.administer(&["admin", "user", &it.b.user, "--all-projects", "off"]).unwrap();
+    grant("secret", "none");
+    wait_until("it is out of sight", || names_in(it.b.path("")).is_empty());
+}

@@ -1,0 +1,64 @@
+//! Changes in a project that has been purged, which the hub holds for ever.
+//!
+//! A save stays in the queue, with its folders, until its author deletes or replaces it. The rest go.
+
+use rushes_ledger::{Place, Refusal};
+
+use crate::state::queue::{Action, Op, Turn};
+use crate::{Drive, Now};
+
+impl Drive {
+    /// What waits in a folder that is `held` never reaches the hub, so it is judged here too.
+    pub(super) fn drop_needless_in_purged(&mut self, now: Now, held: Turn) {
+        let Some(op) = self.queue.ops.get(&held) else { return };
+        let folder = matches!(op.action, Action::MakeFolder { .. }).then_some(op.file);
+        let mut turns = vec![held];
+        turns.extend(folder.iter().flat_map(|it| self.queue.index.under.all(it)));
+        loop {
+            let count = turns.len();
+            turns.retain(|turn| !self.drop_if_needless(now, *turn));
+            if turns.len() == count {
+                return;
+            }
+        }
+    }
+
+    /// The hub tells of a refused move, but not if it has purged or forgotten what was to be moved.
+    pub(super) fn tell_if_moved_from_nowhere(&mut self, now: Now, op: &Op, refusal: &Refusal) {
+        if let (Action::MoveFolder { to, .. }, Refusal::NotFound)
+        | (Action::Move { to, .. }, Refusal::Moved) = (&op.action, refusal)
+        {
+            let text = "was not moved here, as the hub no longer has it where it was";
+            self.tell(now, self.path_to(to), text.to_owned());
+        }
+    }
+
+    fn drop_if_needless(&mut self, now: Now, turn: Turn) -> bool {
+        let Some(op) = self.queue.ops.get(&turn).filter(|it| self.is_needless(turn, it)) else {
+            return false;
+        };
+        let places = op.places().cloned().chain(self.place_of(op.file));
+        let places = places.chain(self.mirror.entry(op.file).map(|it| it.place())).collect();
+        if matches!(op.action, Action::Move { .. } | Action::MoveFolder { .. })
+            && let Some(path) = op.places().last().map(|it| self.path_to(it))
+        {
+            self.tell(now, path, "was not moved here, as a project has been purged".to_owned());
+        }
+        self.observing(now.wall_ns, places, |drive| drop(drive.queue.remove(turn)));
+        true
+    }
+
+    fn is_needless(&self, turn: Turn, op: &Op) -> bool {
+        let index = &self.queue.index;
+        let is_first_at = |it: &Place| index.names.before(&it.spot(), turn).next().is_none();
+        match op.action {
+            _ if op.progress.in_flight || op.is_local() || op.is_request() => false,
+            Action::Put(_) => self.is_superseded(turn),
+            Action::MakeFolder { .. } => {
+                index.under.all(&op.file).all(|it| self.queue.ops[&it].file == op.file)
+            }
+            // Otherwise what it has deleted or renamed would show again.
+            _ => op.places().all(is_first_at) && self.queue.making(op.file).is_none(),
+        }
+    }
+}

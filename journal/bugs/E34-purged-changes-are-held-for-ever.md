@@ -1,0 +1,11 @@
+# E34: a change in a purged project was held for ever
+
+**Found by** an independent test of the operator's tools.
+
+**Showed.** Deleting the held save, as `status` advised, only queued more held changes. `sync` failed for good.
+
+**Cause.** The hub holds every change there, and the workstation never gave one up.
+
+**Fix.** Only a save that still shows stays, with its folders. Other changes are dropped, and a move is told of.
+
+**Test.** `e34_a_queue_drains_once_its_saves_in_a_purged_project_are_deleted`.
