@@ -4,7 +4,7 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use crate::{Located, OpId, Time};
+use crate::{Located, OpId, Refusal, Time};
 
 const MAX_PAUSE: Duration = Duration::from_secs(60);
 
@@ -41,6 +41,17 @@ pub fn deleted_with(mut located: Located, mut all: Vec<Located>) -> Vec<Located>
     all.sort_by_key(|inside| inside.path.0.len());
     all.insert(0, located);
     all
+}
+
+/// A part of a render must not come back as if it were whole. See [`crate::Query::Incomplete`].
+pub fn require_whole(coming_back: &[Located], incomplete: &[Located]) -> Result<(), Refusal> {
+    let ids = BTreeSet::from_iter(incomplete.iter().map(|it| it.entry.id));
+    match coming_back.iter().find(|it| ids.contains(&it.entry.id)) {
+        Some(Located { path, .. }) => Err(Refusal::Invalid(format!(
+            "files that were deleted with {path} have expired; restore what `rushes trash` still lists by its own name"
+        ))),
+        None => Ok(()),
+    }
 }
 
 /// The first releases did not record where a folder's deletion began.

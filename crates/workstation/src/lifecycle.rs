@@ -213,8 +213,8 @@ async fn run_tasks(
             }
             Task::Unwatch(folder) => parts.following.unwatch(folder),
             Task::Publish { source, size } => publish::start(&parts, source, size),
-            Task::Committed { file, content } => {
-                archive::note_committed(&parts, file, content);
+            Task::Committed { file, content, is_checkpoint } => {
+                archive::note_committed(&parts, file, content, is_checkpoint);
                 parts.scopes.note_commit();
             }
             Task::DropSnapshot(id) => {

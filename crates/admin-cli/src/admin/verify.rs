@@ -104,10 +104,8 @@ impl Verifier<'_> {
             folders = all.iter().filter(|it| it.entry.is_folder()).map(|it| it.entry.id).collect();
             self.check_files(all).await?;
         }
-        let from = Cursor::default;
-        let both =
-            |under| [Query::Trash { under, from: from() }, Query::Tree { under, from: from() }];
-        self.bookmark.listings = folders.into_iter().flat_map(both).collect();
+        let listing = |under| Query::FilesById { under, from: Cursor::default() };
+        self.bookmark.listings = folders.into_iter().map(listing).collect();
         Ok(())
     }
 
@@ -131,8 +129,11 @@ impl Verifier<'_> {
             self.bookmark.listings.pop();
             let Answer::Files(page) = self.session.query(listing.clone()).await? else { continue };
             self.check_files(page.items).await?;
+            // An earlier release's bookmark goes by name.
             if let Some(next) = page.next
-                && let Query::Tree { from, .. } | Query::Trash { from, .. } = &mut listing
+                && let Query::FilesById { from, .. }
+                | Query::Tree { from, .. }
+                | Query::Trash { from, .. } = &mut listing
             {
                 *from = next;
                 self.bookmark.listings.push(listing);

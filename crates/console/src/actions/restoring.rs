@@ -69,5 +69,9 @@ async fn contents(visitor: &Visitor, located: Located) -> PageResult<Vec<Located
         let advice = "it has too many files; restore the folders in it, or use `rushes restore`";
         return Err(rushes_ledger::Refusal::Invalid(advice.into()).into());
     }
-    Ok(deleted_with(located, below).split_off(1))
+    let query = |from| Query::Incomplete { under: located.entry.id, from };
+    let lacking = visitor.hub.query_pages(MAX_FILES_RESTORED, query).await?;
+    let mut all = deleted_with(located, below);
+    rushes_ledger::require_whole(&all, &lacking)?;
+    Ok(all.split_off(1))
 }

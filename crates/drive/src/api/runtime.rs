@@ -56,6 +56,7 @@ pub enum Task {
     Committed {
         file: FileId,
         content: FileRef,
+        is_checkpoint: bool,
     },
 }
 

@@ -246,7 +246,9 @@ impl Drive {
             }
             drive.keep_looks(&op, landed);
             if let Some(content) = sealed.filter(|_| op.put().is_some()) {
-                drive.tasks.push_back(Task::Committed { file: landed, content });
+                let is_checkpoint =
+                    op.put().and_then(|it| it.growth.as_ref()).is_some_and(|it| it.is_growing);
+                drive.tasks.push_back(Task::Committed { file: landed, content, is_checkpoint });
             }
         });
     }

@@ -15,6 +15,17 @@ pub fn had_forgotten_files(tables: &impl Tables, folder: FileId, at: Time) -> bo
     all.iter().any(|&(from, to)| (from..to).contains(&at))
 }
 
+/// Whether any was there in the `span` before `time`, or later.
+pub fn had_forgotten_files_since(
+    tables: &impl Tables,
+    folder: FileId,
+    time: Time,
+    span: std::time::Duration,
+) -> bool {
+    let all: Vec<Stretch> = tables.row(&keys::lifetimes(folder)).unwrap_or_default();
+    all.last().is_some_and(|&(_, to)| time.since(to) <= span)
+}
+
 /// No gap is closed that has one of the `snapshots`.
 pub(super) fn add(tables: &mut impl TablesMut, folder: FileId, new: Stretch, snapshots: &[Time]) {
     let mut all: Vec<Stretch> = tables.row(&keys::lifetimes(folder)).unwrap_or_default();

@@ -37,6 +37,16 @@ pub enum Query {
     Occupants(DrivePath),
     /// [`Answer::Deletion`]: the one that a folder was last restored from.
     UndoneDeletion(FileId),
+    /// The deleted folders, at or under this one, that went with files which have since expired.
+    Incomplete {
+        under: FileId,
+        from: Cursor,
+    },
+    /// The files under a folder, deleted or not, in an order that no rename changes.
+    FilesById {
+        under: FileId,
+        from: Cursor,
+    },
     /// As [`Query::Trash`], without the files whose names have since been left by others.
     LastInTrash {
         under: FileId,

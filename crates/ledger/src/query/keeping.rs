@@ -1,18 +1,24 @@
 //! Every version's tenure, and what workstations hold, a page at a time.
 
 use std::ops::ControlFlow;
+use std::time::Duration;
 
 use rushes_format::BlockId;
 
 use super::View;
+use super::walk::{Reach, walk};
+use crate::forgetting::had_forgotten_files_since;
 use crate::limits::MAX_PAGE_ITEMS;
 use crate::rows::{Rows, decode};
 use crate::tenure::{Appraiser, collection, is_purged};
-use crate::tree::Tree;
+use crate::tree::{Stored, Tree};
 use crate::{
-    Access, Appraisal, ByteBuf, Cursor, FileId, Page, Purge, PurgeStage, Refusal, Retention,
-    Tables, Tenure, Time, Version, VersionId, keys,
+    Access, Appraisal, ByteBuf, Cursor, FileId, Located, Page, Purge, PurgeStage, Refusal,
+    Retention, Tables, Tenure, Time, Version, VersionId, keys,
 };
+
+/// Where nothing says whether a file went with its folder, it did if it was deleted within this.
+const LONGEST_DELETION: Duration = Duration::from_hours(1);
 
 impl<T: Tables> View<'_, T> {
     pub(super) fn appraisals(
@@ -70,6 +76,54 @@ impl<T: Tables> View<'_, T> {
         let entry = self.find(file)?.entry;
         let project = self.tables.lineage(entry.parent).project_of(&entry);
         (!is_purged(self.tables, project)).then_some(project)
+    }
+
+    pub(super) fn files_by_id(
+        &self,
+        under: FileId,
+        from: &Cursor,
+    ) -> Result<Page<Located>, Refusal> {
+        let (under, tables) = (self.start(under)?, self.tables);
+        let (mut budget, mut page) =
+            (super::walk::Budget::default(), Page { items: Vec::new(), next: None });
+        let mut start = [keys::HISTORIES, &from.0].concat();
+        while let Some((key, _)) = tables.raw_rows(keys::HISTORIES, &start, 1).pop() {
+            let id = FileId(*key[keys::HISTORIES.len()..].first_chunk().expect("it has an id"));
+            if !budget.spend_row() {
+                page.next = Some(Cursor(ByteBuf::from(id.0)));
+                break;
+            }
+            let is_under = under == FileId::ROOT || tables.lineage(id).ids.contains(&under);
+            let file = self.find(id).filter(|it| is_under && !it.entry.is_folder());
+            page.items.extend(file.inspect(|it| budget.spend_bytes(it)));
+            start = keys::end_of(&keys::histories(id));
+        }
+        Ok(page)
+    }
+
+    pub(super) fn incomplete(
+        &self,
+        under: FileId,
+        from: &Cursor,
+    ) -> Result<Page<Located>, Refusal> {
+        let lacking = |stored: Stored| {
+            let (id, deleted) = (stored.entry.id, stored.deleted.as_ref()?);
+            if stored.entry.is_folder() {
+                let is_lacking =
+                    had_forgotten_files_since(self.tables, id, deleted.committed, LONGEST_DELETION);
+                return is_lacking.then(|| self.locate(stored))?;
+            }
+            let folder = (!self.is_in_trash(&stored)).then(|| self.find(stored.entry.parent))??;
+            let above = folder.deleted.as_ref()?;
+            let is_near = above.committed.since(deleted.committed) <= LONGEST_DELETION;
+            (above.covers(deleted) && (above.since.is_some() || is_near)).then_some(folder)
+        };
+        let under = self.start(under)?;
+        let mut page = walk(self, under, Reach::Trash, from, lacking)?;
+        page.items
+            .extend(self.tables.stored(under).filter(|_| from.0.is_empty()).and_then(lacking));
+        page.items.dedup_by_key(|it| it.entry.id);
+        Ok(page)
     }
 
     pub(super) fn purges(&self) -> Result<Vec<Purge>, Refusal> {

@@ -62,6 +62,8 @@ pub fn query(tables: &impl Tables, asker: &Actor, query: &Query) -> Result<Answe
                 |stored: Stored| view.is_in_trash(&stored).then(|| view.locate(stored)).flatten();
             Answer::Files(walk(&view, view.start(*under)?, Reach::Trash, from, trashed)?)
         }
+        Query::Incomplete { under, from } => Answer::Files(view.incomplete(*under, from)?),
+        Query::FilesById { under, from } => Answer::Files(view.files_by_id(*under, from)?),
         Query::LastInTrash { under, from } => {
             let last = |it: Stored| {
                 let departed = tables.departed(it.entry.parent, &it.entry.name);

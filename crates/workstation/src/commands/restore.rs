@@ -192,7 +192,14 @@ async fn undelete(context: &Context<'_>) -> anyhow::Result<Vec<RestoreStep>> {
             true => deleted_under(context, located.entry.id).await?,
             false => Vec::new(),
         };
-        for it in deleted_with(located, below) {
+        let (under, is_folder) = (located.entry.id, located.entry.is_folder());
+        let all = deleted_with(located, below);
+        if is_folder {
+            let lacking =
+                ask::pages(context.parts, |from| Query::Incomplete { under, from }).await?;
+            ledger::require_whole(&all, &lacking)?;
+        }
+        for it in all {
             // A folder whose name another has taken stays in the trash, and only gives that one its files.
             let has_twin = it.entry.is_folder()
                 && context.stat(&it.path).await?.is_some_and(|(live, _)| live.is_folder());

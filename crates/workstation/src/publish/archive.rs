@@ -52,6 +52,12 @@ struct Unarchived {
     is_watched: bool,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     quick: Option<Quick>,
+    /// It has committed only as a checkpoint. A restart forgets that.
+    #[serde(skip)]
+    is_checkpoint: bool,
+    /// And its file has had a later save.
+    #[serde(skip)]
+    is_superseded: bool,
 }
 
 /// A receipt that passed over the blocks of an earlier version.
@@ -208,13 +214,19 @@ pub(super) async fn free_confirmed(parts: &Parts) {
     }
 }
 
-pub(crate) fn note_committed(parts: &Parts, file: FileId, content: FileRef) {
+pub(crate) fn note_committed(parts: &Parts, file: FileId, content: FileRef, is_checkpoint: bool) {
+    parts.archive.0.send_if_modified(|saves| {
+        let earlier = saves.values_mut().filter(|it| it.is_checkpoint && it.file == Some(file));
+        earlier.for_each(|it| it.is_superseded = true);
+        false
+    });
     if parts.archive.0.borrow().contains_key(&content.root) {
         metrics::counter!("rushes_lan_first_commits_total").increment(1);
         parts.archive.change(&parts.local.journal, content.root, |save| {
-            if let Some(save) = save
-                && *save.file.get_or_insert(file) != file
-            {
+            let Some(save) = save else { return };
+            save.is_checkpoint = is_checkpoint && save.file.is_none();
+            save.is_superseded = false;
+            if *save.file.get_or_insert(file) != file {
                 save.other_files.insert(file);
             }
         });
@@ -261,6 +273,7 @@ pub(crate) async fn run(parts: Arc<Parts>) {
         for batch in whole.chunks(MAX_LISTED_IDS) {
             finish(&parts, batch.to_vec()).await;
         }
+        drop_superseded(&parts, &mut missing).await;
         if last_missing.iter().any(|(root, ids)| missing.get(root) != Some(ids)) {
             last_progress = Instant::now();
             parts.publisher.window.note_progress();
@@ -275,6 +288,30 @@ pub(crate) async fn run(parts: Arc<Parts>) {
         last_missing = missing;
         let _ = timeout(rest, parts.archive.1.notified()).await;
     }
+}
+
+/// No version has a checkpoint that the hub has stopped awaiting, so a purge may have taken its index.
+async fn drop_superseded(parts: &Parts, missing: &mut HashMap<BlockId, Vec<BlockId>>) {
+    let queued: BTreeSet<_> = parts.local.peek(|drive| drive.snapshots().collect());
+    let may_go = |save: &Unarchived| save.is_superseded && save.snapshots.is_disjoint(&queued);
+    let roots = missing.keys().filter(|it| parts.archive.0.borrow().get(it).is_some_and(may_go));
+    for root in Vec::from_iter(roots.copied()) {
+        let asking = timeout(MAX_REST, async { crate::ask::are_archived(parts, &[root]).await });
+        let Ok(Ok(is_unawaited)) = asking.await else { return };
+        if is_unawaited {
+            forget(parts, root, may_go);
+            missing.remove(&root);
+        }
+    }
+}
+
+fn forget(parts: &Parts, root: BlockId, is_finished: impl Fn(&Unarchived) -> bool) {
+    let mut finished = None;
+    parts.archive.change(&parts.local.journal, root, |save| {
+        finished = save.take_if(|save| is_finished(save));
+    });
+    let snapshots = finished.into_iter().flat_map(|save| save.snapshots);
+    snapshots.for_each(|id| parts.local.staged.drop_snapshot(id));
 }
 
 async fn finish(parts: &Parts, mut whole: Vec<(BlockId, Receipt)>) {
@@ -292,12 +329,7 @@ async fn finish(parts: &Parts, mut whole: Vec<(BlockId, Receipt)>) {
     }
     for (root, _) in whole {
         // The same content may have been saved again meanwhile.
-        let mut finished = None;
-        parts.archive.change(&parts.local.journal, root, |save| {
-            finished = save.take_if(|save| save.snapshots == before[&root]);
-        });
-        let snapshots = finished.into_iter().flat_map(|save| save.snapshots);
-        snapshots.for_each(|id| parts.local.staged.drop_snapshot(id));
+        forget(parts, root, |save| save.snapshots == before[&root]);
     }
 }
 

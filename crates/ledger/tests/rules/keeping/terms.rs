@@ -148,3 +148,27 @@ fn e5_what_is_left_of_an_expired_version_cannot_be_saved() {
     let refusal = studio.refusal(A, Put { content, ..save_of(&other, 3) });
     assert!(refusal.to_string().contains("expired"));
 }
+
+#[test]
+fn e28_no_move_or_restore_hides_a_file_from_a_listing_by_id() {
+    let (mut studio, _) = with_store();
+    let wip = studio.folder(A, FileId::ROOT, "wip");
+    (0..5000).for_each(|number| _ = studio.create(A, studio.project, &number.to_string(), 2));
+    let [master, gone] = ["master", "gone"].map(|it| studio.create(A, wip.id, it, 3));
+    studio.commit(A, delete_of(&gone));
+    let page = |studio: &Studio, from| match studio
+        .ask(HUB, Query::FilesById { under: FileId::ROOT, from })
+    {
+        Ok(Answer::Files(page)) => page,
+        other => panic!("{other:?}"),
+    };
+    let Page { mut items, mut next } = page(&studio, Cursor::default());
+    assert!(items.iter().all(|it| it.entry.id != master.id));
+    studio.commit(A, rename_of(&wip, FileId::ROOT, "delivered"));
+    studio.commit(A, Change::Restore { file: gone.id, version: 1, base: None });
+    while let Some(more) = next.map(|from| page(&studio, from)) {
+        next = more.next;
+        items.extend(more.items);
+    }
+    assert_eq!(items.len(), 5003);
+}

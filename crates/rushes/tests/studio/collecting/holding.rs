@@ -179,3 +179,22 @@ fn e34_a_queue_drains_once_its_saves_in_a_purged_project_are_deleted() {
     sync(&it.b, &it.a);
     assert_eq!(it.a.shell("find . -type f"), "./ad/kept/e\n");
 }
+
+#[test]
+fn e23_a_folder_whose_frames_have_expired_or_been_forgotten_is_not_restored() {
+    let it = Years::up(|spec| spec);
+    it.save("film/sh10/v1/comp.1.exr", 1);
+    it.retain_a_week();
+    it.a.shell("touch film/sh10/DONE");
+    it.a.sync();
+    it.a.shell("rm -r film/sh10");
+    it.a.sync();
+    wait_until("it is forgotten", || {
+        it.pass(9, &[]);
+        it.admin(&["collect"]);
+        let is_forgotten = !it.admin(&["audit"]).to_string().contains("comp.1");
+        assert!(it.a.rushes_fails(&["restore", "film/sh10"]).contains("have expired"));
+        is_forgotten
+    });
+    assert!(!it.a.path("film/sh10").exists());
+}

@@ -58,3 +58,24 @@ fn known_bug_u7_a_purge_leaves_its_blocks_in_a_running_workstations_cache() {
     let used = succeed(Command::new("du").arg("-sm").arg(cache));
     assert!(used.split_whitespace().next().unwrap().parse::<u64>().unwrap() >= 6);
 }
+
+#[test]
+fn e32_a_purge_does_not_keep_a_recorder_waiting_for_its_checkpoints() {
+    use std::io::Write;
+    let it = with_deleted_film(|spec| spec);
+    it.a.shell("mkdir live");
+    it.a.rushes(&["live", "live"]);
+    it.a.sync();
+    let (mut recorder, mut length) =
+        (std::fs::File::create(it.a.path("live/match.ts")).unwrap(), 0);
+    for mib in [40, 1, 2, 3] {
+        recorder.write_all(&random_bytes(mib + 9, mib * MIB)).unwrap();
+        length += mib * MIB;
+        let has_grown = || it.b.path("live/match.ts").metadata().is_ok_and(|it| it.len() == length);
+        wait_until("the checkpoint shows", has_grown);
+    }
+    it.admin(&PURGE[1..]);
+    drop(recorder);
+    it.a.rushes(&["sync", ".", "--archived"]);
+    it.admin(&["verify"]);
+}
