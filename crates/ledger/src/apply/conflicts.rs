@@ -144,7 +144,7 @@ impl<T: TablesMut> Step<'_, T> {
             false => self.discard(op, &old),
         }
         let detail = format!("{}: kept {choice}", self.path(&stored.entry));
-        self.audit(&op.caller.author, "resolve", detail);
+        self.audit_path(&op.caller.author, "resolve", detail, stored.entry.id);
         Ok(Verdict::Committed { file: stored.entry.id })
     }
 
@@ -236,7 +236,7 @@ impl<T: TablesMut> Step<'_, T> {
         self.add_version(&mut stored, item);
         self.settle(op, Some(&old), &mut stored, folder);
         let detail = format!("{}: version {version}", self.path(&stored.entry));
-        self.audit(&op.caller.author, "restore", detail);
+        self.audit_path(&op.caller.author, "restore", detail, stored.entry.id);
         self.end_purge_by_restoring(op.caller, project);
         Ok(Verdict::Committed { file: id })
     }

@@ -154,7 +154,12 @@ impl<T: TablesMut> Step<'_, T> {
         let order =
             WarmOrder { office, scope: entry.id, path, at, cut, ordered_by, ordered: self.now() };
         self.tables.put_row(&keys::warm_order(&order.office, entry.id), &order);
-        self.audit(&caller.author, "warm", format!("{} in {}", order.path, order.office));
+        self.audit_path(
+            &caller.author,
+            "warm",
+            format!("{} in {}", order.path, order.office),
+            entry.id,
+        );
         let audience = Audience::Project(self.project(&entry));
         self.announce(audience, News::Warm(Box::new(order)));
         Ok(())
@@ -172,7 +177,7 @@ impl<T: TablesMut> Step<'_, T> {
         let key = keys::warm_order(&office_of(caller, office)?, entry.id);
         if let Some(WarmOrder { office, scope, path, .. }) = self.tables.row(&key) {
             self.tables.delete(&key);
-            self.audit(&caller.author, "unwarm", format!("{path} in {office}"));
+            self.audit_path(&caller.author, "unwarm", format!("{path} in {office}"), entry.id);
             self.announce(Audience::Project(project), News::Unwarm { office, scope });
         }
         Ok(())

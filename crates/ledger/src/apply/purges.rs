@@ -159,15 +159,22 @@ impl<T: TablesMut> Step<'_, T> {
         self.require_hub(caller)?;
         let mut purge = self.purge(project).ok_or(Refusal::Stale)?;
         let PurgeStage::Erasing(from) = &purge.stage else { return Err(Refusal::Stale) };
-        if self.erase_files(project) {
+        let next = if self.rules >= Rules::Seventh {
+            // While its files have rows, they can be told from those that were only forgotten.
+            let past_mentions = || Cursor(ByteBuf::from([u8::MAX]));
             let next = self.erase_mentions(&purge, from);
-            if next.is_none() {
-                self.tables.stored(project).inspect(|it| self.erase_tally(it));
-                self.tables.put_row(keys::LAST_PURGE, &self.head.position.index);
-            }
-            purge.stage = next.map_or(PurgeStage::Done(self.now()), PurgeStage::Erasing);
-            self.tables.put_row(&keys::purge(project), &purge);
+            next.or_else(|| (!self.erase_files(project)).then(past_mentions))
+        } else if self.erase_files(project) {
+            self.erase_mentions(&purge, from)
+        } else {
+            return Ok(());
+        };
+        if next.is_none() {
+            self.tables.stored(project).inspect(|it| self.erase_tally(it));
+            self.tables.put_row(keys::LAST_PURGE, &self.head.position.index);
         }
+        purge.stage = next.map_or(PurgeStage::Done(self.now()), PurgeStage::Erasing);
+        self.tables.put_row(&keys::purge(project), &purge);
         Ok(())
     }
 
@@ -237,12 +244,22 @@ impl<T: TablesMut> Step<'_, T> {
             MENTIONING.iter().map(|prefix| self.tables.raw_rows(prefix, &from.0, ROWS_PER_STEP));
         let rows = kinds.into_iter().find(|rows| !rows.is_empty())?;
         for (key, row) in &rows {
-            let has_gone = |file| file != FileId::ROOT && self.tables.stored(file).is_none();
+            let is_seventh = self.rules >= Rules::Seventh;
+            let is_inside = |file| self.tables.lineage(file).ids.first() == Some(&purge.project);
+            let goes = |file| is_seventh && file != purge.project && is_inside(file);
+            let has_gone =
+                |file| goes(file) || file != FileId::ROOT && self.tables.stored(file).is_none();
             if key.starts_with(keys::AUDIT) {
                 let record: AuditRecord = decode(row);
-                let names_it =
-                    record.time <= purge.deleted && format!(" {}", record.detail).contains(&inside);
-                let file = record.file.filter(|it| !has_gone(*it));
+                let names_it = match record.about {
+                    Some([project, file]) => project == purge.project || is_inside(file),
+                    None => {
+                        record.time <= purge.deleted
+                            && format!(" {}", record.detail).contains(&inside)
+                    }
+                };
+                let file =
+                    record.file.filter(|it| !if is_seventh { goes(*it) } else { has_gone(*it) });
                 if names_it || file != record.file {
                     let detail = format!(
                         "{}(in {}, purged)",

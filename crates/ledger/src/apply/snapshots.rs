@@ -37,7 +37,7 @@ impl<T: TablesMut> Step<'_, T> {
                     self.project_of_snapshot(&snapshot),
                 )?;
                 let detail = format!("{}: {}", snapshot.path, snapshot.name);
-                self.audit(&caller.author, "drop-snapshot", detail);
+                self.audit_path(&caller.author, "drop-snapshot", detail, snapshot.scope);
                 self.set_state(snapshot, SnapshotState::Dropped);
                 Ok(())
             }
@@ -85,7 +85,12 @@ impl<T: TablesMut> Step<'_, T> {
             time: self.now(),
             state: SnapshotState::Ordered,
         };
-        self.audit(&caller.author, "snapshot", format!("{}: {name}", snapshot.path));
+        self.audit_path(
+            &caller.author,
+            "snapshot",
+            format!("{}: {name}", snapshot.path),
+            snapshot.scope,
+        );
         self.set_state(snapshot, SnapshotState::Ordered);
         Ok(())
     }

@@ -79,3 +79,23 @@ fn e32_a_purge_does_not_keep_a_recorder_waiting_for_its_checkpoints() {
     it.a.rushes(&["sync", ".", "--archived"]);
     it.admin(&["verify"]);
 }
+
+#[test]
+fn e26_a_purge_finds_its_lines_in_the_audit_whatever_has_been_renamed() {
+    let it = Years::up(|spec| spec);
+    for file in ["untitled/reel/SECRET.mov", "job/KEPT.mov", "job/SECRET-moved.mov"] {
+        [1, 2].into_iter().for_each(|seed| it.save(file, seed));
+        it.a.rushes(&["restore", file, "--version", "1"]);
+        it.a.rushes(&["reserve", file, "--for", "1h"]);
+        it.a.rushes(&["release", file]);
+    }
+    it.a.shell("mv untitled film; mv job/SECRET-moved.mov film; mv job job-1; mkdir job");
+    it.a.rushes(&["snapshot", "film", "--name", "SECRET twist"]);
+    it.a.sync();
+    it.a.shell("rm -r film job");
+    it.a.sync();
+    let count = |word| it.admin(&["audit"]).to_string().matches(word).count();
+    let kept = count("KEPT");
+    ["job", "film"].into_iter().for_each(|name| _ = it.admin(&["purge", name, "--now", "--yes"]));
+    assert_eq!((count("SECRET"), count("KEPT")), (0, kept));
+}
