@@ -232,8 +232,15 @@ impl<'a, T: TablesMut> Step<'a, T> {
     fn audit_file(&mut self, by: &Author, action: &str, detail: String, file: Option<FileId>) {
         self.head.totals.last_audit += 1;
         let (number, time) = (self.head.totals.last_audit, self.now());
-        let record =
-            AuditRecord { number, time, by: by.clone(), action: action.into(), detail, file };
+        let record = AuditRecord {
+            number,
+            time,
+            by: by.clone(),
+            action: action.into(),
+            detail,
+            file,
+            about: None,
+        };
         self.tables.put_row(&keys::audit(number), &record);
     }
 }

@@ -7,7 +7,7 @@ use rushes_format::BlockId;
 
 use super::View;
 use super::walk::{Reach, walk};
-use crate::forgetting::had_forgotten_files_since;
+use crate::forgetting::lifetimes::had_forgotten_files_since;
 use crate::limits::MAX_PAGE_ITEMS;
 use crate::rows::{Rows, decode};
 use crate::tenure::{Appraiser, collection, is_purged};

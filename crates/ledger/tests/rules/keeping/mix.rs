@@ -67,10 +67,6 @@ fn mix(seed: u64) {
             panic!()
         };
         let scopes = BTreeSet::from_iter(page.items.iter().map(|it| it.scope));
-        assert_eq!(
-            scopes.len() as u64,
-            totals.reservations as u64,
-            "seed {seed}, step {step}: {page:?}"
-        );
+        assert_eq!(scopes.len() as u64, totals.reservations, "seed {seed}, step {step}: {page:?}");
     }
 }
