@@ -110,6 +110,7 @@ impl Drive {
                 }
             }
         }
+        self.drop_needless_in_purged(now);
         self.end_stand_ins(now);
         self.evict_folders(FileId::ROOT);
     }
@@ -142,10 +143,6 @@ impl Drive {
                 let is_followed = self.reservations.active.contains_key(&by.id);
                 let wait = if is_followed { RETRY_STUCK_AFTER } else { RETRY_HELD_AFTER };
                 self.queue.put_back(turn, Some(hold), after(wait));
-            }
-            Hold::Purged => {
-                self.queue.put_back(turn, Some(hold), after(RETRY_STUCK_AFTER));
-                self.drop_needless_in_purged(now, turn);
             }
             Hold::Claimed | Hold::BucketFull => {
                 self.queue.put_back(turn, Some(hold), after(RETRY_HELD_AFTER))

@@ -2,18 +2,24 @@
 //!
 //! A save stays in the queue, with its folders, until its author deletes or replaces it. The rest go.
 
-use rushes_ledger::{Place, Refusal};
+use std::collections::BTreeSet;
+
+use rushes_ledger::{Hold, Place, Refusal};
 
 use crate::state::queue::{Action, Op, Turn};
 use crate::{Drive, Now};
 
 impl Drive {
-    /// What waits in a folder that is `held` never reaches the hub, so it is judged here too.
-    pub(super) fn drop_needless_in_purged(&mut self, now: Now, held: Turn) {
-        let Some(op) = self.queue.ops.get(&held) else { return };
-        let folder = matches!(op.action, Action::MakeFolder { .. }).then_some(op.file);
-        let mut turns = vec![held];
-        turns.extend(folder.iter().flat_map(|it| self.queue.index.under.all(it)));
+    /// What waits in a folder that is held never reaches the hub, so it is judged here too.
+    pub(super) fn drop_needless_in_purged(&mut self, now: Now) {
+        let mut turns = BTreeSet::new();
+        for turn in self.queue.held_by(|hold| *hold == Hold::Purged) {
+            let op = &self.queue.ops[&turn];
+            turns.insert(turn);
+            if matches!(op.action, Action::MakeFolder { .. }) {
+                turns.extend(self.queue.index.under.all(&op.file));
+            }
+        }
         loop {
             let count = turns.len();
             turns.retain(|turn| !self.drop_if_needless(now, *turn));

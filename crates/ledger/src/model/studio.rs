@@ -239,7 +239,7 @@ pub struct AuditRecord {
     /// Set for a change to the tree. Its present path is put before `detail` when it is read.
     #[serde(default)]
     pub file: Option<FileId>,
-    /// If `detail` has a path: the project that it was in then, and what it led to.
+    /// If `detail` has a path: the project that it was in then, and what it led to. For purges only.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub about: Option<[FileId; 2]>,
 }

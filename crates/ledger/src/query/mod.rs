@@ -130,7 +130,7 @@ pub fn query(tables: &impl Tables, asker: &Actor, query: &Query) -> Result<Answe
                     }
                 }
                 bytes += record.detail.len();
-                records.push(record);
+                records.push(AuditRecord { about: None, ..record });
             }
             Answer::Audit(records)
         }

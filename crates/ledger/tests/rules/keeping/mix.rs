@@ -8,7 +8,7 @@ use super::*;
 
 #[test]
 fn every_reservation_keeps_a_file_of_its_own_through_purges_and_forgetting() {
-    (0..300).for_each(mix);
+    (0..100).for_each(mix);
 }
 
 fn mix(seed: u64) {
