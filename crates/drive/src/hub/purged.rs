@@ -43,14 +43,12 @@ impl Drive {
         let Some(op) = self.queue.ops.get(&turn).filter(|it| self.is_needless(turn, it)) else {
             return false;
         };
-        let places = op.places().cloned().chain(self.place_of(op.file));
-        let places = places.chain(self.mirror.entry(op.file).map(|it| it.place())).collect();
         if matches!(op.action, Action::Move { .. } | Action::MoveFolder { .. })
             && let Some(path) = op.places().last().map(|it| self.path_to(it))
         {
             self.tell(now, path, "was not moved here, as a project has been purged".to_owned());
         }
-        self.observing(now.wall_ns, places, |drive| drop(drive.queue.remove(turn)));
+        self.drop_from_queue(now, turn);
         true
     }
 

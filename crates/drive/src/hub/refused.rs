@@ -1,7 +1,7 @@
 //! Saves that the hub refused outright, or that this machine's disk has damaged. Each is kept
 //! nowhere else, so it must stay within reach.
 
-use rushes_ledger::{Name, Place, SaveKind};
+use rushes_ledger::{Name, OpId, Place, SaveKind};
 
 use crate::state::queue::{Action, Filling, Op, Progress, Put, Turn};
 use crate::{Content, Drive, Now, Source};
@@ -35,6 +35,25 @@ impl Drive {
         if let Some(content) = others.first().and_then(|turn| self.queue.ops[turn].content()) {
             self.queue.uploads.start(&content.clone());
         }
+    }
+
+    /// The saves that wait for this to be published.
+    pub fn operations_of(&self, source: Source) -> Vec<OpId> {
+        self.saves_of(source).iter().map(|turn| self.queue.ops[turn].id).collect()
+    }
+
+    /// The hub has decided them already, and they can no longer be sent to hear how.
+    pub fn drop_repeats(&mut self, now: Now, ops: &[OpId]) {
+        for turn in Vec::from_iter(ops.iter().filter_map(|op| self.queue.turn_of(*op))) {
+            self.drop_from_queue(now, turn);
+        }
+    }
+
+    pub(super) fn drop_from_queue(&mut self, now: Now, turn: Turn) {
+        let op = &self.queue.ops[&turn];
+        let places = op.places().cloned().chain(self.place_of(op.file));
+        let places = places.chain(self.mirror.entry(op.file).map(|it| it.place())).collect();
+        self.observing(now.wall_ns, places, |drive| drop(drive.queue.remove(turn)));
     }
 
     fn must_not_wait(&self, turn: Turn) -> bool {

@@ -20,6 +20,7 @@ use std::time::{Duration, Instant};
 use parking_lot::Mutex;
 use rushes_drive::{SnapshotId, Source};
 use rushes_format::{BlockId, FileRef, Receipt, Sealer};
+use rushes_ledger::{Answer, Query};
 use rushes_staging::Snapshot;
 use rushes_store::StoreError;
 use rushes_swarm::{Cause, FetchError, Publication, PublishError};
@@ -264,6 +265,9 @@ async fn publish(parts: &Parts, source: Source, size: u64) -> Result<(FileRef, R
         };
         let is_lost = lacks_blocks(&error)
             && (began.elapsed() > UNARCHIVED_PATIENCE || is_built_on_archived(parts, source).await);
+        if is_lost && drop_repeats(parts, source).await {
+            return Err(Failure::LostBlocks);
+        }
         faulty_since =
             (is_damage(&error) || is_lost).then(|| faulty_since.unwrap_or_else(Instant::now));
         let is_lasting = faulty_since.is_some_and(|since| since.elapsed() > FAULT_PATIENCE);
@@ -286,6 +290,20 @@ fn lacks_blocks(error: &io::Error) -> bool {
         matches!(cause.downcast_ref(), Some(PublishError::Missing(_)))
             || matches!(cause.downcast_ref(), Some(FetchError { cause: Cause::Missing, .. }))
     })
+}
+
+/// A disk that was put back has saves that were decided long ago, and whose blocks have expired since.
+/// Returns whether that was all of them.
+async fn drop_repeats(parts: &Parts, source: Source) -> bool {
+    let (mut ops, seen) = parts.local.peek(|drive| (drive.operations_of(source), drive.position()));
+    let question = Query::Undecided { ops: ops.clone(), formerly: Vec::new() };
+    let Ok(Ok(answer)) = timeout(MAX_RETRY_DELAY, parts.hub.query(question, seen)).await else {
+        return false;
+    };
+    let Answer::Operations(undecided) = answer.value else { return false };
+    ops.retain(|op| !undecided.contains(op));
+    parts.local.with_drive(|drive, now| drive.drop_repeats(now, &ops));
+    undecided.is_empty() && !ops.is_empty()
 }
 
 /// False too if the hub cannot say.

@@ -14,7 +14,7 @@ fn with_a_laptop() -> Years {
     Years::up(|spec| Spec { links: Links { namespaces: true, ..Links::default() }, ..spec })
 }
 
-fn stop_with_no_cache(it: &Years, name: &str) {
+pub(super) fn stop_with_no_cache(it: &Years, name: &str) {
     it.studio.stop(&[name]).unwrap();
     fs::remove_dir_all(it.studio.node(name).unwrap().data.join("cache")).unwrap();
 }
@@ -197,4 +197,45 @@ fn e23_a_folder_whose_frames_have_expired_or_been_forgotten_is_not_restored() {
         is_forgotten
     });
     assert!(!it.a.path("film/sh10").exists());
+}
+
+/// The laptop has previewed a take, and run `script` offline. Its disk is put back to then, once
+/// every version of that time has expired. It is still offline.
+fn put_back_past_the_retention(script: &str) -> Years {
+    let it = with_a_laptop();
+    it.a.write(PLATE, random_bytes(1, 30 * MIB));
+    sync(&it.a, &it.b);
+    it.retain_a_week();
+    it.b.shell("head -c 4096 film/plate.mov > /dev/null");
+    it.studio.go_offline(&it.b);
+    it.b.shell(script);
+    it.studio.stop(&["leith-1"]).and_then(|()| it.studio.back_up_disk("leith-1")).unwrap();
+    it.studio.heal(&["leith-1"]).and_then(|()| it.studio.start(&["leith-1"])).unwrap();
+    it.b.rushes(&["sync", ".", "--archived"]);
+    it.a.sync();
+    it.a.read(PLATE);
+    it.save(PLATE, 2);
+    it.pass(10, &[]);
+    it.admin(&["collect"]);
+    assert_eq!(it.bucket_mib(), 6);
+    it.studio.go_offline(&it.b);
+    it.studio.roll_back_disk("leith-1").and_then(|()| it.studio.start(&["leith-1"])).unwrap();
+    it
+}
+
+#[test]
+fn e19_a_save_that_committed_long_ago_is_known_for_a_repeat_without_its_blocks() {
+    let it = put_back_past_the_retention("printf marks >> film/plate.mov");
+    it.b.shell("touch film/DONE");
+    it.studio.go_online(&it.b);
+    sync(&it.b, &it.a);
+    assert!(it.a.path("film/DONE").exists() && it.b.read(PLATE) == footage(2));
+}
+
+#[test]
+fn known_bug_e19_a_disk_that_was_put_back_accepts_an_edit_of_a_version_that_has_expired() {
+    let it = put_back_past_the_retention("true");
+    it.b.shell("printf marks >> film/plate.mov");
+    it.studio.go_online(&it.b);
+    wait_until("it is stuck", || it.b.status().to_string().contains("neither in the store"));
 }

@@ -62,8 +62,8 @@ fn known_bug_u7_a_purge_leaves_its_blocks_in_a_running_workstations_cache() {
 #[test]
 fn e32_a_purge_does_not_keep_a_recorder_waiting_for_its_checkpoints() {
     use std::io::Write;
-    let it = with_deleted_film(|spec| spec);
-    it.a.shell("mkdir live");
+    let it = Years::up(|spec| spec);
+    it.a.shell("mkdir live film");
     it.a.rushes(&["live", "live"]);
     it.a.sync();
     let (mut recorder, mut length) =
@@ -74,6 +74,8 @@ fn e32_a_purge_does_not_keep_a_recorder_waiting_for_its_checkpoints() {
         let has_grown = || it.b.path("live/match.ts").metadata().is_ok_and(|it| it.len() == length);
         wait_until("the checkpoint shows", has_grown);
     }
+    it.b.shell("rmdir film");
+    it.b.sync();
     it.admin(&PURGE[1..]);
     drop(recorder);
     it.a.rushes(&["sync", ".", "--archived"]);
