@@ -63,6 +63,16 @@ struct Bookmark {
     /// The last is next.
     listings: Vec<Query>,
     findings: Findings,
+    /// The deleted files of the last page, which come after those in use.
+    #[serde(default)]
+    deleted: Vec<File>,
+}
+
+type File = (FileId, DrivePath);
+
+fn files_among<'a>(all: impl IntoIterator<Item = &'a Located>) -> Vec<File> {
+    let files = all.into_iter().filter(|it| !it.entry.is_folder());
+    files.map(|it| (it.entry.id, it.path.clone())).collect()
 }
 
 struct Verifier<'a> {
@@ -81,7 +91,7 @@ pub async fn run(session: &Session, path: &DrivePath, resumes: bool, output: Out
     progress.enable_steady_tick(Duration::from_millis(200));
     let bookmark_file = session.enrolment.folder.join(BOOKMARK_FILE);
     let (survey, listings, findings) = (rand::random(), Vec::new(), Findings::default());
-    let bookmark = Bookmark { path: path.clone(), survey, listings, findings };
+    let bookmark = Bookmark { path: path.clone(), survey, listings, findings, deleted: Vec::new() };
     let mut verifier = Verifier { session, store, progress, bookmark, bookmark_file };
     if resumes {
         verifier.resume()?;
@@ -102,7 +112,7 @@ impl Verifier<'_> {
                 self.session.hub.query_pages(usize::MAX, |_| Query::Occupants(path.clone()));
             let all: Vec<Located> = asked.await.with_context(|| format!("cannot find {path}"))?;
             folders = all.iter().filter(|it| it.entry.is_folder()).map(|it| it.entry.id).collect();
-            self.check_files(all).await?;
+            self.check_files(files_among(&all)).await?;
         }
         let listing = |under| Query::FilesById { under, from: Cursor::default() };
         self.bookmark.listings = folders.into_iter().map(listing).collect();
@@ -119,16 +129,29 @@ impl Verifier<'_> {
         Ok(())
     }
 
-    async fn check_listings(&mut self) -> Result<()> {
-        while let Some(mut listing) = self.bookmark.listings.last().cloned() {
-            // A folder that cannot be written must not stop the check itself.
-            let next_file = self.bookmark_file.with_extension("next");
-            let written = fs::write(&next_file, codec::encode(&self.bookmark));
-            let _ = written.and_then(|()| fs::rename(next_file, &self.bookmark_file));
+    fn write_bookmark(&self) {
+        // A folder that cannot be written must not stop the check itself.
+        let next_file = self.bookmark_file.with_extension("next");
+        let written = fs::write(&next_file, codec::encode(&self.bookmark));
+        let _ = written.and_then(|()| fs::rename(next_file, &self.bookmark_file));
+    }
 
+    async fn check_deleted(&mut self) -> Result<()> {
+        self.write_bookmark();
+        let files = std::mem::take(&mut self.bookmark.deleted);
+        self.check_files(files).await
+    }
+
+    async fn check_listings(&mut self) -> Result<()> {
+        self.check_deleted().await?;
+        while let Some(mut listing) = self.bookmark.listings.last().cloned() {
+            self.write_bookmark();
             self.bookmark.listings.pop();
             let Answer::Files(page) = self.session.query(listing.clone()).await? else { continue };
-            self.check_files(page.items).await?;
+            let (live, deleted): (Vec<_>, Vec<_>) =
+                page.items.iter().partition(|it| it.deleted.is_none());
+            self.check_files(files_among(live)).await?;
+            self.bookmark.deleted = files_among(deleted);
             // An earlier release's bookmark goes by name.
             if let Some(next) = page.next
                 && let Query::FilesById { from, .. }
@@ -138,15 +161,15 @@ impl Verifier<'_> {
                 *from = next;
                 self.bookmark.listings.push(listing);
             }
+            self.check_deleted().await?;
         }
         let _ = fs::remove_file(&self.bookmark_file);
         Ok(())
     }
 
-    async fn check_files(&mut self, files: Vec<Located>) -> Result<()> {
+    async fn check_files(&mut self, files: Vec<File>) -> Result<()> {
         let Self { session, store, progress, bookmark: Bookmark { survey, findings, .. }, .. } =
             self;
-        let files = files.into_iter().filter(|file| !file.entry.is_folder());
         let checks = stream::iter(files).map(|file| check_file(session, store, *survey, file));
         let mut checks = checks.buffer_unordered(FILES_AT_ONCE);
         while let Some(found) = checks.try_next().await? {
@@ -161,9 +184,9 @@ async fn check_file(
     session: &Session,
     store: &StoreClient,
     survey: SurveyId,
-    file: Located,
+    (file, path): File,
 ) -> Result<Findings> {
-    let history = |from| Query::History { file: file.entry.id, from };
+    let history = |from| Query::History { file, from };
     let mut findings = Findings::default();
     for version in session.hub.query_pages::<Version>(usize::MAX, history).await? {
         let content = version.content.filter(|_| version.expired.is_none());
@@ -180,13 +203,13 @@ async fn check_file(
             Ok(walked) => walked,
             Err(StoreError::Hindered(hindrance)) => {
                 findings.unchecked += 1;
-                let (path, version) = (file.path.to_string(), version.number);
+                let (path, version) = (path.to_string(), version.number);
                 findings.obstacles.push(Obstacle { path, version, hindrance });
                 continue;
             }
             Err(error) => {
                 let cause = store.bucket_trouble().map_or(error.into(), anyhow::Error::msg);
-                return Err(cause.context(format!("cannot verify {}", file.path)));
+                return Err(cause.context(format!("cannot verify {path}")));
             }
         };
         match walked {
@@ -197,7 +220,7 @@ async fn check_file(
             Walked::Missing(blocks) => {
                 findings.damaged += 1;
                 let blocks = blocks.iter().map(ToString::to_string).collect();
-                let path = file.path.to_string();
+                let path = path.to_string();
                 findings.faults.push(Fault { path, version: version.number, blocks });
             }
         }

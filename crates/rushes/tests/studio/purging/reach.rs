@@ -74,8 +74,8 @@ fn e32_a_purge_does_not_keep_a_recorder_waiting_for_its_checkpoints() {
         let has_grown = || it.b.path("live/match.ts").metadata().is_ok_and(|it| it.len() == length);
         wait_until("the checkpoint shows", has_grown);
     }
-    it.b.shell("rmdir film");
-    it.b.sync();
+    std::fs::remove_dir(it.a.path("film")).unwrap();
+    wait_until("it is deleted", || !it.b.path("film").exists());
     it.admin(&PURGE[1..]);
     drop(recorder);
     it.a.rushes(&["sync", ".", "--archived"]);
