@@ -43,7 +43,7 @@ async fn items_of(context: &Context<'_>, file: FileId) -> Result<Vec<Item>, HubE
 }
 
 /// For what may be so new that it is only in this machine's queue.
-fn or_none_yet<T>(answer: Result<Vec<T>, HubError>) -> Result<Vec<T>, HubError> {
+pub(super) fn or_none_yet<T>(answer: Result<Vec<T>, HubError>) -> Result<Vec<T>, HubError> {
     match answer {
         Err(HubError::Refused(Refusal::NotFound)) => Ok(Vec::new()),
         answer => answer,

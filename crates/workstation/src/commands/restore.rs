@@ -232,7 +232,8 @@ async fn fork_deleted_with(
         fork.incarnation == file.incarnation
             && fork.sequence.abs_diff(file.sequence) <= MAX_IDS_WITHIN_A_DELETION
     };
-    let forks: Vec<Located> = ask::pages(context.parts, |_| Query::Occupants(path.clone())).await?;
+    let forks = ask::pages(context.parts, |_| Query::Occupants(path.clone())).await;
+    let forks: Vec<Located> = super::history::or_none_yet(forks)?;
     let fork =
         forks.into_iter().next().filter(|it| deletion(it).zip(deletion(file)).is_some_and(is_pair));
     // Otherwise it would become the fork of the file that has the name now.
