@@ -214,3 +214,7 @@ and so no longer meets [D67](bugs/D67-archived-blocks-are-protected-again.md). I
 Since O134 a move to a lasting name is no first step of a save. Four tests of a step that is taken back had used such a name, and now use `f.in` or `f.copy`, with the same assertions:
 `o47_a_refill_that_a_crash_cuts_short_*`, `s7_an_old_disk_does_not_make_a_step_*`, `a_reservation_stays_with_a_name_that_is_refilled_*` and `known_bug_o131_*`.
 `o84_a_release_waits_for_a_bystanders_step_*` gains `f.in`, and asks that the move to `taken` is not taken back.
+
+## `h112_a_batch_that_is_slow_to_cross_is_answered`
+
+It passed without its fix, because its client left the slow link for the hub's own address. It now also asserts that the answer took the whole crossing, and fails without the fix.

@@ -8,7 +8,7 @@
 
 **Fix.** On such a bucket the writers first agree on the content, through objects that are named by their hash, and listings (`store/src/bucket/objects/ballots.rs`). A restore finishes a segment that may have been agreed on.
 
-**Test.** `u8_without_conditional_writes_an_old_hubs_late_segment_replaces_none_of_the_restored_ones`.
+**Test.** `u8_without_conditional_writes_an_old_hubs_late_segment_replaces_none_of_the_restored_ones` and `u8_of_writers_that_race_*`.
 
 **Cost.** On such buckets only: a commit takes six requests in a row and not two, and the log is stored twice.
 

@@ -25,7 +25,7 @@ impl Objects {
         let folder = ballots_of(path);
         for round in 0..MAX_ROUNDS {
             let [votes, contents] = ["for", "is"].map(|kind| format!("{folder}/{round}-{kind}-"));
-            let hash = BlockId::of(&wanted);
+            let (hash, began) = (BlockId::of(&wanted), std::time::Instant::now());
             let own = format!("{votes}{hash}");
             let is_alone =
                 |all: &[String]| all.iter().all(|it| !it.starts_with(&votes) || *it == own);
@@ -44,6 +44,9 @@ impl Objects {
             }
             if let Some(rival) = all.iter().find(|it| it.starts_with(&contents)) {
                 wanted = self.read_ballot(rival).await?;
+            } else {
+                // Rivals that keep in step would tie in every round.
+                tokio::time::sleep(began.elapsed().mul_f64(rand::random_range(0.0..3.0))).await;
             }
         }
         bail!("the writers of {path} cannot agree")
@@ -71,4 +74,27 @@ impl Objects {
 
 fn ballots_of(path: &Path) -> String {
     path.as_ref().replacen("v1", BALLOTS_PATH, 1)
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::future::join_all;
+
+    use crate::{Backend, Bucket, Logged};
+
+    #[tokio::test(flavor = "multi_thread")]
+    async fn u8_of_writers_that_race_for_a_segment_just_one_is_told_that_it_wrote_it() {
+        let folder = tempfile::tempdir().unwrap();
+        let bucket = Bucket::open(&Backend::Folder(folder.path().into())).await.unwrap();
+        bucket.objects.keeps_conditions.set(false).unwrap();
+        for number in 1..=20 {
+            let append = |writer: u8| bucket.append_segment(number, vec![writer].into());
+            let told = (0..).zip(join_all((0..3).map(append)).await);
+            let winners = told.filter_map(|(writer, it)| {
+                matches!(it.unwrap(), Logged::Written).then_some(writer)
+            });
+            let stored = bucket.fetch_segment(number).await.unwrap().unwrap();
+            assert_eq!(Vec::<u8>::from_iter(winners), stored);
+        }
+    }
 }
