@@ -343,10 +343,7 @@ mod tests {
         let bucket = Bucket::open(&Backend::Folder(folder.path().into())).await.unwrap();
         let shelf = Shelf::new(Access::Direct(bucket.into()), &key).unwrap();
         let (replica, writer) = (tempfile::tempdir().unwrap(), MachineId(1));
-        let rows = crate::replica::StateFile::open(&replica.path().join("state")).unwrap();
-        let rows = rows.write([(&b"a"[..], Some(&b"row"[..]))].into_iter()).unwrap();
-        drop(rows);
-        let state = crate::replica::State::open(&replica.path().join("state")).unwrap();
+        let state = crate::replica::State::with_one_row(&replica.path().join("state"));
         let put = async || {
             let draft = Manifest { writer: Some(writer), ..Manifest::default() };
             shelf.put(draft, Export::of(state.flushed().unwrap()), (&[], Vec::new())).await.unwrap()

@@ -68,8 +68,6 @@ use log_store::LogStore;
 use protocol::{Floor, Request, Response};
 use runtime::OwnRuntime;
 pub(crate) use state::State;
-#[cfg(test)]
-pub(crate) use state::StateFile;
 pub(crate) use types::LogEntry;
 use types::{Decided, Raft, ReplicaId, on_disk};
 

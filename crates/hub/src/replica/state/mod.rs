@@ -286,6 +286,13 @@ impl State {
         self.applying.lock()
     }
 
+    #[cfg(test)]
+    pub fn with_one_row(path: &Path) -> Self {
+        let state = Self::open(path).unwrap();
+        state.view().recent.set(b"row", Some(b"value"), 0);
+        state.flush().map(|()| state).unwrap()
+    }
+
     pub async fn flushed_now(self: &Arc<Self>) -> std::io::Result<View> {
         let state = self.clone();
         on_disk(move || state.flush().and_then(|()| state.flushed())).await
