@@ -218,3 +218,7 @@ Since O134 a move to a lasting name is no first step of a save. Four tests of a 
 ## `h112_a_batch_that_is_slow_to_cross_is_answered`
 
 It passed without its fix, because its client left the slow link for the hub's own address. It now also asserts that the answer took the whole crossing, and fails without the fix.
+
+## `h121_*` and `h116_h128_*`
+
+Their set-ups raced with a merge of the state's tables, which removed the damage or a file. The first now damages rows that no merge reads, and the second opens its state once. Their assertions are unchanged.

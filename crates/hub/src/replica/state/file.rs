@@ -136,6 +136,11 @@ impl StateFile {
         Ok(Self { path: old.path.clone(), ..self })
     }
 
+    #[cfg(test)]
+    pub fn stop_merging(&self) {
+        self.engine.stop_merging();
+    }
+
     pub fn path(&self) -> &Path {
         &self.path
     }

@@ -293,6 +293,18 @@ impl State {
         state.flush().map(|()| state).unwrap()
     }
 
+    /// Flushes a megabyte of rows that neither the ledger nor a merge will read.
+    #[cfg(test)]
+    pub fn add_cold_rows(&self) {
+        let (applying, view) = (self.applying.lock(), self.view());
+        view.file.stop_merging();
+        for number in 0..64 {
+            view.recent.set(&[0xfe, number], Some(&rand::random::<[u8; 16 << 10]>()), view.stamp);
+        }
+        drop(applying);
+        self.flush().unwrap();
+    }
+
     pub async fn flushed_now(self: &Arc<Self>) -> std::io::Result<View> {
         let state = self.clone();
         on_disk(move || state.flush().and_then(|()| state.flushed())).await

@@ -12,12 +12,11 @@ async fn h121_a_leader_whose_export_meets_damage_stops() {
     hub.work(20).await;
     let leader = hub.leader().await;
     let replica = hub.replica(leader);
-    replica.shared.state.flushed_now().await.unwrap();
+    replica.shared.state.add_cold_rows();
     let tables = files_of(&files::state(hub.nodes[leader].dir.path())).into_iter();
-    for table in tables.filter(|it| it.parent().unwrap().ends_with("tables")) {
-        let Ok(table) = std::fs::File::options().write(true).open(table) else { continue };
-        std::os::unix::fs::FileExt::write_all_at(&table, &[7; 64], 0).unwrap();
-    }
+    let table = tables.max_by_key(|it| it.metadata().map_or(0, |it| it.len())).unwrap();
+    let table = std::fs::File::options().write(true).open(table).unwrap();
+    std::os::unix::fs::FileExt::write_all_at(&table, &[7; 64], 500_000).unwrap();
     let mut chunks = replica.export().await.unwrap().chunks;
     assert!(chunks.recv().await.unwrap().is_err());
     assert!(replica.shared.failure.get().is_some());
