@@ -278,6 +278,10 @@ impl Inventory {
         Some(label)
     }
 
+    pub fn is_pinned(&self, id: BlockId) -> bool {
+        self.pins.contains(id)
+    }
+
     pub fn change_pins(&mut self, added: &[BlockId], removed: &[BlockId]) {
         self.pins.change(added, removed);
         for &id in added.iter().chain(removed) {

@@ -47,6 +47,15 @@ impl Cache {
         Ok(())
     }
 
+    pub fn pins_of(&self, owner: PinOwner) -> Vec<BlockId> {
+        self.0.pin_lists.lock().get(&owner).cloned().unwrap_or_default()
+    }
+
+    /// It waits for no disk, so it is true of any block until the cache is listed.
+    pub fn may_be_pinned(&self, id: BlockId) -> bool {
+        !self.is_listed() || self.inventory().is_pinned(id)
+    }
+
     pub fn pin_owners(&self) -> Vec<PinOwner> {
         self.0.pin_lists.lock().keys().copied().collect()
     }

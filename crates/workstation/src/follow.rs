@@ -79,6 +79,7 @@ pub(crate) async fn catch_up(parts: &Parts) -> Result<CaughtUp, HubError> {
         let mut state = parts.following.state.subscribe();
         let unlisted = state.borrow().unlisted.clone();
         drop(state.wait_for(|it| it.unlisted.is_disjoint(&unlisted)).await);
+        parts.local.with_drive(|drive, _| drive.stand_by_no_longer(|_| true));
         parts.local.journal.durable(parts.local.view_mark()).await;
         parts.local.kernel_caught_up().await;
     }

@@ -267,6 +267,14 @@ impl Local {
         }
     }
 
+    /// As [`Self::patiently`], for a look whose answer reaches no program.
+    pub async fn privately<R>(
+        &self,
+        mut look: impl FnMut(&mut Drive, Now) -> Result<R, Stop>,
+    ) -> Result<R, Refusal> {
+        self.patiently(|drive, now| drive.privately(|drive| look(drive, now))).await
+    }
+
     /// The queued changes, with bytes or without, or the staged saves if they are more.
     pub fn backlog(&self) -> usize {
         self.queue_len.load(SeqCst).max(self.staged.snapshot_count())

@@ -365,6 +365,7 @@ impl Drive {
 
     /// A lock's winner waits for the feed, or it would not see what the last holder saved.
     pub(crate) fn await_feed(&mut self, grant: OpId, at: Position) {
+        self.vouch_up_to(at.index);
         if self.online && self.locks.feed_index < at.index {
             self.locks.ahead_of_feed.insert(grant, at.index);
             self.tasks.push_back(Task::CatchUp(at));

@@ -53,7 +53,7 @@ impl Drive {
     }
 
     /// What a file at `place` would vouch for. `is_blank` says whether it is new and empty.
-    pub(super) fn marked_from(&self, place: &Place, is_blank: bool) -> Option<Marked> {
+    pub(crate) fn marked_from(&self, place: &Place, is_blank: bool) -> Option<Marked> {
         Some(self.marker_at(place, || is_blank)?.of(place.folder, self.parent_of(place.folder)))
     }
 

@@ -31,6 +31,7 @@ impl Drive {
             return Err(Errno::Offline.because(reason));
         }
         let stat = self.stat_at(&spot).filter(|stat| same_spelling(&stat.name, name));
+        stat.iter().for_each(|it| self.note_shown(it.node));
         self.settled(now, stat.ok_or_else(not_found)?)
     }
 
@@ -78,6 +79,7 @@ impl Drive {
         }));
         page.sort_by(|a, b| a.key.cmp(&b.key));
         page.truncate(limit);
+        page.iter().for_each(|it| self.note_shown(it.stat.node));
         Ok(page)
     }
 
@@ -153,6 +155,7 @@ impl Drive {
     pub(super) fn revalidated(&mut self, now: Now, node: NodeId) -> Result<Shown, Stop> {
         self.nodes.file(node).map_or(Ok(()), |file| self.find_again(now, file))?;
         let shown = self.shown_as(node).ok_or_else(not_found)?;
+        self.note_shown(node);
         match self.visit_at(now, shown.place.folder, Some(&shown.place.name.key())) {
             Err(need @ Stop::Need(_)) => Err(need),
             _ => Ok(shown),

@@ -36,6 +36,7 @@ impl Drive {
         self.locks.ahead_of_feed.clear();
         self.tell_of_folders_behind_markers(now);
         self.abandon_listings();
+        self.return_to_standbys(now);
         self.drop_requests(now);
     }
 

@@ -12,6 +12,7 @@ mod revoked;
 mod second_look;
 mod seeking;
 mod sight;
+pub(crate) mod standbys;
 mod stranded;
 mod stretches;
 pub(crate) mod walks;
@@ -127,7 +128,9 @@ impl Drive {
         {
             self.doubt_lock(file);
         }
+        let old = self.mirror.entry(file).cloned();
         self.mirror.present(entry, index, now_ns);
+        self.review_standby(file, old, index);
         self.move_followers_on(file);
         if self.mirror.entry(file).is_some_and(Entry::is_folder) {
             self.note_if_back(file);

@@ -195,3 +195,57 @@ fn d84_warming_is_never_ahead_of_the_background_limit() {
         });
     }
 }
+
+#[test]
+fn d74_the_last_whole_version_reads_offline_unless_a_program_has_been_shown_the_next() {
+    let (studio, desk, author) = far_pair(256 * MIB);
+    let [unseen, seen] = ["film/edit/a.mov", "film/edit/b.mov"];
+    let save = |first_seed: u64| {
+        (first_seed..)
+            .zip([unseen, seen])
+            .for_each(|it| author.write(it.1, random_bytes(it.0, 2 * MIB)));
+        author.rushes(&["sync", "--archived"]);
+    };
+    save(1);
+    desk.sync();
+    desk.rushes(&["pin", "film/edit"]);
+    studio.kill(&[&desk.name]).unwrap();
+    save(3);
+    studio.kill(&["store-1"]).unwrap();
+    studio.start(&[&desk.name]).unwrap();
+    wait_for_words(&desk, "pins", "it lacks a.mov, b.mov");
+    fs::metadata(desk.path(seen)).unwrap();
+
+    studio.kill(&[&desk.name]).unwrap();
+    studio.cut(&[&desk.name]).unwrap();
+    studio.start(&["store-1", &desk.name]).unwrap();
+    desk.wait_for_status("online", false);
+    assert!(desk.read(unseen) == random_bytes(1, 2 * MIB));
+    assert_eq!(errno(fs::read(desk.path(seen))), libc::EIO);
+    studio.go_online(&desk);
+    desk.sync();
+    assert!(desk.read(unseen) == random_bytes(3, 2 * MIB));
+}
+
+#[test]
+fn d74_a_save_from_the_last_whole_version_conflicts_and_none_shows_beside_a_newer_marker() {
+    let (studio, desk, author) = far_pair(32 * MIB);
+    let [cut, frame] = ["film/edit/cut", "film/render/v1/1001.exr"];
+    [cut, frame].iter().for_each(|it| author.write(it, it));
+    sync(&author, &desk);
+    desk.rushes(&["pin", "film"]);
+    author.write(frame, random_bytes(1, 33 * MIB));
+    author.write("film/render/v1/DONE", "");
+    author.sync();
+    author.write(cut, random_bytes(1, 33 * MIB));
+    author.sync();
+    author.write("film/last", "last");
+    wait_until("it has heard of all", || desk.path("film/last").exists());
+    studio.go_offline(&desk);
+    assert_eq!(desk.text(cut), cut);
+    assert_eq!(errno(fs::read(desk.path(frame)).map(drop)), libc::EIO);
+    desk.write(cut, "offline");
+    studio.go_online(&desk);
+    wait_until("it conflicts", || author.conflicts().len() == 1);
+    assert!(author.read(cut) == random_bytes(1, 33 * MIB));
+}

@@ -120,7 +120,7 @@ impl Finder<'_> {
     }
 
     async fn locate(&self, path: &DrivePath) -> anyhow::Result<Top> {
-        let located = self.parts.local.patiently(|drive, now| {
+        let located = self.parts.local.privately(|drive, now| {
             let stat = drive.locate(now, path)?;
             // Most saves make other names too, which offline needs all of even a very wide folder.
             if !stat.is_folder()

@@ -142,6 +142,10 @@ impl Holdings {
         self.needs.values().flat_map(|it| it.blocks.iter().flatten()).copied()
     }
 
+    pub fn met_files(&self) -> impl Iterator<Item = FileRef> {
+        self.needs.iter().filter(|it| it.1.blocks.is_some()).map(|it| it.0.file)
+    }
+
     pub fn distinct_blocks(&self) -> Vec<BlockId> {
         let mut blocks = Vec::from_iter(self.blocks());
         blocks.sort_unstable();

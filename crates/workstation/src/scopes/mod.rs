@@ -262,6 +262,10 @@ pub(crate) fn start(parts: &Arc<Parts>) -> anyhow::Result<()> {
     {
         parts.swarm.cache().set_pins(owner, Vec::new())?;
     }
+    let cache = parts.swarm.cache().clone();
+    parts
+        .local
+        .with_drive(|it, _| it.set_pins(Box::new(move |file| cache.may_be_pinned(file.root))));
     parts.spawn(follow_queue(parts.clone()));
     parts.spawn(orders::run(parts.clone()));
     listings::answer_givers(parts);

@@ -99,6 +99,10 @@ struct Reviewer {
     recent_pins: Option<Vec<BlockId>>,
     /// A pin that has outgrown the cache keeps the files that fit. One that never fitted keeps none.
     has_fitted: bool,
+    /// Its lists keep what they had, since some file's next version is not yet whole.
+    keeps_old_versions: bool,
+    /// The last review met a full cache.
+    is_short_of_room: bool,
     losses: broadcast::Receiver<BlockId>,
     checks: watching::Checks,
 }
@@ -122,6 +126,8 @@ pub(super) async fn run(
         unwarmed: Vec::new(),
         is_in_doubt: false,
         recent_pins: None,
+        keeps_old_versions: false,
+        is_short_of_room: false,
         has_fitted: (owner.of_pins().iter().flatten())
             .any(|it| parts.swarm.cache().pin_owners().contains(it)),
         parts,
@@ -313,7 +319,8 @@ impl Reviewer {
         }
         self.has_fitted = true;
 
-        self.write_pins(lists, &found, room_bytes.saturating_sub(total_bytes)).await?;
+        let spare_bytes = room_bytes.saturating_sub(total_bytes);
+        self.write_pins(lists, &found, spare_bytes).await?;
 
         // A copy that is here may be torn, or gone, or not yet on the disk.
         let bring = |id, _| {
@@ -335,8 +342,36 @@ impl Reviewer {
         let doing = "bringing it to this machine";
         let met = self.meet(doing, found, PINNED_BLOCKS_AT_ONCE, &mut failures, bring).await;
         self.holdings.note_met(met);
+        self.is_short_of_room = failures.is_out_of_room;
+        self.note_arrivals();
+        if self.keeps_old_versions {
+            // The old versions give way at once, and their successors are tried again.
+            if failures.is_out_of_room {
+                self.standing.send_modify(|it| it.requested += 1);
+            }
+            if failures.is_out_of_room || !self.awaits_a_version() {
+                self.write_pins(lists, &[], spare_bytes).await?;
+            }
+        }
         failures.into_result(&self.holdings)?;
         if has_outgrown { Err(too_large()) } else { Ok(()) }
+    }
+
+    /// Whether a file's last whole version stands by for one that is not yet in place.
+    fn awaits_a_version(&mut self) -> bool {
+        let awaited: HashSet<_> = self.parts.local.peek(|it| it.awaited_contents().collect());
+        !awaited.is_empty() && self.holdings.unmet().iter().any(|it| awaited.contains(&it.file))
+    }
+
+    fn note_arrivals(&self) {
+        let awaited: HashSet<_> = self.parts.local.peek(|it| it.awaited_contents().collect());
+        if !awaited.is_empty() {
+            let here: HashSet<_> =
+                self.holdings.met_files().filter(|it| awaited.contains(it)).collect();
+            self.parts
+                .local
+                .with_drive(|drive, _| drive.stand_by_no_longer(|it| here.contains(&it)));
+        }
     }
 
     /// Writing the whole list costs as much as the pin is large. So new blocks go in a short one, and
@@ -348,21 +383,32 @@ impl Reviewer {
         spare_bytes: u64,
     ) -> anyhow::Result<()> {
         let Holdings { met_bytes, retired_bytes, .. } = self.holdings;
-        self.recent_pins.take_if(|_| retired_bytes > met_bytes.min(spare_bytes) / RETIRED_DIVISOR);
+        self.keeps_old_versions = !self.is_short_of_room && self.awaits_a_version();
+        let is_due = retired_bytes > met_bytes.min(spare_bytes) / RETIRED_DIVISOR;
+        self.recent_pins.take_if(|_| is_due && !self.keeps_old_versions);
         if found.is_empty() && self.recent_pins.is_some() {
             return Ok(());
         }
         let new = found.iter().flat_map(|(_, blocks)| blocks).copied();
         let recent = self.recent_pins.take().map(|it| it.into_iter().chain(new.clone()).collect());
         let recent = recent.filter(|it: &Vec<_>| it.len() <= MAX_RECENT_PINS);
-        let all = recent.is_none().then(|| self.holdings.blocks().chain(new).collect());
+        let mut all: Option<Vec<_>> =
+            recent.is_none().then(|| self.holdings.blocks().chain(new).collect());
         let (parts, owner, recent) = (self.parts.clone(), self.owner, recent.unwrap_or_default());
+        let (keeps_old, short) = (self.keeps_old_versions, recent.clone());
         if all.is_some() {
-            self.holdings.retired_bytes = 0;
+            // After a restart, how much of the old lists is retired is not known.
+            self.holdings.retired_bytes =
+                if keeps_old { parts.swarm.cache().capacity_bytes() } else { 0 };
         }
-        let lists = [all.map(|it| (whole_list, it)), Some((short_list, recent.clone()))];
         let set_pins = move |cache: &Cache| {
             let _one_at_a_time = parts.scopes.pinning.lock();
+            if let Some(all) = all.as_mut().filter(|_| keeps_old) {
+                all.extend([whole_list, short_list].into_iter().flat_map(|it| cache.pins_of(it)));
+                all.sort_unstable();
+                all.dedup();
+            }
+            let lists = [all.map(|it| (whole_list, it)), Some((short_list, short))];
             let set = || lists.into_iter().flatten().try_for_each(|it| cache.set_pins(it.0, it.1));
             parts.scopes.contains(owner).then(set).transpose()
         };

@@ -152,7 +152,10 @@ impl Survey {
             followed.places = places.clone();
         });
         // A save may have come before its name was followed.
-        let top = parts.local.with_drive(|drive, now| drive.stat(now, top.node)).unwrap_or(top);
+        let top = parts
+            .local
+            .with_drive(|drive, now| drive.privately(|it| it.stat(now, top.node)))
+            .unwrap_or(top);
         // A file and its conflict's sides have one id, and so one pin.
         let rivals = parts.local.peek(|drive| drive.rivals_of(top.node));
         let tops = rivals.into_iter().chain([top]).map(|it| (FileId::ROOT, it));

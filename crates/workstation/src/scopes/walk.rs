@@ -121,7 +121,7 @@ pub(crate) async fn list(
     loop {
         let page = parts
             .local
-            .patiently(|drive, now| {
+            .privately(|drive, now| {
                 let page = drive.list(now, folder, after.as_ref(), PAGE_ENTRIES);
                 if let Err(Stop::Need(_)) = page {
                     asked_hub.get_or_insert_with(Instant::now);

@@ -107,7 +107,7 @@ impl Entries {
         self.loose().map(|it| it.parent).chain(self.pages.all().map(|(_, folder)| folder))
     }
 
-    pub(super) fn as_of(&self, file: FileId) -> Option<u64> {
+    pub fn as_of(&self, file: FileId) -> Option<u64> {
         let packed = || Some(self.pages.as_of(self.pages.find(file)?.0));
         self.loose.get(&file).map(|it| it.as_of).or_else(packed)
     }

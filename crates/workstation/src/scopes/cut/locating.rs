@@ -322,7 +322,7 @@ impl<'a> Locator<'a> {
         (self.entering)(folder);
         for page in names.chunks(PAGE_ENTRIES) {
             let mut unread = page;
-            let looking = local.patiently(|drive, now| {
+            let looking = local.privately(|drive, now| {
                 // Offline, programs list a folder to find a sequence, and only a listing says what is absent.
                 if self.is_pinning
                     && let Err(need @ Stop::Need(_)) = drive.list(now, node, None, 0)

@@ -33,7 +33,7 @@ impl rushes_movie::Source for Opened<'_> {
 
 pub(crate) async fn timeline(parts: &Parts, file: NodeId) -> anyhow::Result<Cut> {
     let local = &parts.local;
-    let bytes = local.patiently(|drive, now| {
+    let bytes = local.privately(|drive, now| {
         Ok(local.bytes_of(drive.stat(now, file)?.content().unwrap_or(&Content::Empty)))
     });
     let bytes = bytes.await??;

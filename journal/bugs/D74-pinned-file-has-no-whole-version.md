@@ -1,0 +1,16 @@
+# D74: a pinned file stopped opening offline when a colleague had just saved it
+
+**Found by.** An independent test of reading.
+
+**Showed.** A laptop left two seconds after a new version was saved. Neither version could be read.
+
+**Cause.** The view showed the new version at once, and the pin let the old one go before it had the new.
+
+**Fix.** The drive keeps the pinned entry as a *standby*, in table `w` of the queue, and the pin keeps its blocks. If the hub goes before the next version is whole, the mirror returns to it, and a save from it conflicts.
+A standby ends once a program is shown the next version, or `sync`, a lock or a marker vouches for that.
+
+**Test.** `d74_*` in `studio/readiness.rs`, seen to fail without the fix.
+
+**Cost.** Both versions take room for a while.
+
+**Left.** If both do not fit in the cache, the old one gives way. There is no standby for a file that is also renamed or conflicted, for a warm order, or while the hub answers and only the store is away.
