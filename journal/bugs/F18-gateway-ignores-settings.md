@@ -1,5 +1,11 @@
-# F18: a gateway ignores its settings file
+# F18: a gateway ignored its settings file
 
-**Seen.** An independent test of the gateway set `wait-for-hub` there. It never reached people's mounts, so `close` returned with the save uncommitted.
+**Found by** an independent test of the gateway.
 
-**Open.** It has no fix and no test yet.
+**Showed.** `wait-for-hub` in that file never reached people's mounts, so `close` returned with the save uncommitted.
+
+**Cause.** Each person's mount read only the file in its own data folder.
+
+**Fix.** The gateway's file counts beneath that, but for the cache and the weight.
+
+**Test.** `gateway::f18_*`.

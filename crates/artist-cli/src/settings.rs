@@ -81,6 +81,10 @@ pub struct Settings {
     #[arg(long, value_name = "N")]
     #[serde(deserialize_with = "number_in_file")]
     pub threads: Option<NonZero<u8>>,
+    /// The data folder of the gateway that runs this workstation
+    #[arg(long, hide = true)]
+    #[serde(skip)]
+    pub gateway_data: Option<PathBuf>,
     /// Lists of special names and programs. These have no flags.
     #[arg(skip)]
     pub drive: rushes_drive::Settings,
@@ -123,9 +127,21 @@ impl Settings {
 
     /// Fills in from the data folder's file whatever no flag has set.
     pub fn or_file_in(self, data: &Path) -> Result<Self> {
-        let path = Self::file_in(data);
-        let file = read(&path).with_context(|| format!("cannot use {}", path.display()))?;
-        Ok(Self {
+        let read = |data| {
+            let path = Self::file_in(data);
+            read(&path).with_context(|| format!("cannot use {}", path.display()))
+        };
+        let mut file = read(data)?;
+        if let Some(gateway) = &self.gateway_data {
+            // The large cache, and the office's copies in it, are the gateway's own peer's.
+            file = file
+                .or(Self { cache: None, cache_folder: None, weight: None, ..read(gateway)? }, data);
+        }
+        Ok(self.or(file, data))
+    }
+
+    fn or(self, file: Self, data: &Path) -> Self {
+        Self {
             cache: self.cache.or(file.cache),
             cache_folder: self.cache_folder.or(file.cache_folder.map(|folder| data.join(folder))),
             weight: self.weight.or(file.weight),
@@ -137,8 +153,9 @@ impl Settings {
             upload_limit: self.upload_limit.or(file.upload_limit),
             background_limit: self.background_limit.or(file.background_limit),
             threads: self.threads.or(file.threads),
-            drive: file.drive,
-        })
+            gateway_data: self.gateway_data,
+            drive: if self.drive == Default::default() { file.drive } else { self.drive },
+        }
     }
 }
 

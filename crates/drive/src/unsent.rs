@@ -16,7 +16,7 @@ pub struct UnsentSave {
 }
 
 impl Drive {
-    /// Those that wait for the hub, and those that were refused or damaged. Oldest first.
+    /// Those that wait for the hub, those that were refused or damaged, and local work. Oldest first.
     pub fn unsent_saves(&self) -> Vec<UnsentSave> {
         let is_shown = |place: &Place, version| {
             self.shown_at(&place.spot()).is_some_and(|it| it.version() == Some(version))
@@ -33,7 +33,11 @@ impl Drive {
             let path = self.queued_path(place.unwrap_or(&put.at));
             Some(UnsentSave { path, content: put.filling.content.clone(), note })
         };
-        let ops = self.queue.ops.values().filter(|op| !op.is_local() || self.is_kept_here(op));
+        let ops = self
+            .queue
+            .ops
+            .values()
+            .filter(|op| !op.is_local() || self.is_kept_here(op) || self.is_local_work(op));
         ops.filter_map(|op| describe(op)).collect()
     }
 
@@ -42,6 +46,16 @@ impl Drive {
         let local = self.queue.index.local.turns().map(|turn| &self.queue.ops[&turn]);
         let kept = local.filter(|op| self.is_kept_here(op)).filter_map(|op| op.put());
         kept.map(|put| self.queued_path(&put.at)).collect()
+    }
+
+    /// How many files stay here for their names, and may hold somebody's work, as a swap file may.
+    pub fn count_local_work(&self) -> usize {
+        self.queue.index.local.turns().filter(|it| self.is_local_work(&self.queue.ops[it])).count()
+    }
+
+    fn is_local_work(&self, op: &Op) -> bool {
+        let name = op.put().filter(|_| op.is_local()).map(|put| &put.at.name);
+        name.is_some_and(|it| self.settings.is_local(it) && !self.settings.is_cache(it))
     }
 
     fn is_kept_here(&self, op: &Op) -> bool {

@@ -171,7 +171,8 @@ pub(crate) async fn remove(folder: &Folder, name: &Name) -> Result<()> {
                 && it.not_sent.is_empty()
         })
     };
-    let holds_nothing = comes_true(MAX_SENDING_WAIT, holds_nothing).await;
+    let holds_nothing = comes_true(MAX_SENDING_WAIT, holds_nothing).await
+        && person.status().await.is_ok_and(|it| it.local_files == 0);
 
     fs::write(person.leaving_mark(), "")?;
     let kept = folder.removed(&enrolment);

@@ -110,7 +110,10 @@ impl Run {
         folder.samba.name_mount(&person.name, &home.drive())?;
         let mut mount = Service::new(format!("{}'s workstation", person.name), tool::rushes());
         mount.command.arg("mount").arg(home.drive()).arg("--data").arg(&person.data);
-        mount.command.args(["--allow-other", "--weight=0"]);
+        mount
+            .command
+            .args(["--allow-other", "--weight=0", "--gateway-data"])
+            .arg(&folder.enrolment.folder);
         mount.command.arg(format!("--cache={}B", self.person_cache)).args(&self.mount_flags);
         // A session would stay in the dead mount for good.
         let reconnect = async || _ = folder.samba.end_sessions(&person.name).await;

@@ -577,8 +577,9 @@ impl Filesystem for Requests {
         offset: u64,
         mut reply: ReplyDirectoryPlus,
     ) {
+        let sender = sender(request);
         self.run(request, async move |volume| {
-            answer!(reply, volume.list(inode, handle, offset as usize, &mut reply).await);
+            answer!(reply, volume.list(sender, inode, handle, offset as usize, &mut reply).await);
         });
     }
 

@@ -62,6 +62,12 @@ impl Name {
         self.as_bytes().starts_with(FORK_PREFIX)
     }
 
+    /// Whether it would be that of some file's resource fork, if it were not too long.
+    pub fn is_overlong_fork(name: &[u8]) -> bool {
+        let file = name.strip_prefix(FORK_PREFIX).and_then(|it| Self::new(it).ok());
+        file.is_some_and(|it| it.fork().is_none())
+    }
+
     /// That of this file's resource fork, unless it would be too long.
     pub fn fork(&self) -> Option<Self> {
         Self::new(&[FORK_PREFIX, self.as_bytes()].concat()[..]).ok()

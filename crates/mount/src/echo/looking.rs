@@ -28,15 +28,22 @@ const ADOPTION_TIME: Duration = Duration::from_secs(2);
 pub(super) async fn run(volume: Arc<Volume>) -> Option<()> {
     let (device, echoes) = ((*volume.device.get()?)?, &volume.echoes);
     let (mut watches, mut numbers) = (Watches::default(), BTreeSet::new());
+    let mut last_sambas = BTreeSet::new();
     let (mut last_began, mut paid_at) = (SystemTime::now(), Instant::now());
     let mut pace = Pace { last_look: paid_at, may_guess_at: paid_at, idle_pause: MAX_IDLE_PAUSE };
     loop {
         pace.wait(&volume).await;
         let began = (SystemTime::now(), Instant::now());
         let earlier = echoes.queues.lock().doubtful.take();
-        let look = kernel_waits::PROCESSES.run(move || (watches.find(device), watches));
-        let (found, cost);
-        ((found, cost), watches) = look.await.ok()?;
+        let look = kernel_waits::PROCESSES
+            .run(move || (watches.find(device), watches.of_samba(), watches));
+        let (found, cost, sambas);
+        ((found, cost), sambas, watches) = look.await.ok()?;
+        if sambas != last_sambas {
+            let shown = volume.inodes.lock().shown_as(&sambas);
+            echoes.queues.lock().sambas = shown.into_iter().map(|it| it.0).collect();
+            last_sambas = sambas;
+        }
         let news = (found != numbers).then(|| tell_drive(&volume, &found, last_began));
         let was_in_vain = found.is_subset(&numbers);
         (numbers, last_began) = (found, began.0);

@@ -43,6 +43,8 @@ struct Queues {
     /// Their turn came, and nobody was known to watch them.
     doubtful: Backlog<ShownChange>,
     watched: HashSet<NodeId>,
+    /// Those of them that Samba watches.
+    sambas: HashSet<NodeId>,
     /// The folders whose making has just been echoed.
     made: HashMap<NodeId, Instant>,
     /// The last folders that the kernel has met, of those that the feed says nothing of.

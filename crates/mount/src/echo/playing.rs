@@ -86,6 +86,12 @@ impl Player {
         if is_at_name || change.places().any(|it| is_watched(&it.0)) {
             calls = Call::at_names(change);
         }
+        // Samba hears of a new write time only by ATTRIB.
+        if change.what == What::Saved
+            && self.volume.echoes.queues.lock().sambas.contains(&change.at.0)
+        {
+            calls.extend(Call::at_names(&ShownChange { what: What::Attributes, ..change.clone() }));
+        }
         let mut tell = |verb, inodes: Vec<_>| {
             calls.extend(inodes.into_iter().map(|it| Call::at_inode(verb, it)));
         };

@@ -9,6 +9,8 @@ use nix::unistd::Pid;
 use rustix::fs::{Dir, Mode, OFlags, readlinkat_raw};
 
 use crate::descriptors::Device;
+use crate::process::program_of;
+use crate::read_mode::SAMBA;
 
 const INOTIFY_LINK: &[u8] = b"anon_inode:inotify";
 
@@ -38,6 +40,14 @@ impl Watches {
         }
         let numbers = self.0.values().flat_map(|(_, numbers)| numbers).copied().collect();
         (numbers, used().saturating_sub(began))
+    }
+
+    /// Those of the last look that Samba watches. It blocks.
+    pub fn of_samba(&self) -> BTreeSet<u64> {
+        let is_samba = |pid: i32| program_of(pid.cast_unsigned()).is_some_and(|it| it == SAMBA);
+        let own =
+            self.0.iter().filter(|(pid, (_, numbers))| !numbers.is_empty() && is_samba(**pid));
+        own.flat_map(|(_, (_, numbers))| numbers).copied().collect()
     }
 }
 

@@ -64,6 +64,7 @@ impl Locked<'_> {
         folder: NodeId,
         mut after: Option<NameKey>,
         limit: usize,
+        is_sambas: bool,
     ) -> Result<Vec<Listed>, Stop> {
         loop {
             let mut page = self.drive.list(self.now, folder, after.as_ref(), limit)?;
@@ -75,6 +76,7 @@ impl Locked<'_> {
             if let Some(listing) = self.inodes.listings.get(&handle) {
                 page.retain(|it| listing.was_taken.get(&it.key) != Some(&false));
             }
+            page.retain(|it| !is_sambas || is_unicode(it));
             if !page.is_empty() {
                 return Ok(page);
             }
@@ -117,11 +119,28 @@ impl Volume {
 
     pub async fn list(
         &self,
+        sender: Sender,
         number: INodeNo,
         handle: FileHandle,
         offset: usize,
         page: &mut ReplyDirectoryPlus,
     ) -> Result<()> {
+        if !self.list_for(None, number, handle, offset, page).await? {
+            let is_sambas = self.callers.identify(sender).await.process.is_client();
+            self.list_for(Some(is_sambas), number, handle, offset, page).await?;
+        }
+        Ok(())
+    }
+
+    /// False if it must know whose the listing is, which takes time to find out.
+    async fn list_for(
+        &self,
+        is_sambas: Option<bool>,
+        number: INodeNo,
+        handle: FileHandle,
+        offset: usize,
+        page: &mut ReplyDirectoryPlus,
+    ) -> Result<bool> {
         self.ask(|locked| {
             let folder = locked.inodes.node(number)?;
             let parent = locked.drive.stat(locked.now, folder)?.parent;
@@ -139,7 +158,11 @@ impl Volume {
             let last = offset.checked_sub(DOT_ENTRIES + 1);
             let after = last.map(|it| cursor.get_index(it).ok_or(Errno::EINVAL)).transpose()?;
             let limit = page.remaining_capacity() / record_bytes(1);
-            let listed = locked.next_page(handle, folder, after.cloned(), limit)?;
+            let listed =
+                locked.next_page(handle, folder, after.cloned(), limit, is_sambas == Some(true))?;
+            if is_sambas.is_none() && !listed.iter().all(is_unicode) {
+                return Ok(false);
+            }
 
             for (index, (name, node)) in
                 [(".", folder), ("..", parent)].iter().enumerate().skip(offset)
@@ -155,7 +178,7 @@ impl Volume {
                 let (index, _) = cursor.insert_full(entry.key);
                 self.add(locked, folder, &entry.stat, (DOT_ENTRIES + index + 1) as u64, page);
             }
-            Ok(())
+            Ok(true)
         })
         .await
     }
@@ -191,6 +214,11 @@ impl Volume {
         }
         let _ = page.add_without_attr(inode_number, next_offset, kind, name);
     }
+}
+
+/// SMB has no other names, and Samba ends its listing at the first.
+fn is_unicode(entry: &Listed) -> bool {
+    str::from_utf8(entry.stat.name.as_bytes()).is_ok()
 }
 
 /// The size of the kernel's `fuse_direntplus`.

@@ -49,6 +49,10 @@ impl Volume {
         name: &OsStr,
     ) -> Result<KernelName> {
         self.await_news(sender).await?;
+        // Samba looks for every file's resource fork, and gives up on any other error.
+        if Name::is_overlong_fork(name.as_bytes()) {
+            return Err(Errno::ENOENT);
+        }
         // Identifying the caller is slow, and matters only for a file that is missing or being rewritten.
         let mut caller: Option<Arc<Caller>> = None;
         loop {

@@ -100,6 +100,7 @@ pub(super) async fn status(context: &Context<'_>) -> Status {
         queued: queue.queued,
         queued_bytes: queue.queued_bytes,
         held: queue.held,
+        local_files: parts.local.peek(|drive| drive.count_local_work() as u64),
         not_sent: (not_sent.iter().map(|path| context.absolute(path)))
             .chain(set_aside_notice(&parts.data).map(|notice| notice.path))
             .collect(),

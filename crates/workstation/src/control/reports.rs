@@ -33,6 +33,9 @@ pub struct Status {
     /// Saves that were refused or damaged, and are on this machine only until someone deletes them.
     #[serde(default)]
     pub not_sent: Vec<String>,
+    /// Files that stay on this machine for their names, and are no caches.
+    #[serde(default)]
+    pub local_files: u64,
     /// This machine's saves that are committed and not yet in the store.
     pub unarchived: u64,
     /// Open conflicts that this user can see; offline, those in the folders visited.

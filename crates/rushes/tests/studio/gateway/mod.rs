@@ -225,3 +225,27 @@ fn a_file_can_be_opened_the_moment_that_another_connection_has_closed_it() {
     let earlier = ["v1".into()].into_iter().chain((0..59).map(|it| format!("{it:02}")));
     assert_eq!(Vec::from_iter(with_opens(&gateway, steps).lines()), Vec::from_iter(earlier));
 }
+
+#[test]
+fn f18_its_settings_file_reaches_each_persons_mount() {
+    let (studio, mut gateway, b) = up();
+    gateway.end(Signal::TERM).unwrap();
+    let settings = "wait-for-hub = \"saves\"\n[drive]\nlocal_names = [\"*.mine\"]\n";
+    fs::write(gateway.node.data.join("settings.toml"), settings).unwrap();
+    gateway.start(&FLAGS).unwrap();
+    wait_until("she can save", || put(&gateway, "ann", "p/a.mine", "kept here").is_ok());
+    sync_person(&studio, &gateway, "ann");
+    fs::write(gateway.mount("ann").join("p/g"), "committed").unwrap();
+    b.sync();
+    assert_eq!(names_in(b.path("p")), ["f", "g"]);
+}
+
+#[test]
+fn f19_removing_a_person_keeps_work_that_has_a_local_name() {
+    let (studio, gateway, _b) = up();
+    put(&gateway, "ann", "p/.notes.swp", "typed").unwrap();
+    let said = gateway.run(&["remove", "ann"], "").unwrap();
+    let (kept, exported) = (said.split('"').nth(1).unwrap(), studio.scratch().join("exported"));
+    succeed(rushes(&["export-queue", "--data", kept]).arg(&exported));
+    assert_eq!(fs::read_to_string(exported.join("p/.notes.swp")).unwrap(), "typed");
+}

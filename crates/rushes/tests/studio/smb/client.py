@@ -54,7 +54,7 @@ class Client:
         asked = files.SMB2SetInfoRequest()
         asked['info_type'], asked['file_info_class'] = 1, kind
         asked['file_id'], asked['buffer'] = file.file_id, data
-        self.link.receive(self.link.send(asked, self.session.session_id, self.share.tree_connect_id))
+        self.ask(asked)
 
     def set_size(self, file, size):
         self.set_info(file, 20, struct.pack('<q', size))
@@ -65,3 +65,12 @@ class Client:
             self.set_info(file, 10, struct.pack('<16xI', len(to)) + to + bytes(4))
         finally:
             file.close()
+
+    def size(self, file):
+        asked = files.SMB2QueryInfoRequest()
+        asked['info_type'], asked['file_info_class'] = 1, 5
+        asked['file_id'], asked['output_buffer_length'] = file.file_id, 24
+        return struct.unpack_from('<q', self.ask(asked)['data'].get_value(), 16)[0]
+
+    def ask(self, asked):
+        return self.link.receive(self.link.send(asked, self.session.session_id, self.share.tree_connect_id))

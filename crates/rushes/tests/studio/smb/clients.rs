@@ -175,3 +175,66 @@ reader = ann.open('f'); reader.read(0, 5); file.close(); ann.put('f', b'second')
     gateway.play(&a, &b, steps);
     assert_eq!(b.text("p/f"), "second");
 }
+
+#[test]
+fn f16_a_watcher_of_write_times_hears_of_a_colleagues_save() {
+    let (gateway, _studio, a, b) = Gateway::up();
+    share(&b, &a, ["p/other"]);
+    let steps = "from smbprotocol.change_notify import FileSystemWatcher
+colleague('echo > f'); ann = Client(ANN); ann.get('f'); watcher = FileSystemWatcher(ann.open('', 1, options=1)); watcher.start(0x10)
+def is_heard(): colleague('echo >> f'); return watcher.response_event.wait(0.5)
+print(any(is_heard() for _ in range(60)) and watcher.result[0]['file_name'].get_value())";
+    assert_eq!(gateway.play(&a, &b, steps), "f\n");
+}
+
+#[test]
+fn f17_a_listing_goes_on_past_a_name_that_is_not_utf8() {
+    let (gateway, _studio, a, b) = Gateway::up();
+    b.shell(r"mkdir p; cd p; touch first $(printf 'g\351x') last");
+    sync(&b, &a);
+    let listed = succeed(&mut gateway.client(ANN, "ls p/*"));
+    assert!(listed.contains("first") && listed.contains("last"), "{listed}");
+}
+
+#[test]
+fn f20_a_rename_that_leaves_no_room_for_the_forks_name_fails_whole_or_succeeds() {
+    let (gateway, _studio, a, b) = Gateway::up();
+    share(&b, &a, ["p/forked", "p/plain"]);
+    let steps = "ann = Client(ANN); ann.put('forked:AFP_Resource', b'fork')
+try: ann.rename('forked', 'f' * 254)
+except exceptions.SMBResponseException: print(ann.get('forked:AFP_Resource'))
+ann.rename('plain', 'p' * 255); ann.delete('p' * 255)";
+    assert_eq!(gateway.play(&a, &b, steps), "b'fork'\n");
+    assert_eq!(names_in(b.path("p")), ["._forked", "forked"]);
+}
+
+#[test]
+fn u34_stale_saves_through_one_smbdelete_name_do_not_conflict_there() {
+    let (gateway, _studio, a, b) = Gateway::up();
+    share(&b, &a, ["p/f", "p/g", "p/h"]);
+    let steps = "ann = Client(ANN); [ann.get(it) for it in 'fgh']; colleague('printf work | tee f g > h')
+for name in 'fgh':
+    ann.put(name + '.sb-1', b'mine'); ann.rename(name, '.smbdeleteAAA1'); ann.rename(name + '.sb-1', name); ann.delete('.smbdeleteAAA1')";
+    gateway.play(&a, &b, steps);
+    assert_eq!(["p/f", "p/g", "p/h"].map(|it| both(&b, it)), [["work", "mine"]; 3]);
+    assert_eq!(b.conflicts().len(), 3);
+}
+
+#[test]
+fn known_bug_f11_a_reader_gets_the_size_of_a_save_by_another_program_of_its_machine() {
+    let (gateway, _studio, a, b) = Gateway::up();
+    share(&b, &a, ["p/f"]);
+    let steps = "ann = Client(ANN); reader, writer = ann.open('f'), ann.open('f', WRITE, OVERWRITE); writer.write(b'n')
+print(ann.size(reader), reader.read(0, 1)); writer.close()";
+    assert_eq!(gateway.play(&a, &b, steps), "1 b'v'\n");
+}
+
+#[test]
+fn known_bug_o161_a_stream_whose_replacement_is_refused_is_left_empty() {
+    let (gateway, _studio, a, b) = Gateway::up();
+    share(&b, &a, ["p/f"]);
+    let steps = "ann = Client(ANN); ann.put('f:note', b'approved')
+try: ann.put('f:note', bytes(1 << 16))
+except exceptions.SMBResponseException: print(ann.get('f:note'))";
+    assert_eq!(gateway.play(&a, &b, steps), "b''\n");
+}
