@@ -1,11 +1,7 @@
-# U34: stale saves through one `.smbdelete` name also conflicted there
+# U34: stale saves through one `.smbdelete` name also conflict there
 
 **Found by** an independent test of the gateway.
 
-**Showed.** Each file had its conflict, and that name had one more.
+**Showed.** Three stale saves make four conflicts.
 
-**Cause.** The old content was sent under that name, as for a lasting file.
-
-**Fix.** `.smbdelete*` is a temporary name.
-
-**Test.** `smb::clients::u34_*`.
+**Open.** Making `.smbdelete*` a temporary name was tried, and left four. The cause is not traced. `smb::clients::known_bug_u34_*` shows it.
