@@ -222,3 +222,9 @@ It passed without its fix, because its client left the slow link for the hub's o
 ## `h121_*` and `h116_h128_*`
 
 Their set-ups raced with a merge of the state's tables, which removed the damage or a file. The first now damages rows that no merge reads, and the second opens its state once. Their assertions are unchanged.
+
+## The crowd benchmark's throttle
+
+`the_crowd_benchmark_strikes_its_outages_and_nobody_fails` took a gap of over 1 s as proof that a throttle of 2 s had struck. A gap is the outage less what was already on its way to the readers:
+outages of 1, 2, 2, 4 and 4 s gave 0.88, 1.15, 1.95, 3.76 and 3.93 s, and one of 2 s gave 0.92 on a busy machine. So the test failed when the product did better.
+It now asks the bucket's proxy whether it refused any read of a block, and checks the outage's length and every byte of that case too. The workload is unchanged.

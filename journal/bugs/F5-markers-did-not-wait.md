@@ -9,3 +9,5 @@
 **Fix.** On such a mount the last `close` saves an empty file. Every change of attributes waits, and a folder's is found by id.
 
 **Test.** `f5_markers_placeholders_and_attributes_wait`.
+
+**Cost.** A marker follows earlier changes, so its `close` waits up to two seconds after an `unlink` in its folder. Hurrying that would split another program's save.

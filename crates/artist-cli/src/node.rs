@@ -84,8 +84,9 @@ impl NodeFlags {
 fn config(enrolment: Enrolment, settings: Settings, mount: PathBuf) -> Result<Config> {
     let cache_folder = settings.cache_folder_or_default(&enrolment.folder)?;
     let is_mounted = !mount.as_os_str().is_empty();
+    let mut way = cache_folder.ancestors().flat_map(|it| it.canonicalize());
     ensure!(
-        !(is_mounted && cache_folder.starts_with(&mount)),
+        !(is_mounted && way.any(|it| it.starts_with(&mount))),
         "the cache cannot be on the drive itself; choose another --cache-folder"
     );
     let disk = cache_folder.ancestors().find_map(|folder| rustix::fs::statvfs(folder).ok());

@@ -33,6 +33,7 @@ mod view;
 
 pub use api::*;
 pub use calls::awaiting::Delivery;
+pub use calls::markers::holds_manifests;
 pub use calls::recordings::LIVE_XATTR;
 pub use changes::{Backlog, Change, CommittedChange, ShownChange, What, is_within};
 pub use drive::Drive;

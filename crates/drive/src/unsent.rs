@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use rushes_ledger::{DrivePath, FileId, Name, Place, SaveKind};
+use rushes_ledger::{Attributes, DrivePath, FileId, Name, Place, SaveKind};
 
 use crate::state::queue::Op;
 use crate::{Content, Drive};
@@ -11,6 +11,7 @@ pub struct UnsentSave {
     /// Where the drive shows it, or else where it was saved.
     pub path: DrivePath,
     pub content: Content,
+    pub attributes: Attributes,
     /// What it is, unless the drive shows it at its path.
     pub note: Option<&'static str>,
 }
@@ -31,7 +32,12 @@ impl Drive {
                 false => place.is_none().then_some("earlier save"),
             };
             let path = self.queued_path(place.unwrap_or(&put.at));
-            Some(UnsentSave { path, content: put.filling.content.clone(), note })
+            Some(UnsentSave {
+                path,
+                content: put.filling.content.clone(),
+                attributes: put.filling.attributes.clone(),
+                note,
+            })
         };
         let ops = self
             .queue

@@ -579,6 +579,9 @@ impl Filesystem for Requests {
     ) {
         let sender = sender(request);
         self.run(request, async move |volume| {
+            if offset == 0 {
+                volume.note_listing(sender, inode).await;
+            }
             answer!(reply, volume.list(sender, inode, handle, offset as usize, &mut reply).await);
         });
     }

@@ -4,19 +4,22 @@
 
 use std::collections::BTreeSet;
 use std::ffi::OsStr;
-use std::fs::{self, File};
+use std::fs::{self, File, Permissions};
 use std::io;
+use std::os::fd::OwnedFd;
 use std::os::unix::ffi::OsStrExt;
-use std::os::unix::fs::{PermissionsExt, symlink};
+use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
+use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::{Context, ensure};
 use rushes_cache::Cache;
 use rushes_drive::{Content, Settings, UnsentSave};
 use rushes_format::{BlockId, VerifiedBlock};
 use rushes_hub_api::Enrolment;
-use rushes_ledger::{DrivePath, Name};
+use rushes_ledger::{Attributes, DrivePath, Name};
 use rushes_staging::BlockSource;
+use rustix::fs::{Mode, OFlags, XattrFlags, fsetxattr, mkdirat, openat, renameat, symlinkat};
 use serde::Serialize;
 
 use crate::journal::{copying, set_aside};
@@ -89,16 +92,16 @@ async fn write_saves(
     let mut saves: Vec<_> = local.peek(|drive| {
         drive.committed_saves(all_committed).chain(drive.unsent_saves()).enumerate().collect()
     });
-    // Every folder comes first, so that nothing is ever written through an exported symlink.
+    // Every folder has its name first, so that no file or symlink is in its way.
     let mut taken = BTreeSet::new();
     for (_, save) in &saves {
         let above = &save.path.0[..save.path.0.len().saturating_sub(1)];
-        fs::create_dir_all(under(folder, above))?;
         taken.extend((1..=above.len()).map(|depth| above[..depth].to_vec()));
     }
 
     let mut exported = Vec::new();
-    while let Some((number, UnsentSave { path, content, note })) = saves.pop() {
+    while let Some((number, save)) = saves.pop() {
+        let UnsentSave { ref path, note, .. } = save;
         let mut name_with = |note: Option<&str>| {
             let first = note.map(|note| format!("{note} {}", number + 1));
             let others = (1..).map(|tries| Some(format!("save {}-{tries}", number + 1)));
@@ -109,22 +112,23 @@ async fn write_saves(
                 }
                 names
             });
-            under(folder, &all.find(|names| taken.insert(names.clone())).expect("they never end"))
+            all.find(|names| taken.insert(names.clone())).expect("they never end")
         };
         let mut file = name_with(note);
-        let problem = match write(local, &content, &cache, &file).await {
-            Ok(0) => None,
-            Ok(bytes) => Some(format!(
-                "{bytes} bytes that this save did not change are not on this machine, and read as zeros"
-            )),
+        let problem = match write(local, &save, &cache, (folder, &file)).await {
+            Ok(problem) => problem,
             Err(error) => {
                 let marked = name_with(Some("damaged save"));
-                file = fs::rename(&file, &marked).map_or(file, |()| marked);
+                file = rename(folder, &file, &marked).map_or(file, |()| marked);
                 Some(error.to_string())
             }
         };
         let path = String::from_utf8_lossy(&path.to_bytes()).into();
-        exported.push(ExportedSave { path, file: file.to_string_lossy().into(), problem });
+        exported.push(ExportedSave {
+            path,
+            file: under(folder, &file).to_string_lossy().into(),
+            problem,
+        });
     }
     // Their names too, before anyone wipes the data folder.
     rustix::fs::syncfs(File::open(folder)?)?;
@@ -132,19 +136,62 @@ async fn write_saves(
     Ok(exported)
 }
 
-/// Returns how many bytes are missing.
+/// Returns what the file lacks.
 async fn write(
     local: &Local,
-    content: &Content,
+    save: &UnsentSave,
     cache: &CacheOnly,
-    path: &Path,
-) -> io::Result<u64> {
-    if let Content::Symlink(target) = content {
-        return symlink(OsStr::from_bytes(target), path).map(|()| 0);
+    (top, names): (&Path, &[Name]),
+) -> io::Result<Option<String>> {
+    let (folder, name) = make_way(top, names)?;
+    if let Content::Symlink(target) = &save.content {
+        symlinkat(&target[..], folder, name)?;
+        return Ok(None);
     }
-    let file = File::create_new(path)?;
-    let missing_bytes = local.bytes_of(content)?.write_to(&file, cache).await?;
-    file.sync_all().map(|()| missing_bytes)
+    let flags = OFlags::RDWR | OFlags::CREATE | OFlags::EXCL;
+    let file = File::from(openat(folder, name, flags, Mode::RUSR | Mode::WUSR)?);
+    let missing_bytes = local.bytes_of(&save.content)?.write_to(&file, cache).await?;
+    let unset = set_attributes(&file, &save.attributes).err();
+    file.sync_all()?;
+    Ok(match missing_bytes {
+        0 => unset.map(|it| format!("its bytes are whole, but its attributes were not set: {it}")),
+        bytes => Some(format!(
+            "{bytes} bytes that this save did not change are not on this machine, and read as zeros"
+        )),
+    })
+}
+
+fn set_attributes(file: &File, attributes: &Attributes) -> io::Result<()> {
+    let age = Duration::from_nanos(attributes.modified_ns.unsigned_abs());
+    file.set_modified(if attributes.modified_ns < 0 {
+        UNIX_EPOCH - age
+    } else {
+        UNIX_EPOCH + age
+    })?;
+    for (name, value) in &attributes.xattrs {
+        fsetxattr(file, &name[..], value, XattrFlags::empty())?;
+    }
+    // Root may be exporting, so nothing is left set-user-ID.
+    file.set_permissions(Permissions::from_mode(attributes.mode & 0o777))
+}
+
+fn rename(top: &Path, from: &[Name], to: &[Name]) -> io::Result<()> {
+    let (from, to) = (make_way(top, from)?, make_way(top, to)?);
+    Ok(renameat(from.0, from.1, to.0, to.1)?)
+}
+
+/// The last name and its folder. It goes name by name, as the drive's paths can be longer than Linux's.
+fn make_way<'a>(top: &Path, names: &'a [Name]) -> io::Result<(OwnedFd, &'a [u8])> {
+    let (last, above) = names.split_last().ok_or(io::ErrorKind::InvalidFilename)?;
+    let mut folder = OwnedFd::from(File::open(top)?);
+    for name in above.iter().map(Name::as_bytes) {
+        match mkdirat(&folder, name, Mode::from_raw_mode(0o777)) {
+            Ok(()) | Err(rustix::io::Errno::EXIST) => {}
+            Err(error) => return Err(error.into()),
+        }
+        folder = openat(folder, name, OFlags::DIRECTORY | OFlags::NOFOLLOW, Mode::empty())?;
+    }
+    Ok((folder, last.as_bytes()))
 }
 
 fn under(folder: &Path, names: &[Name]) -> PathBuf {

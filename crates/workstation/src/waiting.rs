@@ -69,11 +69,22 @@ pub(crate) async fn run(parts: Arc<Parts>) {
     }
 }
 
-fn waits_for_commits(parts: &Parts) -> bool {
-    let can_commit = parts.hub.is_online()
+fn can_commit(parts: &Parts) -> bool {
+    parts.hub.is_online()
         && parts.swarm.store().is_reachable()
-        && parts.local.peek(|drive| drive.can_commit());
-    parts.waiting.without_commits.has_patience(!can_commit)
+        && parts.local.peek(|drive| drive.can_commit())
+}
+
+fn waits_for_commits(parts: &Parts) -> bool {
+    parts.waiting.without_commits.has_patience(!can_commit(parts))
+}
+
+/// Returns once nothing could be committed for as long as anything waits.
+pub(crate) async fn outage_lasts(parts: &Parts) {
+    let outage = Outage::default();
+    while outage.has_patience(!can_commit(parts)) {
+        sleep(CHECK_INTERVAL).await;
+    }
 }
 
 fn waits_for_news(parts: &Parts) -> bool {

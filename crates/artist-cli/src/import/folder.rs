@@ -43,7 +43,12 @@ pub fn make(source: &Path, destination: &Path, overwrite: bool) -> Result<Option
     if takes_mode && present != mode | OWNERS_BITS {
         folder.set_permissions(Permissions::from_mode(mode | OWNERS_BITS))?;
     }
-    if overwrite || user_attributes(&original).all(|it| matches!(folder.get_xattr(it), Ok(None))) {
+    // Or before it gave the last attribute.
+    let agrees = |name| match (folder.get_xattr(&name), original.get_xattr(&name)) {
+        (Ok(present), Ok(wanted)) => present.is_none() || present == wanted,
+        _ => false,
+    };
+    if overwrite || user_attributes(&original).all(agrees) {
         copy_user_attributes(&original, &folder)?;
     }
     let is_unfinished = takes_mode && mode | OWNERS_BITS != mode;

@@ -84,6 +84,8 @@ struct Importer {
     overwrite: bool,
     bar: ProgressBar,
     unfinished: Mutex<Vec<folder::Unfinished>>,
+    /// They go last, as they say that the rest has arrived.
+    markers: Mutex<Vec<FileImport>>,
     summary: Mutex<Summary>,
 }
 
@@ -153,6 +155,7 @@ impl Import {
             overwrite,
             bar,
             unfinished: unfinished.into(),
+            markers: Mutex::default(),
             summary: Mutex::default(),
         };
         let result = importer.run();
@@ -171,6 +174,7 @@ impl Importer {
                 .into_iter()
                 .try_fold(Vec::new(), |named, batch| self.confirm(named).map(|()| self.name(batch)))
         })?;
+        let named = self.name_markers_after(named)?;
         for folder in self.unfinished.lock().expect("no worker panicked").iter().rev() {
             self.or_problem(&folder.source, folder.finish());
         }
@@ -184,10 +188,7 @@ impl Importer {
         loop {
             let entry = entries.next();
             if entry.is_none() || batch.len() == BATCH_FILES || batch_bytes >= BATCH_BYTES {
-                let copied = self.in_parallel(std::mem::take(&mut batch), |file: FileImport| {
-                    let source = file.source.clone();
-                    self.or_problem(&source, file.copy(&self.bar))
-                });
+                let copied = self.copy(std::mem::take(&mut batch));
                 batch_bytes = 0;
                 if batches.send(copied).is_err() {
                     return;
@@ -262,7 +263,49 @@ impl Importer {
             self.overwrite || !file.is_journal_of_another_database(),
             "it is the journal of a database that differs in the drive, and would damage that"
         );
+        if self.settings.is_marker(&name) || (file.found.is_file() && file.len() == 0) {
+            self.markers.lock().expect("no worker panicked").push(file);
+            return Ok(None);
+        }
         Ok(Some(file))
+    }
+
+    fn copy(&self, batch: Vec<FileImport>) -> Vec<Copied> {
+        self.in_parallel(batch, |file: FileImport| {
+            let source = file.source.clone();
+            self.or_problem(&source, file.copy(&self.bar))
+        })
+    }
+
+    /// Returns the files that have still to be confirmed.
+    fn name_markers_after(&self, named: Vec<FileImport>) -> Result<Vec<FileImport>> {
+        let markers = std::mem::take(&mut *self.markers.lock().expect("no worker panicked"));
+        if markers.is_empty() {
+            return Ok(named);
+        }
+        self.confirm(named)?;
+        let (untrue, markers): (Vec<_>, _) =
+            markers.into_iter().partition(|it| self.is_untrue(&it.source));
+        for marker in untrue {
+            let problem = anyhow!("it would say that its folder has arrived, and part has not");
+            self.or_problem::<()>(&marker.source, Err(problem));
+        }
+        Ok(self.name(self.copy(markers)))
+    }
+
+    fn is_untrue(&self, marker: &Path) -> bool {
+        let name = |path: &Path| Name::new(path.file_name()?.as_bytes()).ok();
+        let is_in_manifests =
+            marker.parent().and_then(name).is_some_and(|it| rushes_drive::holds_manifests(&it));
+        let folder = marker.ancestors().nth(1 + usize::from(is_in_manifests)).unwrap_or(marker);
+        name(marker).is_some_and(|it| self.settings.is_marker(&it))
+            && self
+                .summary
+                .lock()
+                .expect("no worker panicked")
+                .problems
+                .iter()
+                .any(|it| Path::new(&it.path).starts_with(&*folder.to_string_lossy()))
     }
 
     /// Returns those that have been verified and named.

@@ -6,7 +6,9 @@ use crate::state::queue::{Action, Marked, Marker, Op, Turn};
 use crate::{Content, Drive, Now};
 
 /// ASC MHL keeps a folder's manifests in a subfolder of this name.
-const MANIFESTS: &[u8] = b"ascmhl";
+pub fn holds_manifests(folder: &rushes_ledger::Name) -> bool {
+    folder.as_bytes().eq_ignore_ascii_case(b"ascmhl")
+}
 
 impl Drive {
     /// For an operation that is about to be queued. If it is a marker, this first queues the saves
@@ -84,8 +86,8 @@ impl Drive {
         if self.settings.is_lock(name) {
             return None;
         } else if self.settings.is_marker(name) {
-            let is_manifest = (self.position_of(*folder))
-                .is_some_and(|(_, it)| it.as_bytes().eq_ignore_ascii_case(MANIFESTS));
+            let is_manifest =
+                (self.position_of(*folder)).is_some_and(|(_, it)| holds_manifests(it));
             return Some(if is_manifest { Marker::Manifest } else { Marker::Listed });
         }
         // An empty frame claims that frame for a render, and other machines must hear of it at once.

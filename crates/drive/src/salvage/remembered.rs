@@ -254,12 +254,14 @@ impl Drive {
     pub fn committed_saves(&self, all: bool) -> impl Iterator<Item = UnsentSave> {
         let saves = (all || self.salvage.past().is_in_doubt).then(|| self.salvage.saves.all());
         saves.into_iter().flatten().filter_map(|(_, Remembered { way, deed, .. })| {
-            let Deed::Save { content, .. } = deed else { return None };
+            let Deed::Save { content, attributes, .. } = deed else { return None };
             let at = way.0.last()?;
             let shown = self.mirror.at(&at.spot()).and_then(|it| self.mirror.entry(it));
             Some(match shown.is_some_and(|it| content == it.content.clone().into()) {
-                true => UnsentSave { path: self.queued_path(at), content, note: None },
-                false => UnsentSave { path: way.path(), content, note: Some("earlier save") },
+                true => UnsentSave { path: self.queued_path(at), content, attributes, note: None },
+                false => {
+                    UnsentSave { path: way.path(), content, attributes, note: Some("earlier save") }
+                }
             })
         })
     }

@@ -37,6 +37,13 @@ impl Sweeps {
         self.current.insert((folder, process), Sweep { since, last_removal: now.steady });
     }
 
+    /// A process that is emptying a folder inside it has not paused.
+    pub fn note_removal_below(&mut self, now: Now, folder: FileId, process: ProcessId) {
+        if let Some(sweep) = self.take(folder, process) {
+            self.current.insert((folder, process), Sweep { last_removal: now.steady, ..sweep });
+        }
+    }
+
     pub fn has_any_in(&self, folder: FileId) -> bool {
         [&self.current, &self.older].iter().any(|sweeps| {
             let first = sweeps.range((folder, ProcessId::default())..).next();

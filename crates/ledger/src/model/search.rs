@@ -72,7 +72,7 @@ impl NamePattern {
         }
         needs.add(&literal);
         let regex = RegexBuilder::new(&(regex + "$")).case_insensitive(true).build();
-        let reason = r"a range in the pattern runs backwards; for a bracket itself, write \[";
+        let reason = r"a range in the pattern runs backwards, or a class is unknown; for a bracket itself, write \[";
         Ok(Self { regex: regex.map_err(|_| Refusal::Invalid(reason.into()))?, needs })
     }
 
@@ -93,21 +93,48 @@ fn split_wildcard(text: &str) -> Option<(String, &str)> {
         ("[", rest) => {
             let negated = rest.strip_prefix(['!', '^']);
             let inside = negated.unwrap_or(rest);
-            let end = inside.match_indices(']').map(|it| it.0).find(|at| *at > 0)?;
-            let (mut letters, mut class) = (&Vec::from_iter(inside[..end].chars())[..], Vec::new());
-            while let [first, rest @ ..] = letters {
-                let (last, rest) = match rest {
-                    ['-', last, rest @ ..] => (last, rest),
-                    _ => (first, rest),
-                };
-                class.push(format!("{}-{}", first.escape_unicode(), last.escape_unicode()));
-                letters = rest;
+            let (mut rest, mut class) = (inside, String::new());
+            // A bracket that comes first is a member.
+            while class.is_empty() || !rest.starts_with(']') {
+                let (member, after) = split_member(rest)?;
+                class += &member;
+                rest = after;
             }
             let sign = negated.map_or("", |_| "^");
-            Some((format!("[{sign}{}]", class.concat()), &inside[end + 1..]))
+            Some((format!("[{sign}{class}]"), &rest[1..]))
         }
         _ => None,
     }
+}
+
+/// Likewise for a named class, a range or a letter between brackets.
+fn split_member(text: &str) -> Option<(String, &str)> {
+    if let Some((name, rest)) = text.strip_prefix("[:").and_then(|it| it.split_once(":]")) {
+        let class = match name.to_lowercase().as_str() {
+            "alpha" | "upper" | "lower" => r"\p{Alphabetic}",
+            "alnum" => r"\p{Alphabetic}0-9",
+            "digit" => "0-9",
+            "xdigit" => "0-9a-f",
+            "space" => r"\s",
+            "blank" => r"\p{Zs}\t",
+            "punct" => r"\p{P}\p{S}",
+            "cntrl" => r"\p{Cc}",
+            "print" => r"\P{Cc}",
+            "graph" => r"[^\p{Cc}\s]",
+            // This does not compile, so the pattern is refused.
+            _ => r"\p{}",
+        };
+        return Some((class.into(), rest));
+    }
+    let (first, rest) = split_letter(text)?;
+    let range = rest.strip_prefix('-').filter(|it| !it.starts_with(']'));
+    let (last, rest) = range.map_or(Some((first, rest)), split_letter)?;
+    Some((format!("{}-{}", first.escape_unicode(), last.escape_unicode()), rest))
+}
+
+fn split_letter(text: &str) -> Option<(char, &str)> {
+    let mut letters = text.chars();
+    Some((letters.next()?, letters.as_str()))
 }
 
 /// A Bloom filter of the runs of three bytes in some names, by which a search passes over a folder.

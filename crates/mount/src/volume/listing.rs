@@ -87,7 +87,7 @@ impl Locked<'_> {
 impl Volume {
     pub async fn open_folder(&self, sender: Sender, number: INodeNo) -> Result<FileHandle> {
         self.await_news(sender).await?;
-        let emptied = self.ask(|locked| {
+        self.ask(|locked| {
             let node = locked.inodes.node(number)?;
             check_permission(
                 sender,
@@ -97,19 +97,21 @@ impl Volume {
             // Some programs take a failed listing for an empty folder; none a failed open.
             locked.drive.list(locked.now, node, None, 1)?;
             locked.drive.note_folder_opened(locked.now, node);
-            Ok(locked.drive.is_being_emptied(node).then_some(node))
-        });
-        if let Some(node) = emptied.await? {
-            let caller = self.callers.identify(sender).await;
-            self.ask(|locked| {
-                locked.drive.note_listing(locked.now, &caller, node);
-                Ok(())
-            })
-            .await?;
-        }
+            Ok(())
+        })
+        .await?;
         let handle = self.new_handle_number();
         self.cursors.lock().insert(handle, Cursor::new());
         Ok(handle)
+    }
+
+    /// Not at an open: `rm` opens a folder again only to climb back into it.
+    pub async fn note_listing(&self, sender: Sender, number: INodeNo) {
+        let Ok(node) = self.inodes.lock().node(number) else { return };
+        if self.workstation.with_drive(|drive, _| drive.is_being_emptied(node)) {
+            let caller = self.callers.identify(sender).await;
+            self.workstation.with_drive(|drive, now| drive.note_listing(now, &caller, node));
+        }
     }
 
     pub fn release_folder(&self, handle: FileHandle) {

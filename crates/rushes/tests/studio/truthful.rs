@@ -7,6 +7,7 @@ mod refusals;
 mod stopping;
 mod syncing;
 mod unseen_sides;
+mod whole_jobs;
 
 use std::fs;
 use std::io::Write;

@@ -7,12 +7,12 @@ use rushes_ledger::{DrivePath, FileId, Place};
 use tokio::time::sleep;
 
 use super::{Context, sync};
-use crate::follow;
+use crate::{follow, waiting};
 
 const ONLINE_CHECK_INTERVAL: Duration = Duration::from_millis(250);
 
 /// Returns once this machine's changes at or under `path` are decided, and it has heard everyone
-/// else's. It fails if one is held, or the hub goes out of reach.
+/// else's. It fails if one is held, or the hub or the bucket goes out of reach.
 pub(super) async fn settle_or_fail(context: &Context<'_>, path: &DrivePath) -> anyhow::Result<()> {
     let settled = async {
         follow::catch_up(context.parts).await?;
@@ -34,6 +34,9 @@ pub(super) async fn settle_or_fail(context: &Context<'_>, path: &DrivePath) -> a
         biased;
         result = offline => result,
         result = settled => result,
+        () = waiting::outage_lasts(context.parts) => {
+            bail!("the bucket is out of reach, so nothing can be committed; see `rushes status`")
+        }
     }
 }
 

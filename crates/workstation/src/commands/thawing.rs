@@ -35,6 +35,38 @@ struct Thaw<'a> {
 }
 
 type Wanted = BTreeMap<NameKey, FrozenEntry>;
+type Present = BTreeMap<NameKey, Entry>;
+
+/// The tree is taken a level at a time, as it may be too deep for the stack.
+struct Folder {
+    id: FileId,
+    path: DrivePath,
+    /// With nothing, it is emptied.
+    frozen: Option<FrozenFolder>,
+    /// If it has any names, only that path is touched.
+    way: Vec<Name>,
+}
+
+impl Folder {
+    fn touches(&self, key: &NameKey) -> bool {
+        self.way.first().is_none_or(|next| next.key() == *key)
+    }
+
+    /// Those that the snapshot has, or those that it lacks.
+    fn subfolders(&self, present: &Present, wanted: &Wanted, are_wanted: bool) -> Vec<Self> {
+        let folders = present.iter().filter(|(key, it)| it.is_folder() && self.touches(key));
+        let folders = folders.map(|(key, entry)| Self {
+            id: entry.id,
+            path: below(&self.path, &entry.name),
+            frozen: wanted.get(key).and_then(folder_of),
+            way: self.way.get(1..).unwrap_or_default().to_vec(),
+        });
+        folders.filter(|it| it.frozen.is_some() == are_wanted).collect()
+    }
+}
+
+/// Work on one folder, which gives folders of the next level.
+type Visit<'a> = (&'a Folder, BoxFuture<'a, Result<Vec<Folder>>>);
 
 pub(super) async fn restore(context: &Context<'_>, snapshot: Snapshot) -> Result<Vec<Restored>> {
     let Snapshot { id, scope, path, .. } = snapshot;
@@ -59,7 +91,11 @@ pub(super) async fn restore(context: &Context<'_>, snapshot: Snapshot) -> Result
     let (turns, results) = (Semaphore::new(FOLDERS_AT_ONCE), Mutex::default());
     let began = context.parts.local.with_drive(|drive, _| drive.new_op_id());
     let thaw = Thaw { context, snapshot: id, began, trashed, turns, results };
-    thaw.folder((folder, path), Some(top), way).await;
+    let mut level = vec![Folder { id: folder, path, frozen: Some(top), way: way.to_vec() }];
+    while !level.is_empty() {
+        level =
+            thaw.each(Vec::from_iter(level.iter().map(|it| (it, thaw.folder(it).boxed())))).await;
+    }
     let describe = |(path, result): (_, Result<_>)| {
         let version = result.with_context(|| format!("{path} was not restored"))?;
         Ok(Restored { path: context.absolute(&path), version })
@@ -68,46 +104,65 @@ pub(super) async fn restore(context: &Context<'_>, snapshot: Snapshot) -> Result
 }
 
 impl Thaw<'_> {
-    /// With nothing `frozen`, it is emptied. If `way` has any names, only that path is touched.
-    fn folder<'a>(
-        &'a self,
-        (id, path): (FileId, DrivePath),
-        frozen: Option<FrozenFolder>,
-        way: &'a [Name],
-    ) -> BoxFuture<'a, ()> {
-        async move {
-            if let Err(error) = self.try_folder((id, &path), frozen, way).await {
-                self.results.lock().insert(path, Err(error));
+    async fn each(&self, visits: Vec<Visit<'_>>) -> Vec<Folder> {
+        let (folders, work): (Vec<_>, Vec<_>) = visits.into_iter().unzip();
+        let done: Vec<_> = stream::iter(work).buffered(FOLDERS_AT_ONCE).collect().boxed().await;
+        let mut next = Vec::new();
+        for (folder, result) in folders.into_iter().zip(done) {
+            match result {
+                Ok(inside) => next.extend(inside),
+                Err(error) => _ = self.results.lock().insert(folder.path.clone(), Err(error)),
             }
         }
-        .boxed()
+        next
     }
 
-    async fn try_folder(
-        &self,
-        (id, path): (FileId, &DrivePath),
-        frozen: Option<FrozenFolder>,
-        way: &[Name],
-    ) -> Result<()> {
-        let turn = self.turns.acquire().await?;
-        let (wanted, mut present) =
-            tokio::try_join!(wanted_in(self.context, frozen), self.list(id))?;
-        let mut names = BTreeSet::from_iter(wanted.keys().chain(present.keys()).cloned());
-        names.retain(|key| way.first().is_none_or(|next| next.key() == *key));
-        drop(turn);
-        let descend = |present: &BTreeMap<_, Entry>, are_wanted: bool| {
-            let folders = names.iter().filter_map(|key| {
-                let entry = present.get(key).filter(|it| it.is_folder())?;
-                let frozen = wanted.get(key).and_then(folder_of);
-                let (inner, way) = ((entry.id, below(path, &entry.name)), way.get(1..));
-                (frozen.is_some() == are_wanted)
-                    .then(|| self.folder(inner, frozen, way.unwrap_or_default()))
-            });
-            stream::iter(Vec::from_iter(folders)).buffer_unordered(FOLDERS_AT_ONCE).count().boxed()
-        };
-        descend(&present, false).await;
+    /// Returns the folders in it that have still to be restored.
+    async fn folder(&self, folder: &Folder) -> Result<Vec<Folder>> {
+        let (wanted, present) =
+            tokio::try_join!(wanted_in(self.context, folder.frozen), self.list(folder.id))?;
+        self.empty(folder.subfolders(&present, &wanted, false)).await;
+        let present = self.settle(folder, present, &wanted).await?;
+        Ok(folder.subfolders(&present, &wanted, true))
+    }
 
-        let (turn, mut unsettled) = (self.turns.acquire().await?, Vec::from_iter(names.clone()));
+    async fn empty(&self, mut level: Vec<Folder>) {
+        let (mut levels, nothing) = (Vec::new(), &Wanted::new());
+        let listings = &Mutex::new(BTreeMap::new());
+        while !level.is_empty() {
+            let visits = level.iter().map(|it| {
+                let listed = async move {
+                    let _turn = self.turns.acquire().await?;
+                    let present = self.list(it.id).await?;
+                    let inside = it.subfolders(&present, nothing, false);
+                    listings.lock().insert(it.id, present);
+                    Ok(inside)
+                };
+                (it, listed.boxed())
+            });
+            let next = self.each(visits.collect()).await;
+            levels.push(std::mem::replace(&mut level, next));
+        }
+        while let Some(level) = levels.pop() {
+            let visits = Vec::from_iter(level.iter().map(|it| {
+                let present = listings.lock().remove(&it.id).unwrap_or_default();
+                (it, self.settle(it, present, nothing).map(|done| done.map(|_| Vec::new())).boxed())
+            }));
+            self.each(visits).await;
+        }
+    }
+
+    /// Returns what it has afterwards.
+    async fn settle(
+        &self,
+        folder: &Folder,
+        mut present: Present,
+        wanted: &Wanted,
+    ) -> Result<Present> {
+        let Folder { id, ref path, ref way, .. } = *folder;
+        let names = BTreeSet::from_iter(wanted.keys().chain(present.keys()).cloned());
+        let mut unsettled = Vec::from_iter(names.into_iter().filter(|it| folder.touches(it)));
+        let _turn = self.turns.acquire().await?;
         for _ in 0..MAX_CHANGES_TO_A_NAME {
             // A folder on the way need only be there.
             unsettled
@@ -125,9 +180,7 @@ impl Thaw<'_> {
             follow::catch_up(self.context.parts).await?;
             present = self.list(id).await?;
         }
-        drop(turn);
-        descend(&present, true).await;
-        Ok(())
+        Ok(present)
     }
 
     /// Takes one name a step towards the snapshot. Returns whether that has changed it.

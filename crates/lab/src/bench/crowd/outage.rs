@@ -1,5 +1,7 @@
 //! Something that the crowd depends on goes away in mid-read. No reader may fail for it.
 
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::thread;
 use std::time::{Duration, Instant};
 
@@ -33,6 +35,8 @@ pub struct Targets<'a> {
     pub readers: &'a [Node],
     pub bucket: Option<&'a Proxy>,
     pub lan: Rate,
+    /// Counts the reads of blocks that a throttling bucket turns away.
+    pub refused_reads: Arc<AtomicU64>,
 }
 
 impl Outage {
@@ -62,7 +66,12 @@ impl Outage {
             }
             Self::Throttle => {
                 let bucket = targets.bucket.context("this lab has no S3 bucket")?;
-                bucket.set(|_| Treatment::Throttle);
+                let refused_reads = targets.refused_reads.clone();
+                bucket.set(move |request| {
+                    let is_read = request.starts_with("GET /footage/v1/blocks/");
+                    refused_reads.fetch_add(is_read.into(), Ordering::Relaxed);
+                    Treatment::Throttle
+                });
                 wait(());
                 bucket.set(|_| AT_ONCE);
             }

@@ -1,6 +1,7 @@
 //! One crowd: fresh footage, a reader on every machine, and whatever the case adds.
 
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::thread;
 use std::time::{Duration, Instant};
 
@@ -110,11 +111,18 @@ impl Round<'_> {
         sleep_until(start);
         let load = MachineLoad::now()?;
         let done = AtomicBool::new(false);
+        let refused_reads = Arc::new(AtomicU64::new(0));
         let (viewings, timeline, aside, download, outage_length) = thread::scope(|scope| {
             let timeline = scope.spawn(|| self.uplink_percents(&done));
             let outage = outage.map(|(outage, fraction)| {
                 let readers = &room[lost..arguments.readers];
-                let targets = Targets { lab, readers, bucket: self.bucket, lan: arguments.lan };
+                let targets = Targets {
+                    lab,
+                    readers,
+                    bucket: self.bucket,
+                    lan: arguments.lan,
+                    refused_reads: refused_reads.clone(),
+                };
                 scope.spawn(move || {
                     sleep_until(start + self.part_of_floor(fraction));
                     outage.strike(&targets, arguments.outage)
@@ -162,6 +170,9 @@ impl Round<'_> {
         }
         if let Some(length) = outage_length {
             report.add("outage_seconds", length.as_secs_f64());
+        }
+        if case.outage == Some(super::outage::Outage::Throttle) {
+            report.add("refused_reads", refused_reads.load(Ordering::Relaxed));
         }
         self.recover(&faults, readers)?;
         case.outage.map_or(Ok(()), |outage| outage.recover(lab))?;

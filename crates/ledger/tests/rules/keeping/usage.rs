@@ -222,6 +222,22 @@ fn patterns_are_the_shells_and_ignore_case_and_composition() {
 }
 
 #[test]
+fn t64_a_named_class_matches_as_in_the_shell() {
+    for (pattern, matched, other) in [
+        ("sh[[:digit:]]", "sh1", "shd"),
+        ("[![:digit:]]*", "a1", "1a"),
+        ("[[:upper:]_]x", "éx", "1x"),
+        ("a[[:space:][:punct:]]b", "a-b", "aab"),
+        ("[]a-]", "-", "b"),
+    ] {
+        let pattern = NamePattern::new(&name(pattern)).unwrap();
+        let matches = |it: &str| pattern.matches(it.as_bytes());
+        assert!(matches(matched) && !matches(other), "{matched}, {other}");
+    }
+    assert!(NamePattern::new(&name("[[:number:]]")).is_err());
+}
+
+#[test]
 fn a_search_goes_on_past_a_full_answer_and_a_wide_folder() {
     let mut studio = Studio::new();
     studio.fill(Rules::LATEST, studio.project, 5000);

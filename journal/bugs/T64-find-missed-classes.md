@@ -1,0 +1,13 @@
+# T64: `find` matched nothing for a named class
+
+**Found by** an independent test of the commands.
+
+**Showed.** `[[:digit:]]` found nothing, and the command succeeded.
+
+**Cause.** Classes were read as lists of letters.
+
+**Fix.** They are parsed, and an unknown one is refused.
+
+**Test.** `t64_a_named_class_matches_as_in_the_shell`.
+
+**Left.** `?` matches neither `ß` nor a byte that is not UTF-8.
