@@ -1,4 +1,4 @@
-# V13: a marker shows over old frames two folders down
+# V17: a marker shows over old frames two folders down
 
 **Found by** an independent test of the core.
 

@@ -1,4 +1,4 @@
-# V12: a replaced folder goes back in time offline
+# V16: a replaced folder goes back in time offline
 
 **Found by** an independent test of the core.
 
