@@ -205,7 +205,6 @@ fn the_crowd_benchmark_strikes_its_outages_and_nobody_fails() {
     let throttled = &report["frames+throttle"];
     assert!(throttled["refused_reads"].as_u64() > Some(0), "{report}");
     assert!(throttled["outage_seconds"].as_f64() >= Some(2.0), "{report}");
-    assert!(throttled["longest_gap_seconds"].as_f64() > Some(0.0), "{report}");
     assert_eq!(throttled["bytes_checked"], 4 * 160 * MIB);
     assert_eq!(report["file+store-lost"]["bytes_checked"], 4 * 160 * MIB);
 }

@@ -65,7 +65,7 @@ fn t73_a_snapshot_restores_the_deepest_tree() {
     };
     a.shell("mkdir p");
     at_the_bottom("open('f', 'w').write('v1')");
-    a.rushes(&["snapshot", "p", "before"]);
+    a.rushes(&["snapshot", "p", "--name", "before"]);
     at_the_bottom("open('f', 'w').write('v2')");
     a.rushes(&["restore", "p", "--snapshot", "before"]);
     assert_eq!(at_the_bottom("print(open('f').read())"), "v1\n");
