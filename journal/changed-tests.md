@@ -228,3 +228,8 @@ Their set-ups raced with a merge of the state's tables, which removed the damage
 `the_crowd_benchmark_strikes_its_outages_and_nobody_fails` took a gap of over 1 s as proof that a throttle of 2 s had struck. A gap is the outage less what was already on its way to the readers:
 outages of 1, 2, 2, 4 and 4 s gave 0.88, 1.15, 1.95, 3.76 and 3.93 s, and one of 2 s gave 0.92 on a busy machine. So the test failed when the product did better.
 It now asks the bucket's proxy whether it refused any read of a block, and checks the outage's length and every byte of that case too. The workload is unchanged.
+One independent reader found that as strict for its purpose. Another did not, as it no longer shows that a reader waited; that proof is still to be added.
+
+## Fixes that were undone
+
+The new tests of W4, O147 and O157 are now `known_bug_` tests, as their fixes did more harm than the bugs. `f3_*` asks for the new version's size at once, and waits for its bytes: it had read before the restarted store was found.

@@ -14,3 +14,5 @@ A standby ends once a program is shown the next version, or `sync`, a lock or a 
 **Cost.** Both versions take room for a while.
 
 **Left.** If both do not fit in the cache, the old one gives way. There is no standby for a file that is also renamed or conflicted, for a warm order, or while the hub answers and only the store is away.
+
+Any command that catches up with the hub, such as `history`, ends every pin's fallback. That is open.

@@ -6,8 +6,6 @@
 
 **Cause.** A process was held to its own last save, though it had never read the file.
 
-**Fix.** A save by a program that has not read the file passes a turn to its user's other such programs that were up to date. A colleague's save, or a reader's, passes none.
+**Open.** Passing a turn between a user's programs that had not read the file was tried. It overwrote edits in silence ([O165](O165-new-document-overwrote-an-edit.md)), and was undone.
 
-**Test.** `needless::o147_*`.
-
-**Left.** A program that only writes still conflicts after one that read and edited the file, which it would otherwise undo in silence.
+**Test.** `known_bug_o147_*`.

@@ -6,8 +6,6 @@
 
 **Cause.** Every save at a name that matches `temporary-names` stayed at that name.
 
-**Fix.** It follows if the file is committed and a program here has read it.
+**Open.** Following the rename if a program here had read the file was tried. A scratch file then replaced the file that a colleague had made from it, so that was undone.
 
-**Test.** `o157_an_edit_follows_a_rename_from_a_name_that_only_looks_temporary`.
-
-**Left.** A save at such a name that nobody here has read still stays.
+**Test.** `known_bug_o157_*`.

@@ -13,3 +13,5 @@
 **Cost.** At most one more sync for every 16 saves of such a file.
 
 **Left.** Each record still lists every piece, so scattered edits of one file, each saved, grow by their square, at some tens of bytes a piece.
+
+At first a draft that only staged a database's bytes gathered them too, under the real draft's id. Their spools collided, writes failed, and a database was damaged. `s17_seeded_*` showed it in 29 runs of 30. Only a written draft gathers now.

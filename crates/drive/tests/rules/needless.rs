@@ -10,7 +10,8 @@ fn other_user() -> Caller {
 }
 
 #[test]
-fn o147_programs_of_one_user_that_only_write_take_turns() {
+#[should_panic]
+fn known_bug_o147_programs_of_one_user_that_only_write_take_turns() {
     for style in Style::ALL {
         let ((hub, mut a, mut b), workers) = (pair(), [process(), process()]);
         for turn in 0..4 {
@@ -208,4 +209,16 @@ fn o146_a_file_stays_if_the_last_rename_of_its_save_is_refused() {
     assert_eq!(a.rename(&ann, "p/f@", "p/f"), Err(Errno::Busy));
     sync(&mut a, &mut b);
     assert_eq!([a.peek("p/f"), b.peek("p/f")], ["v1"; 2]);
+}
+
+#[test]
+fn o165_a_second_save_of_a_new_document_conflicts_with_its_users_append() {
+    let ((hub, mut a, mut b), editor) = (pair(), process());
+    a.write(&editor, "p/f", "first");
+    sync(&mut a, &mut b);
+    append(&mut a, &process(), "p/f", "+note");
+    sync(&mut a, &mut b);
+    a.write(&editor, "p/f", "second");
+    a.sync();
+    assert_eq!(hub.conflicts(), ["/p/f"]);
 }

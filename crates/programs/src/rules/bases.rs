@@ -80,10 +80,6 @@ impl Judge {
         if self.last_queued_at(&place.spot()).is_some_and(|it| it.is_deletion) {
             memory.note_unfinished_deletion();
         }
-        for record in &mut memory.records {
-            let turn = record.turn.filter(|turn| target.is_some_and(|it| it.version == *turn));
-            record.base = turn.map_or(record.base, Base::Edited);
-        }
         let own = memory.of(Owner::Process(caller.process), now);
         let is_render = self.settings().is_render(&caller.program, &place.name)
             && own.is_none_or(|it| it.origin != Origin::Reading);
@@ -246,12 +242,6 @@ impl Judge {
             }
         });
         self.bases.first_reads.extend(begun.into_iter().map(|it| (place.spot(), it)));
-    }
-
-    /// Call it before [`Self::note_save`], for content that was written for that name.
-    pub(crate) fn pass_turn(&mut self, now: Now, author: &Caller, saved: &Seen) {
-        let pass = |it: &mut Memory| it.pass_turn(now, author, saved.version);
-        self.bases.update(&saved.at.spot(), &family(author), pass);
     }
 
     /// A child's save counts as its ancestors', if they have a base there.
@@ -631,15 +621,6 @@ impl Judge {
         })
     }
 
-    /// Whether a program here has read a file at that name.
-    pub fn was_read_at(&self, spot: &Spot) -> bool {
-        self.bases
-            .get(spot, &[])
-            .records
-            .iter()
-            .any(|it| it.origin == Origin::Reading && !it.is_preview)
-    }
-
     pub fn note_folder_made(&mut self, spot: &Spot) {
         self.bases.update(spot, &[], |memory| memory.note_filled(None));
     }
@@ -671,25 +652,6 @@ impl Memory {
             record if !is_empty => Some(record.base),
             Record { base: Base::Nothing, .. } => None,
             record => Some(if record.outlasts_file { record.base } else { Base::Nothing }),
-        }
-    }
-
-    /// A user's programs that only write a file take turns at it (C6). One that has removed it is in
-    /// the middle of its own turn.
-    fn pass_turn(&mut self, now: Now, author: &Caller, saved: OpId) {
-        let family = Vec::from_iter(family(author).into_iter().map(Owner::Process));
-        let has_read = self.records.iter().any(|it| family.contains(&it.owner) && it.has_read());
-        let last = self.of(Owner::User(author.uid), now).map(|it| it.base);
-        let last = last.filter(|_| !has_read && self.saved_by == Some(author.uid));
-        let emptier = self.emptier.map(|it| Owner::Process(it.process));
-        for record in &mut self.records {
-            if (record.origin, record.uid, Some(record.turn.map_or(record.base, Base::Edited)))
-                == (Origin::Saving, Some(author.uid), last)
-                && Some(record.owner) != emptier
-                && self.behind.iter().all(|it| it.owner != record.owner)
-            {
-                record.turn = Some(saved);
-            }
         }
     }
 

@@ -162,11 +162,6 @@ impl Judge {
         let (claimants, writers): (Vec<_>, Vec<_>) =
             authors.iter().partition(|it| draft.is_only_claimed_by(it, self.settings()));
         claimants.iter().for_each(|it| self.note_save(now, it, saved, Purpose::Placeholder));
-        if let [author] = writers[..]
-            && purpose != Purpose::Placeholder
-        {
-            self.pass_turn(now, author, saved);
-        }
         writers.iter().for_each(|author| self.note_save(now, author, saved, purpose));
         if writers.len() > 1 {
             self.bases.update(&saved.at.spot(), &[], |it| it.joint_save = Some(saved.version));

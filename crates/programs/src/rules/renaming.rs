@@ -24,13 +24,6 @@ impl Judge {
         let known = self.left_by_backup(caller, &left, arrived);
         // Whoever found the name missing has not seen a colleague's file that moves there.
         let placed = if self.is_colleagues(source.file, version) { OpId::NONE } else { version };
-        if !is_move
-            && self.is_scratch_for(&left.at.name, &to.name)
-            && self.bases.get(&left.at.spot(), &[]).saved_by == Some(caller.uid)
-            && !self.is_colleagues_work(&left.at.spot(), source.file, left.version)
-        {
-            self.pass_turn(now, caller, arrived);
-        }
         match is_move {
             true => self.note_placed(now, caller, to, Some(placed)),
             false => self.note_save(now, caller, arrived, basis.purpose),

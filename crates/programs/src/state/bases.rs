@@ -75,9 +75,6 @@ pub(crate) struct Record {
     /// It counts as a reader for opens through which it was seen to read nothing, as `flock` makes.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub has_only_opened: bool,
-    /// A later version that it may replace, as neither it nor anyone who has saved since has read the file.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub turn: Option<OpId>,
 }
 
 /// Stands for a folder's path.
@@ -140,7 +137,6 @@ impl Record {
             uid: None,
             spilled_behind: None,
             has_only_opened: false,
-            turn: None,
         }
     }
 

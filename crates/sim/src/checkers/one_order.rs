@@ -211,16 +211,13 @@ fn may_replace(record: &Record, machine: MachineId, writing: &Writing, old: &Sho
         let mut all = record.writings.get(&(machine, old.bytes.clone())).into_iter().flatten();
         all.any(|it| it.name == writing.name && it.by == writing.by)
     };
-    // One that has never read the name replaces a leftover scratch file, or its user's like save (C6).
-    let is_in_turn = || {
-        let is_blind = |it: &Writing| it.grounds.iter().any(|it| !it.own.has_read);
-        let mut all = record.writings.get(&(machine, old.bytes.clone())).into_iter().flatten();
+    // One that has never read the name replaces a leftover scratch file.
+    let is_leftover = || {
         writing.grounds.iter().any(|it| !it.own.has_read && was_here_by(it.at))
-            && (writing.name.0.ends_with(b"@")
-                || old.author == machine && all.any(|it| it.uid == writing.uid && is_blind(it)))
+            && writing.name.0.ends_with(b"@")
     };
     old.bytes.is_empty()
-        || is_in_turn()
+        || is_leftover()
         || (record.has_lost_history && old.author == machine && is_own_again())
         || (old.author == machine && is_own_scratch())
         || (writing.is_backup && is_earlier_backup())

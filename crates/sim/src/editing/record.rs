@@ -98,7 +98,6 @@ pub struct Grounds {
 #[derive(Clone, Debug)]
 pub struct Writing {
     pub by: ProcessId,
-    pub uid: u32,
     pub name: NameKey,
     /// Several, if another program renamed or truncated the file while it was open.
     pub grounds: Vec<Grounds>,

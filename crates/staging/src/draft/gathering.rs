@@ -19,7 +19,10 @@ impl State {
         let inline = self.extents.iter().filter(|it| matches!(it.source, Source::Inline(_)));
         // Each earlier draft has left at least one piece.
         let repeats = self.carriers + inline.count().saturating_sub(self.held.len()) as u64;
-        repeats >= MIN_REPEATS && repeats.saturating_mul(loose_bytes) > MAX_REPEATED_BYTES
+        // An unwritten draft only stages another's bytes, under that one's id, so it makes no spool.
+        self.written_bytes > 0
+            && repeats >= MIN_REPEATS
+            && repeats.saturating_mul(loose_bytes) > MAX_REPEATED_BYTES
     }
 }
 

@@ -125,7 +125,6 @@ impl Process {
         let merged_in = moved_in.chain(memory.saved_before_merge(drive, at)).collect();
         Writing {
             by: self.caller.process,
-            uid: self.caller.uid,
             name: at.name.key(),
             grounds: vec![Grounds {
                 own,
