@@ -16,3 +16,5 @@ run of a debug build on a loaded machine.
 its office of it. Neither was tried.
 
 **Test.** None, since whether TCP fills the queue is a matter of chance.
+
+On a busy machine `w62_so_does_one_whose_saves_are_slow_to_commit` meets this in about one run in fifteen. The waiter goes offline behind the upload, and is given the lock locally. That is open.

@@ -207,7 +207,7 @@ fn unacked_bytes(info: &TcpInfo) -> u32 {
 
 /// `None` unless much is waiting to be delivered, over a path that works.
 fn since_backlog_moved(info: &TcpInfo) -> Option<Duration> {
-    // With nothing in flight the count of bytes can wrap, as the handshake is acknowledged too.
+    // The counts of bytes are not to be trusted while nothing is in flight.
     let unacked = if info[UNACKED_SEGMENTS_WORD] > 0 { unacked_bytes(info) } else { 0 };
     let is_long = unacked.saturating_add(info[UNSENT_BYTES_WORD]) >= MIN_BACKLOG_BYTES;
     // Behind a shut window, as a slow proxy's mostly is, even a frozen process's kernel answers probes.
