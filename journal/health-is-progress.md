@@ -82,7 +82,7 @@ travel together would each find a near peer.
 
 - An idle machine says Online behind a wrong MTU until it has something large to move. `doctor` finds it at once.
 - Where one machine's upload builds a queue of two seconds or more, its neighbours call the store unreachable for most of that time, in five runs of six.
-  They can go offline too ([D64](bugs/D64-a-neighbours-upload-passes-for-an-outage.md)). The cure is a shorter queue.
+  They could go offline too. Uploads now keep that queue short ([D64](bugs/D64-a-neighbours-upload-passes-for-an-outage.md)).
 - A visitor is not noticed if its VPN gives it an address in its home's /24. The store still schedules and meters it with its home's uplink.
   Far machines are not asked for blocks even when no store answers.
 - If only the state file stalls, that shows at its next flush, up to 5 s later.

@@ -1,20 +1,17 @@
-# D64: behind a long queue, a neighbour's upload passes for an outage
+# D64: behind a long queue, a neighbour's upload passed for an outage
 
-**Seen.** One workstation uploaded while another read ten cold files of 30 KiB, a second apart. The lab's router queues 1 MiB. Each row is one
-run of a debug build on a loaded machine.
+**Found by** a test of slow links, and again by `w62_so_does_one_whose_saves_are_slow_to_commit`, which failed now and then.
 
-| Uplink | The queue, when full | Reads that gave EIO |
-|---|---|---|
-| 1 Mbit/s | 8.4 s | 10 |
-| 2 Mbit/s | 4.2 s | 0, and three took 6 to 8 s |
-| 4 Mbit/s | 2.1 s | 2 |
-| 10 Mbit/s | 0.8 s | 0 |
+**Showed.** One workstation uploaded over 1 to 4 Mbit/s, through a router that queues 1 MiB. Its neighbour counted as offline, so cold reads gave EIO and a lock
+that a colleague held was given locally. It is no regression: with the program of e083d0a1, the W62 test failed in 3 runs of 32.
 
-**Cause.** The uploader knows of the queue that it builds, and allows for it. To its neighbour, two silent seconds are a cut.
+**Cause.** TCP fills whatever a router will hold, here 2 to 8 seconds' worth. The uploader knew of that queue, and allowed for it. To its neighbour, two silent seconds are a cut.
 
-**Not fixed.** Waiting longer would break the promise that an offline read fails at once. The uploader would have to keep its queue short, or tell
-its office of it. Neither was tried.
+**Fix.** Once a connection's round trip is 100 ms above its least, it gives the kernel only what the path delivered in the last 250 ms and a round trip (`wire/src/restraint.rs`).
+Waiting longer was rejected, because an offline read must fail at once.
 
-**Test.** None, since whether TCP fills the queue is a matter of chance.
+**Test.** The W62 test, unchanged, passed 112 runs of 112, sixteen at a time. `d64_*` in `studio/half_broken/links.rs` failed in 1 run of 8 without the fix. `d64_*` in `restraint.rs` checks the rule.
 
-On a busy machine `w62_so_does_one_whose_saves_are_slow_to_commit` meets this in about one run in fifteen. The waiter goes offline behind the upload, and is given the lock locally. That is open.
+**Cost.** Where another program keeps a queue of over 250 ms, each connection gives way, down to 16 KiB a round trip. A busy connection asks the kernel for its figures every 10 ms.
+
+**Left.** Another program's upload can still fill the queue. So can many connections at once, each with its 16 KiB: sixteen at 1 Mbit/s.

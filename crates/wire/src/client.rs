@@ -66,7 +66,10 @@ impl<P: Protocol> Connection<P> {
         expect: Expect,
     ) -> Result<Self> {
         let settings = identity.tls().client.clone();
-        let (stream, peer) = dial::<P>(address, settings, identity.source_ip(), expect).await?;
+        let (mut stream, peer) = dial::<P>(address, settings, identity.source_ip(), expect).await?;
+        if peer.role == Role::Store {
+            stream.socket.expect_uplink()?;
+        }
         if P::ADMITS_FORMER_HUBS && peer.role == Role::Hub {
             return Ok(Self::start(stream, peer, std::future::pending()));
         }

@@ -112,6 +112,8 @@ impl Gauge {
             *last_progress = Instant::now() - silence;
             let bytes_per_s = f64::from(info[DELIVERY_RATE_WORD].max(1));
             let queue = Duration::from_secs_f64(f64::from(unacked_bytes(&info)) / bytes_per_s);
+            // Of a sender that is held back, the kernel keeps only the best rate.
+            let queue = queue.max(Duration::from_micros(info[RTT_WORD].into()));
             if queue > MAX_USUAL_ROUND_TRIP {
                 *OWN_QUEUE.lock() = Some((*last_progress, queue));
             }

@@ -12,10 +12,11 @@ use std::time::{Duration, Instant};
 use socket2::{SockRef, TcpKeepalive};
 use tokio::io::{AsyncRead, AsyncWrite, Interest, ReadBuf};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
-use tokio::time::{sleep, timeout};
+use tokio::time::{Sleep, sleep, timeout};
 
 use crate::frame::MAX_CHUNK_BYTES;
 use crate::gauge::{Gauge, RoundTrip};
+use crate::restraint::{LOOK_INTERVAL, Restraint};
 use crate::tls::keys::MAX_RECORD_BYTES;
 
 /// Bytes that the kernel may hold unsent. Nothing urgent can overtake those.
@@ -41,6 +42,8 @@ const BBR_LIFE: Duration = Duration::from_secs(4);
 const OWN_QUEUE: Duration = Duration::from_millis(20);
 /// Under a millisecond of a LAN, and enough that a sender is seldom woken to go on with a block.
 const MAX_UNSENT_BYTES_ON_LAN: u32 = 512 << 10;
+/// A short path may yet be slow, and what the kernel has taken cannot be held back.
+const MAX_UNSENT_BYTES_ON_UNTRIED_LAN: u32 = 16 << 10;
 /// An attempt keeps the address that this machine had when it began, which DHCP may have taken since.
 const ATTEMPT_LIFE: Duration = Duration::from_secs(1);
 /// A whole studio reconnects at once when a hub restarts.
@@ -49,6 +52,10 @@ const LISTEN_BACKLOG: u32 = 8192;
 pub(crate) struct Socket {
     stream: Arc<TcpStream>,
     is_lan: bool,
+    is_untried_lan: bool,
+    restraint: Restraint,
+    /// Wakes a writer that is being held back.
+    pause: Option<Pin<Box<Sleep>>>,
     /// `None` under any other congestion control.
     bbr_since: Option<Instant>,
     /// How much must have arrived for the kernel to wake the reader.
@@ -120,7 +127,16 @@ impl Socket {
                 options.set_tcp_congestion(&machines_own)?;
             }
         }
-        Ok(Self { stream, is_lan, bbr_since, wake_bytes: 1, gauge })
+        Ok(Self {
+            stream,
+            is_lan,
+            is_untried_lan: false,
+            restraint: Restraint::default(),
+            pause: None,
+            bbr_since,
+            wake_bytes: 1,
+            gauge,
+        })
     }
 
     /// Has `runtime` watch the socket from now on. Call it before [`Self::gauge`].
@@ -129,6 +145,15 @@ impl Socket {
         let moved =
             Self::new(TcpStream::from_std(SockRef::from(&*self.stream).try_clone()?.into())?)?;
         (self.stream, self.gauge) = (moved.stream, moved.gauge);
+        Ok(())
+    }
+
+    /// Says that the path may cross an uplink, however short it is.
+    pub fn expect_uplink(&mut self) -> io::Result<()> {
+        self.is_untried_lan = self.is_lan;
+        if self.is_lan {
+            SockRef::from(&*self.stream).set_tcp_notsent_lowat(MAX_UNSENT_BYTES_ON_UNTRIED_LAN)?;
+        }
         Ok(())
     }
 
@@ -153,6 +178,25 @@ impl Socket {
             options.set_tcp_congestion(LONG_PATH_CONGESTION_CONTROL)?;
         }
         Ok(())
+    }
+
+    /// How much may be written now.
+    fn poll_room(&mut self, context: &mut Context<'_>) -> Poll<io::Result<usize>> {
+        if self.is_untried_lan && self.restraint.has_proved_needless() {
+            self.is_untried_lan = false;
+            SockRef::from(&*self.stream).set_tcp_notsent_lowat(MAX_UNSENT_BYTES_ON_LAN)?;
+        }
+        loop {
+            match self
+                .restraint
+                .room(Instant::now(), || self.gauge.round_trip().unwrap_or_default())
+            {
+                0 => {
+                    ready!(self.pause.insert(Box::pin(sleep(LOOK_INTERVAL))).as_mut().poll(context))
+                }
+                room => return Poll::Ready(Ok(room)),
+            }
+        }
     }
 
     /// In the middle of a long message, sleeps until a frame's worth has come and not each packet.
@@ -217,9 +261,12 @@ impl AsyncWrite for Socket {
         self.renew_bbr()?;
         loop {
             ready!(self.stream.poll_write_ready(context))?;
-            match self.stream.try_write(bytes) {
+            let room = ready!(self.poll_room(context))?;
+            match self.stream.try_write(&bytes[..room.min(bytes.len())]) {
                 Err(error) if error.kind() == io::ErrorKind::WouldBlock => {}
-                result => return Poll::Ready(result),
+                result => {
+                    return Poll::Ready(result.inspect(|it| self.restraint.note_written(*it)));
+                }
             }
         }
     }

@@ -134,6 +134,25 @@ fn b5_a_slow_and_full_uplink_is_not_taken_for_a_dead_one() {
 }
 
 #[test]
+fn d64_a_neighbours_upload_is_not_taken_for_an_outage() {
+    let offices = Studio::spec(&[("soho", 2), ("leith", 1)]);
+    let studio = Studio::up(&Spec { links: uplink(2), ..offices });
+    let [desk, uploader, author] = ["soho-1", "soho-2", "leith-1"].map(|it| studio.workstation(it));
+    let notes =
+        Vec::from_iter((0..15).map(|it| (format!("show/{it}/a"), random_bytes(it, 30_000))));
+    notes.iter().for_each(|(name, bytes)| author.write(name, bytes));
+    share(&author, &desk, ["show/log"]);
+    let held = std::fs::File::open(author.path("show/log")).unwrap();
+    held.lock().unwrap();
+    uploader.sync();
+    uploader.write("show/reel.mov", random_bytes(99, 6 * MIB));
+    for (name, bytes) in notes {
+        assert_eq!(desk.shell("flock -w 1 show/log echo both hold it || true"), "");
+        assert!(desk.read(name) == bytes);
+    }
+}
+
+#[test]
 fn b5_a_flapping_uplink_hangs_no_call_and_loses_no_save() {
     let (studio, desk, author) = with_cold_files(uplink(20), 8 * MIB);
     let (began, is_over) = (Instant::now(), AtomicBool::new(false));
