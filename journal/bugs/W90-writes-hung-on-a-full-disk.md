@@ -11,3 +11,5 @@
 **Test.** `full_machine::window::w90_*` and `w92_*`, and `w94_*` in the workstation's `publish/window.rs`. Each fails without its fix.
 
 **Cost.** At least 128 KiB for each draft that has filled a spool.
+
+**What failed.** The first fix sampled the latest arrival whenever a block was handed over. A retry could sample a block that had arrived long before, and that renewed the wait by 30 seconds. `w92_*` failed 8 runs of 8 under load. Every arrival is now noted as it happens, and a failed upload hears its outstanding answers: 48 runs of 48 passed.

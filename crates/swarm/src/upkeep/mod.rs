@@ -2,7 +2,7 @@
 //!
 //! | | |
 //! |---|---|
-//! | `publish`, `voucher` | an author's side of a save, store-first or LAN-first |
+//! | `publish`, `arrivals`, `voucher` | an author's side of a save, store-first or LAN-first |
 //! | `keeping` | runs the directory of this machine's slots, and announces its own copies |
 //! | `holding` | obeys orders to hold a block, and gives such orders for unarchived ones |
 //! | `archive`, `deferring` | uploads what this machine protects, unless another is doing so |
@@ -14,6 +14,7 @@
 
 mod allowance;
 mod archive;
+mod arrivals;
 mod deferring;
 mod epochs;
 mod holding;
@@ -104,6 +105,7 @@ pub(crate) struct Upkeep {
     answerer: notes::Answerer,
     holding: holding::Holding,
     archive: archive::Archive,
+    arrivals: Mutex<arrivals::Arrivals>,
     epochs: epochs::Epochs,
     placed: placed::Placed,
     disk: Lane,
@@ -124,6 +126,7 @@ impl Upkeep {
             started: Instant::now(),
             announcer: Mutex::new(Announcer::new(office.id(), office.roster())),
             has_news: Notify::new(),
+            arrivals: Mutex::default(),
             merely_read: Mutex::default(),
             has_read: Notify::new(),
             locator: directory.locator(),

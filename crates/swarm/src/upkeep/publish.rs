@@ -74,7 +74,6 @@ pub(super) type Whereabouts = BTreeMap<BlockId, Vec<MachineId>>;
 #[derive(Default)]
 struct Progress {
     delivered: Whereabouts,
-    last_arrival: Option<BlockId>,
     failure: Option<PublishError>,
 }
 
@@ -93,6 +92,11 @@ impl Swarm {
             _abandon_on_drop: abandoned.clone().drop_guard(),
             abandoned,
         }
+    }
+
+    /// When a block of a save last reached the store or the office for the first time.
+    pub fn last_new_arrival(&self) -> Option<std::time::Instant> {
+        self.0.upkeep.arrivals.lock().last_new_at
     }
 
     pub fn may_commit_lan_first(&self, size: u64) -> bool {
@@ -178,20 +182,14 @@ impl Publication {
             let id = block.id();
             match swarm.deliver(block, to_office, since).await {
                 Ok(holders) => {
-                    let mut progress = progress.lock();
-                    progress.delivered.insert(id, holders);
-                    progress.last_arrival = Some(id);
+                    progress.lock().delivered.insert(id, holders);
+                    swarm.0.upkeep.arrivals.lock().note(id);
                 }
                 Err(error) => progress.lock().failure = Some(error),
             }
             drop(turn);
         }));
         Ok(())
-    }
-
-    /// The block that has most lately reached the store or the office.
-    pub fn last_arrival(&self) -> Option<BlockId> {
-        self.progress.lock().last_arrival
     }
 
     /// Returns once no block is on its way, and so none is in memory.

@@ -28,7 +28,6 @@ impl BlockSink for Sink<'_> {
         let bytes = block.bytes().len() as u64;
         self.publication.add(block).await.map_err(io::Error::other)?;
         self.publisher.sent_bytes.fetch_add(bytes, Relaxed);
-        self.publication.last_arrival().inspect(|id| self.publisher.window.note_arrival(*id));
         metrics::counter!("rushes_published_bytes_total").increment(bytes);
         Ok(())
     }

@@ -94,10 +94,12 @@ async fn free_some(parts: &Parts, open: &OpenDraft) -> io::Result<()> {
     let mut sink = Sink { publication: &publication, publisher };
     let sealed =
         part.seal(&publisher.sealer, &Fetcher(swarm, rushes_wire::Due::Save), &mut sink).await;
-    let file = sealed.inspect_err(|_| part.forget_sealed())?;
+    let sealed = sealed.inspect_err(|_| part.forget_sealed());
     // The link is kept busy with later blocks meanwhile. A save that overtakes these tries again.
     drop(sending);
+    // After a failure too, or a block that arrived unheard would pass for progress in a later try.
     publication.drain().await;
+    let file = sealed?;
 
     let (draft, base) = (open.draft.clone(), main_source(&part).map(|(file, _)| file.root));
     let secure = async {

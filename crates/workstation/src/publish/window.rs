@@ -6,9 +6,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
-use hashlink::LinkedHashSet;
 use parking_lot::Mutex;
-use rushes_format::BlockId;
 use rushes_staging::Draft;
 use tokio::sync::Notify;
 use tokio::time::sleep;
@@ -34,8 +32,6 @@ const LAST_BYTES_FOR_SMALL_SAVES: i64 = 5 << 20;
 const MAX_WAIT: Duration = Duration::from_secs(10);
 /// And after this long whatever comes of it. One spool crosses a slow link in less.
 const MAX_WAIT_ON_FULL_DISK: Duration = Duration::from_secs(600);
-/// A failing upload sends the same blocks again and again.
-const REMEMBERED_ARRIVALS: usize = 1 << 14;
 /// With nothing sent or archived for this long, the queue is not draining.
 const PATIENCE: Duration = Duration::from_secs(30);
 pub(super) const LOOK_INTERVAL: Duration = Duration::from_millis(5);
@@ -45,7 +41,6 @@ pub(super) struct Window {
     last_progress: Mutex<Option<Instant>>,
     last_wait_online: Mutex<Option<Instant>>,
     spooled_bytes: AtomicU64,
-    arrivals: Mutex<LinkedHashSet<BlockId>>,
     /// Of the writes that have been let through, and are not yet on the disk.
     admitted_bytes: Arc<AtomicU64>,
     /// Held from looking at the room until taking some.
@@ -66,16 +61,6 @@ impl Drop for Admission {
 }
 
 impl Window {
-    pub fn note_arrival(&self, block: BlockId) {
-        let mut arrivals = self.arrivals.lock();
-        if arrivals.insert(block) {
-            self.note_progress();
-        }
-        if arrivals.len() > REMEMBERED_ARRIVALS {
-            arrivals.pop_front();
-        }
-    }
-
     fn reserve(&self, bytes: u64) -> Admission {
         self.admitted_bytes.fetch_add(bytes, Relaxed);
         Admission { admitted_bytes: self.admitted_bytes.clone(), bytes }
@@ -178,10 +163,11 @@ fn is_draining(parts: &Parts) -> bool {
     if parts.hub.is_online() && parts.swarm.store().is_reachable() {
         *window.last_wait_online.lock() = Some(Instant::now());
     }
-    let is_recent =
-        |at: &Mutex<Option<Instant>>| at.lock().is_some_and(|at| at.elapsed() < PATIENCE);
-    is_recent(&window.last_progress)
-        && is_recent(&window.last_wait_online)
+    let is_recent = |at: Option<Instant>| at.is_some_and(|at| at.elapsed() < PATIENCE);
+    let last_progress = parts.swarm.last_new_arrival().max(*window.last_progress.lock());
+    let last_online = *window.last_wait_online.lock();
+    is_recent(last_progress)
+        && is_recent(last_online)
         && !parts.stopped.is_cancelled()
         && (staged.snapshot_count() > 0 || !drafts_to_free(parts).is_empty())
 }
