@@ -103,6 +103,11 @@ fn one_changed_byte_of_a_huge_file_commits_on_a_few_lookups_and_archives_on_all_
     drop(file);
     author.rushes(&["sync", ".", "--archived"]);
 
+    // A new hub owes two backups, which would otherwise fall among the requests that are counted.
+    for _ in 0..2 {
+        studio.administer(&["hub", "backup"]).unwrap();
+    }
+
     let (latency, (asking, asked_at)) = (Duration::from_millis(200), mpsc::channel());
     s3.proxy.take_answered();
     s3.proxy.set(move |request| {
