@@ -6,4 +6,9 @@
 
 **Cause.** Samba empties the attribute at the open, and attributes have no history.
 
-**Open.** `strace` shows that Samba refuses the write with no call that sets the attribute, so the mount sees only an emptying. No fix was tried in code. `smb::clients::known_bug_o161_*` shows it.
+**Fix, in part.** The mount remembers what Samba has emptied, and puts it back if it refuses the first write itself, as when a file's streams would pass 128 KiB.
+
+**Test.** `smb::clients::o161_*`, which failed before.
+
+**Left.** Samba refuses a stream of 64 KiB or more itself, and Linux would refuse an attribute that large without asking the mount. So the mount sees only an emptying, just like a deliberate one. `smb::clients::known_bug_o161_*` shows it.
+Nothing is put back after a later write of the same replacement is refused, or while the disk is too full for any change.

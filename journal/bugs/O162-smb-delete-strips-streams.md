@@ -6,10 +6,13 @@
 
 **Cause.** Samba removes each stream's attribute, then `._NAME`, then the file. Each step committed.
 
-**Fix.** A stream's removal waits two seconds in the queue, and the deletion takes it back. Restoring a file from the trash also restores a fork that was deleted with it.
+**Fix.** A stream's removal by Samba stays in the queue until Samba has answered its client, and a deletion takes it back. If Samba or the mount ends first, or no answer comes in ten seconds, the streams stay and their person is told.
+Restoring one file, from the trash or to a time, also restores its fork.
 
-**Test.** `smb::clients::o162_*`.
+A first fix waited two seconds instead, so a `rushes sync`, a crash or a stall between Samba's steps still sent the removals.
 
-**Cost.** `--wait-for-hub` does not wait for a stream's removal.
+**Test.** `smb::clients::o162_*`, which failed before.
 
-**Left.** A `rushes sync`, a crash, or a stall of two seconds between Samba's steps still sends the removals. `restore --at` of one file leaves its fork.
+**Cost.** `--wait-for-hub` does not wait for a stream's removal. A stream that was to be deleted at its close stays, with that notice, if its client is lost. A deletion that is interrupted after the fork's step leaves `._NAME` in the trash.
+
+**Left.** A mount that may not inspect Samba, as one that is not root beside a Samba of your own, still waits two seconds. A longer stall there sends the removals.

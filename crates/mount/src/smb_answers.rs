@@ -28,6 +28,8 @@ const MAX_SURE_OTHERS: u64 = 2;
 /// Without sight of its connections, Samba must be caught waiting for its next request.
 const MAX_BLIND_WAIT: Duration = Duration::from_secs(1);
 
+const INTERVAL: Duration = Duration::from_millis(1);
+
 struct Sizes {
     refusal: u64,
     /// To a keep-alive, or to the end of a share or session.
@@ -79,7 +81,6 @@ impl Answer {
     }
 
     pub async fn outcome(&self) -> Outcome {
-        const INTERVAL: Duration = Duration::from_millis(1);
         let mut left_first = false;
         let outcome = async {
             loop {
@@ -95,10 +96,27 @@ impl Answer {
         }
     }
 
+    /// Whether Samba gets to the end of the request, of whatever kind. It sends nothing before that.
+    pub async fn is_reached(&self) -> bool {
+        let has_sent = || match &self.connections {
+            Some(all) => all.iter().any(|(socket, before)| bytes_written(socket) > Some(*before)),
+            None => self.is_idle(),
+        };
+        let sent = async {
+            while !has_sent() && folder_of(self.pid).is_ok() {
+                sleep(INTERVAL).await;
+            }
+        };
+        timeout(Self::MAX_WAIT, sent).await.is_ok() && (self.connections.is_none() || has_sent())
+    }
+
+    fn is_idle(&self) -> bool {
+        read_text(&format!("/proc/{}/wchan", self.pid)).unwrap_or_default().contains("poll")
+    }
+
     fn look(&self, left_first: &mut bool) -> Option<Outcome> {
         let Some(connections) = &self.connections else {
-            let waits_in = read_text(&format!("/proc/{}/wchan", self.pid)).unwrap_or_default();
-            let is_idle = waits_in.contains("poll");
+            let is_idle = self.is_idle();
             return self
                 .has_left()
                 .then_some(Outcome::Likely)

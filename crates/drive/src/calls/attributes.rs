@@ -3,13 +3,9 @@
 use rushes_ledger::{AttributePatch, Attributes, FileId, Spot};
 use rushes_programs::Attachment;
 
-use super::joining::{delay, is_delayed};
 use super::reading::not_found;
 use crate::state::queue::{Action, Marker, Op, Turn};
 use crate::{DraftId, Drive, Errno, NodeId, Now, Stop};
-
-/// Samba keeps each named stream in such an attribute.
-const STREAM_PREFIX: &[u8] = b"user.DosStream.";
 
 impl Drive {
     /// `draft` is set if the kernel's node is a draft's, whether or not it still has a name.
@@ -19,6 +15,17 @@ impl Drive {
         node: NodeId,
         draft: Option<DraftId>,
         patch: &AttributePatch,
+    ) -> Result<(), Stop> {
+        self.change_attributes(now, node, draft, patch, false)
+    }
+
+    pub(super) fn change_attributes(
+        &mut self,
+        now: Now,
+        node: NodeId,
+        draft: Option<DraftId>,
+        patch: &AttributePatch,
+        is_unconfirmed: bool,
     ) -> Result<(), Stop> {
         self.check_not_read_only(node)?;
         if node == NodeId::ROOT {
@@ -53,18 +60,15 @@ impl Drive {
                 true => self.queue.index.files.last(&file),
                 false => self.last_edit_at(&of.at.spot()),
             };
-            let is_step = removes_streams(patch) && !shown.is_local;
-            if is_step || !last.is_some_and(|turn| self.fold_attributes(now, turn, patch)) {
+            let is_unconfirmed = is_unconfirmed && !shown.is_local;
+            if is_unconfirmed || !last.is_some_and(|turn| self.fold_attributes(now, turn, patch)) {
                 self.check(now, &shown.place, Some(&shown))?;
                 let action = match shown.is_folder() {
                     true => Action::SetFolderAttributes(patch.clone()),
                     false => Action::SetAttributes { of, patch: patch.clone() },
                 };
-                let mut op = self.new_op(now, file, action);
-                if is_step {
-                    delay(&mut op, now);
-                }
-                self.queue.push(op);
+                let op = self.new_op(now, file, action);
+                self.queue.push(Op { is_unconfirmed, ..op });
             }
         } else if let Some(known) = self.mirror.entries.edit(&file) {
             known.changed_ns = now.wall_ns;
@@ -73,17 +77,6 @@ impl Drive {
             self.touched_ns.remove(&file);
         }
         drafts.into_iter().try_for_each(|id| self.patch_draft(now, id, patch))
-    }
-
-    /// Samba deletes a file in steps: each of its streams, and then its name. The streams must stay
-    /// with the file, which may be restored, or outlive the deletion.
-    pub(super) fn take_back_stream_removals(&mut self, now: Now, file: FileId) {
-        while let Some(turn) = self.queue.index.files.last(&file)
-            && is_stream_removal(&self.queue.ops[&turn])
-            && is_delayed(&self.queue.ops[&turn], now)
-        {
-            self.queue.remove(turn);
-        }
     }
 
     pub fn has_temporary_name(&self, node: NodeId) -> bool {
@@ -112,7 +105,7 @@ impl Drive {
         let op = &self.queue.ops[&turn];
         // A marker's new time must also follow the work that has been queued behind it.
         let can_change =
-            !op.is_request() && !is_stream_removal(op) && op.marker != Some(Marker::Listed);
+            !op.is_request() && !op.is_unconfirmed && op.marker != Some(Marker::Listed);
         let is_unsent = op.is_local() || (op.progress.never_sent && can_change);
         let Some(op) = is_unsent.then(|| self.queue.ops.edit(&turn)).flatten() else {
             return false;
@@ -130,16 +123,6 @@ impl Drive {
         op.queued_ns = now.wall_ns;
         true
     }
-}
-
-pub(super) fn is_stream_removal(op: &Op) -> bool {
-    matches!(&op.action, Action::SetAttributes { patch, .. } | Action::SetFolderAttributes(patch)
-        if removes_streams(patch))
-}
-
-fn removes_streams(AttributePatch { mode, modified_ns, xattrs, .. }: &AttributePatch) -> bool {
-    (mode.is_none() && modified_ns.is_none())
-        && xattrs.iter().all(|(name, value)| name.starts_with(STREAM_PREFIX) && value.is_none())
 }
 
 fn patched(attributes: &Attributes, patch: &AttributePatch) -> Result<Attributes, Stop> {

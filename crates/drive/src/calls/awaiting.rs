@@ -3,7 +3,6 @@
 use rushes_ledger::OpId;
 use rushes_programs::is_backup_place;
 
-use super::attributes::is_stream_removal;
 use crate::{Drive, NodeId, Now};
 
 /// A waiting call looks after each of the hub's answers, and this is several answers' worth.
@@ -44,8 +43,7 @@ impl Drive {
         let turns = [self.queue.index.names.last(&place.spot()), by_id];
         let send = |turn| {
             let op = &self.queue.ops[&turn];
-            if is_stream_removal(op)
-                || op.taken().is_some_and(|from| is_backup_place(place, &from.at))
+            if op.is_unconfirmed || op.taken().is_some_and(|from| is_backup_place(place, &from.at))
             {
                 return None;
             }
@@ -53,6 +51,7 @@ impl Drive {
             if op.progress.delayed_at.is_some() {
                 self.queue.hasten(turn);
             }
+            self.confirm_stream_removals(shown.file, turn);
             Some(id)
         };
         turns.into_iter().flatten().filter_map(send).collect()

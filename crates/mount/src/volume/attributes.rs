@@ -11,7 +11,7 @@ use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use fuser::{Errno, FileAttr, FileHandle, FileType, INodeNo, SetAttr, TimeOrNow, XattrFlags};
 use rushes_drive::{Content, NodeId, Stat};
-use rushes_ledger::{AttributePatch, Attributes};
+use rushes_ledger::{AttributePatch, Attributes, OpId};
 use rushes_workstation::control::{ID_XATTR, SOCKET_XATTR};
 use serde_bytes::ByteBuf;
 
@@ -188,7 +188,7 @@ impl Volume {
             self.follow_saves_if_marker(node).await;
         }
         if patch != AttributePatch::default() {
-            self.patch(number, &patch, |_| Ok(())).await?;
+            self.patch(number, &patch, None, |_| Ok(())).await?;
         }
         self.await_change(sender, number).await?;
         self.attributes(number).await
@@ -267,23 +267,26 @@ impl Volume {
     ) -> Result<()> {
         let name = xattr_name(name)?;
         let must_exist = value.is_none() || flags.contains(XattrFlags::XATTR_REPLACE);
-        let xattrs = [(name.clone(), value.map(ByteBuf::from))].into();
-        self.patch(number, &AttributePatch { xattrs, ..AttributePatch::default() }, |current| {
-            match current.xattrs.contains_key(&name) {
-                true if flags.contains(XattrFlags::XATTR_CREATE) => Err(Errno::EEXIST),
-                false if must_exist => Err(Errno::ENODATA),
-                _ => Ok(()),
-            }
-        })
-        .await?;
+        let check = |current: &Attributes| match current.xattrs.contains_key(&name) {
+            true if flags.contains(XattrFlags::XATTR_CREATE) => Err(Errno::EEXIST),
+            false if must_exist => Err(Errno::ENODATA),
+            _ => Ok(()),
+        };
+        let value = value.map(ByteBuf::from);
+        match self.server_of_stream(sender, &name).await {
+            Some(server) => self.set_stream(server, number, &name, value, check).await?,
+            None => self.patch(number, &xattr_patch(&name, value), None, check).await?,
+        }
         self.await_change(sender, number).await
     }
 
-    async fn patch(
+    /// `unconfirmed` makes it the removal of a stream, and is given what must then be ended.
+    pub(super) async fn patch(
         &self,
         number: INodeNo,
         patch: &AttributePatch,
-        check: impl Fn(&Attributes) -> Result<()>,
+        mut unconfirmed: Option<&mut Option<OpId>>,
+        mut check: impl FnMut(&Attributes) -> Result<()>,
     ) -> Result<()> {
         let (node, is_scratch) = self
             .ask(|locked| {
@@ -295,7 +298,11 @@ impl Volume {
                     _ => None,
                 };
                 let draft = draft.filter(|&id| locked.drive.draft_attributes(id).is_some());
-                locked.drive.set_attributes(locked.now, inode.node, draft, patch)?;
+                let (drive, now) = (&mut locked.drive, locked.now);
+                match &mut unconfirmed {
+                    Some(op) => **op = drive.begin_stream_removal(now, inode.node, draft, patch)?,
+                    None => drive.set_attributes(now, inode.node, draft, patch)?,
+                }
                 // For an inode whose version the drive has moved on from.
                 if let Some(modified) = patch.modified_ns.map(time_from_ns) {
                     (inode.attributes.mtime, inode.attributes.atime) = (modified, modified);
@@ -310,6 +317,10 @@ impl Volume {
         }
         Ok(())
     }
+}
+
+pub(super) fn xattr_patch(name: &ByteBuf, value: Option<ByteBuf>) -> AttributePatch {
+    AttributePatch { xattrs: [(name.clone(), value)].into(), ..AttributePatch::default() }
 }
 
 fn current_attributes(locked: &mut Locked, number: INodeNo) -> Result<Attributes, Failure> {

@@ -26,6 +26,7 @@ mod samba;
 mod saving;
 mod second_attempt;
 mod space;
+mod streams;
 mod viewers;
 mod waiting;
 mod writing;
@@ -49,6 +50,7 @@ pub(crate) use self::locks::LockRequest;
 use self::locks::Locks;
 pub(crate) use self::names::KernelName;
 use self::refusals::RefusedNames;
+use self::streams::EmptiedStreams;
 pub(crate) use self::writing::Ready;
 use crate::body::{BodyReader, OpenDraft};
 use crate::descriptors::{Device, Opens};
@@ -83,6 +85,7 @@ pub(crate) struct Volume {
     refused_names: RefusedNames,
     databases: Databases,
     fills: Fills,
+    emptied_streams: EmptiedStreams,
     drafts: Mutex<HashMap<DraftId, Arc<OpenDraft>>>,
     handles: RwLock<HashMap<FileHandle, Arc<Handle>>>,
     cursors: Mutex<HashMap<FileHandle, Cursor>>,
@@ -175,6 +178,7 @@ impl Volume {
             refused_names: RefusedNames::default(),
             databases: Databases::default(),
             fills: Fills::default(),
+            emptied_streams: EmptiedStreams::default(),
             drafts: Mutex::default(),
             handles: RwLock::default(),
             cursors: Mutex::default(),

@@ -148,8 +148,11 @@ async fn plan(context: &Context<'_>, at: Time) -> anyhow::Result<Vec<RestoreStep
         false => context.occupants().await?.iter().map(|it| it.entry.id).collect(),
     };
     let (mut steps, mut was_there) = (Vec::new(), false);
-    for under in all {
+    for &under in &all {
         was_there = was_there || existed(context, under, at).await?;
+    }
+    let forks = forks_of(context, &context.path).await?;
+    for under in [all, forks.iter().map(|it| it.entry.id).collect()].concat() {
         steps.extend(
             ask::pages(context.parts, |from| Query::RestorePlan { under, at, from }).await?,
         );
@@ -219,21 +222,26 @@ async fn undelete(context: &Context<'_>) -> anyhow::Result<Vec<RestoreStep>> {
     bail!("it is not in the trash; choose what to restore with --version or --at")
 }
 
-/// To a Mac that is part of the file, and Samba deletes the two together.
+/// All that have been the resource fork at this path, newest first. To a Mac that is part of the file.
+async fn forks_of(context: &Context<'_>, path: &ledger::DrivePath) -> anyhow::Result<Vec<Located>> {
+    let mut path = path.clone();
+    let Some(name) = path.0.pop().and_then(|it| it.fork()) else { return Ok(Vec::new()) };
+    path.0.push(name);
+    let forks = ask::pages(context.parts, |_| Query::Occupants(path.clone())).await;
+    Ok(super::history::or_none_yet(forks)?)
+}
+
+/// Samba deletes the two together.
 async fn fork_deleted_with(
     context: &Context<'_>,
     file: &Located,
 ) -> anyhow::Result<Option<RestoreStep>> {
-    let mut path = file.path.clone();
-    let Some(name) = path.0.pop().and_then(|it| it.fork()) else { return Ok(None) };
-    path.0.push(name);
     let deletion = |it: &Located| it.deleted.as_ref().map(|it| it.op);
     let is_pair = |(fork, file): (OpId, OpId)| {
         fork.incarnation == file.incarnation
             && fork.sequence.abs_diff(file.sequence) <= MAX_IDS_WITHIN_A_DELETION
     };
-    let forks = ask::pages(context.parts, |_| Query::Occupants(path.clone())).await;
-    let forks: Vec<Located> = super::history::or_none_yet(forks)?;
+    let forks = forks_of(context, &file.path).await?;
     let fork =
         forks.into_iter().next().filter(|it| deletion(it).zip(deletion(file)).is_some_and(is_pair));
     // Otherwise it would become the fork of the file that has the name now.

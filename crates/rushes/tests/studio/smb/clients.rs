@@ -106,6 +106,79 @@ print(ann.get('f:note'), ann.get('f:AFP_Resource'))";
     assert!(!has_note(&b, "p/g"));
 }
 
+#[test]
+fn o162_a_file_goes_back_to_a_time_with_its_fork() {
+    let (_studio, a, b) = Studio::pair();
+    share(&a, &b, ["p/f", "p/._f"]);
+    let then = a.shell(
+        "sleep 1; date -u +%FT%T.%NZ; sleep 1; cat p/f p/._f >&2; printf v2 | tee p/f > p/._f",
+    );
+    a.rushes(&["restore", "p/f", "--at", then.trim()]);
+    assert_eq!([a.text("p/f"), a.text("p/._f")], ["v1"; 2]);
+}
+
+/// Samba removes a stream, and goes on with `sequel`. Returns whether a colleague has it after `then`.
+fn keeps_note(sequel: &str, then: impl Fn(&Studio, &Workstation)) -> bool {
+    let (studio, a, b) = Studio::pair();
+    share(&b, &a, ["p/f"]);
+    let steps = format!(
+        "client.send(b'hello'); note = 'user.DosStream.note:$DATA'; os.setxattr('p/f', note, b'approved'); sync(here)
+os.removexattr('p/f', note); {sequel}"
+    );
+    as_samba(&Gateway { folder: studio.scratch(), port: 0 }, &a, &b, &steps);
+    then(&studio, &a);
+    sync(&a, &b);
+    has_note(&b, "p/f")
+}
+
+#[test]
+fn o162_a_sync_and_a_stall_in_the_middle_of_a_deletion_leave_the_streams() {
+    let sync = format!("subprocess.run(['{RUSHES}', 'sync', here, '--timeout', '3s'])");
+    let restore = |_: &Studio, a: &Workstation| _ = a.rushes(&["restore", "p/f"]);
+    assert!(keeps_note(&format!("{sync}; os.unlink('p/f'); client.send(bytes(180))"), restore));
+}
+
+#[test]
+fn o162_so_does_the_end_of_samba_unless_it_has_answered() {
+    assert!(!keeps_note("client.send(bytes(180)); os._exit(0)", |_, _| {}));
+    assert!(keeps_note("os._exit(0)", |_, a| {
+        a.sync();
+        assert_told(a, "has kept its named streams");
+    }));
+}
+
+#[test]
+fn o162_and_a_crash_of_the_mount() {
+    let (studio, a, b) = Studio::pair();
+    share(&b, &a, ["p/f"]);
+    let (gateway, signal) =
+        (Gateway { folder: studio.scratch(), port: 0 }, studio.scratch().join("x"));
+    let steps = format!(
+        "client.send(b'hello'); note = 'user.DosStream.note:$DATA'; os.setxattr('p/f', note, b'approved'); sync(here)
+os.removexattr('p/f', note); os.mkdir({signal:?}); import time
+while os.path.exists({signal:?}): time.sleep(0.05)"
+    );
+    std::thread::scope(|scope| {
+        scope.spawn(|| as_samba(&gateway, &a, &b, &steps));
+        wait_until("the stream is removed", || signal.exists());
+        studio.crash_and_restart(&a.name);
+        fs::remove_dir(&signal).unwrap();
+    });
+    sync(&a, &b);
+    assert!(has_note(&b, "p/f"));
+}
+
+#[test]
+fn o161_a_stream_stays_if_the_drive_refuses_its_replacement() {
+    let (gateway, _studio, a, b) = Gateway::up();
+    share(&b, &a, ["p/f"]);
+    let steps = "ann = Client(ANN); ann.put('f:note', b'approved'); ann.put('f:one', bytes(60000)); ann.put('f:two', bytes(60000))
+try: ann.put('f:note', bytes(60000))
+except exceptions.SMBResponseException: print(ann.get('f:note'))
+ann.open('f:note', WRITE, OVERWRITE).close(); print(ann.get('f:note'))";
+    assert_eq!(gateway.play(&a, &b, steps), "b'approved'\nb''\n");
+}
+
 /// A client may set the size before each write, so filling that proves nothing.
 #[test]
 fn u1_a_replacement_that_is_closed_short_is_told() {
