@@ -10,6 +10,6 @@
 
 **Test.** `full_machine::window::w87_*`. The one with refused stores failed before.
 
-**Left.** A save by another writer of the same draft holds the gaps, with that notice.
+**Later.** A save by another writer of the same draft still made the gaps the version. It cannot leave them out, so it is now a conflict, which keeps that writer's work (`w87_nor_*`, which failed before).
 
 **Also.** The check of freed bytes at `close` took a timeout or a failing store for "nothing lost"; that `close` now fails. The release of holds forgot earlier runs after one failure, and could end a hold that began while it looked. These three have no test: one with a failing bucket passed without the fix, and was dropped.

@@ -13,8 +13,9 @@ It goes to the trash, with a notice, before a connection can find it; a connecti
 
 **Cost.** A new value in the hub's rows and in the queue.
 
-**Left.** A version that an earlier release saved, or that a copy has made, does not say that it is whole. Until its next commit only `import` protects it.
-Nor does one that `restore` or a rename away and back has made, as an independent test showed.
+**Later.** An independent test showed that `restore` and a rename dropped that mark. They now keep it, and so does a whole copy by `copy_file_range`, as `cp` makes (`w91_nor_is_*` and `w91_or_*`, which failed before).
+
+**Left.** A version that an earlier release saved, or that was copied byte by byte, does not say that it is whole: it looks just like one that has come with its journal. Until its next commit only `import` protects it (`known_bug_w91_*`).
 
 **A fault of the fix,** found by the same test. A later `-wal` that came back beside its unchanged database went to the trash. Now one is applied if it brings a time of its own that is later than the database's (`w91_a_later_log_*`).
 A later log that is copied alone without its time still goes to the trash, with a notice. An old one that is copied without its time, and saved only by a later rename or `chmod`, may pass for a later one.

@@ -496,7 +496,7 @@ impl Filesystem for Requests {
     ) {
         let sender = sender(request);
         self.run(request, async move |volume| {
-            let allocated = volume.allocate(sender, handle, offset, len, mode);
+            let allocated = volume.allocate(sender, handle, offset, len, mode).await;
             answer!(reply, volume.explained((inode, None), allocated))
         });
     }

@@ -16,6 +16,7 @@ pub(crate) struct StalePages {
     given: BTreeSet<u64>,
     /// By page, the last write since the kernel was given it. Any earlier one has been written back.
     missed: BTreeMap<u64, Missed>,
+    pub has_given_any: bool,
 }
 
 struct Missed {
@@ -27,6 +28,7 @@ struct Missed {
 impl StalePages {
     /// Call it before the bytes are read.
     pub fn note_fill(&mut self, range: Range<u64>) {
+        self.has_given_any = true;
         self.given.extend(pages(&range));
         self.forget(range);
     }
@@ -76,6 +78,15 @@ impl StalePages {
         }
         mended
     }
+}
+
+/// The parts of `bytes` that share a page with other bytes.
+pub(crate) fn edges(Range { start, end }: Range<u64>) -> impl Iterator<Item = Range<u64>> {
+    let page = rustix::param::page_size() as u64;
+    let first_end = start.checked_next_multiple_of(page).map_or(end, |it| it.min(end));
+    [start..first_end, (end - end % page).max(first_end)..end]
+        .into_iter()
+        .filter(|it| !it.is_empty())
 }
 
 fn pages(bytes: &Range<u64>) -> Range<u64> {

@@ -133,6 +133,9 @@ impl Drive {
                     if self.drafts.all[&id].live.marked_by != by {
                         self.send_mark(now, id);
                     }
+                    if part == Part::Whole {
+                        self.check_for_lost_stores(id, by);
+                    }
                     let is_growing =
                         occasion == Occasion::Send && !has_gone && content != Content::Empty;
                     self.mark(now, (id, part), content, saved, run.map(|it| (it, is_growing)));

@@ -23,11 +23,23 @@ impl Drive {
         let Some(id) = self.drafts.handles.get(&by).map(|it| it.draft) else { return };
         let Some(place) = self.place_of_work(id) else { return };
         let has_content = !self.is_first_content(id);
+        if let Some(draft) = self.drafts.all.edit_volatile(&id).filter(|_| has_content) {
+            draft.live.stores_lost_by = Some(by);
+        }
         let handle = self.drafts.handles.get_mut(&by).expect("it was found");
         handle.unsaved.has_lost_stores |= has_content;
         if !std::mem::replace(&mut handle.is_told_of_stores, true) {
             let text = "was not saved whole: this disk refused changes made through a mapping";
             self.tell(now, self.path_to(&place), text);
+        }
+    }
+
+    /// Before a save by `saver`. It cannot leave out the gaps of another writer's mapping.
+    pub(super) fn check_for_lost_stores(&mut self, id: DraftId, saver: Option<HandleId>) {
+        let loser = self.drafts.all.edit_volatile(&id).and_then(|it| it.live.stores_lost_by.take());
+        let has_gaps = |by| self.drafts.handles.get(&by).is_none_or(|it| it.unsaved.is_cut_short());
+        if loser != saver && loser.is_some_and(has_gaps) {
+            self.leave_to_a_person(id);
         }
     }
 

@@ -232,7 +232,7 @@ impl<T: TablesMut> Step<'_, T> {
         }
         let folder = self.revive_quietly(op, &site);
         let mut stored = old.clone();
-        let item = self.item(op, VersionKind::Restored(version), item.content, &item.attributes);
+        let item = self.item_like(op, VersionKind::Restored(version), &item);
         self.add_version(&mut stored, item);
         self.settle(op, Some(&old), &mut stored, folder);
         let detail = format!("{}: version {version}", self.path(&stored.entry));

@@ -226,7 +226,7 @@ impl<T: TablesMut> Step<'_, T> {
         let put = Put::new(id, Base::Nothing, to.clone(), content, seen.attributes.clone());
         self.require_free(op, site, &put, None)?;
         self.require_clearable(op, from)?;
-        let item = self.item(op, VersionKind::Saved, seen.content.clone(), &seen.attributes);
+        let item = self.item_like(op, VersionKind::Saved, seen);
         let verdict = self.put_afresh(
             op,
             site,
@@ -253,7 +253,7 @@ impl<T: TablesMut> Step<'_, T> {
         }
         self.require_changeable(op, other, None)?;
         self.require_clearable(op, from)?;
-        let item = self.item(op, VersionKind::Saved, seen.content.clone(), &seen.attributes);
+        let item = self.item_like(op, VersionKind::Saved, seen);
         // Under the version's own operation, so that saves based on it carry this side on. That
         // may have left a deletion here, and a resolve tells sides apart by their operations.
         let is_taken = other.entry.sides.iter().any(|it| it.op == seen.op && it.content.is_none());

@@ -15,9 +15,11 @@ use super::loading::Overwrite;
 use super::{Handle, Volume, Writer};
 use crate::body::Body;
 use crate::failure::Result;
+use crate::inodes::Shows;
 use crate::process::{self, Sender};
 use crate::read_mode::SAMBA;
 use crate::sqlite;
+use crate::stale_pages::edges;
 
 const CACHE_LINE_BYTES: usize = 64;
 const MAX_THREADS_PER_HANDLE: usize = 64;
@@ -222,7 +224,7 @@ impl Volume {
     }
 
     /// Sets no space aside: a draft's holes take none, and staging shares its disk.
-    pub fn allocate(
+    pub async fn allocate(
         &self,
         sender: Sender,
         handle: FileHandle,
@@ -236,14 +238,45 @@ impl Volume {
         if mode
             .intersects(FallocateFlags::FALLOC_FL_PUNCH_HOLE | FallocateFlags::FALLOC_FL_ZERO_RANGE)
         {
-            let turn = self.take_turn(writer, |len| Touch::at(offset, len))?;
-            turn.change(|bytes| bytes.punch_hole(offset, len))?;
-            writer.draft.stale_pages.lock().forget(offset..end);
-            self.note_overwrite(writer, Overwrite::Written { offset, len });
-            self.note_write(Some(sender), writer, offset..end, Some(Drive::wrote));
+            self.punch_hole(sender, &open, offset..end).await?;
         }
         if !mode.contains(FallocateFlags::FALLOC_FL_KEEP_SIZE) && end > writer.draft.bytes.len() {
             self.resize(writer, writer.process_of(sender.thread), end)?;
+        }
+        Ok(())
+    }
+
+    /// Linux zeroes its own pages only after the answer. Until then, one at an end of the hole can be
+    /// written back with the old bytes.
+    async fn punch_hole(&self, sender: Sender, open: &Handle, hole: Range<u64>) -> Result<()> {
+        let (writer, offset, len) = (open.writer()?, hole.start, hole.end - hole.start);
+        let (draft, mut replaced) = (&writer.draft, Vec::new());
+        let mut no_fills = draft.filling.read().await;
+        if open.may_be_beside_mapping() && edges(hole.clone()).next().is_some() {
+            // A page may still lack an earlier write.
+            drop(no_fills);
+            self.kernel().drop_pages(open.inode).await;
+            no_fills = draft.filling.read().await;
+            for edge in edges(hole.clone()) {
+                let old =
+                    open.reader.read(self.workstation.readers(), edge.start, edge.end - edge.start);
+                replaced.extend(old.await.map(|it| (edge.start, it.concat())));
+            }
+        }
+        {
+            let turn = self.take_turn(writer, |len| Touch::at(offset, len))?;
+            turn.change(|bytes| bytes.punch_hole(offset, len))?;
+            let mut pages = draft.stale_pages.lock();
+            pages.forget(hole.clone());
+            replaced.iter().for_each(|(at, old)| pages.note_write(*at, old, &vec![0; old.len()]));
+            drop(pages);
+            self.note_overwrite(writer, Overwrite::Written { offset, len });
+            self.note_write(Some(sender), writer, hole.clone(), Some(Drive::wrote));
+        }
+        drop(no_fills);
+        if !replaced.is_empty() {
+            self.kernel().drop_pages(open.inode).await;
+            draft.stale_pages.lock().forget(hole);
         }
         Ok(())
     }
@@ -258,8 +291,9 @@ impl Volume {
     ) -> Result<u64> {
         let (source, target) = (self.handle(from.0)?, self.handle(to.0)?);
         let writer = target.writer()?;
-        // Nothing may refer to a checkpoint's blocks. On this, Linux copies the bytes.
-        if source.growing.get().is_some() {
+        // Nothing may refer to a checkpoint's blocks. And after a copy Linux throws the target's pages
+        // away, with whatever has been stored to them meanwhile. On this answer, it copies the bytes.
+        if source.growing.get().is_some() || target.may_be_beside_mapping() {
             return Err(Errno::EOPNOTSUPP);
         }
         self.note_copied(&source, from.1, len);
@@ -270,6 +304,11 @@ impl Volume {
         }
         let asking = self.workstation.leave_to_refer(&excerpt, [source.node, target.node]);
         let leave = asking.await.map_err(|_| Errno::EOPNOTSUPP)?;
+        let whole_version =
+            match self.inodes.lock().get(source.inode).map(|it| (it.shows, it.attributes.size)) {
+                Ok((Shows::Version(version), size)) if size == len => Some(version),
+                _ => None,
+            };
         let mut head = Vec::new();
         if self.workstation.with_drive(|it, _| it.database_of_journal(target.node)).is_some() {
             let (readers, len) = (self.workstation.readers(), len.min(sqlite::JOURNAL_HEAD_BYTES));
@@ -290,6 +329,10 @@ impl Volume {
                 copied.is_ok().then_some(Drive::wrote),
             );
             copied?;
+            if let Some(version) = whole_version.filter(|_| writer.draft.bytes.len() == len) {
+                self.workstation
+                    .with_drive(|it, _| it.note_whole_copy(writer.id, source.node, version));
+            }
         }
         drop(leave);
         self.note_delivered(&source, from.1, len);
@@ -326,6 +369,16 @@ impl Volume {
                 drive.note_lost_stores(now, writer.id);
             }
         });
+    }
+}
+
+impl Handle {
+    /// Whether it is a writer whose draft some program may have mapped.
+    fn may_be_beside_mapping(&self) -> bool {
+        self.writer.as_ref().is_some_and(|it| {
+            (self.direct_reads.get().is_some() || it.may_be_mapped.load(Ordering::Relaxed))
+                && it.draft.stale_pages.lock().has_given_any
+        })
     }
 }
 

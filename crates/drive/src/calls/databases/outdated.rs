@@ -3,10 +3,10 @@
 
 use std::time::Duration;
 
-use rushes_ledger::Purpose;
+use rushes_ledger::{OpId, Purpose};
 use rushes_programs::Shown;
 
-use crate::{Caller, Drive, NodeId, Now, Stat, Stop};
+use crate::{Caller, Drive, HandleId, NodeId, Now, Stat, Stop};
 
 impl Drive {
     /// What connections on the drive have saved is whole. A copy may not be.
@@ -20,6 +20,22 @@ impl Drive {
                         .flatten()
                         .any(|of| self.continues(of, &it))
             })
+    }
+
+    /// The writer's last change has left its draft equal to that version of `source`.
+    pub fn note_whole_copy(&mut self, by: HandleId, source: NodeId, version: OpId) {
+        let is_whole = |it: Shown| it.purpose == Purpose::Database && it.version() == Some(version);
+        if self.shown_as(source).is_some_and(is_whole)
+            && self
+                .shown_journals(source)
+                .iter()
+                .flatten()
+                .all(|it| !it.has_content() && !it.is_local)
+            && let Some(id) = self.drafts.handles.get(&by).map(|it| it.draft)
+            && let Some(draft) = self.drafts.all.edit_volatile(&id)
+        {
+            draft.live.database_copied_at = Some(draft.live.changes);
+        }
     }
 
     /// Whether the journal has brought a time with it that is later than the database's last commit.

@@ -75,3 +75,37 @@ fn w91_a_later_log_that_comes_back_beside_its_unchanged_database_is_applied() {
     sync(&a, &b);
     assert_eq!(sql(&b.path("p/db"), CHECK), "ok\nfirst,home");
 }
+
+/// What a colleague finds once the database has been through `steps`, and its old log is back.
+fn after_an_old_log(steps: &[&str]) -> String {
+    let (studio, a, b) = Studio::pair();
+    let folder = moved_and_updated(&studio, &a, &b, "wal");
+    for step in steps {
+        a.shell(&format!("cd wal; cat * > /dev/null 2>&1 || true; {step}"));
+        a.sync();
+    }
+    a.shell(&format!("cp -a {}/db-wal wal", folder.display()));
+    sync(&a, &b);
+    sql(&b.path("wal/db"), CHECK)
+}
+
+#[test]
+fn w91_nor_is_a_database_rolled_back_that_has_been_restored() {
+    assert_eq!(after_an_old_log(&["rm db", &format!("{RUSHES} restore db")]), "ok\nbob");
+}
+
+#[test]
+fn w91_or_renamed_away_and_back() {
+    assert_eq!(after_an_old_log(&["mv db x", "mv x db"]), "ok\nbob");
+    assert_eq!(after_an_old_log(&["echo > x", "mv db x", "echo > db", "mv x db"]), "ok\nbob");
+}
+
+#[test]
+fn w91_or_copied_within_the_drive() {
+    assert_eq!(after_an_old_log(&["cp db x", "rm db", "cp -a x db"]), "ok\nbob");
+}
+
+#[test]
+fn known_bug_w91_one_that_was_written_byte_by_byte_is_rolled_back() {
+    assert_eq!(after_an_old_log(&["cp db x", "dd if=x of=db status=none"]), "ok\nbob,first,logged");
+}

@@ -120,6 +120,26 @@ fn w87_a_mapped_edit_whose_stores_were_refused_is_no_version_and_its_author_is_t
 }
 
 #[test]
+fn w87_nor_does_another_writers_save_make_it_one() {
+    let (_studio, a, b) = with_a_small_disk(DISK_BYTES);
+    let (plate, mut hog) = (random_bytes(1, 8 * MIB), None);
+    a.write(MOVIE, &plate);
+    a.sync();
+    let other = File::options().write(true).open(a.path(MOVIE)).unwrap();
+    other.write_all_at(b"tag", 8 * MIB).unwrap();
+    edit_through_a_mapping(&a, &random_bytes(2, 8 * MIB), || hog = Some(Hog::start(&a)));
+    wait_until("its author is told", || a.status()["notices"].to_string().contains("mapping"));
+    hog.unwrap().end();
+    wait_until("there is room", || other.write_all_at(b"tag", 8 * MIB).is_ok());
+    drop(other);
+    a.wait_for_status("open_files", 0);
+    sync(&a, &b);
+    assert!(b.read(MOVIE) == plate);
+    let side = b.conflicts()[0]["sides"][0]["file"].clone();
+    assert!(std::fs::read(side.as_str().unwrap()).unwrap().ends_with(b"tag"));
+}
+
+#[test]
 fn w90_a_file_that_filled_the_disk_in_an_outage_goes_on_after_it() {
     let (studio, a, b) = with_a_small_disk(DISK_BYTES);
     a.write(MOVIE, "");

@@ -97,6 +97,43 @@ fn w88_stores_through_a_mapping_undo_no_write_to_other_bytes_of_their_page() {
     assert!(saved.chunks(4096).all(|page| page.starts_with(&count.to_be_bytes())));
 }
 
+/// Makes `call` for each record of a page, while another program stores to that page and syncs it.
+/// Returns how many records and stores were lost.
+fn lost_beside_a_mapping(call: &str) -> String {
+    let (_studio, a) = alone_with_file();
+    a.write("p/f", [1; 4096]);
+    a.write("p/zeros", [0; 8]);
+    a.shell(&format!(
+        "python3 - <<'END'
+import ctypes, mmap, os
+fd, zeros, shared = os.open('p/f', os.O_RDWR), os.open('p/zeros', 0), mmap.mmap(-1, 3)
+punch = lambda at: ctypes.CDLL(None).fallocate(fd, 3, ctypes.c_long(at), ctypes.c_long(8))
+if not os.fork():
+    page, count = mmap.mmap(os.open('p/f', os.O_RDWR), 4096), 1
+    while not shared[1]:
+        shared[2] |= page[0] != count
+        page[0] = count = (count + 1) % 256
+        shared[0] = 1
+        count % 64 or page.flush()
+    os._exit(0)
+while not shared[0]: pass
+for at in range(8, 4096, 8): {call}
+shared[1] = 1; os.wait()
+print(sum(os.pread(fd, 4088, 8)) // 8 + shared[2])
+END"
+    ))
+}
+
+#[test]
+fn w88_nor_a_copy() {
+    assert_eq!(lost_beside_a_mapping("os.copy_file_range(zeros, fd, 8, 0, at)"), "0\n");
+}
+
+#[test]
+fn w88_nor_a_hole() {
+    assert_eq!(lost_beside_a_mapping("punch(at)"), "0\n");
+}
+
 #[test]
 fn w89_a_synchronous_write_that_linux_cuts_short_is_saved_too() {
     let (studio, a) = alone_with_file();
