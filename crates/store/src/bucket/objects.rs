@@ -581,7 +581,8 @@ impl Objects {
 
 /// Nothing longer was ever written under this name.
 pub fn max_bytes(name: &std::path::Path) -> u64 {
-    (if name.starts_with(LOG_PATH) { crate::MAX_SEGMENT_BYTES } else { MAX_BLOCK_BYTES }) as u64
+    let may_be_segment = [LOG_PATH, ballots::BALLOTS_PATH].iter().any(|it| name.starts_with(it));
+    (if may_be_segment { crate::MAX_SEGMENT_BYTES } else { MAX_BLOCK_BYTES }) as u64
 }
 
 fn name_of(path: &Path) -> PathBuf {

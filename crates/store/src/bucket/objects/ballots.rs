@@ -97,4 +97,22 @@ mod tests {
             assert_eq!(Vec::<u8>::from_iter(winners), stored);
         }
     }
+
+    #[tokio::test(flavor = "multi_thread")]
+    async fn h140_the_largest_segment_is_finished_for_a_writer_that_died_after_its_ballot() {
+        let folder = tempfile::tempdir().unwrap();
+        let open = async || {
+            let bucket = Bucket::open(&Backend::Folder(folder.path().into())).await.unwrap();
+            bucket.objects.keeps_conditions.set(false).unwrap();
+            bucket
+        };
+        let segment = bytes::Bytes::from(vec![7; crate::MAX_SEGMENT_BYTES]);
+        open().await.append_segment(1, segment.clone()).await.unwrap();
+        std::fs::remove_file(folder.path().join("v1/log/00000000/000000000001")).unwrap();
+
+        let bucket = open().await;
+        let told = bucket.append_segment(1, vec![8].into()).await.unwrap();
+        assert!(!matches!(told, Logged::Written));
+        assert!(bucket.fetch_segment(1).await.unwrap().unwrap() == segment);
+    }
 }
