@@ -388,6 +388,7 @@ impl Process {
                     let disk = self.machine().disk.borrow();
                     disk.range(ids).take(limit).map(|(id, copy)| (*id, *copy)).collect()
                 },
+                pinned_bytes: 0,
                 room_bytes: caches::capacity(self.machine()) as u64 * u64::from(BLOCK_BYTES),
                 clock: self.clock(),
             };

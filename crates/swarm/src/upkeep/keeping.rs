@@ -144,6 +144,7 @@ impl Swarm {
                 keeper_generation: generation,
                 clock: Stamp::now(),
                 room_bytes: swarm.room_bytes(),
+                pinned_bytes: swarm.cache().usage().pinned_bytes,
                 listings: Vec::new(),
                 copies: vec![own],
             };
@@ -177,6 +178,7 @@ impl Swarm {
             let holdings = Holdings {
                 held_in: |ids, limit| self.cache().held_in(ids, limit),
                 room_bytes: self.room_bytes(),
+                pinned_bytes: self.cache().usage().pinned_bytes,
                 clock: Stamp::now(),
             };
             let due = upkeep.announcer.lock().poll_announcements(holdings);

@@ -32,6 +32,7 @@ pub struct Holdings<F> {
     /// Lists the copies in a range of ids, in order, up to a limit.
     pub held_in: F,
     pub room_bytes: u64,
+    pub pinned_bytes: u64,
     pub clock: Stamp,
 }
 
@@ -158,6 +159,7 @@ impl Announcer {
         for (keeper, news) in outgoing.values_mut() {
             (news.generation, news.keeper_generation) = (generation, keeper.generation);
             (news.clock, news.room_bytes) = (holdings.clock, holdings.room_bytes);
+            news.pinned_bytes = holdings.pinned_bytes;
             self.awaited.insert(keeper.id);
         }
         outgoing.into_values().collect()

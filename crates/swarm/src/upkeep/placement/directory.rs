@@ -39,6 +39,12 @@ const PLACING_TIME: Duration = Duration::from_secs(3);
 /// many of the usual room.
 const CRAMPED_DIVISOR: u64 = 2;
 
+#[derive(Clone, Copy, PartialEq)]
+struct Room {
+    unpinned_bytes: u64,
+    pinned_bytes: u64,
+}
+
 /// A keeper's part of its office's working set.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Census {
@@ -65,7 +71,7 @@ pub struct Directory {
     /// The generation in which each machine announced its copies.
     generations: BTreeMap<MachineId, u64>,
     /// What each machine last said that its cache can hold.
-    rooms: BTreeMap<MachineId, u64>,
+    rooms: BTreeMap<MachineId, Room>,
     means: Means,
     /// Machines that are shutting down. Their copies can be copied, but no longer count.
     /// With each are those of its blocks that it may have to wait for.
@@ -154,7 +160,8 @@ impl Directory {
             _ => {}
         }
         self.generations.insert(from, news.generation);
-        if self.rooms.insert(from, news.room_bytes) != Some(news.room_bytes) {
+        let room = Room { unpinned_bytes: news.room_bytes, pinned_bytes: news.pinned_bytes };
+        if self.rooms.insert(from, room) != Some(room) {
             self.reckon_means();
         }
         self.take_listings(from, news, now);
@@ -291,22 +298,27 @@ impl Directory {
         }
     }
 
-    /// A machine that has said nothing is taken to be like those that have, for its weight.
+    /// A machine that has said nothing is taken to have a cache like those that have, for its weight,
+    /// and no pins: it would have told of their blocks.
     fn reckon_means(&mut self) {
         let mut holders = Vec::from_iter(self.staying_holders());
         if holders.iter().filter(|it| !it.is_slow).count() >= OFFICE_COPIES {
             holders.retain(|it| !it.is_slow);
         }
         let told = || holders.iter().filter_map(|it| Some((*self.rooms.get(&it.id)?, it.weight)));
-        let told_bytes = told().map(|it| it.0).fold(0, u64::saturating_add);
+        let told_bytes = told().flat_map(|(it, _)| [it.unpinned_bytes, it.pinned_bytes]);
+        let told_bytes = told_bytes.fold(0, u64::saturating_add);
         // If none has, they are all empty.
         let unit =
             told_bytes.checked_div(told().map(|it| u64::from(it.1)).sum()).unwrap_or(u64::MAX);
         let room = |it: &&Member| {
-            self.rooms.get(&it.id).copied().unwrap_or(unit.saturating_mul(it.weight.into()))
+            let if_silent = unit.saturating_mul(it.weight.into());
+            self.rooms.get(&it.id).map_or(if_silent, |it| it.unpinned_bytes)
         };
+        let weight: u64 = holders.iter().map(|it| u64::from(it.weight)).sum();
+        let usual = holders.iter().map(room).fold(0, u64::saturating_add) / weight.max(1);
         let is_cramped =
-            |it: &&&Member| room(it) / u64::from(it.weight.max(1)) < unit / CRAMPED_DIVISOR;
+            |it: &&&Member| room(it) / u64::from(it.weight.max(1)) < usual / CRAMPED_DIVISOR;
         let known = holders.iter().filter(|it| self.rooms.contains_key(&it.id));
         let cramped = known.filter(is_cramped).map(|it| it.id).collect();
         let mut rooms = Vec::from_iter(holders.iter().map(room));

@@ -36,6 +36,7 @@ pub struct Announcement {
     pub clock: Stamp,
     /// The sender's cache, less what is pinned.
     pub room_bytes: u64,
+    pub pinned_bytes: u64,
     pub listings: Vec<Listing>,
     pub copies: Vec<Entry>,
 }

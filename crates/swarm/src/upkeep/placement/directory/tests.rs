@@ -148,6 +148,9 @@ impl Office {
                         held.range(ids).take(limit).map(|it| (*it.0, *it.1)).collect()
                     },
                     room_bytes: u64::from(*room_blocks * BLOCK_BYTES),
+                    pinned_bytes: u64::from(
+                        CACHE_BLOCKS.saturating_sub(*room_blocks) * BLOCK_BYTES,
+                    ),
                     clock,
                 };
                 for (keeper, news) in announcer.poll_announcements(holdings) {
@@ -280,6 +283,15 @@ fn a_machine_that_is_nearly_full_of_pins_is_left_with_no_first_copy() {
     let cramped = office.machines.remove(&MachineId(1)).unwrap();
     assert!(cramped.held.values().all(|it| it.standing.class < Class::First));
     assert!(ids(0..1800).all(|id| office.standings(id).contains(&Class::First.into())));
+}
+
+#[test]
+fn d110_so_is_one_that_has_heard_from_no_machine_with_room() {
+    let mut office = Office::of(4);
+    office.machines.get_mut(&MachineId(1)).unwrap().room_blocks = 3;
+    office.write(1, 0..100, Class::First.into());
+    office.machines.remove(&MachineId(1));
+    assert!(ids(0..100).all(|id| office.standings(id).contains(&Class::First.into())));
 }
 
 #[test]
