@@ -303,7 +303,7 @@ impl Service {
             position: status.index,
             term: status.term,
             backup: self.backups.status(),
-            commits_wait_for: self.replica.stall(),
+            commits_wait_for: self.replica.stall().or_else(|| self.replica.rationing().shortage()),
             has_unrecorded_revocation: self.replica.has_unrecorded_revocation(),
             is_learner: status.is_learner,
             has_slow_disk: self.replica.has_slow_disk(),

@@ -46,8 +46,10 @@ impl Service {
         command: Command,
         wait: Wait,
     ) -> Result<(Position, Reply), HubError> {
-        if !self.replica.rationing().affords_all() && takes_much_room(&command) {
-            return Err(Unavailable::Unrecorded("room in the bucket, which is full".into()).into());
+        if let Some(room) = self.replica.rationing().shortage()
+            && takes_much_room(&command)
+        {
+            return Err(Unavailable::Unrecorded(room).into());
         }
         let (position, reply) = self.decide(command, wait).await?;
         Ok((position.min(self.replica.local_view().position()), reply))

@@ -35,6 +35,11 @@ impl Rationing {
         self.fullness() <= Fullness::NoBlocks
     }
 
+    /// What those changes wait for, if they do.
+    pub fn shortage(&self) -> Option<String> {
+        (!self.affords_all()).then(|| "room in the bucket, which is full".into())
+    }
+
     pub fn affords(&self, change: &Change) -> bool {
         let leads_to_room = matches!(
             change,
@@ -42,9 +47,11 @@ impl Rationing {
                 | Change::DeleteFolder { .. }
                 | Change::Resolve { .. }
                 | Change::Release { .. }
-                | Change::Unlock { .. }
         );
-        self.affords_all() || leads_to_room && self.fullness() == Fullness::OnlyDeletions
+        // A lease that is not renewed gets a second holder.
+        self.affords_all()
+            || change.is_lease()
+            || leads_to_room && self.fullness() == Fullness::OnlyDeletions
     }
 
     /// Batches take turns at a full bucket, or one burst could take all that is left.

@@ -64,19 +64,39 @@ fn e15_the_project_whose_render_waits_for_room_can_itself_be_purged() {
     purge_old(&it);
 }
 
-#[test]
-fn e16_changes_that_free_nothing_leave_room_for_a_deletion_and_a_purge() {
-    let it = small_studio();
-    fill(&it);
+/// Returns how many files A has made in `film`.
+fn fill_until_changes_are_held(it: &Years) -> usize {
+    fill(it);
     let targets = Vec::from_iter(random_bytes(9, 12 * MIB).into_iter().map(|byte| byte.max(1)));
     for (number, target) in targets.chunks(4000).enumerate() {
         symlink(OsStr::from_bytes(target), it.a.path(format!("film/{number}"))).unwrap();
     }
     wait_until("some are held", || it.a.status().to_string().contains("the bucket is full"));
+    targets.chunks(4000).len()
+}
+
+#[test]
+fn e16_changes_that_free_nothing_leave_room_for_a_deletion_and_a_purge() {
+    let it = small_studio();
+    let count = fill_until_changes_are_held(&it);
     purge_old(&it);
-    wait_until("all have committed", || {
-        names_in(it.b.path("film")).len() == targets.chunks(4000).len()
-    });
+    wait_until("all have committed", || names_in(it.b.path("film")).len() == count);
+}
+
+#[test]
+fn h141_locks_are_granted_and_renewed_while_changes_are_held_and_the_status_says_why() {
+    let it = small_studio();
+    let rival = it.studio.workstation("soho-2");
+    sync(&it.a, &rival);
+    let held = fs::File::open(it.b.path("old/1.mov")).unwrap();
+    held.lock().unwrap();
+    fill_until_changes_are_held(&it);
+    let past_the_lease = rushes_ledger::limits::LOCK_LEASE.as_secs() + 5;
+    let script = format!("flock -w {past_the_lease} old/1.mov true || echo kept");
+    assert_eq!(rival.shell(&script), "kept\n");
+    rival.shell("flock -w 30 old/2.mov true");
+    let status = it.studio.hub_status().unwrap().to_string();
+    assert!(status.contains("room in the bucket"), "{status}");
 }
 
 #[test]
