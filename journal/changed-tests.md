@@ -233,3 +233,7 @@ One independent reader found that as strict for its purpose. Another did not, as
 ## Fixes that were undone
 
 The new tests of W4, O147 and O157 are now `known_bug_` tests, as their fixes did more harm than the bugs. `f3_*` asks for the new version's size at once, and waits for its bytes: it had read before the restarted store was found.
+
+## The queue's version
+
+`a_log_of_version_1_is_taken_over_and_not_taken_for_damaged` now expects the converted queue to have version 6.

@@ -10,7 +10,7 @@ that a colleague held was given locally. It is no regression: with the program o
 **Fix.** Once a connection's round trip is 100 ms above its least, it gives the kernel only what the path delivered in the last 250 ms and a round trip (`wire/src/restraint.rs`).
 Waiting longer was rejected, because an offline read must fail at once.
 
-**Test.** The W62 test, unchanged, passed 112 runs of 112, sixteen at a time. `d64_*` in `studio/half_broken/links.rs` failed in 1 run of 8 without the fix. `d64_*` in `restraint.rs` checks the rule.
+**Test.** The W62 test, unchanged, passed 112 runs of 112, sixteen at a time. `d64_*` in `studio/half_broken/links.rs` was seen to fail without the fix. `d64_*` in `restraint.rs` checks the rule.
 
 **Cost.** Where another program keeps a queue of over 250 ms, each connection gives way, down to 16 KiB a round trip. A busy connection asks the kernel for its figures every 10 ms.
 

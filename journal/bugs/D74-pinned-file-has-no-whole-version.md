@@ -6,7 +6,7 @@
 
 **Cause.** The view showed the new version at once, and the pin let the old one go before it had the new.
 
-**Fix.** The drive keeps the pinned entry as a *standby*, in table `w` of the queue, and the pin keeps its blocks. If the hub goes before the next version is whole, the mirror returns to it, and a save from it conflicts.
+**Fix.** The drive keeps the pinned entry as a *standby*, in table `y` of the queue, and the pin keeps its blocks. If the hub goes before the next version is whole, the mirror returns to it, and a save from it conflicts.
 A standby ends once a program is shown the next version, or `sync`, a lock or a marker vouches for that.
 
 **Test.** `d74_*` in `studio/readiness.rs`, seen to fail without the fix.
@@ -15,4 +15,5 @@ A standby ends once a program is shown the next version, or `sync`, a lock or a 
 
 **Left.** If both do not fit in the cache, the old one gives way. There is no standby for a file that is also renamed or conflicted, for a warm order, or while the hub answers and only the store is away.
 
-Any command that catches up with the hub, such as `history`, ends every pin's fallback. That is open.
+**Later.** An independent test found that any command that caught up with the hub, such as `history`, ended every standby. Now `sync` ends all, since it promises every earlier commit.
+`reserve`, and commands that change files, end those under their path. A standby's blocks are held from the collector.

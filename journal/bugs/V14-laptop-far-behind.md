@@ -4,6 +4,10 @@
 
 **Showed.** 60,000 changes behind at 1 Mbit/s, a listing fails after 30 s, and a pin is ready with an old version.
 
-**Cause.** By reading, the hub replays its news before it obeys an order, and only pages count as progress.
+**Cause.** The hub replays its news before it obeys an order, and only pages counted as progress.
 
-**Open.** No fix has been tried, and it has no test.
+**Fix.** Changes count too, and so does a long message that is still arriving. The hub says when its changes will take several messages, and until they are in, `status` calls no pin ready.
+
+**Test.** `v14_*` in `studio/absences.rs`, seen to fail without the fix.
+
+**Left.** The listing still waits for the news before it.

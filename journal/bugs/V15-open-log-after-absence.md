@@ -4,6 +4,8 @@
 
 **Showed.** At the first lock through an append-only handle.
 
-**Cause.** By reading, `move_to_newest` takes the need for a listing as a refusal.
+**Cause.** `move_to_newest` took the need for a listing as a refusal.
 
-**Open.** No fix has been tried, and it has no test.
+**Fix.** It waits for the listing.
+
+**Test.** `v15_*` in `studio/absences.rs`, seen to fail without the fix.

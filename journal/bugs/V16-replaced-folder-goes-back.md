@@ -4,6 +4,10 @@
 
 **Showed.** While a laptop is off, a colleague runs `mv delivery old; mv staging delivery`. It starts, lists the project and goes offline. It then reads what `staging` held when it last looked.
 
-**Cause.** By reading, nothing refreshes a stale folder that takes another's path.
+**Cause.** Nothing refreshed a stale folder that took another's path.
 
-**Open.** No fix has been tried, and it has no test.
+**Fix.** When a folder's entry comes at a new place, the stale folders at and under it are listed. If the link fails first, the user is told.
+
+**Test.** `v16_*` in `studio/absences.rs`, seen to fail without the fix.
+
+**Left.** In that round trip the old listing can still show, and a crash then loses the notice. A symlink that is pointed at a stale folder does not refresh it.

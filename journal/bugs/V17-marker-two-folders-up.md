@@ -4,6 +4,8 @@
 
 **Showed.** After an absence, a laptop reads `shot/DONE` and goes offline. `shot/render/beauty` still has the old frames, with no notice.
 
-**Cause.** By reading, `folders_marked_by` looks only one level down.
+**Cause.** The reader had its own rule for what a marker vouches for, which looked one level down and passed over first listings.
 
-**Open.** No fix has been tried, and it has no test.
+**Fix.** It uses the writer's rule, for every entry that comes or changes. So `ascmhl/` stands for the folder above, even when it is new.
+
+**Test.** `v17_*` in `studio/absences.rs`, seen to fail without the fix.

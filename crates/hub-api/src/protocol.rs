@@ -262,6 +262,8 @@ pub enum FeedMessage {
         position: Position,
         history_lost: bool,
     },
+    /// The changes up to here will take several messages.
+    Behind(Position),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

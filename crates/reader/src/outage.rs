@@ -38,8 +38,8 @@ const REMEMBERED_BYTES: usize = 256 << 10;
 /// A call that takes longer has waited for something.
 const MAX_PROMPT_CALL: Duration = Duration::from_millis(100);
 
-/// Says whether the hub answers, or may yet.
-pub type HubAnswers = Box<dyn Fn() -> bool + Send + Sync>;
+/// Says when the hub was given up. `None` if it answers, or may yet.
+pub type HubLostAt = Box<dyn Fn() -> Option<Instant> + Send + Sync>;
 
 /// One process's reading of one file, or of one sequence.
 #[derive(Default)]
@@ -126,7 +126,7 @@ impl Streams {
         let (key, mut streams) = ((place.process, subject), self.recent.lock());
         let stream = streams.get(&key).cloned().unwrap_or_default();
         let silence = blocks.swarm.silence().filter(|silence| *silence >= OFFLINE_SILENCE);
-        if let Some(silence) = silence.filter(|_| !(blocks.hub_answers)()) {
+        if let Some(silence) = silence.filter(|_| (blocks.hub_lost_at)().is_some()) {
             let was_playing = stream.spells.lock().was_reading_at(Instant::now() - silence);
             return (Arc::default(), name.is_some() && was_playing && silence < PATIENCE);
         }
@@ -170,7 +170,7 @@ impl Stream {
                 let outage_at = blocks.swarm.outage_noticed_at();
                 let stall = blocks.swarm.last_stall();
                 let wait = Wait { began, outage_at: outage_at.unwrap_or(failed_at), stall };
-                if !wait.may_go_on(Instant::now(), &mut self.spells.lock(), (blocks.hub_answers)())
+                if !wait.may_go_on(Instant::now(), &mut self.spells.lock(), (blocks.hub_lost_at)())
                 {
                     return Err(error);
                 }
@@ -220,25 +220,33 @@ struct Wait {
 }
 
 impl Wait {
-    fn may_go_on(&self, now: Instant, spells: &mut Spells, hub_answers: bool) -> bool {
+    fn may_go_on(&self, now: Instant, spells: &mut Spells, hub_lost_at: Option<Instant>) -> bool {
+        let hub_answers = hub_lost_at.is_none();
         if hub_answers && self.began + HUB_NOTICE_TIME < now {
             // The uplink was still up when this read began, whatever happens to it next.
             spells.add(self.outage_at - REVIEW_INTERVAL..now);
         } else if self.began + NOTICE_TIME < self.outage_at {
             spells.add(self.began + NOTICE_TIME..now);
         }
-        let is_recent = |last: Instant| {
-            let stalled = self
-                .stall
-                .end
-                .min(self.outage_at)
-                .saturating_duration_since(self.stall.start.max(last));
-            last + stalled + MAX_PAUSE + NOTICE_TIME >= self.outage_at
-        };
-        let was_streaming = spells.last_before(self.outage_at).is_some_and(is_recent);
+        // The uplink may have gone long after the store.
+        let cut_at = hub_lost_at.map(|it| it - (HUB_NOTICE_TIME - NOTICE_TIME));
+        let cut_at = cut_at.filter(|it| *it > self.outage_at + NOTICE_TIME);
+        let was_streaming =
+            [self.outage_at].into_iter().chain(cut_at).any(|it| self.was_streaming(spells, it));
         // The read's own limit is for a store that keeps coming and going.
         let deadline = self.outage_at.min(self.began + NOTICE_TIME) + PATIENCE;
         (hub_answers || was_streaming) && now < deadline
+    }
+
+    fn was_streaming(&self, spells: &Spells, noticed_at: Instant) -> bool {
+        spells.last_before(noticed_at).is_some_and(|last| {
+            let stalled = self
+                .stall
+                .end
+                .min(noticed_at)
+                .saturating_duration_since(self.stall.start.max(last));
+            last + stalled + MAX_PAUSE + NOTICE_TIME >= noticed_at
+        })
     }
 }
 
@@ -257,7 +265,7 @@ mod tests {
         Wait { began: at(began), outage_at: at(100), stall: at(10)..at(40) }.may_go_on(
             at(now),
             &mut served,
-            hub_answers,
+            (!hub_answers).then(|| at(110)),
         )
     }
 
@@ -286,13 +294,22 @@ mod tests {
         let mut served = Spells::default();
         served.handle_served(at(1), at(1));
         served.handle_served(at(1), at(11));
-        assert!(wait(11).may_go_on(at(11), &mut served, false), "a peer ended its last wait");
+        assert!(
+            wait(11).may_go_on(at(11), &mut served, Some(at(11))),
+            "a peer ended its last wait"
+        );
 
         let mut served = Spells::default();
-        assert!(wait(12).may_go_on(at(13), &mut served, true));
-        assert!(!wait(12).may_go_on(at(13), &mut served.clone(), false), "it began after the cut");
-        assert!(wait(12).may_go_on(at(15), &mut served, true));
-        assert!(wait(12).may_go_on(at(16), &mut served, false), "the store went before the uplink");
+        assert!(wait(12).may_go_on(at(13), &mut served, None));
+        assert!(
+            !wait(12).may_go_on(at(13), &mut served.clone(), Some(at(13))),
+            "it began after the cut"
+        );
+        assert!(wait(12).may_go_on(at(15), &mut served, None));
+        assert!(
+            wait(12).may_go_on(at(16), &mut served, Some(at(11))),
+            "the store went before the uplink"
+        );
     }
 
     #[test]

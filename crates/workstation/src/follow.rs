@@ -61,6 +61,10 @@ impl Following {
         self.watcher.expect(position);
     }
 
+    pub fn is_behind(&self) -> bool {
+        self.watcher.is_behind()
+    }
+
     pub fn unwatch(&self, folder: FileId) {
         self.watcher.unwatch(folder);
     }
@@ -79,11 +83,16 @@ pub(crate) async fn catch_up(parts: &Parts) -> Result<CaughtUp, HubError> {
         let mut state = parts.following.state.subscribe();
         let unlisted = state.borrow().unlisted.clone();
         drop(state.wait_for(|it| it.unlisted.is_disjoint(&unlisted)).await);
-        parts.local.with_drive(|drive, _| drive.stand_by_no_longer(|_| true));
         parts.local.journal.durable(parts.local.view_mark()).await;
         parts.local.kernel_caught_up().await;
     }
     Ok(caught_up)
+}
+
+/// Keeps the pinned files at or under `top` from going back to earlier versions if the link goes.
+pub(crate) async fn vouch_for(parts: &Parts, top: FileId) {
+    parts.local.with_drive(|drive, _| drive.vouch_for(top));
+    parts.local.journal.durable(parts.local.view_mark()).await;
 }
 
 /// As [`catch_up`], for a request of the kernel's, which cannot forget a folder's names meanwhile.

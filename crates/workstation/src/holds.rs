@@ -89,11 +89,11 @@ async fn renew(parts: &Arc<Parts>, epoch: Time) -> Result<()> {
     let Answer::Totals(totals) = ask::one(parts, Query::Totals).await? else {
         bail!(HubError::wrong_reply())
     };
-    refresh_folders(parts).await?;
+    let standing_by = refresh_folders(parts).await?;
     forget_dropped_snapshots(parts).await?;
     let mut shown = parts.shown_versions.0.lock().await;
     let mut roots = roots_in_use(parts).await?;
-    roots.extend(shown.iter().map(|(_, root)| *root));
+    roots.extend(shown.iter().map(|(_, root)| *root).chain(standing_by));
     // A crash must not bring back a listing, or a save, from before all this.
     parts.local.journal.durable(parts.local.journal.mark()).await;
     let renewal = Keeping::Renew { since: totals.time, roots: Vec::from_iter(roots) };
@@ -102,8 +102,9 @@ async fn renew(parts: &Arc<Parts>, epoch: Time) -> Result<()> {
     Ok(())
 }
 
-/// Afterwards every entry here is as it was at the call, or later.
-async fn refresh_folders(parts: &Parts) -> Result<()> {
+/// Afterwards every entry here is as it was at the call, or later. Returns the roots of the earlier
+/// versions that pinned files may go back to.
+async fn refresh_folders(parts: &Parts) -> Result<Vec<BlockId>> {
     let caught_up = async || {
         ensure!(matches!(catch_up(parts).await?, CaughtUp::Plainly), "the hub has lost history");
         Ok(parts.local.peek(|drive| drive.all_stale_folders()))
@@ -112,8 +113,10 @@ async fn refresh_folders(parts: &Parts) -> Result<()> {
         parts.local.with_drive(|drive, _| drive.refresh(folders.iter().copied()));
         catch_up(parts).await?;
     }
+    // One that has gone back before this has left its folder stale.
+    let roots = parts.local.peek(|drive| drive.contents_standing_by().map(|it| it.root).collect());
     ensure!(caught_up().await?.is_empty(), "some of its folders cannot be listed");
-    Ok(())
+    Ok(roots)
 }
 
 async fn forget_dropped_snapshots(parts: &Parts) -> Result<()> {

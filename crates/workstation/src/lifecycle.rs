@@ -71,7 +71,7 @@ impl Workstation {
             .with_context(|| format!("cannot listen on {}", control_socket.display()))?;
 
         let watched_hub = hub.clone();
-        let hub_answers = Box::new(move || watched_hub.offline_reason().is_none());
+        let hub_lost_at = Box::new(move || watched_hub.offline_since());
         let (small_reads, small_read_receiver) = mpsc::channel(neighbours::MAX_WAITING_READS);
         let parts = Arc::new(Parts {
             member: enrolment.member.clone(),
@@ -86,7 +86,7 @@ impl Workstation {
             hub,
             following: Following::new(&feed),
             waiting: crate::waiting::Waiting::new(config.wait_for_hub),
-            readers: Readers::new(swarm.clone(), hub_answers),
+            readers: Readers::new(swarm.clone(), hub_lost_at),
             swarm,
             small_reads,
             publisher: Publisher::new(Sealer::new(secret)),

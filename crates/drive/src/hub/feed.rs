@@ -34,7 +34,7 @@ impl Drive {
     pub fn handle_offline(&mut self, now: Now) {
         self.online = false;
         self.locks.ahead_of_feed.clear();
-        self.tell_of_folders_behind_markers(now);
+        self.tell_of_owed_listings(now);
         self.abandon_listings();
         self.return_to_standbys(now);
         self.drop_requests(now);

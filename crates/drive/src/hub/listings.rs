@@ -299,7 +299,7 @@ impl Drive {
             if is_first { listings.edit(&folder) } else { listings.edit_volatile(&folder) };
         if let Some(listing) = listing {
             (listing.complete, listing.freshness) = (true, Freshness::Followed);
-            (listing.is_partial, listing.stretches) = Default::default();
+            (listing.is_partial, listing.stretches, listing.debt) = Default::default();
             listing.used.get_or_insert(now.steady);
             listing.first_listed = listing.first_listed.or(is_first.then_some(now.steady));
         }
@@ -351,11 +351,9 @@ impl Drive {
     pub(crate) fn show_updates(&mut self, now: Now, index: u64, updates: Vec<Update>) {
         let places = self.places_of(&updates);
         let leaving = self.files_that_may_leave(&updates);
-        let marked = self.folders_marked_by(&updates);
         self.judge_mut().note_departing_readers(&updates);
         self.observing(now.wall_ns, places, |drive| drive.apply_updates(now, index, updates));
         self.seek_files(leaving);
-        self.refresh_for_marker(marked);
     }
 
     pub(super) fn abandon_listings(&mut self) {

@@ -130,6 +130,7 @@ impl Drive {
         }
         let old = self.mirror.entry(file).cloned();
         self.mirror.present(entry, index, now_ns);
+        let has_changed = self.mirror.entry(file) != old.as_ref();
         self.review_standby(file, old, index);
         self.move_followers_on(file);
         if self.mirror.entry(file).is_some_and(Entry::is_folder) {
@@ -141,6 +142,10 @@ impl Drive {
         let is_news = self.mirror.entry(file).map(standing) != before;
         if is_news {
             self.judge_mut().fall_behind(file);
+        }
+        if has_changed {
+            let place = self.mirror.entry(file).map(Entry::place);
+            self.refresh_around(file, place != before.map(|it| it.0));
         }
         self.keep_apart(node);
         is_news

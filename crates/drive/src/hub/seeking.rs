@@ -3,7 +3,8 @@
 //! After an absence each listing is stale until it is used, and the feed says nothing of it. A folder
 //! that leaves a fresh listing for a stale one would show nowhere offline. So all the stale ones are
 //! listed then, in the background. Files leave far more often, mostly by being deleted, so the hub is
-//! asked where each is, and only that folder is listed. So are the folders beside a new marker.
+//! asked where each is, and only that folder is listed. So are the folders that a new marker vouches
+//! for, and those that have moved, since their new paths may have shown later work.
 //!
 //! If the link fails first, the file may have been moved or deleted, and neither can be said. So offline
 //! its old name is still listed, and using that gives EIO.
@@ -13,11 +14,14 @@ use std::ops::RangeBounds;
 
 use rushes_ledger::{Content, Entry, FileId, Name, NameKey, Place, Spot, Update};
 
-use crate::state::mirror::{Freshness, Listing};
+use crate::state::mirror::{Debt, Freshness, Listing};
+use crate::state::queue::Marked;
 use crate::{Drive, Now, Task};
 
 /// Few, so that a program's own listing does not wait behind them.
 const MAX_REQUESTS_AT_ONCE: usize = 8;
+/// Of the folders under a marker or a move, the rest wait their turn.
+const MAX_OWED_AT_ONCE: usize = 256;
 /// With more files than this to ask about, every stale folder is listed instead.
 const MAX_UNLOCATED: usize = 4096;
 
@@ -47,8 +51,11 @@ impl Drive {
     /// Takes up a search that the end of a connection has cut short.
     pub(super) fn resume_search(&mut self) {
         let sought = self.mirror.listings.iter().filter(|(_, it)| it.is_sought);
-        self.listings.search = Search::default();
+        let owed = self.mirror.listings.iter().filter(|(_, it)| it.debt.is_some());
+        self.listings.search =
+            Search { unasked: owed.map(|(folder, _)| *folder).collect(), ..Search::default() };
         self.begin_search(Vec::from_iter(sought.map(|(folder, _)| *folder)));
+        self.continue_search();
     }
 
     fn begin_search(&mut self, folders: impl IntoIterator<Item = FileId>) {
@@ -114,39 +121,61 @@ impl Drive {
         })
     }
 
-    /// The stale folders that the markers among `updates` vouch for.
-    pub(super) fn folders_marked_by(&self, updates: &[Update]) -> BTreeSet<FileId> {
-        let is_marker = |it: &Entry| {
-            let is_empty = it.content == Content::Empty && !self.settings.is_media(&it.name);
-            is_empty || self.settings.is_marker(&it.name)
+    /// Lists what an entry, which has just come or changed, would make misleading if it stayed stale.
+    pub(super) fn refresh_around(&mut self, file: FileId, has_moved: bool) {
+        let Some(entry) = self.mirror.entry(file) else { return };
+        let (debt, mut folders) = if !entry.is_folder() {
+            match self.marked_from(&entry.place(), entry.content == Content::Empty) {
+                // Its folders are only now arriving, and so count as moved.
+                Some(Marked::Under(top) | Marked::Near(top))
+                    if !self.mirror.listings.get(&top).is_some_and(Listing::was_shown) =>
+                {
+                    return;
+                }
+                Some(Marked::Under(top)) => (Debt::Marker(top), self.stale_folders(top)),
+                Some(Marked::Near(top)) => {
+                    (Debt::Marker(top), self.mirror.folders_in(top).map(|it| it.id).collect())
+                }
+                None => return,
+            }
+        } else if has_moved {
+            (Debt::Move(file), self.stale_folders(file))
+        } else {
+            return;
         };
-        let marked = BTreeSet::from_iter(updates.iter().filter_map(|update| match update {
-            Update::Present(entry) if is_marker(entry) => Some(entry.parent),
-            _ => None,
-        }));
-        let beside = marked.into_iter().flat_map(|it| self.mirror.folders_in(it)).map(|it| it.id);
-        beside.filter(|it| self.mirror.listings.get(it).is_some_and(is_stale)).collect()
-    }
-
-    pub(super) fn refresh_for_marker(&mut self, folders: BTreeSet<FileId>) {
-        for folder in &folders {
-            if let Some(listing) = self.mirror.listings.edit_volatile(folder) {
-                listing.is_behind_marker = true;
+        folders
+            .retain(|it| *it != entry.parent && self.mirror.listings.get(it).is_some_and(is_stale));
+        for (rank, folder) in folders.into_iter().enumerate() {
+            let earlier =
+                self.mirror.listings.edit_volatile(&folder).and_then(|it| it.debt.replace(debt));
+            if rank < MAX_OWED_AT_ONCE {
+                self.refresh([folder]);
+            } else if earlier.is_none() {
+                self.listings.search.unasked.push(folder);
+                self.continue_search();
             }
         }
-        self.refresh(folders);
     }
 
-    /// The link has failed, and their markers may have been seen already.
-    pub(super) fn tell_of_folders_behind_markers(&mut self, now: Now) {
-        let behind =
-            self.mirror.listings.iter().filter(|(_, it)| it.is_behind_marker && is_stale(it));
-        let above = behind.filter_map(|(folder, _)| Some(self.mirror.entry(*folder)?.parent));
-        for folder in BTreeSet::from_iter(above) {
-            let text = "has a new marker, but the link failed before its subfolders were brought up to date";
+    /// The link has failed, and the markers and moves may have been seen already.
+    pub(super) fn tell_of_owed_listings(&mut self, now: Now) {
+        let debts = self
+            .mirror
+            .listings
+            .values_volatile()
+            .filter_map(|it| it.debt.take().filter(|_| is_stale(it)));
+        for debt in BTreeSet::from_iter(debts) {
+            let (folder, text) = match debt {
+                Debt::Marker(top) => (
+                    top,
+                    "has a new marker, but the link failed before its subfolders were brought up to date",
+                ),
+                Debt::Move(top) => {
+                    (top, "was moved here, but the link failed before it was brought up to date")
+                }
+            };
             self.tell(now, self.path_of(folder), text);
         }
-        self.mirror.listings.values_volatile().for_each(|it| it.is_behind_marker = false);
     }
 
     /// The folders at or under `top` that would show an earlier state offline.

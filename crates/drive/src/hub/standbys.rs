@@ -22,7 +22,7 @@ pub(crate) struct Standby {
 
 #[derive(Default)]
 pub(crate) struct Standbys {
-    pub all: Table<b'w', FileId, Standby>,
+    pub all: Table<b'y', FileId, Standby>,
     is_pinned: Option<IsPinned>,
     /// The call in progress is no program's.
     is_private: bool,
@@ -56,14 +56,24 @@ impl Drive {
         self.standbys.all.keys().filter_map(|it| self.mirror.entry(*it)?.content.blocks())
     }
 
-    /// These have arrived, or are promised to programs, so their files can no longer go back.
+    /// The contents that may yet come back.
+    pub fn contents_standing_by(&self) -> impl Iterator<Item = FileRef> {
+        self.standbys.all.values().filter_map(|it| it.whole.content.blocks())
+    }
+
+    /// What is at or under `top` is promised to programs, and can no longer go back.
+    pub fn vouch_for(&mut self, top: FileId) {
+        self.end_standbys(|drive, entry| top == FileId::ROOT || drive.is_under(entry.id, top));
+    }
+
+    /// These have arrived, so their files can no longer go back.
     pub fn stand_by_no_longer(&mut self, is_final: impl Fn(FileRef) -> bool) {
         self.end_standbys(|_, entry| entry.content.blocks().is_none_or(&is_final));
     }
 
     pub(crate) fn vouch_up_to(&mut self, index: u64) {
         self.standbys.vouched_index = index.max(self.standbys.vouched_index);
-        self.stand_by_no_longer(|_| true);
+        self.vouch_for(FileId::ROOT);
     }
 
     pub(crate) fn note_shown(&mut self, node: NodeId) {

@@ -16,6 +16,7 @@ use crate::salvage::remembered::{Remembered, Way};
 use crate::{Drive, Row, StoredRows};
 
 /// What had been seen of folders, files and reservations, to keep the view from going back.
+/// Each start deletes these tables, so their tags can never be used again.
 const SIGHTINGS: &[u8] = b"uwvgUlEN";
 /// The files among them that the hub had contradicted.
 const AWAITED: u8 = b'w';

@@ -76,9 +76,8 @@ pub(crate) struct Listing {
     /// It has been out of sight, where the feed may say nothing of it.
     #[serde(skip)]
     pub was_cut_off: bool,
-    /// It was stale when a marker that vouches for it came.
     #[serde(skip)]
-    pub is_behind_marker: bool,
+    pub debt: Option<Debt>,
     /// When its first listing ended, if that was since the start.
     #[serde(skip)]
     pub first_listed: Option<Duration>,
@@ -90,6 +89,15 @@ pub(crate) struct Listing {
     pub is_partial: bool,
     #[serde(skip)]
     pub stretches: Vec<Listed>,
+}
+
+/// Why a stale folder must be listed before any program asks.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Debt {
+    /// A marker has come that vouches for the work in this folder.
+    Marker(FileId),
+    /// This folder has a new path.
+    Move(FileId),
 }
 
 /// From a key up to another, or to the end.

@@ -30,7 +30,7 @@ use crate::{HubError, Step};
 const MAX_UNREAD_ITEMS: usize = 16;
 const MAX_OFFERED_FOLDERS: usize = 256;
 const RESUBSCRIBE_DELAY: Duration = Duration::from_millis(100);
-/// A listing fails if no page has come for this long, or if it must start again after this long.
+/// A listing fails if the feed has brought nothing for this long, or must start again after this long.
 const LISTING_PATIENCE: Duration = Duration::from_secs(30);
 
 /// Positions never go back, except at a `Reset` that says that history was lost.
@@ -72,6 +72,8 @@ struct Wishes {
     /// Listings at the feed's position. The hub watches these too, until the subscription ends.
     offered: HashMap<FileId, Vec<Entry>>,
     unreached: Option<Position>,
+    /// The end of a long run of changes that is arriving.
+    backlog_end: Option<Position>,
     subscription: Option<(HubConnection, FeedId)>,
     /// Wakes the task, to answer from an offer or, while there is no subscription, to fail at once.
     listing_wanted: Arc<tokio::sync::Notify>,
@@ -139,6 +141,11 @@ impl Watcher {
             wishes.offered.remove(&folder);
             wishes.send(FeedOrder::Unwatch(folder));
         }
+    }
+
+    /// Whether a long run of changes is still arriving.
+    pub fn is_behind(&self) -> bool {
+        self.0.lock().backlog_end.is_some()
     }
 
     /// Makes the feed report a position at or after this one promptly, even if nothing watched
@@ -299,7 +306,7 @@ impl Follower {
 
     fn unsubscribe(&self) {
         let mut wishes = self.watcher.0.lock();
-        wishes.subscription = None;
+        (wishes.subscription, wishes.backlog_end) = (None, None);
         wishes.offered.clear();
     }
 
@@ -309,24 +316,29 @@ impl Follower {
         let mut call = self.subscribe(connection);
         let (mut listing, listing_wanted) =
             (Vec::new(), self.watcher.0.lock().listing_wanted.clone());
-        let mut paged_at = Instant::now();
+        let mut moved_at = Instant::now();
         loop {
-            let stuck_at = self.stuck_at(paged_at);
+            let stuck_at = self.stuck_at(moved_at);
             let items = tokio::select! {
                 biased;
                 () = self.hub.detached_from(connection) => return Ok(()),
                 () = listing_wanted.notified() => self.watcher.0.lock().take_offers(self.position),
                 message = call.next() => match unpack(message?)? {
                     Response::Feed(message) => {
-                        if matches!(message, FeedMessage::Pages(_)) {
-                            paged_at = Instant::now();
+                        // A listing comes after every change before it.
+                        if !matches!(&message, FeedMessage::Changes { steps, .. } if steps.is_empty()) {
+                            moved_at = Instant::now();
                         }
                         self.handle(message, &mut listing)
                     }
                     _ => return Err(HubError::wrong_reply()),
                 },
-                () = sleep_until(stuck_at) => match self.stuck_at(paged_at) > stuck_at {
+                () = sleep_until(stuck_at) => match self.stuck_at(moved_at) > stuck_at {
                     true => continue,
+                    false if connection.is_carrying() => {
+                        moved_at = Instant::now();
+                        continue;
+                    }
                     false => return Ok(()),
                 },
             };
@@ -336,8 +348,8 @@ impl Follower {
         }
     }
 
-    fn stuck_at(&self, paged_at: Instant) -> Instant {
-        self.watcher.0.lock().listing_wanted_since().max(paged_at) + LISTING_PATIENCE
+    fn stuck_at(&self, moved_at: Instant) -> Instant {
+        self.watcher.0.lock().listing_wanted_since().max(moved_at) + LISTING_PATIENCE
     }
 
     fn handle(&mut self, message: FeedMessage, listing: &mut Vec<Entry>) -> Vec<FeedItem> {
@@ -356,6 +368,7 @@ impl Follower {
                 wishes.unreached.take_if(|_| history_lost);
                 items.push(FeedItem::Reset { position, history_lost });
             }
+            FeedMessage::Behind(end) => wishes.backlog_end = Some(end),
             FeedMessage::Offer(listings) => wishes.keep_offers(listings),
             FeedMessage::Stretch(folder, stretch) => {
                 wishes.unlisted.remove(&folder);
@@ -378,6 +391,7 @@ impl Follower {
             }
         }
         wishes.unreached.take_if(|wanted| wanted.index <= self.position.index);
+        wishes.backlog_end.take_if(|end| end.index <= self.position.index);
         items
     }
 

@@ -53,7 +53,8 @@ pub(super) enum Link {
     Attached(HubConnection),
     /// The connection ended, and another replica may yet answer.
     Moving,
-    Down(HubError),
+    /// Why, and since when.
+    Down(HubError, Instant),
 }
 
 impl Link {
@@ -225,8 +226,9 @@ impl LinkKeeper {
         };
         self.link.send_if_modified(|link| {
             let is_news =
-                !matches!(link, Link::Down(known) if known.is_shut_out() == reason.is_shut_out());
-            *link = Link::Down(reason);
+                !matches!(link, Link::Down(known, _) if known.is_shut_out() == reason.is_shut_out());
+            let since = if let Link::Down(_, since) = link { *since } else { Instant::now() };
+*link = Link::Down(reason, since);
             is_news
         });
     }

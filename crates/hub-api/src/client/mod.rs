@@ -115,7 +115,15 @@ impl HubClient {
     /// Why the hub is out of reach, such as that this machine was revoked.
     pub fn offline_reason(&self) -> Option<HubError> {
         match &*self.link.borrow() {
-            Link::Down(reason) => Some(reason.clone()),
+            Link::Down(reason, _) => Some(reason.clone()),
+            _ => None,
+        }
+    }
+
+    /// When the hub was found to be out of reach, if it still is.
+    pub fn offline_since(&self) -> Option<std::time::Instant> {
+        match &*self.link.borrow() {
+            Link::Down(_, since) => Some(since.into_std()),
             _ => None,
         }
     }
@@ -130,7 +138,7 @@ impl HubClient {
     pub async fn wait_for_hub(&self, patience: Duration) -> Result<(), HubError> {
         let mut link = self.link.clone();
         let is_settled = |link: &Link| match link {
-            Link::Down(reason) => reason.is_shut_out(),
+            Link::Down(reason, _) => reason.is_shut_out(),
             other => matches!(other, Link::Attached(_)),
         };
         drop(timeout(patience, link.wait_for(is_settled)).await);
@@ -143,7 +151,7 @@ impl HubClient {
     }
 
     pub async fn offline_because(&self, is_awaited: impl Fn(&HubError) -> bool) {
-        self.link_becomes(|link| matches!(link, Link::Down(reason) if is_awaited(reason))).await;
+        self.link_becomes(|link| matches!(link, Link::Down(reason, _) if is_awaited(reason))).await;
     }
 
     /// Starts as what was last saved, so it is useful offline. Its revocations are applied to
@@ -382,10 +390,11 @@ impl HubClient {
     /// Waits only while the link is undecided, which the link keeper bounds.
     async fn connection(&self) -> Result<HubConnection, HubError> {
         let mut link = self.link.clone();
-        let decided = link.wait_for(|link| matches!(link, Link::Attached(_) | Link::Down(_))).await;
+        let decided =
+            link.wait_for(|link| matches!(link, Link::Attached(_) | Link::Down(..))).await;
         match decided.as_deref() {
             Ok(Link::Attached(connection)) => Ok(connection.clone()),
-            Ok(Link::Down(reason)) => Err(reason.clone()),
+            Ok(Link::Down(reason, _)) => Err(reason.clone()),
             _ => Err(HubError::Offline("this process is stopping".into())),
         }
     }

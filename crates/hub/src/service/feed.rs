@@ -177,6 +177,9 @@ impl Follower {
         let mut must_speak = always;
         loop {
             let (message, position) = self.service.fanout.take(id, goal)?;
+            if position != goal {
+                self.send(FeedMessage::Behind(goal)).await?;
+            }
             must_speak |=
                 matches!(&message, FeedMessage::Changes { steps, .. } if !steps.is_empty());
             if std::mem::take(&mut must_speak) || position != self.sent {

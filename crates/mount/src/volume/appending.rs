@@ -5,7 +5,7 @@
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use rushes_drive::Saved;
+use rushes_drive::{Need, Saved};
 
 use super::{Handle, Volume, Writer};
 use crate::body::OpenDraft;
@@ -23,14 +23,19 @@ impl Volume {
         let writer = handle.writer.as_ref().filter(|it| !it.has_written.load(Ordering::Relaxed));
         let Some(draft) = writer.map(|writer| &writer.draft) else { return false };
         self.await_closed_handles(handle).await;
-        let has_moved = self.move_unless_seen(handle, draft);
+        let has_moved = loop {
+            match self.move_unless_seen(handle, draft) {
+                Ok(has_moved) => break has_moved,
+                Err(need) => self.workstation.satisfy(need).await,
+            }
+        };
         if has_moved {
             self.kernel().drop_pages(handle.inode).await;
         }
         has_moved
     }
 
-    fn move_unless_seen(&self, handle: &Handle, draft: &OpenDraft) -> bool {
+    fn move_unless_seen(&self, handle: &Handle, draft: &OpenDraft) -> Result<bool, Need> {
         // So the drive has been told of every change, and none can come meanwhile.
         let _changing = draft.changing.lock();
         self.locked(|locked| {
@@ -45,8 +50,11 @@ impl Volume {
             let is_unread = (self.handles.read().values())
                 .filter(|other| other.inode == handle.inode)
                 .all(|other| other.writer.as_ref().is_some_and(is_blind));
+            if !is_unread {
+                return Ok(false);
+            }
             let start_over = |newest: &Saved| self.start_over(draft, newest);
-            is_unread && locked.drive.move_to_newest(locked.now, handle.node, draft.id, start_over)
+            locked.drive.move_to_newest(locked.now, handle.node, draft.id, start_over)
         })
     }
 

@@ -3,6 +3,7 @@
 
 pub mod support;
 
+mod absences;
 mod access;
 mod backup;
 mod bystanders;

@@ -43,6 +43,29 @@ fn r10_streams_go_on_when_the_store_restarts_and_freezes() {
     });
 }
 
+#[test]
+fn d85_a_stream_that_began_with_the_store_away_waits_when_the_uplink_goes_too() {
+    let (studio, author, readers) = room(2);
+    let (shot, desk) = (frames(81, 100 * KIB), &readers[0]);
+    let (cached, cold) = shot.split_at(80);
+    publish(&author, cached, &readers);
+    cached.iter().for_each(|(name, _)| drop(desk.shell(&format!("cat {name} > /dev/null"))));
+    publish(&author, cold, &readers);
+    studio.stop(&["store-1"]).unwrap();
+    sleep(3 * SECOND);
+    thread::scope(|scope| {
+        scope.spawn(|| {
+            sleep(3 * SECOND);
+            cut_for(&studio, &["soho"], 9 * SECOND);
+            studio.start(&["store-1"]).unwrap();
+        });
+        for (name, bytes) in &shot {
+            assert!(desk.read(name) == *bytes);
+            sleep(SECOND / 10);
+        }
+    });
+}
+
 fn cut_for(studio: &Studio, names: &[&str], length: Duration) {
     studio.cut(names).unwrap();
     sleep(length);

@@ -228,6 +228,45 @@ fn d74_the_last_whole_version_reads_offline_unless_a_program_has_been_shown_the_
 }
 
 #[test]
+fn d74_only_a_command_that_vouches_for_the_next_version_ends_the_last_whole_one() {
+    let (studio, desk, author) = far_pair(32 * MIB);
+    let [kept, reserved] = ["film/edit/cut", "film/grade/cut"];
+    share(&author, &desk, [kept, reserved, "other/notes"]);
+    desk.rushes(&["pin", "film"]);
+    [kept, reserved].iter().for_each(|it| author.write(it, random_bytes(1, 33 * MIB)));
+    author.sync();
+    for command in ["history other/notes", "pin other", "reserve other --for 1h", "release other"] {
+        desk.rushes(&Vec::from_iter(command.split_whitespace()));
+    }
+    rushes(&["reserve", "--for=1h"]).arg(desk.path("film/grade")).output().unwrap();
+    studio.go_offline(&desk);
+    assert_eq!(desk.text(kept), "v1");
+    assert_eq!(errno(fs::read(desk.path(reserved)).map(drop)), libc::EIO);
+    studio.go_online(&desk);
+    desk.sync();
+    studio.go_offline(&desk);
+    assert_eq!(errno(fs::read(desk.path(kept)).map(drop)), libc::EIO);
+}
+
+#[test]
+fn d93_restarts_with_a_pin_behind_keep_its_last_whole_version_and_tell_of_no_lost_history() {
+    let (studio, desk, author) = far_pair(32 * MIB);
+    share(&author, &desk, ["film/cut"]);
+    desk.rushes(&["pin", "film"]);
+    author.write("film/cut", random_bytes(1, 33 * MIB));
+    author.sync();
+    author.write("film/last", "last");
+    wait_until("it has heard of all", || desk.path("film/last").exists());
+    for _ in 0..2 {
+        studio.crash_and_restart(&desk.name);
+        desk.history("film/last");
+        assert_eq!(desk.status()["notices"], serde_json::json!([]));
+    }
+    studio.go_offline(&desk);
+    assert_eq!(desk.text("film/cut"), "v1");
+}
+
+#[test]
 fn d74_a_save_from_the_last_whole_version_conflicts_and_none_shows_beside_a_newer_marker() {
     let (studio, desk, author) = far_pair(32 * MIB);
     let [cut, frame] = ["film/edit/cut", "film/render/v1/1001.exr"];

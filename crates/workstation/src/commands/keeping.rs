@@ -123,6 +123,8 @@ pub(super) async fn reserve(context: &Context<'_>, term: Duration) -> anyhow::Re
     };
     // The scope is pinned as it stood when it was granted, or later.
     let _ = follow::catch_up(context.parts).await;
+    // A save from an earlier version would conflict.
+    follow::vouch_for(context.parts, scope).await;
     scopes::follow_reservations(context.parts);
     let ready = wait_until_ready(context, Owner::Reservation(granted.id)).await;
     let not_ready_offline = ready.err().map(|error| format!("{error:#}"));

@@ -16,10 +16,15 @@ const ONLINE_CHECK_INTERVAL: Duration = Duration::from_millis(250);
 pub(super) async fn settle_or_fail(context: &Context<'_>, path: &DrivePath) -> anyhow::Result<()> {
     let settled = async {
         follow::catch_up(context.parts).await?;
-        for scope in scopes(context, path).await? {
-            sync::drain(context, scope).await.context("earlier changes cannot be sent")?;
+        let scopes = scopes(context, path).await?;
+        for scope in &scopes {
+            sync::drain(context, *scope).await.context("earlier changes cannot be sent")?;
         }
         follow::catch_up(context.parts).await?;
+        // The command may find nothing to change.
+        for scope in scopes {
+            follow::vouch_for(context.parts, scope).await;
+        }
         Ok(())
     };
     let offline = async {

@@ -75,9 +75,11 @@ pub(super) async fn status(context: &Context<'_>) -> Status {
     }
 
     crate::scopes::check_queue(parts);
+    let is_behind = parts.following.is_behind();
     let scopes = |wanted: fn(Owner, &Standing) -> bool| {
         let all = parts.scopes.all().into_iter().filter(|(owner, _, it)| wanted(*owner, it));
-        all.map(|(_, path, standing)| scope(context.absolute(&path), &standing)).collect()
+        all.map(|(_, path, standing)| scope(context.absolute(&path), &standing, is_behind))
+            .collect()
     };
     let mut reservations = keeping::active_reservations(context, |_| true);
     reservations.retain(|reservation| reservation.mine);
@@ -199,7 +201,10 @@ fn change(context: &Context<'_>, queued: QueuedChange) -> Change {
     }
 }
 
-fn scope(path: String, standing: &Standing) -> Scope {
+fn scope(path: String, standing: &Standing, is_behind: bool) -> Scope {
+    if is_behind {
+        return Scope { path, ready: false, state: "catching up with the hub".into() };
+    }
     let state = match &standing.result {
         Some(Ok(kept)) if standing.is_current() => format!("ready, {}", ByteSize(kept.bytes)),
         Some(Err(problem)) => problem.clone(),

@@ -62,6 +62,7 @@ pub(super) async fn sync(context: &Context<'_>, archived: bool) -> anyhow::Resul
             Err(error) => bail!(error),
         }
     }
+    follow::vouch_for(context.parts, FileId::ROOT).await;
     let mut lost = Vec::new();
     if archived {
         wait_for_archive(context).await;

@@ -14,8 +14,9 @@ use super::seal;
 /// Kept in SQLite's `user_version`. The log of version 1 has no end marks. Up to version 2 the
 /// drive's rows go by file id, and the drive converts them; such a release would overlook the new ones.
 /// Version 4 adds fields to those rows, the seal, and a mark in unused logs. Version 5 has rows
-/// and operations of the sixth edition, parts of which an earlier release would drop.
-pub(super) const FORMAT_VERSION: u32 = 5;
+/// and operations of the sixth edition, parts of which an earlier release would drop. Version 6
+/// likewise has those of the seventh, and standbys.
+pub(super) const FORMAT_VERSION: u32 = 6;
 
 /// SQLite takes no row of 1 GB.
 pub(crate) const MAX_WRITE_BYTES: u64 = 900_000_000;

@@ -4,7 +4,7 @@
 use rushes_ledger::Base;
 use rushes_programs::{Attachment, Cut, Shown};
 
-use crate::{DraftId, Drive, HandleId, NodeId, Now, Saved, Stop};
+use crate::{DraftId, Drive, HandleId, Need, NodeId, Now, Saved, Stop};
 
 impl Drive {
     /// After `Stale`, for a draft whose handles have seen none of its bytes. Unless they have emptied
@@ -16,16 +16,19 @@ impl Drive {
         node: NodeId,
         id: DraftId,
         start_over: impl FnOnce(&Saved) -> bool,
-    ) -> bool {
-        let newest = self.writable(now, None, node).ok();
-        let Some(Shown { saved: Some(saved), attributes, .. }) = newest else { return false };
-        let Some(draft) = self.drafts.all.edit_volatile(&id) else { return false };
+    ) -> Result<bool, Need> {
+        let (saved, attributes) = match self.writable(now, None, node) {
+            Ok(Shown { saved: Some(saved), attributes, .. }) => (saved, attributes),
+            Err(Stop::Need(need)) => return Err(need),
+            _ => return Ok(false),
+        };
+        let Some(draft) = self.drafts.all.edit_volatile(&id) else { return Ok(false) };
         let version = Some(saved.version);
         if draft.attachment != Attachment::Attached
             || draft.live.grown_from == version
             || draft.mark.is_some()
         {
-            return false;
+            return Ok(false);
         }
         if draft.dirty {
             // Its base stays. The lock moves that too, unless one of its writers has read the file.
@@ -33,14 +36,14 @@ impl Drive {
             let is_emptied = !draft.live.written
                 && unsaved.all(|it| it.change.is_none() || it.has_only_emptied());
             draft.live.grown_from = if is_emptied { version } else { draft.live.grown_from };
-            return is_emptied;
+            return Ok(is_emptied);
         }
         let has_moved = start_over(&saved);
         if has_moved {
             (draft.basis, draft.live.grown_from) = (Base::Edited(saved.version).into(), version);
             draft.attributes = attributes;
         }
-        has_moved
+        Ok(has_moved)
     }
 
     /// Call it with each answer of [`Self::lock`]. A handle that has only emptied its file in order

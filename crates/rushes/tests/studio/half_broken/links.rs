@@ -136,7 +136,7 @@ fn b5_a_slow_and_full_uplink_is_not_taken_for_a_dead_one() {
 #[test]
 fn d64_a_neighbours_upload_is_not_taken_for_an_outage() {
     let offices = Studio::spec(&[("soho", 2), ("leith", 1)]);
-    let studio = Studio::up(&Spec { links: uplink(2), ..offices });
+    let studio = Studio::up(&Spec { links: uplink(1), ..offices });
     let [desk, uploader, author] = ["soho-1", "soho-2", "leith-1"].map(|it| studio.workstation(it));
     let notes =
         Vec::from_iter((0..15).map(|it| (format!("show/{it}/a"), random_bytes(it, 30_000))));
