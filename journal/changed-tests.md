@@ -237,3 +237,5 @@ The new tests of W4, O147 and O157 are now `known_bug_` tests, as their fixes di
 ## The queue's version
 
 `a_log_of_version_1_is_taken_over_and_not_taken_for_damaged` now expects the converted queue to have version 6.
+
+The drive's test harness now reports the `O_APPEND` of an open that creates its file, as the mount does (O167). No assertion changed.

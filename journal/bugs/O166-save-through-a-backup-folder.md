@@ -4,6 +4,10 @@
 
 **Showed.** One program renames `f.hip` to `backup/f_bak1.hip`, `f.0001.hip` or `.smbdelete…`, and refills the name. Colleagues can find it missing, and the history stays with the moved file. e083d0a1 joined these.
 
-**Cause.** Since O134's fix, `first_step_at` joins a mover's own refill only if the new name is beside the old and extends it. It could join whenever that very process refills the name.
+**Cause.** Since O134's fix, `first_step_at` joins a mover's own refill only if the new name is beside the old and extends it.
 
-**Open.** No fix has been tried, and it has no test.
+**Fix.** The mover's refill also joins if the new name holds the old one's stem, or lies in a folder that is temporary or named after the file, or if the process wrote the new content before it moved the old. Such a refill never follows a colleague's rename, as the move may have been meant.
+
+**Test.** The three `o166_*` tests of the drive's rules.
+
+**Left.** A program that moves its file to an unrelated name, or under its own name to another folder, and only then writes the new one, has moved it: `known_bug_o166_*`. Joining every refill by the mover was tried. A crash then undid `mv f g`, as in O131.

@@ -4,6 +4,12 @@
 
 **Showed.** `unlink v1; rename v2 v1`, or an unlink and an append, replaces a colleague's edit with only a notice, and the user's own with none. e083d0a1 made a conflict.
 
-**Cause.** By reading, `is_renumbering` and `note_beginning` give no base even after that process's unlink.
+**Cause.** A rename between numbered names never had a base. A file begun by appending had one only if its process had read the old file, though one that wrote it holds it too.
 
-**Open.** No fix has been tried, and it has no test.
+**Fix.** Such a rename is judged as any other, unless it moves a colleague's file, or the name's last file went to a lasting name and the process had no older version. A new log is free of its base only if the process has done nothing there but append, or, for a shell, if its user's last save was an append.
+
+**Test.** The three `o167_*` tests of the drive's rules.
+
+**Cost.** A logger that wrote its header without `O_APPEND` conflicts when it rotates a log that a colleague has added to.
+
+**Left.** A shell or an SMB client that moves a colleague's version to a lasting name may put anything at the old one in these two ways. The colleague's work stays under the new name.

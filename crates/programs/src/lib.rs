@@ -22,7 +22,7 @@ pub use rules::closing::Close;
 pub use rules::fresh_starts::Beginning;
 pub use rules::proof::Fate;
 pub use rules::pruning::Pruning;
-pub use rules::renaming::{extends, is_backup_place, unread_basis};
+pub use rules::renaming::{differ_in_numbers, extends, is_backup_place, unread_basis};
 pub use rules::replaced_folders::Succession;
 pub use settings::Settings;
 pub use state::Programs;

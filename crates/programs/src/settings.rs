@@ -56,7 +56,7 @@ impl Default for Settings {
             marker_names: list("DONE *.done *.mhl ascmhl_chain.xml"),
             temporary_names: list(
                 "*~ *@ *.tmp *.tmp.* *.temp *.temp.* *.part *-journal .#* .tmp* .goutputstream-* \
-                 .*.?????? sed?????? tmp_obj_* tmp???????? 4913",
+                 .*.?????? sed?????? tmp_obj_* tmp???????? 4913 .smbdelete* *.sb-????????-??????",
             ),
             shells: list("sh bash dash zsh fish ksh csh tcsh ash busybox"),
             previewers: list(

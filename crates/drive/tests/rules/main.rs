@@ -39,6 +39,7 @@ mod scale;
 mod scripts;
 mod sequences;
 mod sibling_names;
+mod stepwise;
 mod stored;
 mod support;
 mod swept;

@@ -162,7 +162,11 @@ impl Judge {
         let (claimants, writers): (Vec<_>, Vec<_>) =
             authors.iter().partition(|it| draft.is_only_claimed_by(it, self.settings()));
         claimants.iter().for_each(|it| self.note_save(now, it, saved, Purpose::Placeholder));
-        writers.iter().for_each(|author| self.note_save(now, author, saved, purpose));
+        for author in &writers {
+            let appenders = self.mere_appenders(now, id, author);
+            self.note_save(now, author, saved, purpose);
+            self.note_appenders(&saved.at, author, &appenders);
+        }
         if writers.len() > 1 {
             self.bases.update(&saved.at.spot(), &[], |it| it.joint_save = Some(saved.version));
         }

@@ -163,6 +163,13 @@ impl Judge {
             .is_some_and(|it| it.origin != Origin::Missing && !it.is_preview)
     }
 
+    /// Whether the process itself made the version that is shown.
+    pub fn has_written(&self, now: Now, caller: &Caller, file: &Shown) -> bool {
+        let memory = self.bases.get(&file.place.spot(), &[caller.process]);
+        let own = memory.of(Owner::Process(caller.process), now);
+        own.is_some_and(|it| it.origin == Origin::Saving && it.base.version() == file.version())
+    }
+
     /// The caller has put a backup at `spot`, and may remove that whatever it had read there before.
     pub fn note_backup_made(&mut self, caller: &Caller, spot: &Spot) {
         let own = Owner::Process(caller.process);
@@ -183,6 +190,26 @@ impl Judge {
         }
     }
 
+    /// Whether `source` is only given another number, and is no new version of what was at the
+    /// empty name `to`. Work done here may be a save in steps, unless the last file there was kept.
+    pub fn is_renumbering(&self, now: Now, caller: &Caller, source: &Shown, to: &Place) -> bool {
+        if !differ_in_numbers(&source.place, to) {
+            return false;
+        }
+        let is_colleagues = |it| self.is_colleagues_work(&source.place.spot(), source.file, it);
+        // An SMB client is all of a person's programs, its file manager too.
+        let own = self.knowledge(now, caller, to).filter(|it| {
+            matches!(it.owner, Owner::Process(it) if !it.is_client())
+                && it.record.is_none_or(|it| it.origin != Origin::Missing && !it.is_preview)
+        });
+        source.version().is_some_and(is_colleagues)
+            || self.emptier_of(&to.spot()).is_some_and(|last| {
+                let had_last = |it: Record| it.base.version() == last.had[0];
+                last.has_kept_file
+                    && own.is_none_or(|it| it.behind.is_none() && it.record.is_some_and(had_last))
+            })
+    }
+
     /// Whether renaming `from` onto `to` finishes a save, as opposed to moving a file of its own.
     pub fn is_scratch_for(&self, from: &Name, to: &Name) -> bool {
         extends(from, to) || (self.settings().is_temporary(from) && !extends(to, from))
@@ -191,6 +218,15 @@ impl Judge {
 
 pub fn is_backup_place(place: &Place, of: &Place) -> bool {
     place.folder == of.folder && place.name.is_backup_of(&of.name)
+}
+
+/// Whether two names of one folder differ only in their numbers.
+pub fn differ_in_numbers(from: &Place, to: &Place) -> bool {
+    let [old, new] = [from, to].map(|it| {
+        let runs = it.name.as_bytes().chunk_by(|a, b| a.is_ascii_digit() == b.is_ascii_digit());
+        runs.map(|run| Some(run).filter(|it| !it[0].is_ascii_digit()))
+    });
+    from.folder == to.folder && old.eq(new) && !is_backup_place(to, from)
 }
 
 pub fn extends(long: &Name, short: &Name) -> bool {

@@ -75,6 +75,9 @@ pub(crate) struct Record {
     /// It counts as a reader for opens through which it was seen to read nothing, as `flock` makes.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub has_only_opened: bool,
+    /// A process has written there only by appending, or a user did so last. So it holds no version.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub has_only_appended: bool,
 }
 
 /// Stands for a folder's path.
@@ -137,6 +140,7 @@ impl Record {
             uid: None,
             spilled_behind: None,
             has_only_opened: false,
+            has_only_appended: false,
         }
     }
 
@@ -237,6 +241,9 @@ pub struct Emptier {
     pub process: ProcessId,
     /// The version that it removed, and its base there until then.
     pub had: [Option<OpId>; 2],
+    /// The file went to a name that is neither a backup's nor a passing one.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub has_kept_file: bool,
 }
 
 /// What last left a name.

@@ -142,6 +142,8 @@ pub struct Live {
     pub grown_from: Option<OpId>,
     /// How much of that its unsaved changes have taken away.
     pub reach: Option<Reach>,
+    /// The open that created the file appends.
+    pub is_log: bool,
     pub lost_unread: crate::LostUnread,
     /// It has had two writers at once.
     pub was_shared: bool,

@@ -113,7 +113,11 @@ impl Station {
         let (folder, name) = self.split(text)?;
         let opened = match self.look(caller, text) {
             Ok(stat) => self.call(|drive, now| drive.open_write(now, caller, stat.node, flags)),
-            Err(_) => self.call(|drive, now| drive.create(now, caller, folder, &name, 0o644)),
+            Err(_) => self.call(|drive, now| {
+                let opened = drive.create(now, caller, folder, &name, 0o644)?;
+                flags.append.then(|| drive.note_appending(now, opened.handle));
+                Ok(opened)
+            }),
         }?;
         if let Some(content) = &opened.starts_as {
             self.disk.drafts.insert(opened.draft, self.text(content));

@@ -1,0 +1,208 @@
+//! Which steps make one save, and that no way of taking them lets a stale one win.
+
+use std::time::Duration;
+
+use crate::guard::append;
+use crate::support::*;
+
+fn create_to_append(on: &mut Station, by: &Caller, at: &str, content: &str) {
+    let opened = on.open(by, at, OpenFlags { truncate: false, append: true }).unwrap();
+    on.put(&opened, content);
+    on.close(by, &opened);
+}
+
+/// Every choice of `N` flags.
+fn choices<const N: usize>() -> impl Iterator<Item = [bool; N]> {
+    (0..1 << N).map(|bits| std::array::from_fn(|it| bits >> it & 1 == 1))
+}
+
+#[test]
+fn o167_a_stale_save_conflicts_by_a_numbered_name_or_an_append() {
+    for case @ [is_own_edit, is_shell, reads, is_slow, is_numbered, is_put_aside] in choices() {
+        // A shell is as current as its user, and one that puts a file aside is rotating it.
+        if is_shell && (is_own_edit || is_put_aside) {
+            continue;
+        }
+        let ((hub, mut a, mut b), saver) = (pair(), if is_shell { shell() } else { process() });
+        a.write(&saver, "p/v1.nk", "base");
+        reads.then(|| a.read(&saver, "p/v1.nk"));
+        sync(&mut a, &mut b);
+        let (there, sed) = (if is_own_edit { &mut a } else { &mut b }, process());
+        there.read(&sed, "p/v1.nk");
+        there.save(&sed, "p/v1.nk", "edit", Style::Rsync).unwrap();
+        sync(&mut b, &mut a);
+
+        is_numbered.then(|| a.write(&saver, "p/v2.nk", "stale"));
+        match is_put_aside {
+            true => a.rename(&saver, "p/v1.nk", "p/v0.nk").unwrap(),
+            false => a.unlink_as(&saver, "p/v1.nk").unwrap(),
+        }
+        is_slow.then(|| a.sync());
+        match is_numbered {
+            true => a.rename(&saver, "p/v2.nk", "p/v1.nk").unwrap(),
+            false => create_to_append(&mut a, &saver, "p/v1.nk", "stale"),
+        }
+        sync(&mut a, &mut b);
+        assert_eq!(hub.conflicts(), ["/p/v1.nk"], "{case:?}");
+    }
+}
+
+#[test]
+fn o167_a_program_that_has_only_appended_may_begin_the_next_log() {
+    for case @ [is_renamed, is_slow, wrote_header] in choices() {
+        let ((hub, mut a, mut b), logger) = (pair(), process());
+        match wrote_header {
+            true => a.write(&logger, "p/log", "0"),
+            false => create_to_append(&mut a, &logger, "p/log", "0"),
+        }
+        append(&mut a, &logger, "p/log", "1");
+        sync(&mut a, &mut b);
+        append(&mut b, &shell(), "p/log", "2");
+        sync(&mut b, &mut a);
+        match is_renamed {
+            true => a.rename(&logger, "p/log", "p/log.1").unwrap(),
+            false => a.unlink_as(&logger, "p/log").unwrap(),
+        }
+        is_slow.then(|| a.sync());
+        create_to_append(&mut a, &logger, "p/log", "3");
+        sync(&mut a, &mut b);
+        assert_eq!(hub.conflicts().contains(&"/p/log".into()), wrote_header, "{case:?}");
+    }
+}
+
+#[test]
+fn o167_a_gap_can_be_closed_in_frames_that_a_colleague_has_made_again() {
+    let (hub, mut a, mut b) = pair();
+    (1..4).for_each(|it| a.write(&process(), &format!("p/s.{it}.exr"), "old"));
+    sync(&mut a, &mut b);
+    (1..4).for_each(|it| b.write(&process(), &format!("p/s.{it}.exr"), &it.to_string()));
+    sync(&mut b, &mut a);
+    a.unlink("p/s.1.exr").unwrap();
+    a.rename(&process(), "p/s.2.exr", "p/s.1.exr").unwrap();
+    a.rename(&process(), "p/s.3.exr", "p/s.2.exr").unwrap();
+    a.sync();
+    assert!(hub.conflicts().is_empty());
+    assert_eq!(["p/s.1.exr", "p/s.2.exr"].map(|it| hub.history(it)), [["old", "2"], ["old", "3"]]);
+}
+
+/// Where the old file goes, and whether the new one is written first.
+const ASIDES: [(&str, bool); 7] = [
+    ("p/backup/f_bak1.hip", false),
+    ("p/f.0001.hip", false),
+    ("p/f.skb", false),
+    ("p/f.hip.sb-1/old", false),
+    ("p/f.hip.sb-1/old", true),
+    ("p/backup/f.hip", true),
+    ("p/C3D4A1", true),
+];
+
+/// The program has read `p/f.hip`.
+fn loaded() -> (Hub, Station, Station, Caller) {
+    let ((hub, mut a, mut b), editor) = (pair(), process());
+    a.write(&process(), "p/f.hip", "v1");
+    a.mkdir("p/backup").unwrap();
+    a.mkdir("p/f.hip.sb-1").unwrap();
+    a.read(&editor, "p/f.hip");
+    sync(&mut a, &mut b);
+    (hub, a, b, editor)
+}
+
+fn begin(hub: &Hub, on: &mut Station, by: &Caller, (aside, is_ready): (&str, bool)) {
+    is_ready.then(|| on.write(by, "p/new", "v2"));
+    hub.pass(Duration::from_millis(1));
+    on.rename(by, "p/f.hip", aside).unwrap();
+    on.run();
+}
+
+fn finish(on: &mut Station, by: &Caller, (_, is_ready): (&str, bool)) {
+    match is_ready {
+        true => on.rename(by, "p/new", "p/f.hip").unwrap(),
+        false => on.write(by, "p/f.hip", "v2"),
+    }
+}
+
+#[test]
+fn o166_a_save_that_moves_its_old_file_aside_is_one_version() {
+    for style @ (aside, _) in ASIDES {
+        for is_deleted in [false, true] {
+            let (hub, mut a, mut b, editor) = loaded();
+            begin(&hub, &mut a, &editor, style);
+            b.run();
+            assert_eq!(b.peek("p/f.hip"), "v1");
+            finish(&mut a, &editor, style);
+            is_deleted.then(|| a.unlink_as(&editor, aside).unwrap());
+            sync(&mut a, &mut b);
+            assert_eq!(hub.history("p/f.hip"), ["v1", "v2"], "{style:?}");
+            assert!(if is_deleted { b.stat(aside).is_err() } else { b.peek(aside) == "v1" });
+        }
+    }
+}
+
+#[test]
+fn o166_if_it_is_stale_it_conflicts_only_at_the_files_name() {
+    for style in ASIDES {
+        for case @ [has_heard, is_deleted] in choices() {
+            let (hub, mut a, mut b, editor) = loaded();
+            append(&mut b, &process(), "p/f.hip", "+bob");
+            has_heard.then(|| a.sync());
+            begin(&hub, &mut a, &editor, style);
+            finish(&mut a, &editor, style);
+            is_deleted.then(|| a.unlink_as(&editor, style.0).unwrap());
+            sync(&mut a, &mut b);
+            assert_eq!(hub.conflicts(), ["/p/f.hip"], "{style:?} {case:?}");
+            assert_eq!(b.peek("p/f.hip"), "v1+bob");
+        }
+    }
+}
+
+#[test]
+fn o166_it_never_replaces_a_file_that_a_colleague_has_moved_away() {
+    for style in ASIDES {
+        for is_slow in [false, true] {
+            let (hub, mut a, mut b, editor) = loaded();
+            a.disconnect();
+            b.rename(&process(), "p/f.hip", "p/approved").unwrap();
+            b.sync();
+            begin(&hub, &mut a, &editor, style);
+            is_slow.then(|| hub.pass(Duration::from_secs(3)));
+            finish(&mut a, &editor, style);
+            a.connect();
+            sync(&mut a, &mut b);
+            assert_eq!([b.peek("p/approved"), b.peek("p/f.hip")], ["v1", "v2"], "{style:?}");
+        }
+    }
+}
+
+#[test]
+fn f9_a_macs_first_step_is_not_sent_at_once() {
+    for aside in ["p/.smbdeleteAAA1f4.4", "p/f.hip.sb-1a2b3c4d-XyZ123"] {
+        let (hub, mut a, _b, editor) = loaded();
+        a.rename(&editor, "p/f.hip", aside).unwrap();
+        let node = a.stat(aside).unwrap().node;
+        a.drive.send_at_once(a.now(), node);
+        a.run();
+        a.write(&editor, "p/f.hip", "v2");
+        a.sync();
+        assert_eq!(hub.history("p/f.hip"), ["v1", "v2"]);
+    }
+}
+
+#[test]
+fn known_bug_f9_a_first_step_to_a_lasting_name_is() {
+    let (hub, mut a, _b, editor) = loaded();
+    begin(&hub, &mut a, &editor, ASIDES[0]);
+    let node = a.stat(ASIDES[0].0).unwrap().node;
+    a.drive.send_at_once(a.now(), node);
+    finish(&mut a, &editor, ASIDES[0]);
+    a.sync();
+    assert_eq!(hub.history("p/f.hip"), ["v2"]);
+}
+
+#[test]
+fn known_bug_o166_a_save_that_begins_by_moving_to_an_unrelated_name_starts_a_new_history() {
+    let ((hub, mut a, _b, editor), style) = (loaded(), ("p/C3D4A1", false));
+    begin(&hub, &mut a, &editor, style);
+    finish(&mut a, &editor, style);
+    a.sync();
+    assert_eq!(hub.history("p/f.hip"), ["v2"]);
+}
