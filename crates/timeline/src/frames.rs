@@ -10,6 +10,8 @@ use crate::{Media, Span, Use, WrittenPath};
 /// Times that were rounded, or counted at 23.976 for 24000/1001, miss a frame's edge by this much.
 const SLIVER_FRAMES: f64 = 0.01;
 const MAX_DIGITS: usize = 18;
+/// Times are floats, which count whole frames exactly up to here.
+const MAX_NUMBER: u64 = 1 << 50;
 const MIN_FRAME_DIGITS: usize = 3;
 /// A clip that is further than this outside its frames counts from a timecode that they do not tell.
 const MAX_SHORTFALL_S: f64 = 600.0;
@@ -26,6 +28,8 @@ pub(crate) struct Numbering {
 pub struct Sequence {
     prefix: String,
     digits: usize,
+    /// Some programs count the sign as a digit.
+    digits_below_zero: usize,
     suffix: String,
     /// Unless only its folder can tell.
     pub first: Option<i64>,
@@ -45,7 +49,8 @@ pub struct Frames {
 impl Sequence {
     pub(crate) fn new(prefix: &str, digits: usize, suffix: &str, first: Option<i64>) -> Self {
         let (prefix, suffix) = (prefix.into(), suffix.into());
-        Self { prefix, digits: digits.min(MAX_DIGITS), suffix, first, is_guess: false }
+        let digits = digits.min(MAX_DIGITS);
+        Self { prefix, digits, digits_below_zero: digits, suffix, first, is_guess: false }
     }
 
     /// From `a.[1001-1100].exr`, `a.%04d.exr`, `a.####.exr`, `a.@@@@.exr`, `a.$F4.exr` or `a.1001.exr`.
@@ -93,7 +98,14 @@ impl Sequence {
                 ..Self::new(&name[..start], run.len(), &name[end..], first)
             })
         });
-        guesses.collect()
+        guesses.flat_map(|it| [it.below_zero(0), it.below_zero(1), Some(it)]).flatten().collect()
+    }
+
+    /// The reading of `a.-010.exr` in which the dash is a sign.
+    fn below_zero(&self, sign_digits: usize) -> Option<Self> {
+        let prefix = self.prefix.strip_suffix('-').filter(|it| it.ends_with(['.', '_']))?.into();
+        let (digits, first) = (self.digits + sign_digits, Some(-self.first?));
+        Some(Self { prefix, digits, first, ..self.clone() })
     }
 
     /// Whether a guess is numbered as only frames are, so that those which it lacks are missing.
@@ -108,8 +120,9 @@ impl Sequence {
     }
 
     pub fn name(&self, number: i64) -> String {
-        let Self { prefix, digits, suffix, .. } = self;
-        let sign = if number < 0 { "-" } else { "" };
+        let Self { prefix, suffix, .. } = self;
+        let (sign, digits) =
+            if number < 0 { ("-", self.digits_below_zero) } else { ("", self.digits) };
         format!("{prefix}{sign}{:0digits$}{suffix}", number.unsigned_abs())
     }
 
@@ -121,9 +134,13 @@ impl Sequence {
     /// Its numbers by the names in its folder. It takes their padding, as one `#` can mean four digits.
     pub fn find_among<'a>(&mut self, names: impl Iterator<Item = &'a str>) -> Option<Range<i64>> {
         let numbered = self.numbered(names);
-        let (&(first, digits), &(last, _)) = (numbered.iter().min()?, numbered.iter().max()?);
+        let (&(first, _), &(last, _)) = (numbered.iter().min()?, numbered.iter().max()?);
         if !self.is_guess {
-            self.digits = digits;
+            let padding = |is_below| {
+                let digits = numbered.iter().filter(|it| (it.0 < 0) == is_below).map(|it| it.1);
+                digits.min().unwrap_or(self.digits)
+            };
+            (self.digits, self.digits_below_zero) = (padding(false), padding(true));
         }
         Some(self.first.unwrap_or(first)..last + 1)
     }
@@ -138,13 +155,13 @@ impl Sequence {
         Vec::from_iter(names.filter_map(|name| {
             let name = folded(name);
             let digits = name.strip_prefix(&prefix)?.strip_suffix(&suffix)?;
-            Some((number(digits)?, digits.len()))
+            Some((number(digits)?, digits.trim_start_matches('-').len()))
         }))
     }
 }
 
 fn number(digits: &str) -> Option<i64> {
-    digits.parse::<u32>().ok().map(i64::from)
+    digits.parse().ok().filter(|it: &i64| it.unsigned_abs() < MAX_NUMBER)
 }
 
 impl Use {
@@ -184,7 +201,9 @@ impl Use {
             let widened = |it: &Span| it.start + doubt_s.min(0.0)..it.end + doubt_s.max(0.0);
             wanted.extend(placed.iter().map(|it| numbered(&widened(it), handles_s)));
             match &placed[..] {
-                [] if !sequence.is_guess => wanted.push(numbers.clone()),
+                [] if !sequence.is_guess || span.start >= MAX_SHORTFALL_S => {
+                    wanted.push(numbers.clone())
+                }
                 _ if may_lack => {}
                 placed => required.extend(placed.iter().map(|it| numbered(it, 0.0))),
             }

@@ -112,6 +112,10 @@ fn file(node: Node, frames_per_s: f64) -> Result<Content> {
             numbering: None,
         }),
         (None, Some(name)) if extension(name).is_some() => Content::Unlinked(name.into()),
+        // It refers to a file that is defined nowhere.
+        _ if node.first_element_child().is_none() => {
+            node.attribute("id").map_or(Content::NOTHING, |id| Content::Unlinked(id.into()))
+        }
         // Titles, slugs and adjustment layers.
         _ => Content::NOTHING,
     })

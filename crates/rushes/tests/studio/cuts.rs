@@ -264,3 +264,53 @@ fn t59_frames_that_a_render_has_not_reached_are_missing_and_stills_lack_none() {
     assert_eq!(media_pinned(&desk, others.clone()), 3);
     assert_eq!(media_pinned(&desk, without_lengths(others)), 3);
 }
+
+#[test]
+fn d111_frames_are_found_whatever_their_numbers_and_whatever_the_clip_counts_from() {
+    let (_studio, desk, _) = Studio::pair();
+    write_numbered(&desk, "a_*.jpg", 1001..1041);
+    assert_eq!(media_pinned(&desk, without_lengths(xml(&[("a_1001.jpg", 86_420..86_425)]))), 40);
+    write_numbered(&desk, "b.20270109*.dpx", 1001..1041);
+    assert_eq!(media_pinned(&desk, xml(&[("b.202701091001.dpx", 0..40)])), 40);
+    for number in -10_i32..30 {
+        let sign = if number < 0 { "-" } else { "" };
+        desk.write(format!("film/c.{sign}{:03}.exr", number.abs()), "frame");
+        desk.write(format!("film/d.{number:04}.exr"), "frame");
+    }
+    for first in ["c.-010.exr", "d.-010.exr"] {
+        assert_eq!(media_pinned(&desk, xml(&[(first, 0..40)])), 40, "{first}");
+    }
+}
+
+#[test]
+fn d112_a_warmed_cut_falls_to_a_desk_that_can_see_its_media() {
+    let studio = Studio::up(&Studio::spec(&[("soho", 7), ("leith", 1)]));
+    let [giver, able, far] = ["soho-1", "soho-2", "leith-1"].map(|it| studio.workstation(it));
+    // A hash chooses the desks for each reel.
+    let reels = 0..24;
+    for reel in reels.clone() {
+        far.write(format!("dailies/{reel}/a.wav"), random_bytes(reel, 200 * KIB));
+        let cut = xml(&[("a.wav", 0..9)]).replace("/film/", &format!("/dailies/{reel}/"));
+        far.write(format!("film/{reel}.xml"), cut);
+    }
+    sync(&far, &giver);
+    for desk in (3..=7).map(|it| studio.workstation(&format!("soho-{it}"))) {
+        studio.administer(&["admin", "user", &desk.user, "--all-projects", "off"]).unwrap();
+        studio.administer(&["admin", "grant", &desk.user, "film", "editor"]).unwrap();
+    }
+    for reel in reels {
+        giver.rushes(&["warm", "--cut", &format!("film/{reel}.xml"), "--at", "in 15s"]);
+    }
+    studio.stop(&["soho-1"]).unwrap();
+    able.sync();
+    wait_until("every reel is warm", || able.json(&["copies", "dailies"])["min_copies"] != 0);
+}
+
+#[test]
+fn d111_a_file_that_the_timeline_never_defines_is_missing() {
+    let (_studio, desk, _) = Studio::pair();
+    let defined = "<file><pathurl>file:///mnt/film/a.wav</pathurl><duration>40</duration></file>";
+    let cut = xml(&[("a.wav", 0..9)]).replace(defined, r#"<file id="file-7"/>"#);
+    let error = refusal_of(&desk, cut);
+    assert!(error.contains("file-7"), "{error}");
+}

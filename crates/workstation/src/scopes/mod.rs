@@ -84,6 +84,8 @@ struct Followed {
     path: DrivePath,
     /// Set if it is a timeline, whose frames are kept too.
     cut: Option<Handles>,
+    /// This machine could not find all that the timeline names.
+    lacks_media: bool,
     /// What has that path, or else the last folder on the way there.
     top: FileId,
     /// The names that make up the path, which queued changes may empty or fill.
@@ -375,6 +377,7 @@ fn follow(parts: &Arc<Parts>, owner: Owner, scope: FileId, path: &DrivePath, cut
             scope,
             path: path.clone(),
             cut,
+            lacks_media: false,
             top: scope,
             places: Vec::new(),
             folders,

@@ -124,7 +124,17 @@ fn follow_due(parts: &Arc<Parts>) -> Option<Duration> {
     let orders = parts.scopes.orders.by_scope.lock();
     // With no hub it hears of no new versions.
     let can_follow = parts.hub.offline_reason().is_none();
-    parts.swarm.set_known_duties(orders.keys().copied().filter(|_| can_follow).map(duty).collect());
+    // A desk further down the line may see media that this one cannot.
+    let suffices = |order: &&WarmOrder| {
+        let mut lacks_media = false;
+        for owner in [Owner::Listings(order.scope), Owner::Warm(order.scope)] {
+            parts.scopes.edit(owner, |followed| lacks_media |= followed.lacks_media);
+        }
+        can_follow && (order.ordered_by.machine == me || !lacks_media)
+    };
+    parts
+        .swarm
+        .set_known_duties(orders.values().filter(suffices).map(|it| duty(it.scope)).collect());
     let due = orders.values().filter(|order| wait(order).is_zero() && is_mine(order));
     let due =
         due.map(|order| (Owner::Warm(order.scope), order.scope, order.path.clone(), order.cut));

@@ -194,7 +194,9 @@ impl Survey {
                 Owner::Warm(_) => Some(Due::Warming),
                 _ => Some(Due::Pinning),
             };
-            return cut.look(Look { parts, manner, entering, due }, timeline, to_top).await;
+            let found = cut.look(Look { parts, manner, entering, due }, timeline, to_top).await;
+            parts.scopes.edit(owner, |followed| followed.lacks_media = cut.missing().is_some());
+            return found;
         }
         let contents = walk_as(manner, parts, tops, entering).await?;
         for (spot, node) in &contents.folders {
