@@ -32,7 +32,7 @@ pub(crate) struct OpenDraft {
     pub bytes: Draft,
     /// Held from asking the drive whether to take a snapshot until handing it one, and for
     /// emptying the bytes.
-    pub saving: tokio::sync::Mutex<()>,
+    pub saving: Arc<tokio::sync::Mutex<()>>,
     /// Held for each change to the bytes, until the drive has been told. It is taken after `saving`.
     pub changing: Mutex<()>,
     /// It has had more than one writer.

@@ -1,11 +1,13 @@
 //! What one part of a `write` waits for, and what follows it if it is synchronous.
 
+use std::sync::atomic::Ordering;
+
 use fuser::FileHandle;
 use rushes_workstation::Admission;
-use tokio::sync::OwnedRwLockReadGuard;
+use tokio::sync::{OwnedMutexGuard, OwnedRwLockReadGuard};
 
-use super::Volume;
 use super::closers::look;
+use super::{Volume, Writer};
 use crate::calls::bytes_being_written;
 use crate::failure::Result;
 use crate::process::{Sender, unless_doomed};
@@ -13,6 +15,7 @@ use crate::process::{Sender, unless_doomed};
 /// Leave to make a write. Keep it until the bytes are on the disk.
 pub(crate) struct Ready {
     _room: Admission,
+    _no_saves: Option<OwnedMutexGuard<()>>,
     _no_fills: Option<OwnedRwLockReadGuard<()>>,
     /// The bytes that it will replace, if the kernel may have them in a page.
     pub replaced: Option<Vec<u8>>,
@@ -28,13 +31,26 @@ impl Volume {
         len: u64,
     ) -> Result<Ready> {
         let handle = self.handle(handle)?;
-        let draft = &handle.writer()?.draft;
+        let Writer { id, draft, .. } = handle.writer()?;
         let room = self.workstation.room_for(&draft.bytes, len);
         let Some(sender) = sender else {
-            return Ok(Ready { _room: room.await, _no_fills: None, replaced: None });
+            return Ok(Ready {
+                _room: room.await,
+                _no_saves: None,
+                _no_fills: None,
+                replaced: None,
+            });
         };
         unless_doomed(sender.thread, async {
-            let (_room, _no_fills) = (room.await, Some(draft.filling.clone().read_owned().await));
+            let _room = room.await;
+            // As an emptying does, it waits for a snapshot that another writer's `close` has asked for.
+            let may_wipe =
+                draft.is_shared.load(Ordering::SeqCst) && self.judge(|it, _| it.is_filling(*id));
+            let _no_saves = match may_wipe {
+                true => Some(draft.saving.clone().lock_owned().await),
+                false => None,
+            };
+            let _no_fills = Some(draft.filling.clone().read_owned().await);
             let start = offset.unwrap_or_else(|| draft.bytes.len());
             let may_be_missed = handle.direct_reads.get().is_some()
                 && draft.stale_pages.lock().may_have(start..start.saturating_add(len));
@@ -44,7 +60,7 @@ impl Volume {
                 let old = handle.reader.read(self.workstation.readers(), start, len).await;
                 replaced = old.ok().map(|it| it.concat());
             }
-            Ok(Ready { _room, _no_fills, replaced })
+            Ok(Ready { _room, _no_saves, _no_fills, replaced })
         })
         .await
     }

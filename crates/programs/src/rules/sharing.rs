@@ -103,6 +103,14 @@ impl Judge {
         Some(Withdrawal { copies, back_to })
     }
 
+    /// Whether it is writing the file from nothing, and so over whatever others have put there since.
+    pub fn is_filling(&self, handle: HandleId) -> bool {
+        self.drafts()
+            .handles
+            .get(&handle)
+            .is_some_and(|it| it.is_filling || it.unsaved.is_replacing)
+    }
+
     /// The bytes to go back to could not be read, so the draft still holds the half.
     pub fn fail_withdrawal(&mut self, by: HandleId) {
         self.drafts_mut().handles.entry(by).and_modify(|it| it.unsaved.is_withdrawn = false);

@@ -97,7 +97,7 @@ fn w88_stores_through_a_mapping_undo_no_write_to_other_bytes_of_their_page() {
     assert!(saved.chunks(4096).all(|page| page.starts_with(&count.to_be_bytes())));
 }
 
-/// Makes `call` for each record of a page, while another program stores to that page and syncs it.
+/// Makes `call` for each record of a page, while another program stores to that page and has it written back.
 /// Returns how many records and stores were lost.
 fn lost_beside_a_mapping(call: &str) -> String {
     let (_studio, a) = alone_with_file();
@@ -114,7 +114,7 @@ if not os.fork():
         shared[2] |= page[0] != count
         page[0] = count = (count + 1) % 256
         shared[0] = 1
-        count % 64 or page.flush()
+        count % 8 or os.pread(fd, 1, 0)
     os._exit(0)
 while not shared[0]: pass
 for at in range(8, 4096, 8): {call}

@@ -60,3 +60,35 @@ fn every_closed_save_is_in_history_whatever_truncation_it_raced_with() {
     }
     assert_no_conflicts(&[&a]);
 }
+
+#[test]
+fn w105_an_append_is_saved_though_it_is_written_over_during_its_close() {
+    const ROUNDS: usize = 120;
+    let studio = Studio::with_offices(&[("soho", 1)]);
+    let a = studio.workstation("soho-1");
+    (0..ROUNDS).for_each(|round| a.write(&format!("p/{round}"), ""));
+    a.shell(&format!(
+        "python3 - <<'END'
+import mmap, os, time
+for round in range({ROUNDS}):
+    name, step = f'p/{{round}}', mmap.mmap(-1, 1)
+    def reach(number):
+        while step[0] < number: pass
+    if not os.fork():
+        reach(1); file = os.open(name, os.O_WRONLY | os.O_APPEND); os.write(file, b'appended' * 40000)
+        step[0] = 2; os.close(file); os._exit(0)
+    if not os.fork():
+        file = os.open(name, os.O_WRONLY | os.O_TRUNC); step[0] = 1; reach(2)
+        due = time.perf_counter() + round * 15e-6
+        while time.perf_counter() < due: pass
+        os.write(file, b'filled'); os.close(file); os._exit(0)
+    os.wait(); os.wait()
+END"
+    ));
+    a.wait_for_status("open_files", 0);
+    a.sync();
+    let is_lost = |round: &usize| {
+        !story(&a, &format!("p/{round}")).iter().any(|it| it.starts_with("appended"))
+    };
+    assert_eq!(Vec::from_iter((0..ROUNDS).filter(is_lost)), [0_usize; 0]);
+}
