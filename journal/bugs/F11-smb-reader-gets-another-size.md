@@ -6,4 +6,8 @@
 
 **Cause.** Both handles are one process's, on one inode, and FUSE names no handle for `fstat`.
 
-**Open.** Letting that reader read the draft was rejected on paper: one that took its size at the open, and is right today, would get parts of two versions. `smb::clients::known_bug_f11_*` shows it.
+**Fix.** While one of Samba's processes has both, the mount reads the descriptor of its `fstat` from `/proc`, and answers for that handle.
+
+**Test.** `smb::clients::f11_*`, which failed before.
+
+**Left.** A mount that may not inspect Samba, as one that is not root beside a Samba of your own, still gives the draft's size.

@@ -1,4 +1,4 @@
-//! How long a program's `write` is. Linux sends it in parts, and none says that it is the last.
+//! What a request leaves out of the system call that caused it.
 
 use std::fs::File;
 use std::os::unix::fs::FileExt;
@@ -12,9 +12,8 @@ const SETTLING_INTERVAL: Duration = Duration::from_micros(50);
 /// Linux cuts a longer call short.
 const MAX_CALL_BYTES: u64 = 0x7fff_f000;
 
-/// All the bytes of the call that the thread is waiting in, if Linux shows that and will send
-/// them all. It blocks.
-pub(crate) fn bytes_being_written(thread: u32, first_part: u64) -> Option<u64> {
+/// The system call that the thread is waiting in, and its arguments, counted from 1. It blocks.
+fn call_of(thread: u32) -> Option<(libc::c_long, impl Fn(usize) -> Option<u64>)> {
     let began = Instant::now();
     let call = loop {
         let call = read_text(&format!("/proc/{thread}/syscall"))?;
@@ -23,9 +22,24 @@ pub(crate) fn bytes_being_written(thread: u32, first_part: u64) -> Option<u64> {
         }
         std::thread::sleep(SETTLING_INTERVAL);
     };
-    let word = |at| call.split_ascii_whitespace().nth(at);
-    let argument = |at| u64::from_str_radix(word(at)?.strip_prefix("0x")?, 16).ok();
-    let buffers = match word(0)?.parse().ok()? {
+    let number = call.split_ascii_whitespace().next()?.parse().ok()?;
+    Some((number, move |at| {
+        u64::from_str_radix(call.split_ascii_whitespace().nth(at)?.strip_prefix("0x")?, 16).ok()
+    }))
+}
+
+/// The descriptor in the `fstat` that the thread is waiting in. It blocks.
+pub(crate) fn descriptor_being_described(thread: u32) -> Option<i32> {
+    let (call, argument) = call_of(thread)?;
+    let is_stat = [libc::SYS_fstat, libc::SYS_newfstatat, libc::SYS_statx].contains(&call);
+    argument(1).filter(|_| is_stat)?.try_into().ok()
+}
+
+/// All the bytes of the call that the thread is waiting in, if Linux shows that and will send
+/// them all. It sends them in parts, and none says that it is the last. It blocks.
+pub(crate) fn bytes_being_written(thread: u32, first_part: u64) -> Option<u64> {
+    let (call, argument) = call_of(thread)?;
+    let buffers = match call {
         libc::SYS_write | libc::SYS_pwrite64 => vec![[argument(2)?, argument(3)?]],
         libc::SYS_writev | libc::SYS_pwritev | libc::SYS_pwritev2 => {
             buffers_at(thread, argument(2)?, argument(3)?)?

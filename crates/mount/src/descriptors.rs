@@ -47,6 +47,21 @@ pub(crate) struct Descriptor {
     pub survives_exec: bool,
 }
 
+impl Descriptor {
+    /// `None` if it only names its file.
+    pub fn number_if_open(&self) -> Option<i32> {
+        (self.looks.0 & libc::O_PATH == 0).then_some(self.number)
+    }
+}
+
+/// What the `open` that the thread is waiting in will return, if no other thread opens or closes.
+pub(crate) fn lowest_free(thread: u32) -> Option<i32> {
+    let entries = fs::read_dir(format!("/proc/{thread}/fd")).ok()?.flatten();
+    let used: BTreeSet<i32> =
+        entries.filter_map(|it| it.file_name().to_str()?.parse().ok()).collect();
+    (0..).find(|it| !used.contains(it))
+}
+
 /// How many opens a thread's descriptors belong to.
 fn count_opens(thread: u32, descriptors: &[Descriptor]) -> Opens {
     let (mut opens, mut is_exact) = (Vec::new(), true);

@@ -99,6 +99,8 @@ struct Handle {
     node: NodeId,
     opener: ProcessId,
     is_sambas: bool,
+    /// Samba's descriptor, if it only reads a draft.
+    descriptor: OnceLock<i32>,
     /// It has been read or locked as only SQLite does.
     is_sqlites: AtomicBool,
     reader: BodyReader,

@@ -115,6 +115,7 @@ impl Volume {
             .await?;
 
         let handle = self.handle(handle_number)?;
+        self.note_sambas_descriptor(sender, &handle).await;
         // A file that cannot be read is refused now, and reading ahead starts now.
         if let Body::Version(snapshot) = &handle.reader.body
             && let Some(file) = snapshot.as_stored()
@@ -547,6 +548,7 @@ impl Volume {
             node,
             opener: caller.process,
             is_sambas: caller.program == SAMBA,
+            descriptor: OnceLock::new(),
             is_sqlites: false.into(),
             reader,
             writer,

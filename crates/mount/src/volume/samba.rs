@@ -2,14 +2,18 @@
 //! be led to another inode, so its writer takes over the one that its readers have found. They must
 //! go on seeing the version whose size they took, whatever has been saved since.
 
+use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use fuser::{FileAttr, INodeNo};
 use rushes_drive::{Caller, Stat};
 
-use super::{Locked, Volume};
+use super::closers::look;
+use super::{Handle, Locked, Volume};
 use crate::body::Body;
+use crate::calls::descriptor_being_described;
+use crate::descriptors::{Descriptor, lowest_free};
 use crate::failure::Result;
 use crate::inodes::{Attempt, Former, Inode, MAX_RETRY_WAIT, Shows};
 use crate::process::Sender;
@@ -58,8 +62,10 @@ impl Volume {
         // The kernel cuts the page cache to the size that it hears, and others may have that mapped.
         let is_only_sambas =
             self.handles.read().values().all(|it| it.inode != number || it.is_sambas);
-        let is_reader =
-            caller.program == SAMBA && is_only_sambas && !self.has_draft_open(&caller, number);
+        let is_reader = caller.program == SAMBA
+            && is_only_sambas
+            && (!self.has_draft_open(&caller, number)
+                || self.is_for_earlier_reader(sender, &caller, number).await);
         let Former { attributes: FileAttr { size, blocks, mtime, atime, .. }, .. } = *former;
         Ok((
             if is_reader {
@@ -69,6 +75,37 @@ impl Volume {
             },
             time,
         ))
+    }
+
+    /// All of a client's programs are one process here, and FUSE does not say whose handle is asked about.
+    async fn is_for_earlier_reader(
+        &self,
+        sender: Sender,
+        caller: &Caller,
+        number: INodeNo,
+    ) -> bool {
+        let is_own = |it: &&Arc<Handle>| it.inode == number && it.opener.pid == caller.process.pid;
+        let own = Vec::from_iter(self.handles.read().values().filter(is_own).cloned());
+        let earlier = own.iter().find(|it| matches!(it.reader.body, Body::Version(_)));
+        let Some(file) = earlier.and_then(|it| self.open_file(it, libc::O_RDONLY)) else {
+            return false;
+        };
+        let asked = look(move || {
+            let asked = descriptor_being_described(sender.thread)?;
+            let all = file.descriptors_of(sender.thread, usize::MAX)?;
+            all.iter().filter_map(Descriptor::number_if_open).find(|it| *it == asked)
+        });
+        asked.await.is_some_and(|asked| own.iter().all(|it| it.descriptor.get() != Some(&asked)))
+    }
+
+    /// Call it during an open to read.
+    pub(super) async fn note_sambas_descriptor(&self, sender: Sender, handle: &Handle) {
+        if handle.is_sambas
+            && matches!(handle.reader.body, Body::Draft(_))
+            && let Some(number) = look(move || lowest_free(sender.thread)).await
+        {
+            handle.descriptor.get_or_init(|| number);
+        }
     }
 
     /// `caller` has renamed another file over this one, which a reader may have found already.

@@ -294,12 +294,13 @@ for name in 'fgh':
 }
 
 #[test]
-fn known_bug_f11_a_reader_gets_the_size_of_a_save_by_another_program_of_its_machine() {
+fn f11_each_of_a_machines_readers_gets_the_size_of_the_bytes_that_it_reads() {
     let (gateway, _studio, a, b) = Gateway::up();
     share(&b, &a, ["p/f"]);
     let steps = "ann = Client(ANN); reader, writer = ann.open('f'), ann.open('f', WRITE, OVERWRITE); writer.write(b'n')
-print(ann.size(reader), reader.read(0, 1)); writer.close()";
-    assert_eq!(gateway.play(&a, &b, steps), "1 b'v'\n");
+for file in reader, writer, ann.open('f'), reader: print(ann.size(file), file.read(0, 1))
+writer.close(); print(ann.size(reader))";
+    assert_eq!(gateway.play(&a, &b, steps), "2 b'v'\n1 b'n'\n1 b'n'\n2 b'v'\n2\n");
 }
 
 #[test]
