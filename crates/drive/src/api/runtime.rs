@@ -44,7 +44,7 @@ pub enum Task {
     DropDraft(DraftId),
     Invalidate(Invalidation),
     /// For whoever has asked with [`crate::Drive::watch_tree`].
-    Changed(Box<crate::CommittedChange>),
+    Changed(Box<crate::Line>),
     /// Show it on the desktop.
     Notify(Notice),
     /// The outcome of a [`crate::Drive::request`].

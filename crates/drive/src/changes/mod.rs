@@ -7,6 +7,8 @@ mod backlog;
 mod telling;
 #[cfg(test)]
 mod tests;
+mod told;
+mod trees;
 mod watching;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -14,6 +16,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use rushes_ledger::{Attributes, DrivePath, Entry, Name, OpId};
 
 pub use self::backlog::Backlog;
+pub use self::trees::Line;
 pub(crate) use self::watching::Watching;
 use crate::{Content, NodeId, Stat};
 

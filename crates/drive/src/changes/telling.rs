@@ -2,20 +2,19 @@
 
 use std::collections::BTreeSet;
 
-use rushes_ledger::{DrivePath, Entry, FileId, Name, Place};
+use rushes_ledger::{Entry, FileId, Name, Place};
 
-use super::{Change, CommittedChange, Comparison, ShownChange, What, compare};
+use super::{Change, Comparison, ShownChange, What, compare};
 use crate::{Drive, Invalidation, NodeId, Stat, Task};
 
 /// Some names as they were before a step.
 #[derive(Default)]
 pub(crate) struct Before {
     shown: Vec<(Place, Option<Stat>)>,
-    committed: Vec<(Place, DrivePath, Option<Entry>)>,
 }
 
 impl Drive {
-    pub(crate) fn look_before(&self, places: &[Place]) -> Before {
+    pub(crate) fn look_before(&mut self, places: &[Place]) -> Before {
         let mut before = Before::default();
         // Each takes its last turn, so that a marker is told after the saves that it follows.
         let mut met = BTreeSet::new();
@@ -24,10 +23,7 @@ impl Drive {
             if self.watching.folders.is_some() {
                 before.shown.push((place.clone(), self.shown_exactly_at(place)));
             }
-            if let Some(mut path) = self.path_in_trees(place.folder) {
-                path.0.push(place.name.clone());
-                before.committed.push((place.clone(), path, self.committed_at(place)));
-            }
+            self.hold_for_trees(place);
         }
         before
     }
@@ -39,18 +35,11 @@ impl Drive {
         });
         let shown: Vec<Comparison<(NodeId, Name), _>> = shown.collect();
         self.tell_programs(compare(shown));
-        let committed = before.committed.into_iter();
-        let committed = committed.map(|(place, path, old)| (path, old, self.committed_at(&place)));
-        compare(committed.collect()).into_iter().for_each(|it| self.tell_trees(it));
+        self.tell_trees_if_due();
     }
 
     fn shown_exactly_at(&self, place: &Place) -> Option<Stat> {
         self.stat_at(&place.spot()).filter(|it| it.name == place.name)
-    }
-
-    fn committed_at(&self, place: &Place) -> Option<Entry> {
-        let entry = self.mirror.entry(self.mirror.at(&place.spot())?)?;
-        (entry.name == place.name && entry.has_version()).then(|| entry.clone())
     }
 
     fn tell_programs(&mut self, changes: Vec<ShownChange>) {
@@ -58,34 +47,12 @@ impl Drive {
         self.tasks.extend(changes.map(Task::Invalidate));
     }
 
-    fn tell_trees(&mut self, change: CommittedChange) {
-        if !self.watching.trees.iter().any(|top| change.bears_on(top)) {
-            return;
-        }
-        let is_new = change.what == What::Created;
-        let arrived = change.file.is_folder() && (is_new || change.source().is_some());
-        let folder = change.file.id;
-        self.tasks.push_back(Task::Changed(change.into()));
-        self.watching.unchecked.extend(arrived.then_some(folder));
-        if arrived && is_new {
-            self.watching.owed_to_trees.insert(folder);
-            if self.mirror.listings.get(&folder).is_some_and(|it| it.complete) {
-                self.tell_of_listing(folder);
-            }
-        }
-    }
-
     /// The folder has been listed whole.
     pub(crate) fn tell_of_listing(&mut self, folder: FileId) {
         if let Some(since_ns) = self.watching.owed_to_programs.remove(&folder) {
             self.tell_programs(self.shown_by_listing(folder, since_ns));
         }
-        if self.watching.owed_to_trees.remove(&folder) {
-            for file in Vec::from_iter(self.brought_by_listing(folder, 0).into_iter().cloned()) {
-                let at = self.path_to(&file.place());
-                self.tell_trees(Change { what: What::Created, at, file, former: None });
-            }
-        }
+        self.tell_trees_of_listing(folder);
     }
 
     pub(super) fn shown_by_listing(&self, folder: FileId, since_ns: i64) -> Vec<ShownChange> {

@@ -5,7 +5,8 @@ use std::time::Duration;
 
 use rushes_ledger::{DrivePath, FileId};
 
-use super::{ShownChange, is_within};
+use super::ShownChange;
+use super::trees::Trees;
 use crate::state::mirror::Freshness;
 use crate::{Drive, Need, NodeId, Now, Stop};
 
@@ -18,11 +19,9 @@ const STEP_FOLDERS: usize = 128;
 pub(crate) struct Watching {
     /// Those that programs watch. `None` until a mount has said.
     pub(super) folders: Option<BTreeSet<FileId>>,
-    /// One for each `rushes changes`.
-    pub(super) trees: Vec<DrivePath>,
+    pub(super) trees: Trees,
     /// Folders whose first listings are news: to programs, from when their watches may have begun.
     pub(super) owed_to_programs: BTreeMap<FileId, i64>,
-    pub(super) owed_to_trees: BTreeSet<FileId>,
     /// They may not be followed.
     pub(super) unchecked: BTreeSet<FileId>,
     /// Each with the folder whose listing it waits for.
@@ -59,18 +58,6 @@ impl Drive {
         untold
     }
 
-    /// Has every commit under `top` reported as [`crate::Task::Changed`].
-    pub fn watch_tree(&mut self, top: DrivePath) {
-        self.watching.trees.push(top);
-        self.watching.unchecked.insert(FileId::ROOT);
-    }
-
-    pub fn unwatch_tree(&mut self, top: &DrivePath) {
-        let Watching { trees, owed_to_trees, .. } = &mut self.watching;
-        trees.iter().position(|it| it == top).map(|it| trees.swap_remove(it));
-        owed_to_trees.retain(|_| !trees.is_empty());
-    }
-
     /// Whether some watched folders have yet to be listed.
     pub fn is_listing_watched(&self) -> bool {
         !self.watching.unchecked.is_empty() || !self.watching.waiting.is_empty()
@@ -88,23 +75,13 @@ impl Drive {
 
     /// `None` if it is deleted, or out of sight.
     pub fn path_of_folder(&self, folder: NodeId) -> Option<DrivePath> {
-        self.rooted_path(self.nodes.file(folder)?)
-    }
-
-    pub(super) fn rooted_path(&self, folder: FileId) -> Option<DrivePath> {
+        let folder = self.nodes.file(folder)?;
         (self.lineage(folder).last() == Some(&FileId::ROOT)).then(|| self.path_of(folder))
-    }
-
-    /// Its path, if it is in a watched tree or on the way to one.
-    pub(super) fn path_in_trees(&self, folder: FileId) -> Option<DrivePath> {
-        let trees = Some(&self.watching.trees).filter(|it| !it.is_empty())?;
-        let path = self.rooted_path(folder)?;
-        trees.iter().any(|top| is_within(&path, top) || is_within(top, &path)).then_some(path)
     }
 
     pub(crate) fn is_watched(&self, folder: FileId) -> bool {
         self.watching.folders.as_ref().is_some_and(|it| it.contains(&folder))
-            || self.path_in_trees(folder).is_some()
+            || self.is_in_trees(folder)
     }
 
     /// The feed may have stopped telling of the folder.
@@ -135,10 +112,10 @@ impl Drive {
             }
             let Some(folder) = self.watching.unchecked.pop_first() else { break };
             if !self.is_folder(folder) || !self.is_watched(folder) {
-                self.watching.owed_to_trees.remove(&folder);
+                self.owe_trees_nothing(folder);
             } else if let Err(Stop::Need(Need::Listing(awaited))) = self.visit(now, folder) {
                 self.watching.waiting.push((folder, awaited));
-            } else if self.path_in_trees(folder).is_some() {
+            } else if self.is_in_trees(folder) {
                 self.watching.unchecked.extend(self.mirror.folders_in(folder).map(|it| it.id));
             }
         }

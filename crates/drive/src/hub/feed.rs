@@ -1,5 +1,7 @@
 //! The link to the hub, and the news that it brings.
 
+use std::collections::BTreeMap;
+
 use rushes_ledger::{self as ledger, Hold, News, Position, Reservation, ReservationId, User};
 
 use crate::{Drive, Invalidation, Now, Task};
@@ -17,6 +19,7 @@ impl Drive {
         } else {
             self.listings.floor = self.standing.position.index;
             self.has_missed_notices = true;
+            self.tell_trees_of_all();
             self.locks.feed_index = 0;
             self.locks.ahead_of_feed.clear();
             self.distrust_folders();
@@ -33,6 +36,7 @@ impl Drive {
 
     pub fn handle_offline(&mut self, now: Now) {
         self.online = false;
+        self.tell_trees_of_all();
         self.locks.ahead_of_feed.clear();
         self.tell_of_owed_listings(now);
         self.abandon_listings();
@@ -60,10 +64,13 @@ impl Drive {
         position: Position,
         news: impl IntoIterator<Item = News>,
     ) {
-        let mut updates = Vec::new();
+        let (mut updates, mut turns) = (Vec::new(), BTreeMap::<_, Vec<_>>::new());
         for item in news {
             match item {
                 News::File(update) if position.index >= self.listings.floor => updates.push(update),
+                News::Turn(number, update) if position.index >= self.listings.floor => {
+                    turns.entry(number).or_default().push(update)
+                }
                 News::Reserved(reservation) => self.note_reservation(now, *reservation, position),
                 News::ReservationEnded(ended) => self.end_reservation(now, ended.id, position),
                 News::Unlocked(file) if self.mirror.entries.contains_key(&file) => {
@@ -84,7 +91,9 @@ impl Drive {
         self.locks.note_feed(position.index);
         self.reach(position);
         self.note_refilled_names(&updates);
+        self.tell_turns(position.index, turns.values().chain(turns.is_empty().then_some(&updates)));
         self.show_updates(now, position.index, updates);
+        self.end_turns(position.index);
     }
 
     /// Every active reservation that this user may see, as of `position`.

@@ -170,6 +170,7 @@ impl Drive {
         if takes_lock && matches!(verdict, Verdict::Committed { .. }) {
             self.await_feed(op.id, at);
         }
+        self.await_turns(at.index);
         self.observing(now.wall_ns, places, |drive| {
             // As if the feed had come first: only while it is queued can it be told from a colleague's.
             if is_patch {

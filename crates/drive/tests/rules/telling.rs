@@ -1,5 +1,7 @@
 //! Where the calls cannot show what a program knew, the colleague is told, and that is not lost.
 
+mod changes;
+
 use crate::guard::{append, behind_at, child_of, read_part};
 use crate::support::*;
 

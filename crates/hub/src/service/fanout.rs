@@ -305,7 +305,7 @@ impl Subscriber {
 /// The folder whose watchers want the event, or `None` if it is for everyone.
 fn topic(event: &Event) -> Option<FileId> {
     match &event.news {
-        News::File(update) => Some(update.folder()),
+        News::File(update) | News::Turn(_, update) => Some(update.folder()),
         _ => None,
     }
 }

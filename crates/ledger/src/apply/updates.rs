@@ -10,7 +10,16 @@ use crate::tree::{Stored, Tree};
 use crate::{Access, Audience, Entry, Event, FileId, News, Outcome, TablesMut, Update};
 
 /// A file that this log entry has changed.
+#[derive(Default)]
 pub(super) struct Touched {
+    sum: Changed,
+    /// By the count of operations before each that changed it.
+    turns: BTreeMap<u64, Changed>,
+    has_left_a_place: bool,
+}
+
+#[derive(Default)]
+struct Changed {
     /// `None` once it is in the trash.
     entry: Option<Entry>,
     /// The folders that it has been in, with the project that it belonged to there.
@@ -21,20 +30,45 @@ impl<T: TablesMut> Step<'_, T> {
     pub(super) fn touch(&mut self, old: Option<&Stored>, new: &Stored) {
         let old = old.filter(|old| old.is_live());
         let left = old.map(|old| (old.entry.parent, self.project(&old.entry)));
-        let untouched = || Touched { entry: None, former: BTreeMap::new() };
-        let touched = self.touched.entry(new.entry.id).or_insert_with(untouched);
-        touched.former.extend(left);
-        touched.entry = new.is_live().then(|| new.entry.clone());
+        let Touched { sum, turns, has_left_a_place } =
+            self.touched.entry(new.entry.id).or_default();
+        *has_left_a_place |=
+            old.is_some_and(|it| !new.is_live() || it.entry.place() != new.entry.place());
+        for changed in [sum, turns.entry(self.head.totals.operations).or_default()] {
+            changed.former.extend(left);
+            changed.entry = new.is_live().then(|| new.entry.clone());
+        }
+    }
+
+    pub(super) fn file_events(&mut self) -> Vec<Event> {
+        let order_matters =
+            self.touched.values().any(|it| it.has_left_a_place || it.turns.len() > 1);
+        let (mut sums, mut turns) = (Vec::new(), BTreeMap::<_, Vec<_>>::new());
+        for (file, touched) in std::mem::take(&mut self.touched) {
+            sums.push((file, touched.sum));
+            for (number, changed) in touched.turns {
+                turns.entry(number).or_default().push((file, changed));
+            }
+        }
+        let mut events = self.events_of(sums, News::File);
+        if order_matters && turns.len() > 1 && self.rules >= crate::Rules::Seventh {
+            for (number, changed) in (0..).zip(turns.into_values()) {
+                events.extend(self.events_of(changed, |it| News::Turn(number, it)));
+            }
+        }
+        events
     }
 
     /// Removals come first, so that a name is free before its next owner arrives.
-    pub(super) fn file_events(&mut self) -> Vec<Event> {
-        let event = |project, update| Event {
-            audience: Audience::Project(project),
-            news: News::File(update),
-        };
+    fn events_of(
+        &mut self,
+        changed: Vec<(FileId, Changed)>,
+        news: impl Fn(Update) -> News,
+    ) -> Vec<Event> {
+        let event =
+            |project, update| Event { audience: Audience::Project(project), news: news(update) };
         let (mut absent, mut present) = (Vec::new(), Vec::new());
-        for (file, Touched { entry, mut former }) in std::mem::take(&mut self.touched) {
+        for (file, Changed { entry, mut former }) in changed {
             if let Some(entry) = entry {
                 former.remove(&entry.parent);
                 present.push(event(self.project(&entry), Update::Present(Box::new(entry))));
@@ -91,7 +125,7 @@ impl<T: TablesMut> Step<'_, T> {
         seen_in: Option<FileId>,
         updates: &mut Vec<Update>,
     ) {
-        let state = match self.touched.get(&file).and_then(|touched| touched.entry.clone()) {
+        let state = match self.touched.get(&file).and_then(|touched| touched.sum.entry.clone()) {
             Some(entry) => Some((entry, true)),
             None => self.tables.stored(file).map(|stored| (stored.entry, stored.deleted.is_none())),
         };

@@ -81,4 +81,7 @@ pub enum News {
     Quota(FileId, Option<crate::Quota>),
     /// Of the fifth edition only.
     GivenUp,
+    /// What the operation with this number in its batch did, for those who watch [`Update::folder`].
+    /// There are none if [`Self::File`] says it all.
+    Turn(u32, Update),
 }

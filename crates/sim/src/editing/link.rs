@@ -204,7 +204,9 @@ impl Run {
             let position = entry.applied.position;
             link.cursor.set(position.index);
             let is_watched = |news: &&News| match news {
-                News::File(update) => link.watched.borrow().contains(&update.folder()),
+                News::File(update) | News::Turn(_, update) => {
+                    link.watched.borrow().contains(&update.folder())
+                }
                 _ => true,
             };
             let admitted = entry.applied.events.iter().filter(|event| user.admits(&event.audience));

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use anyhow::ensure;
 use jiff::Timestamp;
 use parking_lot::Mutex;
-use rushes_drive::{Backlog, CommittedChange, Content, What};
+use rushes_drive::{Backlog, CommittedChange, Content, Line, What};
 use rushes_hub_api::protocol::MAX_WATCHED_FOLDERS;
 use rushes_ledger::DrivePath;
 use tokio::sync::Notify;
@@ -30,9 +30,9 @@ struct Listener {
 }
 
 impl Listeners {
-    pub fn tell(&self, change: &CommittedChange) {
-        for listener in self.0.lock().iter().filter(|it| change.bears_on(&it.top)) {
-            listener.backlog.lock().push(change.clone());
+    pub fn tell(&self, line: &Line) {
+        for listener in self.0.lock().iter().filter(|it| line.is_for(&it.top)) {
+            listener.backlog.lock().push(line.change.clone());
             listener.has_news.notify_one();
         }
     }
