@@ -1,11 +1,11 @@
-# W104: old versions of a WAL database do not open (open)
+# W104: old versions of a WAL database did not open
 
 **Found by** an independent test that followed a studio's week.
 
-**Showed.** A `SELECT` on a version's path, or in a snapshot, fails. A copy of it opens, and is whole.
+**Showed.** A `SELECT` on a version's path, or in a snapshot, failed. A copy of it opened, and was whole.
 
-**Cause.** SQLite must create `-wal` and `-shm` beside it, and those folders take no files.
+**Cause.** SQLite must find or create `-wal` and `-shm` beside it, and those folders take no files.
 
-**Open.** No fix has been tried. Those folders would need files that stay on the workstation.
+**Fix.** A process that has such a file open as SQLite does is shown empty, read-only ones. SQLite then keeps its index in memory.
 
-**Test.** `databases::known_bug_w104_*`.
+**Test.** `databases::w104_*`, turned round from the test that showed the bug.

@@ -7,6 +7,7 @@
 mod outdated;
 mod prepared;
 mod queued;
+mod read_only;
 
 use std::collections::BTreeMap;
 use std::ops::Range;

@@ -2,15 +2,17 @@
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
+use std::time::Duration;
 
 use fuser::Errno;
 use rushes_drive::{Caller, NodeId, Stat};
 use rushes_ledger::Name;
 
 use super::closers::look;
-use super::{Handle, Volume, Writer};
+use super::{Handle, KernelName, Locked, Volume, Writer};
 use crate::descriptors::has_on_dead_mount;
 use crate::failure::Result;
+use crate::inodes::Shows;
 use crate::sqlite::{self, JOURNAL_HEAD_BYTES, Journal, JournalFile};
 
 impl Volume {
@@ -41,6 +43,26 @@ impl Volume {
         let has_header = journal.has_header().await.unwrap_or(true);
         draft.as_journal.lock().note_open(is_guess, has_header);
         Ok(())
+    }
+
+    /// For a name that is missing, if the caller is a connection to a version or a snapshot that needs it.
+    pub(super) fn blank_log_for(
+        &self,
+        locked: &mut Locked,
+        caller: &Caller,
+        folder: NodeId,
+        name: &Name,
+    ) -> Option<KernelName> {
+        let database = locked.drive.read_only_stem(folder, name)?;
+        let is_connection = |it: &Arc<Handle>| {
+            it.node == database
+                && it.opener == caller.process
+                && it.is_sqlites.load(Ordering::Relaxed)
+        };
+        self.handles.read().values().any(is_connection).then_some(())?;
+        let blank = locked.drive.blank_log(name)?;
+        let entry = self.enter(locked, folder, name, &blank, Shows::last_save(&blank)?);
+        Some(KernelName { name_time: Duration::ZERO, ..entry })
     }
 
     /// Call it before a connection looks for its database's journals. Returns whether any has gone.

@@ -60,6 +60,9 @@ impl Volume {
                 let (folder, name) = (locked.inodes.node(folder)?, Name::new(name.as_bytes())?);
                 let Some(stat) = found(locked.drive.lookup(locked.now, folder, &name))? else {
                     let Some(caller) = &caller else { return Ok(None) };
+                    if let Some(blank) = self.blank_log_for(locked, caller, folder, &name) {
+                        return Ok(Some(blank));
+                    }
                     locked.drive.judge_mut().note_missing(locked.now, caller, folder, &name);
                     locked.inodes.note_missing(sender.thread, folder, &name);
                     // Each program's miss is its base, so the kernel must not answer the next one.

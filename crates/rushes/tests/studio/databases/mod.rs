@@ -375,12 +375,17 @@ fn w55_a_commit_succeeds_though_a_colleague_has_renamed_the_database() {
 }
 
 #[test]
-fn known_bug_w104_a_logged_database_does_not_open_at_its_path_in_history() {
+fn w104_a_logged_database_opens_at_its_path_in_history_and_in_a_snapshot() {
     let (_studio, a, _b) = Studio::pair();
     create(&a.path("p/db"), "wal");
     a.sync();
     let version = a.history("p/db").pop().unwrap()["file"].take();
     let version = Path::new(version.as_str().unwrap());
     assert_eq!(sql_on_copy(version, CHECK), "ok\nfirst");
-    assert_ne!(Connection::open_with("-readonly", version).run(CHECK), "ok\nfirst");
+    assert_eq!(Connection::open_with("-readonly", version).run(CHECK), "ok\nfirst");
+    let snapshot = a.json(&["snapshot", "p", "--name", "lock"])["folder"].take();
+    let snapshot = Path::new(snapshot.as_str().unwrap());
+    let mut connection = Connection::open(&snapshot.join("db"));
+    assert_eq!([connection.run(CHECK), sql(version, CHECK)], ["ok\nfirst"; 2]);
+    assert!(!snapshot.join("db-wal").exists() && names_in(snapshot) == ["db"]);
 }
