@@ -6,8 +6,10 @@
 
 **Cause.** SMB cannot carry such a name, and Samba's listing ends there.
 
-**Fix.** The mount leaves such names out of Samba's listings.
+**Fix.** Samba is given each stray byte as a private character, and that spelling leads it to the file. A first fix only left such names out.
 
 **Test.** `smb::clients::f17_*`.
 
-**Left.** That file itself cannot be seen over SMB until it is renamed on a workstation.
+**Cost.** The kernel does not cache such a name.
+
+**Left.** Each of those characters takes four bytes. A name that would then pass 255 is still left out.

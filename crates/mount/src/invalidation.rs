@@ -16,6 +16,7 @@ use rushes_drive::{Invalidation, NodeId};
 use rushes_ledger::Name;
 
 use crate::kernel_waits;
+use crate::smb_names::escaped;
 use crate::volume::Volume;
 
 #[derive(Clone)]
@@ -83,7 +84,10 @@ impl KernelCache {
             drop(kernel_waits::NAMES.run(move || kernel.see_to(folder)));
             StaleNames::default()
         });
-        stale.names.entry(name).and_modify(|it| *it = how.max(*it)).or_insert(how);
+        let sambas = Name::new(escaped(name.as_bytes()).as_bytes()).ok().filter(|it| *it != name);
+        for name in sambas.into_iter().chain([name]) {
+            stale.names.entry(name).and_modify(|it| *it = how.max(*it)).or_insert(how);
+        }
         stale.batches.extend(batch.cloned());
     }
 

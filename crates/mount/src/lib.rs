@@ -28,6 +28,7 @@ mod requests;
 mod savers;
 mod smb_answers;
 mod smb_clients;
+mod smb_names;
 mod solo;
 mod splicing;
 mod sqlite;

@@ -4,9 +4,10 @@
 //! the network or for a sync, moves to the Tokio runtime, so it holds up no other.
 
 use std::collections::HashMap;
-use std::ffi::OsStr;
+use std::ffi::{OsStr, OsString};
 use std::io::{self, IoSlice};
 use std::os::unix::ffi::OsStrExt;
+use std::os::unix::ffi::OsStringExt;
 use std::path::Path;
 use std::sync::Arc;
 use std::task::{Context, Poll, Waker};
@@ -20,7 +21,9 @@ use crate::capabilities;
 use crate::echo::OPENED;
 use crate::failure::{Result, disk_errno};
 use crate::lock_table::{self, Family};
-use crate::process::{Sender, unless_doomed};
+use crate::process::{Sender, status_of, unless_doomed};
+use crate::read_mode::SAMBA;
+use crate::smb_names::unescaped;
 use crate::solo::Solo;
 use crate::sqlite;
 use crate::volume::{KernelName, LockRequest, Ready, Volume};
@@ -112,6 +115,14 @@ fn sender(request: &Request) -> Sender {
     Sender { thread: request.pid(), uid: request.uid().unwrap_or(u32::MAX) }
 }
 
+fn meant_name(request: &Request, name: &OsStr) -> OsString {
+    let is_sambas =
+        |_: &Vec<u8>| status_of(request.pid(), "Name:").is_some_and(|it| it.starts_with(SAMBA));
+    unescaped(name.as_encoded_bytes())
+        .filter(is_sambas)
+        .map_or_else(|| name.into(), OsString::from_vec)
+}
+
 fn send_entry(reply: ReplyEntry, result: Result<KernelName>) {
     answer!(reply, result, KernelName { attributes, name_time, attributes_time } => {
         reply.entry_with_ttls(&attributes_time, &name_time, &attributes, Generation(0));
@@ -147,7 +158,7 @@ impl Filesystem for Requests {
     }
 
     fn lookup(&self, request: &Request, folder: INodeNo, name: &OsStr, reply: ReplyEntry) {
-        let (sender, name) = (sender(request), name.to_owned());
+        let (sender, name) = (sender(request), meant_name(request, name));
         if self.is_echo(request) {
             return self.run(request, async move |volume| {
                 send_entry(reply, volume.echo_lookup(folder, &name).await)
@@ -230,7 +241,7 @@ impl Filesystem for Requests {
             let subject = (folder, Some((name, sender(request))));
             return reply.error(self.volume.refuse(subject, Errno::EPERM, reason));
         }
-        let (sender, name, mode) = (sender(request), name.to_owned(), mode.bits().into());
+        let (sender, name, mode) = (sender(request), meant_name(request, name), mode.bits().into());
         self.run(request, async move |volume| {
             let made =
                 volume.create(sender, folder, &name, mode, libc::O_WRONLY | libc::O_EXCL).await;
@@ -254,7 +265,7 @@ impl Filesystem for Requests {
         if self.is_echo(request) {
             return self.echo_making(folder, name, |made| send_entry(reply, made));
         }
-        let (sender, name, mode) = (sender(request), name.to_owned(), mode.bits().into());
+        let (sender, name, mode) = (sender(request), meant_name(request, name), mode.bits().into());
         self.run(request, async move |volume| {
             let made = volume.make_folder(sender, folder, &name, mode).await;
             send_entry(reply, volume.explained((folder, Some((&name, sender))), made));
@@ -272,7 +283,7 @@ impl Filesystem for Requests {
         reply: ReplyEntry,
     ) {
         let (sender, name, target) =
-            (sender(request), name.to_owned(), target.as_os_str().to_owned());
+            (sender(request), meant_name(request, name), target.as_os_str().to_owned());
         self.run(request, async move |volume| {
             let made = volume.symlink(sender, folder, &name, target.as_bytes()).await;
             send_entry(reply, volume.explained((folder, Some((&name, sender))), made));
@@ -297,7 +308,7 @@ impl Filesystem for Requests {
         if self.is_echo(request) {
             return answer!(reply, self.volume.echo_removal(folder, name));
         }
-        let (sender, name) = (sender(request), name.to_owned());
+        let (sender, name) = (sender(request), meant_name(request, name));
         self.run(request, async move |volume| {
             let removed = volume.unlink(sender, folder, &name).await;
             answer!(reply, volume.explained((folder, Some((&name, sender))), removed))
@@ -308,7 +319,7 @@ impl Filesystem for Requests {
         if self.is_echo(request) {
             return answer!(reply, self.volume.echo_removal(folder, name));
         }
-        let (sender, name) = (sender(request), name.to_owned());
+        let (sender, name) = (sender(request), meant_name(request, name));
         self.run(request, async move |volume| {
             let removed = volume.remove_folder(sender, folder, &name).await;
             answer!(reply, volume.explained((folder, Some((&name, sender))), removed))
@@ -329,7 +340,8 @@ impl Filesystem for Requests {
         if self.is_echo(request) {
             return answer!(reply, self.volume.echo_rename((old_folder, old_name), (folder, name)));
         }
-        let (sender, old_name, name) = (sender(request), old_name.to_owned(), name.to_owned());
+        let (sender, old_name, name) =
+            (sender(request), meant_name(request, old_name), meant_name(request, name));
         self.run(request, async move |volume| {
             let (from, to) = ((old_folder, &*old_name), (folder, &*name));
             let [old, new] = [from, to].map(|(folder, name)| (folder, Some((name, sender))));
@@ -376,7 +388,7 @@ impl Filesystem for Requests {
                 send_created(reply, made.map(|entry| (entry, OPENED.0, OPENED.1)))
             });
         }
-        let (sender, name, mode) = (sender(request), name.to_owned(), mode.bits().into());
+        let (sender, name, mode) = (sender(request), meant_name(request, name), mode.bits().into());
         self.run(request, async move |volume| {
             let made = volume.create(sender, folder, &name, mode, flags.0).await;
             send_created(reply, volume.explained((folder, Some((&name, sender))), made));

@@ -14,6 +14,7 @@ use super::{Locked, Volume};
 use crate::failure::Result;
 use crate::inodes::{Listing, Shows};
 use crate::process::Sender;
+use crate::smb_names::escaped;
 
 /// `.` and `..` have the first offsets.
 const DOT_ENTRIES: usize = 2;
@@ -76,7 +77,9 @@ impl Locked<'_> {
             if let Some(listing) = self.inodes.listings.get(&handle) {
                 page.retain(|it| listing.was_taken.get(&it.key) != Some(&false));
             }
-            page.retain(|it| !is_sambas || is_unicode(it));
+            page.retain(|it| {
+                !is_sambas || Name::new(escaped(it.stat.name.as_bytes()).as_bytes()).is_ok()
+            });
             if !page.is_empty() {
                 return Ok(page);
             }
@@ -173,12 +176,28 @@ impl Volume {
                 let _ = page.add_without_attr(inode, index as u64 + 1, FileType::Directory, name);
             }
             for entry in listed {
+                let name = entry.stat.name.as_bytes();
+                let alias = (is_sambas == Some(true) && !is_unicode(&entry)).then(|| escaped(name));
                 // Checked first, since an entry counts as a lookup only if it fits.
-                if record_bytes(entry.stat.name.as_bytes().len()) > page.remaining_capacity() {
+                if record_bytes(alias.as_ref().map_or(name.len(), |it| it.len()))
+                    > page.remaining_capacity()
+                {
                     break;
                 }
                 let (index, _) = cursor.insert_full(entry.key);
-                self.add(locked, folder, &entry.stat, (DOT_ENTRIES + index + 1) as u64, page);
+                let (stat, next_offset) = (&entry.stat, (DOT_ENTRIES + index + 1) as u64);
+                let Some(alias) = alias else {
+                    self.add(locked, folder, stat, next_offset, page);
+                    continue;
+                };
+                let kind =
+                    if stat.is_folder() { FileType::Directory } else { FileType::RegularFile };
+                let _ = page.add_without_attr(
+                    INodeNo(stat.node.inode_number()),
+                    next_offset,
+                    kind,
+                    &*alias,
+                );
             }
             Ok(true)
         })

@@ -154,7 +154,8 @@ impl Volume {
             self.echoes.note_unfollowed_folder(stat.node);
         }
         let caches_name =
-            stat.draft.is_none() && locked.inodes.cache_name(folder, name, stat.is_folder());
+            // The kernel may know it by Samba's spelling too, and would not see a change made by the other.
+            stat.draft.is_none() && str::from_utf8(name.as_bytes()).is_ok() && locked.inodes.cache_name(folder, name, stat.is_folder());
         locked.kernel_name(number, attributes, caches_name)
     }
 

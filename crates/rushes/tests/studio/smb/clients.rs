@@ -270,6 +270,26 @@ fn f17_a_listing_goes_on_past_a_name_that_is_not_utf8() {
 }
 
 #[test]
+fn f17_and_such_a_file_can_be_listed_read_saved_and_renamed() {
+    let (gateway, _studio, a, b) = Gateway::up();
+    b.shell(r"mkdir -p p/$(printf '\377'); cd p/*; printf v1 > $(printf 'g\351x')");
+    sync(&b, &a);
+    let listed = succeed(&mut gateway.client(ANN, "ls p/\u{10feff}/*"));
+    assert!(listed.contains("g\u{10fee9}x"), "{listed}");
+    let path = "p/\u{10feff}/g\u{10fee9}x";
+    assert_eq!(gateway.get(ANN, path), b"v1");
+    gateway.save(ANN, "v2", &format!("get {path} fetched; put edited {path}"));
+    a.wait_for_status("open_files", 0);
+    sync(&a, &b);
+    assert_eq!(b.shell(r"cd p/*; cat $(printf 'g\351x'); printf v3 | tee g*"), "v2v3");
+    sync(&b, &a);
+    assert_eq!(gateway.get(ANN, path), b"v3");
+    gateway.save(ANN, "", &format!("rename {path} p/plain"));
+    sync(&a, &b);
+    assert_eq!(b.text("p/plain"), "v3");
+}
+
+#[test]
 fn f20_a_rename_that_leaves_no_room_for_the_forks_name_fails_whole_or_succeeds() {
     let (gateway, _studio, a, b) = Gateway::up();
     share(&b, &a, ["p/forked", "p/plain"]);
