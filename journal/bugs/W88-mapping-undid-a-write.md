@@ -13,4 +13,4 @@
 **Cost.** Such a write first reads what it replaces.
 
 **Later.** A mapping undid `copy_file_range` and punched holes too. Into a draft that has been mapped, Linux is now told to copy the bytes, by ordinary writes.
-The ends of a hole are remembered as a write is, and the file's pages are dropped before and after (`w88_nor_*`; that of the copy failed before). Both are slower for a mapped file.
+The ends of a hole are remembered as a write is, and the file's pages are dropped before and after (`w88_nor_*`, which failed before). Both are slower for a mapped file.

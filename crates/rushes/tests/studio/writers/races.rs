@@ -61,26 +61,30 @@ fn every_closed_save_is_in_history_whatever_truncation_it_raced_with() {
     assert_no_conflicts(&[&a]);
 }
 
+/// The write comes after a varying part of the time that the last `close` took.
 #[test]
 fn w105_an_append_is_saved_though_it_is_written_over_during_its_close() {
-    const ROUNDS: usize = 120;
+    const ROUNDS: usize = 300;
     let studio = Studio::with_offices(&[("soho", 1)]);
     let a = studio.workstation("soho-1");
     (0..ROUNDS).for_each(|round| a.write(&format!("p/{round}"), ""));
     a.shell(&format!(
         "python3 - <<'END'
-import mmap, os, time
+import mmap, os, struct, time
+shared = mmap.mmap(-1, 9)
 for round in range({ROUNDS}):
-    name, step = f'p/{{round}}', mmap.mmap(-1, 1)
-    def reach(number):
-        while step[0] < number: pass
+    name, shared[8] = f'p/{{round}}', 0
+    delay = struct.unpack_from('d', shared)[0] * (round % 25) / 100
+    def reach(step):
+        while shared[8] < step: pass
     if not os.fork():
         reach(1); file = os.open(name, os.O_WRONLY | os.O_APPEND); os.write(file, b'appended' * 40000)
-        step[0] = 2; os.close(file); os._exit(0)
+        shared[8], began = 2, time.time(); os.close(file)
+        struct.pack_into('d', shared, 0, time.time() - began); os._exit(0)
     if not os.fork():
-        file = os.open(name, os.O_WRONLY | os.O_TRUNC); step[0] = 1; reach(2)
-        due = time.perf_counter() + round * 15e-6
-        while time.perf_counter() < due: pass
+        file = os.open(name, os.O_WRONLY | os.O_TRUNC); shared[8] = 1; reach(2)
+        due = time.time() + delay
+        while time.time() < due: pass
         os.write(file, b'filled'); os.close(file); os._exit(0)
     os.wait(); os.wait()
 END"
