@@ -52,6 +52,16 @@ fn f13_a_folder_that_is_moved_in_is_told_whole_to_those_who_did_not_know_it() {
     assert_eq!(lines(&a, "p"), all[..1]);
 }
 
+#[test]
+fn known_bug_f13_f14_what_precedes_a_new_folders_first_listing_is_told_as_a_sum() {
+    let (_hub, mut a, mut b) = pair_with_file();
+    watch(&mut b, "p");
+    a.mkdir("p/done").unwrap();
+    a.rename(&process(), "p/f", "p/done/f").unwrap();
+    sync(&mut a, &mut b);
+    assert_eq!(lines(&b, "p"), ["Created /p/done", "Deleted /p/f", "Created /p/done/f"]);
+}
+
 fn tree(station: &mut Station, top: &str) -> BTreeSet<String> {
     let paths = station.list(top).unwrap_or_default().into_iter().map(|it| format!("{top}/{it}"));
     paths.flat_map(|it| tree(station, &it).into_iter().chain([it])).collect()
