@@ -141,6 +141,16 @@ impl Workstation {
         Ok(())
     }
 
+    /// Sits out the present outage as [`Self::await_commit`] would.
+    pub async fn await_end_of_outage(&self) {
+        while self.0.waiting.level >= WaitForHub::Saves
+            && !can_commit(&self.0)
+            && waits_for_commits(&self.0)
+        {
+            sleep(CHECK_INTERVAL).await;
+        }
+    }
+
     /// Before a look at the drive, waits for everyone's earlier commits if this machine is set to.
     pub async fn await_news(&self) {
         let parts = &self.0;

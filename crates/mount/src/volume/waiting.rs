@@ -1,7 +1,8 @@
 //! The waits of a machine that has `--wait-for-hub`. On any other they return at once.
 
 use fuser::{Errno, FileHandle, INodeNo};
-use rushes_drive::NodeId;
+use rushes_drive::{Drive, NodeId};
+use rushes_workstation::WaitForHub;
 
 use super::Volume;
 use crate::failure::Result;
@@ -28,10 +29,22 @@ impl Volume {
         handle: FileHandle,
         saved: Result<()>,
     ) -> Result<()> {
-        match saved.and(self.handle(handle))? {
-            handle if handle.writer.is_some() => self.await_commit(by, handle.node).await,
-            _ => Ok(()),
+        let handle = saved.and(self.handle(handle))?;
+        let Some(writer) = &handle.writer else { return Ok(()) };
+        let is_scratch = |it: &mut Drive, _| {
+            it.has_temporary_name(handle.node) && !it.is_local_draft(writer.draft.id)
+        };
+        // Its rename would wait instead, and Linux lets nobody list the folder meanwhile.
+        if self.workstation.waits_for_hub() != WaitForHub::Off
+            && self.workstation.with_drive(is_scratch)
+        {
+            let outage = async {
+                self.workstation.await_end_of_outage().await;
+                Ok(())
+            };
+            unless_doomed(by.thread, outage).await?;
         }
+        self.await_commit(by, handle.node).await
     }
 
     pub(super) async fn await_change(&self, sender: Sender, inode: INodeNo) -> Result<()> {

@@ -23,8 +23,13 @@ struct Gateway {
 
 impl Gateway {
     fn up() -> (Gateway, Studio, Workstation, Workstation) {
+        Self::up_with(&[])
+    }
+
+    fn up_with(options: &[&str]) -> (Gateway, Studio, Workstation, Workstation) {
         let mut spec = Studio::spec(&[("soho", 1), ("leith", 1)]);
         spec.mount_arguments.push("--allow-other".into());
+        spec.mount_arguments.extend(options.iter().map(|it| (*it).into()));
         let studio = Studio::up(&spec);
         let (a, b) = (studio.workstation("soho-1"), studio.workstation("leith-1"));
         for folder in a.mount.ancestors().skip(1).take_while(|path| path.starts_with(studio.dir()))

@@ -155,6 +155,33 @@ fn f3_opens_go_on_when_the_hub_is_there_but_cannot_answer() {
     wait_until("it reads", || fs::read(a.path("p/scene")).is_ok_and(|it| it == b"second"));
 }
 
+/// Whether its folder can be listed within `seconds`, while `script` sits out an outage.
+fn is_listed_beside(script: &str, seconds: u32) -> bool {
+    let (studio, a, _) = pair("saves");
+    studio.go_offline(&a);
+    std::thread::scope(|scope| {
+        let waiting = scope.spawn(|| a.shell(script));
+        wait_until("it has begun", || {
+            ["queued", "open_files"].iter().any(|it| a.status()[it] != 0)
+        });
+        std::thread::sleep(Duration::from_millis(500));
+        let listed = a.shell(&format!("timeout -s KILL {seconds} ls p || true"));
+        assert!(!waiting.is_finished());
+        studio.go_online(&a);
+        listed.contains("scene")
+    })
+}
+
+#[test]
+fn f4_a_save_by_rename_sits_out_an_outage_without_holding_its_folder() {
+    assert!(is_listed_beside("printf v2 > p/scene.tmp; mv p/scene.tmp p/scene", 15));
+}
+
+#[test]
+fn known_bug_f4_any_other_waiting_rename_holds_up_listings_of_its_folder() {
+    assert!(!is_listed_beside("mv p/scene p/final", 2));
+}
+
 #[test]
 fn f5_markers_placeholders_and_attributes_wait() {
     let (studio, a, _) = pair("saves");

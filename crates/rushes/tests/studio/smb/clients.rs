@@ -332,3 +332,24 @@ try: ann.put('f:note', bytes(1 << 16))
 except exceptions.SMBResponseException: print(ann.get('f:note'))";
     assert_eq!(gateway.play(&a, &b, steps), "b''\n");
 }
+
+#[test]
+fn known_bug_u13_a_replacement_in_place_is_answered_before_its_commit() {
+    let (gateway, _studio, a, b) =
+        Gateway::up_with(&["--wait-for-hub=saves", "--upload-limit=1mbit"]);
+    share(&b, &a, ["p/f"]);
+    gateway.save(ANN, random_bytes(1, 20 * MIB), "get p/f fetched; put edited p/f");
+    b.sync();
+    assert_eq!(b.text("p/f"), "v1");
+}
+
+#[test]
+fn known_bug_u28_a_watch_of_a_tree_hears_nothing_from_the_folders_below() {
+    let (gateway, _studio, a, b) = Gateway::up();
+    share(&b, &a, ["p/f", "p/below/f"]);
+    let steps = "from smbprotocol.change_notify import FileSystemWatcher
+ann = Client(ANN); watcher = FileSystemWatcher(ann.open('', 1, options=1)); watcher.start(1, flags=1)
+def is_heard(name): colleague(f'echo > below/{name}'); colleague(f'echo > {name}'); return watcher.response_event.wait(0.5)
+print(any(map(is_heard, range(60))), 'below' in watcher.result[0]['file_name'].get_value())";
+    assert_eq!(gateway.play(&a, &b, steps), "True False\n");
+}
