@@ -239,3 +239,7 @@ The new tests of W4, O147 and O157 are now `known_bug_` tests, as their fixes di
 `a_log_of_version_1_is_taken_over_and_not_taken_for_damaged` now expects the converted queue to have version 6.
 
 The drive's test harness now reports the `O_APPEND` of an open that creates its file, as the mount does (O167). No assertion changed.
+
+## The feed's turns (F13)
+
+`the_feed_shows_a_move_in_both_folders_*` demanded that a batch's news be its final state alone. It still demands exactly those `File` updates, and now also the `Turn`s that follow them, and nothing else.

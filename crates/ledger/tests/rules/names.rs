@@ -52,7 +52,7 @@ fn n5_large_folders_are_listed_in_pages() {
 }
 
 #[test]
-fn the_feed_shows_a_move_in_both_folders_and_only_the_final_state() {
+fn the_feed_shows_a_move_in_both_folders_by_its_final_state_and_then_turn_by_turn() {
     let (mut studio, file) = with_file();
     let folder = studio.folder(A, studio.project, "d");
     let changes = [save_of(&file, 2).into(), rename_of(&file, folder.id, "g")];
@@ -63,7 +63,12 @@ fn the_feed_shows_a_move_in_both_folders_and_only_the_final_state() {
         Update::Present(Box::new(studio.file(file.id).entry)),
     ];
     let news: Vec<_> = studio.events.into_iter().map(|event| event.news).collect();
-    assert_eq!(news, expected.map(News::File));
+    let [files @ .., News::Turn(0, Update::Present(saved)), left, arrived] = &news[..] else {
+        panic!("{news:?}")
+    };
+    assert_eq!(files, expected.clone().map(News::File));
+    assert_eq!((saved.id, saved.place(), saved.version), (file.id, file.place(), 2));
+    assert_eq!([left.clone(), arrived.clone()], expected.map(|it| News::Turn(1, it)));
 }
 
 #[test]

@@ -87,10 +87,10 @@ fn f13_f14_a_batch_is_told_commit_by_commit_at_the_paths_that_each_had() {
     a.shell("mkdir -p p/take; echo 1 > p/take/f");
     sync(&a, &b);
     let watcher = follow(&b, &["p", "--json"]);
-    studio.go_offline(&a);
-    a.shell("cd p; chmod 640 take/f; mv take/f g; mv take done");
-    studio.go_online(&a);
-    sync(&a, &b);
+    studio.pause(&["store-1"]).unwrap();
+    b.shell("cd p; chmod 640 take/f; mv take/f g; mv take done");
+    studio.resume(&["store-1"]).unwrap();
+    b.sync();
     for expected in ["attributes p/take/f", "renamed p/take/f p/g", "renamed p/take p/done"] {
         assert_eq!(next(&watcher, &b), expected);
     }

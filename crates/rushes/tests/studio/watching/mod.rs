@@ -135,3 +135,13 @@ fn a_watch_on_an_open_file_hears_every_save_and_the_file_keeps_its_version() {
     a.sync();
     watcher.until("DELETE_SELF p/f");
 }
+
+#[test]
+fn known_bug_f15_a_colleagues_fsync_is_heard_as_a_close() {
+    let (_studio, a, b) = Studio::pair();
+    share(&a, &b, ["p/old"]);
+    let watcher = Watcher::inotifywait(&b.mount, &["p"]);
+    let mut file = std::fs::File::create(a.path("p/card")).unwrap();
+    std::io::Write::write_all(&mut file, b"half").and_then(|()| file.sync_all()).unwrap();
+    watcher.hears(&created("p/card"));
+}
