@@ -67,7 +67,7 @@ fn w105_an_append_is_saved_though_it_is_written_over_during_its_close() {
     const ROUNDS: usize = 300;
     let studio = Studio::with_offices(&[("soho", 1)]);
     let a = studio.workstation("soho-1");
-    (0..ROUNDS).for_each(|round| a.write(&format!("p/{round}"), ""));
+    (0..ROUNDS).for_each(|round| a.write(format!("p/{round}"), ""));
     a.shell(&format!(
         "python3 - <<'END'
 import mmap, os, struct, time
