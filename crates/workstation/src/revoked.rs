@@ -64,6 +64,7 @@ async fn forget_keys(parts: &Arc<Parts>) {
     parts.readers.refuse_all();
     parts.local.with_drive(|drive, now| drive.handle_revoked(now));
     parts.local.empty_page_cache();
+    parts.scopes.review_all();
     let journal = parts.local.journal.clone();
     match spawn_blocking(move || journal.erase_deleted()).await {
         Ok(Ok(())) => tracing::warn!("this machine is revoked, and has forgotten its keys"),

@@ -28,6 +28,8 @@ pub(crate) struct Listings {
     /// Folders whose entries were forgotten, each with its parent. A program may be standing in one.
     pub(super) evicted: BTreeMap<FileId, FileId>,
     pub(super) search: Search,
+    /// No listing will come, so a folder with unsent work shows only that.
+    pub(super) is_revoked: bool,
     /// The folder that was last found fresh, and when.
     last_visit: Option<(Duration, FileId)>,
     /// That of the listing that ended last.
@@ -121,6 +123,7 @@ impl Drive {
             }
             (Some(_), _) => Ok(()),
             (None, _) if self.queue.making(folder).is_some() => Ok(()),
+            (None, _) if self.listings.is_revoked && self.has_work_in(folder) => Ok(()),
             (None, Some(Failure { is_gone: true, .. })) => {
                 Err(Errno::NotFound.because(Refusal::NotFound.to_string()))
             }

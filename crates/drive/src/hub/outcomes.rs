@@ -103,6 +103,13 @@ impl Drive {
                 outcome if self.queue.ops[&turn].is_request() => {
                     self.answer(now, position, turn, outcome)
                 }
+                // The news of its end has overtaken this answer.
+                Outcome::Held(Hold::Reserved(by))
+                    if self.reservations.has_ended(by.id)
+                        && position.index < self.position().index =>
+                {
+                    self.handle_unanswered(now, [id])
+                }
                 Outcome::Held(hold) if self.in_flight(id).is_some() => self.hold(now, turn, hold),
                 Outcome::Held(_) => {}
                 Outcome::Decided { verdict, updates, .. } => {

@@ -62,6 +62,22 @@ fn l3_an_offline_save_is_held_and_then_judged_by_its_base() {
 }
 
 #[test]
+fn v18_a_save_is_not_called_held_by_a_reservation_whose_end_overtook_the_answer() {
+    let (hub, mut a, mut b) = pair_with_file();
+    b.divert_next_batch = true;
+    b.write(&process(), "p/f", "bob");
+    b.sync();
+    let reservation = reserve(&hub, &mut a, "p/f");
+    b.answer_only_first_after(|b| {
+        a.request(Change::Release { reservation });
+        b.run();
+    });
+    assert_eq!(b.drive.progress(FileId::ROOT, u64::MAX), Ok(false));
+    b.sync();
+    assert_eq!(hub.history("p/f"), ["v1", "bob"]);
+}
+
+#[test]
 fn l5_a_save_that_outlives_its_reservation_is_a_conflict() {
     for style in Style::ALL {
         let (hub, mut a, _b) = pair_with_file();

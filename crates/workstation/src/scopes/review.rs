@@ -231,6 +231,7 @@ impl Reviewer {
     }
 
     async fn review(&mut self) -> anyhow::Result<Kept> {
+        anyhow::ensure!(!self.parts.readers.refuses_all(), "this workstation is revoked");
         self.report("listing it", 0, 0);
         if let Owner::Listings(_) = self.owner {
             return self.keep_listings().await;

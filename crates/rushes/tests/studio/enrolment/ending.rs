@@ -42,18 +42,22 @@ fn keys_on_disk(of: &Workstation) -> BTreeSet<Vec<u8>> {
         .collect()
 }
 
-fn assert_rejoins_with_its_queue(
-    studio: &Studio,
-    desk: &Workstation,
-    laptop: &Workstation,
-    token: &str,
-) {
+fn stop_and_rejoin(studio: &Studio, laptop: &Workstation, token: &str) {
     studio.stop(&[&laptop.name]).unwrap();
     let listen = studio.node(&laptop.name).unwrap().address.to_string();
     succeed(
         rushes(&["join", token, "--name", &laptop.name, "--listen", &listen, "--data"])
             .arg(&laptop.data),
     );
+}
+
+fn assert_rejoins_with_its_queue(
+    studio: &Studio,
+    desk: &Workstation,
+    laptop: &Workstation,
+    token: &str,
+) {
+    stop_and_rejoin(studio, laptop, token);
     studio.start(&[&laptop.name]).unwrap();
     sync(laptop, desk);
     assert_eq!(story(desk, "film/notes"), ["made on location"]);
@@ -99,6 +103,25 @@ fn a_revoked_workstation_forgets_its_keys_and_can_still_export_or_send_its_saves
 
     let token = invite(&studio, &["--user", &laptop.user]);
     assert_rejoins_with_its_queue(&studio, &desk, &laptop, &token);
+}
+
+#[test]
+fn v19_a_folder_whose_files_were_forgotten_is_neither_empty_nor_ready() {
+    let (studio, desk, laptop) = Studio::pair();
+    share(&desk, &laptop, ["film/reel"]);
+    laptop.rushes(&["pin", "film"]);
+    studio.stop(&[&laptop.name]).unwrap();
+    studio.administer(&["admin", "revoke", &laptop.name]).unwrap();
+    reconnect_until(&studio, &laptop, "revoked");
+    assert!(laptop.rushes_fails(&["pin", "film"]).contains("revoked"));
+    stop_and_rejoin(&studio, &laptop, &invite(&studio, &["--user", &laptop.user]));
+    studio.cut(&[&laptop.name]).unwrap();
+    studio.start(&[&laptop.name]).unwrap();
+    assert!(laptop.shell("ls film 2>&1 || true").contains("Input/output error"));
+    laptop.rushes_fails(&["pin", "film"]);
+    studio.go_online(&laptop);
+    laptop.rushes(&["pin", "film"]);
+    assert_eq!(laptop.text("film/reel"), "v1");
 }
 
 #[test]

@@ -1,0 +1,13 @@
+# V19: after a revocation, folders listed as empty and pins were ready
+
+**Found by** an independent test of the core.
+
+**Showed.** While it was revoked, and after a new `join` until it was online, a laptop listed full folders as empty. `pin` said that 0 files were ready.
+
+**Cause.** It forgot the files, and left their folders' listings marked whole.
+
+**Fix.** Those folders count as never listed, so offline they give EIO. While it is revoked, one with unsent work shows just that work, and no pin is ready.
+
+**Test.** `v19_*` in `studio/enrolment/ending.rs`, seen to fail without the fix.
+
+**Cost.** After a new `join`, unsent saves in such a folder cannot be opened until the hub has answered once.
