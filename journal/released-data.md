@@ -47,3 +47,9 @@ that archives the released render from staged bytes alone would not notice a cha
 
 The 70 s are a minute's patience with the holders, and 8 s to learn that nobody has a block. Files used to
 spend those 8 s in turn, and now do so 32 at a time. Only the first row has a test; the others were run once each.
+
+## A release whose commits wait for the bucket
+
+e083d0a1 commits nothing while its store is stopped, so stopping the store no longer leaves a render that only its office has.
+An `upload-limit` of one byte a second does. It also lets the first block of a smaller save through and holds the rest.
+The store is then paused under one last change, which only the replicas' logs have.

@@ -15,14 +15,23 @@ use crate::support::*;
 
 const FOLDER: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/studio/released");
 /// One for each edition of the hub's rules. The first has version 1 of the queue and the log.
-const ARCHIVES: [&str; 5] =
-    ["0.1.0.tar.xz", "55cb1c2.tar.xz", "8cbe9d0.tar.xz", "87b3e4c.tar.xz", "01544c6b.tar.xz"];
-/// Its hub knows where each data folder ran. Unpacked anywhere else, one that holds a reservation is
-/// kept out until that is broken.
-const WITH_HOMES: &str = "01544c6b";
+const ARCHIVES: [&str; 6] = [
+    "0.1.0.tar.xz",
+    "55cb1c2.tar.xz",
+    "8cbe9d0.tar.xz",
+    "87b3e4c.tar.xz",
+    "01544c6b.tar.xz",
+    "e083d0a1.tar.xz",
+];
 const HUB_AND_STORE: [&str; 4] = ["hub-1", "hub-2", "hub-3", "store-1"];
 const SOHO: [&str; 4] = ["soho-1", "soho-2", "soho-3", "soho-4"];
 const PLATE: &str = "film/plates/plate";
+
+/// Whether its hub knows where each data folder ran. Unpacked anywhere else, one that holds a
+/// reservation is then kept out until that is broken.
+fn has_homes(archive: &str) -> bool {
+    ["01544c6b", "e083d0a1"].iter().any(|release| archive.starts_with(release))
+}
 
 fn released_studio(archive: &str) -> Studio {
     studio_from(archive, &Spec { hubs: 3, ..Studio::spec(&[("soho", 4), ("leith", 2)]) })
@@ -118,9 +127,11 @@ fn a_released_hub_and_store_open_whole_and_take_the_released_queues() {
         succeed(rushes(&["join", &token, "--name", "late", "--data"]).arg(studio.scratch()));
 
         studio.start(&[&SOHO[..], &["leith-1"]].concat()).unwrap();
-        studio.workstation("soho-1").rushes(&["sync", "--archived", "--timeout", "1m"]);
+        for author in &SOHO[..2] {
+            studio.workstation(author).rushes(&["sync", "--archived", "--timeout", "1m"]);
+        }
         let (laptop, mut reserved) = (studio.workstation("leith-1"), "reserved");
-        if archive.starts_with(WITH_HOMES) {
+        if has_homes(archive) {
             wait_until("it is kept out", || {
                 laptop.status()["offline_reason"].to_string().contains("moved")
             });
@@ -194,6 +205,28 @@ fn an_author_archives_its_render_in_the_cuts_of_87b3e4c_when_every_block_is_lost
 #[test]
 fn an_author_archives_its_render_in_the_cuts_of_01544c6b_when_every_block_is_lost() {
     assert_an_author_archives_its_render_when_every_block_is_lost("01544c6b.tar.xz");
+}
+
+#[test]
+fn an_author_archives_its_render_in_the_cuts_of_e083d0a1_when_every_block_is_lost() {
+    assert_an_author_archives_its_render_when_every_block_is_lost("e083d0a1.tar.xz");
+}
+
+#[test]
+fn a_released_part_sent_upload_and_unrecorded_change_reach_the_bucket() {
+    let studio = released_studio("e083d0a1.tar.xz");
+    // The folder's author stays away, so only the replicas' logs have it.
+    studio.start(&[&HUB_AND_STORE[..], &["soho-2"]].concat()).unwrap();
+    studio.workstation("soho-2").rushes(&["sync", "--archived", "--timeout", "1m"]);
+    studio.wipe(&SOHO).unwrap();
+    studio.stop(&["store-1"]).unwrap();
+    restore_hub(&studio, &HUB_AND_STORE[..3]);
+
+    let reader = newcomer(&studio, "leith-2");
+    assert!(reader.path("film/unrecorded").is_dir());
+    let parts = (1..=6).flat_map(|part| lines(&format!("part {part}"), 1_000_000));
+    assert!(reader.read("film/part-sent").into_iter().eq(parts));
+    assert_eq!(reader.history("film/part-sent").len(), 1);
 }
 
 #[test]

@@ -6,7 +6,7 @@ use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
-use super::{WITH_HOMES, newcomer, restore_hub, studio_from};
+use super::{has_homes, newcomer, restore_hub, studio_from};
 use crate::salvage::recovered;
 use crate::support::*;
 
@@ -119,7 +119,7 @@ fn drain(archive: &str, studio: &Studio, (author, folder): (&str, &str)) -> Work
         let status = author.status();
         status["online"] == true && status["queued"] == 1 && status["held"] == 1
     });
-    match archive.starts_with(WITH_HOMES) {
+    match has_homes(archive) {
         true => studio.administer(&["admin", "break", &format!("/{folder}/held")]).unwrap(),
         false => studio.workstation("soho-1").rushes(&["release", &format!("{folder}/held")]),
     };
