@@ -13,7 +13,7 @@ It was not kept. A holder who is away for longer still meets the bug, and one la
 **Left.** A grant that was made while no store answered, or a hub that goes back without the bucket's log, as with `--backup`. That hub is in the same state whether the grant was made or not.
 So it must refuse in both cases until that workstation is back, for up to 90 days, or grant in both.
 
-**Tests.** `backup::later_log::h41_*`, which was seen to fail, and `restored_faults::reservations::known_bug_h41_*`.
+**Tests.** `backup::later_log::h41_*`, which was seen to fail, and `reservations::known_bug_h41_*`.
 
 **Cost.** `reserve` waits for the bucket, and takes 3 s while no store answers.
 

@@ -21,4 +21,4 @@ a first `sendfile`, for every read before Linux 6.6, and for a larger file when 
 A third course was not tried: letting such a save commit in doubt, so that the author is told once for the folder. That would end the silence, but give a needless notice after every
 save by a program that has loaded a colleague's file through a mapping.
 
-**Since.** With [Silence needs proof](../silence-needs-proof.md), a small mapping, or what the kernel has read ahead, proves nothing, so the author is told. `known_bug_o100_*` is now `loading::o100_nor_*`.
+**Since.** With [Silence needs proof](../silence-needs-proof.md), a small mapping, or what the kernel has read ahead, proves nothing, so the author is told. `known_bug_o100_*` now shows that there is a notice, and no conflict.

@@ -41,7 +41,7 @@ database's count of transactions has gone back by one: the part is unfinished, a
 `w37_a_commit_that_cannot_be_proved_*` replaces the known bug's test.
 
 **The main database on the drive, and another elsewhere.** The super-journal is then on the drive, and a dead mount cannot show it. SQLite takes any failure to find one for a commit, so whoever opens the other database meanwhile keeps
-what was written there. The drive's part used to be kept as unfinished, and programs went on without it. Its `fsync` now keeps it, and after a crash it is a conflict. `w37_so_is_one_with_its_main_database_on_the_drive_*` failed before.
+what was written there. The drive's part used to be kept as unfinished, and programs went on without it. Its `fsync` now keeps it, and after a crash it is a conflict. Its test failed before. It is named `known_bug_w37_*`, since the commit is still split.
 
 **Left.** A person has to choose that side. A database on the drive that had not been synced by the crash, because it comes later in the transaction or has `synchronous=OFF`, is still only kept as unfinished, with a notice.
 Refusing such transactions would prevent both, and would stop every script that copies rows between a project's database and a local one.

@@ -313,3 +313,18 @@ fn a33_a_listing_from_before_rights_that_a_query_brought_early_is_not_trusted() 
     a.sync();
     assert_eq!(a.names(""), ["archive", "p"]);
 }
+
+#[test]
+fn known_bug_h42_a_grant_is_lost_with_the_hubs_history() {
+    let (hub, mut a, mut b) = with_closed_project();
+    b.mkdir("granted").unwrap();
+    b.sync();
+    let backup = hub.back_up();
+    grant(&hub, "granted", Some(Access::Editor));
+    a.connect();
+    a.sync();
+    assert!(a.stat("granted").is_ok());
+    crate::salvage::lose(&hub, &backup, [&mut a, &mut b]);
+    sync(&mut a, &mut b);
+    assert!(a.stat("granted").is_err());
+}

@@ -330,3 +330,15 @@ fn w53_an_extension_does_not_wait_for_an_upload() {
         assert_eq!(hub.history("p/f").last().unwrap(), "a long render");
     }
 }
+
+#[test]
+fn known_bug_h41_an_absent_holders_lost_reservation_is_granted_again() {
+    let (hub, mut a, mut b) = pair_with_file();
+    let backup = hub.back_up();
+    let reserve = Change::Reserve { scope: hub.entry("p").id, term: Duration::from_secs(3600) };
+    let Verdict::Reserved(held) = a.request(reserve.clone()) else { panic!("it is free") };
+    a.disconnect();
+    crate::salvage::lose(&hub, &backup, [&mut b]);
+    assert!(matches!(b.request(reserve), Verdict::Reserved(_)));
+    assert!(a.drive.reservations().any(|it| it.id == held.id));
+}

@@ -533,3 +533,8 @@ fn known_bug_w4_a_close_that_is_still_in_doubt_when_it_must_be_sent_is_a_version
         assert!(a.peek("p/f").starts_with("half") && a.sides("p").is_empty());
     }
 }
+
+#[test]
+fn known_bug_w33_a_crash_undoes_an_emptying_whose_close_was_in_doubt() {
+    assert_eq!(emptied_before_a_crash(Hold::Doubtful), "v1");
+}

@@ -314,3 +314,18 @@ fn d111_a_file_that_the_timeline_never_defines_is_missing() {
     let error = refusal_of(&desk, cut);
     assert!(error.contains("file-7"), "{error}");
 }
+
+#[test]
+fn known_bug_t58_a_namesake_of_another_shares_media_is_called_ready() {
+    let (_studio, desk, _) = Studio::pair();
+    desk.write("film/A001.wav", "sound");
+    let cut = xml(&[("A001.wav", 0..9)]).replace("file:///mnt/film/", "/Volumes/another/");
+    assert_eq!(media_pinned(&desk, cut), 1);
+}
+
+#[test]
+fn known_bug_t59_an_unfinished_sequence_that_is_named_as_photographs_is_called_ready() {
+    let (_studio, desk, _) = Studio::pair();
+    write_numbered(&desk, "IMG_*.jpg", 1001..1006);
+    assert_eq!(media_pinned(&desk, xml(&[("IMG_1001.jpg", 0..9)])), 5);
+}

@@ -160,7 +160,7 @@ fn o100_first_peeks_at_a_small_file_are_no_load() {
 }
 
 #[test]
-fn o100_nor_is_touching_one_byte_of_its_mapping() {
+fn known_bug_o100_touching_one_byte_of_its_mapping_brings_only_a_notice() {
     let touch = |path: &_| {
         assert_eq!(Mapping::new(&File::open(path).unwrap(), 1).bytes(), b"b");
     };
@@ -312,7 +312,7 @@ fn w46_nor_is_it_to_a_mount_that_may_not_see_which_call_a_thread_is_in() {
 }
 
 #[test]
-fn w46_a_whole_copy_is_no_load_for_a_program_that_holds_an_older_version() {
+fn known_bug_w46_a_whole_copy_is_no_load_for_a_program_that_holds_an_older_version() {
     let (_studio, a, b) = Studio::pair();
     assert_eq!(conflicts_after_sendfile(a, b, MIB), ["f"], "Bob's save was replaced");
 }

@@ -142,3 +142,13 @@ fn h99_a_losers_request_that_arrives_late_leaves_no_lock() {
     b.answer_only_first();
     assert!(hub.find("p/x.lock").unwrap().deleted.is_some());
 }
+
+#[test]
+fn known_bug_h99_a_lock_file_has_two_holders_once_the_first_is_cut_off() {
+    let (_hub, mut a, mut b) = stalled_pair();
+    take(&mut a, Style::File, "p/x.lock").unwrap();
+    a.disconnect();
+    wait(&mut a, &mut b);
+    assert_eq!(take(&mut b, Style::File, "p/x.lock"), Ok(()));
+    assert!(a.stat("p/x.lock").is_ok());
+}

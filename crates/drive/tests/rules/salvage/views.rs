@@ -89,3 +89,29 @@ fn v10_a_placeholder_stays_in_sight_as_it_gives_way_around_a_restore() {
         }
     }
 }
+
+#[test]
+fn known_bug_h12_a_lost_versions_number_is_used_again() {
+    let (hub, mut a, mut b) = pair_with_file();
+    let backup = hub.back_up();
+    edit(&mut a, "p/f", "ann");
+    a.sync();
+    let lost = hub.entry("p/f").version;
+    lose(&hub, &backup, [&mut b]);
+    edit(&mut b, "p/f", "bob");
+    b.sync();
+    assert_eq!(hub.history("p/f"), ["v1", "bob"]);
+    assert_eq!(hub.entry("p/f").version, lost);
+}
+
+#[test]
+fn known_bug_u18_a_workstation_that_was_away_is_not_told_of_lost_history() {
+    let (hub, mut a, mut b) = pair_with_file();
+    let backup = hub.back_up();
+    b.disconnect();
+    edit(&mut a, "p/f", "v2");
+    a.sync();
+    lose(&hub, &backup, [&mut a, &mut b]);
+    settle(&mut a, &mut b);
+    assert_eq!([a, b].map(|it| it.was_told("has gone back in time")), [true, false]);
+}

@@ -157,7 +157,7 @@ fn w37_a_commit_that_cannot_be_proved_after_a_crash_is_a_conflict() {
 }
 
 #[test]
-fn w37_so_is_one_with_its_main_database_on_the_drive_and_another_elsewhere() {
+fn known_bug_w37_a_crash_splits_one_with_its_main_database_on_the_drive_and_another_elsewhere() {
     let (studio, a) = alone_with_database();
     let files = [a.path("p/one"), studio.scratch().join("two")];
     files.iter().for_each(|it| create(it, "delete"));

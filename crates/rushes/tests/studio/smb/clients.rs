@@ -353,3 +353,33 @@ def is_heard(name): colleague(f'echo > below/{name}'); colleague(f'echo > {name}
 print(any(map(is_heard, range(60))), 'below' in watcher.result[0]['file_name'].get_value())";
     assert_eq!(gateway.play(&a, &b, steps), "True False\n");
 }
+
+#[test]
+fn known_bug_w60_a_half_is_the_version_if_samba_then_answers_in_another_share() {
+    let (studio, a, b) = Studio::pair();
+    assert_half_is_told(&studio, &a, &b, "os.chdir('/usr'); client.send(bytes(208))");
+    sync(&a, &b);
+    assert_eq!(story(&b, "p/f"), ["v1", "half"]);
+}
+
+#[test]
+fn known_bug_u1_a_replacement_that_is_closed_short_is_the_version() {
+    let (gateway, _studio, a, b) = Gateway::up();
+    share(&b, &a, ["p/f"]);
+    let steps = "ann = Client(ANN); ann.get('f'); file = ann.open('f', WRITE, OVERWRITE)
+ann.set_size(file, 8); file.write(b'half'); file.close(); sync()";
+    gateway.play(&a, &b, steps);
+    sync(&a, &b);
+    assert_eq!(b.text("p/f"), "half\0\0\0\0");
+}
+
+#[test]
+fn known_bug_u4_a_stale_save_wins_after_a_preview() {
+    let (gateway, _studio, a, b) = Gateway::up();
+    share(&b, &a, ["p/f"]);
+    let steps = "ann = Client(ANN); stale = ann.get('f'); colleague('printf work > f')
+ann.get('f'); ann.put('f', stale + b'!'); sync()";
+    gateway.play(&a, &b, steps);
+    sync(&a, &b);
+    assert_eq!(story(&b, "p/f"), ["v1", "work", "v1!"]);
+}
