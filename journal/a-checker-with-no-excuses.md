@@ -1,4 +1,6 @@
-# A checker with no excuses
+# A checker that began with no excuses
+
+It has since gained [some](../docs/testing.md#what-the-checkers-excuse). The seeds that are left open below were [traced later](bugs/U2-rare-seeds.md).
 
 The commits between 01544c6b and 197ce191 were folded into the latter, so the ids given here for them no longer resolve.
 

@@ -673,4 +673,4 @@ Rendering frames again after their deletion was said to give conflicts. It gave 
 [The manual](../docs/testing.md#the-simulator) has the last million. `calls` 641020337 passes at `f6ae0411` and fails at `5ed9e98e`. Whether that is a regression, or only another course, is not known.
 Its other three untraced seeds fail on both.
 
-[A checker with no excuses](a-checker-with-no-excuses.md) goes on from here.
+[A checker that began with no excuses](a-checker-with-no-excuses.md) goes on from here.

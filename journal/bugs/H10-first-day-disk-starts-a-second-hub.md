@@ -12,7 +12,7 @@ a voter, so a majority that needs it can form. `override --alone` takes those fi
 **Test.** The three tests of a founder's disk in `hub_faults::outdated`.
 
 **Cost.** A lone voter starts up to a second later if a store is silent. Until it meets a machine that knows better it serves; workstations resubmit
-what it confirmed. `known_bug_h10_*` shows it.
+what it confirmed. `known_bug_h9_h10_*` shows it.
 
 **Why no fix exists.** The disk is byte for byte that of a studio that still has one replica, and has just lost power. If each machine that it reaches is also as it was on that day, nothing differs, and
 that studio must come back with no operator (P57) and no store. Waiting for one witness first was worked through, and adds nothing: every workstation already shows its standing before it is served, so the one that

@@ -23,7 +23,7 @@ and checks that again after each commit (`hub_faults::outdated::h9_*`). That cos
 A store that took over a second to answer counted as silent, which is likeliest just after a stall. A replica that has stalled now waits up to ten seconds for one store
 (`h9_*_waits_for_a_slow_store`). If every store is silent, it serves that much later. After a start it still waits only one second.
 
-**Left.** A replica that reaches no machine that knows better still confirms (`known_bug_h9_*`, `known_bug_h10_*`). Its workstations send those changes again, but a scope can be reserved on both sides.
+**Left.** A replica that reaches no machine that knows better still confirms (`known_bug_h9_h10_*`). Its workstations send those changes again, but a scope can be reserved on both sides.
 
 **Why no fix exists.** Take two runs. In one, a majority of the replicas and some workstations are cut off from the stores and from everyone else, and nothing else happens. In the other, an admin
 beyond the cut also restores or overrides the hub. No message crosses the cut, so those replicas see the same in both, and act alike.
