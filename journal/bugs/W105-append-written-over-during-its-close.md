@@ -9,3 +9,5 @@
 **Fix.** In a shared draft, a write by a writer that is filling the file waits for such a snapshot.
 
 **Test.** `writers::races::w105_*`, which failed before.
+
+**Left.** By reading, a `copy_file_range` or a punched hole by such a writer does not wait, and can do the same. That has not been reproduced.
