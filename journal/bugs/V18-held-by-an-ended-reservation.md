@@ -8,4 +8,4 @@
 
 **Fix.** Such an answer counts as none, and the save is sent again.
 
-**Test.** `v18_*` in the drive's `rules/reservations.rs`.
+**Test.** `v18_*` in the drive's `rules/reservations.rs`, seen to fail without the fix.

@@ -207,6 +207,14 @@ mod tests {
     }
 
     #[test]
+    #[should_panic(expected = "it gives up third copies")]
+    fn known_bug_d89_a_keeper_that_has_more_than_its_share_by_chance_keeps_every_third_copy() {
+        let caches_bytes = [20, 19, 18].map(|count| count * (64 << 20));
+        let means = Means { machine_count: 20, caches_bytes, repair_bytes_per_second: 1 << 20 };
+        assert!(means.sizes(1.0 / 20.0, 20 << 20)[2] >= 20 << 20, "it gives up third copies");
+    }
+
+    #[test]
     fn a_small_keeper_that_has_more_than_its_share_by_chance_keeps_every_first_copy() {
         let caches_bytes = [6, 5, 4].map(|count| count * (48 << 20));
         let means = Means { machine_count: 6, caches_bytes, repair_bytes_per_second: 1 << 20 };
