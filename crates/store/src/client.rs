@@ -350,7 +350,17 @@ impl StoreClient {
             Response::Objects(names) => Ok(names),
             other => Err(other),
         };
-        self.ask(|| Request::ListObjects { prefix: prefix.into() }, Bytes::new(), names).await
+        let mut all = Vec::<String>::new();
+        loop {
+            let request =
+                || Request::ListObjects { prefix: prefix.into(), after: all.last().cloned() };
+            let page = self.ask(request, Bytes::new(), names).await?;
+            let is_last = page.len() < crate::protocol::OBJECT_NAMES_PER_PAGE;
+            all.extend(page);
+            if is_last {
+                return Ok(all);
+            }
+        }
     }
 
     async fn ask<T>(

@@ -9,6 +9,8 @@ use serde::{Deserialize, Serialize};
 
 /// The most ids in one message.
 pub const MAX_IDS: usize = 16_384;
+/// As many of the longest as fit a message.
+pub const OBJECT_NAMES_PER_PAGE: usize = 4096;
 /// The largest named object.
 pub const MAX_OBJECT_BYTES: usize = MAX_BLOCK_BYTES;
 /// The largest segment of the hub's log.
@@ -94,8 +96,10 @@ pub enum Request {
         name: String,
     },
     DeleteObjects(Vec<String>),
+    /// Answered with a page of names, which is full unless it is the last.
     ListObjects {
         prefix: String,
+        after: Option<String>,
     },
     /// Answered like a `Pull` for warming, but with padding, which opens TCP's windows.
     Prime {

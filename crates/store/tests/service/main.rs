@@ -201,6 +201,18 @@ async fn a_block_that_three_machines_offer_together_is_sent_by_one() {
 }
 
 #[tokio::test]
+async fn e50_more_objects_are_listed_than_one_message_holds() {
+    let rig = Rig::start().await;
+    let folder = rig.folder.path().join("v1/objects");
+    std::fs::create_dir_all(&folder).unwrap();
+    let names = Vec::from_iter((0..8192).map(|number| format!("hub-{number:0196}")));
+    names.iter().for_each(|name| std::fs::write(folder.join(name), "").unwrap());
+    let addresses = watch::channel(vec![rig.listener.local_addr().to_string()]).1;
+    let hub = StoreClient::start(rig.studio.hub(), addresses);
+    assert!(hub.list_objects("hub-").await.unwrap() == names);
+}
+
+#[tokio::test]
 async fn a_workstation_may_not_touch_the_backups() {
     let rig = Rig::start().await;
     let refusal = rig.client.list_objects("").await.unwrap_err();
