@@ -243,3 +243,11 @@ The drive's test harness now reports the `O_APPEND` of an open that creates its 
 ## The feed's turns (F13)
 
 `the_feed_shows_a_move_in_both_folders_*` demanded that a batch's news be its final state alone. It still demands exactly those `File` updates, and now also the `Turn`s that follow them, and nothing else.
+
+## A new hub's backups among a save's requests
+
+`s3::one_changed_byte_*` allows 100 requests beside those for blocks. A new hub makes two backups in its first seconds, and one of about 100 requests once fell into the count. The test now makes both first. Its limits are unchanged.
+
+## Renamed
+
+Tests that already showed W37, W46 and O100 now have `known_bug_` names. Their bodies are unchanged.

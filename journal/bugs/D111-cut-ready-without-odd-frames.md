@@ -11,3 +11,5 @@
 **Test.** `cuts::d111_*`, which failed without the fix.
 
 **Cost.** A numbered still that is used by timecode brings its later namesakes.
+
+**A fault of the fix,** found by an independent test of it. A stray `plate-0100.exr` passed for a frame of `plate####.exr`. A dash is now a sign only after `.` or `_`.

@@ -12,6 +12,8 @@ const SLIVER_FRAMES: f64 = 0.01;
 const MAX_DIGITS: usize = 18;
 /// Times are floats, which count whole frames exactly up to here.
 const MAX_NUMBER: u64 = 1 << 50;
+/// After anything else a dash only parts words.
+const BEFORE_A_SIGN: [char; 2] = ['.', '_'];
 const MIN_FRAME_DIGITS: usize = 3;
 /// A clip that is further than this outside its frames counts from a timecode that they do not tell.
 const MAX_SHORTFALL_S: f64 = 600.0;
@@ -103,7 +105,7 @@ impl Sequence {
 
     /// The reading of `a.-010.exr` in which the dash is a sign.
     fn below_zero(&self, sign_digits: usize) -> Option<Self> {
-        let prefix = self.prefix.strip_suffix('-').filter(|it| it.ends_with(['.', '_']))?.into();
+        let prefix = self.prefix.strip_suffix('-').filter(|it| it.ends_with(BEFORE_A_SIGN))?.into();
         let (digits, first) = (self.digits + sign_digits, Some(-self.first?));
         Some(Self { prefix, digits, first, ..self.clone() })
     }
@@ -155,7 +157,8 @@ impl Sequence {
         Vec::from_iter(names.filter_map(|name| {
             let name = folded(name);
             let digits = name.strip_prefix(&prefix)?.strip_suffix(&suffix)?;
-            Some((number(digits)?, digits.trim_start_matches('-').len()))
+            let number = number(digits).filter(|it| *it >= 0 || prefix.ends_with(BEFORE_A_SIGN))?;
+            Some((number, digits.trim_start_matches('-').len()))
         }))
     }
 }

@@ -280,6 +280,9 @@ fn d111_frames_are_found_whatever_their_numbers_and_whatever_the_clip_counts_fro
     for first in ["c.-010.exr", "d.-010.exr"] {
         assert_eq!(media_pinned(&desk, xml(&[(first, 0..40)])), 40, "{first}");
     }
+    write_numbered(&desk, "plate*.exr", 1001..1041);
+    desk.write("film/plate-0100.exr", "stray");
+    assert_eq!(media_pinned(&desk, xml(&[("plate####.exr", 0..40)])), 40);
 }
 
 #[test]

@@ -63,17 +63,28 @@ fn w91_nor_does_one_that_a_start_finds_in_the_queue() {
     assert_eq!(sql(&b.path("wal/db"), CHECK), "ok\nbob");
 }
 
-#[test]
-fn w91_a_later_log_that_comes_back_beside_its_unchanged_database_is_applied() {
+/// What a colleague finds once `step` has been taken, and a later log has come.
+fn after_a_later_log(step: &str) -> String {
     let (studio, a, b) = Studio::pair();
     let home = studio.scratch().join("home");
     create(&a.path("p/db"), "wal");
     a.sync();
     a.shell(&format!("cp -a p {home:?}"));
     Connection::open(&home.join("db")).run(&insert("home", 100));
+    a.shell(step);
     a.shell(&format!("cp -a {home:?}/db-wal p"));
     sync(&a, &b);
-    assert_eq!(sql(&b.path("p/db"), CHECK), "ok\nfirst,home");
+    sql(&b.path("p/db"), CHECK)
+}
+
+#[test]
+fn w91_a_later_log_that_comes_back_beside_its_unchanged_database_is_applied() {
+    assert_eq!(after_a_later_log("true"), "ok\nfirst,home");
+}
+
+#[test]
+fn known_bug_w106_a_later_log_is_not_applied_to_a_plain_copy_of_its_database() {
+    assert_eq!(after_a_later_log("mv p q; mkdir p; cp q/db p/db"), "ok\nfirst");
 }
 
 /// What a colleague finds once the database has been through `steps`, and its old log is back.
