@@ -210,12 +210,13 @@ pub fn history(mut own: Vec<Version>) -> Result<()> {
             v.user,
             v.workstation,
             ByteSize(v.size).to_string(),
+            local(v.saved.round(whole_seconds).unwrap_or(v.saved)),
             v.file.unwrap_or_default(),
         ]
     };
     table(
         "No version is committed yet",
-        &["version", "time", "kind", "user", "workstation", "size", "file"],
+        &["version", "time", "kind", "user", "workstation", "size", "made", "file"],
         all,
         row,
     )

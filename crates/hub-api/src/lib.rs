@@ -20,7 +20,7 @@ mod sign_in;
 pub mod standing;
 mod token;
 
-pub use client::{Answered, Feed, FeedItem, HubClient, Paged, Watcher};
+pub use client::{Answered, Feed, FeedItem, HubClient, Paged, Undeleting, Watcher};
 pub use enrolment::{
     ADDRESS_CHECK_INTERVAL, Enrolment, EnrolmentError, GossipKey, Secrets, default_data_folder,
     default_port,

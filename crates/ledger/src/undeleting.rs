@@ -18,6 +18,26 @@ pub fn keep_outermost_deletions(all: &mut Vec<Located>) {
     });
 }
 
+/// Puts folders that have come back in part in the place of what they still lack.
+/// `restorable` is from [`crate::Query::LastInTrash`], and `revived` from [`crate::Query::Revived`].
+pub fn gather_remainders(all: &mut Vec<Located>, restorable: &[Located], revived: &[Located]) {
+    let restorable = BTreeSet::from_iter(restorable.iter().map(|it| it.entry.id));
+    let revived = BTreeMap::from_iter(revived.iter().map(|it| (it.entry.id, it)));
+    let went_with = |it: &Located| {
+        let folder = *revived.get(&it.entry.parent)?;
+        let (above, own) = folder.deleted.as_ref().zip(it.deleted.as_ref())?;
+        (above.since.is_some() && above.covers(own) && !above.is_before(own)).then_some(folder)
+    };
+    let mut folders = BTreeMap::new();
+    all.retain(|it| {
+        let first = went_with(it).filter(|_| restorable.contains(&it.entry.id));
+        let outermost = std::iter::successors(first, |it| went_with(it)).last();
+        folders.extend(outermost.map(|it| (it.entry.id, it)));
+        outermost.is_none()
+    });
+    all.extend(folders.into_values().cloned());
+}
+
 /// It, and then those of `all`, which are below it, that went with it.
 pub fn deleted_with(mut located: Located, mut all: Vec<Located>) -> Vec<Located> {
     let file = located.entry.id;

@@ -1,10 +1,13 @@
 //! Bringing back a version, or a file or folder from the trash.
 
+use std::collections::BTreeMap;
+
 use axum::Form;
 use axum::extract::Path;
 use axum::response::Redirect;
 use maud::{Markup, html};
-use rushes_ledger::{Change, Entry, Located, OpId, Query, deleted_with};
+use rushes_hub_api::{HubError, Undeleting};
+use rushes_ledger::{Answer, Change, Entry, FileId, Located, OpId, Position, Query, Refusal};
 use serde::Deserialize;
 
 use super::{drawn_once, malformed, submit};
@@ -12,10 +15,11 @@ use crate::error::PageResult;
 use crate::pages::files::{locate, parse_id};
 use crate::sessions::Visitor;
 use crate::view::layout::{form_nonce, form_token};
-use crate::view::parts::file_url;
+use crate::view::parts::{count, file_link, file_url};
 
 /// They are all in this replica's memory meanwhile.
 const MAX_FILES_RESTORED: usize = 200_000;
+const MAX_RENAMED_SHOWN: usize = 20;
 
 #[derive(Deserialize)]
 pub struct RestoreForm {
@@ -45,33 +49,77 @@ pub async fn restore(
     visitor.session.check_form(&form.token)?;
     let (file, version) = (parse_id(&id)?, form.version);
     let base: Option<OpId> = serde_json::from_str(&form.seen).map_err(|_| malformed())?;
-    let mut changes = vec![Change::Restore { file, version, base }];
-    for Located { entry, .. } in contents(&visitor, locate(&visitor, file).await?).await? {
-        changes.push(Change::Restore { file: entry.id, version: entry.version, base: None });
-    }
-    let numbered = changes.into_iter().map(|change| {
+    let number = |change| {
         (u64::from_le_bytes(drawn_once(&visitor, &form.nonce, &format!("{change:?}"))), change)
-    });
+    };
+    let mut changes = vec![number(Change::Restore { file, version, base })];
+    let (located, mut inside) = (locate(&visitor, file).await?, Vec::new());
+    if located.entry.is_folder() {
+        inside = undeleting(&visitor).plan(located).await.map_err(with_advice)?;
+        if inside.is_empty() && !is_repeat(&visitor, changes[0].0).await? {
+            return Err(Refusal::Stale.into());
+        }
+        inside.retain(|it| it.entry.id != file);
+    }
+    for Located { entry, .. } in &inside {
+        changes.push(number(Change::Restore {
+            file: entry.id,
+            version: entry.version,
+            base: None,
+        }));
+    }
     // A folder must not be left half restored because its tab was closed.
-    let restoring = tokio::spawn(submit(visitor.hub.clone(), numbered.collect()));
+    let restoring = tokio::spawn(submit(visitor.hub.clone(), changes));
     let restored = restoring.await.expect("it does not panic")?.unwrap_or(file);
-    Ok(Redirect::to(&format!("{}?restored=true", file_url(restored))))
+    let renamed = renamed(&visitor, restored, &inside).await?;
+    let named = Vec::from_iter(renamed.iter().take(MAX_RENAMED_SHOWN).map(FileId::to_string));
+    let (url, more) = (file_url(restored), renamed.len() - named.len());
+    Ok(Redirect::to(&format!("{url}?restored=true&renamed={}&more={more}", named.join(","))))
 }
 
-/// What was deleted along with a folder, parents first.
-async fn contents(visitor: &Visitor, located: Located) -> PageResult<Vec<Located>> {
-    if !located.entry.is_folder() || located.deleted.is_none() {
+pub fn undeleting(visitor: &Visitor) -> Undeleting<'_> {
+    Undeleting { hub: &visitor.hub, seen: Position::default(), max_files: MAX_FILES_RESTORED }
+}
+
+fn with_advice(error: HubError) -> HubError {
+    let advice = "it has too many files; restore the folders in it, or use `rushes restore`";
+    if matches!(error, HubError::TooLarge) { Refusal::Invalid(advice.into()).into() } else { error }
+}
+
+async fn is_repeat(visitor: &Visitor, incarnation: u64) -> PageResult<bool> {
+    let query =
+        Query::Undecided { ops: vec![OpId { incarnation, sequence: 0 }], formerly: Vec::new() };
+    Ok(visitor.hub.query(query, Position::default()).await?.value == Answer::Operations(Vec::new()))
+}
+
+/// Those that found their names taken, and were given spare ones.
+async fn renamed(visitor: &Visitor, under: FileId, were: &[Located]) -> PageResult<Vec<FileId>> {
+    if were.is_empty() {
         return Ok(Vec::new());
     }
-    let query = |from| Query::Trash { under: located.entry.id, from };
-    let below = visitor.hub.query_pages(MAX_FILES_RESTORED, query).await?;
-    if below.len() >= MAX_FILES_RESTORED {
-        let advice = "it has too many files; restore the folders in it, or use `rushes restore`";
-        return Err(rushes_ledger::Refusal::Invalid(advice.into()).into());
+    let names = BTreeMap::from_iter(were.iter().map(|it| (it.entry.id, &it.entry.name)));
+    let query = |from| Query::Tree { under, from };
+    let mut all: Vec<Located> = visitor.hub.query_pages(2 * MAX_FILES_RESTORED, query).await?;
+    all.retain(|it| names.get(&it.entry.id).is_some_and(|name| **name != it.entry.name));
+    Ok(all.iter().map(|it| it.entry.id).collect())
+}
+
+/// For the page that [`restore`] leads to, with the `renamed` and `more` of its address.
+pub async fn report(visitor: &Visitor, entry: &Entry, renamed: &str, more: u64) -> PageResult {
+    let mut spares = Vec::new();
+    for id in renamed.split_terminator(',').take(MAX_RENAMED_SHOWN) {
+        spares.push(locate(visitor, parse_id(id)?).await?.entry);
     }
-    let query = |from| Query::Incomplete { under: located.entry.id, from };
-    let lacking = visitor.hub.query_pages(MAX_FILES_RESTORED, query).await?;
-    let mut all = deleted_with(located, below);
-    rushes_ledger::require_whole(&all, &lacking)?;
-    Ok(all.split_off(1))
+    let query = |from| Query::Trash { under: entry.id, from };
+    let left: Vec<Located> = visitor.hub.query_pages(1, query).await?;
+    Ok(html! {
+        div.card.notice.good role="status" { div {
+            p { "It has been restored." }
+            @for it in spares { p { "A file whose name was taken came back as " (file_link(it.id, &it.name)) } }
+            @if more > 0 { p { "So did " (count(more, "other file")) ", under spare names." } }
+            @if !left.is_empty() {
+                p { "What was deleted at other times is " a href={ (file_url(entry.id)) "/trash" } { "still in its trash" } "." }
+            }
+        } }
+    })
 }

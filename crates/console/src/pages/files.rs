@@ -33,6 +33,11 @@ pub struct Done {
     granted: bool,
     #[serde(default)]
     restored: bool,
+    /// See [`restoring::report`].
+    #[serde(default)]
+    renamed: String,
+    #[serde(default)]
+    more: u64,
     /// See [`kept_files`].
     kept: Option<u64>,
 }
@@ -105,7 +110,7 @@ pub async fn show(
         p.dim { "In " (file_link(entry.parent, &path)) }
         h1.name { bdi { (entry.name.to_string()) } }
         @if is_run_by_visitor && done.granted { p.card.notice.good role="status" { "Their access has been set." } (people::unrecorded(&visitor).await) }
-        @if done.restored && deleted.is_none() { p.card.notice.good role="status" { "It has been restored." } }
+        @if done.restored && deleted.is_none() { (restoring::report(&visitor, &entry, &done.renamed, done.more).await?) }
         @if let Some(drawn) = done.kept { (kept_beside(&visitor, &entry, drawn).await) }
         @if let Some(reserved) = &reserved { (reservation(&visitor, entry.id, access, reserved)) }
         @if let Some(deletion) = &deleted {

@@ -99,18 +99,33 @@ pub async fn trash(
     let query = |from| Query::Trash { under, from };
     let mut all: Vec<Located> = visitor.hub.query_pages(MAX_RECORDS_READ, query).await?;
     let is_partial = all.len() >= MAX_RECORDS_READ;
+    let mut revived = Vec::new();
     if sought.name.trim().is_empty() {
         rushes_ledger::keep_outermost_deletions(&mut all);
+        let hub = &visitor.hub;
+        revived = hub.query_pages(MAX_RECORDS_READ, |from| Query::Revived { under, from }).await?;
+        let last = hub.query_pages(MAX_RECORDS_READ, |from| Query::LastInTrash { under, from });
+        rushes_ledger::gather_remainders(&mut all, &last.await?, &revived);
     }
     all.retain(|it| pattern.matches(&it.entry.name.key().0));
     all.sort_by_key(|it| Reverse(it.deleted.as_ref().map(|it| it.committed)));
     let (deleted, links) = paging.cut(all, &sought.as_parameters());
     let (mut rows, mut projects) = (Vec::new(), Projects::default());
-    for Located { entry, path, deleted } in &deleted {
+    let undeleting = restoring::undeleting(&visitor);
+    for it @ Located { entry, path, deleted } in &deleted {
         let Some(deletion) = deleted else { continue };
+        let is_revived = revived.iter().any(|it| it.entry.id == entry.id);
+        // A folder that has given its files to a namesake is only a husk.
+        if entry.is_folder()
+            && !is_revived
+            && undeleting.has_twin(it).await?
+            && undeleting.plan(it.clone()).await.is_ok_and(|all| all.is_empty())
+        {
+            continue;
+        }
         let may_restore = projects.access_to(&visitor, entry).await? >= Some(Access::Editor);
         let cells = [
-            file_link(entry.id, path),
+            html! { @if is_revived { "the rest of " } (file_link(entry.id, path)) },
             html! { (size_of_content(Some(&entry.content))) },
             author(&deletion.author),
             moment(deletion.committed),

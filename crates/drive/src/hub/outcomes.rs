@@ -352,7 +352,13 @@ impl Drive {
                     Verdict::Committed { file },
                 ) => {
                     if let Some(place) = self.place_of(*file) {
-                        self.judge_mut().note_chosen(&place.spot(), chosen_by(op.id, &change));
+                        self.judge_mut().note_chosen(
+                            &place.spot(),
+                            chosen_by(op.id, &change),
+                            false,
+                        );
+                    } else if let Some(spot) = spot_filled_by(op.id, updates) {
+                        self.judge_mut().note_chosen(&spot, op.id, true);
                     }
                 }
                 _ => {}
@@ -385,6 +391,15 @@ impl Drive {
         }
         self.tasks.extend(outcome.map(|outcome| Task::Answer { request: id, outcome }));
     }
+}
+
+fn spot_filled_by(op: OpId, updates: &[Update]) -> Option<Spot> {
+    updates.iter().find_map(|it| match it {
+        Update::Present(entry) if entry.made_by == op && !entry.is_folder() => {
+            Some(entry.place().spot())
+        }
+        _ => None,
+    })
 }
 
 /// The version that a resolve or a restore leaves current.

@@ -200,7 +200,12 @@ pub fn requests() -> Vec<Request> {
         Query::Conflicts { under: project, from: from() },
         Query::Trash { under: project, from: from() },
         Query::Tree { under: FileId::ROOT, from: from() },
-        Query::RestorePlan { under: project, at: Time(2500), from: from() },
+        Query::RestorePlan {
+            under: project,
+            at: Time(2500),
+            lag: Default::default(),
+            from: from(),
+        },
         Query::Notices { after: 0 },
         Query::Audit { after: 0 },
         Query::Totals,

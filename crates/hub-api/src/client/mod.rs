@@ -6,6 +6,7 @@ mod link;
 mod managing;
 mod paged;
 mod searching;
+mod undeleting;
 mod upkeep;
 
 use std::sync::Arc;
@@ -26,6 +27,7 @@ use self::doubt::Doubt;
 pub use self::feed::{Feed, FeedItem, Watcher};
 use self::link::{HubConnection, Link, LinkKeeper};
 pub use self::paged::Paged;
+pub use self::undeleting::Undeleting;
 use crate::activity::OfficeActivity;
 use crate::protocol::{Reply, Request, Response, unpack};
 use crate::{
@@ -210,8 +212,16 @@ impl HubClient {
         limit: usize,
         query: impl Fn(Cursor) -> Query,
     ) -> Result<Vec<T>, HubError> {
-        let (mut items, mut next, mut at_least) =
-            (Vec::new(), Some(Cursor::default()), Position::default());
+        self.query_pages_after(Position::default(), limit, query).await
+    }
+
+    async fn query_pages_after<T: Paged>(
+        &self,
+        mut at_least: Position,
+        limit: usize,
+        query: impl Fn(Cursor) -> Query,
+    ) -> Result<Vec<T>, HubError> {
+        let (mut items, mut next) = (Vec::new(), Some(Cursor::default()));
         while let Some(from) = next.filter(|_| items.len() < limit) {
             let answered = self.query(query(from), at_least).await?;
             let page = T::page(answered.value).ok_or_else(HubError::wrong_reply)?;

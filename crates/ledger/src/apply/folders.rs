@@ -7,8 +7,8 @@ use crate::rows::{Rows, RowsMut};
 use crate::tenure::is_purged;
 use crate::tree::{Stored, Tree, project_of};
 use crate::{
-    Access, Attributes, Content, Cursor, FileId, Hold, Name, NoticeKind, OpId, Place, Refusal,
-    Submission, TablesMut, User, Verdict, VersionKind, keys,
+    Access, Attributes, Content, Cursor, Deletion, FileId, Hold, Name, NoticeKind, OpId, Place,
+    Refusal, Submission, TablesMut, User, Verdict, VersionKind, keys,
 };
 
 /// How many of a kept folder's files are looked at to find whom to tell.
@@ -123,6 +123,7 @@ impl<T: TablesMut> Step<'_, T> {
 
     fn revive_folder(&mut self, op: &Op, site: &Site, old: &Stored) -> Stored {
         let above = site.ancestors.iter().take_while(|&&id| id != old.entry.id).last();
+        old.deleted.iter().for_each(|it| self.note_outlived(old.entry.id, it));
         let mut stored = old.clone();
         let kind = VersionKind::Restored(old.entry.version);
         let item = self.item(op, kind, Some(Content::Folder), &old.entry.attributes);
@@ -130,6 +131,13 @@ impl<T: TablesMut> Step<'_, T> {
         self.settle(op, Some(old), &mut stored, above.copied().unwrap_or(FileId::ROOT));
         self.revived.push(stored.entry.id);
         stored
+    }
+
+    /// So that a restore of the folder can still find what went with it.
+    fn note_outlived(&mut self, folder: FileId, deletion: &Deletion) {
+        if self.rules >= crate::Rules::Seventh {
+            self.tables.put_row(&keys::undone_deletion(folder), deletion);
+        }
     }
 
     pub(super) fn make_folder(
@@ -239,6 +247,11 @@ impl<T: TablesMut> Step<'_, T> {
             let authors = inside.iter().map(|child| &child.entry.author);
             let users: Vec<_> = authors.chain([author]).map(|author| &*author.user).collect();
             self.notify(author, &users, &stored.entry, NoticeKind::FolderKept);
+            if since.is_some() {
+                let (version, author, committed) =
+                    (stored.history_length, author.clone(), self.op_time());
+                self.note_outlived(id, &Deletion { op: op.id, version, author, committed, since });
+            }
             return Err(Refusal::NotEmpty.into());
         }
         self.trash(op, stored, since);

@@ -269,6 +269,26 @@ pub struct Version {
     pub expired: Option<u64>,
 }
 
+impl Version {
+    /// See [`Entry::saved_at`].
+    pub fn saved_at(&self) -> Time {
+        saved_or_committed(self.saved, self.committed)
+    }
+
+    /// Whether `machine`, whose clock is `lag` behind the hub's, had shown it by the hub's time `at`.
+    /// A workstation shows its own changes from when they are made, however late they commit.
+    pub fn was_shown_at(&self, at: Time, machine: MachineId, lag: std::time::Duration) -> bool {
+        let is_own = self.author.machine == machine
+            && !matches!(self.kind, VersionKind::Chosen(_) | VersionKind::Restored(_));
+        let saved = self.saved_at() + lag;
+        let has_waited = is_own && self.committed.since(saved) > PROMPT_COMMIT;
+        self.kind.took_effect() && if has_waited { saved } else { self.committed } <= at
+    }
+}
+
+/// A shorter wait cannot be told from the error of a clock.
+const PROMPT_COMMIT: std::time::Duration = std::time::Duration::from_secs(2);
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum VersionKind {
     Saved,
@@ -309,6 +329,10 @@ pub struct Deletion {
 }
 
 impl Deletion {
+    pub(crate) fn is_before(&self, other: &Self) -> bool {
+        self.committed < other.committed
+    }
+
     /// Whether `inner`, of something in this folder, was part of deleting the folder.
     pub fn covers(&self, inner: &Self) -> bool {
         let is_since = |first: OpId| {

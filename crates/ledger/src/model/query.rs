@@ -35,9 +35,12 @@ pub enum Query {
     /// [`Answer::Files`], in one page: all that has a path or was deleted from it, in any folder that
     /// has or had the path above. The live one is first, and then the last deleted.
     Occupants(DrivePath),
-    /// [`Answer::Deletion`]: the one that a folder was last restored from.
-    UndoneDeletion(FileId),
-    /// The deleted folders, at or under this one, that went with files which have since expired.
+    /// The live folders, at or under this one, that have outlived a deletion. Each is shown with its last.
+    Revived {
+        under: FileId,
+        from: Cursor,
+    },
+    /// The folders, at or under this one, whose last deletion took files which have since expired.
     Incomplete {
         under: FileId,
         from: Cursor,
@@ -47,7 +50,7 @@ pub enum Query {
         under: FileId,
         from: Cursor,
     },
-    /// As [`Query::Trash`], without the files whose names have since been left by others.
+    /// As [`Query::Trash`], without the files whose names others have had since.
     LastInTrash {
         under: FileId,
         from: Cursor,
@@ -77,6 +80,8 @@ pub enum Query {
     RestorePlan {
         under: FileId,
         at: Time,
+        /// How far the asker's clock is behind the hub's. See [`Version::was_shown_at`].
+        lag: std::time::Duration,
         from: Cursor,
     },
     /// The active ones that the asker may see.
@@ -199,7 +204,6 @@ pub enum Answer {
     List(Page<Entry>),
     File(Box<Located>),
     Files(Page<Located>),
-    Deletion(Option<Deletion>),
     History(Page<Version>),
     RestorePlan(Page<RestoreStep>),
     Reservations(Page<Reservation>),
@@ -268,7 +272,7 @@ impl Located {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RestoreStep {
     pub path: DrivePath,
-    /// A `Restore` or a `Clear`.
+    /// A `Restore`, a `Clear`, or a `DeleteFolder` that is meant only if the others empty its folder.
     pub change: Change,
 }
 

@@ -6,7 +6,6 @@ use std::time::Duration;
 use rushes_format::BlockId;
 
 use super::View;
-use super::walk::{Reach, walk};
 use crate::forgetting::lifetimes::had_forgotten_files_since;
 use crate::limits::MAX_PAGE_ITEMS;
 use crate::rows::{Rows, decode};
@@ -107,21 +106,21 @@ impl<T: Tables> View<'_, T> {
         from: &Cursor,
     ) -> Result<Page<Located>, Refusal> {
         let lacking = |stored: Stored| {
+            let stored = self.as_last_deleted(stored)?;
             let (id, deleted) = (stored.entry.id, stored.deleted.as_ref()?);
             if stored.entry.is_folder() {
                 let is_lacking =
                     had_forgotten_files_since(self.tables, id, deleted.committed, LONGEST_DELETION);
                 return is_lacking.then(|| self.locate(stored))?;
             }
-            let folder = (!self.is_in_trash(&stored)).then(|| self.find(stored.entry.parent))??;
-            let above = folder.deleted.as_ref()?;
+            let folder =
+                (!self.is_in_trash(&stored)).then(|| self.tables.stored(stored.entry.parent))??;
+            let folder = self.locate(self.as_last_deleted(folder)?)?;
+            let above = folder.deleted.as_ref().filter(|it| !it.is_before(deleted))?;
             let is_near = above.committed.since(deleted.committed) <= LONGEST_DELETION;
             (above.covers(deleted) && (above.since.is_some() || is_near)).then_some(folder)
         };
-        let under = self.start(under)?;
-        let mut page = walk(self, under, Reach::Trash, from, lacking)?;
-        page.items
-            .extend(self.tables.stored(under).filter(|_| from.0.is_empty()).and_then(lacking));
+        let mut page = self.in_and_over_trash(under, from, lacking)?;
         page.items.dedup_by_key(|it| it.entry.id);
         Ok(page)
     }

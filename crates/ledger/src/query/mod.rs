@@ -3,6 +3,7 @@
 mod keeping;
 mod occupants;
 mod outline;
+mod restoring;
 mod salvage;
 mod search;
 mod snapshots;
@@ -17,16 +18,14 @@ pub use self::outline::outline;
 pub use self::stretch::{Stretch, StretchSizes, stretch};
 use self::walk::{Reach, walk};
 use crate::access::Caller;
-use crate::forgetting::lifetimes::had_forgotten_files;
 use crate::forgetting::verdicts::verdict_of;
 use crate::limits::{MAX_FORMER_IDS, MAX_LISTED_IDS, MAX_PAGE_BYTES};
 use crate::rows::{Rows, knows};
 use crate::tenure::{collection, is_purged, spans};
 use crate::tree::{Stored, Tree};
 use crate::{
-    Access, Actor, Answer, AuditRecord, ByteBuf, Change, Cursor, DrivePath, Entry, FileId,
-    Invitation, Located, Page, Query, Refusal, Reservation, RestoreStep, Seen, Tables, Time,
-    Unarchived, User, Version, WarmOrder, keys,
+    Access, Actor, Answer, AuditRecord, ByteBuf, Cursor, DrivePath, Entry, FileId, Invitation,
+    Located, Page, Query, Refusal, Reservation, Tables, Unarchived, User, Version, WarmOrder, keys,
 };
 
 /// Answers with only what `asker` may see. The answer holds at [`crate::position`].
@@ -44,9 +43,7 @@ pub fn query(tables: &impl Tables, asker: &Actor, query: &Query) -> Result<Answe
             Answer::Files(Page { items: items.ok_or(Refusal::NotFound)?, next: None })
         }
         Query::Whereabouts(path) => Answer::Whereabouts(view.whereabouts(path)),
-        Query::UndoneDeletion(folder) => {
-            Answer::Deletion(tables.row(&keys::undone_deletion(view.start(*folder)?)))
-        }
+        Query::Revived { under, from } => Answer::Files(view.revived(*under, from)?),
         Query::History { file, from } => {
             let (file, kind) = (view.start(*file)?, crate::VersionKind::Checkpoint);
             let growing = tables.stored(file).map(|it| it.entry).filter(|it| it.is_growing());
@@ -68,7 +65,9 @@ pub fn query(tables: &impl Tables, asker: &Actor, query: &Query) -> Result<Answe
             let last = |it: Stored| {
                 let departed = tables.departed(it.entry.parent, &it.entry.name);
                 let is_last = departed.is_none_or(|last| last.file == it.entry.id);
-                (view.is_in_trash(&it) && is_last).then(|| view.locate(it)).flatten()
+                let is_free =
+                    it.entry.is_folder() || tables.child(it.entry.parent, &it.entry.name).is_none();
+                (view.is_in_trash(&it) && is_last && is_free).then(|| view.locate(it)).flatten()
             };
             Answer::Files(walk(&view, view.start(*under)?, Reach::Trash, from, last)?)
         }
@@ -76,8 +75,8 @@ pub fn query(tables: &impl Tables, asker: &Actor, query: &Query) -> Result<Answe
             let located = |stored| view.locate(stored);
             Answer::Files(walk(&view, view.start(*under)?, Reach::Live, from, located)?)
         }
-        Query::RestorePlan { under, at, from } => {
-            Answer::RestorePlan(view.restore_plan(*under, *at, from)?)
+        Query::RestorePlan { under, at, lag, from } => {
+            Answer::RestorePlan(view.restore_plan(*under, *at, *lag, from)?)
         }
         Query::Reservations { from } => Answer::Reservations(
             tables.page(keys::RESERVATIONS, from).keep(|it: &Reservation| view.sees(it.scope)),
@@ -271,67 +270,5 @@ impl<T: Tables> View<'_, T> {
             next = row.next;
         }
         Page { items, next }
-    }
-
-    fn restore_plan(
-        &self,
-        under: FileId,
-        at: Time,
-        from: &Cursor,
-    ) -> Result<Page<RestoreStep>, Refusal> {
-        let under = self.start(under)?;
-        let has_forgotten =
-            |id: &FileId| had_forgotten_files(self.tables, *id, at) && self.sees(*id);
-        let mut forgetful = Some(under).filter(has_forgotten);
-        let mut page = walk(self, under, Reach::Both, from, |stored| {
-            let folder = stored.entry.is_folder().then_some(stored.entry.id);
-            forgetful = forgetful.or(folder.filter(has_forgotten));
-            self.restore_step(stored, at)
-        })?;
-        if let Some(path) = forgetful.map(|it| DrivePath(self.tables.lineage(it).names)) {
-            return Err(Refusal::Invalid(format!("files that {path} had then have expired")));
-        }
-        if from.0.is_empty() {
-            let own = self.tables.stored(under).and_then(|stored| self.restore_step(stored, at));
-            page.items.splice(..0, own);
-        }
-        let has_expired = |step: &&RestoreStep| {
-            matches!(step.change, Change::Restore { file, version, .. }
-                if self.tables.version(file, version).is_some_and(|it| it.expired.is_some()))
-        };
-        match page.items.iter().find(has_expired) {
-            Some(RestoreStep { path, .. }) => Err(Refusal::Invalid(format!(
-                "the version that {path} had then has expired; see `rushes history`"
-            ))),
-            None => Ok(page),
-        }
-    }
-
-    fn restore_step(&self, stored: Stored, at: Time) -> Option<RestoreStep> {
-        (!is_purged(self.tables, stored.entry.id)).then_some(())?;
-        let then =
-            self.version_at(&stored, at).filter(|it| it.content.is_some() || it.expired.is_some());
-        let (file, base) = (stored.entry.id, stored.is_live().then_some(stored.entry.made_by));
-        let change = match then {
-            Some(then)
-                if !stored.is_live()
-                    || then.expired.is_some()
-                    || then.content.as_ref() != Some(&stored.entry.content) =>
-            {
-                Change::Restore { file, version: then.number, base }
-            }
-            None if stored.is_live() && !stored.entry.is_folder() => {
-                Change::Clear(Seen { at: stored.entry.place(), version: stored.entry.made_by })
-            }
-            _ => return None,
-        };
-        Some(RestoreStep { path: self.locate(stored)?.path, change })
-    }
-
-    /// From the newest, since a wrong clock may have dated an earlier version in the future.
-    fn version_at(&self, stored: &Stored, at: Time) -> Option<Version> {
-        let version = |number| self.tables.version(stored.entry.id, number);
-        let newest_first = (1..=stored.history_length).rev().filter_map(version);
-        newest_first.filter(|it| it.committed <= at).find(|it| it.kind.took_effect())
     }
 }

@@ -52,7 +52,8 @@ fn t28_a_project_that_an_earlier_release_nested_too_deeply_can_be_restored() {
     studio.commit(A, save_of(&file, 2));
     let (mut steps, mut next) = (0, Some(Cursor::default()));
     while let Some(from) = next {
-        let answer = studio.ask(A, Query::RestorePlan { under, at, from }).unwrap();
+        let answer =
+            studio.ask(A, Query::RestorePlan { under, at, lag: Default::default(), from }).unwrap();
         let Answer::RestorePlan(page) = answer else { panic!() };
         (steps, next) = (steps + page.items.len(), page.next);
     }

@@ -46,7 +46,8 @@ fn a_folder_goes_back_to_a_time() {
     studio.create(B, project, "replaced", 6);
     studio.create(B, project, "later", 7);
 
-    let question = Query::RestorePlan { under: project, at, from: Cursor::default() };
+    let question =
+        Query::RestorePlan { under: project, at, lag: Default::default(), from: Cursor::default() };
     let Ok(Answer::RestorePlan(plan)) = studio.ask(A, question) else { panic!() };
     assert_eq!((plan.items.len(), plan.next), (6, None));
     plan.items.into_iter().for_each(|step| _ = studio.commit(A, step.change));

@@ -287,7 +287,12 @@ fn an_expired_version_cannot_be_restored_or_inherited() {
     assert_eq!(studio.expire(), [1]);
     let restore = Change::Restore { file: v1.id, version: 1, base: Some(v2.made_by) };
     assert!(studio.refusal(A, restore).to_string().contains("expired"));
-    let plan = Query::RestorePlan { under: studio.project, at, from: Cursor::default() };
+    let plan = Query::RestorePlan {
+        under: studio.project,
+        at,
+        lag: Default::default(),
+        from: Cursor::default(),
+    };
     assert!(studio.ask(A, plan).unwrap_err().to_string().contains("/film/f"));
     for content in [bytes(1), studio.history(v1.id)[0].clone().unwrap()] {
         let save = studio.submission(Put { content, ..save_of(&v1, 1) });

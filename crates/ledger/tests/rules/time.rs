@@ -35,8 +35,12 @@ fn a_restore_to_a_time_finds_versions_that_follow_one_from_the_future() {
         studio.run(Command::TurnTimeBack(now));
         file = studio.commit(A, save_of(&file, tag));
     }
-    let question =
-        Query::RestorePlan { under: file.id, at: right + 2 * MINUTE, from: Cursor::default() };
+    let question = Query::RestorePlan {
+        under: file.id,
+        at: right + 2 * MINUTE,
+        lag: Default::default(),
+        from: Cursor::default(),
+    };
     let Ok(Answer::RestorePlan(plan)) = studio.ask(A, question) else { panic!("no plan") };
     assert!(matches!(plan.items[0].change, Change::Restore { version: 4, .. }), "{plan:?}");
 }

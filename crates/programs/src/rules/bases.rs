@@ -564,14 +564,15 @@ impl Judge {
     /// A person here has restored the file, or resolved its conflict. A program with the file loaded
     /// knows nothing of that, and choosing a colleague's version is not loading it. Otherwise the
     /// person knows what they chose, though among several users it is not known who that was.
-    pub fn note_chosen(&mut self, spot: &Spot, version: OpId) {
+    /// One that `is_unlisted` was restored into a folder that this workstation does not show yet.
+    pub fn note_chosen(&mut self, spot: &Spot, version: OpId, is_unlisted: bool) {
         let chosen = self.file_at(spot).and_then(|file| self.entry(file));
         // The answer may come after later saves.
         if chosen.is_some_and(|it| it.author.machine != self.machine() || it.made_by != version) {
             return;
         }
         let shown = self.shown_at(spot).filter(|it| it.purpose != Purpose::Placeholder);
-        let shown = shown.and_then(|it| it.version());
+        let shown = shown.and_then(|it| it.version()).or(is_unlisted.then_some(version));
         self.bases.update(spot, &[], |memory| {
             let users = memory.records.iter().filter(|it| matches!(it.owner, Owner::User(_)));
             let users = Vec::from_iter(users.copied());

@@ -4,6 +4,7 @@ mod earlier_files;
 mod importing;
 mod letting_go;
 mod refusals;
+mod restoring;
 mod stopping;
 mod syncing;
 mod unseen_sides;

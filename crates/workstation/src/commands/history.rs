@@ -80,6 +80,7 @@ pub(super) async fn history(context: &Context<'_>) -> anyhow::Result<Vec<Version
         };
         Version {
             version: number,
+            saved: version.saved_at().timestamp(),
             user: version.author.user,
             workstation: version.author.workstation,
             time: version.committed.timestamp(),

@@ -1,17 +1,18 @@
 //! `rushes restore`.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use anyhow::{Context as _, bail, ensure};
 use futures::{StreamExt, stream};
 use jiff::{SignedDuration, Timestamp};
+use rushes_hub_api::Undeleting;
 use rushes_ledger::{
-    self as ledger, Answer, Change, FileId, Located, OpId, Query, Refusal, RestoreStep, Seen, Time,
-    Verdict, deleted_with,
+    self as ledger, Change, FileId, Located, OpId, Query, Refusal, RestoreStep, Seen, Time, Verdict,
 };
 
 use super::conflicts::open_under;
-use super::history::{deleted_under, earlier_items};
+use super::history::{earlier_items, or_none_yet};
 use super::settling::settle_or_fail;
 use super::{Context, snapshots, thawing};
 use crate::control::RestorePoint;
@@ -27,6 +28,8 @@ const MAX_IDS_WITHIN_A_DELETION: u64 = 64;
 const CLOCK_TOLERANCE: SignedDuration = SignedDuration::from_secs(1);
 
 const WHOLE_DRIVE: &str = "restore the whole drive with --at TIME";
+
+type Decided = anyhow::Result<(RestoreStep, Verdict)>;
 
 pub(super) async fn restore(
     context: &Context<'_>,
@@ -48,12 +51,14 @@ pub(super) async fn restore(
     // Names are freed before they are filled again.
     let (clears, restores): (Vec<_>, _) =
         steps.into_iter().partition(|step| matches!(step.change, Change::Clear(_)));
+    let (folders, restores): (Vec<_>, Vec<_>) =
+        restores.into_iter().partition(|step| matches!(step.change, Change::DeleteFolder { .. }));
     let mut decided = Vec::new();
+    let began = context.parts.local.with_drive(|drive, _| drive.new_op_id());
     let clears = without_conflicts(context, clears, &mut decided).await?;
-    for steps in [clears, restores] {
-        let results = stream::iter(steps).map(|step| request(context, step));
-        decided.extend(results.buffered(RESTORES_AT_ONCE).collect::<Vec<_>>().await);
-    }
+    decided.extend(request_all(context, clears).await);
+    decided.extend(delete_emptied(context, folders, &restores, began).await);
+    decided.extend(request_all(context, restores).await);
     follow::catch_up(context.parts).await.context("what was restored cannot be checked")?;
     let results = stream::iter(decided).map(|step| async { check(context, step?).await });
     super::all_or_first_error(results.buffered(RESTORES_AT_ONCE).collect().await)
@@ -75,10 +80,48 @@ async fn without_conflicts<T>(
     Ok(clears)
 }
 
-async fn request(
+/// Newer folders go, the deepest first. One stays if anything is in it, or is about to be.
+async fn delete_emptied(
     context: &Context<'_>,
-    step: RestoreStep,
-) -> anyhow::Result<(RestoreStep, Verdict)> {
+    mut folders: Vec<RestoreStep>,
+    restores: &[RestoreStep],
+    since: OpId,
+) -> Vec<Decided> {
+    let above = restores.iter().flat_map(|it| (0..it.path.0.len()).map(|end| &it.path.0[..end]));
+    let needed = BTreeSet::from_iter(above);
+    folders.retain(|it| !needed.contains(&it.path.0[..]));
+    folders.sort_by_key(|it| it.path.0.len());
+    let mut decided = Vec::new();
+    while let Some(depth) = folders.last().map(|it| it.path.0.len()) {
+        if let Err(error) = follow::catch_up(context.parts).await {
+            decided.push(Err(error).context("newer folders were not removed"));
+            break;
+        }
+        let level = folders.split_off(folders.partition_point(|it| it.path.0.len() < depth));
+        let results = stream::iter(level).map(|RestoreStep { path, change }| async move {
+            let Change::DeleteFolder { folder, .. } = change else { return Ok(None) };
+            let inside = ask::pages(context.parts, |from| Query::List { folder, from }).await;
+            if !or_none_yet::<ledger::Entry>(inside)?.is_empty() {
+                return Ok(None);
+            }
+            let change = Change::DeleteFolder { folder, since };
+            request(context, RestoreStep { path, change }).await.map(Some)
+        });
+        let results: Vec<_> = results.buffered(RESTORES_AT_ONCE).collect().await;
+        decided.extend(results.into_iter().filter_map(Result::transpose));
+    }
+    decided
+}
+
+async fn request_all(context: &Context<'_>, steps: Vec<RestoreStep>) -> Vec<Decided> {
+    stream::iter(steps)
+        .map(|step| request(context, step))
+        .buffered(RESTORES_AT_ONCE)
+        .collect()
+        .await
+}
+
+async fn request(context: &Context<'_>, step: RestoreStep) -> Decided {
     let (path, verdict) = (&step.path, context.request(step.change.clone()).await);
     match verdict.with_context(|| format!("{path} was not restored"))? {
         Verdict::Conflict { reason, .. } => {
@@ -101,11 +144,12 @@ async fn check(
     Ok(Restored { path: context.absolute(&path), version: Some(version) })
 }
 
+/// Also returns how far this machine's clock is behind.
 async fn on_hubs_clock(
     context: &Context<'_>,
     mut time: Timestamp,
     is_relative: bool,
-) -> anyhow::Result<Time> {
+) -> anyhow::Result<(Time, Duration)> {
     let asked = Timestamp::now();
     let now = ask::log_time(context.parts).await?.timestamp();
     let error = now.duration_since(now.clamp(asked, Timestamp::now().max(asked)));
@@ -118,7 +162,7 @@ async fn on_hubs_clock(
         Time::from(time),
         Time::from(now)
     );
-    Ok(time.into())
+    Ok((time.into(), error.try_into().unwrap_or_default()))
 }
 
 /// `number` is one that `history` gives. For an earlier file, the present one goes to the trash.
@@ -142,19 +186,22 @@ async fn numbered(context: &Context<'_>, number: i64) -> anyhow::Result<Vec<Rest
 }
 
 /// The path stands for everything that has had it: newer files go, and older ones come back.
-async fn plan(context: &Context<'_>, at: Time) -> anyhow::Result<Vec<RestoreStep>> {
+async fn plan(
+    context: &Context<'_>,
+    (at, lag): (Time, Duration),
+) -> anyhow::Result<Vec<RestoreStep>> {
     let all: Vec<_> = match context.path.0.is_empty() {
         true => vec![FileId::ROOT],
         false => context.occupants().await?.iter().map(|it| it.entry.id).collect(),
     };
     let (mut steps, mut was_there) = (Vec::new(), false);
     for &under in &all {
-        was_there = was_there || existed(context, under, at).await?;
+        was_there = was_there || existed(context, under, (at, lag)).await?;
     }
     let forks = forks_of(context, &context.path).await?;
     for under in [all, forks.iter().map(|it| it.entry.id).collect()].concat() {
         steps.extend(
-            ask::pages(context.parts, |from| Query::RestorePlan { under, at, from }).await?,
+            ask::pages(context.parts, |from| Query::RestorePlan { under, at, lag, from }).await?,
         );
     }
     // Far more often a mistyped date than a wish to delete the very thing named, or all that it holds.
@@ -167,13 +214,18 @@ async fn plan(context: &Context<'_>, at: Time) -> anyhow::Result<Vec<RestoreStep
 }
 
 /// The top of the drive is as old as the studio.
-async fn existed(context: &Context<'_>, file: FileId, at: Time) -> anyhow::Result<bool> {
+async fn existed(
+    context: &Context<'_>,
+    file: FileId,
+    (at, lag): (Time, Duration),
+) -> anyhow::Result<bool> {
     if file == FileId::ROOT {
         let members = ask::pages(context.parts, |from| Query::Members { from }).await?;
         return Ok(members.iter().any(|member: &ledger::Member| member.joined <= at));
     }
     let history = ask::pages(context.parts, |from| Query::History { file, from }).await?;
-    let is_then = |item: &&ledger::Version| item.committed <= at && item.kind.took_effect();
+    let machine = context.parts.member.id;
+    let is_then = |item: &&ledger::Version| item.was_shown_at(at, machine, lag);
     Ok(history.iter().rfind(is_then).is_some_and(|item| item.content.is_some()))
 }
 
@@ -181,39 +233,16 @@ async fn existed(context: &Context<'_>, file: FileId, at: Time) -> anyhow::Resul
 async fn undelete(context: &Context<'_>) -> anyhow::Result<Vec<RestoreStep>> {
     ensure!(!context.path.0.is_empty(), WHOLE_DRIVE);
     let mut is_in_trash = false;
+    let seen = context.parts.local.peek(|drive| drive.position());
+    let undeleting = Undeleting { hub: &context.parts.hub, seen, max_files: ask::MAX_ITEMS };
     for located in context.occupants().await? {
-        if located.deleted.is_none() {
-            let steps = left_behind(context, located).await?;
-            if !steps.is_empty() {
-                return Ok(steps);
-            }
-            continue;
-        }
-        let mut steps = Vec::new();
+        is_in_trash |= located.deleted.is_some();
         let fork = fork_deleted_with(context, &located).await?;
-        let below = match located.entry.is_folder() {
-            true => deleted_under(context, located.entry.id).await?,
-            false => Vec::new(),
-        };
-        let (under, is_folder) = (located.entry.id, located.entry.is_folder());
-        let all = deleted_with(located, below);
-        if is_folder {
-            let lacking =
-                ask::pages(context.parts, |from| Query::Incomplete { under, from }).await?;
-            ledger::require_whole(&all, &lacking)?;
-        }
-        for it in all {
-            // A folder whose name another has taken stays in the trash, and only gives that one its files.
-            let has_twin = it.entry.is_folder()
-                && context.stat(&it.path).await?.is_some_and(|(live, _)| live.is_folder());
-            let version = it.entry.version;
-            steps.extend((!has_twin).then(|| step(it, version)));
-        }
-        steps.extend(fork);
+        let all = undeleting.plan(located).await?.into_iter().map(|it| (it.entry.version, it));
+        let steps = Vec::from_iter(all.map(|(version, it)| step(it, version)).chain(fork));
         if !steps.is_empty() {
             return Ok(steps);
         }
-        is_in_trash = true;
     }
     ensure!(
         !is_in_trash,
@@ -228,7 +257,7 @@ async fn forks_of(context: &Context<'_>, path: &ledger::DrivePath) -> anyhow::Re
     let Some(name) = path.0.pop().and_then(|it| it.fork()) else { return Ok(Vec::new()) };
     path.0.push(name);
     let forks = ask::pages(context.parts, |_| Query::Occupants(path.clone())).await;
-    Ok(super::history::or_none_yet(forks)?)
+    Ok(or_none_yet(forks)?)
 }
 
 /// Samba deletes the two together.
@@ -247,33 +276,6 @@ async fn fork_deleted_with(
     // Otherwise it would become the fork of the file that has the name now.
     let is_free = context.stat(&file.path).await?.is_none();
     Ok(fork.filter(|_| is_free).map(|it| (it.entry.version, it)).map(|(last, it)| step(it, last)))
-}
-
-/// What a restore of this folder has yet to bring back, if it was cut short.
-async fn left_behind(context: &Context<'_>, folder: Located) -> anyhow::Result<Vec<RestoreStep>> {
-    let under = folder.entry.id;
-    let Some(folder) = as_last_deleted(context, folder).await? else { return Ok(Vec::new()) };
-    let deleted_at = |it: &Located| it.deleted.as_ref().map(|it| it.committed);
-    let mut all: Vec<Located> =
-        ask::pages(context.parts, |from| Query::LastInTrash { under, from }).await?;
-    all.sort_by_key(deleted_at);
-    let later = all.split_off(all.partition_point(|it| deleted_at(it) <= deleted_at(&folder)));
-    let live: Vec<Located> = ask::pages(context.parts, |from| Query::Tree { under, from }).await?;
-    let taken =
-        BTreeSet::from_iter(live.iter().chain(&later).chain([&folder]).map(|it| it.path.clone()));
-    for inner in live.into_iter().filter(|it| it.entry.is_folder()) {
-        all.extend(as_last_deleted(context, inner).await?);
-    }
-    let left = deleted_with(folder, all).into_iter().filter(|it| !taken.contains(&it.path));
-    Ok(left.map(|it| (it.entry.version, it)).map(|(version, it)| step(it, version)).collect())
-}
-
-/// A folder as it was in the trash, if it has been restored from there.
-async fn as_last_deleted(context: &Context<'_>, live: Located) -> anyhow::Result<Option<Located>> {
-    match ask::one(context.parts, Query::UndoneDeletion(live.entry.id)).await? {
-        Answer::Deletion(deleted) => Ok(deleted.is_some().then_some(Located { deleted, ..live })),
-        _ => bail!(rushes_hub_api::HubError::wrong_reply()),
-    }
 }
 
 fn step(Located { entry, path, deleted }: Located, version: u64) -> RestoreStep {

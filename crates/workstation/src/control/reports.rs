@@ -180,6 +180,8 @@ pub struct Version {
     pub user: String,
     pub workstation: String,
     pub time: Timestamp,
+    /// By its author's clock. Offline, that can be long before its commit.
+    pub saved: Timestamp,
     pub size: u64,
     /// `saved`, `restored`, `chosen`, `deleted`, `side`, `unfinished` or `expired`.
     pub kind: String,

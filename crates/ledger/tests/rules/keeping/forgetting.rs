@@ -18,7 +18,16 @@ impl Studio {
     }
 
     fn plan(&self, at: Time) -> Option<Answer> {
-        self.ask(HUB, Query::RestorePlan { under: self.project, at, from: Cursor::default() }).ok()
+        self.ask(
+            HUB,
+            Query::RestorePlan {
+                under: self.project,
+                at,
+                lag: Default::default(),
+                from: Cursor::default(),
+            },
+        )
+        .ok()
     }
 
     fn stored_bytes(&self) -> usize {

@@ -144,3 +144,55 @@ fn k8_keeping_all_names_the_new_file_and_a_wrong_address_gets_a_page() {
         assert_eq!(visit.status_of(path, None, true), status);
     }
 }
+
+#[test]
+fn t67_a_folder_that_a_save_has_revived_since_the_page_was_drawn_comes_back_whole() {
+    let visit = Visit::start();
+    let Visit { a, b, studio, .. } = &visit;
+    share(a, b, ["film/shot/v1/1001.exr", "film/shot/1002.exr"]);
+    studio.go_offline(b);
+    b.write("film/shot/notes", "late");
+    a.shell("rm -r film/shot");
+    a.sync();
+    visit.sign_in_from("soho-1");
+    visit.open("/files/0/trash", "/film/shot");
+    studio.go_online(b);
+    b.sync();
+    visit.send_twice("Restore");
+    visit.wait_for_text("has been restored");
+    a.sync();
+    assert_eq!(names_in(a.path("film/shot")), ["1002.exr", "notes", "v1"]);
+    assert_eq!(names_in(a.path("film/shot/v1")), ["1001.exr"]);
+}
+
+#[test]
+fn t67_one_button_brings_the_rest_of_a_folder_and_what_stays_in_the_trash_is_mentioned() {
+    let visit = Visit::start();
+    let Visit { a, b, .. } = &visit;
+    share(a, b, ["film/shot/reject", "film/shot/1", "film/shot/2", "film/shot/v1/3"]);
+    a.shell("rm film/shot/reject; rm -r film/shot");
+    a.rushes(&["restore", "film/shot/1"]);
+    visit.sign_in_from("soho-1");
+    visit.open("/files/0/trash", "the rest of /film/shot");
+    assert!(!visit.wait_for_text("reject").contains("/film/shot/2"));
+    visit.click_in_row("the rest of", "Restore");
+    visit.wait_for_text("still in its trash");
+    a.sync();
+    assert_eq!(names_in(a.path("film/shot")), ["1", "2", "v1"]);
+}
+
+#[test]
+fn t67_a_folder_whose_name_was_made_again_names_what_it_renamed_and_leaves_the_trash() {
+    let visit = Visit::start();
+    let Visit { a, b, .. } = &visit;
+    share(a, b, ["film/shot/f1.exr", "film/shot/f2.exr"]);
+    a.shell("rm -r film/shot");
+    sync(a, b);
+    b.write("film/shot/f1.exr", "new");
+    b.sync();
+    visit.sign_in_from("soho-1");
+    visit.open("/files/0/trash", "/film/shot");
+    visit.click_in_row("folder", "Restore");
+    visit.wait_for_text(&format!("came back as f1 ({}).exr", a.user));
+    visit.open("/files/0/trash", "No such file");
+}
