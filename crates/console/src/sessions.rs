@@ -165,7 +165,10 @@ impl FromRequestParts<Shared> for Visitor {
         let session: Arc<Session> = request.extensions.get().cloned().ok_or(Refusal::Forbidden)?;
         // The guard goes by the roster, which hears of a revocation a moment after its admin does.
         let members = site.hub.query_pages::<Member>(usize::MAX, |from| Query::Members { from });
-        if members.await?.iter().any(|it| it.id == session.machine() && it.revoked.is_some()) {
+        let sign_outs = site.hub.query(Query::SignOuts(session.machine()), Position::default());
+        if members.await?.iter().any(|it| it.id == session.machine() && it.revoked.is_some())
+            || matches!(sign_outs.await?.value, Answer::SignOuts(now) if now > session.pass.sign_outs)
+        {
             site.sessions.close(&session);
             return Err(PageError::new(StatusCode::UNAUTHORIZED, "your session has ended"));
         }

@@ -9,7 +9,8 @@ use anyhow::{Context, Result, anyhow, ensure};
 use rand::distr::{Alphanumeric, SampleString};
 use rushes_format::Role;
 use rushes_hub_api::join::{JoinError, Settings, join};
-use rushes_hub_api::{Enrolment, HubError, Token};
+use rushes_hub_api::{Enrolment, HubClient, HubError, Token};
+use rushes_ledger::Action;
 use rushes_terminal::{print_json, print_table, say};
 use serde::Serialize;
 use tokio::process::Command;
@@ -66,10 +67,13 @@ impl Login {
     pub async fn change_password(self, folder: &Folder) -> Result<()> {
         let password = self.new_password()?;
         let _lock = folder.lock_people()?;
-        folder.find(&self.name)?;
+        let person = folder.find(&self.name)?;
         folder.samba.set_password(&self.name, &password).await?;
         self.show(&password)?;
-        folder.samba.end_sessions(&self.name).await
+        folder.samba.end_sessions(&self.name).await?;
+        tell_hub(&Enrolment::load(&person.data)?, Action::SignOut).await.context(
+            "the password has changed, but their console sessions go on; change it again once the hub answers",
+        )
     }
 }
 
@@ -91,6 +95,7 @@ impl Add {
             "{name} is here already; see `rushes gateway password`"
         );
         let enrolment = self.enrol(folder).await.context(format!("{name} cannot join"))?;
+        lodge(folder, &enrolment).await.context(format!("{name} cannot join"))?;
         name.make_account().await?;
         folder.samba.set_password(name, &password).await?;
         let (person, member) = (folder.admit(name, &enrolment)?, enrolment.member);
@@ -138,6 +143,18 @@ impl Add {
             _ => error.into(),
         })
     }
+}
+
+/// From now on, revoking the gateway revokes this person's workstation.
+pub(crate) async fn lodge(folder: &Folder, person: &Enrolment) -> Result<()> {
+    tell_hub(person, Action::Lodge(folder.enrolment.member.id)).await
+}
+
+async fn tell_hub(person: &Enrolment, action: Action) -> Result<()> {
+    let hub = HubClient::for_command(person)?;
+    hub.wait_for_hub(MAX_SENDING_WAIT).await?;
+    hub.manage(action).await?;
+    Ok(())
 }
 
 async fn invite(own: &Enrolment, name: &Name) -> Result<String> {

@@ -18,7 +18,7 @@ use tokio_util::sync::CancellationToken;
 use crate::folder::Folder;
 use crate::person::{Home, Person};
 use crate::service::Service;
-use crate::{page, tool};
+use crate::{page, people, tool};
 
 /// How often it looks for people who have been added or removed.
 const REVIEW_INTERVAL: Duration = Duration::from_millis(250);
@@ -122,7 +122,14 @@ impl Run {
                 sleep(REVIEW_INTERVAL).await;
             }
         };
+        // They may have been added by an earlier release, or before the gateway was replaced.
+        let lodging = async {
+            while people::lodge(folder, &enrolment).await.is_err() {
+                sleep(RETRY_INTERVAL).await;
+            }
+        };
         tokio::join!(
+            stop.run_until_cancelled(lodging),
             mount.keep_running(&stop, reconnect),
             stop.run_until_cancelled(then_cancel(removal, &stop)),
             stop.run_until_cancelled(page::keep_current(person, &home, self.console.as_deref())),

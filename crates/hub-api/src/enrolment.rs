@@ -1,8 +1,8 @@
 //! What joining leaves in a machine's data folder, which only its owner may enter.
 //!
 //! `enrolment` holds the keys. `roster` holds what the hub last said, without which an offline
-//! start knows no store and no revocation. `revocations` holds all that any hub has told of. A crash
-//! leaves each one whole, old or new.
+//! start knows no store and no revocation. `revocations` holds all that any hub has told of.
+//! `application` holds the key of a join that has had no answer. A crash leaves each one whole, old or new.
 
 use std::fs::{self, DirBuilder, File, Permissions};
 use std::io::{self, Write};
@@ -13,8 +13,8 @@ use std::time::Duration;
 use std::{env, fmt};
 
 use rushes_format::{ReceiptKey, Role, StudioSecret, codec};
-use rushes_ledger::Member;
-use rushes_wire::{Authority, Credentials, Identity};
+use rushes_ledger::{InvitationId, Member};
+use rushes_wire::{Authority, Credentials, Identity, MachineKey};
 use serde::{Deserialize, Serialize};
 
 use crate::{Revocation, Roster};
@@ -26,6 +26,7 @@ const ROUTE_NAME_AGE: Duration = Duration::from_secs(30);
 const ENROLMENT_FILE: &str = "enrolment";
 const ROSTER_FILE: &str = "roster";
 const REVOCATIONS_FILE: &str = "revocations";
+const APPLICATION_FILE: &str = "application";
 const OWNER_ONLY: u32 = 0o700;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -141,7 +142,7 @@ impl Enrolment {
     }
 
     pub fn save(&self) -> Result<()> {
-        self.replace_file(ENROLMENT_FILE, &codec::encode(self))
+        replace_file(&self.folder, ENROLMENT_FILE, &codec::encode(self))
     }
 
     /// Call this once in a process and share the result, so that a revocation or a renewal
@@ -163,7 +164,7 @@ impl Enrolment {
     }
 
     pub fn save_roster(&self, roster: &Roster) -> Result<()> {
-        self.replace_file(ROSTER_FILE, &codec::encode(roster))
+        replace_file(&self.folder, ROSTER_FILE, &codec::encode(roster))
     }
 
     pub fn revocations(&self) -> Vec<Revocation> {
@@ -172,7 +173,7 @@ impl Enrolment {
     }
 
     pub fn save_revocations(&self, all: &Vec<Revocation>) -> Result<()> {
-        self.replace_file(REVOCATIONS_FILE, &codec::encode(all))
+        replace_file(&self.folder, REVOCATIONS_FILE, &codec::encode(all))
     }
 
     /// The replicas in `roster`, then any others that were known at joining.
@@ -190,18 +191,37 @@ impl Enrolment {
             .await
             .or_else(|error| self.member.address.clone().ok_or(error))
     }
+}
 
-    fn replace_file(&self, name: &str, bytes: &[u8]) -> Result<()> {
-        let path = self.folder.join(name);
-        let replace = || {
-            let mut file = tempfile::NamedTempFile::new_in(&self.folder)?;
-            file.write_all(bytes)?;
-            file.as_file().sync_all()?;
-            file.persist(&path)?;
-            File::open(&self.folder)?.sync_all()
-        };
-        replace().map_err(|cause| EnrolmentError::Disk { path: path.clone(), cause })
+/// A join that fails may still take effect, so another with that invitation has the same key.
+pub(crate) fn key_to_apply_with(
+    folder: &Path,
+    invitation: InvitationId,
+    new: MachineKey,
+) -> Result<MachineKey> {
+    let earlier = fs::read(folder.join(APPLICATION_FILE)).unwrap_or_default();
+    match codec::decode::<(InvitationId, MachineKey)>(&earlier) {
+        Ok((id, key)) if id == invitation => Ok(key),
+        _ => replace_file(folder, APPLICATION_FILE, &codec::encode(&(invitation, &new)))
+            .map(|()| new),
     }
+}
+
+pub(crate) fn end_application(folder: &Path) -> Result<()> {
+    let path = folder.join(APPLICATION_FILE);
+    fs::remove_file(&path).map_err(|cause| EnrolmentError::Disk { path, cause })
+}
+
+fn replace_file(folder: &Path, name: &str, bytes: &[u8]) -> Result<()> {
+    let path = folder.join(name);
+    let replace = || {
+        let mut file = tempfile::NamedTempFile::new_in(folder)?;
+        file.write_all(bytes)?;
+        file.as_file().sync_all()?;
+        file.persist(&path)?;
+        File::open(folder)?.sync_all()
+    };
+    replace().map_err(|cause| EnrolmentError::Disk { path: path.clone(), cause })
 }
 
 /// The address given; else the one listened on; else, for a wildcard, the one that faces the hub.

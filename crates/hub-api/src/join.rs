@@ -14,7 +14,7 @@ use rushes_wire::{
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::enrolment::advertised_address;
+use crate::enrolment::{advertised_address, end_application, key_to_apply_with};
 use crate::protocol::{HubProtocol, Request, Response, unpack};
 use crate::{Enrolment, EnrolmentError, HubError, InvitationSecret, Roster, Secrets, Token};
 
@@ -86,6 +86,8 @@ pub struct Settings {
 
 #[derive(Debug, thiserror::Error)]
 pub enum JoinError {
+    #[error("{0}. Joining needs the hub and a store; run the same command again once both are up")]
+    Unanswered(HubError),
     #[error(transparent)]
     Hub(#[from] HubError),
     #[error(transparent)]
@@ -105,28 +107,40 @@ pub async fn join(token: &Token, settings: Settings) -> Result<Enrolment, JoinEr
         },
         Err(_) => Enrolment::prepare_folder(&folder)?,
     }
-    let key = MachineKey::generate()?;
+    let key = key_to_apply_with(&folder, token.secret.id(), MachineKey::generate()?)?;
     let address = advertised_address(advertise.as_deref(), listen, &token.hubs).await?;
     let application = Application::new(token.secret, name, address, &key)?;
 
     let Admission { member, authority, certificate, secrets, roster } =
-        *apply_to_leader(token, &application).await?;
+        match apply_to_leader(token, &application).await {
+            Ok(admission) => *admission,
+            Err(refusal @ HubError::Refused(_)) => {
+                end_application(&folder)?;
+                return Err(refusal.into());
+            }
+            Err(error) if error.is_transient() => return Err(JoinError::Unanswered(error)),
+            Err(error) => return Err(error.into()),
+        };
     let credentials = Credentials { authority, certificate, key };
     let hubs = token.hubs.clone();
     let mut enrolment = Enrolment { folder, member, credentials, secrets, hubs, listen, advertise };
     enrolment.hubs = enrolment.hub_addresses(&roster);
     enrolment.save_roster(&roster)?;
     enrolment.save()?;
+    end_application(&enrolment.folder)?;
     Ok(enrolment)
 }
 
-/// Only for a machine that a restored hub has forgotten. It keeps its id, its name and its key, and
-/// so all that it has to send again.
+/// Only for a machine that a restored hub has forgotten, or whose hub has moved. It keeps its id, its
+/// name and its key, and so all that it has to send again.
 async fn rejoin(token: &Token, mut enrolment: Enrolment) -> Result<Enrolment, JoinError> {
     let (identity, name) = (enrolment.identity()?, enrolment.member.name.clone());
     let address = enrolment.advertised_address().await?;
     let application = Application::new(token.secret, name, address, &enrolment.credentials.key)?;
     let request = Request::Rejoin(Box::new(application));
+    let known = enrolment.hub_addresses(&enrolment.last_roster());
+    let unknown = token.hubs.iter().filter(|it| !known.contains(it));
+    enrolment.hubs.splice(..0, unknown.cloned());
     for address in &token.hubs {
         let exchange = async {
             let hub =
@@ -142,6 +156,11 @@ async fn rejoin(token: &Token, mut enrolment: Enrolment) -> Result<Enrolment, Jo
                 return Ok(enrolment);
             }
             Ok(Err(refusal @ HubError::Refused(_))) => return Err(refusal.into()),
+            // This studio's hub knows it, and was out of its reach.
+            Ok(Err(HubError::Failed(_))) if !known.contains(address) => {
+                enrolment.save()?;
+                return Ok(enrolment);
+            }
             // A replica's files belong to its id.
             Ok(Err(error @ HubError::ShutOut(_))) if token.role != Role::Hub => {
                 return Err(error.into());

@@ -20,6 +20,8 @@ pub struct Pass {
     pub user: Option<String>,
     /// The machine that asked for the code. Revoking it signs the browser out.
     pub machine: MachineId,
+    /// That machine's count at the time. A further one does the same.
+    pub sign_outs: u64,
 }
 
 impl SignInCode {

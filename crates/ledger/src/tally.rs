@@ -39,7 +39,8 @@ fn bytes_of(content: &Content) -> u64 {
 
 impl Version {
     pub(crate) fn kept_bytes(&self) -> u64 {
-        self.content.as_ref().filter(|_| self.expired.is_none()).map_or(0, bytes_of)
+        let is_kept = self.expired.is_none() && self.kind != crate::VersionKind::Superseded;
+        self.content.as_ref().filter(|_| is_kept).map_or(0, bytes_of)
     }
 }
 

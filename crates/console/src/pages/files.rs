@@ -217,7 +217,7 @@ async fn history(
 
 fn describe(kind: VersionKind) -> String {
     match kind {
-        VersionKind::Saved | VersionKind::Checkpoint => "Saved".into(),
+        VersionKind::Saved | VersionKind::Checkpoint | VersionKind::Superseded => "Saved".into(),
         VersionKind::Restored(number) => format!("Restored from version {number}"),
         VersionKind::Chosen(number) => format!("Version {number} chosen in a conflict"),
         VersionKind::Deleted => "Deleted".into(),

@@ -107,7 +107,7 @@ pub async fn trash(
         let last = hub.query_pages(MAX_RECORDS_READ, |from| Query::LastInTrash { under, from });
         rushes_ledger::gather_remainders(&mut all, &last.await?, &revived);
     }
-    all.retain(|it| pattern.matches(&it.entry.name.key().0));
+    all.retain(|it| pattern.matches_name(&it.entry.name));
     all.sort_by_key(|it| Reverse(it.deleted.as_ref().map(|it| it.committed)));
     let (deleted, links) = paging.cut(all, &sought.as_parameters());
     let (mut rows, mut projects) = (Vec::new(), Projects::default());

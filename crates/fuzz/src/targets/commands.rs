@@ -181,6 +181,8 @@ pub fn requests() -> Vec<Request> {
         Action::BreakReservation(ReservationId(1)),
         Action::Invite(Invitation { id: InvitationId([2; 32]), ..invitation() }),
         Action::SetAddress("host:2".into()),
+        Action::Lodge(MachineId(9)),
+        Action::SignOut,
         Action::Revoke(MachineId(9)),
         Action::Keep(Keeping::Retain { project, rule }),
         Action::Keep(Keeping::Quota { project, bytes: Some(1) }),

@@ -90,7 +90,12 @@ impl Service {
             Role::Store => return Err(Refusal::Forbidden.into()),
         };
         self.require_lead()?;
-        let pass = Pass { user, machine: asker.id };
+        let (view, query) = (self.replica.applied_view(), ledger::Query::SignOuts(asker.id));
+        let ledger::Answer::SignOuts(sign_outs) = ledger::query(&view, &asker.id.into(), &query)?
+        else {
+            unreachable!("a query has the answer of its name");
+        };
+        let pass = Pass { user, machine: asker.id, sign_outs };
         Ok(self.codes.issue(Instant::now(), pass, term).to_string())
     }
 

@@ -44,7 +44,7 @@ mod tests {
     #[test]
     fn a_code_works_once_and_in_its_time() {
         let (codes, now, term) = (OpenCodes::default(), Instant::now(), Duration::from_secs(60));
-        let pass = Pass { user: None, machine: MachineId(1) };
+        let pass = Pass { user: None, machine: MachineId(1), sign_outs: 0 };
         let [used, late] = [(); 2].map(|()| codes.issue(now, pass.clone(), term));
         assert_eq!(codes.redeem(now, used.to_string().parse().unwrap()), Some(pass));
         assert_eq!(codes.redeem(now, used), None);

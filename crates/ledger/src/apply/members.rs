@@ -140,10 +140,17 @@ impl<T: TablesMut> Step<'_, T> {
         if member.revoked.is_none() {
             self.strike_off(&caller.author, member);
         }
+        self.revoke_lodgers(caller, machine);
         Ok(())
     }
 
-    fn strike_off(&mut self, by: &Author, member: Member) {
+    pub(super) fn sign_out(&mut self, caller: &Caller) -> Result<(), Refusal> {
+        let key = keys::sign_outs(caller.author.machine);
+        self.tables.put_row(&key, &(self.tables.row::<u64>(&key).unwrap_or_default() + 1));
+        Ok(())
+    }
+
+    pub(super) fn strike_off(&mut self, by: &Author, member: Member) {
         self.audit(by, "revoke", format!("{} {}", member.role, member.name));
         self.withdraw_invitations_of_machine(by, member.id);
         if self.named(&member.name).is_some_and(|named| named.id == member.id) {

@@ -45,12 +45,17 @@ impl<T: TablesMut> Step<'_, T> {
             || self.now().since(last.committed) > CHECKPOINT_LIFE
             || is_frozen(self.tables, VersionId(file, last.number))
             || self.tables.first::<u64>(keys::UNREADY).is_some();
+        stored.let_go(&last);
         if may_be_in_use || last.number != stored.history_length {
-            let hidden = Version { kind: VersionKind::Checkpoint, ..last };
+            let kind = match self.rules >= crate::Rules::Seventh {
+                true => VersionKind::Superseded,
+                false => VersionKind::Checkpoint,
+            };
+            let hidden = Version { kind, ..last };
+            stored.take_in(&hidden);
             return self.tables.put_row(&keys::history(file, hidden.number), &hidden);
         }
         stored.history_length -= 1;
-        stored.let_go(&last);
         self.tables.delete(&keys::owners(last.op));
         if let Some(blocks) = stored.entry.content.blocks().filter(|_| last.content != new.content)
         {

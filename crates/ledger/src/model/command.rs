@@ -119,6 +119,10 @@ pub enum Action {
     /// Every register in the bucket has been heeded.
     StopAwaitingRegisters,
     Keep(crate::Keeping),
+    /// Any workstation, for itself: it runs on this one's computer, and is to be revoked with it.
+    Lodge(MachineId),
+    /// Any machine, for itself: ends its sign-in codes, and the console's sessions that they began.
+    SignOut,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

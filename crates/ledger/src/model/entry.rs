@@ -306,6 +306,8 @@ pub enum VersionKind {
     /// In a row, one that its recording has gone on from, and that may still be in use. Histories leave
     /// those out, and give this kind to the current one, whose row may yet go.
     Checkpoint,
+    /// As such a row, from the seventh edition on, where it adds nothing to any folder's usage.
+    Superseded,
 }
 
 impl VersionKind {

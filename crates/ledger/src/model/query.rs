@@ -107,6 +107,8 @@ pub enum Query {
     },
     /// [`Answer::Folders`]: those that are in another project than the one given with each.
     Strayed(Vec<(FileId, FileId)>),
+    /// How many times a machine has sent [`crate::Action::SignOut`].
+    SignOuts(rushes_format::MachineId),
     /// [`Answer::Setback`].
     Setback,
     /// [`Answer::Rights`]: the asker's own.
@@ -215,6 +217,7 @@ pub enum Answer {
     Folders(Vec<(FileId, FileId)>),
     /// Changes whenever the bucket may have gone back, or been replaced.
     Setback(u64),
+    SignOuts(u64),
     Rights(User),
     Access(Option<Access>),
     Members(Page<Member>),

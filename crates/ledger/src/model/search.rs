@@ -5,6 +5,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Cursor, DrivePath, FileId, Name, Refusal, Time};
 
+const ANYTHING: &str = "(?s-u:.*)";
 const SKETCH_BYTES: usize = 128;
 
 /// Some of a search. Each can be given to the hub by itself, so several may run side by side.
@@ -43,6 +44,8 @@ pub struct Match {
 /// A whole name, with the shell's `*`, `?`, `[…]` and `\`. It ignores case, as names do.
 pub struct NamePattern {
     regex: Regex,
+    /// With `*` for each wildcard, since one letter of a name can be several of its key, as `ß` is.
+    loose: Regex,
     needs: NameSketch,
 }
 
@@ -51,12 +54,14 @@ impl NamePattern {
         let key = pattern.key().0;
         let (mut regex, mut needs, mut literal) =
             (String::from("^"), NameSketch::default(), Vec::new());
+        let mut loose = regex.clone();
         for chunk in key.utf8_chunks() {
             let mut rest = chunk.valid();
             while !rest.is_empty() {
                 if let Some((wildcard, after)) = split_wildcard(rest) {
                     needs.add(&std::mem::take(&mut literal));
                     regex += &wildcard;
+                    loose += ANYTHING;
                     rest = after;
                 } else {
                     let escaped = rest.strip_prefix('\\').filter(|it| !it.is_empty());
@@ -64,16 +69,33 @@ impl NamePattern {
                     let (letter, after) = text.split_at(text.ceil_char_boundary(1));
                     literal.extend(letter.bytes());
                     regex += &regex::escape(letter);
+                    loose += &regex::escape(letter);
                     rest = after;
                 }
             }
             literal.extend(chunk.invalid());
-            regex.extend(chunk.invalid().iter().map(|byte| format!(r"(?-u:\x{byte:02x})")));
+            for it in [&mut regex, &mut loose] {
+                it.extend(chunk.invalid().iter().map(|byte| format!(r"(?-u:\x{byte:02x})")));
+            }
         }
         needs.add(&literal);
-        let regex = RegexBuilder::new(&(regex + "$")).case_insensitive(true).build();
         let reason = r"a range in the pattern runs backwards, or a class is unknown; for a bracket itself, write \[";
-        Ok(Self { regex: regex.map_err(|_| Refusal::Invalid(reason.into()))?, needs })
+        let build = |it: String| {
+            let regex = RegexBuilder::new(&(it + "$")).case_insensitive(true).build();
+            regex.map_err(|_| Refusal::Invalid(reason.into()))
+        };
+        Ok(Self { regex: build(regex)?, loose: build(loose)?, needs })
+    }
+
+    /// As its key, or as it was typed. A byte that is not UTF-8 is one letter.
+    pub fn matches_name(&self, name: &Name) -> bool {
+        let chunks = name.as_bytes().utf8_chunks();
+        let typed = chunks.map(|it| it.valid().to_owned() + &"\u{fffd}".repeat(it.invalid().len()));
+        self.matches(&name.key().0) || self.matches(String::from_iter(typed).as_bytes())
+    }
+
+    pub(crate) fn may_match(&self, name_key: &[u8]) -> bool {
+        self.loose.is_match(name_key)
     }
 
     pub fn matches(&self, name_key: &[u8]) -> bool {
@@ -88,7 +110,7 @@ impl NamePattern {
 /// The regular expression for a wildcard that `text` starts with, and what follows it.
 fn split_wildcard(text: &str) -> Option<(String, &str)> {
     match text.split_at_checked(1)? {
-        ("*", rest) => Some(("(?s-u:.*)".into(), rest)),
+        ("*", rest) => Some((ANYTHING.into(), rest)),
         ("?", rest) => Some(("(?s:.)".into(), rest)),
         ("[", rest) => {
             let negated = rest.strip_prefix(['!', '^']);

@@ -50,7 +50,7 @@ pub fn query(tables: &impl Tables, asker: &Actor, query: &Query) -> Result<Answe
             let page = tables.page::<Version>(&keys::histories(file), from);
             Answer::History(page.filter_map(|it| match &growing {
                 Some(entry) if entry.version == it.number => Some(Version { kind, ..it }),
-                _ => (it.kind != kind).then_some(it),
+                _ => (![kind, crate::VersionKind::Superseded].contains(&it.kind)).then_some(it),
             }))
         }
         Query::Conflicts { under, from } => Answer::Files(view.conflicts(*under, from)?),
@@ -96,6 +96,9 @@ pub fn query(tables: &impl Tables, asker: &Actor, query: &Query) -> Result<Answe
         Query::StillKept { saves, formerly } => Answer::Saves(view.still_kept(saves, formerly)?),
         Query::Strayed(folders) => Answer::Folders(view.strayed(folders)?),
         Query::Setback => Answer::Setback(view.setback()),
+        Query::SignOuts(machine) => {
+            Answer::SignOuts(tables.row(&keys::sign_outs(*machine)).unwrap_or_default())
+        }
         Query::Rights => Answer::Rights(caller.user.clone()),
         Query::Access { user, project } => {
             caller.require(Access::Admin, *project)?;

@@ -78,9 +78,11 @@ impl<T: Tables> Search<'_, T> {
         let mut next = None;
         view.tables.scan(&start, &keys::end_of(&prefix), &mut |key, row| {
             let name_key = &key[prefix.len()..];
-            let entry = self.pattern.matches(name_key).then(|| decode::<Stored>(row).entry);
+            let entry = self.pattern.may_match(name_key).then(|| decode::<Stored>(row).entry);
             let entry = entry.filter(|it| {
-                it.has_version() && view.sees_in(folder, project_of(&[], it.id, it.is_folder()))
+                it.has_version()
+                    && self.pattern.matches_name(&it.name)
+                    && view.sees_in(folder, project_of(&[], it.id, it.is_folder()))
             });
             // A cursor holds a name, so in the root it must be one that the asker may see.
             let may_stop = entry.is_some() || folder != FileId::ROOT;

@@ -239,3 +239,34 @@ fn verify_finds_a_damaged_block_of_an_old_version_of_a_deleted_file() {
     fs::write(large.trim(), block).unwrap();
     assert!(format!("{:#}", verify().unwrap_err()).contains("lacks sound blocks of 1 version"));
 }
+
+#[test]
+fn h132_a_join_that_failed_with_the_store_down_works_when_repeated() {
+    let studio = Studio::with_offices(&[("soho", 1)]);
+    let token = invite(&studio, &[]);
+    studio.stop(&["store-1"]).unwrap();
+    let complaint = fail(&mut join(&studio, &token, "new"));
+    studio.start(&["store-1"]).unwrap();
+    wait_until("the first has taken effect", || {
+        admin_report(&studio, "machines").iter().any(|it| it["name"] == "new")
+    });
+    succeed(&mut join(&studio, &token, "new"));
+    assert!(complaint.contains("a store"), "{complaint}");
+    succeed(rushes(&["admin", "status", "--data"]).arg(studio.scratch().join("new")));
+}
+
+#[test]
+fn h133_a_token_tells_an_enrolled_machine_where_its_hub_has_moved() {
+    let studio = Studio::with_offices(&[("soho", 1)]);
+    succeed(&mut join(&studio, &invite(&studio, &[]), "laptop"));
+    let folder = studio.scratch().join("laptop");
+    let mut before = rushes_hub_api::Enrolment::load(&folder).unwrap();
+    let silent = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    before.hubs = vec![silent.local_addr().unwrap().to_string()];
+    before.save().unwrap();
+    before.save_roster(&Default::default()).unwrap();
+
+    succeed(&mut join(&studio, &invite(&studio, &[]), "laptop"));
+    succeed(rushes(&["admin", "status", "--data"]).arg(&folder));
+    assert_eq!(rushes_hub_api::Enrolment::load(&folder).unwrap().member.id, before.member.id);
+}

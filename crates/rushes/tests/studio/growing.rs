@@ -181,6 +181,23 @@ fn a_follower_gets_the_last_frame_and_never_the_finished_header() {
 }
 
 #[test]
+fn t63_a_recording_whose_header_is_kept_up_to_date_is_counted_once() {
+    let (_studio, a, b) = live_pair();
+    let mut feed = Feed::start(&a, &b);
+    for turn in 1..=3 {
+        feed.writer.write_all_at(&[turn; 8], 0).unwrap();
+        feed.add(MIB);
+        wait_until("it shows", || {
+            fs::read(b.path(FEED)).is_ok_and(|it| it.starts_with(&[turn; 8]))
+        });
+    }
+    feed.close();
+    a.sync();
+    assert_eq!(a.history(FEED).len(), 1);
+    assert_eq!(a.json(&["usage", "film"])["history_bytes"], 0);
+}
+
+#[test]
 fn what_was_shown_outlives_the_recorder() {
     let (studio, a, b) = live_pair();
     let mut feed = Feed::start(&a, &b);

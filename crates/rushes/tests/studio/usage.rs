@@ -96,3 +96,15 @@ fn w103_u11_a_full_project_lets_a_save_that_has_begun_be_finished() {
     wait_until("it is full", || fs::File::options().append(true).open(b.path("film/cut")).is_err());
     assert_eq!(errno(fs::File::options().write(true).open(b.path("film/movie"))), libc::EDQUOT);
 }
+
+#[test]
+fn t64_find_takes_any_letter_for_one_and_may_match_the_folder_itself() {
+    let (_studio, a, _b) = Studio::pair();
+    a.shell(r"mkdir film; cd film; touch Straße.mov Strasze.mov $(printf 'caf\351.mov')");
+    for (pattern, count) in
+        [("stra?e.mov", 1), ("stra[!f]e.*", 1), ("caf?.mov", 1), ("f?lm", 1), ("caf??.mov", 0)]
+    {
+        let found = a.json(&["find", "film", "--name", pattern]);
+        assert_eq!(found.as_array().unwrap().len(), count, "{pattern}");
+    }
+}

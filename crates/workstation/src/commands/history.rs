@@ -70,7 +70,7 @@ pub(super) async fn history(context: &Context<'_>) -> anyhow::Result<Vec<Version
         let id = (ledger::VersionId(file, version.number), version.op);
         let kind = match version.kind {
             _ if version.expired.is_some() => "expired",
-            VersionKind::Saved | VersionKind::Checkpoint => "saved",
+            VersionKind::Saved | VersionKind::Checkpoint | VersionKind::Superseded => "saved",
             VersionKind::Restored(_) => "restored",
             VersionKind::Chosen(_) => "chosen",
             VersionKind::Deleted => "deleted",

@@ -27,7 +27,10 @@ pub(super) async fn find(context: &Context<'_>, pattern: &[u8]) -> Result<Vec<Os
     context.report("searching");
     let matches = context.parts.hub.find((under, &pattern), seen(context), MAX_ITEMS).await?;
     ensure!(matches.len() <= MAX_ITEMS, "over {MAX_ITEMS} names match; search a smaller folder");
-    Ok(matches.iter().map(|it| context.in_mount(&it.path).into()).collect())
+    let pattern = rushes_ledger::NamePattern::new(&pattern)?;
+    let itself = context.path.0.last().filter(|it| pattern.matches_name(it)).map(|_| &context.path);
+    let paths = itself.into_iter().chain(matches.iter().map(|it| &it.path));
+    Ok(paths.map(|it| context.in_mount(it).into()).collect())
 }
 
 async fn once_counted(context: &Context<'_>, file: FileId) -> Result<UsageReport> {

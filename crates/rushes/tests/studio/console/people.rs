@@ -109,3 +109,24 @@ fn a_projects_admin_gives_access_to_that_project_and_manages_nothing_else() {
     let form = [("token", token.as_str().unwrap()), ("user", &b.user), ("admin", "on")];
     assert_eq!(visit.status_of("/person", Some(&form), true), 403);
 }
+
+#[test]
+fn a34_a_new_gateway_password_ends_that_persons_sessions_and_codes() {
+    let visit = Visit::start();
+    let gateway = visit.studio.make_gateway("soho-1", &["--person-cache=16MiB"]).unwrap();
+    gateway.add("ann", &["--all-projects"]).unwrap();
+    let sign_in_page = || {
+        let mut command = rushes(&["admin", "sign-in", "--data"]);
+        format!(
+            "/sign-in?code={}",
+            succeed(command.arg(gateway.node.data.join("gateway/people/ann"))).trim()
+        )
+    };
+    visit.open(&sign_in_page(), "Sign out");
+    let earlier = sign_in_page();
+    gateway.run(&["password", "ann"], "").unwrap();
+    assert_eq!(visit.status_of("/files", None, true), 401);
+    visit.open(&earlier, "session has ended");
+    visit.open(&sign_in_page(), "Sign out");
+    assert_eq!(visit.status_of("/files", None, true), 200);
+}

@@ -186,6 +186,20 @@ fn a_revoked_persons_page_says_so() {
     wait_until("it does", || get(&gateway, "ann", "news", "Rushes.html").contains("been revoked"));
 }
 
+#[test]
+fn a37_revoking_a_gateway_revokes_its_people_even_while_it_is_off() {
+    let (studio, gateway, b) = up();
+    gateway.add("bob", &[]).unwrap();
+    let name = gateway.node.name.clone();
+    drop(gateway);
+    studio.administer(&["admin", "revoke", &name]).unwrap();
+    let audit = studio.administer(&["admin", "audit"]).unwrap();
+    let revoked = Vec::from_iter(audit.lines().filter(|it| it.contains("revoke")));
+    assert_eq!(revoked.len(), 3, "{audit}");
+    assert!(["-ann", "-bob"].iter().all(|name| revoked.iter().any(|it| it.contains(name))));
+    b.sync();
+}
+
 /// Runs Python with `open_as(person, name, access)`, which shares with nobody, over one connection a login.
 fn with_opens(gateway: &Gateway, steps: &str) -> String {
     const HEAD: &str = r"import functools, sys, uuid
