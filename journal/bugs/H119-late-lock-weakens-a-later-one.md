@@ -10,4 +10,6 @@
 
 **Test.** `h119_a_late_request_does_not_weaken_the_lock_that_followed_it`.
 
-**Left.** A late request with no later lease in its way is still granted: a lock for 20 s, and a reservation until it is released.
+**Later.** A late request could also renew a released reservation, or end a new one. A workstation now records the requests that it has given up, and its next request names them. The hub then answers them as repeats (`a30_*` in the drive's `reservations.rs`).
+
+**Left.** One that arrives before any later request of its workstation still takes effect, as does a lock that was on its way at a crash.

@@ -1,9 +1,11 @@
-# H133: a laptop cannot be told where the hub has moved
+# H133: a laptop could not be told where the hub had moved
 
 **Found by** an independent test of the operator's tools.
 
-**Showed.** It was off while the lone replica moved, and stays offline.
+**Showed.** It was off while the lone replica moved, and stayed offline.
 
-**Cause.** It knows only the old address, and `join` refuses a new token.
+**Cause.** `join` reached the hub, heard that the machine was enrolled, and kept none of the token's addresses.
 
-**Open.** No fix has been tried, and it has no test.
+**Fix.** If this studio's hub answers at an address that the machine lacks, `join` keeps it and succeeds.
+
+**Test.** `h133_*` in `studio/enrolment.rs`.

@@ -10,4 +10,4 @@
 
 **Test.** `t64_a_named_class_matches_as_in_the_shell`.
 
-**Left.** `?` matches neither `ß` nor a byte that is not UTF-8.
+**Later.** `?` missed `ß` and bytes that are not UTF-8, so a name is now also matched as it was typed. The folder itself can match (`t64_*` in `studio/usage.rs`).

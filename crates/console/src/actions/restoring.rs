@@ -25,13 +25,13 @@ const MAX_RENAMED_SHOWN: usize = 20;
 pub struct RestoreForm {
     token: String,
     nonce: String,
-    /// The version that the page showed as current, or none if it showed the file as deleted.
+    /// The version that the page showed as the last, and whether the file was live.
     seen: String,
     version: u64,
 }
 
 pub fn button(visitor: &Visitor, entry: &Entry, version: u64, is_live: bool) -> Markup {
-    let seen = serde_json::to_string(&is_live.then_some(entry.made_by)).expect("plain data");
+    let seen = serde_json::to_string(&(entry.made_by, is_live)).expect("plain data");
     html! {
         form method="post" action={ (file_url(entry.id)) "/restore" } {
             (form_token(&visitor.session)) (form_nonce())
@@ -48,7 +48,9 @@ pub async fn restore(
 ) -> PageResult<Redirect> {
     visitor.session.check_form(&form.token)?;
     let (file, version) = (parse_id(&id)?, form.version);
-    let base: Option<OpId> = serde_json::from_str(&form.seen).map_err(|_| malformed())?;
+    let (last, was_live): (OpId, bool) =
+        serde_json::from_str(&form.seen).map_err(|_| malformed())?;
+    let base = was_live.then_some(last);
     let number = |change| {
         (u64::from_le_bytes(drawn_once(&visitor, &form.nonce, &format!("{change:?}"))), change)
     };
@@ -60,6 +62,8 @@ pub async fn restore(
             return Err(Refusal::Stale.into());
         }
         inside.retain(|it| it.entry.id != file);
+    } else if located.entry.made_by != last && !is_repeat(&visitor, changes[0].0).await? {
+        return Err(Refusal::Stale.into());
     }
     for Located { entry, .. } in &inside {
         changes.push(number(Change::Restore {

@@ -85,6 +85,7 @@ pub async fn show_root(visitor: Visitor, Parameters(paging): Parameters<Paging>)
         (Sought::default().form(folder, false))
         (usage::of_projects(&visitor, &entries).await?)
         (links)
+        (usage::of_deleted_projects(&visitor).await?)
     };
     Ok(page(&visitor, Section::Files, Refresh::Live, content))
 }
@@ -102,6 +103,7 @@ pub async fn show(
     }
     let Located { entry, mut path, deleted } = locate(&visitor, file).await?;
     let reserved = reservation_over(&visitor, entry.id, &path).await?;
+    let earlier = earlier_files(&visitor, &entry, &path).await?;
     path.0.pop();
     let access = Projects::default().access_to(&visitor, &entry).await?;
     let may_edit = access >= Some(Access::Editor);
@@ -126,6 +128,7 @@ pub async fn show(
         }
         @if !entry.is_folder() {
             (history(&visitor, &entry, deleted.is_none(), may_edit, paging).await?)
+            (earlier)
         } @else if deleted.is_none() {
             (usage::summary(&visitor, entry.id).await?)
             (Sought::default().form(entry.id, false))
@@ -213,6 +216,27 @@ async fn history(
     let list =
         table(&["Version", "What happened", ">Size", "By", "Committed", ""], "No versions.", rows);
     Ok(html! { h2 { "History" } (list) (links) })
+}
+
+/// Each has a history of its own.
+async fn earlier_files(visitor: &Visitor, entry: &Entry, path: &DrivePath) -> PageResult {
+    let query = |_| Query::Occupants(path.clone());
+    let mut all: Vec<Located> = match visitor.hub.query_pages(MAX_RECORDS_READ, query).await {
+        Err(rushes_hub_api::HubError::Refused(Refusal::NotFound)) => Vec::new(),
+        all => all?,
+    };
+    all.retain(|it| it.entry.id != entry.id && !it.entry.is_folder());
+    let rows = Vec::from_iter(all.iter().filter_map(|Located { entry, deleted, .. }| {
+        let size = html! { (size_of_content(Some(&entry.content))) };
+        let when = moment(deleted.as_ref()?.committed);
+        Some(row(entry.id, [file_link(entry.id, &entry.name), size, author(&entry.author), when]))
+    }));
+    Ok(html! {
+        @if !rows.is_empty() {
+            h2 { "Other files that had this path" }
+            (table(&["Name", ">Size", "Saved by", "Deleted"], "", rows))
+        }
+    })
 }
 
 fn describe(kind: VersionKind) -> String {

@@ -29,15 +29,17 @@ pub struct Sought {
 }
 
 impl Sought {
-    /// With no `*` or `?`, it is any part of a name.
+    /// With no `*` or `?`, it is any part of a name. Of a path, only the last name counts.
     fn pattern(&self) -> PageResult<Name> {
-        let typed = self.name.trim();
+        let typed = self.name.trim().rsplit('/').find(|it| !it.is_empty()).unwrap_or_default();
         let pattern = match typed.contains(['*', '?']) {
             true => typed.to_owned(),
             false => format!("*{}*", typed.replace('\\', r"\\").replace('[', r"\[")),
         };
         let advice = "type a file's name, or a part of it, without its folders";
-        Ok(Name::new(pattern).map_err(|_| Refusal::Invalid(advice.into()))?)
+        // The longest names leave no room for wildcards.
+        let pattern = Name::new(pattern).or_else(|_| Name::new(typed));
+        Ok(pattern.map_err(|_| Refusal::Invalid(advice.into()))?)
     }
 
     fn as_parameters(&self) -> String {
@@ -51,7 +53,7 @@ impl Sought {
                 input type="search" name="name" value=(self.name) aria-label="Name"
                     placeholder="Part of a name, or sh010*.exr";
                 button { "Find" }
-                @if !is_in_trash { a href={ (trash) "?" (self.as_parameters()) } { "Look in the trash" } }
+                @if !is_in_trash { button.quiet formaction=(trash) { "Look in the trash" } }
             }
         }
     }

@@ -87,6 +87,7 @@ pub fn pulls(pulls: &[Pull]) -> Markup {
                     (plot::bar(&[("down", pull.done_bytes)], pull.total_bytes))
                     span.dim {
                         @match pull.purpose {
+                            Purpose::Reading if pull.machines == 0 => "Being read",
                             Purpose::Reading => { "Read on " (count(pull.machines, "machine")) },
                             Purpose::Pinning => { "Pinned on " (count(pull.machines, "machine")) },
                             Purpose::Warming => "Warming",

@@ -2,11 +2,11 @@
 
 use futures::future::try_join_all;
 use maud::{Markup, html};
-use rushes_ledger::{Entry, FileId, Position, Quota, Time, Usage, UsageReport};
+use rushes_ledger::{Entry, FileId, FolderUsage, Position, Query, Quota, Time, Usage, UsageReport};
 
 use crate::error::PageResult;
 use crate::sessions::Visitor;
-use crate::view::parts::{bytes, count, file_link, number, row, table};
+use crate::view::parts::{MAX_RECORDS_READ, bytes, count, file_link, number, row, table};
 use crate::view::plot;
 
 pub async fn of_each(visitor: &Visitor, entries: &[Entry]) -> PageResult<Vec<UsageReport>> {
@@ -63,6 +63,19 @@ pub async fn of_projects(visitor: &Visitor, entries: &[Entry]) -> PageResult {
     });
     let headings = ["Name", ">Files", ">Current", ">History", ">Trash", ">In a week", ">Quota"];
     Ok(table(&headings, "Nothing here that you may see.", rows))
+}
+
+/// They fill the bucket until they expire, or are purged.
+pub async fn of_deleted_projects(visitor: &Visitor) -> PageResult {
+    let query = |from| Query::Subfolders { folder: FileId::ROOT, from };
+    let mut all: Vec<FolderUsage> = visitor.hub.query_pages(MAX_RECORDS_READ, query).await?;
+    all.retain(|it| it.is_deleted && it.usage.all_bytes() > 0);
+    let rows = all.iter().map(|it| {
+        row(it.id, [file_link(it.id, &it.name), html! { (bytes(it.usage.all_bytes())) }])
+    });
+    Ok(
+        html! { @if !all.is_empty() { h2 { "Deleted projects" } (table(&["Name", ">Trash"], "", rows)) } },
+    )
 }
 
 /// With history and the trash, as those fill the bucket too.

@@ -72,7 +72,7 @@ pub fn frame(
             "This console does not answer, so nothing is known. The page comes back when it does."
         }
     };
-    let title = SECTIONS.iter().find(|it| Some(it.0) == current).map_or("Problem", |it| it.1);
+    let title = SECTIONS.iter().find(|it| Some(it.0) == current).map_or("Result", |it| it.1);
     document(title, refresh, body)
 }
 

@@ -334,6 +334,9 @@ impl Drive {
 
     fn answer(&mut self, now: Now, position: Position, turn: Turn, outcome: Outcome) {
         let Some(op) = self.queue.remove(turn) else { return };
+        if matches!(outcome, Outcome::Decided { .. }) {
+            self.queue.note_answered(&op);
+        }
         let Action::Request(change) = op.action else { return };
         if let Outcome::Decided { verdict, updates, .. } = &outcome {
             self.show_updates(now, position.index, updates.clone());
@@ -377,6 +380,7 @@ impl Drive {
                 && let Some(op) = self.queue.remove(turn)
                 && let Action::Request(change) = &op.action
             {
+                self.queue.note_unanswered(&op);
                 self.finish_request(now, op.id, change, None);
             }
         }

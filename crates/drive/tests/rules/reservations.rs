@@ -342,3 +342,28 @@ fn known_bug_h41_an_absent_holders_lost_reservation_is_granted_again() {
     assert!(matches!(b.request(reserve), Verdict::Reserved(_)));
     assert!(a.drive.reservations().any(|it| it.id == held.id));
 }
+
+#[test]
+fn a30_a_request_that_was_given_up_changes_nothing_after_a_later_one() {
+    for (is_release, restarts) in [(false, false), (false, true), (true, false), (true, true)] {
+        let (hub, mut a, mut b) = pair_with_file();
+        let (reservation, scope) = (reserve(&hub, &mut a, "p"), hub.entry("p").id);
+        let mut changes = [Change::Reserve { scope, term: HOUR }, Change::Release { reservation }];
+        changes.rotate_left(is_release.into());
+        let [late, last] = changes;
+        a.divert_next_batch = true;
+        a.call(|drive, now| drive.request(now, late.clone())).unwrap();
+        a.run();
+        let submissions = std::mem::take(&mut a.diverted);
+        a.disconnect();
+        if restarts {
+            a.restart();
+        }
+        a.connect();
+        a.request(last);
+        let actor = hub.entry("p").author.machine.into();
+        hub.run(rushes_ledger::Command::Submit { actor, submissions });
+        let rivals = b.request(Change::Reserve { scope, term: HOUR });
+        assert_eq!(matches!(rivals, Verdict::Refused(_)), is_release, "{late:?}, {restarts}");
+    }
+}

@@ -40,6 +40,8 @@ pub(crate) struct Queue {
     pub taken_back: Table<b'T', OpId, Spot>,
     /// The versions that those had removed unloaded, and by which Unix users.
     pub removers: Table<b'R', OpId, (Spot, Vec<u32>)>,
+    /// Requests that the hub may yet get, each with its file.
+    pub unanswered: Table<b'y', OpId, FileId>,
     /// By the node of the file that is kept for each.
     pub missing: Table<b'M', NodeId, Missing>,
     pub index: Indexes,
@@ -80,6 +82,9 @@ impl Queue {
 
     pub fn push(&mut self, mut op: Op) {
         self.add_taken_back(&mut op);
+        if op.is_request() {
+            self.overtake_unanswered(&mut op);
+        }
         if op.taken().is_some() {
             self.retry_held(|hold| *hold == rushes_ledger::Hold::Purged);
         }

@@ -1,9 +1,9 @@
-//! Unlinks and renames that were taken back before they were sent.
+//! Unlinks and renames that were taken back before they were sent, and requests that were given up.
 //!
 //! A copy of this disk that was made meanwhile still holds such a step. Put back, it would move or
 //! delete what has been saved since. So the next change at the name tells the hub of it.
 
-use rushes_ledger::{OpId, Place, SaveKind, Spot};
+use rushes_ledger::{Change, OpId, Place, SaveKind, Spot};
 use rushes_rows::Table;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -57,6 +57,34 @@ impl Queue {
             }
         }
         Some(())
+    }
+
+    /// Nobody waits for this request any longer, but it may still be on its way.
+    pub fn note_unanswered(&mut self, request: &Op) {
+        if !matches!(request.action, Action::Request(Change::RenewLocks { .. })) {
+            self.unanswered.insert(request.id, request.file);
+            trim(&mut self.unanswered);
+        }
+    }
+
+    /// The hub now has a verdict on it, and on those that it named.
+    pub fn note_answered(&mut self, request: &Op) {
+        request
+            .taken_back
+            .iter()
+            .chain([&request.id])
+            .for_each(|it| _ = self.unanswered.remove(it));
+    }
+
+    /// Names the requests that were given up, those of its own file first, so that none can follow it.
+    pub(super) fn overtake_unanswered(&mut self, request: &mut Op) {
+        let given_up = self.unanswered.iter().filter(|(id, _)| self.turn_of(**id).is_none());
+        let (own, others): (Vec<_>, Vec<_>) = given_up.partition(|it| *it.1 == request.file);
+        request.taken_back.extend(own.iter().chain(&others).take(MAX_NAMED).map(|it| *it.0));
+        // A crash would give it up unseen. A lease then lapses by itself.
+        if !request.is_lease() {
+            self.note_unanswered(request);
+        }
     }
 
     pub(super) fn add_taken_back(&mut self, op: &mut Op) {

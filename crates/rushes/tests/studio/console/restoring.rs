@@ -196,3 +196,42 @@ fn t67_a_folder_whose_name_was_made_again_names_what_it_renamed_and_leaves_the_t
     visit.wait_for_text(&format!("came back as f1 ({}).exr", a.user));
     visit.open("/files/0/trash", "No such file");
 }
+
+#[test]
+fn t78_a_trash_page_that_has_missed_a_later_save_restores_nothing() {
+    let visit = Visit::start();
+    let Visit { a, b, .. } = &visit;
+    share(a, b, ["film/cut"]);
+    a.shell("rm film/cut");
+    a.sync();
+    visit.sign_in_from("soho-1");
+    visit.open("/files/0/trash", "/film/cut");
+    a.rushes(&["restore", "film/cut"]);
+    for step in ["echo more >> film/cut", "rm film/cut"] {
+        a.shell(step);
+        a.sync();
+    }
+    visit.click("Restore");
+    visit.wait_for_text("That cannot be done");
+}
+
+#[test]
+fn t68_deleted_projects_and_a_paths_earlier_files_are_shown() {
+    let visit = Visit::start();
+    let Visit { a, b, .. } = &visit;
+    share(a, b, ["old/reel", "film/shot/cut"]);
+    a.shell("rm -r old film/shot");
+    sync(a, b);
+    b.write("film/shot/cut", "again");
+    b.sync();
+    visit.sign_in_from("hub-1");
+    visit.open("/files", "old\t2 B");
+    visit.search_for("/mnt/film/shot/cut");
+    visit.click("/film/shot/cut");
+    visit.wait_for_text("Other files that had this path");
+
+    visit.open("/files", "Projects");
+    visit.fill("name", "reel");
+    visit.click("Look in the trash");
+    visit.wait_for_text("/old/reel");
+}
