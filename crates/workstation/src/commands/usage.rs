@@ -27,8 +27,10 @@ pub(super) async fn find(context: &Context<'_>, pattern: &[u8]) -> Result<Vec<Os
     context.report("searching");
     let matches = context.parts.hub.find((under, &pattern), seen(context), MAX_ITEMS).await?;
     ensure!(matches.len() <= MAX_ITEMS, "over {MAX_ITEMS} names match; search a smaller folder");
+    // With the default pattern, it lists what is under the folder.
+    let own_name = context.path.0.last().filter(|_| pattern.as_bytes() != b"*");
     let pattern = rushes_ledger::NamePattern::new(&pattern)?;
-    let itself = context.path.0.last().filter(|it| pattern.matches_name(it)).map(|_| &context.path);
+    let itself = own_name.filter(|it| pattern.matches_name(it)).map(|_| &context.path);
     let paths = itself.into_iter().chain(matches.iter().map(|it| &it.path));
     Ok(paths.map(|it| context.in_mount(it).into()).collect())
 }
