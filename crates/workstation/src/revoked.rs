@@ -19,6 +19,9 @@ const MAX_ASKING_INTERVAL: Duration = Duration::from_secs(60);
 
 /// Call it before anything is served.
 pub(crate) async fn start(parts: &Arc<Parts>, enrolment: &Enrolment) {
+    if let Some(user) = &enrolment.member.user {
+        parts.local.with_drive(|drive, now| drive.handle_user(now, user));
+    }
     match enrolment.member.revoked {
         Some(_) => forget_keys(parts).await,
         None => parts.spawn(await_revocation(parts.clone(), enrolment.clone())),

@@ -11,6 +11,8 @@ use crate::{Drive, NodeId, Now};
 
 /// Past this, a program that stands in a folder that was forgotten long ago finds it gone.
 const MAX_EVICTED: usize = 1_000_000;
+/// Well short of the 200,000 at which the hub ends a feed.
+const MAX_FOLDERS: usize = 160_000;
 /// A step holds the drive's lock. Each folder counts as some entries too.
 const STEP_ENTRIES: usize = 8192;
 const FOLDER_ENTRIES: usize = 32;
@@ -71,8 +73,9 @@ impl Drive {
 
     pub(super) fn evict_folders(&mut self, in_use: FileId) {
         let is_for_scan = self.is_scanned(in_use);
-        let (limit, eviction) = (self.settings.max_view_entries, &mut self.eviction);
-        if eviction.spare.is_empty() && self.mirror.size() > limit.max(eviction.next_choice_size) {
+        let (size, limit) = (self.view_size(), self.settings.max_view_entries);
+        let eviction = &mut self.eviction;
+        if eviction.spare.is_empty() && size > limit.max(eviction.next_choice_size) {
             let all = self.mirror.listings.iter().map(|(id, it)| (!it.is_scanned, it.used, *id));
             let all = all.filter(|(is_used, _, id)| *id != in_use && !(*is_used && is_for_scan));
             let mut all = Vec::from_iter(all);
@@ -108,7 +111,7 @@ impl Drive {
         }
         let (needed, mut work) = (self.needed_folders(), 0);
         while work < STEP_ENTRIES
-            && self.mirror.size() > self.eviction.goal
+            && self.view_size() > self.eviction.goal
             && let Some((folder, used)) = self.eviction.spare.pop()
         {
             work += FOLDER_ENTRIES;
@@ -124,10 +127,16 @@ impl Drive {
                 self.evict(folder);
             }
         }
-        if self.mirror.size() <= self.eviction.goal {
+        if self.view_size() <= self.eviction.goal {
             self.eviction.spare = Vec::new();
         }
-        self.eviction.next_choice_size = self.mirror.size() + self.settings.max_view_entries / 10;
+        self.eviction.next_choice_size = self.view_size() + self.settings.max_view_entries / 10;
+    }
+
+    /// In entries. A view with [`MAX_FOLDERS`] is full, however few they hold.
+    fn view_size(&self) -> usize {
+        let folders = self.mirror.listings.len();
+        self.mirror.size().max(folders.saturating_mul(self.settings.max_view_entries) / MAX_FOLDERS)
     }
 
     fn needed_folders(&self) -> BTreeSet<FileId> {

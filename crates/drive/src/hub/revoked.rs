@@ -6,6 +6,18 @@ use crate::state::mirror::Listing;
 use crate::{Drive, Now};
 
 impl Drive {
+    /// A data folder can join again as someone else's, and the view was for its last user.
+    pub fn handle_user(&mut self, now: Now, user: &str) {
+        if self
+            .standing
+            .rights
+            .as_ref()
+            .is_some_and(|it| !rushes_ledger::is_same_label(&it.name, user))
+        {
+            self.handle_revoked(now);
+        }
+    }
+
     /// Forgets every file's key that is not in the queue or a draft. Folders stay, as unsent saves
     /// are known by their paths, but count as never listed.
     pub fn handle_revoked(&mut self, now: Now) {

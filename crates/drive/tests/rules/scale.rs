@@ -67,3 +67,15 @@ fn the_view_forgets_the_folders_used_longest_ago() {
     assert!(b.list("p/0").is_ok() && b.list("p/19").is_ok());
     assert_eq!(b.list("p/1"), Err(Errno::Offline));
 }
+
+#[test]
+fn h131_the_view_follows_no_more_folders_than_a_feed_may() {
+    let (_hub, mut a, _b) = pair();
+    for reel in 0..402 {
+        a.mkdir(&format!("p/{reel}")).unwrap();
+        (0..500).for_each(|shot| _ = a.mkdir(&format!("p/{reel}/{shot}")).unwrap());
+        a.sync();
+    }
+    assert!(a.watched.len() < 200_000, "{}", a.watched.len());
+    assert_eq!(a.names("p/0").len(), 500);
+}

@@ -131,8 +131,13 @@ impl<T: TablesMut> Step<'_, T> {
         former: &[MachineId],
     ) {
         let is_decided = |&machine: &MachineId| verdict_of(self.tables, machine, op).is_some();
+        // An old copy of a disk has never heard of the ids that the disk had later.
+        let replaced = |it: &MachineId| member(self.tables, *it)?.replaces;
+        let first = (self.rules >= crate::Rules::Seventh).then(|| replaced(&sender)).flatten();
+        let replaced = std::iter::successors(first, replaced).take(MAX_FORMER_IDS);
+        let mut known = former.iter().copied().take(MAX_FORMER_IDS).chain(replaced);
         // Nothing proves the claim, so the verdict itself is not told.
-        if former.iter().take(MAX_FORMER_IDS).any(is_decided) && !is_decided(&sender) {
+        if known.any(|it| is_decided(&it)) && !is_decided(&sender) {
             self.tables.put_row(&keys::verdict(sender, op), &Verdict::Done);
         }
     }

@@ -208,3 +208,22 @@ fn a17_the_audit_log_names_a_file_that_was_moved_over_another() {
         ["bob", "save", "/film/f from /closed/plate"]
     );
 }
+
+#[test]
+fn h134_a_replacement_does_not_repeat_what_the_machine_that_it_replaced_has_sent() {
+    let (mut studio, file) = with_file();
+    let (id, change) =
+        (OpId { incarnation: 77, sequence: 1 }, rename_of(&file, studio.project, "moved"));
+    let operation = Operation { id, reservation: None, made: Time::ZERO, change };
+    let send = |by: MachineId| Command::Submit {
+        actor: by.into(),
+        submissions: vec![operation.clone().into()],
+    };
+    studio.run(send(A));
+    studio.commit(B, rename_of(&studio.file(file.id).entry, studio.project, "f"));
+    let token =
+        invite(&mut studio, HUB, Invitation { replace: Some("ann".into()), ..invitation(1) });
+    assert!(joins(&mut studio, token, LATER, "ann"));
+    studio.run(send(LATER));
+    assert_eq!(studio.names(B, studio.project), ["f"]);
+}

@@ -270,3 +270,24 @@ fn h133_a_token_tells_an_enrolled_machine_where_its_hub_has_moved() {
     succeed(rushes(&["admin", "status", "--data"]).arg(&folder));
     assert_eq!(rushes_hub_api::Enrolment::load(&folder).unwrap().member.id, before.member.id);
 }
+
+#[test]
+fn a38_a_laptop_that_joins_again_for_another_user_has_none_of_the_last_ones_files() {
+    let (studio, a, b) = Studio::pair();
+    share(&a, &b, ["secret/script", "film/cut"]);
+    assert_eq!(b.text("secret/script"), "v1");
+    studio.stop(&[&b.name]).unwrap();
+    studio.administer(&["admin", "revoke", &b.name]).unwrap();
+    let (token, node) = (invite(&studio, &["--user", "temp"]), studio.node(&b.name).unwrap());
+    let listen = format!("--listen={}", node.address);
+    succeed(rushes(&["join", &token, "--name", &b.name, &listen, "--data"]).arg(&b.data));
+    studio.administer(&["admin", "grant", "temp", "film", "viewer"]).unwrap();
+    studio.stop(&["hub-1"]).unwrap();
+    studio.start(&[&b.name]).unwrap();
+    b.wait_for_status("user", "temp");
+    assert!(fs::read(b.path("secret/script")).is_err());
+    studio.start(&["hub-1"]).unwrap();
+    b.wait_for_status("online", true);
+    b.sync();
+    assert_eq!(b.text("film/cut"), "v1");
+}

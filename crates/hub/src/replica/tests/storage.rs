@@ -104,6 +104,42 @@ async fn a_log_entry_that_is_damaged_while_the_replica_runs_is_not_passed_on() {
     assert!(complaint.contains("entry 1 of the hub's log is damaged"), "{complaint}");
 }
 
+/// As when a disk acknowledges a write and drops it.
+#[tokio::test]
+async fn u9_no_page_of_the_log_that_goes_back_hides_an_entry() {
+    const PAGE: usize = 4096;
+    const COUNT: u64 = 24;
+    let dir = tempfile::tempdir().unwrap();
+    let (path, mut earlier) = (files::log(dir.path()), Vec::new());
+    let (mut log, _) = recovery::open_files(dir.path(), MachineId(1)).unwrap();
+    for index in 0..COUNT {
+        earlier.push(std::fs::read(&path).unwrap());
+        let batch = Batch { commands: vec![vec![index as u8; 900].into()], ..Batch::default() };
+        let log_id = LogId::new(Vote::new(1, 1).leader_id, index);
+        let entry = LogEntry { log_id, payload: EntryPayload::Normal(batch) };
+        log.blocking_append([entry]).await.unwrap();
+    }
+    let (sound, mut noticed) = (std::fs::read(&path).unwrap(), 0);
+    drop(log);
+    // The first page names the commit, so with an old one the whole file has gone back.
+    let pages =
+        earlier.iter().flat_map(|it| it.chunks(PAGE).zip(sound.chunks(PAGE)).enumerate().skip(1));
+    for (at, (stale, _)) in pages.filter(|(_, (then, now))| then != now).unique() {
+        let mut bytes = sound.clone();
+        bytes[at * PAGE..][..PAGE].copy_from_slice(stale);
+        std::fs::write(&path, bytes).unwrap();
+        match LogStore::open(&path, 1) {
+            Ok(log) => assert_eq!(
+                log.read(0..COUNT, usize::MAX).await.unwrap().len() as u64,
+                COUNT,
+                "page {at}"
+            ),
+            Err(_) => noticed += 1,
+        }
+    }
+    assert!(noticed > 0);
+}
+
 #[test]
 fn a_file_that_does_not_open_is_told_from_one_that_is_in_use() {
     let dir = tempfile::tempdir().unwrap();
