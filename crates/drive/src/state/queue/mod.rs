@@ -41,7 +41,7 @@ pub(crate) struct Queue {
     /// The versions that those had removed unloaded, and by which Unix users.
     pub removers: Table<b'R', OpId, (Spot, Vec<u32>)>,
     /// Requests that the hub may yet get, each with its file.
-    pub unanswered: Table<b'y', OpId, FileId>,
+    pub unanswered: Table<b'7', OpId, FileId>,
     /// By the node of the file that is kept for each.
     pub missing: Table<b'M', NodeId, Missing>,
     pub index: Indexes,
