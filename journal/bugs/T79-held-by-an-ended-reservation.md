@@ -4,8 +4,6 @@
 
 **Showed.** After a release, `sync` said that a save was held by that reservation.
 
-**Cause.** The hub's answer to the save arrived after the news of the release.
+**Cause,** by reading. The hub's answer to the save arrived after the news of the release.
 
-**Fix.** A hold that is older than its reservation's end is dropped, and the save is sent again.
-
-**Test.** `t79_*` in the drive's `racing.rs`.
+**Open.** Dropping a hold that is older than its reservation's end cleared it, but in a test the save was then not sent at once. That is not traced, so the change was left out. It has no test.

@@ -110,12 +110,6 @@ impl Drive {
                 {
                     self.handle_unanswered(now, [id])
                 }
-                Outcome::Held(Hold::Reserved(by))
-                    if self.in_flight(id).is_some()
-                        && self.reservations.has_ended_since(by.id, position.index) =>
-                {
-                    self.queue.put_back(turn, None, None)
-                }
                 Outcome::Held(hold) if self.in_flight(id).is_some() => self.hold(now, turn, hold),
                 Outcome::Held(_) => {}
                 Outcome::Decided { verdict, updates, .. } => {

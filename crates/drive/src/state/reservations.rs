@@ -60,10 +60,6 @@ impl Reservations {
         self.ended.contains_key(&id)
     }
 
-    pub fn has_ended_since(&self, id: ReservationId, index: u64) -> bool {
-        self.ended.get(&id) > Some(&index)
-    }
-
     /// Returns it if it was thought active.
     pub fn end(&mut self, id: ReservationId, index: u64) -> Option<Reservation> {
         let ended = self.ended.entry(id).or_default();

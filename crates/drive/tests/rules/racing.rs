@@ -118,25 +118,3 @@ fn w31_a_write_between_a_withdrawal_and_its_release_is_saved_with_the_writers_ea
     // The draft is the logger's again, and a new ground would lack what it has written.
     assert_eq!(a.drive.judge_mut().route_change(log.handle, Touch::Adding).also, None);
 }
-
-#[test]
-fn t79_a_hold_that_is_heard_of_after_its_reservations_end_holds_nothing() {
-    let (hub, mut a, mut b) = pair_with_file();
-    b.write(&process(), "p/first", "bob");
-    b.sync();
-    b.divert_next_batch = true;
-    b.write(&process(), "p/new", "bob");
-    b.sync();
-    let (submissions, reservation) =
-        (std::mem::take(&mut b.diverted), crate::reservations::reserve(&hub, &mut a, "p"));
-    let ids = Vec::from_iter(submissions.iter().map(|it| it.operation.id));
-    let actor = hub.entry("p/first").author.machine.into();
-    let reply = hub.run(rushes_ledger::Command::Submit { actor, submissions });
-    let (rushes_ledger::Reply::Outcomes(outcomes), at) = (reply, hub.position()) else { panic!() };
-    a.request(Change::Release { reservation });
-    b.run();
-    b.drive.handle_outcomes(b.now(), at, ids.into_iter().zip(outcomes));
-    assert_eq!(b.status().held, 0);
-    b.run();
-    assert_eq!(hub.history("p/new").last().unwrap(), "bob");
-}

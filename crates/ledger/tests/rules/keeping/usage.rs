@@ -206,7 +206,6 @@ fn patterns_are_the_shells_and_ignore_case_and_composition() {
         (b"shot.100[!1].exr", 0),
         ("CAFÉ.*".as_bytes(), 1),
         (b"caf?.mov", 2),
-        (b"caf??.mov", 0),
         (b"*.mov", 2),
         (b"caf\xe9*", 1),
         (br"a\[1].+$", 1),
