@@ -251,3 +251,7 @@ The drive's test harness now reports the `O_APPEND` of an open that creates its 
 ## Renamed
 
 Tests that already showed W37, W46 and O100 now have `known_bug_` names. Their bodies are unchanged.
+
+## A byte that is not UTF-8 is one letter (T64)
+
+`patterns_are_the_shells_*` demanded that `caf?.mov` miss `caf\xe9.MOV`, which `find -iname` matches. It now demands both names.
