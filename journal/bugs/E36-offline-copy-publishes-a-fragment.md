@@ -6,4 +6,8 @@
 
 **Cause.** Since E4's fix such a copy needs its bytes. Linux then fails in a read, of which the target's writer never hears. It should be a refused write.
 
-**Open.** No fix has been tried, and it has no test.
+**Fix.** Whenever the mount leaves a copy to Linux, the range is a gap in the target, as a refused write is, until writes have covered it.
+
+**Test.** `e36_*`.
+
+**Left.** A target with `O_SYNC` is saved at each write, so it keeps what was copied. A program that reads and writes for itself is not covered either: nothing ties its failed read to a target.

@@ -291,19 +291,27 @@ impl Volume {
     ) -> Result<u64> {
         let (source, target) = (self.handle(from.0)?, self.handle(to.0)?);
         let writer = target.writer()?;
-        // Nothing may refer to a checkpoint's blocks. And after a copy Linux throws the target's pages
-        // away, with whatever has been stored to them meanwhile. On this answer, it copies the bytes.
-        if source.growing.get().is_some() || target.may_be_beside_mapping() {
-            return Err(Errno::EOPNOTSUPP);
-        }
-        self.note_copied(&source, from.1, len);
         let (excerpt, offset) = source.reader.body.excerpt(from.1, len);
-        let len = len.min(excerpt.len().saturating_sub(offset));
+        let (asked, len) = (len, len.min(excerpt.len().saturating_sub(offset)));
+        // On this answer Linux copies the bytes, and the target hears nothing of a read that fails.
+        // So they are a gap until they have been written, unless each write is to be a save.
+        let decline = || {
+            if !writer.is_synchronous && len > 0 {
+                self.note_write(Some(sender), writer, to.1..to.1.saturating_add(len), None);
+            }
+            Errno::EOPNOTSUPP
+        };
+        // Nothing may refer to a checkpoint's blocks. And after a copy Linux throws the target's pages
+        // away, with whatever has been stored to them meanwhile.
+        if source.growing.get().is_some() || target.may_be_beside_mapping() {
+            return Err(decline());
+        }
+        self.note_copied(&source, from.1, asked);
         if len == 0 {
             return Ok(0);
         }
         let asking = self.workstation.leave_to_refer(&excerpt, [source.node, target.node]);
-        let leave = asking.await.map_err(|_| Errno::EOPNOTSUPP)?;
+        let leave = asking.await.map_err(|_| decline())?;
         let whole_version =
             match self.inodes.lock().get(source.inode).map(|it| (it.shows, it.attributes.size)) {
                 Ok((Shows::Version(version), size)) if size == len => Some(version),
