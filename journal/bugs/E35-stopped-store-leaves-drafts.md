@@ -6,4 +6,8 @@
 
 **Cause.** Nothing looks for them.
 
-**Open.** No fix has been tried, and it has no test.
+**Fix.** A round deletes the week-old ones in the folders that it lists. A purge deletes all from before its project's deletion, those of backups and segments too. A write that was still under way fails, and gives no receipt.
+
+**Test.** `e35_*`.
+
+**Cost.** A folder bucket's folders are read twice in each round.

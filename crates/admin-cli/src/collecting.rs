@@ -143,6 +143,10 @@ impl World for Studio {
         Ok(answered.value)
     }
 
+    async fn discard_unfinished(&self, folder: &str, before: Time) -> Result<()> {
+        self.bucket.sweeping().discard_unfinished(folder, before.timestamp().into()).await
+    }
+
     /// An unmounted folder would seem empty, so the bucket is checked before and after.
     fn list(&self, folder: String) -> impl Stream<Item = Result<(String, Time)>> {
         let bucket = self.bucket.sweeping();

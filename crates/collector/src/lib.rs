@@ -40,6 +40,11 @@ pub trait World {
     async fn write(&self, path: &str, bytes: Bytes) -> Result<()>;
     /// Sent once, with no retry or hedge. If it fails, it may yet land at any time.
     async fn delete(&self, paths: &[String]) -> Result<()>;
+    /// Deletes what writes that never ended left under a folder before that time. No listing shows
+    /// it, and only a bucket in a folder has any.
+    async fn discard_unfinished(&self, _folder: &str, _before: Time) -> Result<()> {
+        Ok(())
+    }
     /// `None` if there is no such object.
     async fn bytes_of(&self, name: ObjectName) -> Result<Option<u64>>;
     /// What an index block names, or `None` if the bucket has no sound copy.

@@ -92,7 +92,13 @@ pub async fn listing(
     orphaned: Range<Time>,
 ) -> Result<Listing> {
     let (mut old, mut young) = (Sorter::new(scratch), Sorter::new(scratch));
-    let mut list = async |folder| {
+    if is_whole {
+        world.discard_unfinished("v1", orphaned.end).await?;
+    }
+    let mut list = async |folder: String| {
+        if !is_whole {
+            world.discard_unfinished(&folder, orphaned.end).await?;
+        }
         let (mut objects, mut count) = (pin!(world.list(folder)), 0);
         while let Some((path, written)) = objects.try_next().await? {
             let Some(name) = ObjectName::parse(&path) else { continue };

@@ -7,13 +7,14 @@ pub(super) mod reserve;
 
 use std::fs::File;
 use std::io::{self, Write};
-use std::path::Path;
+use std::path::{Path, PathBuf};
+use std::time::SystemTime;
 
 use anyhow::{Result, ensure};
 use bytes::Bytes;
 use rushes_format::bars::{LISTS_PATH, SPARES_PATH};
 use rustix::buffer::spare_capacity;
-use rustix::fs::{Advice, AtFlags, Mode, OFlags, Stat};
+use rustix::fs::{Advice, AtFlags, Dir, FileType, Mode, OFlags, Stat};
 use rustix::io::{Errno, retry_on_intr};
 
 use super::objects::{Creation, ID_PATH, Outside, WRONG_ID, max_bytes};
@@ -106,6 +107,37 @@ impl Folder {
             .any(|it| name.starts_with(it));
         if let Some(folder) = name.parent().filter(|_| has_own_folder) {
             let _ = rustix::fs::unlinkat(&self.0, folder, AtFlags::REMOVEDIR);
+        }
+        Ok(())
+    }
+
+    /// Those that stores left as they stopped.
+    pub fn discard_drafts(&self, under: PathBuf, before: SystemTime) -> io::Result<()> {
+        let look = |path: &Path| {
+            absent_as_none(
+                self.file(path, OFlags::PATH | OFlags::NOFOLLOW).and_then(|it| it.metadata()),
+            )
+        };
+        let mut folders = vec![under];
+        while let Some(folder) = folders.pop() {
+            let Some(open) = absent_as_none(self.file(&folder, OFlags::DIRECTORY))? else {
+                continue;
+            };
+            for entry in Dir::new(open)? {
+                let entry = entry?;
+                let name = entry.file_name().to_string_lossy();
+                let is_draft = name.rsplit_once('#').is_some_and(|it| it.1.parse::<u64>().is_ok());
+                if name.starts_with('.') || entry.file_type() == FileType::RegularFile && !is_draft
+                {
+                    continue;
+                }
+                let path = folder.join(&*name);
+                match look(&path)? {
+                    Some(it) if it.is_dir() => folders.push(path),
+                    Some(it) if is_draft && it.modified()? < before => self.delete(&path)?,
+                    _ => {}
+                }
+            }
         }
         Ok(())
     }

@@ -539,7 +539,7 @@ impl Objects {
         self.delete_all(paths.collect()).await
     }
 
-    async fn in_folder<T: Send + 'static>(
+    pub(super) async fn in_folder<T: Send + 'static>(
         &self,
         call: impl FnOnce(&Folder) -> Result<T> + Send + 'static,
     ) -> Result<T> {

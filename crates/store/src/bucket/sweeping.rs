@@ -1,5 +1,6 @@
 //! What the collector may do to the bucket. Nothing else deletes a block.
 
+use std::path::PathBuf;
 use std::time::SystemTime;
 
 use anyhow::Result;
@@ -56,6 +57,15 @@ impl Sweeping<'_> {
     /// One request, which is never retried or hedged. If it fails, it may yet land at any time.
     pub async fn delete_once(self, paths: &[String]) -> Result<()> {
         self.0.objects.delete_once(paths.iter().map(|it| it.as_str().into()).collect()).await
+    }
+
+    /// A write that is still under way then fails, and gives no receipt.
+    pub async fn discard_unfinished(self, folder: &str, before: SystemTime) -> Result<()> {
+        if !self.0.objects.is_folder() {
+            return Ok(());
+        }
+        let folder = PathBuf::from(folder);
+        self.0.objects.in_folder(move |it| Ok(it.discard_drafts(folder, before)?)).await
     }
 
     /// `None` if there is no such object.

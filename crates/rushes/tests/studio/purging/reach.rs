@@ -101,3 +101,28 @@ fn e26_a_purge_finds_its_lines_in_the_audit_whatever_has_been_renamed() {
     ["job", "film"].into_iter().for_each(|name| _ = it.admin(&["purge", name, "--now", "--yes"]));
     assert_eq!((count("SECRET"), count("KEPT")), (0, kept));
 }
+
+#[test]
+fn e35_what_a_stopped_store_was_writing_goes_in_a_week_or_with_a_purge() {
+    use std::time::{Duration, SystemTime};
+    let it = with_deleted_film(|spec| spec);
+    let top = it.studio.node("store-1").unwrap().bucket().join("v1");
+    std::fs::create_dir_all(top.join("blocks/00")).unwrap();
+    let (now, hours) = (SystemTime::now(), Duration::from_hours);
+    let left = [
+        (format!("blocks/00/{:064x}#71", 1), now - hours(200)),
+        (format!("blocks/00/{:064x}#72", 2), now - hours(1)),
+        ("objects/backup#73".into(), now - hours(1)),
+        (format!("blocks/00/{:064x}#74", 3), now + hours(1)),
+        ("notes#draft".into(), now - hours(200)),
+    ];
+    for (name, time) in &left {
+        std::fs::File::create(top.join(name)).unwrap().set_modified(*time).unwrap();
+    }
+    let present = || left.each_ref().map(|(name, _)| top.join(name).exists());
+    it.admin(&["purge", "film"]);
+    it.admin(&["collect"]);
+    assert_eq!(present(), [false, true, true, true, true]);
+    it.admin(&PURGE[1..]);
+    assert_eq!(present(), [false, false, false, true, true]);
+}
