@@ -255,3 +255,7 @@ Tests that already showed W37, W46 and O100 now have `known_bug_` names. Their b
 ## A byte that is not UTF-8 is one letter (T64)
 
 `patterns_are_the_shells_*` demanded that `caf?.mov` miss `caf\xe9.MOV`, which `find -iname` matches. It now demands both names.
+
+## A restore and a waiting purge
+
+`e1_a_restore_into_a_namesake_calls_the_purge_off` expected one restored file to delete the order, which is E37. It now checks that nothing expires after the purge was due, and that the order is listed as suspended. It then restores the project, and makes its old check.

@@ -11,3 +11,5 @@
 **Test.** `e18_a_version_that_has_come_back_since_the_last_round_is_not_abandoned`.
 
 **Cost.** The command takes one more round.
+
+**Later.** A version that really was lost dropped out of its snapshot once abandoned, so restoring the snapshot sent the current file to the trash and succeeded. The hub now lists it as abandoned. The restore leaves that name alone, restores the rest, names it and fails: `e18_restoring_*`.

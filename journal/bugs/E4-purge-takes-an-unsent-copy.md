@@ -12,4 +12,4 @@
 
 **Cost.** The first of a run of copies between projects waits for a commit. Offline, such a copy fails unless its bytes are in the office.
 
-**Left.** A copy or an edit that is made within a project, and only then renamed into another, still rests on the span while it is unsent.
+**Left.** A copy or an edit that is made within a project, and only then renamed into another, still rests on the span while it is unsent. So does one whose source a colleague then moves into a project that is purged: `known_bug_e4_*`.

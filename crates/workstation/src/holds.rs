@@ -5,6 +5,7 @@
 //! the collector's rounds, and so never in a studio that keeps everything. A renewal that is late,
 //! or never comes, only keeps more.
 
+mod anchor;
 pub(crate) mod gate;
 
 use std::collections::{BTreeSet, VecDeque};
@@ -64,6 +65,13 @@ fn note_shown(parts: &Parts, shown: &mut VecDeque<(Time, BlockId)>, root: BlockI
 }
 
 pub(crate) async fn run(parts: Arc<Parts>) {
+    while !parts.gate.anchor.holds() {
+        parts.hub.online().await;
+        match refresh_folders(&parts).await {
+            Ok(_) => anchor_view(&parts).await,
+            Err(_) => sleep(FIRST_RETRY_DELAY).await,
+        }
+    }
     let (mut rosters, mut renewed_at, mut delay) = (parts.hub.roster(), 0, FIRST_RETRY_DELAY);
     loop {
         let changed = rosters.wait_for(|it| it.receipt_epoch != renewed_at).await;
@@ -94,12 +102,18 @@ async fn renew(parts: &Arc<Parts>, epoch: Time) -> Result<()> {
     let mut shown = parts.shown_versions.0.lock().await;
     let mut roots = roots_in_use(parts).await?;
     roots.extend(shown.iter().map(|(_, root)| *root).chain(standing_by));
-    // A crash must not bring back a listing, or a save, from before all this.
-    parts.local.journal.durable(parts.local.journal.mark()).await;
+    anchor_view(parts).await;
     let renewal = Keeping::Renew { since: totals.time, roots: Vec::from_iter(roots) };
     parts.hub.manage(Action::Keep(renewal)).await?;
     shown.retain(|(shown_in, _)| epoch.since(*shown_in) < ROUND_INTERVAL);
     Ok(())
+}
+
+/// No crash brings back a listing, or a save, from before this, and a backup that does so is noticed.
+async fn anchor_view(parts: &Arc<Parts>) {
+    parts.local.journal.durable(parts.local.journal.mark()).await;
+    let parts = parts.clone();
+    drop(tokio::task::spawn_blocking(move || parts.gate.anchor.set()).await);
 }
 
 /// Afterwards every entry here is as it was at the call, or later. Returns the roots of the earlier

@@ -76,11 +76,11 @@ impl Workstation {
         let parts = Arc::new(Parts {
             member: enrolment.member.clone(),
             mount: config.mount.clone(),
+            gate: crate::holds::gate::Gate::new(&data),
             data,
             control_socket,
             shown_conflicts: ShownConflicts::load(&local.journal)?,
             shown_versions: Default::default(),
-            gate: Default::default(),
             to_release: Default::default(),
             local,
             hub,

@@ -108,6 +108,7 @@ impl Drive {
                 FrozenBody::File(version, content) => {
                     (node_named(folder, name.as_bytes()), version, content)
                 }
+                FrozenBody::Abandoned => continue,
                 FrozenBody::Folder(inner) => {
                     let node = node_named(SNAPSHOTS_FOLDER, &codec::encode(&inner));
                     files.frozen.folders.insert(node.into(), inner);

@@ -217,7 +217,7 @@ impl<T: TablesMut> Step<'_, T> {
             && let Some(twin) = self.occupant(&site, &old.entry.name)
             && twin.entry.is_folder()
         {
-            self.end_purge_by_restoring(op.caller, project);
+            self.end_purge_by_restoring(op.caller, project, id);
             return Ok(Verdict::Committed { file: twin.entry.id });
         }
         if old.entry.is_conflicted() {
@@ -237,7 +237,7 @@ impl<T: TablesMut> Step<'_, T> {
         self.settle(op, Some(&old), &mut stored, folder);
         let detail = format!("{}: version {version}", self.path(&stored.entry));
         self.audit_path(&op.caller.author, "restore", detail, stored.entry.id);
-        self.end_purge_by_restoring(op.caller, project);
+        self.end_purge_by_restoring(op.caller, project, id);
         Ok(Verdict::Committed { file: id })
     }
 }

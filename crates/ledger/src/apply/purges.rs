@@ -65,9 +65,19 @@ impl<T: TablesMut> Step<'_, T> {
         Ok(())
     }
 
-    /// Whoever restores anything of a project means to keep it, even if that lands in a namesake.
-    pub(super) fn end_purge_by_restoring(&mut self, caller: &Caller, project: FileId) {
-        if self.rules >= Rules::Seventh && self.purge(project).is_some_and(|it| !it.has_begun()) {
+    /// Whoever restores a project means to keep it, even if it lands in a namesake. Whoever takes
+    /// back only a part has decided nothing about the rest, so the order stays in the admins' sight.
+    pub(super) fn end_purge_by_restoring(
+        &mut self,
+        caller: &Caller,
+        project: FileId,
+        file: FileId,
+    ) {
+        let waiting = self.purge(project).filter(|it| !it.has_begun());
+        let Some(purge) = waiting.filter(|_| self.rules >= Rules::Seventh) else { return };
+        if file != project {
+            self.suspend(caller, purge, "part of it has been restored");
+        } else {
             let detail = " is cancelled by a restore".into();
             self.audit_file(&caller.author, "purge", detail, Some(project));
             self.tables.delete(&keys::purge(project));

@@ -75,4 +75,6 @@ pub struct FrozenEntry {
 pub enum FrozenBody {
     Folder(FrozenFolder),
     File(OpId, Content),
+    /// A file whose version was unreadable, and has been given up.
+    Abandoned,
 }

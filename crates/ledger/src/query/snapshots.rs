@@ -98,8 +98,10 @@ impl<T: Tables> View<'_, T> {
         let body = if row.is_folder {
             FrozenBody::Folder(FrozenFolder::Inside { snapshot, folder: file })
         } else {
-            let version = self.tables.version(file, number).filter(|it| it.expired.is_none())?;
-            FrozenBody::File(version.op, version.content?)
+            match self.tables.version(file, number).filter(|it| it.expired.is_none()) {
+                Some(version) => FrozenBody::File(version.op, version.content?),
+                None => FrozenBody::Abandoned,
+            }
         };
         let attributes = Attributes { mode, modified_ns, ..Attributes::default() };
         Some(FrozenEntry { name, attributes, body, version: Some(row.version) })

@@ -216,6 +216,22 @@ impl Volume {
         is_shared && look_at_process(look).await == Some(true)
     }
 
+    /// An edit of a version that has expired could never commit.
+    async fn require_blocks(&self, number: INodeNo) -> Result<()> {
+        let node = self.inodes.lock().get(number)?.node;
+        let stat = self.ask(|locked| Ok(found(locked.drive.stat(locked.now, node))?)).await?;
+        let bytes = stat.and_then(|it| self.workstation.bytes_of(it.content()?).ok());
+        if let Some(bytes) = bytes
+            && !self.workstation.may_build_on(&bytes).await
+        {
+            let reason = "it is not all on this machine, whose data folder has been put back or \
+                          copied, and has not yet caught up with the hub";
+            self.workstation.with_drive(|it, now| it.note_refusal(now, node, None, Some(reason)));
+            return Err(Errno::EIO);
+        }
+        Ok(())
+    }
+
     pub(super) async fn open_to_write(
         &self,
         sender: Sender,
@@ -231,6 +247,9 @@ impl Volume {
             let has_replacer =
                 || self.locked(|it| self.replacer_to_reopen(it, caller, number, flags)).is_some();
             self.await_releases(|| self.can_be_reopened(number) || has_replacer()).await;
+        }
+        if flags & libc::O_TRUNC == 0 && !self.workstation.holds_its_view() {
+            self.require_blocks(number).await?;
         }
         let mut taken_from = None;
         let handle = self

@@ -5,7 +5,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use anyhow::{Context as _, Result, bail, ensure};
+use anyhow::{Context as _, Result, anyhow, bail, ensure};
 use futures::future::BoxFuture;
 use futures::{FutureExt, StreamExt, stream};
 use parking_lot::Mutex;
@@ -55,6 +55,7 @@ impl Folder {
     /// Those that the snapshot has, or those that it lacks.
     fn subfolders(&self, present: &Present, wanted: &Wanted, are_wanted: bool) -> Vec<Self> {
         let folders = present.iter().filter(|(key, it)| it.is_folder() && self.touches(key));
+        let folders = folders.filter(|(key, _)| !wanted.get(*key).is_some_and(is_abandoned));
         let folders = folders.map(|(key, entry)| Self {
             id: entry.id,
             path: below(&self.path, &entry.name),
@@ -190,6 +191,11 @@ impl Thaw<'_> {
         present: Option<&Entry>,
         wanted: Option<&FrozenEntry>,
     ) -> bool {
+        if let Some(FrozenEntry { name, .. }) = wanted.filter(|it| is_abandoned(it)) {
+            let why = anyhow!("its version in the snapshot was unreadable, and has been given up");
+            self.results.lock().insert(below(path, name), Err(why));
+            return false;
+        }
         let (name, change) = match (present, wanted) {
             (Some(entry), _) => (&entry.name, self.correction(entry, wanted)),
             (None, Some(wanted)) => (&wanted.name, self.filling(folder, wanted)),
@@ -228,6 +234,7 @@ impl Thaw<'_> {
             _ if mode == entry.attributes.mode => respelling(entry, seen, &wanted.name)?,
             FrozenBody::File(..) => Change::SetAttributes { of: seen, patch },
             FrozenBody::Folder(_) => Change::SetFolderAttributes { folder: entry.id, patch },
+            FrozenBody::Abandoned => return None,
         })
     }
 
@@ -246,6 +253,7 @@ impl Thaw<'_> {
             (wanted.attributes.clone(), Some((self.snapshot, wanted.version?)));
         Some(match &wanted.body {
             FrozenBody::Folder(_) => Change::MakeFolder { folder: new, place, attributes },
+            FrozenBody::Abandoned => return None,
             FrozenBody::File(_, content) => {
                 Put { frozen, ..Put::new(new, base, place, content.clone(), attributes) }.into()
             }
@@ -277,8 +285,12 @@ async fn wanted_in(context: &Context<'_>, folder: Option<FrozenFolder>) -> Resul
 fn folder_of(entry: &FrozenEntry) -> Option<FrozenFolder> {
     match entry.body {
         FrozenBody::Folder(folder) => Some(folder),
-        FrozenBody::File(..) => None,
+        FrozenBody::File(..) | FrozenBody::Abandoned => None,
     }
+}
+
+fn is_abandoned(entry: &FrozenEntry) -> bool {
+    entry.body == FrozenBody::Abandoned
 }
 
 fn below(path: &DrivePath, name: &Name) -> DrivePath {

@@ -5,18 +5,21 @@
 //! that its blocks will stay. Without that, the program copies the bytes.
 
 use std::collections::BTreeSet;
+use std::path::Path;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
 use rushes_drive::NodeId;
-use rushes_format::BlockId;
+use rushes_format::{BlockId, BlockKind};
 use rushes_hub_api::HubError;
 use rushes_ledger::{Action, Answer, FileId, Keeping, Query};
 use rushes_staging::Snapshot;
 use tokio::sync::{Mutex, Notify, OwnedMutexGuard};
+use tokio::task::spawn_blocking;
 use tokio::time::{sleep, timeout};
 
+use super::anchor::Anchor;
 use super::{hold_for_certain, hold_shown, look, unsent_roots};
 use crate::{Parts, Workstation, ask};
 
@@ -24,14 +27,22 @@ use crate::{Parts, Workstation, ask};
 const PATIENCE: Duration = Duration::from_secs(3);
 /// After that, so that each of a folder's files does not wait in turn.
 const REST: Duration = Duration::from_secs(30);
+const ANCHOR_INTERVAL: Duration = Duration::from_millis(20);
 const RETURN_INTERVAL: Duration = Duration::from_secs(1);
 
-#[derive(Default)]
 pub(crate) struct Gate {
+    pub(super) anchor: Anchor,
     /// `None` until the hub has said what an earlier run left.
     loan: Arc<Mutex<Option<Loan>>>,
     has_borrowed: Notify,
     unanswered: parking_lot::Mutex<Option<Instant>>,
+}
+
+impl Gate {
+    pub fn new(data: &Path) -> Self {
+        let (loan, has_borrowed, unanswered) = Default::default();
+        Self { anchor: Anchor::load(data), loan, has_borrowed, unanswered }
+    }
 }
 
 /// See [`Keeping::Borrow`].
@@ -60,12 +71,35 @@ impl Workstation {
         promptly(parts, asking).await.is_ok_and(|found| found.is_empty())
     }
 
+    /// False for a data folder that was put back, until it has caught up with the hub.
+    pub fn holds_its_view(&self) -> bool {
+        self.0.gate.anchor.holds()
+    }
+
+    /// Whether a draft may inherit the blocks of `content`, which this workstation shows as current.
+    pub async fn may_build_on(&self, content: &Snapshot) -> bool {
+        if self.holds_its_view() {
+            return true;
+        }
+        let (parts, files) = (self.0.clone(), content.stored_files());
+        let are_cached = move || files.iter().all(|it| is_cached(&parts, it.root));
+        let catching_up = async {
+            while !self.holds_its_view() {
+                sleep(ANCHOR_INTERVAL).await;
+            }
+            Ok(())
+        };
+        spawn_blocking(are_cached).await.unwrap_or(false)
+            || promptly(&self.0, catching_up).await.is_ok()
+    }
+
     /// Whether the draft of `to` may refer to the blocks of `excerpt`, which is part of `from`.
     pub async fn leave_to_refer(
         &self,
         excerpt: &Snapshot,
         [from, to]: [NodeId; 2],
     ) -> Result<LeaveToRefer> {
+        ensure!(self.may_build_on(excerpt).await, "it may have expired");
         let (parts, roots) =
             (&self.0, Vec::from_iter(excerpt.stored_files().iter().map(|it| it.root)));
         let (version, [mut source, target]) = parts.local.peek(|drive| {
@@ -96,6 +130,21 @@ impl Workstation {
         };
         promptly(parts, borrowing).await
     }
+}
+
+fn is_cached(parts: &Parts, root: BlockId) -> bool {
+    let (cache, mut unread) = (parts.swarm.cache(), vec![root]);
+    while let Some(id) = unread.pop() {
+        let Some(children) = cache.peek(id).and_then(|it| it.children().ok()) else { return false };
+        for child in children {
+            match child.kind {
+                BlockKind::Data if cache.contains(child.id) || cache.peek(child.id).is_some() => {}
+                BlockKind::Data => return false,
+                _ => unread.push(child.id),
+            }
+        }
+    }
+    true
 }
 
 async fn promptly<T>(parts: &Parts, asking: impl Future<Output = Result<T>>) -> Result<T> {

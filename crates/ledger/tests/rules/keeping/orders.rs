@@ -65,6 +65,11 @@ fn e1_a_restore_into_a_namesake_calls_the_purge_off() {
     let stray = studio.folder(A, FileId::ROOT, "film");
     let restored = studio.commit(A, Change::Restore { file: file.id, version: 1, base: None });
     assert_eq!(restored.parent, stray.id);
+    studio.pass(8, &[]);
+    assert_eq!(studio.expire(), [0; 0]);
+    assert!(matches!(&studio.purges()[..], [it] if it.is_suspended()));
+    assert_eq!(studio.mentions("part of it has been restored"), 1);
+    studio.commit(A, Change::Restore { file: studio.project, version: 1, base: None });
     assert_eq!((studio.purges(), studio.mentions("cancelled by a restore")), (vec![], 1));
 }
 

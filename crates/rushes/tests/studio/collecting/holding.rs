@@ -122,6 +122,21 @@ fn e4_offline_a_copy_into_another_project_needs_its_bytes() {
 }
 
 #[test]
+fn e36_a_copy_that_fails_for_want_of_its_bytes_leaves_the_last_save() {
+    let it = with_a_laptop();
+    it.a.write("film/hero.mov", random_bytes(2, 48 * MIB));
+    it.save("ad/titles.mov", 3);
+    it.b.sync();
+    it.b.shell("cat ad/titles.mov > /dev/null; head -c 4096 film/hero.mov > /dev/null");
+    it.studio.go_offline(&it.b);
+    it.b.shell("! cp film/hero.mov ad/titles.mov");
+    wait_until("the last save shows", || it.b.read("ad/titles.mov") == footage(3));
+    it.studio.go_online(&it.b);
+    sync(&it.b, &it.a);
+    assert!(it.a.read("ad/titles.mov") == footage(3));
+}
+
+#[test]
 fn e4_a_purge_waits_for_a_copy_that_was_made_online_and_has_not_been_sent() {
     let it = with_a_laptop();
     [(PLATE, 1), ("ad/titles.mov", 3)].into_iter().for_each(|(path, seed)| it.save(path, seed));
@@ -139,6 +154,24 @@ fn e4_a_purge_waits_for_a_copy_that_was_made_online_and_has_not_been_sent() {
     sync(&it.b, &it.a);
     wait_until("it can be purged", || it.studio.administer(&PURGE).is_ok());
     assert!(it.b.read("ad/plate.mov") == footage(1));
+}
+
+#[test]
+fn known_bug_e4_a_purge_takes_an_unsent_copy_within_a_project_whose_source_was_moved_out() {
+    let it = with_a_laptop();
+    it.a.write(PLATE, random_bytes(1, 48 * MIB));
+    sync(&it.a, &it.b);
+    it.b.shell("head -c 4096 film/plate.mov > /dev/null");
+    it.studio.go_offline(&it.b);
+    it.b.shell("cp film/plate.mov film/copy.mov");
+    stop_with_no_cache(&it, "leith-1");
+    for script in ["mkdir junk; mv film/plate.mov junk", "rm -r junk"] {
+        it.a.shell(script);
+        it.a.rushes(&["sync", ".", "--archived"]);
+    }
+    it.admin(&["purge", "junk", "--now", "--yes"]);
+    it.studio.heal(&["leith-1"]).and_then(|()| it.studio.start(&["leith-1"])).unwrap();
+    wait_until("it is stuck", || it.b.status().to_string().contains("neither in the store"));
 }
 
 /// The laptop runs `script` offline, and comes back after `film` has been purged.
@@ -233,8 +266,40 @@ fn e19_a_save_that_committed_long_ago_is_known_for_a_repeat_without_its_blocks()
 }
 
 #[test]
-fn known_bug_e19_a_disk_that_was_put_back_accepts_an_edit_of_a_version_that_has_expired() {
+fn e19_a_data_folder_that_was_put_back_builds_only_on_what_it_has_until_it_has_caught_up() {
     let it = put_back_past_the_retention("true");
+    it.b.shell("cd film; ! (printf marks >> plate.mov) && ! cp plate.mov copy.mov && touch DONE");
+    it.studio.go_online(&it.b);
+    sync(&it.b, &it.a);
+    assert!(it.a.path("film/DONE").exists());
+    wait_until("it can edit", || File::options().append(true).open(it.b.path(PLATE)).is_ok());
+    it.b.shell("printf marks >> film/plate.mov");
+    sync(&it.b, &it.a);
+    assert!(it.a.read(PLATE) == [&footage(2)[..], b"marks"].concat());
+}
+
+#[test]
+fn e19_a_data_folder_that_was_put_back_edits_a_cached_file_offline() {
+    let it = with_a_laptop();
+    it.save(PLATE, 1);
+    it.b.sync();
+    it.b.read(PLATE);
+    it.studio.go_offline(&it.b);
+    it.studio.stop(&["leith-1"]).and_then(|()| it.studio.back_up_disk("leith-1")).unwrap();
+    it.studio.roll_back_disk("leith-1").and_then(|()| it.studio.start(&["leith-1"])).unwrap();
+    it.b.shell("printf marks >> film/plate.mov");
+    it.studio.go_online(&it.b);
+    sync(&it.b, &it.a);
+    assert!(it.a.read(PLATE) == [&footage(1)[..], b"marks"].concat());
+}
+
+/// A backup from before the upgrade has no anchor, and a disk's image has one that fits.
+#[test]
+fn known_bug_e19_a_disk_that_goes_back_unnoticed_accepts_an_edit_of_a_version_that_has_expired() {
+    let it = put_back_past_the_retention("true");
+    it.studio.stop(&["leith-1"]).unwrap();
+    fs::remove_file(it.studio.node("leith-1").unwrap().data.join("anchor")).unwrap();
+    it.studio.start(&["leith-1"]).unwrap();
     it.b.shell("printf marks >> film/plate.mov");
     it.studio.go_online(&it.b);
     wait_until("it is stuck", || it.b.status().to_string().contains("neither in the store"));

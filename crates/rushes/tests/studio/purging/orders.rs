@@ -115,3 +115,45 @@ fn a36_access_is_listed_and_withdrawn_after_a_granted_project_is_purged_inside_a
     grant("secret", "none");
     wait_until("it is out of sight", || names_in(it.b.path("")).is_empty());
 }
+
+#[test]
+fn e18_restoring_a_snapshot_leaves_and_names_a_file_whose_version_was_abandoned() {
+    let it = Years::up(|spec| spec);
+    it.save(PLATE, 1);
+    let blocks = it.studio.node("store-1").unwrap().bucket().join("v1/blocks");
+    let plates = it.a.shell(&format!("find {} -type f", blocks.display()));
+    it.a.write("film/notes.txt", "v1");
+    it.a.sync();
+    it.a.rushes(&["snapshot", "film", "--name", "lock"]);
+    [PLATE, "film/notes.txt"].into_iter().for_each(|path| it.a.write(path, "v2"));
+    sync(&it.a, &it.b);
+    it.studio.kill(&["soho-1"]).unwrap();
+    plates.lines().for_each(|block| fs::remove_file(block).unwrap());
+    it.admin(&["retain", "film", "--versions", "365d"]);
+    assert!(refusal(&it, &["collect"]).contains("plate.mov version 1"));
+    it.admin(&["collect", "--abandon-unreadable"]);
+
+    let said = it.b.rushes_fails(&["restore", "film", "--snapshot", "lock"]);
+    assert!(said.contains("plate.mov") && said.contains("given up"), "{said}");
+    it.b.sync();
+    assert_eq!(it.b.shell(&format!("cat {PLATE} film/notes.txt")), "v2v1");
+}
+
+#[test]
+fn e37_restoring_one_file_suspends_a_purge_and_restoring_the_project_cancels_it() {
+    let it = Years::up(|spec| spec);
+    it.a.shell("mkdir film; echo v1 | tee film/a film/b");
+    for (path, is_listed) in [("film", false), ("film/a", true)] {
+        it.a.sync();
+        it.a.shell("rm -r film");
+        it.a.sync();
+        it.admin(&["purge", "film"]);
+        it.a.rushes(&["restore", path]);
+        let status = it.studio.administer(&["admin", "status"]).unwrap();
+        assert_eq!(status.to_lowercase().contains("suspended"), is_listed, "{status}");
+    }
+    it.pass(10, &[]);
+    it.admin(&["collect"]);
+    it.a.rushes(&["restore", "film/b"]);
+    assert_eq!(it.a.shell("cat film/a film/b"), "v1\nv1\n");
+}
