@@ -12,4 +12,4 @@
 
 **Cost.** Each name keeps the bases of up to 16 of a person's clients. Bases that an earlier release stored for a running `smbd` are not found after the upgrade, and the person's count instead.
 
-**Left.** A machine that comes back under a new GUID, or a Samba with multi-channel off, which keeps no such table, goes by the person's base. Its stale save can then still replace one from that person's other machine untold. A client's base that has spilled from a name with over 64 is never pruned.
+**Left.** A machine that comes back under a new GUID, or a Samba with multi-channel off, which keeps no such table, goes by the person's base. Its stale save can then still replace one from that person's other machine untold: `known_bug_o139_*`. A client's base that has spilled from a name with over 64 is never pruned.

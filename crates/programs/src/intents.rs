@@ -15,14 +15,15 @@ pub struct Invocation {
 
 impl Settings {
     pub fn goes_by_arguments(&self, program: &str) -> bool {
-        self.runs_scripts(program) || self.is_copier(program)
+        self.runs_scripts(program) || self.is_copier(program) || is_rushes(program)
     }
 
     /// `ancestors` has the parent first.
     pub fn intent(&self, own: &Invocation, ancestors: &[Invocation]) -> Intent {
         // Whatever is above a file manager has only started the person's desktop.
         let employers = ancestors.iter().take_while(|it| !self.is_named(it, Self::is_launcher));
-        if employers.chain([own]).any(|it| self.is_named(it, Self::is_previewer)) {
+        if employers.chain([own]).any(|it| self.is_named(it, Self::is_previewer)) || is_resolve(own)
+        {
             Intent::Preview
         } else if self.is_copier(&own.program) && own.program == "rsync" {
             intent_of_rsync(own)
@@ -43,6 +44,16 @@ impl Settings {
         let script = words.find(|it| !it.starts_with('-')).and_then(|it| it.rsplit('/').next());
         script.into_iter().chain([&*it.program]).any(|it| is_listed(self, it))
     }
+}
+
+fn is_rushes(program: &str) -> bool {
+    program.starts_with("rushes")
+}
+
+/// `rushes resolve` reads the version that it replaces only to have that as its base.
+fn is_resolve(it: &Invocation) -> bool {
+    let command = it.arguments.iter().find(|it| !it.starts_with('-'));
+    is_rushes(&it.program) && command.is_some_and(|it| it == "resolve")
 }
 
 /// Only the sending side copies a file out. The others read what they are about to replace.

@@ -1,12 +1,13 @@
 //! Which changes are markers, such as a `DONE` file beside a render.
 
-use rushes_ledger::{FileId, Place, Purpose, SaveKind};
+use rushes_ledger::{FileId, Name, Place, Purpose, SaveKind};
+use rushes_programs::spot_of;
 
 use crate::state::queue::{Action, Marked, Marker, Op, Turn};
 use crate::{Content, Drive, Now};
 
 /// ASC MHL keeps a folder's manifests in a subfolder of this name.
-pub fn holds_manifests(folder: &rushes_ledger::Name) -> bool {
+pub fn holds_manifests(folder: &Name) -> bool {
     folder.as_bytes().eq_ignore_ascii_case(b"ascmhl")
 }
 
@@ -26,17 +27,27 @@ impl Drive {
         for id in near.collect::<Vec<_>>() {
             self.send_mark(now, id);
         }
+        // The branch's lock is not free until then, so git's tidying must not delay it.
+        if let Some(Marker::Branch(repository)) = op.marker {
+            self.queue.hurry(|it| it.ancestors.contains(&repository));
+        }
     }
 
     /// A marker's removal stops waiting for a refill once other work follows it.
     fn note_unmarking(&mut self, op: &mut Op) {
+        if op.filling().is_some_and(|(at, ..)| self.settings.is_media(&at.name)) {
+            self.queue.confirm_unmarkings(op);
+        }
         let removals = self.queue.unmarkings_for(Turn::MAX, op);
         for turn in Vec::from_iter(removals.filter(|it| self.queue.ops[it].awaits_refill)) {
             self.queue.hasten(turn);
         }
-        if let Some(Marked::Under(top)) = op.taken().and_then(|it| self.marked_from(&it.at, false))
-        {
-            op.unmarks = Some(top);
+        let marked = op.taken().and_then(|it| {
+            let shown = self.shown_at(&it.at.spot());
+            self.marked_from(&it.at, shown.is_some_and(|it| it.purpose == Purpose::Placeholder))
+        });
+        if let Some(it @ (Marked::Under(top) | Marked::Near(top))) = marked {
+            (op.unmarks, op.may_be_no_marker) = (Some(top), it == Marked::Near(top));
         }
     }
 
@@ -73,9 +84,23 @@ impl Drive {
             Action::SetAttributes { of, patch } if patch.modified_ns.is_some() => (&of.at, false),
             _ => return None,
         };
+        if let Some(repository) = self.repository_of_branch(at) {
+            return Some(Marker::Branch(repository));
+        }
         self.marker_at(at, || {
             is_empty && !self.shown_before(&at.spot(), Turn::MAX).is_some_and(|it| it.has_content())
         })
+    }
+
+    /// git keeps its branches below `refs`, which has `HEAD` and `objects` beside it.
+    fn repository_of_branch(&self, at: &Place) -> Option<FileId> {
+        let beside = ["HEAD", "objects"].map(|it| Name::new(it).expect("it is a name"));
+        let mut above = self.lineage(at.folder).into_iter().filter_map(|it| self.position_of(it));
+        let (repository, _) = above.find(|(parent, name)| {
+            name.as_bytes() == b"refs"
+                && beside.iter().all(|it| self.shown_at(&spot_of(*parent, it)).is_some())
+        })?;
+        (!self.settings.is_lock(&at.name)).then_some(repository)
     }
 
     fn marker_at(

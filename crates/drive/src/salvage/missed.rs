@@ -1,6 +1,6 @@
 //! When a name whose change was lost begins to hold markers back, and when that ends.
 
-use rushes_ledger::{Name, Purpose, Update};
+use rushes_ledger::{DrivePath, FileId, Name, Purpose, Update};
 use rushes_programs::spot_of;
 
 use super::blockless::SEARCH_TIME;
@@ -29,6 +29,7 @@ impl Drive {
                     let names = way.0.last().zip(from.0.last());
                     if !names.is_some_and(|(to, from)| to.name.is_backup_of(from)) {
                         filled.insert(way.path(), way.clone());
+                        self.guard_return(now, from);
                     }
                 }
                 Deed::Deletion => _ = filled.remove(&way.path()),
@@ -36,6 +37,15 @@ impl Drive {
             }
         }
         filled.into_values().for_each(|way| self.miss_name(now, way, None));
+    }
+
+    /// The file that was renamed away from `path` is coming back.
+    fn guard_return(&mut self, now: Now, path: &DrivePath) {
+        let Some((name, above)) = path.0.split_last() else { return };
+        let child = |folder, name| Some(self.shown_at(&spot_of(folder, name))?.file);
+        if let Some(folder) = above.iter().try_fold(FileId::ROOT, child) {
+            self.judge_mut().note_move_lost(now, &spot_of(folder, name));
+        }
     }
 
     /// Call it before the view takes in the feed's `updates`.

@@ -78,7 +78,7 @@ impl Drive {
         // No program's later step may take it back, or join it to a save.
         (op.reservation, op.progress, op.recovers) = (None, Progress::default(), Some(way));
         // Under its new name an empty file vouches for nothing.
-        op.marker.take_if(|it| matches!(it, Marker::Empty));
+        op.marker.take_if(|it| matches!(it, Marker::Empty | Marker::Branch(_)));
         let id = op.id;
         self.observing(now.wall_ns, vec![at], |drive| drive.queue.push(op));
         id

@@ -152,16 +152,31 @@ fn known_bug_o152_a_late_rename_of_a_committed_file_is_dropped() {
 }
 
 #[test]
-fn known_bug_o155_a_branch_shows_before_its_objects() {
-    let ((hub, mut a, mut b), git) = (pair(), process());
-    ["p/objects", "p/refs", "p/refs/heads"].iter().for_each(|it| _ = a.mkdir(it).unwrap());
-    a.sync();
-    a.stall_uploads_from = 10;
-    a.write(&git, "p/objects/pack", "a long upload");
-    a.write(&git, "p/refs/heads/main.lock", "tip");
-    a.rename(&git, "p/refs/heads/main.lock", "p/refs/heads/main").unwrap();
-    hub.pass(std::time::Duration::from_secs(3));
-    a.run();
-    b.sync();
-    assert_eq!((b.peek("p/refs/heads/main"), b.names("p/objects").len()), ("tip".into(), 0));
+fn o155_a_branch_shows_only_after_its_objects() {
+    // A folder of references that is no repository's holds nothing back.
+    for (store, is_repository) in [("p/objects", true), ("p/plates", false)] {
+        let ((hub, mut a, mut b), git) = (pair(), process());
+        [store, "p/refs", "p/refs/heads"].iter().for_each(|it| _ = a.mkdir(it).unwrap());
+        is_repository.then(|| a.write(&git, "p/HEAD", "main"));
+        let push = |a: &mut Station, tip: &str, objects| {
+            a.write(&git, &format!("{store}/{tip}"), objects);
+            a.write(&git, "p/refs/heads/main.lock", tip);
+            a.rename(&git, "p/refs/heads/main.lock", "p/refs/heads/main").unwrap();
+        };
+        push(&mut a, "old", "short");
+        a.sync();
+        a.stall_uploads_from = 10;
+        push(&mut a, "new", "a long upload");
+        for _ in 0..2 {
+            hub.pass(std::time::Duration::from_secs(5));
+            a.run();
+            b.sync();
+            assert_eq!(b.peek("p/refs/heads/main"), if is_repository { "old" } else { "new" });
+            assert_eq!(b.names(store), ["old"]);
+            a.restart();
+        }
+        a.stall_uploads_from = usize::MAX as _;
+        sync(&mut a, &mut b);
+        assert_eq!((b.peek("p/refs/heads/main"), b.names(store).len()), ("new".into(), 2));
+    }
 }

@@ -222,3 +222,33 @@ fn o165_a_second_save_of_a_new_document_conflicts_with_its_users_append() {
     a.sync();
     assert_eq!(hub.conflicts(), ["/p/f"]);
 }
+
+#[test]
+fn known_bug_o168_turns_under_flock_conflict_for_the_user_who_made_the_file() {
+    let (hub, mut a, mut b) = pair_with_file();
+    for _ in 0..2 {
+        take_turn(&mut a, 0);
+        b.sync();
+        hub.conflicts().is_empty().then(|| take_turn(&mut b, 0));
+        a.sync();
+    }
+    assert_eq!(hub.conflicts(), ["/p/f"]);
+}
+
+#[test]
+fn known_bug_o169_a_new_file_conflicts_after_a_moved_link_is_removed() {
+    let (hub, mut a, mut b) = pair();
+    b.symlink("p/link", "nowhere").unwrap();
+    a.write(&process(), "p/f", "");
+    sync(&mut a, &mut b);
+    b.unlink("p/f").unwrap();
+    b.rename(&process(), "p/link", "p/f").unwrap();
+    sync(&mut b, &mut a);
+    a.disconnect();
+    a.rename(&process(), "p/f", "p/g").unwrap();
+    a.unlink("p/g").unwrap();
+    a.write(&shell(), "p/g", "new");
+    a.connect();
+    a.sync();
+    assert_eq!(hub.conflicts(), ["/p/g"]);
+}

@@ -206,3 +206,33 @@ fn known_bug_o166_a_save_that_begins_by_moving_to_an_unrelated_name_starts_a_new
     a.sync();
     assert_eq!(hub.history("p/f.hip"), ["v2"]);
 }
+
+/// Whether B sees the old `READY` once A has removed it, and replaced only the first of two files.
+fn shows_old_marker(ending: &str, is_remade: bool) -> bool {
+    let ((_hub, mut a, mut b), script) = (pair(), process());
+    let [first, second] = [1, 2].map(|it| format!("p/s/{it}.{ending}"));
+    a.mkdir("p/s").unwrap();
+    for (name, text) in [(&*first, "old"), (&second, "old"), ("p/READY", "")] {
+        a.write(&script, name, text);
+    }
+    sync(&mut a, &mut b);
+    a.stall_uploads_from = 10;
+    a.unlink_as(&script, "p/READY").unwrap();
+    a.write(&script, &first, "new");
+    a.write(&script, &second, "a long new file");
+    is_remade.then(|| a.write(&script, "p/READY", ""));
+    a.run();
+    b.run();
+    assert_eq!([b.peek(&first), b.peek(&second)], ["new", "old"]);
+    b.stat("p/READY").is_ok()
+}
+
+#[test]
+fn o144_an_unlisted_markers_removal_shows_before_the_frames_that_follow_it() {
+    assert_eq!([false, true].map(|it| shows_old_marker("exr", it)), [false; 2]);
+}
+
+#[test]
+fn known_bug_o144_but_not_before_other_files() {
+    assert_eq!([false, true].map(|it| shows_old_marker("json", it)), [true; 2]);
+}

@@ -3,10 +3,11 @@
 //!
 //! It is kept with the bases, as a program outlives a restart of the mount.
 
-use rushes_ledger::{FileId, OpId, Spot};
+use rushes_ledger::{Base, FileId, OpId, Spot};
 
-use crate::state::bases::{Departure, Emptier};
-use crate::{Judge, ProcessId};
+use crate::state::bases::{Departure, Emptier, Origin, Owner, Record};
+use crate::state::behind::Behind;
+use crate::{Judge, Now, ProcessId};
 
 impl Judge {
     pub fn note_emptier(&mut self, spot: &Spot, emptier: Option<Emptier>) {
@@ -27,6 +28,20 @@ impl Judge {
     pub fn is_half_way(&self, spot: &Spot, process: ProcessId, known: Option<OpId>) -> bool {
         let last = self.emptier_of(spot);
         last.is_some_and(|it| it.process == process && (known.is_none() || it.had.contains(&known)))
+    }
+
+    /// The hub has lost the move that emptied the name. Whoever made that takes the name for free,
+    /// and must load what is back there before replacing it. So must a script that has just made it.
+    pub fn note_move_lost(&mut self, now: Now, spot: &Spot) {
+        let mover = Vec::from_iter(self.emptier_of(spot).map(|it| it.process));
+        self.bases.update(spot, &mover, |memory| {
+            let is_recent = memory.departure.is_some_and(|it| !it.has_expired(now));
+            let owners = memory.records.iter().map(|it| it.owner);
+            let users = owners.filter(|it| is_recent && matches!(it, Owner::User(_)));
+            for owner in Vec::from_iter(users.chain(mover.iter().copied().map(Owner::Process))) {
+                memory.put_behind(Behind::of(&Record::new(owner, Base::Nothing, Origin::Missing)));
+            }
+        });
     }
 
     pub fn emptier_of(&self, spot: &Spot) -> Option<Emptier> {

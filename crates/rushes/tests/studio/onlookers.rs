@@ -62,3 +62,9 @@ fn o136_a_copy_out_that_seems_only_to_look_still_sets_a_first_base() {
     converge(&a, &b);
     assert_eq!(conflicted(&b), ["equal", "option", "script"]);
 }
+
+#[test]
+#[should_panic = "left: []"]
+fn known_bug_o138_nor_is_an_unlisted_program_that_a_file_manager_runs_for_a_thumbnail() {
+    assert_no_load(&[("f", "cp /usr/bin/find $L/nautilus; $L/nautilus p/$F -exec cksum {} +")]);
+}

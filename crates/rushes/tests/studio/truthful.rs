@@ -412,3 +412,17 @@ fn c17_a_resolve_does_not_cover_a_conflict_that_took_the_place_of_the_one_listed
     assert_conflict(&[&b], "p/cut", "later", &["unseen"]);
     b.rushes(&["resolve", "p/cut", "--keep", "current"]);
 }
+
+#[test]
+fn o156_a_file_that_is_kept_over_unread_work_tells_its_author() {
+    let (studio, a, b) = Studio::pair();
+    let copy = outside(&studio, "copy", "b");
+    share(&a, &b, ["p/grade"]);
+    race(&studio, (&b, "echo b > p/grade"), (&a, "echo a > p/grade"));
+    assert_eq!(a.text("p/grade"), "a\n");
+    b.rushes(&["resolve", "p/grade", "--keep", &copy]);
+    converge(&b, &a);
+    assert_eq!((a.text("p/grade"), a.conflicts().len()), ("b".into(), 0));
+    let notices = a.rushes(&["notices"]);
+    assert!(notices.contains("was replaced"), "{notices}");
+}

@@ -22,6 +22,8 @@ pub(crate) enum Marker {
     Empty,
     /// A listed one in a folder of manifests, which speaks for the folder above.
     Manifest,
+    /// A branch or tag of the git repository in this folder.
+    Branch(FileId),
 }
 
 /// The work that a marker vouches for.
@@ -66,6 +68,23 @@ impl Queue {
 
     /// The removals, before `turn`, of markers that would seem to vouch for what `op` puts below them.
     pub fn unmarkings_for(&self, turn: Turn, op: &Op) -> impl Iterator<Item = Turn> {
+        self.possible_unmarkings_for(turn, op).filter(|it| !self.ops[it].may_be_no_marker)
+    }
+
+    /// The empty files that were removed near a new `frame` are taken for its markers.
+    pub fn confirm_unmarkings(&mut self, frame: &Op) {
+        let near =
+            Vec::from_iter(frame.places().map(|it| it.folder).chain(frame.one_above.clone()));
+        let doubted = self.possible_unmarkings_for(Turn::MAX, frame).filter(|it| {
+            let Op { may_be_no_marker, unmarks, .. } = *self.ops[it];
+            may_be_no_marker && unmarks.is_some_and(|top| near.contains(&top))
+        });
+        for turn in Vec::from_iter(doubted) {
+            self.rewrite(turn, |it| it.may_be_no_marker = false);
+        }
+    }
+
+    fn possible_unmarkings_for(&self, turn: Turn, op: &Op) -> impl Iterator<Item = Turn> {
         let at = op.filling().filter(|_| !op.is_local()).map(|(at, ..)| at);
         let above = op.ancestors.iter().filter(move |_| at.is_some());
         let removals = above
@@ -94,6 +113,12 @@ impl Queue {
 }
 
 impl Op {
+    /// Whether it is a marker that waits for lost or damaged saves too. A branch does not, as its
+    /// lock would keep everyone out of the repository for weeks.
+    pub fn awaits_missing_work(&self) -> bool {
+        self.marker.is_some_and(|it| !matches!(it, Marker::Branch(_)))
+    }
+
     pub fn marked(&self) -> Option<Marked> {
         Some(self.marker?.of(self.places().last()?.folder, self.one_above.last().copied()))
     }
@@ -104,6 +129,7 @@ impl Marker {
         match self {
             Self::Empty => Marked::Near(folder),
             Self::Listed => Marked::Under(folder),
+            Self::Branch(repository) => Marked::Under(repository),
             Self::Manifest => Marked::Under(parent.unwrap_or(folder)),
         }
     }
