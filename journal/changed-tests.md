@@ -259,3 +259,4 @@ Tests that already showed W37, W46 and O100 now have `known_bug_` names. Their b
 ## A restore and a waiting purge
 
 `e1_a_restore_into_a_namesake_calls_the_purge_off` expected one restored file to delete the order, which is E37. It now checks that nothing expires after the purge was due, and that the order is listed as suspended. It then restores the project, and makes its old check.
+`o167_a_stale_save_conflicts_*` asked for a conflict after `rename v1 v0; rename v2 v1`, which are the calls of a renumbering (O170). There it now asks that both files hold what was moved to them, with no conflict.

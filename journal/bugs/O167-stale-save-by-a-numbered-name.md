@@ -6,10 +6,10 @@
 
 **Cause.** A rename between numbered names never had a base. A file begun by appending had one only if its process had read the old file, though one that wrote it holds it too.
 
-**Fix.** Such a rename is judged as any other, unless it moves a colleague's file, or the name's last file went to a lasting name and the process had no older version. A new log is free of its base only if the process has done nothing there but append, or, for a shell, if its user's last save was an append.
+**Fix.** Such a rename is judged as any other if its caller had missed the name's last version, that got no lasting name, and the file that moves is no colleague's. A new log is free of its base only if the process has done nothing there but append, or, for a shell, if its user's last save was an append.
 
 **Test.** The three `o167_*` tests of the drive's rules.
 
 **Cost.** A logger that wrote its header without `O_APPEND` conflicts when it rotates a log that a colleague has added to.
 
-**Left.** A shell or an SMB client that moves a colleague's version to a lasting name may put anything at the old one in these two ways. The colleague's work stays under the new name.
+**Left.** Whoever moves a colleague's version to a lasting name may rename a numbered file to the old one, and a shell may begin a log there. The colleague's work stays under the new name.

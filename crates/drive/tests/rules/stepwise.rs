@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use crate::guard::append;
+use crate::guard::{append, child_of};
 use crate::support::*;
 
 fn create_to_append(on: &mut Station, by: &Caller, at: &str, content: &str) {
@@ -43,7 +43,13 @@ fn o167_a_stale_save_conflicts_by_a_numbered_name_or_an_append() {
             false => create_to_append(&mut a, &saver, "p/v1.nk", "stale"),
         }
         sync(&mut a, &mut b);
-        assert_eq!(hub.conflicts(), ["/p/v1.nk"], "{case:?}");
+        if is_numbered && is_put_aside {
+            // These are the calls of a renumbering, and the edit lives on under its new number.
+            assert_eq!([b.peek("p/v0.nk"), b.peek("p/v1.nk")], ["edit", "stale"], "{case:?}");
+            assert!(hub.conflicts().is_empty());
+        } else {
+            assert_eq!(hub.conflicts(), ["/p/v1.nk"], "{case:?}");
+        }
     }
 }
 
@@ -235,4 +241,76 @@ fn o144_an_unlisted_markers_removal_shows_before_the_frames_that_follow_it() {
 #[test]
 fn known_bug_o144_but_not_before_other_files() {
     assert_eq!([false, true].map(|it| shows_old_marker("json", it)), [true; 2]);
+}
+
+#[test]
+fn o170_renumbering_ones_own_takes_spares_the_one_that_a_colleague_has_moved() {
+    for aside in [None, Some("p/t.tmp"), Some("p/t1.mov.rejected")] {
+        let ((_hub, mut a, mut b), tool) = (pair(), process());
+        ["p/t1.mov", "p/t2.mov"].iter().for_each(|it| a.write(&tool, it, it));
+        sync(&mut a, &mut b);
+        a.disconnect();
+        b.rename(&process(), "p/t1.mov", "p/approved").unwrap();
+        b.sync();
+        match aside {
+            Some(aside) => a.rename(&tool, "p/t1.mov", aside).unwrap(),
+            None => a.unlink_as(&tool, "p/t1.mov").unwrap(),
+        }
+        a.rename(&tool, "p/t2.mov", "p/t1.mov").unwrap();
+        a.connect();
+        sync(&mut a, &mut b);
+        assert_eq!([b.peek("p/approved"), b.peek("p/t1.mov")], ["p/t1.mov", "p/t2.mov"]);
+    }
+}
+
+#[test]
+fn o170_a_logger_rotates_a_shared_log_again_and_again() {
+    let ((hub, mut a, mut b), logger) = (pair(), process());
+    create_to_append(&mut a, &logger, "p/log", "ann");
+    for turn in 1..4 {
+        sync(&mut a, &mut b);
+        append(&mut b, &shell(), "p/log", "bob");
+        sync(&mut b, &mut a);
+        a.rename(&logger, "p/log", &format!("p/log.{turn}")).unwrap();
+        let by = if turn == 2 { child_of(&logger, shell()) } else { logger.clone() };
+        create_to_append(&mut a, &by, "p/log", "ann");
+        a.sync();
+        assert!(hub.conflicts().is_empty(), "{turn}");
+    }
+}
+
+/// Whether B is told, having moved `p/f.hip` offline while a program on A archived and replaced it.
+fn is_late_mover_told(has_read: bool) -> bool {
+    let (hub, mut a, mut b, editor) = loaded();
+    let by = if has_read { editor } else { process() };
+    b.names("p");
+    b.disconnect();
+    b.rename(&process(), "p/f.hip", "p/approved").unwrap();
+    begin(&hub, &mut a, &by, ASIDES[0]);
+    finish(&mut a, &by, ASIDES[0]);
+    a.sync();
+    b.connect();
+    b.sync();
+    b.was_told("was not moved")
+}
+
+#[test]
+fn o171_a_late_move_does_not_take_the_export_that_replaced_an_archived_one() {
+    assert!(is_late_mover_told(false));
+}
+
+#[test]
+fn known_bug_o171_unless_its_program_had_the_old_file() {
+    assert!(!is_late_mover_told(true));
+}
+
+#[test]
+fn o166_a_program_may_keep_its_own_last_save_under_any_name_beside_it() {
+    let ((hub, mut a, _b), editor) = (pair(), process());
+    a.write(&editor, "p/f", "v1");
+    a.sync();
+    a.rename(&editor, "p/f", "p/g").unwrap();
+    a.write(&editor, "p/f", "v2");
+    a.sync();
+    assert_eq!(hub.history("p/f"), ["v1", "v2"]);
 }

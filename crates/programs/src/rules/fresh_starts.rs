@@ -5,7 +5,7 @@ use rushes_ledger::{Base, Name, Place};
 
 use super::guard::Knowledge;
 use crate::state::bases::{Origin, Owner, Record};
-use crate::{Basis, Caller, DraftId, Judge, Now, Reach, spot_of};
+use crate::{Basis, Caller, DraftId, Judge, Now, Reach, family, spot_of};
 
 /// How a file that has just been created begins.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -43,22 +43,21 @@ impl Judge {
         }
     }
 
-    /// Those of the author's owners that will have only appended, once the draft is saved.
+    /// Those of the author, its ancestors and its user that will have only appended, once the draft is saved.
     pub(crate) fn mere_appenders(&self, now: Now, id: DraftId, author: &Caller) -> Vec<Owner> {
         let crate::Draft { live, place, .. } = &self.drafts().all[&id];
-        let most = if live.is_log && !live.was_shared { Reach::Part } else { Reach::Nothing };
-        if live.reach > Some(most) {
+        if (!live.is_log || live.was_shared) && live.reach > Some(Reach::Nothing) {
             return Vec::new();
         }
-        let memory = self.bases.get(&place.spot(), &[author.process]);
-        Vec::from_iter(self.owners(author).filter(|owner| {
+        let memory = self.bases.get(&place.spot(), &family(author));
+        Vec::from_iter(self.deciders(author).filter(|owner| {
             matches!(owner, Owner::User(_)) || memory.of(*owner, now).is_none_or(holds_no_version)
         }))
     }
 
     pub(crate) fn note_appenders(&mut self, at: &Place, author: &Caller, appenders: &[Owner]) {
         for owner in appenders {
-            self.bases.update(&at.spot(), &[author.process], |memory| {
+            self.bases.update(&at.spot(), &family(author), |memory| {
                 let own = memory.records.iter_mut().filter(|it| it.owner == *owner);
                 own.for_each(|it| it.has_only_appended = true);
             });

@@ -163,11 +163,11 @@ impl Judge {
             .is_some_and(|it| it.origin != Origin::Missing && !it.is_preview)
     }
 
-    /// Whether the process itself made the version that is shown.
-    pub fn has_written(&self, now: Now, caller: &Caller, file: &Shown) -> bool {
-        let memory = self.bases.get(&file.place.spot(), &[caller.process]);
+    /// Whether the process itself made that version, and has not read the file.
+    pub fn has_written(&self, now: Now, caller: &Caller, file: &Seen) -> bool {
+        let memory = self.bases.get(&file.at.spot(), &[caller.process]);
         let own = memory.of(Owner::Process(caller.process), now);
-        own.is_some_and(|it| it.origin == Origin::Saving && it.base.version() == file.version())
+        own.is_some_and(|it| it.origin == Origin::Saving && it.base.version() == Some(file.version))
     }
 
     /// The caller has put a backup at `spot`, and may remove that whatever it had read there before.
@@ -191,23 +191,19 @@ impl Judge {
     }
 
     /// Whether `source` is only given another number, and is no new version of what was at the
-    /// empty name `to`. Work done here may be a save in steps, unless the last file there was kept.
+    /// empty name `to`. It may be a stale save if a version that the caller missed was just discarded there.
     pub fn is_renumbering(&self, now: Now, caller: &Caller, source: &Shown, to: &Place) -> bool {
         if !differ_in_numbers(&source.place, to) {
             return false;
         }
         let is_colleagues = |it| self.is_colleagues_work(&source.place.spot(), source.file, it);
-        // An SMB client is all of a person's programs, its file manager too.
-        let own = self.knowledge(now, caller, to).filter(|it| {
-            matches!(it.owner, Owner::Process(it) if !it.is_client())
-                && it.record.is_none_or(|it| it.origin != Origin::Missing && !it.is_preview)
-        });
-        source.version().is_some_and(is_colleagues)
-            || self.emptier_of(&to.spot()).is_some_and(|last| {
-                let had_last = |it: Record| it.base.version() == last.had[0];
-                last.has_kept_file
-                    && own.is_none_or(|it| it.behind.is_none() && it.record.is_some_and(had_last))
-            })
+        let discarded = self.emptier_of(&to.spot()).filter(|it| !it.has_kept_file);
+        let is_stale =
+            discarded.zip(self.knowledge(now, caller, to)).is_some_and(|(last, known)| {
+                let had = known.record.filter(|it| it.origin != Origin::Missing && !it.is_preview);
+                known.behind.is_some() || had.is_some_and(|it| it.base.version() != last.had[0])
+            });
+        !is_stale || source.version().is_some_and(is_colleagues)
     }
 
     /// Whether renaming `from` onto `to` finishes a save, as opposed to moving a file of its own.
