@@ -14,6 +14,7 @@ use rushes_workstation::control::reports::Status;
 use crate::person::{Home, Person};
 
 const FILE_NAME: &str = "Rushes.html";
+const ONLINE: &str = "Online.";
 /// A link works once, so this is how long someone waits for another.
 const RENEWAL_INTERVAL: Duration = Duration::from_secs(10);
 const RETRY_INTERVAL: Duration = Duration::from_secs(1);
@@ -36,6 +37,12 @@ pub(crate) async fn keep_current(
         }
         tokio::time::sleep(if is_online { RENEWAL_INTERVAL } else { RETRY_INTERVAL }).await;
     }
+}
+
+/// Whether their page says that they are online, which it does a moment after they are.
+pub(crate) fn says_online(person: &Person) -> bool {
+    let page = Home::of(person).and_then(|home| fs::read_to_string(home.news().join(FILE_NAME)));
+    page.is_ok_and(|it| it.contains(&format!("<p>{ONLINE}")))
 }
 
 async fn sign_in_link(person: &Person, console: &str) -> Result<String> {
@@ -73,7 +80,7 @@ fn report(status: &Status, link: Option<&str>) -> Markup {
     html! {
         h1 { "Rushes, as " (status.user) }
         p {
-            (if status.online { "Online." } else { "Offline: saves wait on the gateway." })
+            (if status.online { ONLINE } else { "Offline: saves wait on the gateway." })
             " Changes still to be sent: " (status.queued) ". Conflicts: " (status.conflicts) "."
         }
         @if let Some(reason) = &status.offline_reason {

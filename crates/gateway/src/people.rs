@@ -17,7 +17,7 @@ use tokio::process::Command;
 
 use crate::folder::Folder;
 use crate::person::{Name, Person};
-use crate::tool;
+use crate::{page, tool};
 
 /// People's workstations listen from this far above the gateway's own, which clears the console.
 const FIRST_PORT_OFFSET: u16 = 100;
@@ -103,7 +103,8 @@ impl Add {
         drop(lock);
         say!("Joined as {}, a workstation of {}.", member.name, member.user.unwrap_or_default())?;
         self.login.show(&password)?;
-        let is_online = async || person.status().await.is_ok_and(|it| it.online);
+        let is_online =
+            async || page::says_online(&person) && person.status().await.is_ok_and(|it| it.online);
         ensure!(
             comes_true(MAX_START_WAIT, is_online).await,
             "their workstation is not online yet; see the gateway's log"

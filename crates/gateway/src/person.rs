@@ -122,6 +122,13 @@ impl Home {
         Ok(home)
     }
 
+    /// Wherever the running gateway has made it.
+    pub fn of(person: &Person) -> std::io::Result<Self> {
+        let mut path = fs::read_link(person.link_to_drive())?;
+        path.pop();
+        Ok(Self(path))
+    }
+
     pub fn drive(&self) -> PathBuf {
         self.0.join(Self::DRIVE)
     }

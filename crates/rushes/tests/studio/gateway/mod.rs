@@ -180,6 +180,13 @@ fn an_add_that_failed_is_taken_up_only_with_the_same_token() {
 }
 
 #[test]
+fn a_persons_page_is_ready_once_they_have_been_added() {
+    let (_studio, gateway, _b) = up();
+    let page = get(&gateway, "ann", "news", "Rushes.html");
+    assert!(page.contains("as ann") && page.contains("Online."), "{page}");
+}
+
+#[test]
 fn a_revoked_persons_page_says_so() {
     let (studio, gateway, _b) = up();
     studio.administer(&["admin", "revoke", &format!("{}-ann", gateway.node.name)]).unwrap();
