@@ -9,3 +9,5 @@
 **Fix.** They are deleted a few with each later write.
 
 **Test.** `h122_the_commits_of_version_4_are_converted_once_and_deleted_a_few_at_a_time`.
+
+**Left.** The case that showed it still fails: the mount waits for space. That is not traced.
