@@ -10,4 +10,4 @@
 
 **Test.** `h122_the_commits_of_version_4_are_converted_once_and_deleted_a_few_at_a_time`.
 
-**Left.** The case that showed it still fails: the mount waits for space. That is not traced.
+**Left.** The case that showed it still failed 2 runs of 6: the mount waits for space. That is not traced.
