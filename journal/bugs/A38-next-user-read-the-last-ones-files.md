@@ -11,3 +11,5 @@
 **Test.** `a38_*` in `studio/enrolment.rs`.
 
 **Left.** Folders' names show until it is online.
+
+**A fault of the fix,** found by `h3_a_machine_that_joined_after_*`. It also forgot the saves that the machine remembers, so those that a restored hub had lost were never recovered. They now stay, like its queue.

@@ -7,6 +7,7 @@ use crate::{Drive, Now};
 
 impl Drive {
     /// A data folder can join again as someone else's, and the view was for its last user.
+    /// Its remembered saves stay, like its queue: the hub may have lost them.
     pub fn handle_user(&mut self, now: Now, user: &str) {
         if self
             .standing
@@ -14,13 +15,20 @@ impl Drive {
             .as_ref()
             .is_some_and(|it| !rushes_ledger::is_same_label(&it.name, user))
         {
-            self.handle_revoked(now);
+            self.forget_files(now);
         }
     }
 
-    /// Forgets every file's key that is not in the queue or a draft. Folders stay, as unsent saves
-    /// are known by their paths, but count as never listed.
+    /// Forgets every file's key that is not in the queue or a draft.
     pub fn handle_revoked(&mut self, now: Now) {
+        self.forget_files(now);
+        self.listings.is_revoked = true;
+        self.salvage.saves.forget_all();
+        self.salvage.blockless.forget_all();
+    }
+
+    /// Folders stay, as unsent saves are known by their paths, but count as never listed.
+    fn forget_files(&mut self, now: Now) {
         // A page keeps the entries that have left it.
         self.mirror.entries.unpack_all();
         let files = self.mirror.entries.loose().filter(|it| !it.is_folder());
@@ -32,8 +40,5 @@ impl Drive {
             drive.mirror.read_only = Default::default();
         });
         emptied.into_iter().for_each(|it| self.mirror.listings.insert(it, Listing::default()));
-        self.listings.is_revoked = true;
-        self.salvage.saves.forget_all();
-        self.salvage.blockless.forget_all();
     }
 }
