@@ -11,3 +11,5 @@
 **Test.** `v19_*` in `studio/enrolment/ending.rs`, seen to fail without the fix.
 
 **Cost.** After a new `join`, unsent saves in such a folder cannot be opened until the hub has answered once.
+
+**A fault of the fix,** found by `a_revoked_machine_is_refused_*`. A running program could no longer save there. While it is revoked, its folders therefore still show only unsent work.

@@ -28,7 +28,7 @@ pub(crate) struct Listings {
     /// Folders whose entries were forgotten, each with its parent. A program may be standing in one.
     pub(super) evicted: BTreeMap<FileId, FileId>,
     pub(super) search: Search,
-    /// No listing will come, so a folder with unsent work shows only that.
+    /// No listing will come. So folders show only unsent work, and programs can go on saving.
     pub(super) is_revoked: bool,
     /// The folder that was last found fresh, and when.
     last_visit: Option<(Duration, FileId)>,
@@ -123,7 +123,7 @@ impl Drive {
             }
             (Some(_), _) => Ok(()),
             (None, _) if self.queue.making(folder).is_some() => Ok(()),
-            (None, _) if self.listings.is_revoked && self.has_work_in(folder) => Ok(()),
+            (None, _) if self.listings.is_revoked => Ok(()),
             (None, Some(Failure { is_gone: true, .. })) => {
                 Err(Errno::NotFound.because(Refusal::NotFound.to_string()))
             }
