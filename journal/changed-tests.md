@@ -258,5 +258,11 @@ Tests that already showed W37, W46 and O100 now have `known_bug_` names. Their b
 
 ## A restore and a waiting purge
 
-`e1_a_restore_into_a_namesake_calls_the_purge_off` expected one restored file to delete the order, which is E37. It now checks that nothing expires after the purge was due, and that the order is listed as suspended. It then restores the project, and makes its old check.
+`e1_a_restore_into_a_namesake_suspends_the_purge` expected one restored file to delete the order, which is E37. It now checks that nothing expires after the purge was due, and that the order is listed as suspended. It then restores the project, and makes its old check.
 `o167_a_stale_save_conflicts_*` asked for a conflict after `rename v1 v0; rename v2 v1`, which are the calls of a renumbering (O170). There it now asks that both files hold what was moved to them, with no conflict.
+
+## An independent reading of the changes since `aed93fd7`
+
+Two were weaker. `f3_*` forgave any error or old bytes for a minute. It now proves with another file that the store has been found, and then makes its one read as at first.
+Eight cases of the new `o167_a_stale_save_*` no longer ask for a conflict, since their calls are those of a renumbering. O167 therefore stays open.
+The rest were as strict or stricter, as were the earlier edits of the ledger's `released.rs` and of `released/common.bash`.

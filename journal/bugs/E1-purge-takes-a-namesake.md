@@ -8,6 +8,6 @@
 
 **Fix.** `--cancel` chooses among the waiting orders, and a purge among all projects of the name. If there are several, or none, the command fails and lists them, and `--id` chooses. Restoring anything of a project cancels its order, in the audit too.
 
-**Test.** `e1_a_purge_and_its_cancellation_never_take_a_namesake`, `e1_a_restore_into_a_namesake_calls_the_purge_off`.
+**Test.** `e1_a_purge_and_its_cancellation_never_take_a_namesake`, `e1_a_restore_into_a_namesake_suspends_the_purge`.
 
 **Cost.** A name that several projects have had needs `--id`.

@@ -13,3 +13,5 @@
 **Cost.** A logger that wrote its header without `O_APPEND` conflicts when it rotates a log that a colleague has added to.
 
 **Left.** Whoever moves a colleague's version to a lasting name may rename a numbered file to the old one, and a shell may begin a log there. The colleague's work stays under the new name.
+
+Offline, a stale save from a numbered name that keeps a `.bak` also passes for two moves, and the colleague's edit ends there untold: `known_bug_o167_*`. An independent test of the fix found that. e083d0a1 made a conflict.

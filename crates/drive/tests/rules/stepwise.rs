@@ -54,6 +54,24 @@ fn o167_a_stale_save_conflicts_by_a_numbered_name_or_an_append() {
 }
 
 #[test]
+fn known_bug_o167_offline_a_stale_save_by_a_numbered_name_leaves_an_edit_in_its_backup() {
+    let ((hub, mut a, mut b), saver, editor) = (pair(), process(), process());
+    a.write(&saver, "p/c1.x", "base");
+    sync(&mut a, &mut b);
+    a.disconnect();
+    b.read(&editor, "p/c1.x");
+    b.write(&editor, "p/c1.x", "edit");
+    b.sync();
+    a.write(&saver, "p/c2.x", "stale");
+    a.rename(&saver, "p/c1.x", "p/c1.x.bak").unwrap();
+    a.rename(&saver, "p/c2.x", "p/c1.x").unwrap();
+    a.connect();
+    sync(&mut a, &mut b);
+    assert_eq!([b.peek("p/c1.x.bak"), b.peek("p/c1.x")], ["edit", "stale"]);
+    assert!(hub.conflicts().is_empty());
+}
+
+#[test]
 fn o167_a_program_that_has_only_appended_may_begin_the_next_log() {
     for case @ [is_renamed, is_slow, wrote_header] in choices() {
         let ((hub, mut a, mut b), logger) = (pair(), process());

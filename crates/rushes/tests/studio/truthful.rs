@@ -426,3 +426,16 @@ fn o156_a_file_that_is_kept_over_unread_work_tells_its_author() {
     let notices = a.rushes(&["notices"]);
     assert!(notices.contains("was replaced"), "{notices}");
 }
+
+#[test]
+fn known_bug_o172_a_resolvers_next_export_conflicts_with_the_file_that_they_kept() {
+    let (studio, a, b) = Studio::pair();
+    let copy = outside(&studio, "copy", "merged");
+    share(&a, &b, ["p/grade"]);
+    race(&studio, (&b, "echo b > p/grade"), (&a, "echo a > p/grade"));
+    b.rushes(&["resolve", "p/grade", "--keep", &copy]);
+    converge(&b, &a);
+    b.shell("echo next > p/grade");
+    converge(&b, &a);
+    assert_eq!(a.conflicts().len(), 1);
+}

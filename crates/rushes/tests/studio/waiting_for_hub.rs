@@ -148,11 +148,11 @@ fn f3_opens_go_on_when_the_hub_is_there_but_cannot_answer() {
     a.wait_for_status("online", true);
     assert_eq!(succeed(Command::new("timeout").args(["50", "cat"]).arg(a.path("p/scene"))), "v1");
     studio.start(&["store-1"]).unwrap();
-    sync(&b, &a);
-    b.write("p/scene", "second");
-    // Its bytes may have to wait until this machine has found the store again.
-    assert_eq!(fs::metadata(a.path("p/scene")).unwrap().len(), 6);
-    wait_until("it reads", || fs::read(a.path("p/scene")).is_ok_and(|it| it == b"second"));
+    b.sync();
+    b.write("p/probe", random_bytes(1, MIB));
+    wait_until("it has found the store again", || fs::read(a.path("p/probe")).is_ok());
+    b.write("p/scene", "v2");
+    assert_eq!(a.text("p/scene"), "v2");
 }
 
 /// Whether its folder can be listed within `seconds`, while `script` sits out an outage.

@@ -115,7 +115,7 @@ impl Station {
             Ok(stat) => self.call(|drive, now| drive.open_write(now, caller, stat.node, flags)),
             Err(_) => self.call(|drive, now| {
                 let opened = drive.create(now, caller, folder, &name, 0o644)?;
-                flags.append.then(|| drive.note_appending(now, opened.handle));
+                (flags.append && !flags.truncate).then(|| drive.note_appending(now, opened.handle));
                 Ok(opened)
             }),
         }?;

@@ -60,7 +60,7 @@ fn e13_a_restored_hub_ends_its_round_and_purges_only_what_is_ordered_again() {
 }
 
 #[test]
-fn e1_a_restore_into_a_namesake_calls_the_purge_off() {
+fn e1_a_restore_into_a_namesake_suspends_the_purge() {
     let (mut studio, file) = doomed();
     let stray = studio.folder(A, FileId::ROOT, "film");
     let restored = studio.commit(A, Change::Restore { file: file.id, version: 1, base: None });
