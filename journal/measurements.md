@@ -298,3 +298,7 @@ LAN-first and 1.032 with store-first. The colleague had the render after 2.7 and
 | `throttle` by the bucket for 2 s | 3 s | 1.65 | 1.35 | 1.02 | Met |
 | `store-lost`; `store-frozen` | 1 s | 0.65; 0.53 | 1.12; 1.08 | 1.00 | Met |
 | `cables` of a quarter cut for 2 s | 1.1 copies | 2.33, 2.38† | 1.02, 1.04† | 1.02 | Met |
+
+## The fixes after e083d0a1
+
+Their cost was measured on the code of `1837f78a`. The slower turns under a lock are not traced.
