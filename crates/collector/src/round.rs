@@ -127,7 +127,7 @@ impl<'a, W: World> Round<'a, W> {
         .await?;
         self.find_lost(&live.blocks, &listing)?;
         counter.extend(&mut live, roots.unarchived).await?;
-        let held = survey::held_blocks(self.world, self.scratch).await?;
+        let held = self.held(counter).await?;
 
         let mut expired = Count::default();
         counter.extend(&mut expired, roots.expired).await?;
@@ -148,6 +148,16 @@ impl<'a, W: World> Round<'a, W> {
         live.blocks.add(held);
         let unused = suspects.without(&live.blocks, self.scratch)?;
         Ok((live, unused))
+    }
+
+    /// What unsent saves need. A borrowed index that is not in the bucket stops nothing, since a
+    /// workstation that has restarted also names contents that it has yet to send.
+    async fn held(&self, counter: &mut Counter<'a, W>) -> Result<Ids> {
+        let ask = |query| survey::held(self.world, self.scratch, query);
+        let mut borrowed = Count::default();
+        counter.extend(&mut borrowed, ask(|from| Query::BorrowedRoots { from }).await?).await?;
+        borrowed.blocks.add(ask(|from| Query::HeldBlocks { from }).await?);
+        Ok(borrowed.blocks)
     }
 
     async fn roots(&self, may_expire: bool) -> Result<Roots> {
@@ -234,7 +244,7 @@ impl<'a, W: World> Round<'a, W> {
 
     /// The count that deleting rests on. It begins after the bar, and nothing expires meanwhile.
     async fn count_again(&mut self, counter: &mut Counter<'a, W>, live: &mut Count) -> Result<()> {
-        live.blocks.add(survey::held_blocks(self.world, self.scratch).await?);
+        live.blocks.add(self.held(counter).await?);
         let Roots { archived: mut roots, unarchived, .. } = self.roots(false).await?;
         roots.add(unarchived);
         counter.extend(live, roots).await?;

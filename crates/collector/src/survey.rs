@@ -50,10 +50,14 @@ pub async fn versions(
     Ok(())
 }
 
-pub async fn held_blocks(world: &impl World, scratch: &Scratch) -> Result<Ids> {
+pub async fn held(
+    world: &impl World,
+    scratch: &Scratch,
+    query: fn(Cursor) -> Query,
+) -> Result<Ids> {
     let (mut held, mut next) = (Sorter::new(scratch), Some(Cursor::default()));
     while let Some(from) = next {
-        let answer = world.ask_hub(Query::HeldBlocks { from }).await?;
+        let answer = world.ask_hub(query(from)).await?;
         let Answer::HeldBlocks(page) = answer else { bail!("the hub gave the wrong answer") };
         page.items.into_iter().try_for_each(|id| held.push(id.0))?;
         next = page.next;

@@ -23,6 +23,10 @@ impl Drive {
         (self.salvage.saves.all().filter_map(root).collect(), self.salvage.former_ids(self.machine))
     }
 
+    pub fn former_ids(&mut self) -> Vec<MachineId> {
+        self.salvage.former_ids(self.machine)
+    }
+
     /// The bucket has them all.
     pub fn handle_checked(&mut self, setback: u64) {
         self.salvage.edit().checked_setback = setback;

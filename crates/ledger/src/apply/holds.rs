@@ -3,10 +3,12 @@
 use std::collections::BTreeSet;
 
 use rushes_format::{BlockId, MachineId};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
 
 use super::{Step, invalid};
 use crate::access::{Caller, member};
-use crate::limits::{MAX_HELD_ROOTS, MAX_LISTED_IDS, ROUND_INTERVAL, SPAN_SILENCE};
+use crate::limits::{MAX_FORMER_IDS, MAX_HELD_ROOTS, MAX_LISTED_IDS, ROUND_INTERVAL, SPAN_SILENCE};
 use crate::rows::{Rows, RowsMut};
 use crate::tenure::{is_purged, span, spans};
 use crate::tree::Tree;
@@ -81,7 +83,7 @@ impl<T: TablesMut> Step<'_, T> {
         for (draft, _) in self.held_drafts(machine) {
             self.release_blocks(machine, draft);
         }
-        self.tables.delete(&keys::borrowed(machine));
+        self.borrow_only(machine, &[])?;
         self.audit(&caller.author, "let-go", member.name);
         Ok(())
     }
@@ -94,10 +96,9 @@ impl<T: TablesMut> Step<'_, T> {
         }
         let old: Vec<FileId> = self.tables.row(&key).unwrap_or_default();
         let is_under_way = |it: &Purge| it.has_begun() && !matches!(it.stage, PurgeStage::Done(_));
-        let can_lend = |&project: &FileId| match project {
-            FileId::ROOT => !self.tables.all(keys::PURGES).iter().any(is_under_way),
-            _ => caller.may(Access::Viewer, project) && !is_purged(self.tables, project),
-        };
+        let is_purging = self.tables.all(keys::PURGES).iter().any(is_under_way);
+        let is_open = |it| caller.may(Access::Viewer, it) && !is_purged(self.tables, it);
+        let can_lend = |&it: &FileId| !is_purging && (it == FileId::ROOT || is_open(it));
         if !projects.iter().all(|it| old.contains(it) || can_lend(it)) {
             return Err(Refusal::NotFound);
         }
@@ -108,10 +109,58 @@ impl<T: TablesMut> Step<'_, T> {
         Ok(())
     }
 
+    pub(super) fn take_over_loans(
+        &mut self,
+        caller: &Caller,
+        formerly: &[MachineId],
+    ) -> Result<(), Refusal> {
+        let heir = caller.author.machine;
+        let (_, own) =
+            span(self.tables, heir).zip(member(self.tables, heir)).ok_or(Refusal::Forbidden)?;
+        for &former in formerly.iter().take(MAX_FORMER_IDS) {
+            let is_own = member(self.tables, former)
+                .is_some_and(|it| it.revoked.is_some() && it.user == own.user);
+            if is_own {
+                self.merge_row::<FileId>([former, heir].map(keys::borrowed));
+                self.merge_row::<BlockId>([former, heir].map(keys::borrowed_roots));
+            }
+        }
+        Ok(())
+    }
+
+    fn merge_row<I: Ord + Serialize + DeserializeOwned>(&mut self, [from, to]: [Vec<u8>; 2]) {
+        if let Some(mut all) = self.tables.row::<BTreeSet<I>>(&from) {
+            all.extend(self.tables.row::<Vec<I>>(&to).unwrap_or_default());
+            self.tables.delete(&from);
+            self.tables.put_row(&to, &all);
+        }
+    }
+
+    pub(super) fn borrow_only(
+        &mut self,
+        machine: MachineId,
+        roots: &[BlockId],
+    ) -> Result<(), Refusal> {
+        span(self.tables, machine).ok_or(Refusal::Forbidden)?;
+        if roots.len() > MAX_LISTED_IDS {
+            return Err(invalid(format!("borrow {MAX_LISTED_IDS} files at most")));
+        }
+        self.tables.delete(&keys::borrowed(machine));
+        match roots {
+            [] => self.tables.delete(&keys::borrowed_roots(machine)),
+            _ => self.tables.put_row(&keys::borrowed_roots(machine), &roots),
+        }
+        Ok(())
+    }
+
+    /// Until a loan is narrowed, what was copied may since have been moved into any project. After
+    /// that the collector spares it, but only if the bucket has all of it.
     pub(super) fn require_unborrowed(&self, project: FileId) -> Result<(), Refusal> {
+        let unarchived = BTreeSet::from_iter(self.unarchived_in(project).iter().map(|it| it.root));
         let borrows = |machine| {
-            let all: Vec<FileId> = self.tables.row(&keys::borrowed(machine)).unwrap_or_default();
-            all.contains(&project) || all.contains(&FileId::ROOT)
+            let roots = self.tables.row::<Vec<BlockId>>(&keys::borrowed_roots(machine));
+            self.tables.row::<Vec<FileId>>(&keys::borrowed(machine)).is_some()
+                || roots.iter().flatten().any(|it| unarchived.contains(it))
         };
         let borrower = spans(self.tables).into_iter().find(|it| borrows(it.machine));
         match borrower.and_then(|it| member(self.tables, it.machine)).map(|it| it.name) {

@@ -38,6 +38,9 @@ impl<T: TablesMut> Step<'_, T> {
         let old = self.purge(project).filter(|it| it.deletion == deletion.op);
         let (is_now, is_forced) = (haste != Haste::None, haste == Haste::Forced);
         let due = if is_now { self.now() } else { self.now() + PURGE_NOTICE };
+        if is_now && !old.as_ref().is_some_and(Purge::has_begun) {
+            self.require_unborrowed(project)?;
+        }
         if old.is_some_and(|it| it.has_begun() || it.due <= due && !is_forced) {
             return Ok(());
         }
@@ -116,7 +119,7 @@ impl<T: TablesMut> Step<'_, T> {
         }
     }
 
-    fn unarchived_in(&self, project: FileId) -> Vec<Unarchived> {
+    pub(super) fn unarchived_in(&self, project: FileId) -> Vec<Unarchived> {
         let mut all = self.tables.all::<Unarchived>(keys::UNARCHIVED);
         all.retain(|it| self.tables.lineage(it.file).ids.first() == Some(&project));
         all

@@ -34,6 +34,8 @@ impl<T: TablesMut> Step<'_, T> {
                 self.release_blocks(machine, *draft);
                 Ok(())
             }
+            Keeping::TakeOverLoans(formerly) => self.take_over_loans(caller, formerly),
+            Keeping::BorrowOnly(roots) => self.borrow_only(caller.author.machine, roots),
             Keeping::Borrow(projects) => self.borrow(caller, projects),
             Keeping::GiveUp(machine) => self.give_up(caller, *machine),
             Keeping::Abandon(versions) => self.abandon(caller, versions),

@@ -137,8 +137,8 @@ pub enum Keeping {
     ReleaseBlocks {
         draft: u64,
     },
-    /// The projects whose blocks a workstation's unsent copies in other projects refer to. None of them
-    /// is purged meanwhile. The top of the drive stands for all.
+    /// The projects whose blocks a workstation's unsent copies in other projects refer to. No purge
+    /// begins meanwhile. The top of the drive stands for all.
     Borrow(Vec<FileId>),
     /// For studio admins: ends all that a workstation holds.
     GiveUp(MachineId),
@@ -171,6 +171,11 @@ pub enum Keeping {
         round: RoundId,
         step: RoundStep,
     },
+    /// A workstation that has joined again has the queue of these former ids, and so their loans.
+    TakeOverLoans(Vec<MachineId>),
+    /// Narrows a workstation's loan to these contents. A purge spares their blocks, and waits only
+    /// for those that are not archived.
+    BorrowOnly(Vec<BlockId>),
 }
 
 /// Numbers rise. The nonce tells apart two collectors that try for one number.

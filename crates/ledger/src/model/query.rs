@@ -193,6 +193,12 @@ pub enum Query {
     },
     /// See [`crate::Keeping::Borrow`].
     Borrowed,
+    /// See [`crate::Keeping::BorrowOnly`].
+    OwnBorrowedRoots,
+    /// Every workstation's, for the collector.
+    BorrowedRoots {
+        from: Cursor,
+    },
     /// The project that a version is in, unless it has expired or is being purged.
     ProjectOf(crate::VersionId),
     /// The numbers under which the asker holds blocks.

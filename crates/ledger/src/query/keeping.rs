@@ -136,9 +136,9 @@ impl<T: Tables> View<'_, T> {
         Ok(all)
     }
 
-    pub(super) fn held_blocks(&self, from: &Cursor) -> Result<Page<BlockId>, Refusal> {
+    pub(super) fn held(&self, prefix: &[u8], from: &Cursor) -> Result<Page<BlockId>, Refusal> {
         self.caller.require_store()?;
-        let Page { items, next } = self.tables.page::<Vec<BlockId>>(keys::HELD_BLOCKS, from);
+        let Page { items, next } = self.tables.page::<Vec<BlockId>>(prefix, from);
         Ok(Page { items: items.concat(), next })
     }
 }

@@ -171,7 +171,12 @@ pub fn query(tables: &impl Tables, asker: &Actor, query: &Query) -> Result<Answe
         Query::Purge(project) => Answer::Purge(tables.row(&keys::purge(view.start(*project)?))),
         Query::Purges => Answer::Purges(view.purges()?),
         Query::Spans => Answer::Spans(spans(tables)),
-        Query::HeldBlocks { from } => Answer::HeldBlocks(view.held_blocks(from)?),
+        Query::HeldBlocks { from } => Answer::HeldBlocks(view.held(keys::HELD_BLOCKS, from)?),
+        Query::BorrowedRoots { from } => Answer::HeldBlocks(view.held(keys::BORROWED_ROOTS, from)?),
+        Query::OwnBorrowedRoots => {
+            let items = tables.row(&keys::borrowed_roots(caller.author.machine));
+            Answer::HeldBlocks(crate::Page { items: items.unwrap_or_default(), next: None })
+        }
         Query::Borrowed => {
             Answer::Projects(tables.row(&keys::borrowed(caller.author.machine)).unwrap_or_default())
         }

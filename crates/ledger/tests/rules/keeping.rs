@@ -1,6 +1,7 @@
 //! Retention, holds, expiry, and the hub's part in a round.
 
 mod forgetting;
+mod loans;
 mod mix;
 mod orders;
 mod terms;

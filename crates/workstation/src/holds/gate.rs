@@ -13,6 +13,7 @@ use anyhow::{Context, Result, bail, ensure};
 use rushes_drive::NodeId;
 use rushes_format::{BlockId, BlockKind};
 use rushes_hub_api::HubError;
+use rushes_ledger::limits::MAX_LISTED_IDS;
 use rushes_ledger::{Action, Answer, FileId, Keeping, Query};
 use rushes_staging::Snapshot;
 use tokio::sync::{Mutex, Notify, OwnedMutexGuard};
@@ -28,6 +29,8 @@ const PATIENCE: Duration = Duration::from_secs(3);
 /// After that, so that each of a folder's files does not wait in turn.
 const REST: Duration = Duration::from_secs(30);
 const ANCHOR_INTERVAL: Duration = Duration::from_millis(20);
+/// Copies closer than this are one run, which shares one loan of its whole project.
+const RUN_GAP: Duration = Duration::from_secs(10);
 const RETURN_INTERVAL: Duration = Duration::from_secs(1);
 
 pub(crate) struct Gate {
@@ -46,12 +49,14 @@ impl Gate {
 }
 
 /// See [`Keeping::Borrow`].
-#[derive(Default)]
 struct Loan {
     /// The projects that the hub may have recorded, and those that it has.
     asked: BTreeSet<FileId>,
     granted: BTreeSet<FileId>,
     roots: BTreeSet<BlockId>,
+    /// What the hub has of [`Keeping::BorrowOnly`], unless that is in doubt.
+    spared: Option<BTreeSet<BlockId>>,
+    last_copy: Option<Instant>,
 }
 
 /// Keep it until the draft has the references.
@@ -126,6 +131,7 @@ impl Workstation {
                 loan.granted.insert(project);
             }
             loan.roots.extend(roots);
+            loan.last_copy = Some(Instant::now());
             Ok(LeaveToRefer { _loan: Some(guard) })
         };
         promptly(parts, borrowing).await
@@ -165,23 +171,41 @@ async fn known<'a>(parts: &Arc<Parts>, loan: &'a mut Option<Loan>) -> Result<&'a
     if let Some(loan) = loan {
         return Ok(loan);
     }
-    let granted = BTreeSet::from_iter(projects(parts, Query::Borrowed).await?);
-    // Nothing says which of an earlier run's saves were such copies.
-    let roots =
-        if granted.is_empty() { BTreeSet::new() } else { look(parts, unsent_roots).await? };
-    Ok(loan.insert(Loan { asked: granted.clone(), granted, roots }))
+    let formerly = parts.local.with_drive(|drive, _| drive.former_ids());
+    if !formerly.is_empty() {
+        parts.hub.manage(Action::Keep(Keeping::TakeOverLoans(formerly))).await?;
+    }
+    // In this order, and with nothing taken as granted, as an earlier run's narrowing may yet arrive.
+    let asked = BTreeSet::from_iter(projects(parts, Query::Borrowed).await?);
+    let Answer::HeldBlocks(page) = ask::one(parts, Query::OwnBorrowedRoots).await? else {
+        bail!(HubError::wrong_reply())
+    };
+    let spared = BTreeSet::from_iter(page.items);
+    // Nothing else says which of an earlier run's saves were such copies.
+    let roots = if asked.is_empty() { spared.clone() } else { look(parts, unsent_roots).await? };
+    let (granted, spared) = (BTreeSet::new(), Some(spared));
+    Ok(loan.insert(Loan { asked, granted, roots, spared, last_copy: None }))
 }
 
-/// Ends the loan if its copies have all been sent. Returns whether there is now none.
+/// Narrows the loan to what its unsent copies refer to. Returns whether there is now none.
 async fn give_back(parts: &Arc<Parts>) -> Result<bool> {
     let mut guard = parts.gate.loan.lock().await;
     let loan = known(parts, &mut guard).await?;
-    if !loan.asked.is_empty() && loan.roots.is_disjoint(&look(parts, unsent_roots).await?) {
-        loan.granted.clear();
-        parts.hub.manage(Action::Keep(Keeping::Borrow(Vec::new()))).await?;
-        *loan = Loan::default();
+    if !loan.roots.is_empty() {
+        loan.roots = &loan.roots & &look(parts, unsent_roots).await?;
     }
-    Ok(loan.asked.is_empty())
+    let is_exact = loan.asked.is_empty() && loan.spared.as_ref() == Some(&loan.roots);
+    let is_copying =
+        !loan.roots.is_empty() && loan.last_copy.is_some_and(|it| it.elapsed() < RUN_GAP);
+    if !is_exact && !is_copying && loan.roots.len() <= MAX_LISTED_IDS {
+        loan.granted.clear();
+        loan.spared = None;
+        let roots = Vec::from_iter(loan.roots.iter().copied());
+        parts.hub.manage(Action::Keep(Keeping::BorrowOnly(roots))).await?;
+        loan.asked.clear();
+        loan.spared = Some(loan.roots.clone());
+    }
+    Ok(loan.roots.is_empty())
 }
 
 /// So that a purge can follow a `sync` at once.

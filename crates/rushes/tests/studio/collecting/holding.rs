@@ -156,6 +156,79 @@ fn e4_a_purge_waits_for_a_copy_that_was_made_online_and_has_not_been_sent() {
     assert!(it.b.read("ad/plate.mov") == footage(1));
 }
 
+/// The laptop has copied the plate into `ad` while online, and is stopped with the copy unsent.
+fn with_an_unsent_copy() -> Years {
+    let it = with_a_laptop();
+    [(PLATE, 1), ("ad/titles.mov", 3)].into_iter().for_each(|(path, seed)| it.save(path, seed));
+    it.b.sync();
+    let mut copy = File::create(it.b.path("ad/plate.mov")).unwrap();
+    std::io::copy(&mut File::open(it.b.path(PLATE)).unwrap(), &mut copy).unwrap();
+    it.studio.go_offline(&it.b);
+    drop(copy);
+    stop_with_no_cache(&it, "leith-1");
+    it
+}
+
+fn assert_the_copy_outlasts_a_purge(it: &Years, project: &str) {
+    let purge = || it.studio.administer(&["admin", "purge", project, "--now", "--yes"]);
+    it.a.sync();
+    // It waits, unless the laptop had time to say which files it has copied.
+    if let Err(refusal) = purge() {
+        assert!(format!("{refusal:#}").contains("leith-1 has yet to send"), "{refusal:#}");
+    }
+    assert_eq!(it.bucket_mib(), 12);
+    it.studio.heal(&["leith-1"]).and_then(|()| it.studio.start(&["leith-1"])).unwrap();
+    sync(&it.b, &it.a);
+    wait_until("it can be purged", || purge().is_ok());
+    assert!(it.b.read("ad/plate.mov") == footage(1));
+}
+
+#[test]
+fn e38_a_purge_spares_an_unsent_copy_whose_source_was_moved_into_its_project() {
+    let it = with_an_unsent_copy();
+    it.a.shell("mkdir junk; mv film junk");
+    it.a.sync();
+    it.a.shell("rm -r junk");
+    assert_the_copy_outlasts_a_purge(&it, "junk");
+}
+
+#[test]
+fn e39_a_laptop_that_has_joined_again_and_sent_its_copy_bars_no_purge() {
+    let it = with_an_unsent_copy();
+    let node = it.studio.node("leith-1").unwrap();
+    let invite = ["invite", "--user", &it.b.user, "--office", "leith", "--replace", "leith-1"];
+    let token = it.studio.administer(&invite).unwrap();
+    let mut join = rushes(&["join", token.trim(), "--name", "leith-1", "--data"]);
+    it.studio.administer(&["admin", "revoke", "leith-1"]).unwrap();
+    it.studio.heal(&["leith-1"]).unwrap();
+    it.studio.run_on(&node, join.arg(&node.data), PATIENCE).unwrap();
+    it.a.shell("rm -r film");
+    assert_the_copy_outlasts_a_purge(&it, "film");
+}
+
+#[test]
+fn e40_a_purge_spares_only_the_blocks_of_a_copy_that_is_still_open() {
+    let it = with_a_laptop();
+    let clips = [(PLATE, 1), ("film/rest.mov", 2), ("ad/titles.mov", 3)];
+    clips.into_iter().for_each(|(path, seed)| it.save(path, seed));
+    it.b.sync();
+    let mut copy = File::create(it.b.path("ad/plate.mov")).unwrap();
+    std::io::copy(&mut File::open(it.b.path(PLATE)).unwrap(), &mut copy).unwrap();
+    for script in ["mkdir junk; mv film junk", "rm -r junk"] {
+        it.a.shell(script);
+        it.a.sync();
+    }
+    let purge = ["admin", "purge", "junk", "--now", "--yes"];
+    wait_until("it is purged", || it.studio.administer(&purge).is_ok());
+    assert_eq!(it.bucket_mib(), 12);
+    it.studio.go_offline(&it.b);
+    drop(copy);
+    stop_with_no_cache(&it, "leith-1");
+    it.studio.heal(&["leith-1"]).and_then(|()| it.studio.start(&["leith-1"])).unwrap();
+    sync(&it.b, &it.a);
+    assert!(it.b.read("ad/plate.mov") == footage(1));
+}
+
 #[test]
 fn known_bug_e4_a_purge_takes_an_unsent_copy_within_a_project_whose_source_was_moved_out() {
     let it = with_a_laptop();

@@ -108,3 +108,24 @@ fn e17_a_round_sorts_more_names_than_its_full_disk_has_room_for() {
     fill(&it);
     purge_old(&it);
 }
+
+#[test]
+fn e40_a_copy_that_waits_for_room_lets_its_source_be_purged_and_commits_whole() {
+    let it = small_studio();
+    fill(&it);
+    it.b.shell("head -c 4096 old/1.mov > /dev/null");
+    let mut copy = fs::File::create(it.b.path("film/1.mov")).unwrap();
+    std::io::copy(&mut fs::File::open(it.b.path("old/1.mov")).unwrap(), &mut copy).unwrap();
+    std::io::Write::write_all(&mut copy, b"tag").unwrap();
+    drop(copy);
+    it.b.shell("rm -r old");
+    let mut report = None;
+    wait_until("it is purged", || {
+        report = it.studio.administer(&["admin", "purge", "old", "--now", "--yes"]).ok();
+        report.is_some()
+    });
+    it.b.rushes(&["sync", ".", "--archived"]);
+    assert!(it.bucket_mib() < 12, "{report:?}");
+    it.admin(&["verify"]);
+    assert!(it.b.read("film/1.mov") == [&crate::collecting::footage(1)[..], b"tag"].concat());
+}

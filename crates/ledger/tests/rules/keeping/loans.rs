@@ -1,0 +1,55 @@
+//! What an unsent copy between projects does to a purge.
+
+use super::*;
+
+/// A has copied from a project, which has since been deleted. Its one content is archived.
+fn with_a_loan() -> (Studio, FileId) {
+    let (mut studio, _) = with_store();
+    let show = studio.folder(A, FileId::ROOT, "show");
+    let clip = studio.create(A, show.id, "clip", 2);
+    assert_eq!(studio.keep(A, Keeping::Borrow(vec![show.id])), Reply::Done);
+    [&clip, &show].into_iter().for_each(|it| _ = studio.commit(A, delete_of(it)));
+    (studio, show.id)
+}
+
+fn waits_for_a_copy(reply: Reply) -> bool {
+    format!("{reply:?}").contains("has yet to send a copy")
+}
+
+#[test]
+fn e40_a_due_purge_begins_only_once_the_collector_can_see_what_is_borrowed() {
+    let (mut studio, project) = with_a_loan();
+    let (items, now) = (vec![BlockId([2; 32])], Keeping::Purge { project, is_now: true });
+    studio.keep(HUB, Keeping::Purge { project, is_now: false });
+    studio.pass(8, &[]);
+    assert!(waits_for_a_copy(studio.keep(HUB, now.clone())));
+    assert_eq!(studio.expire(), [0; 0]);
+    assert_eq!(studio.keep(A, Keeping::BorrowOnly(items.clone())), Reply::Done);
+    assert_ne!(studio.tenure(2), Tenure::Due, "this round may have counted already");
+    assert_eq!(studio.keep(HUB, now), Reply::Done);
+    assert_eq!(studio.expire(), [2]);
+    let borrowed = |it: &Studio| it.ask(STORE, Query::BorrowedRoots { from: Cursor::default() });
+    assert_eq!(borrowed(&studio), Ok(Answer::HeldBlocks(Page { items, next: None })));
+    let more = Keeping::Borrow(vec![studio.project]);
+    assert_eq!(studio.keep(A, more), Reply::Refused(Refusal::NotFound));
+    studio.keep(HUB, Keeping::GiveUp(A));
+    assert_eq!(borrowed(&studio), Ok(Answer::HeldBlocks(Page { items: vec![], next: None })));
+}
+
+#[test]
+fn e40_a_forced_purge_waits_for_a_copy_of_what_the_bucket_lacks() {
+    let (mut studio, _) = with_store();
+    let show = studio.folder(A, FileId::ROOT, "show");
+    let put = studio.creation(show.id, "clip", 2);
+    let holder =
+        |id| rushes_format::Holder { machine: MachineId(id), disk: rushes_format::DiskId(id) };
+    let receipt = Receipt::Office { holders: [3, 4, 5].map(holder).into(), epoch: 0, base: None };
+    let sent = Submission { receipt: Some(receipt), ..studio.submission(put) };
+    let clip = studio.resend(A, &sent).unwrap().file().unwrap();
+    let clip = studio.file(clip).entry;
+    [&clip, &show].into_iter().for_each(|it| _ = studio.commit(A, delete_of(it)));
+    studio.keep(B, Keeping::BorrowOnly(vec![BlockId([2; 32])]));
+    assert!(waits_for_a_copy(studio.keep(HUB, Keeping::PurgeUnarchived(show.id))));
+    studio.keep(B, Keeping::BorrowOnly(vec![BlockId([1; 32])]));
+    assert_eq!(studio.keep(HUB, Keeping::PurgeUnarchived(show.id)), Reply::Done);
+}
