@@ -55,6 +55,7 @@ pub(crate) struct Spool {
     durable_below: AtomicU64,
     unflushed_bytes: AtomicU64,
     flushing: AtomicBool,
+    flusher: Mutex<Option<thread::JoinHandle<()>>>,
     /// Shared by each sync of the file until its result has been acted on.
     syncing: RwLock<()>,
     name_synced: Once,
@@ -85,6 +86,7 @@ impl Spool {
             durable_below: 0.into(),
             unflushed_bytes: 0.into(),
             flushing: false.into(),
+            flusher: Mutex::default(),
             syncing: RwLock::default(),
             name_synced: Once::new(),
             checksums: Mutex::default(),
@@ -126,9 +128,15 @@ impl Spool {
             && !self.flushing.swap(true, SeqCst)
         {
             let (spool, file) = (self.clone(), file.clone());
-            thread::spawn(move || spool.write_back(&file));
+            *self.flusher.lock() = Some(thread::spawn(move || spool.write_back(&file)));
         }
         Ok(())
+    }
+
+    /// Until then it keeps its disk, though nothing else refers to it.
+    pub fn wait_for_write_back(&self) {
+        let flusher = self.flusher.lock().take();
+        let _ = flusher.map(thread::JoinHandle::join);
     }
 
     fn write_with_checksums(

@@ -4,6 +4,7 @@
 //! file. No spool is ever altered: one goes, as always, when nothing refers to it any more. So a
 //! save that is already queued keeps its bytes, and a read under way cannot meet a hole.
 
+use std::collections::BTreeSet;
 use std::io;
 
 use rushes_format::FileRef;
@@ -36,7 +37,22 @@ impl Draft {
 
     /// `file` is what `part` was sealed as, and its blocks are safe. Whatever has not changed since
     /// is taken from there from now on, after a power cut too.
+    /// Their disk is free once `part` is dropped, unless another snapshot needs it.
     pub fn take_from_store(&self, part: &Snapshot, file: FileRef) -> io::Result<()> {
+        self.refer_to_store(part, file)?;
+        let state = self.0.state.lock();
+        let kept =
+            BTreeSet::from_iter(state.extents.iter().filter_map(|it| Some(it.spooled()?.0.name)));
+        drop(state);
+        for extent in part.extents.iter() {
+            if let Some((spool, _)) = extent.spooled().filter(|it| !kept.contains(&it.0.name)) {
+                spool.wait_for_write_back();
+            }
+        }
+        Ok(())
+    }
+
+    fn refer_to_store(&self, part: &Snapshot, file: FileRef) -> io::Result<()> {
         let (_turn, state) = (self.0.spooling.lock(), &mut *self.0.state.lock());
         let mut extents = state.extents.clone();
         for then in part.extents.iter() {
