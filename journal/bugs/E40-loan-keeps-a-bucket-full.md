@@ -13,3 +13,5 @@
 **Rejected.** Naming each content at its copy would cost a commit for every frame.
 
 **Left.** A purge still waits for a machine that left within those ten seconds, or has over 1,024 such copies unsent. It also waits for a copy of one of the project's versions that is not archived, since the collector cannot list those blocks; on a full bucket that wait does not end by itself. Nor can it list the blocks under an index that the bucket has lost, and it does not spare those.
+
+An independent test showed that over 1,024 edited copies on a full bucket now bar the purge of unrelated projects too. The fix stays, since E38 destroyed work. Narrowing in pages would end that.
