@@ -6,6 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt, stream};
@@ -64,7 +65,9 @@ async fn keep_freeing(parts: &Parts) {
                     sleep(RETRY_DELAY).await;
                 }
             };
+            parts.publisher.window.is_freeing.store(true, Relaxed);
             stream::iter(drafts_to_free(parts)).for_each_concurrent(DRAFTS_AT_ONCE, free).await;
+            parts.publisher.window.is_freeing.store(false, Relaxed);
         } else {
             sleep(RETRY_DELAY).await;
         }

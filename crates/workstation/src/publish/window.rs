@@ -3,7 +3,7 @@
 //! Only a queue that is draining slows anyone. Otherwise writes go on until the disk is full.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
@@ -46,6 +46,8 @@ pub(super) struct Window {
     /// Held from looking at the room until taking some.
     admitting: Mutex<()>,
     pub is_filling: Notify,
+    /// A part has left its draft a moment before its disk is free.
+    pub is_freeing: AtomicBool,
 }
 
 /// One write's room on the disk. Keep it until the write has been made.
@@ -166,10 +168,17 @@ fn is_draining(parts: &Parts) -> bool {
     let is_recent = |at: Option<Instant>| at.is_some_and(|at| at.elapsed() < PATIENCE);
     let last_progress = parts.swarm.last_new_arrival().max(*window.last_progress.lock());
     let last_online = *window.last_wait_online.lock();
+    // In the order that bytes take, so that none is missed between two stages.
+    let has_any_to_free = || {
+        window.admitted_bytes.load(Relaxed) > 0
+            || !drafts_to_free(parts).is_empty()
+            || window.is_freeing.load(Relaxed)
+            || staged.snapshot_count() > 0
+    };
     is_recent(last_progress)
         && is_recent(last_online)
         && !parts.stopped.is_cancelled()
-        && (staged.snapshot_count() > 0 || !drafts_to_free(parts).is_empty())
+        && has_any_to_free()
 }
 
 #[cfg(test)]
