@@ -12,4 +12,4 @@
 
 **Left.** On another workstation the trip counts from its commits, as that one saw it. A clock that was slow during a save, and has been mended since, dates that save too early, so a restore can leave it.
 
-An independent test of the fix found that a later offline `chmod`, tag or `touch` redates the queued save, in `fold_attributes`. `restore --at` then undoes a save from before its time, which stays in history.
+An independent test of the fix found that a later offline `chmod`, tag or `touch` redated the queued save, in `fold_attributes`. `restore --at` then undid a save from before its time. An operation now keeps its own time apart from its file's ctime.

@@ -49,7 +49,7 @@ impl Drive {
         let mut patches = Vec::new();
         let last = ops.find(|op| {
             if let Action::SetAttributes { patch, .. } = &op.action {
-                patches.push((patch, op.queued_ns));
+                patches.push((patch, op.changed_ns()));
             }
             op.is_shown()
         });
@@ -74,7 +74,7 @@ impl Drive {
                     saved: Some(Saved { version, content }),
                     attributes,
                     purpose,
-                    changed_ns: op.queued_ns,
+                    changed_ns: op.changed_ns(),
                     is_local: op.is_local(),
                 }
             }
@@ -86,9 +86,9 @@ impl Drive {
                 file => file,
             },
         };
-        for (patch, queued_ns) in patches.into_iter().rev() {
+        for (patch, changed_ns) in patches.into_iter().rev() {
             shown.attributes.patch(patch);
-            shown.changed_ns = queued_ns;
+            shown.changed_ns = changed_ns;
         }
         Some(shown)
     }
@@ -142,7 +142,7 @@ impl Drive {
                     saved: Some(Saved { version: op.id, content: Content::Folder }),
                     attributes: attributes.clone(),
                     purpose: Purpose::Edit,
-                    changed_ns: op.queued_ns,
+                    changed_ns: op.changed_ns(),
                     is_local: false,
                 }
             }
@@ -151,7 +151,7 @@ impl Drive {
             let op = &self.queue.ops[&turn];
             if let Action::SetFolderAttributes(patch) = &op.action {
                 shown.attributes.patch(patch);
-                shown.changed_ns = op.queued_ns;
+                shown.changed_ns = op.changed_ns();
             }
         }
         Some(shown)

@@ -120,7 +120,7 @@ impl Drive {
             }
             _ => return false,
         }
-        op.queued_ns = now.wall_ns;
+        op.patched_ns = Some(now.wall_ns);
         true
     }
 }

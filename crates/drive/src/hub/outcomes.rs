@@ -266,7 +266,7 @@ impl Drive {
         let Some(known) = is_seen.then(|| self.mirror.entries.edit(&file)).flatten() else {
             return;
         };
-        known.changed_ns = op.queued_ns;
+        known.changed_ns = op.changed_ns();
         if let Some((at, _, filling)) = op.filling()
             && known.entry.place().spot() == at.spot()
             && !known.entry.is_folder()

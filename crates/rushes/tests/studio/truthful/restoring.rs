@@ -73,6 +73,24 @@ fn t65_a_time_during_a_trip_has_what_had_been_saved_by_then() {
 }
 
 #[test]
+fn t65_a_later_change_of_attributes_does_not_redate_a_queued_save() {
+    let (studio, a, b) = Studio::pair();
+    share(&a, &b, ["film/moded", "film/tagged", "film/touched"]);
+    studio.go_offline(&a);
+    a.shell("cd film; for f in *; do echo good > $f; done; mkdir new");
+    let then = between_commits();
+    let changed = || a.shell("cd film; stat -c %z *");
+    let before = changed();
+    a.shell("cd film; sleep 3; chmod 700 moded new; setfattr -n user.a tagged; touch touched");
+    assert!(before.lines().zip(changed().lines()).all(|(before, after)| before < after));
+    studio.go_online(&a);
+    a.sync();
+    a.rushes(&["restore", "film", "--at", &then]);
+    assert_eq!(tree(&a), "moded new tagged touched");
+    assert_eq!(a.shell("cd film; cat moded tagged touched | uniq").trim(), "good");
+}
+
+#[test]
 fn t69_a_file_that_was_just_restored_can_be_overwritten() {
     let (_studio, a, b) = Studio::pair();
     for (folder, restored) in [("p", "p"), ("q", "q/f")] {
