@@ -6,6 +6,8 @@
 
 **Cause.** The error stays on the desks that carry the order out, and only their `status` shows it.
 
-**Fix.** None tried. Desks would have to report an order's outcome to the hub.
+**Fix.** Each desk reports the orders that it failed to meet, for any reason, and Warming names that desk. The reason stays there, since it can name files of other projects.
 
-**Test.** None.
+**Test.** `console::stalls::t90_*`.
+
+**Cost.** An id in a desk's report for each such order, up to 1,024.

@@ -8,6 +8,8 @@ use serde::{Deserialize, Serialize};
 
 /// Of one machine, in one report.
 pub const MAX_JOBS: usize = 8;
+/// Likewise.
+pub const MAX_UNMET_ORDERS: usize = 1024;
 
 /// Something that one machine is reading, or bringing in.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -108,8 +110,17 @@ pub struct OfficeActivity {
     pub served_bytes_per_s: u64,
     /// The fastest first.
     pub pulls: Vec<Pull>,
+    #[serde(default)]
+    pub unmet_orders: Vec<UnmetOrder>,
     /// Unknown while none of its keepers answers.
     pub working_set: Option<WorkingSet>,
+}
+
+/// The reason stays on the machine, since it can name files of other projects.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct UnmetOrder {
+    pub scope: FileId,
+    pub machine: String,
 }
 
 /// What an office used most lately, and keeps three copies of; or one keeper's part of that.

@@ -4,7 +4,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use rushes_ledger::{Member, Time};
+use rushes_ledger::{FileId, Member, Time};
 use serde::{Deserialize, Serialize};
 
 use crate::activity::{Job, WorkingSet};
@@ -45,6 +45,9 @@ pub struct Report {
     /// The hub keeps these apart, and gives them out only as activity.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub jobs: Vec<Job>,
+    /// The scopes of the warm orders that this machine carries out, and failed to meet when it last tried.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub unmet_orders: Vec<FileId>,
     /// From a store, by office.
     #[serde(skip_serializing_if = "BTreeMap::is_empty")]
     pub uplinks: BTreeMap<String, UplinkTotals>,

@@ -63,6 +63,7 @@ pub async fn warming(visitor: Visitor, Parameters(paging): Parameters<Paging>) -
         let office = offices.iter().find(|it| it.office == order.office);
         let pulls = office.into_iter().flat_map(|it| &it.pulls);
         let mut warming = pulls.filter(|pull| pull.purpose == Purpose::Warming);
+        let mut unmet = office.into_iter().flat_map(|it| &it.unmet_orders);
         row(
             format_args!("{} {}", order.scope, order.office),
             [
@@ -76,6 +77,10 @@ pub async fn warming(visitor: Visitor, Parameters(paging): Parameters<Paging>) -
                         (outlook(pull))
                     } @else if !office.is_some_and(|it| it.is_heard) {
                         "Unknown: no machine there answers"
+                    }
+                    @if let Some(unmet) = unmet.find(|it| it.scope == order.scope) {
+                        " " span.key.bad { "Not met" }
+                        ": " code { "rushes status" } " on " bdi { (unmet.machine) } " says why"
                     }
                 },
             ],

@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use rushes_format::{MachineId, Role};
-use rushes_hub_api::activity::OfficeActivity;
+use rushes_hub_api::activity::{MAX_UNMET_ORDERS, OfficeActivity, UnmetOrder};
 use rushes_hub_api::gossip::Epoch;
 use rushes_hub_api::protocol::Leader;
 use rushes_hub_api::{
@@ -128,6 +128,7 @@ impl Directory {
 
     pub fn record_report(&self, from: &Peer, mut report: Report) {
         let (jobs, uplinks) = (take(&mut report.jobs), take(&mut report.uplinks));
+        report.unmet_orders.truncate(MAX_UNMET_ORDERS);
         let (now, mut state) = (Instant::now(), self.state.lock());
         if state.has_later_report(now, from.id, &report) {
             return;
@@ -164,17 +165,22 @@ impl Directory {
         let offices: BTreeSet<_> = current.filter_map(|member| member.office.as_ref()).collect();
         let answering =
             reports.iter().filter(|(_, (received, _))| received.elapsed() <= MAX_SILENCE);
-        let heard: Vec<_> = answering
-            .filter_map(|(id, (_, report))| Some((members.get(id)?.office.as_ref()?, report)))
-            .collect();
+        let heard: Vec<_> =
+            answering.filter_map(|(id, (_, report))| Some((members.get(id)?, report))).collect();
         let describe = |office: &String| {
-            let reports = || heard.iter().filter(|it| it.0 == office).map(|it| it.1);
+            let here = || heard.iter().filter(|it| it.0.office.as_ref() == Some(office));
+            let reports = || here().map(|it| it.1);
+            let unmet = here().flat_map(|(member, report)| {
+                let of = |&scope| UnmetOrder { scope, machine: member.name.clone() };
+                report.unmet_orders.iter().map(of)
+            });
             let rates = OfficeActivity {
                 office: office.clone(),
                 is_heard: reports().next().is_some(),
                 uplink: activity.uplink(now, office),
                 served_bytes_per_s: activity.served_bytes_per_s(now, office),
                 pulls: Vec::new(),
+                unmet_orders: unmet.collect(),
                 working_set: reports().filter_map(|it| it.working_set).reduce(|a, b| a.join(b)),
             };
             (rates, activity.pulls(now, office))

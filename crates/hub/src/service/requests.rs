@@ -283,7 +283,8 @@ impl Service {
                 Ok(Answer::File(found)) => Some(found.path),
                 _ => None,
             };
-            let show = |(office, pulls): (OfficeActivity, Vec<Standing>)| {
+            let show = |(mut office, pulls): (OfficeActivity, Vec<Standing>)| {
+                office.unmet_orders.retain(|it| path_of(it.scope).is_some());
                 let seen = pulls.into_iter().filter_map(|pull| pull.seen_through(path_of));
                 OfficeActivity { pulls: seen.take(MAX_PULLS_SHOWN).collect(), ..office }
             };

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use rushes_hub_api::activity::WorkingSet;
-use rushes_hub_api::activity::{Coverage, Job, MAX_JOBS, Purpose, Subject};
+use rushes_hub_api::activity::{Coverage, Job, MAX_JOBS, MAX_UNMET_ORDERS, Purpose, Subject};
 use rushes_hub_api::{REPORT_INTERVAL, Report};
 use rushes_ledger::FileId;
 use tokio::time::sleep;
@@ -35,8 +35,11 @@ fn report(parts: &Parts, mut jobs: Vec<Job>) -> Report {
     let (queue, now) = (parts.local.peek(|drive| drive.status(FileId::ROOT)), parts.local.now());
     let (traffic, cache, upkeep) =
         (parts.swarm.traffic(), parts.swarm.cache(), parts.swarm.status());
-    let mut warming_bytes_left = 0;
+    let (mut warming_bytes_left, mut unmet_orders) = (0, Vec::new());
     for (owner, _, standing) in parts.scopes.all() {
+        if let (Owner::Warm(scope), Some(Err(_))) = (owner, &standing.result) {
+            unmet_orders.push(scope);
+        }
         let Some((done_bytes, total_bytes)) = standing.unfinished() else { continue };
         let (purpose, scope) = match owner {
             Owner::Warm(scope) => (Purpose::Warming, scope),
@@ -52,6 +55,7 @@ fn report(parts: &Parts, mut jobs: Vec<Job>) -> Report {
     }
     jobs.sort_by_key(|job| !job.is_pulling);
     jobs.truncate(MAX_JOBS);
+    unmet_orders.truncate(MAX_UNMET_ORDERS);
 
     let oldest_unsent_s = queue.oldest_queued.map(|queued| now.wall().since(queued).as_secs());
     let not_sent_saves = parts.local.peek(|drive| drive.saves_kept_here().len() as u64)
@@ -81,6 +85,7 @@ fn report(parts: &Parts, mut jobs: Vec<Job>) -> Report {
         warming_bytes_left,
         is_cut_off_from_store: !parts.swarm.store().is_reachable(),
         jobs,
+        unmet_orders,
         ..Report::default()
     }
 }

@@ -85,3 +85,23 @@ fn a_warm_whose_office_is_cut_off_is_stalled() {
     sleep(LONG_AFTER);
     visit.wait_for_text("Stalled");
 }
+
+#[test]
+fn t90_a_warmed_cut_shows_as_not_met_until_its_media_is_there() {
+    let visit = Visit::start();
+    let cut = r#"{"OTIO_SCHEMA": "Timeline.1", "tracks": {"OTIO_SCHEMA": "Stack.1", "children": [
+        {"OTIO_SCHEMA": "Clip.1", "media_reference":
+            {"OTIO_SCHEMA": "ExternalReference.1", "target_url": "title.png"}}]}}"#;
+    visit.b.write("film/cut.otio", cut);
+    visit.b.sync();
+    visit.sign_in_from("hub-1");
+    visit.open("/files", "film");
+    visit.click("film");
+    visit.click("cut.otio");
+    visit.click("Warm in soho");
+    visit.wait_for_text("Stop warming in soho");
+    visit.open("/warming", "Not met: rushes status on soho-1 says why");
+    visit.b.write("film/title.png", "title");
+    visit.b.sync();
+    wait_until("it is met", || !visit.wait_for_text("cut.otio").contains("Not met"));
+}
