@@ -4,8 +4,10 @@
 
 **Showed.** `copy_file_range` into a live project and `fsync` both succeeded. The copy could not be read, and `sync` failed.
 
-**Cause.** By reading: a deleted file has no project, so the workstation borrows the root, which the hub grants once the purge is done.
+**Cause.** A deleted file has no project, so the workstation borrowed the root, which the hub grants once the purge is done.
 
-**Fix.** None tried. With no known project, it should ask the hub about the version, or copy the bytes.
+**Fix.** A file with no known project is never copied by reference. The program copies its bytes, or gets EIO.
 
-**Test.** None.
+**Test.** `e41_*`.
+
+**Cost.** A copy from a deleted file that is still open fetches it.

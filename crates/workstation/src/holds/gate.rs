@@ -120,9 +120,10 @@ impl Workstation {
         if roots.is_empty() || source.is_some_and(|it| it == FileId::ROOT || Some(it) == target) {
             return Ok(LeaveToRefer { _loan: None });
         }
+        let project = source.context("it has been deleted, and may have been purged")?;
         let borrowing = async {
             let mut guard = parts.gate.loan.clone().lock_owned().await;
-            let (loan, project) = (known(parts, &mut guard).await?, source.unwrap_or(FileId::ROOT));
+            let loan = known(parts, &mut guard).await?;
             parts.gate.has_borrowed.notify_one();
             if !loan.granted.contains(&project) {
                 loan.asked.insert(project);

@@ -230,6 +230,25 @@ fn e40_a_purge_spares_only_the_blocks_of_a_copy_that_is_still_open() {
 }
 
 #[test]
+fn e41_a_copy_from_a_file_that_stayed_open_through_its_purge_fails_or_has_its_bytes() {
+    let it = Years::up(|spec| spec);
+    it.a.write("film/hero.mov", random_bytes(2, 48 * MIB));
+    [(PLATE, 1), ("ad/titles.mov", 3)].into_iter().for_each(|(path, seed)| it.save(path, seed));
+    it.b.sync();
+    it.b.read(PLATE);
+    let [cached, unread] =
+        [PLATE, "film/hero.mov"].map(|path| File::open(it.b.path(path)).unwrap());
+    it.a.shell("rm -r film");
+    sync(&it.a, &it.b);
+    it.admin(&PURGE[1..]);
+    let copy = |mut from: &File, to| std::io::copy(&mut from, &mut File::create(it.b.path(to))?);
+    assert_eq!(errno(copy(&unread, "ad/titles.mov")), libc::EIO);
+    copy(&cached, "ad/plate.mov").unwrap();
+    sync(&it.b, &it.a);
+    assert!(it.a.read("ad/plate.mov") == footage(1) && it.a.read("ad/titles.mov") == footage(3));
+}
+
+#[test]
 fn known_bug_e4_a_purge_takes_an_unsent_copy_within_a_project_whose_source_was_moved_out() {
     let it = with_a_laptop();
     it.a.write(PLATE, random_bytes(1, 48 * MIB));
