@@ -1,13 +1,16 @@
-# D89: some blocks never get three copies (open)
+# D89: some blocks never got three copies
 
 **Found by** an independent test of scale.
 
 **Showed.** `lab bench churn --machines 60 --working-set 256MiB --cache 64MiB` gave up in its set-up, with 15 blocks short.
 
-**Cause.** There are two. A keeper that has more than its share of the blocks by chance gives up third copies. And a copy that one full cache evicts is not made again, however much room the office has.
+**Cause.** There were two. A keeper that had more than its share of the blocks by chance gave up third copies. And every eviction was taken to mean that the office was full,
+though an author whose unarchived blocks fill its own cache evicts all that it keeps for the office.
 
-**Tried, and undone.** A keeper kept every copy while within two deviations of its share, and replaced evicted copies while today's work fitted three times.
-With both, that benchmark got through its set-up, in its one run. But the simulator's full offices then made more copies than they may, in at least 19 seeds of 400.
-Waiting 1, 3 or 10 s before replacing a copy, and asking for a wider margin, did not end that. The likely reason is that a keeper judges its office's room by a few blocks.
+**Fix.** A keeper gives every block three copies while all that it has is within three deviations of its share. A cache that evicts an office's copy while it holds no more than its share of those reports a loss, which is repaired.
 
-**Test.** `known_bug_d89_*` in `placement/working_set.rs` shows the first cause.
+**Tried, and undone.** Letting the keeper judge which evictions to repair. It knows its office's room only by a few blocks, and the simulator's full offices made too many copies.
+
+**Test.** `d89_*` in `placement/working_set.rs`, which failed before, and in `swarm/src/tests/warming.rs`. That benchmark now passes. It has not been run with 1,000 machines.
+
+**Cost.** A large pin or save on one machine moves its copies to others over the LAN.

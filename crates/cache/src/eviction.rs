@@ -4,7 +4,7 @@ use std::time::{Duration, SystemTime};
 
 use serde::{Deserialize, Serialize};
 
-use crate::Class;
+use crate::{Class, Held};
 
 /// A block unused for this long has left the working set. It spans a long weekend, so Friday's work
 /// is still there on Tuesday.
@@ -13,6 +13,10 @@ pub const WORKING_SET_AGE: Duration = Duration::from_secs(5 * 24 * 60 * 60);
 /// One part in this many stays for what the machine itself read last, or an office's copies would
 /// leave its own user with no cache.
 pub(crate) const READ_SHARE_DIVISOR: u64 = 8;
+
+/// How much of its caches an office counts on. The rest is for what each machine reads itself, and for
+/// uneven shares.
+pub const OFFICE_PERCENT: u64 = 75;
 
 /// One first copy displaces another only if that is from an earlier day's work. Otherwise it does
 /// better on the next machine.
@@ -46,6 +50,14 @@ impl Stamp {
 
 pub(crate) fn unix_time() -> Duration {
     SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default()
+}
+
+/// Whether an evicted copy should be made again elsewhere: it went while its cache had only `office_bytes`
+/// of such copies. Pins, protected copies or a short disk took their room, which says nothing of the office's.
+pub fn is_crowded_out(copy: Held, office_bytes: u64, capacity_bytes: u64, now: Stamp) -> bool {
+    copy.standing.class > Class::Read
+        && now.since(copy.used) <= WORKING_SET_AGE
+        && office_bytes <= capacity_bytes / 100 * OFFICE_PERCENT
 }
 
 /// A full cache, apart from its pinned and protected copies.

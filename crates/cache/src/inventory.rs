@@ -179,6 +179,11 @@ impl Inventory {
         self.usage
     }
 
+    /// Of the copies that are kept for the office, and may be evicted.
+    pub fn office_bytes(&self) -> u64 {
+        self.queues[Class::Kept as usize].bytes + self.queues[Class::First as usize].bytes
+    }
+
     pub fn room_for_reads_bytes(&self, capacity: u64) -> u64 {
         let fixed = self.usage.pinned_bytes + self.usage.protected_bytes;
         // In a small office every read is one of the office's copies, and displaces an older one.

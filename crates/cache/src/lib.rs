@@ -33,7 +33,7 @@ use parking_lot::{Mutex, MutexGuard};
 use rushes_format::{BlockId, DiskId, VerifiedBlock};
 
 use eviction::unix_time;
-pub use eviction::{FullCache, Stamp, WORKING_SET_AGE};
+pub use eviction::{FullCache, OFFICE_PERCENT, Stamp, WORKING_SET_AGE, is_crowded_out};
 use folder::{Folder, Unchecked};
 use inventory::Inventory;
 pub use inventory::{Class, Held, Standing, Usage, footprint};
@@ -74,6 +74,8 @@ pub enum Change {
     /// It was used again. Uses that soon follow are not reported.
     Used,
     Evicted,
+    /// It was evicted, and [`is_crowded_out`].
+    CrowdedOut,
     Damaged,
 }
 

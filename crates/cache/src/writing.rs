@@ -5,7 +5,7 @@ use std::io;
 use rushes_format::cut::DATA_BLOCK_BYTES;
 use rushes_format::{BlockId, VerifiedBlock};
 
-use crate::eviction::unix_time;
+use crate::eviction::{is_crowded_out, unix_time};
 use crate::folder::files;
 use crate::inventory::{Admission, Incoming, Limit};
 use crate::label::{Berth, Home, Label};
@@ -158,12 +158,15 @@ impl Cache {
 
     fn evict(&self, id: BlockId) {
         let _stripe = self.stripe(id);
+        let office_bytes = self.inventory().office_bytes();
         let evicted = self.inventory().evict(id);
         if let Some(label) = evicted {
             self.clear_away(id, label);
             tracing::trace!(?id, class = ?label.standing.class, "evicted");
             metrics::counter!("rushes_cache_evictions_total").increment(1);
-            self.report(id, Change::Evicted);
+            let is_lost =
+                is_crowded_out(label.held(), office_bytes, self.0.capacity_bytes, Stamp::now());
+            self.report(id, if is_lost { Change::CrowdedOut } else { Change::Evicted });
         }
     }
 }

@@ -1,6 +1,6 @@
 //! Caches that are always full, and evict by the shipped rule.
 
-use rushes_cache::{Class, FullCache, Held, Stamp, WORKING_SET_AGE};
+use rushes_cache::{Class, FullCache, Held, Stamp, WORKING_SET_AGE, is_crowded_out};
 use rushes_format::BlockId;
 use rushes_swarm::placement::{Cause, OFFICE_COPIES};
 
@@ -48,6 +48,10 @@ pub fn make_room(process: &Process, id: BlockId, class: Class, copied: Option<St
         now: process.clock(),
     };
     let victim = full.victim(copied.map(|used| (class, used))).and_then(|class| oldest(class).1);
+    let Some(victim) = victim else { return false };
+    let office_bytes = bytes(copies(Class::Kept).chain(copies(Class::First)).count());
+    let is_lost = is_crowded_out(disk[&victim], office_bytes, full.limit_bytes, full.now);
     drop(disk);
-    victim.inspect(|&victim| process.set_copy(victim, None, Cause::Routine)).is_some()
+    process.set_copy(victim, None, if is_lost { Cause::Loss } else { Cause::Routine });
+    true
 }

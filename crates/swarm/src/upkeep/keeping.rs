@@ -50,7 +50,7 @@ impl Upkeep {
             Change::Added(_) => Cause::Read,
             Change::Regraded(_) | Change::Evicted => Cause::Routine,
             Change::Released => Cause::Archived,
-            Change::Damaged => Cause::Loss,
+            Change::Damaged | Change::CrowdedOut => Cause::Loss,
         };
         self.announce(id, cause);
         if change == Change::Damaged {

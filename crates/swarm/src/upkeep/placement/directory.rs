@@ -1,8 +1,9 @@
 //! A keeper's knowledge of who holds the blocks of its slots, and what starts work on them.
 //!
 //! It lives in memory: holders tell a new or restarted keeper again. Only the working set and
-//! unarchived blocks are copied. A use, a departure or damage starts that at once, and an eviction
-//! never does. Any other shortfall waits, in case the missing copies return with their machines.
+//! unarchived blocks are copied. A use, a departure or damage starts that at once. An eviction does only
+//! if that cache held less than its share. Any other shortfall waits, in case the missing copies return with
+//! their machines.
 //!
 //! Repair starts when a machine is suspected: its copies stop counting, and a stand-in repairs its
 //! slots. If it answers after all, the work stops. The verdict starts the same repair again, so

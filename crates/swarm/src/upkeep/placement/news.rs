@@ -23,7 +23,7 @@ pub enum Cause {
     Written,
     /// The sender has ended its protection, which only the store's word can make it do.
     Archived,
-    /// A copy was damaged, or the slot's keeper has gone with what it knew.
+    /// A copy was damaged or crowded out, or the slot's keeper has gone with what it knew.
     Loss,
 }
 

@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::ops::Bound::{Excluded, Unbounded};
 use std::time::Duration;
 
-use rushes_cache::{Stamp, WORKING_SET_AGE, footprint};
+use rushes_cache::{OFFICE_PERCENT, Stamp, WORKING_SET_AGE, footprint};
 use rushes_format::BlockId;
 use rushes_format::cut::DATA_BLOCK_BYTES;
 
@@ -18,11 +18,14 @@ pub const REPAIR_BYTES_PER_SECOND: u64 = 125_000_000;
 /// With 5% of the machines leaving each minute, every copy is made again in this many seconds.
 const TURNOVER_SECONDS: u64 = 20 * 60;
 
-/// The rest of the caches is for what each machine reads itself, and for uneven shares.
-const ROOM_PERCENT: u64 = 75;
 /// However much was used today, the newest that fill one part in this many of the room have every
 /// copy. Their third may go beyond the room.
 const NEWEST_DIVISOR: u64 = 8;
+
+/// How far over its share a keeper may be by chance. An office has hundreds, so some are far over. First
+/// copies get less margin, since they already fill the room.
+const EVERY_COPY_DEVIATIONS: u64 = 3;
+const FIRST_COPY_DEVIATIONS: u64 = 2;
 
 /// A keeper of very few slots has too small a sample, and might find no room for a single block.
 const MIN_SHARE_OF_MEAN: f64 = 0.25;
@@ -51,17 +54,21 @@ pub(super) struct Means {
 impl Means {
     /// How many bytes of the newest blocks have a first copy, a second and a third, for a keeper of
     /// this `share` of the slots. If today's work does not fit three times, it gets fewer copies.
-    fn sizes(self, share: f64, todays_bytes: u64) -> [u64; OFFICE_COPIES] {
+    fn sizes(self, share: f64, todays_bytes: u64, all_bytes: u64) -> [u64; OFFICE_COPIES] {
         let share = share.max(MIN_SHARE_OF_MEAN / self.machine_count.max(1) as f64);
         let mine = |bytes: u64| (bytes as f64 * share) as u64;
         let copies = self.machine_count.clamp(1, OFFICE_COPIES);
         let budget = self.repair_bytes_per_second * TURNOVER_SECONDS * self.machine_count as u64;
-        let rooms = self.caches_bytes.map(|bytes| mine(bytes / 100 * ROOM_PERCENT));
+        let rooms = self.caches_bytes.map(|bytes| mine(bytes / 100 * OFFICE_PERCENT));
         let evens = (0..copies).map(|copy| rooms[copy] / (copies - copy) as u64);
         let (even, mut room) = (evens.fold(mine(budget) / copies as u64, u64::min), rooms[0]);
+        if all_bytes <= with_chance_excess(even, EVERY_COPY_DEVIATIONS) {
+            return [all_bytes; OFFICE_COPIES];
+        }
         let least = even.min(room / NEWEST_DIVISOR);
-        let mut sizes =
-            [todays_bytes.min(with_chance_excess(room - least)).max(even); OFFICE_COPIES];
+        let mut sizes = [todays_bytes
+            .min(with_chance_excess(room - least, FIRST_COPY_DEVIATIONS))
+            .max(even); OFFICE_COPIES];
         for copy in 1..copies {
             room = room.saturating_sub(sizes[0]).min(rooms[copy]);
             let wanted = if copy < TODAYS_COPIES { sizes[0] } else { even };
@@ -72,10 +79,9 @@ impl Means {
 }
 
 /// A keeper's sample of work that just fits its office may be larger than its share, by about the square
-/// root of its number of blocks. That is no reason to give up an only copy.
-fn with_chance_excess(bytes: u64) -> u64 {
-    const DEVIATIONS: u64 = 2;
-    bytes + DEVIATIONS * (bytes / DATA_BLOCK_BYTES).isqrt() * DATA_BLOCK_BYTES
+/// root of its number of blocks. That is no reason to give up a copy.
+fn with_chance_excess(bytes: u64, deviations: u64) -> u64 {
+    bytes + deviations * (bytes / DATA_BLOCK_BYTES).isqrt() * DATA_BLOCK_BYTES
 }
 
 /// The blocks that deserve a first copy, a second or a third.
@@ -132,7 +138,8 @@ impl WorkingSet {
     /// are too old to remember.
     pub fn settle(&mut self, means: Means, share: f64, now: Stamp) -> Vec<BlockId> {
         let today = self.bytes_by_hour.range(now.before(TODAY).0 / SECONDS_PER_HOUR..);
-        let sizes = means.sizes(share, today.map(|(_, bytes)| bytes).sum());
+        let all_bytes = self.bytes_by_hour.values().sum();
+        let sizes = means.sizes(share, today.map(|(_, bytes)| bytes).sum(), all_bytes);
         let mut passed = Vec::new();
         while let Some((&key, _)) = self.lengths.first_key_value()
             && (self.lengths.len() > MAX_BLOCKS || now.since(key.0) > WORKING_SET_AGE)
@@ -182,7 +189,7 @@ mod tests {
         let (caches_bytes, repair_bytes_per_second) =
             ([0, 1, 2].map(|but| (machine_count - but) as u64 * TB), REPAIR_BYTES_PER_SECOND);
         let means = Means { machine_count, caches_bytes, repair_bytes_per_second };
-        means.sizes(1.0, todays_bytes).map(|bytes| bytes / TB)
+        means.sizes(1.0, todays_bytes, 60 * TB).map(|bytes| bytes / TB)
     }
 
     #[test]
@@ -207,17 +214,19 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "it gives up third copies")]
-    fn known_bug_d89_a_keeper_that_has_more_than_its_share_by_chance_keeps_every_third_copy() {
+    fn d89_a_keeper_that_has_more_than_its_share_by_chance_keeps_every_third_copy() {
         let caches_bytes = [20, 19, 18].map(|count| count * (64 << 20));
         let means = Means { machine_count: 20, caches_bytes, repair_bytes_per_second: 1 << 20 };
-        assert!(means.sizes(1.0 / 20.0, 20 << 20)[2] >= 20 << 20, "it gives up third copies");
+        assert!(
+            means.sizes(1.0 / 20.0, 20 << 20, 20 << 20)[2] >= 20 << 20,
+            "it gives up third copies"
+        );
     }
 
     #[test]
     fn a_small_keeper_that_has_more_than_its_share_by_chance_keeps_every_first_copy() {
         let caches_bytes = [6, 5, 4].map(|count| count * (48 << 20));
         let means = Means { machine_count: 6, caches_bytes, repair_bytes_per_second: 1 << 20 };
-        assert_eq!(means.sizes(1.0 / 6.0, 40 << 20)[0], 40 << 20);
+        assert_eq!(means.sizes(1.0 / 6.0, 40 << 20, 40 << 20)[0], 40 << 20);
     }
 }
