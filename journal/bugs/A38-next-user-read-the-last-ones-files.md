@@ -10,6 +10,12 @@
 
 **Test.** `a38_*` in `studio/enrolment.rs`.
 
-**Left.** Folders' names show until it is online.
-
 **A fault of the fix,** found by `h3_a_machine_that_joined_after_*`. It also forgot the saves that the machine remembers, so those that a restored hub had lost were never recovered. They now stay, like its queue.
+
+**Later.** The next user could still read the queue through the mount, and export it with the remembered saves. Every project that the data folder knows is now withheld at a change of user, from the view and
+from `export-queue`, until the hub says that the new user may read it, or the last user is back (`drive/src/hub/last_users.rs`). No save is dropped. The last user's rights go too.
+Test: `a38_the_last_users_saves_*` in `studio/enrolment/ending.rs`.
+
+**Cost.** After a change of user, nothing can be listed, saved or exported until the hub has answered once.
+
+**Left.** `status` and `notices` can name the last user's paths. The account that owns the data folder can read its raw files.

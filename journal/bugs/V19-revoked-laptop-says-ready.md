@@ -13,3 +13,7 @@
 **Cost.** After a new `join`, unsent saves in such a folder cannot be opened until the hub has answered once.
 
 **A fault of the fix,** found by `a_revoked_machine_is_refused_*`. A running program could no longer save there. While it is revoked, its folders therefore still show only unsent work.
+
+**Later.** While it was revoked, a folder with no unsent file still listed as empty, and could be removed. Both now give EIO (`v19_a_revoked_*`).
+
+**Left.** So that programs can save, a name that it has forgotten gives ENOENT, and a folder with unsent files lists just those.

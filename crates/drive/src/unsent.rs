@@ -14,6 +14,8 @@ pub struct UnsentSave {
     pub attributes: Attributes,
     /// What it is, unless the drive shows it at its path.
     pub note: Option<&'static str>,
+    /// The earlier user whose it is, if today's may not read it.
+    pub withheld_for: Option<String>,
 }
 
 impl Drive {
@@ -31,9 +33,10 @@ impl Drive {
                 true => Some("unfinished save"),
                 false => place.is_none().then_some("earlier save"),
             };
-            let path = self.queued_path(place.unwrap_or(&put.at));
+            let at = place.unwrap_or(&put.at);
             Some(UnsentSave {
-                path,
+                path: self.queued_path(at),
+                withheld_for: self.withheld.get(&self.project_of_save(op, at.folder)).cloned(),
                 content: put.filling.content.clone(),
                 attributes: put.filling.attributes.clone(),
                 note,

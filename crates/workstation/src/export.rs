@@ -55,6 +55,7 @@ pub async fn export_queue(
     let copy = prepare(&enrolment.folder, folder).with_context(cannot)?;
     let data = copy.as_ref().map_or(&*enrolment.folder, |(_, copy)| copy.path());
     let (_data_lock, local, ..) = recover(enrolment, data, settings)?;
+    crate::revoked::note_user(&local, enrolment);
     let exported = write_saves(&local, cache_folder, folder, all_committed).await;
     local.close();
     // What a damaged queue has lost cannot be listed.
@@ -92,6 +93,16 @@ async fn write_saves(
     let mut saves: Vec<_> = local.peek(|drive| {
         drive.committed_saves(all_committed).chain(drive.unsent_saves()).enumerate().collect()
     });
+    let withheld = saves.extract_if(.., |(_, it)| it.withheld_for.is_some());
+    let owners = BTreeSet::from_iter(withheld.filter_map(|(_, it)| it.withheld_for));
+    let mut exported = Vec::from_iter(owners.into_iter().map(|user| ExportedSave {
+        path: String::new(),
+        file: format!("the saves of {user}"),
+        problem: Some(format!(
+            "this workstation's user is not known to have their projects; mount the drive once \
+             with that access, or join again for {user}"
+        )),
+    }));
     // Every folder has its name first, so that no file or symlink is in its way.
     let mut taken = BTreeSet::new();
     for (_, save) in &saves {
@@ -99,7 +110,6 @@ async fn write_saves(
         taken.extend((1..=above.len()).map(|depth| above[..depth].to_vec()));
     }
 
-    let mut exported = Vec::new();
     while let Some((number, save)) = saves.pop() {
         let UnsentSave { ref path, note, .. } = save;
         let mut name_with = |note: Option<&str>| {

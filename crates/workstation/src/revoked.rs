@@ -12,6 +12,7 @@ use tokio::task::spawn_blocking;
 use tokio::time::sleep;
 
 use crate::Parts;
+use crate::local::Local;
 
 /// The first question can come before the revocation is recorded. An expired machine asks for good.
 const MIN_ASKING_INTERVAL: Duration = Duration::from_millis(100);
@@ -19,12 +20,16 @@ const MAX_ASKING_INTERVAL: Duration = Duration::from_secs(60);
 
 /// Call it before anything is served.
 pub(crate) async fn start(parts: &Arc<Parts>, enrolment: &Enrolment) {
-    if let Some(user) = &enrolment.member.user {
-        parts.local.with_drive(|drive, now| drive.handle_user(now, user));
-    }
+    note_user(&parts.local, enrolment);
     match enrolment.member.revoked {
         Some(_) => forget_keys(parts).await,
         None => parts.spawn(await_revocation(parts.clone(), enrolment.clone())),
+    }
+}
+
+pub(crate) fn note_user(local: &Local, enrolment: &Enrolment) {
+    if let Some(user) = &enrolment.member.user {
+        local.with_drive(|drive, now| drive.handle_user(now, user));
     }
 }
 

@@ -31,6 +31,9 @@ impl Drive {
             return Err(Errno::Offline.because(reason));
         }
         let stat = self.stat_at(&spot).filter(|stat| same_spelling(&stat.name, name));
+        if stat.as_ref().is_some_and(|it| self.is_withheld(it)) {
+            return Err(Errno::Forbidden.because("it was this workstation's last user's"));
+        }
         stat.iter().for_each(|it| self.note_shown(it.node));
         self.settled(now, stat.ok_or_else(not_found)?)
     }
@@ -66,9 +69,11 @@ impl Drive {
         if folder == VERSIONS_FOLDER {
             return Ok(Vec::new());
         }
+        self.require_unforgotten(folder)?;
         let mut spot = after.map_or(start_of(folder), |key| Spot { folder, key: key.clone() });
         let next = || self.next_stat(&mut spot).map(|stat| Listed { key: spot.key.clone(), stat });
-        let mut page = Vec::from_iter(std::iter::from_fn(next).take(limit));
+        let shown = std::iter::from_fn(next).filter(|it| !self.is_withheld(&it.stat));
+        let mut page = Vec::from_iter(shown.take(limit));
         let keys = (after.map_or(Bound::Unbounded, Bound::Excluded), Bound::Unbounded);
         page.extend(self.unexplained_names(folder, keys).take(limit).map(|(key, name)| {
             let blank = self.bare_folder(VERSIONS_FOLDER);

@@ -114,6 +114,7 @@ impl Drive {
 
     fn take_rights(&mut self, user: User) {
         let previous = self.standing.rights.replace(user);
+        self.review_withheld();
         self.record_standing();
         self.doubt_snapshots();
         self.reservations.forget_ends();

@@ -3,6 +3,7 @@
 pub(crate) mod eviction;
 mod feed;
 pub(crate) mod frozen;
+mod last_users;
 pub(crate) mod listings;
 mod missing;
 mod outcomes;

@@ -2,23 +2,13 @@
 
 use std::collections::BTreeSet;
 
+use rushes_ledger::FileId;
+
 use crate::state::mirror::Listing;
-use crate::{Drive, Now};
+use crate::state::start_of;
+use crate::{Drive, Errno, Now, Stop};
 
 impl Drive {
-    /// A data folder can join again as someone else's, and the view was for its last user.
-    /// Its remembered saves stay, like its queue: the hub may have lost them.
-    pub fn handle_user(&mut self, now: Now, user: &str) {
-        if self
-            .standing
-            .rights
-            .as_ref()
-            .is_some_and(|it| !rushes_ledger::is_same_label(&it.name, user))
-        {
-            self.forget_files(now);
-        }
-    }
-
     /// Forgets every file's key that is not in the queue or a draft.
     pub fn handle_revoked(&mut self, now: Now) {
         self.forget_files(now);
@@ -27,8 +17,21 @@ impl Drive {
         self.salvage.blockless.forget_all();
     }
 
+    /// A program may still save into a forgotten folder, which then lists its unsent files.
+    pub(crate) fn require_unforgotten(&self, folder: FileId) -> Result<(), Stop> {
+        let mut spot = start_of(folder);
+        let is_forgotten = self.listings.is_revoked
+            && self.queue.making(folder).is_none()
+            && self.mirror.listings.get(&folder).is_none_or(|it| !it.complete)
+            && std::iter::from_fn(|| self.next_stat(&mut spot)).all(|it| it.is_folder());
+        match is_forgotten {
+            true => Err(Errno::Offline.because("this workstation is revoked")),
+            false => Ok(()),
+        }
+    }
+
     /// Folders stay, as unsent saves are known by their paths, but count as never listed.
-    fn forget_files(&mut self, now: Now) {
+    pub(super) fn forget_files(&mut self, now: Now) {
         // A page keeps the entries that have left it.
         self.mirror.entries.unpack_all();
         let files = self.mirror.entries.loose().filter(|it| !it.is_folder());

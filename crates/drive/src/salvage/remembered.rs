@@ -44,6 +44,10 @@ impl Way {
         path
     }
 
+    pub fn project(&self) -> FileId {
+        self.0.get(1).map_or(FileId::ROOT, |it| it.folder)
+    }
+
     pub fn place_of(&self, folder: FileId) -> Option<&Place> {
         self.0.windows(2).find(|pair| pair[1].folder == folder).map(|pair| &pair[0])
     }
@@ -152,7 +156,7 @@ impl<const ROWS: u8, const SPAN: u8> Recent<ROWS, SPAN> {
         }
     }
 
-    pub(super) fn all(&self) -> impl Iterator<Item = (((), u64), Remembered)> {
+    pub fn all(&self) -> impl Iterator<Item = (((), u64), Remembered)> {
         let first = Some(self.rows.page(None, PAGE_ROWS));
         let next = |last: &Vec<(_, _)>| Some(self.rows.page(Some(&last.last()?.0), PAGE_ROWS));
         std::iter::successors(first, next).flatten()
@@ -257,12 +261,12 @@ impl Drive {
             let Deed::Save { content, attributes, .. } = deed else { return None };
             let at = way.0.last()?;
             let shown = self.mirror.at(&at.spot()).and_then(|it| self.mirror.entry(it));
-            Some(match shown.is_some_and(|it| content == it.content.clone().into()) {
-                true => UnsentSave { path: self.queued_path(at), content, attributes, note: None },
-                false => {
-                    UnsentSave { path: way.path(), content, attributes, note: Some("earlier save") }
-                }
-            })
+            let (path, note) = match shown.is_some_and(|it| content == it.content.clone().into()) {
+                true => (self.queued_path(at), None),
+                false => (way.path(), Some("earlier save")),
+            };
+            let withheld_for = self.withheld.get(&way.project()).cloned();
+            Some(UnsentSave { path, content, attributes, note, withheld_for })
         })
     }
 }

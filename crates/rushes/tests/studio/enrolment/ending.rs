@@ -150,3 +150,64 @@ fn an_expired_workstation_forgets_nothing_and_rejoins_with_its_queue() {
     let token = invite(&studio, &["--replace", &laptop.name]);
     assert_rejoins_with_its_queue(&studio, &desk, &laptop, &token);
 }
+
+#[test]
+fn v19_a_revoked_workstation_does_not_take_a_forgotten_folder_for_empty() {
+    let (studio, desk, laptop) = Studio::pair();
+    share(&desk, &laptop, ["film/shot/reel"]);
+    assert_eq!(names_in(laptop.path("film/shot")), ["reel"]);
+    studio.administer(&["admin", "revoke", &laptop.name]).unwrap();
+    wait_until("it hears", || laptop.status()["offline_reason"].to_string().contains("revoked"));
+    for _ in 0..2 {
+        assert!(laptop.shell("ls film/shot 2>&1 || true").contains("Input/output error"));
+        assert_eq!(errno(fs::remove_dir(laptop.path("film/shot"))), libc::EIO);
+        studio.crash_and_restart(&laptop.name);
+    }
+    laptop.write("film/shot/notes", "unsaved until now");
+    assert_eq!(laptop.text("film/shot/notes"), "unsaved until now");
+}
+
+#[test]
+fn a38_the_last_users_saves_wait_unseen_for_someone_who_may_read_them() {
+    for last_user_returns in [true, false] {
+        let (studio, desk, laptop) = laptop_with_unsent_work();
+        desk.write("open/brief", "for all");
+        desk.sync();
+        studio.administer(&["admin", "revoke", &laptop.name]).unwrap();
+        studio.heal(&[&laptop.name]).unwrap();
+        stop_and_rejoin(&studio, &laptop, &invite(&studio, &["--user", "temp"]));
+        studio.administer(&["admin", "grant", "temp", "open", "editor"]).unwrap();
+        let export = |name: &str| {
+            let folder = studio.scratch().join(name);
+            let mut command = rushes(&["export-queue", "--committed", "--data"]);
+            fail(command.args([&laptop.data, &folder]));
+            names_in(folder)
+        };
+        assert!(export("before").is_empty());
+        studio.cut(&[&laptop.name]).unwrap();
+        studio.start(&[&laptop.name]).unwrap();
+        assert!(fs::read(laptop.path("film/notes")).is_err());
+        studio.go_online(&laptop);
+        wait_until("it has its rights", || fs::write(laptop.path("open/own"), "mine").is_ok());
+        laptop.rushes(&["sync", "open"]);
+        assert!(fs::read(laptop.path("film/notes")).is_err());
+        assert_eq!(names_in(laptop.path("")), ["open"]);
+        studio.stop(&[&laptop.name]).unwrap();
+        assert_eq!(export("after"), ["open"]);
+
+        if last_user_returns {
+            studio.administer(&["admin", "revoke", &laptop.name]).unwrap();
+            let token = invite(&studio, &["--user", &laptop.user]);
+            assert_rejoins_with_its_queue(&studio, &desk, &laptop, &token);
+        } else {
+            studio.start(&[&laptop.name]).unwrap();
+            assert_eq!(names_in(laptop.path("")), ["open"]);
+            studio.administer(&["admin", "grant", "temp", "film", "editor"]).unwrap();
+            laptop.wait_for_status("queued", 0);
+            assert_eq!(names_in(laptop.path("")), ["film", "open"]);
+            sync(&laptop, &desk);
+            assert_eq!(desk.text("film/notes"), "made on location");
+            assert!(laptop.read("film/plate") == patched_plate());
+        }
+    }
+}

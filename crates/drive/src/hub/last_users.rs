@@ -1,0 +1,74 @@
+//! A data folder can join again as someone else's, with its last user's work still in it.
+//!
+//! That work stays, both queued and remembered, and is sent as far as the hub allows. Its projects are
+//! withheld until the hub says that the new user may read them, or the last user has the folder again.
+
+use std::collections::BTreeSet;
+
+use rushes_ledger::{FileId, User, is_same_label};
+
+use crate::state::mirror::Listing;
+use crate::state::queue::Op;
+use crate::state::start_of;
+use crate::{Drive, NodeId, Now, Stat};
+
+impl Drive {
+    /// Call it before anything is shown or exported.
+    pub fn handle_user(&mut self, now: Now, user: &str) {
+        let last = self.standing.rights.as_ref().map(|it| it.name.clone());
+        let Some(last) = last.filter(|it| !is_same_label(it, user)) else { return };
+        self.forget_files(now);
+        for project in self.known_projects() {
+            if !self.withheld.contains_key(&project) {
+                self.withheld.insert(project, last.clone());
+            }
+        }
+        self.mirror.listings.insert(FileId::ROOT, Listing::default());
+        self.standing.rights = Some(User { name: user.into(), ..User::default() });
+        self.record_standing();
+        self.review_withheld();
+    }
+
+    pub(super) fn review_withheld(&mut self) {
+        let Some(user) = &self.standing.rights else { return };
+        let open = self.withheld.iter().filter(|(project, owner)| {
+            user.access(**project).is_some() || is_same_label(owner, &user.name)
+        });
+        for project in Vec::from_iter(open.map(|(project, _)| *project)) {
+            self.withheld.remove(&project);
+        }
+    }
+
+    /// Nothing in a project can be reached but through the root.
+    pub(crate) fn is_withheld(&self, stat: &Stat) -> bool {
+        if stat.parent != NodeId::ROOT {
+            return false;
+        }
+        let project =
+            if stat.is_folder() { self.nodes.file(stat.node) } else { Some(FileId::ROOT) };
+        project.is_some_and(|it| self.withheld.contains_key(&it))
+    }
+
+    /// If the way up is not known, the highest folder on it stands for the project.
+    pub(crate) fn project_of_save(&self, op: &Op, folder: FileId) -> FileId {
+        op.recovers.as_ref().map_or_else(|| self.highest_folder(folder), |way| way.project())
+    }
+
+    fn highest_folder(&self, folder: FileId) -> FileId {
+        self.lineage(folder).into_iter().rfind(|it| *it != FileId::ROOT).unwrap_or(FileId::ROOT)
+    }
+
+    fn known_projects(&self) -> BTreeSet<FileId> {
+        let mut spot = start_of(FileId::ROOT);
+        let top = std::iter::from_fn(|| self.next_stat(&mut spot)).filter(Stat::is_folder);
+        let mut all = BTreeSet::from_iter(top.filter_map(|it| self.nodes.file(it.node)));
+        for op in self.queue.ops.values() {
+            all.extend(op.filling().map(|(at, ..)| self.project_of_save(op, at.folder)));
+            all.extend(op.put().map(|put| self.project_of_save(op, put.at.folder)));
+        }
+        all.extend(self.drafts.all.values().map(|it| self.highest_folder(it.place.folder)));
+        all.extend(self.salvage.saves.all().map(|(_, it)| it.way.project()));
+        all.extend(self.salvage.blockless.all().map(|(_, it)| it.way.project()));
+        all
+    }
+}
