@@ -6,8 +6,6 @@
 
 **Cause.** A `close` asks for its snapshot, and takes it a moment later. An emptying waits for that, but a write did not. The drive kept the append aside, and then dropped it, as the snapshot was taken to hold it.
 
-**Fix.** In a shared draft, a write by a writer that is filling the file waits for such a snapshot.
+**Fix.** In a shared draft, a write by a writer that is filling the file waits for such a snapshot. So do its `copy_file_range` and its holes, which the first fix had left out.
 
-**Test.** `writers::races::w105_*`, which failed before.
-
-**Left.** By reading, a `copy_file_range` or a punched hole by such a writer does not wait, and can do the same. That has not been reproduced.
+**Test.** The three `writers::races::w105_*`, which failed before. They are races: those of copies and holes lost up to three appends in 300, in two runs of three.

@@ -251,12 +251,13 @@ impl Volume {
     async fn punch_hole(&self, sender: Sender, open: &Handle, hole: Range<u64>) -> Result<()> {
         let (writer, offset, len) = (open.writer()?, hole.start, hole.end - hole.start);
         let (draft, mut replaced) = (&writer.draft, Vec::new());
-        let mut no_fills = draft.filling.read().await;
+        let wait = async || (self.await_others_snapshots(writer).await, draft.filling.read().await);
+        let mut ready = wait().await;
         if open.may_be_beside_mapping() && edges(hole.clone()).next().is_some() {
             // A page may still lack an earlier write.
-            drop(no_fills);
+            drop(ready);
             self.kernel().drop_pages(open.inode).await;
-            no_fills = draft.filling.read().await;
+            ready = wait().await;
             for edge in edges(hole.clone()) {
                 let old =
                     open.reader.read(self.workstation.readers(), edge.start, edge.end - edge.start);
@@ -273,7 +274,7 @@ impl Volume {
             self.note_overwrite(writer, Overwrite::Written { offset, len });
             self.note_write(Some(sender), writer, hole.clone(), Some(Drive::wrote));
         }
-        drop(no_fills);
+        drop(ready);
         if !replaced.is_empty() {
             self.kernel().drop_pages(open.inode).await;
             draft.stale_pages.lock().forget(hole);
@@ -323,6 +324,7 @@ impl Volume {
             head = source.reader.read(readers, from.1, len).await?.concat();
         }
         {
+            let _no_saves = self.await_others_snapshots(writer).await;
             let turn = self.take_turn(writer, |len| Touch::at(to.1, len));
             let copy = |bytes: &Draft| bytes.copy_from(&excerpt, offset, to.1, len);
             let copied = turn.as_ref().map_err(|errno| *errno).and_then(|turn| turn.change(copy));

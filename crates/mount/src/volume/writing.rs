@@ -31,7 +31,7 @@ impl Volume {
         len: u64,
     ) -> Result<Ready> {
         let handle = self.handle(handle)?;
-        let Writer { id, draft, .. } = handle.writer()?;
+        let writer @ Writer { draft, .. } = handle.writer()?;
         let room = self.workstation.room_for(&draft.bytes, len);
         let Some(sender) = sender else {
             return Ok(Ready {
@@ -43,13 +43,7 @@ impl Volume {
         };
         unless_doomed(sender.thread, async {
             let _room = room.await;
-            // As an emptying does, it waits for a snapshot that another writer's `close` has asked for.
-            let may_wipe =
-                draft.is_shared.load(Ordering::SeqCst) && self.judge(|it, _| it.is_filling(*id));
-            let _no_saves = match may_wipe {
-                true => Some(draft.saving.clone().lock_owned().await),
-                false => None,
-            };
+            let _no_saves = self.await_others_snapshots(writer).await;
             let _no_fills = Some(draft.filling.clone().read_owned().await);
             let start = offset.unwrap_or_else(|| draft.bytes.len());
             let may_be_missed = handle.direct_reads.get().is_some()
@@ -63,6 +57,17 @@ impl Volume {
             Ok(Ready { _room, _no_saves, _no_fills, replaced })
         })
         .await
+    }
+
+    /// Before a write, a copy or a hole. A writer that is filling a draft goes over what others put there,
+    /// so it waits for the snapshots that they have asked for. Keep the guard until it has its turn.
+    pub(super) async fn await_others_snapshots(
+        &self,
+        Writer { id, draft, .. }: &Writer,
+    ) -> Option<OwnedMutexGuard<()>> {
+        let may_wipe =
+            draft.is_shared.load(Ordering::SeqCst) && self.judge(|it, _| it.is_filling(*id));
+        if may_wipe { Some(draft.saving.clone().lock_owned().await) } else { None }
     }
 
     /// Linux fails an `fsync` itself if it has a refused write-back to report. So the program of

@@ -61,16 +61,32 @@ fn every_closed_save_is_in_history_whatever_truncation_it_raced_with() {
     assert_no_conflicts(&[&a]);
 }
 
-/// The write comes after a varying part of the time that the last `close` took.
 #[test]
 fn w105_an_append_is_saved_though_it_is_written_over_during_its_close() {
+    assert_appends_outlast("os.write(file, b'filled')");
+}
+
+#[test]
+fn w105_or_copied_over() {
+    assert_appends_outlast("os.copy_file_range(source, file, 6, 0)");
+}
+
+#[test]
+fn w105_or_has_a_hole_punched_in_it() {
+    assert_appends_outlast("libc.fallocate(file, 3, ctypes.c_long(0), ctypes.c_long(6))");
+}
+
+/// The change comes after a varying part of the time that the last `close` took.
+fn assert_appends_outlast(change: &str) {
     const ROUNDS: usize = 300;
     let studio = Studio::with_offices(&[("soho", 1)]);
     let a = studio.workstation("soho-1");
     (0..ROUNDS).for_each(|round| a.write(format!("p/{round}"), ""));
+    a.write("p/source", "filled");
     a.shell(&format!(
         "python3 - <<'END'
-import mmap, os, struct, time
+import ctypes, mmap, os, struct, time
+libc, source = ctypes.CDLL(None), os.open('p/source', os.O_RDONLY)
 shared = mmap.mmap(-1, 9)
 for round in range({ROUNDS}):
     name, shared[8] = f'p/{{round}}', 0
@@ -85,7 +101,7 @@ for round in range({ROUNDS}):
         file = os.open(name, os.O_WRONLY | os.O_TRUNC); shared[8] = 1; reach(2)
         due = time.time() + delay
         while time.time() < due: pass
-        os.write(file, b'filled'); os.close(file); os._exit(0)
+        {change}; os.close(file); os._exit(0)
     os.wait(); os.wait()
 END"
     ));
