@@ -123,7 +123,12 @@ impl Drive {
 
     /// The operation that will save what has been written to it so far.
     pub fn next_save_of(&self, draft: DraftId) -> Option<OpId> {
-        self.drafts.all.get(&draft).map(|draft| draft.next_save)
+        self.drafts.keeping(draft).map(|(_, draft)| draft.next_save)
+    }
+
+    /// Whether `bytes` are that draft's, or kept aside for one of its writers.
+    pub fn is_kept_by(&self, bytes: DraftId, draft: DraftId) -> bool {
+        self.drafts.keeping(bytes).is_some_and(|(id, _)| *id == draft)
     }
 
     /// The ctime of a draft that has unsaved changes. Its file's is still that of the last save.

@@ -375,6 +375,15 @@ impl Drafts {
         }
     }
 
+    /// The draft that has these bytes, as its own or kept aside for one of its writers.
+    pub fn keeping(&self, bytes: DraftId) -> Option<(&DraftId, &Draft)> {
+        let has_them_aside = |(_, draft): &(&DraftId, &Draft)| {
+            draft.live.ground.as_ref().is_some_and(|it| it.bytes == bytes)
+                || draft.live.handles.iter().any(|it| self.handles[it].aside == Some(bytes))
+        };
+        self.all.get_key_value(&bytes).or_else(|| self.all.iter().find(has_them_aside))
+    }
+
     pub fn ground_mut(&mut self, id: DraftId) -> Option<&mut Ground> {
         self.all.edit_volatile(&id)?.live.ground.as_mut()
     }

@@ -153,12 +153,9 @@ async fn confirm(parts: &Parts, blocks: &[BlockId]) -> io::Result<()> {
 pub(crate) async fn has_lost_any(parts: &Parts, draft: &Draft) -> bool {
     /// An SMB client waits a little longer for its `close`.
     const PATIENCE: Duration = Duration::from_secs(25);
-    let Some(Hold { roots, .. }) = parts.publisher.freed.0.lock().get(&draft.id()).cloned() else {
-        return false;
-    };
     let search = async {
-        for file in draft.stored_files().into_iter().filter(|it| roots.contains(&it.root)) {
-            let receipt = parts.swarm.publication(0).finish(file.root, None).await;
+        for root in freed_roots(parts, DraftId(draft.id())) {
+            let receipt = parts.swarm.publication(0).finish(root, None).await;
             if receipt.is_err_and(|it| it != PublishError::Offline) {
                 return true;
             }
@@ -166,6 +163,20 @@ pub(crate) async fn has_lost_any(parts: &Parts, draft: &Draft) -> bool {
         false
     };
     timeout(PATIENCE, search).await.unwrap_or_else(|_| parts.swarm.store().is_reachable())
+}
+
+/// The stored files that stand for what the draft has freed, also of the bytes that it keeps aside.
+fn freed_roots(parts: &Parts, draft: DraftId) -> Vec<BlockId> {
+    let (holds, mut roots) = (parts.publisher.freed.0.lock().clone(), Vec::new());
+    for (bytes, hold) in holds {
+        if parts.local.peek(|drive| drive.is_kept_by(DraftId(bytes), draft))
+            && let Ok(open) = parts.local.staged.draft(DraftId(bytes))
+        {
+            let stored = open.draft.stored_files().into_iter().map(|it| it.root);
+            roots.extend(stored.filter(|it| hold.roots.contains(it)));
+        }
+    }
+    roots
 }
 
 /// Ends each hold once its draft has gone, and nothing here refers to what it freed.

@@ -245,14 +245,16 @@ fn w93_so_are_sixteen_tracks_that_grow_side_by_side() {
 }
 
 #[test]
-fn known_bug_w93_a_replacement_through_two_descriptors_stalls_on_a_short_disk() {
-    let (_studio, a, _b) = with_a_small_disk(DISK_BYTES);
+fn w93_so_is_a_replacement_through_two_descriptors() {
+    let (_studio, a, b) = with_a_small_disk(DISK_BYTES);
     a.write(MOVIE, "the last export");
-    let one = File::create(a.path(MOVIE)).unwrap();
-    let files = [one, File::options().write(true).open(a.path(MOVIE)).unwrap()];
-    assert!((0..100).any(|at| {
-        let (part, began) = (random_bytes(at, MIB), std::time::Instant::now());
-        files[at as usize % 2].write_all_at(&part, at * MIB).is_err()
-            || began.elapsed().as_secs() >= 10
-    }));
+    let (movie, one) = (random_bytes(1, DISK_BYTES + 20 * MIB), File::create(a.path(MOVIE)));
+    let files = [one.unwrap(), File::options().write(true).open(a.path(MOVIE)).unwrap()];
+    for (at, part) in movie.chunks(MIB as usize).enumerate() {
+        files[at % 2].write_all_at(part, at as u64 * MIB).unwrap();
+    }
+    files.into_iter().rev().for_each(|it| close(it).unwrap());
+    a.rushes(&["sync", ".", "--archived"]);
+    b.sync();
+    assert!(b.read(MOVIE) == movie);
 }
