@@ -12,4 +12,8 @@
 
 **Cost.** The first of a run of copies between projects waits for a commit. Offline, such a copy fails unless its bytes are in the office.
 
-**Left.** A copy or an edit that is made within a project, and only then renamed into another, still rests on the span while it is unsent. So does one whose source a colleague then moves into a project that is purged: `known_bug_e4_*`.
+**Later.** A copy within a project was still lost if a colleague moved its source into a project that was then purged. The hub now records when a file left the rest of its project. A purge erases its versions, and spares their blocks while a span from before that is open, or its workstation names them (`ledger/src/sparing.rs`). Tests: `purging::moved`.
+
+**Cost.** Those blocks stay until an absent workstation is back or let go, and the report says so. `purge --now` runs a second round if the first spared any. Workstations renew every four hours, so that old moves do not count.
+
+**Left.** A copy or an edit that is made within a project, and only then renamed into another, still rests on the span while it is unsent.

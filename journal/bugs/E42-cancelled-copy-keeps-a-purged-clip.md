@@ -4,8 +4,10 @@
 
 **Showed.** The purge spared a whole clip for an open copy, and said so. Once that was cancelled, no round deleted the clip.
 
-**Cause.** By reading: its blocks are then orphans, which stay for seven days, or until the next purge.
+**Cause.** Its blocks were then orphans, which stay for seven days, and until a round lists their part of the bucket.
 
-**Fix.** None tried.
+**Fix.** If a purge's round leaves blocks that a workstation holds, the next round is a purge's too. Ordering the purge again runs one, and reports what is still held.
 
-**Test.** None.
+**Test.** `e42_*`.
+
+**Cost.** Each round lists the whole bucket for as long as such blocks are held.

@@ -106,6 +106,7 @@ impl<'a, W: World> Round<'a, W> {
         self.count_again(counter, &mut live).await?;
         self.sweep(&barred, &live.blocks).await?;
         ensure!(is_all, "there is more to delete than one round takes");
+        self.stop_sparing().await?;
         Ok(live)
     }
 
@@ -133,11 +134,8 @@ impl<'a, W: World> Round<'a, W> {
         counter.extend(&mut expired, roots.expired).await?;
         let (mut ids, mut young) = (expired.blocks.reader()?, listing.young.reader()?);
         let (mut suspects, mut kept) = (Sorter::new(self.scratch), live.blocks.reader()?);
-        let mut held_ids = held.reader()?;
         while let Some(id) = ids.next()? {
-            let is_shared = kept.has(&id)?;
-            self.report.shared_blocks += u64::from(is_shared);
-            self.report.held_blocks += u64::from(!is_shared && held_ids.has(&id)?);
+            self.report.shared_blocks += u64::from(kept.has(&id)?);
             suspects.push(record_of(BlockId(id).into()))?;
             while young.has(&id)? {
                 suspects.push(young.next()?.expect("it has one"))?;
@@ -145,9 +143,27 @@ impl<'a, W: World> Round<'a, W> {
         }
         let mut suspects = suspects.finish()?;
         suspects.add(listing.old);
+        let suspects = suspects.without(&live.blocks, self.scratch)?;
+        let (mut names, mut held_ids) = (suspects.reader()?, held.reader()?);
+        while let Some(id) = held_ids.next()? {
+            self.report.held_blocks += u64::from(names.has(&id)?);
+        }
+        let unused = suspects.without(&held, self.scratch)?;
         live.blocks.add(held);
-        let unused = suspects.without(&live.blocks, self.scratch)?;
         Ok((live, unused))
+    }
+
+    async fn stop_sparing(&self) -> Result<()> {
+        let unheld = |from| Query::SparedRoots { is_held: false, from };
+        let mut roots = survey::held(self.world, self.scratch, unheld).await?.reader()?;
+        loop {
+            let some = std::iter::from_fn(|| roots.next().transpose()).take(MAX_LISTED_IDS);
+            let some = some.map(|id| Ok(BlockId(id?))).collect::<Result<Vec<_>>>()?;
+            if some.is_empty() {
+                return Ok(());
+            }
+            self.step(RoundStep::StopSparing(some)).await?;
+        }
     }
 
     /// What unsent saves need. A borrowed index that is not in the bucket stops nothing, since a
@@ -155,7 +171,9 @@ impl<'a, W: World> Round<'a, W> {
     async fn held(&self, counter: &mut Counter<'a, W>) -> Result<Ids> {
         let ask = |query| survey::held(self.world, self.scratch, query);
         let mut borrowed = Count::default();
-        counter.extend(&mut borrowed, ask(|from| Query::BorrowedRoots { from }).await?).await?;
+        let mut roots = ask(|from| Query::BorrowedRoots { from }).await?;
+        roots.add(ask(|from| Query::SparedRoots { is_held: true, from }).await?);
+        counter.extend(&mut borrowed, roots).await?;
         borrowed.blocks.add(ask(|from| Query::HeldBlocks { from }).await?);
         Ok(borrowed.blocks)
     }

@@ -71,7 +71,7 @@ pub struct Appraiser {
     now: Time,
     /// No conflict that ended without a record did so later.
     began: Time,
-    spans: Vec<Span>,
+    pub spans: Vec<Span>,
 }
 
 impl Appraiser {

@@ -2,8 +2,7 @@
 //!
 //! Its hold covers whatever has been current since its last renewal. To move that on, it lists its
 //! stale folders again, and names the older contents that it still uses. It does so after each of
-//! the collector's rounds, and so never in a studio that keeps everything. A renewal that is late,
-//! or never comes, only keeps more.
+//! the collector's rounds, and every few hours. A renewal that is late, or never comes, only keeps more.
 
 mod anchor;
 pub(crate) mod gate;
@@ -26,6 +25,8 @@ use crate::{Parts, ask};
 
 /// Every workstation hears of a round at the same moment, and they must not all list at once.
 const SPREAD_PER_MACHINE: Duration = Duration::from_millis(200);
+/// A purge spares what an absent workstation knew in another project at its last renewal.
+const RENEWAL_INTERVAL: Duration = Duration::from_hours(4);
 const LISTINGS_AT_ONCE: usize = 4;
 const FIRST_RETRY_DELAY: Duration = Duration::from_secs(1);
 const MAX_RETRY_DELAY: Duration = Duration::from_hours(1);
@@ -74,8 +75,11 @@ pub(crate) async fn run(parts: Arc<Parts>) {
     }
     let (mut rosters, mut renewed_at, mut delay) = (parts.hub.roster(), 0, FIRST_RETRY_DELAY);
     loop {
-        let changed = rosters.wait_for(|it| it.receipt_epoch != renewed_at).await;
-        let Ok(epoch) = changed.map(|it| it.receipt_epoch) else { return };
+        let changed = async { rosters.wait_for(|it| it.receipt_epoch != renewed_at).await.is_ok() };
+        if tokio::time::timeout(RENEWAL_INTERVAL, changed).await == Ok(false) {
+            return;
+        }
+        let epoch = rosters.borrow().receipt_epoch;
         let machines = parts.swarm.office().roster().members().len() as u32;
         sleep((SPREAD_PER_MACHINE * machines).mul_f64(rand::random())).await;
         parts.hub.online().await;

@@ -1,6 +1,7 @@
 //! `rushes admin purge`.
 
 mod choosing;
+mod rounds;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -16,14 +17,14 @@ use rushes_terminal::{print_json, say};
 use serde::Serialize;
 
 use super::output::Output;
-use super::retention::{Outcome, appraise, run_round, spinner};
+use super::retention::{Outcome, appraise, spinner};
 use crate::session::{Session, parse_drive_path};
 
 const CHECK_INTERVAL: Duration = Duration::from_millis(100);
 const OUT_OF_REACH: [&str; 4] = [
     "workstations' caches and their records of their own saves, until newer ones have pushed them out",
     "names and keys in the hub's log, on its replicas and in the bucket, until later commits have pushed them out",
-    "saves that a workstation has not sent, which stay in its queue, and the blocks that it holds in the bucket for them",
+    "saves that a workstation has not sent, which stay in its queue, and the blocks that they may need, which the first round after that deletes",
     "the bucket's own versioning, and any copy of the bucket or of a file",
 ];
 const UNARCHIVED: &str = "blocks that the full bucket had not taken yet. Offices still send them, with no key, and a round deletes them a week later";
@@ -105,8 +106,9 @@ impl Purge {
             session.hub.manage(order).await.with_context(|| format!("cannot purge {path}"))?;
         let state =
             async || state(session, project, ordered).await?.context("it has been called off");
-        if self.now && !matches!(state().await?.stage, PurgeStage::Done(_)) {
-            report.round.insert(Outcome::of(session, run_round(session).await?).await?).check()?;
+        let is_done = matches!(state().await?.stage, PurgeStage::Done(_));
+        if self.now && (!is_done || rounds::has_remains(session, ordered).await?) {
+            report.round = Some(rounds::run(session).await?);
             let _progress = spinner().with_message("erasing its names");
             while matches!(state().await?.stage, PurgeStage::Collecting | PurgeStage::Erasing(_)) {
                 tokio::time::sleep(CHECK_INTERVAL).await;

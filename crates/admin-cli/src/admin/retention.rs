@@ -266,7 +266,10 @@ async fn describe(session: &Session, versions: &[VersionId]) -> Result<Vec<Strin
     Ok(all)
 }
 
-async fn collection(session: &Session, at_least: Position) -> Result<Option<Collection>, HubError> {
+pub async fn collection(
+    session: &Session,
+    at_least: Position,
+) -> Result<Option<Collection>, HubError> {
     match session.hub.query(Query::Collection, at_least).await?.value {
         Answer::Collection(all, _) => Ok(all.map(|all| *all)),
         _ => Err(HubError::wrong_reply()),
@@ -342,6 +345,16 @@ impl Outcome {
         })
     }
 
+    pub fn after(self, earlier: Self) -> Self {
+        Self {
+            expired_versions: earlier.expired_versions + self.expired_versions,
+            deleted_objects: earlier.deleted_objects + self.deleted_objects,
+            deleted_bytes: earlier.deleted_bytes + self.deleted_bytes,
+            shared_blocks: earlier.shared_blocks + self.shared_blocks,
+            ..self
+        }
+    }
+
     pub fn show(&self) -> Result<()> {
         let Self { expired_versions, deleted_objects, live_blocks, lost_blocks, .. } = self;
         let bytes = ByteSize(self.deleted_bytes);
@@ -354,7 +367,7 @@ impl Outcome {
         }
         if self.held_blocks > 0 {
             say!(
-                "Blocks that stay, as a workstation's unsent work has them too: {}.",
+                "Blocks that stay, as a workstation's unsent work has them too, or may have: {}.",
                 self.held_blocks
             )?;
         }

@@ -1,7 +1,8 @@
-//! What a change of place means for retention and for snapshots.
+//! What a change of place means for retention, purges and snapshots.
 
 use super::Step;
 use crate::rows::{Rows, RowsMut};
+use crate::sparing::last_parting;
 use crate::tenure::recent_arrival;
 use crate::tree::Stored;
 use crate::{Audience, FileId, News, Snapshot, TablesMut, keys};
@@ -19,6 +20,11 @@ impl<T: TablesMut> Step<'_, T> {
         let carried = || recent_arrival(self.tables, &above, old.id, self.now());
         if let Some(arrived) = has_crossed.then(|| self.now()).or_else(carried) {
             self.tables.put_row(&keys::arrival(new.id), &arrived);
+        }
+        let has_parted = has_crossed && self.project(old) != old.id;
+        let carried = || last_parting(self.tables, &above, old.id);
+        if let Some(parted) = has_parted.then(|| self.now()).or_else(carried) {
+            self.tables.put_row(&keys::parting(new.id), &parted);
         }
         if new.is_folder()
             && (has_crossed || new.parent == FileId::ROOT)

@@ -15,8 +15,8 @@ use crate::rows::{Rows, RowsMut};
 use crate::tenure::{Appraiser, collection};
 use crate::tree::{Stored, Tree};
 use crate::{
-    Access, Collection, Content, FileId, Keeping, Policy, Refusal, Retention, Round, RoundId,
-    RoundStep, TablesMut, Tenure, Version, VersionId, keys,
+    Access, Collection, Content, FileId, Keeping, Policy, Purge, Refusal, Retention, Round,
+    RoundId, RoundStep, Rules, TablesMut, Tenure, Version, VersionId, keys, sparing,
 };
 
 impl<T: TablesMut> Step<'_, T> {
@@ -116,6 +116,7 @@ impl<T: TablesMut> Step<'_, T> {
         let latest = all.latest_number();
         // A store's own clock may be wrong.
         let is_due = all.running.is_some() || all.next_due() <= self.now();
+        let has_remains = self.rules >= Rules::Seventh && all.has_remains_of_purge();
         let running = all.running.take().filter(|it| it.id == id && it.epoch == epoch);
         let mut round = match running {
             Some(round) => round,
@@ -124,7 +125,7 @@ impl<T: TablesMut> Step<'_, T> {
                 && id.number > latest =>
             {
                 all.is_asked_for = false;
-                self.open_round(caller, id, epoch)
+                self.open_round(caller, id, epoch, has_remains)
             }
             None => return Err(Refusal::Stale),
         };
@@ -148,10 +149,12 @@ impl<T: TablesMut> Step<'_, T> {
         Ok(())
     }
 
-    fn open_round(&mut self, caller: &Caller, id: RoundId, epoch: u64) -> Round {
+    fn open_round(&mut self, caller: &Caller, id: RoundId, epoch: u64, has_remains: bool) -> Round {
         self.close_silent_spans();
+        let begun = self.tables.all(keys::PURGES).into_iter().filter(Purge::has_begun);
+        let remains_until = begun.map(|it| it.due).max().filter(|_| has_remains);
         Round {
-            purges_until: self.begin_purges(caller),
+            purges_until: self.begin_purges(caller).max(remains_until),
             ..Round::new(id, caller.author.machine, self.now(), epoch)
         }
     }
@@ -164,6 +167,7 @@ impl<T: TablesMut> Step<'_, T> {
             RoundStep::Expire(versions) => {
                 round.expired_versions += self.expire_due(bounded(versions)?, round.id.number);
             }
+            RoundStep::StopSparing(roots) => sparing::forget_unheld(self.tables, bounded(roots)?),
             RoundStep::Bar if !round.has_barred => {
                 self.void_receipts(bucket_record(self.tables).stamp);
                 (round.has_barred, round.epoch) = (true, bucket_record(self.tables).epoch);
@@ -186,6 +190,10 @@ impl<T: TablesMut> Step<'_, T> {
             let (file, version) = self.unexpired(*id)?;
             let root = version.content.as_ref()?.blocks()?.root;
             let tenure = appraiser.tenure(self.tables, (&file, &version, root), None);
+            if tenure == Tenure::Due && self.rules >= Rules::Seventh {
+                let content = (root, version.committed);
+                sparing::spare_if_held(self.tables, &appraiser.spans, &file.entry, content);
+            }
             (tenure == Tenure::Due).then(|| self.expire(file, version, round))
         };
         versions.iter().filter(|id| expire(id).is_some()).count() as u64
@@ -234,7 +242,7 @@ impl<T: TablesMut> Step<'_, T> {
     }
 }
 
-fn bounded(versions: &[VersionId]) -> Result<&[VersionId], Refusal> {
+fn bounded<V>(versions: &[V]) -> Result<&[V], Refusal> {
     let too_many = || invalid(format!("name {MAX_LISTED_IDS} versions at a time at most"));
     Some(versions).filter(|it| it.len() <= MAX_LISTED_IDS).ok_or_else(too_many)
 }

@@ -202,6 +202,8 @@ pub enum RoundStep {
     /// Shows that the collector is alive.
     Report(RoundReport),
     End(RoundReport),
+    /// Forgets those of [`crate::Query::SparedRoots`] that are not held.
+    StopSparing(Vec<BlockId>),
 }
 
 /// What a round has done so far.
@@ -232,7 +234,7 @@ pub struct Round {
     pub heard: Time,
     /// The receipts', as the round found or left it. Any other ends the round.
     pub epoch: u64,
-    /// If it purges any projects, when the last of them was deleted.
+    /// If it purges any projects, or what their purges had to leave, when the last was written to.
     pub purges_until: Option<Time>,
     pub has_barred: bool,
     pub expired_versions: u64,
@@ -272,6 +274,13 @@ pub struct Collection {
 impl Collection {
     pub fn latest_number(&self) -> u64 {
         self.running.as_ref().or(self.last.as_ref()).map_or(0, |it| it.id.number)
+    }
+
+    /// Whether the latest round was for a purge, and may have left some of its blocks.
+    pub fn has_remains_of_purge(&self) -> bool {
+        let has_left = |it: &&Round| it.report.held_blocks > 0 || it.report.problem.is_some();
+        let latest = self.running.as_ref().or(self.last.as_ref().filter(has_left));
+        latest.is_some_and(|it| it.purges_until.is_some())
     }
 
     pub(crate) fn stop_running(&mut self, why: &str) {

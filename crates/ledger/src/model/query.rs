@@ -199,6 +199,11 @@ pub enum Query {
     BorrowedRoots {
         from: Cursor,
     },
+    /// For the collector: purged contents that a workstation may have copied in another project.
+    SparedRoots {
+        is_held: bool,
+        from: Cursor,
+    },
     /// The project that a version is in, unless it has expired or is being purged.
     ProjectOf(crate::VersionId),
     /// The numbers under which the asker holds blocks.

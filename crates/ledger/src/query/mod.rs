@@ -173,6 +173,10 @@ pub fn query(tables: &impl Tables, asker: &Actor, query: &Query) -> Result<Answe
         Query::Spans => Answer::Spans(spans(tables)),
         Query::HeldBlocks { from } => Answer::HeldBlocks(view.held(keys::HELD_BLOCKS, from)?),
         Query::BorrowedRoots { from } => Answer::HeldBlocks(view.held(keys::BORROWED_ROOTS, from)?),
+        Query::SparedRoots { is_held, from } => {
+            caller.require_store()?;
+            Answer::HeldBlocks(crate::sparing::spared_roots(tables, *is_held, from))
+        }
         Query::OwnBorrowedRoots => {
             let items = tables.row(&keys::borrowed_roots(caller.author.machine));
             Answer::HeldBlocks(crate::Page { items: items.unwrap_or_default(), next: None })
@@ -198,7 +202,7 @@ fn past(number: u64) -> Cursor {
 }
 
 impl<T> Page<T> {
-    fn filter_map<U>(self, convert: impl FnMut(T) -> Option<U>) -> Page<U> {
+    pub(crate) fn filter_map<U>(self, convert: impl FnMut(T) -> Option<U>) -> Page<U> {
         Page { items: self.items.into_iter().filter_map(convert).collect(), next: self.next }
     }
 

@@ -1,6 +1,6 @@
 //! G1 to G3 and G5: retention, holds and the collector, on a folder and on MinIO.
 
-mod holding;
+pub mod holding;
 mod mix;
 mod window;
 

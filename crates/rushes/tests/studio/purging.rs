@@ -1,6 +1,7 @@
 //! G4: destroying a finished show.
 
 mod full;
+mod moved;
 mod orders;
 mod reach;
 

@@ -10,11 +10,11 @@ use crate::backup::{restore, save_recovery_key};
 use crate::salvage::recovered;
 use crate::support::*;
 
-fn with_a_laptop() -> Years {
+pub fn with_a_laptop() -> Years {
     Years::up(|spec| Spec { links: Links { namespaces: true, ..Links::default() }, ..spec })
 }
 
-pub(super) fn stop_with_no_cache(it: &Years, name: &str) {
+pub fn stop_with_no_cache(it: &Years, name: &str) {
     it.studio.stop(&[name]).unwrap();
     fs::remove_dir_all(it.studio.node(name).unwrap().data.join("cache")).unwrap();
 }
@@ -246,24 +246,6 @@ fn e41_a_copy_from_a_file_that_stayed_open_through_its_purge_fails_or_has_its_by
     copy(&cached, "ad/plate.mov").unwrap();
     sync(&it.b, &it.a);
     assert!(it.a.read("ad/plate.mov") == footage(1) && it.a.read("ad/titles.mov") == footage(3));
-}
-
-#[test]
-fn known_bug_e4_a_purge_takes_an_unsent_copy_within_a_project_whose_source_was_moved_out() {
-    let it = with_a_laptop();
-    it.a.write(PLATE, random_bytes(1, 48 * MIB));
-    sync(&it.a, &it.b);
-    it.b.shell("head -c 4096 film/plate.mov > /dev/null");
-    it.studio.go_offline(&it.b);
-    it.b.shell("cp film/plate.mov film/copy.mov");
-    stop_with_no_cache(&it, "leith-1");
-    for script in ["mkdir junk; mv film/plate.mov junk", "rm -r junk"] {
-        it.a.shell(script);
-        it.a.rushes(&["sync", ".", "--archived"]);
-    }
-    it.admin(&["purge", "junk", "--now", "--yes"]);
-    it.studio.heal(&["leith-1"]).and_then(|()| it.studio.start(&["leith-1"])).unwrap();
-    wait_until("it is stuck", || it.b.status().to_string().contains("neither in the store"));
 }
 
 /// The laptop runs `script` offline, and comes back after `film` has been purged.

@@ -1,0 +1,100 @@
+//! G4 and G6: a purge spares what unsent work needs, whatever was moved, and only for that long.
+
+use std::fs::File;
+
+use crate::collecting::holding::{stop_with_no_cache, with_a_laptop};
+use crate::collecting::{PLATE, Years, footage};
+use crate::support::*;
+
+fn with_a_plate() -> Years {
+    let it = with_a_laptop();
+    it.a.shell("mkdir -p ad film/keep");
+    it.save(PLATE, 1);
+    it.b.sync();
+    it.b.shell("ls ad film/keep; head -c 4096 film/plate.mov > /dev/null");
+    it
+}
+
+/// Returns how many blocks were spared.
+fn purge_after(it: &Years, script: &str, project: &str) -> u64 {
+    for step in script.split(';').chain([&*format!("rm -r {project}")]) {
+        it.a.shell(step);
+        it.a.rushes(&["sync", ".", "--archived"]);
+    }
+    let purge = ["admin", "purge", project, "--now", "--yes", "--json"];
+    let report = wait_for("it is purged", || it.studio.administer(&purge).ok());
+    let report: serde_json::Value = serde_json::from_str(&report).unwrap();
+    report["round"]["held_blocks"].as_u64().unwrap()
+}
+
+fn leave_after(it: &Years, script: &str) {
+    it.studio.go_offline(&it.b);
+    it.b.shell(script);
+    stop_with_no_cache(it, "leith-1");
+}
+
+fn come_back(it: &Years) {
+    it.studio.heal(&["leith-1"]).and_then(|()| it.studio.start(&["leith-1"])).unwrap();
+}
+
+const DISCARD: &str = "mkdir -p junk/deep; mv film/plate.mov junk; mv junk/plate.mov junk/deep";
+
+#[test]
+fn e4_a_purge_spares_an_unsent_copy_within_a_project_whose_source_was_moved_out() {
+    let it = with_a_plate();
+    it.save("junk/own.mov", 2);
+    leave_after(&it, "cp film/plate.mov film/copy.mov");
+    assert!(purge_after(&it, DISCARD, "junk") > 0);
+    it.pass(10, &[]);
+    assert_eq!(it.bucket_mib(), 6);
+    come_back(&it);
+    sync(&it.b, &it.a);
+    assert!(it.b.read("film/copy.mov") == footage(1));
+    assert_eq!((it.admin(&["collect"])["held_blocks"].as_u64(), it.bucket_mib()), (Some(0), 6));
+}
+
+#[test]
+fn e4_so_it_does_for_a_running_workstation_that_has_the_copy_open() {
+    let it = with_a_plate();
+    it.save("film/keep/other.mov", 2);
+    let mut copy = File::create(it.b.path("film/copy.mov")).unwrap();
+    std::io::copy(&mut File::open(it.b.path(PLATE)).unwrap(), &mut copy).unwrap();
+    assert!(purge_after(&it, &format!("{DISCARD}; mv film/keep junk"), "junk") > 0);
+    assert_eq!(it.bucket_mib(), 6);
+    drop(copy);
+    it.b.rushes(&["sync", ".", "--archived"]);
+    it.admin(&["verify"]);
+}
+
+#[test]
+fn e4_what_was_spared_for_an_absent_laptop_goes_once_it_is_back_with_no_copy() {
+    let it = with_a_plate();
+    leave_after(&it, "true");
+    assert!(purge_after(&it, DISCARD, "junk") > 0);
+    come_back(&it);
+    wait_until("it has let go", || it.admin(&["collect"])["held_blocks"] == 0);
+    assert_eq!(it.bucket_mib(), 0);
+}
+
+#[test]
+fn e4_nothing_is_spared_of_a_project_that_was_moved_whole() {
+    let it = with_a_plate();
+    leave_after(&it, "true");
+    assert_eq!(purge_after(&it, "mkdir junk; mv film junk", "junk"), 0);
+    assert_eq!(it.bucket_mib(), 0);
+}
+
+#[test]
+fn e42_what_was_spared_for_a_copy_goes_once_that_is_cancelled() {
+    let it = with_a_plate();
+    let mut copy = File::create(it.b.path("ad/copy.mov")).unwrap();
+    std::io::copy(&mut File::open(it.b.path(PLATE)).unwrap(), &mut copy).unwrap();
+    let spared = purge_after(&it, "true", "film");
+    let again = it.admin(&["purge", "film", "--now", "--yes"]);
+    assert!(spared > 0 && again["round"]["held_blocks"] == spared, "{again}");
+    copy.set_len(0).unwrap();
+    drop(copy);
+    it.b.sync();
+    wait_until("it has let go", || it.admin(&["collect"])["held_blocks"] == 0);
+    assert_eq!(it.bucket_mib(), 0);
+}
