@@ -4,11 +4,10 @@ use std::time::Duration;
 
 use fuser::Errno;
 use rushes_drive::{DraftId, Stat};
-use rushes_staging::Snapshot;
 use rushes_workstation::Workstation;
 
 use crate::failure::{Result, disk_errno};
-use crate::sqlite::{Journal, JournalFile, Log};
+use crate::sqlite::{Journal, JournalFile, Log, compare_journals};
 
 /// For each journal's bytes that are not on this disk. The start waits for no network.
 const MAX_WAIT_FOR_BLOCKS: Duration = Duration::from_secs(2);
@@ -24,11 +23,9 @@ pub(crate) async fn fold_queued_journals(workstation: &Workstation) {
 }
 
 async fn fold(workstation: &Workstation, database: &Stat) -> Result<()> {
-    let bytes_of = |stat: &Stat| match stat.content() {
-        Some(content) => workstation.bytes_of(content).map_err(disk_errno),
-        None => Ok(Snapshot::default()),
-    };
-    let reader_of = |stat| Ok::<_, Errno>(Journal::new(bytes_of(stat)?, workstation.readers()));
+    let reader_of = |stat| Journal::saved(workstation, stat);
+    // Without the database's pages, times alone must do.
+    soon(compare_journals(workstation, database.node)).await.ok();
     let [rollback, ahead] = workstation.with_drive(|drive, _| drive.journals_of(database.node));
     let (pages, mut log) = (reader_of(database)?, Log::default());
     let (journal, patch) = match (&rollback, &ahead) {

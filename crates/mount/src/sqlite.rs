@@ -1,12 +1,14 @@
 //! Gives [`rushes_programs::sqlite`] the bytes of databases and their journals.
 
 use fuser::Errno;
+use rushes_drive::{NodeId, Stat};
 pub(crate) use rushes_programs::sqlite::*;
 use rushes_reader::Readers;
 use rushes_staging::Snapshot;
+use rushes_workstation::Workstation;
 
 use crate::body::{Body, BodyReader};
-use crate::failure::Result;
+use crate::failure::{Result, disk_errno};
 
 pub(crate) struct Journal<'a> {
     pub bytes: Snapshot,
@@ -17,6 +19,12 @@ pub(crate) struct Journal<'a> {
 impl<'a> Journal<'a> {
     pub fn new(bytes: Snapshot, readers: &'a Readers) -> Self {
         Self { reader: BodyReader::new(Body::Version(bytes.clone())), bytes, readers }
+    }
+
+    /// As it was last saved.
+    pub fn saved(workstation: &'a Workstation, stat: &Stat) -> Result<Self> {
+        let bytes = stat.content().map(|it| workstation.bytes_of(it)).transpose();
+        Ok(Self::new(bytes.map_err(disk_errno)?.unwrap_or_default(), workstation.readers()))
     }
 
     pub fn apply(&self, patch: &Patch, database: &Snapshot) -> Snapshot {
@@ -35,6 +43,20 @@ impl JournalFile for Journal<'_> {
         let bytes = self.reader.read(self.readers, offset, len).await?.concat();
         Ok(Some(bytes).filter(|it| it.len() as u64 == len))
     }
+}
+
+/// Tells the drive what their bytes show of the journals that have been put beside a database.
+pub(crate) async fn compare_journals(workstation: &Workstation, node: NodeId) -> Result<()> {
+    let hold = |it: Stat| Some((it.saved.as_ref()?.version, Journal::saved(workstation, &it)));
+    let pairs = workstation.with_drive(|drive, _| {
+        Vec::from_iter(drive.journals_to_compare(node).into_iter().map(|pair| pair.map(hold)))
+    });
+    for pair in pairs {
+        let [Some((of_database, database)), Some((of_journal, journal))] = pair else { continue };
+        let found = fit(&database?, &journal?).await?;
+        workstation.with_drive(|it, _| it.note_fit(node, [of_database, of_journal], found));
+    }
+    Ok(())
 }
 
 /// Whether a database's header says that it has a write-ahead log.

@@ -3,8 +3,12 @@
 //! The formats are those of <https://sqlite.org/fileformat2.html>. As in SQLite, a journal ends at
 //! the first record that fails its checksum, so any bytes at all can be read as one.
 
+mod fit;
+
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
+
+pub use fit::{Fit, fit};
 
 /// In the database. Nothing else locks just these, so a lock within them marks a connection.
 pub const LOCK_BYTES: RangeInclusive<u64> = 0x4000_0000..=0x4000_01ff;
@@ -179,6 +183,8 @@ pub struct Log {
     header: Vec<u8>,
     /// The place and header of the last frame that commits. Its checksum covers all before it.
     last_commit: Option<(u64, Vec<u8>)>,
+    /// Where it has the first of its copies of the database's header.
+    first_database_header: Option<u64>,
     pub patch: Patch,
 }
 
@@ -226,6 +232,8 @@ impl Log {
             if let database_pages @ 1.. = word(head, 4) {
                 self.patch.pages.extend(uncommitted.drain(..));
                 self.patch.database_pages = database_pages;
+                self.first_database_header =
+                    self.first_database_header.or(self.patch.pages.get(&1).copied());
                 self.last_commit = Some((offset, head.to_vec()));
             }
             offset += frame_bytes;

@@ -16,6 +16,7 @@ use rushes_ledger::{Name, OpId, Place, Spot};
 use rushes_programs::sqlite::JOURNAL_SUFFIXES;
 use rushes_programs::{Attachment, Shown, family};
 
+pub(crate) use self::outdated::Fits;
 use crate::state::queue::{Action, Filling, Put};
 use crate::{Caller, DraftId, Drive, Errno, HandleId, Locker, NodeId, Now, Reach, Stat, Stop};
 

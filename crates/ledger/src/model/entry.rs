@@ -52,11 +52,17 @@ pub enum Purpose {
     Placeholder,
     /// An edit by SQLite's connections on the drive. It is whole, so no journal beside it is its own.
     Database,
+    /// A copy of such an edit. Its own time is only that of the copying.
+    DatabaseCopy { written_ns: i64 },
 }
 
 impl Purpose {
     pub fn is_edit(self) -> bool {
-        matches!(self, Self::Edit | Self::Database)
+        self == Self::Edit || self.is_whole_database()
+    }
+
+    pub fn is_whole_database(self) -> bool {
+        matches!(self, Self::Database | Self::DatabaseCopy { .. })
     }
 }
 

@@ -67,6 +67,7 @@ impl Volume {
 
     /// Call it before a connection looks for its database's journals. Returns whether any has gone.
     pub(super) async fn set_outdated_journals_aside(&self, database: NodeId) -> Result<bool> {
+        sqlite::compare_journals(&self.workstation, database).await?;
         let mut has_any_gone = false;
         for (node, stranger) in self.strangers_beside(database) {
             if stranger?.has_header().await? {

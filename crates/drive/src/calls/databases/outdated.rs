@@ -1,31 +1,79 @@
 //! Journals that a copy or a restore has put beside a database which has gone on without them.
 //! SQLite would write their old pages over its new ones.
 
+use std::collections::VecDeque;
 use std::time::Duration;
 
 use rushes_ledger::{OpId, Purpose};
 use rushes_programs::Shown;
+use rushes_programs::sqlite::Fit;
 
 use crate::{Caller, Drive, HandleId, NodeId, Now, Stat, Stop};
 
+/// One that is forgotten is found again by the next connection.
+const MAX_FITS: usize = 1024;
+
+/// What the bytes have shown of versions of a database and of a journal. Latest first.
+pub(crate) type Fits = VecDeque<([OpId; 2], Fit)>;
+
+/// When connections on the drive last wrote it. What those save is whole, and any other may not be.
+fn written_whole_ns(database: &Shown) -> Option<i64> {
+    match database.purpose {
+        Purpose::Database => Some(database.attributes.modified_ns),
+        Purpose::DatabaseCopy { written_ns } => Some(written_ns),
+        _ => None,
+    }
+}
+
 impl Drive {
-    /// What connections on the drive have saved is whole. A copy may not be.
     pub(super) fn may_need_shared_journal(&self, database: NodeId) -> bool {
-        self.locks.databases.get(&database).is_some_and(|it| it.needs_shared_journal)
-            || self.shown_as(database).is_none_or(|it| {
-                it.purpose != Purpose::Database
-                    || self
-                        .shown_journals(database)
-                        .iter()
-                        .flatten()
-                        .any(|of| self.continues(of, &it))
-            })
+        let journals = self.shown_journals(database);
+        journals.iter().flatten().any(|it| !it.is_local && self.may_need(database, it))
+    }
+
+    /// Bytes that rule the journal out come first, and then times. With neither, a whole database
+    /// takes only a journal that can cost it no row.
+    fn may_need(&self, node: NodeId, journal: &Shown) -> bool {
+        let Some(database) = self.shown_as(node) else { return true };
+        let fit = self.fit(&database, journal);
+        match (written_whole_ns(&database), self.own_time_ns(journal)) {
+            _ if fit == Some(Fit::Impossible) => false,
+            _ if self.locks.databases.get(&node).is_some_and(|it| it.needs_shared_journal) => true,
+            (None, _) => true,
+            (Some(database_ns), Some(journal_ns)) => journal_ns > database_ns,
+            (Some(_), None) => fit == Some(Fit::OnlyAdds),
+        }
+    }
+
+    fn fit(&self, database: &Shown, journal: &Shown) -> Option<Fit> {
+        let versions = [database.version()?, journal.version()?];
+        self.journal_fits.iter().find(|it| it.0 == versions).map(|it| it.1)
+    }
+
+    /// The database and each journal that has been put beside it, unless [`Self::note_fit`] has been told.
+    pub fn journals_to_compare(&self, node: NodeId) -> Vec<[Stat; 2]> {
+        let Some(database) = self.shown_as(node).filter(Shown::has_content) else { return vec![] };
+        let is_new =
+            |it: &Shown| !it.is_local && it.has_content() && self.fit(&database, it).is_none();
+        let journals = self.shown_journals(node).into_iter().flatten().filter(is_new);
+        journals.map(|it| [database.clone(), it].map(|it| self.stat_of(it))).collect()
+    }
+
+    /// `versions` are those of the database and of a journal.
+    pub fn note_fit(&mut self, database: NodeId, versions: [OpId; 2], fit: Fit) {
+        self.journal_fits.truncate(MAX_FITS - 1);
+        self.journal_fits.push_front((versions, fit));
+        if fit != Fit::Unproved {
+            self.locks.databases.entry(database).and_modify(|it| it.needs_shared_journal = false);
+            let needs = self.may_need_shared_journal(database);
+            self.locks.databases.entry(database).and_modify(|it| it.needs_shared_journal = needs);
+        }
     }
 
     /// The writer's last change has left its draft equal to that version of `source`.
     pub fn note_whole_copy(&mut self, by: HandleId, source: NodeId, version: OpId) {
-        let is_whole = |it: Shown| it.purpose == Purpose::Database && it.version() == Some(version);
-        if self.shown_as(source).is_some_and(is_whole)
+        if let Some(shown) = self.shown_as(source).filter(|it| it.version() == Some(version))
+            && let Some(written_ns) = written_whole_ns(&shown)
             && self
                 .shown_journals(source)
                 .iter()
@@ -34,21 +82,18 @@ impl Drive {
             && let Some(id) = self.drafts.handles.get(&by).map(|it| it.draft)
             && let Some(draft) = self.drafts.all.edit_volatile(&id)
         {
-            draft.live.database_copied_at = Some(draft.live.changes);
+            draft.live.database_copied_at = Some((draft.live.changes, written_ns));
         }
     }
 
-    /// Whether the journal has brought a time with it that is later than the database's last commit.
-    /// That of a plain copy is only when it was saved here, and proves nothing.
-    fn continues(&self, journal: &Shown, database: &Shown) -> bool {
+    /// The time that the journal has brought with it. That of a plain copy is only when it was saved here.
+    fn own_time_ns(&self, journal: &Shown) -> Option<i64> {
         let time = |wall_ns| Now { wall_ns, steady: Duration::ZERO }.wall();
         let entry =
             self.mirror.entry(journal.file).filter(|it| Some(it.made_by) == journal.version());
         let saved = entry.map_or(time(journal.changed_ns), |it| it.saved_at());
         let written_ns = journal.attributes.modified_ns;
-        !journal.is_local
-            && written_ns > database.attributes.modified_ns
-            && saved.since(time(written_ns)) > Duration::from_millis(1)
+        (saved.since(time(written_ns)) > Duration::from_millis(1)).then_some(written_ns)
     }
 
     pub(super) fn is_stranger_to(&self, database: NodeId, journal: &Shown) -> bool {
@@ -60,7 +105,7 @@ impl Drive {
         };
         let is_in_use =
             || writers(journal.node, 1).any(|by| writers(database, 0).any(|it| it == by));
-        !journal.is_local && !self.may_need_shared_journal(database) && !is_in_use()
+        !journal.is_local && !self.may_need(database, journal) && !is_in_use()
     }
 
     /// The files that have the names of its journals, and are not among [`Self::journals_of`] it.

@@ -2,6 +2,9 @@
 
 use std::path::PathBuf;
 
+use rand::rngs::StdRng;
+use rand::{Rng, SeedableRng};
+
 use super::*;
 
 /// The old server's folder, whose database has come to the drive with its journal and been updated.
@@ -63,28 +66,103 @@ fn w91_nor_does_one_that_a_start_finds_in_the_queue() {
     assert_eq!(sql(&b.path("wal/db"), CHECK), "ok\nbob");
 }
 
-/// What a colleague finds once `step` has been taken, and a later log has come.
-fn after_a_later_log(step: &str) -> String {
+/// What a colleague finds once `steps` have brought back `$log`, which has `work` done at home.
+fn after_a_later_log(work: &str, steps: &[&str]) -> String {
     let (studio, a, b) = Studio::pair();
     let home = studio.scratch().join("home");
     create(&a.path("p/db"), "wal");
     a.sync();
     a.shell(&format!("cp -a p {home:?}"));
-    Connection::open(&home.join("db")).run(&insert("home", 100));
-    a.shell(step);
-    a.shell(&format!("cp -a {home:?}/db-wal p"));
+    Connection::open(&home.join("db")).run(work);
+    for step in steps {
+        a.shell(&format!("log={home:?}/db-wal; {step}"));
+        a.sync();
+    }
     sync(&a, &b);
     sql(&b.path("p/db"), CHECK)
 }
 
+const PLAIN_COPY: &str = "mv p q; mkdir p; cp q/db p/db";
+
 #[test]
 fn w91_a_later_log_that_comes_back_beside_its_unchanged_database_is_applied() {
-    assert_eq!(after_a_later_log("true"), "ok\nfirst,home");
+    assert_eq!(after_a_later_log(&insert("home", 100), &["cp -a $log p"]), "ok\nfirst,home");
 }
 
 #[test]
-fn known_bug_w106_a_later_log_is_not_applied_to_a_plain_copy_of_its_database() {
-    assert_eq!(after_a_later_log("mv p q; mkdir p; cp q/db p/db"), "ok\nfirst");
+fn w106_a_later_log_is_applied_to_a_plain_copy_of_its_database() {
+    let steps = [PLAIN_COPY, "cp -a $log p"];
+    assert_eq!(after_a_later_log(&insert("home", 100), &steps), "ok\nfirst,home");
+    assert_eq!(after_a_later_log("update t set who = 'home'", &steps), "ok\nhome");
+}
+
+#[test]
+fn w106_so_is_one_that_has_lost_its_time_and_only_adds_rows() {
+    for rows in [1, 100] {
+        let found = after_a_later_log(&insert("home", rows), &[PLAIN_COPY, "cp $log p"]);
+        assert_eq!(found, "ok\nfirst,home");
+    }
+}
+
+#[test]
+fn w106_but_it_brings_back_no_row_that_was_deleted_since() {
+    let steps = ["cp $log p", "sqlite3 p/db \"delete from t where who = 'home'\"", "cp $log p"];
+    assert_eq!(after_a_later_log(&insert("home", 1), &steps), "ok\nfirst");
+}
+
+#[test]
+fn known_bug_w106_a_later_log_that_has_lost_its_time_and_changes_rows_is_not_applied() {
+    assert_eq!(after_a_later_log("update t set who = 'home'", &["cp $log p"]), "ok\nfirst");
+}
+
+#[test]
+fn w91_a_journal_that_its_database_has_outgrown_is_known_by_their_bytes() {
+    let (studio, a, b) = Studio::pair();
+    let (small, large) = (insert("logged", 1), insert("logged", 100));
+    for (name, mode, work) in
+        [("x", "wal", &small[..]), ("y", "wal", &large), ("z", "delete", BEGIN_LARGE_UPDATE)]
+    {
+        let folder = studio.scratch().join(name);
+        create(&folder.join("db"), mode);
+        Connection::open(&folder.join("db")).run(work);
+        a.shell(&format!("mkdir {name}; cp {folder:?}/db-[wj]* {name}"));
+        sql(&folder.join("db"), &format!("update t set who = 'bob'; {}", insert("bob", 50)));
+        a.shell(&format!("dd if={folder:?}/db of={name}/db status=none"));
+        sync(&a, &b);
+        assert_eq!(sql(&b.path(name).join("db"), CHECK), "ok\nbob", "{name}");
+    }
+    assert_told(&b, "is in the trash");
+}
+
+#[test]
+fn w91_every_journal_that_is_copied_with_its_database_reads_as_on_a_local_disk() {
+    let ((studio, a, _b), mut random) = (Studio::pair(), StdRng::seed_from_u64(91));
+    let summary = "pragma integrity_check; select who, count(*) from t group by who";
+    for mode in ["wal", "delete"] {
+        let (folder, local) = (studio.scratch().join(mode), studio.scratch().join("local"));
+        create(&folder.join("db"), mode);
+        let mut connections = [(); 2].map(|()| Connection::open(&folder.join("db")));
+        for round in 0..25 {
+            let work = match random.random_range(0..8) {
+                0 => insert("one", 1),
+                1 | 2 => insert("many", 90),
+                3 => format!("update t set who = 'w{round}' where rowid % 5 = 0"),
+                4 => "delete from t where rowid > (select max(rowid) - 40 from t)".into(),
+                5 => format!("create table t{round}(x)"),
+                6 => "vacuum".into(),
+                _ => "pragma wal_checkpoint".into(),
+            };
+            let connection = &mut connections[random.random_range(0..2)];
+            connection.run(&format!("{work}; {BEGIN_LARGE_UPDATE}; {}", insert("half", round * 5)));
+            let name = format!("{mode}{round}");
+            a.shell(&format!(
+                "rm -rf {local:?}; cp -r {folder:?} {local:?}; cp -r {local:?} {name}"
+            ));
+            connection.run("rollback");
+            let found = [a.path(&name), local.clone()].map(|it| sql(&it.join("db"), summary));
+            assert_eq!(found[0], found[1], "{name}: {work}");
+        }
+    }
 }
 
 /// What a colleague finds once the database has been through `steps`, and its old log is back.
