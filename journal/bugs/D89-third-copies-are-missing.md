@@ -11,6 +11,6 @@ though an author whose unarchived blocks fill its own cache evicts all that it k
 
 **Tried, and undone.** Letting the keeper judge which evictions to repair. It knows its office's room only by a few blocks, and the simulator's full offices made too many copies.
 
-**Test.** `d89_*` in `placement/working_set.rs`, which failed before, and in `swarm/src/tests/warming.rs`. That benchmark now passes. It has not been run with 1,000 machines.
+**Test.** `d89_*` in `placement/working_set.rs` and `swarm/src/tests/warming.rs`, seen to fail without the fix. That benchmark now passes. It has not been run with 1,000 machines.
 
 **Cost.** A large pin or save on one machine moves its copies to others over the LAN.

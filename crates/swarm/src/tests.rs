@@ -23,6 +23,7 @@ use crate::protocol::{Contact, Peers, Request, Response};
 
 mod guesses;
 mod offline;
+mod referrals;
 mod warming;
 
 struct Rig {

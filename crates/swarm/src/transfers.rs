@@ -11,7 +11,7 @@ use rushes_format::MachineId;
 use rushes_wire::Gate;
 
 use crate::Swarm;
-use crate::rules::search::{MIN_WITNESSES, is_own_fault};
+use crate::rules::search::{MIN_WITNESSES, SLOW_SILENCE, is_own_fault};
 
 /// Enough to fill a port. More would only slow the block that a program needs first, so there are
 /// more only while blocks come promptly.
@@ -155,6 +155,18 @@ impl Swarm {
             return Vec::new();
         }
         overdue_at.keys().copied().collect()
+    }
+
+    /// Those of them that would not send a block now. The others are passed over only as keepers.
+    pub(crate) fn still_failing(&self) -> Vec<MachineId> {
+        let (links, roster, mut peers) =
+            (&self.0.links, self.0.office.roster(), self.passed_over());
+        peers.retain(|&peer| {
+            roster.member(peer).is_none()
+                || roster.suspects().contains(&peer)
+                || links.silence(peer, None).max(links.lag(peer, false)) > SLOW_SILENCE
+        });
+        peers
     }
 }
 
