@@ -266,3 +266,7 @@ Tests that already showed W37, W46 and O100 now have `known_bug_` names. Their b
 Two were weaker. `f3_*` forgave any error or old bytes for a minute. It now proves with another file that the store has been found, and then makes its one read as at first.
 Eight cases of the new `o167_a_stale_save_*` no longer ask for a conflict, since their calls are those of a renumbering. O167 therefore stays open.
 The rest were as strict or stricter, as were the earlier edits of the ledger's `released.rs` and of `released/common.bash`.
+
+## A cut's namesakes
+
+`t58_*` demanded that `/Volumes/X/A001.wav` be ready with `film/A001.wav`, which is T58. It now demands a refusal there, and makes its old check with a folder that matches too.

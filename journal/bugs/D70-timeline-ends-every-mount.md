@@ -12,4 +12,7 @@ and XML attributes and namespaces. Frames' names are made a page at a time.
 
 **Cost.** XML is tokenised twice. A timeline with over 100,000 pieces of media or two million JSON objects is refused.
 
-**Left.** By reckoning, a timeline near the limit of 256 MiB can still take about a gigabyte, and some shapes take quadratic time. The fuzzer runs under no cap on memory.
+**Later.** A file's length was searched for at each reference to it, and a clip was read again for each of its files, which took quadratic time. Each is now read once, and XML's depth is bounded.
+XML in its declared encoding, or in UTF-16 with no byte order mark, is now read. These tests were not run without the fix either.
+
+**Left.** By reckoning, a timeline near the limit of 256 MiB can still take about a gigabyte. The fuzzer runs under no cap on memory.

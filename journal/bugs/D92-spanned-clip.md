@@ -10,4 +10,6 @@
 
 **Test.** `d92_*` in `studio/cuts.rs`, seen to fail without the fix.
 
-**Left.** Spans that only a card's own metadata links, as on P2 and AVCHD cards, and the media of reference movies, are not followed.
+**Later.** A clip on a P2, AVCHD or XDCAM EX card takes the whole card, and one on a Canon XF card its own folder. The cards' records are not read, so that may be far more than plays.
+
+**Left.** A clip that goes on to another card, or was copied out of its card's folders, and the media of reference movies, are not followed.

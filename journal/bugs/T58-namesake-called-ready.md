@@ -12,4 +12,6 @@
 
 **Cost.** A path such as `/Users/me/show/a.wav`, with no project's name in it, now fails though its file is taken.
 
-**Left.** A share or a volume is taken for the timeline's project, whatever its name.
+**Later.** A match of nothing but the file's own name is doubtful too, whatever the mount.
+
+**Left.** If a folder's name matches as well, a share or a volume is taken for the timeline's project (`known_bug_t58_*`). That is how the first release pins a cut made on a share of its project.

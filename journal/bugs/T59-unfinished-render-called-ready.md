@@ -12,4 +12,6 @@
 
 **Cost.** Consecutive stills such as `card_001.png` and `card_002.png` are taken for an unfinished sequence, unless the timeline gives their length as one frame.
 
-**Left.** An unfinished sequence named like photographs (`IMG_1001.jpg`) still counts as a still. The frames that exist are taken.
+**Later.** Files named like photographs (`IMG_1001.jpg`) are frames too if the timeline gives them a length, does not mark them as a still, and starts a clip among them.
+
+**Left.** If they stop short of their clip's start, they count as a still, whose clips start far in (`known_bug_t59_*`).

@@ -47,6 +47,7 @@ pub(crate) struct Placed {
 }
 
 /// From a group's time to that of something in it.
+#[derive(Clone)]
 pub(crate) enum Timing {
     /// Straight lines through two or more points, in order, which go on past the ends.
     Through(Vec<(f64, f64)>),

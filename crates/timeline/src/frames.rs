@@ -111,12 +111,24 @@ impl Sequence {
     }
 
     /// Whether a guess is numbered as only frames are, so that those which it lacks are missing.
-    pub fn is_surely_frames(&self, media: &Media, path: &WrittenPath, has_second: bool) -> bool {
+    /// Photographs are numbered too, but a still's clip has no length, or starts far beyond their `numbers`.
+    pub fn is_surely_frames(
+        &self,
+        used: &Use,
+        path: &WrittenPath,
+        numbers: &Range<i64>,
+        has_second: bool,
+    ) -> bool {
+        let media = &used.media;
+        let reached_s = (numbers.end - numbers.start) as f64 / media.frames_per_s;
+        let plays_them = !media.is_still
+            && media.frame_count().is_some()
+            && used.spans.iter().any(|it| (0.0..reached_s).contains(&it.start));
         let is_usual = self.prefix.ends_with('.') && self.suffix.starts_with('.');
         let is_version = self.prefix.ends_with(['v', 'V']);
         self.digits >= MIN_FRAME_DIGITS
             && match has_second {
-                true => is_usual || path.is_of_frames() && !is_version,
+                true => is_usual || (path.is_of_frames() || plays_them) && !is_version,
                 false => is_usual && path.is_of_frames() && media.frame_count().is_some(),
             }
     }

@@ -5,6 +5,7 @@
 //! kept, since a frame too many costs bytes, and a frame too few costs the render.
 
 mod arrangement;
+mod encoding;
 mod frames;
 mod limits;
 mod media;
@@ -17,7 +18,7 @@ mod xmeml;
 pub use frames::{Frames, Sequence};
 pub use limits::MAX_BYTES;
 pub use media::{Media, Use};
-pub use paths::WrittenPath;
+pub use paths::{WrittenPath, card_among};
 use rushes_movie::Span;
 
 #[derive(Debug, thiserror::Error)]
@@ -46,8 +47,7 @@ pub struct Cut {
 }
 
 pub fn read(bytes: &[u8]) -> Result<Cut, Error> {
-    // A byte order mark chooses UTF-16.
-    let (text, ..) = encoding_rs::UTF_8.decode(bytes);
+    let text = encoding::decode(bytes);
     let text = text.trim_start();
     let timelines = match text.chars().next() {
         Some('{') => otio::read(text)?,

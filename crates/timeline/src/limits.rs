@@ -1,7 +1,7 @@
 //! Bounds on a timeline. Every desk of an office reads one that is warmed, whoever saved it, so no
 //! part of it may cost memory or stack out of proportion to its text.
 
-use xmlparser::{Token, Tokenizer};
+use xmlparser::{ElementEnd, Token, Tokenizer};
 
 use crate::Error;
 
@@ -11,12 +11,15 @@ pub(crate) struct Limit(usize, &'static str);
 
 pub(crate) const MEDIA: Limit = Limit(100_000, "pieces of media; export it a reel at a time");
 pub(crate) const SPEED_POINTS: Limit = Limit(5_000_000, "points in its clips' speed graphs");
+/// A clip is read again for each. Editors give it one.
+pub(crate) const LENGTHS_IN_A_CLIP: Limit = Limit(16, "sources of different lengths in one clip");
 pub(crate) const NAME_BYTES: Limit = Limit(255, "bytes in a frame's name");
 /// The longest path, with every byte escaped.
 pub(crate) const ADDRESS_BYTES: Limit = Limit(3 * 4096, "bytes in a path");
 const OBJECTS: Limit = Limit(2_000_000, "objects and lists; export it a reel at a time");
 const ATTRIBUTES: Limit = Limit(2_000_000, "attributes; export it a reel at a time");
 const ATTRIBUTES_OF_ONE: Limit = Limit(256, "attributes in one element");
+const DEPTH: Limit = Limit(512, "elements inside one another");
 const NAMESPACES: Limit = Limit(1024, "declarations of namespaces");
 
 impl Limit {
@@ -37,10 +40,17 @@ pub(crate) fn check_xml(text: &str) -> Result<(), Error> {
     if text.contains("<!ENTITY") {
         return Err(Error::Invalid("it declares XML entities".into()));
     }
-    let (mut all, mut of_one, mut namespaces) = (0, 0, 0);
+    let (mut all, mut of_one, mut namespaces, mut depth) = (0, 0, 0, 0_usize);
+    let mut deepest = 0;
     for token in Tokenizer::from(text) {
         match token.map_err(|error| Error::Xml(error.into()))? {
-            Token::ElementStart { .. } => of_one = 0,
+            Token::ElementStart { .. } => {
+                (of_one, depth) = (0, depth + 1);
+                deepest = depth.max(deepest);
+            }
+            Token::ElementEnd { end: ElementEnd::Close(..) | ElementEnd::Empty, .. } => {
+                depth = depth.saturating_sub(1)
+            }
             Token::Attribute { prefix, local, .. } => {
                 (all, of_one) = (all + 1, of_one + 1);
                 namespaces += usize::from(prefix == "xmlns" || local == "xmlns");
@@ -51,5 +61,6 @@ pub(crate) fn check_xml(text: &str) -> Result<(), Error> {
             _ => {}
         }
     }
-    Ok(())
+    // The parser has better words for one that is cut short.
+    DEPTH.check(if depth == 0 { deepest } else { 0 })
 }

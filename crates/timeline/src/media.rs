@@ -14,6 +14,8 @@ pub struct Media {
     /// What the timeline calls the time of its first frame.
     pub(crate) start_s: Option<f64>,
     pub(crate) duration_s: Option<f64>,
+    /// The timeline says that it is one picture, whatever length it gives.
+    pub(crate) is_still: bool,
     pub(crate) numbering: Option<Numbering>,
 }
 

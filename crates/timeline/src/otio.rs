@@ -257,6 +257,7 @@ impl Reference {
             frames_per_s: self.rate.filter(|it| *it > 0.0).unwrap_or(counted_at),
             start_s: self.available_range.map(|it| it.start_time.seconds),
             duration_s: self.available_range.map(|it| it.duration.seconds).filter(|it| *it > 0.0),
+            is_still: false,
             numbering,
         })
     }

@@ -93,6 +93,19 @@ impl WrittenPath {
     }
 }
 
+/// Which of the `folders` that lead to a clip holds all of it, on a card whose own records link a clip's
+/// parts and its sound: AVCHD, P2, XDCAM EX or Canon XF.
+pub fn card_among(folders: &[String]) -> Option<usize> {
+    let names = Vec::from_iter(folders.iter().map(|it| folded(it)));
+    let height = match Vec::from_iter(names.iter().map(String::as_str))[..] {
+        [.., "bdmv", "stream"] | [.., "contents", "video" | "audio" | "avclip"] => 2,
+        [.., "bpav", "clpr", _] => 3,
+        [.., "contents", "clips001", _] => 1,
+        _ => return None,
+    };
+    Some(names.len() - height)
+}
+
 /// Names are the same in any case, and however their accents are composed.
 pub(crate) fn folded(name: &str) -> String {
     if name.is_ascii() {

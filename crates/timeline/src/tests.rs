@@ -267,6 +267,43 @@ fn d70_a_long_chain_of_sequences_is_refused() {
 }
 
 #[test]
+fn d70_a_wide_element_is_not_searched_again_for_each_of_its_uses() {
+    const COUNT: usize = 400_000;
+    let (padding, reference) = ("<a/>".repeat(COUNT), "<file id='f'/>");
+    let file = format!("<clipitem><file id='f'><pathurl>a</pathurl>{padding}</file></clipitem>");
+    let in_xml = |items: String| format!("<xmeml>{}</xmeml>", xml_sequence(0, &(items + &file)));
+    let timed =
+        |files| format!("<clipitem><start>0</start><end>1</end>{files}<in>0</in></clipitem>");
+    for items in
+        [format!("<clipitem>{reference}</clipitem>").repeat(COUNT), timed(reference.repeat(COUNT))]
+    {
+        assert_eq!(read(in_xml(items).as_bytes()).unwrap().uses.len(), 1);
+    }
+    let files = (0..COUNT).map(|it| format!("<file><duration>{it}</duration></file>"));
+    assert!(refusal(in_xml(timed(files.collect()))).contains("in one clip"));
+    assert!(
+        refusal(in_xml("<a>".repeat(COUNT) + &"</a>".repeat(COUNT))).contains("inside one another")
+    );
+}
+
+#[test]
+fn xml_is_read_in_the_encoding_that_it_has() {
+    let xml = |label| {
+        let items = "<clipitem><file><pathurl>Día.mov</pathurl></file></clipitem>";
+        format!("<?xml version='1.0' encoding='{label}'?><xmeml>{}</xmeml>", xml_sequence(0, items))
+    };
+    for bytes in [
+        xml("ISO-8859-1").into_bytes(),
+        xml("ISO-8859-1").chars().map(|it| it as u8).collect(),
+        xml("UTF-16").into_bytes(),
+        xml("UTF-16").encode_utf16().flat_map(u16::to_le_bytes).collect(),
+        xml("UTF-16").encode_utf16().flat_map(u16::to_be_bytes).collect(),
+    ] {
+        assert_eq!(read(&bytes).unwrap().uses[0].media.address, "Día.mov");
+    }
+}
+
+#[test]
 fn d71_nothing_in_a_timeline_takes_memory_out_of_proportion() {
     let frames = json!({"OTIO_SCHEMA": "ImageSequenceReference.1", "name_prefix": "a".repeat(256)});
     let clips = Vec::from_iter((0..100_001).map(|it| {

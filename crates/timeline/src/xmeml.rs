@@ -1,6 +1,7 @@
 //! Final Cut Pro 7's XML, as it, Premiere, Resolve and Hiero write it.
 
 use std::collections::HashMap;
+use std::collections::hash_map::Entry;
 use std::rc::Rc;
 
 use roxmltree::{Document, Node, NodeId, ParsingOptions};
@@ -13,10 +14,13 @@ const MAX_NODES: u32 = 16_000_000;
 
 type Result<T> = std::result::Result<T, Error>;
 
+#[derive(Default)]
 struct Reader<'a> {
     /// A file or a sequence is written out once, and elsewhere is only its id.
     definitions: HashMap<(&'a str, &'a str), Node<'a, 'a>>,
     contents: HashMap<NodeId, Rc<Content>>,
+    /// Each is read once, however many clips refer to it.
+    lengths: HashMap<NodeId, Length>,
     speed_points: usize,
 }
 
@@ -26,8 +30,7 @@ pub(crate) fn read(text: &str) -> Result<Vec<Rc<Content>>> {
     let document =
         Document::parse_with_options(text, options).map_err(|error| Error::Xml(error.into()))?;
     let top = Some(document.root_element()).filter(|it| it.has_tag_name("xmeml"));
-    let mut reader =
-        Reader { definitions: HashMap::new(), contents: HashMap::new(), speed_points: 0 };
+    let mut reader = Reader::default();
     for node in document.descendants().filter(|it| it.first_element_child().is_some()) {
         identity(node).map(|it| reader.definitions.entry(it).or_insert(node));
     }
@@ -75,12 +78,21 @@ impl<'a> Reader<'a> {
         Ok(content)
     }
 
+    fn length(&mut self, node: Node<'a, 'a>) -> Result<Length> {
+        let node = self.defined(node);
+        Ok(match self.lengths.entry(node.id()) {
+            Entry::Occupied(known) => *known.get(),
+            Entry::Vacant(new) => *new.insert(Length::read(node)?),
+        })
+    }
+
     fn sequence(&mut self, node: Node<'a, 'a>, track_rate: f64, depth: usize) -> Result<Content> {
         let kinds = children(node, "media").flat_map(|it| it.children());
         let tracks = kinds.flat_map(|it| children(it, "track")).filter(is_enabled);
         let mut group = Vec::new();
         for item in tracks.flat_map(|it| children(it, "clipitem")).filter(is_enabled) {
             let clip = Clip::read(item, track_rate)?;
+            let mut own_timings = HashMap::new();
             // Final Cut keeps a clip for each of a multiclip's angles.
             let angles = children(item, "multiclip").flat_map(|it| children(it, "angle"));
             let holders =
@@ -88,11 +100,15 @@ impl<'a> Reader<'a> {
             let files = item.children().chain(holders).filter(|it| it.has_tag_name("file"));
             for source in files.chain(child(item, "sequence")) {
                 let content = self.content(source, Some(clip.rate), depth + 1)?;
-                let length_s = duration_s(self.defined(source), clip.rate)?;
+                let length_s = self.length(source)?.seconds(clip.rate);
                 let timings = match source.parent() == Some(item) {
-                    true => clip.timings(length_s)?,
+                    true => match own_timings.entry(length_s.map(f64::to_bits)) {
+                        Entry::Occupied(known) => Vec::clone(known.get()),
+                        Entry::Vacant(new) => new.insert(clip.timings(length_s)?).clone(),
+                    },
                     false => vec![Timing::Unknown],
                 };
+                limits::LENGTHS_IN_A_CLIP.check(own_timings.len())?;
                 self.speed_points += timings.iter().map(Timing::point_count).sum::<usize>();
                 limits::SPEED_POINTS.check(self.speed_points)?;
                 group.push(Placed { during: clip.during.clone(), timings, content });
@@ -108,7 +124,8 @@ fn file(node: Node, frames_per_s: f64) -> Result<Content> {
             address: address.into(),
             frames_per_s,
             start_s: Some(0.0),
-            duration_s: duration_s(node, frames_per_s)?,
+            duration_s: Length::read(node)?.seconds(frames_per_s),
+            is_still: is_marked_as_still(node),
             numbering: None,
         }),
         (None, Some(name)) if extension(name).is_some() => Content::Unlinked(name.into()),
@@ -119,6 +136,11 @@ fn file(node: Node, frames_per_s: f64) -> Result<Content> {
         // Titles, slugs and adjustment layers.
         _ => Content::NOTHING,
     })
+}
+
+fn is_marked_as_still(file: Node) -> bool {
+    let mut videos = children(file, "media").flat_map(|it| children(it, "video"));
+    videos.any(|it| says(it, "stillframe", "true"))
 }
 
 struct Clip<'a> {
@@ -314,9 +336,20 @@ fn rate(node: Node) -> Result<Option<f64>> {
     Ok(number(rate, "timebase")?.filter(|it| *it > 0.0).map(exact))
 }
 
-fn duration_s(node: Node, outer_rate: f64) -> Result<Option<f64>> {
-    let rate = rate(node)?.unwrap_or(outer_rate);
-    Ok(frames(node, "duration")?.filter(|it| *it > 0.0).map(|it| it / rate))
+#[derive(Clone, Copy)]
+struct Length {
+    frames: Option<f64>,
+    rate: Option<f64>,
+}
+
+impl Length {
+    fn read(node: Node) -> Result<Self> {
+        Ok(Self { rate: rate(node)?, frames: frames(node, "duration")?.filter(|it| *it > 0.0) })
+    }
+
+    fn seconds(self, outer_rate: f64) -> Option<f64> {
+        Some(self.frames? / self.rate.unwrap_or(outer_rate))
+    }
 }
 
 fn invalid(node: Node, problem: &str) -> Error {

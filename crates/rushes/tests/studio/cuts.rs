@@ -236,8 +236,10 @@ fn t58_a_namesake_of_media_in_an_unknown_folder_is_not_called_ready() {
     let (_studio, desk, _) = Studio::pair();
     desk.write("film/A001.wav", "sound");
     let from = |folder| xml(&[("A001.wav", 0..9)]).replace("file:///mnt/film/", folder);
+    desk.write("film/day1/A001.wav", "sound");
     for mount in ["/Volumes/X/", r"\\gateway\show\", r"R:\", "file://localhost/R%3a/"] {
-        assert_eq!(media_pinned(&desk, from(mount)), 1);
+        assert_eq!(media_pinned(&desk, from(mount).replace("A001", "day1/A001")), 1);
+        assert!(refusal_of(&desk, from(mount)).contains("may be another"));
     }
     for folder in ["/Volumes/X/day2/", r"\\gateway\show\day2\", r"R:\secret\"] {
         let error = refusal_of(&desk, from(folder));
@@ -319,16 +321,44 @@ fn d111_a_file_that_the_timeline_never_defines_is_missing() {
 }
 
 #[test]
-fn known_bug_t58_a_namesake_of_another_shares_media_is_called_ready() {
+fn known_bug_t58_a_namesake_in_a_namesake_of_another_shares_folder_is_called_ready() {
     let (_studio, desk, _) = Studio::pair();
-    desk.write("film/A001.wav", "sound");
-    let cut = xml(&[("A001.wav", 0..9)]).replace("file:///mnt/film/", "/Volumes/another/");
+    desk.write("film/day1/A001.wav", "sound");
+    let cut = xml(&[("day1/A001.wav", 0..9)]).replace("file:///mnt/film/", "/Volumes/another/");
     assert_eq!(media_pinned(&desk, cut), 1);
 }
 
 #[test]
-fn known_bug_t59_an_unfinished_sequence_that_is_named_as_photographs_is_called_ready() {
+fn known_bug_t59_frames_named_as_photographs_that_stop_short_of_their_clip_are_called_ready() {
     let (_studio, desk, _) = Studio::pair();
     write_numbered(&desk, "IMG_*.jpg", 1001..1006);
-    assert_eq!(media_pinned(&desk, xml(&[("IMG_1001.jpg", 0..9)])), 5);
+    assert_eq!(media_pinned(&desk, xml(&[("IMG_1001.jpg", 7..9)])), 1);
+}
+
+#[test]
+fn t59_a_clip_that_plays_on_past_frames_named_as_photographs_lacks_the_rest() {
+    let (_studio, desk, _) = Studio::pair();
+    write_numbered(&desk, "IMG_*.jpg", 1001..1006);
+    let cut = xml(&[("IMG_1001.jpg", 0..9)]);
+    assert!(refusal_of(&desk, cut.clone()).contains("frame 1006 and 3"));
+    let still = "<media><video><stillframe>TRUE</stillframe></video></media></file>";
+    assert_eq!(media_pinned(&desk, cut.replace("</file>", still)), 5);
+}
+
+#[test]
+fn d92_a_clip_on_a_cameras_card_is_taken_with_whatever_the_card_may_link_to_it() {
+    let (studio, desk, author) = Studio::pair();
+    let cards = [
+        ["p2/CONTENTS/VIDEO/0001AB.MXF", "p2/CONTENTS/AUDIO/0002CD00.MXF"],
+        ["hd/AVCHD/BDMV/STREAM/00000.MTS", "hd/AVCHD/BDMV/STREAM/00001.MTS"],
+        ["ex/BPAV/CLPR/A_01/A_01.MP4", "ex/BPAV/CLPR/A_02/A_02.MP4"],
+        ["xf/CONTENTS/CLIPS001/AA01/AA0101.MXF", "xf/CONTENTS/CLIPS001/AA01/AA0102.MXF"],
+    ];
+    let parts = Vec::from_iter(cards.as_flattened().iter().map(|it| format!("film/{it}")));
+    parts.iter().for_each(|it| author.write(it, it));
+    author.write("film/xf/CONTENTS/CLIPS001/AA02/AA0201.MXF", "another clip");
+    sync(&author, &desk);
+    assert_eq!(media_pinned(&desk, xml(&cards.map(|it| (it[0], 0..9)))), 8);
+    studio.go_offline(&desk);
+    parts.iter().for_each(|it| assert_eq!(desk.text(it), *it));
 }

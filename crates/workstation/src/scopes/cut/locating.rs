@@ -87,7 +87,8 @@ impl<'a> Locator<'a> {
                 if let Some((way, _)) = self.follow(from.to_vec(), names).await?
                     && let Some(found) = self.find_in(&way, &path, used, handles).await?
                 {
-                    if from.is_empty() || dropped <= path.mount_depth {
+                    let has_only_its_name = !path.is_relative && dropped == path.folders.len();
+                    if from.is_empty() || dropped <= path.mount_depth && !has_only_its_name {
                         return Ok(found);
                     }
                     // What was dropped may be a project that this user cannot see, or a folder yet to come.
@@ -153,7 +154,24 @@ impl<'a> Locator<'a> {
             let parts = Vec::from_iter(names.iter().filter(|it| is_part(it)).cloned());
             found.files.extend(self.files(way, &parts).await?.into_iter().flatten());
         }
+        if !found.files.is_empty()
+            && let Some(card) = self.card_at(way).await?
+        {
+            found.files.push(card);
+            found.is_movie = false;
+        }
         Ok(Some(found).filter(|it| !it.files.is_empty()))
+    }
+
+    /// The folder with every part of a clip, if `way` leads into a camera's card.
+    async fn card_at(&self, way: &Way) -> Result<Option<Entry>> {
+        let naming = self.parts.local.privately(|drive, now| {
+            way.iter().map(|it| Ok(drive.stat(now, *it)?.name)).collect::<Result<Vec<_>, Stop>>()
+        });
+        let names = naming.await?;
+        let texts = Vec::from_iter(names.iter().map(Name::to_string));
+        let Some(at) = rushes_timeline::card_among(&texts) else { return Ok(None) };
+        Ok(self.look_up(&way[..at], &[names[at].as_bytes()]).await?.pop().flatten())
     }
 
     /// The sequence for which a name such as `a.####.exr` stands.
@@ -198,7 +216,7 @@ impl<'a> Locator<'a> {
         let likeliest_first = guesses.into_iter().rev().enumerate();
         let found = likeliest_first.filter_map(|(rank, (mut guess, has_second))| {
             let numbers = guess.find_among(names())?;
-            guess.is_guess = rank > 0 || !guess.is_surely_frames(&used.media, path, has_second);
+            guess.is_guess = rank > 0 || !guess.is_surely_frames(used, path, &numbers, has_second);
             Some((guess, numbers))
         });
         Ok(found.collect())
