@@ -12,4 +12,5 @@
 
 **Cost.** The peers' protocol is now `rushes-peers/5`. Each desk asks the hub one question for each `warm`.
 
-**Left.** `status` speaks only of blocks, so it may say ready of a timed order or a new subfolder before every desk has listed it.
+**Later.** `status` still said ready of a timed order or a new subfolder before every desk had listed it. Whoever carries an order out now asks the desks whenever it may have gained a folder,
+beside its reviews, and both `status` and `warm` go by that answer. A desk that is switched on afterwards lists it unasked.

@@ -12,4 +12,4 @@
 
 **Cost.** A pin that has outgrown the cache may fill it.
 
-**Left.** Automatic warming still gives up a folder at its first error.
+**Later.** Automatic warming still gave up a folder at its first error. It now stops only for want of room, the store or the hub. `d75_automatic_*` was seen to fail without that.

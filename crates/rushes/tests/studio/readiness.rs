@@ -63,11 +63,7 @@ fn d75_a_file_that_cannot_be_had_stops_no_other() {
         studio.kill(&[&desk.name]).unwrap();
         author.write("film/edit/a.mov", random_bytes(1, MIB));
         author.rushes(&["sync", "--archived"]);
-        let bucket = studio.node("store-1").unwrap().bucket();
-        succeed(
-            Command::new("find").arg(bucket).args("-type f -path */blocks/* -delete".split(' ')),
-        );
-        studio.crash_and_restart("store-1");
+        lose_every_block(&studio);
         author.write("film/edit/cut", random_bytes(2, 3 * MIB));
         author.wait_for_status("store_reachable", true);
         author.sync();
@@ -80,6 +76,40 @@ fn d75_a_file_that_cannot_be_had_stops_no_other() {
         assert!(desk.read("film/edit/cut") == random_bytes(2, 3 * MIB));
         assert!(state.contains("a.mov"), "{state}");
     }
+}
+
+#[test]
+fn d75_automatic_warming_goes_on_past_files_that_cannot_be_had() {
+    let offices = Studio::spec(&[("soho", 1), ("leith", 1), ("digbeth", 1)]);
+    let studio = Studio::up(&Spec { auto_warm: true, ..offices });
+    let [desk, lost, farm] = ["soho-1", "leith-1", "digbeth-1"].map(|it| studio.workstation(it));
+    let wait_for_warmed = |bytes: u64| {
+        desk.wait_for_status("auto_warmed", json!({ "bytes": bytes, "read_bytes": 0 }))
+    };
+    farm.write("film/shot/read", "first");
+    sync(&farm, &desk);
+    desk.read("film/shot/read");
+    farm.write("film/shot/early", random_bytes(0, MIB));
+    sync(&farm, &lost);
+    wait_for_warmed(MIB);
+    studio.stop(&[&desk.name]).unwrap();
+
+    (1..20).for_each(|it| lost.write(format!("film/shot/a{it}"), random_bytes(it, 100 * KIB)));
+    lost.rushes(&["sync", "--archived"]);
+    studio.kill(&[&lost.name]).unwrap();
+    lose_every_block(&studio);
+    farm.wait_for_status("store_reachable", true);
+    farm.write("film/shot/late", random_bytes(20, 2 * MIB));
+    farm.write("film/shot/mattes/late", random_bytes(21, 4 * MIB));
+    farm.rushes(&["sync", "--archived"]);
+    studio.start(&[&desk.name]).unwrap();
+    wait_until("both are here", || desk.status()["cache_bytes"].as_u64().unwrap() >= 7 * MIB);
+}
+
+fn lose_every_block(studio: &Studio) {
+    let bucket = studio.node("store-1").unwrap().bucket();
+    succeed(Command::new("find").arg(bucket).args("-type f -path */blocks/* -delete".split(' ')));
+    studio.crash_and_restart("store-1");
 }
 
 #[test]
@@ -117,6 +147,19 @@ fn d76_a_pin_catches_up_once_the_cache_has_room_again() {
 
 #[test]
 fn d73_warm_returns_once_every_desk_can_open_it() {
+    every_desk_opens_it_after(|asker| _ = asker.rushes(&["warm", "film/shots"]));
+}
+
+#[test]
+fn d73_a_timed_order_is_ready_once_every_desk_can_open_it() {
+    every_desk_opens_it_after(|asker| {
+        asker.sync();
+        asker.rushes(&["warm", "film/shots", "--at", "in 1s"]);
+        wait_for_words(asker, "warming", "ready, ");
+    });
+}
+
+fn every_desk_opens_it_after(warm: impl Fn(&Workstation)) {
     let mut spec = Studio::spec(&[("soho", 2)]);
     spec.links.rtt = Some(Duration::from_millis(80));
     let studio = Studio::up(&spec);
@@ -125,7 +168,7 @@ fn d73_warm_returns_once_every_desk_can_open_it() {
     frames.iter().for_each(|it| fs::create_dir_all(asker.path(folder_of(it))).unwrap());
     frames.iter().for_each(|it| asker.write(it, it));
     asker.wait_for_status("office_machines", 2);
-    asker.rushes(&["warm", "film/shots"]);
+    warm(&asker);
     studio.cut(&["soho"]).unwrap();
     desk.wait_for_status("online", false);
     frames.iter().for_each(|it| assert_eq!(desk.text(it), *it));

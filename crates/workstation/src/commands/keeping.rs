@@ -76,7 +76,7 @@ pub(super) async fn warm(
         None => {
             let ready = wait_until_ready(context, Owner::Warm(scope)).await;
             // Even if some of it failed, the rest is to play.
-            context.report("giving this office's workstations its listings");
+            context.report(scopes::Desks::DOING);
             let listed = scopes::wait_for_desks(context.parts, scope).await;
             ready.and_then(|kept| listed.map(|()| Some(kept)))
         }

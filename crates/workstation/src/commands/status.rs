@@ -205,10 +205,13 @@ fn scope(path: String, standing: &Standing, is_behind: bool) -> Scope {
     if is_behind {
         return Scope { path, ready: false, state: "catching up with the hub".into() };
     }
-    let state = match &standing.result {
-        Some(Ok(kept)) if standing.is_current() => format!("ready, {}", ByteSize(kept.bytes)),
-        Some(Err(problem)) => problem.clone(),
-        _ => standing.progress.doing.clone(),
+    let (ready, state) = match &standing.result {
+        Some(Ok(kept)) if standing.is_current() => match standing.desks.hindrance() {
+            None => (true, format!("ready, {}", ByteSize(kept.bytes))),
+            Some(hindrance) => (false, hindrance),
+        },
+        Some(Err(problem)) => (false, problem.clone()),
+        _ => (false, standing.progress.doing.clone()),
     };
-    Scope { path, ready: standing.is_current() && matches!(standing.result, Some(Ok(_))), state }
+    Scope { path, ready, state }
 }

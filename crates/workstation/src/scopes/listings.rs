@@ -7,14 +7,16 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::ensure;
+use anyhow::{Context, ensure};
 use futures::FutureExt;
 use rushes_format::BlockId;
 use rushes_ledger::FileId;
+use tokio::sync::watch;
+use tokio::time::{sleep, timeout};
 
-use super::Owner;
 use super::orders::duty;
 use super::walk::Manner;
+use super::{Owner, Standing};
 use crate::{Parts, follow};
 
 /// For all of an office's orders together. It is a quarter of what a workstation's view may hold.
@@ -29,6 +31,7 @@ const START_GAP: Duration = Duration::from_millis(50);
 /// A whole office then asks the hub for about 50,000 entries a second, for each folder at once.
 const REST_PER_ENTRY_AND_DESK: Duration = Duration::from_micros(20);
 const FOLDERS_AT_ONCE: usize = 2;
+const RECHECK_DELAY: Duration = Duration::from_secs(30);
 
 fn other_desks(parts: &Parts) -> u32 {
     parts.swarm.office().roster().members().len().saturating_sub(1) as u32
@@ -38,13 +41,59 @@ pub(super) fn start_delay(parts: &Parts) -> Duration {
     (START_GAP * other_desks(parts)).mul_f64(rand::random())
 }
 
-/// Returns once each desk that is online, and whose user can see the order, has its listings.
-pub(crate) async fn wait_for_desks(parts: &Parts, scope: FileId) -> anyhow::Result<()> {
-    let count = parts.swarm.wait_for_parts(duty(scope)).await;
-    ensure!(
-        count == 0,
+/// Whether each desk that is online, and whose user can see an order, has its listings. Checks are counted.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Desks {
+    pub(super) requested: u64,
+    checked: u64,
+    unlisted_count: usize,
+}
+
+impl Desks {
+    pub const DOING: &str = "giving this office's workstations its listings";
+
+    pub fn hindrance(self) -> Option<String> {
+        match self.unlisted_count {
+            0 => (self.checked < self.requested).then(|| Self::DOING.into()),
+            count => Some(unlisted(count)),
+        }
+    }
+}
+
+fn unlisted(count: usize) -> String {
+    format!(
         "it is in this office, but {count} of its workstations could not list all of it, and will not open that offline; see `rushes status` there, or warm it again"
-    );
+    )
+}
+
+/// It runs beside the order's reviews, so that a slow desk holds up no block.
+pub(super) async fn check_desks(parts: &Parts, scope: FileId, standing: &watch::Sender<Standing>) {
+    let mut changes = standing.subscribe();
+    loop {
+        let has_failed = standing.borrow().desks.unlisted_count > 0;
+        let patience = if has_failed { RECHECK_DELAY } else { Duration::MAX };
+        let request = changes.wait_for(|it| it.desks.checked < it.desks.requested);
+        // With the uplink down, every desk would be excused.
+        if timeout(patience, request).await.is_err() && parts.hub.offline_reason().is_some() {
+            continue;
+        }
+        let checked = standing.borrow().desks.requested;
+        let unlisted_count = parts.swarm.wait_for_parts(duty(scope)).await;
+        standing.send_modify(|it| it.desks = Desks { checked, unlisted_count, ..it.desks });
+        // Each desk has asked the hub a question.
+        sleep(START_GAP * other_desks(parts)).await;
+    }
+}
+
+/// Waits for the check that follows the order's last review.
+pub(crate) async fn wait_for_desks(parts: &Parts, scope: FileId) -> anyhow::Result<()> {
+    const ENDED: &str = "it was cancelled before it was ready";
+    let standing =
+        parts.scopes.followed.lock().get(&Owner::Warm(scope)).map(|it| it.standing.subscribe());
+    let mut standing = standing.context(ENDED)?;
+    let check = standing.borrow().desks.requested;
+    let desks = standing.wait_for(|it| it.desks.checked >= check).await.ok().context(ENDED)?.desks;
+    ensure!(desks.unlisted_count == 0, unlisted(desks.unlisted_count));
     Ok(())
 }
 

@@ -36,7 +36,7 @@ use crate::control::reports::Kept;
 use crate::journal::{Table, Write};
 pub(crate) use automatic::Automatic;
 pub(crate) use cut::read_timeline;
-pub(crate) use listings::wait_for_desks;
+pub(crate) use listings::{Desks, wait_for_desks};
 pub(crate) use orders::load as load_warm_orders;
 pub(crate) use walk::{list, walk};
 
@@ -115,6 +115,7 @@ pub(crate) struct Standing {
     pub does_not_fit: bool,
     /// The bytes done and in all, if the last review failed and is to be tried again.
     stopped_at: Option<(u64, u64)>,
+    pub desks: Desks,
 }
 
 impl Standing {

@@ -113,6 +113,16 @@ pub(super) async fn run(
     scope: FileId,
     standing: watch::Sender<Standing>,
 ) {
+    let checking = listings::check_desks(&parts, scope, &standing);
+    tokio::join!(keep_reviewing(parts.clone(), owner, scope, standing.clone()), checking);
+}
+
+async fn keep_reviewing(
+    parts: Arc<Parts>,
+    owner: Owner,
+    scope: FileId,
+    standing: watch::Sender<Standing>,
+) {
     let mut changes = standing.subscribe();
     let mut reviewer = Reviewer {
         losses: parts.swarm.losses(),
@@ -149,7 +159,10 @@ pub(super) async fn run(
         }
         let mut reach = reviewer.parts.swarm.store().reach();
         reach.mark_unchanged();
+        let extent = reviewer.survey.extent();
         let result = reviewer.review().await;
+        let asks_desks =
+            matches!(owner, Owner::Warm(_)) && (is_thorough || reviewer.survey.extent() != extent);
         let is_final = result.as_ref().is_err_and(|error| {
             error.is::<DoesNotFit>() || error.is::<TooManyNames>() || error.is::<NotInOffice>()
         });
@@ -164,6 +177,7 @@ pub(super) async fn run(
         reviewer.standing.send_modify(|s| {
             s.stopped_at = will_retry.then(|| s.unfinished().unwrap_or_default());
             s.progress.total_bytes = 0;
+            s.desks.requested += u64::from(asks_desks);
             (s.reviewed, s.result, s.does_not_fit) = (review, result, does_not_fit)
         });
 

@@ -43,6 +43,11 @@ impl Survey {
         }
     }
 
+    /// It changes whenever the scope may have gained a folder.
+    pub fn extent(&self) -> (Instant, usize) {
+        (self.walked_at, self.folders.len())
+    }
+
     pub fn missing(&self) -> Option<Missing> {
         self.cut.as_ref()?.missing()
     }

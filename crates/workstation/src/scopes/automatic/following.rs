@@ -4,15 +4,16 @@
 //! The machine that ranks first for a folder asks most often. Its user may not see that folder, so
 //! the others ask too, all together about as often. Two that warm one file pull it once.
 
-use std::collections::{BTreeSet, HashMap};
+use std::collections::{BTreeSet, HashMap, HashSet};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{StreamExt, stream};
 use rushes_format::{BlockId, FileRef};
 use rushes_hub_api::HubError;
 use rushes_ledger::{Answer, Entry, FileId, FolderUsage, Query, Time};
 use rushes_office::Slot;
+use rushes_swarm::{Cause, WarmError};
 use rushes_wire::Due;
 use tokio::time::sleep;
 
@@ -34,7 +35,7 @@ const FILES_AT_ONCE: usize = 8;
 pub(super) async fn run(parts: Arc<Parts>) {
     let interests = &parts.scopes.automatic.interests;
     let (mut rota, mut cursor) = (Rota::default(), 0);
-    let mut ranked_at = Instant::now();
+    let (mut ranked_at, mut unfinished) = (Instant::now(), HashMap::new());
     loop {
         // As an office empties, its folders fall to those who stay.
         if ranked_at.elapsed() > RANKING_INTERVAL {
@@ -48,10 +49,13 @@ pub(super) async fn run(parts: Arc<Parts>) {
             sleep(MIN_REST).await;
             continue;
         };
+        let warmed = unfinished.remove(&folder).unwrap_or_default();
         let Some(interest) = interests.lock().get(folder) else { continue };
-        let mut look = Look { parts: &parts, interest, listed_count: 0, has_seen_growth: false };
+        let mut look =
+            Look { parts: &parts, interest, listed_count: 0, has_seen_growth: false, warmed };
         if let Err(error) = look.at(folder).await {
             tracing::debug!(%error, "did not warm what is new in a folder");
+            unfinished.insert(folder, look.warmed);
         }
         rota.bring_forward(folder, rest(&parts, folder, interest));
         sleep(GAP + MAX_REST.min(REST_PER_LISTED_ENTRY * look.listed_count)).await;
@@ -95,6 +99,8 @@ struct Look<'a> {
     listed_count: u32,
     /// A recording is warmed once it has ended, which need not change its size.
     has_seen_growth: bool,
+    /// By this look, or by those before it that failed at other files.
+    warmed: HashSet<FileRef>,
 }
 
 impl Look<'_> {
@@ -107,10 +113,10 @@ impl Look<'_> {
         if report.changed <= done {
             return Ok(());
         }
-        let mut folders = vec![(top, done)];
+        let (mut folders, mut outcome) = (vec![(top, done)], Ok(()));
         while let Some((folder, done)) = folders.pop() {
             if folder != top || reason == Reason::Read {
-                self.warm_files(folder, done).await?;
+                outcome = outcome.and(unless_general(self.warm_files(folder, done).await)?);
             }
             let inside: Vec<FolderUsage> =
                 ask::pages(self.parts, |from| Query::Subfolders { folder, from }).await?;
@@ -123,6 +129,7 @@ impl Look<'_> {
                 folders.extend((is_followed && it.changed > done).then_some((it.id, done)));
             }
         }
+        outcome?;
         // More may be committed within that millisecond, so only a second look gets past it.
         let just_before = Time(report.changed.0 - 1);
         let is_final = warmed_to == just_before && !self.has_seen_growth;
@@ -150,8 +157,14 @@ impl Look<'_> {
             (bytes_after(since), self.known(folder).map_or(0, |it| it.warmed_bytes));
         // Files too may have been moved here.
         let done = if warmed_bytes - bytes_after(done) > known_bytes { since } else { done };
-        let unwarmed = stream::iter(files_after(done)).map(Ok);
-        unwarmed.try_for_each_concurrent(FILES_AT_ONCE, |file| warm(parts, file)).await?;
+        let (mut unwarmed, mut outcome) = (files_after(done), Ok(()));
+        unwarmed.retain(|it| !self.warmed.contains(it));
+        let warm = |file| async move { warm(parts, file).await.map(|()| file) };
+        let mut warming = stream::iter(unwarmed).map(warm).buffer_unordered(FILES_AT_ONCE);
+        while let Some(file) = warming.next().await {
+            outcome = outcome.and(unless_general(file.map(|it| _ = self.warmed.insert(it)))?);
+        }
+        outcome?;
         let warmed = Interest {
             since,
             warmed_to: since,
@@ -164,6 +177,21 @@ impl Look<'_> {
 
     fn known(&self, folder: FileId) -> Option<Interest> {
         self.parts.scopes.automatic.interests.lock().get(folder)
+    }
+}
+
+/// Fails only for what the next file would meet too: no room, no store or no hub.
+fn unless_general(outcome: anyhow::Result<()>) -> anyhow::Result<anyhow::Result<()>> {
+    let is_general = |error: &anyhow::Error| {
+        error.is::<HubError>()
+            || matches!(
+                error.downcast_ref(),
+                Some(WarmError::NoRoom(_) | WarmError::Unobtainable(Cause::Offline))
+            )
+    };
+    match outcome {
+        Err(error) if is_general(&error) => Err(error),
+        outcome => Ok(outcome),
     }
 }
 
