@@ -3,6 +3,7 @@
 use rushes_ledger::{FileId, Name, Place, Purpose, SaveKind};
 use rushes_programs::spot_of;
 
+use super::joining::delay;
 use crate::state::queue::{Action, Marked, Marker, Op, Turn};
 use crate::{Content, Drive, Now};
 
@@ -25,7 +26,12 @@ impl Drive {
             .filter(|(_, draft)| self.is_marked(marked, draft.place.folder))
             .map(|(id, _)| *id);
         for id in near.collect::<Vec<_>>() {
-            self.send_mark(now, id);
+            // A copy of several files may make all their names before it fills any.
+            if op.marker == Some(Marker::Empty) && self.judge().emptying_client(id).is_some() {
+                delay(op, now);
+            } else {
+                self.send_mark(now, id);
+            }
         }
         // The branch's lock is not free until then, so git's tidying must not delay it.
         if let Some(Marker::Branch(repository)) = op.marker {

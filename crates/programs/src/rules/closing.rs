@@ -215,18 +215,22 @@ impl Judge {
 
     /// Whether a client has emptied its file and closed it, and that can still be taken back.
     pub fn may_be_resumed(&self, by: HandleId) -> bool {
-        self.drafts().handles.get(&by).is_some_and(|handle| {
-            let Draft { mark, live, .. } = &self.drafts().all[&handle.draft];
-            let is_emptying =
-                mark.is_some() && live.emptied.is_some() && live.marked_by == Some(by);
-            is_emptying && handle.is_closed && handle.opener.process.is_client()
-        })
+        let handle = self.drafts().handles.get(&by);
+        handle.is_some_and(|it| it.is_closed && self.emptying_client(it.draft) == Some(by))
     }
 
-    /// That client has opened the file again. Its first change carries the replacement on.
+    /// The handle of the client whose bare emptying is the draft's mark.
+    pub fn emptying_client(&self, id: DraftId) -> Option<HandleId> {
+        let Draft { mark, live, .. } = &self.drafts().all[&id];
+        let by = live.marked_by.filter(|_| mark.is_some() && live.emptied.is_some())?;
+        self.drafts().handles.get(&by)?.opener.process.is_client().then_some(by)
+    }
+
+    /// That client has opened the file again, so it meant its `close`. Its first change carries the
+    /// replacement on.
     pub fn resume(&mut self, by: HandleId) {
         if let Some(handle) = self.drafts_mut().handles.get_mut(&by) {
-            (handle.is_closed, handle.doubted_until) = (false, None);
+            (handle.is_closed, handle.doubted_until, handle.doubtful_close) = (false, None, None);
         }
     }
 

@@ -240,6 +240,31 @@ begin('cut').write(b'half'); ann.drop()";
 }
 
 #[test]
+fn f31_an_answered_emptying_outlasts_a_lost_second_open_that_wrote_nothing() {
+    let (gateway, _studio, a, b) = Gateway::up();
+    share(&b, &a, ["p/queue"]);
+    let steps = "ann = Client(ANN); ann.get('queue'); ann.put('queue', b'')
+ann.open('queue', WRITE); ann.drop()";
+    gateway.play(&a, &b, steps);
+    a.wait_for_status("open_files", 0);
+    sync(&a, &b);
+    assert_eq!(story(&b, "p/queue"), ["v1", ""]);
+}
+
+#[test]
+fn f32_a_replacement_in_two_opens_is_one_save_though_other_names_are_made_between() {
+    let (gateway, _studio, a, b) = Gateway::up();
+    share(&b, &a, ["p/cut"]);
+    let steps = "ann = Client(ANN); ann.get('cut'); ann.delete('cut')
+for name in 'cut', 'new.doc', 'new.mov': ann.open(name, WRITE, CREATE).close()
+ann.get('new.doc'); ann.open('cut', WRITE).write(b'half'); ann.drop()";
+    gateway.play(&a, &b, steps);
+    a.wait_for_status("open_files", 0);
+    sync(&a, &b);
+    assert_eq!([b.text("p/cut"), b.text("p/new.doc")], ["v1", ""]);
+}
+
+#[test]
 fn f12_a_new_file_can_be_saved_again_while_it_is_being_read() {
     let (gateway, _studio, a, b) = Gateway::up();
     share(&b, &a, ["p/other"]);
