@@ -13,8 +13,9 @@ use crate::RoundTrip;
 pub(crate) const LOOK_INTERVAL: Duration = Duration::from_millis(10);
 /// Behind a shorter queue, TCP is left alone.
 const NOTICED_QUEUE: Duration = Duration::from_millis(100);
-/// Well under the second of silence after which the hub and the store are suspected.
-const MAX_QUEUE: Duration = Duration::from_millis(250);
+/// Under the second of silence after which the hub and the store are suspected. It is no shorter than
+/// it must be, since a connection gives way wholly to a program that keeps a longer queue.
+const MAX_QUEUE: Duration = Duration::from_millis(700);
 /// Enough to keep acknowledgements coming, and for the gauge to count them as progress.
 const MIN_LIMIT_BYTES: u32 = 16 << 10;
 /// More than a router lets through in a burst.
@@ -120,6 +121,31 @@ mod tests {
             let delivered = self.path.acked_bytes.wrapping_sub(before);
             (f64::from(delivered) / f64::from(bytes_per_ms * 10_000), longest)
         }
+    }
+
+    /// What a connection comes to have in flight, where another program keeps the queue that long.
+    fn flight_bytes_behind(queue: Duration) -> usize {
+        let (mut sender, mut flight) = (Sender::new(), VecDeque::new());
+        sender.path.smoothed = queue;
+        flight.resize(queue.as_millis() as usize, 0);
+        for _ in 0..60_000 {
+            let written = sender.restraint.room(sender.now, || sender.path).min(1000);
+            sender.restraint.note_written(written);
+            flight.push_back(written);
+            sender.path.acked_bytes += flight.pop_front().unwrap() as u32;
+            sender.now += Duration::from_millis(1);
+        }
+        flight.iter().sum()
+    }
+
+    #[test]
+    fn d115_a_connection_keeps_its_share_beside_another_programs_queue() {
+        assert!(flight_bytes_behind(Duration::from_millis(560)) > 500_000);
+    }
+
+    #[test]
+    fn known_bug_d115_it_gives_way_wholly_to_a_queue_of_a_second() {
+        assert!(flight_bytes_behind(Duration::from_secs(1)) < 2 * MIN_LIMIT_BYTES as usize);
     }
 
     #[test]
