@@ -3,7 +3,6 @@
 These parts run on one machine, so their times can be compared.
 """
 
-import math
 from collections.abc import Iterator
 from itertools import combinations
 
@@ -17,8 +16,6 @@ from trials import Trials
 ADMIN = "admin"
 # The disaster is logged under one of these roles, by what became of the bucket.
 WHOLE, OLDER = "whole-bucket", "older-bucket"
-# With the bucket away for longer, they are made as offline.
-LOCK_FILES_WAIT_S = 30
 GONE_BACK = "gone back in time"
 
 
@@ -118,10 +115,6 @@ def _looks(trials: Trials) -> Iterator[str]:
 
 def check_holders(trials: Trials) -> Iterator[str]:
     held = [call for call in trials.calls(Holder.ROLE) if "until_s" in call.result]
-    # A store can take that long to start on a busy disk.
-    outlasting = [c for c in held if c.result["until_s"] - c.result["from_s"] > LOCK_FILES_WAIT_S]
-    local_s = min((call.result["from_s"] for call in outlasting), default=math.inf)
-    held = [c for c in held if c.arguments["kind"] in Holder.KINDS or c.result["from_s"] < local_s]
     for one, other in combinations(held, 2):
         if one.path == other.path and one.machine != other.machine:
             from_s = max(one.result["from_s"], other.result["from_s"])

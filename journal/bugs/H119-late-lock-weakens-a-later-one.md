@@ -12,4 +12,7 @@
 
 **Later.** A late request could also renew a released reservation, or end a new one. A workstation now records the requests that it has given up, and its next request names them. The hub then answers them as repeats (`a30_*` in the drive's `reservations.rs`).
 
-**Left.** One that arrives before any later request of its workstation still takes effect, as does a lock that was on its way at a crash.
+**Then.** One that arrived before any later request of its workstation still took effect, however late. The leader's pulses now carry log time, and each attempt at a lock, renewal, reservation, release, restore or resolve
+carries a deadline 15 s on. The ledger judges none past that, and a sender that is still waiting sends it again (`late::a30_a_request_that_arrives_very_late_*`). It costs no round trip.
+
+**Left.** A request can still take effect within those 15 s. One from a workstation that reaches only followers has no deadline.

@@ -10,4 +10,6 @@
 
 **Test.** `h134_*` in the ledger's `enrolment.rs`.
 
-**Left.** If the copy joins without `--replace`, nothing links it to the later id.
+**Later.** Nothing linked a copy that joined without `--replace` to the later id. The ledger now records each sender under the former ids that it names, and the copy names one of those too (`h134_a_copy_*`).
+
+**Left.** The later id counts only if its user is that of the id before it or after it. Anyone can name an id, and a stranger could otherwise have unsent changes dropped as repeats.

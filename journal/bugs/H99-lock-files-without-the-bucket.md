@@ -22,4 +22,9 @@ That this was the 42 s was not confirmed.
 
 **Costs.** A lock file passes to nobody else until the bucket is back. Each `mkdir` reads one row at the hub for each folder above it.
 
-**Left.** A holder that is cut off from the hub for 20 s loses the lease, as with `flock`. Lock files are local offline in any case.
+**Later.** A holder that was cut off for 20 s lost the lease, and a colleague got the name. A committed lock file does not lapse, so the lease now binds until the file's making has a verdict.
+It ends sooner at its release, which is now kept on the disk until it is answered, and it binds only while its holder is enrolled and may write there. Tests: `h99_a_lock_file_keeps_*` and the two after it.
+
+**Cost.** If the holder leaves before the bucket is back, colleagues get EEXIST for a file that they cannot delete. Any editor frees it with `rushes admin break PATH`, once the holder has been silent for 20 s.
+
+**Left.** Lock files that are made offline are local.

@@ -139,6 +139,9 @@ pub struct Pulse {
     pub milestone: Option<Milestone>,
     /// In the first pulse, and whenever it has changed.
     pub roster: Option<Roster>,
+    /// The log time that an entry would get now. Only the leader knows.
+    #[serde(default)]
+    pub time: Option<rushes_ledger::Time>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -63,6 +63,8 @@ enum Task {
     /// List the active reservations
     Reservations,
     /// End someone's reservation. Saves still to come under it become conflicts
+    ///
+    /// It also frees the name of a lock file that an absent workstation made with the bucket away.
     Break {
         /// The reserved path, from the top of the drive
         #[arg(value_parser = parse_drive_path)]

@@ -1,7 +1,8 @@
 //! Listing and breaking reservations.
 
-use anyhow::{Context, Result};
-use rushes_ledger::{Action, DrivePath, Name, Query, Reservation};
+use anyhow::{Context, Result, bail};
+use rushes_hub_api::HubError;
+use rushes_ledger::{Action, DrivePath, Name, Query, Refusal, Reservation};
 use rushes_terminal::say;
 use serde_json::json;
 
@@ -29,11 +30,20 @@ pub async fn end(session: &Session, path: &DrivePath) -> Result<()> {
     let keys = |path: &DrivePath| Vec::from_iter(path.0.iter().map(Name::key));
     let reservation =
         active(session).await?.into_iter().find(|held| keys(&held.path) == keys(path));
-    let reservation = reservation.with_context(|| {
-        format!("no reservation is of exactly {path}; see `rushes admin reservations`")
-    })?;
+    let Some(reservation) = reservation else { return free_lock_file(session, path).await };
     let broken = session.hub.manage(Action::BreakReservation(reservation.id)).await;
     broken.with_context(|| format!("cannot break the reservation of {path}"))?;
     say!("Ended the reservation of {path} by {}.", reservation.holder.user)?;
+    Ok(())
+}
+
+async fn free_lock_file(session: &Session, path: &DrivePath) -> Result<()> {
+    match session.hub.manage(Action::BreakClaim(path.clone())).await {
+        Err(HubError::Refused(Refusal::NotFound)) => {
+            bail!("no reservation is of exactly {path}; see `rushes admin reservations`")
+        }
+        freed => freed.with_context(|| format!("cannot free {path}"))?,
+    };
+    say!("Freed {path}, a lock file that an absent workstation had not sent.")?;
     Ok(())
 }

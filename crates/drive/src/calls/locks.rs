@@ -590,6 +590,9 @@ impl Drive {
             }
         }
         self.forget_idle_lock(*file);
+        if let (Change::Unlock { .. }, Some(_)) = (change, verdict) {
+            self.forget_stand_in(*file);
+        }
     }
 
     fn lose_lock(&mut self, now: Now, file: FileId, renewal: OpId) {

@@ -100,6 +100,7 @@ impl Drive {
                 self.remember_change(change);
             }
             match outcome {
+                Outcome::Held(Hold::Late) => self.handle_unanswered(now, [id]),
                 outcome if self.queue.ops[&turn].is_request() => {
                     self.answer(now, position, turn, outcome)
                 }

@@ -169,6 +169,7 @@ pub fn requests() -> Vec<Request> {
         attributes_seen: Some(Default::default()),
         folder_path: Some(Default::default()),
         source_path: None,
+        until: None,
     };
     let submits = batches.map(|batch| {
         let submissions = batch.into_iter().map(&mut submission).collect();
@@ -183,6 +184,7 @@ pub fn requests() -> Vec<Request> {
         Action::SetAddress("host:2".into()),
         Action::Lodge(MachineId(9)),
         Action::SignOut,
+        Action::BreakClaim(Default::default()),
         Action::Revoke(MachineId(9)),
         Action::Keep(Keeping::Retain { project, rule }),
         Action::Keep(Keeping::Quota { project, bytes: Some(1) }),

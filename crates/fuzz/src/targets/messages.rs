@@ -52,6 +52,7 @@ pub const REPLIES: Target = Target {
             leader: Leader::At("hub:7700".into()),
             milestone: None,
             roster: Some(Roster::default()),
+            time: None,
         };
         let responses =
             commands::answer(commands::requests()).into_iter().chain([Response::Pulse(pulse)]);

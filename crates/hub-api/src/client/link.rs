@@ -15,6 +15,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use rand::seq::SliceRandom;
 use rushes_format::Role;
+use rushes_ledger::Time;
 use rushes_wire::{Call, Connection, Expect, Identity, Priority};
 use tokio::sync::watch;
 use tokio::task::JoinSet;
@@ -111,6 +112,8 @@ pub(super) struct LinkKeeper {
     /// The most telling failure since a replica was last heard.
     failure: Option<HubError>,
     pub doubt: Arc<Doubt>,
+    /// The log time in the last pulse, and when that came.
+    pub clock: watch::Sender<Option<(Time, Instant)>>,
     /// Until the next attachment, a pulse is not enough.
     is_in_doubt: bool,
 }
@@ -143,6 +146,7 @@ impl LinkKeeper {
             give_up_at: None,
             failure: None,
             doubt: Arc::default(),
+            clock: Default::default(),
             is_in_doubt: false,
         };
         (keeper, links, rosters)
@@ -296,6 +300,7 @@ impl LinkKeeper {
             }
         }
         self.note_milestone(pulse.milestone);
+        self.clock.send_replace(pulse.time.map(|time| (time, Instant::now())));
         if let Leader::At(address) = &pulse.leader {
             self.dial(address.clone());
         }

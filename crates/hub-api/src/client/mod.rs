@@ -14,6 +14,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use rushes_format::{BlockId, MachineId, Receipt, Role};
+use rushes_ledger::limits::TICKET_TERM;
 use rushes_ledger::{
     Action, Answer, Cursor, FileId, Located, Outcome, Position, Query, Refusal, Submission, Totals,
     UsageReport,
@@ -49,6 +50,7 @@ pub struct HubClient {
     link: watch::Receiver<Link>,
     roster: watch::Receiver<Arc<Roster>>,
     doubt: Arc<Doubt>,
+    clock: watch::Receiver<Option<(rushes_ledger::Time, Instant)>>,
     machine: MachineId,
     occupant: Option<Occupant>,
     user: Option<String>,
@@ -91,7 +93,7 @@ impl HubClient {
         stop: &CancellationToken,
     ) -> Self {
         let (keeper, link, roster) = LinkKeeper::new(enrolment, identity, occupant);
-        let doubt = keeper.doubt.clone();
+        let (doubt, clock) = (keeper.doubt.clone(), keeper.clock.subscribe());
         tokio::spawn(stop.clone().run_until_cancelled_owned(keeper.run()));
         Self {
             machine: enrolment.member.id,
@@ -99,6 +101,7 @@ impl HubClient {
             link,
             roster,
             doubt,
+            clock,
             user: None,
             _running: Arc::new(stop.clone().drop_guard()),
         }
@@ -165,9 +168,12 @@ impl HubClient {
     /// One outcome for each submission. Keep a batch under 4 MiB encoded.
     pub async fn submit(
         &self,
-        submissions: Vec<Submission>,
+        mut submissions: Vec<Submission>,
         at_least: Position,
     ) -> Result<Answered<Vec<Outcome>>, HubError> {
+        let until = self.clock.borrow().map(|(time, heard)| time + heard.elapsed() + TICKET_TERM);
+        let awaited = submissions.iter_mut().filter(|it| it.operation.change.is_awaited());
+        awaited.for_each(|it| it.until = until);
         let (count, sent) = (submissions.len(), Instant::now());
         let is_of_leases = submissions.iter().all(|it| it.operation.change.is_lease());
         let (user, occupant) = (self.user.clone(), self.occupant);

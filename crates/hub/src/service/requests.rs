@@ -124,6 +124,7 @@ impl Service {
                     leader,
                     milestone: self.replica.milestone(),
                     roster: is_new.then(|| (*roster).clone()),
+                    time: self.replica.is_leader().then(|| self.log_time()),
                 },
                 Err(reason) => return reason,
             };
@@ -199,8 +200,12 @@ impl Service {
 
     async fn ticket(&self, id: u64) -> Reply {
         let view = self.replica.catch_up_applied().await?;
-        let until = ledger::time(&view).max(Time(self.replica.now_ms())) + TICKET_TERM;
+        let until = self.log_time() + TICKET_TERM;
         Ok(Response::Ticket(Ticket { id, after_index: view.position().index, until }))
+    }
+
+    fn log_time(&self) -> Time {
+        ledger::time(&self.replica.applied_view()).max(Time(self.replica.now_ms()))
     }
 
     async fn manage(

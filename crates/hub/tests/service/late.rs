@@ -42,7 +42,8 @@ async fn a30_a_grant_that_arrives_after_its_withdrawal_changes_nothing() {
         kept.lock().extend(is_command.then(|| request.clone()));
         async move {
             while matches!(request, Request::Attach { .. }) && !responder.is_cancelled() {
-                let pulse = Pulse { leader: Leader::Here, milestone: None, roster: None };
+                let pulse =
+                    Pulse { leader: Leader::Here, milestone: None, roster: None, time: None };
                 let (packing, payload) = pack(&Ok(Response::Pulse(pulse)));
                 let _ = responder.send(packing, payload, Priority::Waiting).await;
                 sleep(Duration::from_millis(100)).await;
@@ -103,4 +104,44 @@ async fn h112_a_batch_that_is_slow_to_cross_is_answered() {
     });
     commit(&admin_through(&rig, address).await, batch).await;
     assert!(began.elapsed() > CROSSING);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a30_a_request_that_arrives_very_late_reserves_and_locks_nothing() {
+    use rushes_ledger::{Change, Hold, LockMode, Outcome, Position, limits::TICKET_TERM};
+    let rig = Rig::start(1).await;
+    let (scope, hub) = (make_project(&rig.admin, "film").await, rig.enrolments[0].listen);
+    let uplink = tokio::net::TcpListener::bind((hub.ip(), 0)).await.unwrap();
+    let (address, cut) = (uplink.local_addr().unwrap(), Arc::new(tokio::sync::Mutex::new(())));
+    let mended = cut.clone();
+    tokio::spawn(async move {
+        let (mut from_office, mut to_office) = uplink.accept().await?.0.into_split();
+        let (mut from_hub, mut to_hub) = TcpStream::connect(hub).await?.into_split();
+        tokio::spawn(async move { tokio::io::copy(&mut from_hub, &mut to_office).await });
+        let mut piece = [0; 1024];
+        while let bytes @ 1.. = from_office.read(&mut piece).await? {
+            drop(mended.lock().await);
+            to_hub.write_all(&piece[..bytes]).await?;
+        }
+        std::io::Result::Ok(())
+    });
+    let client = admin_through(&rig, address).await;
+    let changes = [
+        Change::Reserve { scope, term: Duration::from_secs(3600) },
+        Change::Lock { file: scope, mode: LockMode::Exclusive, base: None },
+        Change::RenewLocks { files: vec![scope] },
+    ];
+    let requests = changes.map(|change| {
+        let mut request = creation(scope, "unused", Content::Empty);
+        request.operation.change = change;
+        request
+    });
+    let send = async || client.submit(requests.to_vec(), Position::default()).await.unwrap().value;
+    let cut = cut.lock().await;
+    let (late, ()) = tokio::join!(send(), async {
+        sleep(TICKET_TERM + Duration::from_secs(1)).await;
+        drop(cut);
+    });
+    assert_eq!(late, [const { Outcome::Held(Hold::Late) }; 3]);
+    assert!(send().await.iter().all(|it| matches!(it, Outcome::Decided { .. })));
 }

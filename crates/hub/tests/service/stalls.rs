@@ -44,7 +44,8 @@ async fn a_listing_that_never_comes_fails_although_the_replica_pulses() {
     let server = server.serve::<HubProtocol, _>(|_, request, responder| async move {
         while !responder.is_cancelled() {
             if matches!(request.head, Request::Attach { .. }) {
-                let pulse = Pulse { leader: Leader::Here, milestone: None, roster: None };
+                let pulse =
+                    Pulse { leader: Leader::Here, milestone: None, roster: None, time: None };
                 let (packing, payload) = pack(&Ok(Response::Pulse(pulse)));
                 let _ = responder.send(packing, payload, Priority::Waiting).await;
             }

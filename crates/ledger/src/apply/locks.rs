@@ -41,6 +41,9 @@ struct Lease {
     /// Set if it is of a name.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     project: Option<FileId>,
+    /// Set if it stands in for the lock file that this operation makes.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    making: Option<OpId>,
 }
 
 /// The strongest lock that a machine other than the asker's holds on a file, as of log time.
@@ -187,7 +190,7 @@ impl<T: TablesMut> Step<'_, T> {
         leases.retain(|it| it.binds(op.caller, self.now()));
         let (holder, until) = (op.caller.author.clone(), self.now() + LOCK_LEASE);
         let (granted, wanted) = (Some(op.id), None);
-        leases.push(Lease { holder, mode, until, granted, version, wanted, project });
+        leases.push(Lease { holder, mode, until, granted, version, wanted, project, making: None });
         self.tables.put_row(&keys::lock(id), &leases);
         Verdict::Done
     }
@@ -200,6 +203,7 @@ impl<T: TablesMut> Step<'_, T> {
 
     pub(super) fn unlock(&mut self, op: &Op, file: FileId) -> Verdict {
         self.end_lease(file, |it| it.is_held_by(op.caller) && it.is_ended_by(op.id));
+        self.let_earlier_claim_lapse(op, file);
         Verdict::Done
     }
 

@@ -130,15 +130,39 @@ impl<T: TablesMut> Step<'_, T> {
         op: OpId,
         former: &[MachineId],
     ) {
+        let later = self.link_ids(sender, former);
         let is_decided = |&machine: &MachineId| verdict_of(self.tables, machine, op).is_some();
         // An old copy of a disk has never heard of the ids that the disk had later.
         let replaced = |it: &MachineId| member(self.tables, *it)?.replaces;
         let first = (self.rules >= crate::Rules::Seventh).then(|| replaced(&sender)).flatten();
         let replaced = std::iter::successors(first, replaced).take(MAX_FORMER_IDS);
-        let mut known = former.iter().copied().take(MAX_FORMER_IDS).chain(replaced);
+        let mut known = former.iter().copied().take(MAX_FORMER_IDS).chain(replaced).chain(later);
         // Nothing proves the claim, so the verdict itself is not told.
         if known.any(|it| is_decided(&it)) && !is_decided(&sender) {
             self.tables.put_row(&keys::verdict(sender, op), &Verdict::Done);
         }
+    }
+
+    /// Records the sender as a later id of its former ones, and returns the others that they had.
+    fn link_ids(&mut self, sender: MachineId, former: &[MachineId]) -> Vec<MachineId> {
+        let mut others = Vec::new();
+        if self.rules < crate::Rules::Seventh {
+            return others;
+        }
+        for &id in former.iter().take(MAX_FORMER_IDS) {
+            let Some(first) = member(self.tables, id) else { continue };
+            let mut later: Vec<MachineId> =
+                self.tables.row(&keys::later_ids(id)).unwrap_or_default();
+            if !later.contains(&sender) {
+                later.truncate(MAX_FORMER_IDS);
+                later.insert(0, sender);
+                self.tables.put_row(&keys::later_ids(id), &later);
+            }
+            // Anyone can claim an id, and a stranger must not get changes dropped as repeats.
+            let user_of = |it| member(self.tables, it).and_then(|it| it.user);
+            let is_own = |it| user_of(it) == first.user || user_of(it) == user_of(sender);
+            others.extend(later.into_iter().filter(|it| *it != sender && is_own(*it)));
+        }
+        others
     }
 }

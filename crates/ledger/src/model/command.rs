@@ -123,6 +123,8 @@ pub enum Action {
     Lodge(MachineId),
     /// Any machine, for itself: ends its sign-in codes, and the console's sessions that they began.
     SignOut,
+    /// For the project's editors: frees the name of a lock file that an absent workstation has not sent.
+    BreakClaim(crate::DrivePath),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

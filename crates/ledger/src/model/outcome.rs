@@ -92,6 +92,8 @@ pub enum Hold {
     Claimed,
     #[error("the bucket is full, and its last room is kept for freeing it; tell an administrator")]
     BucketFull,
+    #[error("it took too long to reach the hub; try again")]
+    Late,
 }
 
 /// Why an operation, an action or a query was turned down.

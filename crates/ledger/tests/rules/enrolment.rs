@@ -227,3 +227,25 @@ fn h134_a_replacement_does_not_repeat_what_the_machine_that_it_replaced_has_sent
     studio.run(send(LATER));
     assert_eq!(studio.names(B, studio.project), ["f"]);
 }
+
+#[test]
+fn h134_a_copy_does_not_repeat_what_its_data_folder_sent_under_a_later_id() {
+    for (between, name) in [("maya", "f"), ("stranger", "moved")] {
+        let (mut studio, file) = with_file();
+        let (id, change) =
+            (OpId { incarnation: 77, sequence: 1 }, rename_of(&file, studio.project, "moved"));
+        let operation = Operation { id, reservation: None, made: Time::ZERO, change };
+        let rejoin_and_send = |studio: &mut Studio, tag, machine: MachineId, user: &str| {
+            let token =
+                invite(studio, HUB, Invitation { user: Some(user.into()), ..for_maya(tag) });
+            assert!(joins(studio, token, machine, &format!("laptop-{tag}")));
+            let submissions = vec![Submission { formerly: vec![A], ..operation.clone().into() }];
+            studio.run(Command::Submit { actor: machine.into(), submissions });
+        };
+        studio.manage(HUB, Action::Revoke(A));
+        rejoin_and_send(&mut studio, 1, LAPTOP, between);
+        studio.commit(B, rename_of(&studio.file(file.id).entry, studio.project, "f"));
+        rejoin_and_send(&mut studio, 2, LATER, "maya");
+        assert_eq!(studio.names(B, studio.project), [name]);
+    }
+}

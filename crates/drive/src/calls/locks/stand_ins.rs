@@ -4,7 +4,7 @@
 //! file can be made again here, but passes to a colleague only once the bucket is back.
 
 use rushes_ledger::limits::MAX_LISTED_IDS;
-use rushes_ledger::{Change, DrivePath, Hold, LockMode, NameClaim, OpId, Place};
+use rushes_ledger::{Change, DrivePath, FileId, Hold, LockMode, NameClaim, OpId, Place};
 
 use super::Lock;
 use crate::calls::names::exists;
@@ -77,6 +77,7 @@ impl Drive {
         (lock.asking, lock.asked_at, lock.granted_by) = (Some(id), now.steady, None);
         (lock.name, lock.claim, lock.refusal) = (Some(at.clone()), Some(claim.into()), None);
         self.queue.stand_ins.insert(file, at.clone());
+        self.queue.unanswered.insert(id, file);
         Need::Decision(id)
     }
 
@@ -92,8 +93,19 @@ impl Drive {
         let all = self.queue.stand_ins.iter();
         let over = all.filter(|(_, at)| self.queue.last_at(&at.spot()).is_none());
         for file in Vec::from_iter(over.map(|(file, _)| *file)) {
-            self.queue.stand_ins.remove(&file);
             self.give_up_lock(now, file);
+            // The hub may have granted a request that was never answered.
+            if self.locks.files.get(&file).is_none_or(|it| it.unlocking.is_none()) {
+                let id = self.queue_request(now, file, Change::Unlock { file }, None);
+                self.locks.files.entry(file).or_default().unlocking = Some(id);
+            }
+        }
+    }
+
+    /// Its lease may not lapse, so it is on the disk until the hub has had its release.
+    pub(super) fn forget_stand_in(&mut self, file: FileId) {
+        if !self.locks.files.contains_key(&file) && self.queue.stand_ins.contains_key(&file) {
+            self.queue.stand_ins.remove(&file);
         }
     }
 }

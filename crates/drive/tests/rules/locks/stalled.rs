@@ -1,6 +1,12 @@
 //! H99: lock files while the hub answers and its bucket is away.
 
+use std::time::Duration;
+
+use rushes_ledger::{Action, Command, Refusal, Reply};
+
 use crate::support::*;
+
+const HOUR: Duration = Duration::from_secs(3600);
 
 #[derive(Clone, Copy, Debug)]
 enum Style {
@@ -144,11 +150,63 @@ fn h99_a_losers_request_that_arrives_late_leaves_no_lock() {
 }
 
 #[test]
-fn known_bug_h99_a_lock_file_has_two_holders_once_the_first_is_cut_off() {
-    let (_hub, mut a, mut b) = stalled_pair();
-    take(&mut a, Style::File, "p/x.lock").unwrap();
-    a.disconnect();
-    wait(&mut a, &mut b);
-    assert_eq!(take(&mut b, Style::File, "p/x.lock"), Ok(()));
-    assert!(a.stat("p/x.lock").is_ok());
+fn h99_a_lock_file_keeps_its_one_holder_while_that_is_cut_off() {
+    for style in STYLES {
+        let (hub, mut a, mut b) = stalled_pair();
+        take(&mut a, style, "p/x.lock").unwrap();
+        a.disconnect();
+        hub.pass(HOUR);
+        for is_stalled in [true, false] {
+            b.stall(is_stalled);
+            wait(&mut a, &mut b);
+            assert_eq!(take(&mut b, style, "p/x.lock"), Err(Errno::Exists), "{style:?}");
+        }
+        assert!(a.stat("p/x.lock").is_ok());
+        give_back(&mut a, style, "p/x.lock");
+        a.stall(false);
+        a.connect();
+        wait(&mut a, &mut b);
+        assert_eq!((take(&mut b, style, "p/x.lock"), hub.conflicts()), (Ok(()), vec![]));
+    }
+}
+
+#[test]
+fn h99_a_name_is_free_again_whenever_its_holder_restarts_or_misses_an_answer() {
+    for (style, step) in STYLES.into_iter().flat_map(|it| (0..3).map(move |step| (it, step))) {
+        let (_hub, mut a, mut b) = stalled_pair();
+        take(&mut a, style, "p/x.lock").unwrap();
+        if step == 0 {
+            a.restart();
+        }
+        a.disconnect();
+        give_back(&mut a, style, "p/x.lock");
+        a.stall(false);
+        a.divert_next_batch = step == 2;
+        a.connect();
+        if step > 0 {
+            a.run();
+            a.restart();
+        }
+        wait(&mut a, &mut b);
+        assert_eq!(take(&mut b, style, "p/x.lock"), Ok(()), "{style:?}, {step}");
+    }
+}
+
+#[test]
+fn h99_an_absent_holders_name_can_be_freed() {
+    for revokes in [false, true] {
+        let (hub, mut a, mut b) = stalled_pair();
+        a.mkdir("p/new").unwrap();
+        take(&mut a, Style::File, "p/new/x.lock").unwrap();
+        let (holder, action) =
+            (hub.entry("p").author.machine, Action::BreakClaim(path("p/new/x.lock")));
+        let early = hub.run(Command::Manage { actor: holder.into(), action: action.clone() });
+        assert!(matches!(early, Reply::Refused(Refusal::Locked(_))), "{early:?}");
+        a.disconnect();
+        hub.pass(HOUR);
+        hub.manage(if revokes { Action::Revoke(holder) } else { action });
+        b.stall(false);
+        b.mkdir("p/new").unwrap();
+        assert_eq!(take(&mut b, Style::File, "p/new/x.lock"), Ok(()));
+    }
 }
