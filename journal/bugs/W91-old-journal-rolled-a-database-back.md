@@ -22,4 +22,4 @@ and outside `WAL` mode every one does. A journal whose counters or size rule the
 **Left.** Such a version is still rolled back if its later commits changed none of those, or if there was just one, outside `WAL` mode (`known_bug_w91_*`). It then looks like a database whose checkpoint or commit was interrupted, which needs its journal.
 
 **A fault of the fix,** found by the same test. A later `-wal` that came back beside its unchanged database went to the trash. Now one is applied if it brings a time of its own that is later than the database's (`w91_a_later_log_*`).
-For one without its time, see [W106](W106-later-log-of-a-copied-database.md). An old one that is copied without its time, and saved only by a later rename or `chmod`, may pass for a later one.
+For one without its time, see [W106](W106-later-log-of-a-copied-database.md).

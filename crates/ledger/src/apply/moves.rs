@@ -64,7 +64,7 @@ impl<T: TablesMut> Step<'_, T> {
             _ => {
                 let mut moved = stored.clone();
                 moved.entry.purpose = match stored.entry.purpose {
-                    kept if kept == Purpose::Placeholder || kept.is_whole_database() => kept,
+                    kept if kept == Purpose::Placeholder || kept.is_of_content() => kept,
                     _ if is_render && stored.entry.made_by == from.version => Purpose::Render,
                     _ => Purpose::Edit,
                 };

@@ -54,15 +54,18 @@ pub enum Purpose {
     Database,
     /// A copy of such an edit. Its own time is only that of the copying.
     DatabaseCopy { written_ns: i64 },
+    /// An edit that begins as a SQLite journal. Only a time from before it arrived is its own.
+    Journal { arrived_ns: i64 },
 }
 
 impl Purpose {
     pub fn is_edit(self) -> bool {
-        self == Self::Edit || self.is_whole_database()
+        self == Self::Edit || self.is_of_content()
     }
 
-    pub fn is_whole_database(self) -> bool {
-        matches!(self, Self::Database | Self::DatabaseCopy { .. })
+    /// Whether it is true of the bytes wherever they go, as by a rename or a restore.
+    pub fn is_of_content(self) -> bool {
+        matches!(self, Self::Database | Self::DatabaseCopy { .. } | Self::Journal { .. })
     }
 }
 

@@ -118,6 +118,9 @@ impl Volume {
     }
 
     pub(super) fn check_journal_write(&self, writer: &Writer, offset: u64, data: &[u8]) {
+        if offset == 0 && sqlite::is_journal_header(data) {
+            self.workstation.with_drive(|drive, now| drive.note_journal_header(now, writer.id));
+        }
         if writer.draft.as_journal.lock().is_belied_by_write(offset, data) {
             self.workstation.with_drive(|drive, now| drive.note_not_journal(now, writer.id));
         }

@@ -176,8 +176,10 @@ pub struct Live {
     pub is_spoilt: bool,
     /// The writer through which stores to a mapping were refused, since its last save.
     pub stores_lost_by: Option<HandleId>,
-    /// The change that made it a copy of a whole database, and when that was last written.
-    pub database_copied_at: Option<(u64, i64)>,
+    /// The change that made it a whole copy of one of SQLite's files, and what that passes on.
+    pub copied_at: Option<(u64, Purpose)>,
+    /// When it began to be given a SQLite journal.
+    pub journal_arrived_ns: Option<i64>,
     /// It was made to refill a name, so the file that the name shows is not its own.
     pub is_refill: bool,
     /// Its program had emptied its name, too long before to take that back.

@@ -2,11 +2,10 @@
 //! SQLite would write their old pages over its new ones.
 
 use std::collections::VecDeque;
-use std::time::Duration;
 
 use rushes_ledger::{OpId, Purpose};
-use rushes_programs::Shown;
 use rushes_programs::sqlite::Fit;
+use rushes_programs::{Draft, Shown};
 
 use crate::{Caller, Drive, HandleId, NodeId, Now, Stat, Stop};
 
@@ -25,6 +24,19 @@ fn written_whole_ns(database: &Shown) -> Option<i64> {
     }
 }
 
+/// The time that it has brought with it. That of a plain copy is only when it was written here.
+fn own_time_ns(journal: &Shown) -> Option<i64> {
+    let Purpose::Journal { arrived_ns } = journal.purpose else { return None };
+    Some(journal.attributes.modified_ns).filter(|it| *it < arrived_ns)
+}
+
+fn purpose_of_copy(source: &Shown) -> Option<Purpose> {
+    match source.purpose {
+        journal @ Purpose::Journal { .. } => Some(journal),
+        _ => written_whole_ns(source).map(|written_ns| Purpose::DatabaseCopy { written_ns }),
+    }
+}
+
 impl Drive {
     pub(super) fn may_need_shared_journal(&self, database: NodeId) -> bool {
         let journals = self.shown_journals(database);
@@ -36,7 +48,7 @@ impl Drive {
     fn may_need(&self, node: NodeId, journal: &Shown) -> bool {
         let Some(database) = self.shown_as(node) else { return true };
         let fit = self.fit(&database, journal);
-        match (written_whole_ns(&database), self.own_time_ns(journal)) {
+        match (written_whole_ns(&database), own_time_ns(journal)) {
             _ if fit == Some(Fit::Impossible) => false,
             _ if self.locks.databases.get(&node).is_some_and(|it| it.needs_shared_journal) => true,
             (None, _) => true,
@@ -73,7 +85,7 @@ impl Drive {
     /// The writer's last change has left its draft equal to that version of `source`.
     pub fn note_whole_copy(&mut self, by: HandleId, source: NodeId, version: OpId) {
         if let Some(shown) = self.shown_as(source).filter(|it| it.version() == Some(version))
-            && let Some(written_ns) = written_whole_ns(&shown)
+            && let Some(purpose) = purpose_of_copy(&shown)
             && self
                 .shown_journals(source)
                 .iter()
@@ -82,18 +94,18 @@ impl Drive {
             && let Some(id) = self.drafts.handles.get(&by).map(|it| it.draft)
             && let Some(draft) = self.drafts.all.edit_volatile(&id)
         {
-            draft.live.database_copied_at = Some((draft.live.changes, written_ns));
+            draft.live.copied_at = Some((draft.live.changes, purpose));
         }
     }
 
-    /// The time that the journal has brought with it. That of a plain copy is only when it was saved here.
-    fn own_time_ns(&self, journal: &Shown) -> Option<i64> {
-        let time = |wall_ns| Now { wall_ns, steady: Duration::ZERO }.wall();
-        let entry =
-            self.mirror.entry(journal.file).filter(|it| Some(it.made_by) == journal.version());
-        let saved = entry.map_or(time(journal.changed_ns), |it| it.saved_at());
-        let written_ns = journal.attributes.modified_ns;
-        (saved.since(time(written_ns)) > Duration::from_millis(1)).then_some(written_ns)
+    /// Before the drive is told of the write that has given a draft a journal's header.
+    pub fn note_journal_header(&mut self, now: Now, by: HandleId) {
+        if let Some(id) = self.drafts.handles.get(&by).map(|it| it.draft)
+            && let Some(Draft { live, .. }) = self.drafts.all.edit_volatile(&id)
+        {
+            let opened_ns = Some(live.changed_ns).filter(|it| *it != 0);
+            live.journal_arrived_ns.get_or_insert(opened_ns.unwrap_or(now.wall_ns));
+        }
     }
 
     pub(super) fn is_stranger_to(&self, database: NodeId, journal: &Shown) -> bool {

@@ -54,6 +54,28 @@ fn w91_an_old_journal_that_is_copied_back_rolls_nothing_back() {
 }
 
 #[test]
+fn w109_nor_does_one_that_is_renamed_or_given_a_mode_after_it_was_written() {
+    let (studio, a, b) = Studio::pair();
+    let log = moved_and_updated(&studio, &a, &b, "wal").join("db-wal");
+    for steps in
+        ["> db-wal; sleep 0.1; chmod 600 db-wal", "> .db-wal.Xy12zQ; sleep 0.1; mv .db-* db-wal"]
+    {
+        a.shell(&format!("cd wal; (cat {log:?}; sleep 0.1; chmod 640 /dev/stdout) {steps}"));
+        sync(&a, &b);
+        assert_eq!(sql(&b.path("wal/db"), CHECK), "ok\nbob", "{steps}");
+        sync(&b, &a);
+    }
+}
+
+#[test]
+fn w109_a_later_log_keeps_its_time_through_a_rename_or_a_copy() {
+    let as_rsync = "cat $log > p/.db-wal.Xy12zQ; touch -r $log p/.db-*; mv p/.db-* p/db-wal";
+    for steps in [&[as_rsync][..], &["cp -a $log x", "mv x y", "cp -a y p/db-wal"]] {
+        assert_eq!(after_a_later_log("update t set who = 'home'", steps), "ok\nhome", "{steps:?}");
+    }
+}
+
+#[test]
 fn w91_nor_does_one_that_a_start_finds_in_the_queue() {
     let (studio, a, b) = Studio::pair();
     let folder = moved_and_updated(&studio, &a, &b, "wal");
