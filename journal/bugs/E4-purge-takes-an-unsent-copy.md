@@ -16,4 +16,8 @@
 
 **Cost.** Those blocks stay until an absent workstation is back or let go, and the report says so. `purge --now` runs a second round if the first spared any. Workstations renew every four hours, so that old moves do not count.
 
-**Left.** A copy or an edit that is made within a project, and only then renamed into another, still rests on the span while it is unsent.
+**Renames.** A rename that takes unsent references to another project borrows them, as a copy does. Offline it gives EIO unless their bytes are cached. So does an edit or a copy of a file whose own move to another project is unsent.
+
+**Left.** A laptop's unsent copy is lost if a colleague moves the copy's folder out, and purges the rest: `known_bug_e4_*`. To spare that, a purge would keep all of any project from which a folder was saved, while any laptop is away.
+What is renamed offline on the strength of the cache is lost if the cache loses it and the project is purged. A rename that a slow hub has not answered in 3 s goes ahead, and is lent afterwards.
+A save that was queued under a lasting name in the purged project is held there, with its bytes, though it was renamed afterwards.

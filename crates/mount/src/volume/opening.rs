@@ -216,16 +216,26 @@ impl Volume {
         is_shared && look_at_process(look).await == Some(true)
     }
 
-    /// An edit of a version that has expired could never commit.
+    /// An edit of a version that has expired, or been purged, could never commit.
     async fn require_blocks(&self, number: INodeNo) -> Result<()> {
-        let node = self.inodes.lock().get(number)?.node;
+        let Ok(node) = self.inodes.lock().get(number).map(|it| it.node) else { return Ok(()) };
+        if self.workstation.holds_its_view() && !self.workstation.is_stranded(node) {
+            return Ok(());
+        }
         let stat = self.ask(|locked| Ok(found(locked.drive.stat(locked.now, node))?)).await?;
         let bytes = stat.and_then(|it| self.workstation.bytes_of(it.content()?).ok());
         if let Some(bytes) = bytes
-            && !self.workstation.may_build_on(&bytes).await
+            && !self.workstation.may_build_on(node, &bytes).await
         {
-            let reason = "it is not all on this machine, whose data folder has been put back or \
-                          copied, and has not yet caught up with the hub";
+            let reason = match self.workstation.holds_its_view() {
+                true => {
+                    "it is not all on this machine, and its move to this project has not been sent"
+                }
+                false => {
+                    "it is not all on this machine, whose data folder has been put back or copied, \
+                     and has not yet caught up with the hub"
+                }
+            };
             self.workstation.with_drive(|it, now| it.note_refusal(now, node, None, Some(reason)));
             return Err(Errno::EIO);
         }
@@ -248,7 +258,7 @@ impl Volume {
                 || self.locked(|it| self.replacer_to_reopen(it, caller, number, flags)).is_some();
             self.await_releases(|| self.can_be_reopened(number) || has_replacer()).await;
         }
-        if flags & libc::O_TRUNC == 0 && !self.workstation.holds_its_view() {
+        if flags & libc::O_TRUNC == 0 {
             self.require_blocks(number).await?;
         }
         let mut taken_from = None;

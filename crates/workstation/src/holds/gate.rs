@@ -2,7 +2,8 @@
 //!
 //! The span holds what is current, and what is in a snapshot. It does not hold older versions, and
 //! a purge overrides it. So a copy from history, or into another project, first needs the hub's word
-//! that its blocks will stay. Without that, the program copies the bytes.
+//! that its blocks will stay. Without that, the program copies the bytes. Unsent work that
+//! is renamed into another project is such a copy too.
 
 use std::collections::BTreeSet;
 use std::path::Path;
@@ -10,7 +11,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
-use rushes_drive::NodeId;
+use rushes_drive::{Drive, NodeId, Stat};
 use rushes_format::{BlockId, BlockKind};
 use rushes_hub_api::HubError;
 use rushes_ledger::limits::MAX_LISTED_IDS;
@@ -37,14 +38,16 @@ pub(crate) struct Gate {
     pub(super) anchor: Anchor,
     /// `None` until the hub has said what an earlier run left.
     loan: Arc<Mutex<Option<Loan>>>,
+    /// What renames have taken to other projects, until the loan has it.
+    moved: parking_lot::Mutex<BTreeSet<BlockId>>,
     has_borrowed: Notify,
     unanswered: parking_lot::Mutex<Option<Instant>>,
 }
 
 impl Gate {
     pub fn new(data: &Path) -> Self {
-        let (loan, has_borrowed, unanswered) = Default::default();
-        Self { anchor: Anchor::load(data), loan, has_borrowed, unanswered }
+        let (loan, moved, has_borrowed, unanswered) = Default::default();
+        Self { anchor: Anchor::load(data), loan, moved, has_borrowed, unanswered }
     }
 }
 
@@ -64,6 +67,12 @@ pub struct LeaveToRefer {
     _loan: Option<OwnedMutexGuard<Option<Loan>>>,
 }
 
+/// The stored contents that unsent work refers to, and the project that it is leaving.
+pub struct Inheritance {
+    project: FileId,
+    roots: Vec<BlockId>,
+}
+
 impl Workstation {
     /// Call it once `node` is open as `root`. False too if the hub cannot say, as reading harms nothing.
     pub async fn has_expired(&self, node: NodeId, root: BlockId) -> bool {
@@ -81,21 +90,47 @@ impl Workstation {
         self.0.gate.anchor.holds()
     }
 
-    /// Whether a draft may inherit the blocks of `content`, which this workstation shows as current.
-    pub async fn may_build_on(&self, content: &Snapshot) -> bool {
-        if self.holds_its_view() {
-            return true;
-        }
-        let (parts, files) = (self.0.clone(), content.stored_files());
-        let are_cached = move || files.iter().all(|it| is_cached(&parts, it.root));
+    /// Whether the file is in a project that may be purged before the hub hears that it has left.
+    pub fn is_stranded(&self, node: NodeId) -> bool {
+        !self.0.hub.is_online() && self.0.local.peek(|it| it.project_being_left(node).is_some())
+    }
+
+    /// Whether a draft may inherit the blocks of `content`, which this workstation shows as `node`.
+    pub async fn may_build_on(&self, node: NodeId, content: &Snapshot) -> bool {
         let catching_up = async {
             while !self.holds_its_view() {
                 sleep(ANCHOR_INTERVAL).await;
             }
             Ok(())
         };
-        spawn_blocking(are_cached).await.unwrap_or(false)
+        let roots = || content.stored_files().iter().map(|it| it.root).collect();
+        self.holds_its_view() && !self.is_stranded(node)
+            || are_cached(&self.0, roots()).await
             || promptly(&self.0, catching_up).await.is_ok()
+    }
+
+    /// What a rename into `folder` needs leave for. Call it in [`Self::with_drive`].
+    pub fn inheritance(&self, drive: &Drive, moved: &Stat, folder: NodeId) -> Option<Inheritance> {
+        let leaving = drive.leaving_with(moved, folder)?;
+        let saves = leaving.saves.iter().flat_map(|it| self.bytes_of(it));
+        let drafts = leaving.drafts.iter().flat_map(|it| self.draft(*it));
+        let files =
+            saves.flat_map(|it| it.stored_files()).chain(drafts.flat_map(|it| it.stored_files()));
+        let roots = Vec::from_iter(files.map(|it| it.root));
+        (!roots.is_empty()).then_some(Inheritance { project: leaving.project, roots })
+    }
+
+    /// A rename has no other way to go, so a hub that is only slow or busy is told afterwards.
+    pub async fn may_move(&self, Inheritance { project, roots }: Inheritance) -> bool {
+        let parts = &self.0;
+        let may = promptly(parts, borrow(parts, project, roots.clone())).await.is_ok()
+            || parts.hub.is_online()
+            || are_cached(parts, roots.clone()).await;
+        if may {
+            parts.gate.moved.lock().extend(roots);
+            parts.gate.has_borrowed.notify_one();
+        }
+        may
     }
 
     /// Whether the draft of `to` may refer to the blocks of `excerpt`, which is part of `from`.
@@ -104,11 +139,12 @@ impl Workstation {
         excerpt: &Snapshot,
         [from, to]: [NodeId; 2],
     ) -> Result<LeaveToRefer> {
-        ensure!(self.may_build_on(excerpt).await, "it may have expired");
+        ensure!(self.may_build_on(from, excerpt).await, "it may have expired");
         let (parts, roots) =
             (&self.0, Vec::from_iter(excerpt.stored_files().iter().map(|it| it.root)));
         let (version, [mut source, target]) = parts.local.peek(|drive| {
-            (drive.version_shown_as(from), [from, to].map(|it| drive.project_of_file(it)))
+            let source = drive.project_being_left(from).or_else(|| drive.project_of_file(from));
+            (drive.version_shown_as(from), [source, drive.project_of_file(to)])
         });
         if let Some((version, &root)) = version.zip(roots.first()) {
             let asking = async {
@@ -121,22 +157,29 @@ impl Workstation {
             return Ok(LeaveToRefer { _loan: None });
         }
         let project = source.context("it has been deleted, and may have been purged")?;
-        let borrowing = async {
-            let mut guard = parts.gate.loan.clone().lock_owned().await;
-            let loan = known(parts, &mut guard).await?;
-            parts.gate.has_borrowed.notify_one();
-            if !loan.granted.contains(&project) {
-                loan.asked.insert(project);
-                let all = Vec::from_iter(loan.granted.iter().copied().chain([project]));
-                parts.hub.manage(Action::Keep(Keeping::Borrow(all))).await?;
-                loan.granted.insert(project);
-            }
-            loan.roots.extend(roots);
-            loan.last_copy = Some(Instant::now());
-            Ok(LeaveToRefer { _loan: Some(guard) })
-        };
-        promptly(parts, borrowing).await
+        promptly(parts, borrow(parts, project, roots)).await
     }
+}
+
+async fn borrow(parts: &Arc<Parts>, project: FileId, roots: Vec<BlockId>) -> Result<LeaveToRefer> {
+    let mut guard = parts.gate.loan.clone().lock_owned().await;
+    let loan = known(parts, &mut guard).await?;
+    parts.gate.has_borrowed.notify_one();
+    if !loan.granted.contains(&project) {
+        loan.asked.insert(project);
+        let all = Vec::from_iter(loan.granted.iter().copied().chain([project]));
+        parts.hub.manage(Action::Keep(Keeping::Borrow(all))).await?;
+        loan.granted.insert(project);
+    }
+    loan.roots.extend(roots);
+    loan.last_copy = Some(Instant::now());
+    Ok(LeaveToRefer { _loan: Some(guard) })
+}
+
+async fn are_cached(parts: &Arc<Parts>, roots: Vec<BlockId>) -> bool {
+    let parts = parts.clone();
+    let look = move || roots.into_iter().all(|it| is_cached(&parts, it));
+    spawn_blocking(look).await.unwrap_or(false)
 }
 
 fn is_cached(parts: &Parts, root: BlockId) -> bool {
@@ -192,6 +235,7 @@ async fn known<'a>(parts: &Arc<Parts>, loan: &'a mut Option<Loan>) -> Result<&'a
 async fn give_back(parts: &Arc<Parts>) -> Result<bool> {
     let mut guard = parts.gate.loan.lock().await;
     let loan = known(parts, &mut guard).await?;
+    loan.roots.append(&mut parts.gate.moved.lock());
     if !loan.roots.is_empty() {
         loan.roots = &loan.roots & &look(parts, unsent_roots).await?;
     }

@@ -98,3 +98,52 @@ fn e42_what_was_spared_for_a_copy_goes_once_that_is_cancelled() {
     wait_until("it has let go", || it.admin(&["collect"])["held_blocks"] == 0);
     assert_eq!(it.bucket_mib(), 0);
 }
+
+#[test]
+fn e4_offline_no_move_takes_references_to_another_project() {
+    let it = with_a_plate();
+    it.a.write("film/hero.mov", random_bytes(2, 48 * MIB));
+    it.a.shell("cd film; cp hero.mov edited.mov");
+    sync(&it.a, &it.b);
+    it.b.shell("head -c 4096 film/{hero,edited}.mov > /dev/null; cat film/plate.mov > /dev/null");
+    it.studio.go_offline(&it.b);
+    for (allowed, refused) in [
+        ("cp film/hero.mov film/copy.mov", "mv film/copy.mov ad"),
+        ("mv film/copy.mov film/keep", "mv film/keep ad"),
+        ("exec 3>> film/edited.mov", "mv film/edited.mov ad"),
+        ("echo tag >> film/edited.mov", "mv film/edited.mov ."),
+        ("mv film/hero.mov ad", "echo tag >> ad/hero.mov"),
+        ("echo new > film/new; mv film/new ad", "cp ad/hero.mov ad/second.mov"),
+    ] {
+        it.b.shell(&format!("{allowed} && ! ({refused})"));
+    }
+    it.b.shell("cp film/plate.mov film/.cached.tmp && mv film/.cached.tmp ad/cached.mov");
+    purge_after(&it, "true", "film");
+    it.studio.go_online(&it.b);
+    wait_until("it has committed", || it.a.path("ad/cached.mov").exists());
+    assert!(it.a.read("ad/cached.mov") == footage(1));
+}
+
+#[test]
+fn e4_a_purge_spares_an_open_copy_that_was_renamed_out_of_its_project() {
+    let it = with_a_plate();
+    let mut copy = File::create(it.b.path("film/copy.mov")).unwrap();
+    std::io::copy(&mut File::open(it.b.path(PLATE)).unwrap(), &mut copy).unwrap();
+    it.b.shell("mv film/copy.mov ad");
+    assert!(purge_after(&it, "true", "film") > 0);
+    it.studio.go_offline(&it.b);
+    drop(copy);
+    stop_with_no_cache(&it, "leith-1");
+    come_back(&it);
+    sync(&it.b, &it.a);
+    assert!(it.b.read("ad/copy.mov") == footage(1));
+}
+
+#[test]
+fn known_bug_e4_a_purge_takes_an_unsent_copy_whose_folder_a_colleague_has_moved_out() {
+    let it = with_a_plate();
+    leave_after(&it, "cp film/plate.mov film/keep");
+    assert_eq!(purge_after(&it, "mv film/keep ad", "film"), 0);
+    come_back(&it);
+    wait_until("it is stuck", || it.b.status().to_string().contains("neither in the store"));
+}
