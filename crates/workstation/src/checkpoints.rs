@@ -4,7 +4,7 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
-use rushes_drive::{Content, DraftId};
+use rushes_drive::{Content, DraftId, SnapshotTicket};
 use rushes_staging::Snapshot;
 use tokio::task::spawn_blocking;
 use tokio::time::{MissedTickBehavior, interval, sleep};
@@ -52,15 +52,19 @@ impl Local {
         ended.into_iter().chain(next).try_for_each(|it| self.queue_checkpoint(open, it))
     }
 
-    /// Takes the snapshot for a save, and returns its run too. Earlier runs are ended first.
-    pub fn record_in_turn(&self, open: &OpenDraft) -> io::Result<(Content, Option<u64>)> {
-        let mut run = None;
-        let content = self.staged.record_then(open, |snapshot| {
-            run = snapshot.run();
+    /// Takes the snapshot for a save, and tells its ticket how that turned out. Earlier runs are ended first.
+    pub fn record_in_turn(
+        &self,
+        open: &OpenDraft,
+        ticket: &mut SnapshotTicket,
+    ) -> io::Result<Content> {
+        let is_checkpoint = open.draft.is_growing() && self.peek(|it| it.is_checkpoint(ticket));
+        self.staged.record_then(open, is_checkpoint, |snapshot| {
+            ticket.run = snapshot.run();
+            ticket.is_only_start = is_checkpoint && snapshot.len() < open.draft.len();
             let ended = open.draft.take_ended_runs(Some(snapshot))?;
             ended.into_iter().try_for_each(|it| self.queue_checkpoint(open, it))
-        });
-        Ok((content?, run))
+        })
     }
 
     fn queue_checkpoint(&self, open: &OpenDraft, snapshot: Snapshot) -> io::Result<()> {

@@ -296,10 +296,7 @@ impl Local {
         let open = self.staged.draft(ticket.draft);
         let saving = open.as_ref().ok().map(|open| open.saving.clone());
         let _in_order = saving.as_ref().map(|saving| saving.lock());
-        let content = open.and_then(|open| self.record_in_turn(&open)).map(|(content, run)| {
-            ticket.run = run;
-            content
-        });
+        let content = open.and_then(|open| self.record_in_turn(&open, &mut ticket));
         self.with_drive(|drive, now| {
             drive.handle_snapshot(now, ticket, content.as_ref().ok().cloned())
         });

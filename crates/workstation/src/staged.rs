@@ -119,20 +119,19 @@ impl Staged {
 
     /// Takes a snapshot and puts its record in the journal, ahead of whatever will refer to it.
     pub fn record(&self, open: &OpenDraft) -> io::Result<Content> {
-        self.record_then(open, |_| Ok(()))
+        self.record_then(open, false, |_| Ok(()))
     }
 
     /// The same, with `meanwhile` between the two.
     pub fn record_then(
         &self,
         open: &OpenDraft,
+        is_checkpoint: bool,
         meanwhile: impl FnOnce(&Snapshot) -> io::Result<()>,
     ) -> io::Result<Content> {
         let leave = self.journal.headroom().leave_to_carry();
-        let snapshot = match &leave {
-            Some(_) => open.draft.snapshot()?,
-            None => open.draft.snapshot_by_reference()?,
-        };
+        let max_inline_bytes = leave.as_ref().map_or(0, |_| rushes_staging::MAX_INLINE_BYTES);
+        let snapshot = open.draft.snapshot_with(max_inline_bytes, is_checkpoint)?;
         meanwhile(&snapshot)?;
         self.record_snapshot(open, snapshot)
     }

@@ -15,6 +15,8 @@ pub struct SnapshotTicket {
     pub next: Option<Box<SnapshotTicket>>,
     /// For a recording, set it to the run that the snapshot turns out to be in.
     pub run: Option<u64>,
+    /// And set this if it ends before the draft does, whose changes then stay unsaved.
+    pub is_only_start: bool,
     pub(crate) of: DraftId,
     pub(crate) part: Part,
     pub(crate) by: Option<HandleId>,

@@ -103,13 +103,13 @@ impl Drive {
     /// Every ticket must come back, with `None` if there is no snapshot to be had. Take one draft's
     /// snapshots one at a time, and let nobody empty it meanwhile.
     pub fn handle_snapshot(&mut self, now: Now, ticket: SnapshotTicket, content: Option<Content>) {
-        let SnapshotTicket { of: id, occasion, changes, part, by, run, .. } = ticket;
+        let SnapshotTicket { of: id, occasion, changes, part, by, run, is_only_start, .. } = ticket;
         let Some(draft) = self.drafts.all.edit_volatile(&id) else { return };
         draft.live.tickets -= 1;
         draft.live.closing_until.take_if(|_| draft.live.tickets == 0);
         // Only a snapshot of the draft itself saves all of its changes.
         let (is_new, saved) = match part {
-            Part::Whole => (changes > draft.live.changes_saved, changes),
+            Part::Whole if !is_only_start => (changes > draft.live.changes_saved, changes),
             _ => (true, draft.live.changes_saved),
         };
         let is_kept = occasion == Occasion::Unfinished || draft.is_detached();
@@ -144,7 +144,7 @@ impl Drive {
                 }
                 if occasion != Occasion::Unfinished {
                     // It is another writer's save too, so this one may not supersede it.
-                    is_sent |= self.judge_mut().settle(id, part, by, changes);
+                    is_sent |= !is_only_start && self.judge_mut().settle(id, part, by, changes);
                 } else if let Some(handle) = by.and_then(|it| self.drafts.handles.get_mut(&it)) {
                     handle.unsaved.kept = Some(changes);
                 }
@@ -221,6 +221,7 @@ impl Drive {
             by: None,
             next: None,
             run: None,
+            is_only_start: false,
         })
     }
 

@@ -9,11 +9,11 @@ use std::time::Duration;
 use rushes_format::FileRef;
 use rushes_ledger::limits::CHECKPOINT_LIFE;
 use rushes_ledger::{AttributePatch, FileId, InRun, Run, Seen};
-use rushes_programs::Part;
+use rushes_programs::{Occasion, Part};
 use serde_bytes::Bytes;
 
 use crate::state::queue::Action;
-use crate::{Content, DraftId, Drive, Growing, NodeId, Now, Stop, Task};
+use crate::{Content, DraftId, Drive, Growing, NodeId, Now, SnapshotTicket, Stop, Task};
 
 /// A folder that has this extended attribute is live, with all below it.
 pub const LIVE_XATTR: &str = "user.rushes.live";
@@ -73,6 +73,13 @@ impl Drive {
             self.send_mark(now, id);
         }
         self.queue.uploads.let_go(&content);
+    }
+
+    /// Whether it is for the `fsync` of a recorder that goes on.
+    pub fn is_checkpoint(&self, ticket: &SnapshotTicket) -> bool {
+        (ticket.occasion, ticket.part) == (Occasion::Send, Part::Whole)
+            && ticket.by.is_some_and(|it| self.drafts.handles.contains_key(&it))
+            && self.takes_checkpoint(ticket.of)
     }
 
     fn takes_checkpoint(&self, id: DraftId) -> bool {

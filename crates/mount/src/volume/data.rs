@@ -347,7 +347,7 @@ impl Volume {
         drop(leave);
         self.note_delivered(&source, from.1, len);
         if writer.is_synchronous {
-            self.sync(sender, to.0).await?;
+            self.sync_write(sender, to.0).await?;
         }
         Ok(len)
     }

@@ -256,11 +256,9 @@ impl Volume {
         };
         let content = saved.map_err(disk_errno)?;
         let stat = self.workstation.with_drive(|drive, now| drive.stat(now, handle.node));
-        if let Some(saved) = stat
-            .ok()
-            .and_then(|stat| stat.saved)
-            .filter(|saved| !is_aside && saved.content == content)
-        {
+        if let Some(saved) = stat.ok().and_then(|stat| stat.saved).filter(|saved| {
+            !is_aside && saved.content == content && content.size() == draft.bytes.len()
+        }) {
             *draft.equal_to.lock() = Some((saved.version, revision));
         }
         Ok(())

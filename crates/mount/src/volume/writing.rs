@@ -78,6 +78,12 @@ impl Volume {
         }
     }
 
+    /// All that an `fsync` would do, for a write or a copy with `O_DSYNC`.
+    pub(super) async fn sync_write(&self, sender: Sender, number: FileHandle) -> Result<()> {
+        let saved = self.sync(sender, number).await;
+        self.await_save(sender, number, saved).await
+    }
+
     /// After a part of a write with `O_DSYNC`, for which the kernel sends no `fsync`. The call is
     /// saved with its last part, or with one that fails, as it then returns what was written before.
     pub async fn sync_call(
@@ -91,7 +97,7 @@ impl Volume {
         let begun = writer.synchronous_call.lock().take().filter(|it| it.0 == sender.thread);
         let Ok(len) = written else {
             if begun.is_some() {
-                self.sync(sender, number).await.ok();
+                self.sync_write(sender, number).await.ok();
             }
             return written;
         };
@@ -100,7 +106,7 @@ impl Volume {
             None => look(move || bytes_being_written(sender.thread, len.into())).await,
         };
         match due.unwrap_or(0).saturating_sub(len.into()) {
-            0 => self.sync(sender, number).await?,
+            0 => self.sync_write(sender, number).await?,
             rest => *writer.synchronous_call.lock() = Some((sender.thread, rest)),
         }
         Ok(len)

@@ -500,3 +500,20 @@ fn w99_a_follower_goes_on_when_its_recording_is_moved_or_rotated() {
         feed.catch_up();
     }
 }
+
+#[test]
+fn w110_a_recording_that_is_sized_first_and_synced_is_followed_as_far_as_it_is_written() {
+    let (_studio, a, b) = live_pair();
+    let mut feed = Feed::start(&a, &b);
+    feed.writer.set_len(MIB).unwrap();
+    for bytes in [1000, 300_000, 0, 200_000] {
+        feed.add(bytes);
+        feed.writer.sync_all().unwrap();
+        feed.catch_up();
+    }
+    feed.close();
+    feed.written.resize(MIB as usize, 0);
+    feed.catch_up();
+    sync(&a, &b);
+    assert!(a.read(FEED) == feed.written && b.read(FEED) == feed.written);
+}

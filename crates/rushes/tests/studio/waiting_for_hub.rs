@@ -268,3 +268,15 @@ fn f8_a_node_that_reaches_only_a_slow_follower_misses_no_frame() {
     });
     assert_eq!(frames.join().unwrap(), [""; 0]);
 }
+
+#[test]
+fn f36_a_synchronous_write_outlives_a_node_that_is_destroyed_as_it_returns() {
+    use std::os::unix::fs::OpenOptionsExt;
+    let ((studio, a, b), frame) = (pair("saves"), random_bytes(1, MIB / 2));
+    let opened =
+        fs::File::options().write(true).custom_flags(libc::O_DSYNC).open(a.path("p/scene"));
+    opened.as_ref().unwrap().write_all(&frame).unwrap();
+    studio.kill(&[&a.name]).unwrap();
+    b.sync();
+    assert!(b.read("p/scene") == frame);
+}

@@ -42,6 +42,12 @@ impl Growth {
 }
 
 impl State {
+    /// The end of all that has been written or shown, if the draft is growing.
+    pub(super) fn end_of_growth(&self) -> Option<u64> {
+        let written = self.extents.iter().next_back().map_or(0, |it| it.end());
+        self.growth.run.map(|_| written.max(self.growth.longest))
+    }
+
     /// Where the first gap is that no snapshot has. A program may size its file before it fills it.
     fn filled(&self) -> u64 {
         let rest = self.extents.within(self.growth.shown..self.extents.len());

@@ -212,12 +212,7 @@ impl Draft {
 
     /// The content as it is now. It survives a power cut once its record does.
     pub fn snapshot(&self) -> io::Result<Snapshot> {
-        self.snapshot_carrying(MAX_INLINE_BYTES)
-    }
-
-    /// The same, for when the journal is short of room: bytes that have a spool stay there.
-    pub fn snapshot_by_reference(&self) -> io::Result<Snapshot> {
-        self.snapshot_carrying(0)
+        self.snapshot_with(MAX_INLINE_BYTES, false)
     }
 
     /// The journal has the snapshot's record, so until its next change the draft needs no room there.
@@ -228,7 +223,13 @@ impl Draft {
         }
     }
 
-    fn snapshot_carrying(&self, max_inline_bytes: u64) -> io::Result<Snapshot> {
+    /// As [`Self::snapshot`], with a limit to the spooled bytes that its record carries.
+    /// If it `is_checkpoint`, it leaves out the room at the end that a growing draft has yet to fill.
+    pub fn snapshot_with(
+        &self,
+        max_inline_bytes: u64,
+        is_checkpoint: bool,
+    ) -> io::Result<Snapshot> {
         let (turn, mut state) = (self.0.spooling.lock(), self.0.state.lock());
         let loose_bytes: u64 = state.extents.iter().filter(|e| is_loose(e)).map(|e| e.len).sum();
         let is_repetitive = state.would_repeat_too_much(loose_bytes);
@@ -241,6 +242,9 @@ impl Draft {
             tracing::debug!(%error, "a draft's small pieces stay apart");
         }
         let (mut extents, revision) = (state.extents.clone(), state.revision);
+        if let Some(end) = state.end_of_growth().filter(|_| is_checkpoint) {
+            extents.set_len(end);
+        }
         let run = state.growth.note_shown(extents.len());
         // From here on a change must be logged, or recovery could not tell that there was one.
         state.is_plain = false;

@@ -1,0 +1,15 @@
+# W110: the follower of a preallocated recording got zeros
+
+**Found by** an independent test of clients.
+
+**Showed.** A recorder sized its file first, and called `fsync` as it went. `tail -f` in another office got zeros for all that followed the first `fsync`.
+
+**Cause.** That checkpoint had the whole size. The next write then changed bytes that had been shown, which ends a follower's run.
+
+**Fix.** The checkpoint of an `fsync` ends at the last written byte, and leaves the draft unsaved, so that its `close` saves the whole size.
+
+**Test.** `growing::w110_*`, which failed before.
+
+**Cost.** If the recorder's workstation crashes, the version ends at the last synced byte, without the unfilled room after it.
+
+**Left.** A gap before the last written byte must be saved at an `fsync`, so a follower reads it as the zeros that it then is.
