@@ -54,6 +54,8 @@ impl<'a> Faults<'a> {
             return self.lost_its_mount(desk, *since, end);
         }
         let is_offline = meanwhile(&|at| self.is_offline(desk, at));
+        let lacks_archive = meanwhile(&|at| self.is_bucket_damaged(at))
+            || moments(end - PATIENCE_SECONDS, end).all(|at| self.has_no_store(desk, at));
         let is_unpromised = match reading {
             // R4, and a save of which every copy is out of reach for as long as it is waited for.
             Reading::Once { unarchived_by, had_bytes }
@@ -62,12 +64,13 @@ impl<'a> Faults<'a> {
                 let is_away = |author: &String| {
                     moments(end - wait, end).all(|at| self.hides_save(author, desk, at))
                 };
-                is_offline || unarchived_by.iter().any(is_away)
+                is_offline || lacks_archive || unarchived_by.iter().any(is_away)
             }
             // R11: a stream must have begun before the silence, and each frame is a new open. Once
             // a frame has opened, it waits.
             Reading::Stream { since, was_opening_frame } => {
-                moments(*since, end).all(|at| self.is_offline(desk, at))
+                lacks_archive
+                    || moments(*since, end).all(|at| self.is_offline(desk, at))
                     || *was_opening_frame && meanwhile(&|at| self.has_heard_nobody(desk, at))
             }
             // R5 and R12: the desk must have its listings, and reach a peer with the blocks.
@@ -77,13 +80,11 @@ impl<'a> Faults<'a> {
                         || self.is_unplugged(desk, at)
                 };
                 let is_lost = |name| self.has_lost_its_disk(name, end);
-                is_offline && (meanwhile(&is_apart) || is_lost(holder) || is_lost(desk))
+                (is_offline || lacks_archive)
+                    && (meanwhile(&is_apart) || is_lost(holder) || is_lost(desk))
             }
         };
-        is_unpromised
-            || self.lost_its_mount(desk, read.began, end)
-            || meanwhile(&|at| self.is_bucket_damaged(at))
-            || moments(end - PATIENCE_SECONDS, end).all(|at| self.has_no_store(desk, at))
+        is_unpromised || self.lost_its_mount(desk, read.began, end)
     }
 
     fn on(&self, target: &str) -> impl Iterator<Item = (Kind, &'a Event)> {
@@ -276,7 +277,8 @@ mod tests {
             (&[(Cut, "soho-1", 22.5)], "late once render warmed"),
             (&[(NewAddress, "soho-1", 21.0)], &all[6..]),
             (&[(Kill, "soho-1", 21.0)], all),
-            (&[(Damage, "store-1", 21.0)], all),
+            (&[(Damage, "store-1", 21.0)], "movie frames late once render"),
+            (&[(Damage, "store-1", 21.0), (Kill, "soho-2", 21.0)], all),
         ] {
             let found = readings.iter().filter(|(_, it)| is_excused(libc::EIO, it, faults));
             assert_eq!(Vec::from_iter(found.map(|it| it.0)).join(" "), excused, "{faults:?}");
