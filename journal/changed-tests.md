@@ -264,7 +264,7 @@ Tests that already showed W37, W46 and O100 now have `known_bug_` names. Their b
 ## An independent reading of the changes since `aed93fd7`
 
 Two were weaker. `f3_*` forgave any error or old bytes for a minute. It now proves with another file that the store has been found, and then makes its one read as at first.
-Eight cases of the new `o167_a_stale_save_*` no longer ask for a conflict, since their calls are those of a renumbering. O167 therefore stays open.
+Eight cases of the new `o167_a_stale_save_*` no longer ask for a conflict, since their calls are those of a renumbering. They have since been put back as they were.
 The rest were as strict or stricter, as were the earlier edits of the ledger's `released.rs` and of `released/common.bash`.
 
 ## A cut's namesakes

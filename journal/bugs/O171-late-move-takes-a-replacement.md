@@ -1,4 +1,4 @@
-# O171: a late move takes the file that replaced an archived one (narrowed)
+# O171: a late move takes the file that replaced an archived one
 
 **Found by** an independent test of recent fixes.
 
@@ -6,8 +6,6 @@
 
 **Cause.** O166's fix joined those steps into a save, and a move carries the newest version.
 
-**Fix.** They stay apart if the program never had the old file.
+**Fix.** They stay apart if the program never had the old file. If it had, its calls are those of a save. The hub then tells the mover, as it does whenever a move takes along a colleague's version that the mover's workstation had not shown. One script's moves give one notice.
 
-**Test.** `o171_a_late_move_does_not_take_the_export_that_replaced_an_archived_one`, which was not run with the fault.
-
-**Left.** If it had, its calls are those of a save: `known_bug_o171_*`. Telling a mover whose file has a version that they never had has not been tried.
+**Test.** The three `o171_*` tests. The two of the notice were seen to fail.

@@ -65,6 +65,9 @@ impl Notices {
             ledger::NoticeKind::InReplacedFolder => {
                 "saves of yours, as someone else had put another folder in their folder's place"
             }
+            ledger::NoticeKind::MovedNewer => {
+                "files that someone else had saved again before your move of them arrived"
+            }
             ledger::NoticeKind::NotDeleted => {
                 "files that were not deleted, as someone else had moved them"
             }

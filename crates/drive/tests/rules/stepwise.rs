@@ -43,32 +43,62 @@ fn o167_a_stale_save_conflicts_by_a_numbered_name_or_an_append() {
             false => create_to_append(&mut a, &saver, "p/v1.nk", "stale"),
         }
         sync(&mut a, &mut b);
-        if is_numbered && is_put_aside {
-            // These are the calls of a renumbering, and the edit lives on under its new number.
-            assert_eq!([b.peek("p/v0.nk"), b.peek("p/v1.nk")], ["edit", "stale"], "{case:?}");
-            assert!(hub.conflicts().is_empty());
-        } else {
-            assert_eq!(hub.conflicts(), ["/p/v1.nk"], "{case:?}");
+        assert_eq!(hub.conflicts(), ["/p/v1.nk"], "{case:?}");
+    }
+}
+
+#[test]
+fn o167_so_it_does_if_its_workstation_had_not_heard_of_the_edit() {
+    for aside in ["p/c1.x.bak", "p/c1.x.in", "p/t.tmp", "p/c0.x"] {
+        for case @ [is_ready, is_open, is_slow, is_repeated] in choices() {
+            // Files that are older than the edit, and all keep a number, are a sequence.
+            if is_ready && (is_open || aside == "p/c0.x") {
+                continue;
+            }
+            let ((hub, mut a, mut b), saver) = (pair(), process());
+            a.write(&saver, "p/c1.x", "base");
+            is_ready.then(|| a.write(&saver, "p/c2.x", "stale"));
+            sync(&mut a, &mut b);
+            a.disconnect();
+            hub.pass(Duration::from_secs(1));
+            append(&mut b, &process(), "p/c1.x", "+bob");
+            for turn in 0..=u8::from(is_repeated) {
+                let new = (turn > 0 || !is_ready).then(|| a.open_empty(&saver, "p/c2.x").unwrap());
+                new.iter().for_each(|it| a.put(it, "stale"));
+                new.iter().filter(|_| !is_open).for_each(|it| a.close(&saver, it));
+                a.rename(&saver, "p/c1.x", aside).unwrap();
+                is_slow.then(|| hub.pass(Duration::from_secs(3)));
+                a.rename(&saver, "p/c2.x", "p/c1.x").unwrap();
+                new.iter().filter(|_| is_open).for_each(|it| a.close(&saver, it));
+            }
+            a.restart();
+            a.connect();
+            sync(&mut a, &mut b);
+            assert!(hub.conflicts().contains(&"/p/c1.x".into()), "{aside} {case:?}");
+            assert_eq!(b.peek("p/c1.x"), "base+bob", "{aside} {case:?}");
         }
     }
 }
 
 #[test]
-fn known_bug_o167_offline_a_stale_save_by_a_numbered_name_leaves_an_edit_in_its_backup() {
-    let ((hub, mut a, mut b), saver, editor) = (pair(), process(), process());
-    a.write(&saver, "p/c1.x", "base");
-    sync(&mut a, &mut b);
-    a.disconnect();
-    b.read(&editor, "p/c1.x");
-    b.write(&editor, "p/c1.x", "edit");
-    b.sync();
-    a.write(&saver, "p/c2.x", "stale");
-    a.rename(&saver, "p/c1.x", "p/c1.x.bak").unwrap();
-    a.rename(&saver, "p/c2.x", "p/c1.x").unwrap();
-    a.connect();
-    sync(&mut a, &mut b);
-    assert_eq!([b.peek("p/c1.x.bak"), b.peek("p/c1.x")], ["edit", "stale"]);
-    assert!(hub.conflicts().is_empty());
+fn o167_shifting_ones_own_frames_takes_a_painted_one_along() {
+    for case @ [has_heard, is_mv] in choices() {
+        let ((hub, mut a, mut b), tool) = (pair(), process());
+        let frame = |number: u8| format!("p/s.{number}.exr");
+        (1..4).for_each(|it| a.write(&tool, &frame(it), &it.to_string()));
+        sync(&mut a, &mut b);
+        hub.pass(Duration::from_secs(1));
+        append(&mut b, &process(), &frame(2), "+bob");
+        has_heard.then(|| a.sync());
+        is_mv.then(|| a.write(&tool, &frame(3), "3"));
+        for it in 1..4 {
+            let by = if is_mv { process() } else { tool.clone() };
+            a.rename(&by, &frame(it), &frame(it - 1)).unwrap();
+        }
+        sync(&mut a, &mut b);
+        assert!(hub.conflicts().is_empty(), "{case:?}");
+        assert_eq!([0, 1, 2].map(|it| b.peek(&frame(it))), ["1", "2+bob", "3"]);
+    }
 }
 
 #[test]
@@ -309,7 +339,7 @@ fn is_late_mover_told(has_read: bool) -> bool {
     a.sync();
     b.connect();
     b.sync();
-    b.was_told("was not moved")
+    b.was_told(if has_read { "newer version than the one that you moved" } else { "was not moved" })
 }
 
 #[test]
@@ -318,8 +348,32 @@ fn o171_a_late_move_does_not_take_the_export_that_replaced_an_archived_one() {
 }
 
 #[test]
-fn known_bug_o171_unless_its_program_had_the_old_file() {
-    assert!(!is_late_mover_told(true));
+fn o171_if_that_was_a_save_the_mover_is_told_what_went_along() {
+    assert!(is_late_mover_told(true));
+}
+
+#[test]
+fn o171_many_such_moves_give_one_notice_and_those_of_what_was_shown_give_none() {
+    for has_heard in [false, true] {
+        let ((_hub, mut a, mut b), script) = (pair(), shell());
+        let names = ["p/a", "p/b", "p/c"];
+        names.iter().for_each(|it| a.write(&process(), it, "v1"));
+        sync(&mut a, &mut b);
+        b.names("p");
+        b.disconnect();
+        names.iter().for_each(|it| a.write(&process(), it, "v2"));
+        if has_heard {
+            b.connect();
+            b.sync();
+        }
+        for name in names {
+            b.rename(&child_of(&script, process()), name, &format!("{name}-ok")).unwrap();
+        }
+        b.connect();
+        b.sync();
+        assert_eq!(b.peek("p/c-ok"), "v2");
+        assert_eq!(b.status().notices.len(), usize::from(!has_heard));
+    }
 }
 
 #[test]

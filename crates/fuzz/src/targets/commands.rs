@@ -170,6 +170,7 @@ pub fn requests() -> Vec<Request> {
         folder_path: Some(Default::default()),
         source_path: None,
         until: None,
+        renumbering: Some(rushes_ledger::Renumbering { base: op(1), has_kept_file: false }),
     };
     let submits = batches.map(|batch| {
         let submissions = batch.into_iter().map(&mut submission).collect();

@@ -9,7 +9,7 @@ use crate::rows::Rows;
 use crate::tree::{Departed, Stored, Tree};
 use crate::{
     Access, Base, Cursor, FileId, Hold, Name, NoticeKind, OpId, Place, Purpose, Put, Refusal,
-    Reservation, Seen, Submission, TablesMut, Verdict, Version, VersionKind, keys,
+    Renumbering, Reservation, Seen, Submission, TablesMut, Verdict, Version, VersionKind, keys,
 };
 
 impl<T: TablesMut> Step<'_, T> {
@@ -68,7 +68,18 @@ impl<T: TablesMut> Step<'_, T> {
                     _ if is_render && stored.entry.made_by == from.version => Purpose::Render,
                     _ => Purpose::Edit,
                 };
-                self.move_stored(op, moved, &from.at, &site, &to.name)
+                let outdated = self.outdated_base_of_move(op, sent, &site, to, &seen);
+                let is_moving = self.is_at(&stored, &start, &from.at.name);
+                match (self.move_stored(op, moved, &from.at, &site, &to.name), outdated) {
+                    (Ok(moved), Some(base)) => {
+                        Ok(self.succeed(op, to, to.folder, base, false).unwrap_or(moved))
+                    }
+                    (Ok(moved), None) if is_moving => {
+                        self.tell_if_newer(op, sent, &stored, &seen);
+                        Ok(moved)
+                    }
+                    (result, _) => result,
+                }
             }
         };
         // The mover's later saves are addressed to a name that the file never got. Anyone in
@@ -84,6 +95,38 @@ impl<T: TablesMut> Step<'_, T> {
             self.note_backup(&site, &to.name, &of.at, from.version);
         }
         self.tell_if_refused(op, &stored, Some(from.version), result)
+    }
+
+    /// Set if moving `seen` to `to` may be a save there that has missed an edit.
+    fn outdated_base_of_move(
+        &self,
+        op: &Op,
+        sent: &Submission,
+        site: &Site,
+        to: &Place,
+        seen: &Version,
+    ) -> Option<OpId> {
+        let Renumbering { base, has_kept_file } =
+            sent.renumbering.filter(|_| self.rules >= crate::Rules::Seventh)?;
+        let last = self.last_at(site, to).filter(|it| it.version.op != base)?;
+        // Otherwise it is another of the sender's own files, which a renumbering had put there.
+        let is_edit = last.version.author.machine != op.caller.author.machine
+            || self.tables.version_made_by(&last.file, base).is_some();
+        let is_neighbour = has_kept_file && seen.committed < last.version.committed;
+        (is_edit && !is_neighbour).then_some(base)
+    }
+
+    /// `old` has been moved. Whoever approves or delivers a file so means the version that they had.
+    fn tell_if_newer(&mut self, op: &Op, sent: &Submission, old: &Stored, seen: &Version) {
+        let entry = &old.entry;
+        if self.rules >= crate::Rules::Seventh
+            && entry.version > seen.number
+            && entry.author.machine != op.caller.author.machine
+            && seen.content.as_ref() != Some(&entry.content)
+            && let Some(moved) = self.tables.stored(entry.id)
+        {
+            self.tell_sender_of_part(op, sent, &moved, NoticeKind::MovedNewer);
+        }
     }
 
     pub(super) fn move_folder(

@@ -60,7 +60,11 @@ impl<T: TablesMut> Step<'_, T> {
     ) {
         let (by, entry) = (&op.caller.author, &about.entry);
         let work = sent.proof.work.unwrap_or(OpId { sequence: 0, ..op.id });
-        let kinds_bit = if kind == NoticeKind::NotDeleted { 1 << 63 } else { 1 << 62 };
+        let kinds_bit = match kind {
+            NoticeKind::NotDeleted => 1 << 63,
+            NoticeKind::MovedNewer => 1 << 61,
+            _ => 1 << 62,
+        };
         let work = OpId { sequence: work.sequence ^ kinds_bit, ..work };
         let part = Some(PartOfWork { work, committed: crate::Time::ZERO });
         self.notify_of_part(by, &[&by.user], entry, kind, part);

@@ -226,6 +226,11 @@ pub enum NoticeKind {
         "holds your save, as someone else had moved its folder here and put another in its place"
     )]
     InReplacedFolder,
+    #[error(
+        "holds a newer version than the one that you moved, as someone else had saved it meanwhile; \
+         see `rushes history`"
+    )]
+    MovedNewer,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

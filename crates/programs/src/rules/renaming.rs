@@ -1,6 +1,6 @@
 //! What a rename says of its program, and what becomes of the bases at its two names.
 
-use rushes_ledger::{Base, Name, OpId, Place, Purpose, Seen, Spot};
+use rushes_ledger::{Base, Name, OpId, Place, Purpose, Renumbering, Seen, Spot};
 
 use super::bases::{Target, family};
 use crate::state::bases::{Departure, Extent, Origin, Owner, Record, has_loaded};
@@ -193,7 +193,9 @@ impl Judge {
     /// Whether `source` is only given another number, and is no new version of what was at the
     /// empty name `to`. It may be a stale save if a version that the caller missed was just discarded there.
     pub fn is_renumbering(&self, now: Now, caller: &Caller, source: &Shown, to: &Place) -> bool {
-        if !differ_in_numbers(&source.place, to) {
+        let is_unsaved =
+            || source.saved.is_none() || self.unfinished_draft(caller, source, false).is_some();
+        if !differ_in_numbers(&source.place, to) || is_unsaved() {
             return false;
         }
         let is_colleagues = |it| self.is_colleagues_work(&source.place.spot(), source.file, it);
@@ -204,6 +206,25 @@ impl Judge {
                 known.behind.is_some() || had.is_some_and(|it| it.base.version() != last.had[0])
             });
         !is_stale || source.version().is_some_and(is_colleagues)
+    }
+
+    /// What the hub must check of such a move, as only it knows what `to` last held.
+    pub fn renumbering(
+        &self,
+        now: Now,
+        caller: &Caller,
+        source: &Shown,
+        to: &Place,
+    ) -> Option<Renumbering> {
+        let has_kept_file = self.emptier_of(&to.spot())?.has_kept_file;
+        let (known, version) = (self.knowledge(now, caller, to)?, source.version()?);
+        let had = known.record.filter(|it| it.origin != Origin::Missing && !it.is_preview);
+        let base = known.behind.map(|it| it.knew).or(had.and_then(|it| it.base.version()))?;
+        // A person who gives each file a lasting name is sorting them.
+        let is_sorting = has_kept_file && matches!(known.owner, Owner::User(_));
+        let is_own = source.has_content()
+            && !self.is_colleagues_work(&source.place.spot(), source.file, version);
+        (is_own && !is_sorting && base != version).then_some(Renumbering { base, has_kept_file })
     }
 
     /// Whether renaming `from` onto `to` finishes a save, as opposed to moving a file of its own.
