@@ -270,3 +270,8 @@ The rest were as strict or stricter, as were the earlier edits of the ledger's `
 ## A cut's namesakes
 
 `t58_*` demanded that `/Volumes/X/A001.wav` be ready with `film/A001.wav`, which is T58. It now demands a refusal there, and makes its old check with a folder that matches too.
+
+## A rename that Samba hears in two reads
+
+`r15_an_smb_client_is_notified_*` demanded that Samba pair a rename's two events, which it does only if one read brings both (F30). It now demands either both halves of the pair, or exactly a removal and an addition with no write.
+A deletion and a creation by the mount would be heard with a write.

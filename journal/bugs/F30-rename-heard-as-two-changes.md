@@ -4,8 +4,9 @@
 
 **Showed.** It heard `f` removed and `g` added. The next 96 runs passed.
 
-**Cause.** Not traced.
+**Cause.** Linux queues a rename's two events one after the other. Samba (`inotify_handler` in `notify_inotify.c`) pairs them only if one read brings both, and otherwise tells a removal and an addition.
+On a local disk of a busy machine, a reader got 16 of 3,000 renames in two reads. In the failed run `g` was not heard as written, as a file that the mount tells as made is. So the mount had told a rename.
 
-**Fix.** None.
+**Fix.** None in the product. The test demanded more than Samba gives on any disk.
 
-**Test.** That test, which is unchanged.
+**Test.** That test now also accepts the split pair, provided that no write follows it.

@@ -450,11 +450,19 @@ fn r15_an_smb_client_is_notified_of_a_workstations_changes() {
         sync(&b, &a);
         watcher.lines.try_iter().any(|it| it == "0003 old")
     });
-    for (script, action) in
-        [("echo 1 > p/f", "0001 f"), ("mv p/f p/g", "0005 g"), ("rm p/g", "0002 g")]
-    {
+    let heard_until = |script, words| {
         b.shell(script);
         b.sync();
-        watcher.until(action);
-    }
+        watcher.until(words)
+    };
+    heard_until("echo 1 > p/f", "0001 f");
+    b.shell("mv p/f p/g");
+    b.sync();
+    let mut heard = heard_until("mkdir p/end", "0001 end");
+    heard.retain(|it| it != "0003 f" && it != "0003 old");
+    // Samba pairs Linux's two events only if one read brings both. A file that was made, and not
+    // renamed, would also be heard as written.
+    let is_paired = heard.starts_with(&["0004 f".into(), "0005 g".into()]);
+    assert!(is_paired || heard == ["0002 f", "0001 g"], "{heard:?}");
+    heard_until("rm p/g", "0002 g");
 }
