@@ -35,6 +35,7 @@ impl Drive {
             return Err(Errno::Forbidden.because("it was this workstation's last user's"));
         }
         stat.iter().for_each(|it| self.note_shown(it.node));
+        self.note_looked_at(&spot);
         self.settled(now, stat.ok_or_else(not_found)?)
     }
 

@@ -67,6 +67,15 @@ impl Drive {
         self.way_in_trees(folder).is_some()
     }
 
+    /// Whether some `rushes changes` prints what happens to it.
+    pub(crate) fn is_told_to_trees(&self, entry: &Entry) -> bool {
+        let tops = &self.watching.trees.tops;
+        self.way_in_trees(entry.parent).is_some_and(|(_, mut path)| {
+            path.0.push(entry.name.clone());
+            tops.iter().any(|top| is_within(&path, top))
+        })
+    }
+
     fn way_in_trees(&self, folder: FileId) -> Option<(Vec<FileId>, DrivePath)> {
         let Trees { tops, told, .. } =
             Some(&self.watching.trees).filter(|it| !it.tops.is_empty())?;

@@ -1,14 +1,15 @@
 //! The last whole version of a pinned file, kept while a colleague's next one is on its way.
 //!
 //! If the link goes first, the mirror returns to it, as if the news had never come. That is allowed
-//! only while nothing here can know better: no program has been shown the next version, and no `sync`,
+//! only while nothing here can know better: no program has been shown or told of what came next, and no `sync`,
 //! lock or marker has vouched for it.
 
 use rushes_format::FileRef;
-use rushes_ledger::{Content, Entry, FileId, OpId, Time, Update};
+use rushes_ledger::{Content, Entry, FileId, OpId, Place, Spot, Time, Update};
 use rushes_rows::Table;
 use serde::{Deserialize, Serialize};
 
+use super::shown_as;
 use crate::state::mirror::Freshness;
 use crate::{Drive, NodeId, Now};
 
@@ -18,6 +19,9 @@ type IsPinned = Box<dyn Fn(FileRef) -> bool + Send + Sync>;
 pub(crate) struct Standby {
     whole: Entry,
     awaited: OpId,
+    /// The names that going back would fill or empty: those that it has had since, and its sides'.
+    #[serde(default)]
+    places: Vec<Place>,
 }
 
 #[derive(Default)]
@@ -82,6 +86,14 @@ impl Drive {
         }
     }
 
+    pub(crate) fn note_looked_at(&mut self, spot: &Spot) {
+        if !self.standbys.is_private {
+            let is_here = |it: &Place| it.folder == spot.folder && it.spot() == *spot;
+            let shown = self.standbys.all.iter().filter(|it| it.1.places.iter().any(is_here));
+            Vec::from_iter(shown.map(|it| *it.0)).into_iter().for_each(|it| self.end_standby(it));
+        }
+    }
+
     /// The mirror's entry for `file` was `old`, and may have just changed.
     pub(super) fn review_standby(&mut self, file: FileId, old: Option<Entry>, index: u64) {
         let Some(new) = self.mirror.entry(file).filter(|it| Some(*it) != old.as_ref()) else {
@@ -93,38 +105,52 @@ impl Drive {
             self.standbys.vouched_time = self.standbys.vouched_time.max(Some(new.committed));
             return self.end_standbys(|drive, entry| drive.is_marked(marked, entry.parent));
         }
-        let is_plain =
-            |it: &Entry| it.content.blocks().is_some() && !it.is_conflicted() && !it.is_growing();
+        let is_plain = |it: &Entry| it.content.blocks().is_some() && !it.is_growing();
         let may_wait = is_plain(new)
             && new.author.machine != self.machine
+            && new.sides.iter().all(|it| it.author.machine != self.machine)
+            && !self.is_told_to_trees(new)
             && !self.settings.is_lock(&new.name)
             && index > self.standbys.vouched_index
             && Some(new.committed) > self.standbys.vouched_time;
         let goes_on = |old: &Entry| {
-            is_plain(old) && old.place() == new.place() && old.committed <= new.committed
+            is_plain(old) && old.parent == new.parent && old.committed <= new.committed
         };
         let (Some(old), awaited) = (old.filter(|it| may_wait && goes_on(it)), new.made_by) else {
             return self.end_standby(file);
         };
         let is_new_content = old.content != new.content;
+        let places = match shown_as(&old).eq(shown_as(new)) {
+            true => Vec::new(),
+            false => shown_as(&old).chain(shown_as(new)).collect(),
+        };
         if let Some(standby) = self.standbys.all.edit(&file) {
             standby.awaited = awaited;
-        } else if is_new_content && self.standbys.is_pinned(&old) {
-            self.standbys.all.insert(file, Standby { whole: old, awaited });
+            standby.places.retain(|it| !places.contains(it));
+            standby.places.extend(places);
+        } else if is_new_content && !old.is_conflicted() && self.standbys.is_pinned(&old) {
+            self.standbys.all.insert(file, Standby { whole: old, awaited, places });
         }
     }
 
     /// Their folders are listed again before they are next used online.
     pub(super) fn return_to_standbys(&mut self, now: Now) {
         for file in Vec::from_iter(self.standbys.all.keys().copied()) {
-            let Some(Standby { whole, awaited }) = self.standbys.all.remove(&file) else {
+            let Some(Standby { whole, awaited, places }) = self.standbys.all.remove(&file) else {
                 continue;
             };
             let spot = whole.place().spot();
-            if self.mirror.entry(file).is_some_and(|it| it.made_by == awaited)
+            let is_idle = |it: Spot| {
+                self.queue.last_at(&it).is_none() && self.drafts.at(&it).next().is_none()
+            };
+            if self
+                .mirror
+                .entry(file)
+                .is_some_and(|it| it.made_by == awaited && !self.is_told_to_trees(it))
+                && !self.is_told_to_trees(&whole)
+                && self.mirror.at(&spot).is_none_or(|it| it == file)
                 && self.standbys.is_pinned(&whole)
-                && self.queue.last_at(&spot).is_none()
-                && self.drafts.at(&spot).next().is_none()
+                && places.iter().map(Place::spot).chain([spot]).all(is_idle)
                 && let Some(listing) = self.mirror.listings.edit_volatile(&whole.parent)
             {
                 listing.freshness = Freshness::Stale;

@@ -309,6 +309,30 @@ fn v11_a_file_is_listed_at_its_old_name_if_the_link_fails_while_it_is_sought() {
 }
 
 #[test]
+fn known_bug_v11_a_sought_file_whose_name_was_refilled_shows_nowhere_if_the_link_fails() {
+    let (hub, mut a) = miss_a_move(true, true);
+    a.slow_listing = Some(hub.entry("p/y").id);
+    a.names("p/x");
+    a.disconnect();
+    assert!(a.stat("p/x/f").is_ok());
+    assert_eq!(a.stat("p/y/f").err(), Some(Errno::NotFound));
+}
+
+#[test]
+fn known_bug_v16_a_replaced_folder_shows_older_files_if_the_link_fails_before_its_listing() {
+    let (hub, mut a, mut b) = pair_with(&["p/delivery", "p/staging"]);
+    a.restart();
+    a.names("p");
+    a.slow_listing = Some(hub.entry("p/staging").id);
+    b.write(&process(), "p/staging/reel", "new");
+    b.rename(&process(), "p/delivery", "p/old").unwrap();
+    b.rename(&process(), "p/staging", "p/delivery").unwrap();
+    sync(&mut b, &mut a);
+    a.disconnect();
+    assert!(a.names("p/delivery").is_empty());
+}
+
+#[test]
 fn v11_and_a_marker_that_is_ahead_of_its_frames_then_is_told_of() {
     for is_cut_off in [false, true] {
         let (hub, mut a, mut b) = pair_with(&["p/frames"]);

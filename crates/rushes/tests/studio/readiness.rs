@@ -331,3 +331,107 @@ fn d74_a_save_from_the_last_whole_version_conflicts_and_none_shows_beside_a_newe
     wait_until("it conflicts", || author.conflicts().len() == 1);
     assert!(author.read(cut) == random_bytes(1, 33 * MIB));
 }
+
+/// The pinned `film/cut` has been saved again, too large to arrive. The desk hears of that and of `next`.
+fn pin_left_behind(next: impl Fn(&Studio, &Workstation)) -> (Studio, Workstation, Workstation) {
+    let offices = Studio::spec(&[("soho", 1), ("leith", 2)]);
+    let studio = Studio::up(&Spec { cache_bytes: 32 * MIB, ..offices });
+    let [desk, author, rival] = ["soho-1", "leith-1", "leith-2"].map(|it| studio.workstation(it));
+    share(&author, &desk, ["film/cut"]);
+    desk.rushes(&["pin", "film"]);
+    rival.sync();
+    rival.read("film/cut");
+    author.write("film/cut", random_bytes(1, 33 * MIB));
+    author.sync();
+    next(&studio, &author);
+    author.sync();
+    author.write("film/last", "last");
+    wait_until("it has heard of all", || desk.path("film/last").exists());
+    (studio, desk, author)
+}
+
+#[test]
+fn d74_a_pinned_file_that_was_renamed_too_is_as_it_was_unless_a_program_has_missed_it() {
+    let rename = |_: &Studio, author: &Workstation| _ = author.shell("mv film/cut film/reel");
+    let (studio, desk, author) = pin_left_behind(rename);
+    studio.go_offline(&desk);
+    assert_eq!(names_in(desk.path("film")), ["cut", "last"]);
+    assert_eq!(desk.text("film/cut"), "v1");
+    desk.write("film/cut", "offline");
+    studio.go_online(&desk);
+    let has_it = |name: &String| author.read(format!("film/{name}")) == b"offline";
+    wait_until("its save shows", || names_in(author.path("film")).iter().any(has_it));
+    assert!(author.read("film/reel") == random_bytes(1, 33 * MIB));
+    wait_until("both agree", || names_in(desk.path("film")) == names_in(author.path("film")));
+    drop(studio);
+
+    let (studio, desk, _) = pin_left_behind(rename);
+    assert!(!desk.path("film/cut").exists());
+    studio.go_offline(&desk);
+    assert_eq!(names_in(desk.path("film")), ["last", "reel"]);
+}
+
+#[test]
+fn d74_a_pinned_file_that_was_conflicted_too_is_as_it_was() {
+    let (studio, desk, author) = pin_left_behind(|studio, author| {
+        studio.workstation("leith-2").write("film/cut", "rival");
+        wait_until("it conflicts", || author.conflicts().len() == 1);
+    });
+    studio.go_offline(&desk);
+    assert_eq!(desk.text("film/cut"), "v1");
+    desk.write("film/cut", "offline");
+    studio.go_online(&desk);
+    for it in [&author, &desk] {
+        wait_until("there are two sides", || names_in(it.path("film")).len() == 4);
+    }
+    assert!(author.read("film/cut") == random_bytes(1, 33 * MIB));
+}
+
+#[test]
+fn f33_a_pin_that_is_behind_takes_back_nothing_that_changes_tells_of() {
+    let (studio, desk, author) = pin_left_behind(|_, _| {});
+    let watcher = Watcher::start(rushes(&["changes"]).arg(desk.path("film")));
+    watcher.until("");
+    studio.go_offline(&desk);
+    studio.go_online(&desk);
+    author.write("film/end", "end");
+    let told = watcher.until("film/end");
+    assert!(told.iter().all(|it| !it.contains("film/cut")), "{told:?}");
+}
+
+#[test]
+fn known_bug_d74_a_warmed_file_has_no_last_whole_version() {
+    let (studio, desk, author) = far_pair(256 * MIB);
+    share(&author, &desk, ["film/cut"]);
+    desk.rushes(&["warm", "film"]);
+    studio.kill(&[&desk.name]).unwrap();
+    author.write("film/cut", random_bytes(1, 2 * MIB));
+    author.rushes(&["sync", "--archived"]);
+    studio.kill(&["store-1"]).unwrap();
+    studio.start(&[&desk.name]).unwrap();
+    wait_for_words(&desk, "warming", "it lacks cut");
+    studio.go_offline(&desk);
+    assert_eq!(errno(fs::read(desk.path("film/cut")).map(drop)), libc::EIO);
+}
+
+#[test]
+fn d114_a_pin_has_a_folder_that_left_and_came_back_between_two_reviews() {
+    let mut spec = Studio::spec(&[("soho", 1), ("leith", 1)]);
+    spec.links.uplink = Some("20mbit".parse().unwrap());
+    let studio = Studio::up(&spec);
+    let (desk, author) = (studio.workstation("soho-1"), studio.workstation("leith-1"));
+    share(&author, &desk, ["film/sound/a"]);
+    desk.rushes(&["pin", "film"]);
+    author.write("film/reel", random_bytes(1, 12 * MIB));
+    wait_for_words(&desk, "pins", "bringing it");
+    author.shell("rm -r film/sound");
+    author.sync();
+    author.rushes(&["restore", "film/sound"]);
+    author.sync();
+    wait_for_words(&desk, "pins", "ready, 12");
+    author.write("film/sound/b", "later");
+    sync(&author, &desk);
+    wait_for_words(&desk, "pins", "ready, 12");
+    studio.go_offline(&desk);
+    assert_eq!(["a", "b"].map(|it| desk.text(format!("film/sound/{it}"))), ["v1", "later"]);
+}

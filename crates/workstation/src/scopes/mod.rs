@@ -167,7 +167,10 @@ impl Followed {
     }
 
     fn handle(&mut self, owner: Owner, update: &Update) {
-        if self.chain.contains(&update.file()) {
+        // Its listing goes with it, and it may be back before the next review looks at its name.
+        let has_lost_folder =
+            matches!(update, Update::Absent { file, .. } if self.folders.contains(file));
+        if has_lost_folder || self.chain.contains(&update.file()) {
             return self.request_walk();
         } else if self.hears_of_names(owner) || !self.is_touched_by(update) {
             // The drive tells of the names that it has changed.
