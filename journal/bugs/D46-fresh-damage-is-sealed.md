@@ -14,4 +14,4 @@
 
 **Cost.** Most saves are now read from the page cache twice, and checksummed twice. This was not timed.
 
-**Limit.** A program's read still trusts bytes for 30 s.
+**Since.** [Nothing is trusted](U31-fresh-damage-is-read.md).

@@ -4,10 +4,12 @@
 //! The spool is cut into cells. Each cell has one run, from its first written byte to its last,
 //! with the gaps between them counted as the zeros that they read as. A CRC is linear, so a write
 //! into a run updates it from the old and new bytes alone, whatever the order of the writes.
+//!
+//! Records keep only the runs. In memory each also has a sum for every short *strip* of it, so that
+//! each read can check the very bytes that it returns.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
-use std::time::{Duration, Instant};
 
 use crc32fast::Hasher;
 use serde::{Deserialize, Serialize};
@@ -17,18 +19,8 @@ const MIN_CELL_BYTES: u64 = 256 << 10;
 const MAX_CELL_BYTES: u64 = 128 << 20;
 const CELLS_PER_DOUBLING: u64 = 16;
 
-/// Bytes written or checked this lately are taken to be still in memory, and are not read twice.
-const TRUST_TIME: Duration = Duration::from_secs(30);
-
-/// Sealing makes any damage a version for good. So it trusts a run only for a time that grows with its
-/// length, which is enough to keep one of many blocks from being read again for each.
-const SEALING_TRUST_BYTES_PER_S: f64 = 16e6;
-
-#[derive(Clone, Copy)]
-pub(crate) enum Purpose {
-    Reading,
-    Sealing,
-}
+/// A read takes whole strips from the disk, and each that is queued takes four bytes of memory.
+const STRIP_BYTES: u64 = 32 << 10;
 
 /// Start, end and CRC-32. A tuple, so that a record does not name the fields of each.
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -36,8 +28,40 @@ pub(crate) struct Run(pub u64, pub u64, pub u32);
 
 #[derive(Default)]
 pub(crate) struct Checksums {
-    /// Each with the time when it was last known to be sound.
-    by_start: BTreeMap<u64, (Run, Option<Instant>)>,
+    /// One from a record has no strips until it has been read whole.
+    by_start: BTreeMap<u64, (Run, Option<Strips>)>,
+}
+
+/// The sums of neighbouring strips. Zeros add nothing to one, and adding bytes twice takes them out.
+#[derive(Clone, Default, PartialEq, Eq)]
+pub(crate) struct Strips {
+    first: u64,
+    sums: Vec<u32>,
+}
+
+impl Strips {
+    pub fn add(&mut self, mut offset: u64, mut data: &[u8]) {
+        while !data.is_empty() {
+            let (strip, room) = (offset / STRIP_BYTES, STRIP_BYTES - offset % STRIP_BYTES);
+            let (part, rest) = data.split_at(data.len().min(room as usize));
+            let mut hasher = Hasher::new_with_initial(!0);
+            hasher.update(part);
+            *self.sum_of(strip) ^= shift(!hasher.finalize(), room - part.len() as u64);
+            (offset, data) = (offset + room, rest);
+        }
+    }
+
+    fn sum_of(&mut self, strip: u64) -> &mut u32 {
+        if self.sums.is_empty() {
+            self.first = strip;
+        } else if strip < self.first {
+            self.sums.splice(..0, (strip..self.first).map(|_| 0));
+            self.first = strip;
+        }
+        let at = (strip - self.first) as usize;
+        self.sums.resize(self.sums.len().max(at + 1), 0);
+        &mut self.sums[at]
+    }
 }
 
 impl Run {
@@ -75,37 +99,42 @@ impl Checksums {
     pub fn add(&mut self, offset: u64, old: &[u8], data: &[u8]) {
         for part in cut_at_cells(offset..offset + data.len() as u64) {
             let within = (part.start - offset) as usize..(part.end - offset) as usize;
-            let old = Run::of(part.start, old.get(within.clone()).unwrap_or_default());
-            let new = Run::of(part.start, &data[within]);
+            let both = [old.get(within.clone()).unwrap_or_default(), &data[within]];
+            let [old, new] = both.map(|it| Run::of(part.start, it));
             let in_cell = self.by_start.range(cell_of(part.start)).next().map(|(&start, _)| start);
-            let (run, sound_at) = (in_cell.and_then(|start| self.by_start.remove(&start)))
-                .unwrap_or((Run::of(part.start, &[]), Some(Instant::now())));
+            let (run, mut strips) = (in_cell.and_then(|start| self.by_start.remove(&start)))
+                .unwrap_or((Run::of(part.start, &[]), Some(Strips::default())));
+            if let Some(strips) = &mut strips {
+                both.iter().for_each(|it| strips.add(part.start, it));
+            }
             let span = run.0.min(part.start)..run.1.max(part.end);
             let crc = run.crc_within(&span) ^ old.crc_within(&span) ^ new.crc_within(&span);
-            self.by_start.insert(span.start, (Run(span.start, span.end, crc), sound_at));
+            self.by_start.insert(span.start, (Run(span.start, span.end, crc), strips));
         }
     }
 
-    /// The runs that touch `range` and are due a check.
-    pub fn doubted(&self, range: Range<u64>, purpose: Purpose) -> Vec<Run> {
-        let is_due = |&&(Run(start, end, _), sound_at): &&(Run, Option<Instant>)| {
-            let trust_time = match purpose {
-                Purpose::Reading => TRUST_TIME,
-                Purpose::Sealing => {
-                    Duration::from_secs_f64((end - start) as f64 / SEALING_TRUST_BYTES_PER_S)
-                }
-            };
-            sound_at.is_none_or(|at| at.elapsed() > trust_time)
+    pub fn runs_without_strips(&self, range: Range<u64>) -> Vec<Run> {
+        self.touching(range).filter(|it| it.1.is_none()).map(|it| it.0).collect()
+    }
+
+    pub fn note_strips(&mut self, run: Run, strips: Strips) {
+        if let Some(entry) = self.by_start.get_mut(&run.0).filter(|it| it.0 == run) {
+            entry.1 = Some(strips);
+        }
+    }
+
+    /// The strips under `range`, with the bytes that they are the sums of.
+    pub fn strips(&self, range: Range<u64>) -> Vec<(Range<u64>, Strips)> {
+        let start = range.start - range.start % STRIP_BYTES;
+        let end = range.end.next_multiple_of(STRIP_BYTES);
+        let within = |(run, all): &(Run, Option<Strips>)| {
+            let (all, span) = (all.as_ref()?, run.0.max(start)..run.1.min(end));
+            let (first, last) = (span.start / STRIP_BYTES, (span.end - 1) / STRIP_BYTES);
+            let sums =
+                all.sums[(first - all.first) as usize..=(last - all.first) as usize].to_vec();
+            Some((span, Strips { first, sums }))
         };
-        self.touching(range).filter(is_due).map(|(run, _)| *run).collect()
-    }
-
-    pub fn note_sound(&mut self, run: Run) {
-        self.by_start.entry(run.0).and_modify(|(_, sound_at)| *sound_at = Some(Instant::now()));
-    }
-
-    pub fn note_unsound(&mut self, run: Run) {
-        self.by_start.entry(run.0).and_modify(|(_, sound_at)| *sound_at = None);
+        self.touching(range).filter_map(within).collect()
     }
 
     pub fn runs(&self) -> Vec<Run> {
@@ -120,7 +149,7 @@ impl Checksums {
     }
 
     /// Last first.
-    fn touching(&self, range: Range<u64>) -> impl Iterator<Item = &(Run, Option<Instant>)> {
+    fn touching(&self, range: Range<u64>) -> impl Iterator<Item = &(Run, Option<Strips>)> {
         let before_end = self.by_start.range(..range.end).rev().map(|(_, entry)| entry);
         before_end.take_while(move |(run, _)| run.1 > range.start)
     }

@@ -14,6 +14,7 @@ use tokio::task::spawn_blocking;
 use crate::background;
 use crate::extents::{Extents, Source};
 use crate::memo::{Cut, Memo};
+use crate::spool::Spool;
 
 /// One save alone can keep every sealing thread busy.
 pub(crate) const BLOCKS_IN_FLIGHT: usize = background::MAX_THREADS;
@@ -40,7 +41,7 @@ impl rushes_cutter::Source for Content {
             return Ok(bytes.to_vec());
         }
         let mut bytes = vec![0; (range.end - range.start) as usize];
-        self.slice(&range).read_staged(&mut bytes)?;
+        self.slice(&range).read_staged(Spool::read_unchecked, &mut bytes)?;
         crate::stored::copy_overlap(0, &self.head, range.start, &mut bytes);
         Ok(bytes)
     }

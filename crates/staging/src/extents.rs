@@ -10,8 +10,11 @@ use rushes_format::FileRef;
 use serde::{Deserialize, Serialize};
 
 use crate::area::Folder;
-use crate::checksums::{Purpose, Run};
+use crate::checksums::Run;
 use crate::spool::{Spool, SpoolName};
+
+/// [`Spool::read`] or [`Spool::read_unchecked`].
+pub(crate) type Reading = fn(&Spool, u64, &mut [u8]) -> io::Result<()>;
 
 /// One stretch of a read.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -108,22 +111,13 @@ impl Extent {
         }
     }
 
-    /// See [`Spool::check`].
-    pub fn check(&self) -> io::Result<()> {
-        self.check_for(Purpose::Reading)
-    }
-
-    fn check_for(&self, purpose: Purpose) -> io::Result<()> {
-        self.spooled().map_or(Ok(()), |(spool, range)| spool.check(range, purpose))
-    }
-
-    pub fn read(&self) -> io::Result<Piece> {
+    pub fn read(&self, read: Reading) -> io::Result<Piece> {
         Ok(match &self.source {
             &Source::Stored { file, offset } => Piece::Stored { file, offset, len: self.len },
             Source::Inline(bytes) => Piece::Bytes(bytes.clone()),
             Source::Spooled { spool, offset } => {
                 let mut bytes = vec![0; self.len as usize];
-                spool.read(*offset, &mut bytes)?;
+                read(spool, *offset, &mut bytes)?;
                 Piece::Bytes(bytes.into())
             }
         })
@@ -265,7 +259,9 @@ impl Extents {
             starts.map(|start| extent.clip(&(start..start + STEP_BYTES)))
         });
         let is_lost = |error: io::Error| error.raw_os_error() == Some(libc::EIO);
-        for part in Vec::from_iter(parts.filter(|part| part.read().is_err_and(is_lost))) {
+        for part in Vec::from_iter(
+            parts.filter(|part| part.read(Spool::read_unchecked).is_err_and(is_lost)),
+        ) {
             self.clear(part.start..part.end());
         }
     }
@@ -275,20 +271,15 @@ impl Extents {
         self.len = len;
     }
 
-    /// See [`Spool::check`].
-    pub fn check(&self) -> io::Result<()> {
-        self.iter().try_for_each(Extent::check)
-    }
-
-    /// Every byte, in order, unchecked.
-    pub fn read(&self) -> io::Result<Vec<Piece>> {
+    /// Every byte, in order.
+    pub fn read(&self, read: Reading) -> io::Result<Vec<Piece>> {
         let mut pieces = Vec::with_capacity(self.by_start.len());
         let mut position = 0;
         for extent in self.iter() {
             if extent.start > position {
                 pieces.push(Piece::Zeros(extent.start - position));
             }
-            pieces.push(extent.read()?);
+            pieces.push(extent.read(read)?);
             position = extent.end();
         }
         if self.len > position {
@@ -298,23 +289,22 @@ impl Extents {
     }
 
     /// Puts the bytes that are on this machine in their places in `buffer`.
-    pub fn read_staged(&self, buffer: &mut [u8]) -> io::Result<()> {
+    pub fn read_staged(&self, read: Reading, buffer: &mut [u8]) -> io::Result<()> {
         for extent in self.iter() {
             let part = &mut buffer[extent.start as usize..extent.end() as usize];
             match &extent.source {
                 Source::Stored { .. } => {}
                 Source::Inline(bytes) => part.copy_from_slice(bytes),
-                Source::Spooled { spool, offset } => spool.read(*offset, part)?,
+                Source::Spooled { spool, offset } => read(spool, *offset, part)?,
             }
         }
         Ok(())
     }
 
-    /// Every byte, given the stored ones if there are any. See [`Spool::check`].
+    /// Every byte, given the stored ones if there are any. See [`Spool::read`].
     pub fn read_checked(&self, stored_bytes: Option<Vec<u8>>) -> io::Result<Vec<u8>> {
-        self.iter().try_for_each(|extent| extent.check_for(Purpose::Sealing))?;
         let mut bytes = stored_bytes.unwrap_or_else(|| vec![0; self.len as usize]);
-        self.read_staged(&mut bytes).map(|()| bytes)
+        self.read_staged(Spool::read, &mut bytes).map(|()| bytes)
     }
 
     /// The bytes that it takes from each stored file.

@@ -84,10 +84,7 @@ impl Snapshot {
     /// the disk has altered or lost some.
     pub fn read(&self, offset: u64, len: u64) -> io::Result<Vec<Piece>> {
         let slice = self.extents.slice(offset, len);
-        if !self.is_remains {
-            slice.check()?;
-        }
-        slice.read()
+        slice.read(if self.is_remains { Spool::read_unchecked } else { Spool::read })
     }
 
     /// As [`Self::read`], with the bytes that stored files hold.
@@ -156,8 +153,14 @@ impl Snapshot {
         copy.set_len(self.len())?;
         for block in (0..self.len()).step_by(DATA_BLOCK_BYTES as usize) {
             for extent in self.extents.within(block..block + DATA_BLOCK_BYTES) {
-                soundness = soundness.and_then(|()| extent.check());
-                match extent.read() {
+                let piece = match extent.read(Spool::read) {
+                    Err(error) => {
+                        soundness = soundness.and(Err(error));
+                        extent.read(Spool::read_unchecked)
+                    }
+                    sound => sound,
+                };
+                match piece {
                     Err(error) => soundness = soundness.and(Err(error)),
                     Ok(Piece::Bytes(bytes)) => copy.write_all_at(&bytes, extent.start)?,
                     Ok(Piece::Zeros(_)) => {}

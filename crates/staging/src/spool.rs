@@ -16,7 +16,7 @@ use parking_lot::{Mutex, RwLock};
 use serde::{Deserialize, Serialize};
 
 use crate::area::Folder;
-use crate::checksums::{Checksums, Purpose, Run};
+use crate::checksums::{Checksums, Run, Strips};
 use crate::descriptors;
 use crate::draft::MAX_INLINE_BYTES;
 
@@ -173,8 +173,8 @@ impl Spool {
         self.flushing.store(false, SeqCst);
     }
 
-    /// Fails with `InvalidData` if the disk has lost the bytes. They are not checked.
-    pub fn read(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
+    /// Fails with `InvalidData` if the disk has lost the bytes.
+    pub fn read_unchecked(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
         self.open().and_then(|file| file.read_exact_at(buffer, offset)).map_err(|error| {
             if !matches!(error.kind(), io::ErrorKind::NotFound | io::ErrorKind::UnexpectedEof) {
                 return error;
@@ -185,46 +185,71 @@ impl Spool {
         })
     }
 
-    /// Fails with `InvalidData` if the disk has altered bytes in or near the range.
-    pub fn check(&self, range: Range<u64>, purpose: Purpose) -> io::Result<()> {
-        let _checking = self.checking.lock();
-        let doubted = self.checksums.lock().doubted(range.clone(), purpose);
-        let mut is_sound = true;
-        for run in doubted {
-            match self.run_on_disk(run.0..run.1)? == run {
-                true => self.checksums.lock().note_sound(run),
-                false => is_sound = false,
+    /// Fails with `InvalidData` if the disk has lost or altered bytes in or near the range.
+    pub fn read(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
+        let (_kept_open, range) = (self.open(), offset..offset + buffer.len() as u64);
+        self.find_strips(range.clone())?;
+        let strips = self.checksums.lock().strips(range.clone());
+        // A write may have raced with the first attempt. None can with the second.
+        self.read_against(strips, offset, buffer).or_else(|_| {
+            let checksums = self.checksums.lock();
+            self.read_against(checksums.strips(range), offset, buffer)
+        })
+    }
+
+    fn read_against(
+        &self,
+        expected: Vec<(Range<u64>, Strips)>,
+        offset: u64,
+        buffer: &mut [u8],
+    ) -> io::Result<()> {
+        self.read_unchecked(offset, buffer)?;
+        for (span, strips) in expected {
+            let (start, end) = (span.start.max(offset), span.end.min(offset + buffer.len() as u64));
+            let mut found = Strips::default();
+            found.add(start, &buffer[(start - offset) as usize..(end - offset) as usize]);
+            for edge in [span.start..start, end..span.end] {
+                let mut bytes = vec![0; (edge.end - edge.start) as usize];
+                self.read_unchecked(edge.start, &mut bytes)?;
+                found.add(edge.start, &bytes);
             }
-        }
-        if is_sound {
-            return Ok(());
-        }
-        // A write may have raced with that. This time none can.
-        let mut checksums = self.checksums.lock();
-        for run @ Run(start, end, _) in checksums.doubted(range, purpose) {
-            if self.run_on_disk(start..end)? != run {
-                checksums.note_unsound(run);
-                let path = path_of(&self.folder, self.name);
-                let problem = format!(
-                    "the disk has altered {} between bytes {start} and {end}",
-                    path.display()
-                );
-                return Err(io::Error::new(io::ErrorKind::InvalidData, problem));
+            if found != strips {
+                return Err(self.altered(span));
             }
-            checksums.note_sound(run);
         }
         Ok(())
     }
 
-    fn run_on_disk(&self, range: Range<u64>) -> io::Result<Run> {
+    fn find_strips(&self, range: Range<u64>) -> io::Result<()> {
+        let _checking = self.checking.lock();
+        let runs = self.checksums.lock().runs_without_strips(range);
+        for run in runs {
+            match self.run_on_disk(run.0..run.1)? {
+                (found, strips) if found == run => self.checksums.lock().note_strips(run, strips),
+                _ => return Err(self.altered(run.0..run.1)),
+            }
+        }
+        Ok(())
+    }
+
+    fn altered(&self, Range { start, end }: Range<u64>) -> io::Error {
+        let path = path_of(&self.folder, self.name);
+        let problem =
+            format!("the disk has altered {} between bytes {start} and {end}", path.display());
+        io::Error::new(io::ErrorKind::InvalidData, problem)
+    }
+
+    fn run_on_disk(&self, range: Range<u64>) -> io::Result<(Run, Strips)> {
+        let mut strips = Strips::default();
         let (_kept_open, mut hasher) = (self.open(), crc32fast::Hasher::new());
         let mut buffer = vec![0; CHECK_BUFFER_BYTES.min(range.end - range.start) as usize];
         for offset in range.clone().step_by(CHECK_BUFFER_BYTES as usize) {
             let part = &mut buffer[..CHECK_BUFFER_BYTES.min(range.end - offset) as usize];
-            self.read(offset, part)?;
+            self.read_unchecked(offset, part)?;
             hasher.update(part);
+            strips.add(offset, part);
         }
-        Ok(Run(range.start, range.end, hasher.finalize()))
+        Ok((Run(range.start, range.end, hasher.finalize()), strips))
     }
 
     /// For a spool of an earlier run: takes the bytes in `range` that have no checksum as they are
@@ -232,7 +257,7 @@ impl Spool {
     pub fn complete_checksums(&self, range: Range<u64>) -> io::Result<bool> {
         let gaps = self.checksums.lock().uncovered(range);
         let runs: Vec<_> =
-            gaps.into_iter().map(|gap| self.run_on_disk(gap)).collect::<Result<_, _>>()?;
+            gaps.into_iter().map(|gap| Ok(self.run_on_disk(gap)?.0)).collect::<io::Result<_>>()?;
         if !runs.is_empty() {
             self.restore_checksums(&runs);
         }

@@ -441,6 +441,35 @@ async fn a_save_that_is_altered_just_after_it_was_written_is_not_sealed() {
 }
 
 #[tokio::test]
+async fn u31_damage_is_noticed_however_lately_the_bytes_were_written_or_checked() {
+    let rng = &mut StdRng::seed_from_u64(31);
+    for round in 0..12 {
+        let ((folder, staging), store) = (started(), Store::default());
+        let (draft, mut content) = (staging.draft(1, &Snapshot::default()), vec![0; MIB as usize]);
+        for start in (0..40).map(|_| rng.random_range(0..MIB - 70_000)).collect::<Vec<_>>() {
+            let bytes = noise(rng, 1 + start % 70_000);
+            draft.write(start, &bytes).unwrap();
+            content[start as usize..][..bytes.len()].copy_from_slice(&bytes);
+        }
+        let at = rng.random_range(0..MIB);
+        draft.write(at, &[content[at as usize]]).unwrap();
+        draft.set_len(MIB).unwrap();
+        let mut snapshot = draft.snapshot().unwrap();
+        let restarted = (round % 2 == 1).then(|| Staging::open(folder.path()).unwrap());
+        restarted.iter().for_each(|it| snapshot = it.decode(&snapshot.encode()).unwrap());
+        assert!(store.content(&snapshot).await == content);
+        let spool = std::fs::File::options().write(true).open(folder.path().join("1-0.spool"));
+        std::os::unix::fs::FileExt::write_all_at(&spool.unwrap(), &[!content[at as usize]], at)
+            .unwrap();
+        let read = [snapshot.read(at, 1).err(), draft.read(0, MIB).err()];
+        let sealed = snapshot.seal(&sealer(), &store, &mut store.clone()).await;
+        for failure in read.into_iter().chain([sealed.err()]) {
+            assert_eq!(failure.map(|it| it.kind()), Some(io::ErrorKind::InvalidData), "{round}");
+        }
+    }
+}
+
+#[tokio::test]
 async fn every_one_of_many_scattered_writes_is_checked() {
     let (folder, staging) = started();
     let draft = staging.draft(1, &Snapshot::default());

@@ -8,6 +8,7 @@ use std::ops::Range;
 
 use super::{Draft, State};
 use crate::extents::{Piece, Source};
+use crate::spool::Spool;
 
 /// Fewer records than this cost less than a sync.
 const MIN_REPEATS: u64 = 16;
@@ -50,8 +51,7 @@ impl Draft {
         for run in runs.into_iter().rev() {
             let (slice, mut bytes) =
                 (state.extents.slice(run.start, run.end - run.start), Vec::new());
-            slice.check()?;
-            for piece in slice.read()? {
+            for piece in slice.read(Spool::read)? {
                 let Piece::Bytes(piece) = piece else { return Ok(()) };
                 bytes.extend(piece);
             }

@@ -25,6 +25,7 @@ use crate::extents::{Extent, Extents, Piece, Source};
 use crate::held::Share;
 use crate::memo::Memo;
 use crate::snapshot::Snapshot;
+use crate::spool::Spool;
 pub use writing::Spooling;
 use writing::Top;
 
@@ -122,9 +123,7 @@ impl Draft {
 
     /// Up to `len` bytes from `offset`; fewer only at the end of the file.
     pub fn read(&self, offset: u64, len: u64) -> io::Result<Vec<Piece>> {
-        let slice = self.slice(offset, len);
-        slice.check()?;
-        slice.read()
+        self.slice(offset, len).read(Spool::read)
     }
 
     /// The committed contents that it takes bytes from.
@@ -254,8 +253,7 @@ impl Draft {
                 let Some((spool, range)) = extent.spooled() else { continue };
                 let synced_bytes = spool.durable_below().saturating_sub(range.start);
                 for rest in state.extents.within(extent.start + synced_bytes..extent.end()) {
-                    rest.check()?;
-                    if let Piece::Bytes(bytes) = rest.read()? {
+                    if let Piece::Bytes(bytes) = rest.read(Spool::read)? {
                         extents.put(Extent::inline(rest.start, bytes));
                     }
                 }
