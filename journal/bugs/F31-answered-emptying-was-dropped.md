@@ -6,7 +6,7 @@
 
 **Cause.** The second open took over the first one's writer together with the doubt about its `close`, so the lost connection took that `close` back.
 
-**Fix.** A second open ends the doubt. Only a change through it takes the emptying back.
+**Fix.** A second open ends the doubt. Only a change through it takes the emptying back. If the connection is lost before one, the person is told, as that may have been a replacement: an independent test of the fix found that silent.
 
 **Test.** `smb::clients::f31_*`, which failed before.
 

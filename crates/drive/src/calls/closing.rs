@@ -14,6 +14,11 @@ impl Drive {
     pub fn flush(&mut self, now: Now, by: HandleId, flush: Flush) -> Option<SnapshotTicket> {
         if flush.ending != Ending::None {
             self.take_back_doubtful_close(now, by, Some(flush.process));
+            // An emptying that was answered stays, though its client may have meant to go on.
+            let id = self.drafts.handles.get(&by)?.draft;
+            if self.judge().emptying_client(id) == Some(by) {
+                self.tell_cut_short(now, id, "its client's connection was lost");
+            }
         }
         let close = self.judge_mut().note_close(now, by, flush);
         let handle = self.drafts.handles.get(&by)?;

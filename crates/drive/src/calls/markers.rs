@@ -1,11 +1,11 @@
 //! Which changes are markers, such as a `DONE` file beside a render.
 
 use rushes_ledger::{FileId, Name, Place, Purpose, SaveKind};
-use rushes_programs::spot_of;
+use rushes_programs::{Emptied, spot_of};
 
 use super::joining::delay;
 use crate::state::queue::{Action, Marked, Marker, Op, Turn};
-use crate::{Content, Drive, Now};
+use crate::{Content, DraftId, Drive, Now};
 
 /// ASC MHL keeps a folder's manifests in a subfolder of this name.
 pub fn holds_manifests(folder: &Name) -> bool {
@@ -27,7 +27,10 @@ impl Drive {
             .map(|(id, _)| *id);
         for id in near.collect::<Vec<_>>() {
             // A copy of several files may make all their names before it fills any.
-            if op.marker == Some(Marker::Empty) && self.judge().emptying_client(id).is_some() {
+            if op.marker == Some(Marker::Empty)
+                && let Some(emptied) = self.clients_emptying(id).filter(|it| !it.is_overdue)
+            {
+                emptied.delays_marker = true;
                 delay(op, now);
             } else {
                 self.send_mark(now, id);
@@ -37,6 +40,20 @@ impl Drive {
         if let Some(Marker::Branch(repository)) = op.marker {
             self.queue.hurry(|it| it.ancestors.contains(&repository));
         }
+    }
+
+    /// The client that emptied the draft has had its time to fill it.
+    pub fn stop_awaiting_filling(&mut self, now: Now, id: DraftId) {
+        let Some(emptied) = self.clients_emptying(id) else { return };
+        emptied.is_overdue = true;
+        if emptied.delays_marker {
+            self.send_mark(now, id);
+        }
+    }
+
+    fn clients_emptying(&mut self, id: DraftId) -> Option<&mut Emptied> {
+        self.judge().emptying_client(id)?;
+        self.drafts.all.edit_volatile(&id)?.live.emptied.as_mut()
     }
 
     /// A marker's removal stops waiting for a refill once other work follows it.

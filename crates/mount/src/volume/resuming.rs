@@ -17,18 +17,19 @@ const MAX_WAIT_FOR_OPEN: Duration = Duration::from_secs(2);
 const INTERVAL: Duration = Duration::from_millis(5);
 
 impl Volume {
-    /// Puts off the release of such a first open.
+    /// Puts off the release of such a first open, until the file is being filled.
     pub(super) async fn await_second_open(&self, number: FileHandle) {
         let Some(handle) = self.handle(number).ok().filter(|it| it.is_sambas) else { return };
         let Some(writer) = &handle.writer else { return };
-        let is_awaited = || {
-            writer.handles.load(Ordering::SeqCst) == 1
-                && self.judge(|it, _| it.may_be_resumed(writer.id))
-        };
+        let is_awaited =
+            || self.judge(|it, _| it.emptying_client(writer.draft.id)) == Some(writer.id);
         if !is_awaited() {
             return;
         }
-        if let Some(death) = self.late_ending(writer).await {
+        if writer.handles.load(Ordering::SeqCst) == 1
+            && self.judge(|it, _| it.may_be_resumed(writer.id))
+            && let Some(death) = self.late_ending(writer).await
+        {
             // A failure has been logged, and the drive knows of it.
             self.save(&handle, |drive, now| drive.flush(now, writer.id, death)).await.ok();
             return writer.is_closed_short.store(false, Ordering::Relaxed);
@@ -42,6 +43,7 @@ impl Volume {
         while is_awaited() && Instant::now() < end {
             sleep(INTERVAL).await;
         }
+        self.workstation.with_drive(|drive, now| drive.stop_awaiting_filling(now, writer.draft.id));
     }
 
     pub(super) fn resume_replacement(

@@ -221,7 +221,7 @@ impl Judge {
 
     /// The handle of the client whose bare emptying is the draft's mark.
     pub fn emptying_client(&self, id: DraftId) -> Option<HandleId> {
-        let Draft { mark, live, .. } = &self.drafts().all[&id];
+        let Draft { mark, live, .. } = self.drafts().all.get(&id)?;
         let by = live.marked_by.filter(|_| mark.is_some() && live.emptied.is_some())?;
         self.drafts().handles.get(&by)?.opener.process.is_client().then_some(by)
     }
@@ -270,7 +270,11 @@ impl Judge {
         let handle = self.drafts().handles.get(&by?).filter(|it| it.unsaved.has_only_emptied())?;
         let draft = &self.drafts().all[&handle.draft];
         let is_first = draft.mark.is_none() && !draft.live.claims_frame;
-        is_first.then_some(Emptied { version: draft.live.grown_from })
+        is_first.then_some(Emptied {
+            version: draft.live.grown_from,
+            delays_marker: false,
+            is_overdue: false,
+        })
     }
 
     /// Pages have been written back. If only a mapping holds the file, it may be going.

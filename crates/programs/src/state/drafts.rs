@@ -204,6 +204,10 @@ pub struct Live {
 pub struct Emptied {
     /// What the draft had grown from.
     pub version: Option<OpId>,
+    /// A marker has been put off for as long as a client has to fill the file.
+    pub delays_marker: bool,
+    /// That time is up.
+    pub is_overdue: bool,
 }
 
 /// The file as it would be if the replacements that are under way had not begun.

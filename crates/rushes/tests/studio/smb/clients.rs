@@ -249,6 +249,18 @@ ann.open('queue', WRITE); ann.drop()";
     a.wait_for_status("open_files", 0);
     sync(&a, &b);
     assert_eq!(story(&b, "p/queue"), ["v1", ""]);
+    assert!(a.status()["notices"].to_string().contains("connection was lost"));
+}
+
+#[test]
+fn f32_an_emptying_that_is_never_filled_goes_with_the_marker_after_it() {
+    let (gateway, _studio, a, b) = Gateway::up();
+    share(&b, &a, ["p/queue"]);
+    let steps = "ann = Client(ANN); ann.get('queue'); ann.put('queue', b'')
+ann.open('go', WRITE, CREATE).close(); held = ann.open('queue', WRITE)
+colleague('timeout 60 sh -c \"until [ -e go -a ! -s queue ]; do sleep 0.1; done; echo > seen\"')";
+    gateway.play(&a, &b, steps);
+    assert!(b.path("p/seen").exists());
 }
 
 #[test]
