@@ -594,8 +594,14 @@ fn sync_folders(top: &std::path::Path, levels_below: usize) -> std::io::Result<(
     if levels_below > 0 {
         for item in std::fs::read_dir(top)? {
             let item = item?;
-            if item.file_type()?.is_dir() {
-                sync_folders(&item.path(), levels_below - 1)?;
+            let synced = item.file_type().and_then(|kind| match kind.is_dir() {
+                true => sync_folders(&item.path(), levels_below - 1),
+                false => Ok(()),
+            });
+            match synced {
+                // Another store has just deleted it.
+                Err(error) if error.kind() == std::io::ErrorKind::NotFound => {}
+                synced => synced?,
             }
         }
     }
@@ -620,5 +626,21 @@ fn found<T>(result: object_store::Result<T>) -> object_store::Result<Option<T>> 
     match result {
         Err(Error::NotFound { .. }) => Ok(None),
         result => result.map(Some),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    #[test]
+    fn h144_a_folder_opens_while_another_store_deletes_in_it() {
+        let folder = tempfile::tempdir().unwrap();
+        let spares =
+            Vec::from_iter((0..2000).map(|it| folder.path().join(format!("v1/spare/{it}"))));
+        spares.iter().for_each(|it| std::fs::create_dir_all(it).unwrap());
+        let sweep = std::thread::spawn(move || spares.iter().try_for_each(std::fs::remove_dir));
+        while !sweep.is_finished() {
+            super::open_folder(folder.path(), false).unwrap();
+        }
+        sweep.join().unwrap().unwrap();
     }
 }
