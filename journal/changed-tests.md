@@ -275,3 +275,6 @@ The rest were as strict or stricter, as were the earlier edits of the ledger's `
 
 `r15_an_smb_client_is_notified_*` demanded that Samba pair a rename's two events, which it does only if one read brings both (F30). It now demands either both halves of the pair, or exactly a removal and an addition with no write.
 A deletion and a creation by the mount would be heard with a write.
+## A forced purge and a borrowed save
+
+`e40_a_forced_purge_waits_*` asked for a wait that never ended on a full bucket, which is E40. It now asks that the purge go ahead, and that the collector be told to keep the content for as long as it is borrowed. `e40_a_copy_of_a_render_*` checks on the real system that the copy commits whole.

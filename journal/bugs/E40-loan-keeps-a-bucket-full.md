@@ -12,6 +12,8 @@
 
 **Rejected.** Naming each content at its copy would cost a commit for every frame.
 
-**Left.** A purge still waits for a machine that left within those ten seconds, or has over 1,024 such copies unsent. It also waits for a copy of one of the project's versions that is not archived, since the collector cannot list those blocks; on a full bucket that wait does not end by itself. Nor can it list the blocks under an index that the bucket has lost, and it does not spare those.
+**Later.** An independent test showed that over 1,024 edited copies barred every purge. A loan is now narrowed in pages, and until then bars only the purge of its own project. What has been moved out of that is spared, as in [E4](E4-purge-takes-an-unsent-copy.md).
+A copy of a version that waited for room kept its project from being purged. The purge now goes ahead, and rounds read that index from the office, or delete nothing.
+A restored hub had lost the loan, and was not told again. A workstation now asks what the hub has in each epoch.
 
-An independent test showed that over 1,024 edited copies on a full bucket now bar the purge of unrelated projects too. The fix stays, since E38 destroyed work. Narrowing in pages would end that.
+**Left.** The source's purge still waits for a machine that left within those ten seconds, or has over 32,768 such copies unsent. A loan that a restored hub has lost protects nothing until its machine is back. The collector cannot list the blocks under a borrowed index that the bucket has lost.

@@ -9,7 +9,8 @@ use rushes_format::BlockId;
 use rushes_format::bars::{Bars, ENDED_PATH, LISTS_PATH, ObjectName, ended_path, list_number};
 use rushes_ledger::limits::MAX_LISTED_IDS;
 use rushes_ledger::{
-    Answer, Appraisal, Collection, Keeping, Query, RoundId, RoundReport, RoundStep, Tenure, Time,
+    Answer, Appraisal, Collection, Keeping, Query, RoundId, RoundReport, RoundStep, Sparing,
+    Tenure, Time,
 };
 
 use crate::count::{Count, Counter, Ids};
@@ -50,6 +51,8 @@ pub struct Round<'a, W> {
 struct Roots {
     archived: Ids,
     unarchived: Ids,
+    /// Purged before they were archived. Nothing is deleted until their indexes have been read.
+    borrowed: Ids,
     expired: Ids,
 }
 
@@ -154,7 +157,7 @@ impl<'a, W: World> Round<'a, W> {
     }
 
     async fn stop_sparing(&self) -> Result<()> {
-        let unheld = |from| Query::SparedRoots { is_held: false, from };
+        let unheld = |from| Query::SparedRoots { which: Sparing::Ended, from };
         let mut roots = survey::held(self.world, self.scratch, unheld).await?.reader()?;
         loop {
             let some = std::iter::from_fn(|| roots.next().transpose()).take(MAX_LISTED_IDS);
@@ -172,7 +175,7 @@ impl<'a, W: World> Round<'a, W> {
         let ask = |query| survey::held(self.world, self.scratch, query);
         let mut borrowed = Count::default();
         let mut roots = ask(|from| Query::BorrowedRoots { from }).await?;
-        roots.add(ask(|from| Query::SparedRoots { is_held: true, from }).await?);
+        roots.add(ask(|from| Query::SparedRoots { which: Sparing::Held, from }).await?);
         counter.extend(&mut borrowed, roots).await?;
         borrowed.blocks.add(ask(|from| Query::HeldBlocks { from }).await?);
         Ok(borrowed.blocks)
@@ -181,6 +184,9 @@ impl<'a, W: World> Round<'a, W> {
     async fn roots(&self, may_expire: bool) -> Result<Roots> {
         let [mut archived, mut unarchived, mut expired] =
             [(); 3].map(|()| Sorter::new(self.scratch));
+        // Before the versions, as its copy may commit meanwhile.
+        let borrowed = |from| Query::SparedRoots { which: Sparing::Unarchived, from };
+        let borrowed = survey::held(self.world, self.scratch, borrowed).await?;
         survey::versions(self.world, async |page: Vec<Appraisal>| {
             let goes = |it: &&Appraisal| may_expire && it.tenure == Tenure::Due;
             let due = Vec::from_iter(page.iter().filter(goes).map(|it| it.id));
@@ -198,7 +204,7 @@ impl<'a, W: World> Round<'a, W> {
         })
         .await?;
         let (archived, unarchived) = (archived.finish()?, unarchived.finish()?);
-        Ok(Roots { archived, unarchived, expired: expired.finish()? })
+        Ok(Roots { archived, unarchived, borrowed, expired: expired.finish()? })
     }
 
     /// All of `archived` was in the bucket before it was listed.
@@ -263,8 +269,9 @@ impl<'a, W: World> Round<'a, W> {
     /// The count that deleting rests on. It begins after the bar, and nothing expires meanwhile.
     async fn count_again(&mut self, counter: &mut Counter<'a, W>, live: &mut Count) -> Result<()> {
         live.blocks.add(self.held(counter).await?);
-        let Roots { archived: mut roots, unarchived, .. } = self.roots(false).await?;
+        let Roots { archived: mut roots, unarchived, borrowed, .. } = self.roots(false).await?;
         roots.add(unarchived);
+        roots.add(borrowed);
         counter.extend(live, roots).await?;
         let mut fruitless = 0;
         while !live.unreadable.is_empty() {

@@ -1,34 +1,124 @@
 //! What a purge leaves in the bucket for workstations that knew a file in another project.
 //!
 //! A copy within a project is made offline too, on the span's word. If its source is then moved into
-//! a project that is purged, the version goes, and its blocks stay until that span has moved on.
+//! a project that is purged, the version goes, and its blocks stay until that span has moved on. So
+//! it is if the copy's folder is moved out, and the rest is purged.
+//! A workstation that has not renewed since its upgrade may have copied anything anywhere.
 
-use rushes_format::BlockId;
+use std::collections::BTreeSet;
+
+use rushes_format::{BlockId, MachineId};
 use serde::{Deserialize, Serialize};
 
+use crate::access::member;
 use crate::rows::{Rows, RowsMut};
-use crate::tenure::spans;
+use crate::tenure::{is_purged, span, spans};
 use crate::tree::{Lineage, Tree};
-use crate::{Cursor, Entry, FileId, Page, Span, Tables, TablesMut, Time, keys};
+use crate::{Cursor, Entry, FileId, Page, Span, Sparing, Tables, TablesMut, Time, User, keys};
+
+const MAX_PROJECTS_NAMED: usize = 16;
+
+/// When a file was last parted from others of its project, and the projects that they were in. The
+/// top of the drive stands for all.
+#[derive(Default, Serialize, Deserialize)]
+pub struct Parting {
+    pub time: Time,
+    pub projects: BTreeSet<FileId>,
+}
+
+impl Parting {
+    fn and(mut self, other: Self) -> Self {
+        self.projects.extend(other.projects);
+        if self.projects.len() > MAX_PROJECTS_NAMED {
+            self.projects = [FileId::ROOT].into();
+        }
+        Self { time: self.time.max(other.time), ..self }
+    }
+
+    /// For `file` and all that is under it.
+    pub fn record(self, tables: &mut impl TablesMut, file: FileId) {
+        let all = self.and(tables.row(&keys::parting(file)).unwrap_or_default());
+        tables.put_row(&keys::parting(file), &all);
+    }
+
+    fn concerns(&self, tables: &impl Tables, span: &Span) -> bool {
+        let user = || tables.row::<User>(&keys::user(&member(tables, span.machine)?.user?));
+        let sees = |user: &User, project| {
+            let mut since = tables.lineage(project).ids.into_iter();
+            project == FileId::ROOT || since.any(|it| user.access(it).is_some())
+        };
+        span.since <= self.time
+            && user().is_none_or(|user| self.projects.iter().any(|it| sees(&user, *it)))
+    }
+}
+
+/// Whether its queue is now that of another id, which has said what it needs.
+fn is_succeeded(tables: &impl Tables, machine: MachineId) -> bool {
+    let heir = tables.row(&keys::heir(machine));
+    let heir = heir.and_then(|it| member(tables, it).zip(span(tables, it)));
+    heir.is_some_and(|(member, span)| span.since > member.joined)
+}
 
 #[derive(Serialize, Deserialize)]
 struct Spared {
     root: BlockId,
     made: Time,
-    parted: Time,
+    parted: Parting,
+    /// The purge gave up waiting for it, and a workstation had borrowed it.
+    #[serde(default)]
+    is_unarchived: bool,
 }
 
 impl Spared {
     fn is_held(&self, tables: &impl Tables, spans: &[Span]) -> bool {
-        let covers = |it: &Span| it.since <= self.parted && self.made <= self.parted.min(it.until);
-        spans.iter().any(|it| !it.is_given_up && covers(it))
-            || !tables.raw_rows(&keys::holders(self.root), &[], 1).is_empty()
+        let has_parted = self.made <= self.parted.time;
+        let covers = |it: &Span| {
+            let is_unheard = tables.get(&keys::borrower(it.machine)).is_none();
+            !it.is_given_up
+                && self.made <= it.until
+                && (is_unheard || has_parted && self.parted.concerns(tables, it))
+                && !is_succeeded(tables, it.machine)
+        };
+        // Until it is narrowed, a loan may be for a snapshot of the project that the file has left.
+        let borrows = |it: &Span| has_parted && tables.get(&keys::borrowed(it.machine)).is_some();
+        spans.iter().any(|it| covers(it) || borrows(it)) || self.is_named(tables)
+    }
+
+    /// Roots also name what is only open, which keeps nothing else from a purge.
+    fn is_named(&self, tables: &impl Tables) -> bool {
+        let may_have_copied =
+            |it| self.made <= self.parted.time || tables.row(&keys::borrower(it)) != Some(true);
+        tables.all(&keys::holders(self.root)).into_iter().any(may_have_copied)
     }
 }
 
-/// See [`keys::parting`].
-pub fn last_parting(tables: &impl Tables, above: &Lineage, file: FileId) -> Option<Time> {
-    above.ids.iter().chain([&file]).filter_map(|it| tables.row(&keys::parting(*it))).max()
+struct Holds {
+    spans: Vec<Span>,
+    borrowed: BTreeSet<BlockId>,
+}
+
+impl Holds {
+    fn of(tables: &impl Tables) -> Self {
+        let pages = tables.all::<Vec<BlockId>>(keys::BORROWED_ROOTS);
+        Self { spans: spans(tables), borrowed: pages.into_iter().flatten().collect() }
+    }
+
+    fn judge(&self, tables: &impl Tables, spared: &Spared) -> Sparing {
+        match spared {
+            it if it.is_unarchived && self.borrowed.contains(&it.root) => Sparing::Unarchived,
+            it if it.is_held(tables, &self.spans) => Sparing::Held,
+            _ => Sparing::Ended,
+        }
+    }
+}
+
+pub fn last_parting(tables: &impl Tables, above: &Lineage, file: FileId) -> Option<Parting> {
+    above
+        .ids
+        .iter()
+        .chain([&file])
+        .filter_map(|it| tables.row(&keys::parting(*it)))
+        .reduce(Parting::and)
 }
 
 /// A version of `file` is expiring. Only a purge does that to one which is held.
@@ -38,25 +128,39 @@ pub fn spare_if_held(
     file: &Entry,
     (root, made): (BlockId, Time),
 ) {
-    let Some(parted) = last_parting(tables, &tables.lineage(file.parent), file.id) else { return };
+    let above = tables.lineage(file.parent);
+    if !is_purged(tables, above.project_of(file)) {
+        return;
+    }
+    let parted = last_parting(tables, &above, file.id).unwrap_or_default();
     let spared = match tables.row::<Spared>(&keys::spared(root)) {
-        Some(old) => Spared { root, made: made.min(old.made), parted: parted.max(old.parted) },
-        None => Spared { root, made, parted },
+        Some(old) => Spared { made: made.min(old.made), parted: parted.and(old.parted), ..old },
+        None => Spared { root, made, parted, is_unarchived: false },
     };
     if spared.is_held(tables, spans) {
         tables.put_row(&keys::spared(root), &spared);
     }
 }
 
-pub fn spared_roots(tables: &impl Tables, is_held: bool, from: &Cursor) -> Page<BlockId> {
-    let (spans, page) = (spans(tables), tables.page::<Spared>(keys::SPARED, from));
-    page.filter_map(|it| (it.is_held(tables, &spans) == is_held).then_some(it.root))
+pub fn spare_borrowed(tables: &mut impl TablesMut, unarchived: impl Iterator<Item = BlockId>) {
+    let holds = Holds::of(tables);
+    for root in unarchived.filter(|it| holds.borrowed.contains(it)) {
+        let spared =
+            Spared { root, made: Time::NEVER, parted: Parting::default(), is_unarchived: true };
+        let old = tables.row(&keys::spared(root)).unwrap_or(spared);
+        tables.put_row(&keys::spared(root), &Spared { is_unarchived: true, ..old });
+    }
+}
+
+pub fn spared_roots(tables: &impl Tables, which: Sparing, from: &Cursor) -> Page<BlockId> {
+    let (holds, page) = (Holds::of(tables), tables.page::<Spared>(keys::SPARED, from));
+    page.filter_map(|it| (holds.judge(tables, &it) == which).then_some(it.root))
 }
 
 pub fn forget_unheld(tables: &mut impl TablesMut, roots: &[BlockId]) {
-    let spans = spans(tables);
+    let holds = Holds::of(tables);
     for key in roots.iter().copied().map(keys::spared) {
-        if tables.row::<Spared>(&key).is_some_and(|it| !it.is_held(tables, &spans)) {
+        if tables.row(&key).is_some_and(|it| holds.judge(tables, &it) == Sparing::Ended) {
             tables.delete(&key);
         }
     }

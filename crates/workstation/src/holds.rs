@@ -6,6 +6,7 @@
 
 mod anchor;
 pub(crate) mod gate;
+pub(crate) mod loans;
 
 use std::collections::{BTreeSet, VecDeque};
 use std::io::ErrorKind;

@@ -110,7 +110,7 @@ impl Workstation {
         parts.spawn(publish::freeing::run(parts.clone()));
         parts.spawn(publish::blockless::run(parts.clone()));
         parts.spawn(crate::holds::run(parts.clone()));
-        parts.spawn(crate::holds::gate::run(parts.clone()));
+        parts.spawn(crate::holds::loans::run(parts.clone()));
         parts.spawn(archive::run(parts.clone()));
         parts.spawn(publish::setbacks::run(parts.clone()));
         parts.spawn(network::follow_roster(parts.clone(), stores));

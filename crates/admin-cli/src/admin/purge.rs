@@ -236,6 +236,13 @@ impl Report {
         say!("That is the one with id {}, deleted at {}.", self.id, self.deleted)?;
         self.round.iter().try_for_each(Outcome::show)?;
         self.holders().try_for_each(|line| say!("{line}"))?;
+        if self.round.as_ref().is_some_and(Outcome::has_held_blocks)
+            && !self.absent_workstations.is_empty()
+        {
+            say!(
+                "Blocks that stay for those go once they are back, or see `rushes admin let-go --help`."
+            )?;
+        }
         say!("A purge does not reach:")?;
         self.out_of_reach.iter().try_for_each(|what| say!("- {what}"))
     }

@@ -345,6 +345,10 @@ impl Outcome {
         })
     }
 
+    pub fn has_held_blocks(&self) -> bool {
+        self.held_blocks > 0
+    }
+
     pub fn after(self, earlier: Self) -> Self {
         Self {
             expired_versions: earlier.expired_versions + self.expired_versions,

@@ -2,7 +2,7 @@
 
 use super::Step;
 use crate::rows::{Rows, RowsMut};
-use crate::sparing::last_parting;
+use crate::sparing::{Parting, last_parting};
 use crate::tenure::recent_arrival;
 use crate::tree::Stored;
 use crate::{Audience, FileId, News, Snapshot, TablesMut, keys};
@@ -21,10 +21,16 @@ impl<T: TablesMut> Step<'_, T> {
         if let Some(arrived) = has_crossed.then(|| self.now()).or_else(carried) {
             self.tables.put_row(&keys::arrival(new.id), &arrived);
         }
-        let has_parted = has_crossed && self.project(old) != old.id;
-        let carried = || last_parting(self.tables, &above, old.id);
-        if let Some(parted) = has_parted.then(|| self.now()).or_else(carried) {
-            self.tables.put_row(&keys::parting(new.id), &parted);
+        if let Some(carried) = last_parting(self.tables, &above, old.id) {
+            carried.record(self.tables, new.id);
+        }
+        if has_crossed && projects[0] != old.id {
+            let time = self.now();
+            Parting { time, projects: [projects[0]].into() }.record(self.tables, new.id);
+            if new.is_folder() {
+                let both = projects.iter().copied().collect();
+                Parting { time, projects: both }.record(self.tables, projects[0]);
+            }
         }
         if new.is_folder()
             && (has_crossed || new.parent == FileId::ROOT)

@@ -3,14 +3,15 @@
 use std::collections::BTreeSet;
 
 use rushes_format::{BlockId, MachineId};
-use serde::Serialize;
-use serde::de::DeserializeOwned;
 
 use super::{Step, invalid};
 use crate::access::{Caller, member};
-use crate::limits::{MAX_FORMER_IDS, MAX_HELD_ROOTS, MAX_LISTED_IDS, ROUND_INTERVAL, SPAN_SILENCE};
-use crate::rows::{Rows, RowsMut};
-use crate::tenure::{is_purged, span, spans};
+use crate::limits::{
+    MAX_BORROWED_PAGES, MAX_FORMER_IDS, MAX_HELD_ROOTS, MAX_LISTED_IDS, ROUND_INTERVAL,
+    SPAN_SILENCE,
+};
+use crate::rows::{Rows, RowsMut, decode};
+use crate::tenure::{span, spans};
 use crate::tree::Tree;
 use crate::{
     Access, FileId, OpId, Purge, PurgeStage, Refusal, Span, TablesMut, Time, Verdict, keys,
@@ -31,7 +32,15 @@ impl<T: TablesMut> Step<'_, T> {
             return Err(Refusal::Stale);
         }
         self.hold_roots(machine, roots.iter().copied().collect())?;
+        self.note_borrower(machine, false);
         self.open_span(machine, Some(since))
+    }
+
+    pub(super) fn note_borrower(&mut self, machine: MachineId, from_the_start: bool) {
+        let key = keys::borrower(machine);
+        if self.tables.get(&key).is_none() && self.rules >= crate::Rules::Seventh {
+            self.tables.put_row(&key, &from_the_start);
+        }
     }
 
     pub(super) fn add_roots(
@@ -97,7 +106,7 @@ impl<T: TablesMut> Step<'_, T> {
         let old: Vec<FileId> = self.tables.row(&key).unwrap_or_default();
         let is_under_way = |it: &Purge| it.has_begun() && !matches!(it.stage, PurgeStage::Done(_));
         let is_purging = self.tables.all(keys::PURGES).iter().any(is_under_way);
-        let is_open = |it| caller.may(Access::Viewer, it) && !is_purged(self.tables, it);
+        let is_open = |it| caller.may(Access::Viewer, it) && !self.is_in_purged(it);
         let can_lend = |&it: &FileId| !is_purging && (it == FileId::ROOT || is_open(it));
         if !projects.iter().all(|it| old.contains(it) || can_lend(it)) {
             return Err(Refusal::NotFound);
@@ -121,16 +130,22 @@ impl<T: TablesMut> Step<'_, T> {
             let is_own = member(self.tables, former)
                 .is_some_and(|it| it.revoked.is_some() && it.user == own.user);
             if is_own {
-                self.merge_row::<FileId>([former, heir].map(keys::borrowed));
-                self.merge_row::<BlockId>([former, heir].map(keys::borrowed_roots));
+                self.tables.put_row(&keys::heir(former), &heir);
+                if self.tables.row(&keys::borrower(former)) != Some(true) {
+                    self.tables.put_row(&keys::borrower(heir), &false);
+                }
+                self.merge_projects([former, heir].map(keys::borrowed));
+                for roots in self.take_borrowed_pages(former) {
+                    self.tables.put_row(&keys::borrowed_page(heir, &roots), &roots);
+                }
             }
         }
         Ok(())
     }
 
-    fn merge_row<I: Ord + Serialize + DeserializeOwned>(&mut self, [from, to]: [Vec<u8>; 2]) {
-        if let Some(mut all) = self.tables.row::<BTreeSet<I>>(&from) {
-            all.extend(self.tables.row::<Vec<I>>(&to).unwrap_or_default());
+    fn merge_projects(&mut self, [from, to]: [Vec<u8>; 2]) {
+        if let Some(mut all) = self.tables.row::<BTreeSet<FileId>>(&from) {
+            all.extend(self.tables.row::<Vec<FileId>>(&to).unwrap_or_default());
             self.tables.delete(&from);
             self.tables.put_row(&to, &all);
         }
@@ -141,26 +156,47 @@ impl<T: TablesMut> Step<'_, T> {
         machine: MachineId,
         roots: &[BlockId],
     ) -> Result<(), Refusal> {
-        span(self.tables, machine).ok_or(Refusal::Forbidden)?;
-        if roots.len() > MAX_LISTED_IDS {
-            return Err(invalid(format!("borrow {MAX_LISTED_IDS} files at most")));
-        }
+        self.require_page(machine, roots)?;
         self.tables.delete(&keys::borrowed(machine));
-        match roots {
-            [] => self.tables.delete(&keys::borrowed_roots(machine)),
-            _ => self.tables.put_row(&keys::borrowed_roots(machine), &roots),
+        self.take_borrowed_pages(machine);
+        self.borrow_more(machine, roots)
+    }
+
+    pub(super) fn borrow_more(
+        &mut self,
+        machine: MachineId,
+        roots: &[BlockId],
+    ) -> Result<(), Refusal> {
+        self.require_page(machine, roots)?;
+        let pages = self.tables.raw_rows(&keys::borrowed_roots(machine), &[], MAX_BORROWED_PAGES);
+        if pages.len() == MAX_BORROWED_PAGES {
+            return Err(invalid(format!("a loan has {MAX_BORROWED_PAGES} pages at most")));
+        }
+        if !roots.is_empty() {
+            self.tables.put_row(&keys::borrowed_page(machine, roots), &roots);
         }
         Ok(())
     }
 
-    /// Until a loan is narrowed, what was copied may since have been moved into any project. After
-    /// that the collector spares it, but only if the bucket has all of it.
+    fn require_page(&self, machine: MachineId, roots: &[BlockId]) -> Result<(), Refusal> {
+        span(self.tables, machine).ok_or(Refusal::Forbidden)?;
+        let too_many = || invalid(format!("borrow {MAX_LISTED_IDS} files at a time at most"));
+        (roots.len() <= MAX_LISTED_IDS).then_some(()).ok_or_else(too_many)
+    }
+
+    fn take_borrowed_pages(&mut self, machine: MachineId) -> Vec<Vec<BlockId>> {
+        let pages = self.tables.raw_rows(&keys::borrowed_roots(machine), &[], usize::MAX);
+        pages.iter().for_each(|(key, _)| self.tables.delete(key));
+        pages.iter().map(|(_, row)| decode(row)).collect()
+    }
+
+    /// A borrowed project may since have been moved into this one. If only a part has, see `sparing`.
     pub(super) fn require_unborrowed(&self, project: FileId) -> Result<(), Refusal> {
-        let unarchived = BTreeSet::from_iter(self.unarchived_in(project).iter().map(|it| it.root));
+        let is_inside =
+            |it| it == FileId::ROOT || self.tables.lineage(it).ids.first() == Some(&project);
         let borrows = |machine| {
-            let roots = self.tables.row::<Vec<BlockId>>(&keys::borrowed_roots(machine));
-            self.tables.row::<Vec<FileId>>(&keys::borrowed(machine)).is_some()
-                || roots.iter().flatten().any(|it| unarchived.contains(it))
+            let projects = self.tables.row::<Vec<FileId>>(&keys::borrowed(machine));
+            projects.into_iter().flatten().any(is_inside)
         };
         let borrower = spans(self.tables).into_iter().find(|it| borrows(it.machine));
         match borrower.and_then(|it| member(self.tables, it.machine)).map(|it| it.name) {

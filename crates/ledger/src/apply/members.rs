@@ -79,6 +79,9 @@ impl<T: TablesMut> Step<'_, T> {
         invitation.uses_left -= 1;
         self.tables.put_row(&keys::invitation(invitation.id), &invitation);
         self.tables.put_row(&keys::joined_with(member.id), &id);
+        if member.role == Role::Workstation {
+            self.note_borrower(member.id, true);
+        }
         match replaced {
             Some(old) if old.role == Role::Hub => {
                 self.tables.delete(&keys::member_named(&old.name))

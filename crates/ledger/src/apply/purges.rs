@@ -10,6 +10,7 @@ use crate::tree::{Stored, Tree};
 use crate::{
     AuditRecord, ByteBuf, Cursor, FileId, Notice, Purge, PurgeStage, Refusal, Reservation, Rules,
     Snapshot, SnapshotState, TablesMut, Time, Unarchived, Verdict, Version, VersionId, keys,
+    sparing,
 };
 
 /// What one step reads or erases, give or take one file's rows.
@@ -147,7 +148,9 @@ impl<T: TablesMut> Step<'_, T> {
                     }
                 }
                 self.release_drafts_saved_in(purge.project);
-                for Unarchived { root, file, .. } in self.unarchived_in(purge.project) {
+                let given_up = self.unarchived_in(purge.project);
+                sparing::spare_borrowed(self.tables, given_up.iter().map(|it| it.root));
+                for Unarchived { root, file, .. } in given_up {
                     self.stop_awaiting(root, file);
                 }
                 purge.stage = PurgeStage::Collecting;

@@ -36,6 +36,7 @@ impl<T: TablesMut> Step<'_, T> {
             }
             Keeping::TakeOverLoans(formerly) => self.take_over_loans(caller, formerly),
             Keeping::BorrowOnly(roots) => self.borrow_only(caller.author.machine, roots),
+            Keeping::BorrowMore(roots) => self.borrow_more(machine, roots),
             Keeping::Borrow(projects) => self.borrow(caller, projects),
             Keeping::GiveUp(machine) => self.give_up(caller, *machine),
             Keeping::Abandon(versions) => self.abandon(caller, versions),

@@ -138,7 +138,7 @@ pub enum Keeping {
         draft: u64,
     },
     /// The projects whose blocks a workstation's unsent copies in other projects refer to. No purge
-    /// begins meanwhile. The top of the drive stands for all.
+    /// of those begins meanwhile. The top of the drive stands for all.
     Borrow(Vec<FileId>),
     /// For studio admins: ends all that a workstation holds.
     GiveUp(MachineId),
@@ -173,9 +173,19 @@ pub enum Keeping {
     },
     /// A workstation that has joined again has the queue of these former ids, and so their loans.
     TakeOverLoans(Vec<MachineId>),
-    /// Narrows a workstation's loan to these contents. A purge spares their blocks, and waits only
-    /// for those that are not archived.
+    /// Narrows a workstation's loan to these contents. A purge spares their blocks.
     BorrowOnly(Vec<BlockId>),
+    /// Adds to those contents, and ends no loan.
+    BorrowMore(Vec<BlockId>),
+}
+
+/// Why the blocks of a purged content are still in the bucket.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Sparing {
+    Held,
+    /// It is held too, and its index may be only in an office.
+    Unarchived,
+    Ended,
 }
 
 /// Numbers rise. The nonce tells apart two collectors that try for one number.

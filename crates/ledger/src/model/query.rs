@@ -201,7 +201,7 @@ pub enum Query {
     },
     /// For the collector: purged contents that a workstation may have copied in another project.
     SparedRoots {
-        is_held: bool,
+        which: crate::Sparing,
         from: Cursor,
     },
     /// The project that a version is in, unless it has expired or is being purged.

@@ -40,7 +40,9 @@ impl Action {
                 | Keeping::PurgeUnarchived(project)
                 | Keeping::CancelPurge(project),
             ) => keys::policy(*project),
-            Self::Keep(Keeping::Borrow(_) | Keeping::BorrowOnly(_)) => keys::borrowed(sender),
+            Self::Keep(Keeping::Borrow(_) | Keeping::BorrowOnly(_) | Keeping::BorrowMore(_)) => {
+                keys::borrowed(sender)
+            }
             Self::Keep(Keeping::GiveUp(_) | Keeping::Abandon(_)) => keys::COLLECTION.into(),
             _ => return None,
         })

@@ -173,13 +173,13 @@ pub fn query(tables: &impl Tables, asker: &Actor, query: &Query) -> Result<Answe
         Query::Spans => Answer::Spans(spans(tables)),
         Query::HeldBlocks { from } => Answer::HeldBlocks(view.held(keys::HELD_BLOCKS, from)?),
         Query::BorrowedRoots { from } => Answer::HeldBlocks(view.held(keys::BORROWED_ROOTS, from)?),
-        Query::SparedRoots { is_held, from } => {
+        Query::SparedRoots { which, from } => {
             caller.require_store()?;
-            Answer::HeldBlocks(crate::sparing::spared_roots(tables, *is_held, from))
+            Answer::HeldBlocks(crate::sparing::spared_roots(tables, *which, from))
         }
         Query::OwnBorrowedRoots => {
-            let items = tables.row(&keys::borrowed_roots(caller.author.machine));
-            Answer::HeldBlocks(crate::Page { items: items.unwrap_or_default(), next: None })
+            let items = tables.all::<Vec<_>>(&keys::borrowed_roots(caller.author.machine)).concat();
+            Answer::HeldBlocks(crate::Page { items, next: None })
         }
         Query::Borrowed => {
             Answer::Projects(tables.row(&keys::borrowed(caller.author.machine)).unwrap_or_default())

@@ -68,7 +68,7 @@ pub(super) async fn sync(context: &Context<'_>, archived: bool) -> anyhow::Resul
         wait_for_archive(context).await;
         lost = lost_from_bucket(context).await;
     }
-    crate::holds::gate::give_back_now(context.parts).await;
+    crate::holds::loans::give_back_now(context.parts).await;
     let emptied = emptied.iter().filter(|path| is_within(path, &context.path)).map(|path| {
         format!(
             "{path} is empty on this workstation only, as a running program may yet fill it; \

@@ -14,33 +14,30 @@ use anyhow::{Context, Result, bail, ensure};
 use rushes_drive::{Drive, NodeId, Stat};
 use rushes_format::{BlockId, BlockKind};
 use rushes_hub_api::HubError;
-use rushes_ledger::limits::MAX_LISTED_IDS;
-use rushes_ledger::{Action, Answer, FileId, Keeping, Query};
+use rushes_ledger::{Answer, FileId, Query};
 use rushes_staging::Snapshot;
 use tokio::sync::{Mutex, Notify, OwnedMutexGuard};
 use tokio::task::spawn_blocking;
 use tokio::time::{sleep, timeout};
 
 use super::anchor::Anchor;
-use super::{hold_for_certain, hold_shown, look, unsent_roots};
+use super::loans::{Loan, borrow};
+use super::{hold_for_certain, hold_shown};
 use crate::{Parts, Workstation, ask};
 
 /// How long a program waits for the hub's word.
-const PATIENCE: Duration = Duration::from_secs(3);
+pub(super) const PATIENCE: Duration = Duration::from_secs(3);
 /// After that, so that each of a folder's files does not wait in turn.
 const REST: Duration = Duration::from_secs(30);
 const ANCHOR_INTERVAL: Duration = Duration::from_millis(20);
-/// Copies closer than this are one run, which shares one loan of its whole project.
-const RUN_GAP: Duration = Duration::from_secs(10);
-const RETURN_INTERVAL: Duration = Duration::from_secs(1);
 
 pub(crate) struct Gate {
     pub(super) anchor: Anchor,
     /// `None` until the hub has said what an earlier run left.
-    loan: Arc<Mutex<Option<Loan>>>,
+    pub(super) loan: Arc<Mutex<Option<Loan>>>,
     /// What renames have taken to other projects, until the loan has it.
-    moved: parking_lot::Mutex<BTreeSet<BlockId>>,
-    has_borrowed: Notify,
+    pub(super) moved: parking_lot::Mutex<BTreeSet<BlockId>>,
+    pub(super) has_borrowed: Notify,
     unanswered: parking_lot::Mutex<Option<Instant>>,
 }
 
@@ -51,20 +48,9 @@ impl Gate {
     }
 }
 
-/// See [`Keeping::Borrow`].
-struct Loan {
-    /// The projects that the hub may have recorded, and those that it has.
-    asked: BTreeSet<FileId>,
-    granted: BTreeSet<FileId>,
-    roots: BTreeSet<BlockId>,
-    /// What the hub has of [`Keeping::BorrowOnly`], unless that is in doubt.
-    spared: Option<BTreeSet<BlockId>>,
-    last_copy: Option<Instant>,
-}
-
 /// Keep it until the draft has the references.
 pub struct LeaveToRefer {
-    _loan: Option<OwnedMutexGuard<Option<Loan>>>,
+    pub(super) _loan: Option<OwnedMutexGuard<Option<Loan>>>,
 }
 
 /// The stored contents that unsent work refers to, and the project that it is leaving.
@@ -161,21 +147,6 @@ impl Workstation {
     }
 }
 
-async fn borrow(parts: &Arc<Parts>, project: FileId, roots: Vec<BlockId>) -> Result<LeaveToRefer> {
-    let mut guard = parts.gate.loan.clone().lock_owned().await;
-    let loan = known(parts, &mut guard).await?;
-    parts.gate.has_borrowed.notify_one();
-    if !loan.granted.contains(&project) {
-        loan.asked.insert(project);
-        let all = Vec::from_iter(loan.granted.iter().copied().chain([project]));
-        parts.hub.manage(Action::Keep(Keeping::Borrow(all))).await?;
-        loan.granted.insert(project);
-    }
-    loan.roots.extend(roots);
-    loan.last_copy = Some(Instant::now());
-    Ok(LeaveToRefer { _loan: Some(guard) })
-}
-
 async fn are_cached(parts: &Arc<Parts>, roots: Vec<BlockId>) -> bool {
     let parts = parts.clone();
     let look = move || roots.into_iter().all(|it| is_cached(&parts, it));
@@ -204,66 +175,9 @@ async fn promptly<T>(parts: &Parts, asking: impl Future<Output = Result<T>>) -> 
     answer.inspect_err(|_| *parts.gate.unanswered.lock() = Some(Instant::now()))?
 }
 
-async fn projects(parts: &Parts, query: Query) -> Result<Vec<FileId>> {
+pub(super) async fn projects(parts: &Parts, query: Query) -> Result<Vec<FileId>> {
     match ask::one(parts, query).await? {
         Answer::Projects(all) => Ok(all),
         _ => bail!(HubError::wrong_reply()),
-    }
-}
-
-async fn known<'a>(parts: &Arc<Parts>, loan: &'a mut Option<Loan>) -> Result<&'a mut Loan> {
-    if let Some(loan) = loan {
-        return Ok(loan);
-    }
-    let formerly = parts.local.with_drive(|drive, _| drive.former_ids());
-    if !formerly.is_empty() {
-        parts.hub.manage(Action::Keep(Keeping::TakeOverLoans(formerly))).await?;
-    }
-    // In this order, and with nothing taken as granted, as an earlier run's narrowing may yet arrive.
-    let asked = BTreeSet::from_iter(projects(parts, Query::Borrowed).await?);
-    let Answer::HeldBlocks(page) = ask::one(parts, Query::OwnBorrowedRoots).await? else {
-        bail!(HubError::wrong_reply())
-    };
-    let spared = BTreeSet::from_iter(page.items);
-    // Nothing else says which of an earlier run's saves were such copies.
-    let roots = if asked.is_empty() { spared.clone() } else { look(parts, unsent_roots).await? };
-    let (granted, spared) = (BTreeSet::new(), Some(spared));
-    Ok(loan.insert(Loan { asked, granted, roots, spared, last_copy: None }))
-}
-
-/// Narrows the loan to what its unsent copies refer to. Returns whether there is now none.
-async fn give_back(parts: &Arc<Parts>) -> Result<bool> {
-    let mut guard = parts.gate.loan.lock().await;
-    let loan = known(parts, &mut guard).await?;
-    loan.roots.append(&mut parts.gate.moved.lock());
-    if !loan.roots.is_empty() {
-        loan.roots = &loan.roots & &look(parts, unsent_roots).await?;
-    }
-    let is_exact = loan.asked.is_empty() && loan.spared.as_ref() == Some(&loan.roots);
-    let is_copying =
-        !loan.roots.is_empty() && loan.last_copy.is_some_and(|it| it.elapsed() < RUN_GAP);
-    if !is_exact && !is_copying && loan.roots.len() <= MAX_LISTED_IDS {
-        loan.granted.clear();
-        loan.spared = None;
-        let roots = Vec::from_iter(loan.roots.iter().copied());
-        parts.hub.manage(Action::Keep(Keeping::BorrowOnly(roots))).await?;
-        loan.asked.clear();
-        loan.spared = Some(loan.roots.clone());
-    }
-    Ok(loan.roots.is_empty())
-}
-
-/// So that a purge can follow a `sync` at once.
-pub(crate) async fn give_back_now(parts: &Arc<Parts>) {
-    drop(timeout(PATIENCE, give_back(parts)).await);
-}
-
-pub(crate) async fn run(parts: Arc<Parts>) {
-    loop {
-        parts.hub.online().await;
-        if let Ok(true) = give_back(&parts).await {
-            parts.gate.has_borrowed.notified().await;
-        }
-        sleep(RETURN_INTERVAL).await;
     }
 }

@@ -37,7 +37,7 @@ fn e40_a_due_purge_begins_only_once_the_collector_can_see_what_is_borrowed() {
 }
 
 #[test]
-fn e40_a_forced_purge_waits_for_a_copy_of_what_the_bucket_lacks() {
+fn e40_a_forced_purge_has_the_collector_keep_a_copy_of_what_the_bucket_lacks() {
     let (mut studio, _) = with_store();
     let show = studio.folder(A, FileId::ROOT, "show");
     let put = studio.creation(show.id, "clip", 2);
@@ -49,7 +49,38 @@ fn e40_a_forced_purge_waits_for_a_copy_of_what_the_bucket_lacks() {
     let clip = studio.file(clip).entry;
     [&clip, &show].into_iter().for_each(|it| _ = studio.commit(A, delete_of(it)));
     studio.keep(B, Keeping::BorrowOnly(vec![BlockId([2; 32])]));
-    assert!(waits_for_a_copy(studio.keep(HUB, Keeping::PurgeUnarchived(show.id))));
-    studio.keep(B, Keeping::BorrowOnly(vec![BlockId([1; 32])]));
     assert_eq!(studio.keep(HUB, Keeping::PurgeUnarchived(show.id)), Reply::Done);
+    assert_eq!(studio.expire(), [2]);
+    let only_it = Ok(Answer::HeldBlocks(Page { items: vec![BlockId([2; 32])], next: None }));
+    let spared = |which| Query::SparedRoots { which, from: Cursor::default() };
+    studio.pass(30, &[]);
+    assert_eq!(studio.ask(STORE, spared(Sparing::Unarchived)), only_it);
+    studio.keep(B, Keeping::BorrowOnly(vec![BlockId([1; 32])]));
+    assert_eq!(studio.ask(STORE, spared(Sparing::Ended)), only_it);
+}
+
+#[test]
+fn e40_a_loan_bars_no_purge_of_another_project() {
+    let (mut studio, project) = with_a_loan();
+    assert_eq!(studio.keep(A, Keeping::Borrow(vec![studio.project])), Reply::Done);
+    assert_eq!(studio.keep(HUB, Keeping::Purge { project, is_now: true }), Reply::Done);
+}
+
+#[test]
+fn e43_a_purge_spares_everything_for_a_workstation_that_is_unheard_since_the_upgrade() {
+    let (mut studio, project) = with_a_loan();
+    studio.keep(A, Keeping::BorrowOnly(Vec::new()));
+    studio.tables.delete(&keys::borrower(B));
+    assert_eq!(studio.keep(HUB, Keeping::Purge { project, is_now: true }), Reply::Done);
+    assert_eq!(studio.expire(), [2]);
+    let is = |studio: &Studio, which| {
+        let spared = studio.ask(STORE, Query::SparedRoots { which, from: Cursor::default() });
+        spared == Ok(Answer::HeldBlocks(Page { items: vec![BlockId([2; 32])], next: None }))
+    };
+    studio.pass(30, &[B]);
+    assert!(is(&studio, Sparing::Held));
+    studio.keep(B, Keeping::Renew { since: studio.now, roots: vec![BlockId([2; 32])] });
+    assert!(is(&studio, Sparing::Held));
+    studio.pass(1, &[]);
+    assert!(is(&studio, Sparing::Ended));
 }

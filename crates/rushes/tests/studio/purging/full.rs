@@ -129,3 +129,56 @@ fn e40_a_copy_that_waits_for_room_lets_its_source_be_purged_and_commits_whole() 
     it.admin(&["verify"]);
     assert!(it.b.read("film/1.mov") == [&crate::collecting::footage(1)[..], b"tag"].concat());
 }
+
+/// Returns how many MiB that deleted.
+fn purge_once_narrowed(it: &Years) -> u64 {
+    let purge = ["admin", "purge", "old", "--now", "--yes", "--json"];
+    let report = wait_for("it is purged", || it.studio.administer(&purge).ok());
+    let report: serde_json::Value = serde_json::from_str(&report).unwrap();
+    report["round"]["deleted_bytes"].as_u64().unwrap() / MIB
+}
+
+#[test]
+fn e40_more_copies_than_one_page_names_let_their_source_be_purged() {
+    let it = small_studio();
+    let frames = 0..rushes_ledger::limits::MAX_LISTED_IDS as u64 + 50;
+    let frame = |number| random_bytes(number + 100, 1000);
+    frames.clone().for_each(|number| it.b.write(format!("old/{number}.exr"), frame(number)));
+    it.b.rushes(&["sync", ".", "--archived"]);
+    fill(&it);
+    for name in frames.clone().map(|number| format!("{number}.exr")) {
+        let mut copy = fs::File::create(it.b.path("film").join(&name)).unwrap();
+        std::io::copy(&mut fs::File::open(it.b.path("old").join(name)).unwrap(), &mut copy)
+            .unwrap();
+        std::io::Write::write_all(&mut copy, b"tag").unwrap();
+    }
+    it.b.shell("rm -r old");
+    purge_once_narrowed(&it);
+    it.b.rushes(&["sync", ".", "--archived"]);
+    it.admin(&["verify"]);
+    it.a.sync();
+    for number in frames {
+        assert!(it.a.read(format!("film/{number}.exr")) == [&frame(number)[..], b"tag"].concat());
+    }
+}
+
+#[test]
+fn e40_a_copy_of_a_render_that_waits_for_room_outlasts_its_purge() {
+    let it = small_studio();
+    fill(&it);
+    wait_until("the office has formed", || it.a.status()["office_machines"] == 4);
+    let render = [crate::collecting::footage(1), random_bytes(9, 12 * MIB)];
+    let mut file = fs::File::options().append(true).open(it.a.path("old/1.mov")).unwrap();
+    std::io::Write::write_all(&mut file, &render[1]).unwrap();
+    drop(file);
+    let length = || it.b.path("old/1.mov").metadata().unwrap().len();
+    wait_until("it has committed", || length() == 18 * MIB);
+    let mut copy = fs::File::create(it.b.path("film/1.mov")).unwrap();
+    std::io::copy(&mut fs::File::open(it.b.path("old/1.mov")).unwrap(), &mut copy).unwrap();
+    it.b.shell("rm -r old");
+    assert!((24..30).contains(&purge_once_narrowed(&it)));
+    drop(copy);
+    it.b.rushes(&["sync", ".", "--archived"]);
+    it.admin(&["verify"]);
+    assert!(it.b.read("film/1.mov") == render.concat());
+}

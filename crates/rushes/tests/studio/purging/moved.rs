@@ -2,6 +2,7 @@
 
 use std::fs::File;
 
+use crate::backup::{restore, save_recovery_key};
 use crate::collecting::holding::{stop_with_no_cache, with_a_laptop};
 use crate::collecting::{PLATE, Years, footage};
 use crate::support::*;
@@ -140,10 +141,68 @@ fn e4_a_purge_spares_an_open_copy_that_was_renamed_out_of_its_project() {
 }
 
 #[test]
-fn known_bug_e4_a_purge_takes_an_unsent_copy_whose_folder_a_colleague_has_moved_out() {
+fn e4_a_purge_spares_an_unsent_copy_whose_folder_a_colleague_has_moved_out() {
     let it = with_a_plate();
     leave_after(&it, "cp film/plate.mov film/keep");
-    assert_eq!(purge_after(&it, "mv film/keep ad", "film"), 0);
+    assert!(purge_after(&it, "mv film/keep ad", "film") > 0);
+    come_back(&it);
+    sync(&it.b, &it.a);
+    assert!(it.b.read("ad/keep/plate.mov") == footage(1));
+}
+
+#[test]
+fn known_bug_e4_a_purge_takes_an_unsent_copy_over_a_file_that_a_colleague_has_moved_out() {
+    let it = with_a_plate();
+    it.a.write("film/final.mov", "slate");
+    sync(&it.a, &it.b);
+    leave_after(&it, "cp film/plate.mov film/final.mov");
+    assert_eq!(purge_after(&it, "mv film/final.mov ad", "film"), 0);
     come_back(&it);
     wait_until("it is stuck", || it.b.status().to_string().contains("neither in the store"));
+}
+
+#[test]
+fn e51_nothing_is_spared_for_a_stranger_or_for_the_former_id_of_a_running_desk() {
+    let it = Years::up(|spec| spec);
+    it.save(PLATE, 1);
+    it.b.sync();
+    let (node, elsewhere) = (it.studio.node("leith-1").unwrap(), tempfile::tempdir().unwrap());
+    it.studio.stop(&["leith-1"]).unwrap();
+    it.studio.administer(&["admin", "revoke", "leith-1"]).unwrap();
+    for (user, name, data) in
+        [(&*it.b.user, "leith-1", &*node.data), ("temp", "temps", elsewhere.path())]
+    {
+        let token = it.studio.administer(&["invite", "--user", user, "--office", "leith"]).unwrap();
+        let mut join = rushes(&["join", token.trim(), "--name", name, "--data"]);
+        join.arg(data).args(["--listen", &node.address.to_string()]);
+        it.studio.run_on(&node, &mut join, PATIENCE).unwrap();
+    }
+    it.studio.start(&["leith-1"]).unwrap();
+    it.b.sync();
+    assert_eq!((purge_after(&it, DISCARD, "junk"), it.bucket_mib()), (0, 0));
+}
+
+#[test]
+fn e40_a_restored_hub_is_told_again_what_an_open_copy_needs() {
+    let it = Years::up(|spec| spec);
+    it.a.shell("mkdir ad");
+    it.save(PLATE, 1);
+    it.b.sync();
+    let key_file = save_recovery_key(&it.studio, "hub-1");
+    let backup = it.studio.administer(&["hub", "backup"]).unwrap();
+    let mut copy = File::create(it.b.path("ad/copy.mov")).unwrap();
+    std::io::copy(&mut File::open(it.b.path(PLATE)).unwrap(), &mut copy).unwrap();
+    it.a.shell("rm -r film");
+    it.a.sync();
+    // Past the end of its run of copies, when the loan is narrowed.
+    std::thread::sleep(std::time::Duration::from_secs(13));
+    it.studio.wipe(&["hub-1"]).unwrap();
+    let number = backup.split_whitespace().nth(2).unwrap();
+    succeed(&mut restore(&it.studio, &key_file, &["--backup", number]));
+    it.studio.start(&["hub-1"]).unwrap();
+    sync(&it.a, &it.b);
+    assert!(purge_after(&it, "mkdir -p film", "film") > 0);
+    drop(copy);
+    sync(&it.b, &it.a);
+    it.admin(&["verify"]);
 }
