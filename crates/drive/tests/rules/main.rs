@@ -3,6 +3,7 @@
 mod backups;
 mod bases;
 mod bystanders;
+mod clients;
 mod come_back;
 mod conflicts;
 mod guard;

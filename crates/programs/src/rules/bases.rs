@@ -8,6 +8,7 @@ use rushes_ledger::{Base, FileId, Name, OpId, Place, Purpose, Seen, Spot};
 use crate::state::bases::{Departure, Extent, Memory, Origin, Owner, Record, has_loaded};
 use crate::state::behind::Behind;
 use crate::state::drafts::Basis;
+use crate::state::party::Party;
 use crate::{Caller, Draft, Judge, NodeId, Now, ProcessId, Reach, Shown};
 
 /// How long a miss binds its user's other programs.
@@ -71,7 +72,7 @@ impl Judge {
     ) -> Basis {
         let target = target.filter(|it| it.purpose != Purpose::Placeholder);
         let mut memory = self.bases.get(&place.spot(), &family(caller));
-        // A miss says nothing about what this workstation has put there since.
+        // A miss says nothing about what its own party has put there since.
         memory.records.retain(|it| {
             it.origin != Origin::Missing
                 || target.is_none_or(|target| it.base.version() != Some(target.version))
@@ -261,9 +262,9 @@ impl Judge {
             (self.owners(author), Base::Edited(saved.version), family(author));
         self.follow_filled_path(now, &saved.at);
         self.bases.update(&saved.at.spot(), &family, |memory| {
-            memory.leave_other_users_behind(author, None);
-            memory.note_filled_for(Some(saved.version), |uid| uid == author.uid);
-            memory.saved_by = Some(author.uid);
+            memory.leave_others_behind(Party::of(author), author, None);
+            memory.note_filled_for(Some(saved.version), Some(Party::of(author)));
+            memory.saved_by = Some(Party::of(author));
             let is_saver = |it: Owner| matches!(it, Owner::Process(it) if family.contains(&it));
             memory.behind.retain(|it| !(it.is_local && is_saver(it.owner)));
             let ancestors = author.ancestors.iter().map(|id| Owner::Process(*id));
@@ -298,7 +299,7 @@ impl Judge {
                     || !replaces_nothing
                     || (is_others(it.owner) && it.knew != OpId::NONE)
             });
-            memory.note_filled_for(version, |uid| uid == caller.uid);
+            memory.note_filled_for(version, Some(Party::of(caller)));
             memory.records.retain(|record| is_others(record.owner));
         });
     }
@@ -447,13 +448,22 @@ impl Judge {
     }
 
     /// A user is done with a file of their own. To the others that is a colleague's deletion, after
-    /// which only a process that had the file is held to it.
+    /// which only a process that had the file is held to it, or a client that has read it.
     pub(crate) fn free_name_for_other_users(&mut self, caller: &Caller, left: &Shown) {
         let spot = left.place.spot();
-        let is_other = |owner| matches!(owner, Owner::User(uid) if uid != caller.uid);
         if left.version().is_some_and(|it| !self.is_colleagues_work(&spot, left.file, it)) {
             self.bases.update(&spot, &[], |memory| {
-                if memory.saved_by == Some(caller.uid) {
+                if memory.saved_by.map(Party::uid) == Some(caller.uid) {
+                    let writers = memory.records.iter().filter(|it| {
+                        it.owner.is_client()
+                            && it.origin == Origin::Saving
+                            && it.is_apart_from(Party::of(caller))
+                    });
+                    let writers = Vec::from_iter(writers.map(|it| it.owner));
+                    let is_other = |owner| {
+                        writers.contains(&owner)
+                            || matches!(owner, Owner::User(uid) if uid != caller.uid)
+                    };
                     let records = memory.records.iter_mut().filter(|it| is_other(it.owner));
                     records.for_each(|it| it.outlasts_file = false);
                     let behind = memory.behind.iter_mut().filter(|it| is_other(it.owner));
@@ -591,7 +601,7 @@ impl Judge {
                 memory.set(Record::new(user.owner, Base::Edited(version), user.origin));
             }
             let saver = memory.saved_by;
-            memory.misses.retain(|(uid, _)| saver.is_some_and(|it| it != *uid));
+            memory.misses.retain(|(uid, _)| saver.is_some_and(|it| it.uid() != *uid));
         });
     }
 
@@ -642,9 +652,9 @@ impl Memory {
         record.copied().filter(|record| record.holds_at(now.wall_ns))
     }
 
-    /// The hub takes the users of a workstation for one author, and would let that save be replaced.
+    /// The hub takes the parties at a workstation for one author, and would let that save be replaced.
     pub(crate) fn is_saved_by_another(&self, caller: &Caller) -> bool {
-        self.saved_by.is_some_and(|uid| uid != caller.uid)
+        self.saved_by.is_some_and(|it| it != Party::of(caller))
     }
 
     /// `None` if the owner knows nothing that counts.
@@ -727,11 +737,10 @@ impl Memory {
         }
     }
 
-    /// To another user a removal is a colleague's, so one who has never had the file may make one.
+    /// To another party a removal is a colleague's, so one who has never had the file may make one.
     fn free_others_who_missed(&mut self, remover: &Caller) {
-        let is_other = |it: &&mut Record| {
-            it.origin == Origin::Missing && it.user().is_some_and(|uid| uid != remover.uid)
-        };
+        let is_other =
+            |it: &&mut Record| it.origin == Origin::Missing && it.is_apart_from(Party::of(remover));
         for record in self.records.iter_mut().filter(is_other) {
             record.outlasts_file = false;
             let behind = self.behind.iter_mut().filter(|it| it.owner == record.owner);

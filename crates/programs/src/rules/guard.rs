@@ -13,6 +13,7 @@ use super::renaming::unread_basis;
 use crate::state::bases::{Departure, Extent, Memory, Origin, Owner, Record, has_loaded};
 use crate::state::behind::{Behind, Guarded};
 use crate::state::drafts::{Basis, Draft, Unread};
+use crate::state::party::Party;
 use crate::{Caller, DraftId, HandleId, Judge, Now, Reach, Shown, spot_of};
 
 /// What is known at a path by the first of a caller's owners that knows anything there.
@@ -119,10 +120,10 @@ impl Judge {
     /// A file of this workstation's has moved to the free name `to`. The users of one workstation, as
     /// behind an SMB gateway, are each other's colleagues.
     pub(crate) fn note_move_among_users(&mut self, mover: &Caller, left: &Seen, to: &Spot) {
-        let uid = self.bases.get(&left.at.spot(), &[]).saved_by.unwrap_or(mover.uid);
+        let saver = self.bases.get(&left.at.spot(), &[]).saved_by.unwrap_or(Party::of(mover));
         self.bases.update(to, &family(mover), |memory| {
-            memory.leave_other_users_behind(&Caller { uid, ..mover.clone() }, Some(left.version));
-            memory.saved_by = Some(uid);
+            memory.leave_others_behind(saver, mover, Some(left.version));
+            memory.saved_by = Some(saver);
         });
     }
 
@@ -139,7 +140,7 @@ impl Judge {
     }
 
     /// Whether `version` is a save made here that can only become a side, as will any built on it.
-    fn is_outdated_save(&self, uid: u32, spot: &Spot, version: OpId, knew: OpId) -> bool {
+    fn is_outdated_save(&self, by: Party, spot: &Spot, version: OpId, knew: OpId) -> bool {
         let marked = self
             .drafts()
             .at(spot)
@@ -150,7 +151,7 @@ impl Judge {
         let (current, mut built_on) = (entry.map(|it| it.made_by), version);
         // Another user's save at an empty name can commit on the very version that the caller knew.
         let (others, mut is_anothers) = (self.bases.get(spot, &[]).records, false);
-        let others = || others.iter().filter(|it| it.user().is_some_and(|it| it != uid));
+        let others = || others.iter().filter(|it| it.is_apart_from(by));
         for (save, base) in marked.chain(queued) {
             if save == built_on && Some(save) != current {
                 is_anothers |=
@@ -179,14 +180,14 @@ impl Judge {
     }
 
     /// Whether a save on `version` carries on a side of this workstation's, open or still to come.
-    fn is_own_side(&self, uid: u32, spot: &Spot, version: OpId, knew: OpId) -> bool {
+    fn is_own_side(&self, by: Party, spot: &Spot, version: OpId, knew: OpId) -> bool {
         let entry = self.file_at(spot).and_then(|file| self.entry(file));
         let mut sides = entry.iter().flat_map(|it| &it.sides);
         let is_marked = |it: &Draft| it.mark.as_ref().is_some_and(|it| it.saved.version == version);
         let is_undecided = self.queued_proof(version).is_some()
             || self.drafts().at(spot).any(|(_, draft)| is_marked(draft));
         sides.any(|it| it.op == version && it.author.machine == self.machine())
-            || (is_undecided && self.is_outdated_save(uid, spot, version, knew))
+            || (is_undecided && self.is_outdated_save(by, spot, version, knew))
     }
 
     pub(crate) fn knowledge(&self, now: Now, caller: &Caller, place: &Place) -> Option<Knowledge> {
@@ -305,11 +306,13 @@ impl Judge {
         let (spot, knew) = (place.spot(), behind.base());
         let (is_safe, base) = match basis.base.version() {
             Some(base) if base == version => {
-                (self.is_outdated_save(caller.uid, &spot, base, knew), knew)
+                (self.is_outdated_save(Party::of(caller), &spot, base, knew), knew)
             }
             // The hub may have that version, or come back to it, whatever the name shows now.
             Some(base) => (
-                base == knew || behind.is_local || self.is_own_side(caller.uid, &spot, base, knew),
+                base == knew
+                    || behind.is_local
+                    || self.is_own_side(Party::of(caller), &spot, base, knew),
                 OpId::NONE,
             ),
             None => return basis,
@@ -730,11 +733,16 @@ impl Judge {
 }
 
 impl Memory {
-    /// Except those that `have` that version.
-    pub(crate) fn leave_other_users_behind(&mut self, author: &Caller, have: Option<OpId>) {
-        let family = family(author);
+    /// `caller` has put `author`'s work here. Those that `have` that version have missed nothing.
+    pub(crate) fn leave_others_behind(
+        &mut self,
+        author: Party,
+        caller: &Caller,
+        have: Option<OpId>,
+    ) {
+        let family = family(caller);
         let is_others = |it: &&Record| {
-            it.user().is_some_and(|uid| uid != author.uid)
+            it.is_apart_from(author)
                 && !matches!(it.owner, Owner::Process(it) if family.contains(&it))
         };
         let others = self.records.iter().filter(is_others).map(Behind::of);

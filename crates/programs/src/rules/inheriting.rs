@@ -8,6 +8,7 @@ use rushes_ledger::{Base, Content, FileId, Name, OpId, Place, Purpose, Spot};
 use super::replaced_folders::Former;
 use crate::state::bases::{Extent, Memory, Origin, Owner, PathKey, Record, has_loaded};
 use crate::state::behind::Behind;
+use crate::state::party::Party;
 use crate::{Caller, Judge, Now, spot_of, start_of};
 
 /// A version that those who knew its path have not seen.
@@ -16,8 +17,8 @@ pub(crate) struct Missed {
     version: OpId,
     is_render: bool,
     is_link: bool,
-    /// The user who saved it, if that was on this workstation.
-    uid: Option<u32>,
+    /// Who saved it, if that was on this workstation.
+    by: Option<Party>,
 }
 
 impl Judge {
@@ -63,8 +64,8 @@ impl Judge {
                 else {
                     continue;
                 };
-                let uid = Some(self.bases.get(&spot, &[]).saved_by.unwrap_or(caller.uid));
-                let own = Missed { version: seen.version, is_render: false, is_link: false, uid };
+                let by = Some(self.bases.get(&spot, &[]).saved_by.unwrap_or(Party::of(caller)));
+                let own = Missed { version: seen.version, is_render: false, is_link: false, by };
                 let missed = self.colleagues_work_at(&spot).unwrap_or(own);
                 self.inherit(now, &seen.at, &formers, Some(missed), Some(caller));
             }
@@ -98,7 +99,7 @@ impl Judge {
             version: entry.made_by,
             is_render: entry.purpose == Purpose::Render,
             is_link: matches!(entry.content, Content::Symlink(_)),
-            uid: None,
+            by: None,
         })
     }
 
@@ -135,11 +136,11 @@ impl Judge {
             }
         }
         // Whoever moves a folder has missed nothing by that, and as with a file, it counts as a peek.
-        if let Some((mover, Missed { version, uid, .. })) = mover.zip(missed) {
+        if let Some((mover, Missed { version, by, .. })) = mover.zip(missed) {
             let movers = self.deciders(mover).filter(|it| known.behind_of(*it).is_none());
             // A program may still hold the old content, which must not replace a colleague's.
             let users = self.bases.get(&place.spot(), &[]).behind_of(Owner::User(mover.uid));
-            let is_own = uid == Some(mover.uid) && users.is_none();
+            let is_own = by == Some(Party::of(mover)) && users.is_none();
             let is_spared = |it: &Owner| is_own || matches!(it, Owner::User(_));
             let movers = Vec::from_iter(movers.filter(is_spared));
             let has_file =
@@ -213,11 +214,9 @@ impl Judge {
 impl Memory {
     /// Takes over `known`, except for owners that know as much here.
     pub(crate) fn inherit(&mut self, now: Now, known: &Memory, missed: Option<Missed>) {
-        let missed_by = |uid: Option<u32>| {
-            missed.filter(|it| it.uid.is_none_or(|saver| uid.is_some_and(|uid| uid != saver)))
-        };
+        let saver = missed.and_then(|it| it.by);
         for &(uid, until_ns) in &known.misses {
-            if missed_by(Some(uid)).is_some() == missed.is_some()
+            if saver.is_none_or(|it| it.uid() != uid)
                 && self.misses.iter().all(|it| it.0 != uid)
                 && self.of(Owner::User(uid), now).is_none()
             {
@@ -228,7 +227,8 @@ impl Memory {
         for behind in known.behind.iter().copied().chain(current.map(Behind::of)) {
             let record = known.of(behind.owner, now);
             let own = self.of(behind.owner, now).filter(|it| it.origin != Origin::Missing);
-            let missed = missed_by(record.and_then(|it| it.user()));
+            let missed = missed
+                .filter(|_| saver.is_none_or(|by| record.is_some_and(|it| it.is_apart_from(by))));
             if missed.is_some_and(|it| it.version != behind.base()) {
                 self.widen(behind.owner, behind.inherited_at);
             }
@@ -247,7 +247,7 @@ impl Memory {
                 Some(missed) => self.fall_behind(Behind {
                     missed_render: missed.is_render,
                     missed_link: missed.is_link,
-                    missed_user: behind.missed_user || missed.uid.is_some(),
+                    missed_user: behind.missed_user || saver.is_some(),
                     is_removed_here: false,
                     moved: None,
                     is_copied: false,

@@ -6,6 +6,7 @@ use std::collections::VecDeque;
 use rushes_ledger::{Content, Entry, FileId, Name, Place, Spot, Update};
 
 use crate::state::bases::{Departure, Lead, LeadKind, LinkTarget, Memory, Origin, Owner, Record};
+use crate::state::party::Party;
 use crate::{Caller, Judge, Now, spot_of};
 
 /// How many links one may lead through.
@@ -53,13 +54,15 @@ impl Judge {
     /// The caller has put something at `place`. To this workstation's other users, a link there is a colleague's.
     pub fn follow_users_link(&mut self, now: Now, caller: &Caller, place: &Place) {
         let saved = self.shown_at(&place.spot()).and_then(|it| it.saved);
-        let is_others = |it: &Record| it.user().is_some_and(|uid| uid != caller.uid);
+        let is_others = |it: &Record| it.is_apart_from(Party::of(caller));
         if saved.is_some_and(|it| matches!(it.content, crate::Content::Symlink(_)))
             && self.whole_memory(&place.spot()).records.iter().any(is_others)
         {
             let lead = Lead::new(LinkTarget::File(place.spot()), LeadKind::Relocated);
             self.pass_on(now, place, false, vec![lead]);
-            self.bases.update_all(&place.spot(), |it| it.leave_other_users_behind(caller, None));
+            self.bases.update_all(&place.spot(), |it| {
+                it.leave_others_behind(Party::of(caller), caller, None)
+            });
         }
     }
 
@@ -168,7 +171,7 @@ impl Judge {
         let saver = self.bases.get(to, &[]).saved_by;
         known.records.retain(|it| {
             !is_own
-                || saver.is_some_and(|uid| it.user() != Some(uid))
+                || saver.is_some_and(|saver| it.is_apart_from(saver) || it.user().is_none())
                 || (kind == LeadKind::Relocated
                     && known.behind.iter().any(|behind| behind.owner == it.owner))
         });

@@ -9,6 +9,7 @@ use super::bases::family;
 use crate::state::bases::Owner;
 use crate::state::drafts::{Basis, Part};
 use crate::state::loads::{Load, Share};
+use crate::state::party::Party;
 use crate::{BytesRead, Caller, DraftId, HandleId, Intent, Judge, LostUnread, Now, Reach, Reading};
 
 /// What becomes of a version.
@@ -35,7 +36,9 @@ impl Judge {
         let [known, own] =
             [Owner::User(by.uid), Owner::Process(by.process)].map(|it| memory.of(it, now));
         // Half of its user's own save may be only what they have appended.
-        if read.bytes < read.file_bytes && !reading.is_colleagues && memory.saved_by == Some(by.uid)
+        if read.bytes < read.file_bytes
+            && !reading.is_colleagues
+            && memory.saved_by.map(Party::uid) == Some(by.uid)
         {
             return;
         }

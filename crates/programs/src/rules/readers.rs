@@ -8,6 +8,7 @@ use rushes_ledger::{FileId, OpId, Place, Update};
 use crate::Judge;
 use crate::state::bases::{Memory, Origin, Owner, Record};
 use crate::state::behind::Behind;
+use crate::state::party::Party;
 
 /// Most are deleted files, which never arrive anywhere.
 const MAX_DEPARTED: usize = 65_536;
@@ -20,7 +21,7 @@ struct Departed {
     from: Place,
     readers: Vec<(Record, Option<Behind>)>,
     /// Whose work a version made here holds, which the hub's entry does not show: see [`Memory`].
-    saved_by: Option<u32>,
+    saved_by: Option<Party>,
     copy: Option<OpId>,
 }
 
@@ -67,7 +68,9 @@ impl Judge {
                 }
                 // It has saved the version, or added to a colleague's work unread.
                 Owner::User(uid) => {
-                    is_own && (saved_by == Some(uid) || memory.behind_of(it.owner).is_some())
+                    is_own
+                        && (saved_by.map(Party::uid) == Some(uid)
+                            || memory.behind_of(it.owner).is_some())
                 }
             };
             let records = memory.records.iter().copied().filter(has_content);
@@ -98,7 +101,7 @@ impl Judge {
                 }
                 for (record, behind) in readers {
                     // Its user's earlier save may have come this way too.
-                    let is_savers = saved_by.map(Owner::User) == Some(record.owner)
+                    let is_savers = saved_by.map(|it| Owner::User(it.uid())) == Some(record.owner)
                         && record.base.version() == Some(version);
                     if is_savers || memory.records.iter().all(|it| it.owner != record.owner) {
                         memory.set(record);

@@ -13,6 +13,7 @@ use serde::{Deserialize, Serialize};
 
 use self::clock::ClockSteps;
 use super::behind::Behind;
+use super::party::Party;
 use crate::{Caller, ProcessId};
 
 /// Past this, the records changed longest ago get rows of their own, so that a read stays cheap.
@@ -198,9 +199,9 @@ pub(crate) struct Memory {
     /// Processes below one that is behind, whose children have loaded what that one missed.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub informed: Vec<ProcessId>,
-    /// The user whose program last saved there, unless a colleague has since.
+    /// Whose program last saved there, unless a colleague has since.
     #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub saved_by: Option<u32>,
+    pub saved_by: Option<Party>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub emptier: Option<Emptier>,
     /// The last version that was made here by renaming a colleague's work.
@@ -271,18 +272,18 @@ impl Memory {
     /// This workstation has put a `version` at the name, or a folder. A miss is about colleagues'
     /// files, so a process that had one may replace this version, and still no other.
     pub fn note_filled(&mut self, version: Option<OpId>) {
-        self.note_filled_for(version, |_| true);
+        self.note_filled_for(version, None);
     }
 
-    /// The misses of other users stand, as they are colleagues too.
-    pub fn note_filled_for(&mut self, version: Option<OpId>, is_own: impl Fn(u32) -> bool) {
+    /// The misses of other parties stand, as they are colleagues too.
+    pub fn note_filled_for(&mut self, version: Option<OpId>, by: Option<Party>) {
         self.records.retain(|record| version.is_some() || record.origin != Origin::Missing);
         let misses = self.records.iter_mut().filter(|it| it.origin == Origin::Missing);
-        for record in misses.filter(|it| it.user().is_none_or(&is_own)) {
+        for record in misses.filter(|it| by.is_none_or(|by| !it.is_apart_from(by))) {
             let base = version.map_or(record.base, Base::Edited);
             *record = Record { uid: record.uid, ..Record::new(record.owner, base, record.origin) };
         }
-        self.misses.retain(|(uid, _)| !is_own(*uid));
+        self.misses.retain(|(uid, _)| by.is_some_and(|by| by.uid() != *uid));
         self.departure.take_if(|it| matches!(it, Departure::File { .. }));
     }
 

@@ -24,7 +24,7 @@ pub(crate) struct Behind {
     /// Or empty.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub missed_empty: bool,
-    /// It has missed a save by another user of this workstation, whoever has saved since.
+    /// It has missed a save by another party at this workstation, whoever has saved since.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub missed_user: bool,
     /// This workstation has taken the file from its name, so the empty name is no fresh start.
@@ -32,7 +32,7 @@ pub(crate) struct Behind {
     /// The version that it took, if that was by a rename.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub moved: Option<OpId>,
-    /// It has missed only its own user's saves, so its next save ends this.
+    /// It has missed only its own party's saves, so its next save ends this.
     #[serde(default)]
     pub is_local: bool,
     /// It changed the version that it `knew` without loading it, and so has missed that one too.

@@ -1,0 +1,82 @@
+//! Each client of a file server is a machine of its own, though they share a user.
+
+use rushes_drive::BytesRead;
+
+use crate::guard::{append, read_part};
+use crate::support::*;
+
+pub fn client(guid: u64) -> Caller {
+    Caller { process: ProcessId::of_client(guid, 1), ..process() }
+}
+
+#[test]
+fn o174_neither_a_copy_nor_an_append_loads_what_a_persons_other_machine_saved() {
+    for (theirs, own) in Style::ALL.into_iter().flat_map(|it| Style::ALL.map(|own| (it, own))) {
+        for copies in [true, false] {
+            let ((hub, mut a, _b), [desktop, laptop]) = (pair_with_file(), [1, 2].map(client));
+            [&desktop, &laptop].iter().for_each(|it| _ = a.read(it, "p/f"));
+            a.save(&laptop, "p/f", "laptop", theirs).unwrap();
+            a.sync();
+            if copies {
+                read_part(&mut a, &desktop, "p/f", BytesRead { is_copied: true, ..BytesRead::ALL });
+            } else {
+                append(&mut a, &desktop, "p/f", "+");
+            }
+            a.save(&desktop, "p/f", "stale", own).unwrap();
+            a.sync();
+            let kept = hub.text(&hub.entry("p/f").content);
+            assert!(kept.starts_with("laptop"), "{theirs:?} {own:?} {copies}");
+            assert!(a.sides("p").contains(&"stale".into()), "{theirs:?} {own:?} {copies}");
+        }
+    }
+}
+
+#[test]
+fn o176_a_miss_stands_against_a_persons_other_machine() {
+    for (theirs, own) in Style::ALL.into_iter().flat_map(|it| Style::ALL.map(|own| (it, own))) {
+        let ((hub, mut a, _b), [desktop, laptop]) = (pair(), [1, 2].map(client));
+        a.look(&desktop, "p/f").unwrap_err();
+        a.save(&laptop, "p/f", "first", theirs).unwrap();
+        a.sync();
+        a.save(&desktop, "p/f", "second", own).unwrap();
+        a.sync();
+        assert_eq!(hub.text(&hub.entry("p/f").content), "first", "{theirs:?} {own:?}");
+        assert!(a.sides("p").contains(&"second".into()), "{theirs:?} {own:?}");
+    }
+}
+
+/// Each makes the `locks`, loads, saves and removes them. Returns the conflicts.
+fn take_turns(two: [Caller; 2], locks: &[&str], style: Style, syncs: bool) -> Vec<String> {
+    let (hub, mut a, _b) = pair_with_file();
+    for (turn, caller) in two.iter().cycle().take(6).enumerate() {
+        for lock in locks {
+            a.look(caller, lock).unwrap_err();
+            a.write(caller, lock, "held");
+        }
+        a.read(caller, "p/f");
+        a.save(caller, "p/f", &turn.to_string(), style).unwrap();
+        syncs.then(|| a.sync());
+        if locks.iter().any(|it| a.unlink_as(caller, it) == Err(Errno::Busy)) {
+            return hub.conflicts();
+        }
+        syncs.then(|| a.sync());
+    }
+    a.sync();
+    assert_eq!(hub.text(&hub.entry("p/f").content), "5");
+    hub.conflicts()
+}
+
+#[test]
+fn a_persons_machines_that_take_turns_do_not_conflict() {
+    for style in Style::ALL {
+        assert_eq!(take_turns([1, 2].map(client), &["p/~$f", "p/probe"], style, true), [""; 0]);
+        assert_eq!(take_turns([1, 2].map(client), &[], style, false), [""; 0]);
+    }
+}
+
+#[test]
+fn known_bug_two_programs_that_quickly_make_and_remove_one_name_in_turn_conflict() {
+    for two in [[process(), process()], [1, 2].map(client)] {
+        assert_eq!(take_turns(two, &["p/probe"], Style::InPlace, false), ["/p/probe"]);
+    }
+}
