@@ -116,3 +116,45 @@ fn a_snapshot_outlasts_the_retention_opens_read_only_everywhere_and_is_restored_
     wait_until("it has expired", || it.admin(&["collect"])["expired_versions"] == 1);
     it.admin(&["verify"]);
 }
+
+#[test]
+fn e44_a_path_never_names_the_snapshot_of_a_deleted_namesake() {
+    let it = Years::up(|spec| spec);
+    for project in ["recut", "spot"] {
+        it.a.shell(&format!("mkdir {project}; echo one > {project}/{project}.edl"));
+        it.a.rushes(&["snapshot", project, "--name", "lock"]);
+    }
+    it.a.shell("rm -r spot; mv recut spot; rm spot/recut.edl");
+    let restore = ["restore", "spot", "--snapshot", "lock"];
+    let drop = ["snapshot", "spot", "--name", "lock", "--drop"];
+    it.a.rushes(&restore);
+    assert_eq!(names_in(it.a.path("spot")), ["recut.edl"]);
+
+    it.a.shell("rm -r spot");
+    it.a.sync();
+    assert!(it.a.rushes_fails(&drop).contains("several deleted projects"));
+    assert!(it.a.rushes_fails(&restore).contains("several deleted projects"));
+    it.a.rushes(&["restore", "spot"]);
+    it.a.rushes(&drop);
+    assert!(it.a.rushes_fails(&drop).contains("a deleted project"));
+    assert!(it.a.rushes_fails(&restore).contains("a deleted project"));
+
+    let left = it.a.json(&["snapshots"]);
+    let folder = left[0]["folder"].as_str().unwrap();
+    assert_eq!(names_in(folder), ["spot.edl"]);
+    it.a.rushes_fails(&["snapshot", folder, "--name", "other", "--drop"]);
+    it.a.rushes(&["snapshot", folder, "--name", "lock", "--drop"]);
+    assert_eq!(it.a.json(&["snapshots"]), json!([]));
+}
+
+#[test]
+fn t92_a_restore_reports_the_name_that_the_folder_came_back_under() {
+    let it = Years::up(|spec| spec);
+    it.a.shell("mkdir -p film/reel; echo one > film/reel/take");
+    it.a.rushes(&["snapshot", "film/reel", "--name", "lock"]);
+    it.a.shell("rm -r film/reel; echo other > film/reel");
+    let restored = it.a.json(&["restore", "film/reel", "--snapshot", "lock"]);
+    let last = restored.as_array().unwrap().last().unwrap();
+    assert_eq!(fs::read_to_string(last["path"].as_str().unwrap()).unwrap(), "one\n");
+    assert_eq!(it.a.read("film/reel"), b"other\n");
+}

@@ -5,7 +5,7 @@ use std::os::unix::ffi::OsStrExt;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context as _, Result};
+use anyhow::{Context as _, Result, bail, ensure};
 use rushes_drive::SNAPSHOTS_NAME;
 use rushes_hub_api::HubError;
 use rushes_ledger::limits::MAX_SNAPSHOT_NAMES;
@@ -51,10 +51,10 @@ pub(super) async fn list(context: &Context<'_>) -> Result<Vec<Snapshot>> {
 
 /// Otherwise a command would say that what a program can open does not exist.
 pub(super) fn require_outside(context: &Context<'_>, command: &Command) -> Result<()> {
-    let is_inside =
-        context.path.0.first().is_some_and(|it| it.key().0 == SNAPSHOTS_NAME.as_bytes());
-    anyhow::ensure!(
-        !is_inside || matches!(command, Command::Status | Command::Settings),
+    let is_inside = context.path.0.first().is_some_and(is_snapshots_folder);
+    ensure!(
+        !is_inside
+            || matches!(command, Command::Status | Command::Settings | Command::DropSnapshot(_)),
         "it is in a snapshot, which can only be read, and online; name the project's own folder"
     );
     Ok(())
@@ -64,15 +64,48 @@ pub(super) fn require_outside(context: &Context<'_>, command: &Command) -> Resul
 pub(super) async fn covering(context: &Context<'_>, name: &OsStr) -> Result<ledger::Snapshot> {
     let snapshot = named(context, name).await?;
     let path = &snapshot.path;
-    anyhow::ensure!(is_within(&context.path, path), "that snapshot has only {path}; restore that");
+    ensure!(is_within(&context.path, path), "that snapshot has only {path}; restore that");
     Ok(snapshot)
 }
 
+fn is_snapshots_folder(name: &Name) -> bool {
+    name.key().0 == SNAPSHOTS_NAME.as_bytes()
+}
+
+/// A name is unique only in its project, and several projects may have had the path.
 async fn named(context: &Context<'_>, name: &OsStr) -> Result<ledger::Snapshot> {
-    anyhow::ensure!(!context.path.0.is_empty(), "name the snapshot's project, or a path in it");
+    const ADVICE: &str = "copy from, or drop, the folder that `rushes snapshots` gives";
+    let top = context.path.0.first().context("name the snapshot's project, or a path in it")?;
     let key = Name::new(name.as_bytes()).ok().map(|it| it.key());
-    let found = around(context).await?.into_iter().rfind(|it| Some(it.name.key()) == key);
-    found.context("it has no snapshot of that name; see `rushes snapshots`")
+    let (mut found, project) = if is_snapshots_folder(top) {
+        (shown_at(context).await?, None)
+    } else {
+        let top = DrivePath(vec![top.clone()]);
+        (around(context).await?, context.stat(&top).await?.map(|it| it.1))
+    };
+    found.retain(|it| Some(it.name.key()) == key);
+    ensure!(!found.is_empty(), "it has no snapshot of that name; see `rushes snapshots`");
+    found.retain(|it| project.is_none_or(|project| it.project == project));
+    ensure!(found.len() < 2, "several deleted projects named {top} have such a snapshot; {ADVICE}");
+    found.pop().with_context(|| {
+        format!("that snapshot is of a deleted project that was also named {top}; {ADVICE}")
+    })
+}
+
+/// The one whose folder the path is, or all of a project if it is the folder above.
+async fn shown_at(context: &Context<'_>) -> Result<Vec<ledger::Snapshot>> {
+    let ([_, project] | [_, project, _]) = &context.path.0[..] else {
+        bail!("name the snapshot's own folder; see `rushes snapshots`")
+    };
+    follow::catch_up(context.parts).await?;
+    let projects = entries(context.parts, FrozenFolder::Top).await?;
+    let shown = projects.into_iter().find(|it| it.name.key() == project.key()).map(|it| it.body);
+    let mut found = all(context).await?;
+    found.retain(|it| {
+        shown == Some(FrozenBody::Folder(FrozenFolder::Project(it.project)))
+            && context.path.0.get(2).is_none_or(|name| name.key() == it.name.key())
+    });
+    Ok(found)
 }
 
 /// Those of folders that are in the path or above it, oldest first.

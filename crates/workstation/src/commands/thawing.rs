@@ -70,7 +70,7 @@ impl Folder {
 type Visit<'a> = (&'a Folder, BoxFuture<'a, Result<Vec<Folder>>>);
 
 pub(super) async fn restore(context: &Context<'_>, snapshot: Snapshot) -> Result<Vec<Restored>> {
-    let Snapshot { id, scope, path, .. } = snapshot;
+    let Snapshot { id, scope, mut path, .. } = snapshot;
     let (top, way) =
         (FrozenFolder::Inside { snapshot: id, folder: scope }, &context.path.0[path.0.len()..]);
     let mut inside = Some(top);
@@ -80,16 +80,22 @@ pub(super) async fn restore(context: &Context<'_>, snapshot: Snapshot) -> Result
     }
     let trashed = deleted_under(context, scope).await?.into_iter();
     let trashed = trashed.map(|it| (it.entry.id, it.entry.place().spot())).collect();
-    let mut folder = scope;
+    let (mut folder, mut results) = (scope, BTreeMap::new());
     if let found = ask::file(context.parts, Query::File(scope)).await?
         && found.deleted.is_some()
     {
         let revival = Change::Restore { file: scope, version: found.entry.version, base: None };
         folder = context.request(revival).await?.file().unwrap_or(scope);
         follow::catch_up(context.parts).await?;
+        // It has a spare name if a file has taken its own.
+        let revived = ask::file(context.parts, Query::File(folder)).await?.path;
+        if revived != path {
+            results.insert(revived.clone(), Ok(Some(found.entry.version)));
+            path = revived;
+        }
     }
     context.report("comparing it with the snapshot");
-    let (turns, results) = (Semaphore::new(FOLDERS_AT_ONCE), Mutex::default());
+    let (turns, results) = (Semaphore::new(FOLDERS_AT_ONCE), Mutex::new(results));
     let began = context.parts.local.with_drive(|drive, _| drive.new_op_id());
     let thaw = Thaw { context, snapshot: id, began, trashed, turns, results };
     let mut level = vec![Folder { id: folder, path, frozen: Some(top), way: way.to_vec() }];
