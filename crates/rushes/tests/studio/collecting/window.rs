@@ -78,3 +78,29 @@ fn d66_a_purge_takes_what_a_writer_had_freed_and_saved_before_it_left() {
     assert!(round["shared_blocks"] == 0 && round["held_blocks"] == 0, "{round}");
     assert_eq!(it.bucket_mib(), 0);
 }
+
+fn purged_with_an_unsent_draft() -> Years {
+    let it = with_a_small_disk();
+    it.b.write(PLATE, "");
+    sync(&it.b, &it.a);
+    let file = File::options().write(true).open(it.a.path(PLATE)).unwrap();
+    file.write_all_at(&more_than_the_disk(), 0).unwrap();
+    it.studio.kill(&["soho-1"]).unwrap();
+    it.b.shell("rm -r film");
+    it.b.sync();
+    it.admin(&["purge", "film", "--now", "--yes"]);
+    it
+}
+
+#[test]
+fn known_bug_d66_a_purge_leaves_the_blocks_of_a_draft_that_was_never_sent() {
+    assert!(purged_with_an_unsent_draft().bucket_mib() > 0);
+}
+
+#[test]
+fn d66_they_go_in_the_first_round_after_their_writer_is_let_go() {
+    let it = purged_with_an_unsent_draft();
+    wait_until("it is let go", || it.studio.administer(&["admin", "let-go", "soho-1"]).is_ok());
+    it.admin(&["collect"]);
+    assert_eq!(it.bucket_mib(), 0);
+}

@@ -69,3 +69,16 @@ fn e12_one_that_nobody_has_is_named_as_lost_and_is_not_called_archived() {
     a.write(COMP, "made again");
     a.rushes(&["sync", "--archived"]);
 }
+
+#[test]
+fn known_bug_e12_only_a_check_finds_the_missing_blocks_of_an_author_that_never_returns() {
+    let (studio, a, b) = pair();
+    a.write(COMP, random_bytes(1, 3 * MIB));
+    a.rushes(&["sync", "--archived"]);
+    studio.wipe(&[&a.name]).unwrap();
+    go_back_to_a_copy_without_blocks(&studio);
+    b.rushes(&["sync", "--archived"]);
+    assert!(b.path(COMP).exists());
+    assert!(!studio.administer(&["admin", "status"]).unwrap().contains("comp.exr"));
+    studio.administer(&["admin", "verify"]).unwrap_err();
+}

@@ -79,3 +79,17 @@ fn saving_a_file_again_mends_rot_that_the_stores_page_cache_hides() {
     cut_power(&studio, &["store-1"]);
     assert!(are_mended(&blocks), "it is archived over rot");
 }
+
+#[test]
+fn known_bug_u14_a_copy_is_called_archived_over_rot_in_the_blocks_that_it_inherits() {
+    let bucket = tempfile::tempdir().unwrap();
+    let s3 = folder_s3::serve(bucket.path().into()).unwrap();
+    let studio = Studio::up(&Studio::spec(&[("soho", 1)]).over_s3(s3));
+    let author = studio.workstation("soho-1");
+    archive(&author, REEL, &random_bytes(1, 12 * MIB));
+    let blocks = large_blocks(bucket.path());
+    blocks.iter().for_each(|(path, bytes)| fs::write(path, vec![0; bytes.len()]).unwrap());
+    author.shell("cp show/reel.mov show/copy.mov");
+    author.rushes(&["sync", ".", "--archived"]);
+    assert!(!are_mended(&blocks));
+}
