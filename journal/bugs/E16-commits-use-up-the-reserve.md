@@ -11,3 +11,5 @@
 **Test.** `e16_changes_that_free_nothing_leave_room_for_a_deletion_and_a_purge`.
 
 **Cost.** That share of the disk, 5 MiB more of reserves, slower commits on a full bucket, and a new request in `rushes-store/5`.
+
+**Left.** Deletions can use up their own reserve before a project is empty, and are then held: `known_bug_e16_*`. The hub would have to delete a tree from one log entry.

@@ -75,6 +75,7 @@ pub(crate) async fn run(parts: Arc<Parts>) {
         }
     }
     let (mut rosters, mut renewed_at, mut delay) = (parts.hub.roster(), 0, FIRST_RETRY_DELAY);
+    let mut operations = None;
     loop {
         let changed = async { rosters.wait_for(|it| it.receipt_epoch != renewed_at).await.is_ok() };
         if tokio::time::timeout(RENEWAL_INTERVAL, changed).await == Ok(false) {
@@ -84,8 +85,9 @@ pub(crate) async fn run(parts: Arc<Parts>) {
         let machines = parts.swarm.office().roster().members().len() as u32;
         sleep((SPREAD_PER_MACHINE * machines).mul_f64(rand::random())).await;
         parts.hub.online().await;
-        match renew(&parts, Time(epoch)).await {
-            Ok(()) => (renewed_at, delay) = (epoch, FIRST_RETRY_DELAY),
+        match renew(&parts, Time(epoch), operations.filter(|_| epoch == renewed_at)).await {
+            Ok(count) => (renewed_at, operations, delay) = (epoch, Some(count), FIRST_RETRY_DELAY),
+            Err(_) if epoch == renewed_at => {}
             Err(error) => {
                 if delay == MAX_RETRY_DELAY {
                     tracing::warn!("this workstation keeps old versions from expiring: {error:#}");
@@ -97,11 +99,15 @@ pub(crate) async fn run(parts: Arc<Parts>) {
     }
 }
 
-/// An epoch is the hub's time when it began.
-async fn renew(parts: &Arc<Parts>, epoch: Time) -> Result<()> {
+/// An epoch is the hub's time when it began. Returns the hub's count of operations. If that is still
+/// `idle_at` nothing is sent, as a full bucket has no room to spare.
+async fn renew(parts: &Arc<Parts>, epoch: Time, idle_at: Option<u64>) -> Result<u64> {
     let Answer::Totals(totals) = ask::one(parts, Query::Totals).await? else {
         bail!(HubError::wrong_reply())
     };
+    if idle_at == Some(totals.operations) {
+        return Ok(totals.operations);
+    }
     let standing_by = refresh_folders(parts).await?;
     forget_dropped_snapshots(parts).await?;
     let mut shown = parts.shown_versions.0.lock().await;
@@ -111,7 +117,7 @@ async fn renew(parts: &Arc<Parts>, epoch: Time) -> Result<()> {
     let renewal = Keeping::Renew { since: totals.time, roots: Vec::from_iter(roots) };
     parts.hub.manage(Action::Keep(renewal)).await?;
     shown.retain(|(shown_in, _)| epoch.since(*shown_in) < ROUND_INTERVAL);
-    Ok(())
+    Ok(totals.operations)
 }
 
 /// No crash brings back a listing, or a save, from before this, and a backup that does so is noticed.

@@ -182,3 +182,20 @@ fn e40_a_copy_of_a_render_that_waits_for_room_outlasts_its_purge() {
     it.admin(&["verify"]);
     assert!(it.b.read("film/1.mov") == render.concat());
 }
+
+#[test]
+fn known_bug_e16_deletions_are_held_once_their_own_reserve_is_used_up() {
+    let it = small_studio();
+    fill(&it);
+    it.studio.stop(&["store-1"]).unwrap();
+    let store = it.studio.node("store-1").unwrap();
+    for (name, kib) in [("reserve", 0), ("reserve-deletions", 0), ("reserve-rounds", 1500)] {
+        fs::write(store.bucket().join("v1").join(name), vec![1; 1024 * kib]).unwrap();
+    }
+    fs::write(store.disk().join("more"), vec![1; 16 * MIB as usize]).unwrap_err();
+    it.studio.start(&["store-1"]).unwrap();
+    let log = it.studio.node("hub-1").unwrap().log;
+    wait_until("the hub knows", || fs::read_to_string(&log).unwrap().contains("OnlyRounds"));
+    it.b.shell("rm -r old");
+    wait_until("they are held", || it.b.status().to_string().contains("the bucket is full"));
+}
