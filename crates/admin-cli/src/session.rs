@@ -89,3 +89,10 @@ pub fn parse_drive_path(text: &str) -> Result<DrivePath> {
     let names = text.split('/').filter(|name| !name.is_empty()).map(Name::new);
     Ok(DrivePath(names.collect::<Result<_, _>>()?))
 }
+
+pub fn unless_gone<T>(answer: Result<T, HubError>) -> Result<Option<T>, HubError> {
+    match answer {
+        Err(HubError::Refused(rushes_ledger::Refusal::NotFound)) => Ok(None),
+        answer => answer.map(Some),
+    }
+}

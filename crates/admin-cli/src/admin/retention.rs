@@ -18,7 +18,7 @@ use serde_json::json;
 use super::output::Output;
 use super::purge::{Order, orders};
 use crate::collecting::MAX_SILENCE;
-use crate::session::{Session, parse_drive_path};
+use crate::session::{Session, parse_drive_path, unless_gone};
 
 const CHECK_INTERVAL: Duration = Duration::from_millis(100);
 
@@ -261,7 +261,12 @@ async fn abandon(session: &Session, mut versions: Vec<VersionId>) -> Result<Outc
 async fn describe(session: &Session, versions: &[VersionId]) -> Result<Vec<String>> {
     let mut all = Vec::new();
     for VersionId(file, number) in versions {
-        all.push(format!("{} version {number}", session.hub.locate(*file).await?.path));
+        all.push(match unless_gone(session.hub.locate(*file).await)? {
+            Some(found) => format!("{} version {number}", found.path),
+            None => {
+                format!("version {number} of a snapshot's file, which `rushes admin verify` names")
+            }
+        });
     }
     Ok(all)
 }

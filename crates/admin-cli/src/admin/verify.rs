@@ -1,5 +1,7 @@
 //! `rushes admin verify`: the store reads and hashes every block of every version, those of
-//! conflicts' sides and of deleted files included. Blocks that versions share are read once.
+//! conflicts' sides, deleted files and snapshots included. Blocks that versions share are read once.
+
+mod checking;
 
 use std::fs;
 use std::path::PathBuf;
@@ -9,21 +11,22 @@ use anyhow::{Context, Result, ensure};
 use bytesize::ByteSize;
 use futures::{StreamExt, TryStreamExt, stream};
 use indicatif::ProgressBar;
-use rushes_format::{FileRef, codec};
-use rushes_ledger::{Answer, Cursor, DrivePath, FileId, Located, Query, Time, Version};
-use rushes_store::{Hindrance, StoreClient, StoreError, SurveyId, Walked};
+use rushes_format::codec;
+use rushes_ledger::{
+    Answer, Cursor, DrivePath, FileId, FrozenBody, FrozenFolder, Located, Query, Snapshot,
+};
+use rushes_store::{Hindrance, StoreClient, SurveyId};
 use rushes_terminal::{inert, print_json, say};
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 
+use self::checking::Checker;
 use super::output::Output;
-use crate::session::Session;
+use crate::session::{Session, unless_gone};
 
 const BOOKMARK_FILE: &str = "verify-bookmark";
 const FILES_AT_ONCE: usize = 8;
 const MAX_LISTED_FAULTS: usize = 1000;
-/// An office whose holders have sent nothing for this long may not hold the version at all.
-const MAX_ARCHIVING_TIME: Duration = Duration::from_hours(24);
 
 #[derive(Default, Serialize, Deserialize)]
 struct Findings {
@@ -66,6 +69,23 @@ struct Bookmark {
     /// The deleted files of the last page, which come after those in use.
     #[serde(default)]
     deleted: Vec<File>,
+    /// Snapshots come after the listings. The last is next.
+    #[serde(default)]
+    frozen: Vec<FrozenPage>,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+struct FrozenPage {
+    snapshot: String,
+    path: DrivePath,
+    folder: FrozenFolder,
+    from: Cursor,
+}
+
+impl FrozenPage {
+    fn query(&self) -> Query {
+        Query::Frozen { folder: self.folder, from: self.from.clone() }
+    }
 }
 
 type File = (FileId, DrivePath);
@@ -73,6 +93,11 @@ type File = (FileId, DrivePath);
 fn files_among<'a>(all: impl IntoIterator<Item = &'a Located>) -> Vec<File> {
     let files = all.into_iter().filter(|it| !it.entry.is_folder());
     files.map(|it| (it.entry.id, it.path.clone())).collect()
+}
+
+/// Whether one is the other, or above it.
+fn overlap(one: &DrivePath, other: &DrivePath) -> bool {
+    one.0.iter().zip(&other.0).all(|(one, other)| one.key() == other.key())
 }
 
 struct Verifier<'a> {
@@ -91,7 +116,14 @@ pub async fn run(session: &Session, path: &DrivePath, resumes: bool, output: Out
     progress.enable_steady_tick(Duration::from_millis(200));
     let bookmark_file = session.enrolment.folder.join(BOOKMARK_FILE);
     let (survey, listings, findings) = (rand::random(), Vec::new(), Findings::default());
-    let bookmark = Bookmark { path: path.clone(), survey, listings, findings, deleted: Vec::new() };
+    let bookmark = Bookmark {
+        path: path.clone(),
+        survey,
+        listings,
+        findings,
+        deleted: Vec::new(),
+        frozen: Vec::new(),
+    };
     let mut verifier = Verifier { session, store, progress, bookmark, bookmark_file };
     if resumes {
         verifier.resume()?;
@@ -99,6 +131,8 @@ pub async fn run(session: &Session, path: &DrivePath, resumes: bool, output: Out
         verifier.begin().await?;
     }
     verifier.check_listings().await?;
+    verifier.check_snapshots().await?;
+    let _ = fs::remove_file(&verifier.bookmark_file);
     verifier.progress.finish_and_clear();
     verifier.bookmark.findings.sort();
     verifier.bookmark.findings.report(output)
@@ -116,6 +150,18 @@ impl Verifier<'_> {
         }
         let listing = |under| Query::FilesById { under, from: Cursor::default() };
         self.bookmark.listings = folders.into_iter().map(listing).collect();
+        let snapshots = self.session.hub.query_pages(usize::MAX, |from| Query::Snapshots { from });
+        let first_page = |it: Snapshot| {
+            let folder = FrozenFolder::Inside { snapshot: it.id, folder: it.scope };
+            FrozenPage {
+                snapshot: it.name.to_string(),
+                path: it.path,
+                folder,
+                from: Cursor::default(),
+            }
+        };
+        let pages = snapshots.await?.into_iter().map(first_page);
+        self.bookmark.frozen = pages.filter(|it| overlap(&it.path, &path)).collect();
         Ok(())
     }
 
@@ -163,14 +209,51 @@ impl Verifier<'_> {
             }
             self.check_deleted().await?;
         }
-        let _ = fs::remove_file(&self.bookmark_file);
+        Ok(())
+    }
+
+    /// A snapshot keeps its versions wherever their files go, and after those are purged.
+    async fn check_snapshots(&mut self) -> Result<()> {
+        let top = &self.bookmark.path.clone();
+        while let Some(page) = &self.bookmark.frozen.last().cloned() {
+            self.write_bookmark();
+            self.bookmark.frozen.pop();
+            let answer = unless_gone(self.session.query(page.query()).await)?;
+            let Some(Answer::Frozen(listed)) = answer else { continue };
+            let (pages, mut files) = (&mut self.bookmark.frozen, Vec::new());
+            pages.extend(listed.next.map(|from| FrozenPage { from, ..page.clone() }));
+            for entry in listed.items {
+                let mut path = page.path.clone();
+                path.0.push(entry.name.clone());
+                match entry.body {
+                    _ if !overlap(&path, top) => {}
+                    FrozenBody::Folder(folder) => pages.push(FrozenPage {
+                        path,
+                        folder,
+                        from: Cursor::default(),
+                        ..page.clone()
+                    }),
+                    _ => files.push((entry, path)),
+                }
+            }
+            self.check_all(files, async |it, file| it.check_frozen(page, top, file).await).await?;
+        }
         Ok(())
     }
 
     async fn check_files(&mut self, files: Vec<File>) -> Result<()> {
+        self.check_all(files, async |it, file| it.check_file(file).await).await
+    }
+
+    async fn check_all<T>(
+        &mut self,
+        all: Vec<T>,
+        check: impl AsyncFn(&Checker, T) -> Result<Findings>,
+    ) -> Result<()> {
         let Self { session, store, progress, bookmark: Bookmark { survey, findings, .. }, .. } =
             self;
-        let checks = stream::iter(files).map(|file| check_file(session, store, *survey, file));
+        let checker = Checker { session, store, survey: *survey };
+        let checks = stream::iter(all).map(|it| check(&checker, it));
         let mut checks = checks.buffer_unordered(FILES_AT_ONCE);
         while let Some(found) = checks.try_next().await? {
             findings.absorb(found);
@@ -178,54 +261,6 @@ impl Verifier<'_> {
         }
         Ok(())
     }
-}
-
-async fn check_file(
-    session: &Session,
-    store: &StoreClient,
-    survey: SurveyId,
-    (file, path): File,
-) -> Result<Findings> {
-    let history = |from| Query::History { file, from };
-    let mut findings = Findings::default();
-    for version in session.hub.query_pages::<Version>(usize::MAX, history).await? {
-        let content = version.content.filter(|_| version.expired.is_none());
-        let Some(FileRef { root, size, .. }) = content.and_then(|c| c.blocks()) else {
-            continue;
-        };
-        findings.versions += 1;
-        findings.bytes += size;
-        // Asked first, so that a version archived meanwhile is not taken for damaged.
-        let is_unarchived =
-            session.query(Query::UnarchivedAmong(vec![root])).await? != Answer::Roots(Vec::new());
-        let age = Time::from(jiff::Timestamp::now()).since(version.committed);
-        let walked = match store.verify(survey, root).await {
-            Ok(walked) => walked,
-            Err(StoreError::Hindered(hindrance)) => {
-                findings.unchecked += 1;
-                let (path, version) = (path.to_string(), version.number);
-                findings.obstacles.push(Obstacle { path, version, hindrance });
-                continue;
-            }
-            Err(error) => {
-                let cause = store.bucket_trouble().map_or(error.into(), anyhow::Error::msg);
-                return Err(cause.context(format!("cannot verify {path}")));
-            }
-        };
-        match walked {
-            Walked::Whole(_) => {}
-            Walked::Missing(_) if is_unarchived && age < MAX_ARCHIVING_TIME => {
-                findings.unarchived += 1
-            }
-            Walked::Missing(blocks) => {
-                findings.damaged += 1;
-                let blocks = blocks.iter().map(ToString::to_string).collect();
-                let path = path.to_string();
-                findings.faults.push(Fault { path, version: version.number, blocks });
-            }
-        }
-    }
-    Ok(findings)
 }
 
 impl Findings {

@@ -195,7 +195,7 @@ impl<T: TablesMut> Step<'_, T> {
                 let content = (root, version.committed);
                 sparing::spare_if_held(self.tables, &appraiser.spans, &file.entry, content);
             }
-            (tenure == Tenure::Due).then(|| self.expire(file, version, round))
+            (tenure == Tenure::Due).then(|| self.expire((id.0, Some(file)), version, round))
         };
         versions.iter().filter(|id| expire(id).is_some()).count() as u64
     }
@@ -211,34 +211,44 @@ impl<T: TablesMut> Step<'_, T> {
             }
         }
         for &id in versions {
-            let Some((file, version)) = self.unexpired(id) else { continue };
+            // A snapshot's version outlasts the purge of its file.
+            let is_purged = self.rules >= Rules::Seventh && self.tables.stored(id.0).is_none();
+            let (file, version) = match (self.unexpired(id), self.kept_version(id)) {
+                (Some((file, version)), _) => (Some(file), version),
+                (None, Some(version)) if is_purged => (None, version),
+                _ => continue,
+            };
+            let about = file.is_some().then_some(id.0);
             let Some(blocks) = version.content.as_ref().and_then(Content::blocks) else { continue };
             self.stop_awaiting(blocks.root, id.0);
-            self.expire(file, version, all.latest_number() + 1);
-            self.audit_file(&caller.author, "abandon", format!(": version {}", id.1), Some(id.0));
+            self.expire((id.0, file), version, all.latest_number() + 1);
+            self.audit_file(&caller.author, "abandon", format!(": version {}", id.1), about);
         }
         all.stop_running("versions were given up while it ran");
         self.tables.put_row(keys::COLLECTION, &all);
         Ok(())
     }
 
-    fn unexpired(&self, VersionId(file, number): VersionId) -> Option<(Stored, Version)> {
-        let version = self.tables.version(file, number).filter(|it| it.expired.is_none());
-        self.tables.stored(file).filter(|it| it.entry.id == file).zip(version)
+    fn kept_version(&self, VersionId(file, number): VersionId) -> Option<Version> {
+        self.tables.version(file, number).filter(|it| it.expired.is_none())
     }
 
-    fn expire(&mut self, old: Stored, mut version: Version, round: u64) {
+    fn unexpired(&self, id: VersionId) -> Option<(Stored, Version)> {
+        self.tables.stored(id.0).filter(|it| it.entry.id == id.0).zip(self.kept_version(id))
+    }
+
+    fn expire(&mut self, (id, old): (FileId, Option<Stored>), mut version: Version, round: u64) {
         let mut file = old.clone();
-        file.let_go(&version);
-        let (id, Some(Content::Blocks(blocks))) = (file.entry.id, &mut version.content) else {
-            return;
-        };
+        file.iter_mut().for_each(|it| it.let_go(&version));
+        let Some(Content::Blocks(blocks)) = &mut version.content else { return };
         (blocks.key, version.expired) = (BlockKey([0; 32]), Some(round));
-        if file.entry.version == version.number {
-            assert!(!file.is_live(), "a current version never expires");
-            file.entry.content = Content::Blocks(*blocks);
+        if let Some((old, mut file)) = old.zip(file) {
+            if file.entry.version == version.number {
+                assert!(!file.is_live(), "a current version never expires");
+                file.entry.content = Content::Blocks(*blocks);
+            }
+            self.rewrite(&old, &file);
         }
-        self.rewrite(&old, &file);
         self.tables.put_row(&keys::history(id, version.number), &version);
     }
 }

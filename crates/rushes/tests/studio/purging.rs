@@ -4,6 +4,7 @@ mod full;
 mod moved;
 mod orders;
 mod reach;
+mod verifying;
 
 use std::collections::BTreeSet;
 use std::fs;

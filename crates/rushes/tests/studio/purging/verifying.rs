@@ -1,0 +1,61 @@
+//! `admin verify` and `admin collect`, where a purge has erased files.
+
+use std::fs;
+
+use crate::collecting::{PLATE, Years};
+use crate::support::*;
+
+fn all_said_in_failing(it: &Years, command: &[&str]) -> String {
+    let mut admin = rushes(&[&["admin"], command, &["--data"]].concat());
+    let output = admin.arg(it.studio.node("hub-1").unwrap().data).output().unwrap();
+    assert!(!output.status.success(), "{command:?}: {output:?}");
+    String::from_utf8([output.stdout, output.stderr].concat()).unwrap()
+}
+
+#[test]
+fn e45_e46_a_snapshots_lost_version_is_named_and_given_up_after_its_file_is_purged() {
+    let it = Years::up(|spec| spec);
+    it.save(PLATE, 1);
+    it.a.rushes(&["snapshot", "film", "--name", "lock"]);
+    it.a.shell(&format!("mkdir junk; mv {PLATE} junk/"));
+    it.a.sync();
+    assert_eq!(it.admin(&["verify", "film"])["versions"], 1);
+    assert_eq!(it.admin(&["verify"])["versions"], 1);
+    it.a.shell("rm -r junk");
+    it.a.sync();
+    it.admin(&["purge", "junk", "--now", "--yes"]);
+    it.studio.kill(&["soho-1"]).unwrap();
+    let store = it.studio.node("store-1").unwrap();
+    fs::remove_dir_all(store.bucket().join("v1/blocks")).unwrap();
+    for command in [&["verify"][..], &["verify", "film"]] {
+        assert!(
+            all_said_in_failing(&it, command).contains("plate.mov in snapshot lock, version 1")
+        );
+    }
+
+    it.admin(&["retain", "film", "--versions", "365d"]);
+    it.studio.wipe(&["store-1"]).unwrap();
+    it.studio.start(&["store-1"]).unwrap();
+    assert!(all_said_in_failing(&it, &["collect"]).contains("version 1 of a snapshot's file"));
+    it.admin(&["collect", "--abandon-unreadable"]);
+    assert_eq!(it.admin(&["verify"])["versions"], 0);
+}
+
+#[test]
+fn e47_a_verify_goes_on_past_files_that_have_been_purged_since_it_listed_them() {
+    let it = Years::up(|spec| spec);
+    it.save("junk/take.mov", 1);
+    it.a.shell("rm -r junk");
+    it.a.sync();
+    let data = it.studio.node("hub-1").unwrap().data;
+    it.studio.pause(&["store-1"]).unwrap();
+    let mut verify = rushes(&["admin", "verify", "--data"]).arg(&data).spawn().unwrap();
+    wait_until("it has listed the take", || {
+        let bookmark = fs::read(data.join("verify-bookmark")).unwrap_or_default();
+        String::from_utf8_lossy(&bookmark).contains("take.mov")
+    });
+    verify.kill().and_then(|()| verify.wait()).unwrap();
+    it.studio.resume(&["store-1"]).unwrap();
+    it.admin(&["purge", "junk", "--now", "--yes"]);
+    assert_eq!(it.admin(&["verify", "--resume"])["damaged"], 0);
+}
