@@ -15,11 +15,12 @@ It goes to the trash, with a notice, before a connection can find it; a connecti
 
 **Later.** An independent test showed that `restore` and a rename dropped that mark. They now keep it, and so does a whole copy by `copy_file_range`, as `cp` makes (`w91_nor_is_*` and `w91_or_*`, which failed before).
 
-**By their bytes.** A version that an earlier release saved, or that was copied byte by byte, does not say that it is whole. But a transaction that changes a database's size, schema or free pages raises a counter in its header,
-and outside `WAL` mode every one does. A journal whose counters or size rule the database out is now outdated, whatever the version says (`w91_a_journal_that_its_database_has_outgrown_*`, which failed before).
+**By their bytes.** A version that an earlier release saved, or that was copied byte by byte, does not say that it is whole. But a transaction that changes a database's size, schema or free pages rewrites its header,
+and outside `WAL` mode every one does. A journal whose headers or size rule the database out is now outdated, whatever the version says (`w91_a_journal_that_its_database_has_outgrown_*`, which failed before).
 `w91_every_journal_*` checks on seeded work that no true pair is ruled out.
+An independent test showed that the header's counter alone is not enough, as a connection in `WAL` mode raises it only once. The size and the count of schema changes are compared too (`w91_so_is_an_old_log_*`, which failed before).
 
-**Left.** Such a version is still rolled back if its later commits changed none of those, or if there was just one, outside `WAL` mode (`known_bug_w91_*`). It then looks like a database whose checkpoint or commit was interrupted, which needs its journal.
+**Left.** Such a version is still rolled back if its later commits changed neither its size nor its schema, or if there was just one, outside `WAL` mode (`known_bug_w91_*`). It then looks like a database whose checkpoint or commit was interrupted, which needs its journal.
 
 **A fault of the fix,** found by the same test. A later `-wal` that came back beside its unchanged database went to the trash. Now one is applied if it brings a time of its own that is later than the database's (`w91_a_later_log_*`).
 For one without its time, see [W106](W106-later-log-of-a-copied-database.md).

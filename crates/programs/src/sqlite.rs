@@ -183,8 +183,8 @@ pub struct Log {
     header: Vec<u8>,
     /// The place and header of the last frame that commits. Its checksum covers all before it.
     last_commit: Option<(u64, Vec<u8>)>,
-    /// Where it has the first of its copies of the database's header.
-    first_database_header: Option<u64>,
+    /// Where it has each of its copies of the database's header.
+    database_headers: Vec<u64>,
     pub patch: Patch,
 }
 
@@ -232,8 +232,9 @@ impl Log {
             if let database_pages @ 1.. = word(head, 4) {
                 self.patch.pages.extend(uncommitted.drain(..));
                 self.patch.database_pages = database_pages;
-                self.first_database_header =
-                    self.first_database_header.or(self.patch.pages.get(&1).copied());
+                let header = self.patch.pages.get(&1);
+                self.database_headers
+                    .extend(header.filter(|_| header != self.database_headers.last()));
                 self.last_commit = Some((offset, head.to_vec()));
             }
             offset += frame_bytes;

@@ -38,15 +38,17 @@ pub async fn fit<J: JournalFile>(database: &J, journal: &J) -> Result<Fit, J::Er
     if log.catch_up(journal).await?.is_none() {
         return Ok(Fit::Unproved);
     }
-    let first = match log.first_database_header {
-        Some(at) => Header::read(journal, at).await?,
-        None => None,
-    };
-    // A checkpoint may have given the database any of the log's headers.
-    let (is_possible, precedes) = match first.zip(Header::within(journal, &log.patch).await?) {
-        Some((first, last)) => {
-            let steps = |to: &Header| to.counter.wrapping_sub(first.counter).wrapping_add(1);
-            (steps(&own) <= steps(&last), steps(&own) == 0)
+    let (mut first, mut is_checkpointed) = (None, false);
+    for at in &log.database_headers {
+        let header = Header::read(journal, *at).await?;
+        is_checkpointed |= header.as_ref() == Some(&own);
+        first = first.or(header);
+    }
+    // The database has one of the log's headers, or the one from before them.
+    let (is_possible, precedes) = match first {
+        Some(first) => {
+            let precedes = own.counter.wrapping_add(1) == first.counter;
+            (precedes || is_checkpointed || own.may_lead_uncounted_to(&first), precedes)
         }
         None => (own.pages.is_none_or(|it| it == log.patch.database_pages), true),
     };
@@ -66,15 +68,27 @@ impl Patch {
     }
 }
 
+#[derive(PartialEq, Eq)]
 struct Header {
     page_bytes: u64,
     reserved_bytes: u8,
     counter: u32,
     /// An old SQLite does not keep it true.
     pages: Option<u32>,
+    free_pages: u32,
+    schema_changes: u32,
+    shrinks_itself: bool,
 }
 
 impl Header {
+    /// In `WAL` mode a connection raises the counter only once. A `VACUUM` changes the schema.
+    fn may_lead_uncounted_to(&self, next: &Self) -> bool {
+        let may_have_size = self.shrinks_itself || self.pages <= next.pages;
+        self.counter == next.counter
+            && (self.schema_changes < next.schema_changes
+                || (self.schema_changes == next.schema_changes && may_have_size))
+    }
+
     async fn read<J: JournalFile>(file: &J, at: u64) -> Result<Option<Self>, J::Error> {
         let bytes = file.read(at, HEADER_BYTES as u64).await?;
         Ok(bytes.filter(|it| it.starts_with(DATABASE_MAGIC)).and_then(|it| {
@@ -83,6 +97,9 @@ impl Header {
                 page_bytes: u64::from(it[16]) << 8 | u64::from(it[17]) << 16,
                 reserved_bytes: it[20],
                 counter: word(&it, 24),
+                free_pages: word(&it, 36),
+                schema_changes: word(&it, 40),
+                shrinks_itself: word(&it, 52) != 0,
                 pages: Some(word(&it, 28)).filter(|n| *n > 0 && word(&it, 92) == word(&it, 24)),
             })
         }))

@@ -157,6 +157,41 @@ fn w91_a_journal_that_its_database_has_outgrown_is_known_by_their_bytes() {
 }
 
 #[test]
+fn w91_so_is_an_old_log_of_a_connection_that_stayed_open() {
+    let (studio, a, _b) = Studio::pair();
+    for (name, work) in [("x", &insert("bob", 100)[..]), ("y", "create view v as select 1")] {
+        let (folder, old) = (studio.scratch().join(name), studio.scratch().join("old"));
+        create(&folder.join("db"), "wal");
+        let mut connection = Connection::open(&folder.join("db"));
+        connection.run(&insert("logged", 100));
+        fs::copy(folder.join("db-wal"), &old).unwrap();
+        connection.run(&format!("update t set who = 'bob'; {work}"));
+        connection.close();
+        a.shell(&format!("cp -a {folder:?} .; cp -a {old:?} {name}/db-wal"));
+        assert_eq!(sql(&a.path(name).join("db"), CHECK), "ok\nbob", "{work}");
+    }
+}
+
+#[test]
+fn w91_but_not_its_latest_log_after_a_checkpoint() {
+    let (studio, a, _b) = Studio::pair();
+    for vacuum in ["none", "full"] {
+        let folder = studio.scratch().join(vacuum);
+        create(&folder.join("db"), "wal");
+        let mut connection = Connection::open(&folder.join("db"));
+        connection.run(&format!("pragma auto_vacuum = {vacuum}; vacuum"));
+        let works = [&insert("more", 90)[..], "delete from t where rowid > 200", "vacuum"];
+        for (step, work) in works.iter().enumerate() {
+            let name = format!("{vacuum}{step}");
+            connection.run("pragma wal_checkpoint(truncate)");
+            connection.run(&format!("{work}; update t set who = '{name}'"));
+            a.shell(&format!("cp -r {folder:?} {name}"));
+            assert_eq!(sql(&a.path(&name).join("db"), CHECK), format!("ok\n{name}"));
+        }
+    }
+}
+
+#[test]
 fn w91_every_journal_that_is_copied_with_its_database_reads_as_on_a_local_disk() {
     let ((studio, a, _b), mut random) = (Studio::pair(), StdRng::seed_from_u64(91));
     let summary = "pragma integrity_check; select who, count(*) from t group by who";
