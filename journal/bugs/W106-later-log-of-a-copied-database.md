@@ -7,11 +7,12 @@
 **Cause.** The copy is marked as whole, and has the time of the copy, so every log looks older.
 
 **Fix.** A copy carries the time at which its database was last written (`Purpose::DatabaseCopy`), and a log's time is compared with that.
-A log that was copied without its time is judged by its bytes (`programs/src/sqlite/fit.rs`). It is applied if its header's counter follows the database's, it has every row of the pages that it replaces, and none of those shows a deletion.
+A copy of a log within the drive carries that log's time in the same way (`Purpose::JournalCopy`).
 
 **Test.** `databases::outdated::w106_*`. The two that apply a log failed before.
 
-**Cost.** A new value in the hub's rows and in the queue. The first connection reads a copied journal up to three times more.
+**Cost.** New values in the hub's rows and in the queue.
 
-**Left.** A later log that has lost its time, and changes or deletes rows, or uses pages that have lost some, still goes to the trash with a notice (`known_bug_w106_*`). Where the database has one value and the log another,
-nothing in either says which came first. A `VACUUM` hides a deletion, so an old log without its time or a header page can then bring back the rows that it had added.
+**Tried, and undone.** Applying a log without a time if it only added rows, and the database's pages showed no deletion. A `VACUUM` hides one, and an independent test had an old log bring deleted rows back, untold.
+
+**Left.** A later log that comes onto the drive without its time goes to the trash, with a notice (`known_bug_w106_*`). Where the database has one page and the log another, nothing in either says which came first.

@@ -53,8 +53,8 @@ pub(crate) async fn compare_journals(workstation: &Workstation, node: NodeId) ->
     });
     for pair in pairs {
         let [Some((of_database, database)), Some((of_journal, journal))] = pair else { continue };
-        let found = fit(&database?, &journal?).await?;
-        workstation.with_drive(|it, _| it.note_fit(node, [of_database, of_journal], found));
+        let found = is_ruled_out(&database?, &journal?).await?;
+        workstation.with_drive(|it, _| it.note_fit([of_database, of_journal], found));
     }
     Ok(())
 }

@@ -8,7 +8,7 @@ mod fit;
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 
-pub use fit::{Fit, fit};
+pub use fit::is_ruled_out;
 
 /// In the database. Nothing else locks just these, so a lock within them marks a connection.
 pub const LOCK_BYTES: RangeInclusive<u64> = 0x4000_0000..=0x4000_01ff;

@@ -56,6 +56,8 @@ pub enum Purpose {
     DatabaseCopy { written_ns: i64 },
     /// An edit that begins as a SQLite journal. Only a time from before it arrived is its own.
     Journal { arrived_ns: i64 },
+    /// A copy of a journal that had this time of its own.
+    JournalCopy { written_ns: i64 },
 }
 
 impl Purpose {
@@ -65,7 +67,13 @@ impl Purpose {
 
     /// Whether it is true of the bytes wherever they go, as by a rename or a restore.
     pub fn is_of_content(self) -> bool {
-        matches!(self, Self::Database | Self::DatabaseCopy { .. } | Self::Journal { .. })
+        matches!(
+            self,
+            Self::Database
+                | Self::DatabaseCopy { .. }
+                | Self::Journal { .. }
+                | Self::JournalCopy { .. }
+        )
     }
 }
 

@@ -4,7 +4,6 @@
 use std::collections::VecDeque;
 
 use rushes_ledger::{OpId, Purpose};
-use rushes_programs::sqlite::Fit;
 use rushes_programs::{Draft, Shown};
 
 use crate::{Caller, Drive, HandleId, NodeId, Now, Stat, Stop};
@@ -12,8 +11,8 @@ use crate::{Caller, Drive, HandleId, NodeId, Now, Stat, Stop};
 /// One that is forgotten is found again by the next connection.
 const MAX_FITS: usize = 1024;
 
-/// What the bytes have shown of versions of a database and of a journal. Latest first.
-pub(crate) type Fits = VecDeque<([OpId; 2], Fit)>;
+/// Versions of a database and of a journal, and whether their bytes rule each other out. Latest first.
+pub(crate) type Fits = VecDeque<([OpId; 2], bool)>;
 
 /// When connections on the drive last wrote it. What those save is whole, and any other may not be.
 fn written_whole_ns(database: &Shown) -> Option<i64> {
@@ -26,13 +25,19 @@ fn written_whole_ns(database: &Shown) -> Option<i64> {
 
 /// The time that it has brought with it. That of a plain copy is only when it was written here.
 fn own_time_ns(journal: &Shown) -> Option<i64> {
-    let Purpose::Journal { arrived_ns } = journal.purpose else { return None };
-    Some(journal.attributes.modified_ns).filter(|it| *it < arrived_ns)
+    match journal.purpose {
+        Purpose::Journal { arrived_ns } => {
+            Some(journal.attributes.modified_ns).filter(|it| *it < arrived_ns)
+        }
+        Purpose::JournalCopy { written_ns } => Some(written_ns),
+        _ => None,
+    }
 }
 
 fn purpose_of_copy(source: &Shown) -> Option<Purpose> {
-    match source.purpose {
-        journal @ Purpose::Journal { .. } => Some(journal),
+    match (own_time_ns(source), source.purpose) {
+        (Some(written_ns), _) => Some(Purpose::JournalCopy { written_ns }),
+        (_, journal @ Purpose::Journal { .. }) => Some(journal),
         _ => written_whole_ns(source).map(|written_ns| Purpose::DatabaseCopy { written_ns }),
     }
 }
@@ -43,21 +48,15 @@ impl Drive {
         journals.iter().flatten().any(|it| !it.is_local && self.may_need(database, it))
     }
 
-    /// Bytes that rule the journal out come first, and then times. With neither, a whole database
-    /// takes only a journal that can cost it no row.
+    /// Bytes that rule the journal out come first. A whole database takes only one that is known to be later.
     fn may_need(&self, node: NodeId, journal: &Shown) -> bool {
         let Some(database) = self.shown_as(node) else { return true };
-        let fit = self.fit(&database, journal);
-        match (written_whole_ns(&database), own_time_ns(journal)) {
-            _ if fit == Some(Fit::Impossible) => false,
-            _ if self.locks.databases.get(&node).is_some_and(|it| it.needs_shared_journal) => true,
-            (None, _) => true,
-            (Some(database_ns), Some(journal_ns)) => journal_ns > database_ns,
-            (Some(_), None) => fit == Some(Fit::OnlyAdds),
-        }
+        self.is_ruled_out(&database, journal) != Some(true)
+            && (self.locks.databases.get(&node).is_some_and(|it| it.needs_shared_journal)
+                || written_whole_ns(&database).is_none_or(|it| own_time_ns(journal) > Some(it)))
     }
 
-    fn fit(&self, database: &Shown, journal: &Shown) -> Option<Fit> {
+    fn is_ruled_out(&self, database: &Shown, journal: &Shown) -> Option<bool> {
         let versions = [database.version()?, journal.version()?];
         self.journal_fits.iter().find(|it| it.0 == versions).map(|it| it.1)
     }
@@ -65,21 +64,17 @@ impl Drive {
     /// The database and each journal that has been put beside it, unless [`Self::note_fit`] has been told.
     pub fn journals_to_compare(&self, node: NodeId) -> Vec<[Stat; 2]> {
         let Some(database) = self.shown_as(node).filter(Shown::has_content) else { return vec![] };
-        let is_new =
-            |it: &Shown| !it.is_local && it.has_content() && self.fit(&database, it).is_none();
+        let is_new = |it: &Shown| {
+            !it.is_local && it.has_content() && self.is_ruled_out(&database, it).is_none()
+        };
         let journals = self.shown_journals(node).into_iter().flatten().filter(is_new);
         journals.map(|it| [database.clone(), it].map(|it| self.stat_of(it))).collect()
     }
 
     /// `versions` are those of the database and of a journal.
-    pub fn note_fit(&mut self, database: NodeId, versions: [OpId; 2], fit: Fit) {
+    pub fn note_fit(&mut self, versions: [OpId; 2], is_ruled_out: bool) {
         self.journal_fits.truncate(MAX_FITS - 1);
-        self.journal_fits.push_front((versions, fit));
-        if fit != Fit::Unproved {
-            self.locks.databases.entry(database).and_modify(|it| it.needs_shared_journal = false);
-            let needs = self.may_need_shared_journal(database);
-            self.locks.databases.entry(database).and_modify(|it| it.needs_shared_journal = needs);
-        }
+        self.journal_fits.push_front((versions, is_ruled_out));
     }
 
     /// The writer's last change has left its draft equal to that version of `source`.

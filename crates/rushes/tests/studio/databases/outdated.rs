@@ -119,21 +119,20 @@ fn w106_a_later_log_is_applied_to_a_plain_copy_of_its_database() {
 }
 
 #[test]
-fn w106_so_is_one_that_has_lost_its_time_and_only_adds_rows() {
-    for rows in [1, 100] {
-        let found = after_a_later_log(&insert("home", rows), &[PLAIN_COPY, "cp $log p"]);
-        assert_eq!(found, "ok\nfirst,home");
-    }
+fn w106_so_is_a_plain_copy_of_that_log_within_the_drive() {
+    let steps = [PLAIN_COPY, "cp -a $log x", "cp x y", "cp y p/db-wal"];
+    assert_eq!(after_a_later_log("update t set who = 'home'", &steps), "ok\nhome");
 }
 
 #[test]
 fn w106_but_it_brings_back_no_row_that_was_deleted_since() {
-    let steps = ["cp $log p", "sqlite3 p/db \"delete from t where who = 'home'\"", "cp $log p"];
+    let steps =
+        ["cp $log p", "sqlite3 p/db \"delete from t where who = 'home'; vacuum\"", "cp $log p"];
     assert_eq!(after_a_later_log(&insert("home", 1), &steps), "ok\nfirst");
 }
 
 #[test]
-fn known_bug_w106_a_later_log_that_has_lost_its_time_and_changes_rows_is_not_applied() {
+fn known_bug_w106_a_later_log_that_has_lost_its_time_is_not_applied() {
     assert_eq!(after_a_later_log("update t set who = 'home'", &["cp $log p"]), "ok\nfirst");
 }
 
