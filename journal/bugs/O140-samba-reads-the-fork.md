@@ -12,4 +12,4 @@
 
 **Cost.** A client that opens `._NAME` by that name does not load it by its first read.
 
-**Left.** A fork is judged apart from its file. If a colleague changed only the data, a stale save's data conflicts and its fork commits.
+**Left.** A fork is judged apart from its file. If a colleague changed only the data, a stale save's data conflicts and its fork commits: `known_bug_o140_*`. No fix was tried.

@@ -166,7 +166,11 @@ impl Filesystem for Requests {
         }
         self.run(request, async move |volume| {
             let began = std::time::Instant::now();
-            let found = volume.look_up(sender, folder, &name).await;
+            let found = match volume.look_up(sender, folder, &name).await {
+                // For a folder on the way, Samba reports any other error as a path that does not exist.
+                Err(Errno::EIO) if volume.is_samba(sender).await => Err(Errno::EACCES),
+                found => found,
+            };
             volume.workstation.readers().note_call(sender.thread, began);
             send_entry(reply, found)
         });

@@ -131,10 +131,14 @@ impl Volume {
         page: &mut ReplyDirectoryPlus,
     ) -> Result<()> {
         if !self.list_for(None, number, handle, offset, page).await? {
-            let is_sambas = self.callers.identify(sender).await.process.is_client();
+            let is_sambas = self.is_samba(sender).await;
             self.list_for(Some(is_sambas), number, handle, offset, page).await?;
         }
         Ok(())
+    }
+
+    pub async fn is_samba(&self, sender: Sender) -> bool {
+        self.callers.identify(sender).await.process.is_client()
     }
 
     /// False if it must know whose the listing is, which takes time to find out.

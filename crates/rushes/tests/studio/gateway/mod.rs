@@ -270,3 +270,15 @@ fn f19_removing_a_person_keeps_work_that_has_a_local_name() {
     succeed(rushes(&["export-queue", "--data", kept]).arg(&exported));
     assert_eq!(fs::read_to_string(exported.join("p/.notes.swp")).unwrap(), "typed");
 }
+
+#[test]
+fn known_bug_f34_the_next_holder_of_a_share_mode_reads_old_bytes() {
+    let (_studio, gateway, _b) = up();
+    gateway.add("bob", &["--all-projects"]).unwrap();
+    let steps = r"last = b'v1'
+for turn in range(100):
+    file = open_as(['ann', 'bob'][turn % 2], r'p\f', READ | WRITE)
+    if file.read(0, 2) != last: print('old'); break
+    last = b'%02d' % turn; file.write(last, 0); file.close()";
+    assert_eq!(with_opens(&gateway, steps), "old\n");
+}

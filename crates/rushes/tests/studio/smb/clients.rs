@@ -420,3 +420,26 @@ ann.get('f'); ann.put('f', stale + b'!'); sync()";
     sync(&a, &b);
     assert_eq!(story(&b, "p/f"), ["v1", "work", "v1!"]);
 }
+
+#[test]
+fn f35_offline_a_file_below_an_unvisited_folder_is_not_said_to_be_missing() {
+    let (gateway, studio, a, b) = Gateway::up();
+    b.shell("mkdir -p p/plates/a; cd p/plates; touch $(seq 400) a/f");
+    sync(&b, &a);
+    studio.go_offline(&a);
+    let said = gateway.client(ANN, "get p/plates/a/f fetched").output().unwrap();
+    assert!(String::from_utf8_lossy(&said.stdout).contains("ACCESS_DENIED opening"), "{said:?}");
+    studio.go_online(&a);
+    assert_eq!(gateway.get(ANN, "p/plates/a/f"), b"");
+}
+
+#[test]
+fn known_bug_o140_a_stale_saves_fork_commits_though_its_data_conflicts() {
+    let (gateway, _studio, a, b) = Gateway::up();
+    share(&b, &a, ["p/f"]);
+    let steps = "ann = Client(ANN); ann.put('f:AFP_Resource', b'first'); ann.get('f'); colleague('printf work > f')
+file = ann.open('f', WRITE, OVERWRITE); file.write(b'stale'); ann.put('f:AFP_Resource', b'stale'); file.close()";
+    gateway.play(&a, &b, steps);
+    assert_eq!(both(&b, "p/f"), ["work", "stale"]);
+    assert!(b.read("p/._f").ends_with(b"stale"));
+}
