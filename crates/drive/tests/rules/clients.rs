@@ -80,3 +80,34 @@ fn known_bug_two_programs_that_quickly_make_and_remove_one_name_in_turn_conflict
         assert_eq!(take_turns(two, &["p/probe"], Style::InPlace, false), ["/p/probe"]);
     }
 }
+
+#[test]
+fn o139_a_person_is_told_if_a_new_client_replaces_their_save_unloaded() {
+    for (style, loads) in Style::ALL.into_iter().flat_map(|it| [(it, false), (it, true)]) {
+        let ((hub, mut a, _b), [laptop, desktop, new]) = (pair_with_file(), [1, 2, 3].map(client));
+        [&laptop, &desktop].iter().for_each(|it| _ = a.read(it, "p/f"));
+        a.save(&desktop, "p/f", "desktop", style).unwrap();
+        a.sync();
+        a.read(if loads { &new } else { &desktop }, "p/f");
+        a.save(&new, "p/f", "next", style).unwrap();
+        a.sync();
+        assert!(hub.conflicts().is_empty(), "{style:?}");
+        assert_eq!(a.was_told("had not loaded your last save"), !loads, "{style:?}");
+    }
+}
+
+#[test]
+fn known_bug_o139_a_client_under_a_new_guid_replaces_its_persons_later_save() {
+    for had_read in [true, false] {
+        let ((hub, mut a, _b), [laptop, desktop, new]) = (pair(), [1, 2, 3].map(client));
+        a.write(&laptop, "p/f", "v1");
+        a.sync();
+        had_read.then(|| a.read(&laptop, "p/f"));
+        a.read(&desktop, "p/f");
+        a.write(&desktop, "p/f", "desktop");
+        a.write(&new, "p/f", "stale");
+        a.sync();
+        assert_eq!(hub.history("p/f"), ["v1", "desktop", "stale"]);
+        assert!(hub.conflicts().is_empty() && a.was_told("") == had_read);
+    }
+}

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use rushes_drive::{Caller, Pruning};
 
+use crate::clients::client;
 use crate::support::*;
 
 fn prune(station: &mut Station, running: &Caller) {
@@ -56,4 +57,37 @@ fn a_users_base_and_recent_miss_outlast_their_programs() {
     ["p/f", "p/g"].iter().for_each(|file| a.write(&process(), file, "ann"));
     sync(&mut a, &mut b);
     assert_eq!(b.sides("p"), ["ann", "ann"]);
+}
+
+/// A laptop loads and sleeps, while so many clients fetch before and after `meanwhile`. Returns the sides of its save.
+fn after_fetches(counts: [u64; 2], meanwhile: fn(&mut Station)) -> Vec<String> {
+    let ((_hub, mut a, mut b), laptop) = (pair_with_file(), client(0));
+    a.read(&laptop, "p/f");
+    let mut guids = 1..;
+    let mut fetch = |a: &mut Station, count| {
+        for (_, guid) in (0..count).zip(&mut guids) {
+            a.read(&client(guid), "p/f");
+            (guid % 20 == 0).then(|| prune(a, &process()));
+        }
+    };
+    fetch(&mut a, counts[0]);
+    meanwhile(&mut b);
+    sync(&mut b, &mut a);
+    fetch(&mut a, counts[1]);
+    a.write(&laptop, "p/f", "ann");
+    sync(&mut a, &mut b);
+    b.sides("p")
+}
+
+#[test]
+fn o177_a_sleeping_laptops_base_outlasts_many_other_clients() {
+    for counts in [[0, 40], [40, 1]] {
+        assert_eq!(after_fetches(counts, |b| b.write(&process(), "p/f", "bob")), ["ann"]);
+        assert_eq!(after_fetches(counts, |_| {}), [""; 0]);
+    }
+}
+
+#[test]
+fn known_bug_o177_but_not_eleven_hundred() {
+    assert_eq!(after_fetches([0, 1100], |b| b.write(&process(), "p/f", "bob")), [""; 0]);
 }

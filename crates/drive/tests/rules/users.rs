@@ -405,16 +405,3 @@ fn another_users_removal_counts_against_a_save_that_reaches_the_name_meanwhile()
     a.sync();
     assert!(a.was_told("replaced"), "{:?}", a.status().notices);
 }
-
-#[test]
-fn known_bug_o139_a_client_under_a_new_guid_replaces_its_persons_later_save() {
-    let (hub, mut a, _b) = pair_with_file();
-    let [laptop, desktop, returned] =
-        [1, 2, 3].map(|guid| Caller { process: ProcessId::of_client(guid, 1), ..process() });
-    [&laptop, &desktop].iter().for_each(|it| _ = a.read(it, "p/f"));
-    a.write(&desktop, "p/f", "desktop");
-    a.write(&returned, "p/f", "stale");
-    a.sync();
-    assert_eq!(hub.history("p/f"), ["v1", "desktop", "stale"]);
-    assert!(hub.conflicts().is_empty() && !a.was_told(""));
-}

@@ -261,6 +261,7 @@ impl Judge {
         let (owners, base, family) =
             (self.owners(author), Base::Edited(saved.version), family(author));
         self.follow_filled_path(now, &saved.at);
+        self.tell_of_new_clients_save(now, author, &saved.at);
         self.bases.update(&saved.at.spot(), &family, |memory| {
             memory.leave_others_behind(Party::of(author), author, None);
             memory.note_filled_for(Some(saved.version), Some(Party::of(author)));

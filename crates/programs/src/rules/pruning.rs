@@ -4,13 +4,13 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use rushes_ledger::{FileId, NameKey};
 
-use crate::state::bases::{Departure, Memory, Owner};
+use crate::state::bases::{Departure, Memory, Owner, Record};
 use crate::{Judge, Now, ProcessId};
 
 /// A step holds the drive's lock, so it must be too short for playback to notice.
 const ROWS_PER_STEP: usize = 128;
 
-/// A client may come back, so at each name this many of a person's keep their bases while they are away.
+/// A client may come back, so at each name this many of a person's keep whole bases while they are away.
 const MAX_CLIENTS_AWAY: usize = 16;
 
 /// One pass over the bases.
@@ -67,9 +67,8 @@ impl Judge {
             }
         }
         for (key, mut memory) in names {
-            for owner in memory.earliest_clients().into_iter().filter(|it| is_away(*it)) {
-                memory.records.retain(|it| it.owner != owner);
-                memory.catch_up(owner);
+            for record in memory.earliest_clients().iter().filter(|it| is_away(it.owner)) {
+                memory.shorten(record);
             }
             memory.records.retain(|it| it.holds_at(unstepped_ns) && !has_ended(it.owner));
             memory.behind.retain(|it| !has_ended(it.owner));
@@ -94,13 +93,13 @@ impl Judge {
 
 impl Memory {
     /// Those after which their person has had too many others here.
-    fn earliest_clients(&self) -> Vec<Owner> {
+    fn earliest_clients(&self) -> Vec<Record> {
         let mut counts = BTreeMap::<_, usize>::new();
         let clients = self.records.iter().rev().filter(|it| it.owner.is_client());
         let earliest = clients.filter(|it| {
             *counts.entry(it.uid).and_modify(|count| *count += 1).or_insert(1) > MAX_CLIENTS_AWAY
         });
-        earliest.map(|it| it.owner).collect()
+        earliest.copied().collect()
     }
 
     fn forget_expired(&mut self, now: Now, unstepped_ns: i64) {

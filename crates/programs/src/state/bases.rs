@@ -3,6 +3,7 @@
 //! It is all on the disk, since programs outlive this process, and a base that was forgotten would
 //! let its program overwrite a colleague. Only the names in use are in memory.
 
+mod away;
 mod clock;
 
 use std::sync::Arc;
@@ -11,6 +12,7 @@ use rushes_ledger::{Base, DrivePath, FileId, NameKey, OpId, Spot};
 use rushes_rows::{DiskTable, Row, StoredRows};
 use serde::{Deserialize, Serialize};
 
+use self::away::Away;
 use self::clock::ClockSteps;
 use super::behind::Behind;
 use super::party::Party;
@@ -210,6 +212,9 @@ pub(crate) struct Memory {
     /// The last version that several programs wrote together, so that none of them speaks for it.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub joint_save: Option<OpId>,
+    /// Earliest first.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub away: Vec<Away>,
 }
 
 /// A symlink's old target, whose bases go to whatever comes to a name, or to `rest` below that.
@@ -323,6 +328,7 @@ impl Bases {
     pub fn get(&self, spot: &Spot, processes: &[ProcessId]) -> Memory {
         let mut memory = self.names.get(&(spot.folder, spot.key.clone())).unwrap_or_default();
         memory.shift_terms(self.steps.total_ns());
+        processes.iter().filter(|it| it.is_client()).for_each(|it| memory.reinstate(*it));
         for &process in processes.iter().filter(|_| memory.has_spilled) {
             if memory.records.iter().all(|record| record.owner != Owner::Process(process)) {
                 let spilled = self.spilled.get(&spilled_key(spot, process));
@@ -399,6 +405,7 @@ impl Bases {
                 }
                 copied.behind.into_iter().for_each(|it| memory.put_behind(it));
                 memory.misses.extend(copied.misses);
+                memory.away.extend(copied.away);
                 memory.has_spilled |= copied.has_spilled;
                 memory.earlier.extend(copied.earlier);
                 memory.copy = copied.copy.or(memory.copy);
