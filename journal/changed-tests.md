@@ -280,3 +280,7 @@ A deletion and a creation by the mount would be heard with a write.
 `e40_a_forced_purge_waits_*` asked for a wait that never ended on a full bucket, which is E40. It now asks that the purge go ahead, and that the collector be told to keep the content for as long as it is borrowed. `e40_a_copy_of_a_render_*` checks on the real system that the copy commits whole.
 
 `databases::outdated::w106_so_is_one_that_has_lost_its_time_and_only_adds_rows` went with the rule that it tested, which [brought deleted rows back](bugs/W106-later-log-of-a-copied-database.md). That case is `known_bug_w106_*` again.
+
+## A client under a new GUID
+
+`known_bug_o139_*` asked that nobody be told. It has moved to `clients.rs` in `drive`, and asks for the same history, with a notice if the machine had read the file and none if it had only written it.
