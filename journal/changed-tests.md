@@ -284,3 +284,8 @@ A deletion and a creation by the mount would be heard with a write.
 ## A client under a new GUID
 
 `known_bug_o139_*` asked that nobody be told. It has moved to `clients.rs` in `drive`, and asks for the same history, with a notice if the machine had read the file and none if it had only written it.
+
+## Chaos with `--years`
+
+A run of half an hour (seed 7102) failed in its eleventh episode: a workstation's certificate had expired. Only the hub's clock moves, so after 365 of its days it
+rightly refuses machines that, by their own clocks, had no reason to renew. The run now goes on in a new studio after 270 days. Its faults, load and checks are unchanged.

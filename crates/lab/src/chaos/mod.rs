@@ -179,7 +179,7 @@ impl Run<'_> {
         *self.totals.entry(name.replace([' ', '-'], "_")).or_default() += count;
     }
 
-    /// Runs episodes until the time is over or the bucket is full, and reports on all so far.
+    /// Runs episodes until the time is over or the studio is used up, and reports on all so far.
     fn use_up(
         &mut self,
         lab: &Lab,
@@ -190,7 +190,7 @@ impl Run<'_> {
         let workstations = Vec::from_iter(state.with_role(Role::Workstation));
         let (mut reels, mut past) = (Vec::new(), Vec::new());
         self.count("studios", 1);
-        while !self.is_over() && !bucket_is_full(lab)? {
+        while !self.is_over() && !bucket_is_full(lab)? && !years.is_some_and(Years::is_spent) {
             let turn = past.len() % REELS.len();
             if turn == reels.len() {
                 let author = workstations.choose(&mut self.random);

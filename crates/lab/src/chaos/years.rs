@@ -25,6 +25,8 @@ const TAKE_BYTES: usize = 2 << 20;
 const HEADER_BYTES: usize = 4096;
 const NAMES_PER_DESK: u64 = 2;
 const DAYS_PER_ROUND: u32 = 4;
+/// Only the hub's clock moves, so no other machine renews its certificate, which lasts a year.
+const DAYS_PER_STUDIO: u32 = 270;
 const REST_MS: std::ops::Range<u64> = 100..1000;
 
 pub struct Years {
@@ -37,6 +39,10 @@ pub struct Years {
 impl Years {
     pub fn new(calendar: Calendar) -> Self {
         Self { calendar, saved: Mutex::default(), counts: Mutex::default() }
+    }
+
+    pub fn is_spent(&self) -> bool {
+        self.calendar.days() >= DAYS_PER_STUDIO
     }
 
     /// Deletes the last episode's files, so that those expire too.

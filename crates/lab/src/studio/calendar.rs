@@ -40,6 +40,10 @@ impl Calendar {
         calendar.pass(0).map(|()| calendar)
     }
 
+    pub fn days(&self) -> u32 {
+        *self.days.lock()
+    }
+
     pub fn pass(&self, days: u32) -> Result<()> {
         let mut passed = self.days.lock();
         *passed += days;
