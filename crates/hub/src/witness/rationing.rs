@@ -1,6 +1,7 @@
 //! Every commit takes room in the bucket, and only commits can free any. What is in Raft's log must
 //! be written before all that follows, so changes that a full bucket cannot afford are kept out of it.
 
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -18,6 +19,7 @@ const GATHERING_TIME: Duration = Duration::from_millis(500);
 #[derive(Default)]
 pub struct Rationing {
     fullness: Mutex<Fullness>,
+    are_leases_spent: AtomicBool,
     turn: tokio::sync::Mutex<()>,
 }
 
@@ -37,7 +39,17 @@ impl Rationing {
 
     /// What those changes wait for, if they do.
     pub fn shortage(&self) -> Option<String> {
-        (!self.affords_all()).then(|| "room in the bucket, which is full".into())
+        let locks = if self.affords_leases() { "" } else { "; new locks now wait too" };
+        (!self.affords_all()).then(|| format!("room in the bucket, which is full{locks}"))
+    }
+
+    /// Leases free no room, and would in time take all of it.
+    pub fn affords_leases(&self) -> bool {
+        self.fullness() < Fullness::OnlyRounds && !self.are_leases_spent.load(Relaxed)
+    }
+
+    pub fn set_leases_spent(&self, are_spent: bool) {
+        self.are_leases_spent.store(are_spent, Relaxed);
     }
 
     pub fn affords(&self, change: &Change) -> bool {
@@ -48,9 +60,9 @@ impl Rationing {
                 | Change::Resolve { .. }
                 | Change::Release { .. }
         );
-        // A lease that is not renewed gets a second holder.
         self.affords_all()
-            || change.is_lease()
+            || matches!(change, Change::Unlock { .. })
+            || change.is_lease() && self.affords_leases()
             || leads_to_room && self.fullness() == Fullness::OnlyDeletions
     }
 
@@ -68,7 +80,8 @@ impl Witness {
     pub(super) async fn keep_gauging(&self) {
         loop {
             sleep(GAUGING_INTERVAL).await;
-            if self.replica.is_leader() && *self.store.reach().borrow() == Reach::Reachable {
+            // Followers must know too, or a new leader would grant locks that could not be renewed.
+            if *self.store.reach().borrow() == Reach::Reachable {
                 self.gauge().await;
             }
         }

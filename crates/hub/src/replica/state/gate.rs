@@ -56,11 +56,15 @@ pub struct Backlog {
     pub bytes: usize,
     /// When the next segment should be written.
     pub due: Option<Instant>,
+    /// The same for a full bucket, where leases earn one only by piling up.
+    pub due_if_full: Option<Instant>,
     pub has_revocation: bool,
 }
 
 pub(super) struct Gate {
     pub latest: View,
+    /// What entries of leases alone have taken in the log, shown or not.
+    pub lease_bytes: usize,
     shown: Point,
     waiting: VecDeque<Waiting>,
     backlog: Backlog,
@@ -81,7 +85,7 @@ impl Gate {
         let latest = View::of(file)?;
         let (shown, told) = (latest.point(), latest.bookmark());
         let backlog = Backlog { shown: told, ..Backlog::default() };
-        Ok(Self { latest, shown, waiting: VecDeque::new(), backlog, told })
+        Ok(Self { latest, lease_bytes: 0, shown, waiting: VecDeque::new(), backlog, told })
     }
 
     pub fn shown(&self) -> View {
@@ -176,6 +180,8 @@ impl Backlog {
         };
         let revokes = |it: &Event| matches!(&it.news, News::Member(it) if it.revoked.is_some());
         let has_revocation = self.has_revocation || entry.applied.events.iter().any(revokes);
-        Self { bytes, due: self.due.into_iter().chain(due).min(), has_revocation, ..self }
+        let pressing = due.filter(|it| *it == entry.since);
+        let due_if_full = self.due_if_full.into_iter().chain(pressing).min();
+        Self { bytes, due: self.due.into_iter().chain(due).min(), due_if_full, has_revocation, ..self }
     }
 }

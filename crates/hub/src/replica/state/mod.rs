@@ -129,6 +129,10 @@ impl State {
         self.announce(&current, released);
     }
 
+    pub fn lease_bytes(&self) -> usize {
+        self.current.lock().lease_bytes
+    }
+
     pub fn backlog(&self) -> Backlog {
         *self.backlog.borrow()
     }
@@ -194,6 +198,9 @@ impl State {
         if !early.is_empty() {
             let _no_subscribers = self.early.send(early);
         }
+        if kind <= Kind::Lease {
+            current.lease_bytes += logged_bytes;
+        }
         let mut released = current.admit(applied, kind, bytes);
         released.extend(recorded.into_iter().flat_map(|end| current.record(end)));
         self.announce(&current, released);
@@ -218,7 +225,7 @@ impl State {
         // Every waiting commit wakes, so a mere entry more is no news.
         self.backlog.send_if_modified(|backlog| {
             let old = std::mem::replace(backlog, gate.backlog());
-            (old.shown, old.due) != (backlog.shown, backlog.due) || !released.is_empty()
+            (old.shown, old.due, old.due_if_full) != (backlog.shown, backlog.due, backlog.due_if_full) || !released.is_empty()
         });
         for applied in released {
             let _no_subscribers = self.applied.send(applied);
