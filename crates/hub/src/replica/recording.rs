@@ -122,7 +122,9 @@ impl Replica {
         loop {
             let (backlog, is_full) = (state.backlog(), self.rationing().is_on());
             let due = if is_full { backlog.due_if_full } else { backlog.due };
-            let changed = state.wait_for_backlog(|it| (it.due, it.due_if_full) != (backlog.due, backlog.due_if_full));
+            let changed = state.wait_for_backlog(|it| {
+                (it.due, it.due_if_full) != (backlog.due, backlog.due_if_full)
+            });
             match due {
                 Some(due) if due <= Instant::now() => return,
                 Some(due) => drop(timeout_at(due.into(), changed).await),

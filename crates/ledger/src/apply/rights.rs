@@ -85,6 +85,37 @@ impl<T: TablesMut> Step<'_, T> {
         Ok(())
     }
 
+    /// The sender's own move of a folder into another project may be held, refused or lost. What it
+    /// put there afterwards was for that project, and waits for the right to write in it.
+    fn require_meant_project(&mut self, op: &Op, sent: &Submission) -> Result<(), Hold> {
+        let into = match &sent.operation.change {
+            _ if self.rules < crate::Rules::Seventh => return Ok(()),
+            Change::Put(put) if put.kind != SaveKind::Exclusive => put.at.folder,
+            Change::MakeFolder { place: to, .. }
+            | Change::Move { to, .. }
+            | Change::MoveFolder { to, .. } => to.folder,
+            _ => return Ok(()),
+        };
+        let (lineage, known) = (self.lineage(into), &sent.ancestors);
+        if lineage.ids.first().is_none_or(|it| known.contains(it)) {
+            return Ok(());
+        }
+        // A colleague may have moved it here from that project.
+        let mut left = Vec::new();
+        for &id in &lineage.ids {
+            let places: Vec<Place> = self.tables.row(&keys::former_places(id)).unwrap_or_default();
+            for place in places {
+                left.extend(self.lineage(place.folder).ids.first().copied());
+            }
+        }
+        for id in known.iter().filter(|it| **it != FileId::ROOT && !left.contains(it)) {
+            if self.lineage(*id).ids[..] == [*id] && !self.may_write_in(op, *id) {
+                return Err(Hold::Forbidden);
+            }
+        }
+        Ok(())
+    }
+
     /// The change to judge, if it is not the one that was sent. A command is refused by its own rule.
     pub(super) fn within_rights(
         &mut self,
@@ -94,6 +125,7 @@ impl<T: TablesMut> Step<'_, T> {
         let (sent, known) = (&submission.operation.change, &submission.ancestors[..]);
         self.require_own_projects(op, sent)?;
         self.require_true_folders(sent, known)?;
+        self.require_meant_project(op, submission)?;
         let is_claim = matches!(sent, Change::Put(put) if put.kind == SaveKind::Exclusive);
         if known.is_empty() || is_claim || self.is_allowed(op, sent) {
             return Ok(None);

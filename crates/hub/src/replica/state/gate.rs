@@ -182,6 +182,12 @@ impl Backlog {
         let has_revocation = self.has_revocation || entry.applied.events.iter().any(revokes);
         let pressing = due.filter(|it| *it == entry.since);
         let due_if_full = self.due_if_full.into_iter().chain(pressing).min();
-        Self { bytes, due: self.due.into_iter().chain(due).min(), due_if_full, has_revocation, ..self }
+        Self {
+            bytes,
+            due: self.due.into_iter().chain(due).min(),
+            due_if_full,
+            has_revocation,
+            ..self
+        }
     }
 }

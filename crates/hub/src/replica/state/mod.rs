@@ -225,7 +225,9 @@ impl State {
         // Every waiting commit wakes, so a mere entry more is no news.
         self.backlog.send_if_modified(|backlog| {
             let old = std::mem::replace(backlog, gate.backlog());
-            (old.shown, old.due, old.due_if_full) != (backlog.shown, backlog.due, backlog.due_if_full) || !released.is_empty()
+            (old.shown, old.due, old.due_if_full)
+                != (backlog.shown, backlog.due, backlog.due_if_full)
+                || !released.is_empty()
         });
         for applied in released {
             let _no_subscribers = self.applied.send(applied);
