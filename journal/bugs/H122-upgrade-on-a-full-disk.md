@@ -10,4 +10,5 @@
 
 **Test.** `h122_the_commits_of_version_4_are_converted_once_and_deleted_a_few_at_a_time`.
 
-**Left.** The case that showed it still failed 2 runs of 6: the mount waits for space. That is not traced.
+**Later.** It still failed when the disk had no byte left. The 10,000 converted rows were one commit, of more than the 4 MiB that a log owns. They are now written first, 256 at a time.
+The old rows count until the last commit, so a crash only repeats the work (`h122_converted_*`).

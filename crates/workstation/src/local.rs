@@ -75,6 +75,12 @@ impl Local {
         let journal = Journal::open(data, staging.clone())?;
         let mut drive = Drive::recover(settings, machine, rand::random(), journal.drive_rows())
             .with_context(|| format!("cannot read the queue in {}", data.display()))?;
+        // All at once could outgrow the log's own room, and the disk may be full.
+        const ROWS_PER_COMMIT: usize = 256;
+        for part in drive.take_converted_changes().chunks(ROWS_PER_COMMIT) {
+            let write = |(key, value)| Write::Row { table: Table::Drive, key, value };
+            journal.durable_blocking(journal.append(part.iter().cloned().map(write)));
+        }
         let first_reads = FirstReads::open(data, |it| drive.judge_mut().recover_first_read(it))
             .with_context(|| format!("cannot use `first-reads` in {}; close the programs that had the drive's files open, and delete it", data.display()))?;
         let (tasks, task_receiver) = mpsc::unbounded_channel();

@@ -149,6 +149,15 @@ impl Salvage {
 }
 
 impl Drive {
+    /// The remembered changes that [`Self::recover`] has converted from an earlier release's. They may
+    /// be written in parts, before any other write: after a crash they are converted again, alike.
+    pub fn take_converted_changes(&mut self) -> Vec<Row> {
+        let mut rows = Vec::new();
+        self.salvage.saves.take_changes(&mut rows);
+        self.salvage.others.take_changes(&mut rows);
+        rows
+    }
+
     /// The hub does not know [`Self::position`]. Call this before `handle_online(now, false)`.
     pub fn handle_history_lost(&mut self, now: Now) {
         self.standing.position = Position::default();

@@ -99,6 +99,10 @@ impl<const ROWS: u8, const SPAN: u8> Recent<ROWS, SPAN> {
         self.span.take_rows(out);
     }
 
+    pub fn take_changes(&mut self, out: &mut Vec<Row>) {
+        self.rows.take_rows(out);
+    }
+
     pub fn len(&self) -> u64 {
         self.span[&()].len
     }

@@ -175,3 +175,27 @@ fn h122_the_commits_of_version_4_are_converted_once_and_deleted_a_few_at_a_time(
     }
     assert_eq!((count(&a, b"K"), count(&a, b"SO")), (0, converted));
 }
+
+#[test]
+fn h122_converted_commits_are_written_in_parts_and_a_crash_between_them_changes_nothing() {
+    let convert = |written_first: usize| {
+        let (_hub, mut a, _) = pair();
+        a.disk.rows = rows_in(include_str!("set-aside-v4.txt"));
+        let commit = a.disk.rows[&b"K\x01\x92\xc0\x00"[..]].clone();
+        let key = |number: u16| [&b"K\x01\x92\xc0\xcd"[..], &number.to_be_bytes()].concat();
+        a.disk.rows.extend((256..12_000).map(|number| (key(number), commit.clone())));
+        let (disk, machine) =
+            (rushes_drive::RowsInMemory::holding(a.disk.rows.clone()), rushes_format::MachineId(1));
+        let mut drive =
+            rushes_drive::Drive::recover(Default::default(), machine, 99, disk).unwrap();
+        let converted = drive.take_converted_changes();
+        assert!(converted.len() >= 10_000 && drive.take_writes().rows.len() < 500);
+        for (key, value) in converted.into_iter().take(written_first) {
+            a.disk.rows.extend(value.map(|it| (key, it)));
+        }
+        a.start();
+        a.record();
+        Vec::from_iter(a.disk.rows.clone().into_iter().filter(|it| b"SOXY".contains(&it.0[0])))
+    };
+    assert!(convert(5000) == convert(0) && convert(usize::MAX) == convert(0));
+}
