@@ -17,6 +17,7 @@ const CHECK_INTERVAL: Duration = Duration::from_secs(1);
 pub struct Claimant<'a> {
     hub: &'a HubClient,
     bucket: Claim,
+    contents: &'a Bucket,
     id: String,
     /// What `--new-bucket` names, until it has been used. Left in a service file, it must accept
     /// nothing else, such as an unmounted, empty folder.
@@ -29,15 +30,15 @@ pub struct Claimant<'a> {
 }
 
 impl<'a> Claimant<'a> {
-    pub fn new(hub: &'a HubClient, bucket: &Bucket, waived: Option<String>) -> Self {
-        let (id, bucket) = (bucket.id().to_owned(), bucket.claim());
+    pub fn new(hub: &'a HubClient, contents: &'a Bucket, waived: Option<String>) -> Self {
+        let (id, bucket) = (contents.id().to_owned(), contents.claim());
         let (is_copy, own_stamp) = (bucket.is_waived(), bucket.own_stamp());
-        Self { hub, bucket, id, waived, is_copy, own_stamp, last_told: None }
+        Self { hub, bucket, contents, id, waived, is_copy, own_stamp, last_told: None }
     }
 
     /// Fails unless this is the studio's bucket. Waits for the hub as long as it takes.
     pub async fn claim(&mut self) -> Result<()> {
-        let replace = self.waived.take_if(|waived| waived.eq_ignore_ascii_case(&self.id)).is_some();
+        let replace = self.is_to_replace().await?;
         self.claim_id(replace).await?;
         let bucket = self.bucket.clone();
         loop {
@@ -72,6 +73,39 @@ impl<'a> Claimant<'a> {
         }
     }
 
+    /// A bucket that a hub has used is named together with the studio's last change of bucket, so an
+    /// option that was left in a service file cannot bring it back.
+    async fn is_to_replace(&mut self) -> Result<bool> {
+        let id = self.id.clone();
+        let is_other =
+            |it: &Option<(String, BucketRecord)>| it.as_ref().is_none_or(|it| it.0 != id);
+        if is_other(&self.current().await?)
+            && self.contents.survey_log().await?.last > 0
+            // Another store may have claimed it meanwhile.
+            && let current = self.current().await?
+            && is_other(&current)
+        {
+            let changed = current.as_ref().and_then(|it| it.1.replaced_at).unwrap_or(0);
+            let name = format!("{id}{changed:016x}");
+            if self.waived.take_if(|it| it.eq_ignore_ascii_case(&name)).is_some() {
+                return Ok(true);
+            }
+            match current {
+                Some((known, _)) => bail!(
+                    "cannot serve this bucket: the studio keeps its blocks in bucket {known}, and \
+                     this one is {id}, which it has given up or is another studio's. Check --folder \
+                     or --s3-bucket; or pass --new-bucket {name} to give up the present one"
+                ),
+                None => bail!(
+                    "cannot serve this bucket: it is another studio's. Give a new studio an empty \
+                     folder or bucket, or see `rushes hub restore --help` to bring that studio back. \
+                     Pass --new-bucket {name} only if this hub was restored from it"
+                ),
+            }
+        }
+        Ok(self.waived.take_if(|it| it.eq_ignore_ascii_case(&id)).is_some())
+    }
+
     async fn claim_id(&self, replace: bool) -> Result<()> {
         let id = &self.id;
         let claim = || self.hub.manage(Action::ClaimBucket { id: id.clone(), replace });
@@ -86,16 +120,25 @@ impl<'a> Claimant<'a> {
 
     /// The hub's latest, once that names this bucket.
     async fn record(&self) -> Result<BucketRecord> {
+        loop {
+            match self.current().await? {
+                Some((id, record)) if id == self.id => break Ok(record),
+                // A hub that has been restored may know of none.
+                _ => self.claim_id(false).await?,
+            }
+            sleep(RETRY_DELAY).await;
+        }
+    }
+
+    async fn current(&self) -> Result<Option<(String, BucketRecord)>> {
         let ask = || async { self.hub.query(Query::Bucket, self.hub.catch_up().await?).await };
         loop {
             match patiently(ask).await.map(|answered| answered.value) {
-                Ok(Answer::Bucket(Some((id, record)))) if id == self.id => break Ok(record),
-                Err(HubError::HistoryLost) => {}
+                Ok(Answer::Bucket(current)) => break Ok(current),
+                Ok(_) => break Err(HubError::wrong_reply().into()),
+                Err(HubError::HistoryLost) => sleep(RETRY_DELAY).await,
                 Err(error) => break Err(error.into()),
-                // A hub that has been restored may know of none.
-                Ok(_) => self.claim_id(false).await?,
             }
-            sleep(RETRY_DELAY).await;
         }
     }
 

@@ -57,6 +57,9 @@ pub struct Manifest {
     pub bytes: u64,
     /// Where machines look for the hub.
     pub hub_addresses: Vec<String>,
+    /// The latest that its writer knew. `None` up to e083d0a1.
+    #[serde(default)]
+    pub rules: Option<rushes_ledger::Rules>,
 }
 
 impl Manifest {
@@ -130,6 +133,7 @@ impl Shelf {
             attempt,
             position: export.position,
             segment: Some(export.segment),
+            rules: Some(rushes_ledger::Rules::LATEST),
             ..draft
         };
         let writing = async {

@@ -189,7 +189,7 @@ impl Service {
     async fn query(&self, asker: Actor, query: Query, at_least: Position) -> Reply {
         let shown = self.view_including(at_least).await?;
         let (position, view) = match query {
-            Query::Lock(_) | Query::WantedLock(_) | Query::Bucket => {
+            Query::Lock(_) | Query::WantedLock(_) | Query::Bucket | Query::Invitations { .. } => {
                 (shown.position(), self.replica.applied_view())
             }
             _ => (shown.position(), shown),

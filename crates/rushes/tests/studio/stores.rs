@@ -4,6 +4,7 @@ mod false_comfort;
 mod huge_files;
 mod lost_blocks;
 mod rot;
+mod used_buckets;
 
 use std::fs::File;
 use std::io::Read;

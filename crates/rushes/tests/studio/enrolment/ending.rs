@@ -211,3 +211,14 @@ fn a38_the_last_users_saves_wait_unseen_for_someone_who_may_read_them() {
         }
     }
 }
+
+#[test]
+fn a39_with_the_bucket_away_a_revocation_says_what_it_has_withdrawn() {
+    let (studio, desk, _) = Studio::pair();
+    succeed(&mut join(&studio, &invite(&studio, &["--admin", "--uses", "2"]), "stolen"));
+    studio.kill(&["store-1"]).unwrap();
+    fs::create_dir(desk.path("waiting")).unwrap();
+    wait_until("commits wait", || !studio.hub_status().unwrap()["commits_wait_for"].is_null());
+    let told = studio.administer(&["admin", "revoke", "stolen"]).unwrap();
+    assert!(told.contains("withdrawn with it: 1."), "{told}");
+}
