@@ -328,3 +328,43 @@ fn known_bug_h42_a_grant_is_lost_with_the_hubs_history() {
     sync(&mut a, &mut b);
     assert!(a.stat("granted").is_err());
 }
+
+/// Offline, Ann has moved `p/shots` into the closed project, and worked there.
+fn with_work_behind_a_move() -> (Hub, Station, Station) {
+    let (hub, mut a, b) = with_closed_project();
+    grant(&hub, "archive", Some(Access::Editor));
+    a.connect();
+    a.sync();
+    a.names("archive");
+    a.names("p/shots/one");
+    a.disconnect();
+    a.rename(&process(), "p/shots", "archive/shots").unwrap();
+    a.write(&process(), "archive/shots/one/secret", "secret");
+    a.write(&process(), "archive/shots/one/cut", "v2");
+    a.mkdir("archive/shots/one/plans").unwrap();
+    (hub, a, b)
+}
+
+#[test]
+fn a42_work_for_a_closed_project_waits_with_the_move_that_took_its_folder_there() {
+    let (hub, mut a, mut b) = with_work_behind_a_move();
+    grant(&hub, "archive", None);
+    a.connect();
+    (0..3).for_each(|_| sync(&mut a, &mut b));
+    assert_eq!(b.names("p/shots/one"), ["cut"]);
+    assert_eq!(b.peek("p/shots/one/cut"), "v1");
+    grant(&hub, "archive", Some(Access::Editor));
+    (0..3).for_each(|_| sync(&mut a, &mut b));
+    assert_eq!(b.names("archive/shots/one"), ["cut", "plans", "secret"]);
+    assert_eq!(a.status().queued, 0);
+}
+
+#[test]
+fn known_bug_a42_a31_it_follows_its_folder_if_that_move_is_refused() {
+    let (_hub, mut a, mut b) = with_work_behind_a_move();
+    b.rename(&process(), "p/shots", "p/takes").unwrap();
+    b.sync();
+    a.connect();
+    (0..3).for_each(|_| sync(&mut a, &mut b));
+    assert_eq!(b.peek("p/takes/one/secret"), "secret");
+}

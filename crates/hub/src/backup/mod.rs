@@ -171,9 +171,7 @@ impl Backups {
 
     fn is_due(&self) -> bool {
         let (own, segment) = (self.own_backups(), self.replica.local_view().bookmark().segment);
-        // Only a backup tells an earlier release that the log is too new for it, and not damaged.
-        own.iter().all(|it| it.rules < Some(ledger::Rules::LATEST))
-            || schedule::is_due(&Vec::from_iter(&own), segment, Time(self.replica.now_ms()))
+        schedule::is_due(&Vec::from_iter(&own), segment, Time(self.replica.now_ms()))
     }
 
     /// Those of this generation and history, since the last purge.

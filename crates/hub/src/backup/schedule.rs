@@ -1,7 +1,7 @@
 //! When a whole backup is due. The log has every change, so backups only bound a restore's time,
 //! and let the log be trimmed.
 
-use rushes_ledger::Time;
+use rushes_ledger::{Rules, Time};
 
 use super::Manifest;
 use super::shelf::{DAY, is_within};
@@ -17,7 +17,9 @@ const BYTES_WORTH_A_SEGMENT: u64 = 16 << 10;
 pub fn is_due(own: &[&Manifest], segment: u64, now: Time) -> bool {
     let Some(newest) = own.first().filter(|_| own.len() >= MIN_BACKUPS) else { return true };
     let uncovered = segment.saturating_sub(newest.segment.unwrap_or(0));
-    (uncovered > 0 && !is_within(DAY, newest.taken, now))
+    // Only a backup tells an earlier release that the log is too new for it, and not damaged.
+    newest.rules < Some(Rules::LATEST)
+        || (uncovered > 0 && !is_within(DAY, newest.taken, now))
         || (uncovered >= MAX_SEGMENTS.max(newest.bytes / BYTES_WORTH_A_SEGMENT)
             && !is_within(DAY / 2, newest.taken, now))
 }
@@ -28,7 +30,8 @@ mod tests {
 
     #[test]
     fn a_backup_is_due_after_a_day_of_changes_or_a_long_log_or_while_there_is_no_spare() {
-        let small = Manifest { segment: Some(10), ..Manifest::default() };
+        let small =
+            Manifest { segment: Some(10), rules: Some(Rules::LATEST), ..Manifest::default() };
         let large = Manifest { bytes: 16 << 30, ..small.clone() };
         let (soon, tomorrow) = (Time::ZERO + DAY / 2, Time::ZERO + DAY);
         assert!(is_due(&[&small], 10, soon));
@@ -38,5 +41,13 @@ mod tests {
         assert!(!is_due(&[&large; 2], 60_000, soon));
         assert!(is_due(&[&large; 2], 11, tomorrow));
         assert!(!is_due(&[&small; 2], 10, tomorrow));
+    }
+
+    #[test]
+    fn h142_one_is_due_at_once_after_an_upgrade() {
+        let released = Manifest { segment: Some(10), ..Manifest::default() };
+        assert!(is_due(&[&released; 2], 10, Time::ZERO));
+        let new = Manifest { rules: Some(Rules::LATEST), ..released.clone() };
+        assert!(!is_due(&[&new, &released], 10, Time::ZERO));
     }
 }
