@@ -290,3 +290,5 @@ A deletion and a creation by the mount would be heard with a write.
 A run of half an hour (seed 7102) failed in its eleventh episode: a workstation's certificate had expired. Only the hub's clock moves, so after 365 of its days it
 rightly refuses machines that, by their own clocks, had no reason to renew. The run now goes on in a new studio after 270 days. Its faults, load and checks are unchanged.
 `a_backup_is_due_after_a_day_*`: its manifests now name the latest rules, as every new one does (H142). Its assertions are the same.
+
+`h145_*` first had each program lock one file again and again, and no lock was refused. Such a lock is taken back before its release leaves, and asks nothing of the hub. Each program now goes round 16 files, 10 ms apart. Its limits and assertions are the same.

@@ -100,6 +100,41 @@ fn h141_locks_are_granted_and_renewed_while_changes_are_held_and_the_status_says
 }
 
 #[test]
+fn h145_locks_stop_short_of_the_room_for_deletions_and_held_ones_stand() {
+    const PROGRAMS: usize = 32;
+    const MAX_LOCKS_EACH: usize = 1000;
+    // A lock that is taken again before its release has left never reaches the hub.
+    const FILES_EACH: usize = 16;
+    let it = small_studio();
+    (0..=PROGRAMS * FILES_EACH).for_each(|job| it.b.write(format!("jobs/{job}"), "job"));
+    let rival = it.studio.workstation("soho-2");
+    sync(&it.b, &rival);
+    let open = |job| fs::File::open(it.b.path(format!("jobs/{job}"))).unwrap();
+    let held = open(0);
+    held.lock().unwrap();
+    fill_until_changes_are_held(&it);
+    std::thread::scope(|programs| {
+        for job in 1..=PROGRAMS {
+            let is_refused = move || {
+                (0..MAX_LOCKS_EACH).any(|turn| {
+                    std::thread::sleep(std::time::Duration::from_millis(10));
+                    open(job + turn % FILES_EACH * PROGRAMS).try_lock().is_err()
+                })
+            };
+            programs.spawn(move || assert!(is_refused(), "locks go on for ever"));
+        }
+    });
+    let status = it.studio.hub_status().unwrap().to_string();
+    assert!(status.contains("new locks now wait too"), "{status}");
+    let past_the_lease = rushes_ledger::limits::LOCK_LEASE.as_secs() + 5;
+    let script = format!("flock -w {past_the_lease} jobs/0 true || echo kept");
+    assert_eq!(rival.shell(&script), "kept\n");
+    purge_old(&it);
+    rival.shell("flock -w 90 jobs/1 true");
+    assert_eq!(rival.shell("flock -n jobs/0 true || echo kept"), "kept\n");
+}
+
+#[test]
 fn e17_a_round_sorts_more_names_than_its_full_disk_has_room_for() {
     let it = small_studio();
     let folder = it.studio.node("store-1").unwrap().bucket().join("v1/blocks/00");

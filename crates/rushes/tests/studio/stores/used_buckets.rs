@@ -29,7 +29,7 @@ fn h143_an_option_that_was_left_behind_brings_no_bucket_back() {
     let move_to = |folder: &str, file: &str| {
         let option = advice(&mut over(folder));
         let mut running = studio.spawn_on(&node, over(folder).args(&option), file).unwrap();
-        a.write(&format!("film/{file}"), file);
+        a.write(format!("film/{file}"), file);
         a.sync();
         running.kill().and_then(|()| running.wait()).unwrap();
         option
@@ -49,7 +49,7 @@ fn h143_a_new_studio_refuses_another_studios_bucket() {
     studio.stop(&["soho-1", "store-1", "hub-1"]).unwrap();
     let [hub, old] = ["hub-1", "store-1"].map(|it| studio.node(it).unwrap());
     let [hubs, stores] = ["new-hub", "new-store"].map(|it| studio.scratch().join(it));
-    succeed(rushes(&["hub", "init", "--listen", &hub.address.to_string(), "--data"]).arg(&hubs));
+    succeed(rushes(&["init", "--listen", &hub.address.to_string(), "--data"]).arg(&hubs));
     let mut run = rushes(&["hub", "run", "--data"]);
     let mut running = studio.spawn_on(&hub, run.arg(&hubs), "new-hub").unwrap();
     let mut token = String::new();
