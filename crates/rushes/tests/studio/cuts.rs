@@ -362,3 +362,18 @@ fn d92_a_clip_on_a_cameras_card_is_taken_with_whatever_the_card_may_link_to_it()
     studio.go_offline(&desk);
     parts.iter().for_each(|it| assert_eq!(desk.text(it), *it));
 }
+
+#[test]
+fn known_bug_d92_a_clip_that_goes_on_to_another_card_is_called_ready_with_its_first_part() {
+    let (studio, desk, author) = Studio::pair();
+    let parts = ["one/CONTENTS/VIDEO/0001AB.MXF", "two/CONTENTS/VIDEO/0002CD.MXF"];
+    parts.iter().for_each(|it| author.write(format!("film/{it}"), it));
+    let link = "<Connection><Next><ClipName>0002CD</ClipName></Next></Connection>";
+    let record = format!("<P2Main><ClipContent><Relation>{link}</Relation></ClipContent></P2Main>");
+    author.write("film/one/CONTENTS/CLIP/0001AB.XML", record);
+    sync(&author, &desk);
+    assert_eq!(media_pinned(&desk, xml(&[(parts[0], 0..9)])), 2);
+    studio.go_offline(&desk);
+    assert_eq!(desk.text(format!("film/{}", parts[0])), parts[0]);
+    assert_eq!(errno(fs::read(desk.path("film").join(parts[1]))), libc::EIO);
+}

@@ -517,3 +517,19 @@ fn w110_a_recording_that_is_sized_first_and_synced_is_followed_as_far_as_it_is_w
     sync(&a, &b);
     assert!(a.read(FEED) == feed.written && b.read(FEED) == feed.written);
 }
+
+#[test]
+fn known_bug_w110_a_gap_before_the_last_synced_byte_is_followed_as_zeros() {
+    let (_studio, a, b) = live_pair();
+    let mut feed = Feed::start(&a, &b);
+    let gap = feed.written.len();
+    feed.writer.write_all_at(b"index", gap as u64 + 5).unwrap();
+    feed.writer.sync_all().unwrap();
+    feed.written.extend(b"\0\0\0\0\0index");
+    feed.catch_up();
+    feed.writer.write_all(b"frame").unwrap();
+    feed.close();
+    sync(&a, &b);
+    assert_eq!(b.read(FEED)[gap..], *b"frameindex");
+    assert_eq!(feed.seen[gap..], *b"\0\0\0\0\0index");
+}

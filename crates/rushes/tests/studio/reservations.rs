@@ -365,3 +365,19 @@ fn a_scope_stays_reserved_when_its_holder_deletes_and_remakes_the_folder_above()
     assert_eq!(errno(fs::write(b.path("p/reel/cut/f"), "bob")), libc::EBUSY);
     b.write("p/reel/beside", "bob");
 }
+
+#[test]
+fn known_bug_w111_an_open_log_is_stale_at_its_lock_once_a_colleague_has_appended_and_reserved() {
+    let (_studio, a, b) = Studio::pair();
+    let lock = |file: &str, reserves: bool| {
+        share(&b, &a, [file]);
+        let log = fs::File::options().append(true).open(a.path(file)).unwrap();
+        b.shell(&format!("echo new >> {file}"));
+        b.sync();
+        reserves.then(|| b.rushes(&["reserve", folder_of(file), "--for", "1h"]));
+        sync(&b, &a);
+        log.lock()
+    };
+    lock("free/log", false).unwrap();
+    assert_eq!(errno(lock("reserved/log", true)), libc::ESTALE);
+}

@@ -42,6 +42,18 @@ fn usage_and_find_follow_saves_deletions_and_a_move_between_projects() {
 }
 
 #[test]
+fn known_bug_t72_a_restored_file_counts_as_current_and_as_history() {
+    let (_studio, a, _) = Studio::pair();
+    a.write("film/cut", [1; 100]);
+    a.sync();
+    a.shell("rm film/cut");
+    a.sync();
+    a.rushes(&["restore", "film/cut"]);
+    let report = a.json(&["usage", "film"]);
+    assert_eq!([&report["current_bytes"], &report["history_bytes"]], [100, 100]);
+}
+
+#[test]
 fn g5_a_full_project_refuses_new_writers_and_keeps_every_save() {
     let (studio, a, b) = Studio::pair();
     share(&a, &b, ["film/cut", "advert/cut"]);

@@ -115,3 +115,20 @@ fn known_bug_u18_a_workstation_that_was_away_is_not_told_of_lost_history() {
     settle(&mut a, &mut b);
     assert_eq!([a, b].map(|it| it.was_told("has gone back in time")), [true, false]);
 }
+
+#[test]
+fn known_bug_u20_a_refill_replaces_the_file_whose_deletion_was_lost() {
+    let ((hub, mut a, mut b), program) = (pair_with_file(), process());
+    let backup = hub.back_up();
+    a.read(&program, "p/f");
+    a.unlink_as(&program, "p/f").unwrap();
+    settle(&mut a, &mut b);
+    assert!(b.names("p").is_empty());
+    lose(&hub, &backup, [&mut a, &mut b]);
+    settle(&mut a, &mut b);
+    assert_eq!(b.peek("p/f"), "v1");
+    a.write(&program, "p/f", "new");
+    a.sync();
+    assert_eq!(hub.history("p/f"), ["v1", "new"]);
+    assert!(hub.conflicts().is_empty());
+}

@@ -137,6 +137,36 @@ fn e36_a_copy_that_fails_for_want_of_its_bytes_leaves_the_last_save() {
 }
 
 #[test]
+fn known_bug_e36_its_fragment_is_the_version_if_its_program_reads_for_itself_or_its_target_has_o_sync()
+ {
+    let it = with_a_laptop();
+    let hero = random_bytes(2, 48 * MIB);
+    it.a.write("film/hero.mov", &hero);
+    let targets = ["ad/read.mov", "ad/synced.mov"];
+    for target in targets {
+        it.save(target, 3);
+    }
+    it.b.sync();
+    it.b.shell("cat ad/*.mov > /dev/null; head -c 4096 film/hero.mov > /dev/null");
+    it.studio.go_offline(&it.b);
+    it.b.shell("! dd if=film/hero.mov of=ad/read.mov bs=64k");
+    it.b.shell(
+        "! python3 - <<'END'
+import os
+source = os.open('film/hero.mov', os.O_RDONLY)
+target = os.open('ad/synced.mov', os.O_WRONLY | os.O_TRUNC | os.O_SYNC)
+while os.copy_file_range(source, target, 1 << 30): pass
+END",
+    );
+    it.studio.go_online(&it.b);
+    sync(&it.b, &it.a);
+    for target in targets {
+        let saved = it.a.read(target);
+        assert!((1..hero.len()).contains(&saved.len()) && hero.starts_with(&saved), "{target}");
+    }
+}
+
+#[test]
 fn e4_a_purge_waits_for_a_copy_that_was_made_online_and_has_not_been_sent() {
     let it = with_a_laptop();
     [(PLATE, 1), ("ad/titles.mov", 3)].into_iter().for_each(|(path, seed)| it.save(path, seed));

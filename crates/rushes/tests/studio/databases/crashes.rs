@@ -182,6 +182,20 @@ fn known_bug_w37_a_crash_splits_one_with_its_main_database_on_the_drive_and_anot
 }
 
 #[test]
+fn known_bug_u15_a_crash_loses_a_commit_that_was_not_synced() {
+    let (studio, a) = alone_with_database();
+    let mut connection = Connection::open(&a.path("p/db"));
+    assert_eq!(connection.run("pragma locking_mode = exclusive"), "exclusive");
+    assert_eq!(connection.run(&insert("synced", 1)), "");
+    assert_eq!(connection.run(&format!("pragma synchronous = off; {}", insert("lost", 1))), "");
+    assert_eq!(connection.run(CHECK), "ok\nfirst,synced,lost");
+    studio.kill(&[&a.name]).unwrap();
+    drop(connection);
+    studio.start(&[&a.name]).unwrap();
+    assert_eq!(sql(&a.path("p/db"), CHECK), "ok\nfirst,synced");
+}
+
+#[test]
 fn w29_a_connection_whose_mount_dies_as_it_looks_for_a_journal_reads_nothing_half_written() {
     let answer = read_as_the_mount_dies(0);
     assert!(answer.contains("disk I/O error"), "{answer}");

@@ -168,6 +168,19 @@ fn v19_a_revoked_workstation_does_not_take_a_forgotten_folder_for_empty() {
 }
 
 #[test]
+fn known_bug_v19_a_forgotten_file_is_called_missing_and_is_not_listed_beside_an_unsent_one() {
+    let (studio, desk, laptop) = Studio::pair();
+    share(&desk, &laptop, ["film/reel"]);
+    assert_eq!(names_in(laptop.path("film")), ["reel"]);
+    studio.administer(&["admin", "revoke", &laptop.name]).unwrap();
+    wait_until("it hears", || laptop.status()["offline_reason"].to_string().contains("revoked"));
+    laptop.write("film/notes", "unsent");
+    studio.crash_and_restart(&laptop.name);
+    assert_eq!(errno(fs::read(laptop.path("film/reel"))), libc::ENOENT);
+    assert_eq!(names_in(laptop.path("film")), ["notes"]);
+}
+
+#[test]
 fn a38_the_last_users_saves_wait_unseen_for_someone_who_may_read_them() {
     for last_user_returns in [true, false] {
         let (studio, desk, laptop) = laptop_with_unsent_work();
@@ -210,6 +223,22 @@ fn a38_the_last_users_saves_wait_unseen_for_someone_who_may_read_them() {
             assert!(laptop.read("film/plate") == patched_plate());
         }
     }
+}
+
+#[test]
+fn known_bug_a38_the_next_user_is_told_the_last_users_paths() {
+    let (studio, desk, laptop) = laptop_with_unsent_work();
+    desk.write("open/brief", "for all");
+    desk.sync();
+    studio.administer(&["admin", "revoke", &laptop.name]).unwrap();
+    studio.heal(&[&laptop.name]).unwrap();
+    stop_and_rejoin(&studio, &laptop, &invite(&studio, &["--user", "temp"]));
+    studio.administer(&["admin", "grant", "temp", "open", "editor"]).unwrap();
+    studio.start(&[&laptop.name]).unwrap();
+    wait_until("it names the withheld file", || {
+        ["status", "notices"].iter().any(|it| laptop.rushes(&[it]).contains("film/notes"))
+    });
+    assert!(fs::read(laptop.path("film/notes")).is_err());
 }
 
 #[test]

@@ -73,6 +73,23 @@ fn t65_a_time_during_a_trip_has_what_had_been_saved_by_then() {
 }
 
 #[test]
+fn known_bug_t65_on_a_colleagues_workstation_it_has_nothing_of_the_trip() {
+    let (studio, a, b) = Studio::pair();
+    share(&a, &b, ["film/cut"]);
+    studio.go_offline(&a);
+    a.write("film/cut", "good");
+    let then = between_commits();
+    // A save that waits less than 2 s counts from its commit on any workstation.
+    a.shell("sleep 3");
+    studio.go_online(&a);
+    sync(&a, &b);
+    assert!(a.rushes(&["restore", "film", "--at", &then]).contains("Nothing has changed"));
+    assert_eq!(b.text("film/cut"), "good");
+    b.rushes(&["restore", "film", "--at", &then]);
+    assert_eq!(b.text("film/cut"), "v1");
+}
+
+#[test]
 fn t65_a_later_change_of_attributes_does_not_redate_a_queued_save() {
     let (studio, a, b) = Studio::pair();
     share(&a, &b, ["film/moded", "film/tagged", "film/touched"]);

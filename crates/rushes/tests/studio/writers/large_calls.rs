@@ -41,6 +41,23 @@ fn w86_an_asynchronous_append_keeps_its_order() {
     append_asynchronously("0");
 }
 
+/// That flag needs Linux 6.9.
+#[test]
+fn known_bug_w86_a_write_with_rwf_noappend_appends() {
+    let (_studio, a) = alone_with_file();
+    a.write("p/take", "head body");
+    a.shell(
+        "python3 - <<'END'
+import os
+RWF_NOAPPEND, fd = 0x20, os.open('p/take', os.O_WRONLY | os.O_APPEND)
+assert os.pwritev(fd, [b'HEAD'], 0, RWF_NOAPPEND) == 4
+os.close(fd)
+END",
+    );
+    a.sync();
+    assert_eq!(a.text("p/take"), "head bodyHEAD");
+}
+
 #[test]
 fn known_bug_w89_each_part_of_a_synchronous_write_by_aio_is_a_version() {
     let (_studio, a) = append_asynchronously("os.O_DSYNC");
