@@ -64,9 +64,8 @@ impl Retain {
         let mut policy = policy_of(session, project, session.position).await?;
         let old = policy.map_or(Retention::EVERYTHING, |it| it.rule);
         let versions = self.versions.unwrap_or(old.versions);
-        let daily = self.daily.or((old.daily > old.versions).then_some(old.daily));
-        let daily = daily.map_or(versions, |daily| daily.max(versions));
-        let rule = Retention { versions, daily, trash: self.trash.unwrap_or(old.trash) };
+        let daily = self.daily.or(old.chosen_daily());
+        let rule = Retention::new(versions, daily, self.trash.unwrap_or(old.trash));
         rule.check()?;
         let preview = Preview::of(session, Some((project, rule))).await?;
         if rule != old && !self.dry_run {
@@ -81,7 +80,7 @@ impl Retain {
             return print_json(&json!({
                 "project": path.to_string(),
                 "versions_seconds": seconds(rule.versions),
-                "daily_seconds": seconds(rule.daily),
+                "daily_seconds": seconds(rule.daily.max(rule.versions)),
                 "trash_seconds": seconds(rule.trash),
                 "starts": starts,
                 "expiring": preview.expiring,

@@ -1,6 +1,7 @@
 //! The unlisted folder in the root where snapshots show, as `PROJECT/NAME`.
 //!
-//! Each of its folders is asked of the hub when a program first enters it. Nothing of it is recorded.
+//! Each of its folders is asked of the hub when a program first enters it, and again after news of
+//! snapshots or rights. Nothing of it is recorded.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
@@ -149,13 +150,10 @@ impl Drive {
         }
     }
 
-    /// Snapshots may have been taken or dropped. What is inside one never changes.
+    /// Snapshots may have been taken, dropped or moved, or the user may see more or less of them.
     pub(super) fn doubt_snapshots(&mut self) {
         let frozen = &mut self.mirror.read_only.frozen;
         frozen.states.retain(|folder, state| {
-            if let Some(FrozenFolder::Inside { .. }) = frozen.folders.get(folder) {
-                return true;
-            }
             self.tasks.push_back(Task::Invalidate(Invalidation::Folder((*folder).into())));
             let was_asked = matches!(state, State::Asked { .. });
             *state = State::Asked { is_outdated: true };

@@ -121,8 +121,10 @@ impl<T: TablesMut> Step<'_, T> {
         let Some((id, version @ VersionId(file, number))) = put.frozen else { return false };
         let snapshot = self.tables.row::<Snapshot>(&keys::snapshot(id));
         let item = self.tables.version(file, number).filter(|it| it.expired.is_none());
-        snapshot.is_some_and(|it| caller.may(Access::Viewer, self.project_of_snapshot(&it)))
-            && self.tables.get(&keys::freezer(version, id)).is_some()
+        snapshot.is_some_and(|it| {
+            caller.may(Access::Viewer, self.project_of_snapshot(&it))
+                && caller.sees_frozen(self.tables, &it, file)
+        }) && self.tables.get(&keys::freezer(version, id)).is_some()
             && item.is_some_and(|it| it.content.as_ref() == Some(&put.content))
     }
 

@@ -24,6 +24,27 @@ impl Retention {
     pub const EVERYTHING: Self =
         Self { versions: Duration::MAX, daily: Duration::MAX, trash: Duration::MAX };
 
+    /// A `daily` that equals `versions` means that none was chosen. One that was chosen to be equal
+    /// is stored this much shorter, which keeps the same versions.
+    const CHOSEN: Duration = Duration::from_nanos(1);
+
+    pub fn new(versions: Duration, daily: Option<Duration>, trash: Duration) -> Self {
+        let daily = match daily {
+            Some(daily) if daily == versions => daily.saturating_sub(Self::CHOSEN),
+            daily => daily.unwrap_or(versions),
+        };
+        Self { versions, daily, trash }
+    }
+
+    /// As it was given to [`Self::new`].
+    pub fn chosen_daily(&self) -> Option<Duration> {
+        match self.versions.checked_sub(self.daily) {
+            Some(Duration::ZERO) => None,
+            Some(Self::CHOSEN) => Some(self.versions),
+            _ => Some(self.daily),
+        }
+    }
+
     pub fn check(&self) -> Result<(), Refusal> {
         let refusal =
             || Refusal::Invalid("versions and the trash are kept for a week at least".into());

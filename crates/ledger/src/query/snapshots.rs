@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use super::View;
+use crate::access::Caller;
 use crate::rows::Rows;
 use crate::tenure::project_of_snapshot;
 use crate::tree::Tree;
@@ -10,6 +11,19 @@ use crate::{
     Access, Attributes, Cursor, FileId, FrozenBody, FrozenEntry, FrozenFolder, FrozenRow, Name,
     Page, Refusal, Rules, Snapshot, SnapshotState, Tables, Time, VersionId, keys,
 };
+
+impl Caller {
+    /// For one who sees the snapshot. Its move to another project opens only what went there too.
+    pub(crate) fn sees_frozen(
+        &self,
+        tables: &impl Tables,
+        snapshot: &Snapshot,
+        file: FileId,
+    ) -> bool {
+        let may_view = |project: &FileId| self.may(Access::Viewer, *project);
+        may_view(&snapshot.project) || tables.lineage(file).ids.first().is_some_and(may_view)
+    }
+}
 
 impl<T: Tables> View<'_, T> {
     pub(super) fn snapshots(&self, from: &Cursor) -> Page<Snapshot> {
@@ -70,12 +84,14 @@ impl<T: Tables> View<'_, T> {
                     .then(|| folder_entry(it.name, it.time, inside))
             }),
             FrozenFolder::Inside { snapshot, folder } => {
-                self.tables
+                let whole = self
+                    .tables
                     .row(&keys::snapshot(snapshot))
                     .filter(is_shown)
                     .ok_or(Refusal::NotFound)?;
-                self.page_of(&keys::frozen_in(snapshot, folder), from, |row| {
-                    self.thaw(snapshot, row)
+                self.page_of(&keys::frozen_in(snapshot, folder), from, |row: FrozenRow| {
+                    let is_seen = self.caller.sees_frozen(self.tables, &whole, row.version.0);
+                    self.thaw(snapshot, row).filter(|_| is_seen)
                 })
             }
         })

@@ -310,3 +310,21 @@ fn a_disk_from_before_what_the_hub_has_forgotten_repeats_nothing_and_raises_no_a
     assert!(!it.a.status().to_string().contains("gone back"));
     it.admin(&["verify"]);
 }
+
+#[test]
+fn e48_a_daily_term_outlasts_a_term_for_versions_that_was_as_long() {
+    let it = Years::up(|spec| spec);
+    it.save(PLATE, 1);
+    let daily_days = |flag, term| {
+        it.admin(&["retain", "film", flag, term])["daily_seconds"].as_u64().map(|it| it / 86_400)
+    };
+    assert_eq!(["60d", "30d"].map(|term| daily_days("--versions", term)), [Some(60), Some(30)]);
+    for (daily, days) in [("90d", Some(90)), ("forever", None)] {
+        for versions in ["90d", "120d", "forever"] {
+            assert_eq!(daily_days("--daily", daily), days);
+            daily_days("--versions", versions);
+            assert_eq!(daily_days("--versions", "30d"), days, "{daily} after {versions}");
+        }
+    }
+    assert_eq!(daily_days("--daily", "7d"), Some(30));
+}

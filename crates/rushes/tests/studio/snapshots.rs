@@ -1,6 +1,7 @@
 //! Named snapshots.
 
 use std::fs;
+use std::os::fd::AsRawFd;
 use std::path::{Path, PathBuf};
 
 use serde_json::json;
@@ -157,4 +158,49 @@ fn t92_a_restore_reports_the_name_that_the_folder_came_back_under() {
     let last = restored.as_array().unwrap().last().unwrap();
     assert_eq!(fs::read_to_string(last["path"].as_str().unwrap()).unwrap(), "one\n");
     assert_eq!(it.a.read("film/reel"), b"other\n");
+}
+
+#[test]
+fn a40_a_moved_snapshot_does_not_show_what_stayed_in_a_closed_project() {
+    let it = Years::up(|spec| spec);
+    it.a.shell(
+        "mkdir -p film closed/reel/deals; cd closed/reel; echo x | tee deals/fee memo plate old",
+    );
+    it.a.rushes(&["snapshot", "closed/reel", "--name", "lock"]);
+    let vendor = viewer_of_film(&it);
+    it.a.shell("cd closed; mv reel/deals reel/memo .; rm reel/old; mv reel ../film/");
+    sync(&it.a, vendor);
+    let folder = ".rushes-snapshots/film/lock";
+    assert_eq!(names_in(vendor.path(folder)), ["old", "plate"]);
+    assert_eq!(names_in(it.a.path(folder)), ["deals", "memo", "old", "plate"]);
+}
+
+fn viewer_of_film(it: &Years) -> &Workstation {
+    it.a.sync();
+    it.studio.administer(&["admin", "grant", &it.b.user, "film", "viewer"]).unwrap();
+    it.studio.administer(&["admin", "user", &it.b.user, "--all-projects", "off"]).unwrap();
+    it.b.sync();
+    &it.b
+}
+
+#[test]
+fn a41_a_program_in_a_snapshot_opens_nothing_more_once_access_has_ended() {
+    let it = Years::up(|spec| spec);
+    let reels = ["moved", "withdrawn"];
+    for reel in reels {
+        it.a.shell(&format!("mkdir -p closed film/{reel}; echo x > film/{reel}/take"));
+        it.a.rushes(&["snapshot", &format!("film/{reel}"), "--name", reel]);
+    }
+    let snapshots = viewer_of_film(&it).path(".rushes-snapshots/film");
+    let [moved, withdrawn] = reels.map(|reel| fs::File::open(snapshots.join(reel)).unwrap());
+    let reads = |it: &fs::File| fs::read(format!("/proc/self/fd/{}/take", it.as_raw_fd())).is_ok();
+    assert!(reads(&moved) && reads(&withdrawn));
+    it.a.shell("mv film/moved closed/");
+    sync(&it.a, &it.b);
+    wait_until("the moved one is closed", || !reads(&moved));
+    assert!(reads(&withdrawn));
+    it.studio.administer(&["admin", "grant", &it.b.user, "film", "none"]).unwrap();
+    wait_until("the other is closed", || !reads(&withdrawn));
+    viewer_of_film(&it);
+    assert!(reads(&withdrawn));
 }
