@@ -292,3 +292,16 @@ rightly refuses machines that, by their own clocks, had no reason to renew. The 
 `a_backup_is_due_after_a_day_*`: its manifests now name the latest rules, as every new one does (H142). Its assertions are the same.
 
 `h145_*` first had each program lock one file again and again, and no lock was refused. Such a lock is taken back before its release leaves, and asks nothing of the hub. Each program now goes round 16 files, 10 ms apart. Its limits and assertions are the same.
+
+## An independent reading of the changes since `bde55f6c`
+
+It covered every changed test. Five were weaker, and are tightened as it proposed:
+
+- `d64_a_link_is_filled_*` bounds the queue at 760 ms, and not by the product's own constant.
+- `t58_a_namesake_*` also demands a refusal in an unknown folder when the file's own folder matches.
+- `r15_an_smb_client_is_notified_*` asserts that a created file is heard as written. It checks nine renames, of which at least seven must be paired.
+- `w106_but_it_brings_back_no_row_*` proves that the row was there, and deletes it with and without a vacuum.
+- `w106_a_later_log_*` also copies the database and the log in one step. `known_bug_w106_*` gains the log that only adds a row.
+
+The rest were as strict, or rightly turned round. `audit/checks/witnessed.py` and `chaos/plays_on.rs` are stricter; the simulator's eviction and `released/make` are as strict.
+The first form of `h145_*` was never committed, so could not be compared. A long `--episode` can still cross day 365 in chaos with `--years`.

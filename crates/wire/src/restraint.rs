@@ -153,7 +153,10 @@ mod tests {
         let mut sender = Sender::new();
         for bytes_per_ms in [125, 1250, 300_000, 300_000] {
             let (share, queue) = sender.run(bytes_per_ms);
-            assert!(share > 0.98 && queue < MAX_QUEUE * 5 / 4, "{bytes_per_ms}: {share} {queue:?}");
+            assert!(
+                share > 0.98 && queue < Duration::from_millis(760),
+                "{bytes_per_ms}: {share} {queue:?}"
+            );
         }
     }
 }

@@ -242,8 +242,10 @@ fn t58_a_namesake_of_media_in_an_unknown_folder_is_not_called_ready() {
         assert!(refusal_of(&desk, from(mount)).contains("may be another"));
     }
     for folder in ["/Volumes/X/day2/", r"\\gateway\show\day2\", r"R:\secret\"] {
-        let error = refusal_of(&desk, from(folder));
-        assert!(error.contains(folder) && error.contains("may be another"), "{error}");
+        for cut in [from(folder), from(folder).replace("A001", "day1/A001")] {
+            let error = refusal_of(&desk, cut);
+            assert!(error.contains(folder) && error.contains("may be another"), "{error}");
+        }
     }
 }
 

@@ -450,19 +450,25 @@ fn r15_an_smb_client_is_notified_of_a_workstations_changes() {
         sync(&b, &a);
         watcher.lines.try_iter().any(|it| it == "0003 old")
     });
-    let heard_until = |script, words| {
+    let heard_until = |script: &str, words: &str| {
         b.shell(script);
         b.sync();
         watcher.until(words)
     };
     heard_until("echo 1 > p/f", "0001 f");
-    b.shell("mv p/f p/g");
-    b.sync();
-    let mut heard = heard_until("mkdir p/end", "0001 end");
-    heard.retain(|it| it != "0003 f" && it != "0003 old");
-    // Samba pairs Linux's two events only if one read brings both. A file that was made, and not
-    // renamed, would also be heard as written.
-    let is_paired = heard.starts_with(&["0004 f".into(), "0005 g".into()]);
-    assert!(is_paired || heard == ["0002 f", "0001 g"], "{heard:?}");
-    heard_until("rm p/g", "0002 g");
+    // A file that was made, and not renamed, is also heard as written.
+    watcher.until("0003 f");
+    let mut paired = 0;
+    for (from, to) in ('f'..).zip('g'..='o') {
+        b.shell(&format!("mv p/{from} p/{to}"));
+        b.sync();
+        let mut heard = heard_until(&format!("mkdir p/end-{to}"), &format!("0001 end-{to}"));
+        heard.retain(|it| it != "0003 f" && it != "0003 old");
+        // Samba pairs Linux's two events only if one read brings both.
+        let is_paired = heard.starts_with(&[format!("0004 {from}"), format!("0005 {to}")]);
+        assert!(is_paired || heard == [format!("0002 {from}"), format!("0001 {to}")], "{heard:?}");
+        paired += usize::from(is_paired);
+    }
+    assert!(paired >= 7, "{paired} of 9 renames were paired");
+    heard_until("rm p/o", "0002 o");
 }

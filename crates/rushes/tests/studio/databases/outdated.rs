@@ -113,9 +113,11 @@ fn w91_a_later_log_that_comes_back_beside_its_unchanged_database_is_applied() {
 
 #[test]
 fn w106_a_later_log_is_applied_to_a_plain_copy_of_its_database() {
-    let steps = [PLAIN_COPY, "cp -a $log p"];
-    assert_eq!(after_a_later_log(&insert("home", 100), &steps), "ok\nfirst,home");
-    assert_eq!(after_a_later_log("update t set who = 'home'", &steps), "ok\nhome");
+    let at_once = format!("{PLAIN_COPY}; cp -a $log p");
+    for steps in [&[PLAIN_COPY, "cp -a $log p"][..], &[&at_once]] {
+        assert_eq!(after_a_later_log(&insert("home", 100), steps), "ok\nfirst,home", "{steps:?}");
+        assert_eq!(after_a_later_log("update t set who = 'home'", steps), "ok\nhome", "{steps:?}");
+    }
 }
 
 #[test]
@@ -126,14 +128,20 @@ fn w106_so_is_a_plain_copy_of_that_log_within_the_drive() {
 
 #[test]
 fn w106_but_it_brings_back_no_row_that_was_deleted_since() {
-    let steps =
-        ["cp $log p", "sqlite3 p/db \"delete from t where who = 'home'; vacuum\"", "cp $log p"];
-    assert_eq!(after_a_later_log(&insert("home", 1), &steps), "ok\nfirst");
+    for vacuum in ["", "; vacuum"] {
+        let rows = "from t where who = 'home'";
+        let delete = format!(
+            "n=$(sqlite3 p/db \"select count(*) {rows}; delete {rows}{vacuum}\") && test $n = 1"
+        );
+        let steps = ["cp -a $log p", &delete, "cp $log p"];
+        assert_eq!(after_a_later_log(&insert("home", 1), &steps), "ok\nfirst", "{steps:?}");
+    }
 }
 
 #[test]
 fn known_bug_w106_a_later_log_that_has_lost_its_time_is_not_applied() {
     assert_eq!(after_a_later_log("update t set who = 'home'", &["cp $log p"]), "ok\nfirst");
+    assert_eq!(after_a_later_log(&insert("home", 1), &[PLAIN_COPY, "cp $log p"]), "ok\nfirst");
 }
 
 #[test]
