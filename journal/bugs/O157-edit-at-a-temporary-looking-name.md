@@ -6,6 +6,8 @@
 
 **Cause.** Every save at a name that matches `temporary-names` stayed at that name.
 
-**Open.** Following the rename if a program here had read the file was tried. A scratch file then replaced the file that a colleague had made from it, so that was undone.
+**Fix.** The hub tells the sender of a save that was made over a file, and that stays at its name as a new one because a colleague had moved that file.
 
-**Test.** `known_bug_o157_*`.
+**Test.** `o157_an_edit_that_does_not_follow_a_rename_is_told`.
+
+**Left.** The edit still does not follow: `known_bug_o157_*`. Following if a program here had read the file was tried. A scratch file then replaced the file that a colleague had made from it, so that was undone. Nobody is told if the rename had reached the saver's workstation before the save.

@@ -68,6 +68,9 @@ impl Notices {
             ledger::NoticeKind::MovedNewer => {
                 "files that someone else had saved again before your move of them arrived"
             }
+            ledger::NoticeKind::StayedBehind => {
+                "saves of yours as new files, as someone else had moved the files that they were for"
+            }
             ledger::NoticeKind::NotDeleted => {
                 "files that were not deleted, as someone else had moved them"
             }

@@ -29,17 +29,24 @@ impl Drive {
                     let names = way.0.last().zip(from.0.last());
                     if !names.is_some_and(|(to, from)| to.name.is_backup_of(from)) {
                         filled.insert(way.path(), way.clone());
-                        self.guard_return(now, from);
+                    }
+                    self.guard_return(now, from);
+                }
+                Deed::Deletion => {
+                    filled.remove(&way.path());
+                    let is_passing =
+                        |it| self.settings.is_lock(it) || self.settings.is_temporary(it);
+                    if !way.0.last().is_some_and(|at| is_passing(&at.name)) {
+                        self.guard_return(now, &way.path());
                     }
                 }
-                Deed::Deletion => _ = filled.remove(&way.path()),
                 _ => {}
             }
         }
         filled.into_values().for_each(|way| self.miss_name(now, way, None));
     }
 
-    /// The file that was renamed away from `path` is coming back.
+    /// The file that was taken from `path` is coming back.
     fn guard_return(&mut self, now: Now, path: &DrivePath) {
         let Some((name, above)) = path.0.split_last() else { return };
         let child = |folder, name| Some(self.shown_at(&spot_of(folder, name))?.file);

@@ -25,6 +25,64 @@ fn o145_a_rename_that_is_undone_is_told() {
 }
 
 #[test]
+fn o178_a_second_rename_to_a_backups_name_makes_no_backup_of_unread_work() {
+    let (_hub, mut a, mut b) = pair_with_file();
+    a.disconnect();
+    a.rename(&process(), "p/f", "p/f.old").unwrap();
+    b.write(&process(), "p/f", "bob");
+    b.sync();
+    b.disconnect();
+    b.rename(&process(), "p/f", "p/f.old").unwrap();
+    a.connect();
+    a.sync();
+    b.connect();
+    sync(&mut b, &mut a);
+    a.unlink("p/f.old").unwrap();
+    sync(&mut a, &mut b);
+    assert!(b.was_told("was deleted by someone who had not read it"));
+}
+
+#[test]
+fn o157_an_edit_that_does_not_follow_a_rename_is_told() {
+    for has_heard in [false, true] {
+        let ((_hub, mut a, mut b), editor) = (pair(), process());
+        a.write(&editor, "p/sedan.obj", "first");
+        sync(&mut a, &mut b);
+        b.rename(&process(), "p/sedan.obj", "p/final").unwrap();
+        b.sync();
+        has_heard.then(|| a.sync());
+        a.disconnect();
+        a.write(&editor, "p/sedan.obj", "edit");
+        a.connect();
+        sync(&mut a, &mut b);
+        assert_eq!(a.was_told("had moved the file"), !has_heard);
+    }
+}
+
+#[test]
+fn o179_a_save_through_its_scratch_folder_follows_a_rename() {
+    for (folder, follows) in [("p/f.sb-12345678-abcdef", true), ("p/f-versions", false)] {
+        let ((hub, mut a, mut b), editor) = (pair_with_file(), process());
+        let [old, new] = ["old", "f"].map(|it| format!("{folder}/{it}"));
+        a.read(&editor, "p/f");
+        a.disconnect();
+        b.rename(&process(), "p/f", "p/final").unwrap();
+        b.sync();
+        a.mkdir(folder).unwrap();
+        a.write(&editor, &new, "edit");
+        a.rename(&editor, "p/f", &old).unwrap();
+        a.rename(&editor, &new, "p/f").unwrap();
+        a.unlink_as(&editor, &old).unwrap();
+        a.rmdir(folder).unwrap();
+        a.connect();
+        sync(&mut a, &mut b);
+        assert_eq!(b.peek("p/final"), if follows { "edit" } else { "v1" });
+        assert_eq!([b.stat("p/f").is_ok(), a.was_told("had moved the file")], [!follows; 2]);
+        assert!(hub.conflicts().is_empty());
+    }
+}
+
+#[test]
 #[should_panic(expected = "sedan.obj")]
 fn known_bug_o157_an_edit_follows_a_rename_from_a_name_that_only_looks_temporary() {
     let ((_hub, mut a, mut b), editor) = (pair(), process());

@@ -489,19 +489,23 @@ fn a_queue_that_was_still_resending_at_the_upgrade_recovers_the_rest() {
 
 #[test]
 fn u20_a_refill_does_not_replace_the_file_that_a_loss_has_brought_back() {
-    for style in Style::ALL {
+    let ways = [Some("p/g"), Some("p/f.bak"), None];
+    for (style, to) in Style::ALL.into_iter().flat_map(|style| ways.map(|to| (style, to))) {
         for (reloads, is_script) in [(false, false), (false, true), (true, false), (true, true)] {
             let ((hub, mut a, mut b), mover) = (pair_with_file(), process());
             let (backup, by) = (hub.back_up(), if is_script { shell() } else { mover.clone() });
             a.read(&mover, "p/f");
-            a.rename(&mover, "p/f", "p/g").unwrap();
+            match to {
+                Some(to) => a.rename(&mover, "p/f", to).unwrap(),
+                None => a.unlink_as(&mover, "p/f").unwrap(),
+            }
             a.sync();
             lose(&hub, &backup, [&mut a, &mut b]);
             settle(&mut a, &mut b);
             reloads.then(|| a.read(&by, "p/f"));
             a.save(&by, "p/f", "new", style).unwrap();
             a.sync();
-            assert_eq!(hub.conflicts().is_empty(), reloads, "{style:?} {is_script}");
+            assert_eq!(hub.conflicts().is_empty(), reloads, "{style:?} {to:?} {is_script}");
         }
     }
 }

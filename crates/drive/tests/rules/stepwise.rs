@@ -386,3 +386,26 @@ fn o166_a_program_may_keep_its_own_last_save_under_any_name_beside_it() {
     a.sync();
     assert_eq!(hub.history("p/f"), ["v1", "v2"]);
 }
+
+#[test]
+fn known_bug_o167_a_save_that_was_ready_before_the_edit_passes_for_a_renumbering() {
+    let ((hub, mut a, mut b), saver) = (pair(), process());
+    ["p/v1.nk", "p/v2.nk"].iter().for_each(|it| a.write(&saver, it, "ann"));
+    sync(&mut a, &mut b);
+    hub.pass(Duration::from_secs(1));
+    append(&mut b, &process(), "p/v1.nk", "+bob");
+    sync(&mut b, &mut a);
+    a.rename(&saver, "p/v1.nk", "p/v0.nk").unwrap();
+    a.rename(&saver, "p/v2.nk", "p/v1.nk").unwrap();
+    sync(&mut a, &mut b);
+    assert_eq!([b.peek("p/v0.nk"), b.peek("p/v1.nk")], ["ann+bob", "ann"]);
+}
+
+#[test]
+fn known_bug_o175_emptying_a_colleagues_unread_log_conflicts_after_an_append_to_it() {
+    let (hub, _a, mut b) = pair_with_file();
+    append(&mut b, &shell(), "p/f", "+bob");
+    b.write(&shell(), "p/f", "");
+    b.sync();
+    assert_eq!(hub.conflicts(), ["/p/f"]);
+}

@@ -91,7 +91,10 @@ impl<T: TablesMut> Step<'_, T> {
             let to = Place { folder: site.folder(), name: to.name.clone() };
             self.lead(&to, Departed { version: seen.number, ..Departed::of(&stored.entry) });
         }
-        if let (Ok(Verdict::Committed { .. }), Some(of)) = (&result, backed_up(from, to)) {
+        // A repeat of another's move tells no owner, so it must not make their work a backup.
+        if let (Ok(Verdict::Committed { .. }), Some(of)) = (&result, backed_up(from, to))
+            && (self.rules < crate::Rules::Seventh || !self.is_at(&stored, &site, &to.name))
+        {
             self.note_backup(&site, &to.name, &of.at, from.version);
         }
         self.tell_if_refused(op, &stored, Some(from.version), result)

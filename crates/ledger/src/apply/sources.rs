@@ -63,6 +63,7 @@ impl<T: TablesMut> Step<'_, T> {
         let kinds_bit = match kind {
             NoticeKind::NotDeleted => 1 << 63,
             NoticeKind::MovedNewer => 1 << 61,
+            NoticeKind::StayedBehind => 1 << 60,
             _ => 1 << 62,
         };
         let work = OpId { sequence: work.sequence ^ kinds_bit, ..work };

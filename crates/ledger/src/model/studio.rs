@@ -231,6 +231,8 @@ pub enum NoticeKind {
          see `rushes history`"
     )]
     MovedNewer,
+    #[error("holds your save as a new file, as someone else had moved the file that it was for")]
+    StayedBehind,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
