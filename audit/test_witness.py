@@ -116,13 +116,13 @@ class Witness(Disaster):
         held["from_s"] = 49.999
         self.expect("one-holder")
 
-    def test_only_an_outage_of_over_half_a_minute_excuses_a_lock_file(self) -> None:
+    def test_no_outage_excuses_a_lock_file(self) -> None:
         outage = self.hold("ann", "flock", 0, 29)
         for machine in ("ann", "ben"):
             self.hold(machine, "lock-file", 40, 41)
         self.expect("one-holder")
         outage["until_s"] = 31
-        self.expect()
+        self.expect("one-holder")
 
 
 class Salvage(Disaster):
