@@ -12,3 +12,5 @@
 
 **Left.** If the sender keeps both projects, and the move is refused or is [lost with the hub's history](A31-recovered-into-another-project.md), the save still follows its folder (`known_bug_a42_a31_*`).
 Holding it would have no end. It should go to a new folder at its path, which has not been built.
+
+An independent test of the fix found a save held for good, after a colleague had moved its folder out of a project, and then that folder's old parent elsewhere. That is mended. It also saw the leak once where the folder had been in the closed project before.

@@ -13,3 +13,5 @@
 **Cost.** If the recorder's workstation crashes, the version ends at the last synced byte, without the unfilled room after it.
 
 **Left.** A gap before the last written byte must be saved at an `fsync`, so a follower reads it as the zeros that it then is.
+
+An independent test of the fix found that such a recording, synced and then renamed over another file, did not replace it until its `close`. It does again. A recording that is synced before its first write can have two rows of history.

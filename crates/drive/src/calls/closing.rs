@@ -147,11 +147,14 @@ impl Drive {
                     let live = &mut self.drafts.all.edit_volatile(&id).expect("it is marked").live;
                     (live.marked_by, live.emptied, live.killed) = (by, emptied, None);
                 }
-                if occasion != Occasion::Unfinished {
+                if occasion != Occasion::Unfinished && !is_only_start {
                     // It is another writer's save too, so this one may not supersede it.
-                    is_sent |= !is_only_start && self.judge_mut().settle(id, part, by, changes);
+                    is_sent |= self.judge_mut().settle(id, part, by, changes);
                 } else if let Some(handle) = by.and_then(|it| self.drafts.handles.get_mut(&it)) {
-                    handle.unsaved.kept = Some(changes);
+                    match is_only_start {
+                        true => handle.unsaved.synced = Some(changes),
+                        false => handle.unsaved.kept = Some(changes),
+                    }
                 }
                 self.queue.uploads.let_go(&snapshot);
             }

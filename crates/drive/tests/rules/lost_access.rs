@@ -360,6 +360,22 @@ fn a42_work_for_a_closed_project_waits_with_the_move_that_took_its_folder_there(
 }
 
 #[test]
+fn a42_but_work_follows_a_colleagues_move_though_the_old_parent_has_moved_too() {
+    let ((hub, mut a, mut b), mover) = (with_closed_project(), process());
+    b.mkdir("series").unwrap();
+    b.sync();
+    grant(&hub, "series", Some(Access::Editor));
+    a.write(&process(), "p/shots/one/new", "work");
+    b.rename(&mover, "p/shots/one", "series/one").unwrap();
+    b.rename(&mover, "p/shots", "archive/shots").unwrap();
+    b.sync();
+    grant(&hub, "p", None);
+    a.connect();
+    (0..3).for_each(|_| sync(&mut a, &mut b));
+    assert_eq!(b.names("series/one"), ["cut", "new"]);
+}
+
+#[test]
 fn known_bug_a42_a31_it_follows_its_folder_if_that_move_is_refused() {
     let (_hub, mut a, mut b) = with_work_behind_a_move();
     b.rename(&process(), "p/shots", "p/takes").unwrap();

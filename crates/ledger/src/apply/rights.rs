@@ -105,6 +105,10 @@ impl<T: TablesMut> Step<'_, T> {
         for &id in &lineage.ids {
             let places: Vec<Place> = self.tables.row(&keys::former_places(id)).unwrap_or_default();
             for place in places {
+                // The folder that it left may itself have moved since.
+                if place.folder != FileId::ROOT && known.contains(&place.folder) {
+                    return Ok(());
+                }
                 left.extend(self.lineage(place.folder).ids.first().copied());
             }
         }

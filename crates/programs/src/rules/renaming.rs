@@ -145,7 +145,7 @@ impl Judge {
         let crate::Draft { live, is_growing, .. } = &self.drafts().all[&id];
         let mut handles = live.handles.iter().map(|it| &self.drafts().handles[it]);
         let is_filling = handles.any(|it| match source.has_content() {
-            true if *is_growing => replaces && it.unsaved.change.is_some(),
+            true if *is_growing => replaces && it.unsaved.change > it.unsaved.synced,
             // One that has been crossed began before another replacement, which may be the last save.
             true => replaces && it.unsaved.is_replacing && it.aside.is_none(),
             false if it.unsaved.is_written => true,

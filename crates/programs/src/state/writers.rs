@@ -71,6 +71,8 @@ pub struct Unsaved {
     pub is_blank: bool,
     /// The latest change that history has as unfinished.
     pub kept: Option<u64>,
+    /// The latest that an `fsync` has saved, but for the unfilled room at the end.
+    pub synced: Option<u64>,
     pub cut: Option<Cut>,
     /// The draft has gone on without it.
     pub is_withdrawn: bool,

@@ -519,6 +519,20 @@ fn w110_a_recording_that_is_sized_first_and_synced_is_followed_as_far_as_it_is_w
 }
 
 #[test]
+fn w110_once_it_is_synced_it_can_be_renamed_over_another() {
+    let (_studio, a, b) = live_pair();
+    let take = format!("{FEED}.take");
+    share(&a, &b, [&take]);
+    let mut feed = Feed::start(&a, &b);
+    feed.writer.set_len(MIB).unwrap();
+    feed.add(1000);
+    feed.writer.sync_all().unwrap();
+    std::fs::rename(a.path(FEED), a.path(&take)).unwrap();
+    sync(&a, &b);
+    assert_eq!(b.path(&take).metadata().unwrap().len(), feed.written.len() as u64);
+}
+
+#[test]
 fn known_bug_w110_a_gap_before_the_last_synced_byte_is_followed_as_zeros() {
     let (_studio, a, b) = live_pair();
     let mut feed = Feed::start(&a, &b);

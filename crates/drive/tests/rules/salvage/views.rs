@@ -117,7 +117,7 @@ fn known_bug_u18_a_workstation_that_was_away_is_not_told_of_lost_history() {
 }
 
 #[test]
-fn known_bug_u20_a_refill_replaces_the_file_whose_deletion_was_lost() {
+fn u20_a_refill_conflicts_with_the_file_whose_deletion_was_lost() {
     let ((hub, mut a, mut b), program) = (pair_with_file(), process());
     let backup = hub.back_up();
     a.read(&program, "p/f");
@@ -129,6 +129,5 @@ fn known_bug_u20_a_refill_replaces_the_file_whose_deletion_was_lost() {
     assert_eq!(b.peek("p/f"), "v1");
     a.write(&program, "p/f", "new");
     a.sync();
-    assert_eq!(hub.history("p/f"), ["v1", "new"]);
-    assert!(hub.conflicts().is_empty());
+    assert_eq!(hub.conflicts().len(), 1);
 }
