@@ -13,9 +13,11 @@ A standby ends once a program is shown the next version, or `sync`, a lock or a 
 
 **Cost.** Both versions take room for a while.
 
-**Left.** If both do not fit in the cache, the old one gives way. There is no standby for a file that has moved to another folder, whose old name is refilled or that was already conflicted, for a warm order (`known_bug_d74_*`), or while the hub answers and only the store is away.
+**Left.** If both do not fit in the cache, the old one gives way. There is no standby for a file that has been renamed or that was already conflicted, for a warm order (`known_bug_d74_*`), or while the hub answers and only the store is away.
 
 **Later.** An independent test found that any command that caught up with the hub, such as `history`, ended every standby. Now `sync` ends all, since it promises every earlier commit.
 `reserve`, and commands that change files, end those under their path. A standby's blocks are held from the collector.
 
-A rename within its folder, or a conflict between colleagues, also ended a standby. The file now goes back to its old name and loses its sides, unless a program has looked at any of those names. Both tests were seen to fail without that.
+A conflict between colleagues also ended a standby. The file now loses its sides, unless a program has looked at any of those names. Its test was seen to fail without that.
+
+Going back across a rename was tried, and undone: an independent test found that a file vanished offline after a renumbering. A renamed file gives EIO again (`known_bug_d74_*`).

@@ -18,8 +18,7 @@
 
 **Renames.** A rename that takes unsent references to another project borrows them, as a copy does. Offline it gives EIO unless their bytes are cached. So does an edit or a copy of a file whose own move to another project is unsent.
 
-**Rescued folders.** An independent test lost a copy whose folder a colleague had moved out of the purged project. Such a move now counts for all that stays behind, so that purge frees nothing until absent colleagues are back or let go.
+**Rescued folders.** An independent test lost a copy whose folder a colleague had moved out of the purged project. Such a move, or that of a single file, now counts for all that stays behind, so that purge frees nothing until absent colleagues are back or let go.
 
-**Left.** The move of a single file does not count so, and an unsent copy over that file is lost: `known_bug_e4_*`.
-What is renamed offline on the strength of the cache is lost if the cache loses it and the project is purged. A rename that a slow hub has not answered in 3 s goes ahead, and is lent afterwards.
+**Left.** What is renamed offline on the strength of the cache is lost if the cache loses it and the project is purged. A rename that a slow hub has not answered in 3 s goes ahead, and is lent afterwards.
 A save that was queued under a lasting name in the purged project is held there, with its bytes, though it was renamed afterwards.

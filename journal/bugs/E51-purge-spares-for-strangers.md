@@ -6,8 +6,8 @@
 
 **Cause.** Every span counted.
 
-**Fix.** A move records its projects, and counts only for their users. A former id stops counting once its successor has renewed.
+**Fix.** A former id stops counting once its successor has renewed.
 
 **Test.** `e51_*`.
 
-**Left.** Access is judged as it is now, so an unsent copy is not spared while its author's access is withdrawn.
+**Left.** It still stays for the absent stranger, until that is back or let go (`known_bug_e51_*`). Counting only the users of a move's projects was tried, and undone: an independent test lost a copy whose author had since lost that project.

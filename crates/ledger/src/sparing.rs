@@ -14,41 +14,24 @@ use crate::access::member;
 use crate::rows::{Rows, RowsMut};
 use crate::tenure::{is_purged, span, spans};
 use crate::tree::{Lineage, Tree};
-use crate::{Cursor, Entry, FileId, Page, Span, Sparing, Tables, TablesMut, Time, User, keys};
+use crate::{Cursor, Entry, FileId, Page, Span, Sparing, Tables, TablesMut, Time, keys};
 
-const MAX_PROJECTS_NAMED: usize = 16;
-
-/// When a file was last parted from others of its project, and the projects that they were in. The
-/// top of the drive stands for all.
+/// When a file was last parted from others of its project. It concerns every workstation that has
+/// been away since, as the rights that one has now say nothing of those that it had.
 #[derive(Default, Serialize, Deserialize)]
 pub struct Parting {
     pub time: Time,
-    pub projects: BTreeSet<FileId>,
 }
 
 impl Parting {
-    fn and(mut self, other: Self) -> Self {
-        self.projects.extend(other.projects);
-        if self.projects.len() > MAX_PROJECTS_NAMED {
-            self.projects = [FileId::ROOT].into();
-        }
-        Self { time: self.time.max(other.time), ..self }
+    fn and(self, other: Self) -> Self {
+        Self { time: self.time.max(other.time) }
     }
 
     /// For `file` and all that is under it.
     pub fn record(self, tables: &mut impl TablesMut, file: FileId) {
         let all = self.and(tables.row(&keys::parting(file)).unwrap_or_default());
         tables.put_row(&keys::parting(file), &all);
-    }
-
-    fn concerns(&self, tables: &impl Tables, span: &Span) -> bool {
-        let user = || tables.row::<User>(&keys::user(&member(tables, span.machine)?.user?));
-        let sees = |user: &User, project| {
-            let mut since = tables.lineage(project).ids.into_iter();
-            project == FileId::ROOT || since.any(|it| user.access(it).is_some())
-        };
-        span.since <= self.time
-            && user().is_none_or(|user| self.projects.iter().any(|it| sees(&user, *it)))
     }
 }
 
@@ -76,7 +59,7 @@ impl Spared {
             let is_unheard = tables.get(&keys::borrower(it.machine)).is_none();
             !it.is_given_up
                 && self.made <= it.until
-                && (is_unheard || has_parted && self.parted.concerns(tables, it))
+                && (is_unheard || has_parted && it.since <= self.parted.time)
                 && !is_succeeded(tables, it.machine)
         };
         // Until it is narrowed, a loan may be for a snapshot of the project that the file has left.

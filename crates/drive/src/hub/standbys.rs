@@ -19,7 +19,7 @@ type IsPinned = Box<dyn Fn(FileRef) -> bool + Send + Sync>;
 pub(crate) struct Standby {
     whole: Entry,
     awaited: OpId,
-    /// The names that going back would fill or empty: those that it has had since, and its sides'.
+    /// The names that going back would change: its own, and its sides'.
     #[serde(default)]
     places: Vec<Place>,
 }
@@ -114,7 +114,7 @@ impl Drive {
             && index > self.standbys.vouched_index
             && Some(new.committed) > self.standbys.vouched_time;
         let goes_on = |old: &Entry| {
-            is_plain(old) && old.parent == new.parent && old.committed <= new.committed
+            is_plain(old) && old.place() == new.place() && old.committed <= new.committed
         };
         let (Some(old), awaited) = (old.filter(|it| may_wait && goes_on(it)), new.made_by) else {
             return self.end_standby(file);

@@ -25,11 +25,8 @@ impl<T: TablesMut> Step<'_, T> {
             carried.record(self.tables, new.id);
         }
         if has_crossed && projects[0] != old.id {
-            let time = self.now();
-            Parting { time, projects: [projects[0]].into() }.record(self.tables, new.id);
-            if new.is_folder() {
-                let both = projects.iter().copied().collect();
-                Parting { time, projects: both }.record(self.tables, projects[0]);
+            for parted in [new.id, projects[0]] {
+                Parting { time: self.now() }.record(self.tables, parted);
             }
         }
         if new.is_folder()
