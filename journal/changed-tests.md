@@ -305,3 +305,7 @@ It covered every changed test. Five were weaker, and are tightened as it propose
 
 The rest were as strict, or rightly turned round. `audit/checks/witnessed.py` and `chaos/plays_on.rs` are stricter; the simulator's eviction and `released/make` are as strict.
 The first form of `h145_*` was never committed, so could not be compared. A long `--episode` can still cross day 365 in chaos with `--years`.
+
+## Two fixes that were partly undone
+
+`d74_a_pinned_file_that_was_renamed_too_*` and the stranger's half of `e51_*` became tests of known bugs when their fixes were undone. The audit's own test of the 30 s excuse now expects none. These had no second reader.

@@ -75,7 +75,7 @@ fn a_persons_machines_that_take_turns_do_not_conflict() {
 }
 
 #[test]
-fn known_bug_two_programs_that_quickly_make_and_remove_one_name_in_turn_conflict() {
+fn known_bug_o181_two_programs_that_quickly_make_and_remove_one_name_in_turn_conflict() {
     for two in [[process(), process()], [1, 2].map(client)] {
         assert_eq!(take_turns(two, &["p/probe"], Style::InPlace, false), ["/p/probe"]);
     }
