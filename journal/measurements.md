@@ -301,4 +301,6 @@ LAN-first and 1.032 with store-first. The colleague had the render after 2.7 and
 
 ## The fixes after e083d0a1
 
+The manual's figures are of `29dcba1e`. What follows is of an earlier batch, in which a turn under a lock took 4 ms longer.
+
 Their cost was measured on the code of `1837f78a`. The slower turns under a lock are not traced.
