@@ -309,3 +309,5 @@ The first form of `h145_*` was never committed, so could not be compared. A long
 ## Two fixes that were partly undone
 
 `d74_a_pinned_file_that_was_renamed_too_*` and the stranger's half of `e51_*` became tests of known bugs when their fixes were undone. The audit's own test of the 30 s excuse now expects none. These had no second reader.
+
+The test of E4 with a single moved file was first turned round to expect that the save follows the move. It failed: the save is held, as any late save in a purged project is. It now expects that, and every byte.

@@ -20,5 +20,6 @@
 
 **Rescued folders.** An independent test lost a copy whose folder a colleague had moved out of the purged project. Such a move, or that of a single file, now counts for all that stays behind, so that purge frees nothing until absent colleagues are back or let go.
 
-**Left.** What is renamed offline on the strength of the cache is lost if the cache loses it and the project is purged. A rename that a slow hub has not answered in 3 s goes ahead, and is lent afterwards.
+**Left.** A copy over a single file that was moved out keeps its bytes, but is held in the purged project and does not follow the move.
+What is renamed offline on the strength of the cache is lost if the cache loses it and the project is purged. A rename that a slow hub has not answered in 3 s goes ahead, and is lent afterwards.
 A save that was queued under a lasting name in the purged project is held there, with its bytes, though it was renamed afterwards.

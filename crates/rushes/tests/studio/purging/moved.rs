@@ -158,8 +158,8 @@ fn e4_a_purge_spares_an_unsent_copy_over_a_file_that_a_colleague_has_moved_out()
     leave_after(&it, "cp film/plate.mov film/final.mov");
     assert!(purge_after(&it, "mv film/final.mov ad", "film") > 0);
     come_back(&it);
-    sync(&it.b, &it.a);
-    assert!(it.b.read("ad/final.mov") == footage(1));
+    wait_until("it is held", || it.b.status().to_string().contains("its project has been purged"));
+    assert!(it.b.read("film/final.mov") == footage(1));
 }
 
 #[test]
