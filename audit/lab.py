@@ -122,4 +122,5 @@ class Lab:
     def down(self) -> None:
         for script in self.scripts:
             script.kill()
-        self.lab("down")
+        if self.folder.exists():
+            self.lab("down")

@@ -16,22 +16,26 @@ def a_draft_is_shared(a: Desk, b: Desk, outdated: str) -> None:
             if turn != outdated:
                 writer("read", name, expect="b2")
         first("open", name, "truncate" if name == "f" else "create")
+        # Only `f` has been emptied. In the others, an outdated write would make a mixture.
+        errors = {} if name == "f" else {outdated: "ESTALE"}
         if name == "h":
             second("open", name, "create")
-            second("write", name, "22")
-            first("write", name, "2211")
+            second("write", name, "22", expect=errors.get("second"))
+            first("write", name, "2211", expect=errors.get("first"))
         else:
-            first("write", name, "1111")
+            first("write", name, "1111", expect=errors.get("first"))
             second("open", name, "create")
-            second("write", name, "22")
+            second("write", name, "22", expect=errors.get("second"))
         a.run("thumbnailer")("read", name, expect="b2")
         for writer in (first, second) if name == "g" else (second, first):
             writer("close", name)
-        kind = "saved" if outdated == "neither" else "side"
+        kind = "side" if name == "f" and outdated != "neither" else "saved"
+        alone = {("g", "first"): "22", ("h", "first"): "22", ("g", "second"): "1111"}
+        last = alone.get((name, outdated), "2211")
         # A close beside another's unfinished replacement saves the closer's bytes alone (S15).
         # The replacement that it wrote over is then a version too.
         earlier = [f"{kind} 22", f"{kind} 1111"] if name == "f" else []
-        a.editor.awaits(name, ["saved b1", "saved b2", *earlier, f"{kind} 2211"])
+        a.editor.awaits(name, ["saved b1", "saved b2", *earlier, f"{kind} {last}"])
 
 
 def a_writer_is_killed(a: Desk, b: Desk, purpose: str) -> None:

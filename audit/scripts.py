@@ -27,6 +27,9 @@ def _falls_behind(a: Desk, b: Desk, name: str = "f") -> None:
 def another_program_reads_first(a: Desk, b: Desk, style: str) -> None:
     _falls_behind(a, b)
     a.run("player")("read", "f", expect="b2")
+    if style == "overwrite":
+        a.editor("save", "f", "a1", style, expect="ESTALE")
+        style = "truncate"
     a.editor("save", "f", "a1", style)
     b.editor("history", "f", expect=OUTDATED)
 
@@ -125,6 +128,9 @@ def a_late_save_follows_a_slow_one(a: Desk, b: Desk, name: str) -> None:
     a.editor("linger")
     c.editor("close", "f")
     a.editor("open", "f", "create")
+    a.editor("write", "f", "a1", expect="ESTALE")
+    a.editor("close", "f")
+    a.editor("open", "f", "truncate")
     if name == "wanted":
         b.run("player")("save", "f", "b3", expect="EBUSY")
     a.editor("write", "f", "a1")

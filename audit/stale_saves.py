@@ -40,7 +40,12 @@ def the_save_comes_after(a: Desk, b: Desk, no_load: str) -> None:
     _fill(b, "b2", "truncate")
     a.editor("open", "f", "update")
     NO_LOADS[no_load](a)
-    _fill(a, "a1")
+    if no_load in ("flock", "fcntl", "a-mapping"):
+        _fill(a, "a1")
+    else:
+        a.editor("fill", "f", "a1", expect="ESTALE")
+        a.editor("close", "f")
+        _fill(a, "a1", "truncate")
     _stays_in_conflict(b, "load")
 
 

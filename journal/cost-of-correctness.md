@@ -157,3 +157,20 @@ TMPDIR=/dev/shm rushes lab bench churn --machines 200 --for 45s --working-set 25
 
 `reconnect` at `5ed9e98` had all decided in 2.26, 2.40 and 2.30 s, or in 3.56, 3.26 and 3.34 s with the leader killed.
 At `87b3e4c` it took 2.30, 2.47 and 2.28 s, or 3.25, 2.87 and 2.85 s.
+
+## The eighth edition's rules, against 990f25c7
+
+`rushes lab bench single` ran on an idle machine of 32 AMD EPYC cores, three times for each build, in turn. The later build is fa9c9c32.
+
+| | 990f25c7 | fa9c9c32 |
+|---|---|---|
+| Small files created a second | 687, 637, 670 | 568, 551, 592 |
+| Read from the cache, GB/s | 1.82, 1.91, 1.95 | 1.76, 1.69, 1.79 |
+| Cold read, GB/s | 1.49, 1.42, 1.53 | 1.44, 1.40, 1.42 |
+| Cold 4 KiB read, median and slowest, ms | 3.6 and 18, 3.8 and 14, 3.4 and 13 | 3.9 and 20, 4.3 and 24, 4.0 and 35 |
+| Large write, GB/s | 0.37 on a slow disk, 0.87, 0.93 | 0.83, 0.86, 0.91 |
+| 100 KB save, median, ms | 2.1, 2.9, 3.0 | 3.4, 3.0, 2.9 |
+| Small save until it is readable elsewhere, ms | 9.4, 13.3, 14.0 | 13.5, 14.8, 14.0 |
+
+The ranges do not overlap for small files, which are 15% slower, for cached reads, which are 7% slower, or for cold 4 KiB reads.
+None of those was traced. The first reads that the mount now watches, to learn who loaded a version, are the first thing to look at.

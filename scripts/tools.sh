@@ -4,7 +4,7 @@
 
 tools=${XDG_CACHE_HOME:-$HOME/.cache}/rushes-tools
 mkdir -p "$tools/bin"
-export PATH=$tools/bin:$PATH
+export PATH=$tools/bin:$tools/python/bin:$PATH
 
 debian_packages() {
     local package missing=()
@@ -22,11 +22,10 @@ crate() {
     command -v "$1" >/dev/null || cargo install --locked --root "$tools" "$1${2:+@$2}"
 }
 
-# Makes a Python with the packages of scripts/rivals, and puts it first on PATH.
+# Makes a Python with the linters, and the packages of scripts/rivals.
 python_environment() {
     [ -x "$tools/python/bin/pip" ] || python3 -m venv "$tools/python"
-    "$tools/python/bin/pip" install -q --disable-pip-version-check -r scripts/rivals/requirements.txt
-    export PATH=$tools/python/bin:$PATH
+    "$tools/python/bin/pip" install -q --disable-pip-version-check -r scripts/rivals/requirements.txt && hash -r
 }
 
 # conda_package PACKAGE PROGRAM

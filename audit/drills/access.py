@@ -160,6 +160,7 @@ def a_revoked_machine_stays_out(d: Drill) -> None:
     rushes("reserve", d.b / "f", "--for=1h")
     names(d.b)
     d.expect("before", (d.b / "f").read_text, "a1")
+    held = (d.b / "open").open("w")
     d.admin("revoke", B)
     d.sync(A)
     d.expect("its reservation", partial(report, "reservations", d.a), [])
@@ -173,11 +174,15 @@ def a_revoked_machine_stays_out(d: Drill) -> None:
         d.soon(
             "it is told", lambda: "revoked" in str(report("status", d.b)["offline_reason"]), True
         )
-        (d.b / "theirs").write_text("b1")
+        if not restarted:
+            held.write("b1")
+            held.close()
+        d.expect("its queue", lambda: report("status", d.b)["queued"], 1)
+        d.expect("a new save", partial((d.b / "theirs").write_text, "b1"), "EIO")
         d.refused("sync", d.b, "--timeout=1s")
-        d.expect("a later save", (d.b / "later").exists, False)
-        d.expect("blocks that it never had", lambda: len((d.b / "cold").read_bytes()), "ENOENT")
-        d.expect("blocks that it has", (d.b / "f").read_text, "ENOENT")
+        d.expect("a later save", (d.b / "later").read_text, "EIO")
+        d.expect("blocks that it never had", lambda: len((d.b / "cold").read_bytes()), "EIO")
+        d.expect("blocks that it has", (d.b / "f").read_text, "EIO")
     d.sync(A)
     d.expect("the tree", partial(names, d.a), ["cold", "f", "later"])
 

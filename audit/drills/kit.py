@@ -102,7 +102,7 @@ class Drill:
 
     def open_to_all(self) -> None:
         """Lets other accounts reach the lab, so that only Rushes can stop them."""
-        for folder in ("..", ".", "mounts", "disks", f"disks/{A}"):
+        for folder in ("../..", "..", ".", "mounts", "disks", f"disks/{A}"):
             (self.host.folder / folder).chmod(0o755)
 
     def run_as(self, node: str, words: str) -> None:

@@ -55,7 +55,17 @@ def unread_work_is_told_by_every_route(d: Drill) -> None:
 @drill(offices="soho=2")
 def work_that_was_read_goes_quietly(d: Drill) -> None:
     _take_away(d, d.b, {route: f"cksum f; {script}" for route, script in ROUTES.items()})
-    d.expect("the list", partial(_listed, d.a), [])
+    # The shell's read is not the saver's own, so only a plain deletion is silent.
+    quiet = sorted(set(ROUTES) - {"delete", "rename-and-delete"})
+    d.expect("the list", partial(_listed, d.a), quiet)
+
+    def are_quiet() -> list[bool]:
+        return [
+            "may not have had your latest work" in it["text"]
+            for it in report("status", d.a)["notices"]
+        ]
+
+    d.soon("they are one quiet line", are_quiet, [True])
 
 
 @drill("--mount-arg=--allow-other", offices="soho=1")

@@ -32,7 +32,7 @@ def an_import_is_whole_or_fails(d: Drill) -> None:
     (source / "empty").mkdir(0o750)
     (source / "link").symlink_to("d0/f0")
     (source / "kept.tmp").write_text("work")
-    words = ["import", source, d.a / "show"]
+    words = ["import", source, d.a / "show", "--include-private"]
     d.lab("pause", STORE)
     with subprocess.Popen(["rushes", *map(str, words)], stderr=subprocess.DEVNULL) as first:
         d.soon("it has begun", lambda: report("status", d.a)["queued"] > 10, True)
@@ -47,10 +47,10 @@ def an_import_is_whole_or_fails(d: Drill) -> None:
     d.expect("modes, times and links", partial(_described, d.c / "show"), _described(source))
     for name, kind in {"pipe": S_IFIFO, "KEPT.TMP": S_IFREG, ".notes.swp": S_IFREG}.items():
         os.mknod(source / name, kind | 0o644)
-        d.refused("import", source, d.c / "show")
+        d.refused("import", source, d.c / "show", "--include-private")
         (source / name).unlink()
     (source / "kept.tmp").write_text("other work")
-    d.refused("import", source, d.c / "show")
+    d.refused("import", source, d.c / "show", "--include-private")
     d.expect("a different file", (d.c / "show/kept.tmp").read_text, "work")
 
 

@@ -35,3 +35,24 @@ stays offline until that ends, or its user runs `rushes admin break`.
 But a folder that is put back from a backup has new ones too, so that would keep out the same machines as the token would.
 
 **Challenged again,** by a model that did not write the argument. Could a secret that no disk holds tell them apart? One in memory is lost by the reboot too. One in a TPM is hardware of its own, which this case lacks by definition. Could the hub go by network address? A laptop's changes at a reboot as well. Saves from both copies are still judged by their bases. It holds.
+
+## A token for each reservation
+
+The token that was rejected above is now the rule: a disk that was put back needs `admin break`, which is the smaller harm beside two machines committing under one reservation.
+
+**Fix.** Before a workstation asks for a reservation, it syncs the hub's time to the file `reserved`, and sends that as the token. The ledger keeps it with a new grant. A workstation shows its file's token when it attaches,
+and is turned away while its machine has a reservation with a later one (`hub-api/src/client/requesting.rs`, `ledger/src/apply/homes.rs`).
+
+| Option | Why not |
+|---|---|
+| The hub draws the token | A crash before the answer is on the disk would shut the true holder out |
+| A count of requests | Two copies that took turns can reach the same count |
+| One random token, replaced at each request | After lost history the hub wants an earlier one. Tokens that only rise need no list |
+| Put it in the home, which is checked at each batch | Batches overlap, so a workstation's own earlier batch would be taken for a copy's |
+| Serve the copy, and treat the reservation as a colleague's | Every rule that compares the holder would need the token, in the drive too. Being kept out is what a copy already gets |
+
+**Test.** `copies::a19_a_copy_from_before_a_reservation_*`, which was the known bug.
+
+**Cost.** One synced file for each `reserve`. A disk that is put back stays offline, with its saves queued, until its later reservations end or are broken.
+
+**Left.** A whole copy from after the grant is a reboot in all that it can say. Reservations from an earlier release have no token. If the file cannot be written, the request goes with the last token, and the log says so.

@@ -8,4 +8,18 @@
 
 **Test.** `salvage::folders::a31_*`, which failed without the fix.
 
-**Left.** By reading: a save that was still queued at the loss follows its folder, and a lost project merges with one that now has its name.
+**Left then.** By reading: a save that was still queued at the loss follows its folder, and a lost project merges with one that now has its name.
+
+## Saves that were still queued
+
+**Fix.** The hub already noticed a change whose sender knew its folder in another project, with no recorded move to explain that. It held it only if the sender had lost that project. From the eighth edition it refuses it otherwise.
+A refused save stays on its author's workstation under a marked name, with a notice, and is sent when they rename it. That covers colleagues' queues too, and moves that an earlier release had queued.
+
+| Option | Why not |
+|---|---|
+| Hold the saves | Nothing would end the hold. The move that would mend it waits behind them |
+| Have the workstation ask after a loss | It must stop sending until it has the answer, and remember each save's project |
+
+**Tests.** `crossing::a31_*`.
+
+**Left.** The save still follows its folder if that had been in the meant project before, by a move that the hub remembers. So does that of a file which is closed only after its workstation shows the folder back in the old project.

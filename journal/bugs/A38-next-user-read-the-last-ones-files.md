@@ -19,3 +19,5 @@ Test: `a38_the_last_users_saves_*` in `studio/enrolment/ending.rs`.
 **Cost.** After a change of user, nothing can be listed, saved or exported until the hub has answered once.
 
 **Left.** `status` and `notices` can name the last user's paths. The account that owns the data folder can read its raw files.
+
+**Ended** by [the rule that a data folder has one user](V19-revoked-laptop-says-ready.md), for every `join` from now on.

@@ -10,7 +10,26 @@
 
 **Test.** `lost_access::a42_*` among the drive's.
 
-**Left.** If the sender keeps both projects, and the move is refused or is [lost with the hub's history](A31-recovered-into-another-project.md), the save still follows its folder (`known_bug_a42_a31_*`).
+**Left then.** If the sender keeps both projects, and the move is refused or is [lost with the hub's history](A31-recovered-into-another-project.md), the save still follows its folder (`known_bug_a42_a31_*`).
 Holding it would have no end. It should go to a new folder at its path, which has not been built.
 
 An independent test of the fix found a save held for good, after a colleague had moved its folder out of a project, and then that folder's old parent elsewhere. That is mended. It also saw the leak once where the folder had been in the closed project before.
+
+## The rule: a folder changes project only with the hub's verdict
+
+**Problem.** A program was told that its rename had worked, and saved on. If the hub then refused the move, those saves went by their folder's id into the old project.
+
+**Rule.** The rename waits, by the path that a rename to a lock's name already took (`drive/src/calls/crossing.rs`). It succeeds only on a commit. One that was never sent, or is held, is taken back, so its failure is certain.
+One that has had no answer fails as unknown and stays queued, marked on the disk, and nothing new may begin in its folder.
+
+| Option | Why not |
+|---|---|
+| EXDEV, so that `mv` copies | An editor of the old project can restore the folder from its trash, and history stays behind |
+| Return success after a long wait, as `--wait-for-hub` does | It leaked every time |
+| Refuse other programs' changes at once | A render in the folder would fail for a round trip. They wait as long as the rename does |
+
+**Tests.** `crossing::a42_*` among the drive's tests and the studio's.
+
+**Cost.** One commit's wait, with the kernel's locks on both parents held. A folder with long uploads cannot change project until they end. If the rename was over an empty folder, that is gone even if it fails.
+
+**Left.** A file that was open before the rename saves wherever its folder ends up.

@@ -33,3 +33,5 @@ can work. A user's lost saves are held if their access was withdrawn in the lost
 and both had gaps. The console did not warn ([A29](A29-console-silent-on-an-unrecorded-revocation.md)), and a copy of the bucket kept an outdated register ([A27](A27-register-outdated-in-a-copy.md)). Both are fixed.
 
 **Challenged again,** by a model that did not write the argument. With the bucket as witness of the hub's log, a revocation is confirmed only once the bucket has it, so the gap is left only if the bucket is away and every replica's disk is then lost. The witness cannot close that: it is the same bucket. Could a restored hub serve nobody until an admin has approved each machine again? That makes the admin's memory the surviving copy, which the warning already does, and stops a whole studio at every restore. It holds.
+
+**As a limit.** `admin revoke` now exits non-zero in this case, so the revocation was never confirmed. `shut_out::limit_a6_*` shows that the bucket and the other disks are the same before and after it.

@@ -12,6 +12,8 @@ Once it ends, the blocks are orphans, which go only when a round lists their par
 The first fix kept only the latest operation, and its test failed every other time. A draft can free its disk just after its `close`, and then names a save that is never made. The hub keeps eight.
 
 Naming the draft's folder would have reached more, and was rejected: a file that is written in one project and renamed to another before it is sent would lose the only copy of its bytes.
-So the blocks of a save that the hub has never seen stay, and the report says so: `known_bug_d66_*`. Since the fix for E42 they go in the first round after their hold ends.
+So the blocks of a save that the hub has never seen stay, and the report says so: `limit_d66_*`. Since the fix for E42 they go in the first round after their hold ends.
 
 **Tests.** `collecting::window::d66_*`, and `keeping::d66_*` in the ledger.
+
+**Later.** A purge no longer ends such a hold. It waits for it, or for `let-go --purge`: see [E4](E4-purge-takes-an-unsent-copy.md).

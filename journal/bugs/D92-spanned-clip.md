@@ -12,4 +12,6 @@
 
 **Later.** A clip on a P2, AVCHD or XDCAM EX card takes the whole card, and one on a Canon XF card its own folder. The cards' records are not read, so that may be far more than plays.
 
-**Left.** A clip that goes on to another card, or was copied out of its card's folders, and the media of reference movies, are not followed.
+**Was left.** A clip that goes on to another card, or was copied out of its card's folders, and the media of reference movies, are not followed.
+
+**Since.** Such media is doubtful, and fails the command until it is accepted. [T58](T58-namesake-called-ready.md) has the rule, and what is still not followed.

@@ -14,5 +14,31 @@ fails `sync --archived` while it is current, and is still looked for. Expired an
 
 **Cost.** After each restore, up to 10,000 walks for each workstation.
 
-**Left.** Only `admin verify` finds the saves of an author that never returns, those before its last 10,000, and those of a copy that has every stamp and is put back under a living hub.
-The hub should walk its own recent commits.
+That left the saves of an author that never returns, and those before its last 10,000, to `admin verify`. Meanwhile a colleague's `sync --archived` succeeded.
+
+## The hub takes stock
+
+**Fix.** After each setback the leader has the store look for every kept version, a page of appraisals at a time (`hub/src/service/archiving/stocktaking.rs`).
+The ledger keeps the next page and a row for each version that was not found whole, so a restart or a new leader goes on from there, and any replica can name the losses.
+Each step carries its setback, and one for an earlier setback is refused. The leader goes on seeking what is on record until it is whole or has expired.
+
+`rushes status` names those that its user may see, and `admin status` all. `sync --archived` waits for the search, and fails for each file under its path that still shows such a version.
+
+**Asking every office (U19).** A store already tells every workstation, in its pings, of blocks that it wants. But a walk that found blocks missing from memory returned before it added them,
+because a LAN-first save is walked often while it is still arriving. `Rigour::Sought` adds them. A workstation uses it too for a save that the hub has lost, whose blocks only another office has.
+A full list of wanted blocks now drops one for each newcomer; before, 100,000 hopeless blocks would have shut out all others.
+
+| Option | Verdict |
+|---|---|
+| Run `admin verify` itself | It reads every byte, which a provider bills. A bucket that goes back loses objects and does not alter them, so lookups are enough |
+| Walk only recent commits | Nothing says how old the copy's blocks are. The test's copy has the newest log and no blocks |
+| Mark lost versions as unarchived again | Those never expire and hold up purges, and nobody is told for a day |
+| Keep the findings in the leader's memory | Each election would begin again, and forget the losses meanwhile |
+
+**Tests.** `salvage::blocks::e12_everyone_*`, `e12_another_office_*` and `u19_*`, which failed without the fix, and `keeping::stocktaking` in the ledger.
+
+**Cost.** After any restore, one lookup for each block in the bucket, and `sync --archived` waits until that ends. It was not timed on a large studio. A studio that was ever restored pays it once on upgrading.
+An office hears of about 16 wanted blocks every 0.6 s, drawn at random, so a large loss mends slowly.
+
+**Left.** A copy that has every stamp and is put back under a living hub is no setback, and only reads and `admin verify` find its gaps.
+A lost commit before its workstation's last 10,000 is told of but not recovered, since nothing else has its name or key.

@@ -13,3 +13,5 @@
 **Cost.** That share of the disk, 5 MiB more of reserves, slower commits on a full bucket, and a new request in `rushes-store/5`.
 
 **Left.** Deletions can use up their own reserve before a project is empty, and are then held: `known_bug_e16_*`. The hub would have to delete a tree from one log entry.
+
+**The control.** This was thought to be no worse than a full local disk. It is worse: on a full ext4, `rm` of 2,000 files succeeded. So it stays a bug, though nothing is lost.

@@ -14,4 +14,11 @@
 
 **Cost.** That also applies to a data folder that was only moved to another disk, or whose studio has no retention: offline, neither can be known.
 
-**Left.** An image or snapshot of the whole disk keeps its anchor, and a backup from before the upgrade has none: `known_bug_e19_*`. Offline, such a disk is the same as that of a laptop which was only switched off, whose edits must be accepted. A draft that was open, or a save that was queued and never sent, when the backup was made is not checked.
+**A week offline.** An image of the whole disk keeps its anchor, and a backup from before the upgrade has none. Offline, such a disk is the same as that of a laptop which was only switched off.
+So the anchor's modification time now says when the view was last refreshed, and it holds for a week, which is the shortest retention. A missing anchor does not hold. The format is unchanged, so an anchor of 990f25c7 is dated too.
+Renewals alone could not keep it fresh: an idle studio sends none, and their timer stops while a laptop sleeps. A task of its own refreshes it after eight hours by the wall clock. Tests: `e19_so_does_*`.
+
+**Cost.** On a longer trip, only pinned or cached files can be edited in place. The week can be eight hours short.
+
+**Left.** A disk that is put back, and edited on within its anchor's week, can stay offline until that version has expired. The hub has moved the hold on, for the disk's later self.
+A draft that was open, or a save that was queued and never sent, when the backup was made is not checked.

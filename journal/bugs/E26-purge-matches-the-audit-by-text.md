@@ -10,4 +10,7 @@
 
 **Test.** `e26_a_purge_finds_its_lines_in_the_audit_whatever_has_been_renamed`.
 
-**Left.** Lines that an earlier release wrote have no ids, and are still matched by text.
+**Earlier releases' lines.** Those have no ids, and were still matched by text, which blanked a namesake's and missed a renamed project's. Their ids cannot be recovered, since a path then may have led anywhere.
+Blanking them all would destroy other projects' records. So the eighth edition leaves them, and the report counts every such line that has a path. Test: `e26_a_purge_blanks_no_line_by_its_text_*`.
+
+**Cost.** An old line that does name the purged project now stays.

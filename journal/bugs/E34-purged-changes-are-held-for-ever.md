@@ -9,3 +9,6 @@
 **Fix.** Only a save that still shows stays, with its folders. Other changes are dropped, and a move is told of.
 
 **Test.** `e34_a_queue_drains_once_its_saves_in_a_purged_project_are_deleted`.
+
+**Left.** That test failed once in 130 runs on a busy machine. An answer from the hub came between the removal of a folder's last save and the
+`rmdir`, so the folder had already been dropped, and `rm -r` gave ENOENT. Keeping an emptied folder for a moment would mend it. That was not tried.

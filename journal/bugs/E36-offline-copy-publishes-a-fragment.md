@@ -1,13 +1,28 @@
-# E36: an offline copy from another project publishes a fragment
+# E36: an offline copy publishes a fragment
 
 **Found by** an independent test of recent fixes.
 
-**Showed.** `cp` of a partly cached file gets EIO, and what it had written becomes the version. The last save stays in history. At e083d0a1 the copy was whole.
+**Showed.** A copy of a partly cached file gets EIO, and what it had written becomes the version. The last save stays in history. A client that is cut off from plain Samba leaves the target whole.
 
-**Cause.** Since E4's fix such a copy needs its bytes. Linux then fails in a read, of which the target's writer never hears. It should be a refused write.
+**First fix.** Whenever the mount leaves a `copy_file_range` to Linux, the range is a gap in the target, as a refused write is, until writes have covered it.
+That mended `cp`. It left every program that reads and writes for itself, such as `dd` and Python's `shutil.copyfile`, since nothing tied a failed read to a target.
 
-**Fix.** Whenever the mount leaves a copy to Linux, the range is a gap in the target, as a refused write is, until writes have covered it.
+**Second fix.** The process ties them. A read that fails, or an open that fails for want of its first block, cuts short every replacement that the process or an ancestor has open.
+The ancestors are there for `{ echo head; cat source; } > target`, where the command fails before it has written through the open that it inherited.
+The user is told at once, because a target that was only emptied leaves nothing in history for the hub to tell of.
 
-**Test.** `e36_*`.
+The gap of the first fix stays. It also tells of a *new* file that a failed `cp` leaves short.
 
-**Left.** A target with `O_SYNC` is saved at each write, so it keeps what was copied. A program that reads and writes for itself is not covered either: nothing ties its failed read to a target.
+**Third fix.** The second counted every failed request, also the kernel's read-ahead, which no program hears of. An independent test mapped a partly cached file offline,
+touched a cached byte, and had its complete save set aside; `POSIX_FADV_WILLNEED` did the same. FUSE does not mark read-ahead. But when it fails, Linux asks again for the one page
+that a `read`, a `sendfile` or a fault needs, and shows only that answer. So a fill of the page cache now counts only if it is of one page.
+A read-ahead of exactly one page looks the same and still counts, which is the safe side. The `sendfile` case of the test fails if a kernel ever asks again for more than a page.
+
+**Not chosen.** Marking the writer as killed: a later death of a child can make that mark a lighter one, which a write then clears.
+
+**Cost.** A good save becomes unfinished if its program, or a child, fails to read some other file on the drive meanwhile. It is told.
+
+**Test.** `failed_reads::e36_*`, in `drive` and end to end.
+
+**Left.** A target with `O_SYNC` is saved at each write, as it asks, so it keeps what was copied. In `cat source | dd of=target` the writer is another process, and sees only the end of its input.
+In both, the owners of the replaced version are told, as the writer had not read it.

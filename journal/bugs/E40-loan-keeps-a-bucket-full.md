@@ -16,4 +16,4 @@
 A copy of a version that waited for room kept its project from being purged. The purge now goes ahead, and rounds read that index from the office, or delete nothing.
 A restored hub had lost the loan, and was not told again. A workstation now asks what the hub has in each epoch.
 
-**Left.** The source's purge still waits for a machine that left within those ten seconds, or has over 32,768 such copies unsent. A loan that a restored hub has lost protects nothing until its machine is back. The collector cannot list the blocks under a borrowed index that the bucket has lost.
+**Ended.** The source's purge still waited for a machine that left within those ten seconds, and a restored hub forgot an absent machine's loan. Both went with the loans: see the rule in [E4](E4-purge-takes-an-unsent-copy.md).

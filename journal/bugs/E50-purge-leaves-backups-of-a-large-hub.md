@@ -10,4 +10,8 @@
 
 **Test.** `e50_*` in the store's service tests, which failed without the fix.
 
-**Left.** If erasing fails for another reason it is tried again every ten seconds, but only the log says so.
+**Telling.** If erasing failed for another reason, only the log said so. Waiting for it in `purge --now` was rejected: a full bucket takes no backup, and a purge that waits its week has no command to wait in.
+So the leader's status says whether any backup is from before the last purge, and why erasing failed. The report, `admin status` and the console show that.
+
+Looking for more that went unsaid found three things, which the report now names: a replica that is down, one whose rewrite had failed (it was recorded as done, and is now tried hourly), and another project's snapshot of a file that was moved in.
+Tests: `e50_*` in `purging::reach`. A failed rewrite has no test.

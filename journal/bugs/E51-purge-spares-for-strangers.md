@@ -10,4 +10,4 @@
 
 **Test.** `e51_*`.
 
-**Left.** It still stays for the absent stranger, until that is back or let go (`known_bug_e51_*`). Counting only the users of a move's projects was tried, and undone: an independent test lost a copy whose author had since lost that project.
+**Left.** It still stays for the absent stranger, until that is back or let go (`limit_e51_*`), and the report names it. Counting only the users of a move's projects was tried, and undone: an independent test lost a copy whose author had since lost that project.

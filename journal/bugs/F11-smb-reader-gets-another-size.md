@@ -10,4 +10,12 @@
 
 **Test.** `smb::clients::f11_*`, which failed before.
 
-**Left.** A mount that may not inspect Samba, as one that is not root beside a Samba of your own, still gives the draft's size.
+**Left at first.** A mount that may not inspect Samba still gave the draft's size.
+
+**Second fix.** Such a mount refuses that Samba: at its entry into the share, at every open, and at every change of a name or a stream. `rushes status` says why.
+The check is a read of `/proc/PID/syscall`, which is the file that the first fix needs. The look at `cwd` that marks other programs as hidden asks for less, and passes under Yama.
+A check at the mount's start was not enough: `--allow-other` has one, and a security module can still hide one process.
+
+**Test.** `smb::clients::f11_o162_*`. Before, all six calls were allowed.
+
+**Cost.** One read of `/proc` for each of those calls by Samba.

@@ -12,4 +12,6 @@
 
 **Cost.** A batch with a rename, a deletion or two changes of one file takes about twice the bytes in the feed.
 
-**Left.** What commits in a new folder during the round trip before its first listing is told as a sum (`known_bug_f13_*`).
+**Left.** What commits in a new folder during the round trip before its first listing is told as a sum (`limit_f13_*`).
+
+**Now a limit.** `watching::changes::limit_f13_f14_*` shows that a recursive inotify watcher on a local disk hears nothing of the same events, while a replay of `rushes changes` is right.

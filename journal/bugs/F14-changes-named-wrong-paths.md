@@ -10,4 +10,6 @@
 
 **Test.** `telling::changes::f14_*` in `drive` replays 150 random histories. `watching::changes::f13_f14_*` failed before.
 
-**Left.** A move into a folder that was made within the last round trip is told as a deletion, and then a creation of all that moved (`known_bug_f13_*`). The replay is right.
+**Left.** A move into a folder that was made within the last round trip is told as a deletion, and then a creation of all that moved (`limit_f13_*`). The replay is right.
+
+**Now a limit.** See [F13](F13-changes-skipped-commits.md).

@@ -13,3 +13,4 @@
 **Cost.** The kernel does not cache such a name.
 
 **Left.** Each of those characters takes four bytes. A name that would then pass 255 is still left out.
+Plain Samba on a local folder does not list it either, so that is a limit: `smb::limits::limit_f17_*` runs both.

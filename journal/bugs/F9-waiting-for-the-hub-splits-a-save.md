@@ -10,4 +10,6 @@
 
 **Test.** `f9_a_macs_first_step_is_not_sent_at_once`.
 
-**Left.** With that flag, a save that moves its old file to a lasting name, such as `backup/f_bak1.hip`, is still sent in two steps: `known_bug_f9_*`. The rename must commit before the refill can be seen.
+**Left.** With that flag, a save that moves its old file to a lasting name, such as `backup/f_bak1.hip`, is still sent in two steps: `limit_f9_*`. The rename must commit before the refill can be seen.
+
+**Now a limit in the manual.** `like_a_local_disk::limit_f9_*` shows the same two steps on a local disk.

@@ -16,3 +16,6 @@
 carries a deadline 15 s on. The ledger judges none past that, and a sender that is still waiting sends it again (`late::a30_a_request_that_arrives_very_late_*`). It costs no round trip.
 
 **Left.** A request can still take effect within those 15 s. One from a workstation that reaches only followers has no deadline.
+
+**Then.** Followers pass on the time that their leader last told them, and a client sends no such request until it has heard one. A follower's own clock would not do: one that is behind would make every lock late.
+Tickets go by the same time. The sender of a request that may still take effect [is told that](U23-failed-command-takes-effect.md). Test: `late::h119_*`.

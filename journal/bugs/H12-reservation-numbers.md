@@ -25,3 +25,7 @@ a second restore of that backup gives out the same numbers, as does a file with 
 and would stop saves with the stores. An override now takes the bucket's log ([H68](H68-override-strands-backed-up-work.md)), so it too reuses only the numbers of about the last 30 s.
 
 **Since [the log is in the bucket](../one-way-to-recover.md).** A restore or an override has every confirmed change. This is left only after `--backup` or `--accept-loss`, or if the bucket goes back too. Tests: `backup::destroyed`, `backup::later_log`.
+
+**As a limit.** `limit_h12_*` shows that the restored hub gives the same number whether or not the lost save was made, and that a save built on the lost version still conflicts. A lost warm order looks like one that was withdrawn unheard, and whoever had heard of it is told.
+
+That a workstation which was off is not told (U18) was first counted as a limit too, since all that it sees is alike in both histories. But silence is not the safe answer: the hub knows of its recovery in both, and could tell everyone. It stays a known bug.

@@ -13,3 +13,5 @@
 **Later.** Nothing linked a copy that joined without `--replace` to the later id. The ledger now records each sender under the former ids that it names, and the copy names one of those too (`h134_a_copy_*`).
 
 **Left.** The later id counts only if its user is that of the id before it or after it. Anyone can name an id, and a stranger could otherwise have unsent changes dropped as repeats.
+
+**Ended** by [the rule that a data folder has one user](V19-revoked-laptop-says-ready.md), for every `join` from now on.

@@ -12,3 +12,5 @@ Holders then get 20 s to renew theirs before any is granted, so no lock gets a s
 **Test.** `purging::full::h145_*`.
 
 **Cost.** After some thousands of locks, new ones fail or wait until 20 s after there is room. A hub that is restored from a full bucket may not know of recent locks.
+
+**The control.** On a full ext4 `flock` still succeeds, so that cost is not a limit that a local disk shares.

@@ -35,3 +35,6 @@ workstations' have reached; if its own is behind the log, the stores' stand in. 
 **Tests.** `hub_faults::clocks::h22_*`. The first version let an invitation outlive its term while log time waited, so a join also checks the clock (`an_invitation_expires_*`).
 
 **Cost.** With anything reserved, a lone replica's first commit after a start takes about 1.5 s. If most workstations' clocks are then behind, or none is there, log time lags by as long as the hub was idle or off.
+
+**A race at the start.** The audit's drill `a_lone_replica_runs_ahead` ended a reservation 27 s early, in four runs of four on a loaded machine. A lone replica that was killed asked for the time before it had applied its log again,
+saw nothing reserved, and believed its clock. It now keeps to its steady clock until it has caught up. Tests: that drill, and `timing::h22_*` beside the replica.

@@ -18,3 +18,21 @@ So it must refuse in both cases until that workstation is back, for up to 90 day
 **Cost.** `reserve` waits for the bucket, and takes 3 s while no store answers.
 
 **Since [the log is in the bucket](../one-way-to-recover.md).** A restore or an override has every confirmed change. This is left only after `--backup` or `--accept-loss`, or if the bucket goes back too. Tests: `backup::destroyed`, `backup::later_log`.
+
+## Waiting for every workstation
+
+**Fix.** Each recovery notes the workstations that are enrolled (`ledger/src/apply/roll_call.rs`). No new reservation is granted while one of them is left. A workstation's report to the leader says how far it has followed the feed with no gap,
+by when it has dropped any lost reservation and told its user. The leader strikes off those that are past the recovery. `admin allow-reservations` strikes off the rest, and revoking one does too. Extensions go on, as refusing them would only end protection.
+
+| Option | Why not |
+|---|---|
+| Wait only after `--backup` or `--accept-loss` | A restore from an older copy of the bucket looks whole |
+| Count any change or attachment as the report | It may still show the lost reservation then, and an idle workstation sends no change |
+| Have it report once at each reconnection | A loss can be noted while it stays attached |
+| Wait ten minutes | Tried above |
+
+**Tests.** `reservations::h41_*` in the drive's rules, which was the known bug, and `backup::roll_call`. The simulator and the drive's other tests overrule at once, so they go on meeting lost reservations.
+
+**Cost.** After any restore or `--alone`, `reserve` is refused for a second or two, or until the admin's one command if a laptop is away.
+
+**Left.** A machine that both joined and reserved in the lost history is not known, and so not awaited.

@@ -28,3 +28,5 @@ Giving would then undo that. A grant that must be repeated is the smaller harm.
 
 **Looked at again,** with H12 and H41. Once the hub's disks and the bucket have both gone back, only workstations know of a reservation, and none knows of a grant. A returning holder could reserve again
 by itself, but an absent one could not, and after `--backup` that would undo what the admin asked for. Its holder is told that it has ended, and saves under it become conflicts. No sound fix was found.
+
+**As a limit.** `limit_h42_*` shows that the survivors know the same whether a lost grant stood or was withdrawn unheard, so leaving it out is the safe answer.

@@ -50,3 +50,5 @@ Fencing through the bucket is too, since replicas reach it only through a store.
 **Why that is left.** The argument above now applies to reads and locks. They must go on while the bucket is away, and a replica that reaches no store cannot tell that from having been replaced.
 Saves under such a lock are still judged by their bases.
 Stopping locks after 30 s without a store would close it, and give every outage of the bucket the fault of [H99](H99-lock-files-without-the-bucket.md) or no locks at all.
+
+**Since then,** a replica that was stopped or frozen [answers nothing until the bucket has vouched for it](H10-first-day-disk-starts-a-second-hub.md). Only a majority that ran all along, cut off from every store, is left.

@@ -10,4 +10,4 @@
 
 **Test:** `onlookers::o138_a_thumbnailers_script_or_child_is_no_load`, and `intents::tests`.
 
-**Left:** a program of an unlisted name that a file manager runs directly for a thumbnail cannot be told from one that the person has opened: `known_bug_o138_*`.
+**Left:** a program of an unlisted name that a file manager runs directly for a thumbnail cannot be told from one that the person has opened, so the stale copy commits. Since [U5](U5-only-the-savers-own-read-buys-silence.md) its owners are told.

@@ -12,4 +12,4 @@
 
 **Cost.** Each name keeps whole bases for up to 16 of a person's clients (see O177). Bases that an earlier release stored for a running `smbd` are not found after the upgrade, and the person's count instead.
 
-**Left.** A machine that comes back under a new GUID, or a Samba with multi-channel off, which keeps no such table, goes by the person's base. Its stale save can then still replace one from that person's other machine: `known_bug_o139_*`. A conflict would stop every script that runs `smbclient put`. So the person is told, if one of their clients has read the file and is outdated (`rules/new_clients.rs`, and `clients::o139_*` in `drive`). Such a script is then told too. Nobody is told if the machine had only written the file. A client's base that has spilled from a name with over 64 is never pruned.
+**Left.** A machine that comes back under a new GUID goes by the person's base, so its stale save can replace one from that person's other machine. A conflict would stop every script that runs `smbclient put`. A first notice for this guessed at outdated clients, and missed one that had only written the file. [U5](U5-only-the-savers-own-read-buys-silence.md) replaced it: each client is its own person. A client's base that has spilled from a name with over 64 is never pruned.

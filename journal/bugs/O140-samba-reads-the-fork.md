@@ -12,4 +12,17 @@
 
 **Cost.** A client that opens `._NAME` by that name does not load it by its first read.
 
-**Left.** A fork is judged apart from its file. If a colleague changed only the data, a stale save's data conflicts and its fork commits: `known_bug_o140_*`. No fix was tried.
+**Left at first.** A fork was judged apart from its file. If a colleague changed only the data, a stale save's data conflicted and its fork committed.
+
+**Second fix.** A client's save of `._NAME` carries the version of `NAME` that the client had (`data_seen`), and waits in the queue behind earlier changes to `NAME`. The hub makes it a side if that version is outdated, or is a side itself.
+So it works in either order, and offline. The removal of a fork carries it too, while the client has the file open to write. A new fork is only a side, as a late creation is.
+
+**Rejected, on paper.** The hub could take a fork back when its data conflicts. But one gateway mount can serve two people, so it cannot tell whose fork that is, and a new fork has no version to go back to.
+A check on the workstation alone misses a colleague's save that it has not heard of.
+
+**Test.** `clients::o140_*` in the drive's rules, for every style of save, and `smb::clients::o140_a_stale_*` with Samba.
+
+**Cost.** A client that changes only the fork conflicts there if a colleague has changed the data since it read that.
+
+**Left.** A fork that commits before the colleague's save stays, though its data arrives later and conflicts. That is the history of a client who saved only the fork.
+A fork that is renamed to a name that had none, after it has been sent under its first name, is a plain move.

@@ -12,4 +12,12 @@
 
 **Cost.** One round trip to the hub before such saves.
 
-**Left.** Over files of other kinds, an empty marker with an unlisted name can outlast its removal by two seconds, or for the whole upload if one process removes and remakes it within those: `known_bug_o144_*`. Ending its wait at any save made empty files go missing in the middle of a save, as the simulator showed.
+**Other files.** Over files of other kinds, an empty marker with an unlisted name could still outlast its removal, for the whole upload if one process removed and remade it.
+Now any later save beside it, or one folder down, ends the removal's wait and follows it. That holds for any empty file, and not only a placeholder: a marker that was emptied, or made again on a base, is an edit.
+
+This had been tried and undone, as the simulator then saw empty files go missing in the middle of a save. But the two demands contradict each other. If a name is removed, a neighbour is saved and the name is refilled, a local disk shows the gap too,
+and the only way to hide it is to show the marker over the neighbour. So the checker now allows the gap of an empty file, and no other, if its machine saved beside it in between.
+
+The first attempt counted temporary files too, and the simulator showed `f@` ending the wait of the very save that it belonged to.
+
+`o144_and_before_any_other_file` and `o144_so_it_does_in_every_round_*` failed before.

@@ -10,4 +10,6 @@
 
 **Test.** `o152_keeping_a_late_laptops_new_files_gives_them_the_names_that_it_had`.
 
-**Left.** A late rename of a committed file, or of a folder, is still refused and reported: `known_bug_o152_*`.
+**Left.** A late rename of a committed file, or of a folder, is still refused and reported: `limit_o152_*`.
+
+**Now a limit.** `limit_o152_*` shows that a rename made in time by a fast clock looks like one made too late, and that both contents stay and the author is told.

@@ -10,5 +10,5 @@
 
 **Test.** `smb::clients::o161_*`, which failed before.
 
-**Left.** Samba refuses a stream of 64 KiB or more itself, and Linux would refuse an attribute that large without asking the mount. So the mount sees only an emptying, just like a deliberate one. `smb::clients::known_bug_o161_*` shows it.
+**Left.** Samba refuses a stream of 64 KiB or more itself, and Linux would refuse an attribute that large without asking the mount. So the mount sees only an emptying, just like a deliberate one. Plain Samba on a local folder does the same, as `smb::limits::limit_o161_*` shows, so that is a limit.
 Nothing is put back after a later write of the same replacement is refused, or while the disk is too full for any change.

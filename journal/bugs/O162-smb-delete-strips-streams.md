@@ -15,4 +15,5 @@ A first fix waited two seconds instead, so a `rushes sync`, a crash or a stall b
 
 **Cost.** `--wait-for-hub` does not wait for a stream's removal. A stream that was to be deleted at its close stays, with that notice, if its client is lost. A deletion that is interrupted after the fork's step leaves `._NAME` in the trash.
 
-**Left.** A mount that may not inspect Samba, as one that is not root beside a Samba of your own, still waits two seconds. A longer stall there sends the removals.
+**Left at first.** A mount that may not inspect Samba waited two seconds, and a longer stall sent the removals. It now [refuses that Samba](F11-smb-reader-gets-another-size.md), and the wait is deleted.
+If Samba has no client to answer, the streams stay.

@@ -10,4 +10,6 @@
 
 **Test.** The three `o166_*` tests of the drive's rules.
 
-**Left.** A program that never had the file has moved it. So too, one that moves a file that it has read to an unrelated name, or under its own name to another folder, and only then writes the new one, has moved it: `known_bug_o166_*`. Joining every refill by the mover was tried. A crash then undid `mv f g`, as in O131.
+**Left.** A program that never had the file has moved it. So too, one that moves a file that it has read to an unrelated name, or under its own name to another folder, and only then writes the new one, has moved it: `limit_o166_*`. Joining every refill by the mover was tried. A crash then undid `mv f g`, as in O131.
+
+**Now a limit in the manual.** `like_a_local_disk::limit_o166_*` shows the same names and bytes at each step on a local disk, which has no history to carry on.

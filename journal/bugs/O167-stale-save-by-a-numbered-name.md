@@ -13,3 +13,5 @@
 **Cost.** A logger that wrote its header without `O_APPEND` conflicts when it rotates a log that a colleague has added to.
 
 **Left.** A file that was committed before the edit may take its number, once the edit has a lasting name. So may any that a person moves with `mv`, and a shell may begin a log there. Those are the calls of a renumbering or a rotation, and the colleague's work stays under the new name.
+
+**Now a limit in the manual.** `like_a_local_disk::limit_o167_*` ends the same on a local disk, with the edit where its mover put it.

@@ -1,4 +1,4 @@
-# O31: a program killed between a save's two steps left the name empty (partly fixed)
+# O31: a program killed between a save's two steps left the name empty
 
 **Seen.** A program renamed `shot.blend` to `shot.blend1` and was killed. Two seconds later the file was missing for the whole studio.
 
@@ -17,7 +17,7 @@ word, for up to 30 seconds.
 **What no rule can mend.** `unlink` and then death is, call for call, a worker that has finished with a file, or a database that has committed by
 removing its journal. The gap in a save lasts microseconds and the wait two seconds, so nearly every such death follows a real deletion, which
 must hold once it has returned. That file stays in the trash. After the two seconds, colleagues have been shown the name empty, and a
-later death says little about a rename (`known_bug_o31_*`).
+later death says little about a rename (`limit_o31_*`).
 
 **Cost.** A descriptor for each such process for a few seconds, up to 64. A program that meant its rename, and is killed at once, leaves both
 names. Before Linux 6.15 the signal is known only if the mount looks before the parent has waited.
@@ -28,3 +28,5 @@ names. Before Linux 6.15 the signal is known only if the mount looks before the 
 Taking that exit for a death would bring such files back. Nothing was tried in code.
 
 **Challenged again,** by a model that did not write the argument. Could the program's death put an *unlinked* file back too, as it does a renamed one? A worker that removes a finished job and is killed would then run it twice, and no call tells the two apart. The file is in the trash or at its backup's name, as on a local disk. It holds.
+
+**Now a limit in the manual.** `like_a_local_disk::limit_o31_*` kills the program on a local disk and on the drive, and both keep only the backup.

@@ -14,4 +14,6 @@
 
 **Later.** Files named like photographs (`IMG_1001.jpg`) are frames too if the timeline gives them a length, does not mark them as a still, and starts a clip among them.
 
-**Left.** If they stop short of their clip's start, they count as a still, whose clips start far in (`known_bug_t59_*`).
+**Was left.** If they stop short of their clip's start, they count as a still, whose clips start far in.
+
+**Since.** Such media is doubtful, and fails the command until it is accepted. [T58](T58-namesake-called-ready.md) has the rule, and what is still not followed.

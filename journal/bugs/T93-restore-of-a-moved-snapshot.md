@@ -6,6 +6,9 @@
 
 **Cause.** It takes a listing from which entries were withheld for the whole.
 
-**Fix.** None tried. The listing would have to say that it is partial. The fix of A40 was kept, as a leak is worse.
+**Fix.** Before it changes anything, the restore asks the hub whether any of the snapshot is withheld from its user, and stops if so. For someone who may see the project where it was taken, that reads no rows.
+Marking each listing as partial would have stopped a restore half way.
 
-**Test.** None.
+**Test.** `snapshots::t93_*`.
+
+**Cost.** Such a user cannot restore even a part that is whole. They can copy it from the snapshot's folder.

@@ -13,3 +13,5 @@
 **Cost.** A save that is meant to be sparse or much shorter gets the notice too.
 
 **Left.** The half is still the version, since a client that was told "saved" must read it back. A half with none of those signs is not told.
+
+Plain Samba on a local folder keeps the half too, with no notice and no earlier version. So this is a limit: `smb::limits::limit_u1_*` runs both.

@@ -8,4 +8,6 @@
 
 **Open.** No fix was tried in code. Sending it first would bring W60 back. Holding the client's next request would not make the answer true.
 
+**Not a limit.** Plain Samba also answers with one copy, but every colleague can read that at once. So the control does better, and this stays a known issue.
+
 **Test.** `smb::clients::known_bug_u13_*`.

@@ -11,4 +11,4 @@
 **Test.** `discarded::u6_*`.
 
 **Left.** Patches are added up for each workstation's unbroken run only.
-A rename over an existing numbered file still makes a backup, as it looks like a slow save: `known_bug_u6_*`.
+A rename over an existing numbered file still makes a backup, as it looks like a slow save. Since [U5](U5-only-the-savers-own-read-buys-silence.md) its loss is told all the same, and so is every patch of a colleague's version.

@@ -30,3 +30,15 @@ listings: a move that comes by the feed, a name that has been filled again and a
 program takes the file for gone. The name cannot be used until the hub is back. Showing it as a read-only file would have needed a check at every open; failing the lookup covers them all.
 
 A marker cannot be treated so: it may have been seen before the link failed. Refusing its subfolders would stop offline work in them. So the user is told. A moved file whose name was refilled still shows nowhere.
+
+## What was left
+
+A fault run showed one folder nowhere for 4.5 s, on a workstation that restarted as all replicas died. That run was not repeated. Reading the code gave three ways to it, and each now has a test in `own_view`.
+
+| Cause | Fix |
+|---|---|
+| The old name was listed only offline. A hub that is connected and has no leader fails a listing sooner than that | It is listed from the first unanswered request. The search is made again every second, and no longer only at the next connection |
+| The kernel was not told when the old name came back, and kept its answer | The folder is invalidated then, and when the search ends |
+| A file had moved to a new folder inside a stale one, and nothing was listed | A folder that is not in sight makes the search take in every stale one |
+
+A moved file whose name was refilled can be shown nowhere, as its old name is taken and its new one unknown. Its user is now told, once for each folder and outage.

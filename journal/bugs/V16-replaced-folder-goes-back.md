@@ -11,3 +11,8 @@
 **Test.** `v16_*` in `studio/absences.rs`, seen to fail without the fix.
 
 **Left.** In that round trip the old listing can still show, and a crash then loses the notice. A symlink that is pointed at a stale folder does not refresh it.
+
+**Last fix.** Such a folder's row is marked until it has been listed, and meanwhile gives EIO offline, also after a crash. The mark goes on every stale folder that a colleague has moved.
+Marking only those that took another's path would need a memory of every path that a folder has left. This workstation's own moves are not marked, so their verdict is now taken in while they are still queued.
+
+**Cost.** If the link fails within that round trip, a folder that was merely renamed cannot be used offline either.

@@ -15,3 +15,5 @@
 **Left.** A gap before the last written byte must be saved at an `fsync`, so a follower reads it as the zeros that it then is.
 
 An independent test of the fix found that such a recording, synced and then renamed over another file, did not replace it until its `close`. It does again. A recording that is synced before its first write can have two rows of history.
+
+A follower on a local disk reads those zeros too, and `growing::limit_w110_*` shows both. So it is a limit, and no bug.

@@ -9,7 +9,7 @@ Removing such a folder follows the saves beside it, as a lock file's removal doe
 
 **Test.** `lock_waits::l8_exactly_one_of_two_workstations_makes_a_folder_or_a_link_with_a_locks_name` fails on 87b3e4c.
 
-**Left, with no fix** (`lock_waits::known_bug_w18_*`). `flock` on a folder holds on its own workstation only. The system call, in `fs/locks.c`,
+**Left, with no fix** (`lock_waits::limit_w18_*`). `flock` on a folder holds on its own workstation only. The system call, in `fs/locks.c`,
 asks a file system only if the open file has an `flock` operation, and otherwise locks within the kernel. `fuse_init_dir`, in `fs/fuse/dir.c`,
 gives every folder `fuse_dir_operations`, which has neither `flock` nor `lock`, whatever the mount asked for. These ways round were considered:
 
@@ -24,3 +24,5 @@ gives every folder `fuse_dir_operations`, which has neither `flock` nor `lock`, 
 **Cost.** One round trip for each such `mkdir` or `symlink`.
 
 **Challenged again,** by a model that did not write the argument. Could `opendir` be refused to a program that will lock? Nothing in the request says so, and going by the name `flock` would miss every library call. The lock protects no content: saves made under it are still judged by their bases, and conflict. It holds.
+
+**Now a limit.** `lock_waits::limit_w18_*` takes the lock while the mount is frozen, so the mount is never asked, and shows that clashing saves under it conflict.

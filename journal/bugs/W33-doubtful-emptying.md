@@ -17,3 +17,6 @@ for all its descriptors, the `close` was the last, and the emptying is saved bef
 Keeping the old content is the safer mistake (`saving::known_bug_w33_*` in the drive's rules).
 
 **Since.** A process that the mount may not inspect [cannot empty a file](../no-replacing-without-inspection.md) (`cut_short::inspection::w4_w33_*`). The doubt is left for one that hides afterwards, or removes the file and makes it again.
+
+**Told.** The old content still stays, but a start used to say nothing, as an empty draft leaves nothing to keep as unfinished. It now tells of every emptying that a crash has undone (`saving::w33_its_user_is_told_*`, which replaces the known bug's test and failed before).
+Telling only after a doubtful `close` would need a row for that, and the start of `command > f` makes the same calls anyway. The cost is one notice for a command that had yet to write.

@@ -45,3 +45,5 @@ what was written there. The drive's part used to be kept as unfinished, and prog
 
 **Left.** A person has to choose that side. A database on the drive that had not been synced by the crash, because it comes later in the transaction or has `synchronous=OFF`, is still only kept as unfinished, with a notice.
 Refusing such transactions would prevent both, and would stop every script that copies rows between a project's database and a local one.
+
+**A limit.** `limit_w37_*` replaces the known bug's test. It crashes the mount after the same calls twice. The other database commits in one run and is undone in the other, and both give a conflict between the two whole states.

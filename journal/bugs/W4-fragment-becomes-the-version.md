@@ -42,3 +42,5 @@ After a crash it is now a conflict, and never the version, [as for W60](W60-smb-
 
 **Tried, and undone.** Making that a conflict too. But a `close` is also in doubt when threads of one process open and close the file at once. Plain use then made conflicts and EBUSY,
 and `replacing::opens_that_race_with_saves_*` failed. A fix must tell that passing doubt from a hidden program's.
+
+**A limit.** A local disk keeps the half of a killed writer too, with no notice and no earlier version. `saving::limit_w4_*` runs both, in place of the known bug's test.

@@ -50,7 +50,14 @@ Calling every "has written, and has left" a conflict was rejected on paper: `smb
 | It has left by the first look, and wrote more than a `close`'s answer and a farewell | The save counts, and its person is told that it may be unfinished |
 | Its sockets cannot be borrowed | The same, unless it is seen idle in the share within a second |
 
-A conflict in the last two would stop ordinary saves on a busy or old machine. `smb::clients::w60_*` has the tests.
+A conflict in the last two would stop ordinary saves on a busy or old machine, we thought. But the half was the version, and it was untold if Samba had left and come back to the same share before the mount's first look.
 
-**Left.** In those two the half is the version, though told. It is untold if Samba has left and come back to the same share before the mount's first look.
+**Last fix.** Both are conflicts, and the outcome "likely" is deleted with its second time limit. To keep a late look from making doubt, the mount also looks during each lookup, open and `chdir` by that process, and the first look that shows an outcome decides.
+Samba cannot come back into a share without a `chdir`, which reaches the mount while its working folder is still outside. That ends the untold case. It also settles a real save at its client's next request, however busy the machine is.
+
+**Rejected.** A `postexec` hook would say the same as that `chdir`, but only for a Samba with our settings, and at the price of a process for each disconnection.
+
+**Test.** `smb::clients::w60_*`. A fork holds the file there, so that the release, and with it the first look, comes as late as the test likes. The three conflicts failed before.
+
+**Cost.** A needless conflict if Samba answers, sends more than two small responses without touching the drive, and leaves the share, all before the release arrives. Before Linux 5.6, leaving before the release is enough.
 An unlock that gets no verdict keeps its lock until the file is closed.

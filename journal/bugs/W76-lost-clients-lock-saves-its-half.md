@@ -20,7 +20,7 @@ without its save: the next holder read the old file, and it conflicted. That nee
 **Second fix.** The unlock of a replacement returns at once, and is carried out, with its save, when Samba has answered its client. If it leaves the share instead, the release ends the lock. Until then
 any new lock or question about locks on that file waits, so Samba's next request cannot overtake it. A `close` that is in doubt leaves its locks to the release too.
 A provisional save at the unlock was considered, for durability. Local readers would then see the half, or wait for it, and Samba's own `fstat` before the `close` would be one of them.
-So such an unlock is answered a moment before its save is on the disk; `close` and `fsync` are not. The tests play Samba's calls.
+[A later fix](U16-smb-unlock-is-not-on-disk.md) keeps the bytes on the disk without showing them. The tests play Samba's calls.
 
 With a real `smbd` and the `smbprotocol` client holding two locks, `close-share` published the half in both runs on 01544c6b, and in neither afterwards. A dropped connection, an unlock and a relock behaved as before.
 

@@ -12,4 +12,21 @@
 
 **Cost.** Submitting asynchronous I/O that bypasses the page cache now waits for it, and the parts of a large `O_DIRECT` read come one at a time. An independent test on a busy machine found cold direct reads at a depth of 32 four to six times slower, and cached 8 MiB ones about a third slower.
 
-**Left.** `pwritev2` with `RWF_NOAPPEND` still appends.
+## `RWF_NOAPPEND`
+
+**Showed.** `pwritev2` with that flag, on a file that is open with `O_APPEND`, reported success and appended.
+
+**What FUSE shows.** `fuse_write_flags` in the kernel's `fs/fuse/file.c` sends the open file's flags, and adds only `O_DSYNC` and `O_SYNC` from the call. So the request still says `O_APPEND`.
+Its offset is the one that the program gave, where a true append has the size that the kernel last knew.
+
+**Options.** Writing at the offset would be right for this flag, and would overwrite a colleague's lines whenever the kernel's size is old, as it is after a lock has moved a log to its newest version.
+Reading `/proc/TID/syscall` for every append is slow, and shows nothing under Yama, or of AIO and io_uring. Refusing every offset that is not the end would break open, lock, append.
+
+**Fix.** An append at the draft's end goes on as before. For any other offset the mount reads the call's flags from `/proc`, and gives EOPNOTSUPP, as Linux did before 6.9.
+If `/proc` does not show them, it refuses too, unless the kernel's size may be old: the inode has had two writers at once, has moved to a newer version, was growing, or has had a write fail.
+
+**Test.** `writers::large_calls::w86_a_write_with_*` and `w86_so_it_is_*`, which failed before. To check that list of causes, the tests of writers, locks, logs and recordings were run once with the look at `/proc` switched off.
+
+**Cost.** One look at `/proc` for each append while the kernel's size is old.
+
+**Left.** In those states a call that `/proc` does not show is still appended. The request is then the very one that a true append sends.

@@ -14,3 +14,5 @@
 
 **A fault of the fix,** found by an independent test. A call that Linux cut short was left unsaved, waiting for its rest. Now each part is saved if the process has a limit of file size, or the end of a buffer cannot be read
 (`w89_a_synchronous_write_that_linux_cuts_short_*`). A buffer that is unreadable only in its middle, or becomes so during the call, still leaves that write and the thread's next ones unsaved until that many bytes have come, or an `fsync` or `close`.
+
+**A limit.** A kill leaves a part of one such call on a local disk too, and each of these versions is a start of the whole (`writers::large_calls::limit_w89_*`).

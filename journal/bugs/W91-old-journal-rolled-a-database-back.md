@@ -24,3 +24,6 @@ An independent test showed that the header's counter alone is not enough, as a c
 
 **A fault of the fix,** found by the same test. A later `-wal` that came back beside its unchanged database went to the trash. Now one is applied if it brings a time of its own that is later than the database's (`w91_a_later_log_*`).
 For one without its time, see [W106](W106-later-log-of-a-copied-database.md).
+
+**Since.** The guesses by bytes and by times are gone, and [such a journal is a conflict](W106-later-log-of-a-copied-database.md#the-rule-that-replaced-all-of-this). What is left is an old journal that arrives with a new database.
+`databases::foreign::limit_w91_*` shows that a local disk gives the same rows.

@@ -5,9 +5,10 @@ use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::path::PathBuf;
 use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
+use rushes_artist_cli::count_unsent_saves;
 use rushes_format::Role;
-use rushes_hub_api::join::{Settings, join};
+use rushes_hub_api::join::{JoinError, Settings, join};
 use rushes_hub_api::{Enrolment, InvitationSecret, Token, default_port};
 use rushes_ledger::{Action, Invitation, Member, Time};
 use rushes_terminal::{DataFolder, say};
@@ -214,6 +215,9 @@ impl Join {
 
         let failure = format!("{name} cannot join");
         let joined = join(&token, Settings { folder, name, listen, advertise }).await;
+        if let Err(error @ JoinError::OtherUser { folder, user }) = &joined {
+            bail!("{failure}: {error}. {}", advice_on_folder_of(user, count_unsent_saves(folder)));
+        }
         let member = joined.context(failure)?.member;
         let whose = member.user.zip(member.office);
         let whose =
@@ -233,6 +237,21 @@ impl Join {
         }
         Ok(())
     }
+}
+
+/// An export lacks the bytes that a save did not change, so only joining again saves everything.
+fn advice_on_folder_of(user: &str, unsent: Result<usize>) -> String {
+    let holds = match unsent {
+        Ok(0) => return "It has no unsent saves. Name a new folder with --data".into(),
+        Ok(1) => "It has 1 unsent save".into(),
+        Ok(count) => format!("It has {count} unsent saves"),
+        Err(error) => format!("It may have unsent saves, which cannot be counted ({error:#})"),
+    };
+    format!(
+        "{holds}. Before you erase it, join it again with `rushes invite --user {user}`, mount it \
+         and run `rushes sync`; `rushes export-queue` may lack parts of files. For another user, \
+         name a new folder with --data"
+    )
 }
 
 /// Changes the addresses in a workstation's or a store's folder. The node tells the hub when it

@@ -64,10 +64,11 @@ fn start_again() -> Result<()> {
 impl Run {
     async fn run(self) -> Result<()> {
         let stop = stop_signal()?;
+        let console = self.console_settings().await?;
         let enrolment = self.data.load(Role::Hub)?;
         let hub = Hub::start(enrolment.clone()).await?;
         tracing::info!(name = enrolment.member.name, listen = %enrolment.listen, "the replica is running");
-        let _console = self.start_console(&enrolment, &hub).await?;
+        let _console = start_console(console, &enrolment, &hub).await?;
         tokio::select! {
             () = stop => {}
             error = hub.replica.failed() => return Err(error),
@@ -77,13 +78,21 @@ impl Run {
         Ok(())
     }
 
-    async fn start_console(&self, enrolment: &Enrolment, hub: &Hub) -> Result<Option<Console>> {
+    async fn console_settings(&self) -> Result<Option<Settings>> {
         let Some(listen) = self.console else { return Ok(None) };
         let files = self.console_certificate.clone().zip(self.console_key.clone());
         let tls = files.map(|(certificate, key)| TlsFiles { certificate, key });
-        let settings = Settings { listen, tls, session_life: self.console_session };
-        let console = Console::start(settings, hub.client.clone(), enrolment.clone()).await?;
-        tracing::info!("the console is at {}; `rushes admin sign-in` gives a code", console.url());
-        Ok(Some(console))
+        Settings::check(listen, tls, self.console_session).await.map(Some)
     }
+}
+
+async fn start_console(
+    settings: Option<Settings>,
+    enrolment: &Enrolment,
+    hub: &Hub,
+) -> Result<Option<Console>> {
+    let Some(settings) = settings else { return Ok(None) };
+    let console = Console::start(settings, hub.client.clone(), enrolment.clone()).await?;
+    tracing::info!("the console is at {}; `rushes admin sign-in` gives a code", console.url());
+    Ok(Some(console))
 }

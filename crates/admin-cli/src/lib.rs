@@ -51,5 +51,9 @@ pub fn run(command: Command) -> anyhow::Result<()> {
     });
     // A name lookup that is stuck must not hold up the exit.
     runtime.shutdown_background();
-    result
+    // The command's own words would say that it was not done.
+    result.map_err(|error| match error.downcast_ref() {
+        Some(unknown @ rushes_hub_api::HubError::Unknown(_)) => unknown.clone().into(),
+        _ => error,
+    })
 }

@@ -280,7 +280,7 @@ impl Override {
     }
 
     async fn plan(&self, enrolment: &Enrolment) -> Result<Plan> {
-        let stores = Some(enrolment.last_roster().store_addresses()).filter(|it| !it.is_empty());
+        let stores = Some(Recovery::stores_of(enrolment).await?).filter(|it| !it.is_empty());
         let Some(source) = self.history.source()?.or(stores.map(Source::Stores)) else {
             say!("This replica knows of no store. If there is one, repeat this with --store.")?;
             return Plan::without_bucket(enrolment).await;

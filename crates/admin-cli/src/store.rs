@@ -5,6 +5,7 @@ use std::io::Write;
 use std::sync::Arc;
 
 use anyhow::{Context, Result};
+use futures::FutureExt;
 use rushes_format::{MachineId, Role};
 use rushes_hub_api::{BucketSize, Carried, Enrolment, HubClient, Report, UplinkTotals};
 use rushes_store::{Backend, Bucket, Meter, Siblings, StampFile};
@@ -95,6 +96,7 @@ impl Run {
         };
         tokio::try_join!(
             claimant.keep_claiming(),
+            bucket.try_deleting().map(Ok),
             list_others(&hub, identity.id(), others),
             measuring::run(&bucket, enrolment.folder.join(GROWTH_FILE), &size),
             collecting::run(

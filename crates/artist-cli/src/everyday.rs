@@ -47,12 +47,44 @@ pub struct Scope {
     /// Also take this much on either side of each clip, as in 2s, or 12f for frames
     #[arg(long, value_name = "T", requires = "cut", value_parser = handles)]
     handles: Option<Handles>,
+    /// The timeline's paths under FROM mean this folder of the drive, as in /Volumes/show=film. It is
+    /// remembered for the project's cuts, until it is given with no folder
+    #[arg(long, value_name = "FROM=FOLDER", requires = "cut", value_parser = map)]
+    map: Vec<(String, Option<PathBuf>)>,
+    /// You have checked the doubtful media at or under this path in the drive. That is remembered
+    #[arg(long, value_name = "PATH", requires = "cut")]
+    accept: Vec<PathBuf>,
 }
 
 impl Scope {
     fn cut(&self) -> Option<Handles> {
         self.cut.then(|| self.handles.unwrap_or(Handles::NONE))
     }
+
+    fn relink_and<T: DeserializeOwned>(&self, session: &Session, call: Call) -> Result<T> {
+        let in_drive = |path: &PathBuf, link| -> Result<OsString> {
+            let found = Session::find(path, link).map(|it| it.path.into());
+            found.map_err(|error| anyhow!("{}: {error:#}", path.display()))
+        };
+        let mut maps = Vec::new();
+        for (from, folder) in &self.map {
+            let folder = folder.as_ref().map(|it| in_drive(it, Link::Followed)).transpose()?;
+            maps.push((from.clone(), folder));
+        }
+        let checked = self.accept.iter().map(|it| in_drive(it, Link::Itself));
+        let checked = checked.collect::<Result<Vec<_>>>()?;
+        if !maps.is_empty() || !checked.is_empty() {
+            session.call::<()>(Call::Relink { maps, checked })?;
+        }
+        session.call(call)
+    }
+}
+
+fn map(text: &str) -> Result<(String, Option<PathBuf>), String> {
+    let (from, folder) = (text.split_once('=').filter(|it| !it.0.is_empty())).ok_or(
+        "give the other machine's path and a folder of the drive, as in /Volumes/show=film",
+    )?;
+    Ok((from.into(), (!folder.is_empty()).then(|| folder.into())))
 }
 
 fn handles(text: &str) -> Result<Handles, String> {
@@ -197,20 +229,31 @@ impl Command {
                 |session| {
                     let sync =
                         |it: &Session| all_sent(it.call_within(Call::Sync { archived }, timeout)?);
-                    target.link_beside(session).iter().chain([session]).try_for_each(sync)
+                    target.link_beside(session).iter().chain([session]).try_for_each(sync)?;
+                    // Its source may be wiped next.
+                    if archived {
+                        for path in session.status()?.never_sent {
+                            rushes_terminal::complain(&rushes_terminal::inert(&show::never_sent(
+                                &path,
+                            )));
+                        }
+                    }
+                    Ok(())
                 },
                 |()| Ok(()),
             ),
-            Self::Pin(scope) => scope.named.target.ask(
+            Self::Pin(scope) => scope.named.target.with(
                 "pin",
-                scope.cut().map_or(Call::Pin, Call::PinCut),
+                Link::Followed,
+                |session| scope.relink_and(session, scope.cut().map_or(Call::Pin, Call::PinCut)),
                 show::pinned,
             ),
             Self::Unpin(it) => it.named.target.ask("unpin", Call::Unpin, |()| Ok(())),
             Self::Warm { scope, at } => {
                 let call =
                     scope.cut().map_or(Call::Warm { at }, |handles| Call::WarmCut { at, handles });
-                scope.named.target.ask("warm", call, |kept| show::warmed(kept, at))
+                let warm = |session: &Session| scope.relink_and(session, call);
+                scope.named.target.with("warm", Link::Followed, warm, |kept| show::warmed(kept, at))
             }
             Self::Unwarm(it) => it.named.target.ask("unwarm", Call::Unwarm, |()| Ok(())),
             Self::Reserve { named, term } => {

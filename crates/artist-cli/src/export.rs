@@ -1,10 +1,11 @@
 //! `rushes export-queue`: the saves that a machine can no longer send, as ordinary files.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use anyhow::{Result, ensure};
 use clap::builder::{PathBufValueParser, TypedValueParser};
 use rushes_format::Role;
+use rushes_hub_api::Enrolment;
 use rushes_terminal::{DataFolder, print_json};
 use rushes_workstation::control::reports::count;
 
@@ -30,6 +31,12 @@ pub struct ExportQueue {
     /// Print JSON, for scripts
     #[arg(long)]
     json: bool,
+}
+
+/// How many saves only this data folder has.
+pub fn count_unsent_saves(data: &Path) -> Result<usize> {
+    let settings = Settings::default().or_file_in(data)?;
+    rushes_workstation::count_unsent_saves(&Enrolment::load(data)?, settings.drive)
 }
 
 impl ExportQueue {

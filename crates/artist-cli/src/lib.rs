@@ -18,6 +18,7 @@ mod settings;
 mod show;
 mod usage;
 
+pub use export::count_unsent_saves;
 pub use manual::Documentation;
 pub use rushes_mount::{ECHO_COMMAND, make_echoes};
 

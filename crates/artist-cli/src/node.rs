@@ -63,7 +63,9 @@ impl NodeFlags {
             Mount::check(given, allow_other)?;
             folder = given.canonicalize()?;
         }
-        let options = mount.map(|(_, allow_other)| MountOptions { allow_other, threads });
+        let gateway_data = settings.gateway_data.clone();
+        let options =
+            mount.map(|(_, allow_other)| MountOptions { allow_other, threads, gateway_data });
         let config = config(enrolment, settings, folder)?;
 
         rushes_terminal::raise_open_file_limit()?;

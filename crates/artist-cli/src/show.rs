@@ -82,7 +82,11 @@ pub fn status(status: Status) -> Result<()> {
     }
     let not_sent = status.not_sent.iter();
     lines.extend(first_few(not_sent.map(|path| format!("Not sent, and only here: {path}"))));
+    lines.extend(first_few(status.never_sent.iter().map(|path| never_sent(path))));
     lines.push(match (status.unarchived, status.queued + status.not_sent.len() as u64) {
+        (0, 0) if !status.never_sent.is_empty() => {
+            "Everything else saved here is committed and archived".into()
+        }
         (0, 0) => "Everything saved here is committed and archived".into(),
         (0, _) => "Everything committed from here is archived".into(),
         (saves, _) => format!("Committed, not archived yet: {}", count(saves, "save")),
@@ -115,6 +119,10 @@ pub fn status(status: Status) -> Result<()> {
         false => format!("Do not shut down yet: {}", status.not_safe_because.join("; ")),
     });
     say(lines)
+}
+
+pub fn never_sent(path: &str) -> String {
+    format!("Never sent because of its name, so only here: {path}")
 }
 
 fn first_few(lines: impl ExactSizeIterator<Item = String>) -> impl Iterator<Item = String> {

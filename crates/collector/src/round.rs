@@ -96,7 +96,7 @@ impl<'a, W: World> Round<'a, W> {
     }
 
     async fn collect(&mut self, counter: &mut Counter<'a, W>) -> Result<Count> {
-        let (mut live, unused) = self.find_unused(counter).await?;
+        let (mut live, unused, unheld) = self.find_unused(counter).await?;
         let (barred, is_all) = match self.write_list(&unused).await {
             Ok(written) => written,
             Err(error) => {
@@ -109,13 +109,23 @@ impl<'a, W: World> Round<'a, W> {
         self.count_again(counter, &mut live).await?;
         self.sweep(&barred, &live.blocks).await?;
         ensure!(is_all, "there is more to delete than one round takes");
-        self.stop_sparing().await?;
+        self.stop_sparing(&unheld).await?;
         Ok(live)
     }
 
-    /// The first count. Nothing rests on it, since a list may bar any name at all.
-    async fn find_unused(&mut self, counter: &mut Counter<'a, W>) -> Result<(Count, Set<NAME>)> {
-        let (roots, mut live) = (self.roots(true).await?, Count::default());
+    /// The first count. Nothing rests on it, since a list may bar any name at all. Also returns the
+    /// purged contents that nothing held before it, and which this round therefore deletes.
+    async fn find_unused(
+        &mut self,
+        counter: &mut Counter<'a, W>,
+    ) -> Result<(Count, Set<NAME>, Ids)> {
+        let (mut roots, mut live) = (self.roots(true).await?, Count::default());
+        let unheld = |from| Query::SparedRoots { which: Sparing::Ended, from };
+        let unheld = survey::held(self.world, self.scratch, unheld).await?;
+        roots.expired.add(unheld.clone());
+        // So that the report counts them, whatever their age in the bucket.
+        let spared = |from| Query::SparedRoots { which: Sparing::Held, from };
+        roots.expired.add(survey::held(self.world, self.scratch, spared).await?);
         counter.extend(&mut live, roots.archived).await?;
         let (all, _) = collection(self.world).await?.context("the hub has lost its rounds")?;
         let own = all.running.filter(|it| it.id == self.id).context("the round has been ended")?;
@@ -153,12 +163,11 @@ impl<'a, W: World> Round<'a, W> {
         }
         let unused = suspects.without(&held, self.scratch)?;
         live.blocks.add(held);
-        Ok((live, unused))
+        Ok((live, unused, unheld))
     }
 
-    async fn stop_sparing(&self) -> Result<()> {
-        let unheld = |from| Query::SparedRoots { which: Sparing::Ended, from };
-        let mut roots = survey::held(self.world, self.scratch, unheld).await?.reader()?;
+    async fn stop_sparing(&self, unheld: &Ids) -> Result<()> {
+        let mut roots = unheld.reader()?;
         loop {
             let some = std::iter::from_fn(|| roots.next().transpose()).take(MAX_LISTED_IDS);
             let some = some.map(|id| Ok(BlockId(id?))).collect::<Result<Vec<_>>>()?;
@@ -170,7 +179,7 @@ impl<'a, W: World> Round<'a, W> {
     }
 
     /// What unsent saves need. A borrowed index that is not in the bucket stops nothing, since a
-    /// workstation that has restarted also names contents that it has yet to send.
+    /// loan could also name contents that had yet to be sent.
     async fn held(&self, counter: &mut Counter<'a, W>) -> Result<Ids> {
         let ask = |query| survey::held(self.world, self.scratch, query);
         let mut borrowed = Count::default();

@@ -58,6 +58,9 @@ pub fn judge(hub: &HubStatus, machines: &[MachineStatus]) -> (Health, Vec<String
         problems
             .push(format!("The hub is not being backed up: {cause}.{}", last.unwrap_or_default()));
     }
+    if let Some(cause) = &hub.backup.erasing_failure {
+        problems.push(format!("The hub's old backups still have a purged project: {cause}."));
+    }
     let health = match (has_store, problems.is_empty()) {
         (false, _) => Health::NoStore,
         (true, false) => Health::Degraded,

@@ -25,7 +25,7 @@ use axum::http::{HeaderValue, StatusCode, header};
 use axum::middleware::{from_fn_with_state, map_response};
 use axum::response::{Redirect, Response};
 use axum::routing::{get, post};
-use axum_server::tls_rustls::RustlsAcceptor;
+use axum_server::tls_rustls::{RustlsAcceptor, RustlsConfig};
 use rushes_hub_api::{Enrolment, HubClient};
 use tokio_util::task::AbortOnDropHandle;
 
@@ -38,10 +38,29 @@ const MAX_FORM_BYTES: usize = 128 << 10;
 const REQUEST_HEADER_TIMEOUT: Duration = Duration::from_secs(30);
 
 pub struct Settings {
-    pub listen: SocketAddr,
-    /// Required unless `listen` is a loopback address.
-    pub tls: Option<TlsFiles>,
-    pub session_life: Duration,
+    listen: SocketAddr,
+    tls: Option<(RustlsConfig, TlsFiles)>,
+    session_life: Duration,
+}
+
+impl Settings {
+    /// `tls` is required unless `listen` is a loopback address.
+    pub async fn check(
+        listen: SocketAddr,
+        tls: Option<TlsFiles>,
+        session_life: Duration,
+    ) -> Result<Self> {
+        ensure!(
+            tls.is_some() || listen.ip().is_loopback(),
+            "a console on {listen} would send sign-ins and file names over the network in the \
+             clear; give --console-certificate and --console-key, or listen on 127.0.0.1"
+        );
+        let tls = match tls {
+            Some(files) => Some((files.load().await?, files)),
+            None => None,
+        };
+        Ok(Self { listen, tls, session_life })
+    }
 }
 
 /// Stops listening when dropped.
@@ -64,15 +83,6 @@ impl Console {
     /// `hub` and `enrolment` must be a hub replica's own.
     pub async fn start(settings: Settings, hub: HubClient, enrolment: Enrolment) -> Result<Self> {
         let Settings { listen, tls, session_life } = settings;
-        ensure!(
-            tls.is_some() || listen.ip().is_loopback(),
-            "a console on {listen} would send sign-ins and file names over the network in the \
-             clear; give --console-certificate and --console-key, or listen on 127.0.0.1"
-        );
-        let tls = match tls {
-            Some(files) => Some((files.load().await?, files)),
-            None => None,
-        };
         let listener = TcpListener::bind(listen)
             .with_context(|| format!("cannot serve the console on {listen}"))?;
         listener.set_nonblocking(true)?;

@@ -48,10 +48,6 @@ impl View for Drive {
         DraftId(self.new_local_id())
     }
 
-    fn tell_of(&mut self, now: crate::Now, place: &Place, text: &str) {
-        self.tell(now, self.path_to(place), text);
-    }
-
     fn drop_bytes(&mut self, id: DraftId) {
         self.tasks.push_back(Task::DropDraft(id));
     }

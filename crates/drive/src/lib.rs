@@ -39,6 +39,5 @@ pub use changes::{Backlog, Change, CommittedChange, Line, ShownChange, What, is_
 pub use drive::Drive;
 pub use hub::frozen::SNAPSHOTS_NAME;
 pub use notices::REFUSAL;
-pub use origins::Leaving;
 pub use state::read_only::side_name;
 pub use unsent::UnsentSave;

@@ -32,7 +32,9 @@ const WARNING_CHECK_INTERVAL: Duration = Duration::from_secs(30);
 /// Past this many pieces of colleagues' work, the oldest gets a notice of its own if it goes on.
 const MAX_WORKS: usize = 256;
 
-/// The hub's notices about one piece of a colleague's work, which are shown as one.
+const DAY_MS: u64 = 24 * 3600 * 1000;
+
+/// The hub's notices about one piece of a colleague's work, or a day's quiet ones, which are shown as one.
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct Gathered {
     /// That of the one that is shown.
@@ -54,16 +56,18 @@ pub(crate) struct Notices {
 impl Notices {
     /// Has an earlier notice stand for this one too. It does so only for what its user had saved by then.
     fn gather(&mut self, notice: &ledger::Notice) -> Option<()> {
-        let part = notice.part?;
-        let gathered = self.gathered.edit(&(notice.by.machine, part.work))?;
-        let shown =
-            self.recent.get(&gathered.number).filter(|_| part.committed <= gathered.began)?;
+        let gathered = self.gathered.edit(&group_of(notice)?)?;
+        let is_covered = notice.part.is_none_or(|it| it.committed <= gathered.began);
+        let shown = self.recent.get(&gathered.number).filter(|_| is_covered)?;
         gathered.others += 1;
         let (Gathered { number, first, others, .. }, mut shown) = (gathered.clone(), shown.clone());
         shown.path.0.truncate(shared_names(&shown.path, &notice.path));
         let what = match notice.kind {
             ledger::NoticeKind::InReplacedFolder => {
                 "saves of yours, as someone else had put another folder in their folder's place"
+            }
+            ledger::NoticeKind::Superseded { .. } => {
+                "files that were changed that day by programs that may not have had your latest work"
             }
             ledger::NoticeKind::MovedNewer => {
                 "files that someone else had saved again before your move of them arrived"
@@ -88,8 +92,7 @@ impl Notices {
 
     /// `notice` has just been added.
     fn begin_gathering(&mut self, notice: ledger::Notice) -> Option<()> {
-        let (key, number) =
-            ((notice.by.machine, notice.part?.work), *self.recent.last_key_value()?.0);
+        let (key, number) = (group_of(&notice)?, *self.recent.last_key_value()?.0);
         self.gathered
             .insert(key, Gathered { number, first: notice.path, began: notice.time, others: 0 });
         let all = self.gathered.iter().filter(|_| self.gathered.len() > MAX_WORKS);
@@ -155,6 +158,18 @@ impl Notices {
     }
 }
 
+fn is_quiet(notice: &ledger::Notice) -> bool {
+    matches!(notice.kind, ledger::NoticeKind::Superseded { .. })
+}
+
+/// A piece of work, or else a day, under an id that no machine has.
+fn group_of(notice: &ledger::Notice) -> Option<(MachineId, OpId)> {
+    match is_quiet(notice) {
+        true => Some((MachineId(0), OpId { sequence: notice.time.0 / DAY_MS, ..OpId::NONE })),
+        false => Some((notice.by.machine, notice.part?.work)),
+    }
+}
+
 fn shared_names(one: &DrivePath, other: &DrivePath) -> usize {
     one.0.iter().zip(&other.0).take_while(|(a, b)| a == b).count()
 }
@@ -188,7 +203,10 @@ impl Drive {
     pub(crate) fn announce_hubs(&mut self, notice: ledger::Notice) {
         if self.notices.gather(&notice).is_none() {
             let (time, path, text) = (notice.time, notice.path.clone(), notice.kind.to_string());
-            self.announce(Notice { time, path, text });
+            match is_quiet(&notice) {
+                true => self.notices.add(Notice { time, path, text }),
+                false => self.announce(Notice { time, path, text }),
+            }
             self.notices.begin_gathering(notice);
         }
     }

@@ -62,6 +62,13 @@ impl Drive {
         self.queue.index.local.turns().filter(|it| self.is_local_work(&self.queue.ops[it])).count()
     }
 
+    /// Every file that stays here for its name, caches too. A card's hash list may name one.
+    pub fn files_never_sent(&self) -> Vec<DrivePath> {
+        let local = self.queue.index.local.turns().filter_map(|turn| self.queue.ops[&turn].put());
+        let named = local.filter(|put| self.settings.is_local(&put.at.name));
+        named.map(|put| self.queued_path(&put.at)).collect()
+    }
+
     fn is_local_work(&self, op: &Op) -> bool {
         let name = op.put().filter(|_| op.is_local()).map(|put| &put.at.name);
         name.is_some_and(|it| self.settings.is_local(it) && !self.settings.is_cache(it))

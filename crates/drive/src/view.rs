@@ -245,6 +245,9 @@ impl Drive {
             growing: checkpoint
                 .and_then(Entry::growth)
                 .map(|it| Growing { file: shown.file, run: it.run }),
+            is_open: entry.is_some_and(|it| {
+                it.is_open() && Some(it.made_by) == version && it.author.machine != self.machine
+            }),
         };
         self.with_touches(shown.file, stat)
     }
@@ -261,6 +264,7 @@ impl Drive {
             changed_ns: self.standing.root.modified_ns,
             conflicted: false,
             growing: None,
+            is_open: false,
         };
         self.with_touches(folder, stat)
     }
@@ -292,6 +296,7 @@ impl Drive {
             changed_ns: file.attributes.modified_ns,
             conflicted: false,
             growing: None,
+            is_open: false,
         })
     }
 

@@ -131,6 +131,7 @@ impl<T: TablesMut> Step<'_, T> {
             path,
             at,
             cut: None,
+            relinks: None,
             ordered_by,
             ordered: self.now(),
         };

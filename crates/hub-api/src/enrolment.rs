@@ -25,6 +25,7 @@ pub const ADDRESS_CHECK_INTERVAL: Duration = Duration::from_secs(2);
 const ROUTE_NAME_AGE: Duration = Duration::from_secs(30);
 const ENROLMENT_FILE: &str = "enrolment";
 const ROSTER_FILE: &str = "roster";
+const TOKEN_FILE: &str = "reserved";
 const REVOCATIONS_FILE: &str = "revocations";
 const APPLICATION_FILE: &str = "application";
 const OWNER_ONLY: u32 = 0o700;
@@ -174,6 +175,16 @@ impl Enrolment {
 
     pub fn save_revocations(&self, all: &Vec<Revocation>) -> Result<()> {
         replace_file(&self.folder, REVOCATIONS_FILE, &codec::encode(all))
+    }
+
+    /// See [`rushes_ledger::Submission::token`].
+    pub fn token(&self) -> rushes_ledger::Time {
+        let bytes = fs::read(self.folder.join(TOKEN_FILE)).unwrap_or_default();
+        codec::decode(&bytes).unwrap_or_default()
+    }
+
+    pub fn save_token(&self, token: rushes_ledger::Time) -> Result<()> {
+        replace_file(&self.folder, TOKEN_FILE, &codec::encode(&token))
     }
 
     /// The replicas in `roster`, then any others that were known at joining.

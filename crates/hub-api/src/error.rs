@@ -33,10 +33,10 @@ pub enum HubError {
     )]
     Copied,
     #[error(
-        "this data folder was copied or moved from another place, where this machine still holds \
-         a reservation or a lock; saves stay queued here until that ends. If it was moved, run \
-         `rushes admin break` on each reservation. A copy needs its own `rushes join`, into an \
-         empty folder"
+        "this data folder was copied or moved from another place, or put back to an earlier time, \
+         and this machine holds a reservation or a lock that is not this folder's; saves stay queued \
+         here until that ends. If it was moved or put back, run `rushes admin break` on each \
+         reservation. A copy needs its own `rushes join`, into an empty folder"
     )]
     HeldElsewhere,
     #[error(transparent)]
@@ -45,6 +45,11 @@ pub enum HubError {
     TooLarge,
     #[error("{0}")]
     Failed(String),
+    /// A command was sent, and no verdict came. With the cause.
+    #[error(
+        "the outcome is unknown: {0}. It may have taken effect, or may yet; check before you repeat it"
+    )]
+    Unknown(String),
 }
 
 impl HubError {
@@ -52,7 +57,11 @@ impl HubError {
     pub fn is_transient(&self) -> bool {
         matches!(
             self,
-            Self::Offline(_) | Self::Unavailable(_) | Self::Unrecorded(_) | Self::NotLeader(_)
+            Self::Offline(_)
+                | Self::Unavailable(_)
+                | Self::Unrecorded(_)
+                | Self::NotLeader(_)
+                | Self::Unknown(_)
         )
     }
 

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use rushes_format::Role;
-use rushes_ledger::Member;
+use rushes_ledger::{Member, Refusal, is_same_label};
 use rushes_wire::{
     Certificate, Connection, Credentials, Expect, Fingerprint, MachineKey, Priority, Protocol,
     PublicKey,
@@ -45,6 +45,9 @@ pub struct Application {
     /// Public keys are no secret, so without this anyone could pass as another's repeat.
     #[serde(with = "serde_bytes")]
     signature: Vec<u8>,
+    /// Whose work the data folder holds already. An invitation for anyone else is `Forbidden`.
+    #[serde(default)]
+    pub user: Option<String>,
 }
 
 impl Application {
@@ -55,11 +58,23 @@ impl Application {
         key: &MachineKey,
     ) -> rushes_wire::Result<Self> {
         let signature = key.sign(&Self::statement(secret))?;
-        Ok(Self { secret, name, address, key: key.public()?, signature })
+        Ok(Self { secret, name, address, key: key.public()?, signature, user: None })
     }
 
     pub fn is_signed_by_its_key(&self) -> bool {
         self.key.has_signed(&Self::statement(self.secret), &self.signature)
+    }
+
+    pub fn may_be_for(&self, user: &str) -> bool {
+        self.user.as_ref().is_none_or(|own| is_same_label(own, user))
+    }
+
+    /// The hub looks before it spends the invitation, but an earlier release's does not.
+    fn accept(&self, admission: Box<Admission>) -> Result<Box<Admission>, HubError> {
+        match admission.member.user.as_ref().is_none_or(|it| self.may_be_for(it)) {
+            true => Ok(admission),
+            false => Err(Refusal::Forbidden.into()),
+        }
     }
 
     fn statement(secret: InvitationSecret) -> Vec<u8> {
@@ -88,6 +103,8 @@ pub struct Settings {
 pub enum JoinError {
     #[error("{0}. Joining needs the hub and a store; run the same command again once both are up")]
     Unanswered(HubError),
+    #[error("{folder} is {user}'s data folder, and that invitation is not for them")]
+    OtherUser { folder: PathBuf, user: String },
     #[error(transparent)]
     Hub(#[from] HubError),
     #[error(transparent)]
@@ -98,21 +115,38 @@ pub enum JoinError {
 
 /// Enrols this machine and saves the result in its data folder.
 pub async fn join(token: &Token, settings: Settings) -> Result<Enrolment, JoinError> {
+    let last = Enrolment::load_as(token.role, Some(&settings.folder)).ok();
+    let (folder, user) =
+        (settings.folder.clone(), last.as_ref().and_then(|it| it.member.user.clone()));
+    match (enrol(token, settings, last).await, user) {
+        (Err(JoinError::Hub(HubError::Refused(Refusal::Forbidden))), Some(user)) => {
+            Err(JoinError::OtherUser { folder, user })
+        }
+        (result, _) => result,
+    }
+}
+
+async fn enrol(
+    token: &Token,
+    settings: Settings,
+    last: Option<Enrolment>,
+) -> Result<Enrolment, JoinError> {
     let Settings { folder, name, listen, advertise } = settings;
-    match Enrolment::load_as(token.role, Some(&folder)) {
-        Ok(enrolment) => match rejoin(token, enrolment).await {
+    let user = last.as_ref().and_then(|it| it.member.user.clone());
+    match last {
+        Some(enrolment) => match rejoin(token, enrolment).await {
             // It has expired, or was replaced or revoked. It keeps its folder, under a new id.
             Err(JoinError::Hub(HubError::ShutOut(_))) => {}
             settled => return settled,
         },
-        Err(_) => Enrolment::prepare_folder(&folder)?,
+        None => Enrolment::prepare_folder(&folder)?,
     }
     let key = key_to_apply_with(&folder, token.secret.id(), MachineKey::generate()?)?;
     let address = advertised_address(advertise.as_deref(), listen, &token.hubs).await?;
-    let application = Application::new(token.secret, name, address, &key)?;
+    let application = Application { user, ..Application::new(token.secret, name, address, &key)? };
 
     let Admission { member, authority, certificate, secrets, roster } =
-        match apply_to_leader(token, &application).await {
+        match apply_to_leader(token, &application).await.and_then(|it| application.accept(it)) {
             Ok(admission) => *admission,
             Err(refusal @ HubError::Refused(_)) => {
                 end_application(&folder)?;
@@ -137,7 +171,8 @@ async fn rejoin(token: &Token, mut enrolment: Enrolment) -> Result<Enrolment, Jo
     let (identity, name) = (enrolment.identity()?, enrolment.member.name.clone());
     let address = enrolment.advertised_address().await?;
     let application = Application::new(token.secret, name, address, &enrolment.credentials.key)?;
-    let request = Request::Rejoin(Box::new(application));
+    let application = Application { user: enrolment.member.user.clone(), ..application };
+    let request = Request::Rejoin(Box::new(application.clone()));
     let known = enrolment.hub_addresses(&enrolment.last_roster());
     let unknown = token.hubs.iter().filter(|it| !known.contains(it));
     enrolment.hubs.splice(..0, unknown.cloned());
@@ -149,7 +184,8 @@ async fn rejoin(token: &Token, mut enrolment: Enrolment) -> Result<Enrolment, Jo
         };
         match timeout(ATTEMPT_TIMEOUT, exchange).await {
             Ok(Ok(Response::Admission(admission))) => {
-                let Admission { member, certificate, roster, .. } = *admission;
+                let Admission { member, certificate, roster, .. } =
+                    *application.accept(admission)?;
                 (enrolment.member, enrolment.credentials.certificate) = (member, certificate);
                 enrolment.save_roster(&roster)?;
                 enrolment.save()?;

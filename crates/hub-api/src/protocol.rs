@@ -31,7 +31,7 @@ const MIN_COMPRESSED_BYTES: usize = 4 << 10;
 pub struct HubProtocol;
 
 impl Protocol for HubProtocol {
-    const NAME: &'static str = "rushes-hub/5";
+    const NAME: &'static str = "rushes-hub/6";
     const MAX_HEAD_BYTES: usize = 8 << 20;
     const MAX_PAYLOAD_BYTES: usize = MAX_REPLY_BYTES;
     type Request = Request;
@@ -50,6 +50,8 @@ pub enum Request {
         milestone: Option<Milestone>,
         /// From a running workstation. Commands run beside it, and have none.
         occupant: Option<(Occupant, Reception)>,
+        /// The last [`Submission::token`] that the workstation's disk has.
+        token: Time,
     },
     Submit {
         submissions: Vec<Submission>,
@@ -139,7 +141,7 @@ pub struct Pulse {
     pub milestone: Option<Milestone>,
     /// In the first pulse, and whenever it has changed.
     pub roster: Option<Roster>,
-    /// The log time that an entry would get now. Only the leader knows.
+    /// The log time that an entry would get now. A follower knows once its leader has said.
     #[serde(default)]
     pub time: Option<rushes_ledger::Time>,
 }
@@ -218,6 +220,15 @@ pub struct HubStatus {
     /// Its disk has lately stalled or crawled. It serves all the same if no other replica is fitter.
     #[serde(default)]
     pub has_slow_disk: bool,
+    /// It has started or stood still, and tells workstations nothing until the bucket's log has been read.
+    #[serde(default)]
+    pub is_unvouched: bool,
+    /// The workstations that have not reported since a recovery, and that new reservations wait for.
+    #[serde(default)]
+    pub unreported: Vec<String>,
+    /// It has not rewritten its state since the last purge that it has applied.
+    #[serde(default)]
+    pub has_purged_rows: bool,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -229,6 +240,12 @@ pub struct BackupStatus {
     pub cannot_fence: bool,
     /// Why the last attempt failed, if it did.
     pub failure: Option<String>,
+    /// Some may be from before the last purge.
+    #[serde(default)]
+    pub has_purged_rows: bool,
+    /// Why the last attempt to destroy those failed, if it did.
+    #[serde(default)]
+    pub erasing_failure: Option<String>,
 }
 
 /// Drawn at random for each subscription.

@@ -1,5 +1,5 @@
-//! What machines say about themselves for the console. None of it enters the log, and nothing
-//! depends on it being right.
+//! What machines say about themselves, mostly for the console. Only [`Report::followed`] enters the
+//! log, and a false one harms only its sender.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -55,6 +55,9 @@ pub struct Report {
     pub bucket_trouble: Option<String>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub bucket_size: Option<BucketSize>,
+    /// How far a workstation has taken in the feed, and all that a gap in it hid.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub followed: Option<rushes_ledger::Position>,
     /// The machine's clock, which the client fills in. It can only second the replicas' clocks.
     pub clock: Option<Time>,
 }

@@ -64,6 +64,8 @@ pub const SPAN_SILENCE: Duration = DAY.saturating_mul(2);
 pub const MAX_HELD_ROOTS: usize = 4096;
 /// In pages of [`MAX_LISTED_IDS`]. That many fit in the room that a full bucket keeps for rounds.
 pub const MAX_BORROWED_PAGES: usize = 32;
+/// Of a project's maps and acceptances, which each order for one of its cuts carries.
+pub const MAX_RELINKS_BYTES: usize = 128 * 1024;
 pub const MAX_PROBLEM_BYTES: usize = 1024;
 pub const PURGE_NOTICE: Duration = WEEK;
 pub const MAX_SNAPSHOTS: usize = 10_000;

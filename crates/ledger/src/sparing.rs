@@ -1,38 +1,65 @@
-//! What a purge leaves in the bucket for workstations that knew a file in another project.
+//! What a purge leaves in the bucket until no workstation can need it.
 //!
-//! A copy within a project is made offline too, on the span's word. If its source is then moved into
-//! a project that is purged, the version goes, and its blocks stay until that span has moved on. So
-//! it is if the copy's folder is moved out, and the rest is purged.
-//! A workstation that has not renewed since its upgrade may have copied anything anywhere.
+//! A workstation may have copied by reference any version that its span covers, into any project.
+//! So a purge expires its versions at once, and spares each one's blocks until every such workstation
+//! has renewed since, without naming it, or has been let go of. Until then the purge is *pending*.
 
-use std::collections::BTreeSet;
+pub mod seventh;
+
+use std::collections::{BTreeMap, BTreeSet};
 
 use rushes_format::{BlockId, MachineId};
 use serde::{Deserialize, Serialize};
 
+use self::seventh::Parting;
 use crate::access::member;
-use crate::rows::{Rows, RowsMut};
-use crate::tenure::{is_purged, span, spans};
-use crate::tree::{Lineage, Tree};
-use crate::{Cursor, Entry, FileId, Page, Span, Sparing, Tables, TablesMut, Time, keys};
+use crate::rows::{Rows, RowsMut, decode};
+use crate::tenure::{span, spans};
+use crate::{
+    Awaited, Cursor, FileId, Page, PendingPurge, Purge, Span, Sparing, Tables, TablesMut, Time,
+    keys,
+};
 
-/// When a file was last parted from others of its project. It concerns every workstation that has
-/// been away since, as the rights that one has now say nothing of those that it had.
-#[derive(Default, Serialize, Deserialize)]
-pub struct Parting {
-    pub time: Time,
+/// A purge's row, for as long as it is pending.
+#[derive(Serialize, Deserialize)]
+pub struct Remains {
+    project: FileId,
+    /// No workstation was shown any of its versions after this.
+    began: Time,
+    /// How many contents are spared, and when the first was made.
+    contents: u64,
+    earliest: Time,
+    /// Drafts that hold blocks, and have been saved in the project.
+    pub drafts: Vec<(MachineId, u64)>,
+    /// Each holds nothing of it, until it renews after that time.
+    pub let_go: BTreeMap<MachineId, Time>,
 }
 
-impl Parting {
-    fn and(self, other: Self) -> Self {
-        Self { time: self.time.max(other.time) }
+impl Remains {
+    /// A purge that an earlier edition began has no row yet.
+    pub fn edit(
+        tables: &mut impl TablesMut,
+        project: FileId,
+        now: Time,
+        edit: impl FnOnce(&mut Self),
+    ) {
+        let (key, (contents, drafts, let_go)) = (keys::remains(project), Default::default());
+        let first = Self { project, began: now, contents, earliest: Time::NEVER, drafts, let_go };
+        let mut remains = tables.row(&key).unwrap_or(first);
+        edit(&mut remains);
+        tables.put_row(&key, &remains);
     }
 
-    /// For `file` and all that is under it.
-    pub fn record(self, tables: &mut impl TablesMut, file: FileId) {
-        let all = self.and(tables.row(&keys::parting(file)).unwrap_or_default());
-        tables.put_row(&keys::parting(file), &all);
+    fn heeds(&self, span: &Span) -> bool {
+        self.let_go.get(&span.machine).is_none_or(|time| span.since > *time)
     }
+}
+
+/// The spans of those that may still have work to send.
+fn holding_spans(tables: &impl Tables) -> Vec<Span> {
+    let mut all = spans(tables);
+    all.retain(|it| !it.is_given_up && !is_succeeded(tables, it.machine));
+    all
 }
 
 /// Whether its queue is now that of another id, which has said what it needs.
@@ -47,92 +74,82 @@ struct Spared {
     root: BlockId,
     made: Time,
     parted: Parting,
-    /// The purge gave up waiting for it, and a workstation had borrowed it.
+    /// The purge gave up waiting for it to reach the bucket.
     #[serde(default)]
     is_unarchived: bool,
+    /// Whose purge spares it. The seventh edition did not say.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    project: Option<FileId>,
 }
 
-impl Spared {
-    fn is_held(&self, tables: &impl Tables, spans: &[Span]) -> bool {
-        let has_parted = self.made <= self.parted.time;
-        let covers = |it: &Span| {
-            let is_unheard = tables.get(&keys::borrower(it.machine)).is_none();
-            !it.is_given_up
-                && self.made <= it.until
-                && (is_unheard || has_parted && it.since <= self.parted.time)
-                && !is_succeeded(tables, it.machine)
-        };
-        // Until it is narrowed, a loan may be for a snapshot of the project that the file has left.
-        let borrows = |it: &Span| has_parted && tables.get(&keys::borrowed(it.machine)).is_some();
-        spans.iter().any(|it| covers(it) || borrows(it)) || self.is_named(tables)
+/// Whom one purge heeds.
+struct Holders {
+    machines: BTreeSet<MachineId>,
+    /// The latest end of a span that has not moved on since the purge began.
+    unheard_until: Option<Time>,
+}
+
+impl Holders {
+    fn of(remains: &Remains, spans: &[Span]) -> Self {
+        let heeded = || spans.iter().filter(|it| remains.heeds(it));
+        let unheard_until =
+            heeded().filter(|it| it.since <= remains.began).map(|it| it.until).max();
+        Self { machines: heeded().map(|it| it.machine).collect(), unheard_until }
     }
 
-    /// Roots also name what is only open, which keeps nothing else from a purge.
-    fn is_named(&self, tables: &impl Tables) -> bool {
-        let may_have_copied =
-            |it| self.made <= self.parted.time || tables.row(&keys::borrower(it)) != Some(true);
-        tables.all(&keys::holders(self.root)).into_iter().any(may_have_copied)
+    fn hold(&self, tables: &impl Tables, spared: &Spared) -> bool {
+        self.unheard_until >= Some(spared.made)
+            || tables.all(&keys::holders(spared.root)).iter().any(|it| self.machines.contains(it))
     }
 }
 
 struct Holds {
+    by_purge: BTreeMap<FileId, Holders>,
+    /// These two are for the rows of the seventh edition.
     spans: Vec<Span>,
     borrowed: BTreeSet<BlockId>,
 }
 
 impl Holds {
     fn of(tables: &impl Tables) -> Self {
-        let pages = tables.all::<Vec<BlockId>>(keys::BORROWED_ROOTS);
-        Self { spans: spans(tables), borrowed: pages.into_iter().flatten().collect() }
+        let (holding, pending) = (holding_spans(tables), tables.all::<Remains>(keys::REMAINS));
+        let by_purge = pending.iter().map(|it| (it.project, Holders::of(it, &holding))).collect();
+        Self { by_purge, spans: spans(tables), borrowed: seventh::borrowed_roots(tables) }
     }
 
     fn judge(&self, tables: &impl Tables, spared: &Spared) -> Sparing {
-        match spared {
-            it if it.is_unarchived && self.borrowed.contains(&it.root) => Sparing::Unarchived,
-            it if it.is_held(tables, &self.spans) => Sparing::Held,
-            _ => Sparing::Ended,
+        let Some(holders) = spared.project.and_then(|it| self.by_purge.get(&it)) else {
+            return match spared {
+                it if it.is_unarchived && self.borrowed.contains(&it.root) => Sparing::Unarchived,
+                it if it.is_held(tables, &self.spans) => Sparing::Held,
+                _ => Sparing::Ended,
+            };
+        };
+        match (holders.hold(tables, spared), spared.is_unarchived) {
+            (true, true) => Sparing::Unarchived,
+            (true, false) => Sparing::Held,
+            (false, _) => Sparing::Ended,
         }
     }
 }
 
-pub fn last_parting(tables: &impl Tables, above: &Lineage, file: FileId) -> Option<Parting> {
-    above
-        .ids
-        .iter()
-        .chain([&file])
-        .filter_map(|it| tables.row(&keys::parting(*it)))
-        .reduce(Parting::and)
-}
-
-/// A version of `file` is expiring. Only a purge does that to one which is held.
-pub fn spare_if_held(
+/// Spares a content of a project that is being purged. The round that finds it unheld deletes it.
+pub fn spare(
     tables: &mut impl TablesMut,
-    spans: &[Span],
-    file: &Entry,
+    (project, now): (FileId, Time),
     (root, made): (BlockId, Time),
+    is_unarchived: bool,
 ) {
-    let above = tables.lineage(file.parent);
-    if !is_purged(tables, above.project_of(file)) {
-        return;
-    }
-    let parted = last_parting(tables, &above, file.id).unwrap_or_default();
-    let spared = match tables.row::<Spared>(&keys::spared(root)) {
-        Some(old) => Spared { made: made.min(old.made), parted: parted.and(old.parted), ..old },
-        None => Spared { root, made, parted, is_unarchived: false },
-    };
-    if spared.is_held(tables, spans) {
-        tables.put_row(&keys::spared(root), &spared);
-    }
-}
-
-pub fn spare_borrowed(tables: &mut impl TablesMut, unarchived: impl Iterator<Item = BlockId>) {
-    let holds = Holds::of(tables);
-    for root in unarchived.filter(|it| holds.borrowed.contains(it)) {
-        let spared =
-            Spared { root, made: Time::NEVER, parted: Parting::default(), is_unarchived: true };
-        let old = tables.row(&keys::spared(root)).unwrap_or(spared);
-        tables.put_row(&keys::spared(root), &Spared { is_unarchived: true, ..old });
-    }
+    let key = keys::spared_by(root, project);
+    let old = tables.row::<Spared>(&key);
+    Remains::edit(tables, project, now, |it| {
+        it.contents += u64::from(old.is_none());
+        it.earliest = it.earliest.min(made);
+    });
+    let made = old.as_ref().map_or(made, |it| it.made.min(made));
+    let is_unarchived = is_unarchived || old.is_some_and(|it| it.is_unarchived);
+    let (parted, project) = (Parting::default(), Some(project));
+    tables.put_row(&key, &Spared { root, made, parted, is_unarchived, project });
 }
 
 pub fn spared_roots(tables: &impl Tables, which: Sparing, from: &Cursor) -> Page<BlockId> {
@@ -140,11 +157,71 @@ pub fn spared_roots(tables: &impl Tables, which: Sparing, from: &Cursor) -> Page
     page.filter_map(|it| (holds.judge(tables, &it) == which).then_some(it.root))
 }
 
-pub fn forget_unheld(tables: &mut impl TablesMut, roots: &[BlockId]) {
+pub fn forget_unheld(tables: &mut impl TablesMut, now: Time, roots: &[BlockId]) {
     let holds = Holds::of(tables);
-    for key in roots.iter().copied().map(keys::spared) {
-        if tables.row(&key).is_some_and(|it| holds.judge(tables, &it) == Sparing::Ended) {
-            tables.delete(&key);
+    for root in roots {
+        for (key, row) in tables.raw_rows(&keys::spared(*root), &[], usize::MAX) {
+            let spared: Spared = decode(&row);
+            if holds.judge(tables, &spared) == Sparing::Ended {
+                tables.delete(&key);
+                if let Some(project) = spared.project {
+                    Remains::edit(tables, project, now, |it| it.contents -= 1);
+                }
+            }
         }
     }
+}
+
+fn is_draft_held(tables: &impl Tables, (machine, draft): (MachineId, u64)) -> bool {
+    tables.get(&keys::held_draft(machine, draft)).is_some()
+}
+
+/// A round is opening, and will take the blocks of the drafts that have been released. Returns
+/// whether any purge is pending.
+pub fn forget_released_drafts(tables: &mut impl TablesMut) -> bool {
+    let mut pending = tables.all::<Remains>(keys::REMAINS);
+    for remains in &mut pending {
+        remains.drafts.retain(|it| is_draft_held(tables, *it));
+        tables.put_row(&keys::remains(remains.project), remains);
+    }
+    !pending.is_empty()
+}
+
+/// A round has ended with nothing left to do.
+pub fn forget_finished(tables: &mut impl TablesMut) {
+    for remains in tables.all::<Remains>(keys::REMAINS) {
+        if remains.contents == 0 && remains.drafts.is_empty() {
+            tables.delete(&keys::remains(remains.project));
+        }
+    }
+}
+
+/// Otherwise no renewal would count until the clock had caught up.
+pub fn turn_back(tables: &mut impl TablesMut, now: Time) {
+    for mut remains in tables.all::<Remains>(keys::REMAINS) {
+        remains.began = remains.began.min(now);
+        remains.let_go.values_mut().for_each(|time| *time = now.min(*time));
+        tables.put_row(&keys::remains(remains.project), &remains);
+    }
+}
+
+pub fn pending_purges(tables: &impl Tables) -> Vec<PendingPurge> {
+    let spans = holding_spans(tables);
+    let describe = |remains: Remains| {
+        let Purge { project, name, .. } = tables.row(&keys::purge(remains.project))?;
+        let is_spared = |root| tables.get(&keys::spared_by(root, project)).is_some();
+        let mut awaited = BTreeMap::new();
+        let drafts = remains.drafts.iter().filter(|it| is_draft_held(tables, **it));
+        awaited.extend(drafts.map(|(machine, _)| (*machine, Awaited::InUse)));
+        for span in spans.iter().filter(|it| remains.contents > 0 && remains.heeds(it)) {
+            let roots = || tables.row::<Vec<BlockId>>(&keys::held_roots(span.machine));
+            if span.since <= remains.began && remains.earliest <= span.until {
+                awaited.insert(span.machine, Awaited::Unheard);
+            } else if roots().into_iter().flatten().any(is_spared) {
+                awaited.insert(span.machine, Awaited::InUse);
+            }
+        }
+        Some(PendingPurge { project, name, awaited: awaited.into_iter().collect() })
+    };
+    tables.all(keys::REMAINS).into_iter().filter_map(describe).collect()
 }

@@ -35,6 +35,18 @@ pub(crate) fn descriptor_being_described(thread: u32) -> Option<i32> {
     argument(1).filter(|_| is_stat)?.try_into().ok()
 }
 
+/// Whether the thread is waiting in a write with `RWF_NOAPPEND`. `None` if Linux does not show the
+/// call's flags, as with AIO and io_uring. It blocks.
+pub(crate) fn declines_to_append(thread: u32) -> Option<bool> {
+    match call_of(thread)? {
+        (libc::SYS_write | libc::SYS_pwrite64 | libc::SYS_writev | libc::SYS_pwritev, _) => {
+            Some(false)
+        }
+        (libc::SYS_pwritev2, argument) => Some(argument(6)? & libc::RWF_NOAPPEND as u64 != 0),
+        _ => None,
+    }
+}
+
 /// All the bytes of the call that the thread is waiting in, if Linux shows that and will send
 /// them all. It sends them in parts, and none says that it is the last. It blocks.
 pub(crate) fn bytes_being_written(thread: u32, first_part: u64) -> Option<u64> {

@@ -68,6 +68,8 @@ pub(crate) struct Inode {
     pub is_renamed_over: bool,
     /// The kernel has read some of it into the page cache.
     pub has_pages: bool,
+    /// Its length has changed in a way that the kernel may not have followed.
+    pub may_end_elsewhere: bool,
     /// That of its version, when it was last looked up.
     pub content: Option<Content>,
     /// Set if its version has been a checkpoint.
@@ -257,6 +259,7 @@ impl Inodes {
                 is_unlinked: false,
                 is_renamed_over: false,
                 has_pages: false,
+                may_end_elsewhere: false,
                 content: None,
                 growing: None,
                 former: None,

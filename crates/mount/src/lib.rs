@@ -14,6 +14,7 @@ mod descriptors;
 mod echo;
 mod failure;
 mod foreign_commits;
+mod foreign_journals;
 mod inodes;
 mod invalidation;
 mod jobs;
@@ -22,7 +23,6 @@ mod lock_table;
 mod mount_point;
 mod process;
 mod pruning;
-mod queued_journals;
 mod read_mode;
 mod requests;
 mod savers;
@@ -33,10 +33,11 @@ mod solo;
 mod splicing;
 mod sqlite;
 mod stale_pages;
+mod turns;
 mod volume;
 
 use std::os::fd::AsFd;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::thread;
 
@@ -48,6 +49,7 @@ use tokio_util::sync::CancellationToken;
 pub use crate::echo::{ECHO_COMMAND, make_echoes};
 use crate::requests::Requests;
 use crate::solo::Solo;
+use crate::turns::Turns;
 use crate::volume::Volume;
 
 /// One thread may be syncing the journal for its own request.
@@ -61,12 +63,14 @@ pub struct MountOptions {
     pub allow_other: bool,
     /// How many threads should take requests from the kernel, within this crate's own bounds.
     pub threads: usize,
+    /// The data folder of the gateway that runs this mount beside others.
+    pub gateway_data: Option<PathBuf>,
 }
 
 /// For [`Workstation::start`]: makes whole the databases that the last run left half done.
 pub async fn recover_databases(workstation: &Workstation) {
     foreign_commits::settle_prepared_commits(workstation).await;
-    queued_journals::fold_queued_journals(workstation).await;
+    foreign_journals::fold_queued_journals(workstation).await;
 }
 
 /// A mounted drive.
@@ -106,7 +110,15 @@ impl Mount {
         config.n_threads = Some(options.threads.clamp(MIN_THREADS, MAX_THREADS));
         config.clone_fd = true;
 
-        let volume = Arc::new(Volume::new(workstation.clone()));
+        // It must start on a full disk too.
+        let turns = options.gateway_data.as_deref().and_then(|it| {
+            Turns::open(it)
+                .inspect_err(|error| {
+                    tracing::warn!("cannot wait for the gateway's other mounts: {error}")
+                })
+                .ok()
+        });
+        let volume = Arc::new(Volume::new(workstation.clone(), turns));
         let solo = Arc::new(Solo::default());
         let mut session =
             Session::new(Requests::new(volume.clone(), solo.clone()), folder, &config)

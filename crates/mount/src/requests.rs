@@ -412,14 +412,14 @@ impl Filesystem for Requests {
     ) {
         // The kernel names an owner only for a read that bypasses its cache.
         let is_call = owner.is_some();
-        let thread = request.pid();
+        let sender @ Sender { thread, .. } = sender(request);
         // The kernel asks for several parts at once to fill its cache, and for `O_DIRECT`.
         let turn = match is_call && flags.0 & libc::O_DIRECT == 0 {
             true => self.solo.begin_lone_read(thread, len as usize),
             false => self.solo.begin(thread, len as usize),
         };
         self.start(async move |volume| {
-            answer!(reply, unless_doomed(thread, volume.read(thread, handle, offset, len, is_call)).await, parts => {
+            answer!(reply, unless_doomed(thread, volume.read(sender, handle, offset, len, is_call)).await, parts => {
                 reply.data_vectored(&parts.iter().map(|part| IoSlice::new(part)).collect::<Vec<_>>());
             });
         });
@@ -464,7 +464,12 @@ impl Filesystem for Requests {
         let at = (!appends).then_some(offset);
         let mut ready = Box::pin({
             let volume = volume.clone();
-            async move { volume.prepare_write(sender, handle, at, len.into()).await }
+            async move {
+                if let Some(sender) = sender.filter(|_| appends) {
+                    volume.require_append(sender, handle, offset).await?;
+                }
+                volume.prepare_write(sender, handle, at, len.into()).await
+            }
         });
         let write = move |ready: Result<Ready>, data: &[u8]| {
             let ready = match ready {
@@ -475,10 +480,20 @@ impl Filesystem for Requests {
             let finish = volume.explained((inode, None), written);
             let (volume, written) =
                 (volume.clone(), finish.as_ref().map(|_| len).map_err(|it| *it));
+            if written.is_err() {
+                volume.note_moved_end(inode);
+            }
+            volume.save_logged_commits_soon(handle);
             if let Some(sender) = sender.filter(|_| flags.0 & libc::O_DSYNC != 0) {
                 start(async move {
                     let synced = volume.sync_call(sender, handle, written).await;
+                    let synced = synced.inspect_err(|_| volume.note_moved_end(inode));
                     answer!(reply, synced, len => reply.written(len))
+                });
+            } else if written.is_ok() && sqlite::wipes_journal_header(offset, data) {
+                start(async move {
+                    let saved = volume.save_ended_transaction(handle).await;
+                    answer!(reply, saved, () => reply.written(len))
                 });
             } else if written.is_ok() && sqlite::ends_super_journal_name(offset, data) {
                 start(async move {

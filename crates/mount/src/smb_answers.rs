@@ -9,12 +9,15 @@ use std::fs;
 use std::io::ErrorKind;
 use std::os::fd::{AsRawFd, OwnedFd};
 use std::path::PathBuf;
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
+use parking_lot::Mutex;
 use rustix::process::{PidfdGetfdFlags, pidfd_getfd};
 use tokio::time::{sleep, timeout};
 
 use crate::descriptors::sockets_of;
+use crate::kernel_waits;
 use crate::process::{read_text, status_of};
 use crate::savers::pidfd_of;
 
@@ -24,9 +27,6 @@ const SIZES: [Sizes; 2] =
 
 /// The bytes of more other responses than this may as well be an answer and its sequel.
 const MAX_SURE_OTHERS: u64 = 2;
-
-/// Without sight of its connections, Samba must be caught waiting for its next request.
-const MAX_BLIND_WAIT: Duration = Duration::from_secs(1);
 
 const INTERVAL: Duration = Duration::from_millis(1);
 
@@ -51,8 +51,6 @@ impl Sizes {
 pub(crate) enum Outcome {
     Given,
     Withheld,
-    /// What was seen is what follows any save, but the answer itself could not be made out.
-    Likely,
     Unknown,
 }
 
@@ -61,6 +59,41 @@ pub(crate) struct Answer {
     share: PathBuf,
     /// Its connections, with how much it had written to each. `None` if Linux will not lend them.
     connections: Option<Vec<(OwnedFd, u64)>>,
+    seen: Mutex<Seen>,
+}
+
+#[derive(Default)]
+struct Seen {
+    /// It was outside the share before it had answered.
+    has_left_first: bool,
+    outcome: Option<Outcome>,
+}
+
+/// The answers that are awaited. Samba can leave a share and come back between two looks, but not
+/// without a request to this mount. So there is also a look during each of its requests.
+#[derive(Default)]
+pub(crate) struct Answers(Mutex<Vec<(u32, Weak<Answer>)>>);
+
+impl Answers {
+    /// As [`Answer::expect`].
+    pub async fn expect(&self, pid: u32) -> Option<Arc<Answer>> {
+        let answer = kernel_waits::PROCESSES.run(move || Answer::expect(pid)).await;
+        let answer = Arc::new(answer.ok()??);
+        self.0.lock().push((pid, Arc::downgrade(&answer)));
+        Some(answer)
+    }
+
+    /// Call it while that thread waits for a request.
+    pub async fn look_at(&self, thread: u32) {
+        let own = {
+            let mut all = self.0.lock();
+            all.retain(|(_, it)| it.strong_count() > 0);
+            Vec::from_iter(all.iter().filter(|it| it.0 == thread).filter_map(|it| it.1.upgrade()))
+        };
+        for answer in own {
+            kernel_waits::PROCESSES.run(move || answer.settle()).await.ok();
+        }
+    }
 }
 
 impl Answer {
@@ -77,23 +110,27 @@ impl Answer {
             pid,
             share,
             connections,
+            seen: Mutex::default(),
         })
     }
 
     pub async fn outcome(&self) -> Outcome {
-        let mut left_first = false;
         let outcome = async {
             loop {
-                match self.look(&mut left_first) {
+                match self.settle() {
                     Some(outcome) => return outcome,
                     None => sleep(INTERVAL).await,
                 }
             }
         };
-        match self.connections {
-            Some(_) => timeout(Self::MAX_WAIT, outcome).await.unwrap_or(Outcome::Unknown),
-            None => timeout(MAX_BLIND_WAIT, outcome).await.unwrap_or(Outcome::Likely),
-        }
+        timeout(Self::MAX_WAIT, outcome).await.unwrap_or(Outcome::Unknown)
+    }
+
+    /// The first look that shows an outcome decides.
+    fn settle(&self) -> Option<Outcome> {
+        let Seen { has_left_first, outcome } = &mut *self.seen.lock();
+        *outcome = outcome.or_else(|| self.look(has_left_first));
+        *outcome
     }
 
     /// Whether Samba gets to the end of the request, of whatever kind. It sends nothing before that.
@@ -116,10 +153,11 @@ impl Answer {
 
     fn look(&self, left_first: &mut bool) -> Option<Outcome> {
         let Some(connections) = &self.connections else {
+            // Without sight of its connections, it must be caught waiting for its next request.
             let is_idle = self.is_idle();
             return self
                 .has_left()
-                .then_some(Outcome::Likely)
+                .then_some(Outcome::Unknown)
                 .or(is_idle.then_some(Outcome::Given));
         };
         // In this order, as it may answer and leave between the looks.
@@ -141,14 +179,13 @@ impl Answer {
             }
             _ if *left_first => Some(Outcome::Unknown),
             _ if !self.has_left() => Some(Outcome::Given),
-            Some(_) => Some(Outcome::Unknown),
             None if sent.iter().any(is_last_answer) => Some(Outcome::Given),
-            None => Some(Outcome::Likely),
+            _ => Some(Outcome::Unknown),
         }
     }
 
     /// As has one that has exited, or is in another share.
-    pub fn has_left(&self) -> bool {
+    fn has_left(&self) -> bool {
         let is_elsewhere = |it: PathBuf| {
             it.parent().is_none() || !(it.starts_with(&self.share) || self.share.starts_with(it))
         };

@@ -1,7 +1,7 @@
 //! Gives [`rushes_programs::sqlite`] the bytes of databases and their journals.
 
 use fuser::Errno;
-use rushes_drive::{NodeId, Stat};
+use rushes_drive::Stat;
 pub(crate) use rushes_programs::sqlite::*;
 use rushes_reader::Readers;
 use rushes_staging::Snapshot;
@@ -43,20 +43,6 @@ impl JournalFile for Journal<'_> {
         let bytes = self.reader.read(self.readers, offset, len).await?.concat();
         Ok(Some(bytes).filter(|it| it.len() as u64 == len))
     }
-}
-
-/// Tells the drive what their bytes show of the journals that have been put beside a database.
-pub(crate) async fn compare_journals(workstation: &Workstation, node: NodeId) -> Result<()> {
-    let hold = |it: Stat| Some((it.saved.as_ref()?.version, Journal::saved(workstation, &it)));
-    let pairs = workstation.with_drive(|drive, _| {
-        Vec::from_iter(drive.journals_to_compare(node).into_iter().map(|pair| pair.map(hold)))
-    });
-    for pair in pairs {
-        let [Some((of_database, database)), Some((of_journal, journal))] = pair else { continue };
-        let found = is_ruled_out(&database?, &journal?).await?;
-        workstation.with_drive(|it, _| it.note_fit([of_database, of_journal], found));
-    }
-    Ok(())
 }
 
 /// Whether a database's header says that it has a write-ahead log.

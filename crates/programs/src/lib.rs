@@ -31,5 +31,5 @@ pub use state::behind::Guarded;
 pub use state::drafts::*;
 pub use state::writers::{Cut, Handle, Unsaved};
 use terms::*;
-pub use undoing::undoes;
+pub use undoing::{Comparison, compare_blocks, undoes};
 pub use view::{Judge, Queued, Shown, View, spot_of, start_of};

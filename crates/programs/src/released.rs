@@ -54,7 +54,9 @@ impl Judge {
             // Only a folder's departure was recorded at a name where nothing had been read.
             let is_folder = self.is_listed(file) || (users.is_empty() && old.processes.is_empty());
             memory.departure = Some(match is_folder {
-                true => new::Departure::Folder { folder: file, wall_ns: Some(wall_ns) },
+                true => {
+                    new::Departure::Folder { folder: file, wall_ns: Some(wall_ns), mover: None }
+                }
                 false => new::Departure::File { wall_ns, version: None, was_render: false },
             });
         }

@@ -3,12 +3,8 @@
 //! The formats are those of <https://sqlite.org/fileformat2.html>. As in SQLite, a journal ends at
 //! the first record that fails its checksum, so any bytes at all can be read as one.
 
-mod fit;
-
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
-
-pub use fit::is_ruled_out;
 
 /// In the database. Nothing else locks just these, so a lock within them marks a connection.
 pub const LOCK_BYTES: RangeInclusive<u64> = 0x4000_0000..=0x4000_01ff;
@@ -117,10 +113,6 @@ pub trait JournalFile {
         Ok(self.read(0, JOURNAL_HEAD_BYTES).await?.is_some_and(|it| is_journal_header(&it)))
     }
 
-    async fn is_log(&self) -> Result<bool, Self::Error> {
-        Ok(self.read(0, LOG_HEADER_BYTES).await?.is_some_and(|it| is_log_header(&it)))
-    }
-
     /// For a rollback journal: the random number of the transaction that it would undo, if any.
     async fn open_transaction(&self) -> Result<Option<u32>, Self::Error> {
         let header = self.rollback_header(0).await?;
@@ -143,6 +135,18 @@ pub trait JournalFile {
             Some(start) => self.read(start, len).await,
             None => Ok(None),
         }
+    }
+
+    /// What a connection that found it would write to its database.
+    async fn patch(&self) -> Result<Option<Patch>, Self::Error>
+    where
+        Self: Sized,
+    {
+        if self.open_transaction().await?.is_some() {
+            return self.rollback().await.map(Some);
+        }
+        let mut log = Log::default();
+        Ok(log.catch_up(self).await?.map(|_| log.patch))
     }
 
     /// The pages as they were before that transaction. There must be one.
@@ -183,8 +187,6 @@ pub struct Log {
     header: Vec<u8>,
     /// The place and header of the last frame that commits. Its checksum covers all before it.
     last_commit: Option<(u64, Vec<u8>)>,
-    /// Where it has each of its copies of the database's header.
-    database_headers: Vec<u64>,
     pub patch: Patch,
 }
 
@@ -232,9 +234,6 @@ impl Log {
             if let database_pages @ 1.. = word(head, 4) {
                 self.patch.pages.extend(uncommitted.drain(..));
                 self.patch.database_pages = database_pages;
-                let header = self.patch.pages.get(&1);
-                self.database_headers
-                    .extend(header.filter(|_| header != self.database_headers.last()));
                 self.last_commit = Some((offset, head.to_vec()));
             }
             offset += frame_bytes;
@@ -264,6 +263,11 @@ pub fn is_journal_header(data: &[u8]) -> bool {
     let is_rollback = || data.starts_with(&ROLLBACK_MAGIC) || data.starts_with(&[0; 12]);
     data.len() as u64 >= JOURNAL_HEAD_BYTES
         && (is_log_header(data) || (is_rollback() && has_sound_sizes(data)))
+}
+
+/// Whether this write to a rollback journal ends its transaction, by wiping its header.
+pub fn wipes_journal_header(offset: u64, data: &[u8]) -> bool {
+    offset == 0 && data == [0; ROLLBACK_HEADER_BYTES as usize]
 }
 
 /// Whether this write to a rollback journal may be the last piece of its super-journal's name.

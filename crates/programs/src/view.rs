@@ -25,8 +25,6 @@ pub trait View {
     fn drafts_mut(&mut self) -> &mut Drafts;
     fn new_draft_id(&mut self) -> DraftId;
     fn drop_bytes(&mut self, id: DraftId);
-    /// Gives this workstation's user a notice.
-    fn tell_of(&mut self, now: crate::Now, place: &Place, text: &str);
 
     // The tree as programs see it.
     fn shown_at(&self, spot: &Spot) -> Option<Shown>;

@@ -1,6 +1,7 @@
 //! The one binary: every node and every command is a subcommand of it.
 
 mod allocator;
+mod exit;
 mod observe;
 
 use std::process::ExitCode;
@@ -38,6 +39,7 @@ enum Command {
 }
 
 fn main() -> ExitCode {
+    exit::skip_destructors();
     match run(Arguments::parse()) {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => {

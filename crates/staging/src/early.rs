@@ -39,12 +39,17 @@ impl Draft {
         let stop = settled.end - REACH_BYTES;
         let cuts = stream::try_unfold(cutter, |mut cutter| async move {
             let cuts = content.cut(&mut cutter, stop, settled.end).await?;
-            memo.set_early(cutter.clone());
             io::Result::Ok((!cuts.is_empty()).then(|| (stream::iter(cuts).map(Ok), cutter)))
         });
         let sealing = cuts.try_flatten().map_ok(|cut| seal_early(content, cut, hints, sealer));
         let mut sealing = sealing.try_buffered(BLOCKS_IN_FLIGHT).boxed();
-        while let Some(block) = sealing.try_next().await? {
+        while let Some((cut, block)) = sealing.try_next().await? {
+            let after = cut.after.clone();
+            // A write has raced with the read. The next call begins with this piece.
+            if content.is_staged(&cut.range) && !content.remember(cut) {
+                break;
+            }
+            memo.set_early(after);
             if let Some(block) = block {
                 sink.add(block).await?;
             }
@@ -65,22 +70,18 @@ impl Draft {
     }
 }
 
+/// The block is left out if a sink has it already, or the piece needs none yet.
 async fn seal_early(
     content: &Content,
     mut cut: Cut,
     cutter: &Cutter,
     sealer: &Sealer,
-) -> io::Result<Option<VerifiedBlock>> {
-    if cut.entry.is_some() || !content.is_staged(&cut.range) {
-        return Ok(None);
-    }
+) -> io::Result<(Cut, Option<VerifiedBlock>)> {
     let is_in_index = cut.range.start == 0 || cut.range.end - cut.range.start <= MAX_SCRAP_BYTES;
-    let mut block = None;
-    if !is_in_index {
-        let (sealed, entry) = content.seal(cut.range.clone(), None, cutter, sealer).await?;
-        (block, cut.entry) = (sealed, Some(entry));
+    if cut.entry.is_some() || is_in_index || !content.is_staged(&cut.range) {
+        return Ok((cut, None));
     }
-    // A write that raced with the read has moved the revision of its bytes on.
-    let is_intact = content.remember(cut);
-    Ok(block.filter(|_| is_intact))
+    let (block, entry) = content.seal(cut.range.clone(), None, cutter, sealer).await?;
+    cut.entry = Some(entry);
+    Ok((cut, block))
 }

@@ -58,6 +58,15 @@ impl<'a, S: BlockSource> StoredFiles<'a, S> {
         Ok(found)
     }
 
+    /// Each data block of `file`, with the bytes that it holds.
+    pub async fn blocks(&self, file: FileRef) -> io::Result<Vec<(BlockId, Range<u64>)>> {
+        let entries = self.entries(file, &(0..file.size), |_| false).await?.into_iter();
+        Ok(Vec::from_iter(entries.filter_map(|Found { offset, entry, .. }| match entry.target {
+            Target::Data { id, .. } => Some((id, offset..offset + entry.length)),
+            _ => None,
+        })))
+    }
+
     /// Fills `buffer`, which starts out zeroed, from `offset` in `file`.
     pub async fn read(&self, file: FileRef, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
         let range = offset..offset + buffer.len() as u64;

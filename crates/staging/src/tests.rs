@@ -293,6 +293,33 @@ async fn blocks_sealed_while_writing_are_not_sealed_again_unless_they_change() {
     assert!(store.traffic().0 < MIB * 9 / 4, "the patched block, the last one and the root");
 }
 
+/// As each block arrives, the draft's program wakes and writes a byte more.
+struct Interrupting<'a>(&'a Draft, Store);
+
+impl BlockSink for Interrupting<'_> {
+    async fn add(&mut self, block: VerifiedBlock) -> io::Result<()> {
+        self.0.write(self.0.len(), b"x").unwrap();
+        self.1.add(block).await
+    }
+}
+
+#[tokio::test]
+async fn a_writer_that_goes_on_while_its_last_blocks_are_sealed_has_none_passed_over() {
+    let ((_folder, staging), mut store) = (started(), Store::default());
+    let (draft, rng) = (staging.draft(1, &Snapshot::default()), &mut StdRng::seed_from_u64(3));
+    for end in [24 * MIB, 48 * MIB] {
+        draft.write(draft.len(), &noise(rng, end - 1000 - draft.len())).unwrap();
+        let mut sink = Interrupting(&draft, store.clone());
+        draft.seal_settled(draft.revision(), &sealer(), &mut sink).await.unwrap();
+    }
+    draft.seal_settled(draft.revision(), &sealer(), &mut store).await.unwrap();
+    let early = store.traffic().0;
+    let least = draft.len() - rushes_cutter::REACH_BYTES - rushes_format::cut::HEAD_BYTES;
+    assert!(early >= least, "{early} of {} bytes went early", draft.len());
+    store.seal(&draft.snapshot().unwrap()).await;
+    assert!(early + store.traffic().0 < draft.len() + MIB / 4, "a block was sent twice");
+}
+
 /// A MOV as ffmpeg writes it: a length to be patched, then frames with sound between them.
 fn movie(rng: &mut StdRng) -> Vec<u8> {
     let mut movie = b"\0\0\0\x08wide\0\0\0\0mdat".to_vec();

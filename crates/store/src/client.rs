@@ -1,7 +1,9 @@
 //! The studio's stores as other machines use them: as one. A request whose store fails is sent to
 //! the next. With none left, only an upload waits.
 
+mod leaving;
 mod log;
+mod seeking;
 mod transfers;
 
 use std::sync::Arc;
@@ -22,6 +24,7 @@ use crate::line::Line;
 use crate::protocol::{MAX_IDS, Referral, Request, Response, Rigour, SurveyId};
 use crate::reach::{Choice, Reach, Stores};
 use crate::unfinished::Unfinished;
+use leaving::Leaving;
 use transfers::{pull, put};
 
 /// A block this small is sent at once: asking first would cost more than sending it.
@@ -79,6 +82,8 @@ pub struct StoreClient {
     stores: Arc<Stores>,
     unfinished: Arc<Unfinished>,
     failed_pulls: Arc<Cache<BlockId, (Instant, StoreError)>>,
+    /// Held by the upload that is trying another store: see [`Leaving`].
+    scout: Arc<tokio::sync::Mutex<()>>,
     _maintenance: Arc<AbortOnDropHandle<()>>,
 }
 
@@ -140,6 +145,7 @@ impl StoreClient {
             stores,
             unfinished: Arc::default(),
             failed_pulls: Cache::new(FAILED_PULLS_REMEMBERED).into(),
+            scout: Arc::default(),
             _maintenance: Arc::new(AbortOnDropHandle::new(task)),
         }
     }
@@ -245,9 +251,7 @@ impl StoreClient {
     /// sent again, and one that it lacks waits for its turn on the office's uplink.
     pub async fn put(&self, block: &VerifiedBlock, due: Due) -> Result<(), StoreError> {
         let (urgency, now) = (watch::channel(due).1, std::time::Instant::now());
-        let upload =
-            |connections| put(connections, block, urgency.clone(), MAX_UNOFFERED_BYTES, now);
-        self.exchange(UPLOAD_PATIENCE, upload).await
+        self.upload(block, urgency, MAX_UNOFFERED_BYTES, now).await
     }
 
     /// As [`Self::put`], for a block that the store is likely to have, and that may become urgent.
@@ -258,10 +262,20 @@ impl StoreClient {
         urgency: watch::Receiver<Due>,
         held_since: std::time::Instant,
     ) -> Result<(), StoreError> {
-        let upload = |connections| {
-            put(connections, block, urgency.clone(), MAX_UNOFFERED_AGAIN_BYTES, held_since)
-        };
-        self.exchange(UPLOAD_PATIENCE, upload).await
+        self.upload(block, urgency, MAX_UNOFFERED_AGAIN_BYTES, held_since).await
+    }
+
+    async fn upload(
+        &self,
+        block: &VerifiedBlock,
+        urgency: watch::Receiver<Due>,
+        max_unoffered_bytes: usize,
+        held_since: std::time::Instant,
+    ) -> Result<(), StoreError> {
+        let upload =
+            |connections| put(connections, block, urgency.clone(), max_unoffered_bytes, held_since);
+        let bulk = (block.bytes().len() > MAX_UNOFFERED_BYTES).then(|| urgency.clone());
+        self.exchange_leaving(Leaving::new(self, bulk), UPLOAD_PATIENCE, upload).await
     }
 
     /// Which of `ids` the store lacks. It does not reread the others, so whoever is about to
@@ -387,9 +401,18 @@ impl StoreClient {
         .await
     }
 
-    /// Fails once no store has served for `patience`, or if buckets keep failing it.
     async fn exchange<T, F: Future<Output = Result<T, Failure>>>(
         &self,
+        patience: Duration,
+        attempt: impl Fn(Arc<Connections>) -> F,
+    ) -> Result<T, StoreError> {
+        self.exchange_leaving(Leaving::new(self, None), patience, attempt).await
+    }
+
+    /// Fails once no store has served for `patience`, or if buckets keep failing it.
+    async fn exchange_leaving<T, F: Future<Output = Result<T, Failure>>>(
+        &self,
+        mut leaving: Leaving<'_>,
         patience: Duration,
         attempt: impl Fn(Arc<Connections>) -> F,
     ) -> Result<T, StoreError> {
@@ -403,7 +426,7 @@ impl StoreClient {
                 let result = tokio::select! {
                     biased;
                     result = attempt(connections) => result,
-                    () = self.abandonment_of(&line, abandoned_count == 0) => {
+                    () = leaving.abandonment_of(&line, abandoned_count == 0) => {
                         abandoned_count += 1;
                         if abandoned_count >= MAX_STORES_ABANDONED && asked_at.elapsed() >= patience {
                             return Err(StoreError::Unreachable);
@@ -447,17 +470,6 @@ impl StoreClient {
             }
             let _ = choices.changed().await;
         }
-    }
-
-    /// Returns once another store is used because this one ails. One that is left in good health
-    /// finishes what it was asked. So does one that still answers, unless this `is_first_store`:
-    /// the request may itself be what makes each store look unwell.
-    async fn abandonment_of(&self, line: &Arc<Line>, is_first_store: bool) {
-        let is_abandoned = |choice: &Choice| {
-            let is_used = choice.used.as_ref().is_some_and(|used| Arc::ptr_eq(used, line));
-            !is_used && !line.is_well() && (is_first_store || line.standing().0 != Reach::Reachable)
-        };
-        let _ = self.stores.choice.subscribe().wait_for(is_abandoned).await;
     }
 
     async fn outage_of(&self, length: Duration) {

@@ -19,7 +19,7 @@ pub const MAX_SEGMENT_BYTES: usize = 32 << 20;
 pub struct Store;
 
 impl Protocol for Store {
-    const NAME: &'static str = "rushes-store/5";
+    const NAME: &'static str = "rushes-store/6";
     const MAX_PAYLOAD_BYTES: usize = MAX_SEGMENT_BYTES;
     const MAX_HEAD_BYTES: usize = 1 << 20;
     type Request = Request;
@@ -172,6 +172,8 @@ pub enum Rigour {
     BroughtTo(BlockId),
     /// It finds every one in the bucket.
     Present,
+    /// The same, and it asks every office for those that it lacks.
+    Sought,
     /// It reads and hashes every one.
     Sound,
 }

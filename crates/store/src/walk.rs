@@ -111,10 +111,11 @@ pub(crate) async fn missing(
         let [by_memory, afresh] =
             [None, asked_at].map(|since| Walk { survey, ..Walk::new(bucket, since) });
         let missing = by_memory.widening(by_memory.missing_with(rigour, root)).await?;
-        if !missing.is_empty() {
-            return Ok(missing);
+        match missing.is_empty() {
+            true => afresh.widening(afresh.missing_with(rigour, root)).await?,
+            false if rigour == Rigour::Sought => missing,
+            false => return Ok(missing),
         }
-        afresh.widening(afresh.missing_with(rigour, root)).await?
     };
     bucket.confirm().await?;
     if !missing.is_empty() {

@@ -5,6 +5,7 @@
 
 use std::collections::HashMap;
 use std::net::SocketAddr;
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
@@ -19,6 +20,7 @@ use tokio::time::timeout;
 use tokio_util::sync::{CancellationToken, DropGuard};
 
 use crate::protocol::{Contact, Peers, Request, Response};
+use crate::rules::lateness::Lateness;
 use crate::rules::search::{OVERDUE_SILENCE, SLOW_SILENCE};
 
 /// A connection that is silent for this long is dialled afresh, because after a cut TCP's own
@@ -39,6 +41,7 @@ pub struct Links {
     shunned: Mutex<HashMap<MachineId, Instant>>,
     /// When each last left a request unanswered. Unlike shunning, its return does not undo this.
     late: Mutex<HashMap<MachineId, Instant>>,
+    lateness: Arc<Mutex<Lateness>>,
 }
 
 struct Link {
@@ -64,8 +67,8 @@ impl Link {
 
 impl Links {
     pub fn new(identity: Identity, office: Office) -> Self {
-        let (links, shunned, late) = Default::default();
-        Self { identity, office, links, shunned, late }
+        let (links, shunned, late, lateness) = Default::default();
+        Self { identity, office, links, shunned, late, lateness }
     }
 
     pub fn office_name(&self) -> &str {
@@ -105,7 +108,7 @@ impl Links {
         let is_quiet = |limit| heard_at.is_none_or(|heard_at| heard_at.elapsed() >= limit);
         if link.probed_at.is_none() && probe_after.is_some_and(is_quiet) {
             link.probed_at = Some(Instant::now());
-            tokio::spawn(probe(link.dialling.clone(), self.office.clone(), peer));
+            self.start_probe(link, peer);
         }
         link.probed_at.map_or(Duration::ZERO, |probed_at| probed_at.elapsed())
     }
@@ -120,11 +123,27 @@ impl Links {
             Some((sent_at, _)) if sent_at.elapsed() < TIMED_PROBE_INTERVAL => {}
             _ if !may_probe || link.probed_at.is_some() => {}
             _ => {
-                let probing = tokio::spawn(probe(link.dialling.clone(), self.office.clone(), peer));
-                link.timed_probe = Some((Instant::now(), probing));
+                link.timed_probe = Some((Instant::now(), self.start_probe(link, peer)));
             }
         }
         Duration::ZERO
+    }
+
+    fn start_probe(&self, link: &Link, peer: MachineId) -> JoinHandle<()> {
+        let (office, lateness, began) =
+            (self.office.clone(), self.lateness.clone(), Instant::now());
+        let probing = probe(link.dialling.clone(), office.clone(), peer);
+        tokio::spawn(async move {
+            if probing.await {
+                let peers = office.roster().members().len().saturating_sub(1);
+                lateness.lock().handle_answer(Instant::now(), peer, began.elapsed(), peers);
+            }
+        })
+    }
+
+    /// The silence after which a peer is worth hedging.
+    pub fn slow_silence(&self) -> Duration {
+        self.lateness.lock().slow_silence(Instant::now())
     }
 
     /// Whether any bytes have come from a peer since `moment`.
@@ -262,15 +281,18 @@ async fn watch(dialling: Dialling, dropped: CancellationToken, office: Office, p
     }
 }
 
-async fn probe(dialling: Dialling, office: Office, peer: MachineId) {
-    let Ok(connection) = dialling.await else { return };
+/// Returns whether it was answered.
+async fn probe(dialling: Dialling, office: Office, peer: MachineId) -> bool {
+    let Ok(connection) = dialling.await else { return false };
     let sent_at = Instant::now();
     let mut ping = connection.call(Request::Ping, Bytes::new(), Priority::Waiting);
-    if !matches!(timeout(OVERDUE_SILENCE, ping.next()).await, Ok(Ok(_))) {
-        office.suspect(peer);
-        if timeout(REDIAL_SILENCE, ping.next()).await.is_err() && connection.last_heard() < sent_at
-        {
-            connection.close();
-        }
+    if matches!(timeout(OVERDUE_SILENCE, ping.next()).await, Ok(Ok(_))) {
+        return true;
     }
+    office.suspect(peer);
+    let answer = timeout(REDIAL_SILENCE, ping.next()).await;
+    if answer.is_err() && connection.last_heard() < sent_at {
+        connection.close();
+    }
+    matches!(answer, Ok(Ok(_)))
 }

@@ -226,6 +226,15 @@ impl Use {
         Frames { wanted: merged(wanted), required: merged(required), step: step as usize }
     }
 
+    /// Whether it may play more than `numbers`, though no frame is known to be missing.
+    pub fn may_outrun(&self, sequence: &Sequence, numbers: &Range<i64>) -> bool {
+        let (rate, first) = (self.media.frames_per_s, self.first_of(sequence, numbers).0);
+        let count = numbers.end as f64 - first;
+        let is_covered = |it: &Span| !sequence.is_guess || it.end * rate - SLIVER_FRAMES <= count;
+        let placed = |span| self.media.place(span, Some(first / rate), count / rate);
+        !self.media.is_still && !self.spans.iter().all(|it| placed(it).iter().any(is_covered))
+    }
+
     /// The number of what the timeline takes for the first frame, and how much later it may be.
     /// A name such as `a.####.exr` does not say, and its folder may have gained or lost frames at either end.
     fn first_of(&self, sequence: &Sequence, numbers: &Range<i64>) -> (f64, f64) {

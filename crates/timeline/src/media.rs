@@ -60,27 +60,36 @@ impl Media {
 impl Use {
     /// The parts of `movie` that play, and their handles. It is all of it if they are not in it.
     pub fn spans_in(&self, movie: &Index, handles_s: f64) -> Vec<Span> {
+        let readings = self.spans.iter().map(|it| self.readings_in(movie, it, handles_s));
+        readings.flat_map(|it| if it.is_empty() { vec![ALWAYS] } else { it }).collect()
+    }
+
+    /// Whether some clip plays on past the end of `movie`, however its times are counted.
+    pub fn outruns(&self, movie: &Index) -> bool {
+        // A rate such as 23.976 rounds a clip's end by up to a frame.
+        let end_s = movie.duration_s() + 1.0 / self.media.frames_per_s;
+        // A speed ramp does not say where it ends.
+        let mut clips = self.spans.iter().filter(|it| it.start > ALWAYS.start / 2.0);
+        clips.any(|span| self.readings_in(movie, span, 0.0).iter().all(|it| it.end > end_s))
+    }
+
+    /// Where `span` and its handles may be, in the movie's own seconds.
+    fn readings_in(&self, movie: &Index, span: &Span, handles_s: f64) -> Vec<Span> {
         // An editor can have a clip's frames play at another rate than the one in its file.
         let stretch = match self.media.frame_count() == Some(movie.frame_count() as f64) {
             true => self.media.frames_per_s / movie.frames_per_s(),
             false => 1.0,
         };
-        let stretches = Vec::from_iter([stretch].into_iter().chain(self.media.recounts(movie)));
         let mut spans = Vec::new();
-        for span in &self.spans {
-            let count = spans.len();
-            for stretch in &stretches {
-                let (timecode_s, duration_s) =
-                    (movie.start_s.map(|it| it / stretch), movie.duration_s() / stretch);
-                let mut placed = self.media.place(span, timecode_s, duration_s);
-                // It may have been rendered again from another timecode.
-                let moved = timecode_s.filter(|_| self.media.start_s.is_some_and(|it| it > 0.0));
-                placed.extend(moved.and_then(|it| counted_from(span, it, duration_s)));
-                let real =
-                    |it: Span| (it.start - handles_s) * stretch..(it.end + handles_s) * stretch;
-                spans.extend(placed.into_iter().map(real));
-            }
-            spans.extend((spans.len() == count).then_some(ALWAYS));
+        for stretch in [stretch].into_iter().chain(self.media.recounts(movie)) {
+            let (timecode_s, duration_s) =
+                (movie.start_s.map(|it| it / stretch), movie.duration_s() / stretch);
+            let mut placed = self.media.place(span, timecode_s, duration_s);
+            // It may have been rendered again from another timecode.
+            let moved = timecode_s.filter(|_| self.media.start_s.is_some_and(|it| it > 0.0));
+            placed.extend(moved.and_then(|it| counted_from(span, it, duration_s)));
+            let real = |it: Span| (it.start - handles_s) * stretch..(it.end + handles_s) * stretch;
+            spans.extend(placed.into_iter().map(real));
         }
         spans
     }

@@ -16,18 +16,14 @@ const FRAME_EXTENSIONS: [&str; 16] = [
 ];
 /// Cameras carry a long clip of these kinds on from `_001` to `_002`.
 const SPANNED_EXTENSIONS: [&str; 2] = ["crm", "r3d"];
-/// Each name in one of these is a mount.
-const FOLDERS_OF_MOUNTS: [&str; 3] = ["Volumes", "media", "mnt"];
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct WrittenPath {
     /// Whether it starts at the timeline's folder. Otherwise its first names are another machine's.
     pub is_relative: bool,
-    /// `..` comes only at the start.
+    /// `..` comes only at the start, and so does a drive's letter.
     pub folders: Vec<String>,
     pub name: String,
-    /// How many of `folders` say only where something was mounted, and nothing of what is in it.
-    pub mount_depth: usize,
 }
 
 impl WrittenPath {
@@ -52,17 +48,25 @@ impl WrittenPath {
             }
         }
         let name = folders.pop().unwrap_or_default();
-        let slashes = path.len() - path.trim_start_matches(['/', '\\']).len();
-        let host = usize::from(folders.first().is_some_and(|it| it == "localhost"));
-        let is_share = host == 0 && (slashes == 2 || slashes > 3);
-        let mount_depth = match folders.get(host) {
-            _ if slashes == 0 => folders.iter().take_while(|it| *it == "..").count(),
-            Some(letter) if letter.ends_with(':') => host + 1,
-            _ if scheme(text).is_some_and(|it| it.len() == 1) => 0,
-            Some(first) if is_share || FOLDERS_OF_MOUNTS.contains(&&**first) => host + 2,
-            _ => host + 1,
-        };
-        Self { is_relative: slashes == 0, folders, name, mount_depth }
+        let is_relative = !path.starts_with(['/', '\\']);
+        if path.starts_with("//localhost/") && !folders.is_empty() {
+            folders.remove(0);
+        } else if let Some(letter) = scheme(text).filter(|it| it.len() == 1 && !is_relative) {
+            folders.insert(0, format!("{letter}:"));
+        }
+        Self { is_relative, folders, name }
+    }
+
+    /// One text for every way of writing the path of its first `depth` folders.
+    pub fn folder_key(&self, depth: usize) -> String {
+        let root = if self.is_relative { "" } else { "/" };
+        folded(&format!("{root}{}", self.folders[..depth].join("/")))
+    }
+
+    /// As [`Self::folder_key`], for a folder that a person has typed.
+    pub fn key_of_folder(typed: &str) -> String {
+        let inside = Self::readings(&format!("{typed}/file")).swap_remove(0);
+        inside.folder_key(inside.folders.len())
     }
 
     /// Cameras' raw formats can look like these inside, and keep more than their index tells.

@@ -189,9 +189,9 @@ fn what_is_no_timeline_or_never_ends_is_refused() {
 #[test]
 fn addresses_from_any_system_become_names() {
     for (address, expected) in [
-        ("file://localhost/D%3a/My%20Film/a.mov", "/localhost/D:/My Film/a.mov"),
+        ("file://localhost/D%3a/My%20Film/a.mov", "/D:/My Film/a.mov"),
         ("file:///Volumes/x/caf%C3%A9.%04d.exr", "/Volumes/x/café.%04d.exr"),
-        (r"Z:\film\100%25\a.mov", "/film/100%25/a.mov"),
+        (r"Z:\film\100%25\a.mov", "/Z:/film/100%25/a.mov"),
         (r"\\server\share\x\..\a.mov", "/server/share/a.mov"),
         ("file:///film/50% #2?.mov", "/film/50% #2?.mov"),
         ("../.././plates/a.mov", "../../plates/a.mov"),

@@ -69,6 +69,19 @@ pub async fn export_queue(
     exported.with_context(cannot)
 }
 
+/// How many saves only this stopped workstation has.
+pub fn count_unsent_saves(enrolment: &Enrolment, settings: Settings) -> anyhow::Result<usize> {
+    let scratch = tempfile::tempdir_in(&enrolment.folder)?;
+    let copy = prepare(&enrolment.folder, scratch.path())?;
+    let data = copy.as_ref().map_or(&*enrolment.folder, |(_, copy)| copy.path());
+    let (_data_lock, local, ..) = recover(enrolment, data, settings)?;
+    let count =
+        local.peek(|drive| drive.committed_saves(false).chain(drive.unsent_saves()).count());
+    local.close();
+    ensure!(!data.join(set_aside::FOLDER).exists(), set_aside::EXPLANATION);
+    Ok(count)
+}
+
 /// Makes `folder`, with a passing copy of the queue in it if that is an earlier release's.
 fn prepare(data: &Path, folder: &Path) -> anyhow::Result<Option<(File, tempfile::TempDir)>> {
     let data_lock = lock_data_folder(data)?;
@@ -95,13 +108,16 @@ async fn write_saves(
     });
     let withheld = saves.extract_if(.., |(_, it)| it.withheld_for.is_some());
     let owners = BTreeSet::from_iter(withheld.filter_map(|(_, it)| it.withheld_for));
-    let mut exported = Vec::from_iter(owners.into_iter().map(|user| ExportedSave {
+    let mut exported = Vec::from_iter(owners.into_iter().map(|user| {
+        ExportedSave {
         path: String::new(),
         file: format!("the saves of {user}"),
-        problem: Some(format!(
+        problem: Some(
             "this workstation's user is not known to have their projects; mount the drive once \
-             with that access, or join again for {user}"
-        )),
+             with that access"
+                .into(),
+        ),
+    }
     }));
     // Every folder has its name first, so that no file or symlink is in its way.
     let mut taken = BTreeSet::new();

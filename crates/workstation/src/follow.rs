@@ -61,6 +61,10 @@ impl Following {
         self.watcher.expect(position);
     }
 
+    pub fn applied(&self) -> Option<Position> {
+        self.state.borrow().applied
+    }
+
     pub fn is_behind(&self) -> bool {
         self.watcher.is_behind()
     }
@@ -294,10 +298,10 @@ pub(crate) async fn watch_enrolment(parts: Arc<Parts>) {
 /// Tells the drive where a file has gone that has left its view.
 pub(crate) async fn locate(parts: Arc<Parts>, file: FileId) {
     let answer = ask::file(&parts, Query::File(file)).await;
-    parts.local.with_drive(|drive, _| match answer {
+    parts.local.with_drive(|drive, now| match answer {
         Ok(it) => drive.handle_located(file, it.deleted.is_none().then_some(it.entry.parent)),
         Err(HubError::Refused(_)) => drive.handle_located(file, None),
-        Err(_) => drive.handle_unlocated(file),
+        Err(_) => drive.handle_unlocated(now, file),
     });
 }
 

@@ -6,12 +6,11 @@
 
 mod anchor;
 pub(crate) mod gate;
-pub(crate) mod loans;
 
 use std::collections::{BTreeSet, VecDeque};
 use std::io::ErrorKind;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use anyhow::{Result, bail, ensure};
 use rushes_format::BlockId;
@@ -26,8 +25,9 @@ use crate::{Parts, ask};
 
 /// Every workstation hears of a round at the same moment, and they must not all list at once.
 const SPREAD_PER_MACHINE: Duration = Duration::from_millis(200);
-/// A purge spares what an absent workstation knew in another project at its last renewal.
+/// An absent workstation holds whatever has been current since its last renewal.
 const RENEWAL_INTERVAL: Duration = Duration::from_hours(4);
+const ANCHOR_CHECK_INTERVAL: Duration = Duration::from_mins(1);
 const LISTINGS_AT_ONCE: usize = 4;
 const FIRST_RETRY_DELAY: Duration = Duration::from_secs(1);
 const MAX_RETRY_DELAY: Duration = Duration::from_hours(1);
@@ -67,13 +67,28 @@ fn note_shown(parts: &Parts, shown: &mut VecDeque<(Time, BlockId)>, root: BlockI
 }
 
 pub(crate) async fn run(parts: Arc<Parts>) {
-    while !parts.gate.anchor.holds() {
-        parts.hub.online().await;
-        match refresh_folders(&parts).await {
-            Ok(_) => anchor_view(&parts).await,
-            Err(_) => sleep(FIRST_RETRY_DELAY).await,
+    // This records the present id, so that a later one can take over what it holds.
+    parts.local.with_drive(|drive, _| drive.former_ids());
+    tokio::join!(keep_anchored(&parts), keep_renewing(&parts));
+}
+
+/// Renewals set the anchor too, but an idle studio has none, and their timer stops while a laptop sleeps.
+async fn keep_anchored(parts: &Arc<Parts>) {
+    loop {
+        while !parts.gate.anchor.is_within(2 * RENEWAL_INTERVAL) {
+            parts.hub.online().await;
+            let began = SystemTime::now();
+            match refresh_folders(parts).await {
+                Ok(_) => anchor_view(parts, began).await,
+                Err(_) if parts.gate.anchor.holds() => break,
+                Err(_) => sleep(FIRST_RETRY_DELAY).await,
+            }
         }
+        drop(tokio::time::timeout(ANCHOR_CHECK_INTERVAL, parts.gate.wants_anchor.notified()).await);
     }
+}
+
+async fn keep_renewing(parts: &Arc<Parts>) {
     let (mut rosters, mut renewed_at, mut delay) = (parts.hub.roster(), 0, FIRST_RETRY_DELAY);
     let mut operations = None;
     loop {
@@ -85,7 +100,7 @@ pub(crate) async fn run(parts: Arc<Parts>) {
         let machines = parts.swarm.office().roster().members().len() as u32;
         sleep((SPREAD_PER_MACHINE * machines).mul_f64(rand::random())).await;
         parts.hub.online().await;
-        match renew(&parts, Time(epoch), operations.filter(|_| epoch == renewed_at)).await {
+        match renew(parts, Time(epoch), operations.filter(|_| epoch == renewed_at)).await {
             Ok(count) => (renewed_at, operations, delay) = (epoch, Some(count), FIRST_RETRY_DELAY),
             Err(_) if epoch == renewed_at => {}
             Err(error) => {
@@ -108,12 +123,17 @@ async fn renew(parts: &Arc<Parts>, epoch: Time, idle_at: Option<u64>) -> Result<
     if idle_at == Some(totals.operations) {
         return Ok(totals.operations);
     }
+    let formerly = parts.local.with_drive(|drive, _| drive.former_ids());
+    if !formerly.is_empty() {
+        parts.hub.manage(Action::Keep(Keeping::TakeOverLoans(formerly))).await?;
+    }
+    let began = SystemTime::now();
     let standing_by = refresh_folders(parts).await?;
     forget_dropped_snapshots(parts).await?;
     let mut shown = parts.shown_versions.0.lock().await;
     let mut roots = roots_in_use(parts).await?;
     roots.extend(shown.iter().map(|(_, root)| *root).chain(standing_by));
-    anchor_view(parts).await;
+    anchor_view(parts, began).await;
     let renewal = Keeping::Renew { since: totals.time, roots: Vec::from_iter(roots) };
     parts.hub.manage(Action::Keep(renewal)).await?;
     shown.retain(|(shown_in, _)| epoch.since(*shown_in) < ROUND_INTERVAL);
@@ -121,10 +141,10 @@ async fn renew(parts: &Arc<Parts>, epoch: Time, idle_at: Option<u64>) -> Result<
 }
 
 /// No crash brings back a listing, or a save, from before this, and a backup that does so is noticed.
-async fn anchor_view(parts: &Arc<Parts>) {
+async fn anchor_view(parts: &Arc<Parts>, date: SystemTime) {
     parts.local.journal.durable(parts.local.journal.mark()).await;
     let parts = parts.clone();
-    drop(tokio::task::spawn_blocking(move || parts.gate.anchor.set()).await);
+    drop(tokio::task::spawn_blocking(move || parts.gate.anchor.set(date)).await);
 }
 
 /// Afterwards every entry here is as it was at the call, or later. Returns the roots of the earlier
@@ -156,16 +176,12 @@ async fn forget_dropped_snapshots(parts: &Parts) -> Result<()> {
 }
 
 pub(crate) async fn roots_in_use(parts: &Arc<Parts>) -> Result<BTreeSet<BlockId>> {
-    look(parts, |it| Ok(&BTreeSet::from_iter(it.readers.open_roots()) | &unsent_roots(it)?)).await
-}
-
-async fn look(
-    parts: &Arc<Parts>,
-    find_roots: fn(&Parts) -> Result<BTreeSet<BlockId>>,
-) -> Result<BTreeSet<BlockId>> {
     let parts = parts.clone();
+    let find = move || -> Result<_> {
+        Ok(&BTreeSet::from_iter(parts.readers.open_roots()) | &unsent_roots(&parts)?)
+    };
     // A content can pass between a handle, a draft and the queue while they are looked through.
-    tokio::task::spawn_blocking(move || Ok(&find_roots(&parts)? | &find_roots(&parts)?)).await?
+    tokio::task::spawn_blocking(move || Ok(&find()? | &find()?)).await?
 }
 
 /// Those that drafts and saves refer to.

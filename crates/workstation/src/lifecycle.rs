@@ -110,7 +110,6 @@ impl Workstation {
         parts.spawn(publish::freeing::run(parts.clone()));
         parts.spawn(publish::blockless::run(parts.clone()));
         parts.spawn(crate::holds::run(parts.clone()));
-        parts.spawn(crate::holds::loans::run(parts.clone()));
         parts.spawn(archive::run(parts.clone()));
         parts.spawn(publish::setbacks::run(parts.clone()));
         parts.spawn(network::follow_roster(parts.clone(), stores));
@@ -141,6 +140,7 @@ impl Workstation {
         let _ = timeout(LAST_SAVES_TIMEOUT, last_saves).await;
         self.0.stopped.cancel();
         self.0.publisher.cancel_all();
+        report::last(&self.0).await;
         self.0.scopes.stop();
         swarm.shut_down().await;
         local.close();

@@ -242,7 +242,7 @@ impl Local {
             }
         };
         match need {
-            Need::Release { until, .. } => {
+            Need::Release { until, .. } | Need::Crossing { until, .. } => {
                 drop(tokio::time::timeout_at((self.started + until).into(), met).await)
             }
             Need::Listing(_) | Need::Decision(_) => met.await,

@@ -151,6 +151,13 @@ impl Workstation {
         }
     }
 
+    /// Waits for everyone's earlier commits, unless the hub is away or does not say.
+    pub async fn await_hub(&self) {
+        if self.0.hub.is_online() {
+            timeout(PATIENCE, follow::catch_up_drive(&self.0)).await.ok();
+        }
+    }
+
     /// Before a look at the drive, waits for everyone's earlier commits if this machine is set to.
     pub async fn await_news(&self) {
         let parts = &self.0;

@@ -1,6 +1,8 @@
 //! Listing and revoking machines and invitations.
 
-use anyhow::{Context, Result, bail};
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, bail, ensure};
 use rushes_format::Role;
 use rushes_hub_api::Token;
 use rushes_ledger::{Action, Invitation, InvitationId, Member, Query, is_same_label};
@@ -9,6 +11,10 @@ use serde_json::json;
 
 use super::output::Output;
 use crate::session::Session;
+
+/// Covers the hub's change to another store.
+const MAX_WAIT_FOR_STORE: Duration = Duration::from_secs(10);
+const CHECK_INTERVAL: Duration = Duration::from_millis(100);
 
 pub async fn list(session: &Session, output: Output) -> Result<()> {
     let mut machines = session.hub.machines().await.context("cannot list the machines")?;
@@ -36,6 +42,7 @@ pub async fn revoke(session: &Session, name: &str) -> Result<()> {
     let member = only_one_named(&members, name)?;
     let open =
         invitations(session).await.with_context(|| format!("cannot revoke {}", member.name))?;
+    let was_recording = session.hub.status().await.is_ok_and(|it| it.commits_wait_for.is_none());
     let revoked = session.hub.revoke(member.id).await;
     revoked.with_context(|| format!("cannot revoke {}", member.name))?;
     say!("Revoked {}. It can join again only with a new invitation.", member.name)?;
@@ -44,14 +51,35 @@ pub async fn revoke(session: &Session, name: &str) -> Result<()> {
         say!("That was the only store. Until another joins, nothing is archived or backed up.")?;
     }
     // A machine that has revoked itself can ask no more.
-    if !open.is_empty() && member.id != session.enrolment.member.id {
+    let is_own = member.id == session.enrolment.member.id;
+    if !open.is_empty() && !is_own {
         let left = invitations(session).await?.len();
         let withdrawn = open.len().saturating_sub(left);
         say!(
             "Invitations withdrawn with it: {withdrawn}. Still open: {left}; see `rushes admin invitations`."
         )?;
     }
+    let is_recorded = if is_own { was_recording } else { wait_until_recorded(session).await? };
+    ensure!(
+        is_recorded,
+        "no store has recorded this yet, and a restore would undo it. Start a store, and see \
+         `rushes admin status`; if the hub is restored first, revoke {} again",
+        member.name
+    );
     Ok(())
+}
+
+async fn wait_until_recorded(session: &Session) -> Result<bool> {
+    let began = Instant::now();
+    loop {
+        let status = session.hub.status().await;
+        let status = status
+            .context("cannot tell whether a store has recorded it; see `rushes admin status`")?;
+        if !status.has_unrecorded_revocation || began.elapsed() >= MAX_WAIT_FOR_STORE {
+            return Ok(!status.has_unrecorded_revocation);
+        }
+        tokio::time::sleep(CHECK_INTERVAL).await;
+    }
 }
 
 /// A replica that is being replaced shares its name with the newcomer, and either may be meant.

@@ -2,6 +2,7 @@
 
 mod access;
 mod audit;
+mod let_go;
 mod machines;
 mod output;
 mod purge;
@@ -39,6 +40,8 @@ enum Task {
     /// List the enrolled machines
     Machines,
     /// Shut a machine out for good. The hub, the store and its peers all refuse it
+    ///
+    /// With the bucket away it takes effect at once, but exits non-zero: a restore would undo it.
     Revoke {
         /// Its name in `rushes admin machines`, or its id there with `--json`
         machine: String,
@@ -70,6 +73,10 @@ enum Task {
         #[arg(value_parser = parse_drive_path)]
         path: DrivePath,
     },
+    /// After a restore or an override, grant reservations though some workstations have not been online
+    ///
+    /// One of those may hold a reservation that the hub has lost. Its saves under that become conflicts.
+    AllowReservations,
     /// Print who did what, oldest first
     Audit(audit::Audit),
     /// Show, preview or set how long a project keeps old versions and deleted files
@@ -80,11 +87,8 @@ enum Task {
     Collect(retention::Collect),
     /// Destroy a deleted project and all its history, in a week or at once
     Purge(purge::Purge),
-    /// Stop keeping old versions for a workstation that will not come back
-    LetGo {
-        /// Its name, or its id
-        machine: String,
-    },
+    /// Stop keeping old versions, or one purge's blocks, for a workstation that will not come back
+    LetGo(let_go::LetGo),
     /// Have the store read and check every block of every version
     Verify {
         /// From the top of the drive
@@ -103,7 +107,7 @@ impl Admin {
         match self.task {
             Task::Status => status::show(folder, output).await,
             Task::Machines => machines::list(&session.await?, output).await,
-            Task::Revoke { machine } => revoke(&session.await?, &machine).await,
+            Task::Revoke { machine } => machines::revoke(&session.await?, &machine).await,
             Task::Readdress(addresses) => readdress(load_enrolment(folder)?, &addresses).await,
             Task::Invitations => machines::list_invitations(&session.await?, output).await,
             Task::Uninvite { invitation } => machines::uninvite(&session.await?, &invitation).await,
@@ -113,25 +117,16 @@ impl Admin {
             Task::SignIn(sign_in) => sign_in.run(&session.await?).await,
             Task::Reservations => reservations::list(&session.await?, output).await,
             Task::Break { path } => reservations::end(&session.await?, &path).await,
+            Task::AllowReservations => reservations::allow(&session.await?).await,
             Task::Audit(audit) => audit.run(&session.await?, output).await,
             Task::Retain(retain) => retain.run(&session.await?, output).await,
             Task::Quota(quota) => quota.run(&session.await?, output).await,
             Task::Collect(collect) => collect.run(&session.await?, output).await,
             Task::Purge(purge) => purge.run(&session.await?, output).await,
-            Task::LetGo { machine } => retention::give_up(&session.await?, &machine).await,
+            Task::LetGo(let_go) => let_go.run(&session.await?).await,
             Task::Verify { path, resume } => {
                 verify::run(&session.await?, &path, resume, output).await
             }
         }
     }
-}
-
-async fn revoke(session: &Session, machine: &str) -> Result<()> {
-    machines::revoke(session, machine).await?;
-    if session.hub.status().await.is_ok_and(|it| it.has_unrecorded_revocation) {
-        rushes_terminal::say!(
-            "No store has recorded this yet. If the hub is restored before one is back, repeat it."
-        )?;
-    }
-    Ok(())
 }

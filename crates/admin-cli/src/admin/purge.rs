@@ -1,7 +1,9 @@
 //! `rushes admin purge`.
 
 mod choosing;
+pub mod pending;
 mod rounds;
+pub mod unerased;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -13,9 +15,10 @@ use rushes_ledger::{
     Time,
 };
 use rushes_store::{Fullness, StoreClient};
-use rushes_terminal::{print_json, say};
-use serde::Serialize;
+use rushes_terminal::{inert, print_json, say};
+use serde::{Serialize, Serializer};
 
+use self::pending::Pending;
 use super::output::Output;
 use super::retention::{Outcome, appraise, spinner};
 use crate::session::{Session, parse_drive_path};
@@ -37,7 +40,8 @@ pub struct Purge {
     /// Which project, if several have had that name. They are listed when that is so
     #[arg(long)]
     id: Option<FileId>,
-    /// Do not wait a week, and return when its blocks have left the bucket
+    /// Do not wait a week, and return when its names have gone. Its blocks go too, unless a
+    /// workstation may still need them
     #[arg(long)]
     now: bool,
     /// Confirm --now, which cannot be undone
@@ -58,10 +62,21 @@ struct Report {
     /// They may still have its names, keys and blocks.
     absent_workstations: Vec<String>,
     due: Option<String>,
+    /// When its names and keys went.
+    erased: Option<String>,
+    /// The same, once its blocks have gone too.
     purged: Option<String>,
+    #[serde(serialize_with = "serialize_pending")]
+    pending: Option<Pending>,
     /// It covers whatever else had expired too.
     round: Option<Outcome>,
+    /// Where its names and keys still are, as of now.
+    not_erased: Vec<String>,
     out_of_reach: Vec<&'static str>,
+}
+
+fn serialize_pending<S: Serializer>(it: &Option<Pending>, to: S) -> Result<S::Ok, S::Error> {
+    it.as_ref().map(Pending::json).serialize(to)
 }
 
 impl Purge {
@@ -87,8 +102,11 @@ impl Purge {
             snapshots: snapshots.map(|it| it.name.to_string()).collect(),
             absent_workstations: absent_since(session, deleted).await?,
             due: None,
+            erased: None,
             purged: None,
+            pending: None,
             round: None,
+            not_erased: Vec::new(),
             out_of_reach: OUT_OF_REACH.into(),
         };
         if self.now && !self.yes {
@@ -104,19 +122,27 @@ impl Purge {
         });
         let ordered =
             session.hub.manage(order).await.with_context(|| format!("cannot purge {path}"))?;
-        let state =
-            async || state(session, project, ordered).await?.context("it has been called off");
-        let is_done = matches!(state().await?.stage, PurgeStage::Done(_));
-        if self.now && (!is_done || rounds::has_remains(session, ordered).await?) {
-            report.round = Some(rounds::run(session).await?);
+        let state = async || {
+            let (purge, position) = state(session, project, ordered).await?;
+            anyhow::Ok((purge.context("it has been called off")?, position))
+        };
+        let is_done = matches!(state().await?.0.stage, PurgeStage::Done(_));
+        if self.now && (!is_done || rounds::has_remains(session, project, ordered).await?) {
+            report.round = Some(rounds::run(session, project).await?);
             let _progress = spinner().with_message("erasing its names");
-            while matches!(state().await?.stage, PurgeStage::Collecting | PurgeStage::Erasing(_)) {
+            while matches!(state().await?.0.stage, PurgeStage::Collecting | PurgeStage::Erasing(_))
+            {
                 tokio::time::sleep(CHECK_INTERVAL).await;
             }
         }
-        let purge = state().await?;
+        let (purge, position) = state().await?;
         match purge.stage {
-            PurgeStage::Done(time) => report.purged = Some(time.to_string()),
+            PurgeStage::Done(time) => {
+                report.erased = Some(time.to_string());
+                report.pending = pending::of(&session.hub, project, position).await?;
+                report.not_erased = unerased::all(session, project, position).await?;
+                report.purged = report.erased.clone().filter(|_| report.pending.is_none());
+            }
             _ if purge.is_suspended() => bail!("{}", Order(purge)),
             _ if self.now => {
                 bail!("{path} is reserved or being archived, and will be purged once it is not")
@@ -193,9 +219,10 @@ async fn state(
     session: &Session,
     project: FileId,
     at: Position,
-) -> Result<Option<rushes_ledger::Purge>> {
-    match session.hub.query(Query::Purge(project), at).await?.value {
-        Answer::Purge(purge) => Ok(purge),
+) -> Result<(Option<rushes_ledger::Purge>, Position)> {
+    let answered = session.hub.query(Query::Purge(project), at).await?;
+    match answered.value {
+        Answer::Purge(purge) => Ok((purge, answered.position)),
         _ => bail!(HubError::wrong_reply()),
     }
 }
@@ -233,15 +260,24 @@ impl Report {
             say!("{project} will be purged after {due}. To keep it, restore it or pass --cancel.")?;
         }
         self.purged.iter().try_for_each(|time| say!("{project} was purged at {time}."))?;
+        if let Some((time, pending)) = self.erased.as_ref().zip(self.pending.as_ref()) {
+            say!("The names and keys of {project} were erased at {time}.")?;
+            say!("{}", inert(&pending.to_string()))?;
+        }
         say!("That is the one with id {}, deleted at {}.", self.id, self.deleted)?;
         self.round.iter().try_for_each(Outcome::show)?;
         self.holders().try_for_each(|line| say!("{line}"))?;
         if self.round.as_ref().is_some_and(Outcome::has_held_blocks)
+            && self.pending.is_none()
             && !self.absent_workstations.is_empty()
         {
             say!(
                 "Blocks that stay for those go once they are back, or see `rushes admin let-go --help`."
             )?;
+        }
+        if !self.not_erased.is_empty() {
+            say!("Not erased (run this again to see what is left):")?;
+            self.not_erased.iter().try_for_each(|what| say!("- {}", inert(what)))?;
         }
         say!("A purge does not reach:")?;
         self.out_of_reach.iter().try_for_each(|what| say!("- {what}"))

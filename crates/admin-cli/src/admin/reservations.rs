@@ -37,6 +37,15 @@ pub async fn end(session: &Session, path: &DrivePath) -> Result<()> {
     Ok(())
 }
 
+pub async fn allow(session: &Session) -> Result<()> {
+    let absent = session.hub.status().await?.unreported.join(", ");
+    session.hub.manage(Action::AllowReservations).await.context("cannot allow reservations")?;
+    match absent.is_empty() {
+        true => say!("Reservations were waiting for nobody."),
+        false => say!("Reservations no longer wait for {}.", rushes_terminal::inert(&absent)),
+    }
+}
+
 async fn free_lock_file(session: &Session, path: &DrivePath) -> Result<()> {
     match session.hub.manage(Action::BreakClaim(path.clone())).await {
         Err(HubError::Refused(Refusal::NotFound)) => {

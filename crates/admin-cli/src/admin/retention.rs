@@ -1,4 +1,4 @@
-//! `rushes admin retain`, `collect` and `let-go`.
+//! `rushes admin retain` and `collect`.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
@@ -8,8 +8,8 @@ use bytesize::ByteSize;
 use indicatif::ProgressBar;
 use rushes_hub_api::HubError;
 use rushes_ledger::{
-    Action, Answer, Appraisal, Collection, Cursor, DrivePath, FileId, Keeping, Member, Policy,
-    Position, Query, Retention, Round, Tenure, VersionId, is_same_label,
+    Action, Answer, Appraisal, Collection, Cursor, DrivePath, FileId, Keeping, Policy, Position,
+    Query, Retention, Round, Tenure, VersionId, is_same_label,
 };
 use rushes_terminal::{print_json, say, typed};
 use serde::Serialize;
@@ -358,7 +358,7 @@ impl Outcome {
             expired_versions: earlier.expired_versions + self.expired_versions,
             deleted_objects: earlier.deleted_objects + self.deleted_objects,
             deleted_bytes: earlier.deleted_bytes + self.deleted_bytes,
-            shared_blocks: earlier.shared_blocks + self.shared_blocks,
+            shared_blocks: earlier.shared_blocks.max(self.shared_blocks),
             ..self
         }
     }
@@ -395,29 +395,4 @@ impl Outcome {
             self.unreadable.join("\n  ")
         )
     }
-}
-
-/// A machine's name may have been that of several, which were revoked in turn.
-pub async fn give_up(session: &Session, name: &str) -> Result<()> {
-    let is_meant = |it: &Member| is_same_label(name, &it.name) || it.id.to_string() == name;
-    let mut members = session.all_members().await?;
-    members.retain(|it| it.user.is_some() && is_meant(it));
-    ensure!(!members.is_empty(), "no workstation is named {name:?}; see `rushes admin machines`");
-    let [member] = &members[..] else {
-        let describe = |it: &Member| {
-            let state = it.revoked.map_or("in use".into(), |time| format!("revoked {time}"));
-            format!("\n  {}: joined {}, {state}", it.id, it.joined)
-        };
-        let all = String::from_iter(members.iter().map(describe));
-        bail!("several workstations have been named {name:?}; give the id of one:{all}")
-    };
-    let machines = session.hub.machines().await?;
-    ensure!(
-        !machines.iter().any(|it| it.online && it.member.id == member.id),
-        "{name} is running, and lets go by itself after the next round"
-    );
-    session.hub.manage(Action::Keep(Keeping::GiveUp(member.id))).await?;
-    say!(
-        "{name} no longer holds any version. If it comes back with a save that was built on one which has expired, that save may be set aside as damaged."
-    )
 }

@@ -1,5 +1,7 @@
 //! `rushes admin status`. It asks every replica itself, because it matters most with no leader.
 
+mod losses;
+
 use std::path::Path;
 use std::time::Duration;
 
@@ -13,8 +15,10 @@ use rushes_wire::Identity;
 use serde_json::json;
 use tokio::sync::watch;
 
+use self::losses::Losses;
 use super::output::Output;
-use super::purge::{Order, orders};
+use super::purge::pending::{self, Pending};
+use super::purge::{Order, orders, unerased};
 use crate::replicas::ask;
 use crate::session::load_enrolment;
 
@@ -51,10 +55,13 @@ pub async fn show(folder: Option<&Path>, output: Output) -> Result<()> {
         );
     };
     let backup = leads(status).then_some(&status.backup);
-    let (size, purges) = match HubClient::for_command(&enrolment) {
-        Ok(hub) if leads(status) => tokio::join!(ask_bucket_size(&hub), ask_purges(&hub)),
-        _ => (None, None),
+    let (size, purges, losses) = match HubClient::for_command(&enrolment) {
+        Ok(hub) if leads(status) => {
+            tokio::join!(ask_bucket_size(&hub), ask_purges(&hub), ask_losses(&hub))
+        }
+        _ => (None, None, None),
     };
+    let unerased = Vec::from_iter(answers.iter().flatten().flat_map(unerased::in_replica));
     if output.json {
         return print_json(&json!({
             "leader": status.leader,
@@ -64,6 +71,7 @@ pub async fn show(folder: Option<&Path>, output: Output) -> Result<()> {
             "awaits_bucket": status.commits_wait_for.is_some(),
             "commits_wait_for": status.commits_wait_for,
             "unrecorded_revocation": status.has_unrecorded_revocation,
+            "reservations_wait_for": status.unreported,
             "position": status.position,
             "last_backup": backup.and_then(|backup| Some(backup.newest?.to_string())),
             "backup_failure": backup.and_then(|backup| backup.failure.as_ref()),
@@ -76,7 +84,10 @@ pub async fn show(folder: Option<&Path>, output: Output) -> Result<()> {
                 "growth_bytes": it.bytes.checked_signed_diff(it.bytes_then),
                 "growth_since": it.since.to_string(),
             })),
-            "purges": purges.map(|all| Vec::from_iter(all.iter().map(Order::json))),
+            "purges": purges.as_ref().map(|it| Vec::from_iter(it.0.iter().map(Order::json))),
+            "pending_purges": purges.map(|it| Vec::from_iter(it.1.iter().map(Pending::json))),
+            "purged_names_still_in": unerased,
+            "lacking": losses.as_ref().map(Losses::json),
             "replicas": rows,
         }));
     }
@@ -90,6 +101,12 @@ pub async fn show(folder: Option<&Path>, output: Output) -> Result<()> {
     }
     if status.has_unrecorded_revocation {
         say!("A revocation is in force, but no store has recorded it yet.")?;
+    }
+    if !status.unreported.is_empty() {
+        say!(
+            "New reservations: WAITING for {} to be online, or for `rushes admin allow-reservations`",
+            inert(&status.unreported.join(", "))
+        )?;
     }
     if backup.is_some_and(|backup| backup.cannot_fence) {
         say!(
@@ -105,9 +122,14 @@ pub async fn show(folder: Option<&Path>, output: Output) -> Result<()> {
         let (size, change) = (ByteSize(bytes), ByteSize(bytes.abs_diff(bytes_then)));
         say!("Stored: {size} of blocks at {measured}, {change} {way} than at {since}")?;
     }
-    for order in purges.iter().flatten() {
-        say!("{}", inert(&order.to_string()))?;
+    let (orders, pending) = purges.unwrap_or_default();
+    for line in orders.iter().map(Order::to_string).chain(pending.iter().map(Pending::to_string)) {
+        say!("{}", inert(&line))?;
     }
+    for place in &unerased {
+        say!("A purged project's names are still in {}", inert(place))?;
+    }
+    losses.as_ref().map_or(Ok(()), Losses::show)?;
     for trouble in &bucket_trouble {
         say!("Bucket: {}", inert(trouble))?;
     }
@@ -121,8 +143,14 @@ async fn ask_bucket_size(hub: &HubClient) -> Option<BucketSize> {
     BucketSize::latest(&machines.ok()?.ok()?)
 }
 
-async fn ask_purges(hub: &HubClient) -> Option<Vec<Order>> {
-    tokio::time::timeout(LEADER_PATIENCE, orders(hub, Default::default())).await.ok()?.ok()
+async fn ask_purges(hub: &HubClient) -> Option<(Vec<Order>, Vec<Pending>)> {
+    let any = Default::default();
+    let both = async { tokio::try_join!(orders(hub, any), pending::all(hub, any)) };
+    tokio::time::timeout(LEADER_PATIENCE, both).await.ok()?.ok()
+}
+
+async fn ask_losses(hub: &HubClient) -> Option<Losses> {
+    tokio::time::timeout(LEADER_PATIENCE, Losses::ask(hub)).await.ok()?
 }
 
 /// What each store that answers has to say against its bucket.
@@ -144,13 +172,16 @@ fn describe_backup(backup: &BackupStatus) -> String {
     }
 }
 
-fn leads(status: &HubStatus) -> bool {
+pub(super) fn leads(status: &HubStatus) -> bool {
     status.leader.as_ref() == Some(&status.replica)
 }
 
 fn state_of(status: &HubStatus) -> String {
     match &status.waiting_for {
         Some(what) => format!("waiting for {what}"),
+        None if status.is_unvouched => {
+            "waiting for the bucket to show that it is up to date".into()
+        }
         None if leads(status) => "leading".into(),
         None if status.is_learner => "catching up".into(),
         None => "following".into(),

@@ -7,6 +7,7 @@
 
 mod file;
 mod folder;
+mod privacy;
 
 use std::collections::BTreeSet;
 use std::ffi::OsString;
@@ -55,6 +56,12 @@ pub struct Import {
     // journal/bugs/T4-import-overwrite-silent.md.
     #[arg(long)]
     overwrite: bool,
+    /// Also import what not everyone may read in the source. Every viewer of the project will see it
+    // Gains a whole copy of a share that is closed by its modes; there is no figure to measure. Off
+    // because the drive has no owners. Turn it on when the project's viewers may see everything. See
+    // journal/bugs/X3-import-shares-private-folders.md.
+    #[arg(long)]
+    include_private: bool,
     /// Print JSON, for scripts
     #[arg(long)]
     json: bool,
@@ -82,6 +89,7 @@ struct Importer {
     settings: Settings,
     jobs: usize,
     overwrite: bool,
+    include_private: bool,
     bar: ProgressBar,
     unfinished: Mutex<Vec<folder::Unfinished>>,
     /// They go last, as they say that the rest has arrived.
@@ -126,6 +134,9 @@ impl Import {
             !session.path.starts_with(&source),
             "the destination is inside the source; choose another"
         );
+        if !self.include_private {
+            privacy::require_public(&source, &source.metadata()?)?;
+        }
         let mut unfinished = Vec::new();
         if !session.path.is_dir() {
             let made = fs::create_dir_all(session.path.parent().unwrap_or(&session.path));
@@ -153,6 +164,7 @@ impl Import {
             settings,
             jobs,
             overwrite,
+            include_private: self.include_private,
             bar,
             unfinished: unfinished.into(),
             markers: Mutex::default(),
@@ -230,6 +242,9 @@ impl Importer {
              rename one"
         );
         let (source, found) = (entry.path(), entry.metadata()?);
+        if !self.include_private && (found.is_dir() || !self.settings.is_local(&name)) {
+            privacy::require_public(source, &found)?;
+        }
         if found.is_dir() {
             let unfinished = folder::make(source, &destination, self.overwrite)?;
             self.unfinished.lock().expect("no worker panicked").extend(unfinished);

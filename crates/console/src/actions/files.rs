@@ -58,7 +58,7 @@ pub async fn resolve(
         }
     };
     let change = Change::Resolve { file, current: seen.current, seen: seen.sides, keep };
-    submit(visitor.hub, vec![(drawn, change)]).await?;
+    submit(visitor.hub, vec![(drawn, change)]).await?.pop().transpose()?;
     let kept = if form.keep == "both" { format!("?kept={drawn}") } else { String::new() };
     Ok(Redirect::to(&(file_url(file) + &kept)))
 }
@@ -104,6 +104,7 @@ pub async fn warm(
         scope,
         at: None,
         cut,
+        relinks: None,
     })
     .await
 }

@@ -35,8 +35,11 @@ pub fn malformed() -> Refusal {
 }
 
 /// Each change has a number from [`drawn_once`], so the hub answers a repeat with the first outcome.
-/// All are tried. Returns the first refusal, or else the file that the first change landed on.
-async fn submit(hub: HubClient, changes: Vec<(u64, Change)>) -> PageResult<Option<FileId>> {
+/// All are tried. Returns the file that each landed on, or why it was refused.
+async fn submit(
+    hub: HubClient,
+    changes: Vec<(u64, Change)>,
+) -> PageResult<Vec<Result<Option<FileId>, Refusal>>> {
     let operation = |(incarnation, change)| {
         let (id, made) = (OpId { incarnation, sequence: 0 }, jiff::Timestamp::now().into());
         Operation { id, reservation: None, made, change }.into()
@@ -54,7 +57,7 @@ async fn submit(hub: HubClient, changes: Vec<(u64, Change)>) -> PageResult<Optio
         let batch = batch.iter().cloned().map(operation).collect();
         results.extend(hub.submit(batch, Position::default()).await?.value.into_iter().map(result));
     }
-    Ok(results.into_iter().collect::<Result<Vec<_>, _>>()?.first().copied().flatten())
+    Ok(results)
 }
 
 /// Confirms a change after which the visitor may be unable to open any page that would show it.

@@ -4,22 +4,45 @@ use std::collections::BTreeMap;
 
 use axum::Form;
 use axum::extract::Path;
-use axum::response::Redirect;
+use axum::response::{IntoResponse, Redirect, Response};
 use maud::{Markup, html};
 use rushes_hub_api::{HubError, Undeleting};
-use rushes_ledger::{Answer, Change, Entry, FileId, Located, OpId, Position, Query, Refusal};
-use serde::Deserialize;
+use rushes_ledger::{
+    Answer, Change, DrivePath, Entry, FileId, Located, OpId, Position, Purge, Query, Refusal,
+};
+use serde::{Deserialize, Serialize};
 
 use super::{drawn_once, malformed, submit};
 use crate::error::PageResult;
-use crate::pages::files::{locate, parse_id};
+use crate::pages::files::{Projects, locate, parse_id};
 use crate::sessions::Visitor;
-use crate::view::layout::{form_nonce, form_token};
+use crate::view::layout::{Refresh, form_nonce, form_token, frame};
 use crate::view::parts::{count, file_link, file_url};
 
 /// They are all in this replica's memory meanwhile.
 const MAX_FILES_RESTORED: usize = 200_000;
 const MAX_RENAMED_SHOWN: usize = 20;
+const MAX_REFUSALS_SHOWN: usize = 20;
+
+/// What a restore has done to its project's purge.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum PurgeChange {
+    Cancelled,
+    Suspended,
+}
+
+impl PurgeChange {
+    pub fn notice(self) -> Markup {
+        let text = match self {
+            Self::Cancelled => "The project was to be purged. That has been cancelled.",
+            Self::Suspended => {
+                "The project was to be purged. That is suspended until a studio admin orders it again."
+            }
+        };
+        html! { p.card.notice.warn role="status" { (text) } }
+    }
+}
 
 #[derive(Deserialize)]
 pub struct RestoreForm {
@@ -45,7 +68,7 @@ pub async fn restore(
     visitor: Visitor,
     Path(id): Path<String>,
     Form(form): Form<RestoreForm>,
-) -> PageResult<Redirect> {
+) -> PageResult<Response> {
     visitor.session.check_form(&form.token)?;
     let (file, version) = (parse_id(&id)?, form.version);
     let (last, was_live): (OpId, bool) =
@@ -56,6 +79,9 @@ pub async fn restore(
     };
     let mut changes = vec![number(Change::Restore { file, version, base })];
     let (located, mut inside) = (locate(&visitor, file).await?, Vec::new());
+    let (path, project) =
+        (located.path.clone(), Projects::default().of(&visitor, &located.entry).await?);
+    let was_ordered = purge_of(&visitor, project).await?.is_some();
     if located.entry.is_folder() {
         inside = undeleting(&visitor).plan(located).await.map_err(with_advice)?;
         if inside.is_empty() && !is_repeat(&visitor, changes[0].0).await? {
@@ -74,11 +100,60 @@ pub async fn restore(
     }
     // A folder must not be left half restored because its tab was closed.
     let restoring = tokio::spawn(submit(visitor.hub.clone(), changes));
-    let restored = restoring.await.expect("it does not panic")?.unwrap_or(file);
+    let results = restoring.await.expect("it does not panic")?;
+    let paths = [&path].into_iter().chain(inside.iter().map(|it| &it.path));
+    let refused = paths.zip(&results).filter_map(|(path, it)| Some((path, it.as_ref().err()?)));
+    let refused = Vec::from_iter(refused);
+    if refused.len() == results.len() {
+        return Err(refused[0].1.clone().into());
+    }
+    let purge = match purge_of(&visitor, project).await? {
+        None => was_ordered.then_some(PurgeChange::Cancelled),
+        Some(it) => it.is_suspended().then_some(PurgeChange::Suspended),
+    };
+    let restored = results[0].clone().ok().flatten().unwrap_or(file);
     let renamed = renamed(&visitor, restored, &inside).await?;
+    if !refused.is_empty() {
+        let content = html! {
+            (partly(restored, &path, results.len(), &refused, renamed.len()))
+            @if let Some(purge) = purge { (purge.notice()) }
+        };
+        return Ok(frame(&visitor.session, None, Refresh::Still, content).into_response());
+    }
     let named = Vec::from_iter(renamed.iter().take(MAX_RENAMED_SHOWN).map(FileId::to_string));
     let (url, more) = (file_url(restored), renamed.len() - named.len());
-    Ok(Redirect::to(&format!("{url}?restored=true&renamed={}&more={more}", named.join(","))))
+    let purge = serde_urlencoded::to_string([("purge", purge)]).expect("plain data");
+    let url = format!("{url}?restored=true&renamed={}&more={more}&{purge}", named.join(","));
+    Ok(Redirect::to(&url).into_response())
+}
+
+async fn purge_of(visitor: &Visitor, project: FileId) -> PageResult<Option<Purge>> {
+    match visitor.hub.query(Query::Purge(project), Position::default()).await?.value {
+        Answer::Purge(purge) => Ok(purge),
+        _ => Err(HubError::wrong_reply().into()),
+    }
+}
+
+fn partly(
+    folder: FileId,
+    path: &DrivePath,
+    tried: usize,
+    refused: &[(&DrivePath, &Refusal)],
+    renamed: usize,
+) -> Markup {
+    let (back, unshown) = (tried - refused.len(), refused.len().saturating_sub(MAX_REFUSALS_SHOWN));
+    html! {
+        section.card.notice.warn role="alert" { div {
+            h1 { "It has been restored in part" }
+            p { "Of " (count(tried as u64, "name")) " in " (file_link(folder, path)) ", " (back) " came back." }
+            @if renamed > 0 { p { (count(renamed as u64, "file")) " took a spare name." } }
+            @for (path, refusal) in refused.iter().take(MAX_REFUSALS_SHOWN) {
+                p { bdi { (path.to_string()) } " did not: " (refusal.to_string()) "." }
+            }
+            @if unshown > 0 { p { "Nor did " (count(unshown as u64, "other name")) "." } }
+            p { "The rest is " a href={ (file_url(folder)) "/trash" } { "still in its trash" } "." }
+        } }
+    }
 }
 
 pub fn undeleting(visitor: &Visitor) -> Undeleting<'_> {

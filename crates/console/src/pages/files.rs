@@ -38,6 +38,7 @@ pub struct Done {
     renamed: String,
     #[serde(default)]
     more: u64,
+    purge: Option<restoring::PurgeChange>,
     /// See [`kept_files`].
     kept: Option<u64>,
 }
@@ -54,6 +55,10 @@ impl Projects {
         visitor: &Visitor,
         entry: &Entry,
     ) -> PageResult<Option<Access>> {
+        Ok(visitor.rights.access(self.of(visitor, entry).await?))
+    }
+
+    pub async fn of(&mut self, visitor: &Visitor, entry: &Entry) -> PageResult<FileId> {
         let mut project = if entry.is_folder() { entry.id } else { FileId::ROOT };
         let mut above = entry.parent;
         while above != FileId::ROOT {
@@ -64,7 +69,7 @@ impl Projects {
             };
             self.parents.insert(project, above);
         }
-        Ok(visitor.rights.access(project))
+        Ok(project)
     }
 }
 
@@ -113,6 +118,7 @@ pub async fn show(
         h1.name { bdi { (entry.name.to_string()) } }
         @if is_run_by_visitor && done.granted { p.card.notice.good role="status" { "Their access has been set." } (people::unrecorded(&visitor).await) }
         @if done.restored && deleted.is_none() { (restoring::report(&visitor, &entry, &done.renamed, done.more).await?) }
+        @if let Some(purge) = done.purge { (purge.notice()) }
         @if let Some(drawn) = done.kept { (kept_beside(&visitor, &entry, drawn).await) }
         @if let Some(reserved) = &reserved { (reservation(&visitor, entry.id, access, reserved)) }
         @if let Some(deletion) = &deleted {

@@ -5,7 +5,7 @@ use std::cmp::Reverse;
 use axum::extract::{Path, Query as Parameters};
 use maud::{Markup, html};
 use rushes_ledger::{
-    Access, DrivePath, FileId, Located, Name, NamePattern, Position, Query, Refusal,
+    Access, Cursor, DrivePath, FileId, Located, Name, NamePattern, Position, Query, Refusal,
 };
 use serde::{Deserialize, Serialize};
 
@@ -98,15 +98,18 @@ pub async fn trash(
 ) -> PageResult {
     let under = parse_id(&id)?;
     let (scope, pattern) = (scope(&visitor, under).await?, NamePattern::new(&sought.pattern()?)?);
-    let query = |from| Query::Trash { under, from };
-    let mut all: Vec<Located> = visitor.hub.query_pages(MAX_RECORDS_READ, query).await?;
+    let earlier = earlier_folders(&visitor, under).await?;
+    let folders = Vec::from_iter([under].into_iter().chain(earlier.iter().map(|it| it.entry.id)));
+    let mut all =
+        under_each(&visitor, &folders, |under, from| Query::Trash { under, from }).await?;
     let is_partial = all.len() >= MAX_RECORDS_READ;
+    all.extend(earlier);
     let mut revived = Vec::new();
     if sought.name.trim().is_empty() {
         rushes_ledger::keep_outermost_deletions(&mut all);
-        let hub = &visitor.hub;
-        revived = hub.query_pages(MAX_RECORDS_READ, |from| Query::Revived { under, from }).await?;
-        let last = hub.query_pages(MAX_RECORDS_READ, |from| Query::LastInTrash { under, from });
+        revived =
+            under_each(&visitor, &folders, |under, from| Query::Revived { under, from }).await?;
+        let last = under_each(&visitor, &folders, |under, from| Query::LastInTrash { under, from });
         rushes_ledger::gather_remainders(&mut all, &last.await?, &revived);
     }
     all.retain(|it| pattern.matches_name(&it.entry.name));
@@ -147,6 +150,36 @@ pub async fn trash(
         (links)
     };
     Ok(page(&visitor, Section::Files, Refresh::Still, content))
+}
+
+/// The deleted folders that had a live one's path, as after `rm -r out; mkdir out`.
+async fn earlier_folders(visitor: &Visitor, folder: FileId) -> PageResult<Vec<Located>> {
+    if folder == FileId::ROOT {
+        return Ok(Vec::new());
+    }
+    let Located { path, deleted: None, .. } = locate(visitor, folder).await? else {
+        return Ok(Vec::new());
+    };
+    let query = |_| Query::Occupants(path.clone());
+    let mut all: Vec<Located> = visitor.hub.query_pages(MAX_RECORDS_READ, query).await?;
+    all.retain(|it| it.deleted.is_some() && it.entry.is_folder());
+    Ok(all)
+}
+
+/// Stops once it has [`MAX_RECORDS_READ`].
+async fn under_each(
+    visitor: &Visitor,
+    folders: &[FileId],
+    query: fn(FileId, Cursor) -> Query,
+) -> PageResult<Vec<Located>> {
+    let mut all = Vec::new();
+    for &under in folders {
+        let room = MAX_RECORDS_READ.saturating_sub(all.len());
+        if room > 0 {
+            all.extend(visitor.hub.query_pages::<Located>(room, |from| query(under, from)).await?);
+        }
+    }
+    Ok(all)
 }
 
 async fn scope(visitor: &Visitor, folder: FileId) -> PageResult {

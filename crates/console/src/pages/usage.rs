@@ -70,11 +70,13 @@ pub async fn of_deleted_projects(visitor: &Visitor) -> PageResult {
     let query = |from| Query::Subfolders { folder: FileId::ROOT, from };
     let mut all: Vec<FolderUsage> = visitor.hub.query_pages(MAX_RECORDS_READ, query).await?;
     all.retain(|it| it.is_deleted && it.usage.all_bytes() > 0);
-    let rows = all.iter().map(|it| {
-        row(it.id, [file_link(it.id, &it.name), html! { (bytes(it.usage.all_bytes())) }])
+    let reports = try_join_all(all.iter().map(|it| visitor.hub.usage(it.id, Position::default())));
+    let rows = all.iter().zip(reports.await?).map(|(it, report)| {
+        let (size, growth) = (bytes(it.usage.all_bytes()), weeks_growth(&report));
+        row(it.id, [file_link(it.id, &it.name), html! { (size) }, html! { (growth) }])
     });
     Ok(
-        html! { @if !all.is_empty() { h2 { "Deleted projects" } (table(&["Name", ">Trash"], "", rows)) } },
+        html! { @if !all.is_empty() { h2 { "Deleted projects" } (table(&["Name", ">Trash", ">In a week"], "", rows)) } },
     )
 }
 

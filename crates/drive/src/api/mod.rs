@@ -8,7 +8,7 @@ pub use runtime::{
     Invalidation, Notice, QueuedChange, QueuedState, Source, Status, Task, Wanted, Writes,
 };
 pub use rushes_programs::terms::*;
-pub use rushes_programs::{Pruning, Settings, undoes};
+pub use rushes_programs::{Comparison, Pruning, Settings, compare_blocks, undoes};
 pub use rushes_rows::{Row, RowsInMemory, StoredRows};
 pub use stop::{Errno, Need, Refusal, Stop};
 pub use tickets::{RenameClaim, SnapshotTicket};

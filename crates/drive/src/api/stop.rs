@@ -22,6 +22,8 @@ pub enum Need {
     Listing(FileId),
     /// The hub's word on a lock or a lock file.
     Decision(OpId),
+    /// The hub's word on a folder's move to another project.
+    Crossing { op: OpId, until: Duration },
     /// A writer's `close` has returned, and its release is probably on its way.
     Release { draft: DraftId, until: Duration },
 }

@@ -33,11 +33,12 @@ impl SnapshotTicket {
     }
 }
 
-/// A rename to a lock's name, which the hub may give to another workstation.
+/// A rename that needs the hub's word: to a lock's name, or of a folder to another project.
 #[derive(Clone, Debug)]
 pub struct RenameClaim {
     pub(crate) step: OpId,
     pub(crate) node: NodeId,
     pub(crate) from: rushes_ledger::Place,
     pub(crate) to: rushes_ledger::Place,
+    pub(crate) changes_project: bool,
 }

@@ -1,6 +1,6 @@
 //! Which of a program's changes can be committed before its call returns.
 
-use rushes_ledger::OpId;
+use rushes_ledger::{OpId, Spot};
 use rushes_programs::is_backup_place;
 
 use crate::{Drive, NodeId, Now};
@@ -55,6 +55,24 @@ impl Drive {
             Some(id)
         };
         turns.into_iter().flatten().filter_map(send).collect()
+    }
+
+    pub fn spot_of(&self, node: NodeId) -> Option<Spot> {
+        Some(self.shown_as(node)?.place.spot())
+    }
+
+    /// Tells whether a name has a save, or any other change of its file, that will commit by itself.
+    /// Making it can take a pass over the queue.
+    pub fn sending(&self) -> impl Fn(&Spot) -> bool {
+        let stuck = self.queue.behind_holds();
+        move |spot| {
+            let mut drafts = self.drafts.ids_at(spot).into_iter().map(|it| &self.drafts.all[&it]);
+            let is_on_its_way =
+                |turn| !self.queue.ops[&turn].is_local() && !stuck.contains_key(&turn);
+            self.can_commit()
+                && (drafts.any(|it| it.mark.is_some() && !it.is_local)
+                    || self.queue.last_at(spot).is_some_and(is_on_its_way))
+        }
     }
 
     pub fn delivery_of(&self, op: OpId) -> Delivery {

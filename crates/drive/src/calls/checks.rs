@@ -174,7 +174,9 @@ impl Drive {
         place: &Place,
         why: Option<Objection>,
     ) -> Result<(), Stop> {
-        let Some((errno, reason)) = why else { return Ok(()) };
+        let revoked = self.revocation().map(|it| (Errno::Forbidden, it.into()));
+        let crossing = self.undecided_crossing(now, place)?.map(|it| (Errno::Busy, it.into()));
+        let Some((errno, reason)) = revoked.or(why).or(crossing) else { return Ok(()) };
         self.tell_refusal(now, self.path_to(place), &reason);
         Err(errno.because(reason))
     }

@@ -97,6 +97,7 @@ impl Drive {
             None if is_last => self.finish_draft(now, id),
             None => {}
         }
+        self.close_version_if_left(now, id);
         ticket
     }
 
@@ -146,6 +147,7 @@ impl Drive {
                     self.mark(now, (id, part), content, saved, run.map(|it| (it, is_growing)));
                     let live = &mut self.drafts.all.edit_volatile(&id).expect("it is marked").live;
                     (live.marked_by, live.emptied, live.killed) = (by, emptied, None);
+                    live.opened_by = by.filter(|_| occasion == Occasion::Send && !has_gone);
                 }
                 if occasion != Occasion::Unfinished && !is_only_start {
                     // It is another writer's save too, so this one may not supersede it.
@@ -170,6 +172,7 @@ impl Drive {
         if is_sent {
             self.send_mark(now, id);
         }
+        self.close_version_if_left(now, id);
         if is_last {
             self.finish_draft(now, id);
         }
@@ -237,6 +240,7 @@ impl Drive {
         if self.drafts.all.get(&id).is_some_and(|draft| draft.live.tickets == 0) {
             self.send_mark(now, id);
             self.end_growth(now, id);
+            self.close_version_if_left(now, id);
             self.queue.stop_awaiting_save(&self.drafts.all[&id].place.spot());
             self.judge_mut().drop_ground(id);
             self.drop_prepared(id);

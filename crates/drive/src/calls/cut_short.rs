@@ -18,6 +18,32 @@ impl Drive {
         }
     }
 
+    pub fn has_open_replacements(&self) -> bool {
+        self.drafts.handles.values().any(|it| it.unsaved.is_replacing)
+    }
+
+    /// A read on the drive has failed. Any file that its process is replacing may be a copy of that
+    /// one. `processes` are the reader, and those whose open files it may have inherited.
+    pub fn note_failed_read(&mut self, now: Now, processes: &[ProcessId]) {
+        let mut cut = Vec::new();
+        for handle in self.drafts.handles.values_mut() {
+            let is_its =
+                |it: &ProcessId| *it == handle.opener.process || handle.writers.contains(it);
+            if handle.unsaved.is_replacing
+                && !handle.unsaved.has_failed_read
+                && processes.iter().any(is_its)
+            {
+                handle.unsaved.has_failed_read = true;
+                cut.push(handle.draft);
+            }
+        }
+        for place in Vec::from_iter(cut.into_iter().filter_map(|it| self.place_of_work(it))) {
+            let text = "stays at its last save: the program that was replacing it could not read \
+                        another file on the drive";
+            self.tell(now, self.path_to(&place), text);
+        }
+    }
+
     /// After [`Self::note_attempt`], if what the disk has refused was being written back from a mapping.
     pub fn note_lost_stores(&mut self, now: Now, by: HandleId) {
         let Some(id) = self.drafts.handles.get(&by).map(|it| it.draft) else { return };
@@ -59,7 +85,7 @@ impl Drive {
     }
 
     /// Where the draft's file is, unless it has gone, is a lock, or stays on this workstation.
-    fn place_of_work(&self, id: DraftId) -> Option<Place> {
+    pub(super) fn place_of_work(&self, id: DraftId) -> Option<Place> {
         let draft = &self.drafts.all[&id];
         let is_shared = !draft.is_detached() && !draft.is_local;
         Some(draft.place.clone()).filter(|it| is_shared && !self.settings.is_lock(&it.name))

@@ -4,7 +4,7 @@
 //! this workstation, the mount folds it into each save of its database, and it goes when the draft
 //! that it belongs to does. Every version of a database is then whole, and needs no journal.
 
-mod outdated;
+mod foreign;
 mod prepared;
 mod queued;
 mod read_only;
@@ -16,7 +16,6 @@ use rushes_ledger::{Name, OpId, Place, Spot};
 use rushes_programs::sqlite::JOURNAL_SUFFIXES;
 use rushes_programs::{Attachment, Shown, family};
 
-pub(crate) use self::outdated::Fits;
 use crate::state::queue::{Action, Filling, Put};
 use crate::{Caller, DraftId, Drive, Errno, HandleId, Locker, NodeId, Now, Reach, Stat, Stop};
 
@@ -59,6 +58,7 @@ impl Drive {
     /// its own go now, or it is refused while their connections are still at work.
     pub fn enter_database(&mut self, now: Now, node: NodeId, seen: Locker) -> Result<(), Stop> {
         let Some(shown) = self.shown_as(node).filter(|it| !it.is_local) else { return Ok(()) };
+        self.require_no_missing_journal(node)?;
         self.locks.note_sqlites(shown.file);
         let (version, spot) = (shown.version(), shown.place.spot());
         let draft = match seen {
@@ -82,8 +82,7 @@ impl Drive {
         }
         let draft = draft.or_else(|| self.locks.databases.get(&node)?.draft);
         let parts = self.locks.databases.get(&node).map(|it| it.parts).unwrap_or_default();
-        let needs_shared_journal =
-            self.may_need_shared_journal(node) && self.has_shared_journal(node);
+        let needs_shared_journal = self.has_shared_journal(node) && self.takes_shared_journal(node);
         let database = Database {
             place: shown.place,
             draft,
@@ -118,6 +117,20 @@ impl Drive {
             self.end_database(now, node);
         }
         has_ended
+    }
+
+    /// For each write to a draft. A database without a journal shows its commits only by a sync or an
+    /// unlock, and need do neither.
+    pub(super) fn note_if_unjournalled(&mut self, id: DraftId) {
+        let draft = &self.drafts.all[&id];
+        if !draft.may_hold_commits
+            && self.draft_of_database(draft.node) == Some(id)
+            && self.shown_journals(draft.node).iter().flatten().all(|it| !it.is_local)
+            && !self.drafts.is_being_replaced(id)
+            && let Some(draft) = self.drafts.all.edit(&id)
+        {
+            draft.may_hold_commits = true;
+        }
     }
 
     /// Call it after each save of that draft.

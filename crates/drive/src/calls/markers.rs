@@ -1,11 +1,11 @@
 //! Which changes are markers, such as a `DONE` file beside a render.
 
 use rushes_ledger::{FileId, Name, Place, Purpose, SaveKind};
-use rushes_programs::{Emptied, spot_of};
+use rushes_programs::{Emptied, Shown, spot_of};
 
 use super::joining::delay;
 use crate::state::queue::{Action, Marked, Marker, Op, Turn};
-use crate::{Content, DraftId, Drive, Now};
+use crate::{Caller, Content, DraftId, Drive, Now};
 
 /// ASC MHL keeps a folder's manifests in a subfolder of this name.
 pub fn holds_manifests(folder: &Name) -> bool {
@@ -42,6 +42,22 @@ impl Drive {
         }
     }
 
+    /// Whether a rename is git's way of moving a branch, which also ends its lock on that.
+    pub(super) fn moves_branch(&self, from: &Place, to: &Place) -> bool {
+        self.settings.is_lock(&from.name) && self.repository_of_branch(to).is_some()
+    }
+
+    /// Queues such a rename in two steps. The branch can be held for weeks, and its lock would keep
+    /// everyone out of the repository.
+    pub(super) fn move_branch(&mut self, now: Now, caller: &Caller, save: Op, lock: &Shown) {
+        let branch = save.id;
+        self.queue.push_save(save);
+        self.clear(now, caller, lock);
+        if let Some(turn) = self.queue.last_at(&lock.place.spot()) {
+            self.queue.rewrite(turn, |it| (it.drains, it.follows) = (None, Some(branch)));
+        }
+    }
+
     /// The client that emptied the draft has had its time to fill it.
     pub fn stop_awaiting_filling(&mut self, now: Now, id: DraftId) {
         let Some(emptied) = self.clients_emptying(id) else { return };
@@ -58,7 +74,8 @@ impl Drive {
 
     /// A marker's removal stops waiting for a refill once other work follows it.
     fn note_unmarking(&mut self, op: &mut Op) {
-        if op.filling().is_some_and(|(at, ..)| self.settings.is_media(&at.name)) {
+        // A temporary file may be on its way to that very name. Its rename counts if it goes elsewhere.
+        if op.filling().is_some_and(|(at, ..)| !self.settings.is_temporary(&at.name)) {
             self.queue.confirm_unmarkings(op);
         }
         let removals = self.queue.unmarkings_for(Turn::MAX, op);
@@ -67,7 +84,7 @@ impl Drive {
         }
         let marked = op.taken().and_then(|it| {
             let shown = self.shown_at(&it.at.spot());
-            self.marked_from(&it.at, shown.is_some_and(|it| it.purpose == Purpose::Placeholder))
+            self.marked_from(&it.at, shown.is_some_and(|it| !it.has_content() && !it.is_local))
         });
         if let Some(it @ (Marked::Under(top) | Marked::Near(top))) = marked {
             (op.unmarks, op.may_be_no_marker) = (Some(top), it == Marked::Near(top));

@@ -70,7 +70,6 @@ impl Drive {
         if folder == VERSIONS_FOLDER {
             return Ok(Vec::new());
         }
-        self.require_unforgotten(folder)?;
         let mut spot = after.map_or(start_of(folder), |key| Spot { folder, key: key.clone() });
         let next = || self.next_stat(&mut spot).map(|stat| Listed { key: spot.key.clone(), stat });
         let shown = std::iter::from_fn(next).filter(|it| !self.is_withheld(&it.stat));

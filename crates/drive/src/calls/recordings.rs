@@ -118,7 +118,7 @@ impl Drive {
         };
         let (file, of) = (draft.file, Seen { at: draft.place.clone(), version });
         self.drafts.relink(id, |draft| draft.is_growing = false);
-        let patch = AttributePatch { ends_growth: true, ..AttributePatch::default() };
+        let patch = AttributePatch::ending();
         let op = self.new_op(now, file, Action::SetAttributes { of, patch });
         self.queue.push(op);
     }

@@ -73,6 +73,7 @@ pub struct Looks<'a> {
     version: OpId,
     content: Content,
     attributes: &'a Attributes,
+    /// The end of that is told as a save.
     is_growing: bool,
 }
 
@@ -89,7 +90,7 @@ impl Compared for Stat {
             version,
             content,
             attributes: &self.attributes,
-            is_growing: self.is_growing(),
+            is_growing: self.is_being_written(),
         }
     }
 }
@@ -133,7 +134,8 @@ fn compare<P: Clone, F: Compared>(mut names: Vec<Comparison<P, F>>) -> Vec<Chang
         }
         let Some(file) = after else { continue };
         // In a swap, one of the two has been replaced by now.
-        let source = sources.get(&index).filter(|it| names[**it].1.take().is_some());
+        let moved = sources.get(&index).and_then(|it| Some((it, names[*it].1.take()?)));
+        let (source, moved) = moved.unzip();
         let (old, new) = (before.as_ref().map(F::looks), file.looks());
         let what = match (source, &old) {
             (Some(source), _) => What::RenamedFrom(names[*source].0.clone()),
@@ -146,7 +148,16 @@ fn compare<P: Clone, F: Compared>(mut names: Vec<Comparison<P, F>>) -> Vec<Chang
             (None, Some(old)) if old.attributes != new.attributes => What::Attributes,
             _ => continue,
         };
-        changes.push(Change { what, at, former: old.map(|it| it.node), file });
+        let has_ended = moved.is_some_and(|it| it.looks().is_growing && !new.is_growing);
+        let (former, node) = (old.map(|it| it.node), Some(new.node));
+        let ending = has_ended.then(|| (at.clone(), file.clone()));
+        changes.push(Change { what, at, former, file });
+        changes.extend(ending.map(|(at, file)| Change {
+            what: What::Saved,
+            at,
+            former: node,
+            file,
+        }));
     }
     changes
 }

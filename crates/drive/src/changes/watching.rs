@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use rushes_ledger::{DrivePath, FileId};
+use rushes_ledger::{DrivePath, FileId, Name};
 
 use super::ShownChange;
 use super::trees::Trees;
@@ -77,6 +77,15 @@ impl Drive {
     pub fn path_of_folder(&self, folder: NodeId) -> Option<DrivePath> {
         let folder = self.nodes.file(folder)?;
         (self.lineage(folder).last() == Some(&FileId::ROOT)).then(|| self.path_of(folder))
+    }
+
+    /// Those above the folder, nearest first, each with the way down from it.
+    pub fn ways_to_folder(&self, folder: NodeId) -> Vec<(NodeId, Vec<Name>)> {
+        let Some((folder, path)) = self.nodes.file(folder).zip(self.path_of_folder(folder)) else {
+            return Vec::new();
+        };
+        let above = self.lineage(folder).into_iter().skip(1).zip((0..path.0.len()).rev());
+        above.map(|(it, depth)| (self.nodes.node(it), path.0[depth..].to_vec())).collect()
     }
 
     pub(crate) fn is_watched(&self, folder: FileId) -> bool {

@@ -1,7 +1,7 @@
-//! A data folder can join again as someone else's, with its last user's work still in it.
+//! A data folder that holds another user's work. `join` refuses to make one, but earlier releases did.
 //!
 //! That work stays, both queued and remembered, and is sent as far as the hub allows. Its projects are
-//! withheld until the hub says that the new user may read them, or the last user has the folder again.
+//! withheld until the hub says that the new user may read them.
 
 use std::collections::BTreeSet;
 
@@ -51,11 +51,11 @@ impl Drive {
 
     /// If the way up is not known, the highest folder on it stands for the project.
     pub(crate) fn project_of_save(&self, op: &Op, folder: FileId) -> FileId {
-        op.recovers.as_ref().map_or_else(|| self.highest_folder(folder), |way| way.project())
+        op.recovers.as_ref().map_or_else(|| self.project_of(folder), |way| way.project())
     }
 
-    fn highest_folder(&self, folder: FileId) -> FileId {
-        self.lineage(folder).into_iter().rfind(|it| *it != FileId::ROOT).unwrap_or(FileId::ROOT)
+    fn project_of(&self, folder: FileId) -> FileId {
+        self.highest_folder(folder).unwrap_or(FileId::ROOT)
     }
 
     fn known_projects(&self) -> BTreeSet<FileId> {
@@ -66,7 +66,7 @@ impl Drive {
             all.extend(op.filling().map(|(at, ..)| self.project_of_save(op, at.folder)));
             all.extend(op.put().map(|put| self.project_of_save(op, put.at.folder)));
         }
-        all.extend(self.drafts.all.values().map(|it| self.highest_folder(it.place.folder)));
+        all.extend(self.drafts.all.values().map(|it| self.project_of(it.place.folder)));
         all.extend(self.salvage.saves.all().map(|(_, it)| it.way.project()));
         all.extend(self.salvage.blockless.all().map(|(_, it)| it.way.project()));
         all

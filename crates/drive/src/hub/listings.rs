@@ -12,7 +12,7 @@ use crate::state::mirror::{Freshness, Listing};
 use crate::{Drive, Errno, Invalidation, Need, Now, Stop, Task, Wanted};
 
 /// After a listing fails, its folder is used as it is for this long, as if offline.
-const RETRY_AFTER: Duration = Duration::from_secs(1);
+pub(super) const RETRY_AFTER: Duration = Duration::from_secs(1);
 /// After an absence, this many of the folders in use are listed again without being asked for.
 const MAX_REFRESHED: usize = 256;
 
@@ -28,7 +28,10 @@ pub(crate) struct Listings {
     /// Folders whose entries were forgotten, each with its parent. A program may be standing in one.
     pub(super) evicted: BTreeMap<FileId, FileId>,
     pub(super) search: Search,
-    /// No listing will come. So folders show only unsent work, and programs can go on saving.
+    /// The hub has left part of a search unanswered, and none has been finished since.
+    pub(super) is_search_cut: bool,
+    pub(super) search_again_at: Option<Duration>,
+    /// No listing will come.
     pub(super) is_revoked: bool,
     /// The folder that was last found fresh, and when.
     last_visit: Option<(Duration, FileId)>,
@@ -68,7 +71,7 @@ impl Listings {
     }
 
     pub fn next_retry(&self) -> Option<Duration> {
-        self.failed.values().map(|failure| failure.until).min()
+        self.failed.values().map(|failure| failure.until).chain(self.search_again_at).min()
     }
 
     pub(super) fn companions(&self) -> impl Iterator<Item = FileId> {
@@ -121,9 +124,12 @@ impl Drive {
                 }
                 Err(Need::Listing(folder).into())
             }
+            (Some(_), _) if self.mirror.listings[&folder].is_outdated => Err(Errno::Offline.because(
+                "a colleague has moved this folder here, and the hub cannot be asked what it holds",
+            )),
             (Some(_), _) => Ok(()),
             (None, _) if self.queue.making(folder).is_some() => Ok(()),
-            (None, _) if self.listings.is_revoked => Ok(()),
+            (None, _) if let Some(why) = self.revocation() => Err(Errno::Offline.because(why)),
             (None, Some(Failure { is_gone: true, .. })) => {
                 Err(Errno::NotFound.because(Refusal::NotFound.to_string()))
             }
@@ -298,18 +304,20 @@ impl Drive {
     fn finish_listing(&mut self, now: Now, folder: FileId) {
         let listings = &mut self.mirror.listings;
         let is_first = listings.get(&folder).is_some_and(|listing| !listing.complete);
+        let is_changed = is_first || listings.get(&folder).is_some_and(|it| it.is_outdated);
         let listing =
-            if is_first { listings.edit(&folder) } else { listings.edit_volatile(&folder) };
+            if is_changed { listings.edit(&folder) } else { listings.edit_volatile(&folder) };
         if let Some(listing) = listing {
             (listing.complete, listing.freshness) = (true, Freshness::Followed);
             (listing.is_partial, listing.stretches, listing.debt) = Default::default();
+            listing.is_outdated = false;
             listing.used.get_or_insert(now.steady);
             listing.first_listed = listing.first_listed.or(is_first.then_some(now.steady));
         }
         self.listings.note_answered(folder);
         self.tell_of_listing(folder);
         self.continue_walks(folder);
-        self.note_searched(folder, true);
+        self.note_searched(now, folder, true);
         self.evict_folders(folder);
     }
 
@@ -323,7 +331,7 @@ impl Drive {
         }
         self.listings.failed.insert(folder, Failure { until: now.steady + RETRY_AFTER, is_gone });
         self.walks.give_up(folder);
-        self.note_searched(folder, refusal.is_some());
+        self.note_searched(now, folder, refusal.is_some());
         if is_gone {
             let index = self.standing.position.index;
             let files = self.mirror.unconfirmed(folder, u64::MAX).into_iter();
@@ -348,6 +356,9 @@ impl Drive {
         let over = self.listings.failed.extract_if(.., |_, failure| failure.until <= now.steady);
         for (folder, _) in over.collect::<Vec<_>>() {
             self.invalidate_folder(folder);
+        }
+        if self.listings.search_again_at.take_if(|it| *it <= now.steady).is_some() && self.online {
+            self.resume_search();
         }
     }
 

@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use rushes_format::{FileRef, Receipt};
 use rushes_ledger::{
-    Change, FileId, Hold, Keep, OpId, Outcome, Place, Position, Purpose, Refusal, SaveKind, Spot,
-    Submission, Update, Verdict,
+    AttributePatch, Change, FileId, Hold, Keep, OpId, Outcome, Place, Position, Purpose, Refusal,
+    SaveKind, Spot, Submission, Update, Verdict,
 };
 
 use crate::state::queue::{Action, Op, Put, Turn};
@@ -172,7 +172,10 @@ impl Drive {
         let mut places = self.places_of(&updates);
         places.extend(op.places().cloned().chain(self.place_of(op.file)));
         let sealed = op.content().and_then(|content| self.queue.uploads.sealed(content));
-        let is_patch = matches!(op.action, Action::SetAttributes { .. });
+        let is_told_apart = match op.action {
+            Action::MoveFolder { .. } => matches!(verdict, Verdict::Committed { .. }),
+            ref other => matches!(other, Action::SetAttributes { .. }),
+        };
         let takes_lock = op.is_kind(SaveKind::Exclusive)
             || op.placement().flatten().is_some_and(|place| self.is_contested_lock(place));
         if takes_lock && matches!(verdict, Verdict::Committed { .. }) {
@@ -181,7 +184,7 @@ impl Drive {
         self.await_turns(at.index);
         self.observing(now.wall_ns, places, |drive| {
             // As if the feed had come first: only while it is queued can it be told from a colleague's.
-            if is_patch {
+            if is_told_apart {
                 drive.apply_updates(now, at.index, updates.clone());
             }
             let Some(mut op) = drive.queue.remove(turn) else { return };
@@ -328,6 +331,7 @@ impl Drive {
             ),
             // The hub itself tells people of refused moves and of folders that were kept.
             Action::Move { .. } | Action::MoveFolder { .. } => {}
+            Action::SetAttributes { patch, .. } if *patch == AttributePatch::ending() => {}
             _ if matches!(refusal, Refusal::NotFound | Refusal::NotEmpty) => {}
             _ => self.tell(now, path, format!("was not changed, as the hub refused: {refusal}")),
         }

@@ -46,6 +46,7 @@ impl Drive {
         if matches!(op.action, Action::Move { .. } | Action::MoveFolder { .. })
             && let Some(path) = op.places().last().map(|it| self.path_to(it))
         {
+            self.note_refused(op.id);
             self.tell(now, path, "was not moved here, as a project has been purged".to_owned());
         }
         self.drop_from_queue(now, turn);

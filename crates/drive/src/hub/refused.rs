@@ -49,7 +49,7 @@ impl Drive {
         }
     }
 
-    pub(super) fn drop_from_queue(&mut self, now: Now, turn: Turn) {
+    pub(crate) fn drop_from_queue(&mut self, now: Now, turn: Turn) {
         let op = &self.queue.ops[&turn];
         let places = op.places().cloned().chain(self.place_of(op.file));
         let places = places.chain(self.mirror.entry(op.file).map(|it| it.place())).collect();

@@ -1,12 +1,9 @@
-//! What a revoked workstation forgets.
+//! What a revoked workstation forgets. It takes no new change, and still saves the files that are open.
 
 use std::collections::BTreeSet;
 
-use rushes_ledger::FileId;
-
 use crate::state::mirror::Listing;
-use crate::state::start_of;
-use crate::{Drive, Errno, Now, Stop};
+use crate::{Drive, Now};
 
 impl Drive {
     /// Forgets every file's key that is not in the queue or a draft.
@@ -17,17 +14,9 @@ impl Drive {
         self.salvage.blockless.forget_all();
     }
 
-    /// A program may still save into a forgotten folder, which then lists its unsent files.
-    pub(crate) fn require_unforgotten(&self, folder: FileId) -> Result<(), Stop> {
-        let mut spot = start_of(folder);
-        let is_forgotten = self.listings.is_revoked
-            && self.queue.making(folder).is_none()
-            && self.mirror.listings.get(&folder).is_none_or(|it| !it.complete)
-            && std::iter::from_fn(|| self.next_stat(&mut spot)).all(|it| it.is_folder());
-        match is_forgotten {
-            true => Err(Errno::Offline.because("this workstation is revoked")),
-            false => Ok(()),
-        }
+    /// Why nothing new may be changed, and nothing that is forgotten can be shown.
+    pub(crate) fn revocation(&self) -> Option<&'static str> {
+        self.listings.is_revoked.then_some("this workstation is revoked; save elsewhere")
     }
 
     /// Folders stay, as unsent saves are known by their paths, but count as never listed.

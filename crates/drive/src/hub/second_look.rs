@@ -7,10 +7,9 @@ use crate::Drive;
 
 /// The hub gives a history from its start.
 const MAX_VERSIONS: u64 = 4096;
-const MAX_COMPARED_BYTES: u64 = 4 << 20;
 
 impl Drive {
-    /// Another person's version that `sent` claims to have loaded, and replaces as a whole.
+    /// Another person's version that `sent` claims to have loaded, and replaces or writes over.
     pub fn replaced_in_silence(&self, sent: &Submission) -> Option<Entry> {
         let (Change::Put(put), proof) = (&sent.operation.change, &sent.proof) else { return None };
         let base = put.base.version().filter(|it| proof.loaded.contains(it))?;
@@ -18,8 +17,8 @@ impl Drive {
         let sizes = [&entry.content, &put.content].map(|it| it.size());
         (entry.made_by == base
             && entry.version <= MAX_VERSIONS
-            && (proof.keeps != Some(base) || proof.is_blind)
-            && sizes.iter().all(|it| (1..=MAX_COMPARED_BYTES).contains(it))
+            && (proof.keeps != Some(base) || proof.is_blind || proof.overwrites)
+            && sizes.iter().all(|it| *it > 0)
             && (entry.author.machine != self.machine
                 || self.judge().has_several_users(&put.at.spot())))
         .then(|| entry.clone())
@@ -40,7 +39,6 @@ impl Drive {
             it.number < theirs.version && it.kind.took_effect() && it.content.is_some()
         });
         let earlier = older.rfind(was_had)?.content.as_ref()?.blocks()?;
-        let all = [earlier, theirs.content.blocks()?, put.content.blocks()?];
-        (earlier.size <= MAX_COMPARED_BYTES).then_some(all)
+        Some([earlier, theirs.content.blocks()?, put.content.blocks()?])
     }
 }

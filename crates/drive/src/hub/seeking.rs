@@ -7,15 +7,18 @@
 //! for, and those that have moved, since their new paths may have shown later work.
 //!
 //! If the link fails first, the file may have been moved or deleted, and neither can be said. So offline
-//! its old name is still listed, and using that gives EIO.
+//! its old name is still listed, and using that gives EIO. If that name has been filled again, the user
+//! is told. A folder that has moved gives EIO until it has been listed.
 
 use std::collections::BTreeSet;
 use std::ops::RangeBounds;
 
 use rushes_ledger::{Content, Entry, FileId, Name, NameKey, Place, Spot, Update};
 
+use super::listings::RETRY_AFTER;
 use crate::state::mirror::{Debt, Freshness, Listing};
 use crate::state::queue::Marked;
+use crate::state::spot_of;
 use crate::{Drive, Now, Task};
 
 /// Few, so that a program's own listing does not wait behind them.
@@ -35,7 +38,7 @@ pub(super) struct Search {
     asked: Vec<FileId>,
     unlocated: Vec<FileId>,
     locating: Vec<FileId>,
-    /// The hub has left a request unanswered, so the next connection searches again.
+    /// The hub has left a request unanswered, so the search must be made again.
     has_gap: bool,
 }
 
@@ -51,10 +54,13 @@ impl Drive {
     /// Takes up a search that the end of a connection has cut short.
     pub(super) fn resume_search(&mut self) {
         let sought = self.mirror.listings.iter().filter(|(_, it)| it.is_sought);
-        let owed = self.mirror.listings.iter().filter(|(_, it)| it.debt.is_some());
+        let owed =
+            self.mirror.listings.iter().filter(|(_, it)| it.debt.is_some() || it.is_outdated);
         self.listings.search =
             Search { unasked: owed.map(|(folder, _)| *folder).collect(), ..Search::default() };
-        self.begin_search(Vec::from_iter(sought.map(|(folder, _)| *folder)));
+        let sought = Vec::from_iter(sought.map(|(folder, _)| *folder));
+        self.listings.is_search_cut &= !sought.is_empty();
+        self.begin_search(sought);
         self.continue_search();
     }
 
@@ -114,7 +120,8 @@ impl Drive {
         folder: FileId,
         keys: impl RangeBounds<NameKey>,
     ) -> impl Iterator<Item = (&NameKey, &Name)> {
-        let listing = self.mirror.listings.get(&folder).filter(|_| !self.online);
+        let is_cut = !self.online || self.listings.is_search_cut;
+        let listing = self.mirror.listings.get(&folder).filter(|_| is_cut);
         listing.map(|it| it.departed.range(keys)).into_iter().flatten().filter(move |(key, _)| {
             let spot = Spot { folder, key: (*key).clone() };
             self.queue.last_at(&spot).is_none() && self.stat_at(&spot).is_none()
@@ -145,7 +152,11 @@ impl Drive {
         };
         folders
             .retain(|it| *it != entry.parent && self.mirror.listings.get(it).is_some_and(is_stale));
+        let is_colleagues = entry.is_folder() && self.queue.index.placements.last(&file).is_none();
         for (rank, folder) in folders.into_iter().enumerate() {
+            if is_colleagues && let Some(listing) = self.mirror.listings.edit(&folder) {
+                listing.is_outdated = true;
+            }
             let earlier =
                 self.mirror.listings.edit_volatile(&folder).and_then(|it| it.debt.replace(debt));
             if rank < MAX_OWED_AT_ONCE {
@@ -175,6 +186,32 @@ impl Drive {
                 }
             };
             self.tell(now, self.path_of(folder), text);
+        }
+        self.listings.search.has_gap = true;
+        self.show_cut_search(now);
+    }
+
+    /// The kernel may have kept the answers that were given while the search went on.
+    fn show_cut_search(&mut self, now: Now) {
+        let listings = self.mirror.listings.iter();
+        let doubted = listings.filter(|(_, it)| it.is_outdated || !it.departed.is_empty());
+        for folder in Vec::from_iter(doubted.map(|(folder, _)| *folder)) {
+            self.invalidate_folder(folder);
+            let mut names = self.mirror.listings[&folder].departed.values();
+            if let Some(name) = names.find(|it| self.mirror.at(&spot_of(folder, it)).is_some()) {
+                let text = "is a new file or folder. A colleague has moved or deleted the last of that \
+                            name, and perhaps others here, which may show nowhere until the hub is back";
+                self.tell(now, self.path_to(&Place { folder, name: name.clone() }), text);
+            }
+        }
+    }
+
+    /// The hub has not answered, though the link has not failed yet.
+    fn note_gap(&mut self, now: Now) {
+        self.listings.search.has_gap = true;
+        self.listings.search_again_at.get_or_insert(now.steady + RETRY_AFTER);
+        if !std::mem::replace(&mut self.listings.is_search_cut, true) && self.online {
+            self.show_cut_search(now);
         }
     }
 
@@ -207,20 +244,27 @@ impl Drive {
         let search = &mut self.listings.search;
         if search.locating.extract_if(.., |it| *it == file).count() > 0 {
             search.unasked.extend(folder);
+            // A folder that is new here may be in any stale one, which would say that it is not there.
+            if folder.is_some_and(|it| !self.mirror.is_in_sight(it)) {
+                self.begin_search([]);
+            }
             self.continue_search();
         }
     }
 
     /// The hub has not answered [`Task::Locate`].
-    pub fn handle_unlocated(&mut self, file: FileId) {
-        self.listings.search.has_gap |= self.listings.search.locating.contains(&file);
+    pub fn handle_unlocated(&mut self, now: Now, file: FileId) {
+        if self.listings.search.locating.contains(&file) {
+            self.note_gap(now);
+        }
         self.handle_located(file, None);
     }
 
     /// The listing of `folder` has ended.
-    pub(super) fn note_searched(&mut self, folder: FileId, is_answered: bool) {
-        let search = &mut self.listings.search;
-        search.has_gap |= !is_answered && search.asked.contains(&folder);
+    pub(super) fn note_searched(&mut self, now: Now, folder: FileId, is_answered: bool) {
+        if !is_answered && self.listings.search.asked.contains(&folder) {
+            self.note_gap(now);
+        }
         self.continue_search();
     }
 
@@ -247,9 +291,13 @@ impl Drive {
         if [unasked, asked, unlocated, locating].iter().any(|it| !it.is_empty()) {
             self.listings.search = search;
         } else if !search.has_gap {
+            let was_cut = search.is_whole && std::mem::take(&mut self.listings.is_search_cut);
             for folder in search.sought {
                 if let Some(listing) = self.mirror.listings.edit(&folder) {
                     (listing.is_sought, listing.departed) = Default::default();
+                }
+                if was_cut {
+                    self.invalidate_folder(folder);
                 }
             }
         }

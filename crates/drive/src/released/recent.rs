@@ -69,7 +69,8 @@ impl Drive {
             if let Some(deed) = self.deed_of(change, verdict.as_ref()) {
                 let way =
                     folders.into_iter().zip(path.0).map(|(folder, name)| Place { folder, name });
-                self.remember_change(Remembered { id, made, way: Way(way.collect()), deed });
+                let (way, proof) = (Way(way.collect()), Default::default());
+                self.remember_change(Remembered { id, made, way, deed, proof, from: None });
             }
         }
         if !disk.scan(&[AWAITED], &[AWAITED], 1)?.is_empty() {

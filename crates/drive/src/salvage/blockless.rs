@@ -23,6 +23,7 @@ impl Drive {
         let op = &self.queue.ops[&turn];
         let (Some(lost), Some(way)) = (op.put().cloned(), op.recovers.clone()) else { return };
         let (id, made) = (op.id, Now { wall_ns: op.queued_ns, ..now }.wall());
+        let proof = op.proof.clone();
         self.observing(now.wall_ns, vec![lost.at.clone()], |drive| {
             drive.queue.remove(turn);
             let is_next = |it: &Turn| {
@@ -31,6 +32,9 @@ impl Drive {
             let next = drive.queue.index.names.all(&lost.at.spot()).find(is_next);
             let Some(next) = next else { return };
             drive.queue.rewrite(next, |op| {
+                if op.proof.keeps == Some(id) && !op.proof.loaded.contains(&id) {
+                    op.proof.keeps = proof.keeps.filter(|it| !proof.loaded.contains(it));
+                }
                 if let Action::Put(put) = &mut op.action {
                     (put.base, put.is_creation) = (lost.base, lost.is_creation);
                     put.attributes_seen = lost.attributes_seen;
@@ -43,14 +47,14 @@ impl Drive {
         let saved = Now { wall_ns: lost.filling.attributes.modified_ns, ..now }.wall();
         let text = format!(
             "has lost its save of {saved} with the hub's history: its blocks are neither in the \
-             store nor in this office. It comes back if they appear in either within \
-             {SEARCH_DAYS} days"
+             store nor in this office. Every office is being asked, and it comes back if they \
+             appear within {SEARCH_DAYS} days"
         );
         self.tell(now, way.path(), text);
         let Filling { content, attributes, .. } = lost.filling;
         let deed =
             Deed::Save { content, attributes, kind: lost.kind.unwrap_or(SaveKind::Ordinary) };
-        self.salvage.blockless.push(Remembered { id, made, way, deed });
+        self.salvage.blockless.push(Remembered { id, made, way, deed, proof, from: None });
         self.salvage.blockless.make_room();
     }
 

@@ -30,14 +30,14 @@ impl Drive {
                     if !names.is_some_and(|(to, from)| to.name.is_backup_of(from)) {
                         filled.insert(way.path(), way.clone());
                     }
-                    self.guard_return(now, from);
+                    [from, &way.path()].into_iter().for_each(|it| self.guard_return(it));
                 }
                 Deed::Deletion => {
                     filled.remove(&way.path());
                     let is_passing =
                         |it| self.settings.is_lock(it) || self.settings.is_temporary(it);
                     if !way.0.last().is_some_and(|at| is_passing(&at.name)) {
-                        self.guard_return(now, &way.path());
+                        self.guard_return(&way.path());
                     }
                 }
                 _ => {}
@@ -46,12 +46,19 @@ impl Drive {
         filled.into_values().for_each(|way| self.miss_name(now, way, None));
     }
 
+    /// A save that came by a rename had taken a file from each of two names.
+    pub(super) fn guard_renamed_over(&mut self, saves: &[Remembered]) {
+        for (from, way) in saves.iter().filter_map(|it| Some((it.from.as_ref()?, &it.way))) {
+            [from, &way.path()].into_iter().for_each(|it| self.guard_return(it));
+        }
+    }
+
     /// The file that was taken from `path` is coming back.
-    fn guard_return(&mut self, now: Now, path: &DrivePath) {
+    fn guard_return(&mut self, path: &DrivePath) {
         let Some((name, above)) = path.0.split_last() else { return };
         let child = |folder, name| Some(self.shown_at(&spot_of(folder, name))?.file);
         if let Some(folder) = above.iter().try_fold(FileId::ROOT, child) {
-            self.judge_mut().note_move_lost(now, &spot_of(folder, name));
+            self.judge_mut().note_move_lost(&spot_of(folder, name));
         }
     }
 

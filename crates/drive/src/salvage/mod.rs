@@ -248,6 +248,7 @@ impl Drive {
         let mut saves = self.salvage.saves.take(missing);
         self.keep_in_their_projects(&mut saves.changes);
         let others = self.salvage.others.take(missing);
+        self.guard_renamed_over(&saves.changes);
         self.give_lasting_names(&mut saves.changes, &others.changes);
         self.miss_renamed(now, &others.changes);
         self.recover_saves(now, saves);

@@ -5,10 +5,10 @@
 
 use std::collections::BTreeMap;
 
-use rushes_ledger::{Base, DrivePath, FileId, Name, OpId, Place, Purpose, SaveKind, Spot};
+use rushes_ledger::{Base, DrivePath, FileId, Name, OpId, Place, Proof, Purpose, SaveKind, Spot};
 
 use super::remembered::{Deed, Missing, Remembered, Way};
-use crate::state::queue::{Action, Filling, Marker, Progress, Put};
+use crate::state::queue::{Action, Filling, Marker, Op, Progress, Put};
 use crate::{Drive, Now};
 
 impl Drive {
@@ -18,7 +18,8 @@ impl Drive {
         let tag = self.new_file_id().as_u128() as u32 >> 8;
         let note = format!("recovered, {}{tag:06x}", user.unwrap_or_default());
         let mut latest = BTreeMap::<Spot, (FileId, OpId)>::new();
-        for Remembered { way, deed, .. } in missing.changes {
+        let mut new_ids = BTreeMap::<OpId, OpId>::new();
+        for Remembered { id: lost, way, deed, mut proof, .. } in missing.changes {
             let (Deed::Save { content, attributes, kind }, Some(own)) = (deed, way.0.last()) else {
                 continue;
             };
@@ -37,7 +38,11 @@ impl Drive {
             if is_version {
                 self.miss_name(now, way.clone(), Some(at.name.clone()));
             }
-            let id = self.queue_recovered(now, file, put, way);
+            for version in proof.loaded.iter_mut().chain(&mut proof.keeps) {
+                *version = *new_ids.get(version).unwrap_or(version);
+            }
+            let id = self.queue_recovered(now, file, put, way, proof);
+            new_ids.insert(lost, id);
             if is_version && latest.insert(at.spot(), (file, id)).is_none() {
                 let text = "is for the saves of the file beside it that the hub had lost; see \
                             `rushes history`";
@@ -67,14 +72,20 @@ impl Drive {
         }
     }
 
-    fn queue_recovered(&mut self, now: Now, file: FileId, put: Put, way: Way) -> OpId {
+    fn queue_recovered(
+        &mut self,
+        now: Now,
+        file: FileId,
+        put: Put,
+        way: Way,
+        proof: Proof,
+    ) -> OpId {
         let at = put.at.clone();
-        let mut op = self.new_op(now, file, Action::Put(put));
-        if self.lineage(at.folder).last() != Some(&FileId::ROOT) {
-            op.ancestors.extend(way.0.iter().map(|it| it.folder));
-            op.ancestors.sort_unstable();
-            op.ancestors.dedup();
-        }
+        let mut op = Op { proof, ..self.new_op(now, file, Action::Put(put)) };
+        // The view may not know the way, or may still have its folder in another project.
+        op.ancestors.extend(way.0.iter().map(|it| it.folder));
+        op.ancestors.sort_unstable();
+        op.ancestors.dedup();
         // No program's later step may take it back, or join it to a save.
         (op.reservation, op.progress, op.recovers) = (None, Progress::default(), Some(way));
         // Under its new name an empty file vouches for nothing.

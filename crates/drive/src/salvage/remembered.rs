@@ -6,8 +6,8 @@ use std::sync::Arc;
 
 use rushes_ledger::limits::MAX_FOLDER_DEPTH;
 use rushes_ledger::{
-    self as ledger, Attributes, Change, DrivePath, FileId, Name, OpId, Operation, Place, SaveKind,
-    Time, Verdict,
+    self as ledger, Attributes, Change, DrivePath, FileId, Name, OpId, Operation, Place, Proof,
+    SaveKind, Time, Verdict,
 };
 use rushes_rows::{DiskTable, Table};
 use serde::{Deserialize, Serialize};
@@ -26,6 +26,12 @@ pub(crate) struct Remembered {
     pub made: Time,
     pub way: Way,
     pub deed: Deed,
+    /// It says whose work a save holds.
+    #[serde(default, skip_serializing_if = "Proof::is_blank")]
+    pub proof: Proof,
+    /// For a save that was a rename over another file, the name that it emptied.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub from: Option<DrivePath>,
 }
 
 /// A place and those of the folders above it, from the top down.
@@ -190,7 +196,11 @@ impl Drive {
             _ => self.queue.uploads.sealed(content),
         });
         let Operation { id, made, change, .. } = op.operation(sealed)?;
-        let mut deed = self.deed_of(change, verdict)?;
+        let source = op.put().and_then(|it| it.from.as_ref());
+        let from = source.map(|it| self.queued_path(&it.at));
+        let is_done = !matches!(verdict, Some(Verdict::Refused(_)));
+        let rename = || from.clone().filter(|_| is_done).map(|from| Deed::Rename { from });
+        let mut deed = self.deed_of(change, verdict).or_else(rename)?;
         // The last step of a slow save. Its file would otherwise come back only under the scratch name.
         if let Action::Move { from, filling, .. } = &op.action
             && self.settings.is_temporary(&from.at.name)
@@ -213,7 +223,7 @@ impl Drive {
         let mut way =
             Vec::from_iter(std::iter::successors(place, above).take(MAX_FOLDER_DEPTH + 1));
         way.reverse();
-        Some(Remembered { id, made, way: Way(way), deed })
+        Some(Remembered { id, made, way: Way(way), deed, proof: op.proof.clone(), from })
     }
 
     /// `None` if nobody would miss it.
@@ -236,6 +246,9 @@ impl Drive {
             Change::MoveFolder { from, .. } => Deed::Rename { from: self.queued_path(&from) },
             Change::Clear(_) | Change::DeleteFolder { .. } => Deed::Deletion,
             Change::MakeFolder { .. } => Deed::NewFolder,
+            Change::SetAttributes { patch, .. } if patch == ledger::AttributePatch::ending() => {
+                return None;
+            }
             Change::SetAttributes { .. } | Change::SetFolderAttributes { .. } => Deed::Attributes,
             Change::Restore { .. } => Deed::Restore,
             Change::Resolve { .. } => Deed::Resolve,

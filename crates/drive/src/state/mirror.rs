@@ -65,6 +65,10 @@ pub(crate) struct Listing {
     /// The names in it whose files are being sought.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub departed: BTreeMap<NameKey, Name>,
+    /// A colleague has moved it, or a folder above, since it was last listed. Its new path may have
+    /// shown later work, so it cannot be used as it is.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_outdated: bool,
     #[serde(skip)]
     pub freshness: Freshness,
     /// The log index of its latest whole listing's first page.

@@ -272,20 +272,18 @@ fn o41_a_name_that_only_looks_temporary_does_not_replace_a_colleagues_like_it() 
 }
 
 #[test]
-#[should_panic(expected = "a colleague finds no file")]
-fn known_bug_o43_a_slow_save_never_shows_its_file_missing() {
+fn limit_o43_a_slow_save_shows_its_file_missing_only_once_the_wait_is_over() {
     let (hub, mut a, mut b) = pair_with_file();
     let editor = process();
     a.read(&editor, "p/f");
     a.rename(&editor, "p/f", "p/f~").unwrap();
-    for second in 1..=3 {
-        hub.pass(Duration::from_secs(1));
+    let is_there = [1, 2].map(|seconds| {
+        hub.pass(Duration::from_secs(seconds));
         a.run();
         b.run();
-        let is_there = b.stat("p/f").is_ok();
-        assert!(is_there || second > 1, "the first step was sent at once");
-        assert!(is_there, "a colleague finds no file");
-    }
+        b.stat("p/f").is_ok()
+    });
+    assert_eq!((is_there, b.peek("p/f~")), ([true, false], "v1".into()));
 }
 
 #[test]

@@ -186,12 +186,19 @@ fn o84_nor_does_another_programs_unlock() {
 }
 
 #[test]
-#[should_panic(expected = "the name is empty")]
-fn known_bug_o43_nor_does_the_removal_of_a_lock_file() {
-    split_a_save(|a, _| {
-        a.write(&process(), "p/x.lock", "x");
-        a.unlink("p/x.lock").unwrap();
-    });
+fn limit_o43_the_removal_of_a_lock_file_cuts_that_wait_short_and_loses_nothing() {
+    let ((hub, mut a, mut b), editor) = (pair_with_file(), process());
+    a.read(&editor, "p/f");
+    a.rename(&editor, "p/f", "p/f~").unwrap();
+    a.write(&process(), "p/x.lock", "x");
+    a.unlink("p/x.lock").unwrap();
+    hub.pass(Duration::from_secs(1));
+    a.run();
+    b.run();
+    assert_eq!((b.stat("p/f").is_ok(), b.peek("p/f~")), (false, "v1".into()));
+    a.write(&editor, "p/f", "v2");
+    sync(&mut a, &mut b);
+    assert_eq!(hub.history("p/f"), ["v1", "deleted", "v2"]);
 }
 
 #[test]

@@ -84,20 +84,22 @@ fn known_bug_o181_two_programs_that_quickly_make_and_remove_one_name_in_turn_con
 #[test]
 fn o139_a_person_is_told_if_a_new_client_replaces_their_save_unloaded() {
     for (style, loads) in Style::ALL.into_iter().flat_map(|it| [(it, false), (it, true)]) {
-        let ((hub, mut a, _b), [laptop, desktop, new]) = (pair_with_file(), [1, 2, 3].map(client));
-        [&laptop, &desktop].iter().for_each(|it| _ = a.read(it, "p/f"));
-        a.save(&desktop, "p/f", "desktop", style).unwrap();
+        let ((hub, mut a, _b), [laptop, desktop, new]) = (pair(), [1, 2, 3].map(client));
+        a.write(&process(), "p/f.blend", "v1");
         a.sync();
-        a.read(if loads { &new } else { &desktop }, "p/f");
-        a.save(&new, "p/f", "next", style).unwrap();
+        [&laptop, &desktop].iter().for_each(|it| _ = a.read(it, "p/f.blend"));
+        a.save(&desktop, "p/f.blend", "desktop", style).unwrap();
+        a.sync();
+        a.read(if loads { &new } else { &desktop }, "p/f.blend");
+        a.save(&new, "p/f.blend", "next", style).unwrap();
         a.sync();
         assert!(hub.conflicts().is_empty(), "{style:?}");
-        assert_eq!(a.was_told("had not loaded your last save"), !loads, "{style:?}");
+        assert_eq!(a.quietness(), vec![true; usize::from(!loads)], "{style:?}");
     }
 }
 
 #[test]
-fn known_bug_o139_a_client_under_a_new_guid_replaces_its_persons_later_save() {
+fn o139_a_person_is_told_if_a_client_under_a_new_guid_replaces_their_later_save() {
     for had_read in [true, false] {
         let ((hub, mut a, _b), [laptop, desktop, new]) = (pair(), [1, 2, 3].map(client));
         a.write(&laptop, "p/f", "v1");
@@ -108,6 +110,77 @@ fn known_bug_o139_a_client_under_a_new_guid_replaces_its_persons_later_save() {
         a.write(&new, "p/f", "stale");
         a.sync();
         assert_eq!(hub.history("p/f"), ["v1", "desktop", "stale"]);
-        assert!(hub.conflicts().is_empty() && a.was_told("") == had_read);
+        assert!(hub.conflicts().is_empty() && a.quietness() == [true]);
     }
+}
+
+/// A client has loaded `p/f`, whose fork holds `fork`.
+fn with_fork(fork: Option<&str>) -> (Hub, Station, Station, Caller) {
+    let ((hub, mut a, mut b), mac) = (pair_with_file(), client(1));
+    fork.inspect(|it| a.write(&mac, "p/._f", it));
+    sync(&mut a, &mut b);
+    a.read(&mac, "p/f");
+    (hub, a, b, mac)
+}
+
+fn edit_data(b: &mut Station) {
+    let editor = process();
+    b.read(&editor, "p/f");
+    b.write(&editor, "p/f", "work");
+    b.sync();
+}
+
+#[test]
+fn o140_a_fork_conflicts_exactly_when_its_data_does() {
+    let orders = [["p/f", "p/._f"], ["p/._f", "p/f"]];
+    for (style, order) in Style::ALL.into_iter().flat_map(|it| orders.map(|order| (it, order))) {
+        for (is_stale, has_heard) in [(false, true), (true, true), (true, false)] {
+            let (hub, mut a, mut b, mac) = with_fork(Some("first"));
+            a.disconnect();
+            is_stale.then(|| edit_data(&mut b));
+            has_heard.then(|| (a.connect(), a.sync()));
+            order.iter().for_each(|it| a.save(&mac, it, "mine", style).unwrap());
+            (!has_heard).then(|| a.connect());
+            a.sync();
+            let all = ["p/f", "p/._f"].map(|it| hub.entry(it));
+            let all = all.map(|it| (hub.text(&it.content), it.is_conflicted()));
+            let expected = if is_stale { ["work", "first"] } else { ["mine"; 2] };
+            let expected = expected.map(|it| (it.to_owned(), is_stale));
+            assert_eq!(all, expected, "{style:?} {order:?} {has_heard}");
+        }
+    }
+}
+
+#[test]
+fn o140_a_stale_save_neither_adds_a_fork_nor_removes_one() {
+    for fork in [None, Some("first")] {
+        let (hub, mut a, mut b, mac) = with_fork(fork);
+        edit_data(&mut b);
+        let data = a.open_empty(&mac, "p/f").unwrap();
+        match fork {
+            Some(_) => a.unlink_as(&mac, "p/._f").unwrap(),
+            None => a.write(&mac, "p/._f", "mine"),
+        }
+        a.put(&data, "mine");
+        a.close(&mac, &data);
+        sync(&mut a, &mut b);
+        assert_eq!(b.stat("p/._f").is_ok().then(|| b.peek("p/._f")).as_deref(), fork);
+        assert_eq!(hub.conflicts().len(), 2);
+    }
+}
+
+#[test]
+fn o140_a_fork_commits_while_its_datas_close_awaits_its_release() {
+    let (hub, mut a, mut b, mac) = with_fork(Some("first"));
+    edit_data(&mut b);
+    a.sync();
+    a.read(&mac, "p/f");
+    let data = a.open_empty(&mac, "p/f").unwrap();
+    a.put(&data, "mine");
+    a.flush(&mac, &data, false);
+    a.write(&mac, "p/._f", "mine");
+    a.run();
+    a.release(&data);
+    a.sync();
+    assert_eq!((hub.text(&hub.entry("p/._f").content), hub.conflicts()), ("mine".into(), vec![]));
 }

@@ -56,6 +56,7 @@ fn c2_c3_c4_only_the_saving_process_can_refresh_its_base() {
 fn c2_an_attribute_set_on_the_backup_does_not_split_the_save() {
     let (hub, mut a, mut b) = pair_with_file();
     let smbd = process();
+    a.read(&process(), "p/f");
     b.write(&process(), "p/f", "bob");
     a.run();
     a.write(&smbd, "p/f.tmp", "ann");

@@ -204,9 +204,29 @@ fn o152_keeping_a_late_laptops_new_files_gives_them_the_names_that_it_had() {
 }
 
 #[test]
-fn known_bug_o152_a_late_rename_of_a_committed_file_is_dropped() {
-    let (hub, a) = after_late(|a| a.rename(&process(), "p/f", "p/g").unwrap());
-    assert!(hub.find("p/g").is_none() && a.was_told("was not moved"));
+fn limit_o152_a_rename_that_arrives_late_is_refused_whenever_it_was_made_and_nothing_is_lost() {
+    // One made in time by a fast clock bears the same time as one made too late.
+    let late = std::time::Duration::from_secs(2 * 3600);
+    for is_in_time in [true, false] {
+        let (hub, mut a, _b) = pair_with_file();
+        a.write(&process(), "p/loose", "object");
+        a.sync();
+        crate::reservations::reserve(&hub, &mut a, "p");
+        a.disconnect();
+        if is_in_time {
+            a.clock_error = late
+        } else {
+            hub.pass(late)
+        }
+        a.rename(&process(), "p/f", "p/g").unwrap();
+        a.unlink("p/loose").unwrap();
+        hub.pass(late);
+        a.connect();
+        a.sync();
+        assert!(hub.find("p/g").is_none() && a.was_told("was not moved"));
+        assert_eq!([a.peek("p/f"), a.peek("p/loose")], ["v1", "object"]);
+        assert!(hub.entry("p/loose").is_conflicted(), "the deletion waits for a person");
+    }
 }
 
 #[test]

@@ -217,14 +217,11 @@ fn a23_whoever_moves_a_colleagues_folder_to_the_top_can_move_it_back() {
         a.mkdir("p/reel").unwrap();
         sync(&mut a, &mut b);
         b.names("p");
-        b.disconnect();
         b.rename(&process(), "p/reel", "reel").unwrap();
         if is_sent {
-            b.connect();
             b.sync();
         }
         b.rename(&process(), "reel", "p/back").unwrap();
-        b.connect();
         sync(&mut a, &mut b);
         assert_eq!(a.names("p"), ["back"]);
     }
@@ -315,33 +312,48 @@ fn a33_a_listing_from_before_rights_that_a_query_brought_early_is_not_trusted() 
 }
 
 #[test]
-fn known_bug_h42_a_grant_is_lost_with_the_hubs_history() {
-    let (hub, mut a, mut b) = with_closed_project();
-    b.mkdir("granted").unwrap();
-    b.sync();
-    let backup = hub.back_up();
-    grant(&hub, "granted", Some(Access::Editor));
-    a.connect();
-    a.sync();
-    assert!(a.stat("granted").is_ok());
-    crate::salvage::lose(&hub, &backup, [&mut a, &mut b]);
-    sync(&mut a, &mut b);
-    assert!(a.stat("granted").is_err());
+fn limit_h42_a_lost_grant_looks_like_one_that_was_withdrawn_unheard_so_it_is_not_given_back() {
+    let [kept, withdrawn] = [false, true].map(|is_withdrawn| {
+        let (hub, mut a, mut b) = with_closed_project();
+        b.mkdir("granted").unwrap();
+        b.sync();
+        let backup = hub.back_up();
+        grant(&hub, "granted", Some(Access::Editor));
+        a.connect();
+        a.sync();
+        assert!(a.stat("granted").is_ok());
+        [&mut a, &mut b].into_iter().for_each(|it| it.disconnect());
+        if is_withdrawn {
+            grant(&hub, "granted", None);
+        }
+        let survivors = (a.drive.position().index, b.drive.position().index, a.names(""));
+        crate::salvage::lose(&hub, &backup, [&mut a, &mut b]);
+        sync(&mut a, &mut b);
+        assert!(a.stat("granted").is_err() && a.was_told("has gone back in time"));
+        grant(&hub, "granted", Some(Access::Editor));
+        a.sync();
+        assert!(a.stat("granted").is_ok());
+        survivors
+    });
+    assert_eq!(kept, withdrawn);
 }
 
-/// Offline, Ann has moved `p/shots` into the closed project, and worked there.
+/// Ann has moved `p/shots` into the closed project and worked there offline. The hub has lost the move.
 fn with_work_behind_a_move() -> (Hub, Station, Station) {
-    let (hub, mut a, b) = with_closed_project();
+    let (hub, mut a, mut b) = with_closed_project();
     grant(&hub, "archive", Some(Access::Editor));
+    let backup = hub.back_up();
     a.connect();
     a.sync();
     a.names("archive");
     a.names("p/shots/one");
-    a.disconnect();
     a.rename(&process(), "p/shots", "archive/shots").unwrap();
+    a.sync();
+    a.disconnect();
     a.write(&process(), "archive/shots/one/secret", "secret");
     a.write(&process(), "archive/shots/one/cut", "v2");
     a.mkdir("archive/shots/one/plans").unwrap();
+    crate::salvage::lose(&hub, &backup, [&mut b]);
     (hub, a, b)
 }
 
@@ -353,6 +365,8 @@ fn a42_work_for_a_closed_project_waits_with_the_move_that_took_its_folder_there(
     (0..3).for_each(|_| sync(&mut a, &mut b));
     assert_eq!(b.names("p/shots/one"), ["cut"]);
     assert_eq!(b.peek("p/shots/one/cut"), "v1");
+    b.rename(&process(), "p/shots", "archive/shots").unwrap();
+    b.sync();
     grant(&hub, "archive", Some(Access::Editor));
     (0..3).for_each(|_| sync(&mut a, &mut b));
     assert_eq!(b.names("archive/shots/one"), ["cut", "plans", "secret"]);
@@ -376,11 +390,15 @@ fn a42_but_work_follows_a_colleagues_move_though_the_old_parent_has_moved_too() 
 }
 
 #[test]
-fn known_bug_a42_a31_it_follows_its_folder_if_that_move_is_refused() {
+fn a42_a31_nor_does_it_follow_its_folder_if_she_has_both_projects() {
     let (_hub, mut a, mut b) = with_work_behind_a_move();
     b.rename(&process(), "p/shots", "p/takes").unwrap();
     b.sync();
     a.connect();
     (0..3).for_each(|_| sync(&mut a, &mut b));
-    assert_eq!(b.peek("p/takes/one/secret"), "secret");
+    assert_eq!(
+        (b.names("p/takes/one"), b.peek("p/takes/one/cut")),
+        (vec!["cut".into()], "v1".into())
+    );
+    assert_eq!(a.drive.saves_kept_here().len(), 2);
 }

@@ -1,5 +1,6 @@
 //! The view is always a tree that shows this workstation's queued saves.
 
+use rushes_drive::Invalidation;
 use rushes_ledger::{Access, Action};
 
 use crate::support::*;
@@ -309,17 +310,78 @@ fn v11_a_file_is_listed_at_its_old_name_if_the_link_fails_while_it_is_sought() {
 }
 
 #[test]
-fn known_bug_v11_a_sought_file_whose_name_was_refilled_shows_nowhere_if_the_link_fails() {
+fn v11_a_sought_file_whose_name_was_refilled_is_told_of_if_the_link_fails() {
     let (hub, mut a) = miss_a_move(true, true);
     a.slow_listing = Some(hub.entry("p/y").id);
     a.names("p/x");
     a.disconnect();
     assert!(a.stat("p/x/f").is_ok());
-    assert_eq!(a.stat("p/y/f").err(), Some(Errno::NotFound));
+    assert!(a.was_told("may show nowhere"));
 }
 
 #[test]
-fn known_bug_v16_a_replaced_folder_shows_older_files_if_the_link_fails_before_its_listing() {
+fn v11_a_moved_folder_keeps_its_old_name_while_the_hub_is_there_and_does_not_answer() {
+    for is_offline in [false, true] {
+        let (hub, mut a, mut b) = pair_with(&["p/x", "p/y", "p/x/d"]);
+        a.disconnect();
+        b.rename(&process(), "p/x/d", "p/y/d").unwrap();
+        b.sync();
+        a.restart();
+        a.connect();
+        let (x, y) = (a.stat("p/x").unwrap().node, hub.entry("p/y").id);
+        a.slow_listing = Some(y);
+        assert_eq!(a.names("p/x"), [""; 0]);
+        a.run();
+        a.invalidations.clear();
+        if is_offline {
+            a.disconnect()
+        } else {
+            a.drive.handle_listing_failed(a.now(), y, None)
+        }
+        a.run();
+        assert!(a.invalidations.contains(&Invalidation::Folder(x)), "the kernel keeps its answers");
+        assert_eq!([a.names("p/x"), a.names("p/y")], [vec!["d"], vec![]]);
+        a.slow_listing = None;
+        is_offline.then(|| a.connect());
+        a.sync();
+        assert_eq!(a.names("p/x"), [""; 0]);
+        a.disconnect();
+        assert_eq!(a.names("p/y"), ["d"]);
+    }
+}
+
+#[test]
+fn v11_a_file_that_moved_to_a_new_folder_in_a_stale_one_is_not_called_missing() {
+    let (_hub, mut a, mut b) = pair_with(&["p/x", "p/y"]);
+    a.write(&process(), "p/x/f", "v1");
+    sync(&mut a, &mut b);
+    a.disconnect();
+    b.mkdir("p/y/new").unwrap();
+    b.rename(&process(), "p/x/f", "p/y/new/f").unwrap();
+    b.sync();
+    a.restart();
+    a.connect();
+    a.names("p/x");
+    a.sync();
+    a.disconnect();
+    assert_eq!(a.names("p/y"), ["new"]);
+    assert_eq!(a.stat("p/y/new/f").err(), Some(Errno::Offline));
+}
+
+#[test]
+fn v16_a_stale_folder_that_was_moved_here_can_still_be_used_offline() {
+    let (hub, mut a, _b) = pair_with(&["p/staging", "p/staging/sound"]);
+    a.restart();
+    a.names("p");
+    a.slow_listing = Some(hub.entry("p/staging/sound").id);
+    a.rename(&process(), "p/staging", "p/delivery").unwrap();
+    a.sync();
+    a.disconnect();
+    assert_eq!(a.list("p/delivery/sound"), Ok(vec![]));
+}
+
+#[test]
+fn v16_a_replaced_folder_gives_eio_if_the_link_fails_before_its_listing() {
     let (hub, mut a, mut b) = pair_with(&["p/delivery", "p/staging"]);
     a.restart();
     a.names("p");
@@ -329,7 +391,17 @@ fn known_bug_v16_a_replaced_folder_shows_older_files_if_the_link_fails_before_it
     b.rename(&process(), "p/staging", "p/delivery").unwrap();
     sync(&mut b, &mut a);
     a.disconnect();
-    assert!(a.names("p/delivery").is_empty());
+    for _ in 0..2 {
+        assert_eq!(a.list("p/delivery"), Err(Errno::Offline));
+        assert_eq!(a.stat("p/delivery/reel").err(), Some(Errno::Offline));
+        a.restart();
+    }
+    a.slow_listing = None;
+    a.connect();
+    a.sync();
+    a.disconnect();
+    a.restart();
+    assert_eq!(a.peek("p/delivery/reel"), "new");
 }
 
 #[test]

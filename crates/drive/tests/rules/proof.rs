@@ -61,12 +61,12 @@ fn a_load_outlasts_a_restart_and_a_rename() {
     b.restart();
     b.write(&shell(), "p/g", "bob");
     sync(&mut b, &mut a);
-    assert_eq!((a.peek("p/g"), told(&a)), ("bob".into(), vec![]));
+    assert_eq!((a.peek("p/g"), a.quietness()), ("bob".into(), vec![true]));
 }
 
 #[test]
-fn c26_another_programs_load_is_proof_if_it_is_whole_and_nothing_older_was_read() {
-    for (read, has_older, is_told) in
+fn c26_another_programs_load_makes_the_notice_quiet_if_it_is_whole_and_nothing_older_was_read() {
+    for (read, has_older, is_warned) in
         [(BytesRead::ALL, false, false), (BytesRead::ALL, true, true), (HALF, false, true)]
     {
         for style in Style::ALL.into_iter().filter(|it| *it != Style::InPlace) {
@@ -78,7 +78,7 @@ fn c26_another_programs_load_is_proof_if_it_is_whole_and_nothing_older_was_read(
             a.save(&shell(), "p/f", "ann", style).unwrap();
             sync(&mut a, &mut b);
             assert!(hub.conflicts().is_empty());
-            assert_eq!(told(&b).len(), usize::from(is_told), "{style:?} {read:?} {has_older}");
+            assert_eq!(b.quietness(), [!is_warned], "{style:?} {read:?} {has_older}");
         }
     }
 }
@@ -109,13 +109,13 @@ fn c26_a_rename_goes_by_the_peek_of_the_tool_that_wrote_its_source_and_by_no_oth
 }
 
 #[test]
-fn a_patch_is_silent_only_after_a_look() {
+fn a_patch_is_told_quietly_only_after_a_look() {
     for has_looked in [false, true] {
         let ((_hub, mut a, mut b), tool) = (pair_with_file(), process());
         has_looked.then(|| read_part(&mut b, &tool, "p/f", PEEK));
         b.save(&tool, "p/f", "v2", Style::InPlace).unwrap();
         sync(&mut b, &mut a);
-        assert_eq!(told(&a).is_empty(), has_looked);
+        assert_eq!(a.quietness(), [has_looked]);
     }
 }
 

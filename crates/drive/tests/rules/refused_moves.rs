@@ -109,13 +109,13 @@ fn o25_a_rename_that_outlasts_its_reservation_is_refused() {
 fn o24_a_folder_that_merged_does_not_take_a_colleagues_files_along() {
     for is_shared in [true, false] {
         let (_hub, mut a, mut b) = pair();
-        a.mkdir("q").unwrap();
+        a.mkdir("p/q").unwrap();
         sync(&mut a, &mut b);
-        a.names("q");
+        a.names("p/q");
         a.disconnect();
         a.mkdir("p/export").unwrap();
         a.write(&process(), "p/export/mine", "ann");
-        a.rename(&process(), "p/export", "q/delivery").unwrap();
+        a.rename(&process(), "p/export", "p/q/delivery").unwrap();
         b.mkdir("p/export").unwrap();
         if is_shared {
             b.write(&process(), "p/export/internal", "bob");
@@ -125,7 +125,7 @@ fn o24_a_folder_that_merged_does_not_take_a_colleagues_files_along() {
         sync(&mut a, &mut b);
         match is_shared {
             true => assert_eq!(b.names("p/export"), ["internal", "mine"]),
-            false => assert_eq!(b.names("q/delivery"), ["mine"]),
+            false => assert_eq!(b.names("p/q/delivery"), ["mine"]),
         }
         assert_eq!(a.was_told("was not moved"), is_shared);
     }

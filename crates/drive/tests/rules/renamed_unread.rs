@@ -53,7 +53,7 @@ fn o70_its_author_is_told_when_it_is_replaced_unloaded() {
 }
 
 #[test]
-fn o70_nobody_is_told_once_it_has_been_loaded() {
+fn o70_nobody_is_warned_once_it_has_been_loaded() {
     for (style, read_at) in Style::ALL.into_iter().flat_map(|it| [(it, "p/k"), (it, "p/f")]) {
         let ((hub, mut a, mut b), editor) = (beside_bobs_file(), process());
         if read_at == "p/k" {
@@ -66,7 +66,8 @@ fn o70_nobody_is_told_once_it_has_been_loaded() {
         a.save(&editor, "p/f", "new", style).unwrap();
         sync(&mut a, &mut b);
         assert_eq!((b.peek("p/f"), hub.conflicts().len()), ("new".into(), 0), "{style:?}");
-        assert!(b.status().notices.is_empty(), "{style:?} {read_at}");
+        // The rename was another program's, and made a version that the editor has not read.
+        assert_eq!(b.quietness(), vec![true; usize::from(read_at == "p/k")], "{style:?}");
     }
 }
 

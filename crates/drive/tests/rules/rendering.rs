@@ -21,7 +21,11 @@ fn c20_a_render_replaces_a_render_whatever_its_user_has_played() {
         a.save(&anns, FRAME, "3", style).unwrap();
         sync(&mut a, &mut b);
         assert_eq!(hub.history(FRAME), ["1", "2", "3"], "{style:?}");
-        assert_eq!(b.status().notices.len(), 1, "{style:?}");
+        // That style replaces a numbered file too.
+        let expected = if style == Style::Blender { &[true, false][..] } else { &[false] };
+        let mut told = b.quietness();
+        told.sort_by_key(|is_quiet| !is_quiet);
+        assert_eq!(told, expected, "{style:?}");
     }
 }
 

@@ -332,15 +332,28 @@ fn w53_an_extension_does_not_wait_for_an_upload() {
 }
 
 #[test]
-fn known_bug_h41_an_absent_holders_lost_reservation_is_granted_again() {
+fn h41_an_absent_holders_lost_reservation_is_not_granted_again_until_it_knows() {
     let (hub, mut a, mut b) = pair_with_file();
     let backup = hub.back_up();
     let reserve = Change::Reserve { scope: hub.entry("p").id, term: Duration::from_secs(3600) };
     let Verdict::Reserved(held) = a.request(reserve.clone()) else { panic!("it is free") };
-    a.disconnect();
-    crate::salvage::lose(&hub, &backup, [&mut b]);
-    assert!(matches!(b.request(reserve), Verdict::Reserved(_)));
+    [&mut a, &mut b].into_iter().for_each(|it| it.disconnect());
+    hub.restore_and_wait_for_reports(backup);
+    b.connect();
+    let report = |a: &Station, b: &Station| {
+        let machines = [1, 2].map(rushes_format::MachineId);
+        let reports = machines.into_iter().zip([a, b].map(|it| it.drive.position()));
+        hub.manage(rushes_ledger::Action::NoteReports(reports.collect()));
+    };
+    report(&a, &b);
     assert!(a.drive.reservations().any(|it| it.id == held.id));
+    let Verdict::Refused(refusal) = b.request(reserve.clone()) else { panic!("it is held twice") };
+    assert!(refusal.to_string().contains("allow-reservations"), "{refusal}");
+
+    a.connect();
+    report(&a, &b);
+    assert!(a.drive.reservations().next().is_none() && a.was_told("reservation"));
+    assert!(matches!(b.request(reserve), Verdict::Reserved(_)));
 }
 
 #[test]

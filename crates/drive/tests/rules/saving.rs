@@ -412,7 +412,8 @@ fn a_renumbered_frame_is_no_backup_and_is_never_dropped() {
 }
 
 /// What the file holds after it is emptied and closed, and the workstation crashes before the release.
-fn emptied_before_a_crash(hold: Hold) -> String {
+/// What the file then holds, and whether its user is told that the emptying was undone.
+fn emptied_before_a_crash(hold: Hold) -> (String, bool) {
     let (_hub, mut a, _b) = pair_with_file();
     let editor = process();
     let opened = a.open_empty(&editor, "p/f").unwrap();
@@ -421,14 +422,12 @@ fn emptied_before_a_crash(hold: Hold) -> String {
     a.snapshot(ticket);
     a.restart();
     a.sync();
-    a.peek("p/f")
+    (a.peek("p/f"), a.was_told("has its content again"))
 }
 
 #[test]
 fn w33_an_emptying_survives_a_crash_once_its_close_is_known_to_be_the_last() {
-    assert_eq!(emptied_before_a_crash(Hold::Nothing), "");
-    // A shell closes a duplicate before its command writes.
-    assert_eq!(emptied_before_a_crash(Hold::Doubtful), "v1");
+    assert_eq!(emptied_before_a_crash(Hold::Nothing), ("".into(), false));
 }
 
 #[test]
@@ -515,9 +514,15 @@ fn w57_a_line_that_is_appended_while_a_crossed_replacement_is_saved_is_still_kep
 }
 
 #[test]
-fn known_bug_w4_a_close_that_is_still_in_doubt_when_it_must_be_sent_is_a_version() {
+fn limit_w4_a_killed_writers_half_can_be_the_file_as_on_a_local_disk_but_it_is_told_and_undoable() {
+    let local = std::env::temp_dir().join(format!("rushes-w4-{}", std::process::id()));
+    let script = "echo v1 > $0; exec 3> $0; printf half >&3; kill -9 $$";
+    std::process::Command::new("sh").args(["-c", script]).arg(&local).status().unwrap();
+    assert_eq!(std::fs::read_to_string(&local).unwrap(), "half");
+    std::fs::remove_file(local).unwrap();
+
     for is_by_sync in [true, false] {
-        let ((_hub, mut a, _b), editor) = (pair_with_file(), process());
+        let ((hub, mut a, _b), editor) = (pair_with_file(), process());
         let opened = a.open_empty(&editor, "p/f").unwrap();
         a.put(&opened, "half");
         let flush = Flush { hold: Hold::Doubtful, ..flush_by(editor.process, false) };
@@ -529,12 +534,15 @@ fn known_bug_w4_a_close_that_is_still_in_doubt_when_it_must_be_sent_is_a_version
             let other = a.open(&process(), "p/f", OpenFlags::default()).unwrap();
             a.put(&other, "half and more");
         }
+        a.kill(&editor, &opened);
         a.sync();
         assert!(a.peek("p/f").starts_with("half") && a.sides("p").is_empty());
+        assert!(a.was_told("may be unfinished") && hub.history("p/f")[0] == "v1");
     }
 }
 
 #[test]
-fn known_bug_w33_a_crash_undoes_an_emptying_whose_close_was_in_doubt() {
-    assert_eq!(emptied_before_a_crash(Hold::Doubtful), "v1");
+fn w33_its_user_is_told_if_a_crash_undoes_one_whose_close_was_in_doubt() {
+    // A shell closes a duplicate before its command writes.
+    assert_eq!(emptied_before_a_crash(Hold::Doubtful), ("v1".into(), true));
 }

@@ -180,6 +180,11 @@ impl Run {
         }
     }
 
+    /// Whether Bob has had a notice that is not a quiet one.
+    fn has_warned(&self) -> bool {
+        self.bob.quietness().contains(&false)
+    }
+
     /// Whether there is a conflict, and whether Bob has had a notice.
     fn play(&mut self, Case { steps, end, who, .. }: Case) -> (bool, bool) {
         for (nth, step) in steps.into_iter().flatten().enumerate() {
@@ -205,18 +210,33 @@ fn assert_none(failed: Vec<Case>) {
 
 #[test]
 fn o48_no_sequence_of_steps_buries_an_unloaded_version_in_silence() {
-    let is_silent = |case: &Case| Run::new(case.past, Arrival::Saved).play(*case) == (false, false);
+    let is_silent = |case: &Case| {
+        let mut run = Run::new(case.past, Arrival::Saved);
+        !run.play(*case).0 && !run.has_warned()
+    };
     assert_none(cases().into_iter().filter(is_silent).collect());
 }
 
 #[test]
-fn after_a_load_no_sequence_of_steps_gives_a_conflict_or_a_notice() {
+fn after_a_load_no_sequence_of_steps_gives_a_conflict_or_a_warning() {
     let is_noisy = |case: &Case| {
         let mut run = Run::new(case.past, Arrival::Saved);
         run.ann.read(&run.editor, FILE);
-        run.play(*case) != (false, false)
+        let (is_conflict, is_told) = run.play(*case);
+        let held_another = matches!(case.past, Past::Saved | Past::Read);
+        // The next test has these.
+        let is_known_bug = case.end == End::SlowRefill && !is_told;
+        is_conflict || (is_told != held_another && !is_known_bug) || run.has_warned()
     };
     assert_none(cases().into_iter().filter(|it| it.who != Who::Shell).filter(is_noisy).collect());
+}
+
+#[test]
+fn known_bug_u5_an_editor_that_reloads_a_file_deletes_it_and_refills_slowly_is_silent() {
+    let mut run = Run::new(Past::Saved, Arrival::Saved);
+    run.ann.read(&run.editor, FILE);
+    let case = Case { past: Past::Saved, steps: [None; 2], end: End::SlowRefill, who: Who::Editor };
+    assert_eq!(run.play(case), (false, false));
 }
 
 #[test]
@@ -229,7 +249,7 @@ fn o76_a_version_that_came_in_a_new_folder_is_guarded_like_any_other() {
                     if is_loaded {
                         run.ann.read(&run.editor, FILE);
                     }
-                    run.play(*case)
+                    (run.play(*case), run.has_warned())
                 });
             saved != remade || saved != swapped
         })

@@ -242,7 +242,7 @@ fn f9_a_macs_first_step_is_not_sent_at_once() {
 }
 
 #[test]
-fn known_bug_f9_a_first_step_to_a_lasting_name_is() {
+fn limit_f9_a_first_step_to_a_lasting_name_is() {
     let (hub, mut a, _b, editor) = loaded();
     begin(&hub, &mut a, &editor, ASIDES[0]);
     let node = a.stat(ASIDES[0].0).unwrap().node;
@@ -253,7 +253,7 @@ fn known_bug_f9_a_first_step_to_a_lasting_name_is() {
 }
 
 #[test]
-fn known_bug_o166_a_save_that_begins_by_moving_to_an_unrelated_name_starts_a_new_history() {
+fn limit_o166_a_save_that_begins_by_moving_to_an_unrelated_name_starts_a_new_history() {
     let ((hub, mut a, _b, editor), style) = (loaded(), ("p/C3D4A1", false));
     begin(&hub, &mut a, &editor, style);
     finish(&mut a, &editor, style);
@@ -287,8 +287,31 @@ fn o144_an_unlisted_markers_removal_shows_before_the_frames_that_follow_it() {
 }
 
 #[test]
-fn known_bug_o144_but_not_before_other_files() {
-    assert_eq!([false, true].map(|it| shows_old_marker("json", it)), [true; 2]);
+fn o144_and_before_any_other_file() {
+    assert_eq!([false, true].map(|it| shows_old_marker("json", it)), [false; 2]);
+}
+
+#[test]
+fn o144_so_it_does_in_every_round_and_whatever_the_marker_once_held() {
+    let ((_hub, mut a, mut b), script) = (pair(), process());
+    for text in ["working", ""] {
+        a.write(&script, "p/READY", text);
+        sync(&mut a, &mut b);
+    }
+    for round in ["one", "two", "three"] {
+        a.stall_uploads_from = 10;
+        a.unlink_as(&script, "p/READY").unwrap();
+        a.write(&script, "p/1.json", round);
+        a.write(&script, "p/2.json", &format!("a long file of round {round}"));
+        a.write(&script, "p/READY", "");
+        a.run();
+        b.run();
+        assert_eq!((b.peek("p/1.json"), b.stat("p/READY").is_ok()), (round.into(), false));
+        a.stall_uploads_from = usize::MAX as _;
+        a.restart();
+        sync(&mut a, &mut b);
+        assert_eq!(b.names("p"), ["1.json", "2.json", "READY"]);
+    }
 }
 
 #[test]
@@ -388,7 +411,7 @@ fn o166_a_program_may_keep_its_own_last_save_under_any_name_beside_it() {
 }
 
 #[test]
-fn known_bug_o167_a_save_that_was_ready_before_the_edit_passes_for_a_renumbering() {
+fn limit_o167_a_save_that_was_ready_before_the_edit_passes_for_a_renumbering() {
     let ((hub, mut a, mut b), saver) = (pair(), process());
     ["p/v1.nk", "p/v2.nk"].iter().for_each(|it| a.write(&saver, it, "ann"));
     sync(&mut a, &mut b);

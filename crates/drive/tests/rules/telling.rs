@@ -1,6 +1,7 @@
 //! Where the calls cannot show what a program knew, the colleague is told, and that is not lost.
 
 mod changes;
+mod open_versions;
 
 use crate::guard::{append, behind_at, child_of, read_part};
 use crate::support::*;
@@ -153,13 +154,15 @@ fn o17_a_folder_that_is_copied_back_conflicts_with_another_users_save() {
 
 #[test]
 fn o17_users_who_take_turns_are_told_nothing_of_each_others_backups() {
-    let (_hub, mut a, _b) = pair_with_file();
+    let (_hub, mut a, _b) = pair();
+    a.write(&process(), "p/f.blend", "v1");
+    a.sync();
     for uid in [1, 2, 1, 2] {
         let editor = Caller { uid, ..process() };
-        a.read(&editor, "p/f");
-        a.write(&editor, "p/f@", "new");
-        a.rename(&editor, "p/f", "p/f1").unwrap();
-        a.rename(&editor, "p/f@", "p/f").unwrap();
+        a.read(&editor, "p/f.blend");
+        a.write(&editor, "p/f.blend@", "new");
+        a.rename(&editor, "p/f.blend", "p/f.blend1").unwrap();
+        a.rename(&editor, "p/f.blend@", "p/f.blend").unwrap();
         a.sync();
     }
     assert_eq!(a.status().notices, []);

@@ -109,3 +109,76 @@ fn u33_calls_820010944_work_that_a_resolve_drops_at_a_temporary_name_is_told() {
     a.sync();
     assert_eq!(told(&a), ["/p/g.tmp"]);
 }
+
+#[test]
+fn calls_77120023_renaming_a_file_is_not_writing_it_so_the_renamers_peek_is_no_base() {
+    for writer in ["a colleague", "another program"] {
+        let ((hub, mut a, mut b), viewer) = (pair_with_file(), process());
+        a.write(&process(), "p/f", "ann");
+        a.write(&process(), "p/new", "scrap");
+        sync(&mut a, &mut b);
+        b.write(&process(), "p/f", "bob");
+        if writer == "a colleague" { &mut b } else { &mut a }.write(&process(), "p/g", "other");
+        sync(&mut b, &mut a);
+        read_part(&mut a, &viewer, "p/f", PEEK);
+        a.rename(&viewer, "p/g", "p/new").unwrap();
+        a.rename(&process(), "p/new", "p/f").unwrap();
+        a.sync();
+        assert_eq!(hub.history("p/f"), ["v1", "ann", "bob", "side:other"], "{writer}");
+    }
+}
+
+#[test]
+fn calls_730003207_a_file_that_was_saved_and_read_over_a_backup_is_no_backup() {
+    let ((hub, mut a, mut b), editor) = (pair_with_file(), process());
+    a.read(&editor, "p/f");
+    a.rename(&editor, "p/f", "p/f.tmp").unwrap();
+    a.write(&editor, "p/f.tmp", "ann");
+    a.read(&editor, "p/f.tmp");
+    a.write(&editor, "p/f", "v2");
+    sync(&mut a, &mut b);
+    b.read(&process(), "p/f.tmp");
+    b.write(&process(), "p/f.tmp", "bob");
+    sync(&mut b, &mut a);
+    a.unlink_as(&editor, "p/f.tmp").unwrap();
+    a.sync();
+    assert_eq!(hub.conflicts(), ["/p/f.tmp"]);
+}
+
+/// And 810001803.
+#[test]
+fn crowded_730003316_a_queued_save_does_not_undo_a_resolve_that_rejected_the_one_before_it() {
+    let ((hub, mut a, mut b), editor, other) = (pair_with_file(), process(), other_user());
+    a.read(&other, "p/f");
+    a.read(&editor, "p/f");
+    a.write(&editor, "p/f", "first");
+    a.sync();
+    a.disconnect();
+    a.write(&other, "p/f", "other");
+    a.write(&editor, "p/f", "second");
+    let opened = a.open_empty(&editor, "p/f").unwrap();
+    a.connect();
+    sync(&mut a, &mut b);
+    resolve(&hub, &mut b, "p/f");
+    a.put(&opened, "third");
+    a.close(&editor, &opened);
+    a.sync();
+    assert_eq!((hub.conflicts(), a.peek("p/f")), (vec!["/p/f".into()], "first".into()));
+}
+
+#[test]
+fn editing_730004363_a_recovered_append_still_holds_the_work_that_it_was_added_to() {
+    for appends in 1..=2 {
+        let (hub, mut a, mut b) = pair_with_file();
+        let (mut c, backup) = (third(&hub), hub.back_up());
+        (0..appends).for_each(|_| append(&mut b, &process(), "p/f", "+bob"));
+        crate::salvage::lose(&hub, &backup, [&mut a, &mut b, &mut c]);
+        (0..2).for_each(|_| sync(&mut b, &mut c));
+        a.sync();
+        assert_eq!(told(&a), [""; 0]);
+        let recovered = c.names("p").into_iter().find(|it| it.contains("recovered")).unwrap();
+        c.unlink(&format!("p/{recovered}")).unwrap();
+        sync(&mut c, &mut a);
+        assert!(a.was_told("was deleted by someone who had not read it"), "{appends}");
+    }
+}

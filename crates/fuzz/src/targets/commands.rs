@@ -163,6 +163,7 @@ pub fn requests() -> Vec<Request> {
             keeps: Some(op(2)),
             is_blind: false,
             work: Some(op(1)),
+            ..Default::default()
         },
         path_from: Some(FileId::ROOT),
         ancestors: vec![FileId::ROOT],
@@ -170,7 +171,10 @@ pub fn requests() -> Vec<Request> {
         folder_path: Some(Default::default()),
         source_path: None,
         until: None,
+        token: None,
         renumbering: Some(rushes_ledger::Renumbering { base: op(1), has_kept_file: false }),
+        data_seen: Some(op(1)),
+        is_open: true,
     };
     let submits = batches.map(|batch| {
         let submissions = batch.into_iter().map(&mut submission).collect();
@@ -179,7 +183,7 @@ pub fn requests() -> Vec<Request> {
     let rule = Retention { versions: limits::MIN_RETENTION, ..Retention::EVERYTHING };
     let actions = [
         Action::Grant { user: "m3".into(), project, access: Some(Access::Viewer) },
-        Action::Warm { office: None, scope: inner, at: Some(Time(5)), cut: None },
+        Action::Warm { office: None, scope: inner, at: Some(Time(5)), cut: None, relinks: None },
         Action::BreakReservation(ReservationId(1)),
         Action::Invite(Invitation { id: InvitationId([2; 32]), ..invitation() }),
         Action::SetAddress("host:2".into()),

@@ -22,6 +22,7 @@ use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep_until, timeout};
 
 use super::doubt::{self, Doubt};
+use super::requesting::Tokens;
 use crate::protocol::{HubProtocol, Leader, Pulse, Request, Response, unpack};
 use crate::{Enrolment, HubError, Milestone, Occupant, Reception, Roster, Standing, standing};
 
@@ -92,6 +93,7 @@ pub(super) struct LinkKeeper {
     enrolment: Enrolment,
     identity: Identity,
     occupant: Option<Occupant>,
+    tokens: Option<Arc<Tokens>>,
     reception: Reception,
     link: watch::Sender<Link>,
     roster: watch::Sender<Arc<Roster>>,
@@ -112,7 +114,7 @@ pub(super) struct LinkKeeper {
     /// The most telling failure since a replica was last heard.
     failure: Option<HubError>,
     pub doubt: Arc<Doubt>,
-    /// The log time in the last pulse, and when that came.
+    /// The log time in the last pulse that had one, and when that came.
     pub clock: watch::Sender<Option<(Time, Instant)>>,
     /// Until the next attachment, a pulse is not enough.
     is_in_doubt: bool,
@@ -123,6 +125,7 @@ impl LinkKeeper {
         enrolment: &Enrolment,
         identity: &Identity,
         occupant: Option<Occupant>,
+        tokens: Option<Arc<Tokens>>,
     ) -> (Self, watch::Receiver<Link>, watch::Receiver<Arc<Roster>>) {
         let (link, links) = watch::channel(Link::Starting);
         let (roster, rosters) = watch::channel(Arc::new(enrolment.last_roster()));
@@ -133,6 +136,7 @@ impl LinkKeeper {
             enrolment: enrolment.clone(),
             identity: identity.clone(),
             occupant,
+            tokens,
             reception: Reception::NoneYet,
             link,
             roster,
@@ -253,7 +257,10 @@ impl LinkKeeper {
             return;
         }
         let (identity, known) = (self.identity.clone(), self.roster.borrow().standing.clone());
-        let known = (known, self.milestone);
+        let tokens = self.tokens.clone();
+        let token = move || tokens.as_ref().map_or(Time::ZERO, |it| it.latest());
+        let shown = token();
+        let known = (known, self.milestone, shown);
         let spare = self.spares.remove(&address).filter(|spare| !spare.is_closed());
         let occupant = self.occupant.map(|occupant| (occupant, self.reception));
         let is_in_doubt = self.is_in_doubt;
@@ -263,6 +270,11 @@ impl LinkKeeper {
                 timeout(patience, attach(&address, spare, &identity, known, occupant)).await;
             let silent = |_| Err(HubError::Offline(format!("{address} does not answer")));
             let mut outcome = outcome.unwrap_or_else(silent);
+            if let Ok((_, pulse @ Err(HubError::HeldElsewhere))) = &mut outcome
+                && token() != shown
+            {
+                *pulse = Err(HubError::Unavailable("a reservation overtook this call".into()));
+            }
             if is_in_doubt
                 && let Ok((pulses, pulse @ Ok(_))) = &mut outcome
                 && let Err(cause) =
@@ -300,7 +312,9 @@ impl LinkKeeper {
             }
         }
         self.note_milestone(pulse.milestone);
-        self.clock.send_replace(pulse.time.map(|time| (time, Instant::now())));
+        if let Some(time) = pulse.time {
+            self.clock.send_replace(Some((time, Instant::now())));
+        }
         if let Leader::At(address) = &pulse.leader {
             self.dial(address.clone());
         }
@@ -366,7 +380,7 @@ async fn attach(
     address: &str,
     spare: Option<HubConnection>,
     identity: &Identity,
-    (known, milestone): (Option<Standing>, Option<Milestone>),
+    (known, milestone, token): (Option<Standing>, Option<Milestone>, Time),
     occupant: Option<(Occupant, Reception)>,
 ) -> Result<(Call<HubProtocol>, Result<Pulse, HubError>), HubError> {
     let connection = match spare {
@@ -381,7 +395,7 @@ async fn attach(
             connected => connected?,
         },
     };
-    let request = Request::Attach { standing: known, milestone, occupant };
+    let request = Request::Attach { standing: known, milestone, occupant, token };
     let mut pulses = connection.call(request, Bytes::new(), Priority::Waiting);
     let pulse = next_pulse(&mut pulses).await;
     Ok((pulses, pulse))

@@ -15,9 +15,26 @@ use crate::protocol::{Request, Response};
 const MAX_OVERTAKEN_TIME: Duration = Duration::from_secs(120);
 
 impl HubClient {
-    /// A command that got no answer is repeated until no copy of it can take effect any more.
+    /// Once a copy has been sent, only a verdict is anything but [`HubError::Unknown`].
     pub async fn manage(&self, action: Action) -> Result<Position, HubError> {
-        let send = |ticket| {
+        self.connection().await?;
+        let mut is_sent = false;
+        match self.repeat_command(action, &mut is_sent).await {
+            Err(cause) if is_sent && cause.is_transient() => {
+                Err(HubError::Unknown(cause.to_string()))
+            }
+            reply => reply,
+        }
+    }
+
+    /// A command that got no answer is repeated until no copy of it can enter the log any more.
+    async fn repeat_command(
+        &self,
+        action: Action,
+        is_sent: &mut bool,
+    ) -> Result<Position, HubError> {
+        let mut send = |ticket| {
+            *is_sent = true;
             let (action, user) = (action.clone(), self.user.clone());
             self.request_position(Request::Manage { action, user, ticket })
         };

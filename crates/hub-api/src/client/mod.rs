@@ -5,6 +5,7 @@ mod feed;
 mod link;
 mod managing;
 mod paged;
+mod requesting;
 mod searching;
 mod undeleting;
 mod upkeep;
@@ -14,7 +15,6 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use rushes_format::{BlockId, MachineId, Receipt, Role};
-use rushes_ledger::limits::TICKET_TERM;
 use rushes_ledger::{
     Action, Answer, Cursor, FileId, Located, Outcome, Position, Query, Refusal, Submission, Totals,
     UsageReport,
@@ -28,6 +28,7 @@ use self::doubt::Doubt;
 pub use self::feed::{Feed, FeedItem, Watcher};
 use self::link::{HubConnection, Link, LinkKeeper};
 pub use self::paged::Paged;
+use self::requesting::Tokens;
 pub use self::undeleting::Undeleting;
 use crate::activity::OfficeActivity;
 use crate::protocol::{Reply, Request, Response, unpack};
@@ -53,6 +54,7 @@ pub struct HubClient {
     clock: watch::Receiver<Option<(rushes_ledger::Time, Instant)>>,
     machine: MachineId,
     occupant: Option<Occupant>,
+    tokens: Option<Arc<Tokens>>,
     user: Option<String>,
     /// Ends the background tasks with the last clone.
     _running: Arc<DropGuard>,
@@ -92,12 +94,14 @@ impl HubClient {
         occupant: Option<Occupant>,
         stop: &CancellationToken,
     ) -> Self {
-        let (keeper, link, roster) = LinkKeeper::new(enrolment, identity, occupant);
+        let tokens = occupant.map(|_| Tokens::load(enrolment));
+        let (keeper, link, roster) = LinkKeeper::new(enrolment, identity, occupant, tokens.clone());
         let (doubt, clock) = (keeper.doubt.clone(), keeper.clock.subscribe());
         tokio::spawn(stop.clone().run_until_cancelled_owned(keeper.run()));
         Self {
             machine: enrolment.member.id,
             occupant,
+            tokens,
             link,
             roster,
             doubt,
@@ -171,9 +175,7 @@ impl HubClient {
         mut submissions: Vec<Submission>,
         at_least: Position,
     ) -> Result<Answered<Vec<Outcome>>, HubError> {
-        let until = self.clock.borrow().map(|(time, heard)| time + heard.elapsed() + TICKET_TERM);
-        let awaited = submissions.iter_mut().filter(|it| it.operation.change.is_awaited());
-        awaited.for_each(|it| it.until = until);
+        self.prepare_requests(&mut submissions).await?;
         let (count, sent) = (submissions.len(), Instant::now());
         let is_of_leases = submissions.iter().all(|it| it.operation.change.is_lease());
         let (user, occupant) = (self.user.clone(), self.occupant);
@@ -335,15 +337,23 @@ impl HubClient {
     /// Every running node does this, and the hub takes one that stops for silent. Never returns.
     pub async fn keep_reporting(&self, mut describe: impl FnMut() -> Report) {
         loop {
-            let clock = std::time::UNIX_EPOCH.elapsed().ok();
-            let clock = clock.map(|since| rushes_ledger::Time::ZERO + since);
-            self.report(Report { clock, ..describe() });
+            self.report(describe());
             tokio::time::sleep(REPORT_INTERVAL).await;
         }
     }
 
+    /// For a node that is stopping: the hub goes on showing this one. Returns once it has arrived.
+    pub async fn report_last(&self, report: Report) -> Result<(), HubError> {
+        self.report(report);
+        // A report has no answer, but this follows it on the connection.
+        self.status().await.map(drop)
+    }
+
     /// Dropped if the hub is out of reach; the next one says the same.
     fn report(&self, report: Report) {
+        let clock = std::time::UNIX_EPOCH.elapsed().ok();
+        let report =
+            Report { clock: clock.map(|since| rushes_ledger::Time::ZERO + since), ..report };
         if let Link::Attached(connection) = &*self.link.borrow() {
             // Ahead of commits, so that a busy machine is not taken for a silent one.
             let _ =

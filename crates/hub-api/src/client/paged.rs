@@ -36,6 +36,7 @@ paged! {
     Unarchived => Unarchived,
     Appraisal => Appraisals,
     rushes_format::BlockId => HeldBlocks,
+    rushes_ledger::Lacking => Lacking,
     u64 => HeldDrafts,
     Snapshot => Snapshots,
     FrozenEntry => Frozen,

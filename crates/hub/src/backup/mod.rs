@@ -101,8 +101,11 @@ impl Backups {
     }
 
     pub fn status(&self) -> BackupStatus {
-        let newest = self.listed.lock().first().map(|newest| newest.taken);
-        BackupStatus { newest, ..self.status.lock().clone() }
+        let (purged_at, listed) = (last_purge(&self.replica.local_view()), self.listed.lock());
+        let newest = listed.first().map(|newest| newest.taken);
+        let oldest = listed.iter().map(|it| it.position.index).min().unwrap_or(0);
+        drop(listed);
+        BackupStatus { newest, has_purged_rows: oldest < purged_at, ..self.status.lock().clone() }
     }
 
     /// A restore needs every segment after this one. Only the leader knows, once it has asked.
@@ -138,10 +141,10 @@ impl Backups {
         if self.is_due() || self.status.lock().failure.is_some() {
             self.back_up().await?;
         }
-        self.erase_purged().await.map_err(|error| {
-            tracing::warn!("old backups still have a purged project: {error:#}");
-            error.to_string()
-        })
+        let outcome = self.erase_purged().await.map_err(|error| format!("{error:#}"));
+        self.status.lock().erasing_failure = outcome.clone().err();
+        outcome
+            .inspect_err(|cause| tracing::warn!("old backups still have a purged project: {cause}"))
     }
 
     /// Once enough backups are from after the last purge, destroys those from before them.

@@ -110,6 +110,13 @@ impl Recovery {
         Ok(Self { id: identity.id(), history: History::read(shelf, progress).await? })
     }
 
+    /// Every store that a stopped replica knows of.
+    pub async fn stores_of(enrolment: &Enrolment) -> Result<Vec<String>> {
+        let (dir, id) = (replica_folder(&enrolment.folder), enrolment.member.id);
+        let roster = enrolment.last_roster();
+        spawn_blocking(move || Ok(Stopped::open(&dir, id)?.stores(&roster))).await?
+    }
+
     pub async fn of_replica(
         enrolment: &Enrolment,
         source: Source,
@@ -308,9 +315,7 @@ async fn last_segment_if_alone(enrolment: &Enrolment) -> Result<Option<Segment>>
 fn catch_up(enrolment: &Enrolment, last: Option<Segment>) -> Result<()> {
     let (dir, id) = (replica_folder(&enrolment.folder), enrolment.member.id);
     let Some(stopped) = Stopped::open_if_short(&dir, id, last)? else { return Ok(()) };
-    let mut stores = enrolment.last_roster().store_addresses();
-    stores.extend(stopped.unknown_store().filter(|it| !stores.contains(it)));
-    let stores = Source::Stores(stores);
+    let stores = Source::Stores(stopped.stores(&enrolment.last_roster()));
     let recovery = wait_for(Recovery::of_replica(enrolment, stores, Box::new(|_, _| ())));
     let latest = recovery.context(Outage).and_then(|Recovery { history, .. }| {
         ensure!(history.highest_rank() <= stopped.rank(), "the hub has been recovered since");

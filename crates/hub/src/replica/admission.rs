@@ -3,8 +3,8 @@
 //! 1. Waiting: Raft is not running, and the replica only testifies from its disk.
 //! 2. With a floor: it follows a leader, and votes for candidates that have reached the floor.
 //! 3. At the floor: it may campaign.
-//! 4. Having applied all that was committed when it asked a leader, and having let the bucket agree
-//!    if it is there: it serves clients.
+//! 4. Having applied all that was committed when it asked a leader: it serves stores.
+//! 5. Once the bucket has [vouched](super::vouching) for it: it serves clients.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -87,16 +87,21 @@ pub async fn run(shared: Arc<Shared>) -> Result<()> {
     wait_for_bucket(&shared).await;
     shared.declared_lost.lock().clear();
     shared.set_starting(None);
+    if shared.vouching.doubt().is_some() {
+        tracing::info!("this replica has caught up, and is waiting for {}", shared.unvouched());
+        shared.vouching.settled().await;
+    }
     tracing::info!("this replica has caught up, and serves clients");
     Ok(())
 }
 
-/// So that a hub whose disks have gone back is fenced before it serves an old listing.
+/// With the bucket in reach, the replica is ready for everyone at once.
 async fn wait_for_bucket(shared: &Shared) {
     let (index, mut stall) =
         (shared.state.last_waiting(Kind::Bare, u64::MAX), shared.stall.subscribe());
+    let recorded = shared.state.wait_for_backlog(|it| it.shown.position.index >= index);
     tokio::select! {
-        () = shared.state.wait_for_backlog(|it| it.shown.position.index >= index) => {}
+        _ = async { tokio::join!(recorded, shared.vouching.settled()) } => {}
         _ = stall.wait_for(Option::is_some) => {}
     }
 }

@@ -119,6 +119,7 @@ async fn answer(shared: &Arc<Shared>, peer: &Peer, message: Message<Call>) -> Re
             Response::ReadIndex(super::read_index(raft()?).await?, shared.recorded())
         }
         Request::RecordedAfter(known) => Response::Recorded(shared.recorded_after(known).await),
+        Request::Vouch => Response::Vouched(shared.vouch().await?),
         Request::DeclareLost(names) => {
             admission::declare_lost(shared, &names).await?;
             Response::Done

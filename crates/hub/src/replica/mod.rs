@@ -35,11 +35,12 @@ mod status;
 mod tests;
 mod types;
 mod upkeep;
+mod vouching;
 
 use std::collections::BTreeSet;
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU64};
+use std::sync::atomic::AtomicU64;
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
@@ -62,6 +63,7 @@ pub use standing::store_addresses;
 pub use state::{Applied, Assembly, History, Kind, View};
 pub use status::{ReplicaStatus, Status};
 pub use types::Seat;
+pub use vouching::Doubt;
 
 use links::{Links, Target};
 use log_store::LogStore;
@@ -154,6 +156,7 @@ struct Shared {
     log_held_until: Mutex<Option<Instant>>,
     health: health::Health,
     time_ahead_since: Mutex<Option<Instant>>,
+    heard_time: Mutex<Option<(rushes_ledger::Time, Instant)>>,
     pace: pace::Pace,
     asked: watch::Sender<Option<standing::Round>>,
     occupancy: occupancy::Occupancy,
@@ -163,7 +166,7 @@ struct Shared {
     /// The highest that a revoked replica has shown, so that the log tells of it once.
     ignored_rank: AtomicU64,
     needs_restart: SetOnce<()>,
-    is_disk_checked: AtomicBool,
+    vouching: vouching::Vouching,
 }
 
 impl Replica {
@@ -206,6 +209,7 @@ impl Replica {
             log_held_until: Mutex::default(),
             health: Default::default(),
             time_ahead_since: Mutex::default(),
+            heard_time: Mutex::default(),
             pace: Default::default(),
             asked: watch::Sender::default(),
             occupancy: Default::default(),
@@ -214,7 +218,7 @@ impl Replica {
             standing_key,
             ignored_rank: AtomicU64::default(),
             needs_restart: SetOnce::new(),
-            is_disk_checked: AtomicBool::default(),
+            vouching: vouching::Vouching::new(),
         });
         let tasks = [
             admission::run(shared.clone()).boxed(),
@@ -225,6 +229,8 @@ impl Replica {
             recording::keep_noting(shared.clone()).boxed(),
             leases::withhold_when_unsure(shared.clone()).boxed(),
             standing::keep_asking(shared.clone()).boxed(),
+            vouching::watch_for_freezes(shared.clone()).boxed(),
+            vouching::ask_others(shared.clone()).boxed(),
             upkeep::tick(shared.clone()).boxed(),
             upkeep::reconcile_membership(shared.clone()).boxed(),
             upkeep::purge_log(shared.clone(), kept_log_bytes).boxed(),
@@ -355,7 +361,7 @@ impl Replica {
         Ok(Export::reporting(self.shared.state.flushed_now().await?, self.shared.on_damage()))
     }
 
-    /// Returns once the replica first serves clients.
+    /// Returns once the replica has caught up with the others, though the bucket may be away.
     pub async fn started(&self) {
         drop(self.shared.starting.subscribe().wait_for(Option::is_none).await);
     }

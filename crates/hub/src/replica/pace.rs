@@ -69,9 +69,11 @@ impl Replica {
 impl Shared {
     /// What the next entry is logged at.
     pub(super) fn next_log_time(&self) -> Time {
+        // Until its log has been applied, any of that may be a reservation.
+        let is_starting = self.starting.borrow().is_some();
         let (clocks, view) = (self.majority_time(), self.state.view());
         let is_guarded = self.membership().voter_ids().count() == 1
-            && rushes_ledger::next_deadline(&view).is_some();
+            && (is_starting || rushes_ledger::next_deadline(&view).is_some());
         let (logged, now) = (rushes_ledger::time(&view), Instant::now());
         let mut state = self.pace.0.lock();
         state.raise(logged, now);

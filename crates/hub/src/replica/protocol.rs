@@ -21,7 +21,7 @@ pub struct ReplicaProtocol;
 
 impl rushes_wire::Protocol for ReplicaProtocol {
     /// Raise it with [`rushes_ledger::Rules`]: a replica that judged by older ones would drift.
-    const NAME: &'static str = "rushes-replica/6";
+    const NAME: &'static str = "rushes-replica/7";
     const MAX_PAYLOAD_BYTES: usize = state::MAX_CHUNK_BYTES;
     /// The largest append, twice over for its framing.
     const MAX_HEAD_BYTES: usize =
@@ -75,6 +75,8 @@ pub enum Request {
     Admit(Seat),
     /// The operator's word that the voters with these names are gone for good.
     DeclareLost(Vec<String>),
+    /// From a replica that the bucket has not vouched for, to any other.
+    Vouch,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -93,6 +95,7 @@ pub enum Response {
     Decided(Decided),
     Ruling(Ruling),
     Admitted { generation: u64, rank: u64, floor: Floor },
+    Vouched(Bookmark),
 }
 
 #[derive(Clone, Serialize, Deserialize)]

@@ -8,9 +8,11 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use futures::executor::block_on;
+use itertools::Itertools;
 use openraft::storage::RaftLogStorage;
 use openraft::{LogIdOptionExt, RaftLogReader};
 use rushes_format::{MachineId, Role, codec};
+use rushes_hub_api::Roster;
 use rushes_ledger::{
     Action, Applicant, Command, Invitation, InvitationId, Member, Position, Register, Time,
 };
@@ -30,6 +32,7 @@ pub struct Stopped {
     id: MachineId,
     log: LogStore,
     flushed: Option<LogId>,
+    stores: Vec<String>,
 }
 
 /// A state that is to take the place of a [`Stopped`] replica's. There is one at a time.
@@ -44,7 +47,9 @@ impl Stopped {
     pub fn open(dir: &Path, id: MachineId) -> Result<Self> {
         standing::take_back_if_empty(dir, id)?;
         let (log, state) = open_files(dir, id)?;
-        Ok(Self { dir: dir.into(), id, log, flushed: state.view().progress.applied })
+        let mut stores = standing::store_addresses(&rushes_ledger::members(&state.view()));
+        stores.extend(log.header().unknown_store);
+        Ok(Self { dir: dir.into(), id, log, flushed: state.view().progress.applied, stores })
     }
 
     /// `None` unless the bucket has what it lacks: it stopped for that, or `last` there shows it.
@@ -69,8 +74,9 @@ impl Stopped {
         Ok(block_on(self.log.update_header(|header| header.is_short_of_bucket = false))?)
     }
 
-    pub fn unknown_store(&self) -> Option<String> {
-        self.log.header().unknown_store
+    /// Those of `roster`, which may be missing or old, and then any others that its files name.
+    pub fn stores(&self, roster: &Roster) -> Vec<String> {
+        roster.store_addresses().iter().chain(&self.stores).unique().cloned().collect()
     }
 
     pub fn rank(&self) -> u64 {

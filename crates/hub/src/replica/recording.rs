@@ -5,7 +5,6 @@
 //! the last moment's notes, and the bucket then says the same.
 
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
@@ -47,25 +46,30 @@ pub enum Stall {
 pub struct Recorded {
     pub(super) end: Bookmark,
     stall: Option<Stall>,
+    time: Time,
 }
 
 impl Replica {
+    /// The log time that an entry would get now. A follower's own clock may be wrong, so it goes by
+    /// its leader's last word.
+    pub fn leaders_time(&self) -> Option<Time> {
+        match self.is_leader() {
+            true => Some(self.shared.own_log_time()),
+            false => self.shared.heard_time.lock().map(|(time, heard)| time + heard.elapsed()),
+        }
+    }
+
     /// Returns once the bucket has the entry at `index`, and [`Replica::view`] shows it.
     pub async fn shown(&self, index: u64) -> Result<(), Unavailable> {
         let shown = self.shared.state.wait_for_backlog(|it| it.shows(index));
         self.shared.within(MAX_WAIT_TO_SHOW, shown).await
     }
 
-    /// Only the bucket can tell the only voter that its disk has not gone back. Raft's own entries
-    /// prove nothing, since the lost history may have the very same.
-    pub async fn require_checked_disk(&self) -> Result<(), Unavailable> {
-        if self.has_unchecked_disk() { self.prove_current().await } else { Ok(()) }
-    }
-
+    /// Only the bucket can tell the only voter that its disk has not gone back.
     pub fn has_unchecked_disk(&self) -> bool {
         let is_alone =
             |it: View| it.progress.is_gated && it.is_only_voter(MachineId(self.shared.id));
-        !self.shared.is_disk_checked.load(Relaxed) && is_alone(self.applied_view())
+        self.doubt().is_some() && is_alone(self.applied_view())
     }
 
     /// Commits an entry that changes nothing. The bucket takes none from an outdated hub.
@@ -74,10 +78,9 @@ impl Replica {
         self.propose(Command::Submit { actor, submissions }).await.map(drop)
     }
 
-    /// The bucket had nothing beyond this replica's log.
-    pub fn handle_appended(&self) {
-        self.shared.is_disk_checked.store(true, Relaxed);
-        metrics::counter!("rushes_hub_segments_total").increment(1);
+    /// The end of the bucket's log, as far as this replica knows.
+    pub(crate) fn recorded_end(&self) -> Bookmark {
+        self.shared.state.backlog().shown
     }
 
     /// What commits are waiting for, if the bucket is not taking them.
@@ -93,9 +96,9 @@ impl Replica {
         drop(self.shared.stall.subscribe().wait_for(Option::is_some).await);
     }
 
-    /// Whether a revocation is in force that the bucket lacks, and is not about to have.
+    /// Whether a revocation is in force that the bucket lacks.
     pub fn has_unrecorded_revocation(&self) -> bool {
-        self.stall().is_some() && self.shared.state.backlog().has_revocation
+        self.shared.state.backlog().has_revocation
     }
 
     pub fn set_stall(&self, stall: Option<Stall>) {
@@ -176,7 +179,7 @@ impl Replica {
 }
 
 impl Shared {
-    fn stall(&self) -> Option<String> {
+    pub(super) fn stall(&self) -> Option<String> {
         let (Stall::Away(what) | Stall::Fenced(what)) = self.stall.borrow().clone()?;
         Some(if self.has_room_for_locks() { what } else { what + "; new locks now wait too" })
     }
@@ -214,7 +217,12 @@ impl Shared {
     }
 
     pub(super) fn recorded(&self) -> Recorded {
-        Recorded { end: self.state.backlog().shown, stall: self.stall.borrow().clone() }
+        let (end, stall) = (self.state.backlog().shown, self.stall.borrow().clone());
+        Recorded { end, stall, time: self.own_log_time() }
+    }
+
+    fn own_log_time(&self) -> Time {
+        rushes_ledger::time(&self.state.view()).max(self.majority_time())
     }
 
     /// For a follower, which may have heard more from the last leader than this replica did.
@@ -225,7 +233,8 @@ impl Shared {
         self.recorded()
     }
 
-    pub(super) fn hear_recorded(&self, Recorded { end, stall }: Recorded) {
+    pub(super) fn hear_recorded(&self, Recorded { end, stall, time }: Recorded) {
+        *self.heard_time.lock() = Some((time, Instant::now()));
         self.state.record(end);
         self.stall.send_if_modified(|own| std::mem::replace(own, stall) != *own);
     }

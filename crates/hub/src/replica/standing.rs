@@ -45,7 +45,11 @@ const FORKED: &str = "this replica to restart: its disk is from when it was the 
 pub struct Round(Instant, SystemTime);
 
 impl Round {
-    fn is_recent(self) -> bool {
+    pub(super) fn now() -> Self {
+        Self(Instant::now(), SystemTime::now())
+    }
+
+    pub(super) fn is_recent(self) -> bool {
         self.0.elapsed().max(self.1.elapsed().unwrap_or_default()) < MAX_UNASKED
     }
 }
@@ -202,7 +206,7 @@ impl Shared {
 
     /// Asks the stores, and wherever there should be a replica that is not answering as one of these.
     pub(super) async fn ask_around(&self) {
-        let round = Round(Instant::now(), SystemTime::now());
+        let round = Round::now();
         let mut replicas = self.addresses.lock().clone();
         for (&id, seat) in self.membership().nodes() {
             match self.is_up(id) {

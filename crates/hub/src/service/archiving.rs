@@ -1,6 +1,8 @@
 //! Noticing that a version has reached the store. Its author usually says so first, but it may
 //! have been switched off while its office finished the upload.
 
+mod stocktaking;
+
 use std::collections::BTreeSet;
 use std::time::{Duration, UNIX_EPOCH};
 
@@ -19,6 +21,10 @@ const WALKS_AT_ONCE: usize = 4;
 
 impl Service {
     pub(super) async fn notice_archived(&self, identity: &Identity) {
+        tokio::join!(self.check_unarchived(identity), self.take_stock(identity));
+    }
+
+    async fn check_unarchived(&self, identity: &Identity) {
         let mut from = Cursor::default();
         loop {
             tokio::time::sleep(CHECK_INTERVAL).await;
@@ -29,6 +35,11 @@ impl Service {
                 }
             }
         }
+    }
+
+    fn store_client(&self, identity: &Identity) -> StoreClient {
+        let roster = self.directory.beacon().borrow().roster_for(identity.peer());
+        StoreClient::start(identity.clone(), watch::channel(roster.store_addresses()).1)
     }
 
     async fn check_page(&self, identity: &Identity, from: Cursor) -> Result<Option<Cursor>> {
@@ -47,10 +58,7 @@ impl Service {
             return Ok(page.next);
         }
 
-        let roster = self.directory.beacon().borrow().roster_for(identity.peer());
-        let (_addresses, addresses) = watch::channel(roster.store_addresses());
-        let store = &StoreClient::start(identity.clone(), addresses);
-        let survey = rand::random();
+        let (store, survey) = (&self.store_client(identity), rand::random());
         let walks = stream::iter(page.items).map(|version| async move {
             Ok::<_, StoreError>(match store.receipt_in(survey, version.root).await? {
                 Walked::Whole(receipt) => Some((version.root, receipt)),

@@ -1,4 +1,5 @@
 //! Proposes the ledger's long jobs: filling and clearing snapshots, and erasing purged projects.
+//! After a recovery it also notes which workstations have reported.
 
 use std::time::Duration;
 
@@ -22,6 +23,7 @@ impl Service {
 
     /// Returns whether there were any.
     async fn do_next_chores(&self, me: MachineId) -> Result<bool, HubError> {
+        self.note_reports(me).await?;
         let chores = self.read(&self.replica.view()?, ledger::chores).await?;
         let were_any = !chores.is_empty();
         for chore in chores {
@@ -29,5 +31,18 @@ impl Service {
             self.commit(command, Wait::Always).await?;
         }
         Ok(were_any)
+    }
+
+    async fn note_reports(&self, me: MachineId) -> Result<(), HubError> {
+        let followed = |machine| self.directory.followed(machine);
+        let reported = ledger::reported(&self.replica.applied_view(), followed);
+        let reports =
+            Vec::from_iter(reported.into_iter().filter_map(|it| Some((it, followed(it)?))));
+        if !reports.is_empty() {
+            let command =
+                Command::Manage { actor: me.into(), action: Action::NoteReports(reports) };
+            self.commit(command, Wait::Always).await?;
+        }
+        Ok(())
     }
 }

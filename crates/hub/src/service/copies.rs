@@ -24,6 +24,7 @@ impl Service {
         &self,
         machine: MachineId,
         (occupant, reception): (Occupant, Reception),
+        token: Time,
         responder: &Responder<HubProtocol>,
         pulses: impl Future<Output = HubError>,
     ) -> HubError {
@@ -34,6 +35,11 @@ impl Service {
         let serving = async {
             if let Err(reason) = self.require_home(machine, occupant) {
                 return reason;
+            }
+            // Only now, as its own later requests bring later tokens.
+            let now = Time(self.replica.now_ms());
+            if ledger::has_reserved_since(&self.replica.applied_view(), machine, token, now) {
+                return HubError::HeldElsewhere;
             }
             let is_admitted = match reception {
                 Reception::NoneYet => self.contest(|| claim(false)).await,

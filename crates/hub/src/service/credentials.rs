@@ -29,7 +29,13 @@ impl Service {
         let is_open = |it: &ledger::Invitation| it.expires.0 > self.replica.now_ms();
         let open = ledger::invitation(&view, invitation).filter(is_open);
         let open = open.filter(|_| application.is_signed_by_its_key());
-        let wait = Wait::to_enrol(open.ok_or(Refusal::BadInvitation)?.role);
+        let open = open.ok_or(Refusal::BadInvitation)?;
+        if application.user.is_some()
+            && !application.may_be_for(&invitee(&view, &open, &application.name))
+        {
+            return Err(Refusal::Forbidden.into());
+        }
+        let wait = Wait::to_enrol(open.role);
         drop(view);
         let applicant = Applicant {
             id,
@@ -116,6 +122,16 @@ impl Service {
         let signed = self.authority.sign(&peer_of(member), &key, expires);
         signed.map_err(|error| HubError::Failed(error.to_string()))
     }
+}
+
+/// The user of a workstation that joins with this invitation, under this name.
+fn invitee(view: &impl ledger::Tables, invitation: &ledger::Invitation, name: &str) -> String {
+    let is_replaced = |it: &Member| {
+        let replaced = invitation.replace.as_ref();
+        it.revoked.is_none() && replaced.is_some_and(|name| ledger::is_same_label(name, &it.name))
+    };
+    let replaced = || ledger::members(view).into_iter().find(is_replaced)?.user;
+    invitation.user.clone().or_else(replaced).unwrap_or_else(|| name.into())
 }
 
 /// What a member's certificate says.

@@ -148,6 +148,10 @@ impl Directory {
         reports.insert(from.id, (now, report));
     }
 
+    pub fn followed(&self, machine: MachineId) -> Option<ledger::Position> {
+        self.state.lock().reports.get(&machine)?.1.followed
+    }
+
     pub async fn keep_log_time_right(&self, replica: &Replica) {
         loop {
             tokio::time::sleep(CLOCK_CHECK_INTERVAL).await;

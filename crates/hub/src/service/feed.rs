@@ -124,6 +124,7 @@ impl Follower {
             return Err(HubError::TooLarge);
         }
         let Service { replica, fanout, .. } = &*self.service;
+        replica.require_vouched()?;
         let history_lost = replica.reach(after).await?.is_none();
         let actor = Actor::from(self.machine);
         // A machine that has only just joined may be news to this replica.
@@ -148,6 +149,7 @@ impl Follower {
 
     async fn obey(&mut self, id: SubscriberId, order: FeedOrder) -> Result<(), HubError> {
         let Service { replica, fanout, .. } = &*self.service;
+        replica.require_vouched()?;
         match order {
             FeedOrder::Watch(folder) => Ok(fanout.watch(id, folder).map(drop)?),
             FeedOrder::Unwatch(folder) => {

@@ -20,6 +20,7 @@ mod requests;
 mod sign_in;
 mod unknown_stores;
 mod unrecorded;
+mod unvouched;
 
 use std::sync::Arc;
 
@@ -131,7 +132,10 @@ impl Service {
             .serve_applicants::<JoinProtocol, _>(move |message, responder| {
                 let doorman = doorman.clone();
                 async move {
-                    let admission = doorman.admit(MachineId(rand::random()), message.head).await;
+                    let admission = match doorman.require_vouched_to_admit(&message.head) {
+                        Ok(()) => doorman.admit(MachineId(rand::random()), message.head).await,
+                        Err(reason) => Err(reason),
+                    };
                     responder.finish(admission, bytes::Bytes::new(), Priority::Waiting);
                 }
             })

@@ -10,7 +10,7 @@ use rushes_hub_api::{HubError, HubStatus, Occupant};
 use rushes_ledger::limits::TICKET_TERM;
 use rushes_ledger::{
     self as ledger, Action, Actor, Answer, Change, Command, DrivePath, FileId, Position, Query,
-    Refusal, Submission, Ticket, Time,
+    Refusal, Submission, Ticket,
 };
 use rushes_wire::{Peer, Priority, Responder};
 
@@ -36,7 +36,8 @@ impl Service {
         if may_be_large && responder.take_turn().await.is_err() {
             return;
         }
-        if let Err(reason) = self.hear_out_if_unknown(peer, &request).await {
+        let admitted = self.require_vouched_for(peer.role, &request);
+        if let Err(reason) = admitted.and(self.hear_out_if_unknown(peer, &request).await) {
             return finish(responder, &Err(reason), Priority::Waiting);
         }
         let actor = |user| Actor { machine: peer.id, user };
@@ -50,20 +51,21 @@ impl Service {
             {
                 Err(Refusal::Forbidden.into())
             }
-            Request::Attach { standing, milestone, occupant } => {
+            Request::Attach { standing, milestone, occupant, token } => {
                 let pulses = || self.pulse(peer, &responder);
                 let heard = async {
                     self.replica.hear(standing).await?;
+                    self.require_vouched_to_pulse(peer.role)?;
                     // Judging it would wait for the bucket.
                     let milestone = milestone.filter(|_| !self.is_to_be_heard_out(peer));
-                    self.replica.check_milestone(milestone).await
+                    Ok(self.replica.check_milestone(milestone).await?)
                 };
                 let reason = match (heard.await, occupant) {
                     (Ok(()), Some(occupant)) => {
-                        self.while_occupant(peer.id, occupant, &responder, pulses()).await
+                        self.while_occupant(peer.id, occupant, token, &responder, pulses()).await
                     }
                     (Ok(()), None) => pulses().await,
-                    (Err(outdated), _) => outdated.into(),
+                    (Err(outdated), _) => outdated,
                 };
                 return finish(responder, &Err(reason), Priority::Waiting);
             }
@@ -108,6 +110,9 @@ impl Service {
         let mut beacon = self.directory.beacon();
         let (mut roster_sent, mut span_checked) = (None, None::<Instant>);
         loop {
+            if let Err(reason) = self.require_vouched_to_pulse(peer.role) {
+                return reason;
+            }
             if span_checked.is_none_or(|at| at.elapsed() > SPAN_CHECK_INTERVAL) {
                 if let Err(reason) = self.open_span(peer.id).await {
                     return reason;
@@ -124,7 +129,7 @@ impl Service {
                     leader,
                     milestone: self.replica.milestone(),
                     roster: is_new.then(|| (*roster).clone()),
-                    time: self.replica.is_leader().then(|| self.log_time()),
+                    time: self.replica.leaders_time(),
                 },
                 Err(reason) => return reason,
             };
@@ -200,12 +205,8 @@ impl Service {
 
     async fn ticket(&self, id: u64) -> Reply {
         let view = self.replica.catch_up_applied().await?;
-        let until = self.log_time() + TICKET_TERM;
+        let until = self.replica.leaders_time().ok_or(HubError::NotLeader(None))? + TICKET_TERM;
         Ok(Response::Ticket(Ticket { id, after_index: view.position().index, until }))
-    }
-
-    fn log_time(&self) -> Time {
-        ledger::time(&self.replica.applied_view()).max(Time(self.replica.now_ms()))
     }
 
     async fn manage(
@@ -262,9 +263,6 @@ impl Service {
             self.replica.catch_up_applied().await?;
             return Ok(Response::Position(self.replica.local_view().position()));
         }
-        if asker == Role::Workstation {
-            self.replica.require_checked_disk().await?;
-        }
         Ok(Response::Position(self.replica.catch_up().await?.position()))
     }
 
@@ -312,7 +310,12 @@ impl Service {
             commits_wait_for: self.replica.stall().or_else(|| self.replica.rationing().shortage()),
             has_unrecorded_revocation: self.replica.has_unrecorded_revocation(),
             is_learner: status.is_learner,
+            has_purged_rows: self.replica.local_view().has_purged_rows(),
             has_slow_disk: self.replica.has_slow_disk(),
+            unreported: Vec::from_iter(
+                ledger::unreported(&self.replica.local_view()).into_iter().map(|it| it.name),
+            ),
+            is_unvouched: self.replica.doubt().is_some(),
         }
     }
 

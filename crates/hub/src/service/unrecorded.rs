@@ -188,6 +188,7 @@ fn takes_much_room(command: &Command) -> bool {
             | Keeping::HoldBlocks { .. }
             | Keeping::Forget(_)
             | Keeping::TakeCensus
+            | Keeping::TakeStock(_, ledger::StockStep::Lacking(_))
     )
 }
 

@@ -17,7 +17,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, anyhow};
 use bytes::Bytes;
 use rushes_format::Role;
-use rushes_ledger::{Event, News};
+use rushes_ledger::{Event, News, has_bucket};
 use rushes_store::{Logged, Reach, StoreClient};
 use rushes_wire::Identity;
 use tokio::sync::watch;
@@ -28,7 +28,7 @@ pub(crate) use rationing::Rationing;
 pub use segment::{Bookmark, Segment, SegmentKey};
 
 use crate::backup::{Backups, RecoveryKey};
-use crate::replica::{Replica, Stall};
+use crate::replica::{Doubt, Replica, Stall};
 
 const CHECK_INTERVAL: Duration = Duration::from_millis(50);
 const RETRY_DELAY: Duration = Duration::from_millis(200);
@@ -110,12 +110,14 @@ impl Witness {
 
     async fn keep_recording(&self) {
         loop {
-            let is_due = timeout(CHECK_INTERVAL, self.replica.segment_due()).await.is_ok();
+            let doubt = self.replica.doubt().filter(|_| has_bucket(&self.replica.applied_view()));
+            let is_due = doubt.is_some()
+                || timeout(CHECK_INTERVAL, self.replica.segment_due()).await.is_ok();
             if !self.replica.is_leader() {
                 sleep(CHECK_INTERVAL).await;
             } else if !is_due {
                 self.replica.set_stall(self.outage().map(Stall::Away));
-            } else if let Err(error) = self.record_or_say_slow().await {
+            } else if let Err(error) = self.record_or_say_slow(doubt).await {
                 self.handle_failure(error).await;
             } else {
                 self.replica.set_stall(None);
@@ -144,7 +146,9 @@ impl Witness {
         self.has_looked_back.store(false, Relaxed);
         if error.is::<Fenced>() {
             self.replica.set_stall(Some(Stall::Fenced(error.to_string())));
-            if let Err(error) = self.replica.restart_if_alone(None).await {
+            // Its stopped files may name no store yet.
+            let store = self.replica.store_addresses().pop();
+            if let Err(error) = self.replica.restart_if_alone(store.as_deref()).await {
                 tracing::warn!("cannot restart to take the bucket's history: {error:#}");
             }
             return sleep(FENCED_RETRY_DELAY).await;
@@ -154,8 +158,13 @@ impl Witness {
         sleep(RETRY_DELAY).await;
     }
 
-    async fn record_or_say_slow(&self) -> Result<()> {
-        let mut recording = std::pin::pin!(self.record());
+    async fn record_or_say_slow(&self, doubt: Option<Doubt>) -> Result<()> {
+        let mut recording = std::pin::pin!(async {
+            match doubt {
+                Some(doubt) => self.vouch(doubt).await,
+                None => self.record().await,
+            }
+        });
         if let Ok(outcome) = timeout(SLOW_SEGMENT, &mut recording).await {
             return outcome;
         }
@@ -164,6 +173,26 @@ impl Witness {
             self.replica.set_stall(Some(Stall::Away(what.into())));
         }
         recording.await
+    }
+
+    /// Reads the log to its end. It writes nothing, so a full bucket can vouch too.
+    async fn vouch(&self, doubt: Doubt) -> Result<()> {
+        self.replica.catch_up_with_raft().await?;
+        let mut last = self.replica.recorded_end();
+        self.look_back(last).await?;
+        loop {
+            let next = last.segment + 1;
+            match self.store.read_segment(next).await? {
+                Logged::Found(sealed) => last = self.recognise(next, sealed).await?,
+                Logged::Absent => break,
+                Logged::Gap => break self.require_own_end().await?,
+                Logged::Gone => Err(Fenced(format!("segment {next} is long past")))?,
+                Logged::Written => Err(anyhow!("the store answered another question"))?,
+            }
+            self.replica.record(last);
+        }
+        self.replica.settle(doubt);
+        Ok(())
     }
 
     async fn record(&self) -> Result<()> {
@@ -178,7 +207,7 @@ impl Witness {
             self.back_up().await?;
         }
         match self.append(segment).await? {
-            Logged::Written => self.replica.handle_appended(),
+            Logged::Written => metrics::counter!("rushes_hub_segments_total").increment(1),
             Logged::Found(sealed) => end = self.recognise(end.segment, sealed).await?,
             Logged::Gap => return self.bridge(last).await,
             Logged::Gone => Err(Fenced(format!("segment {} is long past", end.segment)))?,

@@ -50,6 +50,7 @@ async fn a19_a_copy_neither_commits_nor_stays_attached_through_a_follower() {
         standing: None,
         milestone: None,
         occupant: Some((occupant, Reception::Served)),
+        token: Time::ZERO,
     };
     let turned_away = async {
         loop {
@@ -161,18 +162,45 @@ async fn a25_a_computer_keeps_its_reservation_while_its_parts_are_replaced_one_b
     assert_eq!(patiently(submit_from(3, 3)).await, Err(HubError::HeldElsewhere));
 }
 
-#[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "the copy is served")]
-async fn known_bug_a19_a_copy_on_hardware_that_tells_nothing_is_kept_out_too() {
-    let rig = Rig::start(1).await;
-    let term = Duration::from_secs(3600);
-    let (enrolment, _) = holding(&rig, |scope| Change::Reserve { scope, term }).await;
+/// The first answer to a computer that shows the original's path, and no hardware.
+async fn attach_with(rig: &Rig, enrolment: &Enrolment, token: Time) -> Result<(), HubError> {
     let home = Home { folder: Occupant::of(&enrolment.folder).home.folder, ..Home::default() };
     let occupant = Some((Occupant { run: 1, home }, Reception::NoneYet));
     let (address, identity) = (rig.enrolments[0].listen.to_string(), enrolment.identity().unwrap());
     let hub = Expect::Role(rushes_format::Role::Hub);
     let copy = Connection::<HubProtocol>::connect(&address, &identity, hub).await.unwrap();
-    let attach = Request::Attach { standing: None, milestone: None, occupant };
+    let attach = Request::Attach { standing: None, milestone: None, occupant, token };
     let mut pulses = copy.call(attach, Default::default(), Priority::Waiting);
-    assert!(unpack(pulses.next().await.unwrap()).is_err(), "the copy is served");
+    unpack(pulses.next().await.unwrap()).map(drop)
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a19_a_copy_from_before_a_reservation_is_kept_out_whatever_its_hardware_tells() {
+    let rig = Rig::start(1).await;
+    let (enrolment, original) = rig.workstation("ana", true).await;
+    let (mut images, mut held) = (vec![enrolment.token()], Vec::new());
+    for name in ["film", "advert"] {
+        let (scope, term) = (make_project(&original, name).await, Duration::from_secs(3600));
+        let asking = vec![submission(|_| Change::Reserve { scope, term }).1];
+        let answer = original.submit(asking, Position::default()).await.unwrap().value.remove(0);
+        let Outcome::Decided { verdict: Verdict::Reserved(it), .. } = answer else { panic!() };
+        held.push(it.id);
+        images.push(enrolment.token());
+    }
+    drop(original);
+
+    // Each reservation that ends lets in the image from just before it.
+    for lacking in (0..=held.len()).rev() {
+        for (number, token) in images.iter().enumerate() {
+            let expected = if number < lacking { Err(HubError::HeldElsewhere) } else { Ok(()) };
+            assert_eq!(
+                attach_with(&rig, &enrolment, *token).await,
+                expected,
+                "{number}, {lacking}"
+            );
+        }
+        if let Some(last) = held.pop() {
+            rig.admin.manage(Action::BreakReservation(last)).await.unwrap();
+        }
+    }
 }

@@ -145,3 +145,42 @@ async fn a30_a_request_that_arrives_very_late_reserves_and_locks_nothing() {
     assert_eq!(late, [const { Outcome::Held(Hold::Late) }; 3]);
     assert!(send().await.iter().all(|it| matches!(it, Outcome::Decided { .. })));
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn h119_a_follower_tells_its_leaders_time_so_that_every_request_has_a_deadline() {
+    let rig = Rig::start(3).await;
+    let hub = &rig.enrolments[(rig.leader() + 1) % 3];
+    let (identity, role) = (hub.identity().unwrap(), Expect::Role(Role::Hub));
+    let follower = Connection::<HubProtocol>::connect(hub.listen, &identity, role).await.unwrap();
+    let attach =
+        Request::Attach { standing: None, milestone: None, occupant: None, token: Time::ZERO };
+    let told = async {
+        loop {
+            let mut pulses = follower.call(attach.clone(), Bytes::new(), Priority::Waiting);
+            if let Ok(Response::Pulse(Pulse { leader: Leader::At(_), time: Some(_), .. })) =
+                unpack(pulses.next().await.unwrap())
+            {
+                return;
+            }
+            sleep(Duration::from_millis(20)).await;
+        }
+    };
+    patiently(told).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn u23_a_command_that_the_bucket_has_not_taken_is_unknown_and_takes_effect_later() {
+    let mut rig = Rig::start(1).await;
+    let (ana, _) = rig.workstation("ana", false).await;
+    rig.stop_store().await;
+    let promotion = Action::SetUser { user: "ana".into(), admin: Some(true), all_projects: None };
+    let answer = rig.admin.manage(promotion.clone()).await;
+    assert!(matches!(answer, Err(HubError::Unknown(_))), "{answer:?}");
+
+    // Its sender gets that same answer if the hub has taken it in just before it noticed.
+    let replica = rig.hubs[0].as_ref().unwrap().replica.clone();
+    let actor = rig.enrolments[0].member.id.into();
+    replica.decide(Command::Manage { actor, action: promotion }).await.unwrap();
+    rig.start_store().await;
+    until(|| rights(&rig.view(), &ana.member.id.into()).unwrap().admin).await;
+}

@@ -136,6 +136,8 @@ async fn destroy_and_restore(seed: u64) {
     rig.destroy_and_restore().await;
 
     let (view, confirmed) = (rig.view(), confirmed.into_inner());
+    rig.start_store().await;
+    until(|| rig.hubs[0].as_ref().unwrap().replica.doubt().is_none()).await;
     assert!(!confirmed.files.is_empty() && !confirmed.positions.is_empty());
     assert!(confirmed.positions.iter().all(|it| knows(&view, *it)), "seed {seed}");
     assert!(confirmed.revoked.iter().all(|it| member(&view, *it).unwrap().revoked.is_some()));

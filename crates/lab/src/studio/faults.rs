@@ -45,9 +45,11 @@ impl Lab {
             signals.iter().try_for_each(|&signal| process.signal(signal))?;
         }
         let ended = running.iter().try_for_each(|(node, process)| {
-            process.wait(EXIT_PATIENCE).with_context(|| {
+            let fatal = process.wait(EXIT_PATIENCE).with_context(|| {
                 format!("{} has not ended: see {}, or kill it", node.name, node.log.display())
-            })
+            })?;
+            let unsent = fatal.filter(|&fatal| signals.iter().all(|sent| sent.as_raw() != fatal));
+            unsent.map_or(Ok(()), |signal| node.note_unsent_signal(signal))
         });
         self.update(|_| ended)
     }

@@ -79,7 +79,7 @@ impl Gateway {
         let open = |pid| Process::logging_to(pid, &self.lab.logs());
         let all = Vec::from_iter(self.processes().into_iter().filter_map(open));
         all.first().context("the gateway is not running")?.signal(signal)?;
-        all.iter().try_for_each(|it| it.wait(PATIENCE))
+        all.iter().try_for_each(|it| it.wait(PATIENCE).map(drop))
     }
 
     /// The gateway's first, and then its descendants.

@@ -118,7 +118,7 @@ impl Lab {
             }
             // All are signalled before any is awaited: one may be stuck inside another's mount.
             processes.iter().try_for_each(|process| process.signal(Signal::KILL))?;
-            processes.iter().try_for_each(|process| process.wait(EXIT_PATIENCE))?;
+            processes.iter().try_for_each(|process| process.wait(EXIT_PATIENCE).map(drop))?;
         }
         parallel::each(&state.nodes, |node| {
             let covered = node.covered_disk();
@@ -152,11 +152,19 @@ impl Lab {
         let mut state = self.state()?;
         ensure!(state.up, "the lab in {} is down: run `rushes lab up`", self.dir.display());
         for node in state.nodes.iter_mut().filter(|node| !node.is_running()) {
+            if let Some(signal) = node.pid.and_then(Process::fatal_signal_of) {
+                node.note_unsent_signal(signal)?;
+            }
             (node.pid, node.paused) = (None, false);
         }
         let result = change(&mut state);
         state.save(&self.dir)?;
         result
+    }
+
+    /// Looks for nodes that have ended by themselves. See [`Node::unsent_signals`].
+    pub fn notice_deaths(&self) -> Result<()> {
+        self.update(|_| Ok(()))
     }
 
     pub fn node(&self, name: &str) -> Result<Node> {

@@ -65,13 +65,19 @@ impl Process {
         }
     }
 
-    /// Waits for the process to end, and reaps it if it is our child.
-    pub fn wait(&self, patience: Duration) -> Result<()> {
+    /// Waits for the process to end. If it is our child, reaps it and returns any fatal signal.
+    pub fn wait(&self, patience: Duration) -> Result<Option<i32>> {
         ensure!(self.exits_within(patience)?, "process {} outlived {patience:?}", self.pid);
         match rustix::process::waitid(WaitId::PidFd(self.handle.as_fd()), WaitIdOptions::EXITED) {
-            Ok(_) | Err(Errno::CHILD) => Ok(()),
+            Ok(status) => Ok(status.and_then(|status| status.terminating_signal())),
+            Err(Errno::CHILD) => Ok(None),
             Err(error) => Err(error.into()),
         }
+    }
+
+    /// The signal that has ended our child `pid`, if one has.
+    pub fn fatal_signal_of(pid: u32) -> Option<i32> {
+        Process::open(pid)?.wait(Duration::ZERO).ok()?
     }
 }
 

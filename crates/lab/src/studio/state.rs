@@ -5,6 +5,7 @@
 
 use std::collections::BTreeSet;
 use std::fs::{self, File};
+use std::io::Write;
 use std::net::SocketAddrV4;
 use std::path::{Path, PathBuf};
 
@@ -22,6 +23,7 @@ pub const FILE: &str = "lab.json";
 pub const DISKS: &str = "disks";
 pub const MOUNTS: &str = "mounts";
 pub const LOGS: &str = "logs";
+const UNSENT_SIGNAL: &str = "lab: this node died of a signal that the lab did not send: ";
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
@@ -84,6 +86,19 @@ impl Node {
     /// Whether its log shows a panic, in this run of it or an earlier one.
     pub fn has_panicked(&self) -> bool {
         fs::read(&self.log).is_ok_and(|log| String::from_utf8_lossy(&log).contains(" panicked at "))
+    }
+
+    /// The signals that have ended runs of it, and that the lab did not send. Only the process that
+    /// started a node learns how it ended.
+    pub fn unsent_signals(&self) -> Vec<i32> {
+        let log = fs::read(&self.log).unwrap_or_default();
+        let signal = |line: &str| line.strip_prefix(UNSENT_SIGNAL)?.parse().ok();
+        String::from_utf8_lossy(&log).lines().filter_map(signal).collect()
+    }
+
+    pub(super) fn note_unsent_signal(&self, signal: i32) -> Result<()> {
+        let mut log = File::options().append(true).create(true).open(&self.log)?;
+        Ok(writeln!(log, "\n{UNSENT_SIGNAL}{signal}")?)
     }
 }
 

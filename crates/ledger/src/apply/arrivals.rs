@@ -2,7 +2,7 @@
 
 use super::Step;
 use crate::rows::{Rows, RowsMut};
-use crate::sparing::{Parting, last_parting};
+use crate::sparing::seventh::{Parting, last_parting};
 use crate::tenure::recent_arrival;
 use crate::tree::Stored;
 use crate::{Audience, FileId, News, Snapshot, TablesMut, keys};
@@ -24,7 +24,7 @@ impl<T: TablesMut> Step<'_, T> {
         if let Some(carried) = last_parting(self.tables, &above, old.id) {
             carried.record(self.tables, new.id);
         }
-        if has_crossed && projects[0] != old.id {
+        if has_crossed && projects[0] != old.id && self.rules < crate::Rules::Eighth {
             for parted in [new.id, projects[0]] {
                 Parting { time: self.now() }.record(self.tables, parted);
             }

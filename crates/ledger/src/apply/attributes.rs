@@ -15,6 +15,14 @@ impl<T: TablesMut> Step<'_, T> {
         of: &Seen,
         patch: &AttributePatch,
     ) -> Result<Verdict, Stop> {
+        // A drive may have folded other changes into an ending.
+        if patch.ends_growth
+            && self.rules >= crate::Rules::Eighth
+            && self.close_version(op, of)
+            && *patch == AttributePatch::ending()
+        {
+            return Ok(Verdict::Done);
+        }
         let site = self.site(of.at.folder)?;
         op.caller.require(Access::Viewer, site.file_project())?;
         let moved = || Some(self.last_at(&site, &of.at)?.file);

@@ -3,8 +3,9 @@
 use super::members::label;
 use super::{Step, invalid};
 use crate::access::Caller;
+use crate::query::stocktaking;
 use crate::rows::{Rows, RowsMut};
-use crate::{BucketRecord, Refusal, Rules, Tables, TablesMut, keys};
+use crate::{BucketRecord, Refusal, Rules, StockStep, Stocktaking, Tables, TablesMut, keys};
 
 pub fn bucket_record(tables: &impl Tables) -> BucketRecord {
     tables.row(keys::BUCKET_RECORD).unwrap_or_default()
@@ -57,6 +58,29 @@ impl<T: TablesMut> Step<'_, T> {
         } else {
             self.tables
                 .put_row(keys::BUCKET_RECORD, &BucketRecord { stamp: Some(stamp), ..record });
+        }
+        Ok(())
+    }
+
+    pub(super) fn take_stock(
+        &mut self,
+        caller: &Caller,
+        setback: u64,
+        step: &StockStep,
+    ) -> Result<(), Refusal> {
+        self.require_hub(caller)?;
+        if setback != stocktaking::setback(self.tables) {
+            return Err(invalid("the bucket may have gone back again since"));
+        }
+        let key = keys::shortfall;
+        match step {
+            StockStep::Lacking(all) => {
+                all.iter().for_each(|it| self.tables.put_row(&key(it.id), it))
+            }
+            StockStep::Cleared(all) => all.iter().for_each(|id| self.tables.delete(&key(*id))),
+            StockStep::Reached(next) => {
+                self.tables.put_row(keys::STOCKTAKING, &Stocktaking { setback, next: next.clone() })
+            }
         }
         Ok(())
     }

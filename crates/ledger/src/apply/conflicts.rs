@@ -81,8 +81,11 @@ impl<T: TablesMut> Step<'_, T> {
     ) -> Verdict {
         let mut stored = old.clone();
         let continued = continued_side(op, old, base).map(|at| stored.entry.sides.remove(at));
-        let reason =
-            if base == Some(OpId::UNCONFIRMED) { ConflictReason::Unconfirmed } else { reason };
+        let reason = match base {
+            Some(OpId::UNCONFIRMED) => ConflictReason::Unconfirmed,
+            _ if op.is_stale_fork => ConflictReason::OutdatedBase,
+            _ => reason,
+        };
         let reason = continued.as_ref().map_or(reason, |side| side.reason);
         let item = self.record(&mut stored, Version { kind: VersionKind::Side(reason), ..item });
         // A side can be a colleague's save that the operation would have buried.
@@ -90,6 +93,10 @@ impl<T: TablesMut> Step<'_, T> {
         stored.entry.sides.retain(|it| it.content.is_some() || it.author.machine != author.machine);
         stored.entry.sides.push(Side::of(item, reason));
         stored.entry.end_growth();
+        // Its writer's last save may be this side.
+        if stored.entry.is_open() && stored.entry.author.machine == author.machine {
+            stored.entry.set_open(false);
+        }
         self.store(Some(old), &stored);
         if continued.is_none() {
             let users = [&*author.user, &stored.entry.author.user, &writer];
@@ -142,6 +149,9 @@ impl<T: TablesMut> Step<'_, T> {
         match stored.entry.has_version() || stored.entry.is_conflicted() {
             true => self.store(Some(&old), &stored),
             false => self.discard(op, &old),
+        }
+        if let Some(side) = covered.iter().find(|it| *keep == Keep::Side(it.op)) {
+            self.count_once(side.op, stored.entry.id, side.version);
         }
         let detail = format!("{}: kept {choice}", self.path(&stored.entry));
         self.audit_path(&op.caller.author, "resolve", detail, stored.entry.id);
@@ -235,6 +245,7 @@ impl<T: TablesMut> Step<'_, T> {
         let item = self.item_like(op, VersionKind::Restored(version), &item);
         self.add_version(&mut stored, item);
         self.settle(op, Some(&old), &mut stored, folder);
+        self.count_once(op.id, id, version);
         let detail = format!("{}: version {version}", self.path(&stored.entry));
         self.audit_path(&op.caller.author, "restore", detail, stored.entry.id);
         self.end_purge_by_restoring(op.caller, project, id);

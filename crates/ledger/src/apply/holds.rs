@@ -1,21 +1,19 @@
 //! What workstations hold. No clock ends a hold: only its machine does, or an administrator.
 
+mod loans;
+
 use std::collections::BTreeSet;
 
 use rushes_format::{BlockId, MachineId};
 
 use super::{Step, invalid};
 use crate::access::{Caller, member};
-use crate::limits::{
-    MAX_BORROWED_PAGES, MAX_FORMER_IDS, MAX_HELD_ROOTS, MAX_LISTED_IDS, ROUND_INTERVAL,
-    SPAN_SILENCE,
-};
-use crate::rows::{Rows, RowsMut, decode};
+use crate::limits::{MAX_HELD_ROOTS, MAX_LISTED_IDS, ROUND_INTERVAL, SPAN_SILENCE};
+use crate::rows::{Rows, RowsMut};
+use crate::sparing::{self, Remains};
 use crate::tenure::{span, spans};
 use crate::tree::Tree;
-use crate::{
-    Access, FileId, OpId, Purge, PurgeStage, Refusal, Span, TablesMut, Time, Verdict, keys,
-};
+use crate::{FileId, OpId, Refusal, Rules, Span, TablesMut, Time, Verdict, keys};
 
 /// The latest. The very last is never made if the draft was closed as it freed its disk.
 const SAVES_PER_HOLD: usize = 8;
@@ -31,14 +29,18 @@ impl<T: TablesMut> Step<'_, T> {
         if since > self.now() {
             return Err(Refusal::Stale);
         }
-        self.hold_roots(machine, roots.iter().copied().collect())?;
+        let roots = BTreeSet::from_iter(roots.iter().copied());
+        self.hold_roots(machine, roots.clone())?;
+        if self.rules >= Rules::Eighth {
+            self.narrow_loan(machine, &roots);
+        }
         self.note_borrower(machine, false);
         self.open_span(machine, Some(since))
     }
 
     pub(super) fn note_borrower(&mut self, machine: MachineId, from_the_start: bool) {
         let key = keys::borrower(machine);
-        if self.tables.get(&key).is_none() && self.rules >= crate::Rules::Seventh {
+        if self.tables.get(&key).is_none() && self.rules >= Rules::Seventh {
             self.tables.put_row(&key, &from_the_start);
         }
     }
@@ -76,6 +78,8 @@ impl<T: TablesMut> Step<'_, T> {
 
     /// What is replaced from now on must not seem to have been replaced before a span began.
     pub(super) fn turn_spans_back(&mut self) {
+        let now = self.now();
+        sparing::turn_back(self.tables, now);
         for span in spans(self.tables) {
             if span.since > self.now() {
                 self.put_span(Span { since: self.now(), renewed: self.now(), ..span });
@@ -97,115 +101,24 @@ impl<T: TablesMut> Step<'_, T> {
         Ok(())
     }
 
-    pub(super) fn borrow(&mut self, caller: &Caller, projects: &[FileId]) -> Result<(), Refusal> {
-        let key = keys::borrowed(caller.author.machine);
-        span(self.tables, caller.author.machine).ok_or(Refusal::Forbidden)?;
-        if projects.len() > MAX_LISTED_IDS {
-            return Err(invalid(format!("borrow from {MAX_LISTED_IDS} projects at most")));
-        }
-        let old: Vec<FileId> = self.tables.row(&key).unwrap_or_default();
-        let is_under_way = |it: &Purge| it.has_begun() && !matches!(it.stage, PurgeStage::Done(_));
-        let is_purging = self.tables.all(keys::PURGES).iter().any(is_under_way);
-        let is_open = |it| caller.may(Access::Viewer, it) && !self.is_in_purged(it);
-        let can_lend = |&it: &FileId| !is_purging && (it == FileId::ROOT || is_open(it));
-        if !projects.iter().all(|it| old.contains(it) || can_lend(it)) {
-            return Err(Refusal::NotFound);
-        }
-        match projects {
-            [] => self.tables.delete(&key),
-            _ => self.tables.put_row(&key, &projects),
-        }
-        Ok(())
-    }
-
-    pub(super) fn take_over_loans(
+    pub(super) fn give_up_for_purge(
         &mut self,
         caller: &Caller,
-        formerly: &[MachineId],
-    ) -> Result<(), Refusal> {
-        let heir = caller.author.machine;
-        let (_, own) =
-            span(self.tables, heir).zip(member(self.tables, heir)).ok_or(Refusal::Forbidden)?;
-        for &former in formerly.iter().take(MAX_FORMER_IDS) {
-            let is_own = member(self.tables, former)
-                .is_some_and(|it| it.revoked.is_some() && it.user == own.user);
-            if is_own {
-                self.tables.put_row(&keys::heir(former), &heir);
-                if self.tables.row(&keys::borrower(former)) != Some(true) {
-                    self.tables.put_row(&keys::borrower(heir), &false);
-                }
-                self.merge_projects([former, heir].map(keys::borrowed));
-                for roots in self.take_borrowed_pages(former) {
-                    self.tables.put_row(&keys::borrowed_page(heir, &roots), &roots);
-                }
-            }
-        }
-        Ok(())
-    }
-
-    fn merge_projects(&mut self, [from, to]: [Vec<u8>; 2]) {
-        if let Some(mut all) = self.tables.row::<BTreeSet<FileId>>(&from) {
-            all.extend(self.tables.row::<Vec<FileId>>(&to).unwrap_or_default());
-            self.tables.delete(&from);
-            self.tables.put_row(&to, &all);
-        }
-    }
-
-    pub(super) fn borrow_only(
-        &mut self,
         machine: MachineId,
-        roots: &[BlockId],
+        project: FileId,
     ) -> Result<(), Refusal> {
-        self.require_page(machine, roots)?;
-        self.tables.delete(&keys::borrowed(machine));
-        self.take_borrowed_pages(machine);
-        self.borrow_more(machine, roots)
-    }
-
-    pub(super) fn borrow_more(
-        &mut self,
-        machine: MachineId,
-        roots: &[BlockId],
-    ) -> Result<(), Refusal> {
-        self.require_page(machine, roots)?;
-        let pages = self.tables.raw_rows(&keys::borrowed_roots(machine), &[], MAX_BORROWED_PAGES);
-        if pages.len() == MAX_BORROWED_PAGES {
-            return Err(invalid(format!("a loan has {MAX_BORROWED_PAGES} pages at most")));
+        caller.require_admin()?;
+        let member = member(self.tables, machine).ok_or(Refusal::NotFound)?;
+        let remains = self.tables.row::<Remains>(&keys::remains(project));
+        let mut remains = remains.ok_or_else(|| invalid("no purge of that project is pending"))?;
+        remains.let_go.insert(machine, self.now());
+        self.tables.put_row(&keys::remains(project), &remains);
+        for (_, draft) in remains.drafts.into_iter().filter(|it| it.0 == machine) {
+            self.release_blocks(machine, draft);
         }
-        if !roots.is_empty() {
-            self.tables.put_row(&keys::borrowed_page(machine, roots), &roots);
-        }
+        let detail = format!("{}, for the purge of --id {project}", member.name);
+        self.audit(&caller.author, "let-go", detail);
         Ok(())
-    }
-
-    fn require_page(&self, machine: MachineId, roots: &[BlockId]) -> Result<(), Refusal> {
-        span(self.tables, machine).ok_or(Refusal::Forbidden)?;
-        let too_many = || invalid(format!("borrow {MAX_LISTED_IDS} files at a time at most"));
-        (roots.len() <= MAX_LISTED_IDS).then_some(()).ok_or_else(too_many)
-    }
-
-    fn take_borrowed_pages(&mut self, machine: MachineId) -> Vec<Vec<BlockId>> {
-        let pages = self.tables.raw_rows(&keys::borrowed_roots(machine), &[], usize::MAX);
-        pages.iter().for_each(|(key, _)| self.tables.delete(key));
-        pages.iter().map(|(_, row)| decode(row)).collect()
-    }
-
-    /// A borrowed project may since have been moved into this one. If only a part has, see `sparing`.
-    pub(super) fn require_unborrowed(&self, project: FileId) -> Result<(), Refusal> {
-        let is_inside =
-            |it| it == FileId::ROOT || self.tables.lineage(it).ids.first() == Some(&project);
-        let borrows = |machine| {
-            let projects = self.tables.row::<Vec<FileId>>(&keys::borrowed(machine));
-            projects.into_iter().flatten().any(is_inside)
-        };
-        let borrower = spans(self.tables).into_iter().find(|it| borrows(it.machine));
-        match borrower.and_then(|it| member(self.tables, it.machine)).map(|it| it.name) {
-            Some(name) => Err(invalid(format!(
-                "{name} has yet to send a copy that may need its blocks; wait for that, or see \
-                 `rushes admin let-go --help`"
-            ))),
-            None => Ok(()),
-        }
     }
 
     pub(super) fn hold_blocks(
@@ -235,17 +148,18 @@ impl<T: TablesMut> Step<'_, T> {
         self.tables.delete(&keys::held_draft(machine, draft));
     }
 
-    /// For a purge. A hold whose save is unsent stays, as that may yet go to another project.
-    pub(super) fn release_drafts_saved_in(&mut self, project: FileId) {
+    pub(super) fn drafts_saved_in(&self, project: FileId) -> Vec<(MachineId, u64)> {
+        let mut found = Vec::new();
         for Span { machine, .. } in spans(self.tables) {
             for (draft, saves) in self.held_drafts(machine) {
                 let verdict = |save| self.tables.row::<Verdict>(&keys::verdict(machine, save));
                 let file = saves.into_iter().find_map(|save| verdict(save)?.file());
                 if file.is_some_and(|it| self.tables.lineage(it).ids.first() == Some(&project)) {
-                    self.release_blocks(machine, draft);
+                    found.push((machine, draft));
                 }
             }
         }
+        found
     }
 
     fn held_drafts(&self, machine: MachineId) -> Vec<(u64, Vec<OpId>)> {

@@ -22,6 +22,18 @@ pub fn holds_elsewhere(tables: &impl Tables, machine: MachineId, here: &Home, no
             || leases_of(tables, machine).iter().any(|(_, until)| *until > now))
 }
 
+/// Whether the machine has a reservation, at `now`, that it asked for after its disk had `token`.
+pub fn has_reserved_since(
+    tables: &impl Tables,
+    machine: MachineId,
+    token: Time,
+    now: Time,
+) -> bool {
+    let all = tables.all::<Reservation>(keys::RESERVATIONS);
+    let mut held = all.iter().filter(|it| it.holder.machine == machine && it.until > now);
+    held.any(|it| tables.row(&keys::token(it.id)) > Some(token))
+}
+
 impl<T: TablesMut> Step<'_, T> {
     pub(super) fn move_in(&mut self, caller: &Caller, here: &Home) -> Result<(), Refusal> {
         let machine = caller.author.machine;

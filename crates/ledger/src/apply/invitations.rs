@@ -8,7 +8,7 @@ use super::{Step, invalid};
 use crate::access::{Caller, member, members};
 use crate::rows::{Rows, RowsMut};
 use crate::{
-    Author, Invitation, InvitationId, Member, Refusal, TablesMut, User, is_same_label, keys,
+    Author, Invitation, InvitationId, Member, Refusal, Rules, TablesMut, User, is_same_label, keys,
 };
 
 /// An invitation of an earlier edition has none, so anyone may have made it.
@@ -98,9 +98,26 @@ impl<T: TablesMut> Step<'_, T> {
         id: InvitationId,
     ) -> Result<(), Refusal> {
         caller.require_admin()?;
-        let invitation = self.tables.row(&keys::invitation(id)).ok_or(Refusal::NotFound)?;
-        self.withdraw(&caller.author, invitation);
+        let invitation: Invitation =
+            self.tables.row(&keys::invitation(id)).ok_or(Refusal::NotFound)?;
+        self.withdraw(&caller.author, invitation.clone());
+        if let Some(name) = invitation.user.filter(|_| self.rules >= Rules::Eighth) {
+            self.forget_if_only_invited(&name);
+        }
         Ok(())
+    }
+
+    /// One who has ever had a machine, has been given a right, or is still invited, stays.
+    fn forget_if_only_invited(&mut self, name: &str) {
+        let Some(user) = self.tables.row::<User>(&keys::user(name)) else { return };
+        let is_theirs = |it: Option<String>| it.is_some_and(|it| is_same_label(&it, name));
+        let mut invitations = self.tables.all::<Invitation>(keys::INVITATIONS).into_iter();
+        if user == (User { name: user.name.clone(), ..User::default() })
+            && !members(self.tables).into_iter().any(|it| is_theirs(it.user))
+            && !invitations.any(|it| it.uses_left > 0 && is_theirs(it.user))
+        {
+            self.tables.delete(&keys::user(name));
+        }
     }
 
     /// Those that it made, and the one that it joined with.

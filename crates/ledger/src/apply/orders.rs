@@ -12,8 +12,8 @@ use crate::limits::{MAX_LISTED_IDS, OFFICE_RECEIPT_HOLDERS};
 use crate::rows::{Rows, RowsMut};
 use crate::tree::Tree;
 use crate::{
-    Access, Audience, FileId, Handles, Hold, News, Put, Refusal, TablesMut, Time, Unarchived,
-    WarmOrder, keys,
+    Access, Audience, FileId, Handles, Hold, News, Put, Refusal, Relinks, TablesMut, Time,
+    Unarchived, WarmOrder, keys,
 };
 
 impl<T: TablesMut> Step<'_, T> {
@@ -144,16 +144,22 @@ impl<T: TablesMut> Step<'_, T> {
         scope: FileId,
         at: Option<Time>,
         cut: Option<Handles>,
+        relinks: Option<Box<Relinks>>,
     ) -> Result<(), Refusal> {
         if scope == FileId::ROOT {
             return Err(invalid("the whole drive cannot be kept warm; choose a project instead"));
+        } else if relinks.as_ref().is_some_and(|it| it.is_too_large()) {
+            return Err(invalid("the cut has too many maps; forget some"));
         }
         let office = office_of(caller, office)?;
         let entry = self.live(caller, scope, Access::Viewer)?.entry;
         let (path, ordered_by) = (self.path(&entry), caller.author.clone());
+        let (key, ordered) = (keys::warm_order(&office, entry.id), self.now());
+        let relinks =
+            cut.and_then(|_| relinks.or_else(|| self.tables.row::<WarmOrder>(&key)?.relinks));
         let order =
-            WarmOrder { office, scope: entry.id, path, at, cut, ordered_by, ordered: self.now() };
-        self.tables.put_row(&keys::warm_order(&order.office, entry.id), &order);
+            WarmOrder { office, scope: entry.id, path, at, cut, relinks, ordered_by, ordered };
+        self.tables.put_row(&key, &order);
         self.audit_path(
             &caller.author,
             "warm",

@@ -1,9 +1,11 @@
 //! Silence needs proof: a version's owners are told whenever another person replaces or deletes it,
-//! unless the operation proves that it was loaded.
+//! unless the operation proves that its own process had loaded it, and no other. A lesser proof
+//! makes the notice a quiet one, [`NoticeKind::Superseded`].
 //!
 //! This is a step after the verdict, which it never changes. It goes by what [`Step::store`] has
 //! taken from the tree and put there, so it knows nothing of how each kind of change is judged.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
@@ -14,12 +16,13 @@ use crate::limits::MAX_HISTORY_SEARCH;
 use crate::rows::{Rows, RowsMut};
 use crate::tree::{Stored, Tree};
 use crate::{
-    Author, Base, Change, Content, Entry, Member, Name, NoticeKind, OpId, PartOfWork, Person,
-    Proof, Purpose, Rules, Submission, TablesMut, Time, Version, keys,
+    Author, Base, Change, Content, Entry, Member, Name, NoticeKind, OpId, Ownership, PartOfWork,
+    Person, Proof, Purpose, Rules, Submission, TablesMut, Time, Version, keys,
 };
 
 /// Two users of a machine are enough, as whoever replaces their work differs from one of them.
-const MAX_OWNERS_PER_MACHINE: usize = 2;
+/// So are two clients of a user.
+const MAX_OWNERS_ALIKE: usize = 2;
 /// Each save on a colleague's version reads up to this many of its file's.
 const MAX_PUT_BACK_SEARCH: usize = 256;
 /// A render that goes on for longer than this is announced again.
@@ -43,7 +46,9 @@ impl Owners {
     fn add(&mut self, people: impl IntoIterator<Item = Person>) {
         for person in people {
             let alike = self.people.iter().filter(|it| it.machine == person.machine);
-            if alike.count() < MAX_OWNERS_PER_MACHINE && !self.people.contains(&person) {
+            let users = BTreeSet::from_iter(alike.clone().map(|it| it.uid).chain([person.uid]));
+            let clients = alike.filter(|it| it.uid == person.uid).count() + 1;
+            if users.len().max(clients) <= MAX_OWNERS_ALIKE && !self.people.contains(&person) {
                 self.people.push(person);
             }
         }
@@ -59,6 +64,8 @@ struct Held {
     author: Author,
     committed: Time,
     is_side: bool,
+    /// It passes for a backup, but only by the number at the end of its name.
+    may_be_backup: bool,
 }
 
 impl Held {
@@ -82,7 +89,7 @@ impl Held {
             };
             (content.size() > 0).then(|| {
                 let (file, content, author) = (entry.clone(), content.clone(), author.clone());
-                Self { file, op, number, content, author, committed, is_side }
+                Self { file, op, number, content, author, committed, is_side, may_be_backup: false }
             })
         });
         held.collect()
@@ -95,11 +102,16 @@ pub(super) struct Traffic {
     left: Vec<Held>,
     arrived: Vec<Held>,
     loaded: Vec<OpId>,
+    refills_own_move: bool,
 }
 
 impl Traffic {
     pub(super) fn new(proof: &Proof) -> Self {
-        Self { loaded: proof.loaded.clone(), ..Self::default() }
+        Self {
+            loaded: proof.loaded.clone(),
+            refills_own_move: proof.refills_own_move,
+            ..Self::default()
+        }
     }
 }
 
@@ -120,8 +132,9 @@ impl<T: TablesMut> Step<'_, T> {
                 self.is_superseded_backup(&left.file)
                     && !self.owners_of(left.op, &left.author).is_numbered_by_hand
             };
-            if !is_passing && (left.is_side || !is_backup()) {
-                traffic.left.push(left);
+            let may_be_backup = !is_passing && !left.is_side && is_backup();
+            if !is_passing && (!may_be_backup || self.may_be_take(&left.file.name)) {
+                traffic.left.push(Held { may_be_backup, ..left });
             }
         }
         traffic.arrived.extend(Held::only_in(new, old));
@@ -132,13 +145,16 @@ impl<T: TablesMut> Step<'_, T> {
     /// Together those replace it, and that asks for more proof than the first step did.
     pub(super) fn note_refill(&mut self, file: &Entry, old: &Version, is_put_aside: bool) {
         let row = self.tables.row::<Owners>(&keys::owners(old.op));
+        let is_put_aside =
+            is_put_aside || self.traffic.as_ref().is_some_and(|it| it.refills_own_move);
         let is_untold = is_put_aside || row.is_some_and(|it| it.is_deleted_untold);
         let Version { op, number, content, author, committed, .. } = old.clone();
         if let (Some(traffic), Some(content)) = (&mut self.traffic, content.filter(|_| is_untold))
             && content.size() > 0
         {
-            let (file, is_side) = (file.clone(), false);
-            traffic.left.push(Held { file, op, number, content, author, committed, is_side });
+            let (file, is_side, may_be_backup) = (file.clone(), false, false);
+            let old = Held { file, op, number, content, author, committed, is_side, may_be_backup };
+            traffic.left.push(old);
         }
     }
 
@@ -157,25 +173,46 @@ impl<T: TablesMut> Step<'_, T> {
                 .iter()
                 .for_each(|new| self.edit_owners(new.op, |it| it.is_numbered_by_hand = true));
         }
-        for old in left {
-            let owners = self.owners_of(old.op, &old.author);
-            let is_another = |it: &Person| senders(op, proof).any(|sender| !sender.is(*it));
-            // A side's author has been told of the conflict, and that one side would be chosen.
-            let is_rejected = old.is_side && matches!(change, Change::Resolve { .. });
-            let has_heard = |it: &Person| is_rejected && it.machine == old.author.machine;
-            let others =
-                owners.people.iter().copied().filter(|it| is_another(it) && !has_heard(it));
-            let others = Vec::from_iter(others);
-            let is_loaded = proof.loaded.contains(&old.op)
-                && (others.is_empty() || !self.puts_back(change, &old));
-            let is_kept = !is_loaded && self.bequeath(op, proof, &old, &owners.people, &arrived);
-            let is_deleted_untold =
-                is_loaded && !others.is_empty() && matches!(change, Change::Clear(_));
-            if is_deleted_untold != owners.is_deleted_untold {
-                self.tables.put_row(&keys::owners(old.op), &Owners { is_deleted_untold, ..owners });
-            }
-            if !is_loaded && !is_kept && !others.is_empty() && !self.is_copy_of_history(&old) {
-                self.tell_of_loss(op, sent, &old, &others);
+        left.iter().for_each(|old| self.tell_owners_of(op, sent, old, &arrived));
+    }
+
+    fn tell_owners_of(&mut self, op: &Op, sent: &Submission, old: &Held, arrived: &[Held]) {
+        let (change, proof) = (&sent.operation.change, &sent.proof);
+        let owners = self.owners_of(old.op, &old.author);
+        // A side's author has been told of the conflict, and that one side would be chosen.
+        let is_rejected = old.is_side && matches!(change, Change::Resolve { .. });
+        let has_heard = |it: &Person| is_rejected && it.machine == old.author.machine;
+        let other_than = |is_same: fn(Person, Person) -> bool| {
+            let is_another = |it: &Person| senders(op, proof).any(|sender| !is_same(sender, *it));
+            Vec::from_iter(
+                owners.people.iter().copied().filter(|it| is_another(it) && !has_heard(it)),
+            )
+        };
+        let (others, elsewhere) = (other_than(Person::is), other_than(Person::is_at_client_of));
+        let is_loaded =
+            proof.loaded.contains(&old.op) && (others.is_empty() || !self.puts_back(change, old));
+        let is_proven = is_loaded && proof.has_own_load(old.op);
+        let heirs = Vec::from_iter(owners.people.iter().map(|it| it.seen_if(is_loaded)));
+        let is_kept = !is_proven && self.bequeath(op, proof, old, &heirs, arrived);
+        let is_deleted_untold =
+            is_loaded && !elsewhere.is_empty() && matches!(change, Change::Clear(_));
+        if is_deleted_untold != owners.is_deleted_untold {
+            self.tables.put_row(&keys::owners(old.op), &Owners { is_deleted_untold, ..owners });
+        }
+        let is_same = arrived.iter().any(|it| it.content == old.content);
+        let is_overwritten = proof.overwrites && proof.keeps == Some(old.op) && !is_same;
+        let is_whole = (is_loaded && is_same) || (is_kept && !is_overwritten);
+        if is_proven || is_whole || elsewhere.is_empty() || self.is_copy_of_history(old) {
+            return;
+        }
+        let is_unseen = !(is_loaded || is_kept || old.may_be_backup);
+        let warned =
+            Vec::from_iter(others.into_iter().filter(|it| is_unseen && !it.ownership.was_seen));
+        let is_unwarned = |it: &Person| warned.iter().all(|warned| warned.machine != it.machine);
+        let rest = Vec::from_iter(elsewhere.into_iter().filter(is_unwarned));
+        for (owners, is_quiet) in [(warned, false), (rest, true)] {
+            if !owners.is_empty() {
+                self.tell_of_loss(op, sent, old, &owners, is_quiet);
             }
         }
     }
@@ -198,8 +235,15 @@ impl<T: TablesMut> Step<'_, T> {
         self.rules >= Rules::Seventh && name.as_bytes().last().is_some_and(u8::is_ascii_digit)
     }
 
+    /// `mv take take2` and a new `take` look just like a slow save. Only Blender's numbers are sure.
+    fn may_be_take(&self, name: &Name) -> bool {
+        let digits = name.as_bytes().iter().rev().take_while(|it| it.is_ascii_digit()).count();
+        let stem = &name.as_bytes()[..name.as_bytes().len() - digits];
+        self.rules >= Rules::Eighth && digits > 0 && !stem.ends_with(b".blend")
+    }
+
     fn note_authors(&mut self, op: &Op, change: &Change, proof: &Proof, arrived: &[Held]) {
-        let is_unloaded = |it: &OpId| !proof.loaded.contains(it);
+        let is_unloaded = |it: &OpId| !proof.has_own_load(*it);
         let kept = match *change {
             Change::Restore { file, version, .. } => (self.tables.stored(file))
                 .and_then(|it| self.tables.version(it.entry.id, version))
@@ -210,9 +254,11 @@ impl<T: TablesMut> Step<'_, T> {
         let is_copy = arrived.iter().any(|it| {
             it.op == op.id && !self.is_numbered(&it.file.name) && self.is_in_originals_history(it)
         });
+        let was_seen = proof.keeps.is_some_and(|it| proof.loaded.contains(&it));
+        let kept = kept.unwrap_or_default().people.into_iter().map(|it| it.seen_if(was_seen));
         self.edit_owners(op.id, |owners| {
             owners.is_made_as_copy |= is_copy && owners.people.is_empty();
-            owners.add(senders(op, proof).chain(kept.unwrap_or_default().people));
+            owners.add(senders(op, proof).chain(kept));
         });
     }
 
@@ -254,7 +300,11 @@ impl<T: TablesMut> Step<'_, T> {
         if owners.people.iter().all(|it| it.machine != author.machine) {
             let writer = self.tables.row::<Author>(&keys::renamed_from(author.machine, version));
             let authors = [author].into_iter().chain(&writer);
-            owners.add(authors.map(|it| Person { machine: it.machine, uid: None }));
+            owners.add(authors.map(|it| Person {
+                machine: it.machine,
+                uid: None,
+                ownership: Ownership::default(),
+            }));
         }
         owners
     }
@@ -273,7 +323,14 @@ impl<T: TablesMut> Step<'_, T> {
         })
     }
 
-    fn tell_of_loss(&mut self, op: &Op, sent: &Submission, old: &Held, owners: &[Person]) {
+    fn tell_of_loss(
+        &mut self,
+        op: &Op,
+        sent: &Submission,
+        old: &Held,
+        owners: &[Person],
+        is_quiet: bool,
+    ) {
         let members = owners.iter().map(|it| self.tables.row::<Member>(&keys::member(it.machine)));
         let users = Vec::from_iter(members.filter_map(|it| it?.user));
         let mut users = Vec::from_iter(users.iter().map(String::as_str));
@@ -282,6 +339,9 @@ impl<T: TablesMut> Step<'_, T> {
             Change::Put(put) => Some(put),
             _ => None,
         };
+        if is_quiet {
+            return self.notify(by, &users, &old.file, NoticeKind::Superseded { version });
+        }
         let is_rerender = !old.is_side
             && old.file.purpose == Purpose::Render
             && put.is_some_and(|it| !it.purpose.is_edit());
@@ -320,5 +380,13 @@ impl<T: TablesMut> Step<'_, T> {
 fn senders(op: &Op, proof: &Proof) -> impl Iterator<Item = Person> {
     let machine = op.caller.author.machine;
     let uids = proof.uids.iter().copied().map(Some).chain(proof.uids.is_empty().then_some(None));
-    uids.map(move |uid| Person { machine, uid })
+    let clients = proof.clients.iter().copied().map(Some);
+    let clients = clients.chain(proof.clients.is_empty().then_some(None));
+    uids.flat_map(move |uid| {
+        clients.clone().map(move |client| Person {
+            machine,
+            uid,
+            ownership: Ownership { client, was_seen: false },
+        })
+    })
 }

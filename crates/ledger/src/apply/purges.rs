@@ -1,5 +1,7 @@
-//! Destroying a deleted project. It is sealed as a round opens, that round expires its versions and
-//! deletes their blocks, and then its rows are erased. Only its own folder's stay, as a tombstone.
+//! Destroying a deleted project. It is sealed as a round opens, that round expires its versions, and
+//! then its rows are erased. Only its own folder's stay, as a tombstone. `sparing` says when its blocks go.
+
+mod rescues;
 
 use super::{Step, invalid};
 use crate::access::Caller;
@@ -9,8 +11,8 @@ use crate::tenure::is_frozen;
 use crate::tree::{Stored, Tree};
 use crate::{
     AuditRecord, ByteBuf, Cursor, FileId, Notice, Purge, PurgeStage, Refusal, Reservation, Rules,
-    Snapshot, SnapshotState, TablesMut, Time, Unarchived, Verdict, Version, VersionId, keys,
-    sparing,
+    Snapshot, SnapshotState, TablesMut, Time, Unarchived, Unerased, Verdict, Version, VersionId,
+    keys, sparing,
 };
 
 /// What one step reads or erases, give or take one file's rows.
@@ -147,9 +149,8 @@ impl<T: TablesMut> Step<'_, T> {
                         self.set_state(snapshot, SnapshotState::Dropped);
                     }
                 }
-                self.release_drafts_saved_in(purge.project);
                 let given_up = self.unarchived_in(purge.project);
-                sparing::spare_borrowed(self.tables, given_up.iter().map(|it| it.root));
+                self.begin_sparing(purge.project, &given_up);
                 for Unarchived { root, file, .. } in given_up {
                     self.stop_awaiting(root, file);
                 }
@@ -161,8 +162,21 @@ impl<T: TablesMut> Step<'_, T> {
         latest
     }
 
+    fn begin_sparing(&mut self, project: FileId, unarchived: &[Unarchived]) {
+        let (now, drafts) = (self.now(), self.drafts_saved_in(project));
+        let roots = unarchived.iter().map(|it| it.root);
+        if self.rules < Rules::Eighth {
+            drafts.into_iter().for_each(|(machine, draft)| self.release_blocks(machine, draft));
+            return sparing::seventh::spare_borrowed(self.tables, roots);
+        }
+        sparing::Remains::edit(self.tables, project, now, |it| it.drafts = drafts);
+        // Its version gives the time, as that expires.
+        roots.for_each(|it| sparing::spare(self.tables, (project, now), (it, Time::NEVER), true));
+    }
+
     /// A round has ended with nothing left to do.
     pub(super) fn note_purges_collected(&mut self) {
+        sparing::forget_finished(self.tables);
         for purge in self.tables.all::<Purge>(keys::PURGES) {
             if purge.stage == PurgeStage::Collecting {
                 let stage = PurgeStage::Erasing(Cursor::default());
@@ -212,7 +226,8 @@ impl<T: TablesMut> Step<'_, T> {
                     way.push((id, Vec::new()))
                 }
                 Some(id)
-                    if self.erase_rows_of(id, &mut room) && self.erase_history(id, &mut room) =>
+                    if self.erase_rows_of(id, &mut room)
+                        && self.erase_history(project, id, &mut room) =>
                 {
                     child.iter().for_each(|it| self.erase_tally(it));
                     self.tables.delete(&keys::file(id));
@@ -229,7 +244,8 @@ impl<T: TablesMut> Step<'_, T> {
 
     fn erase_rows_of(&mut self, file: FileId, room: &mut usize) -> bool {
         for prefix in keys::incidental_to(file) {
-            for (key, _) in self.tables.raw_rows(&prefix, &[], *room) {
+            for (key, row) in self.tables.raw_rows(&prefix, &[], *room) {
+                self.keep_trail(file, &key, &row);
                 self.tables.delete(&key);
                 *room -= 1;
             }
@@ -238,7 +254,7 @@ impl<T: TablesMut> Step<'_, T> {
     }
 
     /// A version stays if another project's snapshot has it, from before its file was moved.
-    fn erase_history(&mut self, file: FileId, room: &mut usize) -> bool {
+    fn erase_history(&mut self, project: FileId, file: FileId, room: &mut usize) -> bool {
         let mut next = Some(Cursor::default());
         while let Some(from) = next.take().filter(|_| *room > 0) {
             let page = self.tables.rows::<Version>(&keys::histories(file), &from, *room);
@@ -246,11 +262,23 @@ impl<T: TablesMut> Step<'_, T> {
                 if !is_frozen(self.tables, VersionId(file, version.number)) {
                     self.tables.delete(&keys::history(file, version.number));
                     *room -= 1;
+                } else {
+                    let id = VersionId(file, version.number);
+                    let snapshots = self.tables.all::<u64>(&keys::freezers(id));
+                    self.note_unerased(project, |it| it.snapshots.extend(snapshots));
                 }
             }
             next = page.next;
         }
         *room > 0
+    }
+
+    fn note_unerased(&mut self, project: FileId, add: impl FnOnce(&mut Unerased)) {
+        if self.rules >= Rules::Eighth {
+            let mut all = self.tables.row(&keys::unerased(project)).unwrap_or_default();
+            add(&mut all);
+            self.tables.put_row(&keys::unerased(project), &all);
+        }
     }
 
     /// The audit keeps who did something and when, but not to what. Returns where to go on.
@@ -267,7 +295,13 @@ impl<T: TablesMut> Step<'_, T> {
                 |file| goes(file) || file != FileId::ROOT && self.tables.stored(file).is_none();
             if key.starts_with(keys::AUDIT) {
                 let record: AuditRecord = decode(row);
+                // A grant names only a project, whose name stays.
+                let may_name_it = record.about.is_none()
+                    && record.action != "grant"
+                    && record.detail.split(' ').any(|word| word.starts_with('/'));
                 let names_it = match record.about {
+                    // A path's text cannot tell projects apart, as they are renamed.
+                    None if self.rules >= Rules::Eighth => false,
                     Some([project, file]) => project == purge.project || is_inside(file),
                     None => {
                         record.time <= purge.deleted
@@ -283,6 +317,8 @@ impl<T: TablesMut> Step<'_, T> {
                         purge.name
                     );
                     self.tables.put_row(key, &AuditRecord { detail, file, ..record });
+                } else if may_name_it {
+                    self.note_unerased(purge.project, |it| it.audit_lines += 1);
                 }
             } else if key.starts_with(keys::NOTICES) {
                 if has_gone(decode::<Notice>(row).file) {

@@ -45,7 +45,7 @@ impl<T: TablesMut> Step<'_, T> {
             || self.now().since(last.committed) > CHECKPOINT_LIFE
             || is_frozen(self.tables, VersionId(file, last.number))
             || self.tables.first::<u64>(keys::UNREADY).is_some();
-        stored.let_go(&last);
+        self.uncount(stored, &last);
         if may_be_in_use || last.number != stored.history_length {
             let kind = match self.rules >= crate::Rules::Seventh {
                 true => VersionKind::Superseded,
@@ -68,5 +68,6 @@ pub(super) fn recording(
     growth: Option<InRun>,
     earlier: Option<crate::RunEnd>,
 ) -> Option<Box<Recording>> {
-    (growth.is_some() || earlier.is_some()).then(|| Recording { growth, earlier }.into())
+    (growth.is_some() || earlier.is_some())
+        .then(|| Recording { growth, earlier, is_open: false }.into())
 }

@@ -99,6 +99,7 @@ impl<T: TablesMut> Step<'_, T> {
         };
         self.tables.put_row(keys::RECOVERY, &recovery);
         self.await_registers();
+        self.begin_roll_call();
         // The lost history may have withdrawn any of them, or revoked a machine that knows one.
         for invitation in self.tables.all::<Invitation>(keys::INVITATIONS) {
             if invitation.uses_left > 0 {

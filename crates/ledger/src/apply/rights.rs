@@ -85,9 +85,9 @@ impl<T: TablesMut> Step<'_, T> {
         Ok(())
     }
 
-    /// The sender's own move of a folder into another project may be held, refused or lost. What it
-    /// put there afterwards was for that project, and waits for the right to write in it.
-    fn require_meant_project(&mut self, op: &Op, sent: &Submission) -> Result<(), Hold> {
+    /// The sender's own move of a folder into another project may be held, refused or lost, and a
+    /// colleague's may be lost. What it put there afterwards was for that project, and lands in no other.
+    fn require_meant_project(&mut self, op: &Op, sent: &Submission) -> Result<(), Stop> {
         let into = match &sent.operation.change {
             _ if self.rules < crate::Rules::Seventh => return Ok(()),
             Change::Put(put) if put.kind != SaveKind::Exclusive => put.at.folder,
@@ -112,12 +112,48 @@ impl<T: TablesMut> Step<'_, T> {
                 left.extend(self.lineage(place.folder).ids.first().copied());
             }
         }
+        // A path from the root shows that the sender knew a project, even one that is none any more.
+        let mut has_strayed = sent.folder_path.is_some()
+            && sent.path_from.is_none()
+            && !lineage.ids.iter().any(|it| self.has_former_place(*it));
         for id in known.iter().filter(|it| **it != FileId::ROOT && !left.contains(it)) {
-            if self.lineage(*id).ids[..] == [*id] && !self.may_write_in(op, *id) {
-                return Err(Hold::Forbidden);
+            if self.lineage(*id).ids[..] == [*id] {
+                if !self.may_write_in(op, *id) {
+                    return Err(Hold::Forbidden.into());
+                }
+                has_strayed = true;
             }
         }
-        Ok(())
+        if self.rules < crate::Rules::Eighth
+            || !has_strayed
+            // It came with a folder that a colleague moved here, and has left that since.
+            || lineage.ids.iter().any(|it| self.place_on_arrival(*it, lineage.ids[0]).is_some())
+            // It goes to a stand-in, in the project that the sender knew.
+            || !self.may_write_in(op, into)
+            || self.leads_to_known(into, known)
+        {
+            return Ok(());
+        }
+        let why = "its folder is no longer in the project that this was meant for";
+        let refusal = Refusal::Invalid(why.into());
+        let moved = match &sent.operation.change {
+            Change::Move { from, .. } => self.source(from),
+            Change::MoveFolder { folder, .. } => self.tables.stored(*folder),
+            _ => None,
+        };
+        if let Some(moved) =
+            moved.filter(|it| op.caller.may(Access::Viewer, self.project(&it.entry)))
+        {
+            self.tell_sender(op, &moved, NoticeKind::NotMoved(refusal.clone()));
+        }
+        Err(refusal.into())
+    }
+
+    /// Whether work for `folder` lands where work for one of the `known` projects does. A project may
+    /// have merged with its namesake, or given way to it.
+    fn leads_to_known(&mut self, folder: FileId, known: &[FileId]) -> bool {
+        let Ok(site) = self.site(folder) else { return true };
+        known.iter().any(|id| self.site(*id).is_ok_and(|it| it.ancestors == [site.file_project()]))
     }
 
     /// The change to judge, if it is not the one that was sent. A command is refused by its own rule.

@@ -4,7 +4,7 @@
 //! makes a new version of one. That, and the epoch on every receipt, is all that the collector
 //! needs of the other rules: a save either committed before the bar, or was vouched for after it.
 
-use rushes_format::{BlockKey, Role};
+use rushes_format::{BlockId, BlockKey, Role};
 
 use super::purges::Haste;
 use super::{Step, bucket_record, invalid};
@@ -12,11 +12,11 @@ use crate::access::Caller;
 use crate::forgetting::{self, Horizon};
 use crate::limits::{MAX_LISTED_IDS, MAX_PROBLEM_BYTES, RETENTION_NOTICE};
 use crate::rows::{Rows, RowsMut};
-use crate::tenure::{Appraiser, collection};
+use crate::tenure::{Appraiser, collection, is_purged};
 use crate::tree::{Stored, Tree};
 use crate::{
-    Access, Collection, Content, FileId, Keeping, Policy, Purge, Refusal, Retention, Round,
-    RoundId, RoundStep, Rules, TablesMut, Tenure, Version, VersionId, keys, sparing,
+    Access, Collection, Content, Entry, FileId, Keeping, Policy, Purge, Refusal, Retention, Round,
+    RoundId, RoundStep, Rules, TablesMut, Tenure, Time, Version, VersionId, keys, sparing,
 };
 
 impl<T: TablesMut> Step<'_, T> {
@@ -39,6 +39,9 @@ impl<T: TablesMut> Step<'_, T> {
             Keeping::BorrowMore(roots) => self.borrow_more(machine, roots),
             Keeping::Borrow(projects) => self.borrow(caller, projects),
             Keeping::GiveUp(machine) => self.give_up(caller, *machine),
+            Keeping::GiveUpForPurge { machine, project } => {
+                self.give_up_for_purge(caller, *machine, *project)
+            }
             Keeping::Abandon(versions) => self.abandon(caller, versions),
             Keeping::Snapshot(id, step) => self.snapshot(caller, *id, step),
             Keeping::Purge { project, is_now } => {
@@ -47,6 +50,7 @@ impl<T: TablesMut> Step<'_, T> {
             Keeping::PurgeUnarchived(project) => self.order_purge(caller, *project, Haste::Forced),
             Keeping::CancelPurge(project) => self.cancel_purge(caller, *project),
             Keeping::Erase(project) => self.erase(caller, *project),
+            Keeping::TakeStock(setback, step) => self.take_stock(caller, *setback, step),
             Keeping::TakeCensus => self.take_census(caller),
             Keeping::Quota { project, bytes } => self.set_quota(caller, *project, *bytes),
             Keeping::Forget(step) => {
@@ -152,6 +156,7 @@ impl<T: TablesMut> Step<'_, T> {
 
     fn open_round(&mut self, caller: &Caller, id: RoundId, epoch: u64, has_remains: bool) -> Round {
         self.close_silent_spans();
+        let has_remains = sparing::forget_released_drafts(self.tables) || has_remains;
         let begun = self.tables.all(keys::PURGES).into_iter().filter(Purge::has_begun);
         let remains_until = begun.map(|it| it.due).max().filter(|_| has_remains);
         Round {
@@ -168,7 +173,9 @@ impl<T: TablesMut> Step<'_, T> {
             RoundStep::Expire(versions) => {
                 round.expired_versions += self.expire_due(bounded(versions)?, round.id.number);
             }
-            RoundStep::StopSparing(roots) => sparing::forget_unheld(self.tables, bounded(roots)?),
+            RoundStep::StopSparing(roots) => {
+                sparing::forget_unheld(self.tables, round.heard, bounded(roots)?)
+            }
             RoundStep::Bar if !round.has_barred => {
                 self.void_receipts(bucket_record(self.tables).stamp);
                 (round.has_barred, round.epoch) = (true, bucket_record(self.tables).epoch);
@@ -191,13 +198,21 @@ impl<T: TablesMut> Step<'_, T> {
             let (file, version) = self.unexpired(*id)?;
             let root = version.content.as_ref()?.blocks()?.root;
             let tenure = appraiser.tenure(self.tables, (&file, &version, root), None);
-            if tenure == Tenure::Due && self.rules >= Rules::Seventh {
-                let content = (root, version.committed);
-                sparing::spare_if_held(self.tables, &appraiser.spans, &file.entry, content);
+            if tenure == Tenure::Due {
+                self.spare_if_purged(&appraiser, &file.entry, (root, version.committed));
             }
             (tenure == Tenure::Due).then(|| self.expire((id.0, Some(file)), version, round))
         };
         versions.iter().filter(|id| expire(id).is_some()).count() as u64
+    }
+
+    fn spare_if_purged(&mut self, appraiser: &Appraiser, file: &Entry, content: (BlockId, Time)) {
+        let (project, now) = (self.tables.lineage(file.parent).project_of(file), self.now());
+        if self.rules == Rules::Seventh {
+            sparing::seventh::spare_if_held(self.tables, &appraiser.spans, file, content);
+        } else if self.rules >= Rules::Eighth && is_purged(self.tables, project) {
+            sparing::spare(self.tables, (project, now), content, false);
+        }
     }
 
     /// It ends the round under way, whose count relies on nothing expiring.
@@ -239,7 +254,7 @@ impl<T: TablesMut> Step<'_, T> {
 
     fn expire(&mut self, (id, old): (FileId, Option<Stored>), mut version: Version, round: u64) {
         let mut file = old.clone();
-        file.iter_mut().for_each(|it| it.let_go(&version));
+        file.iter_mut().for_each(|it| self.uncount(it, &version));
         let Some(Content::Blocks(blocks)) = &mut version.content else { return };
         (blocks.key, version.expired) = (BlockKey([0; 32]), Some(round));
         if let Some((old, mut file)) = old.zip(file) {

@@ -49,8 +49,11 @@ impl<T: TablesMut> Step<'_, T> {
     }
 
     pub(super) fn last_in(&self, folder: FileId, name: &Name) -> Option<Last> {
-        let Departed { file, version, emptied_by, leads_to, checkpoint } =
-            self.tables.departed(folder, name)?;
+        self.last_by(self.tables.departed(folder, name)?, name)
+    }
+
+    pub(super) fn last_by(&self, row: Departed, name: &Name) -> Option<Last> {
+        let Departed { file, version, emptied_by, leads_to, checkpoint } = row;
         let stored = self.tables.stored(leads_to.unwrap_or(file))?;
         // The third edition did not record who emptied a name, but a deletion has its author.
         let deleter = stored.deleted.as_ref().filter(|_| stored.entry.name.key() == name.key());

@@ -12,8 +12,8 @@ use crate::rows::{Rows, RowsMut, decode};
 use crate::tally::{Tally, census};
 use crate::tree::{FileRow, Stored, Tree};
 use crate::{
-    Audience, Cursor, FileId, Growth, NameSketch, News, Refusal, TablesMut, Time, Usage, Version,
-    keys,
+    Audience, Content, Cursor, FileId, Growth, NameSketch, News, OpId, Refusal, Rules, TablesMut,
+    Time, Usage, Version, keys,
 };
 
 const SAMPLE_INTERVAL_MS: u64 = 60_000;
@@ -55,13 +55,50 @@ impl<T: TablesMut> Step<'_, T> {
         }
     }
 
+    /// `op` has brought back the file's version `earlier`, whose bytes are counted already.
+    pub(super) fn count_once(&mut self, op: OpId, file: FileId, earlier: u64) -> Option<()> {
+        let old = self.tables.stored(file).filter(|_| self.rules >= Rules::Eighth)?;
+        old.kept_bytes?;
+        let earlier = self.tables.version(file, earlier).filter(|it| it.kept_bytes() > 0)?;
+        let new = self.tables.version(file, old.history_length)?;
+        (new.op == op && new.number != earlier.number && new.content == earlier.content)
+            .then_some(())?;
+        let key = keys::repeats(file, new.content.as_ref()?.blocks()?.root);
+        self.tables.put_row(&key, &(self.tables.row(&key).unwrap_or(0) + 1u64));
+        let mut stored = old.clone();
+        stored.let_go(&new);
+        self.rewrite(&old, &stored);
+        Some(())
+    }
+
+    /// `version` is about to expire, or to leave the history. Its bytes stay while another has them.
+    pub(super) fn uncount(&mut self, stored: &mut Stored, version: &Version) {
+        let blocks = version.content.as_ref().and_then(Content::blocks);
+        let Some(blocks) = blocks.filter(|_| version.kept_bytes() > 0) else { return };
+        let key = keys::repeats(stored.entry.id, blocks.root);
+        match self.tables.row::<u64>(&key) {
+            None => stored.let_go(version),
+            Some(1) => self.tables.delete(&key),
+            Some(count) => self.tables.put_row(&key, &(count - 1)),
+        }
+    }
+
     fn untallied(&mut self, folder: FileId) -> &mut Untallied {
         self.untallied.entry(folder).or_default()
     }
 
     fn move_tally(&mut self, folder: FileId, from: FileId, to: FileId) {
         self.write_tallies();
-        let Some(tally) = self.tables.row::<Tally>(&keys::tally(from, folder)) else { return };
+        let Some(mut tally) = self.tables.row::<Tally>(&keys::tally(from, folder)) else { return };
+        if self.rules >= Rules::Eighth && [from, to].contains(&FileId::ROOT) {
+            // While it is no project, it counts in another's growth, and has none of its own.
+            let (now, nothing) = (self.now(), Tally::default());
+            if from == FileId::ROOT {
+                self.record_growth(folder, &tally);
+            }
+            self.record_growth(folder, &Tally { changed: now, ..nothing });
+            tally.changed = now;
+        }
         self.tables.delete(&keys::tally(from, folder));
         self.tables.put_row(&keys::tally(to, folder), &tally);
         self.untallied(from).usage += -tally.usage;

@@ -21,10 +21,11 @@ pub enum Rules {
     Fifth,
     Sixth,
     Seventh,
+    Eighth,
 }
 
 impl Rules {
-    pub const LATEST: Self = Self::Seventh;
+    pub const LATEST: Self = Self::Eighth;
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -95,6 +96,9 @@ pub enum Action {
         /// Set if the scope is a timeline, and the frames that it uses are wanted too.
         #[serde(default, skip_serializing_if = "Option::is_none")]
         cut: Option<crate::Handles>,
+        /// With none, a cut keeps those of the order that this replaces.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        relinks: Option<Box<crate::Relinks>>,
     },
     Unwarm {
         office: Option<String>,
@@ -125,6 +129,10 @@ pub enum Action {
     SignOut,
     /// For the project's editors: frees the name of a lock file that an absent workstation has not sent.
     BreakClaim(crate::DrivePath),
+    /// For hubs: since a recovery, these workstations have followed the hub this far.
+    NoteReports(Vec<(MachineId, crate::Position)>),
+    /// Stops waiting for the workstations that have not reported since a recovery.
+    AllowReservations,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -52,7 +52,7 @@ pub enum Purpose {
     Placeholder,
     /// An edit by SQLite's connections on the drive. It is whole, so no journal beside it is its own.
     Database,
-    /// A copy of such an edit. Its own time is only that of the copying.
+    /// A copy of such an edit. Only earlier releases gave this and the next two.
     DatabaseCopy { written_ns: i64 },
     /// An edit that begins as a SQLite journal. Only a time from before it arrived is its own.
     Journal { arrived_ns: i64 },
@@ -63,6 +63,11 @@ pub enum Purpose {
 impl Purpose {
     pub fn is_edit(self) -> bool {
         self == Self::Edit || self.is_of_content()
+    }
+
+    /// Whether it is a SQLite database that needs no journal.
+    pub fn is_whole_database(self) -> bool {
+        matches!(self, Self::Database | Self::DatabaseCopy { .. })
     }
 
     /// Whether it is true of the bytes wherever they go, as by a rename or a restore.
@@ -201,9 +206,16 @@ pub struct AttributePatch {
     pub modified_ns: Option<i64>,
     /// `None` removes the attribute.
     pub xattrs: BTreeMap<ByteBuf, Option<ByteBuf>>,
-    /// The version that it is meant for was a checkpoint, and has turned out to be the last.
+    /// The version that it is meant for was a checkpoint or was open, and its writer has gone.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub ends_growth: bool,
+}
+
+impl AttributePatch {
+    /// It only says that a version's writer has gone.
+    pub fn ending() -> Self {
+        Self { ends_growth: true, ..Self::default() }
+    }
 }
 
 /// Who did something, taken from the enrolment and never from the operation.
@@ -261,8 +273,10 @@ pub enum ConflictReason {
     ReservationEnded,
     #[error("saved while a conflict was open")]
     AlreadyConflicted,
-    #[error("its workstation crashed before it knew whether the save was finished")]
+    #[error("its workstation could not tell whether the save was finished")]
     Unconfirmed,
+    #[error("a journal was put beside the database, and may not be its own")]
+    ForeignJournal,
 }
 
 /// One item of a file's history. Every kind takes the next number, from 1, so any can be restored.

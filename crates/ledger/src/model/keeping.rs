@@ -1,5 +1,6 @@
 //! What the hub keeps of history, who holds it, and the collector's rounds.
 
+use std::collections::BTreeSet;
 use std::fmt;
 use std::time::Duration;
 
@@ -151,15 +152,15 @@ pub enum Keeping {
     /// whichever of them a store confirms stays in the bucket.
     HoldBlocks {
         draft: u64,
-        /// The operation that will save them. Purging the file that it goes to ends the hold.
+        /// The operation that will save them. A purge of the file that it goes to waits for the hold.
         save: OpId,
         blocks: Vec<BlockId>,
     },
     ReleaseBlocks {
         draft: u64,
     },
-    /// The projects whose blocks a workstation's unsent copies in other projects refer to. No purge
-    /// of those begins meanwhile. The top of the drive stands for all.
+    /// Only in logs of the seventh edition: the projects whose blocks a workstation's unsent copies
+    /// in other projects refer to. The top of the drive stands for all.
     Borrow(Vec<FileId>),
     /// For studio admins: ends all that a workstation holds.
     GiveUp(MachineId),
@@ -180,6 +181,8 @@ pub enum Keeping {
     Forget(crate::SweepStep),
     /// For the hub's leader: counts some files of an earlier release.
     TakeCensus,
+    /// For the hub's leader, with the setback that the step is for.
+    TakeStock(u64, crate::StockStep),
     /// For studio admins: see [`crate::Quota`].
     Quota {
         project: FileId,
@@ -192,12 +195,44 @@ pub enum Keeping {
         round: RoundId,
         step: RoundStep,
     },
-    /// A workstation that has joined again has the queue of these former ids, and so their loans.
+    /// A workstation that has joined again has the queue of these former ids, and so their holds.
     TakeOverLoans(Vec<MachineId>),
-    /// Narrows a workstation's loan to these contents. A purge spares their blocks.
+    /// As `Borrow`: narrows a workstation's loan to these contents. A purge spares their blocks.
     BorrowOnly(Vec<BlockId>),
-    /// Adds to those contents, and ends no loan.
+    /// As `Borrow`: adds to those contents, and ends no loan.
     BorrowMore(Vec<BlockId>),
+    /// For studio admins: one pending purge no longer waits for this workstation.
+    GiveUpForPurge {
+        machine: MachineId,
+        project: FileId,
+    },
+}
+
+/// A purge that has begun, and whose blocks have not all left the bucket.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PendingPurge {
+    pub project: FileId,
+    pub name: Name,
+    /// If there are none, the next round ends it.
+    pub awaited: Vec<(MachineId, Awaited)>,
+}
+
+/// What a purge has left among the hub's rows, for its report.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Unerased {
+    /// Lines of the audit that have a path, and are too old to say which project that was in.
+    pub audit_lines: u64,
+    /// Other projects' snapshots that have versions of its files, from before those were moved.
+    pub snapshots: BTreeSet<u64>,
+}
+
+/// Why a purge waits for a workstation.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Awaited {
+    /// It has not renewed since the purge began.
+    Unheard,
+    /// Its open files or unsent saves have some of the blocks.
+    InUse,
 }
 
 /// Why the blocks of a purged content are still in the bucket.

@@ -64,8 +64,16 @@ impl Name {
 
     /// Whether it would be that of some file's resource fork, if it were not too long.
     pub fn is_overlong_fork(name: &[u8]) -> bool {
-        let file = name.strip_prefix(FORK_PREFIX).and_then(|it| Self::new(it).ok());
-        file.is_some_and(|it| it.fork().is_none())
+        Self::forked_by(name).is_some_and(|it| it.fork().is_none())
+    }
+
+    /// That of the file whose resource fork this is.
+    pub fn forked(&self) -> Option<Self> {
+        Self::forked_by(self.as_bytes())
+    }
+
+    fn forked_by(fork: &[u8]) -> Option<Self> {
+        Self::new(fork.strip_prefix(FORK_PREFIX)?).ok()
     }
 
     /// That of this file's resource fork, unless it would be too long.

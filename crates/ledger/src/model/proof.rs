@@ -11,11 +11,39 @@ pub struct Person {
     pub machine: MachineId,
     /// `None` in the work of a release that did not say. It passes for any user of its machine.
     pub uid: Option<u32>,
+    #[serde(default, skip_serializing_if = "Ownership::is_plain")]
+    pub ownership: Ownership,
+}
+
+/// How a person came to own a version.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Ownership {
+    /// The file server's client through which they worked, if that is known.
+    pub client: Option<u64>,
+    /// Whoever built on their work had loaded it, though only at second hand.
+    pub was_seen: bool,
+}
+
+impl Ownership {
+    fn is_plain(&self) -> bool {
+        *self == Self::default()
+    }
 }
 
 impl Person {
     pub fn is(self, other: Self) -> bool {
         self.machine == other.machine && self.uid.zip(other.uid).is_none_or(|(a, b)| a == b)
+    }
+
+    /// One person's two clients may each hold another version.
+    pub fn is_at_client_of(self, other: Self) -> bool {
+        self.is(other)
+            && self.ownership.client.zip(other.ownership.client).is_none_or(|(a, b)| a == b)
+    }
+
+    pub(crate) fn seen_if(mut self, was_seen: bool) -> Self {
+        self.ownership.was_seen |= was_seen;
+        self
     }
 }
 
@@ -37,9 +65,31 @@ pub struct Proof {
     /// The first operation of the piece of work that it belongs to, such as one `rsync` or `rm -r`.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub work: Option<OpId>,
+    /// Those of `loaded` that only another program had loaded, or one that had held another version.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub second_hand: Vec<OpId>,
+    /// It writes over a part of a colleague's version, which it `keeps`, and is no database's commit.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub overwrites: bool,
+    /// The file server's clients that made the change.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub clients: Vec<u64>,
+    /// Its process has moved its base aside, unread. That counts as replaced, though it is still there.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub refills_own_move: bool,
 }
 
 impl Proof {
+    /// Whether the process that made the change, or an ancestor, had loaded `version` and no other.
+    pub fn has_own_load(&self, version: OpId) -> bool {
+        self.loaded.contains(&version) && !self.second_hand.contains(&version)
+    }
+
+    /// How many users, clients and versions it names.
+    pub(crate) fn listed_ids(&self) -> usize {
+        self.uids.len() + self.loaded.len() + self.second_hand.len() + self.clients.len()
+    }
+
     pub fn is_blank(&self) -> bool {
         *self == Self::default()
     }

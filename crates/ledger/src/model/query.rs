@@ -111,6 +111,15 @@ pub enum Query {
     SignOuts(rushes_format::MachineId),
     /// [`Answer::Setback`].
     Setback,
+    Stocktaking,
+    /// For studio admins: all that a stocktaking has not found whole, each with whether it is still kept.
+    Shortfalls {
+        from: Cursor,
+    },
+    /// The archived versions, of those that the asker may see, which a stocktaking has not found whole.
+    Lacking {
+        from: Cursor,
+    },
     /// [`Answer::Rights`]: the asker's own.
     Rights,
     /// For the project's admins: what that user may do there, by a grant or by a wider right.
@@ -191,11 +200,11 @@ pub enum Query {
     HeldBlocks {
         from: Cursor,
     },
-    /// See [`crate::Keeping::Borrow`].
-    Borrowed,
-    /// See [`crate::Keeping::BorrowOnly`].
-    OwnBorrowedRoots,
-    /// Every workstation's, for the collector.
+    /// For studio admins.
+    PendingPurges,
+    /// For studio admins, of a project that has been purged.
+    Unerased(FileId),
+    /// For the collector: what is left of the loans of [`crate::Keeping::BorrowOnly`].
     BorrowedRoots {
         from: Cursor,
     },
@@ -228,6 +237,9 @@ pub enum Answer {
     Folders(Vec<(FileId, FileId)>),
     /// Changes whenever the bucket may have gone back, or been replaced.
     Setback(u64),
+    Stocktaking(crate::Stocktaking),
+    Shortfalls(Page<(crate::Shortfall, bool)>),
+    Lacking(Page<crate::Lacking>),
     SignOuts(u64),
     Rights(User),
     Access(Option<Access>),
@@ -252,6 +264,8 @@ pub enum Answer {
     Frozen(Page<crate::FrozenEntry>),
     Purge(Option<crate::Purge>),
     Purges(Vec<crate::Purge>),
+    PendingPurges(Vec<crate::PendingPurge>),
+    Unerased(crate::Unerased),
     Spans(Vec<crate::Span>),
     HeldBlocks(Page<BlockId>),
     HeldDrafts(Page<u64>),
@@ -267,6 +281,13 @@ pub struct Located {
 }
 
 impl Located {
+    /// Whether it is live, and these blocks are its content or that of one of its conflict's sides.
+    pub fn shows(&self, root: BlockId) -> bool {
+        let sides = self.entry.sides.iter().filter_map(|it| it.content.as_ref());
+        let mut files = sides.chain([&self.entry.content]).filter_map(|it| it.blocks());
+        self.deleted.is_none() && files.any(|it| it.root == root)
+    }
+
     /// Deleted or not.
     pub fn is_project(&self) -> bool {
         self.entry.parent == FileId::ROOT && self.entry.is_folder()

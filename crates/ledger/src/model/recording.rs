@@ -38,6 +38,9 @@ pub struct Recording {
     /// The run before this version's. A follower may never hear of its last checkpoint otherwise, as
     /// a finished header comes straight after the last frame.
     pub earlier: Option<RunEnd>,
+    /// This version is no checkpoint, but its writer still has the file.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_open: bool,
 }
 
 impl Entry {
@@ -47,6 +50,16 @@ impl Entry {
 
     pub fn is_growing(&self) -> bool {
         self.growth().is_some_and(|it| it.is_growing)
+    }
+
+    pub fn is_open(&self) -> bool {
+        self.recording.as_ref().is_some_and(|it| it.is_open)
+    }
+
+    pub(crate) fn set_open(&mut self, is_open: bool) {
+        let recording =
+            Recording { is_open, ..self.recording.as_deref().copied().unwrap_or_default() };
+        self.recording = (recording != Recording::default()).then(|| recording.into());
     }
 
     pub fn run_ends(&self) -> impl Iterator<Item = RunEnd> + use<> {

@@ -59,7 +59,12 @@ pub struct FrozenRow {
 pub enum FrozenFolder {
     Top,
     Project(FileId),
-    Inside { snapshot: u64, folder: FileId },
+    Inside {
+        snapshot: u64,
+        folder: FileId,
+    },
+    /// It shows nowhere and is empty. Listing it is refused if any of that snapshot is withheld from the asker.
+    Whole(u64),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -105,7 +105,7 @@ impl User {
         self.admin || self.all_projects
     }
 
-    /// Whether they may rename or delete a project. Whoever brings one back, or to the top, has made it.
+    /// Whether they may rename or delete a project. Its maker stays that if it is restored.
     pub fn controls(&self, project: &Entry) -> bool {
         self.access(project.id) == Some(Access::Admin)
             || (self.may_create_projects() && project.author.user == self.name)
@@ -136,6 +136,9 @@ pub struct WarmOrder {
     /// Set if the scope is a timeline, and the frames that it uses are wanted too.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub cut: Option<Handles>,
+    /// Only with `cut`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub relinks: Option<Box<crate::Relinks>>,
 }
 
 /// How much of each clip to keep on either side of what a cut uses.
@@ -233,6 +236,12 @@ pub enum NoticeKind {
     MovedNewer,
     #[error("holds your save as a new file, as someone else had moved the file that it was for")]
     StayedBehind,
+    /// Most such changes lose nothing, so workstations show a day's as one line.
+    #[error(
+        "was changed by a program that may not have had your latest work; that is \
+         version {version} in `rushes history`"
+    )]
+    Superseded { version: u64 },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -43,7 +43,9 @@ impl Action {
             Self::Keep(Keeping::Borrow(_) | Keeping::BorrowOnly(_) | Keeping::BorrowMore(_)) => {
                 keys::borrowed(sender)
             }
-            Self::Keep(Keeping::GiveUp(_) | Keeping::Abandon(_)) => keys::COLLECTION.into(),
+            Self::Keep(
+                Keeping::GiveUp(_) | Keeping::GiveUpForPurge { .. } | Keeping::Abandon(_),
+            ) => keys::COLLECTION.into(),
             _ => return None,
         })
     }

@@ -13,7 +13,7 @@ const MAX_SAMPLES: usize = 256;
 const WEEK: Duration = Duration::from_hours(7 * 24);
 
 /// Of one file, or of all that is under a folder. Bytes are the lengths of files, so holes count,
-/// and so does each of two versions that share blocks.
+/// and so does each of two versions that share blocks, unless one only brought the other back.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Usage {
     pub files: u64,

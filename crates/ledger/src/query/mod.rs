@@ -7,6 +7,7 @@ mod restoring;
 mod salvage;
 mod search;
 mod snapshots;
+pub(crate) mod stocktaking;
 mod stretch;
 mod usage;
 mod walk;
@@ -95,7 +96,13 @@ pub fn query(tables: &impl Tables, asker: &Actor, query: &Query) -> Result<Answe
         }
         Query::StillKept { saves, formerly } => Answer::Saves(view.still_kept(saves, formerly)?),
         Query::Strayed(folders) => Answer::Folders(view.strayed(folders)?),
-        Query::Setback => Answer::Setback(view.setback()),
+        Query::Setback => Answer::Setback(stocktaking::setback(tables)),
+        Query::Stocktaking => Answer::Stocktaking(stocktaking::progress(tables)),
+        Query::Shortfalls { from } => {
+            caller.require_admin()?;
+            Answer::Shortfalls(stocktaking::shortfalls(tables, from))
+        }
+        Query::Lacking { from } => Answer::Lacking(view.lacking(from)),
         Query::SignOuts(machine) => {
             Answer::SignOuts(tables.row(&keys::sign_outs(*machine)).unwrap_or_default())
         }
@@ -177,12 +184,13 @@ pub fn query(tables: &impl Tables, asker: &Actor, query: &Query) -> Result<Answe
             caller.require_store()?;
             Answer::HeldBlocks(crate::sparing::spared_roots(tables, *which, from))
         }
-        Query::OwnBorrowedRoots => {
-            let items = tables.all::<Vec<_>>(&keys::borrowed_roots(caller.author.machine)).concat();
-            Answer::HeldBlocks(crate::Page { items, next: None })
+        Query::Unerased(project) => {
+            caller.require_admin()?;
+            Answer::Unerased(tables.row(&keys::unerased(*project)).unwrap_or_default())
         }
-        Query::Borrowed => {
-            Answer::Projects(tables.row(&keys::borrowed(caller.author.machine)).unwrap_or_default())
+        Query::PendingPurges => {
+            caller.require_admin()?;
+            Answer::PendingPurges(crate::sparing::pending_purges(tables))
         }
         Query::ProjectOf(version) => Answer::Projects(Vec::from_iter(view.project_of(*version))),
         Query::HeldDrafts { from } => {

@@ -5,15 +5,26 @@ use std::collections::{BTreeMap, BTreeSet};
 use rushes_format::{BlockId, MachineId};
 
 use super::View;
+use super::stocktaking::{is_kept, roots_of};
 use crate::forgetting::verdicts::verdict_of;
 use crate::limits::{MAX_FORMER_IDS, MAX_LISTED_IDS};
 use crate::tree::Tree;
-use crate::{FileId, OpId, Refusal, Tables, bucket_record, loss_noted_at};
+use crate::{Cursor, FileId, Lacking, OpId, Page, Refusal, Shortfall, Tables, keys};
 
 impl<T: Tables> View<'_, T> {
-    pub(super) fn setback(&self) -> u64 {
-        let replaced_at = bucket_record(self.tables).replaced_at.unwrap_or(0);
-        loss_noted_at(self.tables).0.wrapping_add(replaced_at)
+    /// One that is not archived is listed as that, and its office may be about to send it.
+    pub(super) fn lacking(&self, from: &Cursor) -> Page<Lacking> {
+        self.page_of(keys::SHORTFALLS, from, |version: Shortfall| {
+            let is_archived = self.tables.get(&keys::unarchived(version.root)).is_none();
+            (is_archived && is_kept(self.tables, version)).then_some(())?;
+            let Some(stored) = self.tables.stored(version.id.0) else {
+                self.caller.require_admin().ok()?;
+                return Some(Lacking { version, path: None, is_current: false });
+            };
+            let file = self.locate(stored)?;
+            let is_current = file.shows(version.root);
+            Some(Lacking { version, path: Some(file.path), is_current })
+        })
     }
 
     pub(super) fn still_kept(
@@ -29,7 +40,7 @@ impl<T: Tables> View<'_, T> {
                 continue;
             };
             let (seen, unseen) =
-                roots.entry(file).or_insert_with(|| (BTreeSet::new(), self.roots_of(file)));
+                roots.entry(file).or_insert_with(|| (BTreeSet::new(), roots_of(self.tables, file)));
             if seen.contains(&root)
                 || unseen.inspect(|it| _ = seen.insert(*it)).any(|it| it == root)
             {
@@ -37,16 +48,6 @@ impl<T: Tables> View<'_, T> {
             }
         }
         Ok(kept)
-    }
-
-    /// Of its unexpired versions, from the newest.
-    fn roots_of(&self, file: FileId) -> impl Iterator<Item = BlockId> {
-        let stored = self.tables.stored(file);
-        let numbers = (1..=stored.as_ref().map_or(0, |it| it.history_length)).rev();
-        let versions = numbers.filter_map(move |number| self.tables.version(file, number));
-        let earlier = versions.filter(|it| it.expired.is_none()).filter_map(|it| it.content);
-        let current = stored.filter(|it| it.is_live()).map(|it| it.entry.content);
-        current.into_iter().chain(earlier).filter_map(|it| Some(it.blocks()?.root))
     }
 
     pub(super) fn strayed(

@@ -83,6 +83,7 @@ impl<T: Tables> View<'_, T> {
                 (is_shown(&it) && it.project == project)
                     .then(|| folder_entry(it.name, it.time, inside))
             }),
+            FrozenFolder::Whole(snapshot) => self.require_whole_snapshot(snapshot, from)?,
             FrozenFolder::Inside { snapshot, folder } => {
                 let whole = self
                     .tables
@@ -95,6 +96,28 @@ impl<T: Tables> View<'_, T> {
                 })
             }
         })
+    }
+
+    /// A page with no items, unless it comes to an entry that the asker may not see.
+    fn require_whole_snapshot(
+        &self,
+        snapshot: u64,
+        from: &Cursor,
+    ) -> Result<Page<FrozenEntry>, Refusal> {
+        let whole = self.tables.row(&keys::snapshot(snapshot)).filter(|it| self.sees_snapshot(it));
+        let whole: Snapshot = whole.ok_or(Refusal::NotFound)?;
+        if self.caller.may(Access::Viewer, whole.project) {
+            return Ok(Page { items: Vec::new(), next: None });
+        }
+        let withheld = self.page_of(&keys::frozen_rows(snapshot), from, |row: FrozenRow| {
+            (!self.caller.sees_frozen(self.tables, &whole, row.version.0)).then_some(())
+        });
+        let why = "part of that snapshot stayed in a project that you may not see; copy from its \
+                   folder instead, or ask someone who has both projects";
+        match withheld.items[..] {
+            [] => Ok(Page { items: Vec::new(), next: withheld.next }),
+            _ => Err(Refusal::Invalid(why.into())),
+        }
     }
 
     /// One that has been deleted or moved may have lost its name to another.

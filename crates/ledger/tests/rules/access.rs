@@ -133,7 +133,10 @@ fn a_warm_order_stands_until_it_is_withdrawn() {
             Ok(Answer::WarmOrders(page)) => page.items.into_iter().map(|it| it.office).collect(),
             _ => vec!["no answer".to_owned()],
         };
-    studio.manage(A, Action::Warm { office: None, scope: file.id, at: None, cut: None });
+    studio.manage(
+        A,
+        Action::Warm { office: None, scope: file.id, at: None, cut: None, relinks: None },
+    );
     assert_eq!(offices(&studio), ["soho"]);
     studio.manage(B, Action::Unwarm { office: Some("Soho".into()), scope: file.id });
     assert!(offices(&studio).is_empty());

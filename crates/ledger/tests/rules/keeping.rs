@@ -4,6 +4,8 @@ mod forgetting;
 mod loans;
 mod mix;
 mod orders;
+mod pending;
+mod stocktaking;
 mod terms;
 mod usage;
 
@@ -374,7 +376,9 @@ impl Studio {
         let Ok(Answer::Collection(Some(all), _)) = self.ask(HUB, Query::Collection) else {
             panic!()
         };
-        for step in [RoundStep::Bar, RoundStep::End(RoundReport::default())] {
+        let unheld = self.spared(Sparing::Ended).into_iter().map(|tag| BlockId([tag; 32]));
+        let stop = RoundStep::StopSparing(unheld.collect());
+        for step in [RoundStep::Bar, stop, RoundStep::End(RoundReport::default())] {
             assert_eq!(self.step(all.running.as_ref().unwrap().id, step), Reply::Done);
         }
         self.do_chores();
@@ -442,7 +446,10 @@ fn g4_a_purge_waits_a_week_lapses_on_a_restore_and_leaves_no_name_or_key() {
     let file = studio.commit(A, resolve_of(&file, Keep::Current));
     let file = studio.commit(A, rename_of(&file, show.id, "secret 3"));
     studio.reserve(A, folder.id);
-    studio.manage(A, Action::Warm { office: None, scope: folder.id, at: None, cut: None });
+    studio.manage(
+        A,
+        Action::Warm { office: None, scope: folder.id, at: None, cut: None, relinks: None },
+    );
     studio.take_snapshot(2, folder.id);
     studio.take_snapshot(3, show.id);
     studio.do_chores();
@@ -467,11 +474,20 @@ fn g4_a_purge_waits_a_week_lapses_on_a_restore_and_leaves_no_name_or_key() {
     assert_eq!(studio.expire(), [77, 78, 79]);
     studio.run_round();
 
-    for (key, row) in &studio.tables {
-        let has =
-            |bytes: &[u8]| [&key[..], row].concat().windows(bytes.len()).any(|it| it == bytes);
-        assert!(!has(b"secret") && !(77..80).any(|tag| has(&[tag; 32])), "{}", key.escape_ascii());
-    }
+    // Here a content's id and key are equal. A row that spares it has the id twice, and no key.
+    let assert_is_erased = |studio: &Studio, is_pending: bool| {
+        for (key, row) in &studio.tables {
+            let ids = if is_pending && key.starts_with(keys::SPARED) { 2 } else { 0 };
+            let whole = [&key[..], row].concat();
+            let count = |bytes: &[u8]| whole.windows(bytes.len()).filter(|it| *it == bytes).count();
+            let found: usize = (77..80).map(|tag| count(&[tag; 32])).sum();
+            assert!(count(b"secret") == 0 && found <= ids, "{}", key.escape_ascii());
+        }
+    };
+    assert_is_erased(&studio, true);
+    studio.pass(1, &[]);
+    studio.run_round();
+    assert_is_erased(&studio, false);
     assert_eq!(studio.frozen(A, 1, film), Some(vec![FrozenBody::File(moved.made_by, bytes(1))]));
     assert_eq!(studio.refusal(A, restore), Refusal::NotFound);
     studio.folder(A, FileId::ROOT, "show");
@@ -515,7 +531,7 @@ fn any_operation_is_safe_beside_purges_and_none_fills_a_purged_project() {
 }
 
 #[test]
-fn d66_a_purge_ends_only_the_holds_whose_saves_are_in_its_project() {
+fn d66_letting_go_for_a_purge_ends_only_the_holds_whose_saves_are_in_its_project() {
     let (mut studio, elsewhere) = with_store();
     let show = studio.folder(A, FileId::ROOT, "show");
     let [gone, moved] = ["gone", "moved"].map(|name| studio.create(A, show.id, name, 2));
@@ -527,8 +543,14 @@ fn d66_a_purge_ends_only_the_holds_whose_saves_are_in_its_project() {
     studio.commit(A, rename_of(&moved, studio.project, "moved"));
     [&gone, &show].into_iter().for_each(|it| _ = studio.commit(A, delete_of(it)));
     studio.keep(HUB, Keeping::Purge { project: show.id, is_now: true });
-    studio.open();
-    let items = [1, 2, 3].map(|tag| BlockId([tag; 32])).into();
-    let held = studio.ask(STORE, Query::HeldBlocks { from: Cursor::default() });
-    assert_eq!(held, Ok(Answer::HeldBlocks(Page { items, next: None })));
+    studio.run_round();
+    studio.pass(1, &[]);
+    studio.run_round();
+    let held = |it: &Studio| it.roots(Query::HeldBlocks { from: Cursor::default() });
+    assert_eq!(held(&studio), [0, 1, 2, 3]);
+    assert_eq!(studio.awaited(show.id), Some(vec![(A, Awaited::InUse)]));
+    studio.keep(HUB, Keeping::GiveUpForPurge { machine: A, project: show.id });
+    assert_eq!(held(&studio), [1, 2, 3]);
+    studio.run_round();
+    assert_eq!(studio.awaited(show.id), None);
 }

@@ -104,7 +104,7 @@ fn a_page_of_warm_orders_counts_the_paths_that_they_have_now() {
     let shots = studio.folder(A, studio.project, "shots");
     for number in 0..400 {
         let scope = studio.folder(A, shots.id, &number.to_string()).id;
-        studio.manage(A, Action::Warm { office: None, scope, at: None, cut: None });
+        studio.manage(A, Action::Warm { office: None, scope, at: None, cut: None, relinks: None });
     }
     let long = "n".repeat(limits::MAX_NAME_BYTES);
     let deep = (0..100).fold(studio.project, |folder, _| studio.folder(A, folder, &long).id);

@@ -3,8 +3,8 @@
 //! `released-logs.zst` holds random logs, as `random.rs` makes them, that 8cbe9d0 applied under each
 //! edition, with the [`digest`] of each result. `fourth-logs.zst` holds such logs, with enrolment and
 //! access too, and every row that 87b3e4c made of them. `fifth-logs.zst` holds the logs of 01544c6b's
-//! own tests of the rules and of some simulator seeds, with every row, and `sixth-logs.zst` those of
-//! e083d0a1. Never regenerate any.
+//! own tests of the rules and of some simulator seeds, with every row. `sixth-logs.zst` holds those of
+//! e083d0a1, and `seventh-logs.zst` those of 990f25c7. Never regenerate any.
 
 use std::collections::BTreeSet;
 
@@ -180,6 +180,11 @@ fn the_fifth_edition_leaves_the_rows_that_it_left_when_it_was_released() {
 #[test]
 fn the_sixth_edition_leaves_the_rows_that_it_left_when_it_was_released() {
     assert_replays(Rules::Sixth, &unpacked(include_bytes!("sixth-logs.zst")));
+}
+
+#[test]
+fn the_seventh_edition_leaves_the_rows_that_it_left_when_it_was_released() {
+    assert_replays(Rules::Seventh, &unpacked(include_bytes!("seventh-logs.zst")));
 }
 
 #[test]

@@ -24,7 +24,10 @@ fn scenario() -> (Studio, Command) {
     studio.folder(B, FileId::ROOT, "FILM");
     studio.reserve(A, v1.id);
     studio.attempt(A, Change::Lock { file: v1.id, mode: LockMode::Shared, base: None }).unwrap();
-    studio.manage(A, Action::Warm { office: None, scope: studio.project, at: None, cut: None });
+    studio.manage(
+        A,
+        Action::Warm { office: None, scope: studio.project, at: None, cut: None, relinks: None },
+    );
     let changes = [
         resolve_of(&file, Keep::Side(file.sides[0].op)),
         save_of(&deleted, 5).into(),

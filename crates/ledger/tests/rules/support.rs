@@ -21,6 +21,8 @@ pub struct Studio {
     pub events: Vec<Event>,
     /// What the next operations carry.
     pub reservation: Option<ReservationId>,
+    /// The edition that the next commands are proposed under.
+    pub rules: Rules,
     sequence: u64,
 }
 
@@ -104,6 +106,7 @@ impl Studio {
             project: FileId::ROOT,
             events: Vec::new(),
             reservation: None,
+            rules: Rules::LATEST,
             sequence: 0,
         };
         studio.run(Command::Found(applicant(HUB, "hub-1")));
@@ -118,7 +121,7 @@ impl Studio {
 
     pub fn run(&mut self, command: Command) -> Reply {
         let index = position(&self.tables).index + 1;
-        let mut applied = apply(&mut self.tables, index, self.now, &[command]);
+        let mut applied = apply_under(self.rules, &mut self.tables, index, self.now, &[command]);
         self.events = applied.events;
         applied.replies.remove(0)
     }

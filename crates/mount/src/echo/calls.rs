@@ -19,6 +19,8 @@ pub(super) struct Call {
     parts: Vec<Part>,
     /// The folder that it is about.
     folder: Option<NodeId>,
+    /// Nothing is really at its names.
+    is_at_paths: bool,
 }
 
 /// A call, as things stand at one attempt.
@@ -36,7 +38,7 @@ impl Call {
         let finds = !matches!(verb, Verb::WriteNew | Verb::Make | Verb::MakeFolder);
         let parts = places.into_iter().zip([finds, false]);
         let parts = parts.map(|(at, is_taken)| Part { at, is_taken, kind, real }).collect();
-        Self { verb, parts, folder: None }
+        Self { verb, parts, folder: None, is_at_paths: false }
     }
 
     /// For those who watch the folders that the change is in, or the folder that it is about.
@@ -49,8 +51,8 @@ impl Call {
             (_, Some(Content::Folder)) => &[Verb::MakeFolder],
             (What::Created, Some(Content::Symlink(_))) => &[Verb::Make],
             (What::Saved, Some(Content::Symlink(_))) => &[Verb::Remove, Verb::Make],
-            (What::Created, _) if change.file.is_growing() => &[Verb::Make, Verb::Grow],
-            (What::Saved, _) if change.file.is_growing() => &[Verb::Grow],
+            (What::Created, _) if change.file.is_being_written() => &[Verb::Make, Verb::Grow],
+            (What::Saved, _) if change.file.is_being_written() => &[Verb::Grow],
             (What::Created, _) => &[Verb::WriteNew],
             (What::Saved, _) => &[Verb::Write],
         };
@@ -58,6 +60,16 @@ impl Call {
         let kind = if folder.is_some() { FileType::Directory } else { FileType::RegularFile };
         let places = || change.places().cloned().collect();
         verbs.iter().map(|verb| Self { folder, ..Self::new(*verb, places(), kind, None) }).collect()
+    }
+
+    /// For Samba, which hears of a new write time only by ATTRIB. See [`super::trees`].
+    pub fn at_paths(change: &ShownChange) -> Vec<Self> {
+        let is_touch = matches!(change.what, What::Saved | What::Attributes);
+        let is_real = change.what != What::Attributes && !(is_touch && change.file.is_folder());
+        let mut calls = if is_real { Self::at_names(change) } else { Vec::new() };
+        let touch = || Self::new(Verb::Touch, vec![change.at.clone()], FileType::RegularFile, None);
+        calls.extend(is_touch.then(touch));
+        calls.into_iter().map(|it| Self { folder: None, is_at_paths: true, ..it }).collect()
     }
 
     /// For those who watch one inode of a file.
@@ -93,7 +105,8 @@ impl Call {
             add(part.at.1.as_bytes());
             scene.ways.push(way);
             // Setting times alters nothing in the kernel, so it needs no stand-in.
-            scene.parts.extend((!matches!(self.verb, Verb::Touch | Verb::Grow)).then_some(part));
+            let is_real = matches!(self.verb, Verb::Touch | Verb::Grow) && !self.is_at_paths;
+            scene.parts.extend((!is_real).then_some(part));
         }
         scene
     }

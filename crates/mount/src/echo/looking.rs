@@ -28,7 +28,7 @@ const ADOPTION_TIME: Duration = Duration::from_secs(2);
 pub(super) async fn run(volume: Arc<Volume>) -> Option<()> {
     let (device, echoes) = ((*volume.device.get()?)?, &volume.echoes);
     let (mut watches, mut numbers) = (Watches::default(), BTreeSet::new());
-    let mut last_sambas = BTreeSet::new();
+    let mut last_sambas = <[BTreeSet<u64>; 2]>::default();
     let (mut last_began, mut paid_at) = (SystemTime::now(), Instant::now());
     let mut pace = Pace { last_look: paid_at, may_guess_at: paid_at, idle_pause: MAX_IDLE_PAUSE };
     loop {
@@ -40,14 +40,17 @@ pub(super) async fn run(volume: Arc<Volume>) -> Option<()> {
         let (found, cost, sambas);
         ((found, cost), sambas, watches) = look.await.ok()?;
         if sambas != last_sambas {
-            let shown = volume.inodes.lock().shown_as(&sambas);
-            echoes.queues.lock().sambas = shown.into_iter().map(|it| it.0).collect();
+            let [all, tops] = sambas.each_ref().map(|numbers| {
+                volume.inodes.lock().shown_as(numbers).into_iter().map(|it| it.0).collect()
+            });
+            let queues = &mut *echoes.queues.lock();
+            (queues.sambas, queues.tops) = (all, tops);
             last_sambas = sambas;
         }
         let news = (found != numbers).then(|| tell_drive(&volume, &found, last_began));
         let was_in_vain = found.is_subset(&numbers);
         (numbers, last_began) = (found, began.0);
-        {
+        volume.workstation.with_drive(|drive, _| {
             let queues = &mut *echoes.queues.lock();
             let mut due = Vec::new();
             if let Some(news) = news {
@@ -57,14 +60,14 @@ pub(super) async fn run(volume: Arc<Volume>) -> Option<()> {
             // A watch that is older than one of the later changes may be newer than this look.
             let later = queues.doubtful.take().into_iter().map(|it| (it, true));
             for (change, is_later) in earlier.into_iter().map(|it| (it, false)).chain(later) {
-                if queues.is_watched(&change) {
+                if queues.is_watched(drive, &change) {
                     due.push(change);
                 } else if is_later || queues.made.contains_key(&change.at.0) {
                     queues.doubtful.push(change);
                 }
             }
             queues.due.put_first(due);
-        }
+        });
         echoes.has_due.notify_one();
 
         let ended = Instant::now();

@@ -9,6 +9,7 @@ mod helper;
 mod looking;
 mod playing;
 mod stage;
+mod trees;
 mod watches;
 
 use std::collections::{BTreeMap, HashMap, HashSet, VecDeque};
@@ -18,6 +19,7 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use rushes_drive::{Backlog, Drive, NodeId, ShownChange, Stat, What};
 use rushes_ledger::{Name, Spot};
+use rushes_workstation::Workstation;
 use tokio::sync::Notify;
 use tokio::time::Instant;
 
@@ -45,6 +47,8 @@ struct Queues {
     watched: HashSet<NodeId>,
     /// Those of them that Samba watches.
     sambas: HashSet<NodeId>,
+    /// Those that only Samba does. Any other program would take a path for a name.
+    tops: HashSet<NodeId>,
     /// The folders whose making has just been echoed.
     made: HashMap<NodeId, Instant>,
     /// The last folders that the kernel has met, of those that the feed says nothing of.
@@ -52,9 +56,10 @@ struct Queues {
 }
 
 impl Queues {
-    fn is_watched(&self, change: &ShownChange) -> bool {
+    fn is_watched(&self, drive: &Drive, change: &ShownChange) -> bool {
         let folders = change.places().map(|(folder, _)| *folder);
         folders.chain(change.former).chain([change.file.node]).any(|it| self.watched.contains(&it))
+            || !trees::from_tops(drive, &self.tops, change).is_empty()
     }
 }
 
@@ -78,20 +83,20 @@ impl Echoes {
         self.has_doubt.notify_one();
     }
 
-    async fn next_watched(&self) -> ShownChange {
+    async fn next_watched(&self, workstation: &Workstation) -> ShownChange {
         loop {
-            match self.pop_watched() {
+            match workstation.with_drive(|drive, _| self.pop_watched(drive)) {
                 Some(change) => return change,
                 None => self.has_due.notified().await,
             }
         }
     }
 
-    fn pop_watched(&self) -> Option<ShownChange> {
+    fn pop_watched(&self, drive: &Drive) -> Option<ShownChange> {
         let mut queues = self.queues.lock();
         loop {
             let change = queues.due.pop()?;
-            if !queues.is_watched(&change) {
+            if !queues.is_watched(drive, &change) {
                 queues.doubtful.push(change);
                 self.has_doubt.notify_one();
                 continue;

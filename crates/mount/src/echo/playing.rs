@@ -15,6 +15,7 @@ use super::calls::Call;
 use super::helper::{Helper, Verb, Way};
 use super::stage::{BACKSTAGE, BACKSTAGE_INODE, Part};
 use super::stat_at;
+use super::trees::from_tops;
 use crate::inodes::Shows;
 use crate::volume::Volume;
 
@@ -33,7 +34,7 @@ impl Player {
     pub async fn run(volume: Arc<Volume>, mount_point: PathBuf) {
         let mut player = Self { volume: volume.clone(), mount_point, helper: None };
         loop {
-            let change = volume.echoes.next_watched().await;
+            let change = volume.echoes.next_watched(&volume.workstation).await;
             while volume.workstation.showable().await.is_err() {
                 sleep(RETRY_DELAY).await;
             }
@@ -92,6 +93,10 @@ impl Player {
         {
             calls.extend(Call::at_names(&ShownChange { what: What::Attributes, ..change.clone() }));
         }
+        let from_tops = self.volume.workstation.with_drive(|drive, _| {
+            from_tops(drive, &self.volume.echoes.queues.lock().tops, change)
+        });
+        calls.extend(from_tops.iter().flat_map(Call::at_paths));
         let mut tell = |verb, inodes: Vec<_>| {
             calls.extend(inodes.into_iter().map(|it| Call::at_inode(verb, it)));
         };
@@ -99,7 +104,7 @@ impl Player {
             let verb = match change.what {
                 What::Attributes => None,
                 What::Deleted => Some(Verb::Remove),
-                _ if former == node && change.file.is_growing() => Some(Verb::Grow),
+                _ if former == node && change.file.is_being_written() => Some(Verb::Grow),
                 _ => Some(if former == node { Verb::Write } else { Verb::Remove }),
             };
             verb.inspect(|verb| tell(*verb, self.outdated_inodes(former)));

@@ -42,12 +42,15 @@ impl Watches {
         (numbers, used().saturating_sub(began))
     }
 
-    /// Those of the last look that Samba watches. It blocks.
-    pub fn of_samba(&self) -> BTreeSet<u64> {
-        let is_samba = |pid: i32| program_of(pid.cast_unsigned()).is_some_and(|it| it == SAMBA);
-        let own =
-            self.0.iter().filter(|(pid, (_, numbers))| !numbers.is_empty() && is_samba(**pid));
-        own.flat_map(|(_, (_, numbers))| numbers).copied().collect()
+    /// Those of the last look that Samba watches, and those that nothing else does. It blocks.
+    pub fn of_samba(&self) -> [BTreeSet<u64>; 2] {
+        let (mut own, mut others) = (BTreeSet::new(), BTreeSet::new());
+        for (pid, (_, numbers)) in self.0.iter().filter(|(_, it)| !it.1.is_empty()) {
+            let is_samba = program_of(pid.cast_unsigned()).is_some_and(|it| it == SAMBA);
+            if is_samba { &mut own } else { &mut others }.extend(numbers);
+        }
+        let alone = &own - &others;
+        [own, alone]
     }
 }
 

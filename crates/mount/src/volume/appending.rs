@@ -1,14 +1,19 @@
 //! Open, lock, append: a handle that can only add to a file, and has not yet, has no base to
 //! protect. Nor has one whose file is empty. So a lock moves it to the newest version, where any
-//! other handle gets `ESTALE`.
+//! other handle gets `ESTALE`. The kernel then has an older end, so an append goes by the draft's.
 
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
+use fuser::{Errno, FileHandle, INodeNo};
 use rushes_drive::{Need, Saved};
 
+use super::closers::look;
 use super::{Handle, Volume, Writer};
 use crate::body::OpenDraft;
+use crate::calls::declines_to_append;
+use crate::failure::Result;
+use crate::process::Sender;
 
 /// Only a lock that would otherwise fail waits for this.
 const MAX_WAIT_FOR_CLOSED_HANDLES: Duration = Duration::from_secs(3);
@@ -18,6 +23,35 @@ pub(super) fn only_appends(flags: i32) -> bool {
 }
 
 impl Volume {
+    /// For a write through a handle with `O_APPEND`. FUSE passes on no flag of the call, so one with
+    /// `RWF_NOAPPEND` shows only by an `offset` that is not the end, as does the kernel's older end.
+    pub async fn require_append(
+        &self,
+        sender: Sender,
+        handle: FileHandle,
+        offset: u64,
+    ) -> Result<()> {
+        let handle = self.handle(handle)?;
+        let draft = &handle.writer()?.draft;
+        if offset == draft.bytes.len() {
+            return Ok(());
+        }
+        let may_be_older_end = draft.is_shared.load(Ordering::SeqCst)
+            || self.inodes.lock().get(handle.inode)?.may_end_elsewhere;
+        if !look(move || declines_to_append(sender.thread)).await.unwrap_or(!may_be_older_end) {
+            return Ok(());
+        }
+        let reason = "it is open to append, and `RWF_NOAPPEND` is not supported; open it again without `O_APPEND`";
+        Err(self.refuse((handle.inode, None), Errno::EOPNOTSUPP, reason))
+    }
+
+    /// The draft's length may have changed without the kernel's knowing.
+    pub fn note_moved_end(&self, inode: INodeNo) {
+        if let Ok(inode) = self.inodes.lock().get(inode) {
+            inode.may_end_elsewhere = true;
+        }
+    }
+
     /// Returns whether the handle now has a newer version.
     pub(super) async fn move_to_newest(&self, handle: &Handle) -> bool {
         let writer = handle.writer.as_ref().filter(|it| !it.has_written.load(Ordering::Relaxed));
@@ -30,6 +64,7 @@ impl Volume {
             }
         };
         if has_moved {
+            self.note_moved_end(handle.inode);
             self.kernel().drop_pages(handle.inode).await;
         }
         has_moved

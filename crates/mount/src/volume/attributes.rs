@@ -169,7 +169,12 @@ impl Volume {
             return Err(Errno::EPERM);
         }
         match (changes.size, handle) {
-            (Some(size), Some(handle)) => self.truncate(sender, handle, size).await?,
+            (Some(size), Some(handle)) => {
+                self.truncate(sender, handle, size).await?;
+                if size == 0 {
+                    self.save_ended_transaction(handle).await?;
+                }
+            }
             (Some(size), None) => self.truncate_by_path(sender, number, size).await?,
             (None, _) => {}
         }
@@ -223,6 +228,11 @@ impl Volume {
 
     pub async fn access(&self, sender: Sender, number: INodeNo, wanted: i32) -> Result<()> {
         let FileAttr { perm, kind, .. } = self.attributes(number).await?;
+        // This is how Samba enters a share.
+        if kind == FileType::Directory {
+            self.answers.look_at(sender.thread).await;
+            self.admit(sender).await?;
+        }
         // Not even root may run a file that nobody may.
         if wanted & libc::X_OK != 0 && kind == FileType::RegularFile && perm & 0o111 == 0 {
             return Err(Errno::EACCES);
@@ -273,7 +283,7 @@ impl Volume {
             _ => Ok(()),
         };
         let value = value.map(ByteBuf::from);
-        match self.server_of_stream(sender, &name).await {
+        match self.server_of_stream(sender, &name).await? {
             Some(server) => self.set_stream(server, number, &name, value, check).await?,
             None => self.patch(number, &xattr_patch(&name, value), None, check).await?,
         }

@@ -13,7 +13,7 @@ use crate::jobs::{children_of, ending_of_fork, is_background_job};
 use crate::kernel_waits;
 use crate::process::{Closer, Sender, is_hidden, is_only_thread, parent_of, program_of, status_of};
 use crate::read_mode::SAMBA;
-use crate::smb_answers::{Answer, Outcome, is_connected};
+use crate::smb_answers::{Answers, Outcome, is_connected};
 
 /// How deep the scripts that share one redirection may be nested.
 const MAX_SCRIPTS_PER_HANDLE: usize = 16;
@@ -61,7 +61,7 @@ impl Volume {
         let mut closing = self.judge(|it, _| Closing::of(it, writer.id, is_opener));
         (closing.is_exiting, closing.is_starting) = (closer.is_exiting, closer.is_starting);
         closing.others = self.other_opens(handle, writer, closer.pid);
-        let looks = Looks { file, thread, pid: closer.pid, writer };
+        let looks = Looks { file, thread, pid: closer.pid, writer, answers: &self.answers };
         let (hold, is_held) = closing.by_descriptors(&looks).await;
         if is_opener {
             *writer.is_with_opener.lock() = is_held;
@@ -83,13 +83,9 @@ impl Volume {
     pub(super) async fn late_ending(&self, writer: &Writer) -> Option<Flush> {
         let answer = writer.answer_to_close.lock().take()?;
         let outcome = answer.outcome().await;
-        self.workstation.with_drive(|drive, now| match outcome {
-            Outcome::Unknown => drive.give_up_on_close(now, writer.id),
-            Outcome::Likely => {
-                drive.doubt_close(now, writer.id, "its client's connection may have been lost")
-            }
-            Outcome::Given | Outcome::Withheld => {}
-        });
+        if outcome == Outcome::Unknown {
+            self.workstation.with_drive(|drive, now| drive.give_up_on_close(now, writer.id));
+        }
         let (process, ending) = (writer.opener.process, Ending::Disconnected);
         (outcome == Outcome::Withheld).then_some(Flush { process, ending, hold: Hold::Unknown })
     }
@@ -206,6 +202,7 @@ struct Looks<'a> {
     thread: u32,
     pid: u32,
     writer: &'a Writer,
+    answers: &'a Answers,
 }
 
 impl Inspector for Looks<'_> {
@@ -234,12 +231,8 @@ impl Inspector for Looks<'_> {
     }
 
     async fn awaits_answer(&self) -> bool {
-        let Self { pid, writer, .. } = *self;
-        let answer = if writer.opener.program == SAMBA {
-            look(move || Answer::expect(pid)).await
-        } else {
-            None
-        };
+        let Self { pid, writer, answers, .. } = *self;
+        let answer = if writer.opener.program == SAMBA { answers.expect(pid).await } else { None };
         answer.map(|it| *writer.answer_to_close.lock() = Some(it)).is_some()
     }
 

@@ -4,18 +4,20 @@
 //! programs ignore errors.
 
 use std::ops::Range;
+use std::sync::Arc;
 use std::sync::atomic::Ordering;
+use std::time::Duration;
 
 use bytes::Bytes;
 use fuser::{Errno, FallocateFlags, FileHandle, INodeNo};
 use rushes_drive::{Drive, HandleId, Now, ProcessId, Stat, Touch};
+use rushes_programs::family;
 use rushes_staging::Draft;
 
 use super::loading::Overwrite;
 use super::{Handle, Volume, Writer};
 use crate::body::Body;
 use crate::failure::Result;
-use crate::inodes::Shows;
 use crate::process::{self, Sender};
 use crate::read_mode::SAMBA;
 use crate::sqlite;
@@ -23,19 +25,49 @@ use crate::stale_pages::edges;
 
 const CACHE_LINE_BYTES: usize = 64;
 const MAX_THREADS_PER_HANDLE: usize = 64;
+/// A look at a process can wait for the very read that has failed.
+const MAX_WAIT_FOR_READER: Duration = Duration::from_secs(2);
 
 type TellOfWrite = fn(&mut Drive, Now, HandleId, Option<ProcessId>);
 
 impl Volume {
     pub async fn read(
         &self,
-        thread: u32,
+        sender: Sender,
         handle: FileHandle,
         offset: u64,
         len: u32,
         is_call: bool,
     ) -> Result<Vec<Bytes>> {
         let handle = self.handle(handle)?;
+        let opener = handle.opener;
+        let read = self.read_handle(sender.thread, handle, offset, len, is_call).await;
+        // No program hears of a failed read-ahead. Linux asks again for the one page that it needs.
+        let may_be_shown = is_call || len as usize <= rustix::param::page_size();
+        if read.is_err() && may_be_shown {
+            self.note_failed_read(sender, opener).await;
+        }
+        read
+    }
+
+    /// Call it before the program hears of the failure, and closes what it was writing.
+    pub(super) async fn note_failed_read(&self, sender: Sender, opener: ProcessId) {
+        if self.workstation.with_drive(|drive, _| drive.has_open_replacements()) {
+            let reader = tokio::time::timeout(MAX_WAIT_FOR_READER, self.callers.identify(sender));
+            let mut processes = reader.await.map_or(Vec::new(), |it| family(&it));
+            processes.push(opener);
+            self.workstation.with_drive(|drive, now| drive.note_failed_read(now, &processes));
+        }
+    }
+
+    async fn read_handle(
+        &self,
+        thread: u32,
+        handle: Arc<Handle>,
+        offset: u64,
+        len: u32,
+        is_call: bool,
+    ) -> Result<Vec<Bytes>> {
         let _fill = (!is_call).then(|| self.begin_fill(&handle, thread));
         match is_call {
             true => self.note_read(&handle, offset, len.into(), true),
@@ -77,8 +109,10 @@ impl Volume {
             let is_database = head.eq(sqlite::DATABASE_MAGIC);
             handle.is_sqlites.fetch_or(is_database, Ordering::Relaxed);
             if is_database && is_call && !self.is_stranger_open(handle.node) {
-                // It may never take a lock. If it does, that meets the same failure and reports it.
-                self.set_outdated_journals_aside(handle.node).await.ok();
+                // It may never take a lock. If it does, that meets any other failure and reports it.
+                if self.set_foreign_journals_aside(handle.node).await == Err(Errno::ESTALE) {
+                    return Err(Errno::ESTALE);
+                }
             }
         }
         Ok(parts)
@@ -108,6 +142,11 @@ impl Volume {
         let writer = handle.writer()?;
         if let Some(child) = sender.and_then(|it| writer.new_child(it.thread)) {
             self.callers.jobs.note_writer(child);
+        }
+        match (sender, offset) {
+            (Some(_), Some(offset)) => self.admit_write(writer, offset)?,
+            (Some(_), None) => {}
+            (None, _) => self.workstation.with_drive(|it, now| it.admit_stores(now, writer.id)),
         }
         // Half a transaction is no database.
         if data.starts_with(sqlite::DATABASE_MAGIC) && offset == Some(0) {
@@ -143,6 +182,15 @@ impl Volume {
         Ok(move || [Some(finish), finish_aside].into_iter().flatten().for_each(|finish| finish()))
     }
 
+    /// A write at the end is an append, and a change of size to that changes nothing.
+    fn admit_write(&self, writer: &Writer, offset: u64) -> Result<()> {
+        if offset == writer.draft.bytes.len() {
+            return Ok(());
+        }
+        let admitted = self.workstation.with_drive(|it, now| it.admit_patch(now, writer.id));
+        admitted.map_err(|it| Errno::from_i32(it.code()))
+    }
+
     pub(super) async fn truncate(
         &self,
         sender: Sender,
@@ -159,6 +207,7 @@ impl Volume {
                 self.empty(writer, |drive, now| drive.truncated(now, writer.id, by, 0)).await
             }
             _ => {
+                self.admit_write(writer, size)?;
                 let len = writer.draft.bytes.len();
                 if size < len {
                     self.save_others(&handle).await?;
@@ -238,9 +287,11 @@ impl Volume {
         if mode
             .intersects(FallocateFlags::FALLOC_FL_PUNCH_HOLE | FallocateFlags::FALLOC_FL_ZERO_RANGE)
         {
+            self.admit_write(writer, offset)?;
             self.punch_hole(sender, &open, offset..end).await?;
         }
         if !mode.contains(FallocateFlags::FALLOC_FL_KEEP_SIZE) && end > writer.draft.bytes.len() {
+            self.admit_write(writer, offset)?;
             self.resize(writer, writer.process_of(sender.thread), end)?;
         }
         Ok(())
@@ -294,6 +345,9 @@ impl Volume {
         let writer = target.writer()?;
         let (excerpt, offset) = source.reader.body.excerpt(from.1, len);
         let (asked, len) = (len, len.min(excerpt.len().saturating_sub(offset)));
+        if len > 0 {
+            self.admit_write(writer, to.1)?;
+        }
         // On this answer Linux copies the bytes, and the target hears nothing of a read that fails.
         // So they are a gap until they have been written, unless each write is to be a save.
         let decline = || {
@@ -311,13 +365,7 @@ impl Volume {
         if len == 0 {
             return Ok(0);
         }
-        let asking = self.workstation.leave_to_refer(&excerpt, [source.node, target.node]);
-        let leave = asking.await.map_err(|_| decline())?;
-        let whole_version =
-            match self.inodes.lock().get(source.inode).map(|it| (it.shows, it.attributes.size)) {
-                Ok((Shows::Version(version), size)) if size == len => Some(version),
-                _ => None,
-            };
+        self.workstation.leave_to_refer(&excerpt, source.node).await.map_err(|_| decline())?;
         let mut head = Vec::new();
         if self.workstation.with_drive(|it, _| it.database_of_journal(target.node)).is_some() {
             let (readers, len) = (self.workstation.readers(), len.min(sqlite::JOURNAL_HEAD_BYTES));
@@ -339,12 +387,7 @@ impl Volume {
                 copied.is_ok().then_some(Drive::wrote),
             );
             copied?;
-            if let Some(version) = whole_version.filter(|_| writer.draft.bytes.len() == len) {
-                self.workstation
-                    .with_drive(|it, _| it.note_whole_copy(writer.id, source.node, version));
-            }
         }
-        drop(leave);
         self.note_delivered(&source, from.1, len);
         if writer.is_synchronous {
             self.sync_write(sender, to.0).await?;

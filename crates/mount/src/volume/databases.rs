@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
-use fuser::{Errno, LockOwner};
+use fuser::{Errno, FileHandle, LockOwner};
 use parking_lot::Mutex;
 use rushes_drive::{Content, DraftId, Drive, Locker, NodeId, Now, ProcessId, SnapshotTicket, Stat};
 use rushes_programs::connections::{Connections, Journalled, Moment, Progress};
@@ -201,9 +201,54 @@ impl Volume {
         Ok(true)
     }
 
+    /// A connection has wiped or emptied what may be a rollback journal, and so ended a transaction. With
+    /// `locking_mode=EXCLUSIVE` no unlock follows, and with `synchronous=OFF` no `fsync`.
+    pub async fn save_ended_transaction(&self, journal: FileHandle) -> Result<()> {
+        let journal = self.handle(journal)?;
+        match self.database_with_journal(journal.node, 0) {
+            Some(node) => self.save_commits(node, Some(journal.opener)).await,
+            None => Ok(()),
+        }
+    }
+
+    /// After an unlink of what may be a rollback journal. A connection that takes no lock commits so.
+    pub(super) async fn save_unlocked_commits(&self, remover: ProcessId) -> Result<()> {
+        for node in self.databases.nodes() {
+            let is_its = |it: Arc<Database>| it.connections.lock().takes_no_lock(remover);
+            if self.databases.get(node).is_some_and(is_its)
+                && self.rollback_journal(node)?.is_none()
+            {
+                self.save_commits(node, Some(remover)).await?;
+            }
+        }
+        Ok(())
+    }
+
+    /// The open database that has this file as its rollback journal (0) or its log (1).
+    fn database_with_journal(&self, journal: NodeId, kind: usize) -> Option<NodeId> {
+        self.workstation.with_drive(|drive, _| {
+            let has_it = |it: &NodeId| {
+                drive.journals_of(*it)[kind].as_ref().is_some_and(|it| it.node == journal)
+            };
+            drive.database_of_journal(journal).filter(has_it)
+        })
+    }
+
+    /// After any write. A connection with `locking_mode=EXCLUSIVE` has no `-shm` file to lock.
+    pub fn save_logged_commits_soon(self: &Arc<Self>, file: FileHandle) {
+        if let Ok(file) = self.handle(file)
+            && file.writer.as_ref().is_some_and(|it| it.draft.as_journal.lock().has_name)
+        {
+            self.save_soon(self.database_with_journal(file.node, 1));
+        }
+    }
+
     /// A writing transaction has ended, in a database whose `-shm` file this is.
     pub(super) fn save_database_soon(self: &Arc<Self>, index: NodeId) {
-        let node = self.workstation.with_drive(|drive, _| drive.database_of_index(index));
+        self.save_soon(self.workstation.with_drive(|drive, _| drive.database_of_index(index)));
+    }
+
+    fn save_soon(self: &Arc<Self>, node: Option<NodeId>) {
         let Some((node, database)) = node.and_then(|it| Some((it, self.databases.get(it)?))) else {
             return;
         };

@@ -10,16 +10,17 @@ use std::sync::Arc;
 
 use fuser::FileHandle;
 use parking_lot::Mutex;
-use rushes_drive::{NodeId, ProcessId, Stat};
+use rushes_drive::{Content, NodeId, ProcessId, Stat};
 use rushes_ledger::Name;
 use rushes_programs::connections::SuperJournalsHere;
 
 use super::closers::look;
 use super::databases::blocking;
 use super::{Handle, Volume, Writer};
+use crate::body::OpenDraft;
 use crate::failure::Result;
 use crate::foreign_commits::evidence_of;
-use crate::sqlite::{JournalFile, SuperJournal};
+use crate::sqlite::{JOURNAL_SUFFIXES, JournalFile, SuperJournal};
 
 /// More than the paths of all the databases that SQLite can attach.
 const MAX_LISTING_BYTES: u64 = 1 << 20;
@@ -90,12 +91,17 @@ impl Volume {
         } else {
             return Ok(());
         };
-        let (draft, workstation) = (handle.writer()?.draft.clone(), self.workstation.clone());
+        let draft = &handle.writer()?.draft;
         let _saving = draft.saving.lock().await;
-        let (id, bytes) = (draft.id, draft.bytes.clone());
-        let content = blocking(move || workstation.stage(id, &bytes.snapshot()?)).await?;
-        self.workstation.with_drive(|drive, _| drive.prepare_commit(id, content, evidence));
+        let content = self.stage(draft).await?;
+        self.workstation.with_drive(|drive, _| drive.prepare_commit(draft.id, content, evidence));
         Ok(())
+    }
+
+    /// A snapshot that is no save yet. Hold the draft's `saving`.
+    pub(super) async fn stage(&self, draft: &OpenDraft) -> Result<Content> {
+        let (id, bytes, workstation) = (draft.id, draft.bytes.clone(), self.workstation.clone());
+        blocking(move || workstation.stage(id, &bytes.snapshot()?)).await
     }
 
     /// Whether a super-journal on the drive lists more journals than its process has here.
@@ -138,7 +144,13 @@ impl Volume {
         name: &[u8],
         removal: impl Future<Output = Result<T>>,
     ) -> Result<T> {
-        let Some(named) = SuperJournal::named(name) else { return removal.await };
+        let Some(named) = SuperJournal::named(name) else {
+            let removed = removal.await?;
+            if name.ends_with(JOURNAL_SUFFIXES[0]) {
+                self.save_unlocked_commits(committer).await?;
+            }
+            return Ok(removed);
+        };
         let mut connections = Vec::new();
         for node in self.databases.nodes() {
             if self.super_journal_of(node).await == Some(named) {

@@ -12,6 +12,7 @@ use super::closers::look;
 use super::{Handle, KernelName, Locked, Volume, Writer};
 use crate::descriptors::has_on_dead_mount;
 use crate::failure::Result;
+use crate::foreign_journals::contest;
 use crate::inodes::Shows;
 use crate::sqlite::{self, JOURNAL_HEAD_BYTES, Journal, JournalFile};
 
@@ -24,7 +25,7 @@ impl Volume {
         let database = self.workstation.with_drive(|it, _| it.database_of_journal(handle.node));
         if let Some(own) = database.and_then(|it| self.connection(it, Some(caller.process)))
             && own.opener == caller.process
-            && self.set_outdated_journals_aside(own.node).await?
+            && self.set_foreign_journals_aside(own.node).await?
         {
             return Err(Errno::ESTALE);
         }
@@ -66,15 +67,21 @@ impl Volume {
     }
 
     /// Call it before a connection looks for its database's journals. Returns whether any has gone.
-    pub(super) async fn set_outdated_journals_aside(&self, database: NodeId) -> Result<bool> {
-        sqlite::compare_journals(&self.workstation, database).await?;
+    /// `ESTALE` while the database may be malformed for want of one.
+    pub(super) async fn set_foreign_journals_aside(&self, database: NodeId) -> Result<bool> {
         let mut has_any_gone = false;
         for (node, stranger) in self.strangers_beside(database) {
-            if stranger?.has_header().await? {
-                self.ask(|it| Ok(it.drive.set_journal_aside(it.now, node)?)).await?;
+            let stranger = stranger?;
+            if stranger.has_header().await? {
+                let stat = self.ask(|it| {
+                    it.drive.check_stranger(it.now, node)?;
+                    Ok(it.drive.stat(it.now, database)?)
+                });
+                contest(&self.workstation, &stat.await?, (node, &stranger)).await?;
                 has_any_gone = true;
             }
         }
+        self.ask(|it| Ok(it.drive.require_no_missing_journal(database)?)).await?;
         Ok(has_any_gone)
     }
 
@@ -93,7 +100,7 @@ impl Volume {
 
     /// For a connection that has been granted a lock, and has found journals on the hub.
     pub(super) async fn meet_shared_journals(&self, database: &Handle) -> Result<()> {
-        self.set_outdated_journals_aside(database.node).await?;
+        self.set_foreign_journals_aside(database.node).await?;
         let has_any = self.workstation.with_drive(|it, _| it.has_shared_journal(database.node));
         if has_any && database.writer.is_some() {
             self.adopt_journals(database, None).await?;
@@ -118,9 +125,6 @@ impl Volume {
     }
 
     pub(super) fn check_journal_write(&self, writer: &Writer, offset: u64, data: &[u8]) {
-        if offset == 0 && sqlite::is_journal_header(data) {
-            self.workstation.with_drive(|drive, now| drive.note_journal_header(now, writer.id));
-        }
         if writer.draft.as_journal.lock().is_belied_by_write(offset, data) {
             self.workstation.with_drive(|drive, now| drive.note_not_journal(now, writer.id));
         }

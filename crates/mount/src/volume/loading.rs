@@ -41,7 +41,7 @@ impl Volume {
     /// A save is checked against what its program has read, so a program that cannot be told from
     /// others may change nothing.
     pub(super) async fn identify_writer(&self, sender: Sender) -> Result<Arc<Caller>> {
-        let caller = self.callers.identify(sender).await;
+        let caller = self.admit(sender).await?;
         if caller.process.pid != 0 {
             return Ok(caller);
         }

@@ -13,7 +13,6 @@ use rushes_ledger::LockMode;
 use tokio::sync::{Notify, watch};
 use tokio_util::sync::CancellationToken;
 
-use super::closers::look;
 use super::deadlocks::Waits;
 use super::loading::Load;
 use super::{Handle, Locked, Volume, Writer};
@@ -21,7 +20,7 @@ use crate::failure::{Failure, Result, found};
 use crate::inodes::Shows;
 use crate::lock_table::{Family, Lock, LockTable, Owner};
 use crate::process::{Sender, doomed};
-use crate::smb_answers::{Answer, Outcome};
+use crate::smb_answers::Outcome;
 use crate::sqlite;
 
 const MAX_LOCKS_PER_FILE: usize = 10_000;
@@ -226,7 +225,8 @@ impl Volume {
     }
 
     /// Samba ends a lost client's locks before it closes the file, which must not save half of it. If
-    /// there is no sign of that yet, a replacement's save and its unlock wait for Samba's answer.
+    /// there is no sign of that yet, a replacement's save and its unlock wait for Samba's answer. Its
+    /// bytes go to the disk first, as a client that is answered relies on them.
     async fn ask_to_unlock(
         self: &Arc<Self>,
         sender: Sender,
@@ -242,15 +242,12 @@ impl Volume {
             {
                 return self.end_lock(&handle, lock, Unlocking::Killed).await;
             }
-            let pid = handle.opener.pid;
-            if let Some(answer) = look(move || Answer::expect(pid)).await {
+            if let Some(answer) = self.answers.expect(handle.opener.pid).await {
+                self.prepare_replacement(writer).await?;
                 let (volume, put_off) = (self.clone(), file.put_off.subscribe());
                 tokio::spawn(async move {
                     // Otherwise the release ends the lock. The drive knows of a failure to save.
-                    let outcome = answer.outcome().await;
-                    if outcome == Outcome::Given
-                        || (outcome == Outcome::Likely && !answer.has_left())
-                    {
+                    if answer.outcome().await == Outcome::Given {
                         volume.end_lock(&handle, lock, Unlocking::Asked).await.ok();
                     }
                     drop(put_off);
@@ -259,6 +256,13 @@ impl Volume {
             }
         }
         self.end_lock(&handle, lock, Unlocking::Asked).await
+    }
+
+    async fn prepare_replacement(&self, writer: &Writer) -> Result<()> {
+        let _saving = writer.draft.saving.lock().await;
+        let content = self.stage(&writer.draft).await?;
+        self.workstation.with_drive(|drive, _| drive.prepare_replacement(writer.draft.id, content));
+        self.durable().await
     }
 
     async fn end_lock(self: &Arc<Self>, handle: &Handle, lock: Lock, how: Unlocking) -> Result<()> {

@@ -27,6 +27,7 @@ mod saving;
 mod second_attempt;
 mod space;
 mod streams;
+mod taking_turns;
 mod viewers;
 mod waiting;
 mod writing;
@@ -61,7 +62,8 @@ use crate::invalidation::KernelCache;
 use crate::process::Callers;
 use crate::read_mode::{DirectReads, ReadModes};
 use crate::savers::Savers;
-use crate::smb_answers::Answer;
+use crate::smb_answers::{Answer, Answers};
+use crate::turns::Turns;
 
 /// Changes are pushed to the kernel as they happen, so this only bounds the harm of a lost race.
 pub(crate) const CACHE_TIME: Duration = Duration::from_secs(60);
@@ -81,6 +83,9 @@ pub(crate) struct Volume {
     pub read_modes: ReadModes,
     owner: Owner,
     callers: Callers,
+    answers: Answers,
+    /// Only on a gateway.
+    turns: Option<Arc<Turns>>,
     savers: Savers,
     refused_names: RefusedNames,
     databases: Databases,
@@ -130,7 +135,7 @@ struct Writer {
     /// Whether its opener still has a descriptor of it, if that is known.
     is_with_opener: Mutex<Option<bool>>,
     /// Samba has closed its replacement, perhaps with no client asking for that.
-    answer_to_close: Mutex<Option<Answer>>,
+    answer_to_close: Mutex<Option<Arc<Answer>>>,
     /// How many handles stand for it: see [`reopening`].
     handles: Arc<AtomicUsize>,
     /// The `close` that left a mapping behind, and what Linux called its process.
@@ -163,7 +168,7 @@ struct Locked<'a> {
 }
 
 impl Volume {
-    pub fn new(workstation: Workstation) -> Self {
+    pub fn new(workstation: Workstation, turns: Option<Turns>) -> Self {
         let owner = Owner::of_this_process();
         let settings = workstation.with_drive(|drive, _| drive.settings().clone());
         Self {
@@ -176,6 +181,8 @@ impl Volume {
             read_modes: ReadModes::default(),
             owner,
             callers: Callers::new(settings),
+            answers: Answers::default(),
+            turns: turns.map(Arc::new),
             savers: Savers::default(),
             refused_names: RefusedNames::default(),
             databases: Databases::default(),

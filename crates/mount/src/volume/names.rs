@@ -49,6 +49,7 @@ impl Volume {
         name: &OsStr,
     ) -> Result<KernelName> {
         self.await_news(sender).await?;
+        self.await_turn_at(folder, name).await;
         // Samba looks for every file's resource fork, and gives up on any other error.
         if Name::is_overlong_fork(name.as_bytes()) {
             return Err(Errno::ENOENT);
@@ -262,7 +263,6 @@ impl Volume {
         if !flags.is_empty() {
             self.save_before_claim(from, to).await?;
         }
-        self.require_inherited_blocks(sender, from, to.0).await?;
         let mut displaced = None;
         let renamed = self.change(|locked| {
             let (old_folder, old_name) = locked.place_to_change(sender, from.0, from.1)?;
@@ -318,31 +318,6 @@ impl Volume {
             self.kernel().expire_name_soon(from.0, old_name);
             self.kernel().expire_name_soon(to.0, name);
         })
-    }
-
-    /// Unsent work that leaves a project must outlast that project's purge.
-    async fn require_inherited_blocks(
-        &self,
-        sender: Sender,
-        from: (INodeNo, &OsStr),
-        to: INodeNo,
-    ) -> Result<()> {
-        if from.0 == to {
-            return Ok(());
-        }
-        let inheritance = self.ask(|locked| {
-            let (folder, name) = locked.place_to_change(sender, from.0, from.1)?;
-            let moved = locked.drive.lookup(locked.now, folder, &name)?;
-            Ok(self.workstation.inheritance(locked.drive, &moved, locked.inodes.node(to)?))
-        });
-        if let Some(inheritance) = inheritance.await?
-            && !self.workstation.may_move(inheritance).await
-        {
-            let reason =
-                "offline, an unsent copy or edit leaves its project only if all of it is here";
-            return Err(self.refuse((from.0, Some((from.1, sender))), Errno::EIO, reason));
-        }
-        Ok(())
     }
 
     /// Before a change to a name that colleagues may take as a sign that earlier saves are there.

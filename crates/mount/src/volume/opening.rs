@@ -33,10 +33,11 @@ impl Volume {
         flags: i32,
     ) -> Result<(FileHandle, FopenFlags)> {
         self.await_news(sender).await?;
+        self.await_turn(sender, number).await?;
         let only_reads = flags & (libc::O_ACCMODE | libc::O_TRUNC) == libc::O_RDONLY;
         self.inodes.lock().note_open(sender.thread, (!only_reads).then_some(flags));
         let opened = if only_reads {
-            let caller = self.callers.identify(sender).await;
+            let caller = self.admit(sender).await?;
             self.open_to_read(sender, &caller, number, flags).await
         } else {
             let caller = self.identify_writer(sender).await?;
@@ -136,6 +137,7 @@ impl Volume {
                 Ok(())
             };
             if let Err(errno) = unless_doomed(sender.thread, opening).await {
+                self.note_failed_read(sender, caller.process).await;
                 self.release(handle_number).await;
                 return Err(errno);
             }
@@ -216,26 +218,19 @@ impl Volume {
         is_shared && look_at_process(look).await == Some(true)
     }
 
-    /// An edit of a version that has expired, or been purged, could never commit.
+    /// An edit of a version that has expired could never commit.
     async fn require_blocks(&self, number: INodeNo) -> Result<()> {
         let Ok(node) = self.inodes.lock().get(number).map(|it| it.node) else { return Ok(()) };
-        if self.workstation.holds_its_view() && !self.workstation.is_stranded(node) {
+        if self.workstation.holds_its_view() {
             return Ok(());
         }
         let stat = self.ask(|locked| Ok(found(locked.drive.stat(locked.now, node))?)).await?;
         let bytes = stat.and_then(|it| self.workstation.bytes_of(it.content()?).ok());
         if let Some(bytes) = bytes
-            && !self.workstation.may_build_on(node, &bytes).await
+            && !self.workstation.may_build_on(&bytes).await
         {
-            let reason = match self.workstation.holds_its_view() {
-                true => {
-                    "it is not all on this machine, and its move to this project has not been sent"
-                }
-                false => {
-                    "it is not all on this machine, whose data folder has been put back or copied, \
-                     and has not yet caught up with the hub"
-                }
-            };
+            let reason = "it is not all on this machine, which has been offline for a week, or whose \
+                          data folder has been put back or copied; reach the hub, and try again";
             self.workstation.with_drive(|it, now| it.note_refusal(now, node, None, Some(reason)));
             return Err(Errno::EIO);
         }
@@ -537,6 +532,7 @@ impl Volume {
         draft: Shows,
     ) -> Result<()> {
         let inode = locked.inodes.get(number)?;
+        inode.may_end_elsewhere |= inode.growing.is_some();
         (inode.shows, inode.content, inode.growing) = (draft, None, None);
         self.kernel().drop_attributes(number);
         // Other programs must now be led to the last save.

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use fuser::{FileAttr, INodeNo};
+use fuser::{Errno, FileAttr, INodeNo};
 use rushes_drive::{Caller, Stat};
 
 use super::closers::look;
@@ -16,13 +16,27 @@ use crate::calls::descriptor_being_described;
 use crate::descriptors::{Descriptor, lowest_free};
 use crate::failure::Result;
 use crate::inodes::{Attempt, Former, Inode, MAX_RETRY_WAIT, Shows};
-use crate::process::Sender;
+use crate::process::{Sender, read_text};
 use crate::read_mode::SAMBA;
 
 /// A release waits for the disk.
 const MAX_WAIT_FOR_CLOSE: Duration = Duration::from_secs(5);
 
 impl Volume {
+    /// Identifies the sender, and refuses a Samba whose calls Linux keeps from this mount. Nothing
+    /// else shows which version it asks the size of, or whether it has finished a client's request.
+    pub(super) async fn admit(&self, sender: Sender) -> Result<Arc<Caller>> {
+        let caller = self.callers.identify(sender).await;
+        let may_inspect = move || read_text(&format!("/proc/{}/syscall", sender.thread)).is_some();
+        // A hidden program goes by its thread's name, to which Samba may add its client's.
+        if !caller.program.starts_with(SAMBA) || look(may_inspect).await {
+            return Ok(caller);
+        }
+        let reason = "this mount may not inspect Samba, so it cannot keep its clients' files whole; \
+                      run the mount as root with --allow-other, or use `rushes gateway`";
+        Err(self.refuse((INodeNo::ROOT, None), Errno::EACCES, reason))
+    }
+
     /// A client may open a file as soon as a `close` has returned, which is before its release. The
     /// draft that is going must not turn away an open that has no further attempt.
     pub async fn await_sambas_closes(&self, sender: Sender, number: INodeNo) {

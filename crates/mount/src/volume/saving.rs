@@ -274,6 +274,7 @@ impl Volume {
             && inode.shows == Shows::Draft(draft.id)
         {
             inode.attributes.size = draft.bytes.len();
+            inode.may_end_elsewhere |= draft.is_shared.load(Ordering::SeqCst);
             let is_clean = !draft.has_stray_pages.load(Ordering::Relaxed);
             inode.shows = draft.version().filter(|_| is_clean).map_or(inode.shows, Shows::Version);
         }

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use fuser::{Errno, INodeNo};
 use parking_lot::Mutex;
-use rushes_drive::{Drive, NodeId};
+use rushes_drive::NodeId;
 use rushes_ledger::Attributes;
 use serde_bytes::ByteBuf;
 
@@ -50,9 +50,16 @@ impl EmptiedStreams {
 
 impl Volume {
     /// The sender's process, if that is Samba and the attribute is a stream's.
-    pub(super) async fn server_of_stream(&self, sender: Sender, name: &[u8]) -> Option<u32> {
-        let caller = name.starts_with(STREAM_PREFIX).then(|| self.callers.identify(sender))?.await;
-        (caller.program == SAMBA).then_some(caller.process.pid)
+    pub(super) async fn server_of_stream(
+        &self,
+        sender: Sender,
+        name: &[u8],
+    ) -> Result<Option<u32>> {
+        if !name.starts_with(STREAM_PREFIX) {
+            return Ok(None);
+        }
+        let caller = self.admit(sender).await?;
+        Ok((caller.program == SAMBA).then_some(caller.process.pid))
     }
 
     pub(super) async fn set_stream(
@@ -107,10 +114,7 @@ impl Volume {
             tokio::spawn(async move {
                 let is_confirmed = match answer {
                     Some(answer) => answer.is_reached().await,
-                    None => {
-                        tokio::time::sleep(Drive::SAVER_WAIT).await;
-                        true
-                    }
+                    None => false,
                 };
                 workstation
                     .with_drive(|drive, now| drive.end_stream_removal(now, op, is_confirmed));

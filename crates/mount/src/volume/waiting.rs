@@ -1,4 +1,5 @@
-//! The waits of a machine that has `--wait-for-hub`. On any other they return at once.
+//! The waits of a machine that has `--wait-for-hub`. On any other they return at once, and at most
+//! tell a gateway's other mounts what to wait for.
 
 use fuser::{Errno, FileHandle, INodeNo};
 use rushes_drive::{Drive, NodeId};
@@ -10,6 +11,7 @@ use crate::process::{Sender, unless_doomed};
 
 impl Volume {
     pub async fn await_news(&self, sender: Sender) -> Result<()> {
+        self.answers.look_at(sender.thread).await;
         let news = async {
             self.workstation.await_news().await;
             Ok(())
@@ -18,6 +20,7 @@ impl Volume {
     }
 
     pub(super) async fn await_commit(&self, sender: Sender, node: NodeId) -> Result<()> {
+        self.hold_turn(node);
         let commit = async { self.workstation.await_commit(node).await.map_err(|_| Errno::EIO) };
         unless_doomed(sender.thread, commit).await
     }

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use rushes_ledger::{Base, FileId, Name, OpId, Place, Purpose, Seen, Spot};
 
-use crate::state::bases::{Departure, Extent, Memory, Origin, Owner, Record, has_loaded};
+use crate::state::bases::{Departure, Extent, Memory, Moved, Origin, Owner, Record, has_loaded};
 use crate::state::behind::Behind;
 use crate::state::drafts::Basis;
 use crate::state::party::Party;
@@ -54,6 +54,9 @@ impl Judge {
         self.bases.steps.observe(now);
         self.follow_leads_to_user(now, caller, place);
         let basis = self.recalled_basis(now, caller, place, target);
+        if let Some(own) = self.basis_of_publisher(caller, place, target) {
+            return Basis { purpose: basis.purpose, ..own };
+        }
         let basis = self.guarded(now, caller, place, target, reach, basis);
         let (Base::Refilled(version), None) = (basis.base, target) else { return basis };
         let holds_nothing = self.knowledge(now, caller, place).is_some_and(|known| {
@@ -261,13 +264,16 @@ impl Judge {
         let (owners, base, family) =
             (self.owners(author), Base::Edited(saved.version), family(author));
         self.follow_filled_path(now, &saved.at);
-        self.tell_of_new_clients_save(now, author, &saved.at);
         self.bases.update(&saved.at.spot(), &family, |memory| {
             memory.leave_others_behind(Party::of(author), author, None);
             memory.note_filled_for(Some(saved.version), Some(Party::of(author)));
             memory.saved_by = Some(Party::of(author));
             let is_saver = |it: Owner| matches!(it, Owner::Process(it) if family.contains(&it));
             memory.behind.retain(|it| !(it.is_local && is_saver(it.owner)));
+            // Another user's save may become a side, and leave current what this one has moved on from.
+            let is_own = |it: Owner| is_saver(it) || it == Owner::User(author.uid);
+            let savers = memory.behind.iter_mut().filter(|it| it.missed_user && is_own(it.owner));
+            savers.for_each(|it| it.is_unloaded = true);
             let ancestors = author.ancestors.iter().map(|id| Owner::Process(*id));
             // One that only waited for a colleague's file must not hold its children to having missed it.
             let has_base = |owner: &Owner| {
@@ -428,6 +434,9 @@ impl Judge {
             memory.misses.retain(|(uid, _)| !is_link || *uid != caller.uid);
             memory.outlast_file(now.wall_ns);
             memory.free_others_who_missed(caller);
+            let is_behind = memory.behind_of(Owner::User(caller.uid)).is_some();
+            memory.moved =
+                is_behind.then_some(Moved { by: caller.process, node: left.node, version });
             memory.behind.iter_mut().for_each(|it| it.moved = (!is_finished).then_some(version));
             if is_colleagues {
                 memory.mark_unread(version);
@@ -704,6 +713,8 @@ impl Memory {
         for record in self.records.iter_mut().filter(|it| it.owner == old.owner) {
             (record.extent, record.had_read) = (old.extent, old.had_read);
             (record.has_caught_up, record.has_older) = (old.has_caught_up, old.has_older);
+            (record.most_held, record.has_reread) = (old.most_held, old.has_reread);
+            record.held_another = old.held_another;
             record.is_own_save |= old.is_own_save;
         }
     }

@@ -164,7 +164,9 @@ impl Judge {
         claimants.iter().for_each(|it| self.note_save(now, it, saved, Purpose::Placeholder));
         for author in &writers {
             let appenders = self.mere_appenders(now, id, author);
+            let patchers = self.patchers(now, id, author);
             self.note_save(now, author, saved, purpose);
+            self.note_patchers(id, author, &patchers);
             self.note_appenders(&saved.at, author, &appenders);
         }
         if writers.len() > 1 {

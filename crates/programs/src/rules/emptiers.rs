@@ -7,7 +7,7 @@ use rushes_ledger::{Base, FileId, OpId, Spot};
 
 use crate::state::bases::{Departure, Emptier, Origin, Owner, Record};
 use crate::state::behind::Behind;
-use crate::{Judge, Now, ProcessId};
+use crate::{Judge, ProcessId};
 
 impl Judge {
     pub fn note_emptier(&mut self, spot: &Spot, emptier: Option<Emptier>) {
@@ -30,16 +30,15 @@ impl Judge {
         last.is_some_and(|it| it.process == process && (known.is_none() || it.had.contains(&known)))
     }
 
-    /// The hub has lost the move that emptied the name. Whoever made that takes the name for free,
-    /// and must load what is back there before replacing it. So must a script that has just made it.
-    pub fn note_move_lost(&mut self, now: Now, spot: &Spot) {
-        let mover = Vec::from_iter(self.emptier_of(spot).map(|it| it.process));
-        self.bases.update(spot, &mover, |memory| {
-            let is_recent = memory.departure.is_some_and(|it| !it.has_expired(now));
-            let owners = memory.records.iter().map(|it| it.owner);
-            let users = owners.filter(|it| is_recent && matches!(it, Owner::User(_)));
-            for owner in Vec::from_iter(users.chain(mover.iter().copied().map(Owner::Process))) {
-                memory.put_behind(Behind::of(&Record::new(owner, Base::Nothing, Origin::Missing)));
+    /// The hub has lost a rename or a deletion at the name. Whoever knew anything there must load what
+    /// is back before replacing it.
+    pub fn note_move_lost(&mut self, spot: &Spot) {
+        let mover = self.emptier_of(spot).map(|it| Owner::Process(it.process));
+        self.bases.update_all(spot, |memory| {
+            for owner in Vec::from_iter(memory.records.iter().map(|it| it.owner).chain(mover)) {
+                let behind = Behind::of(&Record::new(owner, Base::Nothing, Origin::Missing));
+                // It may have read there, so it cannot pass for one who only publishes.
+                memory.put_behind(Behind { is_reader: true, ..behind });
             }
         });
     }

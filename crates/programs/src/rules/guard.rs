@@ -180,7 +180,7 @@ impl Judge {
     }
 
     /// Whether a save on `version` carries on a side of this workstation's, open or still to come.
-    fn is_own_side(&self, by: Party, spot: &Spot, version: OpId, knew: OpId) -> bool {
+    pub(crate) fn is_own_side(&self, by: Party, spot: &Spot, version: OpId, knew: OpId) -> bool {
         let entry = self.file_at(spot).and_then(|file| self.entry(file));
         let mut sides = entry.iter().flat_map(|it| &it.sides);
         let is_marked = |it: &Draft| it.mark.as_ref().is_some_and(|it| it.saved.version == version);
@@ -694,6 +694,10 @@ impl Judge {
             && (draft.live.colleagues == Some(version)
                 || self.is_colleagues_work(&place.spot(), draft.file, version)
                 || missed_user);
+        let id = handle.draft;
+        if let Some(draft) = self.drafts_mut().all.edit_volatile(&id).filter(|_| is_colleagues) {
+            draft.live.anothers = Some(version);
+        }
         let behind = match known.map(|it| (it.behind, it.record)) {
             Some((Some(behind), _)) => behind,
             _ if !is_colleagues => return,

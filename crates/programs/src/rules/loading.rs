@@ -79,11 +79,10 @@ impl Judge {
         let own = memory.of(Owner::Process(caller.process), now);
         let users = memory.of(Owner::User(caller.uid), now);
         let is_anothers = reading.is_colleagues || memory.is_saved_by_another(caller);
-        let settled = match is_anothers && !self.has_loaded(caller, reading.version, Fate::Replaced)
-        {
-            true => Watch::Casual,
-            false => Watch::Trusting,
-        };
+        // Only a process's own read is proof for it, so its first must be seen.
+        let is_loaded = self.has_loaded(caller, reading.version, Fate::Replaced)
+            && self.own_loads(caller, reading.version).next().is_some();
+        let settled = if is_anothers && !is_loaded { Watch::Casual } else { Watch::Trusting };
         match users {
             _ if self.would_move_a_base(now, caller, &memory, reading.version) => Watch::Exact,
             _ if own.is_some_and(|it| it.extent == Extent::Most) => settled,
@@ -238,7 +237,9 @@ impl Judge {
             self.drafts().handles.values().filter(|it| family.contains(&it.opener.process));
         let refills = Vec::from_iter(handles.filter_map(|handle| {
             let draft = &self.drafts().all[&handle.draft];
-            let removed = draft.live.removed_unread.filter(|_| draft.live.handles.len() == 1)?;
+            let moved = draft.basis.base.version().filter(|_| draft.basis.refills_own_move);
+            let removed = draft.live.removed_unread.or(moved);
+            let removed = removed.filter(|_| draft.live.handles.len() == 1)?;
             let original = self.shown_at(&draft.place.spot())?.saved?;
             let goes_by_user = |by: &Caller| {
                 let known = self.knowledge(now, by, &draft.place);
@@ -258,6 +259,7 @@ impl Judge {
         for (id, spot, removed) in refills {
             self.drafts_mut().relink(id, |draft| {
                 (draft.basis.base, draft.live.removed_unread) = (Base::Doubted(removed), None);
+                draft.basis.refills_own_move = false;
             });
             self.bases.update(&spot, &[], |memory| _ = memory.catch_up(Owner::User(caller.uid)));
         }
@@ -348,7 +350,18 @@ impl Memory {
         let has_only_opened = seen.is_bare
             && !old
                 .map_or(self.behind_of(owner).is_some_and(|it| it.is_reader), |it| it.has_read());
-        let record = Record { has_only_opened, ..record };
+        let mut record = Record { has_only_opened, ..record };
+        if let Owner::Process(_) = owner {
+            let unrecorded = if is_behind { Extent::Most } else { Extent::NOTHING };
+            let held = old.map_or(unrecorded, |it| it.held());
+            record.most_held = if seen.is_bare { held } else { held.max(seen.extent) };
+            record.held_another = match old {
+                Some(old) if is_same => old.held_another,
+                _ => held > Extent::NOTHING,
+            };
+            record.has_reread = old.is_some_and(|it| is_same && it.has_reread)
+                || matches!(held, Extent::Bytes(bytes) if seen.bytes >= bytes);
+        }
         self.set(Record { extent, had_read, has_caught_up, has_older, has_copied, ..record });
     }
 

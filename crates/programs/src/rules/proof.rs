@@ -1,7 +1,8 @@
 //! What an operation can prove to the hub, which otherwise tells the owners of whatever it takes away.
 //!
 //! A version counts as loaded if the changing process, or an ancestor, has read half of it. So it
-//! does if any program of that user's has read all of it, and none may hold an older one.
+//! does if any program of that user's has read all of it, and none may hold an older one. But only
+//! the first, by a process that has had no other version, lets it be replaced in silence.
 
 use rushes_ledger::{Base, FileId, OpId, Proof, Purpose, Seen, Spot};
 
@@ -49,6 +50,7 @@ impl Judge {
             process: Some(by.process).filter(|_| !self.settings().is_shell(&by.program)),
             has_older: known.is_none_or(|it| it.has_older || it.base.version() != Some(version))
                 || own.is_some_and(|it| it.has_older),
+            held_another: own.is_some_and(|it| it.held_another || it.has_copied == Some(version)),
             allowance: None,
         };
         self.loads.add(load);
@@ -115,6 +117,24 @@ impl Judge {
         })
     }
 
+    /// Those by the caller itself, or by an ancestor.
+    pub(crate) fn own_loads(
+        &self,
+        by: &Caller,
+        version: OpId,
+    ) -> impl Iterator<Item = Load> + use<> {
+        let family = family(by);
+        let loads = self.loads.of(version, by.uid);
+        loads.filter(move |load| load.process.is_some_and(|it| family.contains(&it)))
+    }
+
+    fn has_loaded_only(&self, by: &Caller, version: OpId) -> bool {
+        let loads = Vec::from_iter(self.own_loads(by, version));
+        !self.settings().is_copier(&by.program)
+            && !loads.is_empty()
+            && loads.iter().all(|it| !it.held_another)
+    }
+
     /// For the operation `op`, which `makers` have made, and by which `versions` may meet that fate.
     pub fn prove(
         &mut self,
@@ -125,16 +145,20 @@ impl Judge {
         fate: Fate,
     ) -> Proof {
         let uids = distinct(makers.iter().map(|it| it.uid));
-        let is_loaded = |version: &OpId| {
-            let has =
-                |uid| makers.iter().any(|it| it.uid == uid && self.has_loaded(it, *version, fate));
-            uids.iter().copied().all(has)
+        let each_user = |has: &dyn Fn(&Caller) -> bool| {
+            uids.iter().all(|uid| makers.iter().any(|it| it.uid == *uid && has(it)))
         };
         let versions = distinct(versions.iter().flatten().copied());
-        let loaded = versions.iter().copied().filter(is_loaded).collect();
+        let is_loaded = |version: &OpId| each_user(&|it| self.has_loaded(it, *version, fate));
+        let loaded = Vec::from_iter(versions.iter().copied().filter(is_loaded));
+        let is_second_hand = |version: &OpId| {
+            fate == Fate::Replaced && !each_user(&|it| self.has_loaded_only(it, *version))
+        };
+        let second_hand = loaded.iter().copied().filter(is_second_hand).collect();
+        let clients = distinct(makers.iter().filter_map(|it| it.process.client()));
         let first = makers.first().filter(|_| !versions.is_empty());
         let work = first.map(|it| self.works.join(now, it, op));
-        Proof { uids, loaded, work, ..Proof::default() }
+        Proof { uids, loaded, second_hand, clients, work, ..Proof::default() }
     }
 
     /// For the save `op` of that part of a draft. Call it before the draft has grown from that save.
@@ -149,15 +173,18 @@ impl Judge {
         let lost = draft.map(|it| std::mem::take(&mut it.live.lost_unread)).unwrap_or_default();
         let draft = &self.drafts().all[&id];
         let (grown_from, reach) = (draft.live.grown_from, draft.live.reach);
+        let anothers = draft.live.anothers;
         let (renamer, is_shared) = (draft.live.renamer.clone(), draft.live.was_shared);
         let earlier = draft.mark.as_ref().map(|it| (it.saved.version, it.proof.clone()));
         let versions = [draft.basis.base.version(), grown_from];
-        let is_rerender = is_rerender(draft.basis);
+        let (is_rerender, refills_own_move) =
+            (is_rerender(draft.basis), draft.basis.refills_own_move);
         let forgotten = draft.other_uid.filter(|_| draft.live.authors.is_empty());
         let forgotten = forgotten.map(|uid| Caller { uid, ..Caller::default() });
         let makers = Vec::from_iter(authors.iter().chain(&renamer).chain(&forgotten));
         let mut proof = self.prove(now, op, &makers, &versions, Fate::Replaced);
-        proof.loaded.retain(|_| !is_rerender);
+        proof.loaded.retain(|_| !is_rerender && !refills_own_move);
+        proof.refills_own_move = refills_own_move;
 
         // Beside a replacement, another writer's save may still hold what the draft grew from.
         let is_whole = reach.is_none_or(|it| it == Reach::Whole) || part != Part::Whole;
@@ -171,6 +198,7 @@ impl Judge {
             let before = peeks.filter_map(|it| it.allowance).min().or(first);
             let allowance = before.and_then(|it| it.checked_sub(lost.bytes));
             proof.is_blind = is_unseen || (before.is_some() && allowance.is_none());
+            proof.overwrites = anothers == Some(kept);
             // A database goes on to its next commit without another look.
             let uids = proof.uids.iter().filter(|_| !is_unseen);
             uids.for_each(|uid| self.loads.add(Load { allowance, ..Load::peek(op, *uid) }));
@@ -194,9 +222,10 @@ impl Judge {
         basis: Basis,
         unsent: &[OpId],
     ) -> Proof {
-        let versions = [basis.base.version().filter(|_| !is_rerender(basis)), Some(left.version)];
+        let may_be_loaded = !is_rerender(basis) && !basis.refills_own_move;
+        let versions = [basis.base.version().filter(|_| may_be_loaded), Some(left.version)];
         let mut proof = self.prove(now, op, &[by], &versions, Fate::Replaced);
-        proof.keeps = Some(left.version);
+        (proof.keeps, proof.refills_own_move) = (Some(left.version), basis.refills_own_move);
         for &version in unsent.iter().rev() {
             self.queued_proof(version).inspect(|it| supersede(&mut proof, version, it));
         }
@@ -245,9 +274,12 @@ fn supersede(proof: &mut Proof, version: OpId, earlier: &Proof) {
         proof.loaded.retain(|it| *it == version || earlier.loaded.contains(it));
     }
     proof.uids = distinct(proof.uids.iter().chain(&earlier.uids).copied());
+    proof.clients = distinct(proof.clients.iter().chain(&earlier.clients).copied());
     if proof.keeps == Some(version) {
         (proof.keeps, proof.is_blind) = (earlier.keeps, proof.is_blind || earlier.is_blind);
         proof.loaded.extend(earlier.keeps.filter(|it| earlier.loaded.contains(it)));
+        proof.second_hand.extend(earlier.keeps.filter(|it| earlier.second_hand.contains(it)));
+        proof.overwrites |= earlier.overwrites;
     }
 }
 

@@ -73,6 +73,7 @@ impl Judge {
             memory.records.retain(|it| it.holds_at(unstepped_ns) && !has_ended(it.owner));
             memory.behind.retain(|it| !has_ended(it.owner));
             memory.emptier.take_if(|it| is_away(Owner::Process(it.process)));
+            memory.moved.take_if(|_| memory.behind.is_empty());
             memory.informed.retain(|_| !memory.behind.is_empty());
             memory.saved_by.take_if(|_| memory.records.is_empty());
             memory.forget_expired(now, unstepped_ns);

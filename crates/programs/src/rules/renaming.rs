@@ -32,6 +32,10 @@ impl Judge {
         if is_backup {
             self.bases.update(&to.spot(), &[], |memory| memory.saved_by = None);
         }
+        // Renaming a file is not writing it.
+        if !is_move && !self.has_written(now, caller, &left) {
+            self.bases.update(&to.spot(), &[], |memory| memory.joint_save = Some(version));
+        }
         if basis.starts_afresh {
             self.start_afresh(now, caller, to);
         }

@@ -7,7 +7,7 @@ use rushes_ledger::{Base, DrivePath, FileId, Name, OpId, Place, Purpose, Spot};
 use super::bases::family;
 use crate::state::bases::{Departure, Memory, Owner, PathKey};
 use crate::state::drafts::Basis;
-use crate::{Caller, Judge, Now, Shown, spot_of, start_of};
+use crate::{Caller, Judge, Now, ProcessId, Shown, spot_of, start_of};
 
 /// How many replacements of a folder a base outlasts. After that its save is one of a file that was
 /// never read, whose author is told.
@@ -19,6 +19,8 @@ pub(crate) struct Former {
     pub folder: FileId,
     /// When it lost the path. `None` if that was a colleague's doing.
     pub wall_ns: Option<i64>,
+    /// The process here that renamed it, or a folder above it.
+    pub mover: Option<ProcessId>,
     /// Set by [`Judge::uninherited`].
     pub path: Option<PathKey>,
 }
@@ -44,11 +46,25 @@ impl Former {
 
 impl Judge {
     pub fn note_folder_left(&mut self, spot: &Spot, folder: FileId, wall_ns: Option<i64>) {
+        self.note_departure(spot, folder, wall_ns, None);
+    }
+
+    pub fn note_folder_renamed(&mut self, now: Now, by: &Caller, spot: &Spot, folder: FileId) {
+        self.note_departure(spot, folder, Some(now.wall_ns), Some(by.process));
+    }
+
+    fn note_departure(
+        &mut self,
+        spot: &Spot,
+        folder: FileId,
+        wall_ns: Option<i64>,
+        mover: Option<ProcessId>,
+    ) {
         self.bases.update(spot, &[], |memory| {
             let is_same = |it: &Departure| former(*it).is_some_and(|it| it.folder == folder);
             // The hub's news of a change made here must not pass for a colleague's.
             if wall_ns.is_some() || !memory.departure.as_ref().is_some_and(is_same) {
-                let last = memory.departure.replace(Departure::Folder { folder, wall_ns });
+                let last = memory.departure.replace(Departure::Folder { folder, wall_ns, mover });
                 memory.earlier.splice(..0, last.filter(|it| former(*it).is_some()));
                 memory.earlier.retain(|it| !is_same(it));
                 memory.earlier.truncate(MAX_FORMERS);
@@ -188,13 +204,16 @@ impl Judge {
                 let Some(shown) = shown else { continue };
                 let name = &shown.place.name;
                 let formers = self.uninherited(&formers, name, path, is_back.then_some(folder));
-                let base = self.succession_base(now, caller, &formers, &shown);
+                let moved = self.published_over(caller, &formers, name);
+                let base = moved.map(Base::RefilledUnread);
+                let base = base.or_else(|| self.succession_base(now, caller, &formers, &shown));
                 let base = base.filter(|_| !self.settings().is_lock(name));
-                let Some((base, replaced)) = base.zip(self.replaced_folder(&formers, name)) else {
-                    continue;
-                };
-                let doubted =
-                    self.doubted_base(now, caller, &spot_of(replaced, name), base.staying());
+                let replaced = moved.map(|_| formers[0].folder);
+                let replaced = replaced.or_else(|| self.replaced_folder(&formers, name));
+                let Some((base, replaced)) = base.zip(replaced) else { continue };
+                let doubted = moved.or_else(|| {
+                    self.doubted_base(now, caller, &spot_of(replaced, name), base.staying())
+                });
                 let Some(base) = base.version().or(doubted) else { continue };
                 if shown.saved.is_some() {
                     found.push(Succession { shown, replaced, base, doubted });
@@ -238,7 +257,9 @@ impl Judge {
 
 fn former(departure: Departure) -> Option<Former> {
     match departure {
-        Departure::Folder { folder, wall_ns } => Some(Former { folder, wall_ns, path: None }),
+        Departure::Folder { folder, wall_ns, mover } => {
+            Some(Former { folder, wall_ns, mover, path: None })
+        }
         Departure::File { .. } => None,
     }
 }

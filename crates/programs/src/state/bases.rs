@@ -16,7 +16,7 @@ use self::away::Away;
 use self::clock::ClockSteps;
 use super::behind::Behind;
 use super::party::Party;
-use crate::{Caller, ProcessId};
+use crate::{Caller, NodeId, ProcessId};
 
 /// Past this, the records changed longest ago get rows of their own, so that a read stays cheap.
 const MAX_RECORDS_IN_ROW: usize = 64;
@@ -81,6 +81,16 @@ pub(crate) struct Record {
     /// A process has written there only by appending, or a user did so last. So it holds no version.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub has_only_appended: bool,
+    /// See [`Self::held`].
+    #[serde(default, skip_serializing_if = "Extent::is_most")]
+    pub most_held: Extent,
+    /// A process has read as much of this version as it held of the others, or has made it by
+    /// changing parts of such a one.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub has_reread: bool,
+    /// A process had had another version before it read this one, and may still hold that.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub held_another: bool,
 }
 
 /// Stands for a folder's path.
@@ -106,6 +116,8 @@ pub(crate) enum Extent {
 }
 
 impl Extent {
+    pub const NOTHING: Self = Self::Bytes(0);
+
     fn is_most(&self) -> bool {
         *self == Self::Most
     }
@@ -144,6 +156,9 @@ impl Record {
             spilled_behind: None,
             has_only_opened: false,
             has_only_appended: false,
+            most_held: Extent::Most,
+            has_reread: false,
+            held_another: false,
         }
     }
 
@@ -162,6 +177,14 @@ impl Record {
 
     pub fn has_read(&self) -> bool {
         self.origin == Origin::Reading && !self.has_only_opened
+    }
+
+    /// The most that a process has had of any version there, by reading it or by writing all of it.
+    pub fn held(&self) -> Extent {
+        match self.origin {
+            Origin::Missing | Origin::Copying => Extent::NOTHING,
+            Origin::Saving | Origin::Reading => self.most_held,
+        }
     }
 
     pub fn holds_at(&self, wall_ns: i64) -> bool {
@@ -206,10 +229,13 @@ pub(crate) struct Memory {
     pub saved_by: Option<Party>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub emptier: Option<Emptier>,
+    /// Kept until this workstation fills the name, if the user who emptied it had missed a version.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub moved: Option<Moved>,
     /// The last version that was made here by renaming a colleague's work.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub copy: Option<OpId>,
-    /// The last version that several programs wrote together, so that none of them speaks for it.
+    /// The last version that several programs made between them, so that none of them speaks for it.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub joint_save: Option<OpId>,
     /// Earliest first.
@@ -252,6 +278,14 @@ pub struct Emptier {
     pub has_kept_file: bool,
 }
 
+/// The file that a process has taken from a name. It was renamed if its node has another.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Moved {
+    pub by: ProcessId,
+    pub node: NodeId,
+    pub version: OpId,
+}
+
 /// What last left a name.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum Departure {
@@ -263,7 +297,13 @@ pub(crate) enum Departure {
         was_render: bool,
     },
     /// `wall_ns` is `None` if a colleague moved or deleted it.
-    Folder { folder: FileId, wall_ns: Option<i64> },
+    Folder {
+        folder: FileId,
+        wall_ns: Option<i64>,
+        /// The process here that renamed it.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        mover: Option<ProcessId>,
+    },
 }
 
 impl Memory {
@@ -290,6 +330,7 @@ impl Memory {
         }
         self.misses.retain(|(uid, _)| by.is_some_and(|by| by.uid() != *uid));
         self.departure.take_if(|it| matches!(it, Departure::File { .. }));
+        self.moved = None;
     }
 
     fn shift_terms(&mut self, by_ns: i64) {

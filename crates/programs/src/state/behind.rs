@@ -36,6 +36,7 @@ pub(crate) struct Behind {
     #[serde(default)]
     pub is_local: bool,
     /// It changed the version that it `knew` without loading it, and so has missed that one too.
+    /// Or it has saved since another party here did. Either way it may no longer replace that version.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_unloaded: bool,
     /// What it missed came here as a copy, so this file's history does not say whose that was.

@@ -47,11 +47,22 @@ pub struct Draft {
     /// Its last save was a checkpoint.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_growing: bool,
+    /// For a resource fork, as in [`rushes_ledger::Submission`].
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub data_seen: Option<OpId>,
+    /// Its last queued save said that its writer still had the file.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_open: bool,
+    /// It is a database that has been written with no journal since its last save. So nothing shows
+    /// whether that was a commit, or half of one.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub may_hold_commits: bool,
     #[serde(skip)]
     pub live: Live,
 }
 
-/// A database as it will be if a transaction on another disk commits.
+/// A database as it will be if a transaction on another disk commits, or a file as it will be if
+/// Samba answers an unlock.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Prepared {
     pub content: Content,
@@ -70,6 +81,9 @@ pub struct Basis {
     /// It may replace what its writer had missed, and leaves nothing of that.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub starts_afresh: bool,
+    /// As in [`Proof`].
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub refills_own_move: bool,
 }
 
 impl Basis {
@@ -85,7 +99,13 @@ impl Basis {
 
 impl From<Base> for Basis {
     fn from(base: Base) -> Self {
-        Self { base, replaced: None, purpose: Purpose::Edit, starts_afresh: false }
+        Self {
+            base,
+            replaced: None,
+            purpose: Purpose::Edit,
+            starts_afresh: false,
+            refills_own_move: false,
+        }
     }
 }
 
@@ -153,6 +173,8 @@ pub struct Live {
     pub grew_from_content: bool,
     /// The version that it was opened on, if a colleague wrote that.
     pub colleagues: Option<OpId>,
+    /// The last version that a writer has built on, and that was not its own party's work.
+    pub anothers: Option<OpId>,
     pub handles: BTreeSet<HandleId>,
     /// Who has changed it since its last save.
     pub authors: Vec<Caller>,
@@ -169,6 +191,8 @@ pub struct Live {
     pub written: bool,
     /// The writer whose `close` made its mark.
     pub marked_by: Option<HandleId>,
+    /// The writer who still had the file as its mark or its last save was made.
+    pub opened_by: Option<HandleId>,
     /// Set if all that the mark did was to empty the file.
     pub emptied: Option<Emptied>,
     pub ground: Option<Ground>,
@@ -176,10 +200,6 @@ pub struct Live {
     pub is_spoilt: bool,
     /// The writer through which stores to a mapping were refused, since its last save.
     pub stores_lost_by: Option<HandleId>,
-    /// The change that made it a whole copy of one of SQLite's files, and what that passes on.
-    pub copied_at: Option<(u64, Purpose)>,
-    /// When it began to be given a SQLite journal.
-    pub journal_arrived_ns: Option<i64>,
     /// It was made to refill a name, so the file that the name shows is not its own.
     pub is_refill: bool,
     /// Its program had emptied its name, too long before to take that back.

@@ -32,6 +32,9 @@ pub(crate) struct Load {
     pub process: Option<ProcessId>,
     /// Its user had read an older version since last saving the file, and may still hold that.
     pub has_older: bool,
+    /// That process has had another version of the file.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub held_another: bool,
     /// If its user's patches made that version: how many more bytes they may replace unread and untold.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub allowance: Option<u64>,
@@ -39,15 +42,23 @@ pub(crate) struct Load {
 
 impl Load {
     pub fn peek(version: OpId, uid: u32) -> Self {
-        Self { version, uid, share: Share::Peek, process: None, has_older: false, allowance: None }
+        Self {
+            version,
+            uid,
+            share: Share::Peek,
+            process: None,
+            has_older: false,
+            held_another: false,
+            allowance: None,
+        }
     }
 
     /// Whether `other` would prove nothing more.
     fn covers(&self, other: &Self) -> bool {
-        let is_for_all = self.share == Share::All && !self.has_older;
         (self.version, self.uid) == (other.version, other.uid)
             && self.share >= other.share
-            && (is_for_all || other.process.is_none() || self.process == other.process)
+            && self.held_another >= other.held_another
+            && (other.process.is_none() || self.process == other.process)
     }
 }
 
@@ -82,7 +93,7 @@ impl Loads {
         let Some(mut row) = self.0.get(&key(version)) else { return };
         let own = Vec::from_iter(row.extract_if(.., |it| it.process == Some(process)));
         self.0.insert(key(version), row);
-        own.into_iter().for_each(|it| self.add(Load { process: None, ..it }));
+        own.into_iter().for_each(|it| self.add(Load { process: None, held_another: false, ..it }));
     }
 }
 

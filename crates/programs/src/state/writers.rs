@@ -24,6 +24,8 @@ pub struct Handle {
     /// Until it reads or first changes the draft.
     pub unread: Option<Unread>,
     pub guarded: Guarded,
+    /// Its changes in place have been found to make no mixture.
+    pub may_patch: bool,
     /// The opener has closed its last descriptor.
     pub is_closed: bool,
     /// A process has closed it, and kept a mapping.
@@ -78,6 +80,10 @@ pub struct Unsaved {
     pub is_withdrawn: bool,
     /// Pages of a mapping are among what was refused, and no program has been told of that.
     pub has_lost_stores: bool,
+    /// It has appended, and was then refused a change in place that belongs with that.
+    pub is_outdated: bool,
+    /// A read has failed in a process that has it, so its new content may lack what that was for.
+    pub has_failed_read: bool,
     has_opener_written: bool,
     /// A process other than the opener has written and gone, as the commands of a script do.
     has_run_commands: bool,
@@ -111,6 +117,7 @@ impl Handle {
             opener,
             unread,
             guarded,
+            may_patch: false,
             is_closed,
             is_mapped,
             stores,
@@ -213,7 +220,8 @@ impl Unsaved {
     /// What it has written must not become a version: it is half of a replacement, or has gaps
     /// that its program knows nothing of.
     pub fn is_cut_short(&self) -> bool {
-        (self.is_replacing && self.cut.is_some())
+        (self.is_replacing && (self.cut.is_some() || self.has_failed_read))
+            || (self.is_outdated && !self.is_replacing)
             || ((self.is_replacing || self.has_lost_stores) && self.was_refused())
     }
 

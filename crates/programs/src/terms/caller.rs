@@ -44,6 +44,11 @@ impl ProcessId {
         self.started & Self::CLIENT_BIT != 0
     }
 
+    /// What stands for it at the hub, if it is a client.
+    pub(crate) fn client(self) -> Option<u64> {
+        self.is_client().then_some(self.started)
+    }
+
     /// The same for all that are equal.
     pub(crate) fn canonical(self) -> Self {
         if self.is_client() { Self { pid: 0, ..self } } else { self }

@@ -112,6 +112,8 @@ pub struct Stat {
     pub conflicted: bool,
     /// Set if `saved` is a committed checkpoint.
     pub growing: Option<Growing>,
+    /// `saved` is a colleague's and no checkpoint, and its writer still has the file.
+    pub is_open: bool,
 }
 
 /// A run of one file's recording, along which a reader may move on.
@@ -124,6 +126,11 @@ pub struct Growing {
 impl Stat {
     pub fn is_growing(&self) -> bool {
         self.growing.is_some()
+    }
+
+    /// Whether the writer of `saved` has yet to close the file.
+    pub fn is_being_written(&self) -> bool {
+        self.growing.is_some() || self.is_open
     }
 
     pub fn content(&self) -> Option<&Content> {

@@ -30,7 +30,7 @@ pub enum Watch {
     Uncached,
     /// Count those that come.
     Casual,
-    /// Its user has loaded the version, so the page cache may answer them all.
+    /// It has loaded the version, or that is its user's own, so the page cache may answer them all.
     Trusting,
 }
 

@@ -39,6 +39,30 @@ fn v16_a_folder_that_has_taken_anothers_path_does_not_go_back_in_time() {
 }
 
 #[test]
+fn t99_reserve_and_pin_take_the_folder_that_has_the_path_now_though_the_feed_is_behind() {
+    let mut spec = Studio::spec(&[("soho", 1), ("leith", 1)]);
+    spec.links.uplink = Some("2mbit".parse().unwrap());
+    let studio = Studio::up(&spec);
+    let (a, b) = (studio.workstation("soho-1"), studio.workstation("leith-1"));
+    share(&a, &b, ["p/shot/cut", "p/mix/stem"]);
+    b.shell("ls -R p");
+    studio.go_offline(&b);
+    // Attributes travel in the feed, and these take longer than a command waits for it.
+    let backlog = "[(open(f'p/{n}', 'w').close(), os.setxattr(f'p/{n}', 'user.a', os.urandom(60000))) for n in range(80)]";
+    a.shell(&format!("python3 -c \"import os; {backlog}\""));
+    a.sync();
+    a.shell("cd p; for f in shot mix; do mv $f old-$f; mkdir $f; echo new > $f/take; done");
+    a.sync();
+    studio.go_online(&b);
+    let (reserved, pinned) = std::thread::scope(|scope| {
+        let pinning = scope.spawn(|| b.json(&["pin", "p/mix"]));
+        (b.json(&["reserve", "p/shot", "--for", "1h"]), pinning.join().unwrap())
+    });
+    assert_eq!(reserved["path"].as_str(), b.path("p/shot").to_str());
+    assert_eq!(pinned["bytes"], "new\n".len());
+}
+
+#[test]
 fn v17_a_marker_brings_all_the_folders_that_it_vouches_for() {
     for marker in ["DONE", "card/ascmhl/2.mhl", "ascmhl/1.mhl"] {
         let frames = after_an_absence(

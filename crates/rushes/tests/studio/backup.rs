@@ -7,6 +7,7 @@ mod late;
 mod later_log;
 mod restorable;
 mod returning;
+pub mod roll_call;
 
 use std::fs;
 use std::path::{Path, PathBuf};

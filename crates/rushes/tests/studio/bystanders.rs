@@ -119,17 +119,3 @@ fn o31_a_mount_that_is_slow_to_see_the_kill_still_leaves_the_last_save() {
     converge(&a, &b);
     assert_eq!(story(&b, "p/shot.blend"), ["v1"]);
 }
-
-#[test]
-#[should_panic(expected = "the file is missing")]
-fn known_bug_o31_a_program_killed_after_its_first_step_was_sent_leaves_no_file() {
-    let (studio, a, b) = Studio::pair();
-    share(&a, &b, ["p/shot.blend"]);
-    let mut program = studio.program();
-    program.read(a.path("p/shot.blend")).unwrap();
-    program.rename(a.path("p/shot.blend"), a.path("p/shot.blend1")).unwrap();
-    a.sync();
-    program.kill().unwrap();
-    converge(&a, &b);
-    assert!(b.path("p/shot.blend").exists(), "the file is missing");
-}

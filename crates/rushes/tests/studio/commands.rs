@@ -365,9 +365,9 @@ fn a_revoked_machines_queued_saves_can_be_exported() {
     studio.go_offline(&a);
     studio.administer(&["admin", "revoke", "soho-1"]).unwrap();
     a.shell("printf edit 1<> p/clip");
+    a.shell("mkdir p/new; echo one > p/new/cut; echo two > p/new/cut; ln -s /etc p/link");
     studio.heal(&["soho-1"]).unwrap();
     wait_until("it knows", || a.status()["offline_reason"].to_string().contains("revoked"));
-    a.shell("mkdir p/new; echo one > p/new/cut; echo two > p/new/cut; ln -s /etc p/link");
     clip[..4].copy_from_slice(b"edit");
 
     let folder = studio.scratch().join("rescued");

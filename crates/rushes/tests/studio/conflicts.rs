@@ -16,6 +16,12 @@ fn save_all(workstation: &Workstation, content: &str) {
     }
 }
 
+fn save_all_outdated(workstation: &Workstation, content: &str) {
+    for (style, file) in by_style("p") {
+        save_outdated(style, |style| style.save(&workstation.path(&file), content.as_bytes()));
+    }
+}
+
 fn assert_all_conflict(a: &Workstation, b: &Workstation, current: &str, side: &str) {
     converge(a, b);
     by_style("p").for_each(|(_, file)| assert_conflict(&[a, b], &file, current, &[side]));
@@ -91,7 +97,14 @@ fn c1_two_online_saves_at_once_never_overwrite_each_other() {
         let saves = [(&a, "ann"), (&b, "bob")].map(|(workstation, who)| {
             let (mut editor, path) = (studio.program(), workstation.path(&file));
             editor.read(&path).unwrap();
-            move || editor.save(&path, who, style).unwrap()
+            // The other's save may arrive before this one has opened the file.
+            move || match editor.save(&path, who, style) {
+                Err(error) if style == SaveStyle::InPlace => {
+                    assert_eq!(error.raw_os_error(), Some(libc::ESTALE));
+                    editor.save(&path, who, SaveStyle::Truncate).unwrap()
+                }
+                saved => saved.unwrap(),
+            }
         });
         std::thread::scope(|scope| saves.into_iter().for_each(|save| drop(scope.spawn(save))));
         converge(&a, &b);
@@ -105,8 +118,12 @@ fn c1_two_online_saves_at_once_never_overwrite_each_other() {
     }
 }
 
-/// An editor on A loads every file, B saves them, and the editor saves after `meanwhile`.
-fn load_then_save(meanwhile: impl Fn(&mut Program, &str)) -> (Studio, Workstation, Workstation) {
+/// An editor on A loads every file, B saves them, and the editor saves after `meanwhile`, which
+/// may leave it outdated.
+fn load_then_save(
+    is_outdated: bool,
+    meanwhile: impl Fn(&mut Program, &str),
+) -> (Studio, Workstation, Workstation) {
     let (studio, a, b) = pair();
     let mut editor = studio.program();
     by_style("p").for_each(|(_, file)| drop(editor.read(a.path(file)).unwrap()));
@@ -114,7 +131,8 @@ fn load_then_save(meanwhile: impl Fn(&mut Program, &str)) -> (Studio, Workstatio
     sync(&b, &a);
     for (style, file) in by_style("p") {
         meanwhile(&mut editor, a.path(&file).to_str().unwrap());
-        editor.save(a.path(file), "ann", style).unwrap();
+        let mut save = |style| editor.save(a.path(&file), "ann", style);
+        if is_outdated { save_outdated(style, save) } else { save(style).unwrap() }
     }
     (studio, a, b)
 }
@@ -122,7 +140,7 @@ fn load_then_save(meanwhile: impl Fn(&mut Program, &str)) -> (Studio, Workstatio
 #[test]
 fn c2_a_program_saves_on_the_version_that_it_loaded() {
     let (_studio, a, b) =
-        load_then_save(|_, path| assert_eq!(fs::metadata(path).unwrap().len(), 3));
+        load_then_save(true, |_, path| assert_eq!(fs::metadata(path).unwrap().len(), 3));
     assert_all_conflict(&a, &b, "bob", "ann");
 }
 
@@ -139,17 +157,18 @@ fn c2_opening_to_read_and_write_is_not_reading() {
         if reads {
             editor.read_at(handle, 0, 5).unwrap();
         }
-        editor.write_at(handle, 0, "ann").unwrap();
+        let refusal = editor.write_at(handle, 0, "ann").err().and_then(|it| it.raw_os_error());
+        assert_eq!(refusal, (!reads).then_some(libc::ESTALE));
         editor.close(handle).unwrap();
     }
     converge(&a, &b);
-    assert_conflict(&[&a, &b], "p/blind/f", "bob's", &["ann's"]);
+    assert_eq!(story(&b, "p/blind/f"), ["v1", "bob's"]);
     assert_eq!(story(&b, "p/reads/f"), ["v1", "bob's", "ann's"]);
 }
 
 #[test]
 fn c3_reads_by_other_processes_and_by_children_do_not_count() {
-    let (_studio, a, b) = load_then_save(|editor, path| {
+    let (_studio, a, b) = load_then_save(true, |editor, path| {
         assert_eq!(fs::read(path).unwrap(), b"bob");
         assert_eq!(editor.run(&["cat", path]).unwrap(), b"bob");
     });
@@ -159,7 +178,7 @@ fn c3_reads_by_other_processes_and_by_children_do_not_count() {
 #[test]
 fn c4_a_program_that_loads_again_makes_a_new_version() {
     let (_studio, a, b) =
-        load_then_save(|editor, path| assert_eq!(editor.read(path).unwrap(), b"bob"));
+        load_then_save(false, |editor, path| assert_eq!(editor.read(path).unwrap(), b"bob"));
     sync(&a, &b);
     by_style("p").for_each(|(_, file)| assert_eq!(story(&b, &file), ["v1", "bob", "ann"]));
     assert_no_conflicts(&[&a, &b]);
@@ -475,7 +494,7 @@ fn c16_going_back_to_the_old_content_does_not_make_the_old_base_current() {
         fs::File::open(b.path(file)).unwrap().set_modified(time).unwrap();
     }
     sync(&b, &a);
-    save_all(&a, "ann");
+    save_all_outdated(&a, "ann");
     assert_all_conflict(&a, &b, "v1", "ann");
 }
 
@@ -486,7 +505,7 @@ fn c16_restoring_the_old_version_does_not_make_the_old_base_current() {
     b.sync();
     by_style("p").for_each(|(_, file)| _ = b.rushes(&["restore", &file, "--version", "1"]));
     sync(&b, &a);
-    save_all(&a, "ann");
+    save_all_outdated(&a, "ann");
     assert_all_conflict(&a, &b, "v1", "ann");
 }
 
@@ -495,7 +514,7 @@ fn c17_of_two_resolves_at_once_one_decides_and_every_side_stays_in_history() {
     let (_studio, a, b) = pair();
     save_all(&b, "bob");
     sync(&b, &a);
-    save_all(&a, "ann");
+    save_all_outdated(&a, "ann");
     converge(&a, &b);
     for (_, file) in by_style("p") {
         let resolves = [(&a, "mine"), (&b, "current")].map(|(workstation, keep)| {

@@ -1,7 +1,7 @@
 //! Which deaths and refused writes cut a save short, and which do not.
 
 mod closes;
-mod inspection;
+pub mod inspection;
 
 use std::fs::{self, File};
 

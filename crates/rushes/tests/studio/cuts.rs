@@ -10,13 +10,17 @@ use crate::support::*;
 const FRAME_COUNT: u32 = 750;
 
 fn renders_offline_from_a_part(format: Format, written_as: &str) {
+    renders_offline_with(format, written_as, &[]);
+}
+
+fn renders_offline_with(format: Format, written_as: &str, options: &[&str]) {
     let (studio, desk, author) = Studio::pair();
     let folder = "film/Día 1";
     format.make(&author.path(folder), "384x216", FRAME_COUNT, 1).unwrap();
     let shots = [149..163, 300..311, 555..556, 740..750].map(|frames| Shot { format, frames });
     author.write("film/edit/cut.otio", timeline(&shots, written_as, FRAME_COUNT));
     sync(&author, &desk);
-    desk.rushes(&["pin", "--cut", "film/edit/cut.otio"]);
+    desk.rushes(&[&["pin", "--cut", "film/edit/cut.otio"], options].concat());
     let whole_bytes = fs::metadata(author.path(folder).join(format.file_name())).unwrap().len();
     let kept_bytes = desk.status()["cache_bytes"].as_u64().unwrap();
     assert!(kept_bytes < whole_bytes / 2, "{kept_bytes} of {whole_bytes}");
@@ -49,7 +53,11 @@ fn h264_cut_on_windows_renders_offline() {
 
 #[test]
 fn dnxhr_cut_on_a_share_of_its_project_renders_offline() {
-    renders_offline_from_a_part(Format::Dnxhr, r"\\gateway\show\Día 1\");
+    renders_offline_with(
+        Format::Dnxhr,
+        r"\\gateway\show\Día 1\",
+        &["--map", r"\\gateway\show=film"],
+    );
 }
 
 #[test]
@@ -204,6 +212,13 @@ fn media_pinned(desk: &Workstation, timeline: String) -> u64 {
     desk.json(&["pin", "--cut", "film/cut.xml"])["files"].as_u64().unwrap() - 1
 }
 
+/// As [`media_pinned`], for a cut that is refused for that `doubt` until it is accepted.
+fn media_accepted(desk: &Workstation, timeline: String, doubt: &str) -> u64 {
+    let error = refusal_of(desk, timeline);
+    assert!(error.contains(doubt) && !error.contains("cannot be found"), "{error}");
+    desk.json(&["pin", "--cut", "film/cut.xml", "--accept", "film"])["files"].as_u64().unwrap() - 1
+}
+
 fn refusal_of(desk: &Workstation, timeline: String) -> String {
     desk.write("film/cut.xml", timeline);
     desk.rushes_fails(&["pin", "--cut", "film/cut.xml"])
@@ -238,7 +253,8 @@ fn t58_a_namesake_of_media_in_an_unknown_folder_is_not_called_ready() {
     let from = |folder| xml(&[("A001.wav", 0..9)]).replace("file:///mnt/film/", folder);
     desk.write("film/day1/A001.wav", "sound");
     for mount in ["/Volumes/X/", r"\\gateway\show\", r"R:\", "file://localhost/R%3a/"] {
-        assert_eq!(media_pinned(&desk, from(mount).replace("A001", "day1/A001")), 1);
+        let cut = from(mount).replace("A001", "day1/A001");
+        assert_eq!(media_accepted(&desk, cut, "may be another"), 1);
         assert!(refusal_of(&desk, from(mount)).contains("may be another"));
     }
     for folder in ["/Volumes/X/day2/", r"\\gateway\show\day2\", r"R:\secret\"] {
@@ -265,7 +281,10 @@ fn t59_frames_that_a_render_has_not_reached_are_missing_and_stills_lack_none() {
     }
     write_numbered(&desk, "logo_v00*.png", 1..3);
     let others = xml(&[("IMG_1001.jpg", 9..30), ("A1001.wav", 0..30), ("logo_v001.png", 9..30)]);
-    assert_eq!(media_pinned(&desk, others.clone()), 3);
+    let error = refusal_of(&desk, without_lengths(others.clone()));
+    assert_eq!(error.matches("(a still, or frames").count(), 2, "{error}");
+    assert!(!error.contains("cannot be found") && !error.contains("A1001"), "{error}");
+    assert_eq!(media_accepted(&desk, others.clone(), "a still, or frames"), 3);
     assert_eq!(media_pinned(&desk, without_lengths(others)), 3);
 }
 
@@ -273,7 +292,8 @@ fn t59_frames_that_a_render_has_not_reached_are_missing_and_stills_lack_none() {
 fn d111_frames_are_found_whatever_their_numbers_and_whatever_the_clip_counts_from() {
     let (_studio, desk, _) = Studio::pair();
     write_numbered(&desk, "a_*.jpg", 1001..1041);
-    assert_eq!(media_pinned(&desk, without_lengths(xml(&[("a_1001.jpg", 86_420..86_425)]))), 40);
+    let by_timecode = without_lengths(xml(&[("a_1001.jpg", 86_420..86_425)]));
+    assert_eq!(media_accepted(&desk, by_timecode, "a still, or frames"), 40);
     write_numbered(&desk, "b.20270109*.dpx", 1001..1041);
     assert_eq!(media_pinned(&desk, xml(&[("b.202701091001.dpx", 0..40)])), 40);
     for number in -10_i32..30 {
@@ -323,18 +343,64 @@ fn d111_a_file_that_the_timeline_never_defines_is_missing() {
 }
 
 #[test]
-fn known_bug_t58_a_namesake_in_a_namesake_of_another_shares_folder_is_called_ready() {
-    let (_studio, desk, _) = Studio::pair();
-    desk.write("film/day1/A001.wav", "sound");
-    let cut = xml(&[("day1/A001.wav", 0..9)]).replace("file:///mnt/film/", "/Volumes/another/");
-    assert_eq!(media_pinned(&desk, cut), 1);
+fn t58_another_machines_share_is_doubted_until_it_is_mapped_and_its_map_is_remembered() {
+    let (studio, desk, author) = Studio::pair();
+    author.write("film/day1/A001.wav", random_bytes(1, MIB));
+    author.write("sound/day1/A001.wav", random_bytes(2, MIB));
+    let from = |mount| xml(&[("day1/A001.wav", 0..9)]).replace("file:///mnt/film/", mount);
+    author.write("advert/cut.xml", from("/Volumes/another/"));
+    sync(&author, &desk);
+    let error = refusal_of(&desk, from("/Volumes/another/"));
+    assert!(error.contains("/film/day1/A001.wav (taken for /Volumes/another/day1/"), "{error}");
+    let maps = ["--map", "/Volumes/another=sound", "--map", r"R:\=sound"];
+    desk.rushes(&[&["pin", "--cut", "film/cut.xml"][..], &maps].concat());
+
+    studio.go_offline(&desk);
+    studio.crash_and_restart(&desk.name);
+    wait_for_state(&desk, "pins", "ready, ");
+    assert!(desk.read("sound/day1/A001.wav") == random_bytes(2, MIB));
+    studio.go_online(&desk);
+    for mount in ["file:///volumes/Another/", "file://localhost/R%3a/", "r:/"] {
+        assert_eq!(media_pinned(&desk, from(mount)), 1, "{mount}");
+    }
+    assert!(refusal_of(&desk, from(r"S:\")).contains("may be another"));
+    assert!(desk.rushes_fails(&["pin", "--cut", "advert/cut.xml"]).contains("cannot be found"));
+    desk.write("film/cut.xml", from("/Volumes/another/"));
+    let error = desk.rushes_fails(&["pin", "--cut", "film/cut.xml", "--map", "/Volumes/another="]);
+    assert!(error.contains("may be another"), "{error}");
 }
 
 #[test]
-fn known_bug_t59_frames_named_as_photographs_that_stop_short_of_their_clip_are_called_ready() {
-    let (_studio, desk, _) = Studio::pair();
-    write_numbered(&desk, "IMG_*.jpg", 1001..1006);
-    assert_eq!(media_pinned(&desk, xml(&[("IMG_1001.jpg", 7..9)])), 1);
+fn t58_an_order_carries_its_maps_and_acceptances_to_the_offices_other_desks() {
+    let studio = Studio::with_offices(&[("soho", 2)]);
+    let [asker, desk] = ["soho-1", "soho-2"].map(|name| studio.workstation(name));
+    asker.write("sound/a.wav", "sound");
+    asker.write("sound/IMG_1001.jpg", "still");
+    let cut = xml(&[("a.wav", 0..9), ("IMG_1001.jpg", 7..9)]);
+    asker.write("film/cut.xml", cut.replace("/mnt/film/", "/Volumes/x/"));
+    let warm = ["warm", "--cut", "film/cut.xml"];
+    asker.rushes(&[&warm[..], &["--map", "/Volumes/x=sound", "--accept", "sound"]].concat());
+    desk.sync();
+    assert_eq!(desk.json(&warm)["files"], 3);
+    assert!(desk.rushes_fails(&["pin", "--cut", "film/cut.xml"]).contains("cannot be found"));
+}
+
+#[test]
+fn t59_photographs_that_stop_short_of_their_clip_are_pinned_and_doubted_until_each_is_accepted() {
+    let (studio, desk, author) = Studio::pair();
+    write_numbered(&author, "IMG_*.jpg", 1001..1006);
+    author.write("film/DSC_2001.jpg", random_bytes(1, MIB));
+    sync(&author, &desk);
+    let (one, other) = (("IMG_1001.jpg", 7..9), ("DSC_2001.jpg", 7..9));
+    assert_eq!(media_accepted(&desk, xml(std::slice::from_ref(&one)), "IMG_1001.jpg (a still"), 1);
+    studio.crash_and_restart(&desk.name);
+    desk.read("film/cut.xml");
+    let error = refusal_of(&desk, xml(&[one, other]));
+    assert!(error.contains("DSC_2001") && !error.contains("IMG_1001"), "{error}");
+    desk.rushes_fails(&["pin", "--cut", "film/cut.xml", "--accept", "film/IMG_1001.jpg"]);
+    studio.go_offline(&desk);
+    assert!(desk.read("film/DSC_2001.jpg") == random_bytes(1, MIB));
+    desk.rushes(&["pin", "--cut", "film/cut.xml", "--accept", "film/DSC_2001.jpg"]);
 }
 
 #[test]
@@ -360,13 +426,13 @@ fn d92_a_clip_on_a_cameras_card_is_taken_with_whatever_the_card_may_link_to_it()
     parts.iter().for_each(|it| author.write(it, it));
     author.write("film/xf/CONTENTS/CLIPS001/AA02/AA0201.MXF", "another clip");
     sync(&author, &desk);
-    assert_eq!(media_pinned(&desk, xml(&cards.map(|it| (it[0], 0..9)))), 8);
+    assert_eq!(media_accepted(&desk, xml(&cards.map(|it| (it[0], 0..9))), "another card"), 8);
     studio.go_offline(&desk);
     parts.iter().for_each(|it| assert_eq!(desk.text(it), *it));
 }
 
 #[test]
-fn known_bug_d92_a_clip_that_goes_on_to_another_card_is_called_ready_with_its_first_part() {
+fn d92_a_clip_that_may_go_on_to_another_card_is_pinned_and_doubted() {
     let (studio, desk, author) = Studio::pair();
     let parts = ["one/CONTENTS/VIDEO/0001AB.MXF", "two/CONTENTS/VIDEO/0002CD.MXF"];
     parts.iter().for_each(|it| author.write(format!("film/{it}"), it));
@@ -374,8 +440,56 @@ fn known_bug_d92_a_clip_that_goes_on_to_another_card_is_called_ready_with_its_fi
     let record = format!("<P2Main><ClipContent><Relation>{link}</Relation></ClipContent></P2Main>");
     author.write("film/one/CONTENTS/CLIP/0001AB.XML", record);
     sync(&author, &desk);
-    assert_eq!(media_pinned(&desk, xml(&[(parts[0], 0..9)])), 2);
+    let error = refusal_of(&desk, xml(&[(parts[0], 0..9)]));
+    assert!(error.contains("0001AB.MXF (its clip may go on to another card)"), "{error}");
     studio.go_offline(&desk);
     assert_eq!(desk.text(format!("film/{}", parts[0])), parts[0]);
-    assert_eq!(errno(fs::read(desk.path("film").join(parts[1]))), libc::EIO);
+}
+
+#[test]
+fn d92_a_first_part_that_was_copied_out_of_its_card_is_doubted_if_its_clip_plays_on() {
+    let (_studio, desk, _) = Studio::pair();
+    let format = Format::Atom;
+    format.make(&desk.path("film"), "384x216", 20, 1).unwrap();
+    let cut = |frames| timeline(&[Shot { format, frames }], "/film/", 100);
+    assert_eq!(media_pinned(&desk, cut(10..20)), 1);
+    for frames in [10..30, 50..60] {
+        let error = refusal_of(&desk, cut(frames));
+        assert!(error.contains("its clip's times are not all in it"), "{error}");
+    }
+}
+
+#[test]
+fn t58_a_folder_named_like_a_project_is_doubted_if_another_file_matches_too() {
+    let (studio, desk, author) = Studio::pair();
+    let mixes = ["film/sound/mix.wav", "sound/mix.wav"];
+    for path in mixes.into_iter().chain(["film/mix.wav", "sound/only.wav", "film/only.wav"]) {
+        author.write(path, path.repeat(20_000));
+    }
+    sync(&author, &desk);
+    let from = |mount: &str| xml(&[("sound/mix.wav", 0..9)]).replace("file:///mnt/film", mount);
+    let assert_both_doubted = |mount: &str| {
+        let error = refusal_of(&desk, from(mount));
+        for mix in mixes {
+            assert!(error.contains(&format!(" /{mix} (taken for {mount}/sound/")), "{error}");
+        }
+    };
+    assert_both_doubted("/Volumes/show");
+    studio.go_offline(&desk);
+    mixes.iter().for_each(|it| assert!(desk.text(it) == it.repeat(20_000), "{it}"));
+    studio.go_online(&desk);
+    desk.sync();
+    assert_eq!(
+        desk.json(&["pin", "--cut", "film/cut.xml", "--map", "/Volumes/show=film"])["files"],
+        2
+    );
+
+    assert_both_doubted("/Volumes/film");
+    let accepting = ["pin", "--cut", "film/cut.xml", "--accept", mixes[0], "--accept", mixes[1]];
+    assert_eq!(desk.json(&accepting)["files"], 3);
+
+    let own_mount = desk.path("film").display().to_string();
+    for cut in [from(&own_mount), from("."), from("/Volumes/x").replace("mix", "only")] {
+        assert_eq!(media_pinned(&desk, cut), 1);
+    }
 }

@@ -144,6 +144,7 @@ fn a_revoked_machine_is_refused_by_the_hub_the_store_and_its_peers() {
     studio.start(&["soho-2"]).unwrap();
     revoked.sync();
     assert_eq!(names_in(revoked.path("film")), ["reel"]);
+    let mut open = fs::File::create(revoked.path("film/smuggled")).unwrap();
 
     studio.administer(&["admin", "revoke", "soho-2"]).unwrap();
     revoked.wait_for_status("online", false);
@@ -158,15 +159,34 @@ fn a_revoked_machine_is_refused_by_the_hub_the_store_and_its_peers() {
     }
     assert!(fs::read(revoked.path("film/reel")).is_err());
 
-    revoked.write("film/smuggled", "x");
+    std::io::Write::write_all(&mut open, b"x").unwrap();
+    drop(open);
     assert_eq!(revoked.status()["queued"], 1);
-    assert_eq!(revoked.text("film/smuggled"), "x");
     a.sync();
     assert_eq!(names_in(a.path("film")), ["reel"]);
 
     studio.stop(&["soho-2"]).unwrap();
     succeed(rushes(&["export-queue", "--data"]).arg(&revoked.data).arg(studio.scratch()));
     assert_eq!(fs::read(studio.scratch().join("film/smuggled")).unwrap(), b"x");
+}
+
+#[test]
+fn x6_a_workstation_that_has_stopped_is_shown_with_the_queue_that_it_had_left() {
+    let (studio, a, _) = Studio::pair();
+    let shows = |count: u64| {
+        let is_shown = |it: &Value| it["name"] == *a.name && it["queued"] == count;
+        wait_until("the hub shows its queue", || {
+            admin_report(&studio, "machines").iter().any(is_shown)
+        });
+    };
+    share(&a, &a, ["p/first"]);
+    studio.pause(&["store-1"]).unwrap();
+    a.write("p/frame", "x");
+    shows(1);
+    studio.resume(&["store-1"]).unwrap();
+    a.sync();
+    studio.stop(&[&a.name]).unwrap();
+    shows(0);
 }
 
 #[test]
@@ -280,6 +300,7 @@ fn a38_a_laptop_that_joins_again_for_another_user_has_none_of_the_last_ones_file
     studio.administer(&["admin", "revoke", &b.name]).unwrap();
     let (token, node) = (invite(&studio, &["--user", "temp"]), studio.node(&b.name).unwrap());
     let listen = format!("--listen={}", node.address);
+    ending::disown(&b);
     succeed(rushes(&["join", &token, "--name", &b.name, &listen, "--data"]).arg(&b.data));
     studio.administer(&["admin", "grant", "temp", "film", "viewer"]).unwrap();
     studio.stop(&["hub-1"]).unwrap();

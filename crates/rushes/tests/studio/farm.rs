@@ -54,18 +54,19 @@ fn c20_renderers_that_stay_open_take_turns_in_every_style() {
     frames().for_each(|(_, file)| assert_eq!(story(&a, &file), ["1", "2", "3", "4"], "{file}"));
 }
 
-/// Ann renders, `bob` replaces each frame, and Ann's renderer does `first` and renders again.
-fn assert_rerender_conflicts(
-    bob: impl Fn(&Studio, &Workstation, &str),
-    first: impl Fn(&mut Program, &Workstation, &str),
-) {
+/// Ann renders, `bob` replaces each frame, and Ann's renderer renders again.
+fn assert_rerender_conflicts(bob: impl Fn(&Studio, &Workstation, &str), has_read: bool) {
     let (studio, a, b) = pair_with_empty_folders();
     let mut renderer = studio.program_named("ffmpeg");
     save_frames(&mut renderer, &a, &b, "first");
-    frames().for_each(|(_, file)| first(&mut renderer, &a, &file));
+    frames().filter(|_| has_read).for_each(|(_, file)| drop(renderer.read(a.path(file)).unwrap()));
     frames().for_each(|(_, file)| bob(&studio, &b, &file));
     converge(&b, &a);
-    save_frames(&mut renderer, &a, &b, "again");
+    for (style, file) in frames() {
+        let mut save = |style| renderer.save(a.path(&file), "again", style);
+        if has_read { save_outdated(style, save) } else { save(style).unwrap() }
+    }
+    converge(&a, &b);
     frames().for_each(|(_, file)| assert_conflict(&[&a, &b], &file, "bob", &["again"]));
 }
 
@@ -75,7 +76,7 @@ fn render(studio: &Studio, on: &Workstation, file: &str) {
 
 #[test]
 fn c20_a_render_conflicts_with_a_painted_frame() {
-    assert_rerender_conflicts(|_, b, file| b.write(file, "bob"), |_, _, _| ());
+    assert_rerender_conflicts(|_, b, file| b.write(file, "bob"), false);
 }
 
 #[test]
@@ -85,14 +86,12 @@ fn c20_a_render_conflicts_with_a_render_that_was_moved_there() {
         render(studio, b, &take);
         b.shell(&format!("rm {file}; {RUSHES} sync .; mv {take} {file}"));
     };
-    assert_rerender_conflicts(render_and_move, |_, _, _| ());
+    assert_rerender_conflicts(render_and_move, false);
 }
 
 #[test]
 fn c20_a_renderer_that_read_the_frame_conflicts_like_any_program() {
-    assert_rerender_conflicts(render, |renderer, a, file| {
-        drop(renderer.read(a.path(file)).unwrap())
-    });
+    assert_rerender_conflicts(render, true);
 }
 
 #[test]

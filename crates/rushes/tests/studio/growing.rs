@@ -533,8 +533,18 @@ fn w110_once_it_is_synced_it_can_be_renamed_over_another() {
 }
 
 #[test]
-fn known_bug_w110_a_gap_before_the_last_synced_byte_is_followed_as_zeros() {
-    let (_studio, a, b) = live_pair();
+fn limit_w110_a_gap_before_the_last_synced_byte_is_followed_as_zeros_as_on_a_local_disk() {
+    let (studio, a, b) = live_pair();
+    let local = studio.scratch().join("feed");
+    let mut writer = std::fs::File::create(&local).unwrap();
+    let (mut follower, mut seen) = (std::fs::File::open(&local).unwrap(), Vec::new());
+    writer.write_all_at(b"index", 5).unwrap();
+    writer.sync_all().unwrap();
+    std::io::Read::read_to_end(&mut follower, &mut seen).unwrap();
+    writer.write_all(b"frame").unwrap();
+    std::io::Read::read_to_end(&mut follower, &mut seen).unwrap();
+    assert_eq!([std::fs::read(&local).unwrap(), seen], [b"frameindex", b"\0\0\0\0\0index"]);
+
     let mut feed = Feed::start(&a, &b);
     let gap = feed.written.len();
     feed.writer.write_all_at(b"index", gap as u64 + 5).unwrap();

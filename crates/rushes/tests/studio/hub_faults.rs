@@ -13,6 +13,7 @@ use crate::support::*;
 
 const HUBS: [&str; 3] = ["hub-1", "hub-2", "hub-3"];
 pub const ALONE: [&str; 3] = ["override", "--alone", "--others-are-gone"];
+const UNVOUCHED: &str = "only the bucket can show that it is up to date";
 /// Longer than an election and a commit, so a hub that was going to resume would have.
 const SEVERAL_ELECTIONS: Duration = Duration::from_secs(4);
 
@@ -124,12 +125,29 @@ fn wait_for_voters(studio: &Studio, voters: &[&str]) {
 /// A restarted replica counts towards a majority only once it has been let back in.
 #[track_caller]
 pub fn start_and_wait(studio: &Studio, hub: &str) {
+    start_until_logged(studio, hub, "serves clients");
+}
+
+/// With no store up, it gets as far as serving stores.
+#[track_caller]
+pub fn start_without_bucket(studio: &Studio, hub: &str) {
+    start_until_logged(studio, hub, UNVOUCHED);
+}
+
+#[track_caller]
+fn start_until_logged(studio: &Studio, hub: &str, words: &str) {
     let log = studio.node(hub).unwrap().log;
-    let starts =
-        || std::fs::read_to_string(&log).unwrap_or_default().matches("serves clients").count();
+    let starts = || std::fs::read_to_string(&log).unwrap_or_default().matches(words).count();
     let before = starts();
     studio.start(&[hub]).unwrap();
-    wait_until(&format!("{hub} serves clients"), || starts() > before);
+    wait_until(&format!("{hub} logs {words:?}"), || starts() > before);
+}
+
+#[track_caller]
+pub fn wait_until_turned_away(desk: &Workstation) {
+    wait_until("it hears that the hub waits for the bucket", || {
+        desk.status()["offline_reason"].to_string().contains(UNVOUCHED)
+    });
 }
 
 #[test]

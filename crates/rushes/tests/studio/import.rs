@@ -130,3 +130,33 @@ fn n4_a_file_that_would_stay_on_the_workstation_is_never_counted_as_imported() {
     make(&source, "echo unsaved > .notes.swp");
     assert!(a.rushes_fails(&import).contains("1 item not imported"));
 }
+
+#[test]
+fn x3_what_others_could_not_read_is_left_out_and_named_unless_it_is_asked_for() {
+    let (studio, a, b) = Studio::pair();
+    let source = studio.scratch();
+    // The access list lets everyone read but user 1001.
+    let denial = "0x0200000001000600ffffffff02000000e903000004000400ffffffff10000400ffffffff20000400ffffffff";
+    make(
+        &source,
+        &format!(
+            "mkdir own team; echo 1 | tee open own/pay team/bid secret listed .DS_Store DONE
+             chmod 700 own; chmod 750 team; chmod 600 secret .DS_Store; ln -s secret link
+             setfattr -n system.posix_acl_access -v {denial} listed"
+        ),
+    );
+    let from = source.to_str().unwrap();
+    let output = rushes(&["import", from, "--json"]).arg(a.path("show")).output().unwrap();
+    let report: serde_json::Value = serde_json::from_slice(&output.stdout).unwrap();
+    let named = Vec::from_iter(report["problems"].as_array().unwrap().iter().map(|it| &it["path"]));
+    let private = ["listed", "own", "secret", "team", "DONE"].map(|it| source.join(it));
+    assert_eq!((output.status.success(), json!(named)), (false, json!(private)));
+    let error = a.rushes_fails(&["import", &format!("{from}/own"), "show/own"]);
+    assert!(error.contains("--include-private"), "{error}");
+    sync(&a, &b);
+    assert_eq!(names_in(b.path("show")), ["link", "open"]);
+
+    assert_eq!(a.json(&["import", from, "show", "--include-private"])["imported"], 5);
+    b.sync();
+    assert_eq!(b.text("show/own/pay"), "1\n");
+}

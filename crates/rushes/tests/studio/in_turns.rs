@@ -1,5 +1,5 @@
 //! Real programs take turns between two machines, each on the newest version. That is never a
-//! conflict, and nobody is warned where all of a file was read.
+//! conflict, and where all of a file was read, nobody gets more than a quiet notice.
 
 use crate::support::*;
 
@@ -27,10 +27,24 @@ fn notices(workstation: &Workstation) -> Vec<Value> {
     workstation.status()["notices"].as_array().unwrap().clone()
 }
 
-/// Each turn must have changed `file`.
+fn assert_silent(first: &str, turn: &str, file: &str) {
+    assert_turns(first, turn, file, false);
+}
+
+/// For turns in which one program reads, and another saves.
 fn assert_quiet(first: &str, turn: &str, file: &str) {
+    assert_turns(first, turn, file, true);
+}
+
+/// Each turn must have changed `file`.
+fn assert_turns(first: &str, turn: &str, file: &str, are_told_quietly: bool) {
     let (_studio, a, b) = take_turns(first, turn);
-    assert_eq!([notices(&a), notices(&b)].concat(), [] as [Value; 0]);
+    for workstation in [&a, &b] {
+        // Midnight would begin a second line.
+        let mut told = quietness(workstation);
+        told.dedup();
+        assert_eq!(told, vec![true; are_told_quietly.into()], "{:#?}", notices(workstation));
+    }
     let mut authors = Vec::from_iter(a.history(file).into_iter().map(|it| it["user"].clone()));
     authors.dedup();
     assert_eq!(authors.len(), 1 + TURNS);
@@ -79,15 +93,21 @@ fn vim_with_each_kind_of_backup() {
                 -c 'argdo 1d | w' -c q $2; }; vi backupcopy=no '*/large.nk'; \
                 vi backupcopy=yes sh1/comp.nk; vi 'backupcopy=yes backup' sh2/comp.nk; \
                 vi 'backupcopy=no backup' sh3/comp.nk";
-    assert_quiet(SHOTS, turn, "p/sh2/large.nk");
+    assert_silent(SHOTS, turn, "p/sh2/large.nk");
 }
 
 #[test]
 fn filters_that_edit_in_place() {
-    let turn = "sed -i.bak 1d */large.nk; sort -r sh1/comp.nk > new; mv new sh1/comp.nk; \
-                python3 -c 'import fileinput
+    let turn = "sed -i.bak 1d */large.nk; python3 -c 'import fileinput
 for line in fileinput.input(\"sh2/comp.nk\", inplace=True): print(line)'";
-    assert_quiet(SHOTS, turn, "p/sh2/comp.nk");
+    assert_silent(SHOTS, turn, "p/sh2/comp.nk");
+}
+
+#[test]
+fn a_filter_whose_output_is_moved_into_place() {
+    let turn = "sed 1d sh1/comp.nk > new; mv new sh1/comp.nk; \
+                sort -r sh2/comp.nk > new; mv new sh2/comp.nk";
+    assert_quiet(SHOTS, turn, "p/sh1/comp.nk");
 }
 
 #[test]
@@ -99,7 +119,7 @@ bpy.context.preferences.filepaths.save_version = 2; bpy.ops.mesh.primitive_cube_
         )
     };
     let first = blender("", "bpy.ops.wm.save_as_mainfile(filepath=os.path.abspath('x.blend'))");
-    assert_quiet(&first, &blender("x.blend", "bpy.ops.wm.save_mainfile()"), "p/x.blend");
+    assert_silent(&first, &blender("x.blend", "bpy.ops.wm.save_mainfile()"), "p/x.blend");
 }
 
 #[test]
@@ -108,7 +128,7 @@ fn git_in_one_working_tree() {
                  seq 20000 > f; git add f; git commit -qm 0";
     let turn = "git status -s; git checkout -qb b$TURN; sed -i 1d f; git commit -qam $TURN; \
                 git checkout -q HEAD~; git checkout -q b$TURN; git log --stat; git status -s";
-    assert_quiet(first, turn, "p/f");
+    assert_silent(first, turn, "p/f");
 }
 
 #[test]
@@ -117,7 +137,7 @@ fn sqlite_with_small_and_large_transactions() {
                  sqlite3 wal 'pragma journal_mode = wal; create table t(x)'";
     let turn = "for it in db db wal; do sqlite3 $it 'insert into t values (randomblob(9999))'; done; \
                 sqlite3 db 'delete from t where rowid = 2; vacuum'";
-    assert_quiet(first, turn, "p/db");
+    assert_silent(first, turn, "p/db");
 }
 
 fn movie() -> String {

@@ -1,7 +1,6 @@
 //! What counts as having loaded a colleague's version, by the calls that really reach a mount.
 
 use std::fs::{self, File, Permissions};
-use std::io::Write;
 use std::os::unix::fs::{FileExt, PermissionsExt};
 
 use nix::fcntl::PosixFadviseAdvice::POSIX_FADV_WILLNEED;
@@ -59,7 +58,7 @@ fn o5_an_open_a_peek_and_a_mapping_to_write_are_no_load() {
 
     let rewritten = edit("p/rewritten");
     rewritten.read_exact_at(&mut [0; 16], 0).unwrap();
-    version(b'a').chunks(1 << 16).for_each(|chunk| (&rewritten).write_all(chunk).unwrap());
+    assert_eq!(errno(rewritten.write_all_at(&version(b'a'), 0)), libc::ESTALE);
     drop(rewritten);
 
     let mapped = edit("p/mapped");
@@ -67,11 +66,12 @@ fn o5_an_open_a_peek_and_a_mapping_to_write_are_no_load() {
     mapped.sync_all().unwrap();
     drop(mapped);
     converge(&a, &b);
-    assert_eq!(conflicted(&b), ["mapped", "opened", "peeked", "rewritten"]);
+    assert_eq!(conflicted(&b), ["mapped", "opened", "peeked"]);
+    assert!(b.read("p/rewritten") == version(b'b'));
 }
 
 #[test]
-fn o5_a_load_counts_though_the_file_is_cached_and_a_peek_is_enough_for_a_part() {
+fn o5_a_load_counts_though_the_file_is_cached_and_under_a_lock_a_peek_is_enough_for_a_part() {
     let (_studio, a, b) = behind(&["p/cached", "p/database", "p/mapped"]);
     a.shell("head -c 100M p/* | wc -c");
     a.read("p/cached");
@@ -82,20 +82,24 @@ fn o5_a_load_counts_though_the_file_is_cached_and_a_peek_is_enough_for_a_part() 
     a.write("p/mapped", "ann");
 
     let database = File::options().read(true).write(true).open(a.path("p/database")).unwrap();
+    database.lock().unwrap();
     database.read_exact_at(&mut [0; 100], 0).unwrap();
     database.write_all_at(b"row", 4096).unwrap();
     drop(database);
     converge(&a, &b);
     assert_no_conflicts(&[&a, &b]);
-    assert_eq!(b.status()["notices"], json!([]));
+    let mut told = quietness(&b);
+    told.dedup();
+    assert_eq!(told, [true]);
 }
 
 #[test]
-fn o5_a_change_in_place_is_judged_by_how_much_it_replaces_unread() {
+fn o5_a_change_in_place_under_a_lock_is_judged_by_how_much_it_replaces_unread() {
     const CHUNK: usize = 1 << 16;
     let (_studio, a, b) = behind(&["p/body", "p/shorter", "p/streamed"]);
     let peeked = |file| {
         let file = File::options().read(true).write(true).open(a.path(file)).unwrap();
+        file.lock().unwrap();
         file.read_exact_at(&mut [0; 16], 0).unwrap();
         file
     };

@@ -139,13 +139,25 @@ for _ in range(50):
 }
 
 #[test]
-#[should_panic(expected = "both hold the folder's lock")]
-fn known_bug_w18_flock_on_a_folder_keeps_a_colleague_out() {
-    let (_studio, a, b) = Studio::pair();
+fn limit_w18_the_mount_cannot_tell_a_folder_that_is_locked_from_one_that_is_open() {
+    let (studio, a, b) = Studio::pair();
     share(&a, &b, ["p/f"]);
-    let [ann, bob] = [&a, &b].map(|it| File::open(it.path("p")).unwrap());
+    let [ann, beside, bob] = [&a, &a, &b].map(|it| File::open(it.path("p")).unwrap());
+    // A mount that is frozen answers nothing, so it has not been asked.
+    studio.pause(&[&a.name]).unwrap();
     ann.lock().unwrap();
-    assert!(bob.try_lock().is_err(), "both hold the folder's lock");
+    let is_kept_out = beside.try_lock().is_err();
+    studio.resume(&[&a.name]).unwrap();
+    assert!(is_kept_out && bob.try_lock().is_ok());
+
+    let saves = [(&a, "ann"), (&b, "bob")];
+    studio.go_offline(&b);
+    saves.iter().for_each(|(it, text)| it.write("p/new", text));
+    a.sync();
+    studio.go_online(&b);
+    wait_until("both are kept", || b.conflicts().len() == 1);
+    let side = b.conflicts()[0]["sides"][0]["file"].as_str().map(fs::read_to_string);
+    assert_eq!([b.text("p/new"), side.unwrap().unwrap()], ["ann", "bob"]);
 }
 
 #[test]

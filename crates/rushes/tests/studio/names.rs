@@ -123,6 +123,24 @@ fn n4_desktop_litter_stays_on_its_workstation() {
 }
 
 #[test]
+fn x5_whoever_copies_a_card_in_hears_which_of_its_files_stay_behind() {
+    let (_studio, a, _b) = Studio::pair();
+    let card = ["p/A001/Clips/Thumbs.db", "p/A001/desktop.ini"];
+    for name in card.iter().chain(&["p/A001/Clips/c001.mov", "p/A002/c001.mov", "p/.DS_Store"]) {
+        a.write(name, "bytes");
+    }
+    for command in ["sync --archived", "status"] {
+        let said = a.shell(&format!("{RUSHES} {command} p/A001 2>&1"));
+        let named = said.lines().filter_map(|it| it.strip_prefix("Never sent")?.split_once(": "));
+        let mut named = Vec::from_iter(named.map(|it| std::path::PathBuf::from(it.1)));
+        named.sort();
+        assert_eq!(named, card.map(|it| a.path(it)), "{said}");
+        assert!(!said.contains("Everything saved here"), "{said}");
+    }
+    assert_eq!(a.shell(&format!("{RUSHES} sync --archived p/A002 2>&1")), "");
+}
+
+#[test]
 fn n4_l8_the_names_of_litter_and_of_lock_files_are_settings() {
     let (studio, a, b) = Studio::pair();
     for workstation in [&a, &b] {

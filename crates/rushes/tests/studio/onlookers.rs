@@ -4,9 +4,9 @@ use crate::loading::conflicted;
 use crate::support::*;
 
 /// For each case Ann publishes `$L/$F`, Bob paints on it, and Ann runs that command before she
-/// publishes a new file of her own. Each of those must conflict.
-fn assert_no_load(cases: &[(&str, &str)]) {
-    let ((_studio, a, b), local) = (Studio::pair(), tempfile::tempdir().unwrap());
+/// publishes a new file of her own. Returns Bob's workstation.
+fn publish_after(cases: &[(&str, &str)]) -> (Studio, Workstation) {
+    let ((studio, a, b), local) = (Studio::pair(), tempfile::tempdir().unwrap());
     let run = |on: &Workstation, file: &str, command: &str| {
         on.shell(&format!("L={}; F={file}; {command}", local.path().display()));
     };
@@ -20,6 +20,11 @@ fn assert_no_load(cases: &[(&str, &str)]) {
         run(&a, file, &format!("{make} $L/$F; {look}; rsync -c $L/$F p/"));
     }
     converge(&a, &b);
+    (studio, b)
+}
+
+fn assert_no_load(cases: &[(&str, &str)]) {
+    let (_studio, b) = publish_after(cases);
     assert_eq!(conflicted(&b), Vec::from_iter(cases.iter().map(|it| it.0)));
 }
 
@@ -64,7 +69,8 @@ fn o136_a_copy_out_that_seems_only_to_look_still_sets_a_first_base() {
 }
 
 #[test]
-#[should_panic = "left: []"]
-fn known_bug_o138_nor_is_an_unlisted_program_that_a_file_manager_runs_for_a_thumbnail() {
-    assert_no_load(&[("f", "cp /usr/bin/find $L/nautilus; $L/nautilus p/$F -exec cksum {} +")]);
+fn o138_a_thumbnail_by_an_unlisted_program_buys_no_silence() {
+    let thumbnail = "cp /usr/bin/find $L/nautilus; $L/nautilus p/$F -exec cksum {} +";
+    let (_studio, b) = publish_after(&[("f", thumbnail)]);
+    assert_eq!((conflicted(&b), quietness(&b)), (vec![], vec![true]));
 }

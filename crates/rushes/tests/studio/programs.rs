@@ -120,9 +120,10 @@ fn check_round_trip_against(put_back: &str, interruption: &str) {
     put(&a, put_back);
     for (editor, other) in [(&a, &b), (&b, &a), (&a, &b)] {
         take(editor);
-        let content = put(editor, put_back);
+        fs::write(local.join("put.wav"), put(editor, put_back)).unwrap();
         sync(editor, other);
-        assert!(other.read("p/f.wav") == content);
+        // If this process read it, its children would save for a program that holds that version.
+        other.shell(&format!("cmp p/f.wav {}/put.wav", local.display()));
     }
     assert_no_conflicts(&[&a, &b]);
     assert_eq!((b.history("p/f.wav").len(), names_in(b.path("p"))), (4, vec!["f.wav".into()]));

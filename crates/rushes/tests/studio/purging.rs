@@ -15,6 +15,24 @@ use serde_json::json;
 use crate::collecting::{PLATE, Years, footage};
 use crate::support::*;
 
+impl Years {
+    /// Runs rounds, which have workstations report, until no purge is pending.
+    #[track_caller]
+    pub fn finish_purges(&self) {
+        wait_until("no purge is pending", || {
+            self.admin(&["collect"]);
+            self.admin(&["status"])["pending_purges"] == json!([])
+        });
+    }
+
+    /// It is refused until the hub has noticed that the machine has gone.
+    #[track_caller]
+    pub fn let_go(&self, arguments: &[&str]) {
+        let command = [&["admin", "let-go"], arguments].concat();
+        wait_until("it is let go", || self.studio.administer(&command).is_ok());
+    }
+}
+
 #[test]
 fn g4_a_purge_leaves_only_what_another_project_shares_and_holds_a_late_save() {
     let offices = Spec::new(&[("soho", 1), ("leith", 1), ("away", 1)]).offices;
@@ -61,8 +79,9 @@ fn g4_a_purge_leaves_only_what_another_project_shares_and_holds_a_late_save() {
     let old_backups = backups();
     assert!(state_has_it());
     let report = it.admin(&["purge", "film", "--now", "--yes"]);
-    assert!(report["purged"].is_string() && report["round"]["shared_blocks"] != 0, "{report}");
-    assert_eq!(it.bucket_mib(), 6);
+    assert!(report["erased"].is_string() && report["round"]["shared_blocks"] != 0, "{report}");
+    assert!(report["purged"].is_null() && report["pending"]["unheard"] == json!(["away-1"]));
+    assert_eq!(it.bucket_mib(), 18);
     assert_eq!(it.b.json(&["trash"]), json!([]));
     assert_eq!(it.b.json(&["snapshots"]), json!([]));
     it.b.rushes_fails(&["restore", "film"]);
@@ -76,6 +95,8 @@ fn g4_a_purge_leaves_only_what_another_project_shares_and_holds_a_late_save() {
     it.studio.go_online(&laptop);
     wait_until("its save is held", || laptop.status()["changes"].to_string().contains("purged"));
     assert_eq!(laptop.text("film/a/b/notes.txt"), "late");
+    it.finish_purges();
+    assert_eq!(it.bucket_mib(), 6);
     it.save(PLATE, 1);
     it.admin(&["verify"]);
     assert_eq!(names_in(it.a.path("film")), ["plate.mov"]);

@@ -109,6 +109,7 @@ fn a_mount_restarted_after_a_failed_sync_builds_only_on_what_its_disk_has() {
     file.write_all(b"RIFF").unwrap();
     // The queue knows of the draft before the disk fails.
     a.write("p/first", "v2");
+    studio.allow_death(&a.name, nix::sys::signal::SIGABRT);
     disk.fail();
     assert!(file.write_all(&random_bytes(1, 900_000)).and_then(|()| file.sync_all()).is_err());
     drop(file);

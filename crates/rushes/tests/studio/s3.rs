@@ -1,5 +1,6 @@
 //! R10: the store over a real S3 service, with the moods of one.
 
+mod deleting;
 mod half_broken;
 mod providers;
 

@@ -207,7 +207,7 @@ fn b4_a_workstation_whose_joining_was_lost_joins_again_with_its_queue() {
     studio.heal(&[&late.name]).unwrap();
     assert_told(&late, "rushes join");
     studio.kill(&[&late.name]).unwrap();
-    let invite = ["invite", "--office", "oslo", "--user", "ben", "--all-projects"];
+    let invite = ["invite", "--office", "oslo", "--user", &late.user, "--all-projects"];
     let (token, data) =
         (studio.administer(&invite).unwrap(), studio.node(&late.name).unwrap().data);
     succeed(rushes(&["join", token.trim(), "--data"]).arg(data));

@@ -25,7 +25,8 @@ fn a6_a_restore_gives_back_neither_a_machine_nor_a_right_with_nobody_left_to_tel
     studio.wipe(&["hub-1"]).unwrap();
     succeed(&mut restore(&studio, &key_file, &["--backup", written.split(' ').nth(2).unwrap()]));
     studio.kill(&["store-1"]).unwrap();
-    studio.start(&["hub-1", &a.name, &b.name]).unwrap();
+    _ = fs::remove_file(studio.node("store-1").unwrap().data.join("revocations"));
+    studio.start(&["hub-1", "store-1", &a.name, &b.name]).unwrap();
     assert!(!studio.administer(&["admin", "machines"]).unwrap().contains(&b.name));
     wait_until("it is refused", || is_revoked(&b));
     wait_until("the project has gone", || names_in(a.path("")).is_empty());
@@ -190,18 +191,36 @@ fn a25_a_folder_with_a_new_home_gets_back_in_by_breaking_its_own_reservation() {
     a.rushes(&["reserve", "film", "--for", "1h"]);
 }
 
+/// The revocation is in force, and the command fails because the bucket lacks it.
+#[track_caller]
+pub fn revoke_unrecorded(studio: &Studio, machine: &str) {
+    let hub = studio.node(&studio.leader().unwrap()).unwrap();
+    let said = fail(rushes(&["admin", "revoke", machine, "--data"]).arg(hub.data));
+    assert!(said.contains("no store has recorded this yet"), "{said}");
+    assert_eq!(studio.hub_status().unwrap()["unrecorded_revocation"], true);
+}
+
+/// What survives is the same, byte for byte, whether or not the revocation was made.
 #[test]
-#[should_panic(expected = "the hub has let it back in")]
-fn known_bug_a6_a_revocation_that_nobody_but_the_lost_hub_heard_of_holds() {
+fn limit_a6_a_revocation_that_only_the_lost_hub_had_is_lost_and_was_never_confirmed() {
     let (studio, a, b) = Studio::pair();
     let key_file = save_recovery_key(&studio, "hub-1");
     succeed(&mut hub_command(&studio, "hub-1", &["backup"]));
     studio.kill(&[&a.name, &b.name, "store-1"]).unwrap();
-    studio.administer(&["admin", "revoke", &b.name]).unwrap();
+    let survivors = || {
+        let disks = [&a.name, &b.name, "store-1"].map(|it| studio.node(it).unwrap().data);
+        let mut sums = std::process::Command::new("find");
+        sums.args(disks.iter().map(|it| it.parent().unwrap()));
+        succeed(sums.args(["-type", "f", "-size", "-9000k", "-exec", "cksum", "{}", "+"]))
+    };
+    let before = survivors();
+    revoke_unrecorded(&studio, &b.name);
+    assert!(before.contains("/v1/log/") && survivors() == before);
+
     studio.wipe(&["hub-1"]).unwrap();
     studio.start(&["store-1"]).unwrap();
     succeed(&mut restore(&studio, &key_file, &[]));
     studio.start(&["hub-1"]).unwrap();
-    let machines = studio.administer(&["admin", "machines"]).unwrap();
-    assert!(!machines.contains(&b.name), "the hub has let it back in");
+    assert!(studio.administer(&["admin", "machines"]).unwrap().contains(&b.name));
+    studio.administer(&["admin", "revoke", &b.name]).unwrap();
 }

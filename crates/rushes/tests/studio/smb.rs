@@ -1,11 +1,12 @@
 //! A mount shared through Samba, with the configuration that is shipped.
 
 mod clients;
+mod limits;
 
 use std::fs::{self, Permissions};
 use std::net::{Ipv4Addr, TcpListener, TcpStream};
 use std::os::unix::fs::PermissionsExt;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::process::{Child, Command};
 
 use crate::support::*;
@@ -32,11 +33,15 @@ impl Gateway {
         spec.mount_arguments.extend(options.iter().map(|it| (*it).into()));
         let studio = Studio::up(&spec);
         let (a, b) = (studio.workstation("soho-1"), studio.workstation("leith-1"));
-        for folder in a.mount.ancestors().skip(1).take_while(|path| path.starts_with(studio.dir()))
-        {
+        (Self::serve(&studio, &a, &a.mount, studio.scratch()), studio, a, b)
+    }
+
+    /// Shares `shared` from that machine, and keeps Samba's own files in `folder`.
+    fn serve(studio: &Studio, a: &Workstation, shared: &Path, folder: PathBuf) -> Gateway {
+        fs::create_dir_all(&folder).unwrap();
+        for folder in shared.ancestors().skip(1).take_while(|path| path.starts_with(studio.dir())) {
             fs::set_permissions(folder, Permissions::from_mode(0o755)).unwrap();
         }
-        let folder = studio.scratch();
         let port =
             TcpListener::bind((Ipv4Addr::LOCALHOST, 0)).unwrap().local_addr().unwrap().port();
         let state = [
@@ -53,7 +58,7 @@ impl Gateway {
              [global]\ninterfaces = 127.0.0.1\nbind interfaces only = yes\nsmb ports = {port}\n\
              disable netbios = yes\nmulticast dns register = no\nlog file = {}/smbd-debug.log\n{}",
             include_str!("../../../../packaging/smb.conf"),
-            a.mount.display(),
+            shared.display(),
             studio.logs().display(),
             state.concat(),
         );
@@ -72,7 +77,7 @@ impl Gateway {
         #[allow(clippy::zombie_processes)]
         studio.spawn_on(&studio.node(&a.name).unwrap(), &mut smbd, "smbd").unwrap();
         wait_until("smbd listens", || TcpStream::connect((Ipv4Addr::LOCALHOST, port)).is_ok());
-        (Gateway { folder, port }, studio, a, b)
+        Gateway { folder, port }
     }
 
     /// One connection, in which local names are in the gateway's scratch folder.
@@ -83,6 +88,14 @@ impl Gateway {
             .current_dir(&self.folder);
         client.args(["-p", &self.port.to_string(), "-U", &format!("{user}%{PASSWORD}")]);
         client
+    }
+
+    /// Of the folder's whole tree.
+    fn watch(&self, folder: &str) -> Watcher {
+        let (client, mut unbuffered) =
+            (self.client(ANN, &format!("notify {folder}")), Command::new("stdbuf"));
+        unbuffered.args(["-oL", "smbclient"]).args(client.get_args()).current_dir(&self.folder);
+        Watcher::start(&mut unbuffered)
     }
 
     #[track_caller]
@@ -441,9 +454,7 @@ fn w74_one_that_is_closed_behind_reads_commits_or_its_client_is_told() {
 fn r15_an_smb_client_is_notified_of_a_workstations_changes() {
     let (gateway, _studio, a, b) = Gateway::up();
     share(&b, &a, ["p/old"]);
-    let (client, mut unbuffered) = (gateway.client(ANN, "notify p"), Command::new("stdbuf"));
-    unbuffered.args(["-oL", "smbclient"]).args(client.get_args()).current_dir(&gateway.folder);
-    let watcher = Watcher::start(&mut unbuffered);
+    let watcher = gateway.watch("p");
     // It does not say when its watch has begun.
     wait_until("the client hears of a save", || {
         b.shell("date +%N >> p/old");

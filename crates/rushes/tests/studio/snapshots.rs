@@ -175,6 +175,28 @@ fn a40_a_moved_snapshot_does_not_show_what_stayed_in_a_closed_project() {
     assert_eq!(names_in(it.a.path(folder)), ["deals", "memo", "old", "plate"]);
 }
 
+#[test]
+fn t93_a_snapshot_that_is_partly_withheld_is_not_restored() {
+    let it = Years::up(|spec| spec);
+    it.a.shell(
+        "mkdir -p film closed/{reel/deep,whole}; echo x | tee closed/{reel/deep,whole}/memo",
+    );
+    for name in ["reel", "whole"] {
+        it.a.rushes(&["snapshot", &format!("closed/{name}"), "--name", name]);
+    }
+    let vendor = viewer_of_film(&it);
+    it.studio.administer(&["admin", "grant", &vendor.user, "film", "editor"]).unwrap();
+    it.a.shell("cd closed; mv reel/deep/memo .");
+    it.a.sync();
+    it.a.shell("cd closed; echo x > reel/deep/memo; echo y > whole/new; mv reel whole ../film/");
+    sync(&it.a, vendor);
+    let told = vendor.rushes_fails(&["restore", "film/reel", "--snapshot", "reel"]);
+    assert!(told.contains("a project that you may not see"), "{told}");
+    assert_eq!(names_in(vendor.path("film/reel/deep")), ["memo"]);
+    vendor.rushes(&["restore", "film/whole", "--snapshot", "whole"]);
+    assert_eq!(names_in(vendor.path("film/whole")), ["memo"]);
+}
+
 fn viewer_of_film(it: &Years) -> &Workstation {
     it.a.sync();
     it.studio.administer(&["admin", "grant", &it.b.user, "film", "viewer"]).unwrap();

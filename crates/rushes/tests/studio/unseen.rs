@@ -37,10 +37,13 @@ fn miss(program: &mut Program, on: &Workstation, file: &str) {
 
 /// Bob saves every file, Ann hears of it, and then her `editor` saves over each.
 #[track_caller]
-fn assert_saves_conflict(editor: &mut Program, a: &Workstation, b: &Workstation) {
+fn assert_saves_conflict(editor: &mut Program, has_loaded: bool, a: &Workstation, b: &Workstation) {
     by_style("p").for_each(|(_, file)| b.write(file, "bob"));
     sync(b, a);
-    by_style("p").for_each(|(style, file)| editor.save(a.path(file), "ann", style).unwrap());
+    for (style, file) in by_style("p") {
+        let mut save = |style| editor.save(a.path(&file), "ann", style);
+        if has_loaded { save_outdated(style, save) } else { save(style).unwrap() }
+    }
     converge(a, b);
     by_style("p").for_each(|(_, file)| assert_conflict(&[a, b], &file, "bob", &["ann"]));
 }
@@ -101,14 +104,14 @@ fn c19_a_program_that_found_no_file_conflicts_with_a_colleagues_new_one() {
     let (studio, a, b) = pair_with_empty_folders();
     let mut editor = studio.program();
     by_style("p").for_each(|(_, file)| miss(&mut editor, &a, &file));
-    assert_saves_conflict(&mut editor, &a, &b);
+    assert_saves_conflict(&mut editor, false, &a, &b);
 }
 
 #[test]
 fn c19_a_miss_binds_the_users_other_programs() {
     let (studio, a, b) = pair_with_empty_folders();
     by_style("p").for_each(|(_, file)| drop(a.shell(&format!("/usr/bin/test ! -e {file}"))));
-    assert_saves_conflict(&mut studio.program(), &a, &b);
+    assert_saves_conflict(&mut studio.program(), false, &a, &b);
 }
 
 #[test]
@@ -134,7 +137,7 @@ fn c19_a_program_that_found_no_folder_conflicts_with_a_file_in_a_colleagues_new_
     share(&b, &a, ["p/other"]);
     let mut editor = studio.program();
     by_style("p").for_each(|(_, file)| miss(&mut editor, &a, &file));
-    assert_saves_conflict(&mut editor, &a, &b);
+    assert_saves_conflict(&mut editor, false, &a, &b);
 }
 
 #[test]
@@ -180,7 +183,9 @@ fn c22_a_base_outlasts_a_scan_of_many_files() {
     (0..FRAMES).for_each(|n| fs::write(a.path(format!("p/scan/s.{n:05}.exr")), "x").unwrap());
     let found = a.shell("for pass in 1 2 3 4; do grep -rl x p/scan; done | wc -l");
     assert_eq!(found.trim(), (4 * FRAMES).to_string());
-    frames().for_each(|(style, file)| editor.save(a.path(file), "ann", style).unwrap());
+    for (style, file) in frames() {
+        save_outdated(style, |style| editor.save(a.path(&file), "ann", style));
+    }
     converge(&a, &b);
     frames().for_each(|(_, file)| assert_conflict(&[&a, &b], &file, "bob", &["ann"]));
 }
@@ -200,7 +205,7 @@ fn c22_a_base_travels_with_its_programs_rename_to_a_free_name_or_over_a_file() {
             b.write(&file, "bob");
             converge(&b, &a);
             editor.rename(a.path(&file), a.path(&renamed)).unwrap();
-            editor.save(a.path(&renamed), "ann", style).unwrap();
+            save_outdated(style, |style| editor.save(a.path(&renamed), "ann", style));
             converge(&a, &b);
             assert_conflict(&[&a, &b], &renamed, "bob", &["ann"]);
         }
@@ -216,6 +221,13 @@ fn c22_a_base_is_kept_at_a_name_that_looks_temporary_however_slow_the_save() {
         editor.read(a.path(&file)).unwrap();
         b.write(&file, "bob");
         converge(&b, &a);
+        let style = match style {
+            SaveStyle::InPlace => {
+                assert_eq!(errno(editor.save(a.path(&file), "ann", style)), libc::ESTALE);
+                SaveStyle::Truncate
+            }
+            other => other,
+        };
         let mut save = SlowSave::new(editor, &a.path(&file), "ann", style);
         while save.steps_left() > 0
             && names_in(a.path(folder_of(&file))).contains(&"mix.temp.wav".into())
@@ -239,7 +251,7 @@ fn assert_bases_outlast(replace: impl Fn(&Studio, &Workstation, &Workstation)) {
     share_by_style(&b, &a, "p");
     let mut editor = loaded_editor(&studio, &a);
     replace(&studio, &a, &b);
-    assert_saves_conflict(&mut editor, &a, &b);
+    assert_saves_conflict(&mut editor, true, &a, &b);
 }
 
 fn archive_folders(on: &Workstation, ending: &str) {
@@ -300,5 +312,5 @@ fn c22_a_base_outlasts_a_restore_of_the_hub_after_its_folder_has_merged() {
     a.sync();
     studio.go_online(&b);
     converge(&b, &a);
-    assert_saves_conflict(&mut editor, &a, &b);
+    assert_saves_conflict(&mut editor, true, &a, &b);
 }

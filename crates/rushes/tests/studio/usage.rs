@@ -42,7 +42,7 @@ fn usage_and_find_follow_saves_deletions_and_a_move_between_projects() {
 }
 
 #[test]
-fn known_bug_t72_a_restored_file_counts_as_current_and_as_history() {
+fn t72_a_restored_file_counts_once() {
     let (_studio, a, _) = Studio::pair();
     a.write("film/cut", [1; 100]);
     a.sync();
@@ -50,7 +50,7 @@ fn known_bug_t72_a_restored_file_counts_as_current_and_as_history() {
     a.sync();
     a.rushes(&["restore", "film/cut"]);
     let report = a.json(&["usage", "film"]);
-    assert_eq!([&report["current_bytes"], &report["history_bytes"]], [100, 100]);
+    assert_eq!([&report["current_bytes"], &report["history_bytes"]], [100, 0]);
 }
 
 #[test]

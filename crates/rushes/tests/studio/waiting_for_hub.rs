@@ -12,7 +12,11 @@ use rustix::process::{Pid, Signal, kill_process};
 use crate::support::*;
 
 fn pair(level: &str) -> (Studio, Workstation, Workstation) {
-    let mut spec = Studio::spec(&[("soho", 1), ("leith", 1)]);
+    pair_with_replicas(level, 1)
+}
+
+fn pair_with_replicas(level: &str, hubs: usize) -> (Studio, Workstation, Workstation) {
+    let mut spec = Spec { hubs, ..Studio::spec(&[("soho", 1), ("leith", 1)]) };
     spec.mount_arguments.push(format!("--wait-for-hub={level}"));
     let studio = Studio::up(&spec);
     let (a, b) = (studio.workstation("soho-1"), studio.workstation("leith-1"));
@@ -139,13 +143,32 @@ fn assert_waits(studio: &Studio, node: &Workstation, script: &str) {
 
 #[test]
 fn f3_opens_go_on_when_the_hub_is_there_but_cannot_answer() {
-    let (studio, a, b) = pair("all");
+    assert_opens_go_on_with_no_store(3, |studio, a| {
+        studio.kill(&[studio.leader().unwrap()]).unwrap();
+        studio.leader().unwrap();
+        a.wait_for_status("online", true);
+        let began = std::time::Instant::now();
+        succeed(Command::new("timeout").args(["50", "cat"]).arg(a.path("p/scene")));
+        assert!(began.elapsed() > Duration::from_secs(25), "the hub answered");
+        assert_eq!(a.status()["online"], true);
+    });
+}
+
+#[test]
+fn f3_and_when_it_has_restarted_and_answers_nobody() {
+    assert_opens_go_on_with_no_store(1, |studio, a| {
+        studio.crash_and_restart("hub-1");
+        a.wait_for_status("online", false);
+    });
+}
+
+fn assert_opens_go_on_with_no_store(hubs: usize, fault: impl FnOnce(&Studio, &Workstation)) {
+    let (studio, a, b) = pair_with_replicas("all", hubs);
     studio.kill(&["store-1"]).unwrap();
     let mut maker = Command::new("mkdir").arg(b.path("p/pending")).spawn().unwrap();
     b.wait_for_status("queued", 1);
     assert!(maker.wait().unwrap().success());
-    studio.crash_and_restart("hub-1");
-    a.wait_for_status("online", true);
+    fault(&studio, &a);
     assert_eq!(succeed(Command::new("timeout").args(["50", "cat"]).arg(a.path("p/scene"))), "v1");
     studio.start(&["store-1"]).unwrap();
     b.sync();

@@ -89,6 +89,7 @@ fn with_every_store_away_saves_queue_and_locks_hold_and_what_needs_a_commit_give
         }
         let (refusal, waited) = reserving.join().unwrap();
         assert!(refusal.contains("rushes status") && waited.as_secs() >= 30, "{refusal}");
+        assert!(refusal.contains("the outcome is unknown"), "{refusal}");
         claiming.join().unwrap().unwrap();
         let lost = racing.into_iter().filter_map(|it| it.join().unwrap().err());
         assert_eq!(Vec::from_iter(lost.map(|it| it.kind())), [ErrorKind::AlreadyExists]);
@@ -109,12 +110,13 @@ fn with_every_store_away_saves_queue_and_locks_hold_and_what_needs_a_commit_give
 }
 
 #[test]
-fn a_hub_that_dies_just_after_a_commit_lists_and_locks_before_any_store_is_back() {
+fn a_hub_that_dies_just_after_a_commit_lists_and_locks_once_a_store_is_back_and_not_before() {
     let (studio, a, b) = Studio::pair();
     share(&a, &b, ["locks/held"]);
     a.write("unseen/reel/plate", "v1");
     sync(&a, &b);
     // Its confirmation is the hub's last act, so that it has no time to note what the bucket has.
+    studio.allow_death("hub-1", Signal::SIGKILL);
     let hub = Pid::from_raw(studio.node("hub-1").unwrap().pid.unwrap() as i32);
     let _claim = File::create_new(b.path("locks/last.lock")).unwrap();
     kill(hub, Signal::SIGKILL).unwrap();
@@ -122,6 +124,9 @@ fn a_hub_that_dies_just_after_a_commit_lists_and_locks_before_any_store_is_back(
     [&a, &b].iter().for_each(|it| it.wait_for_status("online", false));
 
     studio.start(&["hub-1"]).unwrap();
+    [&a, &b].into_iter().for_each(crate::hub_faults::wait_until_turned_away);
+    assert!(fs::read_dir(b.path("unseen/reel")).is_err());
+    studio.start(&["store-1"]).unwrap();
     [&a, &b].iter().for_each(|it| it.wait_for_status("online", true));
     assert_eq!(names_in(b.path("unseen/reel")), ["plate"]);
     let held = File::open(a.path("locks/held")).unwrap();
@@ -134,7 +139,7 @@ fn a_replica_that_is_revoked_with_the_bucket_away_is_not_waited_for_after_a_rest
     let studio = Studio::up(&Spec { hubs: 3, ..Studio::spec(&[]) });
     studio.kill(&["store-1", "hub-3"]).unwrap();
     studio.leader().unwrap();
-    studio.administer(&["admin", "revoke", "hub-3"]).unwrap();
+    crate::shut_out::revoke_unrecorded(&studio, "hub-3");
     assert!(!confirms_an_invitation(&studio));
     studio.kill(&["hub-1", "hub-2"]).unwrap();
     studio.start(&["hub-1", "hub-2", "store-1"]).unwrap();

@@ -8,7 +8,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use rushes_format::MachineId;
-use rushes_ledger::{FileId, NameKey, NoticeKind, Time};
+use rushes_ledger::{FileId, NameKey, NoticeKind, OpId, Time};
 
 use super::names::{Step, Turn};
 use super::require;
@@ -32,12 +32,10 @@ struct Work {
     loaders: BTreeSet<Person>,
     /// Who has emptied, unlinked, renamed over or made a backup of a file that held it, in order.
     takers: Vec<Person>,
-    /// Who has asked to resolve or restore such a file, in order.
-    choosers: Vec<Person>,
     /// Who last unlinked it at each name, on each machine.
     unlinkers: BTreeMap<(MachineId, NameKey), Person>,
-    /// Who has renamed it, and to where.
-    placers: BTreeSet<(Person, NameKey)>,
+    /// Who has renamed it, to where, and what else that file held in its last save or its draft.
+    placers: BTreeSet<(Person, NameKey, BTreeSet<u32>)>,
     /// Who has renamed it, and from where. If that name is refilled, the hub may hear of that first.
     movers: BTreeSet<(Person, NameKey)>,
     /// The names that show it.
@@ -64,6 +62,8 @@ impl Work {
 #[derive(Clone, Default)]
 pub struct Owners {
     work: BTreeMap<u32, Work>,
+    /// Who asked for each resolve and restore.
+    choosers: BTreeMap<OpId, Person>,
     /// Who has been told of each open conflict, and so that its sides may be dropped.
     told_of_conflict: BTreeMap<(FileId, NameKey), BTreeSet<String>>,
     /// When each user was last told that all their frames in a folder may be replaced (C20).
@@ -95,15 +95,15 @@ impl Owners {
         self.update(marks, |it| _ = it.unlinkers.insert((by.machine, at.clone()), by));
     }
 
-    pub fn note_choice(&mut self, by: Person, marks: &[u32]) {
-        self.update(marks, |it| it.choosers.push(by));
+    pub fn note_choice(&mut self, by: Person, request: OpId) {
+        self.choosers.insert(request, by);
     }
 
     pub fn note_rename(&mut self, by: Person, marks: &[u32], [from, to]: &[NameKey; 2]) {
         self.note_kept(by, marks);
         self.update(marks, |it| {
             it.movers.insert((by, from.clone()));
-            it.placers.insert((by, to.clone()));
+            it.placers.insert((by, to.clone(), marks.iter().copied().collect()));
         });
         if is_backup(to) {
             self.note_taken(by, marks);
@@ -168,7 +168,7 @@ impl Owners {
         let is_deletion = step.taken.is_some() && step.content.is_none() && step.turns.len() == 1;
         let takers = unlinker
             .filter(|_| is_deletion)
-            .map_or_else(|| self.takers(step, work), |it| vec![*it]);
+            .map_or_else(|| self.takers(step, mark), |it| vec![*it]);
         let has_moved_it = |(by, from): &(Person, NameKey)| {
             (by.machine, from) == (step.machine, &turn.name)
                 && (work.loaders.contains(by)
@@ -199,14 +199,19 @@ impl Owners {
         Ok(())
     }
 
-    /// Whose step it is: one who put its content at its name, or else the last to take the work.
-    fn takers(&self, step: &Step, work: &Work) -> Vec<Person> {
+    /// Whose step it is: one who asked for it, or put its content at its name, or else the last to
+    /// take the work `lost`.
+    fn takers(&self, step: &Step, lost: u32) -> Vec<Person> {
+        if step.choice.is_some() {
+            return Vec::from_iter(self.choosers.get(&step.op).copied());
+        }
         let is_here = |it: &Person| it.machine == step.machine;
         let Some(new) = step.content.iter().flatten().last().map(|it| &self.work[it]) else {
-            let all = if step.choice.is_some() { &work.choosers } else { &work.takers };
-            return Vec::from_iter(all.iter().copied().rfind(is_here));
+            return Vec::from_iter(self.work[&lost].takers.iter().copied().rfind(is_here));
         };
-        let placers = new.placers.iter().filter(|(_, to)| step.saved_at.as_ref() == Some(to));
+        // A rename that brought both to the name did not put one in place of the other.
+        let placers = (new.placers.iter())
+            .filter(|(_, to, along)| step.saved_at.as_ref() == Some(to) && !along.contains(&lost));
         let placers = Vec::from_iter(placers.map(|it| it.0).filter(is_here));
         let may_have_begun_there = placers.is_empty()
             || new.movers.iter().any(|(_, from)| step.saved_at.as_ref() == Some(from));

@@ -105,6 +105,9 @@ pub fn check_own_save(
     };
     let is_left = |bytes: &Bytes| {
         let mut since = record.remains.iter().filter(|it| it.after > last.index);
+        // After a restart, the drive knows a merged folder only by the other's node.
+        let saved = &record.saves[last.index].at;
+        let is_here = |at: &Location| is_here(at) || (at.folder, &at.name) == (saved.folder, name);
         since.any(|it| it.machine == machine && is_here(&it.at) && it.stages.contains(bytes))
     };
     // That one may spell the name in another letter case, which a lookup does not find (N2).

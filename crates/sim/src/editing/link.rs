@@ -300,7 +300,7 @@ impl Run {
         travel(&self.world).await;
         match self.delivers() {
             true => self.with_drive(|drive, _| drive.handle_located(file, folder)),
-            false => self.with_drive(|drive, _| drive.handle_unlocated(file)),
+            false => self.with_drive(|drive, now| drive.handle_unlocated(now, file)),
         }
     }
 

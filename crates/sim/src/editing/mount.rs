@@ -555,7 +555,7 @@ impl Process {
         let ask = |drive: &mut Drive, now| {
             let id = drive.request(now, change.clone())?;
             drive.sign_request(now, id, &self.caller);
-            self.witness_request(&change);
+            self.witness_request(id, &change);
             Ok(id)
         };
         let id = self.call(ask).await.ok()?;

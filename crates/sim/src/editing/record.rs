@@ -135,6 +135,8 @@ pub struct Removal {
     pub version: Option<OpId>,
     pub time: Duration,
     pub at: Tick,
+    /// How many saves had been made by then.
+    pub after: usize,
     /// Where it was renamed to.
     pub to: Option<NameKey>,
     pub to_folder: Option<NodeId>,
@@ -225,6 +227,29 @@ pub struct Record {
 }
 
 impl Record {
+    /// Whether that removal took an empty file from `at`, and its machine has since put a lasting one
+    /// near it. The first may be a marker, so its removal must show first, as on a local disk.
+    pub fn is_unmarking(&self, removal: usize, at: &Location) -> bool {
+        let (own, later) = self.removals[removal..].split_first().expect("it was noted");
+        let top = at.path.rsplit_once('/').map_or("", |it| it.0);
+        let is_near = |it: &Location| match it.folder == at.folder {
+            true => it.name.key() != own.name,
+            false => it.path.rsplitn(3, '/').nth(2).unwrap_or("") == top,
+        };
+        let settings = rushes_programs::Settings::default();
+        let is_lasting = |name: &[u8]| Name::new(name).is_ok_and(|it| !settings.is_temporary(&it));
+        let is_saved_near = |it: &Save| {
+            it.machine == own.machine && is_near(&it.at) && is_lasting(it.at.name.as_bytes())
+        };
+        let is_moved_near = |it: &Removal| {
+            (it.machine, it.to_folder) == (own.machine, Some(own.folder))
+                && it.to.as_ref().is_some_and(|to| *to != own.name && is_lasting(&to.0))
+        };
+        own.shown.first().is_some_and(|it| it.is_empty())
+            && (self.saves[own.after..].iter().any(is_saved_near)
+                || later.iter().any(is_moved_near))
+    }
+
     pub fn tick(&mut self) -> Tick {
         self.clock += 1;
         self.clock

@@ -100,6 +100,7 @@ impl Process {
             if let Some(removal) = removal.filter(|_| is_refilled) {
                 let mut record = self.world.record.borrow_mut();
                 let now = record.tick();
+                let is_unmarking = record.is_unmarking(removal, at);
                 let (removal, later) =
                     record.removals[removal..].split_first_mut().expect("it was noted");
                 // Another program has had a file at the name in between.
@@ -108,7 +109,8 @@ impl Process {
                         == (removal.machine, removal.folder, &removal.name)
                         && !it.shown.contains(&closed.bytes)
                 });
-                removal.refilled = (!removal.is_folder_gone && !is_interrupted).then_some(now);
+                removal.refilled =
+                    (!removal.is_folder_gone && !is_interrupted && !is_unmarking).then_some(now);
             }
         }
         Ok(Ending::Saved(written.expect("every style writes").bytes))

@@ -171,6 +171,11 @@ impl Bucket {
         move || objects.health.trouble.borrow().clone().or_else(|| objects.impairment())
     }
 
+    /// Returns once the bucket is seen to delete. Meanwhile its refusal is among the complaints.
+    pub async fn try_deleting(&self) {
+        self.objects.try_deleting().await;
+    }
+
     pub(crate) fn complaint(&self) -> Option<String> {
         self.objects.complaint()
     }
@@ -517,8 +522,10 @@ impl Bucket {
 
     fn want_sound_copy(&self, id: BlockId) {
         let mut damaged = self.damaged.lock();
-        if damaged.len() < MAX_DAMAGED_REMEMBERED {
-            damaged.insert(id);
+        // Those that are beyond mending must not keep out the rest for ever.
+        if damaged.insert(id) && damaged.len() > MAX_DAMAGED_REMEMBERED {
+            let next = damaged.range(id..).nth(1).or(damaged.first()).copied();
+            damaged.remove(&next.expect("it is full"));
         }
     }
 

@@ -2,6 +2,7 @@
 //! crash loses only those that have not returned.
 
 pub mod ballots;
+mod deleting;
 mod once;
 
 use std::fs::File;
@@ -104,6 +105,8 @@ pub struct Objects {
     lookups: Latency,
     creations: Latency,
     keeps_conditions: OnceCell<bool>,
+    /// What the bucket last said when it was asked to delete, if that was no.
+    deletion_refusal: parking_lot::Mutex<Option<Hindrance>>,
 }
 
 impl Objects {
@@ -146,6 +149,7 @@ impl Objects {
                 lookups,
                 creations: Latency::default(),
                 keeps_conditions: OnceCell::new(),
+                deletion_refusal: None.into(),
             };
             let named = timeout(OPENING_PATIENCE, objects.name(may_create)).await;
             let id = named.map_err(|_| anyhow!(objects.health.cause()))??;
@@ -311,7 +315,8 @@ impl Objects {
             Some(Hindrance { kind: HindranceKind::Slow, cause }.to_string())
         });
         let trouble = self.health.trouble.borrow().clone();
-        trouble.or_else(|| self.health.setback()).or(slowness).or_else(|| self.impairment())
+        let pressing = trouble.or_else(|| self.health.setback()).or(slowness);
+        pressing.or_else(|| self.impairment()).or_else(|| self.deletion_complaint())
     }
 
     /// An S3 service does not say.
@@ -340,6 +345,7 @@ impl Objects {
         urgency: Urgency,
         check: impl Fn(Bytes) -> T + Copy + Send + 'static,
     ) -> Result<Option<T>> {
+        tracing::trace!("GET {path}");
         let read = |room| async move {
             let name = name_of(path);
             let read = move |folder: &Folder| {
@@ -377,6 +383,7 @@ impl Objects {
 
     /// `None` if there is no such object.
     pub async fn look_up(&self, path: &Path) -> Result<Option<Outside>> {
+        tracing::trace!("HEAD {path}");
         self.counted(&self.health.reading, self.request(&self.lookups, || self.look_up_once(path)))
             .await
     }
@@ -495,6 +502,13 @@ impl Objects {
                 Ok(rest.take(PAGE_OBJECTS).try_collect().await?)
             };
             let page: Vec<ObjectMeta> = objects.request(&Latency::default(), list).await?;
+            // Otherwise the next page would repeat this one for ever, or leave objects out.
+            let names = || page.iter().map(|it| &it.location);
+            ensure!(
+                names().all(|it| *it > after) && (page.len() < PAGE_OBJECTS || names().is_sorted()),
+                "the bucket does not list {folder} in order of name, from `start-after`; use a \
+                 kind of bucket that does"
+            );
             let after = page.get(PAGE_OBJECTS - 1).map(|it| it.location.clone());
             Ok(Some((futures::stream::iter(page).map(Ok), (objects, folder, after))))
         };
@@ -519,11 +533,11 @@ impl Objects {
     }
 
     async fn delete_all(&self, paths: Vec<Path>) -> Result<()> {
+        if let Some(s3) = &self.s3 {
+            return s3.delete(&paths).await;
+        }
         let deleted = self.store.delete_stream(futures::stream::iter(paths).map(Ok).boxed());
-        // S3 calls an absent key deleted, so its 404 means that the whole request failed.
-        let judge =
-            |it: object_store::Result<_>| if self.is_folder() { found(it) } else { it.map(Some) };
-        Ok(deleted.map(judge).try_for_each(async |_| Ok(())).await?)
+        Ok(deleted.map(found).try_for_each(async |_| Ok(())).await?)
     }
 
     /// The objects and the folders that are directly in `folder`.

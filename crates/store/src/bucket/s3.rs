@@ -1,4 +1,4 @@
-//! A bucket at an S3 service: its address, its keys, and how an object is put there.
+//! A bucket at an S3 service: its address, its keys, and how an object is put there or deleted.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use bytes::Bytes;
+use futures::{StreamExt, TryStreamExt, stream};
 use object_store::aws::{AmazonS3, AmazonS3Builder, AmazonS3ConfigKey, Checksum};
 use object_store::path::Path;
 use object_store::{ClientOptions, ObjectStore, PutMode, PutResult, RetryConfig, RetryError};
@@ -20,6 +21,8 @@ const MAX_REQUEST_TIME: Duration = Duration::from_secs(300);
 /// A burst leaves thousands, so they are given up before any such timeout.
 const MAX_IDLE_TIME: Duration = Duration::from_secs(10);
 const ABANDONED_CHECK_INTERVAL: Duration = Duration::from_secs(1);
+/// What S3 deletes in one request.
+const BULK_OBJECTS: usize = 1000;
 
 /// The variables that each of the S3 library's providers needs, and those that it can take, in the
 /// library's order. Given less, it would ask a cloud's metadata address that nobody had named.
@@ -71,6 +74,8 @@ pub struct S3 {
     /// Object Lock needs a checksum on every write, and some services refuse a write that has one.
     summing: AmazonS3,
     sends_checksums: AtomicBool,
+    /// It sends a request for each object that it deletes, with no checksum.
+    singly: AmazonS3,
 }
 
 impl S3 {
@@ -91,10 +96,33 @@ impl S3 {
             builder = builder.with_config(*key, value);
         }
         let plain = Arc::new(builder.clone().build()?);
-        let summing = (builder.with_credentials(plain.credentials().clone()))
-            .with_checksum_algorithm(Checksum::SHA256)
-            .build()?;
-        Ok(Arc::new(Self { plain, summing, sends_checksums: true.into() }))
+        let builder = builder.with_credentials(plain.credentials().clone());
+        let summing = builder.clone().with_checksum_algorithm(Checksum::SHA256).build()?;
+        let singly = builder.with_disable_bulk_delete(true).build()?;
+        Ok(Arc::new(Self { plain, summing, sends_checksums: true.into(), singly }))
+    }
+
+    /// Some services have no bulk delete, or refuse its checksum. A request that was refused will
+    /// never land, so each name is still deleted only once.
+    pub async fn delete(&self, paths: &[Path]) -> Result<()> {
+        for paths in paths.chunks(BULK_OBJECTS) {
+            let delete_by = |client: &AmazonS3| {
+                let paths = stream::iter(paths.to_vec()).map(Ok).boxed();
+                client.delete_stream(paths).map_ok(drop).err_into::<anyhow::Error>()
+            };
+            match delete_by(&self.plain).try_collect().await {
+                Err(error) if is_unsupported(&error) || status_of(&error) == Some(405) => {}
+                deleted => {
+                    let () = deleted?;
+                    continue;
+                }
+            }
+            // Any other 404 means that the request failed.
+            let judge =
+                async |error| if has_code(&error, "NoSuchKey") { Ok(()) } else { Err(error) };
+            delete_by(&self.singly).or_else(judge).try_collect::<()>().await?;
+        }
+        Ok(())
     }
 
     /// Dropping a request does not stop its upload: the kernel sends what it was given. So one that
@@ -151,11 +179,24 @@ impl S3 {
 
 /// Whether the service has refused a request for its form, such as for a header that it does not know.
 pub fn is_unsupported(error: &anyhow::Error) -> bool {
-    let answer = error.chain().find_map(|cause| cause.downcast_ref::<RetryError>());
     // Temporary keys that have expired get a 400 too.
-    let answer = answer.filter(|it| !it.body().is_some_and(|body| body.contains("Token</Code>")));
-    answer.and_then(RetryError::status).is_some_and(|status| matches!(status.as_u16(), 400 | 501))
+    matches!(status_of(error), Some(400 | 501))
+        && !has_code(error, "Token")
         && crate::Hindrance::of(error).kind == crate::HindranceKind::Refused
+}
+
+fn answer_of(error: &anyhow::Error) -> Option<&RetryError> {
+    error.chain().find_map(|cause| cause.downcast_ref())
+}
+
+fn status_of(error: &anyhow::Error) -> Option<u16> {
+    Some(answer_of(error)?.status()?.as_u16())
+}
+
+/// Whether the service's code for the error ends so.
+fn has_code(error: &anyhow::Error, ending: &str) -> bool {
+    let body = answer_of(error).and_then(RetryError::body);
+    body.is_some_and(|body| body.contains(&format!("{ending}</Code>")))
 }
 
 #[cfg(test)]

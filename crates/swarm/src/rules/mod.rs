@@ -1,4 +1,5 @@
 //! The swarm's decisions, with no I/O, clock or randomness, so that a simulator can run them.
 
+pub mod lateness;
 pub mod search;
 pub mod spread;

@@ -22,7 +22,7 @@ pub const FAILED_SILENCE: Duration = Duration::from_millis(1200);
 const LATE_SILENCE: Duration = Duration::from_millis(100);
 const MIN_SLOW_TRANSFER: Duration = Duration::from_millis(80);
 /// Multiples of this machine's usual transfer time, so that a busy LAN is not taken for a bad peer.
-const SLOW_TRANSFER_FACTOR: u32 = 3;
+pub(super) const SLOW_TRANSFER_FACTOR: u32 = 3;
 const OVERDUE_TRANSFER_FACTOR: u32 = 20;
 const PEERS_IN_LINE: usize = 2;
 /// Also bounds the list that an `Ask` carries.
@@ -89,6 +89,7 @@ pub struct Search {
     was_referred: bool,
     has_waited_one_out: bool,
     is_last_look: bool,
+    slow_silence: Duration,
 }
 
 impl Search {
@@ -110,6 +111,7 @@ impl Search {
             was_referred: false,
             has_waited_one_out: false,
             is_last_look: false,
+            slow_silence: SLOW_SILENCE,
         }
     }
 
@@ -148,6 +150,11 @@ impl Search {
         }
         let is_canvassing = self.running.contains_key(&Attempt::Canvass);
         is_canvassing.then(|| Intent::Canvassing { asking: self.asking() })
+    }
+
+    /// In place of [`SLOW_SILENCE`], while most peers answer late.
+    pub fn set_slow_silence(&mut self, silence: Duration) {
+        self.slow_silence = silence;
     }
 
     /// A program is waiting.
@@ -242,6 +249,8 @@ impl Search {
         mut silence: impl FnMut(MachineId) -> Duration,
     ) -> Vec<Attempt> {
         let mut slowed = Vec::new();
+        // A hedge needs time to work.
+        let overdue = (OVERDUE_SILENCE * patience).max(2 * self.slow_silence);
         self.running.retain(|attempt, (started, pace)| {
             let (silent_for, transferring_for) = match *attempt {
                 // A keeper that answers probes is pulling, however long the uplink takes.
@@ -251,20 +260,21 @@ impl Search {
             };
             let exceeds = |silence, factor| {
                 let floor = MIN_SLOW_TRANSFER * factor / SLOW_TRANSFER_FACTOR;
+                let floor = floor.max(self.slow_silence);
                 silent_for > silence || transferring_for > floor.max(usual_transfer * factor)
             };
             let before = std::mem::replace(pace, Pace::Prompt);
-            if exceeds(OVERDUE_SILENCE * patience, OVERDUE_TRANSFER_FACTOR) {
+            if exceeds(overdue, OVERDUE_TRANSFER_FACTOR) {
                 (*pace, self.has_waited_one_out) = (Pace::Overdue, true);
-            } else if silent_for > LATE_SILENCE * patience {
+            } else if silent_for > (LATE_SILENCE * patience).max(self.slow_silence + SLOW_SILENCE) {
                 *pace = Pace::Late;
-            } else if exceeds(SLOW_SILENCE, SLOW_TRANSFER_FACTOR) {
+            } else if exceeds(self.slow_silence, SLOW_TRANSFER_FACTOR) {
                 *pace = Pace::Slow;
             }
             if before == Pace::Prompt && *pace != Pace::Prompt {
                 slowed.push(*attempt);
             }
-            silent_for <= FAILED_SILENCE * patience
+            silent_for <= (FAILED_SILENCE * patience).max(3 * overdue)
         });
         slowed
     }

@@ -171,7 +171,7 @@ pub(super) async fn resolve(context: &Context<'_>, choice: &Choice) -> anyhow::R
         let resolving = async {
             resolve_one(context, &path, &seen_part(context, &entry, unlisted)?, choice).await
         };
-        resolving.await.with_context(|| format!("{path} was not resolved"))?;
+        super::of_file(resolving.await, &path, "resolved")?;
         Ok((context.absolute(&path), entry.version))
     });
     let results = results.buffered(RESOLVES_AT_ONCE).collect().await;

@@ -1,15 +1,17 @@
 //! Pins, warm orders and reservations: the commands that keep a scope somewhere, or to oneself.
 
+use std::ffi::OsString;
 use std::time::Duration;
 
 use anyhow::{Context as _, anyhow, bail, ensure};
 use jiff::Timestamp;
 use rushes_ledger::{self as ledger, Action, Change, FileId, Handles, Query, Verdict, WarmOrder};
 
+use super::naming::REPLACED;
 use super::settling::settle_or_fail;
-use super::{Context, is_within, sync};
+use super::{Context, drive_path, is_within, sync};
 use crate::control::reports::{Kept, Reservation, Reserved};
-use crate::scopes::{self, Owner};
+use crate::scopes::{self, Owner, relinks};
 use crate::{ask, follow};
 
 /// A file that is named as a cut and is none is refused here, before any pin or order changes.
@@ -25,7 +27,26 @@ async fn scope_of(context: &Context<'_>, cut: Option<Handles>) -> anyhow::Result
         context.report("reading it");
         scopes::read_timeline(context.parts, timeline.node).await?;
     }
-    context.file().await
+    context.current_file().await
+}
+
+pub(super) async fn relink(
+    context: &Context<'_>,
+    maps: Vec<(String, Option<OsString>)>,
+    checked: &[OsString],
+) -> anyhow::Result<()> {
+    let (parts, timeline) = (context.parts, &context.path);
+    scope_of(context, Some(Handles::NONE)).await?;
+    let checked = checked.iter().map(|it| drive_path(parts, it)).collect::<Result<Vec<_>, _>>()?;
+    let mut folders = Vec::new();
+    for (from, folder) in maps {
+        folders.push((from, folder.map(|it| drive_path(parts, &it)).transpose()?));
+    }
+    relinks::map(parts, timeline, folders).await?;
+    match context.stat(timeline).await?.filter(|_| !checked.is_empty()) {
+        Some((file, _)) => relinks::accept(parts, (timeline, file), &checked).await,
+        None => Ok(()),
+    }
 }
 
 pub(super) async fn pin(context: &Context<'_>, cut: Option<Handles>) -> anyhow::Result<Kept> {
@@ -33,10 +54,12 @@ pub(super) async fn pin(context: &Context<'_>, cut: Option<Handles>) -> anyhow::
     let was_pinned = parts.scopes.contains(Owner::Pin(file));
     scopes::pin(parts, file, &context.path, cut).await;
     let ready = wait_until_ready(context, Owner::Pin(file)).await;
+    let is_replaced = ready.is_ok() && context.has_lost_path(file).await?;
     // A pin that can never be met would only crowd out the cache. One that waits for the network stays.
-    if !was_pinned && parts.scopes.does_not_fit(Owner::Pin(file)) {
+    if !was_pinned && (is_replaced || parts.scopes.does_not_fit(Owner::Pin(file))) {
         scopes::unpin(parts, file).await;
     }
+    ensure!(!is_replaced, REPLACED);
     ready
 }
 
@@ -69,7 +92,9 @@ pub(super) async fn warm(
     cut: Option<Handles>,
 ) -> anyhow::Result<Option<Kept>> {
     let (scope, at) = (scope_of(context, cut).await?, at.map(Into::into));
-    context.parts.hub.manage(Action::Warm { office: None, scope, at, cut }).await?;
+    let relinks = cut.and(relinks::remembered(context.parts, context.path.0.first()));
+    let relinks = relinks.map(|it| Box::new((*it).clone()));
+    context.parts.hub.manage(Action::Warm { office: None, scope, at, cut, relinks }).await?;
     follow::catch_up(context.parts).await?;
     match at {
         Some(_) => Ok(None),
@@ -107,20 +132,29 @@ pub(super) async fn unwarm(context: &Context<'_>) -> anyhow::Result<()> {
 }
 
 pub(super) async fn reserve(context: &Context<'_>, term: Duration) -> anyhow::Result<Reserved> {
-    let held = || async {
-        let file = context.file().await?;
-        anyhow::Ok((file, context.parts.local.peek(|drive| drive.own_scope_at(file))))
-    };
+    let held = |file| context.parts.local.peek(|drive| drive.own_scope_at(file));
     // An extension waits for nothing. If it fails, the second request says why.
-    if let Ok((_, Some(scope))) = held().await {
+    if let Some(scope) = context.file().await.ok().and_then(held) {
         let _ = request_reservation(context, scope, term).await;
     }
     // A save that commits later changes the scope, which is then not ready after all.
     sync::settle(context).await;
-    let scope = held().await.map(|(file, held)| held.unwrap_or(file))?;
+    let file = context.current_file().await?;
+    let held = held(file);
+    let scope = held.unwrap_or(file);
     let Verdict::Reserved(granted) = request_reservation(context, scope, term).await? else {
         bail!("the hub did not grant it; try again");
     };
+    // From the grant on, no colleague can move it. So this is the last moment at which one could have.
+    let is_at_path =
+        is_within(&granted.path, &context.path) && is_within(&context.path, &granted.path);
+    if held.is_none() && !is_at_path && context.has_been_left(scope).await {
+        let release = context.request(Change::Release { reservation: granted.id }).await;
+        release.with_context(|| {
+            format!("it has moved, and {} was reserved; release that", granted.path)
+        })?;
+        bail!("a colleague has just moved it to {}; try again", granted.path);
+    }
     // The scope is pinned as it stood when it was granted, or later.
     let _ = follow::catch_up(context.parts).await;
     // A save from an earlier version would conflict.

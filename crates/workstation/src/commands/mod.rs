@@ -6,6 +6,7 @@ mod conflicts;
 mod copies;
 mod history;
 mod keeping;
+mod naming;
 mod notices;
 mod restore;
 mod settling;
@@ -22,8 +23,9 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
-use anyhow::{Context as _, anyhow, bail};
+use anyhow::{Context as _, bail};
 use rushes_drive::{Caller, Errno, Stat, Stop, is_within};
+use rushes_hub_api::HubError;
 use rushes_ledger::{
     self as ledger, Change, DrivePath, FileId, Located, Name, OpId, Outcome, Query, Verdict,
 };
@@ -63,6 +65,9 @@ pub(crate) async fn run(
         Command::Status => Ok(done(status::status(context).await)),
         Command::Sync { archived } => sync::sync(context, archived).await.map(done),
         Command::Pin => keeping::pin(context, None).await.map(done),
+        Command::Relink { maps, checked } => {
+            keeping::relink(context, maps, &checked).await.map(done)
+        }
         Command::PinCut(handles) => keeping::pin(context, Some(handles)).await.map(done),
         Command::Unpin => keeping::unpin(context).await.map(done),
         Command::Warm { at } => keeping::warm(context, at, None).await.map(done),
@@ -197,9 +202,9 @@ impl Context<'_> {
             Ok::<_, Stop>(answer)
         });
         let lost = |_| {
-            anyhow!(
-                "the hub or its bucket went out of reach before it answered; see `rushes status`, and try again"
-            )
+            let cause =
+                "the hub or its bucket went out of reach before it answered; see `rushes status`";
+            HubError::Unknown(cause.into())
         };
         match answer.await?.await.map_err(lost)? {
             Outcome::Decided { verdict: Verdict::Refused(refusal), .. } => bail!(refusal),
@@ -210,8 +215,19 @@ impl Context<'_> {
     }
 }
 
-/// For a command on many files, each of which has been tried.
-fn all_or_first_error<T>(results: Vec<anyhow::Result<T>>) -> anyhow::Result<Vec<T>> {
+fn is_unknown<T>(result: &anyhow::Result<T>) -> bool {
+    result.as_ref().is_err_and(|it| matches!(it.downcast_ref(), Some(HubError::Unknown(_))))
+}
+
+/// Names the file in the error of a request. `done` is such a word as "restored".
+fn of_file<T>(result: anyhow::Result<T>, path: &DrivePath, done: &str) -> anyhow::Result<T> {
+    let was = if is_unknown(&result) { "may or may not be" } else { "was not" };
+    result.with_context(|| format!("{path} {was} {done}"))
+}
+
+/// For a command on many files, each of which has been tried. An unknown outcome comes first.
+fn all_or_first_error<T>(mut results: Vec<anyhow::Result<T>>) -> anyhow::Result<Vec<T>> {
+    results.sort_by_key(|it| !is_unknown(it));
     let (total, failed) = (results.len(), results.iter().filter(|result| result.is_err()).count());
     let all: anyhow::Result<_> = results.into_iter().collect();
     match total {

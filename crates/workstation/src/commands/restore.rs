@@ -123,7 +123,7 @@ async fn request_all(context: &Context<'_>, steps: Vec<RestoreStep>) -> Vec<Deci
 
 async fn request(context: &Context<'_>, step: RestoreStep) -> Decided {
     let (path, verdict) = (&step.path, context.request(step.change.clone()).await);
-    match verdict.with_context(|| format!("{path} was not restored"))? {
+    match super::of_file(verdict, path, "restored")? {
         Verdict::Conflict { reason, .. } => {
             bail!("{path} now has a conflict: {reason}; see `rushes conflicts`")
         }

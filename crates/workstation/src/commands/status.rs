@@ -26,11 +26,12 @@ pub(super) async fn status(context: &Context<'_>) -> Status {
     let parts = context.parts;
     parts.following.first_answer().await;
     let notices = parts.local.peek(|drive| drive.status(FileId::ROOT)).notices;
-    let (conflicts, notices, office, hub) = tokio::join!(
+    let (conflicts, notices, office, hub, losses) = tokio::join!(
         timeout(HUB_PATIENCE, conflicts::count(context)),
         still_true(context, notices),
         timeout(HUB_PATIENCE, activity::of_office(context)),
-        timeout(HUB_PATIENCE, parts.hub.status())
+        timeout(HUB_PATIENCE, parts.hub.status()),
+        timeout(HUB_PATIENCE, super::sync::lacking::notices(context))
     );
     let conflicts = match conflicts {
         Ok(Ok(count)) => count,
@@ -103,6 +104,10 @@ pub(super) async fn status(context: &Context<'_>) -> Status {
         queued_bytes: queue.queued_bytes,
         held: queue.held,
         local_files: parts.local.peek(|drive| drive.count_local_work() as u64),
+        never_sent: (parts.local.peek(|drive| drive.files_never_sent()).iter())
+            .filter(|path| super::is_within(path, &context.path))
+            .map(|path| context.absolute(path))
+            .collect(),
         not_sent: (not_sent.iter().map(|path| context.absolute(path)))
             .chain(set_aside_notice(&parts.data).map(|notice| notice.path))
             .collect(),
@@ -127,6 +132,7 @@ pub(super) async fn status(context: &Context<'_>) -> Status {
                 path: context.absolute(&n.path),
                 text: n.text,
             })
+            .chain(losses.unwrap_or_default())
             .chain(set_aside_notice(&parts.data))
             .chain(full_disk_notice(parts))
             .chain(stalled_disk_notice(&parts.data))

@@ -1,5 +1,7 @@
 //! `rushes sync`, and the waits that other commands share with it.
 
+pub(super) mod lacking;
+
 use std::collections::HashSet;
 use std::time::Duration;
 
@@ -66,9 +68,8 @@ pub(super) async fn sync(context: &Context<'_>, archived: bool) -> anyhow::Resul
     let mut lost = Vec::new();
     if archived {
         wait_for_archive(context).await;
-        lost = lost_from_bucket(context).await;
+        lost.extend(lacking::complaints(context).await?);
     }
-    crate::holds::loans::give_back_now(context.parts).await;
     let emptied = emptied.iter().filter(|path| is_within(path, &context.path)).map(|path| {
         format!(
             "{path} is empty on this workstation only, as a running program may yet fill it; \
@@ -213,26 +214,6 @@ async fn wait_for_archive(context: &Context<'_>) {
     }
     context.report("waiting for the store to receive what is committed");
     parts.archive.wait_for(&waiting).await;
-}
-
-/// Waits for what the bucket has lost to be sent again, and complains of each file that cannot be.
-async fn lost_from_bucket(context: &Context<'_>) -> Vec<String> {
-    let (parts, mut complaints) = (context.parts, Vec::new());
-    for save in parts.publisher.setbacks.settled().await {
-        let path = match ask::file(parts, Query::File(save.file)).await {
-            Ok(Located { entry, path, deleted }) => {
-                let mut contents =
-                    entry.sides.iter().filter_map(|it| it.content.as_ref()).chain([&entry.content]);
-                let has_it = contents.any(|it| it.blocks().is_some_and(|it| it.root == save.root));
-                (has_it && deleted.is_none()).then_some(path)
-            }
-            Err(_) => Some(save.path),
-        };
-        complaints.extend(path.filter(|it| is_within(it, &context.path)).map(|path| {
-            format!("{path} was lost when the bucket went back; save it again, or delete it")
-        }));
-    }
-    complaints
 }
 
 /// Those of the files that are at or under the path now.

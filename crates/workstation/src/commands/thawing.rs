@@ -71,6 +71,8 @@ type Visit<'a> = (&'a Folder, BoxFuture<'a, Result<Vec<Folder>>>);
 
 pub(super) async fn restore(context: &Context<'_>, snapshot: Snapshot) -> Result<Vec<Restored>> {
     let Snapshot { id, scope, mut path, .. } = snapshot;
+    // What is withheld would pass for absent, and its namesake would go to the trash.
+    super::snapshots::entries(context.parts, FrozenFolder::Whole(id)).await?;
     let (top, way) =
         (FrozenFolder::Inside { snapshot: id, folder: scope }, &context.path.0[path.0.len()..]);
     let mut inside = Some(top);
@@ -104,7 +106,7 @@ pub(super) async fn restore(context: &Context<'_>, snapshot: Snapshot) -> Result
             thaw.each(Vec::from_iter(level.iter().map(|it| (it, thaw.folder(it).boxed())))).await;
     }
     let describe = |(path, result): (_, Result<_>)| {
-        let version = result.with_context(|| format!("{path} was not restored"))?;
+        let version = super::of_file(result, &path, "restored")?;
         Ok(Restored { path: context.absolute(&path), version })
     };
     super::all_or_first_error(thaw.results.into_inner().into_iter().map(describe).collect())

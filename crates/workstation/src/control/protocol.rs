@@ -37,6 +37,12 @@ pub enum Command {
     Warm {
         at: Option<Timestamp>,
     },
+    /// Nothing. For the cuts of this timeline's project: the folder that each path of another machine
+    /// means, or none to forget it, and where a person has checked this cut's guesses. Paths are absolute.
+    Relink {
+        maps: Vec<(String, Option<OsString>)>,
+        checked: Vec<OsString>,
+    },
     /// As `Pin` and `Warm`, for a timeline and the frames that it uses.
     PinCut(Handles),
     WarmCut {

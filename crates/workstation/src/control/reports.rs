@@ -36,6 +36,9 @@ pub struct Status {
     /// Files that stay on this machine for their names, and are no caches.
     #[serde(default)]
     pub local_files: u64,
+    /// Those of them that are under the path, and the caches there too.
+    #[serde(default)]
+    pub never_sent: Vec<String>,
     /// This machine's saves that are committed and not yet in the store.
     pub unarchived: u64,
     /// Open conflicts that this user can see; offline, those in the folders visited.

@@ -1,62 +1,44 @@
 //! The gate that every copy by reference passes, and every open of a version from history.
 //!
-//! The span holds what is current, and what is in a snapshot. It does not hold older versions, and
-//! a purge overrides it. So a copy from history, or into another project, first needs the hub's word
-//! that its blocks will stay. Without that, the program copies the bytes. Unsent work that
-//! is renamed into another project is such a copy too.
+//! The span holds what is current, and what is in a snapshot, even against a purge. It does not hold
+//! older versions. So a copy from history first needs the hub's word that its blocks will stay.
+//! Without that, the program copies the bytes.
 
-use std::collections::BTreeSet;
 use std::path::Path;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
-use rushes_drive::{Drive, NodeId, Stat};
+use rushes_drive::NodeId;
 use rushes_format::{BlockId, BlockKind};
 use rushes_hub_api::HubError;
 use rushes_ledger::{Answer, FileId, Query};
 use rushes_staging::Snapshot;
-use tokio::sync::{Mutex, Notify, OwnedMutexGuard};
+use tokio::sync::Notify;
 use tokio::task::spawn_blocking;
 use tokio::time::{sleep, timeout};
 
 use super::anchor::Anchor;
-use super::loans::{Loan, borrow};
 use super::{hold_for_certain, hold_shown};
 use crate::{Parts, Workstation, ask};
 
 /// How long a program waits for the hub's word.
-pub(super) const PATIENCE: Duration = Duration::from_secs(3);
+const PATIENCE: Duration = Duration::from_secs(3);
 /// After that, so that each of a folder's files does not wait in turn.
 const REST: Duration = Duration::from_secs(30);
 const ANCHOR_INTERVAL: Duration = Duration::from_millis(20);
 
 pub(crate) struct Gate {
     pub(super) anchor: Anchor,
-    /// `None` until the hub has said what an earlier run left.
-    pub(super) loan: Arc<Mutex<Option<Loan>>>,
-    /// What renames have taken to other projects, until the loan has it.
-    pub(super) moved: parking_lot::Mutex<BTreeSet<BlockId>>,
-    pub(super) has_borrowed: Notify,
+    pub(super) wants_anchor: Notify,
     unanswered: parking_lot::Mutex<Option<Instant>>,
 }
 
 impl Gate {
     pub fn new(data: &Path) -> Self {
-        let (loan, moved, has_borrowed, unanswered) = Default::default();
-        Self { anchor: Anchor::load(data), loan, moved, has_borrowed, unanswered }
+        let (wants_anchor, unanswered) = Default::default();
+        Self { anchor: Anchor::load(data), wants_anchor, unanswered }
     }
-}
-
-/// Keep it until the draft has the references.
-pub struct LeaveToRefer {
-    pub(super) _loan: Option<OwnedMutexGuard<Option<Loan>>>,
-}
-
-/// The stored contents that unsent work refers to, and the project that it is leaving.
-pub struct Inheritance {
-    project: FileId,
-    roots: Vec<BlockId>,
 }
 
 impl Workstation {
@@ -71,79 +53,37 @@ impl Workstation {
         promptly(parts, asking).await.is_ok_and(|found| found.is_empty())
     }
 
-    /// False for a data folder that was put back, until it has caught up with the hub.
+    /// False after a week offline, or if the data folder was put back, until it has caught up.
     pub fn holds_its_view(&self) -> bool {
         self.0.gate.anchor.holds()
     }
 
-    /// Whether the file is in a project that may be purged before the hub hears that it has left.
-    pub fn is_stranded(&self, node: NodeId) -> bool {
-        !self.0.hub.is_online() && self.0.local.peek(|it| it.project_being_left(node).is_some())
-    }
-
-    /// Whether a draft may inherit the blocks of `content`, which this workstation shows as `node`.
-    pub async fn may_build_on(&self, node: NodeId, content: &Snapshot) -> bool {
+    /// Whether a draft may inherit the blocks of `content`.
+    pub async fn may_build_on(&self, content: &Snapshot) -> bool {
         let catching_up = async {
+            self.0.gate.wants_anchor.notify_one();
             while !self.holds_its_view() {
                 sleep(ANCHOR_INTERVAL).await;
             }
             Ok(())
         };
         let roots = || content.stored_files().iter().map(|it| it.root).collect();
-        self.holds_its_view() && !self.is_stranded(node)
+        self.holds_its_view()
             || are_cached(&self.0, roots()).await
             || promptly(&self.0, catching_up).await.is_ok()
     }
 
-    /// What a rename into `folder` needs leave for. Call it in [`Self::with_drive`].
-    pub fn inheritance(&self, drive: &Drive, moved: &Stat, folder: NodeId) -> Option<Inheritance> {
-        let leaving = drive.leaving_with(moved, folder)?;
-        let saves = leaving.saves.iter().flat_map(|it| self.bytes_of(it));
-        let drafts = leaving.drafts.iter().flat_map(|it| self.draft(*it));
-        let files =
-            saves.flat_map(|it| it.stored_files()).chain(drafts.flat_map(|it| it.stored_files()));
-        let roots = Vec::from_iter(files.map(|it| it.root));
-        (!roots.is_empty()).then_some(Inheritance { project: leaving.project, roots })
-    }
-
-    /// A rename has no other way to go, so a hub that is only slow or busy is told afterwards.
-    pub async fn may_move(&self, Inheritance { project, roots }: Inheritance) -> bool {
-        let parts = &self.0;
-        let may = promptly(parts, borrow(parts, project, roots.clone())).await.is_ok()
-            || parts.hub.is_online()
-            || are_cached(parts, roots.clone()).await;
-        if may {
-            parts.gate.moved.lock().extend(roots);
-            parts.gate.has_borrowed.notify_one();
-        }
-        may
-    }
-
-    /// Whether the draft of `to` may refer to the blocks of `excerpt`, which is part of `from`.
-    pub async fn leave_to_refer(
-        &self,
-        excerpt: &Snapshot,
-        [from, to]: [NodeId; 2],
-    ) -> Result<LeaveToRefer> {
-        ensure!(self.may_build_on(from, excerpt).await, "it may have expired");
-        let (parts, roots) =
-            (&self.0, Vec::from_iter(excerpt.stored_files().iter().map(|it| it.root)));
-        let (version, [mut source, target]) = parts.local.peek(|drive| {
-            let source = drive.project_being_left(from).or_else(|| drive.project_of_file(from));
-            (drive.version_shown_as(from), [source, drive.project_of_file(to)])
-        });
-        if let Some((version, &root)) = version.zip(roots.first()) {
-            let asking = async {
-                hold_for_certain(parts, root).await?;
-                projects(parts, Query::ProjectOf(version)).await?.pop().context("it has expired")
-            };
-            source = Some(promptly(parts, asking).await?);
-        }
-        if roots.is_empty() || source.is_some_and(|it| it == FileId::ROOT || Some(it) == target) {
-            return Ok(LeaveToRefer { _loan: None });
-        }
-        let project = source.context("it has been deleted, and may have been purged")?;
-        promptly(parts, borrow(parts, project, roots)).await
+    /// Whether a draft may refer to the blocks of `excerpt`, which is part of `from`.
+    pub async fn leave_to_refer(&self, excerpt: &Snapshot, from: NodeId) -> Result<()> {
+        ensure!(self.may_build_on(excerpt).await, "it may have expired");
+        let (parts, root) = (&self.0, excerpt.stored_files().into_iter().next().map(|it| it.root));
+        let version = parts.local.peek(|drive| drive.version_shown_as(from));
+        let Some((version, root)) = version.zip(root) else { return Ok(()) };
+        let asking = async {
+            hold_for_certain(parts, root).await?;
+            projects(parts, Query::ProjectOf(version)).await?.pop().context("it has expired")
+        };
+        promptly(parts, asking).await.map(drop)
     }
 }
 
@@ -175,7 +115,7 @@ async fn promptly<T>(parts: &Parts, asking: impl Future<Output = Result<T>>) -> 
     answer.inspect_err(|_| *parts.gate.unanswered.lock() = Some(Instant::now()))?
 }
 
-pub(super) async fn projects(parts: &Parts, query: Query) -> Result<Vec<FileId>> {
+async fn projects(parts: &Parts, query: Query) -> Result<Vec<FileId>> {
     match ask::one(parts, query).await? {
         Answer::Projects(all) => Ok(all),
         _ => bail!(HubError::wrong_reply()),

@@ -15,8 +15,8 @@ use super::seal;
 /// drive's rows go by file id, and the drive converts them; such a release would overlook the new ones.
 /// Version 4 adds fields to those rows, the seal, and a mark in unused logs. Version 5 has rows
 /// and operations of the sixth edition, parts of which an earlier release would drop. Version 6
-/// likewise has those of the seventh, and standbys.
-pub(super) const FORMAT_VERSION: u32 = 6;
+/// likewise has those of the seventh, and standbys, and version 7 those of the eighth.
+pub(super) const FORMAT_VERSION: u32 = 7;
 
 /// SQLite takes no row of 1 GB.
 pub(crate) const MAX_WRITE_BYTES: u64 = 900_000_000;
@@ -40,11 +40,18 @@ pub(crate) enum Table {
     Unarchived = 2,
     ShownConflicts = 3,
     Interests = 4,
+    Relinks = 5,
 }
 
 impl Table {
-    pub(super) const ALL: [Self; 5] =
-        [Self::Drive, Self::Pins, Self::Unarchived, Self::ShownConflicts, Self::Interests];
+    pub(super) const ALL: [Self; 6] = [
+        Self::Drive,
+        Self::Pins,
+        Self::Unarchived,
+        Self::ShownConflicts,
+        Self::Interests,
+        Self::Relinks,
+    ];
 
     fn stored_key(self, key: &[u8]) -> Vec<u8> {
         [&[self as u8], key].concat()

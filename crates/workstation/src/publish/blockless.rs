@@ -1,4 +1,4 @@
-//! Goes on looking for the blocks of the saves that were lost with the hub's history.
+//! Goes on looking for the blocks of the saves that were lost with the hub's history, in every office.
 
 use std::collections::BTreeSet;
 use std::future::ready;
@@ -29,6 +29,7 @@ pub(crate) async fn run(parts: Arc<Parts>) {
             continue;
         }
         let rest = REST_PER_SAVE * saves.len() as u32;
+        swarm.store().seek(saves.iter().map(|(_, file)| file.root).collect()).await;
         let searches = stream::iter(saves).map(|(id, file)| async move {
             swarm.store().is_reachable().then_some(())?;
             swarm.publication(0).finish(file.root, None).await.ok().map(|_| id)

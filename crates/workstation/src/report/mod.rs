@@ -3,18 +3,21 @@
 mod reading;
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use rushes_hub_api::activity::WorkingSet;
 use rushes_hub_api::activity::{Coverage, Job, MAX_JOBS, MAX_UNMET_ORDERS, Purpose, Subject};
 use rushes_hub_api::{REPORT_INTERVAL, Report};
 use rushes_ledger::FileId;
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use self::reading::Readings;
 use crate::Parts;
 use crate::journal::set_aside;
 use crate::scopes::Owner;
+
+const LAST_REPORT_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// Readings are followed apart from reports, which must never wait for a folder to be listed.
 pub(crate) async fn run(parts: Arc<Parts>) {
@@ -29,6 +32,13 @@ pub(crate) async fn run(parts: Arc<Parts>) {
     };
     let reporting = parts.hub.keep_reporting(|| report(&parts, reading_jobs.lock().clone()));
     tokio::join!(following, reporting);
+}
+
+/// Call it once nothing more is sent, so that the hub shows the queue that is left.
+pub(crate) async fn last(parts: &Parts) {
+    if parts.hub.is_online() {
+        _ = timeout(LAST_REPORT_TIMEOUT, parts.hub.report_last(report(parts, Vec::new()))).await;
+    }
 }
 
 fn report(parts: &Parts, mut jobs: Vec<Job>) -> Report {
@@ -67,6 +77,7 @@ fn report(parts: &Parts, mut jobs: Vec<Job>) -> Report {
     metrics::gauge!("rushes_oldest_queued_seconds").set(oldest_unsent_s.unwrap_or(0) as f64);
     metrics::gauge!("rushes_unarchived_saves").set(parts.archive.committed().len() as f64);
     Report {
+        followed: parts.following.applied(),
         pulled_bytes_total: traffic.pulled.bytes(),
         uploaded_bytes_total: upkeep.uploaded_bytes_total,
         served_bytes_total: traffic.served.bytes(),

@@ -11,6 +11,7 @@ mod finding;
 mod holdings;
 mod listings;
 mod orders;
+pub(crate) mod relinks;
 mod review;
 mod survey;
 mod walk;
@@ -74,6 +75,7 @@ pub(crate) struct Scopes {
     /// One order is listed at a time, so that they can share a bound and a pace.
     listing: tokio::sync::Mutex<()>,
     orders: orders::Orders,
+    relinks: relinks::Remembered,
     commits: Notify,
     pub automatic: Automatic,
 }
@@ -195,6 +197,7 @@ impl Scopes {
             pinning: Mutex::default(),
             listing: Default::default(),
             orders,
+            relinks: Default::default(),
             commits: Notify::new(),
             automatic,
         }
@@ -256,6 +259,7 @@ impl Scopes {
 
 /// Takes up the pins and reservations of the last run, and drops the cache's pins of any others.
 pub(crate) fn start(parts: &Arc<Parts>) -> anyhow::Result<()> {
+    relinks::load(parts)?;
     for (key, value) in parts.local.journal.rows(Table::Pins)? {
         let Pinned { kept, path, cut } = codec::decode(&value)?;
         follow(parts, Owner::Pin(FileId(key[..].try_into()?)), kept, &path, cut);

@@ -12,11 +12,11 @@ use futures::{FutureExt, StreamExt, stream};
 use parking_lot::Mutex;
 use rushes_format::BlockId;
 use rushes_hub_api::HubError;
-use rushes_ledger::{FileId, Query, WarmOrder};
+use rushes_ledger::{FileId, Query, Relinks, WarmOrder};
 use tokio::sync::Notify;
 use tokio::time::timeout;
 
-use super::{Owner, follow_only};
+use super::{Owner, follow_only, relinks};
 use crate::{Parts, ask};
 
 const ORDERS_ASKED_AT_ONCE: usize = 16;
@@ -38,10 +38,17 @@ pub(super) struct Orders {
     changed: Notify,
 }
 
+impl Orders {
+    pub fn relinks(&self, scope: FileId) -> Option<Arc<Relinks>> {
+        self.by_scope.lock().get(&scope)?.relinks.clone().map(Arc::from)
+    }
+}
+
 pub(crate) async fn load(parts: &Arc<Parts>) -> Result<(), HubError> {
     let all: Vec<WarmOrder> = ask::pages(parts, |from| Query::WarmOrders { from }).await?;
     let ours = all.into_iter().filter(|order| Some(&order.office) == parts.member.office.as_ref());
     *parts.scopes.orders.by_scope.lock() = ours.map(|order| (order.scope, order)).collect();
+    relinks::review_cuts(parts, |it| !it.is_pinning());
     parts.scopes.orders.changed.notify_one();
     Ok(())
 }
@@ -53,6 +60,9 @@ pub(super) fn change(parts: &Arc<Parts>, office: &str, scope: FileId, order: Opt
             Some(order) => orders.by_scope.lock().insert(scope, order),
             None => orders.by_scope.lock().remove(&scope),
         };
+        relinks::review_cuts(parts, |it| {
+            [Owner::Warm(scope), Owner::Listings(scope)].contains(&it)
+        });
         follow_due(parts);
         orders.changed.notify_one();
     }

@@ -15,7 +15,7 @@ use rushes_wire::Due;
 use tokio::sync::{broadcast, watch};
 use tokio::time::{sleep, timeout, timeout_at};
 
-use super::cut::Missing;
+use super::cut::Shortfall;
 use super::failures::Failures;
 use super::holdings::{Found, Holdings, Needed};
 use super::survey::Survey;
@@ -171,7 +171,7 @@ async fn keep_reviewing(
             .as_ref()
             .is_err_and(|it| matches!(it.downcast_ref(), Some(CacheError::Full { .. })));
         let (has_failed, does_not_fit) = (result.is_err(), is_final || is_full);
-        let will_retry = result.as_ref().is_err_and(|it| !it.is::<Missing>()) && !is_final;
+        let will_retry = result.as_ref().is_err_and(|it| !it.is::<Shortfall>()) && !is_final;
         let patience = if will_retry { RETRY_DELAY } else { Duration::MAX };
         let result = Some(result.map_err(|error| format!("{error:#}")));
         reviewer.standing.send_modify(|s| {
@@ -262,7 +262,7 @@ impl Reviewer {
             None => self.warm(new).await?,
         }
         self.survey.take_trouble().map_or(Ok(()), Err)?;
-        self.survey.missing().map_or(Ok(self.holdings.kept()), |it| Err(anyhow::Error::msg(it)))
+        self.survey.shortfall().map_or(Ok(self.holdings.kept()), |it| Err(anyhow::Error::msg(it)))
     }
 
     async fn look_for_all(&mut self) {

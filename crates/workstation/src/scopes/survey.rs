@@ -9,11 +9,11 @@ use rushes_ledger::{FileId, Place, Spot};
 use rushes_wire::Due;
 use tokio::time::Instant;
 
-use super::cut::{CutSurvey, Look, Missing};
+use super::cut::{CutSurvey, Look, Shortfall};
 use super::finding::{Finder, Top};
 use super::holdings::{Holdings, Needed};
 use super::walk::{Contents, Manner, SpotId, walk_as};
-use super::{Owner, let_go_of_folders};
+use super::{Owner, let_go_of_folders, relinks};
 use crate::Parts;
 
 const MAX_LOOKS: usize = 3;
@@ -48,8 +48,8 @@ impl Survey {
         (self.walked_at, self.folders.len())
     }
 
-    pub fn missing(&self) -> Option<Missing> {
-        self.cut.as_ref()?.missing()
+    pub fn shortfall(&self) -> Option<Shortfall> {
+        Some(&self.cut.as_ref()?.shortfall).filter(|it| !it.is_empty()).cloned()
     }
 
     /// Why the last look could not tell what a cut takes from some movie.
@@ -199,8 +199,10 @@ impl Survey {
                 Owner::Warm(_) => Some(Due::Warming),
                 _ => Some(Due::Pinning),
             };
-            let found = cut.look(Look { parts, manner, entering, due }, timeline, to_top).await;
-            parts.scopes.edit(owner, |followed| followed.lacks_media = cut.missing().is_some());
+            let relinks = &relinks::of(parts, owner, to_top.first().map(|it| &it.name));
+            let look = Look { parts, manner, entering, due, relinks };
+            let found = cut.look(look, timeline, to_top).await;
+            parts.scopes.edit(owner, |followed| followed.lacks_media = cut.shortfall.lacks_media());
             return found;
         }
         let contents = walk_as(manner, parts, tops, entering).await?;

@@ -32,7 +32,7 @@ pub async fn to_purge(
     let all: Vec<Located> = all.with_context(|| format!("cannot find {path}"))?;
     let mut found = Vec::new();
     for it in all.iter().filter(|it| it.is_project() && id.is_none_or(|id| id == it.entry.id)) {
-        let purge = state(session, it.entry.id, session.position).await?;
+        let (purge, _) = state(session, it.entry.id, session.position).await?;
         let is_purged = purge.is_some_and(|it| matches!(it.stage, PurgeStage::Done(_)));
         // The latest may be meant even if it has gone, by a command that is being repeated.
         if !is_purged || found.is_empty() {

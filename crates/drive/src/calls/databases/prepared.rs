@@ -1,5 +1,6 @@
 //! A database's part in a transaction that commits on another disk, where a dead mount cannot see it.
 //! It is kept on this disk from before that commit until the database's next save.
+//! So is a replacement that Samba has unlocked, and not yet answered for.
 
 use rushes_programs::{Occasion, Prepared};
 
@@ -8,13 +9,23 @@ use crate::{Content, DraftId, Drive, Now};
 impl Drive {
     /// `evidence` is whatever will tell the next start that the transaction has committed.
     pub fn prepare_commit(&mut self, id: DraftId, content: Content, evidence: Vec<u8>) {
-        self.queue.uploads.hold(&content);
-        self.drop_prepared(id);
         // Its bytes may be half of what another program is copying over it.
         let is_whole = self.drafts.all.contains_key(&id) && !self.drafts.is_being_replaced(id);
+        self.prepare(id, Prepared { content, evidence }, is_whole);
+    }
+
+    /// The same for a replacement that is about to be saved, or else to be cut short. After a crash
+    /// nothing shows which, so it has no evidence.
+    pub fn prepare_replacement(&mut self, id: DraftId, content: Content) {
+        self.prepare(id, Prepared { content, evidence: Vec::new() }, true);
+    }
+
+    fn prepare(&mut self, id: DraftId, prepared: Prepared, is_whole: bool) {
+        self.queue.uploads.hold(&prepared.content);
+        self.drop_prepared(id);
         match self.drafts.all.edit(&id).filter(|it| is_whole && it.has_history()) {
-            Some(draft) => draft.prepared = Some(Prepared { content, evidence }),
-            None => self.queue.uploads.let_go(&content),
+            Some(draft) => draft.prepared = Some(prepared),
+            None => self.queue.uploads.let_go(&prepared.content),
         }
     }
 

@@ -88,7 +88,8 @@ impl Drive {
             op.is_kind(SaveKind::Exclusive) || matches!(op.action, Action::MoveFolder { .. });
         let from = op.places().next().filter(|it| it.spot() != to.spot())?.clone();
         let (step, moved) = (op.id, self.shown_at(&to.spot())?);
-        if !is_claim || !self.is_contested_lock(&to) {
+        let changes_project = op.changes_project;
+        if !(changes_project || is_claim && self.is_contested_lock(&to)) {
             return None;
         }
         // It follows the saves of what it moves.
@@ -96,7 +97,7 @@ impl Drive {
         self.queue.hurry(|op| {
             op.ancestors.contains(&moved.file) || op.places().any(|it| it.spot() == from.spot())
         });
-        Some(RenameClaim { step, node: moved.node, from, to })
+        Some(RenameClaim { step, node: moved.node, from, to, changes_project })
     }
 
     /// `Exists` if another workstation got there first. Unless `is_patient`, `Busy` if the hub has yet
@@ -107,7 +108,13 @@ impl Drive {
         claim: &RenameClaim,
         is_patient: bool,
     ) -> Result<(), Stop> {
-        let RenameClaim { step, node, from, to } = claim;
+        let RenameClaim { step, node, from, to, changes_project } = claim;
+        if *changes_project {
+            self.confirm_crossing(now, claim, is_patient)?;
+            if !self.settings.is_lock(&to.name) {
+                return Ok(());
+            }
+        }
         let turn = self.queue.turn_of(*step);
         let held = match turn {
             Some(_) if !self.online => return Ok(()),

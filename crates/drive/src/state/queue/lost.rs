@@ -60,9 +60,7 @@ impl Queue {
         let Progress { in_flight, not_before, never_sent, ref hold, .. } = op.progress;
         let is_due = !in_flight && not_before.is_none() && hold.is_none();
         let is_withdrawn = op.put().is_some() && !op.is_shown();
-        let Some(marked) =
-            op.marked().filter(|_| is_due && !is_withdrawn && op.awaits_missing_work())
-        else {
+        let Some(marked) = op.marked().filter(|_| is_due && !is_withdrawn) else {
             return false;
         };
         let lacking =

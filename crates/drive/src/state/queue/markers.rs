@@ -1,7 +1,7 @@
 //! A marker says that the work beside it is finished, so it is sent only once that work is decided.
 //!
 //! It waits for every earlier change that it vouches for, apart from those that are held: a
-//! reservation can last for weeks.
+//! reservation can last for weeks. A git branch waits for those too, as it is corrupt without them.
 
 use std::cell::OnceCell;
 use std::collections::{BTreeMap, BTreeSet};
@@ -66,16 +66,31 @@ impl Queue {
         None
     }
 
+    /// For a branch, the latest earlier change to its repository that is held. For the removal of its
+    /// lock, the branch unless that is.
+    pub(super) fn before_branch(
+        &self,
+        turn: Turn,
+        op: &Op,
+        is_stuck: impl Fn(Turn) -> bool,
+    ) -> Option<Turn> {
+        match op.marker {
+            Some(Marker::Branch(top)) => {
+                self.index.under.before(&top, turn).rfind(|it| is_stuck(*it))
+            }
+            _ => self.turn_of(op.follows?).filter(|it| !is_stuck(*it)),
+        }
+    }
+
     /// The removals, before `turn`, of markers that would seem to vouch for what `op` puts below them.
     pub fn unmarkings_for(&self, turn: Turn, op: &Op) -> impl Iterator<Item = Turn> {
         self.possible_unmarkings_for(turn, op).filter(|it| !self.ops[it].may_be_no_marker)
     }
 
-    /// The empty files that were removed near a new `frame` are taken for its markers.
-    pub fn confirm_unmarkings(&mut self, frame: &Op) {
-        let near =
-            Vec::from_iter(frame.places().map(|it| it.folder).chain(frame.one_above.clone()));
-        let doubted = self.possible_unmarkings_for(Turn::MAX, frame).filter(|it| {
+    /// The empty files that were removed near a new `save` are taken for its markers.
+    pub fn confirm_unmarkings(&mut self, save: &Op) {
+        let near = Vec::from_iter(save.places().map(|it| it.folder).chain(save.one_above.clone()));
+        let doubted = self.possible_unmarkings_for(Turn::MAX, save).filter(|it| {
             let Op { may_be_no_marker, unmarks, .. } = *self.ops[it];
             may_be_no_marker && unmarks.is_some_and(|top| near.contains(&top))
         });
@@ -113,12 +128,6 @@ impl Queue {
 }
 
 impl Op {
-    /// Whether it is a marker that waits for lost or damaged saves too. A branch does not, as its
-    /// lock would keep everyone out of the repository for weeks.
-    pub fn awaits_missing_work(&self) -> bool {
-        self.marker.is_some_and(|it| !matches!(it, Marker::Branch(_)))
-    }
-
     pub fn marked(&self) -> Option<Marked> {
         Some(self.marker?.of(self.places().last()?.folder, self.one_above.last().copied()))
     }

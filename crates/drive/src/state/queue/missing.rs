@@ -46,9 +46,9 @@ impl Queue {
         let vouches_for = |it: &Missing| {
             let is_in_project = op.ancestors.iter().any(|above| it.projects.contains(above));
             op.drains == Some(it.at.folder)
-                || (is_in_project && (op.awaits_missing_work() || self.locked_at(op) <= it.turn))
+                || (is_in_project && (op.marker.is_some() || self.locked_at(op) <= it.turn))
         };
-        (op.awaits_missing_work() || op.drains.is_some()).then_some(())?;
+        (op.marker.is_some() || op.drains.is_some()).then_some(())?;
         let earlier = self.missing.iter().filter(|(_, it)| it.turn < turn);
         let lacking = earlier.filter(|(_, it)| vouches_for(it) && !it.is_made_up_by(turn, op));
         lacking.filter_map(|(kept, _)| self.kept_at(*kept)).next()

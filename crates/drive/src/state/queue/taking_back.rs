@@ -44,7 +44,9 @@ impl Queue {
     fn add_removers(&mut self, op: &mut Op) -> Option<()> {
         let (at, replaced) = match &op.action {
             Action::Clear(seen) => (&seen.at, seen.version),
-            _ if op.is_kind(SaveKind::Unfinished) => return None,
+            _ if op.is_kind(SaveKind::Unfinished) || op.is_kind(SaveKind::Journalled) => {
+                return None;
+            }
             _ => op.put().and_then(|it| Some((&it.at, it.base.version()?)))?,
         };
         // Another version may have come to the name while it seemed empty.

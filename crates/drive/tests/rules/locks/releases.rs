@@ -134,6 +134,34 @@ fn w14_removing_an_old_or_a_colleagues_lock_passes_the_held_saves_that_were_not_
     }
 }
 
+/// An empty file may also be a marker, whose removal has an order of its own.
+#[test]
+fn w14_removing_an_empty_lock_passes_a_save_that_was_held_before() {
+    for is_seen in [false, true] {
+        let (hub, mut a, mut b) = pair_with_guard();
+        let editor = process();
+        let opened = a.open_empty(&editor, "p/f").unwrap();
+        b.request(Change::Reserve { scope: hub.entry("p/f").id, term: Duration::from_secs(3600) });
+        a.put(&opened, "held");
+        a.close(&editor, &opened);
+        a.run();
+        let guard = lock(&mut a, "p/guard").unwrap();
+        unlock(&mut a, guard);
+        a.write(&process(), "p/bin.lck", "");
+        if is_seen {
+            sync(&mut a, &mut b);
+            assert!(b.stat("p/bin.lck").is_ok());
+        }
+        a.unlink("p/bin.lck").unwrap();
+        // No time passes, so the removal has waited for no refill either.
+        a.run();
+        b.run();
+        assert_eq!(b.names("p"), ["f", "guard"], "{is_seen}");
+        assert!(lock(&mut b, "p/guard").is_ok());
+        assert_ne!(b.peek("p/f"), "held");
+    }
+}
+
 #[test]
 fn w14_a_save_made_after_a_restart_is_still_made_under_an_earlier_lock() {
     let (hub, mut a, mut b) = pair_with_file();

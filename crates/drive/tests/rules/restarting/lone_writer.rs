@@ -104,18 +104,40 @@ fn o47_a_refill_that_a_crash_cuts_short_is_unfinished() {
     }
 }
 
+/// One program is saving `f`, and needs its last save back. The other has finished with `f`, and
+/// begins a new one. Up to the crash their calls are the same, so each gets what loses nothing.
 #[test]
-#[should_panic(expected = "the old name has the old content again")]
-fn known_bug_o131_a_rename_outlasts_a_crash_while_its_old_name_is_being_filled() {
-    crash_while_refilling("p/f.in");
+fn limit_o131_a_save_and_a_new_file_look_alike_until_a_crash_so_the_old_content_stays() {
+    for aside in [Some("p/f.in"), None] {
+        let endings = ["v1, edited", "unrelated"].map(|it| [(it, false), (it, true)]);
+        for (new, is_cut_short) in endings.concat() {
+            let ((hub, mut a, mut b), program) = (pair_with_file(), process());
+            a.read(&program, "p/f");
+            match aside {
+                Some(aside) => a.rename(&program, "p/f", aside).unwrap(),
+                None => a.unlink_as(&program, "p/f").unwrap(),
+            }
+            let opened = a.open_empty(&program, "p/f").unwrap();
+            a.put(&opened, new);
+            if is_cut_short {
+                a.restart()
+            } else {
+                a.close(&program, &opened)
+            }
+            sync(&mut a, &mut b);
+            assert_eq!(b.peek("p/f"), if is_cut_short { "v1" } else { new });
+            let kind = if is_cut_short { "unfinished:" } else { "" };
+            assert_eq!(hub.history("p/f"), ["v1".into(), format!("{kind}{new}")]);
+            aside.inspect(|it| assert_eq!(b.peek(it), "v1"));
+            let is_told = a.status().notices.iter().any(|it| it.path.to_string() == "/p/f");
+            assert_eq!(is_told, is_cut_short, "{aside:?}");
+        }
+    }
 }
 
 #[test]
 fn o131_a_move_to_a_lasting_name_outlasts_such_a_crash() {
-    crash_while_refilling("p/g");
-}
-
-fn crash_while_refilling(to: &str) {
+    let to = "p/g";
     let ((_hub, mut a, mut b), editor) = (pair_with_file(), process());
     let old = a.read(&editor, "p/f");
     a.rename(&editor, "p/f", to).unwrap();

@@ -91,17 +91,71 @@ fn v10_a_placeholder_stays_in_sight_as_it_gives_way_around_a_restore() {
 }
 
 #[test]
-fn known_bug_h12_a_lost_versions_number_is_used_again() {
-    let (hub, mut a, mut b) = pair_with_file();
-    let backup = hub.back_up();
-    edit(&mut a, "p/f", "ann");
-    a.sync();
-    let lost = hub.entry("p/f").version;
-    lose(&hub, &backup, [&mut b]);
-    edit(&mut b, "p/f", "bob");
-    b.sync();
-    assert_eq!(hub.history("p/f"), ["v1", "bob"]);
-    assert_eq!(hub.entry("p/f").version, lost);
+fn limit_h12_a_lost_versions_number_is_used_again_and_no_base_goes_by_it() {
+    // The restored hub is the same whether or not Ann had saved.
+    let [numbered, unaware] = [true, false].map(|has_saved| {
+        let (hub, mut a, mut b) = pair_with_file();
+        let (backup, program) = (hub.back_up(), process());
+        b.disconnect();
+        if has_saved {
+            a.read(&program, "p/f");
+            a.write(&program, "p/f", "ann");
+            a.sync();
+        }
+        let lost = hub.entry("p/f").version;
+        a.disconnect();
+        lose(&hub, &backup, [&mut b]);
+        edit(&mut b, "p/f", "bob");
+        b.sync();
+        assert_eq!(hub.history("p/f"), ["v1", "bob"]);
+        let number = hub.entry("p/f").version;
+        if has_saved {
+            assert_eq!(number, lost);
+            // No base goes by a number, so Ann's next save does not pass for an edit of Bob's.
+            a.connect();
+            settle(&mut a, &mut b);
+            a.write(&program, "p/f", "ann again");
+            settle(&mut a, &mut b);
+            assert_eq!((&*b.peek("p/f"), hub.conflicts().len()), ("bob", 1));
+        }
+        number
+    });
+    assert_eq!(numbered, unaware);
+}
+
+#[test]
+fn limit_h12_a_lost_warm_order_looks_like_one_that_was_withdrawn_unheard_so_it_is_not_renewed() {
+    use rushes_ledger::{Action, Answer, Query};
+    let [kept, withdrawn] = [false, true].map(|is_withdrawn| {
+        let (hub, mut a, mut b) = pair_with_file();
+        let (backup, scope, office) = (hub.back_up(), hub.entry("p").id, Some("soho".to_owned()));
+        let orders = || {
+            let question = Query::WarmOrders { from: Default::default() };
+            let answer = hub.query(rushes_format::MachineId(100), question);
+            let Ok(Answer::WarmOrders(all)) = answer else { panic!("{answer:?}") };
+            all.items.len()
+        };
+        hub.manage(Action::Warm {
+            office: office.clone(),
+            scope,
+            at: None,
+            cut: None,
+            relinks: None,
+        });
+        settle(&mut a, &mut b);
+        assert_eq!(orders(), 1);
+        [&mut a, &mut b].into_iter().for_each(|it| it.disconnect());
+        if is_withdrawn {
+            hub.manage(Action::Unwarm { office, scope });
+        }
+        let survivors = [&a, &b].map(|it| it.drive.position().index);
+        lose(&hub, &backup, [&mut a, &mut b]);
+        settle(&mut a, &mut b);
+        assert_eq!(orders(), 0);
+        assert!([&a, &b].iter().all(|it| it.was_told("has gone back in time")));
+        survivors
+    });
+    assert_eq!(kept, withdrawn);
 }
 
 #[test]
@@ -114,6 +168,31 @@ fn known_bug_u18_a_workstation_that_was_away_is_not_told_of_lost_history() {
     lose(&hub, &backup, [&mut a, &mut b]);
     settle(&mut a, &mut b);
     assert_eq!([a, b].map(|it| it.was_told("has gone back in time")), [true, false]);
+}
+
+#[test]
+fn u20_nothing_is_replaced_unloaded_at_either_name_of_a_lost_rename_over_a_file() {
+    let cases = ["p/g", "p/f.bak"].into_iter().flat_map(|to| [(to, "p/f"), (to, to)]);
+    for ((to, refilled), style) in cases.flat_map(|it| Style::ALL.map(|style| (it, style))) {
+        for (reloads, is_script) in [(false, false), (false, true), (true, false)] {
+            let ((hub, mut a, mut b), mover) = (pair_with_file(), process());
+            b.write(&process(), to, "other");
+            settle(&mut b, &mut a);
+            let (backup, by) = (hub.back_up(), if is_script { shell() } else { mover.clone() });
+            [to, "p/f"].iter().for_each(|it| _ = a.read(&mover, it));
+            a.rename(&mover, "p/f", to).unwrap();
+            settle(&mut a, &mut b);
+            lose(&hub, &backup, [&mut a, &mut b]);
+            settle(&mut a, &mut b);
+            let back = b.peek(refilled);
+            reloads.then(|| a.read(&by, refilled));
+            a.save(&by, refilled, "new", style).unwrap();
+            settle(&mut a, &mut b);
+            let case = format!("{to} {refilled} {style:?} {reloads} {is_script}");
+            assert_eq!(b.peek(refilled), if reloads { "new" } else { &back }, "{case}");
+            assert_eq!(hub.conflicts().is_empty(), reloads, "{case}");
+        }
+    }
 }
 
 #[test]

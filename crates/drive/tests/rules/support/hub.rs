@@ -68,6 +68,11 @@ impl Hub {
     }
 
     pub fn restore(&self, backup: Backup) {
+        self.restore_and_wait_for_reports(backup);
+        self.manage(Action::AllowReservations);
+    }
+
+    pub fn restore_and_wait_for_reports(&self, backup: Backup) {
         self.0.borrow_mut().log = backup.0;
         self.pass(Duration::from_secs(1));
         self.manage(Action::BeginRecovery);

@@ -12,6 +12,9 @@ pub use rushes_drive::*;
 pub use rushes_ledger::{Change, FileId, Keep, LockMode, Name, Verdict};
 pub use station::{Station, path};
 
+/// In every quiet notice, and in no other.
+pub const QUIETLY: &str = "may not have had your latest work";
+
 /// Ann's and Bob's workstations, both online, and the project `p`.
 pub fn pair() -> (Hub, Station, Station) {
     let hub = Hub::new();

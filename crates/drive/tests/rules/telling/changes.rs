@@ -53,7 +53,7 @@ fn f13_a_folder_that_is_moved_in_is_told_whole_to_those_who_did_not_know_it() {
 }
 
 #[test]
-fn known_bug_f13_f14_what_precedes_a_new_folders_first_listing_is_told_as_a_sum() {
+fn limit_f13_f14_what_precedes_a_new_folders_first_listing_is_told_as_a_sum() {
     let (_hub, mut a, mut b) = pair_with_file();
     watch(&mut b, "p");
     a.mkdir("p/done").unwrap();

@@ -98,6 +98,63 @@ fn no_damage_hides_or_changes_a_row_whether_the_replica_was_stopped_or_running()
     compare(&StateFile::open(&path).unwrap(), &model).unwrap();
 }
 
+/// Tables and lists are written once, so only `current` has an older content to go back to. A state
+/// that has gone back whole is brought on by the log, or refused for being older than that.
+#[test]
+fn u9_a_file_that_goes_back_to_an_earlier_content_gives_a_whole_earlier_state_or_an_error() {
+    let dir = tempfile::tempdir().unwrap();
+    let (path, mut earlier) = (files::state(dir.path()), std::collections::BTreeSet::new());
+    for step in 0..8 {
+        drop(write_step(StateFile::open(&path).unwrap(), step));
+        earlier.extend(files_of(&path).into_iter().map(|it| (fs::read(&it).unwrap(), it)));
+    }
+    earlier.retain(|(old, name)| fs::read(name).is_ok_and(|now| now != *old));
+    assert_eq!(earlier.len(), 7);
+    for (old, name) in earlier {
+        assert!(name.ends_with("current"), "{name:?} was written twice");
+        let copy = tempfile::tempdir().unwrap();
+        let mut cp = Command::new("cp");
+        assert!(
+            cp.arg("-a").args([&dir.path().join("."), copy.path()]).status().unwrap().success()
+        );
+        fs::write(copy.path().join(name.strip_prefix(dir.path()).unwrap()), old).unwrap();
+        match StateFile::open(&files::state(copy.path())) {
+            Ok(file) => compare(&file, &rows_after(last_step(&file).unwrap())).unwrap(),
+            Err(error) => assert!(error.to_string().contains("is damaged"), "{error:#}"),
+        }
+    }
+}
+
+/// A disk that drops a write shows what it had there before, which may be a deleted table. A
+/// block's checksum does not cover its place, so one of the very same length at the same offset passes.
+#[test]
+#[should_panic(expected = "left == right")]
+fn known_bug_u9_a_page_of_an_earlier_table_changes_no_row() {
+    let tables_of = |value: u8| {
+        let dir = tempfile::tempdir().unwrap();
+        let mut random = StdRng::seed_from_u64(1);
+        let row = |key: u16| {
+            (key.to_be_bytes().into(), [&[value][..], &random.random::<[u8; 32]>()].concat())
+        };
+        let rows: MemoryTables = (0..100).map(row).collect();
+        let file = StateFile::open(&files::state(dir.path())).unwrap();
+        drop(file.write(rows.iter().map(|(key, value)| (&key[..], Some(&value[..])))).unwrap());
+        (files_of(&files::state(dir.path())).remove(0), rows, dir)
+    };
+    let ((old, _, _kept), (new, model, dir)) = (tables_of(200), tables_of(201));
+    let [old_bytes, sound] = [&old, &new].map(|it| fs::read(it).unwrap());
+    for (number, page) in old_bytes.chunks(4096).enumerate() {
+        let file = fs::File::options().write(true).open(&new).unwrap();
+        file.write_all_at(page, number as u64 * 4096).unwrap();
+        if let Err(error) =
+            StateFile::open(&files::state(dir.path())).and_then(|it| compare(&it, &model))
+        {
+            assert!(error.to_string().contains("is damaged"), "{error:#}");
+        }
+        fs::write(&new, &sound).unwrap();
+    }
+}
+
 #[test]
 fn a_merge_that_meets_damage_stops_the_writing() {
     let dir = tempfile::tempdir().unwrap();

@@ -33,3 +33,20 @@ async fn h45_a_lag_too_short_to_wait_for_is_made_up() {
         shared.pace.turn_back(Time(clock::wall_clock_ms()));
     }
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn h22_its_own_clock_is_not_believed_while_its_log_may_yet_bring_a_reservation() {
+    let mut hub = Hub::of(1).await;
+    let committed = hub.work(1).await;
+    let shared = &hub.replica(0).shared;
+    shared.state.wait_until_applied(committed.index).await;
+    shared.set_starting(Some("its log".into()));
+    // To the replica, that is a clock which is ahead by more than it makes up.
+    let logged = rushes_ledger::time(&shared.state.view());
+    tokio::time::sleep(Duration::from_secs(3)).await;
+    shared.pace.turn_back(logged);
+    let before = Time(clock::wall_clock_ms());
+    assert!(shared.next_log_time() < before);
+    shared.set_starting(None);
+    assert!(shared.next_log_time() >= before);
+}

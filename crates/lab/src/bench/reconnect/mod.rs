@@ -210,7 +210,20 @@ impl Round<'_> {
         self.on_each_desk(|index, desk| {
             self.wait_for_status(desk, |status| status["online"] == false)?;
             for (file, save) in self.plan.saves_by(index) {
-                let saved = save.style.save(&desk.join(&file.path), save.content.as_bytes());
+                let (path, content) = (desk.join(&file.path), save.content.as_bytes());
+                let mut saved = save.style.save(&path, content);
+                let is_outdated_patch =
+                    (file.setting, save.style) == (Setting::Stale, SaveStyle::InPlace);
+                let must_fail = is_outdated_patch && std::ptr::eq(save, &file.saves[0]);
+                ensure!(!must_fail || saved.is_err(), "{} was patched while outdated", file.path);
+                // An outdated program may not write in place, so it replaces the file.
+                if is_outdated_patch
+                    && saved
+                        .as_ref()
+                        .is_err_and(|it| it.kind() == std::io::ErrorKind::StaleNetworkFileHandle)
+                {
+                    saved = SaveStyle::Truncate.save(&path, content);
+                }
                 saved.with_context(|| format!("{} {:?}", file.path, save.style))?;
             }
             Ok(())

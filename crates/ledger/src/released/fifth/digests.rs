@@ -17,7 +17,7 @@ impl<T: TablesMut> Step<'_, T> {
         let mut restored = None;
         match &mut change {
             Change::Put(put) => {
-                let op = Op { id, caller, is_late: false, made };
+                let op = Op { id, caller, is_late: false, is_stale_fork: false, made };
                 if let Some(path) = &sent.folder_path
                     && let Ok(own) = self.site(put.at.folder)
                     && let Some(site) = self.refilled_site(&op, &own, (sent.path_from, path), put)

@@ -1,10 +1,11 @@
-//! What an unsent copy between projects does to a purge.
+//! What an unsent copy between projects did to a purge in the seventh edition, and after an upgrade.
 
 use super::*;
 
 /// A has copied from a project, which has since been deleted. Its one content is archived.
 fn with_a_loan() -> (Studio, FileId) {
     let (mut studio, _) = with_store();
+    studio.rules = Rules::Seventh;
     let show = studio.folder(A, FileId::ROOT, "show");
     let clip = studio.create(A, show.id, "clip", 2);
     assert_eq!(studio.keep(A, Keeping::Borrow(vec![show.id])), Reply::Done);
@@ -39,6 +40,7 @@ fn e40_a_due_purge_begins_only_once_the_collector_can_see_what_is_borrowed() {
 #[test]
 fn e40_a_forced_purge_has_the_collector_keep_a_copy_of_what_the_bucket_lacks() {
     let (mut studio, _) = with_store();
+    studio.rules = Rules::Seventh;
     let show = studio.folder(A, FileId::ROOT, "show");
     let put = studio.creation(show.id, "clip", 2);
     let holder =
@@ -83,4 +85,35 @@ fn e43_a_purge_spares_everything_for_a_workstation_that_is_unheard_since_the_upg
     assert!(is(&studio, Sparing::Held));
     studio.pass(1, &[]);
     assert!(is(&studio, Sparing::Ended));
+}
+
+#[test]
+fn e40_after_the_upgrade_a_loan_bars_no_purge_and_its_workstation_is_awaited() {
+    let (mut studio, project) = with_a_loan();
+    studio.rules = Rules::LATEST;
+    assert_eq!(studio.keep(HUB, Keeping::Purge { project, is_now: true }), Reply::Done);
+    studio.run_round();
+    studio.pass(1, &[A]);
+    assert_eq!(studio.awaited(project), Some(vec![(A, Awaited::Unheard)]));
+}
+
+#[test]
+fn e4_a_hub_that_is_upgraded_in_mid_purge_keeps_what_was_borrowed_and_spares_the_rest() {
+    let (mut studio, project) = with_a_loan();
+    let borrowed = |it: &Studio| it.ask(STORE, Query::BorrowedRoots { from: Cursor::default() });
+    let only = |items| Ok(Answer::HeldBlocks(Page { items, next: None }));
+    let [copied, cancelled] = [8, 9].map(|tag| BlockId([tag; 32]));
+    studio.keep(A, Keeping::BorrowOnly(vec![copied, cancelled]));
+    studio.keep(HUB, Keeping::Purge { project, is_now: true });
+    studio.open();
+    studio.rules = Rules::LATEST;
+    studio.run_round();
+    assert_eq!(studio.spared(Sparing::Held), [2]);
+    assert_eq!(borrowed(&studio), only(vec![copied, cancelled]));
+    studio.keep(A, Keeping::Renew { since: studio.now, roots: vec![copied] });
+    assert_eq!(borrowed(&studio), only(vec![copied]));
+    studio.pass(1, &[]);
+    assert_eq!(borrowed(&studio), only(vec![]));
+    studio.run_round();
+    assert_eq!(studio.awaited(project), None);
 }

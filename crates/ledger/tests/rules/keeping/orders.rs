@@ -84,3 +84,23 @@ fn e24_a_purge_that_a_late_save_overtakes_stays_listed_and_is_audited_once() {
     }
     assert_eq!((studio.purges().len(), studio.mentions("is suspended")), (1, 1));
 }
+
+#[test]
+fn x7_bringing_a_project_back_leaves_its_makers_rights_with_its_maker() {
+    for way in 0..3 {
+        let (mut studio, _) = with_store();
+        let show = studio.folder(A, FileId::ROOT, "show");
+        let clip = studio.create(A, show.id, "clip", 2);
+        [&clip, &show].into_iter().for_each(|it| _ = studio.commit(A, delete_of(it)));
+        let change = match way {
+            0 => Change::Restore { file: show.id, version: 1, base: None },
+            1 => Change::Restore { file: clip.id, version: 1, base: None },
+            _ => studio.creation(show.id, "late", 3).into(),
+        };
+        studio.commit(B, change);
+        let show = studio.file(show.id).entry;
+        let rename = rename_of(&show, FileId::ROOT, "mine");
+        assert_eq!(studio.refusal(B, rename.clone()), Refusal::Forbidden, "{way}");
+        studio.commit(A, rename);
+    }
+}

@@ -34,15 +34,36 @@ impl Studio {
         let all = ids.filter_map(|id| self.tables.stored(id).filter(|it| it.entry.id == id));
         let (mut sums, mut paths) = (BTreeMap::<_, Usage>::new(), Vec::new());
         for Stored { entry, deleted, .. } in all {
-            let versions = self.tables.all::<Version>(&keys::histories(entry.id)).into_iter();
+            let history = self.tables.all::<Version>(&keys::histories(entry.id));
+            let root_of = |it: &Version| Some(it.content.as_ref()?.blocks()?.root);
+            let brought_back = |root| {
+                let is_back =
+                    |kind| matches!(kind, VersionKind::Restored(_) | VersionKind::Chosen(_));
+                history.iter().filter(|it| is_back(it.kind) && root_of(it) == Some(root)).count()
+            };
             let mut own = Usage::default();
-            for version in versions.filter(|it| it.expired.is_none()) {
+            let mut versions =
+                Vec::from_iter(history.iter().filter(|it| it.expired.is_none()).cloned());
+            // Of the versions that share a content, the current one is the last to go uncounted.
+            versions.sort_by_key(|it| it.number == entry.version);
+            let mut repeats = BTreeMap::new();
+            for version in versions {
+                let Some(blocks) = version.content.and_then(|it| it.blocks()) else { continue };
+                let recorded = || self.tables.row(&keys::repeats(entry.id, blocks.root));
+                let left = repeats.entry(blocks.root).or_insert_with(|| recorded().unwrap_or(0i64));
+                assert!(
+                    *left <= brought_back(blocks.root) as i64,
+                    "case {case}: a save is uncounted"
+                );
+                *left -= 1;
                 *match deleted {
+                    _ if *left >= 0 => continue,
                     Some(_) => &mut own.trash_bytes,
                     None if version.number == entry.version => &mut own.current_bytes,
                     None => &mut own.history_bytes,
-                } += version.content.and_then(|it| it.blocks()).map_or(0, |it| it.size);
+                } += blocks.size;
             }
+            assert!(repeats.values().all(|left| *left < 0), "case {case}: a content is uncounted");
             let lineage = self.tables.lineage(entry.parent);
             if deleted.is_none() && entry.has_version() {
                 *if entry.is_folder() { &mut own.folders } else { &mut own.files } += 1;
@@ -263,5 +284,83 @@ fn a_year_of_growth_keeps_its_start_and_is_finest_lately() {
     for (days_ago, hours_out) in [(1, 6), (7, 18), (300, 120)] {
         let files = growth.a_week_before(began + (372 - days_ago) * DAY).unwrap().1.files;
         assert!(files.abs_diff(u64::from(365 - days_ago) * 24) <= hours_out, "{days_ago}: {files}");
+    }
+}
+
+impl Studio {
+    fn weeks_growth(&self, project: FileId) -> i64 {
+        let UsageReport { usage, growth, .. } = self.usage(HUB, project);
+        let then = growth.a_week_before(self.now).unwrap().1;
+        usage.all_bytes().cast_signed() - then.all_bytes().cast_signed()
+    }
+}
+
+#[test]
+fn t72_what_is_brought_back_counts_once_until_its_last_version_expires() {
+    let (mut studio, v1) = retaining();
+    let all_bytes = |it: &Studio| it.usage(HUB, it.project).usage.all_bytes();
+    let v2 = studio.commit(A, save_of(&v1, 20));
+    studio.take_snapshot(1, studio.project);
+    studio.do_chores();
+    studio.commit(A, delete_of(&v2));
+    let back = studio.commit(A, Change::Restore { file: v1.id, version: 2, base: None });
+    let first = Change::Restore { file: v1.id, version: 1, base: Some(back.made_by) };
+    let first = studio.commit(A, first);
+    let frozen = Some((1, VersionId(v1.id, 2)));
+    studio.commit(A, Put { frozen, ..save_of(&first, 20) });
+    assert_eq!(all_bytes(&studio), 21);
+    let file = studio.conflict(B, save_of(&v1, 100));
+    studio.commit(A, resolve_of(&file, Keep::Side(file.sides[0].op)));
+    assert_eq!(all_bytes(&studio), 121);
+    studio.pass(8, &[]);
+    studio.run_round();
+    assert_eq!(all_bytes(&studio), 120, "the snapshot has one");
+    studio.assert_recount_agrees(0);
+}
+
+#[test]
+fn t72_a_weeks_growth_is_what_was_written_or_moved_in_that_week() {
+    let (mut studio, _) = with_store();
+    let (film, root) = (studio.project, FileId::ROOT);
+    let reel = studio.folder(A, film, "reel");
+    let old = studio.create(A, reel.id, "old", 100);
+    studio.pass(30, &[]);
+    studio.create(A, film, "new", 20);
+    studio.pass(1, &[]);
+    studio.commit(A, delete_of(&old));
+    let old = studio.commit(A, Change::Restore { file: old.id, version: 1, base: None });
+    assert_eq!([film, root].map(|it| studio.weeks_growth(it)), [20, 20]);
+
+    let reel = studio.commit(A, rename_of(&reel, root, "reel"));
+    assert_eq!([film, reel.id, root].map(|it| studio.weeks_growth(it)), [-80, 100, 20]);
+    studio.pass(8, &[]);
+    assert_eq!([film, reel.id, root].map(|it| studio.weeks_growth(it)), [0, 0, 0]);
+    let reel = studio.commit(A, rename_of(&reel, film, "reel"));
+    studio.pass(1, &[]);
+    let reel = studio.commit(A, rename_of(&reel, root, "reel"));
+    let old = studio.commit(A, save_of(&old, 7));
+    [&old, &reel].into_iter().for_each(|it| _ = studio.commit(A, delete_of(it)));
+    assert_eq!([film, reel.id, root].map(|it| studio.weeks_growth(it)), [0, 7, 7]);
+}
+
+#[test]
+fn t72_a_person_who_was_only_invited_goes_with_their_last_invitation() {
+    let (mut studio, _) = with_store();
+    let is_listed = |it: &Studio, name| it.tables.contains_key(&keys::user(name));
+    let invited = [(20, "evve"), (21, "Evve"), (22, "bob"), (23, "guest")].map(|(tag, name)| {
+        let invitation = Invitation { user: Some(name.into()), ..invitation(tag) };
+        studio.manage(HUB, Action::ConfirmUser(name.into()));
+        assert_eq!(studio.manage(HUB, Action::Invite(invitation.clone())), Reply::Done);
+        (invitation.id, name)
+    });
+    let (project, access) = (studio.project, Some(Access::Viewer));
+    studio.manage(HUB, Action::Grant { user: "guest".into(), project, access });
+    studio.manage(
+        HUB,
+        Action::SetUser { user: "bob".into(), admin: None, all_projects: Some(false) },
+    );
+    for ((id, name), stays) in invited.into_iter().zip([true, false, true, true]) {
+        assert_eq!(studio.manage(HUB, Action::CancelInvitation(id)), Reply::Done);
+        assert_eq!(is_listed(&studio, name), stays, "{name}");
     }
 }

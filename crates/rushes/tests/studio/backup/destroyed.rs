@@ -51,8 +51,8 @@ impl Confirmed {
         let token = works(rushes(&["invite", "--office", "away", "--data"]).arg(&hub))?;
         let mut join = rushes(&["join", token.trim(), "--name", &name, "--listen", "127.0.0.1:1"]);
         works(join.arg("--data").arg(studio.scratch().join(&name)))?;
-        let said = works(rushes(&["admin", "revoke", &name, "--data"]).arg(&hub))?;
-        self.revoked.lock().unwrap().extend((!said.contains("recorded")).then_some(name));
+        works(rushes(&["admin", "revoke", &name, "--data"]).arg(&hub))?;
+        self.revoked.lock().unwrap().push(name);
         Some(())
     }
 }

@@ -16,8 +16,12 @@ fn h68_the_last_backup_of_a_lost_history_outlasts_the_backups_that_follow() {
     commit(&a, "film/cut");
     let first = back_up(&studio);
     commit(&a, "film/only-there");
-    let last = &back_up(&studio);
-    studio.wipe(&[&a.name]).unwrap();
+    back_up(&studio);
+    studio.wipe(&[&a.name, "hub-1"]).unwrap();
+    // If the log has had anything since, such as a store's stamp, going back makes one more.
+    let listing = succeed(&mut super::restore(&studio, &key_file, &["--list"]));
+    let newest: u64 = listing.split(' ').nth(1).unwrap().parse().unwrap();
+    let last = &(newest + u64::from(listing.contains("the log carries the newest on"))).to_string();
     lose_hub(&studio, &key_file, &["--backup", &first]);
     b.sync();
     for round in 0..4 {
@@ -87,8 +91,7 @@ fn h68_and_if_it_has_started_so_often_that_its_log_is_the_longer() {
     backed_up_work_outlasts_a_disk_that_went_back(|studio| {
         studio.stop(&["store-1"]).unwrap();
         for _ in 0..8 {
-            studio.start(&["hub-1"]).unwrap();
-            wait_until("it serves", || studio.administer(&["admin", "users"]).is_ok());
+            crate::hub_faults::start_without_bucket(studio, "hub-1");
             studio.stop(&["hub-1"]).unwrap();
         }
         studio.start(&["store-1"]).unwrap();

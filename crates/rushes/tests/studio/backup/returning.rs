@@ -53,7 +53,7 @@ fn h3_a_machine_that_joined_after_the_backup_says_so_exports_and_joins_again() {
     commit(&new, "film/cut");
     let invite = || {
         studio
-            .administer(&["invite", "--office", "leith", "--user", "ben", "--all-projects"])
+            .administer(&["invite", "--office", "leith", "--user", &new.user, "--all-projects"])
             .unwrap()
     };
     let join = |token: String| {
@@ -109,7 +109,9 @@ fn a6_a_revoked_machine_that_is_first_to_the_restored_hub_stays_out() {
     studio.wipe(&["hub-1"]).unwrap();
     succeed(&mut restore(&studio, &key_file, &["--backup", written.split(' ').nth(2).unwrap()]));
     studio.kill(&[&a.name, "store-1"]).unwrap();
-    studio.start(&["hub-1"]).unwrap();
+    // The store must not be what tells the hub.
+    drop(fs::remove_file(studio.node("store-1").unwrap().data.join("revocations")));
+    studio.start(&["hub-1", "store-1"]).unwrap();
     let machines = studio.administer(&["admin", "machines"]).unwrap();
     assert!(!machines.contains(&b.name), "the hub has let it back in");
 }
@@ -155,6 +157,7 @@ fn h12_a_reservation_granted_after_a_restore_is_pinned_and_a_save_after_its_end_
     lose_hub();
     assert_told(&a, "lost part");
     [&a, &b].iter().for_each(|desk| desk.sync());
+    super::roll_call::wait_until_all_have_reported(&studio);
 
     let granted = a.json(&["reserve", "film", "--for", "8s"]);
     let mut file = fs::File::options().read(true).write(true).open(a.path("film/cut")).unwrap();

@@ -2,6 +2,8 @@
 
 use std::fs::{self, File};
 use std::os::fd::AsRawFd;
+use std::os::unix::fs::MetadataExt;
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use serde_json::json;
 
@@ -17,6 +19,13 @@ pub fn with_a_laptop() -> Years {
 pub fn stop_with_no_cache(it: &Years, name: &str) {
     it.studio.stop(&[name]).unwrap();
     fs::remove_dir_all(it.studio.node(name).unwrap().data.join("cache")).unwrap();
+}
+
+/// The laptop then copies nothing by reference unless it has every byte.
+fn put_back_offline(it: &Years) {
+    it.studio.go_offline(&it.b);
+    it.studio.stop(&["leith-1"]).and_then(|()| it.studio.back_up_disk("leith-1")).unwrap();
+    it.studio.roll_back_disk("leith-1").and_then(|()| it.studio.start(&["leith-1"])).unwrap();
 }
 
 #[test]
@@ -104,31 +113,13 @@ fn e22_the_paths_of_expired_versions_open_no_more_and_those_of_kept_ones_do() {
 const PURGE: [&str; 5] = ["admin", "purge", "film", "--now", "--yes"];
 
 #[test]
-fn e4_offline_a_copy_into_another_project_needs_its_bytes() {
-    let it = with_a_laptop();
-    it.a.write("film/hero.mov", random_bytes(2, 48 * MIB));
-    [(PLATE, 1), ("ad/titles.mov", 3)].into_iter().for_each(|(path, seed)| it.save(path, seed));
-    it.b.sync();
-    it.b.shell("ls ad; cat film/plate.mov > /dev/null; head -c 4096 film/hero.mov > /dev/null");
-    it.studio.go_offline(&it.b);
-    it.b.shell("cp film/plate.mov ad && ! cp film/hero.mov ad && rm ad/hero.mov");
-    it.a.shell("rm -r film");
-    it.a.sync();
-    it.admin(&PURGE[1..]);
-    stop_with_no_cache(&it, "leith-1");
-    it.studio.heal(&["leith-1"]).and_then(|()| it.studio.start(&["leith-1"])).unwrap();
-    sync(&it.b, &it.a);
-    assert!(it.a.read("ad/plate.mov") == footage(1));
-}
-
-#[test]
 fn e36_a_copy_that_fails_for_want_of_its_bytes_leaves_the_last_save() {
     let it = with_a_laptop();
     it.a.write("film/hero.mov", random_bytes(2, 48 * MIB));
     it.save("ad/titles.mov", 3);
     it.b.sync();
     it.b.shell("cat ad/titles.mov > /dev/null; head -c 4096 film/hero.mov > /dev/null");
-    it.studio.go_offline(&it.b);
+    put_back_offline(&it);
     it.b.shell("! cp film/hero.mov ad/titles.mov");
     wait_until("the last save shows", || it.b.read("ad/titles.mov") == footage(3));
     it.studio.go_online(&it.b);
@@ -136,54 +127,57 @@ fn e36_a_copy_that_fails_for_want_of_its_bytes_leaves_the_last_save() {
     assert!(it.a.read("ad/titles.mov") == footage(3));
 }
 
-#[test]
-fn known_bug_e36_its_fragment_is_the_version_if_its_program_reads_for_itself_or_its_target_has_o_sync()
- {
+/// Runs Python that must fail, offline. Returns the source's bytes too.
+fn after_a_failed_synchronous_copy(copy: &str) -> (Years, Vec<u8>) {
     let it = with_a_laptop();
     let hero = random_bytes(2, 48 * MIB);
     it.a.write("film/hero.mov", &hero);
-    let targets = ["ad/read.mov", "ad/synced.mov"];
-    for target in targets {
-        it.save(target, 3);
-    }
+    it.save("ad/synced.mov", 3);
     it.b.sync();
     it.b.shell("cat ad/*.mov > /dev/null; head -c 4096 film/hero.mov > /dev/null");
-    it.studio.go_offline(&it.b);
-    it.b.shell("! dd if=film/hero.mov of=ad/read.mov bs=64k");
-    it.b.shell(
+    put_back_offline(&it);
+    it.b.shell(&format!(
         "! python3 - <<'END'
 import os
 source = os.open('film/hero.mov', os.O_RDONLY)
-target = os.open('ad/synced.mov', os.O_WRONLY | os.O_TRUNC | os.O_SYNC)
-while os.copy_file_range(source, target, 1 << 30): pass
-END",
-    );
+open_target = lambda: os.open('ad/synced.mov', os.O_WRONLY | os.O_TRUNC | os.O_SYNC)
+{copy}
+END"
+    ));
     it.studio.go_online(&it.b);
     sync(&it.b, &it.a);
-    for target in targets {
-        let saved = it.a.read(target);
-        assert!((1..hero.len()).contains(&saved.len()) && hero.starts_with(&saved), "{target}");
+    (it, hero)
+}
+
+#[test]
+fn e36_a_failed_synchronous_copy_by_range_leaves_the_last_save_or_tells_its_owner() {
+    let (it, hero) = after_a_failed_synchronous_copy(
+        "target = open_target()\nwhile os.copy_file_range(source, target, 1 << 30): pass",
+    );
+    let saved = it.a.read("ad/synced.mov");
+    if saved != footage(3) {
+        assert!(hero.starts_with(&saved));
+        assert_told(&it.a, "version 1 in `rushes history`");
     }
 }
 
 #[test]
-fn e4_a_purge_waits_for_a_copy_that_was_made_online_and_has_not_been_sent() {
-    let it = with_a_laptop();
-    [(PLATE, 1), ("ad/titles.mov", 3)].into_iter().for_each(|(path, seed)| it.save(path, seed));
-    it.b.sync();
-    let mut copy = File::create(it.b.path("ad/plate.mov")).unwrap();
-    std::io::copy(&mut File::open(it.b.path(PLATE)).unwrap(), &mut copy).unwrap();
-    it.studio.go_offline(&it.b);
-    drop(copy);
-    stop_with_no_cache(&it, "leith-1");
+fn known_bug_e36_its_fragment_is_the_version_if_its_target_has_o_sync_but_its_owner_is_told() {
+    let (it, hero) = after_a_failed_synchronous_copy(
+        "part = os.read(source, 4096)
+target = open_target()
+while os.write(target, part): part = os.read(source, 1 << 20)",
+    );
+    let saved = it.a.read("ad/synced.mov");
+    assert!((1..hero.len()).contains(&saved.len()) && hero.starts_with(&saved));
+    assert_told(&it.a, "version 1 in `rushes history`");
+}
+
+#[test]
+fn e4_a_purge_spares_a_copy_that_was_made_online_and_has_not_been_sent() {
+    let it = with_an_unsent_copy();
     it.a.shell("rm -r film");
-    it.a.sync();
-    let refusal = format!("{:#}", it.studio.administer(&PURGE).unwrap_err());
-    assert!(refusal.contains("leith-1 has yet to send"), "{refusal}");
-    it.studio.heal(&["leith-1"]).and_then(|()| it.studio.start(&["leith-1"])).unwrap();
-    sync(&it.b, &it.a);
-    wait_until("it can be purged", || it.studio.administer(&PURGE).is_ok());
-    assert!(it.b.read("ad/plate.mov") == footage(1));
+    assert_the_copy_outlasts_a_purge(&it, "film");
 }
 
 /// The laptop has copied the plate into `ad` while online, and is stopped with the copy unsent.
@@ -200,16 +194,13 @@ fn with_an_unsent_copy() -> Years {
 }
 
 fn assert_the_copy_outlasts_a_purge(it: &Years, project: &str) {
-    let purge = || it.studio.administer(&["admin", "purge", project, "--now", "--yes"]);
     it.a.sync();
-    // It waits, unless the laptop had time to say which files it has copied.
-    if let Err(refusal) = purge() {
-        assert!(format!("{refusal:#}").contains("leith-1 has yet to send"), "{refusal:#}");
-    }
+    let report = it.admin(&["purge", project, "--now", "--yes"]);
+    assert!(report["erased"].is_string() && report["pending"].to_string().contains("leith-1"));
     assert_eq!(it.bucket_mib(), 12);
     it.studio.heal(&["leith-1"]).and_then(|()| it.studio.start(&["leith-1"])).unwrap();
     sync(&it.b, &it.a);
-    wait_until("it can be purged", || purge().is_ok());
+    it.finish_purges();
     assert!(it.b.read("ad/plate.mov") == footage(1));
 }
 
@@ -248,8 +239,8 @@ fn e40_a_purge_spares_only_the_blocks_of_a_copy_that_is_still_open() {
         it.a.shell(script);
         it.a.sync();
     }
-    let purge = ["admin", "purge", "junk", "--now", "--yes"];
-    wait_until("it is purged", || it.studio.administer(&purge).is_ok());
+    let report = it.admin(&["purge", "junk", "--now", "--yes"]);
+    assert_eq!(report["pending"]["in_use_on"], json!(["leith-1"]));
     assert_eq!(it.bucket_mib(), 12);
     it.studio.go_offline(&it.b);
     drop(copy);
@@ -260,7 +251,7 @@ fn e40_a_purge_spares_only_the_blocks_of_a_copy_that_is_still_open() {
 }
 
 #[test]
-fn e41_a_copy_from_a_file_that_stayed_open_through_its_purge_fails_or_has_its_bytes() {
+fn e41_a_copy_from_a_file_that_stayed_open_through_its_purge_is_whole() {
     let it = Years::up(|spec| spec);
     it.a.write("film/hero.mov", random_bytes(2, 48 * MIB));
     [(PLATE, 1), ("ad/titles.mov", 3)].into_iter().for_each(|(path, seed)| it.save(path, seed));
@@ -272,19 +263,32 @@ fn e41_a_copy_from_a_file_that_stayed_open_through_its_purge_fails_or_has_its_by
     sync(&it.a, &it.b);
     it.admin(&PURGE[1..]);
     let copy = |mut from: &File, to| std::io::copy(&mut from, &mut File::create(it.b.path(to))?);
-    assert_eq!(errno(copy(&unread, "ad/titles.mov")), libc::EIO);
+    copy(&unread, "ad/titles.mov").unwrap();
     copy(&cached, "ad/plate.mov").unwrap();
     sync(&it.b, &it.a);
-    assert!(it.a.read("ad/plate.mov") == footage(1) && it.a.read("ad/titles.mov") == footage(3));
+    drop((cached, unread));
+    it.finish_purges();
+    it.admin(&["verify"]);
+    assert!(it.a.read("ad/plate.mov") == footage(1));
+    assert!(it.a.read("ad/titles.mov") == random_bytes(2, 48 * MIB));
 }
 
-/// The laptop runs `script` offline, and comes back after `film` has been purged.
-fn late_for_a_purge(script: &str) -> Years {
+/// The laptop's link drops just as it moves a folder to another project, so that the move stays in
+/// its queue. It runs `script` offline, and comes back after `film` has been purged.
+fn late_for_a_purge([from, to]: [&str; 2], script: &str) -> Years {
     let it = with_a_laptop();
     it.a.shell("mkdir -p film/luts ad/kept; for f in film/{a,b,luts/{c,d}} ad/kept/e; do echo v1 > $f; done");
     sync(&it.a, &it.b);
     it.b.shell("grep -r v1 .");
-    it.studio.go_offline(&it.b);
+    // If the laptop notices the cut first, the move is refused outright and leaves nothing.
+    wait_until("the move is sent and not answered", || {
+        it.studio.go_online(&it.b);
+        it.b.sync();
+        it.studio.cut(&[&it.b.name]).unwrap();
+        assert_eq!(errno(fs::rename(it.b.path(from), it.b.path(to))), libc::EIO);
+        it.b.status()["changes"] != json!([])
+    });
+    it.b.wait_for_status("online", false);
     it.b.shell(script);
     it.a.shell("rm -r film");
     it.a.sync();
@@ -295,7 +299,7 @@ fn late_for_a_purge(script: &str) -> Years {
 
 #[test]
 fn e25_a_late_move_out_of_a_purged_project_is_told_of() {
-    let it = late_for_a_purge("mv film/luts film/a ad");
+    let it = late_for_a_purge(["film/luts", "ad/luts"], "mv film/a ad");
     for path in ["ad/luts", "ad/a"] {
         let is_it = |line: &str| line.contains(path) && line.contains("was not moved");
         wait_until("it is told", || it.b.rushes(&["status"]).lines().any(is_it));
@@ -306,7 +310,8 @@ fn e25_a_late_move_out_of_a_purged_project_is_told_of() {
 #[test]
 fn e34_a_queue_drains_once_its_saves_in_a_purged_project_are_deleted() {
     let it = late_for_a_purge(
-        "cd film; mkdir new; for f in a luts/c new/f; do echo v2 >> $f; done; chmod +x b luts/d; mv ../ad/kept .",
+        ["ad/kept", "film/kept"],
+        "cd film; mkdir new; for f in a luts/c new/f; do echo v2 >> $f; done; chmod +x b luts/d",
     );
     wait_until("the move is undone", || it.b.path("ad/kept/e").exists());
     assert!(it.b.rushes_fails(&["sync", "."]).contains("purged"));
@@ -372,6 +377,24 @@ fn e19_a_save_that_committed_long_ago_is_known_for_a_repeat_without_its_blocks()
 #[test]
 fn e19_a_data_folder_that_was_put_back_builds_only_on_what_it_has_until_it_has_caught_up() {
     let it = put_back_past_the_retention("true");
+    assert_it_waits_to_catch_up(&it);
+}
+
+#[test]
+fn e19_a_data_folder_that_was_put_back_edits_a_cached_file_offline() {
+    let it = with_a_laptop();
+    it.save(PLATE, 1);
+    it.b.sync();
+    it.b.read(PLATE);
+    put_back_offline(&it);
+    it.b.shell("printf marks >> film/plate.mov");
+    it.studio.go_online(&it.b);
+    sync(&it.b, &it.a);
+    assert!(it.a.read(PLATE) == [&footage(1)[..], b"marks"].concat());
+}
+
+/// Offline, the laptop builds on nothing that it lacks. Once it is back, it does.
+fn assert_it_waits_to_catch_up(it: &Years) {
     it.b.shell("cd film; ! (printf marks >> plate.mov) && ! cp plate.mov copy.mov && touch DONE");
     it.studio.go_online(&it.b);
     sync(&it.b, &it.a);
@@ -383,28 +406,25 @@ fn e19_a_data_folder_that_was_put_back_builds_only_on_what_it_has_until_it_has_c
 }
 
 #[test]
-fn e19_a_data_folder_that_was_put_back_edits_a_cached_file_offline() {
-    let it = with_a_laptop();
-    it.save(PLATE, 1);
-    it.b.sync();
-    it.b.read(PLATE);
-    it.studio.go_offline(&it.b);
-    it.studio.stop(&["leith-1"]).and_then(|()| it.studio.back_up_disk("leith-1")).unwrap();
-    it.studio.roll_back_disk("leith-1").and_then(|()| it.studio.start(&["leith-1"])).unwrap();
-    it.b.shell("printf marks >> film/plate.mov");
-    it.studio.go_online(&it.b);
-    sync(&it.b, &it.a);
-    assert!(it.a.read(PLATE) == [&footage(1)[..], b"marks"].concat());
-}
-
-/// A backup from before the upgrade has no anchor, and a disk's image has one that fits.
-#[test]
-fn known_bug_e19_a_disk_that_goes_back_unnoticed_accepts_an_edit_of_a_version_that_has_expired() {
+fn e19_so_does_a_backup_from_before_the_upgrade_which_has_no_anchor() {
     let it = put_back_past_the_retention("true");
     it.studio.stop(&["leith-1"]).unwrap();
     fs::remove_file(it.studio.node("leith-1").unwrap().data.join("anchor")).unwrap();
     it.studio.start(&["leith-1"]).unwrap();
-    it.b.shell("printf marks >> film/plate.mov");
-    it.studio.go_online(&it.b);
-    wait_until("it is stuck", || it.b.status().to_string().contains("neither in the store"));
+    assert_it_waits_to_catch_up(&it);
+}
+
+#[test]
+fn e19_so_does_an_image_of_the_whole_disk_whose_anchor_fits() {
+    let it = put_back_past_the_retention("true");
+    it.studio.stop(&["leith-1"]).unwrap();
+    let anchor = it.studio.node("leith-1").unwrap().data.join("anchor");
+    let file = anchor.metadata().unwrap();
+    let born = file.created().map_or(0, |it| it.duration_since(UNIX_EPOCH).unwrap().as_nanos());
+    fs::write(&anchor, format!("{} {born}\n", file.ino())).unwrap();
+    // Only the hub's days have passed.
+    let then = SystemTime::now() - Duration::from_hours(10 * 24);
+    File::open(anchor).unwrap().set_modified(then).unwrap();
+    it.studio.start(&["leith-1"]).unwrap();
+    assert_it_waits_to_catch_up(&it);
 }

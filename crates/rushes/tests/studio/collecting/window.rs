@@ -67,19 +67,22 @@ fn a_purge_of_the_same_bytes_spares_what_a_crashed_writer_had_freed() {
 }
 
 #[test]
-fn d66_a_purge_takes_what_a_writer_had_freed_and_saved_before_it_left() {
+fn d66_a_purge_takes_what_a_writer_had_freed_and_saved_once_it_is_let_go_of() {
     let it = with_a_small_disk();
     it.a.write(PLATE, more_than_the_disk());
     it.a.rushes(&["sync", ".", "--archived"]);
     it.a.shell("rm -r film");
     it.a.sync();
     it.studio.kill(&["soho-1"]).unwrap();
+    assert!(it.admin(&["purge", "film", "--now", "--yes"])["pending"].is_object());
+    it.let_go(&["soho-1", "--purge", "film"]);
     let round = &it.admin(&["purge", "film", "--now", "--yes"])["round"];
     assert!(round["shared_blocks"] == 0 && round["held_blocks"] == 0, "{round}");
     assert_eq!(it.bucket_mib(), 0);
 }
 
-fn purged_with_an_unsent_draft() -> Years {
+#[test]
+fn limit_d66_the_blocks_of_an_unsent_draft_stay_and_are_reported_until_its_writer_is_let_go() {
     let it = with_a_small_disk();
     it.b.write(PLATE, "");
     sync(&it.b, &it.a);
@@ -88,19 +91,11 @@ fn purged_with_an_unsent_draft() -> Years {
     it.studio.kill(&["soho-1"]).unwrap();
     it.b.shell("rm -r film");
     it.b.sync();
-    it.admin(&["purge", "film", "--now", "--yes"]);
-    it
-}
-
-#[test]
-fn known_bug_d66_a_purge_leaves_the_blocks_of_a_draft_that_was_never_sent() {
-    assert!(purged_with_an_unsent_draft().bucket_mib() > 0);
-}
-
-#[test]
-fn d66_they_go_in_the_first_round_after_their_writer_is_let_go() {
-    let it = purged_with_an_unsent_draft();
-    wait_until("it is let go", || it.studio.administer(&["admin", "let-go", "soho-1"]).is_ok());
+    let said = it.studio.administer(&["admin", "purge", "film", "--now", "--yes"]).unwrap();
+    assert!(said.contains("Blocks that stay, as a workstation's unsent work has them"), "{said}");
+    assert!(said.contains("soho-1") && said.contains("let-go"), "{said}");
+    assert!(it.bucket_mib() > 0);
+    it.let_go(&["soho-1"]);
     it.admin(&["collect"]);
     assert_eq!(it.bucket_mib(), 0);
 }

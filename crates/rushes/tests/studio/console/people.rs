@@ -84,14 +84,15 @@ fn an_admin_invites_a_person_gives_and_takes_access_and_revokes_their_machine() 
 }
 
 #[test]
-fn known_bug_t72_a_person_stays_after_their_invitation_is_withdrawn() {
+fn t72_a_person_goes_when_their_invitation_is_withdrawn() {
     let visit = Visit::start();
     let administer = |words: &[&str]| visit.studio.administer(words).unwrap();
     let token = administer(&["invite", "--office", "soho", "--user", "misspelt"]);
     administer(&["admin", "uninvite", token.trim()]);
     assert!(!administer(&["admin", "invitations"]).contains("misspelt"));
     visit.sign_in_from("hub-1");
-    visit.open("/people", "misspelt");
+    visit.open("/people", &visit.a.user);
+    assert!(!visit.wait_for_text(&visit.b.user).contains("misspelt"));
 }
 
 #[test]

@@ -225,7 +225,7 @@ fn t68_deleted_projects_and_a_paths_earlier_files_are_shown() {
     b.write("film/shot/cut", "again");
     b.sync();
     visit.sign_in_from("hub-1");
-    visit.open("/files", "old\t2 B");
+    visit.open("/files", "old\t2 B\t+2 B");
     visit.search_for("/mnt/film/shot/cut");
     visit.click("/film/shot/cut");
     visit.wait_for_text("Other files that had this path");
@@ -234,4 +234,62 @@ fn t68_deleted_projects_and_a_paths_earlier_files_are_shown() {
     visit.fill("name", "reel");
     visit.click("Look in the trash");
     visit.wait_for_text("/old/reel");
+}
+
+#[test]
+fn x7_a_folders_trash_has_what_was_deleted_with_an_earlier_folder_at_its_path() {
+    let visit = Visit::start();
+    let Visit { a, b, .. } = &visit;
+    share(a, b, ["film/out/f1.exr", "film/out/f2.exr"]);
+    a.shell("rm -r film/out");
+    sync(a, b);
+    b.shell("mkdir film/out");
+    b.sync();
+    visit.sign_in_from("soho-1");
+    visit.open("/files/0/find?name=out", "/film/out");
+    visit.click("/film/out");
+    visit.wait_for_text("Look in the trash");
+    let trash = format!("{}/trash", visit.current_path());
+    visit.open(&format!("{trash}?name=f2"), "/film/out/f2.exr");
+    visit.open(&trash, "Deleted by");
+    visit.click_in_row("folder", "Restore");
+    visit.wait_for_text("has been restored");
+    a.sync();
+    assert_eq!(names_in(a.path("film/out")), ["f1.exr", "f2.exr"]);
+}
+
+#[test]
+fn x7_a_restore_says_that_it_has_suspended_or_cancelled_a_purge() {
+    let visit = Visit::start();
+    let Visit { a, b, studio, .. } = &visit;
+    share(a, b, ["film/cut", "ad/spot"]);
+    a.shell("rm -r film ad");
+    a.sync();
+    visit.sign_in_from("soho-1");
+    for (project, name, said) in
+        [("film", "film", "been cancelled"), ("ad", "spot", "is suspended")]
+    {
+        studio.administer(&["admin", "purge", project]).unwrap();
+        visit.open(&format!("/files/0/trash?name={name}"), "Deleted by");
+        visit.click("Restore");
+        assert!(visit.wait_for_text("has been restored").contains(said));
+    }
+}
+
+#[test]
+fn x7_a_restore_that_is_refused_in_part_says_what_came_back_and_what_did_not() {
+    let visit = Visit::start();
+    let Visit { a, b, .. } = &visit;
+    share(a, b, ["film/shot/f1.exr", "film/shot/held/f2.exr"]);
+    a.shell("rm -r film/shot");
+    sync(a, b);
+    b.shell("mkdir -p film/shot/held");
+    b.rushes(&["reserve", "film/shot/held", "--for", "1h"]);
+    visit.sign_in_from("soho-1");
+    visit.open("/files/0/trash", "/film/shot");
+    visit.click_in_row("folder", "Restore");
+    let text = visit.wait_for_text("restored in part");
+    assert!(text.contains("/film/shot/held/f2.exr did not: ") && text.contains(&b.user), "{text}");
+    a.sync();
+    assert_eq!(names_in(a.path("film/shot")), ["f1.exr", "held"]);
 }

@@ -17,7 +17,7 @@ const EXIT_FROM_A_SECOND_THREAD: &str =
 
 /// A workstation with `p/f`, whose mount can inspect only programs that are run [`WITHOUT_INSPECTION`]
 /// too. The folder holds the program that the studio runs.
-fn blind() -> (Studio, Workstation, TempDir) {
+pub fn blind() -> (Studio, Workstation, TempDir) {
     let folder = TempDir::new_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
     let program = folder.path().join("rushes");
     let script = format!("#!/bin/sh\nexec {WITHOUT_INSPECTION} '{RUSHES}' \"$@\"\n");

@@ -156,8 +156,9 @@ fn w37_a_commit_that_cannot_be_proved_after_a_crash_is_a_conflict() {
     assert_eq!(found, ["ok\nnew", "ok\nfirst", "ok\nnew", "side"]);
 }
 
-#[test]
-fn known_bug_w37_a_crash_splits_one_with_its_main_database_on_the_drive_and_another_elsewhere() {
+/// Kills the mount and a commit whose main database is on the drive, and opens the other database
+/// before or after the mount is back. Returns the rows of that, of the drive's and of its side.
+fn crash_with_the_main_database_on_the_drive(is_opened_meanwhile: bool) -> [String; 3] {
     let (studio, a) = alone_with_database();
     let files = [a.path("p/one"), studio.scratch().join("two")];
     files.iter().for_each(|it| create(it, "delete"));
@@ -173,26 +174,19 @@ fn known_bug_w37_a_crash_splits_one_with_its_main_database_on_the_drive_and_anot
     wait_for_pause(&connection);
     studio.kill(&[&a.name]).unwrap();
     drop(connection);
-    assert_eq!(sql(&files[1], CHECK), "ok\nnew");
+    is_opened_meanwhile.then(|| sql(&files[1], CHECK));
     studio.start(&[&a.name]).unwrap();
     a.sync();
-    assert_eq!(sql(&files[0], CHECK), "ok\nwhole");
     let side = a.conflicts()[0]["sides"][0]["file"].take();
-    assert_eq!(sql_on_copy(side.as_str().unwrap().as_ref(), CHECK), "ok\nnew");
+    let side = sql_on_copy(side.as_str().unwrap().as_ref(), CHECK);
+    [sql(&files[1], CHECK), sql(&files[0], CHECK), side]
 }
 
+/// The mount has had the same calls in both, and only the other disk knows how it ended.
 #[test]
-fn known_bug_u15_a_crash_loses_a_commit_that_was_not_synced() {
-    let (studio, a) = alone_with_database();
-    let mut connection = Connection::open(&a.path("p/db"));
-    assert_eq!(connection.run("pragma locking_mode = exclusive"), "exclusive");
-    assert_eq!(connection.run(&insert("synced", 1)), "");
-    assert_eq!(connection.run(&format!("pragma synchronous = off; {}", insert("lost", 1))), "");
-    assert_eq!(connection.run(CHECK), "ok\nfirst,synced,lost");
-    studio.kill(&[&a.name]).unwrap();
-    drop(connection);
-    studio.start(&[&a.name]).unwrap();
-    assert_eq!(sql(&a.path("p/db"), CHECK), "ok\nfirst,synced");
+fn limit_w37_a_commit_on_another_disk_looks_like_its_undoing_and_both_are_conflicts() {
+    let found = [true, false].map(crash_with_the_main_database_on_the_drive);
+    assert_eq!(found, ["ok\nnew", "ok\nwhole"].map(|other| [other, "ok\nwhole", "ok\nnew"]));
 }
 
 #[test]

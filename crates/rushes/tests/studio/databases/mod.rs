@@ -2,9 +2,10 @@
 
 mod connection;
 mod crashes;
-mod outdated;
+mod foreign;
 mod seeded;
 mod unlocked;
+mod unsynced;
 
 use std::fs;
 use std::path::Path;

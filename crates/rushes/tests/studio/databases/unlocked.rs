@@ -92,8 +92,13 @@ fn w9_a_journal_that_a_start_finds_in_the_queue_is_folded_into_its_database() {
     {
         assert_eq!(sql(&b.path(format!("p/{name}/db")), CHECK), "ok\nbob", "{name}");
         let conflicts = b.json(&["conflicts", &format!("p/{name}")]);
-        let found =
-            conflicts[0]["sides"][0]["file"].as_str().map(|it| sql_on_copy(it.as_ref(), CHECK));
+        // A database that was copied in is a side too, ahead of that with its journal.
+        let sides = conflicts[0]["sides"].as_array().cloned().unwrap_or_default();
+        assert_eq!(sides.len(), usize::from(side.is_some()) + usize::from(name == "killed"));
+        let found = sides
+            .last()
+            .and_then(|it| it["file"].as_str())
+            .map(|it| sql_on_copy(it.as_ref(), CHECK));
         assert_eq!(found.as_deref(), side, "{name}");
     }
 }

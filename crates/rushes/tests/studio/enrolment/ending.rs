@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::fs::{self, File};
+use std::io::Write;
 use std::os::unix::fs::FileExt;
 use std::time::{Duration, SystemTime};
 
@@ -91,7 +92,8 @@ fn a_revoked_workstation_forgets_its_keys_and_can_still_export_or_send_its_saves
     assert_eq!(errno(copy_mapped()), libc::EFAULT);
     drop((playing, mapped));
     for _ in 0..2 {
-        assert_eq!(names_in(laptop.path("film")), ["notes", "plate"]);
+        assert_eq!(errno(fs::read(laptop.path("film/reel"))), libc::EIO);
+        assert_eq!(laptop.status()["queued"], 2);
         assert!(keys_on_disk(&laptop).len() <= 1 && secret() != studio_secret);
         studio.crash_and_restart(&laptop.name);
     }
@@ -163,21 +165,59 @@ fn v19_a_revoked_workstation_does_not_take_a_forgotten_folder_for_empty() {
         assert_eq!(errno(fs::remove_dir(laptop.path("film/shot"))), libc::EIO);
         studio.crash_and_restart(&laptop.name);
     }
-    laptop.write("film/shot/notes", "unsaved until now");
-    assert_eq!(laptop.text("film/shot/notes"), "unsaved until now");
+    assert_eq!(errno(fs::write(laptop.path("film/shot/notes"), "new")), libc::EIO);
 }
 
 #[test]
-fn known_bug_v19_a_forgotten_file_is_called_missing_and_is_not_listed_beside_an_unsent_one() {
+fn v19_a_revoked_workstation_takes_no_new_change_and_saves_the_files_that_were_open() {
     let (studio, desk, laptop) = Studio::pair();
-    share(&desk, &laptop, ["film/reel"]);
-    assert_eq!(names_in(laptop.path("film")), ["reel"]);
+    share(&desk, &laptop, ["film/reel", "film/cut"]);
+    assert_eq!(laptop.text("film/cut"), "v1");
+    let mut open = ["film/cut", "film/notes"].map(|it| File::create(laptop.path(it)).unwrap());
     studio.administer(&["admin", "revoke", &laptop.name]).unwrap();
     wait_until("it hears", || laptop.status()["offline_reason"].to_string().contains("revoked"));
-    laptop.write("film/notes", "unsent");
-    studio.crash_and_restart(&laptop.name);
-    assert_eq!(errno(fs::read(laptop.path("film/reel"))), libc::ENOENT);
-    assert_eq!(names_in(laptop.path("film")), ["notes"]);
+    open.iter_mut().for_each(|it| it.write_all(b"unsent").unwrap());
+    open.iter().for_each(|it| it.sync_all().unwrap());
+    drop(open);
+    for _ in 0..2 {
+        assert_eq!(errno(fs::read(laptop.path("film/reel"))), libc::EIO);
+        assert_eq!(errno(File::create(laptop.path("film/reel"))), libc::EIO);
+        assert!(laptop.shell("ls film 2>&1 || true").contains("Input/output error"));
+        assert_eq!(errno(fs::create_dir(laptop.path("other"))), libc::EACCES);
+        assert_eq!(errno(fs::rename(laptop.path("film"), laptop.path("other"))), libc::EACCES);
+        studio.crash_and_restart(&laptop.name);
+    }
+    stop_and_rejoin(&studio, &laptop, &invite(&studio, &["--user", &laptop.user]));
+    studio.start(&[&laptop.name]).unwrap();
+    sync(&laptop, &desk);
+    assert_eq!(story(&desk, "film/reel"), ["v1"]);
+    assert_eq!(story(&desk, "film/cut"), ["v1", "unsent"]);
+    assert_eq!(story(&desk, "film/notes"), ["unsent"]);
+}
+
+#[test]
+fn a38_join_refuses_another_users_data_folder_and_counts_its_unsent_saves() {
+    let (studio, desk, laptop) = laptop_with_unsent_work();
+    studio.administer(&["admin", "revoke", &laptop.name]).unwrap();
+    studio.heal(&[&laptop.name]).unwrap();
+    let invitations: [&[&str]; 3] = [&["--user", "temp"], &[], &["--replace", &desk.name]];
+    let tokens = invitations.map(|it| invite(&studio, it));
+    for token in &tokens {
+        let told = fail(rushes(&["join", token, "--name", "laptop", "--data"]).arg(&laptop.data));
+        let advice = format!("invite --user {}", laptop.user);
+        assert!(told.contains("2 unsent saves") && told.contains(&advice), "{told}");
+        assert!(!told.contains("film"), "{told}");
+    }
+    succeed(&mut join(&studio, &tokens[0], "unspent"));
+    let token = invite(&studio, &["--user", &laptop.user]);
+    assert_rejoins_with_its_queue(&studio, &desk, &laptop, &token);
+}
+
+/// As an earlier release's `join` did, which never asked whose folder it was.
+pub(super) fn disown(workstation: &Workstation) {
+    let mut enrolment = Enrolment::load(&workstation.data).unwrap();
+    enrolment.member.user = None;
+    enrolment.save().unwrap();
 }
 
 #[test]
@@ -188,6 +228,7 @@ fn a38_the_last_users_saves_wait_unseen_for_someone_who_may_read_them() {
         desk.sync();
         studio.administer(&["admin", "revoke", &laptop.name]).unwrap();
         studio.heal(&[&laptop.name]).unwrap();
+        disown(&laptop);
         stop_and_rejoin(&studio, &laptop, &invite(&studio, &["--user", "temp"]));
         studio.administer(&["admin", "grant", "temp", "open", "editor"]).unwrap();
         let export = |name: &str| {
@@ -211,6 +252,7 @@ fn a38_the_last_users_saves_wait_unseen_for_someone_who_may_read_them() {
         if last_user_returns {
             studio.administer(&["admin", "revoke", &laptop.name]).unwrap();
             let token = invite(&studio, &["--user", &laptop.user]);
+            disown(&laptop);
             assert_rejoins_with_its_queue(&studio, &desk, &laptop, &token);
         } else {
             studio.start(&[&laptop.name]).unwrap();
@@ -226,28 +268,15 @@ fn a38_the_last_users_saves_wait_unseen_for_someone_who_may_read_them() {
 }
 
 #[test]
-fn known_bug_a38_the_next_user_is_told_the_last_users_paths() {
-    let (studio, desk, laptop) = laptop_with_unsent_work();
-    desk.write("open/brief", "for all");
-    desk.sync();
-    studio.administer(&["admin", "revoke", &laptop.name]).unwrap();
-    studio.heal(&[&laptop.name]).unwrap();
-    stop_and_rejoin(&studio, &laptop, &invite(&studio, &["--user", "temp"]));
-    studio.administer(&["admin", "grant", "temp", "open", "editor"]).unwrap();
-    studio.start(&[&laptop.name]).unwrap();
-    wait_until("it names the withheld file", || {
-        ["status", "notices"].iter().any(|it| laptop.rushes(&[it]).contains("film/notes"))
-    });
-    assert!(fs::read(laptop.path("film/notes")).is_err());
-}
-
-#[test]
 fn a39_with_the_bucket_away_a_revocation_says_what_it_has_withdrawn() {
     let (studio, desk, _) = Studio::pair();
     succeed(&mut join(&studio, &invite(&studio, &["--admin", "--uses", "2"]), "stolen"));
     studio.kill(&["store-1"]).unwrap();
     fs::create_dir(desk.path("waiting")).unwrap();
     wait_until("commits wait", || !studio.hub_status().unwrap()["commits_wait_for"].is_null());
-    let told = studio.administer(&["admin", "revoke", "stolen"]).unwrap();
+    let mut revoke = rushes(&["admin", "revoke", "stolen", "--data"]);
+    let ended = revoke.arg(studio.node("hub-1").unwrap().data).output().unwrap();
+    let told = String::from_utf8_lossy(&ended.stdout);
+    assert_eq!(ended.status.code(), Some(1), "no store has recorded it");
     assert!(told.contains("withdrawn with it: 1."), "{told}");
 }

@@ -272,7 +272,7 @@ fn f19_removing_a_person_keeps_work_that_has_a_local_name() {
 }
 
 #[test]
-fn known_bug_f34_the_next_holder_of_a_share_mode_reads_old_bytes() {
+fn f34_the_next_holder_of_a_share_mode_reads_the_last_ones_save() {
     let (_studio, gateway, _b) = up();
     gateway.add("bob", &["--all-projects"]).unwrap();
     let steps = r"last = b'v1'
@@ -280,5 +280,21 @@ for turn in range(100):
     file = open_as(['ann', 'bob'][turn % 2], r'p\f', READ | WRITE)
     if file.read(0, 2) != last: print('old'); break
     last = b'%02d' % turn; file.write(last, 0); file.close()";
-    assert_eq!(with_opens(&gateway, steps), "old\n");
+    assert_eq!(with_opens(&gateway, steps), "");
+}
+
+#[test]
+fn f34_an_open_is_put_off_while_anothers_save_uploads_and_then_has_its_size() {
+    let (_studio, mut gateway, _b) = up();
+    gateway.add("bob", &["--all-projects"]).unwrap();
+    gateway.end(Signal::TERM).unwrap();
+    gateway.start(&["--", "--upload-limit=1mbit", "--lan-first=off"]).unwrap();
+    for person in ["ann", "bob"] {
+        wait_until("they can read", || gateway.ask(person, "rushes", "get p/f fetched").is_ok());
+    }
+    let steps = r"import os; saved = os.urandom(60000)
+file = open_as('ann', r'p\f', READ | WRITE); file.read(0, 2)
+for part in range(8): file.write(os.urandom(60000) if part else saved, part * 60000)
+file.close(); file = open_as('bob', r'p\f', READ); print(file.end_of_file, file.read(0, 60000) == saved)";
+    assert_eq!(with_opens(&gateway, steps), "480000 True\n");
 }

@@ -33,6 +33,7 @@ fn log_time_comes_back_once_a_clock_that_was_ahead_is_corrected() {
         command.current_dir(&desk.mount).output().unwrap().status.success()
     };
     a.sync();
+    crate::backup::roll_call::wait_until_all_have_reported(&studio);
     assert!(reserve(&a));
     wait_until("that reservation has ended", || reserve(&b));
     studio.start(&[studio.add(Role::Workstation, Some("soho")).unwrap().name]).unwrap();
@@ -94,6 +95,13 @@ fn keeps_terms_though_the_clock_jumps(by: &str) {
 
     // Time still passes.
     commit(&a, "trailer/cut");
+    // The lab does not run this hub, so it cannot ask it.
+    wait_until("every workstation has reported", || {
+        let mut status = rushes(&["admin", "status", "--json", "--data"]);
+        let status = status.arg(studio.node("hub-1").unwrap().data).output().unwrap().stdout;
+        serde_json::from_slice::<Value>(&status)
+            .is_ok_and(|it| it["reservations_wait_for"] == json!([]))
+    });
     a.rushes(&["reserve", "trailer", "--for", "2s"]);
     b.sync();
     wait_until("that one has ended", || tries(&b, &["reserve", "trailer", "--for", "1h"]));

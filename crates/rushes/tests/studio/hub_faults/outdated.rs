@@ -101,7 +101,7 @@ fn a_founder_put_back_to_its_first_day_is_stopped_by_one_workstation() {
 fn a_founder_that_nobody_could_stop_gives_up_its_history_for_the_majoritys() {
     let (studio, _, b) = studio_whose_founder_went_back();
     studio.stop(&["store-1", &b.name]).unwrap();
-    start_and_wait(&studio, "hub-1");
+    start_without_bucket(&studio, "hub-1");
     for _ in 0..40 {
         succeed(
             rushes(&["invite", "--role", "store", "--data"])
@@ -234,16 +234,98 @@ fn h9_an_outdated_replica_that_reaches_nobody_who_knows_confirms_nothing() {
 fn h10_a_first_days_disk_that_reaches_nobody_who_knows_confirms_nothing() {
     let (studio, _, b) = studio_whose_founder_went_back();
     studio.stop(&["store-1", &b.name]).unwrap();
-    start_and_wait(&studio, "hub-1");
+    start_without_bucket(&studio, "hub-1");
     assert!(!confirms_an_invitation(&studio), "an outdated replica has confirmed a change");
 }
 
 #[test]
-fn known_bug_h9_h10_an_outdated_replica_that_reaches_nobody_who_knows_gives_old_answers() {
+fn h10_an_outdated_replica_that_reaches_nobody_who_knows_gives_no_old_answer() {
     let (studio, _, b) = studio_whose_founder_went_back();
     studio.stop(&["store-1", &b.name]).unwrap();
-    start_and_wait(&studio, "hub-1");
+    start_without_bucket(&studio, "hub-1");
     let data = studio.node("hub-1").unwrap().data;
-    let machines = succeed(rushes(&["admin", "machines", "--data"]).arg(data));
-    assert!(machines.contains("hub-1") && !machines.contains("hub-2"), "{machines}");
+    let refusal = fail(rushes(&["admin", "machines", "--data"]).arg(data));
+    assert!(refusal.contains(UNVOUCHED), "{refusal}");
+}
+
+#[test]
+fn h10_an_old_disk_shows_a_user_nothing_that_was_withdrawn_and_catches_up_when_the_store_is_back() {
+    let (studio, a, b) = Studio::pair();
+    studio.stop(&[&b.name]).unwrap();
+    commit(&a, "film/cut");
+    studio.stop(&["hub-1"]).unwrap();
+    studio.back_up_disk("hub-1").unwrap();
+    start_and_wait(&studio, "hub-1");
+    studio.administer(&["admin", "user", "user-leith-1", "--all-projects", "off"]).unwrap();
+    studio.stop(&[&a.name, "store-1", "hub-1"]).unwrap();
+    studio.roll_back_disk("hub-1").unwrap();
+
+    start_without_bucket(&studio, "hub-1");
+    studio.start(&[&b.name]).unwrap();
+    wait_until_turned_away(&b);
+    assert!(fs::read_dir(b.path("film")).is_err());
+    studio.start(&["store-1"]).unwrap();
+    b.wait_for_status("online", true);
+    assert!(fs::read_dir(b.path("film")).is_err());
+}
+
+#[test]
+fn h9_a_replica_that_was_frozen_answers_nothing_until_the_store_is_back() {
+    let (studio, a, b) = Studio::pair();
+    share(&a, &b, ["locks/held"]);
+    commit(&a, "unseen/reel/plate");
+    studio.pause(&["hub-1"]).unwrap();
+    studio.kill(&["store-1"]).unwrap();
+    std::thread::sleep(SEVERAL_ELECTIONS);
+    studio.resume(&["hub-1"]).unwrap();
+    wait_until_turned_away(&b);
+    assert!(fs::read_dir(b.path("unseen/reel")).is_err());
+    let state = studio.hub_status().unwrap()["replicas"][0]["state"].take();
+    assert!(state.to_string().contains("waiting for the bucket"), "{state}");
+
+    studio.start(&["store-1"]).unwrap();
+    b.wait_for_status("online", true);
+    assert_eq!(names_in(b.path("unseen/reel")), ["plate"]);
+}
+
+/// Overrides a stopped replica that has no roster, while no store is up.
+fn override_without_bucket(studio: &Studio, hub: &str) {
+    fs::remove_file(studio.node(hub).unwrap().data.join("roster")).unwrap();
+    studio.stop(&["store-1"]).unwrap();
+    let refusal = fail(&mut hub_command(studio, hub, &ALONE));
+    assert!(refusal.contains("--accept-loss"), "{refusal}");
+    succeed(hub_command(studio, hub, &ALONE).arg("--accept-loss"));
+    studio.start(&["store-1", hub]).unwrap();
+}
+
+#[test]
+fn h153_a_lone_replica_that_was_overridden_without_its_bucket_takes_the_buckets_history() {
+    let (studio, a, b) = Studio::pair();
+    commit(&a, "film/cut");
+    studio.stop(&["hub-1", &b.name]).unwrap();
+    studio.back_up_disk("hub-1").unwrap();
+    start_and_wait(&studio, "hub-1");
+    commit(&a, "film/grade");
+    studio.wipe(&[&a.name]).unwrap();
+    studio.kill(&["hub-1"]).unwrap();
+    studio.roll_back_disk("hub-1").unwrap();
+    override_without_bucket(&studio, "hub-1");
+    studio.start(&[&b.name]).unwrap();
+    assert_has(&b, &["film/cut", "film/grade"]);
+}
+
+#[test]
+fn h153_a_mistaken_override_without_the_bucket_loses_nothing_that_the_others_confirmed() {
+    let (studio, a, b) = studio_with_three_hubs();
+    commit(&a, "film/cut");
+    studio.stop(&["hub-3", &b.name]).unwrap();
+    commit(&a, "film/grade");
+    studio.wipe(&[&a.name]).unwrap();
+    override_without_bucket(&studio, "hub-3");
+    wait_until_logged(&studio, "hub-3", "it is not the only voter there");
+
+    studio.kill(&HUBS).unwrap();
+    succeed(&mut hub_command(&studio, "hub-3", &ALONE));
+    studio.start(&["hub-3", &b.name]).unwrap();
+    assert_has(&b, &["film/cut", "film/grade"]);
 }

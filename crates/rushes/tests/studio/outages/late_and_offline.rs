@@ -121,8 +121,9 @@ fn is_held_up_by(play: impl FnOnce(&File) + Send) -> bool {
     let (studio, author, readers) = room(1);
     let (movie, reader) = ([(FILE.to_owned(), random_bytes(1, 900 * KIB))], &readers[0]);
     publish(&author, &movie, &readers);
-    // Until it is loaded, nobody reads it through the page cache. This loads it, and fetches nothing.
-    reader.shell(&format!("cp {FILE} {FILE}-copy"));
+    // A process reads it through the page cache only once it or an ancestor has loaded it. This
+    // loads it, and fetches nothing.
+    fs::copy(reader.path(FILE), reader.path(format!("{FILE}-copy"))).unwrap();
     reader.sync();
     let mut other = studio.program();
     let held = other.open(reader.path(FILE), libc::O_RDONLY).unwrap();

@@ -166,7 +166,7 @@ fn e40_a_copy_that_waits_for_room_lets_its_source_be_purged_and_commits_whole() 
 }
 
 /// Returns how many MiB that deleted.
-fn purge_once_narrowed(it: &Years) -> u64 {
+fn purge_beside_copies(it: &Years) -> u64 {
     let purge = ["admin", "purge", "old", "--now", "--yes", "--json"];
     let report = wait_for("it is purged", || it.studio.administer(&purge).ok());
     let report: serde_json::Value = serde_json::from_str(&report).unwrap();
@@ -188,7 +188,7 @@ fn e40_more_copies_than_one_page_names_let_their_source_be_purged() {
         std::io::Write::write_all(&mut copy, b"tag").unwrap();
     }
     it.b.shell("rm -r old");
-    purge_once_narrowed(&it);
+    purge_beside_copies(&it);
     it.b.rushes(&["sync", ".", "--archived"]);
     it.admin(&["verify"]);
     it.a.sync();
@@ -211,7 +211,7 @@ fn e40_a_copy_of_a_render_that_waits_for_room_outlasts_its_purge() {
     let mut copy = fs::File::create(it.b.path("film/1.mov")).unwrap();
     std::io::copy(&mut fs::File::open(it.b.path("old/1.mov")).unwrap(), &mut copy).unwrap();
     it.b.shell("rm -r old");
-    assert!((24..30).contains(&purge_once_narrowed(&it)));
+    assert!((24..30).contains(&purge_beside_copies(&it)));
     drop(copy);
     it.b.rushes(&["sync", ".", "--archived"]);
     it.admin(&["verify"]);

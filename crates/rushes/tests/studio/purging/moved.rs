@@ -2,6 +2,8 @@
 
 use std::fs::File;
 
+use serde_json::{Value, json};
+
 use crate::backup::{restore, save_recovery_key};
 use crate::collecting::holding::{stop_with_no_cache, with_a_laptop};
 use crate::collecting::{PLATE, Years, footage};
@@ -22,10 +24,7 @@ fn purge_after(it: &Years, script: &str, project: &str) -> u64 {
         it.a.shell(step);
         it.a.rushes(&["sync", ".", "--archived"]);
     }
-    let purge = ["admin", "purge", project, "--now", "--yes", "--json"];
-    let report = wait_for("it is purged", || it.studio.administer(&purge).ok());
-    let report: serde_json::Value = serde_json::from_str(&report).unwrap();
-    report["round"]["held_blocks"].as_u64().unwrap()
+    it.admin(&["purge", project, "--now", "--yes"])["round"]["held_blocks"].as_u64().unwrap()
 }
 
 fn leave_after(it: &Years, script: &str) {
@@ -47,10 +46,11 @@ fn e4_a_purge_spares_an_unsent_copy_within_a_project_whose_source_was_moved_out(
     leave_after(&it, "cp film/plate.mov film/copy.mov");
     assert!(purge_after(&it, DISCARD, "junk") > 0);
     it.pass(10, &[]);
-    assert_eq!(it.bucket_mib(), 6);
+    assert_eq!(it.bucket_mib(), 12);
     come_back(&it);
     sync(&it.b, &it.a);
     assert!(it.b.read("film/copy.mov") == footage(1));
+    it.finish_purges();
     assert_eq!((it.admin(&["collect"])["held_blocks"].as_u64(), it.bucket_mib()), (Some(0), 6));
 }
 
@@ -78,10 +78,19 @@ fn e4_what_was_spared_for_an_absent_laptop_goes_once_it_is_back_with_no_copy() {
 }
 
 #[test]
-fn e4_nothing_is_spared_of_a_project_that_was_moved_whole() {
+fn e4_a_purge_is_pending_until_an_absent_laptop_is_let_go_of_for_it() {
     let it = with_a_plate();
     leave_after(&it, "true");
-    assert_eq!(purge_after(&it, "mkdir junk; mv film junk", "junk"), 0);
+    assert!(purge_after(&it, "mkdir junk; mv film junk", "junk") > 0);
+    for command in [&["admin", "status"][..], &["admin", "purge", "junk", "--now", "--yes"]] {
+        let said = it.studio.administer(command).unwrap();
+        let is_pending = |line: &str| line.contains("is pending") && line.contains("leith-1");
+        assert!(said.lines().any(is_pending) && !said.contains("was purged"), "{said}");
+    }
+    assert_eq!(it.bucket_mib(), 6);
+    it.let_go(&["leith-1", "--purge", "junk"]);
+    let report = it.admin(&["purge", "junk", "--now", "--yes"]);
+    assert!(report["purged"].is_string() && report["pending"].is_null(), "{report}");
     assert_eq!(it.bucket_mib(), 0);
 }
 
@@ -101,28 +110,54 @@ fn e42_what_was_spared_for_a_copy_goes_once_that_is_cancelled() {
 }
 
 #[test]
-fn e4_offline_no_move_takes_references_to_another_project() {
-    let it = with_a_plate();
-    it.a.write("film/hero.mov", random_bytes(2, 48 * MIB));
-    it.a.shell("cd film; cp hero.mov edited.mov");
+fn e4_what_is_copied_or_moved_to_another_project_offline_outlasts_its_cache_and_a_purge() {
+    let (it, hero) = (with_a_plate(), random_bytes(2, 48 * MIB));
+    it.a.write("film/hero.mov", &hero);
     sync(&it.a, &it.b);
-    it.b.shell("head -c 4096 film/{hero,edited}.mov > /dev/null; cat film/plate.mov > /dev/null");
-    it.studio.go_offline(&it.b);
-    for (allowed, refused) in [
-        ("cp film/hero.mov film/copy.mov", "mv film/copy.mov ad"),
-        ("mv film/copy.mov film/keep", "mv film/keep ad"),
-        ("exec 3>> film/edited.mov", "mv film/edited.mov ad"),
-        ("echo tag >> film/edited.mov", "mv film/edited.mov ."),
-        ("mv film/hero.mov ad", "echo tag >> ad/hero.mov"),
-        ("echo new > film/new; mv film/new ad", "cp ad/hero.mov ad/second.mov"),
-    ] {
-        it.b.shell(&format!("{allowed} && ! ({refused})"));
+    it.b.shell("head -c 4096 film/hero.mov > /dev/null; cat film/plate.mov > /dev/null");
+    leave_after(
+        &it,
+        "cp film/plate.mov film/copy.tmp && mv film/copy.tmp ad/cached.mov &&
+         cp film/hero.mov ad/direct.mov &&
+         cp film/hero.mov film/copy.tmp && echo tag >> film/copy.tmp && mv film/copy.tmp ad/edited.mov",
+    );
+    assert!(purge_after(&it, "true", "film") > 0);
+    stop_with_no_cache(&it, "soho-1");
+    it.studio.start(&["soho-1"]).unwrap();
+    come_back(&it);
+    sync(&it.b, &it.a);
+    it.finish_purges();
+    it.admin(&["verify"]);
+    assert!(it.a.read("ad/cached.mov") == footage(1) && it.a.read("ad/direct.mov") == hero);
+    assert!(it.a.read("ad/edited.mov") == [&hero[..], b"tag\n"].concat());
+}
+
+#[test]
+fn e4_so_do_edits_and_copies_of_a_file_that_is_moved_there_offline() {
+    let (it, hero) = (with_a_plate(), random_bytes(2, 48 * MIB));
+    it.a.write("film/hero.mov", &hero);
+    it.a.shell("cp film/hero.mov film/open.mov");
+    sync(&it.a, &it.b);
+    it.b.shell("head -c 4096 film/{hero,open}.mov > /dev/null; ls film/keep");
+    leave_after(
+        &it,
+        "cp film/hero.mov film/keep && ! mv film/keep ad && ! mv film/keep . &&
+         mv film/keep/hero.mov ad/copy.mov &&
+         exec 3>> film/open.mov && mv film/open.mov ad && echo tag >&3 && exec 3>&- &&
+         mv film/hero.mov ad && echo tag >> ad/hero.mov && cp ad/hero.mov ad/second.mov",
+    );
+    assert!(purge_after(&it, "true", "film") > 0);
+    stop_with_no_cache(&it, "soho-1");
+    come_back(&it);
+    wait_until("all that is left is held", || {
+        let status = it.b.status();
+        status["online"] == true && status["queued"] == status["held"]
+    });
+    it.admin(&["collect"]);
+    assert!(it.b.read("ad/copy.mov") == hero);
+    for name in ["open", "hero", "second"] {
+        assert!(it.b.read(format!("ad/{name}.mov")) == [&hero[..], b"tag\n"].concat(), "{name}");
     }
-    it.b.shell("cp film/plate.mov film/.cached.tmp && mv film/.cached.tmp ad/cached.mov");
-    purge_after(&it, "true", "film");
-    it.studio.go_online(&it.b);
-    wait_until("it has committed", || it.a.path("ad/cached.mov").exists());
-    assert!(it.a.read("ad/cached.mov") == footage(1));
 }
 
 #[test]
@@ -158,18 +193,25 @@ fn e4_a_purge_spares_an_unsent_copy_over_a_file_that_a_colleague_has_moved_out()
     leave_after(&it, "cp film/plate.mov film/final.mov");
     assert!(purge_after(&it, "mv film/final.mov ad", "film") > 0);
     come_back(&it);
-    wait_until("it is held", || it.b.status().to_string().contains("its project has been purged"));
-    assert!(it.b.read("film/final.mov") == footage(1));
+    sync(&it.b, &it.a);
+    assert!(it.b.read("ad/final.mov") == footage(1));
 }
 
 #[test]
 fn e51_nothing_is_spared_for_the_former_id_of_a_running_desk() {
-    assert_eq!(spared_after_joins(1), (0, 0));
+    let (it, report) = purged_after_joins(1);
+    assert!(report["purged"].is_string() && report["round"]["held_blocks"] == 0, "{report}");
+    assert_eq!(it.bucket_mib(), 0);
 }
 
 #[test]
-fn known_bug_e51_moved_footage_is_spared_for_an_absent_stranger() {
-    assert_eq!(spared_after_joins(2).1, 6);
+fn limit_e51_blocks_stay_for_an_absent_stranger_and_the_report_names_it() {
+    let (it, report) = purged_after_joins(2);
+    assert!(report["purged"].is_null() && report["pending"]["unheard"] == json!(["temps"]));
+    assert_eq!(it.bucket_mib(), 6);
+    it.let_go(&["temps", "--purge", "film"]);
+    it.finish_purges();
+    assert_eq!(it.bucket_mib(), 0);
 }
 
 #[test]
@@ -184,8 +226,8 @@ fn e4_a_copy_is_spared_though_its_author_has_lost_the_project_where_it_was_made(
     assert!(it.b.read("ad/keep/copy.mov") == footage(1));
 }
 
-/// In blocks and MiB. A desk joins again first, and a stranger second.
-fn spared_after_joins(count: usize) -> (u64, u64) {
+/// With the purge's report. A desk joins again first, and a stranger second.
+fn purged_after_joins(count: usize) -> (Years, Value) {
     let it = Years::up(|spec| spec);
     it.save(PLATE, 1);
     it.b.sync();
@@ -204,11 +246,14 @@ fn spared_after_joins(count: usize) -> (u64, u64) {
     }
     it.studio.start(&["leith-1"]).unwrap();
     it.b.sync();
-    (purge_after(&it, DISCARD, "junk"), it.bucket_mib())
+    it.a.shell("rm -r film");
+    it.a.sync();
+    let report = it.admin(&["purge", "film", "--now", "--yes"]);
+    (it, report)
 }
 
 #[test]
-fn e40_a_restored_hub_is_told_again_what_an_open_copy_needs() {
+fn e40_a_restored_hub_spares_what_an_open_copy_needs() {
     let it = Years::up(|spec| spec);
     it.a.shell("mkdir ad");
     it.save(PLATE, 1);
@@ -219,8 +264,6 @@ fn e40_a_restored_hub_is_told_again_what_an_open_copy_needs() {
     std::io::copy(&mut File::open(it.b.path(PLATE)).unwrap(), &mut copy).unwrap();
     it.a.shell("rm -r film");
     it.a.sync();
-    // Past the end of its run of copies, when the loan is narrowed.
-    std::thread::sleep(std::time::Duration::from_secs(13));
     it.studio.wipe(&["hub-1"]).unwrap();
     let number = backup.split_whitespace().nth(2).unwrap();
     succeed(&mut restore(&it.studio, &key_file, &["--backup", number]));
@@ -230,4 +273,26 @@ fn e40_a_restored_hub_is_told_again_what_an_open_copy_needs() {
     drop(copy);
     sync(&it.b, &it.a);
     it.admin(&["verify"]);
+}
+
+#[test]
+fn e40_a_restored_hub_spares_the_copy_of_a_workstation_that_is_away() {
+    let it = with_a_plate();
+    let key_file = save_recovery_key(&it.studio, "hub-1");
+    let backup = it.studio.administer(&["hub", "backup"]).unwrap();
+    let mut copy = File::create(it.b.path("ad/copy.mov")).unwrap();
+    std::io::copy(&mut File::open(it.b.path(PLATE)).unwrap(), &mut copy).unwrap();
+    it.studio.go_offline(&it.b);
+    drop(copy);
+    stop_with_no_cache(&it, "leith-1");
+    it.studio.wipe(&["hub-1"]).unwrap();
+    let number = backup.split_whitespace().nth(2).unwrap();
+    let mut restoring = restore(&it.studio, &key_file, &["--backup", number]);
+    it.studio.run_on(&it.studio.node("hub-1").unwrap(), &mut restoring, PATIENCE).unwrap();
+    it.studio.start(&["hub-1"]).unwrap();
+    it.a.sync();
+    assert!(purge_after(&it, "true", "film") > 0);
+    come_back(&it);
+    sync(&it.b, &it.a);
+    assert!(it.b.read("ad/copy.mov") == footage(1));
 }

@@ -50,9 +50,11 @@ fn e30_a_purge_whose_delete_got_404_fails_and_the_next_deletes_its_blocks() {
 }
 
 #[test]
-fn known_bug_u7_a_purge_leaves_its_blocks_in_a_running_workstations_cache() {
+fn limit_u7_a_purge_leaves_workstations_caches_and_the_hubs_log_and_its_report_says_so() {
     let it = with_deleted_film(|spec| spec);
-    it.admin(&PURGE[1..]);
+    let said = it.studio.administer(&PURGE).unwrap();
+    let (_, unreached) = said.split_once("A purge does not reach:").unwrap();
+    assert!(unreached.contains("workstations' caches") && unreached.contains("the hub's log"));
     it.b.sync();
     let cache = it.studio.node("leith-1").unwrap().data.join("cache");
     let used = succeed(Command::new("du").arg("-sm").arg(cache));
@@ -125,4 +127,38 @@ fn e35_what_a_stopped_store_was_writing_goes_in_a_week_or_with_a_purge() {
     assert_eq!(present(), [false, true, true, true, true]);
     it.admin(&PURGE[1..]);
     assert_eq!(present(), [false, false, false, true, true]);
+}
+
+#[test]
+fn e50_backups_that_cannot_be_destroyed_are_named_by_the_report_and_the_status() {
+    let s3 = S3::start().unwrap();
+    let it = with_deleted_film(|spec| spec.over_s3(s3.proxy.address));
+    it.studio.administer(&["hub", "backup"]).unwrap();
+    s3.proxy.set(|request| match request.contains("/objects/") && !request.starts_with("GET") {
+        true => Treatment::refusal(403, "AccessDenied"),
+        false => AT_ONCE,
+    });
+    let not_erased = || it.admin(&PURGE[1..])["not_erased"].to_string();
+    let still_in = || it.admin(&["status"])["purged_names_still_in"].to_string();
+    assert!(not_erased().contains("older backups"));
+    wait_until("the status says why", || still_in().contains("FAILED to destroy"));
+    assert!(not_erased().contains("FAILED to destroy"));
+    s3.proxy.set(|_| AT_ONCE);
+    wait_until("all is erased", || still_in() == "[]");
+    assert_eq!(not_erased(), "[]");
+}
+
+#[test]
+fn e50_the_report_names_a_stopped_replica_and_another_projects_snapshot() {
+    let it = Years::up(|spec| Spec { hubs: 3, ..spec });
+    it.save("ad/spot.mov", 1);
+    it.a.rushes(&["snapshot", "ad", "--name", "lock"]);
+    for step in ["mkdir film; mv ad/spot.mov film", "rm -r film"] {
+        it.a.shell(step);
+        it.a.sync();
+    }
+    it.studio.stop(&["hub-3"]).unwrap();
+    let said = it.studio.administer(&PURGE).unwrap();
+    let stopped = format!("the replica at {}", it.studio.node("hub-3").unwrap().address);
+    assert!(said.contains("the snapshot \"lock\" of /ad") && said.contains(&stopped), "{said}");
 }

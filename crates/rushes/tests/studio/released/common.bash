@@ -22,13 +22,15 @@ leave_open() {
 trap 'lab down; rm -rf "$lab"' EXIT
 pack() {
     lab down
-    # The bucket's reserve is noise that nothing reads, and would be most of the archive.
-    find "$lab/disks" -path '*/v1/reserve' -exec shred -n 0 -z {} +
+    # The bucket's reserves are noise that nothing reads, and would be most of the archive.
+    find "$lab/disks" -path '*/v1/reserve*' -exec shred -n 0 -z {} +
     tar -C "$lab" --sparse --exclude control -cJf "$archive" disks recovery-key lab.json
 }
-# Fails if the hub has flushed the change that made this name.
-assert_only_in_the_log() {
-    if grep -q "$1" "$lab"/disks/hub-*/data/replica/state.redb; then
+# Fails if a replica has flushed its state since "$lab/unflushed" was touched.
+assert_unflushed() {
+    local flushed
+    flushed=$(find "$lab"/disks/hub-*/data/replica/rows-* -type f -newer "$lab/unflushed")
+    if [ -n "$flushed" ]; then
         echo "a replica flushed its state just before it was killed: run this again" >&2
         exit 1
     fi

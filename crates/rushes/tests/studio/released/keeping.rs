@@ -11,10 +11,18 @@ use crate::collecting::Years;
 const NEXT_DAY: u64 = 42_755;
 const TAKE_BYTES: usize = 3_000_000;
 
-fn released_years() -> Years {
+for_each_release!({
+    of_e083d0a1: "e083d0a1-keeping.tar.xz",
+    of_990f25c7: "990f25c7-keeping.tar.xz",
+} [
+    a_released_snapshot_retention_purge_hold_and_freed_draft_all_go_on,
+    so_they_do_when_the_hub_is_restored_from_the_released_log,
+]);
+
+fn released_years(archive: &str) -> Years {
     let mut spec = Spec { hubs: 1, ..Studio::spec(&[("soho", 1), ("leith", 2)]) };
     let calendar = Calendar::for_hubs_of(&mut spec).unwrap();
-    let studio = studio_from("e083d0a1-keeping.tar.xz", &spec);
+    let studio = studio_from(archive, &spec);
     calendar.pass((NEXT_DAY - UNIX_EPOCH.elapsed().unwrap().as_secs() / 86_400) as u32).unwrap();
     Years { a: studio.workstation("soho-1"), b: studio.workstation("leith-1"), studio, calendar }
 }
@@ -47,17 +55,15 @@ fn assert_goes_on(it: &Years) {
     it.admin(&["verify"]);
 }
 
-#[test]
-fn a_released_snapshot_retention_purge_hold_and_freed_draft_all_go_on() {
-    let it = released_years();
+fn a_released_snapshot_retention_purge_hold_and_freed_draft_all_go_on(archive: &str) {
+    let it = released_years(archive);
     it.studio.start(&["hub-1", "store-1"]).unwrap();
     assert_goes_on(&it);
     it.a.rushes_fails(&["restore", "ad/spot"]);
 }
 
-#[test]
-fn so_they_do_when_the_hub_is_restored_from_the_released_log() {
-    let it = released_years();
+fn so_they_do_when_the_hub_is_restored_from_the_released_log(archive: &str) {
+    let it = released_years(archive);
     restore_hub(&it.studio, &["hub-1"]);
     assert_goes_on(&it);
 }

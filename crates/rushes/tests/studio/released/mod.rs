@@ -1,6 +1,19 @@
 //! The disks of a studio that a released binary ran, and that was killed in the middle of its work.
 //! `make`, beside this, says what was done in it.
 
+/// Makes a module of tests for each release, in which each of these functions gets its archive.
+macro_rules! for_each_release {
+    ({ $($release:ident: $archive:literal),+ $(,)? } $tests:tt) => {
+        $(mod $release { for_each_release!($archive $tests); })+
+    };
+    ($archive:literal [$($test:ident),+ $(,)?]) => {
+        $(#[test]
+        fn $test() {
+            super::$test($archive);
+        })+
+    };
+}
+
 mod keeping;
 mod saves;
 
@@ -14,23 +27,41 @@ use crate::hub_faults::hub_command;
 use crate::support::*;
 
 const FOLDER: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/studio/released");
-/// One for each edition of the hub's rules. The first has version 1 of the queue and the log.
-const ARCHIVES: [&str; 6] = [
-    "0.1.0.tar.xz",
-    "55cb1c2.tar.xz",
-    "8cbe9d0.tar.xz",
-    "87b3e4c.tar.xz",
-    "01544c6b.tar.xz",
-    "e083d0a1.tar.xz",
-];
 const HUB_AND_STORE: [&str; 4] = ["hub-1", "hub-2", "hub-3", "store-1"];
 const SOHO: [&str; 4] = ["soho-1", "soho-2", "soho-3", "soho-4"];
 const PLATE: &str = "film/plates/plate";
 
+// One for each edition of the hub's rules. The first has version 1 of the queue and the log.
+for_each_release!({
+    of_0_1_0: "0.1.0.tar.xz",
+    of_55cb1c2: "55cb1c2.tar.xz",
+    of_8cbe9d0: "8cbe9d0.tar.xz",
+    of_87b3e4c: "87b3e4c.tar.xz",
+    of_01544c6b: "01544c6b.tar.xz",
+    of_e083d0a1: "e083d0a1.tar.xz",
+    of_990f25c7: "990f25c7.tar.xz",
+} [
+    a_released_hub_and_store_open_whole_and_take_the_released_queues,
+    a_released_workstation_opens_whole_with_no_network,
+    a_released_office_archives_the_render_of_an_author_who_never_returns,
+    a_released_backup_restores_with_its_recovery_key,
+]);
+for_each_release!({
+    staged_by_8cbe9d0: "8cbe9d0.tar.xz",
+    staged_by_87b3e4c: "87b3e4c.tar.xz",
+    staged_by_01544c6b: "01544c6b.tar.xz",
+    staged_by_e083d0a1: "e083d0a1.tar.xz",
+    staged_by_990f25c7: "990f25c7.tar.xz",
+} [an_author_archives_its_render_in_the_released_cuts_when_every_block_is_lost]);
+for_each_release!({
+    logged_by_e083d0a1: "e083d0a1.tar.xz",
+    logged_by_990f25c7: "990f25c7.tar.xz",
+} [a_released_part_sent_upload_and_unrecorded_change_reach_the_bucket]);
+
 /// Whether its hub knows where each data folder ran. Unpacked anywhere else, one that holds a
 /// reservation is then kept out until that is broken.
 fn has_homes(archive: &str) -> bool {
-    ["01544c6b", "e083d0a1"].iter().any(|release| archive.starts_with(release))
+    ["01544c6b", "e083d0a1", "990f25c7"].iter().any(|release| archive.starts_with(release))
 }
 
 fn released_studio(archive: &str) -> Studio {
@@ -113,75 +144,68 @@ fn assert_has_the_offline_work(on: &Workstation) {
     assert!(!on.path("film/old-name").exists() && !on.path("film/doomed").exists());
 }
 
-#[test]
-fn a_released_hub_and_store_open_whole_and_take_the_released_queues() {
-    for archive in ARCHIVES {
-        let studio = released_studio(archive);
-        studio.start(&HUB_AND_STORE).unwrap();
-        studio.wait_for_voters().unwrap();
-        let reader = newcomer(&studio, "leith-2");
-        assert_has_the_backed_up_history(&reader);
-        assert!(reader.path("film/only-in-the-log").is_dir());
-        // The hub's time is still that of the archive, decades ahead.
-        let token = studio.administer(&["invite", "--office", "soho", "--for", "36500d"]).unwrap();
-        succeed(rushes(&["join", &token, "--name", "late", "--data"]).arg(studio.scratch()));
+fn a_released_hub_and_store_open_whole_and_take_the_released_queues(archive: &str) {
+    let studio = released_studio(archive);
+    studio.start(&HUB_AND_STORE).unwrap();
+    studio.wait_for_voters().unwrap();
+    let reader = newcomer(&studio, "leith-2");
+    assert_has_the_backed_up_history(&reader);
+    assert!(reader.path("film/only-in-the-log").is_dir());
+    // The hub's time is still that of the archive, decades ahead.
+    let token = studio.administer(&["invite", "--office", "soho", "--for", "36500d"]).unwrap();
+    succeed(rushes(&["join", &token, "--name", "late", "--data"]).arg(studio.scratch()));
 
-        studio.start(&[&SOHO[..], &["leith-1"]].concat()).unwrap();
-        for author in &SOHO[..2] {
-            studio.workstation(author).rushes(&["sync", "--archived", "--timeout", "1m"]);
-        }
-        let (laptop, mut reserved) = (studio.workstation("leith-1"), "reserved");
-        if has_homes(archive) {
-            wait_until("it is kept out", || {
-                laptop.status()["offline_reason"].to_string().contains("moved")
-            });
-            studio.administer(&["admin", "break", "/film/grade"]).unwrap();
-            reserved = "side:reserved";
-        }
-        sync(&laptop, &reader);
-        assert_eq!(story(&reader, "film/grade/look"), ["v1", reserved]);
-        assert!(reader.read("film/render") == lines("render", 12_000_000));
-        assert_has_the_offline_work(&reader);
-        assert_eq!(story(&reader, "film/notes"), ["v1", "v2", "v3"]);
-        assert_eq!(story(&reader, "film/disputed"), ["v1", "v2", "side:offline"]);
-        assert_eq!(story(&reader, "film/rewritten"), ["v1", "unfinished:half"]);
-        let files = reader.shell(r"find film -type f ! -name '*(conflict*' -printf '%s\n'");
-        let bytes: u64 = files.lines().map(|it| it.parse::<u64>().unwrap()).sum();
-        assert_eq!(reader.json(&["usage", "film"])["current_bytes"], bytes);
-        assert_eq!(reader.json(&["find", "--name", "CUT"]), json!([reader.path("film/cut")]));
+    studio.start(&[&SOHO[..], &["leith-1"]].concat()).unwrap();
+    for author in &SOHO[..2] {
+        studio.workstation(author).rushes(&["sync", "--archived", "--timeout", "1m"]);
     }
-}
-
-#[test]
-fn a_released_workstation_opens_whole_with_no_network() {
-    for studio in ARCHIVES.into_iter().map(released_studio) {
-        let laptop = studio.workstation("leith-1");
-        let exported = studio.scratch().join("exported");
-        succeed(rushes(&["export-queue", "--data"]).args([&laptop.data, &exported]));
-        assert!(fs::read(exported.join("film/staged")).unwrap() == lines("staged", 2_500_000));
-
-        studio.start(&[&laptop.name]).unwrap();
-        assert_has_the_offline_work(&laptop);
-        assert_eq!(laptop.text("film/grade/look"), "reserved");
-        assert_eq!([laptop.text("film/cut"), laptop.text("film/disputed")], ["three", "offline"]);
-        assert_eq!(laptop.json(&["reservations"])[0]["mine"], true);
-        assert!(laptop.status()["pins"].to_string().contains("leith-1/film\""));
-    }
-}
-
-#[test]
-fn a_released_office_archives_the_render_of_an_author_who_never_returns() {
-    for studio in ARCHIVES.into_iter().map(released_studio) {
-        studio.start(&[&HUB_AND_STORE[..], &SOHO[1..]].concat()).unwrap();
-        let reader = newcomer(&studio, "leith-2");
-        wait_until("the render is archived", || {
-            reader.json(&["copies", "film/render"])["archived"] == true
+    let (laptop, mut reserved) = (studio.workstation("leith-1"), "reserved");
+    if has_homes(archive) {
+        wait_until("it is kept out", || {
+            laptop.status()["offline_reason"].to_string().contains("moved")
         });
-        assert!(reader.read("film/render") == lines("render", 12_000_000));
+        studio.administer(&["admin", "break", "/film/grade"]).unwrap();
+        reserved = "side:reserved";
     }
+    sync(&laptop, &reader);
+    assert_eq!(story(&reader, "film/grade/look"), ["v1", reserved]);
+    assert!(reader.read("film/render") == lines("render", 12_000_000));
+    assert_has_the_offline_work(&reader);
+    assert_eq!(story(&reader, "film/notes"), ["v1", "v2", "v3"]);
+    assert_eq!(story(&reader, "film/disputed"), ["v1", "v2", "side:offline"]);
+    assert_eq!(story(&reader, "film/rewritten"), ["v1", "unfinished:half"]);
+    let files = reader.shell(r"find film -type f ! -name '*(conflict*' -printf '%s\n'");
+    let bytes: u64 = files.lines().map(|it| it.parse::<u64>().unwrap()).sum();
+    assert_eq!(reader.json(&["usage", "film"])["current_bytes"], bytes);
+    assert_eq!(reader.json(&["find", "--name", "CUT"]), json!([reader.path("film/cut")]));
 }
 
-fn assert_an_author_archives_its_render_when_every_block_is_lost(archive: &str) {
+fn a_released_workstation_opens_whole_with_no_network(archive: &str) {
+    let studio = released_studio(archive);
+    let laptop = studio.workstation("leith-1");
+    let exported = studio.scratch().join("exported");
+    succeed(rushes(&["export-queue", "--data"]).args([&laptop.data, &exported]));
+    assert!(fs::read(exported.join("film/staged")).unwrap() == lines("staged", 2_500_000));
+
+    studio.start(&[&laptop.name]).unwrap();
+    assert_has_the_offline_work(&laptop);
+    assert_eq!(laptop.text("film/grade/look"), "reserved");
+    assert_eq!([laptop.text("film/cut"), laptop.text("film/disputed")], ["three", "offline"]);
+    assert_eq!(laptop.json(&["reservations"])[0]["mine"], true);
+    assert!(laptop.status()["pins"].to_string().contains("leith-1/film\""));
+}
+
+fn a_released_office_archives_the_render_of_an_author_who_never_returns(archive: &str) {
+    let studio = released_studio(archive);
+    studio.start(&[&HUB_AND_STORE[..], &SOHO[1..]].concat()).unwrap();
+    let reader = newcomer(&studio, "leith-2");
+    wait_until("the render is archived", || {
+        reader.json(&["copies", "film/render"])["archived"] == true
+    });
+    assert!(reader.read("film/render") == lines("render", 12_000_000));
+}
+
+fn an_author_archives_its_render_in_the_released_cuts_when_every_block_is_lost(archive: &str) {
     let studio = released_studio(archive);
     let author = studio.workstation("soho-1");
     fs::remove_dir_all(author.data.join("cache/blocks")).unwrap();
@@ -192,29 +216,8 @@ fn assert_an_author_archives_its_render_when_every_block_is_lost(archive: &str) 
     assert!(newcomer(&studio, "leith-2").read("film/render") == lines("render", 12_000_000));
 }
 
-#[test]
-fn an_author_archives_its_released_render_from_staged_bytes_when_every_block_is_lost() {
-    assert_an_author_archives_its_render_when_every_block_is_lost("8cbe9d0.tar.xz");
-}
-
-#[test]
-fn an_author_archives_its_render_in_the_cuts_of_87b3e4c_when_every_block_is_lost() {
-    assert_an_author_archives_its_render_when_every_block_is_lost("87b3e4c.tar.xz");
-}
-
-#[test]
-fn an_author_archives_its_render_in_the_cuts_of_01544c6b_when_every_block_is_lost() {
-    assert_an_author_archives_its_render_when_every_block_is_lost("01544c6b.tar.xz");
-}
-
-#[test]
-fn an_author_archives_its_render_in_the_cuts_of_e083d0a1_when_every_block_is_lost() {
-    assert_an_author_archives_its_render_when_every_block_is_lost("e083d0a1.tar.xz");
-}
-
-#[test]
-fn a_released_part_sent_upload_and_unrecorded_change_reach_the_bucket() {
-    let studio = released_studio("e083d0a1.tar.xz");
+fn a_released_part_sent_upload_and_unrecorded_change_reach_the_bucket(archive: &str) {
+    let studio = released_studio(archive);
     // The folder's author stays away, so only the replicas' logs have it.
     studio.start(&[&HUB_AND_STORE[..], &["soho-2"]].concat()).unwrap();
     studio.workstation("soho-2").rushes(&["sync", "--archived", "--timeout", "1m"]);
@@ -229,12 +232,10 @@ fn a_released_part_sent_upload_and_unrecorded_change_reach_the_bucket() {
     assert_eq!(reader.history("film/part-sent").len(), 1);
 }
 
-#[test]
-fn a_released_backup_restores_with_its_recovery_key() {
-    for studio in ARCHIVES.into_iter().map(released_studio) {
-        restore_hub(&studio, &HUB_AND_STORE[..3]);
-        assert_has_the_backed_up_history(&newcomer(&studio, "leith-2"));
-    }
+fn a_released_backup_restores_with_its_recovery_key(archive: &str) {
+    let studio = released_studio(archive);
+    restore_hub(&studio, &HUB_AND_STORE[..3]);
+    assert_has_the_backed_up_history(&newcomer(&studio, "leith-2"));
 }
 
 #[test]

@@ -28,11 +28,23 @@ const STYLES: [&str; 12] = [
     "marked",
 ];
 
-fn studios() -> impl Iterator<Item = (&'static str, Studio)> {
-    let spec = Spec { hubs: 1, ..Studio::spec(&[("soho", 5)]) };
-    ["8cbe9d0-saves.tar.xz", "87b3e4c-saves.tar.xz", "01544c6b-saves.tar.xz"]
-        .into_iter()
-        .map(move |it| (it, studio_from(it, &spec)))
+for_each_release!({
+    of_8cbe9d0: "8cbe9d0-saves.tar.xz",
+    of_87b3e4c: "87b3e4c-saves.tar.xz",
+    of_01544c6b: "01544c6b-saves.tar.xz",
+} [
+    released_queues_show_every_save_with_no_network,
+    released_saves_are_judged_once_and_on_their_bases_however_far_they_had_got,
+    released_recent_saves_are_recovered_for_a_hub_that_is_restored_without_them,
+]);
+// A hub that is restored from this release's bucket has every save, so there is none to recover.
+for_each_release!({ of_990f25c7: "990f25c7-saves.tar.xz" } [
+    released_queues_show_every_save_with_no_network,
+    released_saves_are_judged_once_and_on_their_bases_however_far_they_had_got,
+]);
+
+fn studio_of(archive: &str) -> Studio {
+    studio_from(archive, &Spec { hubs: 1, ..Studio::spec(&[("soho", 5)]) })
 }
 
 fn in_shift_jis(folder: &Path, ending: &str) -> PathBuf {
@@ -127,75 +139,66 @@ fn drain(archive: &str, studio: &Studio, (author, folder): (&str, &str)) -> Work
     author
 }
 
-#[test]
-fn released_queues_show_every_save_with_no_network() {
-    for (_, studio) in studios() {
-        studio.start(&AUTHORS.map(|(author, _)| author)).unwrap();
-        for (author, folder) in AUTHORS {
-            let author = studio.workstation(author);
-            assert_has_the_undisputed_work(&author, folder);
-            let texts = ["held/f", ".DS_Store", "Thumbs.db"]
-                .map(|it| author.text(format!("{folder}/{it}")));
-            assert_eq!(texts, ["mine", "mine", "v1"]);
-        }
-        for style in STYLES {
-            assert_eq!(
-                studio.workstation("soho-2").text(format!("unsent/stale/{style}/f")),
-                "mine"
-            );
-        }
+fn released_queues_show_every_save_with_no_network(archive: &str) {
+    let studio = studio_of(archive);
+    studio.start(&AUTHORS.map(|(author, _)| author)).unwrap();
+    for (author, folder) in AUTHORS {
+        let author = studio.workstation(author);
+        assert_has_the_undisputed_work(&author, folder);
+        let texts =
+            ["held/f", ".DS_Store", "Thumbs.db"].map(|it| author.text(format!("{folder}/{it}")));
+        assert_eq!(texts, ["mine", "mine", "v1"]);
+    }
+    for style in STYLES {
+        assert_eq!(studio.workstation("soho-2").text(format!("unsent/stale/{style}/f")), "mine");
     }
 }
 
-#[test]
-fn released_saves_are_judged_once_and_on_their_bases_however_far_they_had_got() {
-    for (archive, studio) in studios() {
-        studio.start(&["hub-1", "store-1"]).unwrap();
-        studio.start(&["soho-1", "soho-2", "soho-3", "soho-4"]).unwrap();
-        let reader = newcomer(&studio, "soho-5");
-        for (author, folder) in AUTHORS {
-            let author = drain(archive, &studio, (author, folder));
-            author.sync();
-            // What its user read before the upgrade is still the base.
-            let later = ["clean", "stale"].map(|it| format!("{folder}/{it}/later/f"));
-            later.iter().for_each(|file| author.write(file, "mine"));
-            fs::write(in_shift_jis(&author.path(folder), "-later"), "mine").unwrap();
-            sync(&author, &reader);
-            for on in [&author, &reader] {
-                assert_eq!(story(on, &later[0]), ["v1", "mine"]);
-                assert_eq!(disputed(on, &later[1]), ["mine", "theirs"]);
-                assert_eq!(text(in_shift_jis(&on.path(folder), "-later")), "theirs");
-                assert_has_the_undisputed_work(on, folder);
-            }
-            assert_has_decided_everything(&reader, folder);
-        }
-    }
-}
-
-#[test]
-fn released_recent_saves_are_recovered_for_a_hub_that_is_restored_without_them() {
-    for (archive, studio) in studios() {
-        restore_hub(&studio, &["hub-1"]);
-        studio.start(&["soho-1", "soho-4"]).unwrap();
-        let reader = newcomer(&studio, "soho-5");
-        let author = drain(archive, &studio, AUTHORS[2]);
+fn released_saves_are_judged_once_and_on_their_bases_however_far_they_had_got(archive: &str) {
+    let studio = studio_of(archive);
+    studio.start(&["hub-1", "store-1"]).unwrap();
+    studio.start(&["soho-1", "soho-2", "soho-3", "soho-4"]).unwrap();
+    let reader = newcomer(&studio, "soho-5");
+    for (author, folder) in AUTHORS {
+        let author = drain(archive, &studio, (author, folder));
+        author.sync();
+        // What its user read before the upgrade is still the base.
+        let later = ["clean", "stale"].map(|it| format!("{folder}/{it}/later/f"));
+        later.iter().for_each(|file| author.write(file, "mine"));
+        fs::write(in_shift_jis(&author.path(folder), "-later"), "mine").unwrap();
         sync(&author, &reader);
-        assert_told(&author, "rename from /answered/old-name");
-        for (folder, current) in [("clean", "v1"), ("stale", "theirs")] {
-            for style in STYLES {
-                let file = format!("answered/{folder}/{style}/f");
-                assert_eq!(reader.text(&file), current, "{file}");
-                if style == "slow-moved" {
-                    // It is two renames, and no save.
-                    assert_eq!(reader.text(format!("{}/other", folder_of(&file))), "mine");
-                    continue;
-                }
-                // The swapped one was made in a new folder, which then took this one's name.
-                let saved_at = [file.clone(), file.replace("swapped", "next")];
-                let saved_at = saved_at.iter().filter(|it| reader.path(folder_of(it)).exists());
-                let mut back = saved_at.flat_map(|it| recovered(&reader, it));
-                assert!(back.any(|it| reader.text(it) == "mine"), "{file}");
+        for on in [&author, &reader] {
+            assert_eq!(story(on, &later[0]), ["v1", "mine"]);
+            assert_eq!(disputed(on, &later[1]), ["mine", "theirs"]);
+            assert_eq!(text(in_shift_jis(&on.path(folder), "-later")), "theirs");
+            assert_has_the_undisputed_work(on, folder);
+        }
+        assert_has_decided_everything(&reader, folder);
+    }
+}
+
+fn released_recent_saves_are_recovered_for_a_hub_that_is_restored_without_them(archive: &str) {
+    let studio = studio_of(archive);
+    restore_hub(&studio, &["hub-1"]);
+    studio.start(&["soho-1", "soho-4"]).unwrap();
+    let reader = newcomer(&studio, "soho-5");
+    let author = drain(archive, &studio, AUTHORS[2]);
+    sync(&author, &reader);
+    assert_told(&author, "rename from /answered/old-name");
+    for (folder, current) in [("clean", "v1"), ("stale", "theirs")] {
+        for style in STYLES {
+            let file = format!("answered/{folder}/{style}/f");
+            assert_eq!(reader.text(&file), current, "{file}");
+            if style == "slow-moved" {
+                // It is two renames, and no save.
+                assert_eq!(reader.text(format!("{}/other", folder_of(&file))), "mine");
+                continue;
             }
+            // The swapped one was made in a new folder, which then took this one's name.
+            let saved_at = [file.clone(), file.replace("swapped", "next")];
+            let saved_at = saved_at.iter().filter(|it| reader.path(folder_of(it)).exists());
+            let mut back = saved_at.flat_map(|it| recovered(&reader, it));
+            assert!(back.any(|it| reader.text(it) == "mine"), "{file}");
         }
     }
 }

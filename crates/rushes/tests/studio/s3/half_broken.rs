@@ -67,12 +67,22 @@ fn a_slow_link_to_the_bucket_carries_a_file_once_each_way_and_a_small_save_passe
 
 #[test]
 fn a_fast_link_that_turns_slow_is_not_filled_with_repeats() {
+    carries_a_file_once_after_slowing_to(Rate::mbit(20));
+}
+
+/// No upload ends for so long that the store is sure to look stalled, and to be left.
+#[test]
+fn nor_is_one_that_turns_so_slow_that_the_office_moves_to_another_store() {
+    carries_a_file_once_after_slowing_to(Rate::mbit(10));
+}
+
+fn carries_a_file_once_after_slowing_to(rate: Rate) {
     const SIZE: u64 = 32 * MIB;
     let s3 = S3::start().unwrap();
     let (_studio, author, _) = studio_over(&s3);
     author.write("show/first.mov", random_bytes(1, SIZE));
     author.rushes(&["sync", ".", "--archived"]);
-    s3.proxy.limit(Some(Rate::mbit(20)));
+    s3.proxy.limit(Some(rate));
     s3.proxy.up.take_carried_bytes();
     author.write(REEL, random_bytes(2, SIZE));
     author.rushes(&["sync", ".", "--archived"]);

@@ -71,14 +71,72 @@ fn e12_one_that_nobody_has_is_named_as_lost_and_is_not_called_archived() {
 }
 
 #[test]
-fn known_bug_e12_only_a_check_finds_the_missing_blocks_of_an_author_that_never_returns() {
+fn e12_everyone_is_told_of_the_missing_blocks_of_an_author_that_never_returns() {
     let (studio, a, b) = pair();
     a.write(COMP, random_bytes(1, 3 * MIB));
+    a.write("other/notes", "");
     a.rushes(&["sync", "--archived"]);
     studio.wipe(&[&a.name]).unwrap();
     go_back_to_a_copy_without_blocks(&studio);
-    b.rushes(&["sync", "--archived"]);
-    assert!(b.path(COMP).exists());
-    assert!(!studio.administer(&["admin", "status"]).unwrap().contains("comp.exr"));
+    assert!(b.rushes_fails(&["sync", "--archived"]).contains("/film/comp.exr was lost"));
+    b.rushes(&["sync", "other", "--archived"]);
+    let assert_named = |version: &str| {
+        let words = format!("has blocks of {version} that cannot be found");
+        assert_told(&studio.workstation("oslo-1"), &words);
+        let status = || studio.administer(&["admin", "status"]).unwrap();
+        wait_until("admins are told", || status().contains(&format!("/{COMP} {words}")));
+    };
+    assert_named("its current version");
     studio.administer(&["admin", "verify"]).unwrap_err();
+
+    studio.crash_and_restart("hub-1");
+    b.sync();
+    b.shell(&format!("rm {COMP}"));
+    b.rushes(&["sync", "--archived"]);
+    assert_named("version 1");
+}
+
+#[test]
+fn e12_another_office_is_asked_for_them_though_nobody_reads_or_verifies() {
+    let (studio, a, b) = pair();
+    let comp = random_bytes(1, 3 * MIB);
+    a.write(COMP, &comp);
+    a.rushes(&["sync", "--archived"]);
+    b.sync();
+    assert!(b.read(COMP) == comp);
+    studio.wipe(&[&a.name]).unwrap();
+    studio.stop(&[&b.name]).unwrap();
+    go_back_to_a_copy_without_blocks(&studio);
+    let far = studio.workstation("oslo-1");
+    far.sync();
+    let lacking = || {
+        let status = studio.administer(&["admin", "status", "--json"]).unwrap();
+        serde_json::from_str::<Value>(&status).unwrap()["lacking"].clone()
+    };
+    wait_until("it is named", || lacking()["versions"][0]["path"] == format!("/{COMP}"));
+    studio.start(&[&b.name]).unwrap();
+    wait_until("it is mended", || lacking()["versions"] == json!([]));
+    studio.wipe(&[&b.name]).unwrap();
+    far.rushes(&["sync", "--archived"]);
+    assert!(far.read(COMP) == comp);
+}
+
+#[test]
+fn u19_a_lost_save_whose_blocks_have_left_its_office_comes_back_from_another() {
+    let (studio, a, b) = pair();
+    share(&a, &b, ["film/notes"]);
+    let go_back = nightly_copy(&studio);
+    let comp = random_bytes(1, 3 * MIB);
+    a.write(COMP, &comp);
+    a.rushes(&["sync", "--archived"]);
+    b.sync();
+    assert!(b.read(COMP) == comp);
+    studio.stop(&[&a.name]).unwrap();
+    fs::remove_dir_all(a.data.join("cache")).unwrap();
+    go_back();
+    studio.start(&[&a.name]).unwrap();
+    let far = studio.workstation("oslo-1");
+    far.sync();
+    let back = wait_for("the save is back", || recovered(&far, COMP).pop());
+    assert!(far.read(&back) == comp);
 }

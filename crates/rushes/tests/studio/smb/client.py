@@ -29,9 +29,9 @@ class Client:
     def drop(self):
         self.link.disconnect(close=False)
 
-    def open(self, name, access=READ, how=OPEN, options=0):
+    def open(self, name, access=READ, how=OPEN, options=0, share=7):
         file = files.Open(self.share, 'p\\' + name)
-        file.create(2, access, 0x80, 7, how, options)
+        file.create(2, access, 0x80, share, how, options)
         return file
 
     def get(self, name, most=1 << 16):

@@ -5,7 +5,7 @@ use crate::old_kernels::with_preloaded;
 
 impl Gateway {
     /// Runs Python after `client.py`, and returns what it prints.
-    fn play(&self, a: &Workstation, b: &Workstation, steps: &str) -> String {
+    pub(super) fn play(&self, a: &Workstation, b: &Workstation, steps: &str) -> String {
         let program = format!("{}\n{steps}\nsync()", include_str!("client.py"));
         let mut python = Command::new("python3");
         python.args(["-uc", &program, &self.port.to_string(), PASSWORD, RUSHES]);
@@ -15,7 +15,7 @@ impl Gateway {
 
 /// The file, and the side of its conflict.
 #[track_caller]
-fn both(b: &Workstation, name: &str) -> [String; 2] {
+pub(super) fn both(b: &Workstation, name: &str) -> [String; 2] {
     let side = b.json(&["conflicts", name])[0]["sides"][0]["file"].clone();
     let side = side.as_str().unwrap_or_else(|| panic!("{name} has no conflict"));
     [b.read(name), fs::read(side).unwrap()].map(|it| String::from_utf8_lossy(&it).into())
@@ -147,25 +147,42 @@ fn o162_so_does_the_end_of_samba_unless_it_has_answered() {
     }));
 }
 
-#[test]
-fn o162_and_a_crash_of_the_mount() {
+/// The mount crashes after Samba's `steps`, and before it has answered the last.
+fn crash_after(steps: &str) -> (Studio, Workstation, Workstation) {
     let (studio, a, b) = Studio::pair();
     share(&b, &a, ["p/f"]);
     let (gateway, signal) =
         (Gateway { folder: studio.scratch(), port: 0 }, studio.scratch().join("x"));
     let steps = format!(
-        "client.send(b'hello'); note = 'user.DosStream.note:$DATA'; os.setxattr('p/f', note, b'approved'); sync(here)
-os.removexattr('p/f', note); os.mkdir({signal:?}); import time
+        "client.send(b'hello'); {steps}; os.mkdir({signal:?}); import time
 while os.path.exists({signal:?}): time.sleep(0.05)"
     );
     std::thread::scope(|scope| {
         scope.spawn(|| as_samba(&gateway, &a, &b, &steps));
-        wait_until("the stream is removed", || signal.exists());
+        wait_until("Samba has made its calls", || signal.exists());
         studio.crash_and_restart(&a.name);
         fs::remove_dir(&signal).unwrap();
     });
     sync(&a, &b);
+    (studio, a, b)
+}
+
+#[test]
+fn o162_and_a_crash_of_the_mount() {
+    let (_studio, _a, b) = crash_after(
+        "note = 'user.DosStream.note:$DATA'; os.setxattr('p/f', note, b'approved'); sync(here)
+os.removexattr('p/f', note)",
+    );
     assert!(has_note(&b, "p/f"));
+}
+
+#[test]
+fn u16_a_replacement_is_on_the_disk_when_its_unlock_returns() {
+    let (_studio, _a, b) = crash_after(
+        "import fcntl; get(0); file = begin(0, b'unlocked')
+fcntl.lockf(file, fcntl.LOCK_EX, 1, 0); fcntl.lockf(file, fcntl.LOCK_UN, 1, 0); os.write(file, b' and more')",
+    );
+    assert_eq!(both(&b, "p/f"), ["v1", "unlocked"]);
 }
 
 #[test]
@@ -201,25 +218,83 @@ fn w60_no_other_answer_passes_for_that_of_the_close() {
 }
 
 /// Samba closes half a file, and goes on with `sequel`.
-fn assert_half_is_told(studio: &Studio, a: &Workstation, b: &Workstation, sequel: &str) {
+fn assert_half_conflicts(studio: &Studio, a: &Workstation, b: &Workstation, sequel: &str) {
     share(b, a, ["p/f"]);
-    let steps =
-        format!("client.send(b'hello'); get(0); put(0, b'half'); {sequel}; open(here + '/p/f')");
+    let steps = format!(
+        "client.send(b'hello'); get(0); file = begin(0, b'half'); {sequel}; open(here + '/p/f')"
+    );
     as_samba(&Gateway { folder: studio.scratch(), port: 0 }, a, b, &steps);
     a.wait_for_status("open_files", 0);
     assert_told(a, "may be unfinished");
+    sync(a, b);
+    assert_eq!(both(b, "p/f"), ["v1", "half"]);
+}
+
+/// A fork has the file until `steps` are over, so the release comes as late as on a busy machine.
+fn closing_unwatched(steps: &str) -> String {
+    format!(
+        "held = subprocess.Popen('cat', stdin=subprocess.PIPE, pass_fds=[file], cwd='/')
+os.close(file); {steps}; held.communicate()"
+    )
 }
 
 #[test]
-fn w60_a_close_after_which_samba_answers_in_another_share_is_told() {
+fn w60_a_close_after_which_samba_answers_in_another_share_is_a_conflict() {
     let (studio, a, b) = Studio::pair();
-    assert_half_is_told(&studio, &a, &b, "os.chdir('/usr'); client.send(bytes(208))");
+    let sequel = closing_unwatched("os.chdir('/usr'); client.send(bytes(208))");
+    assert_half_conflicts(&studio, &a, &b, &sequel);
+}
+
+/// The mount may see it leave in time, and then knows that the half is unfinished.
+#[test]
+fn w60_nor_is_the_half_the_version_if_its_release_is_prompt() {
+    let sequel = "os.chdir('/usr'); client.send(bytes(208)); await_verdict()";
+    assert_eq!(after_closing_a_half(sequel).0, "v1");
+}
+
+#[test]
+fn w60_so_is_one_after_which_it_leaves_and_comes_back_unwatched() {
+    let (studio, a, b) = Studio::pair();
+    let sequel = closing_unwatched("os.chdir('/usr'); client.send(bytes(208)); os.chdir(here)");
+    assert_half_conflicts(&studio, &a, &b, &sequel);
 }
 
 #[test]
 fn w60_so_is_one_after_which_it_leaves_if_linux_will_not_lend_its_sockets() {
     let (_program, studio, a, b) = with_preloaded(include_str!("no_pidfd_getfd.c"));
-    assert_half_is_told(&studio, &a, &b, "os.chdir('/')");
+    assert_half_conflicts(&studio, &a, &b, &closing_unwatched("os.chdir('/')"));
+}
+
+#[test]
+fn w60_an_answer_counts_if_samba_makes_another_request_before_it_leaves_unwatched() {
+    let (studio, a, b) = Studio::pair();
+    share(&b, &a, ["p/f"]);
+    let sequel = "client.send(bytes(180)); os.listdir(); client.send(bytes(500)); os.chdir('/')";
+    let steps = format!(
+        "client.send(b'hello'); get(0); file = begin(0, b'whole'); {}",
+        closing_unwatched(sequel)
+    );
+    as_samba(&Gateway { folder: studio.scratch(), port: 0 }, &a, &b, &steps);
+    a.wait_for_status("open_files", 0);
+    sync(&a, &b);
+    assert_eq!(story(&b, "p/f"), ["v1", "whole"]);
+}
+
+#[test]
+fn f11_o162_a_samba_that_the_mount_may_not_inspect_is_refused() {
+    let (studio, a, _program) = crate::cut_short::inspection::blind();
+    let note = "'user.DosStream.note:$DATA'";
+    let set = format!("import os; os.setxattr('p/f', {note}, b'approved')");
+    succeed(Command::new("python3").args(["-c", &set]).current_dir(&a.mount));
+    let steps = format!(
+        "for call in (lambda: os.chdir(here), lambda: open('p/f'), lambda: open('p/f', 'a'), lambda: open('p/new', 'w'),
+             lambda: os.removexattr('p/f', {note}), lambda: os.unlink('p/f')):
+    try: call(); print('allowed')
+    except PermissionError: pass"
+    );
+    assert_eq!(as_samba(&Gateway { folder: studio.scratch(), port: 0 }, &a, &a, &steps), "");
+    assert_told(&a, "may not inspect Samba");
+    assert!(has_note(&a, "p/f"));
 }
 
 #[test]
@@ -361,16 +436,6 @@ writer.close(); print(ann.size(reader))";
 }
 
 #[test]
-fn known_bug_o161_a_stream_whose_replacement_is_refused_is_left_empty() {
-    let (gateway, _studio, a, b) = Gateway::up();
-    share(&b, &a, ["p/f"]);
-    let steps = "ann = Client(ANN); ann.put('f:note', b'approved')
-try: ann.put('f:note', bytes(1 << 16))
-except exceptions.SMBResponseException: print(ann.get('f:note'))";
-    assert_eq!(gateway.play(&a, &b, steps), "b''\n");
-}
-
-#[test]
 fn known_bug_u13_a_replacement_in_place_is_answered_before_its_commit() {
     let (gateway, _studio, a, b) =
         Gateway::up_with(&["--wait-for-hub=saves", "--upload-limit=1mbit"]);
@@ -381,9 +446,10 @@ fn known_bug_u13_a_replacement_in_place_is_answered_before_its_commit() {
 }
 
 #[test]
-fn known_bug_u28_a_watch_of_a_tree_hears_nothing_from_the_folders_below() {
+fn known_bug_u28_a_watch_of_a_tree_hears_nothing_from_a_folder_that_was_never_listed() {
     let (gateway, _studio, a, b) = Gateway::up();
-    share(&b, &a, ["p/f", "p/below/f"]);
+    b.shell("mkdir -p p/below; cd p/below; touch $(seq -f f%g 400)");
+    share(&b, &a, ["p/f"]);
     let steps = "from smbprotocol.change_notify import FileSystemWatcher
 ann = Client(ANN); watcher = FileSystemWatcher(ann.open('', 1, options=1)); watcher.start(1, flags=1)
 def is_heard(name): colleague(f'echo > below/{name}'); colleague(f'echo > {name}'); return watcher.response_event.wait(0.5)
@@ -392,22 +458,31 @@ print(any(map(is_heard, range(60))), 'below' in watcher.result[0]['file_name'].g
 }
 
 #[test]
-fn known_bug_w60_a_half_is_the_version_if_samba_then_answers_in_another_share() {
-    let (studio, a, b) = Studio::pair();
-    assert_half_is_told(&studio, &a, &b, "os.chdir('/usr'); client.send(bytes(208))");
-    sync(&a, &b);
-    assert_eq!(story(&b, "p/f"), ["v1", "half"]);
-}
-
-#[test]
-fn known_bug_u1_a_replacement_that_is_closed_short_is_the_version() {
+fn u28_a_watch_of_a_tree_hears_of_changes_in_the_folders_below() {
     let (gateway, _studio, a, b) = Gateway::up();
-    share(&b, &a, ["p/f"]);
-    let steps = "ann = Client(ANN); ann.get('f'); file = ann.open('f', WRITE, OVERWRITE)
-ann.set_size(file, 8); file.write(b'half'); file.close(); sync()";
-    gateway.play(&a, &b, steps);
-    sync(&a, &b);
-    assert_eq!(b.text("p/f"), "half\0\0\0\0");
+    share(&b, &a, ["p/f", "p/below/deep/f"]);
+    succeed(&mut gateway.client(ANN, "ls p/below/*; ls p/below/deep/*"));
+    let watcher = gateway.watch("p");
+    // It does not say when its watch has begun.
+    wait_until("the client hears of a save", || {
+        b.shell("date +%N >> p/below/deep/f");
+        sync(&b, &a);
+        watcher.lines.try_iter().any(|it| it == r"0003 below\deep\f")
+    });
+    let long = "n".repeat(250);
+    for (script, line) in [
+        ("echo > below/new", r"0001 below\new"),
+        ("mv below/new below/deep/moved", r" below\deep\moved"),
+        ("rm below/deep/moved", r"0002 below\deep\moved"),
+        ("mkdir below/d", r"0001 below\d"),
+        ("rmdir below/d", r"0002 below\d"),
+        (&format!("echo > below/deep/{long}"), r"0003 below\deep"),
+    ] {
+        b.shell(&format!("cd p; {script}"));
+        b.sync();
+        wait_until(line, || watcher.lines.try_iter().any(|it| it.ends_with(line)));
+    }
+    assert_eq!(names_in(a.path("p")), ["below", "f"]);
 }
 
 #[test]
@@ -434,12 +509,13 @@ fn f35_offline_a_file_below_an_unvisited_folder_is_not_said_to_be_missing() {
 }
 
 #[test]
-fn known_bug_o140_a_stale_saves_fork_commits_though_its_data_conflicts() {
+fn o140_a_stale_saves_fork_conflicts_with_its_data() {
     let (gateway, _studio, a, b) = Gateway::up();
     share(&b, &a, ["p/f"]);
     let steps = "ann = Client(ANN); ann.put('f:AFP_Resource', b'first'); ann.get('f'); colleague('printf work > f')
 file = ann.open('f', WRITE, OVERWRITE); file.write(b'stale'); ann.put('f:AFP_Resource', b'stale'); file.close()";
     gateway.play(&a, &b, steps);
     assert_eq!(both(&b, "p/f"), ["work", "stale"]);
-    assert!(b.read("p/._f").ends_with(b"stale"));
+    let [kept, side] = both(&b, "p/._f");
+    assert!(kept.ends_with("first") && side.ends_with("stale"));
 }

@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 use std::fs::{self, File};
 use std::os::unix::fs::FileExt;
+use std::process::Command;
 use std::sync::mpsc;
 use std::time::{Duration, Instant};
 
@@ -112,16 +113,21 @@ fn nor_do_they_when_they_commit_lan_first() {
 #[test]
 fn a_commit_looks_only_for_what_it_changed_and_one_walk_archives_them_all() {
     const EDIT_COUNT: u64 = 4;
+    const REPEATS: &str = "rushes_store_repeated_requests_total";
     // An office of four takes such edits on its own word.
     for machine_count in [1, 4] {
         let s3 = S3::start().unwrap();
-        let studio =
-            Studio::up(&Studio::spec(&[("soho", machine_count)]).over_s3(s3.proxy.address));
+        let spec = Spec { node_metrics: true, ..Studio::spec(&[("soho", machine_count)]) };
+        let mut spec = spec.over_s3(s3.proxy.address);
+        let filter = "warn,rushes_store::bucket::objects=trace";
+        spec.environment.push(("RUSHES_LOG".into(), filter.into()));
+        let studio = Studio::up(&spec);
         let author = studio.workstation("soho-1");
         let blocks = |verb: &str| {
             let requests = s3.proxy.take_answered().into_iter().map(|it| it.request);
             let start = format!("{verb} /footage/v1/blocks/");
-            Vec::from_iter(requests.filter_map(|it| Some(it.strip_prefix(&start)?.to_owned())))
+            let id_in = |it: String| Some(it.strip_prefix(&start)?.split(' ').next()?.to_owned());
+            Vec::from_iter(requests.filter_map(id_in))
         };
         // `status` leaves out the author's own copies, which it too offers to the store.
         let wait_until_holders_let_go = || {
@@ -146,12 +152,23 @@ fn a_commit_looks_only_for_what_it_changed_and_one_walk_archives_them_all() {
         }
         assert_eq!(inherited_among(blocks("HEAD")), 0);
         assert_eq!(author.status()["unarchived"], EDIT_COUNT);
-        author.rushes(&["sync", ".", "--archived"]);
-        assert!((20..=inherited.len()).contains(&inherited_among(blocks("HEAD"))));
-
+        // The store races a late request with a second one. Its log has each request once.
+        let log = || fs::read_to_string(studio.node("store-1").unwrap().log).unwrap();
+        let repeats = || studio.metric("store-1", REPEATS).unwrap() as usize;
+        let assert_walks_once = |verb, command: &mut Command| {
+            let (logged_bytes, earlier_repeats) = (log().len(), repeats());
+            succeed(command);
+            let (log, start) = (log(), format!(" {verb} v1/blocks/"));
+            let ids = log[logged_bytes..].lines().filter_map(|it| it.split_once(&start));
+            let asked = inherited_among(ids.map(|it| it.1.to_owned()).collect());
+            assert!((20..=inherited.len()).contains(&asked), "{asked} of {}", inherited.len());
+            let (sent, repeated) = (inherited_among(blocks(verb)), repeats() - earlier_repeats);
+            let most = asked + repeated.min(asked / 2);
+            assert!((20..=most).contains(&sent), "{sent} for {asked} and {repeated}");
+        };
+        assert_walks_once("HEAD", rushes(&["sync", "--archived"]).arg(&author.mount));
         let hub = studio.node("hub-1").unwrap().data;
-        succeed(rushes(&["admin", "verify", "--data"]).arg(hub));
-        assert!((20..=inherited.len()).contains(&inherited_among(blocks("GET"))));
+        assert_walks_once("GET", rushes(&["admin", "verify", "--data"]).arg(hub));
         wait_until_holders_let_go();
     }
 }

@@ -30,6 +30,17 @@ pub fn share_by_style(author: &Workstation, other: &Workstation, project: &str) 
     share(author, other, by_style(project).map(|(_, file)| file));
 }
 
+/// Makes the save of a program that holds an older version than the file's. In place that must be
+/// refused, and the program then replaces the file.
+#[track_caller]
+pub fn save_outdated(style: SaveStyle, mut save: impl FnMut(SaveStyle) -> std::io::Result<()>) {
+    if style == SaveStyle::InPlace {
+        assert_eq!(super::errno(save(style)), libc::ESTALE);
+        return save(SaveStyle::Truncate).unwrap();
+    }
+    save(style).unwrap();
+}
+
 /// Returns once each workstation shows everything that either has saved.
 #[track_caller]
 pub fn converge(first: &Workstation, second: &Workstation) {
@@ -76,6 +87,16 @@ pub fn assert_conflict(workstations: &[&Workstation], file: &str, current: &str,
         expected.sort();
         assert_eq!(beside, expected, "{file}");
     }
+}
+
+/// In every quiet notice, and in no other.
+pub const QUIETLY: &str = "may not have had your latest work";
+
+/// For each notice in `rushes status`, whether it is a quiet one.
+pub fn quietness(workstation: &Workstation) -> Vec<bool> {
+    let notices = workstation.status()["notices"].take();
+    let notices = notices.as_array().unwrap().iter();
+    notices.map(|it| it["text"].as_str().unwrap().contains(QUIETLY)).collect()
 }
 
 #[track_caller]

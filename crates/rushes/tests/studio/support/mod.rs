@@ -1,5 +1,6 @@
 //! What every end-to-end test uses. Helpers panic on failure, at the caller's line.
 
+mod evidence;
 mod files;
 mod mapping;
 mod pairs;
@@ -11,7 +12,7 @@ mod watcher;
 
 use std::fmt::Debug;
 use std::path::Path;
-use std::process::{Command, Output, Stdio};
+use std::process::{Command, Output};
 use std::time::Duration;
 use std::{fs, io};
 
@@ -22,7 +23,8 @@ pub use rushes_lab::{Lab, Links, Role, Spec};
 pub use serde_json::{Value, json};
 
 pub use self::files::{
-    assert_conflict, assert_told, by_style, converge, folder_of, share, share_by_style, story,
+    QUIETLY, assert_conflict, assert_told, by_style, converge, folder_of, quietness, save_outdated,
+    share, share_by_style, story,
 };
 pub use self::mapping::Mapping;
 pub use self::pairs::{assert_no_conflicts, sync};
@@ -37,6 +39,9 @@ pub const RUSHES: &str = env!("CARGO_BIN_EXE_rushes");
 /// How long something that must happen may take, on a small and busy machine.
 pub const PATIENCE: Duration = Duration::from_secs(60);
 
+/// How long any one command may take. It is less than nextest allows a test, so that it is named.
+const COMMAND_PATIENCE: Duration = Duration::from_secs(420);
+
 /// Incompressible bytes that are the same for the same seed.
 pub fn random_bytes(seed: u64, length: u64) -> Vec<u8> {
     Content::new(seed).bytes(length as usize)
@@ -50,8 +55,11 @@ pub fn wait_until(what: &str, mut condition: impl FnMut() -> bool) {
 
 #[track_caller]
 pub fn wait_for<T>(what: &str, mut attempt: impl FnMut() -> Option<T>) -> T {
+    evidence::forget();
     let found = rushes_lab::parallel::retry(PATIENCE, || attempt().ok_or(anyhow::anyhow!("")));
-    let Ok(found) = found else { panic!("timed out waiting until {what}") };
+    let Ok(found) = found else {
+        panic!("timed out waiting until {what}\n{}", evidence::last_seen())
+    };
     found
 }
 
@@ -69,6 +77,7 @@ pub fn names_in(folder: impl AsRef<Path>) -> Vec<String> {
     let entries = fs::read_dir(folder).unwrap().map(|entry| entry.unwrap().file_name());
     let mut names: Vec<String> = entries.map(|name| name.to_string_lossy().into_owned()).collect();
     names.sort();
+    evidence::see(format_args!("the names {names:?}"));
     names
 }
 
@@ -94,10 +103,7 @@ pub fn fail(command: &mut Command) -> String {
 #[track_caller]
 fn finish(command: &mut Command, should_succeed: bool) -> Output {
     const PANICKED: i32 = 101;
-    let output = match command.stdin(Stdio::null()).output() {
-        Ok(output) => output,
-        Err(error) => panic!("cannot run {command:?}: {error}"),
-    };
+    let output = evidence::output_within(command, COMMAND_PATIENCE);
     let exited = output.status.code().is_some_and(|code| code != PANICKED);
     assert!(
         exited && output.status.success() == should_succeed,

@@ -4,15 +4,14 @@ use std::fs;
 use std::ops::Deref;
 use std::path::{Path, PathBuf};
 use std::process::Command;
+use std::sync::Mutex;
 
-use rushes_lab::studio::log_tail;
+use nix::sys::signal::Signal;
 use rushes_lab::{Lab, TemporaryLab};
 use tempfile::TempDir;
 
+use super::evidence::{self, Watchdog};
 use super::{MIB, PATIENCE, Program, RUSHES, Spec, Value, fail, rushes, succeed};
-
-/// A failure prints the end of this many nodes' logs.
-const LOGS_SHOWN: usize = 8;
 
 /// Goes down when dropped, or when the test is killed; a failed test's logs are kept. Faults are
 /// the methods of [`Lab`]: `studio.kill(&["hub-1"]).unwrap()`.
@@ -20,6 +19,8 @@ pub struct Studio {
     lab: TemporaryLab,
     /// Beside the binary, so that it can be hard-linked under other names.
     aliases: TempDir,
+    allowed_deaths: Mutex<Vec<(String, i32)>>,
+    _watchdog: Watchdog,
 }
 
 impl Studio {
@@ -37,7 +38,12 @@ impl Studio {
     #[track_caller]
     pub fn up_after(spec: &Spec, adjust: impl FnOnce(&Lab) -> anyhow::Result<()>) -> Studio {
         let lab = TemporaryLab::up_after(spec, adjust).unwrap();
-        Studio { lab, aliases: TempDir::new_in(env!("CARGO_TARGET_TMPDIR")).unwrap() }
+        Studio {
+            aliases: TempDir::new_in(env!("CARGO_TARGET_TMPDIR")).unwrap(),
+            allowed_deaths: Mutex::default(),
+            _watchdog: Watchdog::over(&lab),
+            lab,
+        }
     }
 
     #[track_caller]
@@ -91,6 +97,24 @@ impl Studio {
         self.start(&[name]).unwrap();
     }
 
+    /// A node that dies of a signal that the lab did not send fails its test, unless this was called.
+    pub fn allow_death(&self, name: &str, signal: Signal) {
+        self.allowed_deaths.lock().unwrap().push((name.into(), signal as i32));
+    }
+
+    fn crash(&self) -> Option<String> {
+        let allowed = self.allowed_deaths.lock().unwrap();
+        self.state().ok()?.nodes.iter().find_map(|node| {
+            let is_allowed = |signal: &i32| allowed.contains(&(node.name.clone(), *signal));
+            let signal = node.unsent_signals().into_iter().find(|it| !is_allowed(it));
+            let what = match node.has_panicked() {
+                true => "panicked".into(),
+                false => format!("died of signal {}", signal?),
+            };
+            Some(format!("{} {what}: see {}", node.name, node.log.display()))
+        })
+    }
+
     /// Cuts a workstation off, and waits until it has noticed.
     #[track_caller]
     pub fn go_offline(&self, workstation: &Workstation) {
@@ -115,15 +139,14 @@ impl Deref for Studio {
 
 impl Drop for Studio {
     fn drop(&mut self) {
-        let Ok(state) = self.state() else { return };
+        // This fails only if the test has taken the lab down.
+        let _ = self.notice_deaths();
         if std::thread::panicking() {
-            for node in state.nodes.iter().take(LOGS_SHOWN) {
-                eprintln!("--- {}\n{}", node.name, log_tail(&node.log));
-            }
-            eprintln!("--- whole logs are kept in {}", self.logs().display());
-        } else if let Some(node) = state.nodes.iter().find(|node| node.has_panicked()) {
+            evidence::show_nodes(self);
+        } else if let Some(crash) = self.crash() {
+            evidence::show_nodes(self);
             self.lab.keep_logs();
-            panic!("{} panicked: see {}", node.name, node.log.display());
+            panic!("{crash}");
         }
     }
 }
@@ -157,7 +180,10 @@ impl Workstation {
 
     #[track_caller]
     pub fn text(&self, relative: impl AsRef<Path>) -> String {
-        fs::read_to_string(self.path(relative)).unwrap()
+        let path = self.path(relative);
+        let text = fs::read_to_string(&path).unwrap();
+        evidence::see(format_args!("{} with {text:.2000}", path.display()));
+        text
     }
 
     /// Runs `rushes` in the mount's root, and returns what it printed.

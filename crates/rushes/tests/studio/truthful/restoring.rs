@@ -73,12 +73,19 @@ fn t65_a_time_during_a_trip_has_what_had_been_saved_by_then() {
 }
 
 #[test]
-fn known_bug_t65_on_a_colleagues_workstation_it_has_nothing_of_the_trip() {
+fn limit_t65_a_colleague_restores_what_the_drive_showed_then_as_from_a_servers_snapshot() {
     let (studio, a, b) = Studio::pair();
     share(&a, &b, ["film/cut"]);
     studio.go_offline(&a);
+    // The control is a file server's folder, and a laptop that copies its work there when it is back.
+    let on_server = |script: &str| a.shell(&format!("cd {:?} && {script}", studio.scratch()));
+    on_server(
+        "mkdir server; printf v1 > server/cut; cp -a server laptop; printf good > laptop/cut",
+    );
     a.write("film/cut", "good");
     let then = between_commits();
+    let shown_then = b.text("film/cut");
+    on_server("cp -a server snapshot");
     // A save that waits less than 2 s counts from its commit on any workstation.
     a.shell("sleep 3");
     studio.go_online(&a);
@@ -86,7 +93,10 @@ fn known_bug_t65_on_a_colleagues_workstation_it_has_nothing_of_the_trip() {
     assert!(a.rushes(&["restore", "film", "--at", &then]).contains("Nothing has changed"));
     assert_eq!(b.text("film/cut"), "good");
     b.rushes(&["restore", "film", "--at", &then]);
-    assert_eq!(b.text("film/cut"), "v1");
+    let control = on_server("cp -a laptop/cut server; cp -a snapshot/cut server; cat server/cut");
+    assert_eq!([b.text("film/cut"), shown_then, control], ["v1"; 3]);
+    b.rushes(&["restore", "film/cut", "--version", "2"]);
+    assert_eq!(b.text("film/cut"), "good");
 }
 
 #[test]

@@ -1,5 +1,8 @@
 //! `rushes changes`, and what watchers hear after an absence.
 
+use std::collections::BTreeSet;
+use std::process::Command;
+
 use super::{created, written};
 use crate::support::*;
 
@@ -15,6 +18,50 @@ fn next(watcher: &Watcher, on: &Workstation) -> String {
         serde_json::from_str(&watcher.lines.recv_timeout(PATIENCE).unwrap()).unwrap();
     let words = ["kind", "from", "path"].into_iter().filter_map(|it| change[it].as_str());
     Vec::from_iter(words).join(" ").replace(&format!("{}/", on.mount.display()), "")
+}
+
+#[test]
+fn limit_f13_f14_a_local_disks_watcher_also_misses_the_first_events_in_a_new_folder() {
+    const WORK: &str = "mkdir p/done; mv p/f p/done/f; echo 2 > p/done/f";
+    let (studio, a, b) = Studio::pair();
+    let local = studio.scratch();
+    let shell =
+        |script: &str| succeed(Command::new("bash").args(["-ec", script]).current_dir(&local));
+    shell("mkdir p; echo 1 > p/f");
+    let control = Watcher::inotifywait(&local, &["-r", "p"]);
+    let pid = control.process.id();
+    shell(&format!("kill -STOP {pid}; {WORK}; mkdir p/last; kill -CONT {pid}"));
+    let heard = control.until("p/last");
+    assert!(heard.iter().any(|it| it == "MOVED_FROM p/f"), "{heard:?}");
+    assert!(!heard.iter().any(|it| it.contains("p/done/f")), "{heard:?}");
+
+    share(&a, &b, ["p/f"]);
+    assert_eq!(names_in(b.path("p")), ["f"]);
+    let inotify = Watcher::inotifywait(&b.mount, &["-r", "p"]);
+    a.shell("chmod 600 p/f");
+    a.sync();
+    inotify.until("ATTRIB p/f");
+    let watcher = follow(&b, &["p", "--json"]);
+    studio.pause(&[&b.name]).unwrap();
+    a.shell(&format!("cat p/f; {WORK}"));
+    a.sync();
+    studio.resume(&[&b.name]).unwrap();
+    let mut tree = BTreeSet::from(["p/f".to_owned()]);
+    while Vec::from_iter(&tree) != ["p/done", "p/done/f"] {
+        match Vec::from_iter(next(&watcher, &b).split(' '))[..] {
+            ["created", path] => assert!(tree.insert(path.into())),
+            ["deleted", path] => assert!(tree.remove(path)),
+            ["renamed", from, to] => assert!(tree.remove(from) && tree.insert(to.into())),
+            ref other => assert!(matches!(other, ["saved", path] if tree.contains(*path))),
+        }
+    }
+
+    // On the drive, inotify tells all that it told the control: the new folder, and that the file has left.
+    a.shell("mkdir p/last");
+    a.sync();
+    let on_drive =
+        Vec::from_iter(inotify.until("p/last").iter().map(|it| it.replace("DELETE", "MOVED_FROM")));
+    assert!(heard.iter().all(|it| on_drive.contains(it)), "{heard:?} against {on_drive:?}");
 }
 
 #[test]

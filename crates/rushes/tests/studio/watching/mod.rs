@@ -2,6 +2,7 @@
 
 mod changes;
 mod harmless;
+mod open_files;
 
 use std::process::Command;
 
@@ -13,6 +14,25 @@ fn written(path: &str) -> String {
 
 fn created(path: &str) -> String {
     format!("CREATE {path}; {}", written(path))
+}
+
+/// Python's watchdog on the tree `p`, with a handler that has these `methods`.
+fn watchdog(desk: &Workstation, methods: &str) -> Watcher {
+    let program = format!(
+        "import os
+from watchdog.events import FileSystemEventHandler
+from watchdog.observers import Observer
+class Ingest(FileSystemEventHandler):{methods}
+observer = Observer()
+observer.schedule(Ingest(), 'p', recursive=True)
+observer.start()
+print('ready')
+observer.join()"
+    );
+    let mut python = Command::new("/usr/bin/python3");
+    let watcher = Watcher::start(python.args(["-uc", &program]).current_dir(&desk.mount));
+    watcher.hears("ready");
+    watcher
 }
 
 #[test]
@@ -77,23 +97,12 @@ fn a_watcher_of_a_tree_hears_of_all_that_is_in_new_and_deleted_folders() {
 #[test]
 fn watchdog_finds_each_file_whole_when_it_is_closed() {
     const INGEST: &str = "
-import os
-from watchdog.events import FileSystemEventHandler
-from watchdog.observers import Observer
-class Ingest(FileSystemEventHandler):
     def on_closed(self, it): print('closed', it.src_path, len(open(it.src_path, 'rb').read()))
     def on_moved(self, it): print('moved', it.src_path, it.dest_path)
-    def on_deleted(self, it): print('deleted', it.src_path, os.path.exists(it.src_path))
-observer = Observer()
-observer.schedule(Ingest(), 'p', recursive=True)
-observer.start()
-print('ready')
-observer.join()";
+    def on_deleted(self, it): print('deleted', it.src_path, os.path.exists(it.src_path))";
     let (_studio, a, b) = Studio::pair();
     share(&a, &b, ["p/in/old"]);
-    let mut python = Command::new("/usr/bin/python3");
-    let watcher = Watcher::start(python.args(["-uc", INGEST]).current_dir(&b.mount));
-    watcher.hears("ready");
+    let watcher = watchdog(&b, INGEST);
     for (script, line) in [
         ("head -c 3000000 /dev/urandom > p/in/a.mov", "closed p/in/a.mov 3000000"),
         ("mkdir p/card; echo 1234 > p/card/b.wav", "closed p/card/b.wav 5"),
@@ -134,14 +143,4 @@ fn a_watch_on_an_open_file_hears_every_save_and_the_file_keeps_its_version() {
     a.shell("cat p/g; rm p/g");
     a.sync();
     watcher.until("DELETE_SELF p/f");
-}
-
-#[test]
-fn known_bug_f15_a_colleagues_fsync_is_heard_as_a_close() {
-    let (_studio, a, b) = Studio::pair();
-    share(&a, &b, ["p/old"]);
-    let watcher = Watcher::inotifywait(&b.mount, &["p"]);
-    let mut file = std::fs::File::create(a.path("p/card")).unwrap();
-    std::io::Write::write_all(&mut file, b"half").and_then(|()| file.sync_all()).unwrap();
-    watcher.hears(&created("p/card"));
 }

@@ -8,6 +8,21 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use super::alone_with_file;
 use crate::support::*;
 
+/// Python that defines `by_aio`, which returns the bytes written, or an errno below zero.
+const AIO: &str = "import ctypes, os, platform, struct
+setup, submit, wait = dict(x86_64=(206, 209, 208), aarch64=(0, 2, 4))[platform.machine()]
+call = lambda *words: ctypes.CDLL(None, use_errno=True).syscall(*map(ctypes.c_long, words))
+buffer, at = lambda it: ctypes.create_string_buffer(it, len(it)), ctypes.addressof
+context, event = ctypes.c_long(), buffer(bytes(32))
+assert call(setup, 1, at(context)) == 0
+def by_aio(fd, data, flags):
+    data = buffer(data)
+    request = buffer(struct.pack('QIIHhIQQqQII', 0, 0, flags, 1, 0, fd, at(data), len(data), 0, 0, 0, 0))
+    requests = ctypes.c_long(at(request))
+    if call(submit, context.value, 1, at(requests)) != 1: return -ctypes.get_errno()
+    assert call(wait, context.value, 1, 1, at(event), 0) == 1
+    return struct.unpack('QQqq', event)[2]";
+
 /// Appends a frame three times by AIO, with `flag` too.
 fn append_asynchronously(flag: &str) -> (Studio, Workstation) {
     let (studio, a) = alone_with_file();
@@ -15,19 +30,11 @@ fn append_asynchronously(flag: &str) -> (Studio, Workstation) {
     fs::write(&source, &frame).unwrap();
     a.shell(&format!(
         "python3 - <<'END'
-import ctypes, os, platform, struct
-setup, submit, wait = dict(x86_64=(206, 209, 208), aarch64=(0, 2, 4))[platform.machine()]
-call = lambda *words: ctypes.CDLL(None).syscall(*map(ctypes.c_long, words))
-buffer, at = lambda it: ctypes.create_string_buffer(it, len(it)), ctypes.addressof
-frame, context, event = buffer(open({source:?}, 'rb').read()), ctypes.c_long(), buffer(bytes(32))
+{AIO}
+frame = open({source:?}, 'rb').read()
 fd = os.open('p/take', os.O_WRONLY | os.O_CREAT | os.O_APPEND | {flag})
-request = buffer(struct.pack('QIIHhIQQqQII', 0, 0, 0, 1, 0, fd, at(frame), len(frame), 0, 0, 0, 0))
-requests = ctypes.c_long(at(request))
-assert call(setup, 1, at(context)) == 0
 for _ in range(3):
-    assert call(submit, context.value, 1, at(requests)) == 1
-    assert call(wait, context.value, 1, 1, at(event), 0) == 1
-    assert struct.unpack('QQqq', event)[2] == len(frame)
+    assert by_aio(fd, frame, 0) == len(frame)
 os.close(fd)
 END"
     ));
@@ -41,27 +48,74 @@ fn w86_an_asynchronous_append_keeps_its_order() {
     append_asynchronously("0");
 }
 
-/// That flag needs Linux 6.9.
+/// Runs `before` with `fd` open to append to "head body". Then writes over its head with
+/// `RWF_NOAPPEND` by each of `calls`, which must be refused, and appends by each.
+fn refuse_to_overwrite(a: &Workstation, before: &str, calls: &str) {
+    a.shell(&format!(
+        "python3 - <<'END'
+{AIO}
+def by_call(fd, data, flags):
+    try: return os.pwritev(fd, [data], 0, flags)
+    except OSError as error: return -error.errno
+RWF_HIPRI, RWF_NOAPPEND, EOPNOTSUPP = 1, 0x20, 95
+fd = os.open('p/take', os.O_WRONLY | os.O_APPEND)
+{before}
+for write in [{calls}]:
+    assert write(fd, b'HEAD', RWF_NOAPPEND) == -EOPNOTSUPP
+    assert write(fd, b'+', RWF_HIPRI) == 1
+os.close(fd)
+END"
+    ));
+    a.sync();
+}
+
+/// Before 6.9, Linux itself refuses that flag.
 #[test]
-fn known_bug_w86_a_write_with_rwf_noappend_appends() {
+fn w86_a_write_with_rwf_noappend_is_refused() {
     let (_studio, a) = alone_with_file();
     a.write("p/take", "head body");
-    a.shell(
-        "python3 - <<'END'
-import os
-RWF_NOAPPEND, fd = 0x20, os.open('p/take', os.O_WRONLY | os.O_APPEND)
-assert os.pwritev(fd, [b'HEAD'], 0, RWF_NOAPPEND) == 4
-os.close(fd)
-END",
-    );
-    a.sync();
-    assert_eq!(a.text("p/take"), "head bodyHEAD");
+    refuse_to_overwrite(&a, "", "by_call, by_aio");
+    assert_eq!(a.text("p/take"), "head body++");
 }
 
 #[test]
-fn known_bug_w89_each_part_of_a_synchronous_write_by_aio_is_a_version() {
-    let (_studio, a) = append_asynchronously("os.O_DSYNC");
-    assert!(a.history("p/take").len() > 3);
+fn w86_so_it_is_where_the_kernel_has_an_older_end_and_appends_still_land() {
+    let (_studio, a, b) = Studio::pair();
+    a.write("p/take", "head body");
+    sync(&a, &b);
+    let (log, root) = (b.path("p/take"), b.path("p"));
+    let colleague = format!("printf , >> {} && {RUSHES} sync {}", log.display(), root.display());
+    let before = format!(
+        "import fcntl; assert os.system('{colleague}') == 0; fcntl.flock(fd, fcntl.LOCK_EX)
+assert by_aio(fd, b'!', 0) == 1"
+    );
+    refuse_to_overwrite(&a, &before, "by_call");
+    assert_eq!(a.text("p/take"), "head body,!+");
+}
+
+#[test]
+fn limit_w89_a_synchronous_write_by_aio_shows_in_parts_as_on_a_local_disk() {
+    let (studio, a) = append_asynchronously("os.O_DSYNC");
+    let (whole, history) = (a.read("p/take"), a.history("p/take"));
+    assert!(history.len() > 3);
+    for version in history.iter().step_by(history.len() / 3) {
+        assert!(whole.starts_with(&fs::read(version["file"].as_str().unwrap()).unwrap()));
+    }
+    // On a local disk, until a kill lands within the call.
+    let local = studio.scratch().join("take");
+    wait_until("a kill leaves a part", || {
+        a.shell(&format!(
+            "python3 - <<'END'
+{AIO}
+fd = os.open({local:?}, os.O_WRONLY | os.O_CREAT | os.O_TRUNC | os.O_APPEND | os.O_DSYNC)
+if not (writer := os.fork()):
+    context.value = 0; call(setup, 1, at(context)); by_aio(fd, bytes(16 << 20), 0); os._exit(0)
+while not os.fstat(fd).st_size: pass
+os.kill(writer, 9); os.wait()
+END"
+        ));
+        local.metadata().unwrap().len() < 16 * MIB
+    });
 }
 
 #[test]

@@ -80,6 +80,7 @@ impl Process {
         let is_rerender = self.caller.program == renderer::PROGRAM
             && own.contents.is_none()
             && own.missed.is_none()
+            && self.memory.borrow().passed(drive, at).is_none()
             && present.is_some_and(|it| record.rendered.contains(&it.bytes));
         let entitled = match is_rerender {
             true if self.memory.borrow().has_lost_misses => None,

@@ -1,7 +1,7 @@
 //! Tells the owners' checker who takes work away.
 
 use rushes_drive::{Caller, DraftId};
-use rushes_ledger::{Answer, Change, Cursor, Query};
+use rushes_ledger::{Answer, Change, Cursor, OpId, Query};
 
 use crate::checkers::owners::{Owners, Person};
 use crate::editing::mount::{Occupant, Process};
@@ -25,17 +25,11 @@ impl Run {
 }
 
 impl Process {
-    /// A resolve or a restore may take away anything that its file shows.
-    pub fn witness_request(&self, change: &Change) {
-        let (Change::Resolve { file, .. } | Change::Restore { file, .. }) = change else { return };
+    pub fn witness_request(&self, id: OpId, change: &Change) {
+        self.run.witness(&self.caller, |owners, by| owners.note_choice(by, id));
         let ask = |question| self.world.hub.borrow().ask(self.run.machine.id, &question);
         let marks = |content| self.world.store.borrow().open(&content).unwrap_or_default();
-        let Ok(Answer::File(found)) = ask(Query::File(*file)) else { return };
-        let sides = found.entry.sides.into_iter().flat_map(|it| it.content);
-        for content in sides.chain([found.entry.content]) {
-            self.run.witness(&self.caller, |owners, by| owners.note_choice(by, &marks(content)));
-        }
-        if let Change::Restore { version, .. } = change
+        if let Change::Restore { file, version, .. } = change
             && let Ok(Answer::History(page)) =
                 ask(Query::History { file: *file, from: Cursor::default() })
             && let Some(old) = page.items.into_iter().find(|it| it.number == *version)

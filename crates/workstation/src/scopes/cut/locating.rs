@@ -10,9 +10,10 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use parking_lot::Mutex;
 use rushes_drive::{Content, Errno, NodeId, Stat, Stop};
-use rushes_ledger::{FileId, Handles, Name, Place, Spot};
+use rushes_ledger::{DrivePath, FileId, Handles, Name, Place, Relinks, Spot};
 use rushes_timeline::{Sequence, Use, WrittenPath};
 
+use super::doubts::Guess;
 use crate::Parts;
 use crate::scopes::walk::{PAGE_ENTRIES, SpotId, list};
 
@@ -35,6 +36,27 @@ pub(super) struct Found {
     pub files: Vec<Entry>,
     pub is_movie: bool,
     pub missing: Option<String>,
+    /// What the timeline's address came to.
+    pub path: DrivePath,
+    pub guesses: Vec<Guess>,
+}
+
+/// A folder from which a written path may lead on, and the names that are left.
+struct Start<'a> {
+    from: &'a [NodeId],
+    names: Vec<Vec<u8>>,
+    /// How many of the path's folders are taken for the other machine's mount.
+    dropped: usize,
+    basis: Basis,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Basis {
+    /// A map, a relative path, or this workstation's mount.
+    Exact,
+    /// A project's name, which an ordinary folder may have too.
+    Project,
+    Ending,
 }
 
 /// With the numbers that it has.
@@ -47,6 +69,7 @@ pub(super) struct Locator<'a> {
     parts: &'a Parts,
     entering: &'a (dyn Fn(FileId) + Sync),
     to_timeline: Way,
+    relinks: &'a Relinks,
     is_pinning: bool,
     /// A cut may take a thousand stills from one folder.
     listings: Mutex<HashMap<NodeId, Arc<[String]>>>,
@@ -59,11 +82,20 @@ impl<'a> Locator<'a> {
         parts: &'a Parts,
         entering: &'a (dyn Fn(FileId) + Sync),
         timeline: &[Place],
+        relinks: &'a Relinks,
         is_pinning: bool,
     ) -> Result<Self> {
         let (to_timeline, listings, consulted, frame_count) = Default::default();
-        let locator =
-            Self { parts, entering, to_timeline, is_pinning, listings, consulted, frame_count };
+        let locator = Self {
+            parts,
+            entering,
+            to_timeline,
+            relinks,
+            is_pinning,
+            listings,
+            consulted,
+            frame_count,
+        };
         let names = timeline.iter().map(|it| it.name.as_bytes().to_vec()).collect();
         let mut to_timeline = locator.follow(Way::new(), names).await?.unwrap_or_default().0;
         to_timeline.pop();
@@ -79,49 +111,70 @@ impl<'a> Locator<'a> {
         self.consulted.into_inner()
     }
 
-    pub async fn find(&self, used: &Use, handles: Handles) -> Result<Found> {
-        let (address, mut namesake) = (&used.media.address, None);
+    /// More than one, if the path may mean any of several files.
+    pub async fn find(&self, used: &Use, handles: Handles) -> Result<Vec<Found>> {
+        let mut namesakes = None;
         for path in used.media.paths() {
-            for (from, dropped) in self.starts(&path).await? {
-                let names = path.folders[dropped..].iter().map(|it| it.clone().into()).collect();
+            let (mut matches, mut project_at) = (Vec::<Found>::new(), None);
+            for Start { from, names, dropped, basis } in self.starts(&path).await? {
+                // An ending that leaves out the project's name is no rival to it.
+                if basis == Basis::Ending && project_at.is_some_and(|it| dropped > it) {
+                    break;
+                }
                 if let Some((way, _)) = self.follow(from.to_vec(), names).await?
                     && let Some(found) = self.find_in(&way, &path, used, handles).await?
                 {
-                    let has_only_its_name = !path.is_relative && dropped == path.folders.len();
-                    if from.is_empty() || dropped <= path.mount_depth && !has_only_its_name {
-                        return Ok(found);
+                    if matches.iter().all(|it| it.path != found.path) {
+                        matches.push(found);
                     }
-                    // What was dropped may be a project that this user cannot see, or a folder yet to come.
-                    let doubt =
-                        format!("{address} (a file of that name was taken, which may be another)");
-                    namesake.get_or_insert(Found { missing: Some(doubt), ..found });
-                    break;
+                    match basis {
+                        Basis::Exact => return Ok(matches),
+                        Basis::Project => _ = project_at.get_or_insert(dropped),
+                        Basis::Ending => break,
+                    }
                 }
             }
+            if project_at.is_some() && matches.len() == 1 {
+                return Ok(matches);
+            }
+            matches.iter_mut().for_each(|it| it.guesses.push(Guess::Namesake));
+            if project_at.is_some() {
+                return Ok(matches);
+            }
+            namesakes = namesakes.or((!matches.is_empty()).then_some(matches));
         }
-        Ok(namesake.unwrap_or(Found { missing: Some(address.clone()), ..Found::default() }))
+        let missing = Some(used.media.address.clone());
+        Ok(namesakes.unwrap_or(vec![Found { missing, ..Found::default() }]))
     }
 
-    /// The folders from which `path` may lead on, each with how many of its first names to drop.
-    ///
-    /// The other machine had the drive mounted somewhere, so the path goes on from a project's name.
-    /// If it has none, that machine had one of the timeline's own folders, and the longest match wins.
-    async fn starts(&self, path: &WrittenPath) -> Result<Vec<(&[NodeId], usize)>> {
+    /// The other machine had the drive mounted somewhere, so the path goes on from a map or a project's
+    /// name. Or it may have had one of the timeline's own folders, and the longest match wins.
+    async fn starts(&self, path: &WrittenPath) -> Result<Vec<Start<'_>>> {
         const MAX_DROPPED: usize = 32;
         let droppable = &path.folders[..path.folders.len().min(MAX_DROPPED)];
+        let rest = |dropped| path.folders.iter().skip(dropped).map(|it| it.clone().into_bytes());
+        let map_of = |depth| Some((depth, self.relinks.maps.get(&path.folder_key(depth))?));
+        if let Some((depth, folder)) = (0..=droppable.len()).rev().find_map(map_of) {
+            let names = folder.0.iter().map(|it| it.as_bytes().into()).chain(rest(depth)).collect();
+            return Ok(vec![Start { from: &[], names, dropped: depth, basis: Basis::Exact }]);
+        }
+        let start =
+            |from, dropped, basis| Start { from, names: rest(dropped).collect(), dropped, basis };
         let projects = self.look_up(&[], droppable).await?;
         let projects = projects.iter().enumerate().filter(|it| it.1.is_some());
-        let mut starts = Vec::from_iter(projects.map(|it| (&[][..], it.0)));
-        if starts.is_empty() && !self.is_through_mount(path) {
+        let basis = if self.is_through_mount(path) { Basis::Exact } else { Basis::Project };
+        let mut starts = Vec::from_iter(projects.map(|it| start(&[][..], it.0, basis)));
+        if basis != Basis::Exact {
+            let last_project_at = starts.last().map_or(usize::MAX, |it| it.dropped);
             // None of a relative path's names are another machine's.
             let foreign = droppable.iter().take_while(|it| !path.is_relative || *it == "..");
-            let own = (1..=self.to_timeline.len()).rev().map(|depth| &self.to_timeline[..depth]);
-            starts.extend(
-                (0..=foreign.count()).flat_map(|dropped| own.clone().map(move |it| (it, dropped))),
-            );
+            for dropped in 0..=foreign.count().min(last_project_at) {
+                let own = (1..=self.to_timeline.len()).rev().map(|it| &self.to_timeline[..it]);
+                starts.extend(own.map(|from| start(from, dropped, Basis::Ending)));
+            }
         }
         if path.is_relative {
-            starts.insert(0, (&self.to_timeline, 0));
+            starts.insert(0, start(&self.to_timeline, 0, Basis::Exact));
         }
         Ok(starts)
     }
@@ -141,34 +194,40 @@ impl<'a> Locator<'a> {
     ) -> Result<Option<Found>> {
         let named = self.file(way, path.name.clone()).await?;
         let is_movie = path.is_movie() && named.is_some();
-        let mut found = Found { files: Vec::from_iter(named), is_movie, missing: None };
+        let mut found = Found { files: Vec::from_iter(named), is_movie, ..Found::default() };
         let sequences = match found.files.is_empty() {
             true => Vec::from_iter(self.marked_in(way, path, used).await?),
             false => self.started_by(way, path, used).await?,
         };
+        let may_stop_short = !sequences.is_empty()
+            && sequences.iter().all(|(sequence, numbers)| used.may_outrun(sequence, numbers));
         for sequence in sequences {
             self.add_frames(&mut found, way, sequence, used, handles).await?;
         }
+        found.guesses.extend((may_stop_short && found.missing.is_none()).then_some(Guess::Still));
         if let Some(is_part) = path.parts().filter(|_| !found.files.is_empty()) {
             let names = self.names_in(last_of(way)).await?;
             let parts = Vec::from_iter(names.iter().filter(|it| is_part(it)).cloned());
             found.files.extend(self.files(way, &parts).await?.into_iter().flatten());
         }
-        if !found.files.is_empty()
-            && let Some(card) = self.card_at(way).await?
-        {
-            found.files.push(card);
-            found.is_movie = false;
+        if found.files.is_empty() {
+            return Ok(None);
         }
-        Ok(Some(found).filter(|it| !it.files.is_empty()))
-    }
-
-    /// The folder with every part of a clip, if `way` leads into a camera's card.
-    async fn card_at(&self, way: &Way) -> Result<Option<Entry>> {
         let naming = self.parts.local.privately(|drive, now| {
             way.iter().map(|it| Ok(drive.stat(now, *it)?.name)).collect::<Result<Vec<_>, Stop>>()
         });
-        let names = naming.await?;
+        let folders = naming.await?;
+        if let Some(card) = self.card_at(way, &folders).await? {
+            found.files.push(card);
+            found.guesses.push(Guess::Card);
+            found.is_movie = false;
+        }
+        found.path = DrivePath(folders.into_iter().chain(Name::new(&*path.name).ok()).collect());
+        Ok(Some(found))
+    }
+
+    /// The folder with a card's parts of a clip, if `way` leads by those `names` into a camera's card.
+    async fn card_at(&self, way: &Way, names: &[Name]) -> Result<Option<Entry>> {
         let texts = Vec::from_iter(names.iter().map(Name::to_string));
         let Some(at) = rushes_timeline::card_among(&texts) else { return Ok(None) };
         Ok(self.look_up(&way[..at], &[names[at].as_bytes()]).await?.pop().flatten())

@@ -1,52 +1,40 @@
 //! A scope that is a cut: a timeline's file, and the frames that it uses wherever they are in the drive.
 //!
 //! `locating` finds the media by name, and `reading` gets the bytes of timelines and of movies'
-//! indexes. Nothing is stored: a pin holds those bytes too, so a restart works it all out again offline.
+//! indexes. What is found is not stored: a pin holds those bytes too, so a restart works it all out again
+//! offline. Whatever rests on a guess is taken, and is one of the `doubts` until a person accepts it.
 
+mod doubts;
 mod locating;
 mod reading;
 
 use std::collections::{HashMap, HashSet};
-use std::fmt;
+use std::iter::repeat;
 use std::ops::Range;
 use std::sync::Arc;
 
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use rushes_drive::{Content, Stat};
 use rushes_format::FileRef;
-use rushes_ledger::{FileId, Handles, Place, Spot};
+use rushes_ledger::{DrivePath, FileId, Handles, Place, Relinks, Spot};
 use rushes_timeline::{Cut, Use};
 use rushes_wire::Due;
 
 use super::walk::{Contents, Manner, SpotId, spot_id, walk_as};
 use crate::Parts;
+pub(super) use doubts::Shortfall;
+use doubts::{Doubt, Guess};
 use locating::{Consulted, Locator};
 pub(crate) use reading::timeline as read_timeline;
 
 const MEDIA_AT_ONCE: usize = 16;
-const MAX_MISSING_SHOWN: usize = 10;
-
-/// What a cut uses that is not on the drive.
-#[derive(Clone, Debug, Default)]
-pub(super) struct Missing(Vec<String>);
-
-impl fmt::Display for Missing {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let (shown, others) = self.0.split_at(self.0.len().min(MAX_MISSING_SHOWN));
-        write!(f, "some of its media cannot be found on the drive: {}", shown.join(", "))?;
-        if !others.is_empty() {
-            write!(f, ", and {} more", others.len())?;
-        }
-        f.write_str(
-            "; the rest is ready, and these will follow once they are copied there or relinked",
-        )
-    }
-}
 
 /// The bytes that these uses take from a movie, or `None` for all.
 struct Trimmed {
     uses: Vec<Use>,
     ranges: Option<Box<[Range<u64>]>>,
+    /// The addresses of those that play past its end.
+    outrunning: Vec<String>,
 }
 
 /// What the last look found.
@@ -55,7 +43,7 @@ pub(super) struct CutSurvey {
     timeline: Option<(Content, Arc<Cut>)>,
     movies: HashMap<(SpotId, FileRef), Trimmed>,
     consulted: Consulted,
-    missing: Missing,
+    pub shortfall: Shortfall,
     /// A movie whose index cannot be read stops no other.
     pub trouble: Option<anyhow::Error>,
 }
@@ -67,12 +55,28 @@ pub(super) struct Look<'a, E> {
     pub entering: E,
     /// For reading movies' indexes. `None` if only names are wanted.
     pub due: Option<Due>,
+    pub relinks: &'a Relinks,
+}
+
+/// The path and the digest of each doubt that a pin of the timeline would have now.
+pub(super) async fn doubts_of(
+    parts: &Parts,
+    (timeline, file): (&DrivePath, Stat),
+    relinks: &Relinks,
+) -> anyhow::Result<impl Iterator<Item = (DrivePath, u64)> + use<>> {
+    // Nothing is kept, so only their names matter.
+    let places = timeline.0.iter().map(|it| Place { folder: FileId::ROOT, name: it.clone() });
+    let (manner, due) = (Manner::PROMPT, Some(Due::Pinning));
+    let look = Look { parts, manner, entering: |_| (), due, relinks };
+    let mut survey = CutSurvey::new(Handles::NONE);
+    survey.look(look, file, &Vec::from_iter(places)).await?;
+    Ok(survey.shortfall.doubts.into_iter().map(|it| (it.taken.clone(), it.digest())))
 }
 
 impl CutSurvey {
     pub fn new(handles: Handles) -> Self {
-        let (movies, consulted, missing) = Default::default();
-        Self { handles, timeline: None, movies, consulted, missing, trouble: None }
+        let (movies, consulted, shortfall) = Default::default();
+        Self { handles, timeline: None, movies, consulted, shortfall, trouble: None }
     }
 
     pub fn depends_on(&self, spot: &Spot) -> bool {
@@ -80,14 +84,10 @@ impl CutSurvey {
             || self.consulted.spots.contains(&spot.lock_id())
     }
 
-    pub fn missing(&self) -> Option<Missing> {
-        (!self.missing.0.is_empty()).then(|| self.missing.clone())
-    }
-
     /// `top` is the timeline's file, which `places` lead to.
     pub async fn look(
         &mut self,
-        Look { parts, manner, entering, due }: Look<'_, impl Fn(FileId) + Send + Sync>,
+        Look { parts, manner, entering, due, relinks }: Look<'_, impl Fn(FileId) + Send + Sync>,
         top: Stat,
         places: &[Place],
     ) -> anyhow::Result<Contents> {
@@ -98,26 +98,33 @@ impl CutSurvey {
         };
         self.timeline = Some((content, cut.clone()));
 
-        let locator = Locator::new(parts, &entering, places, due == Some(Due::Pinning)).await?;
+        let locator =
+            Locator::new(parts, &entering, places, relinks, due == Some(Due::Pinning)).await?;
         let handles = self.handles;
         let finding = (0..cut.uses.len()).map(|it| locator.find(&cut.uses[it], handles).boxed());
         let found: Vec<_> =
             stream::iter(finding).buffered(manner.folders_at_once).try_collect().await?;
-        let mut missing = cut.unlinked.clone();
+        let (mut missing, mut doubts, mut paths) =
+            (cut.unlinked.clone(), Vec::new(), HashMap::new());
         let mut tops = vec![(places.last().map_or(FileId::ROOT, |it| it.folder), top)];
         let (mut seen, mut movies) = (HashSet::new(), HashMap::<_, Vec<_>>::new());
-        for (used, found) in cut.uses.iter().zip(found) {
+        let found = cut.uses.iter().zip(found).flat_map(|(used, all)| repeat(used).zip(all));
+        for (used, found) in found {
             missing.extend(found.missing);
+            let (taken, address) = (&found.path, &used.media.address);
+            let doubt = |guess| Doubt { taken: taken.clone(), address: address.clone(), guess };
+            doubts.extend(found.guesses.into_iter().map(doubt));
             for (folder, stat) in found.files {
                 let spot = spot_id(folder, &stat);
                 if let Some(Content::Blocks(file)) = stat.content().filter(|_| found.is_movie) {
                     movies.entry((spot, *file)).or_default().push(used.clone());
+                    paths.insert((spot, address), taken.clone());
                 }
                 tops.extend(seen.insert(spot).then_some((folder, stat)));
             }
         }
         let mut contents = walk_as(manner, parts, tops, |it| locator.enter_whole(it)).await?;
-        (self.consulted, self.missing) = (locator.into_consulted(), Missing(missing));
+        self.consulted = locator.into_consulted();
 
         if let Some(due) = due {
             let keys = Vec::from_iter(movies.keys().copied());
@@ -130,7 +137,17 @@ impl CutSurvey {
                     Some((_, name)) => error.context(format!("it lacks {name}")),
                     None => error,
                 });
+            for ((spot, _), trimmed) in &self.movies {
+                doubts.extend(trimmed.outrunning.iter().map(|address| Doubt {
+                    taken: paths[&(*spot, address)].clone(),
+                    address: address.clone(),
+                    guess: Guess::Short,
+                }));
+            }
         }
+        let accepted = HashSet::<&u64>::from_iter(&relinks.accepted);
+        doubts.retain(|it| !accepted.contains(&it.digest()));
+        self.shortfall = Shortfall { missing, doubts: doubts.into_iter().collect() };
         Ok(contents)
     }
 
@@ -145,8 +162,7 @@ impl CutSurvey {
         movies.retain(|key, _| !self.movies.contains_key(key));
         let handles = self.handles;
         let trim = |(key, uses): ((_, _), Vec<_>)| async move {
-            let ranges = reading::movie(parts, key.1, &uses, handles, due).await;
-            (key, ranges.map(|ranges| Trimmed { uses, ranges }))
+            (key, reading::movie(parts, key.1, uses, handles, due).await)
         };
         let mut trimming = stream::iter(movies).map(trim).buffer_unordered(MEDIA_AT_ONCE);
         let mut failed = None;

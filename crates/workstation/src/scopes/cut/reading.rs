@@ -13,6 +13,7 @@ use rushes_staging::{Snapshot, StoredFiles};
 use rushes_timeline::{Cut, MAX_BYTES, Use};
 use rushes_wire::Due;
 
+use super::Trimmed;
 use crate::Parts;
 use crate::publish::blocks::Fetcher;
 
@@ -43,17 +44,20 @@ pub(crate) async fn timeline(parts: &Parts, file: NodeId) -> anyhow::Result<Cut>
     Ok(tokio::task::spawn_blocking(move || rushes_timeline::read(&text)).await??)
 }
 
-/// The bytes that `uses` take from a movie, or `None` if its index does not tell.
 pub(super) async fn movie(
     parts: &Parts,
     file: FileRef,
-    uses: &[Use],
+    uses: Vec<Use>,
     handles: Handles,
     due: Due,
-) -> io::Result<Option<Box<[Range<u64>]>>> {
+) -> io::Result<Trimmed> {
     let fetcher = Fetcher(&parts.swarm, due);
     let opened = Opened { bytes: Snapshot::stored(file), stored: StoredFiles::new(&fetcher) };
-    let Some(index) = Index::read(&opened).await? else { return Ok(None) };
+    let Some(index) = Index::read(&opened).await? else {
+        return Ok(Trimmed { uses, ranges: None, outrunning: Vec::new() });
+    };
+    let outrunning = uses.iter().filter(|it| it.outruns(&index));
+    let outrunning = outrunning.map(|it| it.media.address.clone()).collect();
     let spans =
         uses.iter().flat_map(|it| it.spans_in(&index, handles.seconds(it.media.frames_per_s)));
     let ranges = index.bytes_for(&Vec::from_iter(spans));
@@ -61,5 +65,6 @@ pub(super) async fn movie(
     let page = rustix::param::page_size() as u64;
     let paged =
         |it: Range<u64>| it.start / page * page..it.end.next_multiple_of(page).min(file.size);
-    Ok(Some(merged(ranges.into_iter().map(paged).collect()).into()))
+    let ranges = Some(merged(ranges.into_iter().map(paged).collect()).into());
+    Ok(Trimmed { uses, ranges, outrunning })
 }

@@ -1,0 +1,71 @@
+//! `rushes admin let-go`.
+
+use anyhow::{Result, bail, ensure};
+use rushes_format::MachineId;
+use rushes_ledger::{Action, FileId, Keeping, Member, is_same_label};
+use rushes_terminal::say;
+
+use super::purge::pending;
+use crate::session::Session;
+
+#[derive(clap::Args)]
+pub struct LetGo {
+    /// The workstation's name, or its id
+    machine: String,
+    /// Only stop waiting for it in this project's purge. Its other holds stay
+    #[arg(long, value_name = "PROJECT_OR_ID")]
+    purge: Option<String>,
+}
+
+impl LetGo {
+    pub async fn run(self, session: &Session) -> Result<()> {
+        let (name, machine) = (&self.machine, absent_workstation(session, &self.machine).await?);
+        let Some(typed) = &self.purge else {
+            session.hub.manage(Action::Keep(Keeping::GiveUp(machine))).await?;
+            return say!(
+                "{name} no longer holds any version. If it comes back with a save that was built on one which has expired, that save may be set aside as damaged."
+            );
+        };
+        let project = pending_purge(session, typed).await?;
+        session.hub.manage(Action::Keep(Keeping::GiveUpForPurge { machine, project })).await?;
+        say!(
+            "The purge of {typed} no longer waits for {name}, whose unsent copies from that project may be lost. Blocks go in the next round; `rushes admin collect` runs one now."
+        )
+    }
+}
+
+async fn pending_purge(session: &Session, typed: &str) -> Result<FileId> {
+    let mut found = pending::all(&session.hub, session.position).await?;
+    let name = typed.trim_matches('/');
+    found.retain(|it| is_same_label(name, &it.name) || it.id.to_string() == typed);
+    match &found[..] {
+        [] => bail!("no purge of {typed} is pending; `rushes admin status` lists those that are"),
+        [only] => Ok(only.id),
+        _ => bail!(
+            "several projects named {typed} have a pending purge; give --purge the id of one:{}",
+            String::from_iter(found.iter().map(|it| format!("\n  {it}")))
+        ),
+    }
+}
+
+/// A machine's name may have been that of several, which were revoked in turn.
+async fn absent_workstation(session: &Session, name: &str) -> Result<MachineId> {
+    let is_meant = |it: &Member| is_same_label(name, &it.name) || it.id.to_string() == name;
+    let mut members = session.all_members().await?;
+    members.retain(|it| it.user.is_some() && is_meant(it));
+    ensure!(!members.is_empty(), "no workstation is named {name:?}; see `rushes admin machines`");
+    let [member] = &members[..] else {
+        let describe = |it: &Member| {
+            let state = it.revoked.map_or("in use".into(), |time| format!("revoked {time}"));
+            format!("\n  {}: joined {}, {state}", it.id, it.joined)
+        };
+        let all = String::from_iter(members.iter().map(describe));
+        bail!("several workstations have been named {name:?}; give the id of one:{all}")
+    };
+    let machines = session.hub.machines().await?;
+    ensure!(
+        !machines.iter().any(|it| it.online && it.member.id == member.id),
+        "{name} is running, and lets go by itself after the next round"
+    );
+    Ok(member.id)
+}

@@ -1,0 +1,251 @@
+//! A journal that is put beside a database, and that no connection on the drive has written.
+
+use std::path::PathBuf;
+
+use rand::rngs::StdRng;
+use rand::{Rng, SeedableRng};
+
+use super::*;
+
+/// The old server's folder, whose database has come to the drive with its journal and been updated.
+fn moved_and_updated(studio: &Studio, a: &Workstation, b: &Workstation, mode: &str) -> PathBuf {
+    let folder = studio.scratch().join(mode);
+    create(&folder.join("db"), mode);
+    let work = if mode == "wal" { &insert("logged", 100) } else { BEGIN_LARGE_UPDATE };
+    Connection::open(&folder.join("db")).run(work);
+    let _ = fs::remove_file(folder.join("db-shm"));
+    fs::create_dir(a.path(mode)).unwrap();
+    a.rushes(&["import", folder.to_str().unwrap(), a.path(mode).to_str().unwrap()]);
+    sync(a, b);
+    assert_eq!(sql(&b.path(mode).join("db"), "update t set who = 'bob'"), "");
+    sync(b, a);
+    folder
+}
+
+#[test]
+fn w91_a_second_import_leaves_out_the_journal_of_a_database_that_it_leaves_alone() {
+    let (studio, a, b) = Studio::pair();
+    for mode in ["wal", "delete"] {
+        let folder = moved_and_updated(&studio, &a, &b, mode);
+        a.rushes_fails(&["import", folder.to_str().unwrap(), a.path(mode).to_str().unwrap()]);
+        assert_eq!(names_in(a.path(mode)), ["db"]);
+    }
+}
+
+/// The rows of the database in `folder` and then of each side, which is what a connection has left.
+fn readings(on: &Workstation, folder: &str) -> Vec<String> {
+    on.sync();
+    let conflicts = on.json(&["conflicts", folder]);
+    let sides = conflicts[0]["sides"].as_array().cloned().unwrap_or_default();
+    let sides = sides.iter().map(|it| PathBuf::from(it["file"].as_str().unwrap()));
+    assert!(!names_in(on.path(folder)).iter().any(|it| it == "db-wal" || it == "db-journal"));
+    [on.path(folder).join("db")]
+        .into_iter()
+        .chain(sides)
+        .map(|it| sql_on_copy(&it, CHECK))
+        .collect()
+}
+
+/// What a local disk makes of the database in `folder` with `journal` beside it.
+fn on_a_local_disk(on: &Workstation, folder: &str, journal: &Path) -> String {
+    let local = tempfile::tempdir().unwrap();
+    fs::write(local.path().join("db"), on.read(format!("{folder}/db"))).unwrap();
+    fs::copy(journal, local.path().join(journal.file_name().unwrap())).unwrap();
+    sql(&local.path().join("db"), CHECK)
+}
+
+#[test]
+fn w91_an_old_journal_that_is_copied_back_rolls_nothing_back() {
+    let (studio, a, b) = Studio::pair();
+    for (mode, journal, options) in [
+        ("wal", "db-wal", &["mode=rw", "mode=ro"][..]),
+        ("delete", "db-journal", &["mode=rw", "mode=ro", "nolock=1"]),
+    ] {
+        let journal = moved_and_updated(&studio, &a, &b, mode).join(journal);
+        let rolled_back = on_a_local_disk(&a, mode, &journal);
+        assert_ne!(rolled_back, "ok\nbob");
+        for option in options {
+            a.shell(&format!("cp {journal:?} {mode}"));
+            sync(&a, &b);
+            b.shell(&format!("cat {mode}/db-* > /dev/null"));
+            let uri = format!("file:{}?{option}", b.path(mode).join("db").display());
+            assert_eq!(sql(uri.as_ref(), CHECK), "ok\nbob", "{uri}");
+            b.wait_for_status("open_files", 0);
+            sync(&b, &a);
+            assert_eq!(readings(&a, mode), ["ok\nbob", &rolled_back], "{uri}");
+            assert_told(&b, "a journal was put beside");
+            a.rushes(&["resolve", a.path(mode).join("db").to_str().unwrap(), "--keep", "current"]);
+            sync(&a, &b);
+        }
+    }
+}
+
+#[test]
+fn w91_nor_does_one_that_a_start_finds_in_the_queue() {
+    let (studio, a, b) = Studio::pair();
+    let log = moved_and_updated(&studio, &a, &b, "wal").join("db-wal");
+    let rolled_back = on_a_local_disk(&a, "wal", &log);
+    studio.go_offline(&a);
+    a.shell(&format!("cp {log:?} wal"));
+    studio.crash_and_restart(&a.name);
+    studio.go_online(&a);
+    sync(&a, &b);
+    assert_eq!(readings(&b, "wal"), ["ok\nbob", &rolled_back]);
+}
+
+#[test]
+fn w91_nor_whatever_the_database_has_been_through() {
+    let restore = format!("{RUSHES} restore db");
+    for steps in [
+        &["rm db", &restore][..],
+        &["mv db x", "mv x db"],
+        &["echo > x", "mv db x", "echo > db", "mv x db"],
+        &["cp db x", "rm db", "cp -a x db"],
+        &["cp db x", "dd if=x of=db status=none"],
+    ] {
+        let (studio, a, b) = Studio::pair();
+        let log = moved_and_updated(&studio, &a, &b, "wal").join("db-wal");
+        for step in steps {
+            a.shell(&format!("cd wal; cat * > /dev/null 2>&1 || true; {step}"));
+            a.sync();
+        }
+        let rolled_back = on_a_local_disk(&a, "wal", &log);
+        a.shell(&format!("cp -a {log:?} wal"));
+        sync(&a, &b);
+        sql(&b.path("wal/db"), CHECK);
+        sync(&b, &a);
+        let mut found = readings(&a, "wal");
+        // A copy is a side too, unless it was cut into the same blocks as the version before it.
+        found.dedup();
+        assert_eq!(found, ["ok\nbob", &rolled_back], "{steps:?}");
+    }
+}
+
+#[test]
+fn w106_a_later_log_is_a_conflict_however_it_arrives_and_can_be_chosen() {
+    let (studio, a, b) = Studio::pair();
+    for (folder, arrival) in [
+        ("plain", "cp $log $to"),
+        ("timed", "cp -a $log $to"),
+        ("renamed", "rsync $log $to/"),
+        ("guarded", "cat $log > $to/db-wal; chmod 600 $to/db-wal"),
+        ("passed-on", "cp $log x; $rushes sync .; cp x $to/db-wal"),
+    ] {
+        let (database, home) = (a.path(folder).join("db"), studio.scratch().join(folder));
+        create(&database, "wal");
+        a.shell(&format!("cp -a {folder} {home:?}"));
+        Connection::open(&home.join("db")).run(&insert("home", 1));
+        a.shell(&format!("rushes={RUSHES} log={home:?}/db-wal to={folder}; {arrival}"));
+        assert_eq!(sql(&database, CHECK), "ok\nfirst");
+        a.wait_for_status("open_files", 0);
+        sync(&a, &b);
+        assert_eq!(readings(&b, folder), ["ok\nfirst", "ok\nfirst,home"]);
+        a.rushes(&["resolve", database.to_str().unwrap(), "--keep", "mine"]);
+        sync(&a, &b);
+        let work = format!("{}; {CHECK}", insert("bob", 1));
+        assert_eq!(sql(&b.path(folder).join("db"), &work), "ok\nfirst,home,bob");
+    }
+}
+
+#[test]
+fn w106_a_database_that_is_copied_over_another_in_mid_transaction_is_never_read_alone() {
+    let (studio, a, b) = Studio::pair();
+    for (folder, option) in [("locked", "mode=rw"), ("unlocked", "nolock=1")] {
+        let (database, home) = (a.path(folder).join("db"), studio.scratch().join(folder));
+        create(&database, "delete");
+        a.shell(&format!("cp -a {folder} {home:?}"));
+        let work = format!("{}; {BEGIN_LARGE_UPDATE}", insert("home", 1));
+        Connection::open(&home.join("db")).run(&work);
+        let half = sql_on_copy(&home.join("db"), CHECK);
+        assert!(half.contains("half"), "{half}");
+        a.sync();
+        studio.go_offline(&a);
+        a.shell(&format!("cp {home:?}/db* {folder}"));
+        let uri = format!("file:{}?{option}", database.display());
+        for _ in 0..2 {
+            let answer = sql(uri.as_ref(), CHECK);
+            assert!(!answer.contains("half") && !answer.contains("first"), "{answer}");
+        }
+        studio.go_online(&a);
+        sync(&a, &b);
+        assert_eq!(readings(&b, folder), ["ok\nfirst", &half, "ok\nfirst,home"]);
+        assert_eq!(sql(uri.as_ref(), CHECK), "ok\nfirst");
+    }
+}
+
+#[test]
+fn w106_a_journal_that_would_change_nothing_is_no_conflict() {
+    let (studio, a, _b) = Studio::pair();
+    let home = studio.scratch().join("home");
+    create(&a.path("p/db"), "wal");
+    a.shell(&format!("cp -a p {home:?}"));
+    Connection::open(&home.join("db"))
+        .run(&format!("{}; pragma wal_checkpoint", insert("home", 1)));
+    a.shell(&format!("cp {home:?}/db {home:?}/db-wal p"));
+    assert_eq!(sql(&a.path("p/db"), CHECK), "ok\nfirst,home");
+    a.wait_for_status("open_files", 0);
+    assert_eq!(readings(&a, "p"), ["ok\nfirst,home"]);
+}
+
+#[test]
+fn limit_w91_an_old_log_that_arrives_with_a_new_database_rolls_it_back_as_on_a_local_disk() {
+    let (studio, a, b) = Studio::pair();
+    let log = moved_and_updated(&studio, &a, &b, "wal").join("db-wal");
+    let local = on_a_local_disk(&a, "wal", &log);
+    a.shell(&format!("mkdir new; dd if=wal/db of=new/db status=none; cp {log:?} new"));
+    sync(&a, &b);
+    assert_eq!([local, sql(&b.path("new/db"), CHECK)], ["ok\nbob,first,logged"; 2]);
+    sync(&b, &a);
+    let first = a.history("new/db").into_iter().find(|it| it["version"] == 1).unwrap();
+    assert_eq!(sql_on_copy(first["file"].as_str().unwrap().as_ref(), CHECK), "ok\nbob");
+}
+
+#[test]
+fn w91_a_log_that_is_copied_with_its_database_after_a_checkpoint_is_applied() {
+    let (studio, a, _b) = Studio::pair();
+    for vacuum in ["none", "full"] {
+        let folder = studio.scratch().join(vacuum);
+        create(&folder.join("db"), "wal");
+        let mut connection = Connection::open(&folder.join("db"));
+        connection.run(&format!("pragma auto_vacuum = {vacuum}; vacuum"));
+        let works = [&insert("more", 90)[..], "delete from t where rowid > 200", "vacuum"];
+        for (step, work) in works.iter().enumerate() {
+            let name = format!("{vacuum}{step}");
+            connection.run("pragma wal_checkpoint(truncate)");
+            connection.run(&format!("{work}; update t set who = '{name}'"));
+            a.shell(&format!("cp -r {folder:?} {name}"));
+            assert_eq!(sql(&a.path(&name).join("db"), CHECK), format!("ok\n{name}"));
+        }
+    }
+}
+
+#[test]
+fn w91_every_journal_that_is_copied_with_its_database_reads_as_on_a_local_disk() {
+    let ((studio, a, _b), mut random) = (Studio::pair(), StdRng::seed_from_u64(91));
+    let summary = "pragma integrity_check; select who, count(*) from t group by who";
+    for mode in ["wal", "delete"] {
+        let (folder, local) = (studio.scratch().join(mode), studio.scratch().join("local"));
+        create(&folder.join("db"), mode);
+        let mut connections = [(); 2].map(|()| Connection::open(&folder.join("db")));
+        for round in 0..25 {
+            let work = match random.random_range(0..8) {
+                0 => insert("one", 1),
+                1 | 2 => insert("many", 90),
+                3 => format!("update t set who = 'w{round}' where rowid % 5 = 0"),
+                4 => "delete from t where rowid > (select max(rowid) - 40 from t)".into(),
+                5 => format!("create table t{round}(x)"),
+                6 => "vacuum".into(),
+                _ => "pragma wal_checkpoint".into(),
+            };
+            let connection = &mut connections[random.random_range(0..2)];
+            connection.run(&format!("{work}; {BEGIN_LARGE_UPDATE}; {}", insert("half", round * 5)));
+            let name = format!("{mode}{round}");
+            a.shell(&format!(
+                "rm -rf {local:?}; cp -r {folder:?} {local:?}; cp -r {local:?} {name}"
+            ));
+            connection.run("rollback");
+            let found = [a.path(&name), local.clone()].map(|it| sql(&it.join("db"), summary));
+            assert_eq!(found[0], found[1], "{name}: {work}");
+        }
+    }
+}

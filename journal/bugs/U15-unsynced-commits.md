@@ -1,0 +1,23 @@
+# U15: commits that SQLite neither synced nor unlocked left the database in a crash
+
+**Showed.** With `locking_mode=EXCLUSIVE` and `synchronous=OFF`, 50 commits were still unsaved after 45 seconds. A crash or a clean stop of the mount left them in history as unfinished, and programs went on without them.
+In `WAL` mode they were only in the log, which a start drops, so they were not even kept.
+
+**Cause.** The mount learnt of a commit from an `fsync`, an unlock of the database or an unlock of its `-shm` file. Such a connection makes none of those.
+
+**Options.** The plan was to make a conflict of whatever a start finds unsaved. But a busy connection is usually in its next transaction by then, so that side would be half a transaction, and a start would have to apply a journal that
+may itself lack bytes. It would also make a conflict of every crash in mid-transaction. Keeping a whole snapshot aside at each commit avoids both, and costs as much as saving it.
+
+**Fix.** By what the connection does show:
+
+| Journal mode | Sign of a commit | Outcome |
+|---|---|---|
+| `DELETE`, `TRUNCATE`, `PERSIST` | It wipes the journal's header, empties the journal or removes it | Saved before that call returns |
+| `WAL` | It writes to the log | Saved within a second, as with ordinary locking |
+| `MEMORY`, `OFF` | None | The draft's row says that it was written with no journal. A start makes that a conflict |
+
+**Test.** `databases::unsynced::u15_*`, which failed before.
+
+**Cost.** Each such commit is now a version and waits for the disk, as it does with ordinary locking. In `MEMORY` and `OFF` modes a crash in mid-commit is a conflict whose side is half written, as the file on a local disk would be.
+
+**Left.** A crash within a second of an unsynced commit in `WAL` mode loses it, as a power cut does on a local disk.

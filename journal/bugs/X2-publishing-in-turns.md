@@ -1,0 +1,19 @@
+# X2: publishing in turns left the older version current
+
+**Showed.** A publisher renames `hero` to `hero.BACKUP`, makes a new `hero`, and copies its files in. Ann published, then Bob, then Ann again. Her publish exited 0, and became a conflict that showed Bob's files as current.
+
+**Cause.** The process had no base, and its own miss is ignored, since every creation begins with one. So it was judged by what its user had written there long ago.
+
+**Options.** Letting a process's own miss count would let any outdated editor through that saves by renaming away. Passing turns between a user's programs was [tried](O147-writers-in-turn-froze-a-file.md), and overwrote work.
+The rule here is narrower, and grants nothing beyond the one save: `programs/src/rules/publishing.rs`.
+
+**The rule.** The base is the version that was moved, unread, if that same process moved it, it is still there, neither the process nor an ancestor has a base, and the user has only written there.
+It covers a file, a folder that is made again, and a ready folder that is renamed into place. It is asked only when the user has missed a version, so no save that committed before is judged otherwise.
+
+**Telling.** The hub told of a refill only if the old file had been deleted, or had gone with its folder. A file that was moved to a lasting name was still in the tree, so nobody heard. The proof now says `refills_own_move`, and claims no load.
+
+**What the first build broke.** Python's `fileinput` renames a file away, creates it again, and only then reads the old content. It passed for a publisher, and gave a warning at every turn. That read is a load, as it was before, and takes the save out of this rule.
+
+**Cost.** An outdated local file that is published in this way gives a notice in place of a conflict. A user who has ever read the file still conflicts, and so does a script whose `mv` and `cp` are separate processes.
+
+**Test.** `publishing::x2_*` in `drive`.
