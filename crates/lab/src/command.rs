@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use anyhow::Result;
 
 use crate::studio::{Lab, Spec, delay_line, hung_disk, temporary};
-use crate::{bench, chaos, demo, load, pictures};
+use crate::{bench, chaos, demo, fleet, load, pictures};
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -54,6 +54,9 @@ pub enum Command {
     /// Play a seeded room of people on any folder, each on a machine of their own
     #[command(subcommand)]
     Room(load::room::commands::Command),
+    /// Run a studio's whole morning on separate machines, and show where its time went
+    #[command(subcommand)]
+    Fleet(Box<fleet::Command>),
     #[command(hide = true)]
     DelayLine(delay_line::Arguments),
     #[command(hide = true)]
@@ -113,6 +116,7 @@ pub fn run(command: Command) -> Result<()> {
         Command::Write(arguments) => load::commands::write(arguments),
         Command::Read(arguments) => load::commands::read(arguments),
         Command::Room(command) => load::room::commands::run(command),
+        Command::Fleet(command) => fleet::run(*command),
         Command::DelayLine(arguments) => delay_line::run(arguments),
         Command::Hang(arguments) => hung_disk::run(arguments),
         Command::Janitor(lab) => temporary::run_janitor(&lab.dir),

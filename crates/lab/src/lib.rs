@@ -5,6 +5,7 @@
 //!
 //! - [`studio`] starts nodes, wires them together and injects faults.
 //! - [`load`] plays the programs that use the drive.
+//! - `fleet` runs a whole morning on separate machines.
 //! - `pictures` turns real pictures into footage for them.
 //! - `bench` measures, `chaos` checks the promises under faults, and `demo` shows the main job.
 
@@ -12,6 +13,7 @@ pub mod bench;
 mod chaos;
 mod command;
 mod demo;
+mod fleet;
 pub mod load;
 pub mod parallel;
 mod pictures;

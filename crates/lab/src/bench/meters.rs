@@ -2,7 +2,7 @@
 
 use std::fs;
 use std::io::{Read, Write};
-use std::net::{TcpListener, TcpStream};
+use std::net::{SocketAddr, TcpListener, TcpStream};
 use std::sync::{Arc, OnceLock};
 use std::thread;
 use std::time::{Duration, Instant};
@@ -17,8 +17,8 @@ use crate::{Lab, Node, parallel};
 
 /// The kernel's usual 4 MiB would hold one stream to a third of 1 Gbit/s at 80 ms, and a slow floor
 /// flatters what is measured against it. The nodes get no such help.
-const SOCKET_BUFFER_BYTES: usize = 64 << 20;
-const SILENCE: Option<Duration> = Some(Duration::from_secs(30));
+pub(crate) const SOCKET_BUFFER_BYTES: usize = 64 << 20;
+pub(crate) const SILENCE: Option<Duration> = Some(Duration::from_secs(30));
 /// Twice what TCP takes to reach 10 Gbit/s.
 const RUN_UP_ROUND_TRIPS: u32 = 30;
 const MAX_UNSENT_BYTES: u32 = 4 << 20;
@@ -160,20 +160,32 @@ impl<'a> Ports<'a> {
     }
 }
 
-fn process_file(node: &Node, name: &str) -> Result<String> {
-    let pid = node.pid.with_context(|| format!("{} is not running", node.name))?;
-    Ok(format!("/proc/{pid}/{name}"))
+/// The name and value of each of a node's Prometheus series.
+pub fn series(address: impl Into<SocketAddr>, patience: Duration) -> Result<Vec<(String, f64)>> {
+    let mut connection = TcpStream::connect_timeout(&address.into(), patience)?;
+    connection.set_read_timeout(Some(patience))?;
+    connection.write_all(b"GET /metrics HTTP/1.0\r\n\r\n")?;
+    let page = std::io::read_to_string(connection)?;
+    let series = page.lines().filter(|line| line.starts_with("rushes_")).map(|line| {
+        let name = line.split(['{', ' ']).next().unwrap_or_default();
+        Ok((name.to_owned(), line.rsplit(' ').next().unwrap_or_default().parse()?))
+    });
+    series.collect()
 }
 
-fn read_process_file(node: &Node, name: &str) -> Result<String> {
-    fs::read_to_string(process_file(node, name)?)
-        .with_context(|| format!("{} has died: see {}", node.name, node.log.display()))
+fn with_pid<T>(node: &Node, meter: impl FnOnce(u32) -> Result<T>) -> Result<T> {
+    let pid = node.pid.with_context(|| format!("{} is not running", node.name))?;
+    meter(pid).with_context(|| format!("{} has died: see {}", node.name, node.log.display()))
 }
 
 /// User and system time so far.
 pub fn cpu_seconds(node: &Node) -> Result<f64> {
+    with_pid(node, cpu_seconds_of)
+}
+
+pub fn cpu_seconds_of(pid: u32) -> Result<f64> {
     const UTIME_AFTER_NAME: usize = 11;
-    let stat = read_process_file(node, "stat")?;
+    let stat = fs::read_to_string(format!("/proc/{pid}/stat"))?;
     let fields = stat.rsplit(')').next().unwrap_or_default().split_whitespace();
     let ticks: u64 =
         fields.skip(UTIME_AFTER_NAME).take(2).map(str::parse::<u64>).sum::<Result<_, _>>()?;
@@ -181,22 +193,26 @@ pub fn cpu_seconds(node: &Node) -> Result<f64> {
 }
 
 pub fn memory_mib(node: &Node) -> Result<f64> {
-    status_mib(node, "VmRSS:")
+    with_pid(node, memory_mib_of)
+}
+
+pub fn memory_mib_of(pid: u32) -> Result<f64> {
+    status_mib(pid, "VmRSS:")
 }
 
 /// The most resident memory since the start, or since [`forget_peak_memory`].
 pub fn peak_memory_mib(node: &Node) -> Result<f64> {
-    status_mib(node, "VmHWM:")
+    with_pid(node, |pid| status_mib(pid, "VmHWM:"))
 }
 
 pub fn forget_peak_memory(node: &Node) -> Result<()> {
-    Ok(fs::write(process_file(node, "clear_refs")?, "5")?)
+    with_pid(node, |pid| Ok(fs::write(format!("/proc/{pid}/clear_refs"), "5")?))
 }
 
-fn status_mib(node: &Node, label: &str) -> Result<f64> {
-    let status = read_process_file(node, "status")?;
-    let row = status.lines().find_map(|line| line.strip_prefix(label));
-    let row = row.with_context(|| format!("{} has died: see {}", node.name, node.log.display()))?;
+fn status_mib(pid: u32, label: &str) -> Result<f64> {
+    let status = fs::read_to_string(format!("/proc/{pid}/status"))?;
+    let row =
+        status.lines().find_map(|line| line.strip_prefix(label)).context("it has no memory")?;
     Ok(row.trim_end_matches("kB").trim().parse::<f64>()? / KIB as f64)
 }
 

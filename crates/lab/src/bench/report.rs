@@ -84,6 +84,10 @@ impl Report {
     pub fn print(mut self, seed: u64, as_json: bool) -> Result<()> {
         self.add("seed", seed);
         self.add("machine_cores", std::thread::available_parallelism()?.get());
+        self.print_figures(as_json)
+    }
+
+    pub fn print_figures(self, as_json: bool) -> Result<()> {
         if as_json {
             let mut object = self.to_json();
             object.insert("failures".to_owned(), json!(self.failures));

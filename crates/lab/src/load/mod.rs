@@ -19,5 +19,6 @@ pub use rushes_save_styles as save;
 pub use save::SaveStyle;
 pub use sequence::{Frame, Sequence};
 pub use source::Source;
+pub(crate) use start::parse_moment;
 pub use viewer::{Viewer, Viewing};
 pub use ways::Way;

@@ -14,7 +14,7 @@ pub struct Start {
     start_at: Option<Timestamp>,
 }
 
-fn parse_moment(text: &str) -> Result<Timestamp, jiff::Error> {
+pub fn parse_moment(text: &str) -> Result<Timestamp, jiff::Error> {
     match text.parse::<f64>() {
         Ok(seconds) => Timestamp::from_microsecond((seconds * 1e6) as i64),
         Err(_) => text.parse(),

@@ -18,7 +18,7 @@ use anyhow::{Context, Result, bail, ensure};
 use clap::ValueEnum;
 use tempfile::TempDir;
 
-use self::camera::Camera;
+pub(crate) use self::camera::{Camera, Slate, to_log};
 use self::find::Found;
 use self::stills::{Kind, Still};
 pub use self::writer::Revision;
@@ -177,6 +177,17 @@ impl Pictures<'_> {
         fs::rename(unfinished.path(), &folder)?;
         Manifest::open(&folder)
     }
+}
+
+/// Decodes the stills that footage would be made from, for [`load_stills`] on another machine.
+pub fn save_stills(paths: &[PathBuf], file: &Path) -> Result<()> {
+    let stills = stills::choose(&Found::under(paths)?, None, tempfile::tempdir()?.path())?;
+    Ok(fs::write(file, rmp_serde::to_vec(&stills)?)?)
+}
+
+pub fn load_stills(file: &Path) -> Result<Vec<Still>> {
+    let load = || anyhow::Ok(rmp_serde::from_slice(&fs::read(file)?)?);
+    load().with_context(|| format!("cannot read the stills in {}", file.display()))
 }
 
 /// As it is typed.

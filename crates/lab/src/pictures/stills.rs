@@ -26,6 +26,7 @@ pub enum Kind {
     Photos,
 }
 
+#[derive(serde::Serialize, serde::Deserialize)]
 pub struct Still {
     pub name: String,
     pub width: usize,

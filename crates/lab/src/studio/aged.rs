@@ -8,6 +8,7 @@
 use std::collections::{BTreeMap, HashSet};
 use std::fs::{self, File};
 use std::os::unix::fs::FileExt;
+use std::path::Path;
 use std::time::SystemTime;
 
 use anyhow::{Context, Result};
@@ -19,7 +20,7 @@ use super::{Lab, Node, State};
 use crate::parallel;
 use crate::units::KIB;
 
-const BLOCK_BYTES: u64 = 768 * KIB;
+pub const BLOCK_BYTES: u64 = 768 * KIB;
 const AGE_DAYS: u64 = 60;
 /// Of the office's last, second and third copies.
 const CLASSES: [char; 3] = ['l', 's', 't'];
@@ -37,11 +38,7 @@ impl Lab {
 
     /// The machines must have enrolled, and never have run.
     pub(super) fn fill_caches(&self, state: &State) -> Result<()> {
-        let mut hole = blake3::Hasher::new();
-        hole.update(&vec![0; BLOCK_BYTES as usize - size_of::<u64>()]);
-        let mut blocks = (0u64..).map(|number| {
-            (number, BlockId(hole.clone().update(&number.to_le_bytes()).finalize().into()))
-        });
+        let mut blocks = blocks_from(0);
         let mut list = String::new();
         for office in &state.offices {
             let nodes = state.nodes.iter().filter(|it| it.office.as_ref() == Some(&office.name));
@@ -52,11 +49,27 @@ impl Lab {
             let shares = share_out(nodes.keys().copied().collect(), count, blocks);
             parallel::each(&shares, |(machine, blocks)| {
                 let node = nodes[machine];
-                plant(node, blocks).with_context(|| format!("cannot fill {}'s cache", node.name))
+                plant(&node.data, blocks)
+                    .with_context(|| format!("cannot fill {}'s cache", node.name))
             })?;
         }
         Ok(fs::write(self.dir.join(LIST), list)?)
     }
+}
+
+/// For a machine that cannot know the rest of its office. No other has these blocks.
+pub fn fill_alone(data: &Path, name: &str, cache_bytes: u64) -> Result<()> {
+    let blocks = blocks_from(xxhash_rust::xxh3::xxh3_64(name.as_bytes()) / 2);
+    let copies = blocks.zip(CLASSES.into_iter().cycle()).take((cache_bytes / BLOCK_BYTES) as usize);
+    plant(data, &Vec::from_iter(copies))
+}
+
+fn blocks_from(first: u64) -> impl Iterator<Item = Block> {
+    let mut hole = blake3::Hasher::new();
+    hole.update(&vec![0; BLOCK_BYTES as usize - size_of::<u64>()]);
+    (first..).map(move |number| {
+        (number, BlockId(hole.clone().update(&number.to_le_bytes()).finalize().into()))
+    })
 }
 
 fn machine_id(node: &Node) -> Result<MachineId> {
@@ -108,9 +121,9 @@ fn share_out(
     full
 }
 
-fn plant(node: &Node, copies: &[Copy]) -> Result<()> {
+fn plant(data: &Path, copies: &[Copy]) -> Result<()> {
     let day = SystemTime::UNIX_EPOCH.elapsed()?.as_secs() / (24 * 60 * 60) - AGE_DAYS;
-    let shelves = Vec::from_iter((0..16).map(|it| node.data.join(format!("cache/blocks/{it:x}"))));
+    let shelves = Vec::from_iter((0..16).map(|it| data.join(format!("cache/blocks/{it:x}"))));
     shelves.iter().try_for_each(fs::create_dir_all)?;
     for ((number, id), class) in copies {
         let name = format!("{id}.{BLOCK_BYTES}.{class}.{day}");

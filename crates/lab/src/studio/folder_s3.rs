@@ -20,7 +20,7 @@ pub fn serve(folder: PathBuf) -> Result<SocketAddr> {
     Ok(address)
 }
 
-fn converse(folder: &Path, client: TcpStream) -> io::Result<()> {
+pub(crate) fn converse(folder: &Path, client: TcpStream) -> io::Result<()> {
     client.set_nodelay(true)?;
     let mut client = BufReader::new(client);
     loop {

@@ -4,7 +4,7 @@
 //! number of threads and processes may work on one lab.
 
 mod addresses;
-mod aged;
+pub(crate) mod aged;
 pub mod calendar;
 pub(crate) mod delay_line;
 pub mod dns;
@@ -13,7 +13,7 @@ pub mod folder_s3;
 mod gateway;
 pub(crate) mod hung_disk;
 mod lossy_link;
-mod mounts;
+pub(crate) mod mounts;
 mod network;
 pub(crate) mod process;
 pub mod s3;
@@ -27,8 +27,6 @@ mod wiring;
 
 use std::ffi::OsStr;
 use std::fs;
-use std::io::{self, Write};
-use std::net::TcpStream;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command};
 use std::time::Duration;
@@ -47,6 +45,7 @@ pub use self::stalled_disk::Stall;
 pub use self::state::{Node, Office, Role, State};
 pub use self::temporary::TemporaryLab;
 pub use self::wiring::Wiring;
+use crate::bench::meters;
 use crate::parallel;
 
 /// Long enough for `sync` or `warm` to move many gigabytes over a shaped link.
@@ -224,14 +223,8 @@ impl Lab {
     pub fn metric(&self, node: &str, name: &str) -> Result<f64> {
         let address =
             self.node(node)?.metrics.context("this lab was made without --node-metrics")?;
-        let page = self.inside(node, || {
-            let mut connection = TcpStream::connect(address)?;
-            connection.set_read_timeout(Some(EXIT_PATIENCE))?;
-            connection.write_all(b"GET /metrics HTTP/1.0\r\n\r\n")?;
-            Ok(io::read_to_string(connection)?)
-        })?;
-        let series = page.lines().filter(|line| line.split(['{', ' ']).next() == Some(name));
-        series.map(|line| Ok(line.rsplit(' ').next().unwrap_or_default().parse::<f64>()?)).sum()
+        let series = self.inside(node, || meters::series(address, EXIT_PATIENCE))?;
+        Ok(series.iter().filter(|series| series.0 == name).map(|series| series.1).sum())
     }
 
     /// The bytes through a node's port or an office's uplink so far. Needs namespaces.

@@ -213,7 +213,7 @@ impl Proxy {
     }
 }
 
-pub(super) fn respond(
+pub(crate) fn respond(
     to: &mut impl Write,
     request: &str,
     status: u16,
@@ -226,7 +226,7 @@ pub(super) fn respond(
 }
 
 /// Gives each connection a thread.
-pub(super) fn accept_each(
+pub(crate) fn accept_each(
     listener: TcpListener,
     converse: impl Fn(TcpStream) -> io::Result<()> + Clone + Send + 'static,
 ) -> Result<()> {
@@ -240,7 +240,7 @@ pub(super) fn accept_each(
     Ok(())
 }
 
-pub(super) fn read_message(
+pub(crate) fn read_message(
     from: &mut impl BufRead,
     has_body: bool,
 ) -> io::Result<(String, Vec<u8>)> {
