@@ -104,6 +104,7 @@ fn config(enrolment: Enrolment, settings: Settings, mount: PathBuf) -> Result<Co
         switch: settings.switch,
         computer: settings.computer,
         auto_warm: settings.auto_warm.unwrap_or(true),
+        list_ahead: settings.list_ahead.unwrap_or(true),
         wait_for_hub: settings.wait_for_hub.unwrap_or_default(),
         drive: settings.drive,
         swarm: rushes_swarm::Settings {

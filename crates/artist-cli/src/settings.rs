@@ -52,6 +52,10 @@ pub struct Settings {
     #[arg(long, value_name = "on|off", value_parser = BoolishValueParser::new(), hide_possible_values = true)]
     #[serde(deserialize_with = "switch_in_file")]
     pub auto_warm: Option<bool>,
+    /// List the folders that this office has lately read from, so that they open during a cut [default: on]
+    #[arg(long, value_name = "on|off", value_parser = BoolishValueParser::new(), hide_possible_values = true)]
+    #[serde(deserialize_with = "switch_in_file")]
+    pub list_ahead: Option<bool>,
     /// Commit large saves once three machines of the office hold them [default: on]
     #[arg(long, value_name = "on|off", value_parser = BoolishValueParser::new(), hide_possible_values = true)]
     #[serde(deserialize_with = "switch_in_file")]
@@ -111,6 +115,7 @@ impl Settings {
             ("switch", self.switch.clone()),
             ("computer", self.computer.clone()),
             ("auto-warm", self.auto_warm.map(switch)),
+            ("list-ahead", self.list_ahead.map(switch)),
             ("lan-first", self.lan_first.map(switch)),
             ("wait-for-hub", self.wait_for_hub.map(|level| format!("{level:?}").to_lowercase())),
             ("upload-limit", self.upload_limit.map(rate)),
@@ -148,6 +153,7 @@ impl Settings {
             switch: self.switch.or(file.switch),
             computer: self.computer.or(file.computer),
             auto_warm: self.auto_warm.or(file.auto_warm),
+            list_ahead: self.list_ahead.or(file.list_ahead),
             lan_first: self.lan_first.or(file.lan_first),
             wait_for_hub: self.wait_for_hub.or(file.wait_for_hub),
             upload_limit: self.upload_limit.or(file.upload_limit),

@@ -37,6 +37,7 @@ pub use calls::markers::holds_manifests;
 pub use calls::recordings::LIVE_XATTR;
 pub use changes::{Backlog, Change, CommittedChange, Line, ShownChange, What, is_within};
 pub use drive::Drive;
+pub use hub::ahead::Extent;
 pub use hub::frozen::SNAPSHOTS_NAME;
 pub use notices::REFUSAL;
 pub use state::read_only::side_name;

@@ -44,6 +44,7 @@ pub struct Config {
     /// The name of the computer that it runs on, which a virtual machine cannot find out.
     pub computer: Option<String>,
     pub auto_warm: bool,
+    pub list_ahead: bool,
     pub wait_for_hub: crate::WaitForHub,
     pub drive: rushes_drive::Settings,
     pub swarm: rushes_swarm::Settings,
@@ -91,7 +92,7 @@ impl Workstation {
             small_reads,
             publisher: Publisher::new(Sealer::new(secret)),
             archive,
-            scopes: Scopes::new(config.auto_warm),
+            scopes: Scopes::new(config.auto_warm, config.list_ahead),
             knows_its_fate: Default::default(),
             stopped: Default::default(),
             _data_lock: data_lock,

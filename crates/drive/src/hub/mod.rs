@@ -1,5 +1,6 @@
 //! What the hub says, and what is said to it.
 
+pub(crate) mod ahead;
 pub(crate) mod eviction;
 mod feed;
 pub(crate) mod frozen;

@@ -14,6 +14,7 @@ mod late_names;
 mod late_saves;
 mod leftovers;
 mod links;
+mod listing_ahead;
 mod locks;
 mod lost_access;
 mod meant_file;

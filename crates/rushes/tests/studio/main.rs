@@ -15,6 +15,7 @@ mod console;
 mod copies;
 mod crossing;
 mod crowd;
+mod cut_office;
 mod cut_short;
 mod cuts;
 mod damage;

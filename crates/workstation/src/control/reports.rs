@@ -71,6 +71,9 @@ pub struct Status {
     pub pulling: Vec<Pull>,
     #[serde(default)]
     pub auto_warmed: AutoWarmed,
+    /// Those that the office has lately read from, and that this machine keeps listed for a cut.
+    #[serde(default)]
+    pub folders_listed_ahead: u64,
 }
 
 /// What the office has warmed by itself, in the folders that it still follows.

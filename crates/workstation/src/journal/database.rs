@@ -41,16 +41,18 @@ pub(crate) enum Table {
     ShownConflicts = 3,
     Interests = 4,
     Relinks = 5,
+    ReadProjects = 6,
 }
 
 impl Table {
-    pub(super) const ALL: [Self; 6] = [
+    pub(super) const ALL: [Self; 7] = [
         Self::Drive,
         Self::Pins,
         Self::Unarchived,
         Self::ShownConflicts,
         Self::Interests,
         Self::Relinks,
+        Self::ReadProjects,
     ];
 
     fn stored_key(self, key: &[u8]) -> Vec<u8> {

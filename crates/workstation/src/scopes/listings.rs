@@ -37,6 +37,10 @@ fn other_desks(parts: &Parts) -> u32 {
     parts.swarm.office().roster().members().len().saturating_sub(1) as u32
 }
 
+pub(super) fn rest_per_entry(parts: &Parts) -> Duration {
+    REST_PER_ENTRY_AND_DESK * other_desks(parts)
+}
+
 pub(super) fn start_delay(parts: &Parts) -> Duration {
     (START_GAP * other_desks(parts)).mul_f64(rand::random())
 }
@@ -125,7 +129,7 @@ async fn has_listed(parts: &Parts, asked: BlockId) -> Option<bool> {
 }
 
 pub(super) fn manner(parts: &Parts, owner: Owner) -> Manner {
-    let rest_per_fetched_entry = REST_PER_ENTRY_AND_DESK * other_desks(parts);
+    let rest_per_fetched_entry = rest_per_entry(parts);
     let followed = parts.scopes.followed.lock();
     let others =
         followed.iter().filter(|(it, _)| matches!(it, Owner::Listings(_)) && **it != owner);

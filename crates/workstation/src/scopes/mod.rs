@@ -190,8 +190,9 @@ impl Followed {
 }
 
 impl Scopes {
-    pub fn new(auto_warm: bool) -> Self {
-        let (orders, automatic) = (orders::Orders::default(), Automatic::new(auto_warm));
+    pub fn new(auto_warm: bool, list_ahead: bool) -> Self {
+        let (orders, automatic) =
+            (orders::Orders::default(), Automatic::new(auto_warm, list_ahead));
         Self {
             followed: Mutex::default(),
             pinning: Mutex::default(),

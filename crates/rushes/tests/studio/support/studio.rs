@@ -25,8 +25,10 @@ pub struct Studio {
 
 impl Studio {
     /// One hub replica, small caches and loopback addresses. Change it, then [`Studio::up`].
+    /// No desk lists ahead, or a test could not know which folders it has never listed.
     pub fn spec(offices: &[(&str, usize)]) -> Spec {
-        Spec { hubs: 1, cache_bytes: 256 * MIB, binary: Some(RUSHES.into()), ..Spec::new(offices) }
+        let (binary, mount_arguments) = (Some(RUSHES.into()), vec!["--list-ahead=off".into()]);
+        Spec { hubs: 1, cache_bytes: 256 * MIB, binary, mount_arguments, ..Spec::new(offices) }
     }
 
     #[track_caller]

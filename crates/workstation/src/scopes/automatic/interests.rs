@@ -8,7 +8,7 @@ use rushes_ledger::{FileId, Time};
 use serde::{Deserialize, Serialize};
 
 /// Spans a long weekend, so that Friday's folders are ready on Tuesday.
-const LATELY: Duration = rushes_cache::WORKING_SET_AGE;
+pub(super) const LATELY: Duration = rushes_cache::WORKING_SET_AGE;
 /// What a machine with a faster clock says would never expire.
 const MAX_CLOCK_LEAD: Duration = Duration::from_hours(24);
 /// Beyond this, the older half is forgotten.
@@ -16,7 +16,7 @@ const MAX_FOLDERS: usize = 16_384;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(super) enum Reason {
-    /// It was warmed as part of another folder, and is not followed by itself.
+    /// It is not followed by itself. It was warmed as part of another folder, or is only to be listed.
     Warmed,
     /// A folder in it has been read from, so its new folders are followed.
     Near,
@@ -36,12 +36,27 @@ pub(super) struct Interest {
     pub warmed_bytes: u64,
     /// The most of those that one machine has opened.
     pub read_bytes: u64,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub reading: Option<Reading>,
+}
+
+/// The last time that a file directly in a folder was read.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(super) struct Reading {
+    pub at: Time,
+    pub project: FileId,
 }
 
 impl Interest {
     pub fn new(reason: Reason, now: Time) -> Self {
-        let (warmed_to, warmed_bytes, read_bytes) = Default::default();
-        Self { reason, since: now, renewed: now, warmed_to, warmed_bytes, read_bytes }
+        let (warmed_to, warmed_bytes, read_bytes, reading) = Default::default();
+        Self { reason, since: now, renewed: now, warmed_to, warmed_bytes, read_bytes, reading }
+    }
+
+    /// One that has the folder listed, and nothing warmed.
+    pub fn of_reading(reading: Reading) -> Self {
+        let (since, reading, renewed) = (Time(u64::MAX), Some(reading), reading.at);
+        Self { since, reading, ..Self::new(Reason::Warmed, renewed) }
     }
 
     fn join(self, other: Self) -> Self {
@@ -52,6 +67,7 @@ impl Interest {
             warmed_to: self.warmed_to.max(other.warmed_to),
             warmed_bytes: self.warmed_bytes.max(other.warmed_bytes),
             read_bytes: self.read_bytes.max(other.read_bytes),
+            reading: self.reading.max(other.reading),
         }
     }
 }
@@ -72,6 +88,15 @@ impl Interests {
 
     pub fn all(&self) -> impl Iterator<Item = Interest> {
         self.folders.values().map(|it| it.1)
+    }
+
+    pub fn readings(&self) -> Vec<(FileId, Reading)> {
+        let all = self.folders.iter().filter_map(|(folder, it)| Some((*folder, it.1.reading?)));
+        all.filter(|(_, it)| it.at > self.horizon).collect()
+    }
+
+    pub fn change_count(&self) -> u64 {
+        self.change_count
     }
 
     /// Returns what it now is, if that has changed.
@@ -147,6 +172,15 @@ mod tests {
             assert!(latest.into_iter().all(|it| machine.get(FileId(it.to_be_bytes())).is_some()));
             assert!(!machine.is_overfull());
         }
+    }
+
+    #[test]
+    fn a_reading_changes_nothing_of_what_is_warmed() {
+        let (later, project) = (MONDAY + Duration::from_hours(1), FileId([1; 16]));
+        let (reading, warming) =
+            (Reading { at: MONDAY, project }, Interest::new(Reason::Near, later));
+        let joined = Interest::of_reading(reading).join(warming);
+        assert_eq!(joined, Interest { reading: Some(reading), ..warming });
     }
 
     #[test]

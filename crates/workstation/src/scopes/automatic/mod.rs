@@ -2,7 +2,9 @@
 //!
 //! It is a guess, so it uses only idle uplink, within a daily limit. Every machine of the office
 //! knows the folders, by their ids alone, so whichever stay on overnight do the work.
+//! Each desk also lists those folders, in `ahead`.
 
+mod ahead;
 mod following;
 mod interests;
 mod sharing;
@@ -19,7 +21,7 @@ use rushes_ledger::{FileId, Time};
 use tokio::sync::Notify;
 use tokio::time::sleep;
 
-use self::interests::{Interest, Interests, Reason};
+use self::interests::{Interest, Interests, Reading, Reason};
 use crate::Parts;
 use crate::control::reports::AutoWarmed;
 use crate::journal::{Table, Write};
@@ -32,6 +34,9 @@ const MAX_COUNTED_FILES: usize = 1 << 16;
 
 pub(crate) struct Automatic {
     is_on: bool,
+    lists_ahead: bool,
+    own_projects: ahead::OwnProjects,
+    listed_count: AtomicU64,
     interests: Mutex<Interests>,
     has_news: Notify,
     opened: Mutex<Opened>,
@@ -45,18 +50,53 @@ struct Opened {
 }
 
 impl Automatic {
-    pub(super) fn new(is_on: bool) -> Self {
-        let (interests, has_news, warmed_bytes) = Default::default();
+    pub(super) fn new(is_on: bool, lists_ahead: bool) -> Self {
+        let (own_projects, listed_count, interests, has_news, warmed_bytes) = Default::default();
         let (roots, bytes_by_folder) =
             (LruCache::new(MAX_COUNTED_FILES), LruCache::new(MAX_COUNTED_FILES));
         let opened = Mutex::new(Opened { roots, bytes_by_folder });
-        Self { is_on, interests, has_news, opened, warmed_bytes }
+        Self {
+            is_on,
+            lists_ahead,
+            own_projects,
+            listed_count,
+            interests,
+            has_news,
+            opened,
+            warmed_bytes,
+        }
     }
 
     pub fn note_read(&self, parts: &Parts, stat: &Stat) {
-        let folder = self.is_on.then(|| parts.local.peek(|drive| drive.file_id(stat.parent)));
+        let folder = self.is_sharing().then(|| parts.local.peek(|it| it.file_id(stat.parent)));
         let Some(folder) = folder.flatten() else { return };
         let (known, now) = (self.interests.lock().get(folder), parts.local.now().wall());
+        if self.is_on {
+            self.note_to_warm(parts, stat, folder, known, now);
+        }
+        if self.lists_ahead {
+            let fresh = known.and_then(|it| it.reading);
+            let fresh = fresh.filter(|it| now.since(it.at) < RENEWAL_INTERVAL).map(|it| it.project);
+            let project = fresh.or_else(|| parts.local.peek(|drive| drive.known_project(folder)));
+            let Some(project) = project else { return };
+            self.own_projects.note_read(parts, project, now);
+            let news = (folder, Interest::of_reading(Reading { at: now, project }));
+            record(parts, fresh.is_none().then_some(news));
+        }
+    }
+
+    fn is_sharing(&self) -> bool {
+        self.is_on || self.lists_ahead
+    }
+
+    fn note_to_warm(
+        &self,
+        parts: &Parts,
+        stat: &Stat,
+        folder: FileId,
+        known: Option<Interest>,
+        now: Time,
+    ) {
         let read_bytes = known.and_then(|it| self.count_opened(folder, it, stat));
         let is_fresh =
             |it: Interest| it.reason == Reason::Read && now.since(it.renewed) < RENEWAL_INTERVAL;
@@ -89,6 +129,10 @@ impl Automatic {
             bytes: sum.bytes.saturating_add(it.warmed_bytes),
             read_bytes: sum.read_bytes.saturating_add(it.read_bytes),
         })
+    }
+
+    pub fn folders_listed_ahead(&self) -> u64 {
+        self.listed_count.load(Relaxed)
     }
 
     /// By order or automatically, since this process started.
@@ -128,8 +172,14 @@ pub(super) fn start(parts: &Arc<Parts>) -> anyhow::Result<()> {
     let answerer = Arc::downgrade(parts);
     parts.swarm.answer_notes(move |note| sharing::answer(&*answerer.upgrade()?, note));
     parts.spawn(expire(parts.clone()));
-    if automatic.is_on {
+    if automatic.is_sharing() {
         parts.spawn(sharing::run(parts.clone()));
+    }
+    if automatic.lists_ahead {
+        automatic.own_projects.load(parts)?;
+        parts.spawn(ahead::run(parts.clone()));
+    }
+    if automatic.is_on {
         parts.spawn(following::run(parts.clone()));
     }
     Ok(())
