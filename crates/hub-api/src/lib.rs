@@ -5,6 +5,7 @@
 
 pub mod activity;
 mod client;
+pub mod colleagues;
 mod enrolment;
 mod error;
 pub mod fate;

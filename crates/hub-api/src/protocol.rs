@@ -12,6 +12,7 @@ use rushes_wire::{Certificate, Message, Protocol};
 use serde::{Deserialize, Serialize};
 
 use crate::activity::OfficeActivity;
+use crate::colleagues::Colleagues;
 use crate::join::{Admission, Application};
 use crate::{
     HubError, MachineStatus, Milestone, Occupant, Pass, Reception, Report, Revocation, SignInCode,
@@ -113,6 +114,8 @@ pub enum Request {
     Activity {
         user: Option<String>,
     },
+    /// The machines of the asker's office that are on its projects.
+    Colleagues,
 }
 
 pub type Reply = Result<Response, HubError>;
@@ -133,6 +136,7 @@ pub enum Response {
     SignInCode(String),
     Pass(Option<Pass>),
     Activity(Vec<OfficeActivity>),
+    Colleagues(Colleagues),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -174,6 +178,9 @@ pub struct Roster {
     /// What a receipt must carry.
     #[serde(default)]
     pub receipt_epoch: u64,
+    /// For workstations: the digest that their [`Colleagues`] should have.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub colleagues: Option<u64>,
 }
 
 impl Roster {

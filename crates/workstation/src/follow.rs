@@ -243,6 +243,7 @@ impl Follower<'_> {
                     drive.handle_offline(now);
                     local.requests.lock().clear();
                 });
+                self.parts.colleagues.note_online(false);
             }
         }
     }
@@ -255,6 +256,7 @@ impl Follower<'_> {
             // Every path starts here, so the first program need not wait for this listing.
             let _ = drive.list(now, NodeId::ROOT, None, 1);
         });
+        self.parts.colleagues.note_online(true);
         self.has_followed = true;
         self.has_gap |= !resumed;
         self.parts.scopes.review_all();

@@ -6,6 +6,7 @@
 
 mod ask;
 mod checkpoints;
+mod colleagues;
 mod commands;
 pub mod control;
 mod desktop;
@@ -49,6 +50,7 @@ struct Parts {
     control_socket: PathBuf,
     local: local::Local,
     hub: rushes_hub_api::HubClient,
+    colleagues: colleagues::Colleagues,
     following: follow::Following,
     waiting: waiting::Waiting,
     swarm: rushes_swarm::Swarm,

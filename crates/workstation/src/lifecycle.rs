@@ -16,6 +16,7 @@ use rushes_reader::Readers;
 use tokio::sync::mpsc;
 use tokio::time::{sleep, timeout};
 
+use crate::colleagues::{self, Colleagues, Door};
 use crate::commands::ShownConflicts;
 use crate::follow::{self, Following};
 use crate::local::{Errand, Local};
@@ -66,7 +67,9 @@ impl Workstation {
         let hub = HubClient::for_node(enrolment, &identity);
         let feed = hub.follow(local.peek(|drive| drive.position()));
         let keyring = tokio::sync::watch::Sender::new(Keyring::of(&hub.roster().borrow()));
-        let (swarm, stores) = network::join_swarm(&config, identity.clone(), keyring.subscribe())?;
+        let door = Door::default();
+        let (swarm, stores) =
+            network::join_swarm(&config, identity.clone(), keyring.subscribe(), &door)?;
         let control_socket = data.join(control::SOCKET_NAME);
         let listener = control::server::bind(&control_socket)
             .with_context(|| format!("cannot listen on {}", control_socket.display()))?;
@@ -81,6 +84,7 @@ impl Workstation {
             data,
             control_socket,
             shown_conflicts: ShownConflicts::load(&local.journal)?,
+            colleagues: Colleagues::load(&local.journal, identity.clone())?,
             shown_versions: Default::default(),
             to_release: Default::default(),
             local,
@@ -102,6 +106,7 @@ impl Workstation {
         crate::revoked::start(&parts, enrolment).await;
         let (notices, notice_receiver) = mpsc::channel(desktop::MAX_WAITING_NOTICES);
         scopes::start(&parts)?;
+        colleagues::start(&parts, &door);
         parts.spawn(run_tasks(parts.clone(), tasks, notices));
         parts.spawn(follow::run(parts.clone(), feed));
         parts.spawn(neighbours::run(parts.clone(), small_read_receiver));

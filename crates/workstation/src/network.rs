@@ -16,6 +16,7 @@ use rushes_wire::Identity;
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 
+use crate::colleagues::Door;
 use crate::{Config, Parts};
 
 /// A name that takes longer is left for the next round, so that it holds up no revocation.
@@ -27,6 +28,7 @@ pub(crate) fn join_swarm(
     config: &Config,
     identity: Identity,
     keyring: watch::Receiver<Option<Keyring>>,
+    door: &Door,
 ) -> anyhow::Result<(Swarm, watch::Sender<Vec<String>>)> {
     let Enrolment { folder, member, secrets, listen, .. } = &config.enrolment;
     let cache = Cache::open_alone(&config.cache_folder, config.cache_bytes)?;
@@ -67,7 +69,7 @@ pub(crate) fn join_swarm(
         settings,
     };
     let tell_key = |server| gossip::serve(server, identity, move || keyring.borrow().clone());
-    let swarm = Swarm::start_beside(parts, tell_key)?;
+    let swarm = Swarm::start_beside(parts, |server| door.add_to(tell_key(server)))?;
     Ok((swarm, stores))
 }
 

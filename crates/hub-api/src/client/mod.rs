@@ -31,6 +31,7 @@ pub use self::paged::Paged;
 use self::requesting::Tokens;
 pub use self::undeleting::Undeleting;
 use crate::activity::OfficeActivity;
+use crate::colleagues::Colleagues;
 use crate::protocol::{Reply, Request, Response, unpack};
 use crate::{
     Enrolment, EnrolmentError, HubError, MachineStatus, Occupant, Pass, REPORT_INTERVAL, Report,
@@ -295,6 +296,14 @@ impl HubClient {
     pub async fn machines(&self) -> Result<Vec<MachineStatus>, HubError> {
         match self.request(Request::Machines, Priority::ReadAhead).await? {
             Response::Machines(machines) => Ok(machines),
+            _ => Err(HubError::wrong_reply()),
+        }
+    }
+
+    /// For workstations.
+    pub async fn colleagues(&self) -> Result<Colleagues, HubError> {
+        match self.request(Request::Colleagues, Priority::Waiting).await? {
+            Response::Colleagues(colleagues) => Ok(colleagues),
             _ => Err(HubError::wrong_reply()),
         }
     }

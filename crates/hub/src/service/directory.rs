@@ -10,6 +10,7 @@ use std::time::{Duration, Instant};
 use parking_lot::Mutex;
 use rushes_format::{MachineId, Role};
 use rushes_hub_api::activity::{MAX_UNMET_ORDERS, OfficeActivity, UnmetOrder};
+use rushes_hub_api::colleagues::Colleagues;
 use rushes_hub_api::gossip::Epoch;
 use rushes_hub_api::protocol::Leader;
 use rushes_hub_api::{
@@ -18,9 +19,10 @@ use rushes_hub_api::{
 };
 use rushes_ledger::{self as ledger, Event, Member, News};
 use rushes_wire::{Identity, Peer};
-use tokio::sync::watch;
+use tokio::sync::{Notify, watch};
 
 use super::activity::{Activity, Standing};
+use super::colleagues::ByOffice;
 use crate::replica::{Replica, Unavailable, View};
 
 /// Enough that some are still running when a machine starts with the hub out of reach.
@@ -35,11 +37,14 @@ pub(super) struct Directory {
     identity: Identity,
     state: Mutex<State>,
     beacon: watch::Sender<Beacon>,
+    /// A machine has joined or left, or a user has gained or lost a right.
+    pub rights_changed: Notify,
 }
 
 #[derive(Default)]
 struct State {
     members: BTreeMap<MachineId, Member>,
+    colleagues: ByOffice,
     attached: HashMap<MachineId, Attendance>,
     reports: HashMap<MachineId, (Instant, Report)>,
     activity: Activity,
@@ -89,7 +94,7 @@ impl Directory {
             offices: HashMap::new(),
         };
         let state = Mutex::new(State { gossip_seed, ..State::default() });
-        Self { identity, state, beacon: watch::Sender::new(beacon) }
+        Self { identity, state, beacon: watch::Sender::new(beacon), rights_changed: Notify::new() }
     }
 
     pub fn beacon(&self) -> watch::Receiver<Beacon> {
@@ -102,10 +107,22 @@ impl Directory {
 
     pub fn apply(&self, events: &[Event]) {
         for event in events {
-            if let News::Member(member) = &event.news {
-                self.record_member(member);
+            match &event.news {
+                News::Member(member) => self.record_member(member),
+                News::Rights(_) => self.rights_changed.notify_one(),
+                _ => {}
             }
         }
+    }
+
+    pub fn set_colleagues(&self, colleagues: ByOffice) {
+        let mut state = self.state.lock();
+        (state.colleagues, state.rosters_are_stale) = (colleagues, true);
+    }
+
+    pub fn colleagues_of(&self, asker: &Peer) -> Result<Colleagues, HubError> {
+        let office = self.state.lock().colleagues.get(&asker.office).cloned();
+        office.and_then(|it| it.shown_to(asker.id)).ok_or(ledger::Refusal::NotFound.into())
     }
 
     fn record_member(&self, member: &Member) {
@@ -116,6 +133,7 @@ impl Directory {
         }
         state.members.insert(member.id, member.clone());
         state.rosters_are_stale = true;
+        self.rights_changed.notify_one();
     }
 
     pub fn attach(&self, machine: MachineId) -> Presence<'_> {
@@ -285,6 +303,7 @@ impl State {
             revoked: revoked.iter().map(|member| member.id).collect(),
             gossip: None,
             receipt_epoch: self.receipt_epoch,
+            colleagues: None,
         };
         let number = revoked.iter().filter(|member| member.role == Role::Workstation).count();
         let known = self.gossip.filter(|it| it.number == number);
@@ -303,7 +322,9 @@ impl State {
             });
             let peers = members.into_iter().filter_map(contact).take(FIRST_PEERS).collect();
             let slot = beacon.offices.entry(office.into()).or_default();
-            replace_if_different(slot, Roster { peers, gossip: self.gossip, ..common.clone() });
+            let colleagues = self.colleagues.get(office).and_then(|it| it.issue.digest);
+            let roster = Roster { peers, gossip: self.gossip, colleagues, ..common.clone() };
+            replace_if_different(slot, roster);
         }
         replace_if_different(&mut beacon.common, common);
     }

@@ -7,6 +7,7 @@
 mod activity;
 mod archiving;
 mod chores;
+mod colleagues;
 mod copies;
 mod credentials;
 mod directory;
@@ -147,6 +148,7 @@ impl Service {
             self.relay_changes(),
             self.relay_early_news(),
             self.directory.keep_beacon_lit(&self.replica),
+            self.keep_colleagues_listed(),
             self.do_chores(identity.id()),
             self.keep_gauges(identity.id()),
             self.notice_archived(&identity)

@@ -95,6 +95,7 @@ impl Service {
             }
             Request::Redeem(code) => self.redeem(peer, code).map(Response::Pass),
             Request::Activity { user } => self.activity(actor(user)).await.map(Response::Activity),
+            Request::Colleagues => self.directory.colleagues_of(peer).map(Response::Colleagues),
             Request::Follow { .. } | Request::Steer { .. } => unreachable!("feeds take these"),
         };
         // Behind pulses, so that a long answer is not mistaken for silence.

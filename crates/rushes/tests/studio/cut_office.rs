@@ -2,6 +2,8 @@
 
 use std::fs;
 
+use serde_json::json;
+
 use crate::support::*;
 
 #[test]
@@ -31,4 +33,20 @@ fn a_desk_plays_what_only_its_neighbour_had_read() {
             libc::EIO
         );
     }
+}
+
+#[test]
+fn a_desk_that_was_off_learns_from_a_colleague_who_has_lost_access() {
+    let studio = Studio::with_offices(&[("soho", 3)]);
+    let [ann, bob, eve] = ["soho-1", "soho-2", "soho-3"].map(|it| studio.workstation(it));
+    ann.wait_for_status("colleagues", json!([bob.name, eve.name]));
+    studio.stop(&[&ann.name]).unwrap();
+    bob.wait_for_status("colleagues", json!([eve.name]));
+    studio.administer(&["admin", "user", &eve.user, "--all-projects", "off"]).unwrap();
+    bob.wait_for_status("colleagues", json!([]));
+
+    studio.kill(&["hub-1"]).unwrap();
+    studio.start(&[&ann.name]).unwrap();
+    ann.wait_for_status("office_machines", 3);
+    ann.wait_for_status("colleagues", json!([bob.name]));
 }

@@ -139,6 +139,7 @@ pub(super) async fn status(context: &Context<'_>) -> Status {
             .collect(),
         auto_warmed: parts.scopes.automatic.report(),
         folders_listed_ahead: parts.scopes.automatic.folders_listed_ahead(),
+        colleagues: crate::colleagues::names_in_reach(parts),
         working_set: office.as_ref().and_then(|office| office.working_set),
         uplink: office.as_ref().and_then(|office| office.uplink),
         pulling: office.map(|office| activity::pulls(context, &office)).unwrap_or_default(),

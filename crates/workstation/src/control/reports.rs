@@ -74,6 +74,9 @@ pub struct Status {
     /// Those that the office has lately read from, and that this machine keeps listed for a cut.
     #[serde(default)]
     pub folders_listed_ahead: u64,
+    /// The office's other machines that are up, and on one of this user's projects.
+    #[serde(default)]
+    pub colleagues: Vec<String>,
 }
 
 /// What the office has warmed by itself, in the folders that it still follows.

@@ -42,10 +42,11 @@ pub(crate) enum Table {
     Interests = 4,
     Relinks = 5,
     ReadProjects = 6,
+    Colleagues = 7,
 }
 
 impl Table {
-    pub(super) const ALL: [Self; 7] = [
+    pub(super) const ALL: [Self; 8] = [
         Self::Drive,
         Self::Pins,
         Self::Unarchived,
@@ -53,6 +54,7 @@ impl Table {
         Self::Interests,
         Self::Relinks,
         Self::ReadProjects,
+        Self::Colleagues,
     ];
 
     fn stored_key(self, key: &[u8]) -> Vec<u8> {

@@ -156,7 +156,7 @@ impl State {
         self.applied.subscribe()
     }
 
-    /// The events that take effect before the bucket has them: those of members, and of leases.
+    /// The events that take effect before the bucket has them: those of members, rights and leases.
     pub fn subscribe_early(&self) -> broadcast::Receiver<Arc<[Event]>> {
         self.early.subscribe()
     }
@@ -387,7 +387,11 @@ fn apply_batch(
 fn take_early(events: &mut Vec<Event>, kind: Kind) -> Arc<[Event]> {
     match kind {
         Kind::Renewal | Kind::Lease => std::mem::take(events).into(),
-        _ => events.iter().filter(|it| matches!(it.news, News::Member(_))).cloned().collect(),
+        _ => events
+            .iter()
+            .filter(|it| matches!(it.news, News::Member(_) | News::Rights(_)))
+            .cloned()
+            .collect(),
     }
 }
 

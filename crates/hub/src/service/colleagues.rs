@@ -1,0 +1,43 @@
+//! Each office's list of who may read or edit what, by which its desks go while the hub is away.
+//!
+//! The lists are made once for each change of rights, so a desk's request reads nothing from the disk.
+
+use std::collections::{BTreeMap, HashMap};
+use std::sync::Arc;
+use std::time::Duration;
+
+use rushes_format::Role;
+use rushes_hub_api::colleagues::{Colleague, Colleagues};
+use rushes_ledger as ledger;
+
+use super::Service;
+use crate::replica::View;
+
+/// While a whole office is being enrolled, the lists are made once in this time.
+const MIN_INTERVAL: Duration = Duration::from_millis(200);
+
+pub(super) type ByOffice = HashMap<String, Arc<Colleagues>>;
+
+impl Service {
+    pub(super) async fn keep_colleagues_listed(&self) {
+        loop {
+            self.directory.rights_changed.notified().await;
+            let Ok(lists) = self.read(&self.replica.applied_view(), by_office).await else {
+                return;
+            };
+            self.directory.set_colleagues(lists);
+            tokio::time::sleep(MIN_INTERVAL).await;
+        }
+    }
+}
+
+fn by_office(view: &View) -> ByOffice {
+    let mut offices = HashMap::<String, BTreeMap<_, _>>::new();
+    for member in ledger::members(view).into_iter().filter(|it| it.role == Role::Workstation) {
+        if let (Some(office), Ok(user)) = (member.office, ledger::rights(view, &member.id.into())) {
+            offices.entry(office).or_default().insert(member.id, Colleague::new(member.name, user));
+        }
+    }
+    let list = |desks| Arc::new(Colleagues::of_office(view.position().index, desks));
+    offices.into_iter().map(|(office, desks)| (office, list(desks))).collect()
+}

@@ -1,0 +1,63 @@
+//! The other desks of this office that share a project with this one, and what they say to each other
+//! while the hub is away.
+//!
+//! `list` keeps the hub's word on who they are, `greeting` decides when to speak to them, `links`
+//! calls them, and `protocol` answers. A crash loses at most the list's last change, which the hub or a
+//! colleague gives again.
+
+mod greeting;
+mod links;
+mod list;
+mod protocol;
+
+use std::sync::Arc;
+
+use rushes_hub_api::colleagues::Colleagues as List;
+use rushes_wire::Identity;
+use tokio::sync::watch;
+
+pub(crate) use self::protocol::Door;
+use crate::Parts;
+use crate::journal::Journal;
+
+pub(crate) struct Colleagues {
+    list: watch::Sender<Arc<List>>,
+    links: links::Links,
+    /// As the drive has it. `None` until the hub has first answered, or failed to.
+    is_online: watch::Sender<Option<bool>>,
+}
+
+impl Colleagues {
+    pub fn load(journal: &Journal, identity: Identity) -> anyhow::Result<Self> {
+        Ok(Self {
+            list: watch::Sender::new(list::load(journal)?.into()),
+            links: links::Links::new(identity),
+            is_online: watch::Sender::new(None),
+        })
+    }
+
+    /// Call it once the drive has been told.
+    pub fn note_online(&self, is_online: bool) {
+        self.is_online.send_if_modified(|old| old.replace(is_online) != Some(is_online));
+    }
+
+    fn list(&self) -> Arc<List> {
+        self.list.borrow().clone()
+    }
+}
+
+pub(crate) fn start(parts: &Arc<Parts>, door: &Door) {
+    door.open(parts);
+    parts.spawn(list::follow(parts.clone()));
+    parts.spawn(greeting::run(parts.clone()));
+    parts.spawn(links::close_idle(parts.clone()));
+}
+
+/// Their workstations' names, in order.
+pub(crate) fn names_in_reach(parts: &Parts) -> Vec<String> {
+    let list = parts.colleagues.list();
+    let desks = links::in_reach(parts).into_iter().filter_map(|id| list.desks.get(&id));
+    let mut names = Vec::from_iter(desks.map(|it| it.workstation.clone()));
+    names.sort_unstable();
+    names
+}

@@ -1,0 +1,82 @@
+//! What colleagues say to each other, and this desk's answers.
+
+use std::net::SocketAddr;
+use std::sync::{Arc, Weak};
+
+use bytes::Bytes;
+use rushes_format::{MachineId, Role};
+use rushes_hub_api::colleagues::{Colleagues as List, Issue};
+use rushes_wire::{Priority, Protocol, Server};
+use serde::{Deserialize, Serialize};
+use tokio::sync::watch;
+
+use super::{greeting, links};
+use crate::Parts;
+
+pub(super) struct ColleaguesProtocol;
+
+impl Protocol for ColleaguesProtocol {
+    const NAME: &'static str = "rushes-colleagues/1";
+    const MAX_PAYLOAD_BYTES: usize = 0;
+    const CALLERS: &'static [Role] = &[Role::Workstation];
+
+    /// With where the caller is reached, since gossip may not have said yet.
+    type Request = (SocketAddr, Request);
+    /// `None` for a machine that is no colleague.
+    type Response = Option<Response>;
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(super) enum Request {
+    Greeting(Issue),
+    List,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(super) enum Response {
+    Greeting(Issue),
+    List(List),
+}
+
+/// The port is bound before the workstation is whole. Until then, callers wait here.
+#[derive(Default)]
+pub(crate) struct Door(watch::Sender<Option<Weak<Parts>>>);
+
+impl Door {
+    pub fn add_to(&self, server: Server) -> Server {
+        let opening = self.0.subscribe();
+        server.serve::<ColleaguesProtocol, _>(move |caller, message, responder| {
+            let mut opening = opening.clone();
+            async move {
+                let open = opening.wait_for(Option::is_some).await;
+                let parts = open.ok().and_then(|it| it.as_ref()?.upgrade());
+                let (address, request) = message.head;
+                let response = parts.and_then(|it| answer(&it, caller.id, address, request));
+                responder.finish(response, Bytes::new(), Priority::Waiting);
+            }
+        })
+    }
+
+    pub(super) fn open(&self, parts: &Arc<Parts>) {
+        self.0.send_replace(Some(Arc::downgrade(parts)));
+    }
+}
+
+/// `caller` is as its certificate says. The server has turned it away if it is known to be revoked.
+fn answer(
+    parts: &Arc<Parts>,
+    caller: MachineId,
+    address: SocketAddr,
+    request: Request,
+) -> Option<Response> {
+    let list = parts.colleagues.list();
+    list.desks.get(&caller).filter(|_| caller != parts.member.id)?;
+    links::note_call(parts, caller, address);
+    match request {
+        Request::Greeting(theirs) => {
+            greeting::compare_lists(parts, caller, theirs);
+            Some(Response::Greeting(list.issue))
+        }
+        Request::List => list.shown_to(caller).map(Response::List),
+    }
+}
