@@ -8,7 +8,7 @@ mod last_users;
 pub(crate) mod listings;
 mod missing;
 mod outcomes;
-mod purged;
+pub(crate) mod purged;
 mod refused;
 mod revoked;
 mod second_look;

@@ -2,16 +2,27 @@
 //!
 //! A save stays in the queue, with its folders, until its author deletes or replaces it. The rest go.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use rushes_ledger::{Hold, Place, Refusal};
 
 use crate::state::queue::{Action, Op, Turn};
 use crate::{Drive, Now};
 
+/// How long a folder stays once it is empty, as `rm -r` fails if one goes before its `rmdir`.
+const EMPTIED_FOLDER_STAYS: Duration = Duration::from_secs(5);
+
+/// When each emptied folder is to go.
+pub(crate) type Emptied = BTreeMap<Turn, Duration>;
+
 impl Drive {
+    pub(crate) fn next_purged_timer(&self) -> Option<Duration> {
+        self.emptied_in_purged.values().min().copied()
+    }
+
     /// What waits in a folder that is held never reaches the hub, so it is judged here too.
-    pub(super) fn drop_needless_in_purged(&mut self, now: Now) {
+    pub(crate) fn drop_needless_in_purged(&mut self, now: Now) {
         let mut turns = BTreeSet::new();
         for turn in self.queue.held_by(|hold| *hold == Hold::Purged) {
             let op = &self.queue.ops[&turn];
@@ -20,9 +31,10 @@ impl Drive {
                 turns.extend(self.queue.index.under.all(&op.file));
             }
         }
+        let emptied = std::mem::take(&mut self.emptied_in_purged);
         loop {
             let count = turns.len();
-            turns.retain(|turn| !self.drop_if_needless(now, *turn));
+            turns.retain(|turn| !self.drop_if_needless(now, *turn, &emptied));
             if turns.len() == count {
                 return;
             }
@@ -39,10 +51,15 @@ impl Drive {
         }
     }
 
-    fn drop_if_needless(&mut self, now: Now, turn: Turn) -> bool {
+    fn drop_if_needless(&mut self, now: Now, turn: Turn, emptied: &Emptied) -> bool {
         let Some(op) = self.queue.ops.get(&turn).filter(|it| self.is_needless(turn, it)) else {
             return false;
         };
+        let due = emptied.get(&turn).copied().unwrap_or(now.steady + EMPTIED_FOLDER_STAYS);
+        if self.makes_shown_folder(op) && now.steady < due {
+            self.emptied_in_purged.insert(turn, due);
+            return false;
+        }
         if matches!(op.action, Action::Move { .. } | Action::MoveFolder { .. })
             && let Some(path) = op.places().last().map(|it| self.path_to(it))
         {
@@ -51,6 +68,12 @@ impl Drive {
         }
         self.drop_from_queue(now, turn);
         true
+    }
+
+    fn makes_shown_folder(&self, op: &Op) -> bool {
+        let deletes = |it| matches!(self.queue.ops[&it].action, Action::DeleteFolder { .. });
+        matches!(op.action, Action::MakeFolder { .. })
+            && !self.queue.index.under.all(&op.file).any(deletes)
     }
 
     fn is_needless(&self, turn: Turn, op: &Op) -> bool {

@@ -30,6 +30,7 @@ mod paths;
 mod proof;
 mod pruning;
 mod publishing;
+mod purged;
 mod racing;
 mod racing_names;
 mod refilling;

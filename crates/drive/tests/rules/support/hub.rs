@@ -36,6 +36,20 @@ fn applicant(id: MachineId, name: &str) -> Applicant {
     Applicant { id, name: name.into(), address: None, public_key }
 }
 
+fn invitation(first_machine: u64, uses_left: u32) -> Invitation {
+    Invitation {
+        id: InvitationId([first_machine as u8 - 1; 32]),
+        role: Role::Workstation,
+        office: Some("soho".into()),
+        user: None,
+        all_projects: true,
+        admin: false,
+        uses_left,
+        expires: Time(u64::MAX),
+        replace: None,
+    }
+}
+
 impl Hub {
     pub fn new() -> Self {
         let hub = Self::default();
@@ -45,17 +59,7 @@ impl Hub {
     }
 
     pub fn enrol(&self, machines: &[(u64, &str)]) {
-        let invitation = Invitation {
-            id: InvitationId([machines[0].0 as u8 - 1; 32]),
-            role: Role::Workstation,
-            office: Some("soho".into()),
-            user: None,
-            all_projects: true,
-            admin: false,
-            uses_left: machines.len() as u32,
-            expires: Time(u64::MAX),
-            replace: None,
-        };
+        let invitation = invitation(machines[0].0, machines.len() as u32);
         self.manage(Action::Invite(invitation.clone()));
         for &(id, name) in machines {
             let applicant = applicant(MachineId(id), name);
@@ -117,6 +121,32 @@ impl Hub {
 
     pub fn manage(&self, action: Action) {
         assert_eq!(self.run(Command::Manage { actor: HUB.into(), action }), Reply::Done);
+    }
+
+    /// Purges a deleted project at once.
+    pub fn purge(&self, project: FileId) {
+        const STORE: MachineId = MachineId(101);
+        let invitation = Invitation { role: Role::Store, office: None, ..invitation(STORE.0, 1) };
+        self.manage(Action::Invite(Invitation { all_projects: false, ..invitation.clone() }));
+        self.run(Command::Join { invitation: invitation.id, applicant: applicant(STORE, "store") });
+        self.manage(Action::Keep(Keeping::Purge { project, is_now: true }));
+        self.manage(Action::Keep(Keeping::AskForRound));
+        let Ok(Answer::Collection(_, epoch)) = self.query(STORE, Query::Collection) else {
+            panic!("the store is not told of rounds")
+        };
+        let round = RoundId { number: 1, nonce: 0 };
+        let end = RoundStep::End(RoundReport::default());
+        for step in [RoundStep::Open { after: 0, epoch }, RoundStep::Bar, end] {
+            let action = Action::Keep(Keeping::Collect { round, step });
+            assert_eq!(self.run(Command::Manage { actor: STORE.into(), action }), Reply::Done);
+            while let Some(chore) = self.next_chore() {
+                self.manage(Action::Keep(chore));
+            }
+        }
+    }
+
+    fn next_chore(&self) -> Option<Keeping> {
+        chores(&self.0.borrow().log.tables).into_iter().next()
     }
 
     pub fn position(&self) -> Position {
