@@ -12,6 +12,8 @@
 **Rejected.** Reading the maker from the first version would need the history on workstations, which check that right from the entry alone.
 Passing the refusals in the next page's address would let a link put any words there, so that page is the form's own answer.
 
-**Tests.** `x7_*` in `console::restoring`, and in the ledger's `keeping::orders`.
+`rushes restore` now says the same, from the same code (`hub-api/src/purge_change.rs`).
+
+**Tests.** `e37_*` in `purging::orders`, `x7_*` in `console::restoring`, and in the ledger's `keeping::orders`.
 
 **Left.** A project that an earlier release restored stays its restorer's. A second click on a form that cancelled a purge finds none, and does not mention it.

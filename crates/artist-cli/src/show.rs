@@ -237,13 +237,15 @@ pub fn restored(all: Vec<Restored>, asked: Option<i64>) -> Result<()> {
             "Nothing has changed since then, except for any renames and moves, which stay".into(),
         ]);
     }
-    say(all.into_iter().map(|Restored { path, version }| match version {
+    let purge = all.iter().find_map(|it| it.purge);
+    let lines = all.into_iter().map(|Restored { path, version, .. }| match version {
         Some(version) if let Some(asked @ ..0) = asked => {
             format!("Restored {path} from version {asked}, which is now version {version}")
         }
         Some(version) => format!("Restored {path} from version {version}"),
         None => format!("Moved {path} to the trash"),
-    }))
+    });
+    say(lines.chain(purge.map(|it| it.to_string())))
 }
 
 pub fn trash(all: Vec<Trashed>) -> Result<()> {

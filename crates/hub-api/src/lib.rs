@@ -15,6 +15,7 @@ mod milestone;
 mod occupant;
 pub mod pasteable;
 pub mod protocol;
+mod purge_change;
 mod report;
 mod revocation;
 mod sign_in;
@@ -30,6 +31,7 @@ pub use error::HubError;
 pub use milestone::Milestone;
 pub use occupant::{Occupant, Reception};
 pub use protocol::{BackupStatus, Contact, HubStatus, Roster, Step};
+pub use purge_change::PurgeChange;
 pub use report::{
     BucketSize, Carried, MAX_SILENCE, MachineStatus, REPORT_INTERVAL, Report, UplinkTotals,
 };

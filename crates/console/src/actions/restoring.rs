@@ -6,11 +6,11 @@ use axum::Form;
 use axum::extract::Path;
 use axum::response::{IntoResponse, Redirect, Response};
 use maud::{Markup, html};
-use rushes_hub_api::{HubError, Undeleting};
+use rushes_hub_api::{HubError, PurgeChange, Undeleting};
 use rushes_ledger::{
     Answer, Change, DrivePath, Entry, FileId, Located, OpId, Position, Purge, Query, Refusal,
 };
-use serde::{Deserialize, Serialize};
+use serde::Deserialize;
 
 use super::{drawn_once, malformed, submit};
 use crate::error::PageResult;
@@ -24,24 +24,8 @@ const MAX_FILES_RESTORED: usize = 200_000;
 const MAX_RENAMED_SHOWN: usize = 20;
 const MAX_REFUSALS_SHOWN: usize = 20;
 
-/// What a restore has done to its project's purge.
-#[derive(Clone, Copy, Serialize, Deserialize)]
-#[serde(rename_all = "lowercase")]
-pub enum PurgeChange {
-    Cancelled,
-    Suspended,
-}
-
-impl PurgeChange {
-    pub fn notice(self) -> Markup {
-        let text = match self {
-            Self::Cancelled => "The project was to be purged. That has been cancelled.",
-            Self::Suspended => {
-                "The project was to be purged. That is suspended until a studio admin orders it again."
-            }
-        };
-        html! { p.card.notice.warn role="status" { (text) } }
-    }
+pub fn purge_notice(change: PurgeChange) -> Markup {
+    html! { p.card.notice.warn role="status" { (change) } }
 }
 
 #[derive(Deserialize)]
@@ -81,7 +65,7 @@ pub async fn restore(
     let (located, mut inside) = (locate(&visitor, file).await?, Vec::new());
     let (path, project) =
         (located.path.clone(), Projects::default().of(&visitor, &located.entry).await?);
-    let was_ordered = purge_of(&visitor, project).await?.is_some();
+    let ordered = purge_of(&visitor, project).await?;
     if located.entry.is_folder() {
         inside = undeleting(&visitor).plan(located).await.map_err(with_advice)?;
         if inside.is_empty() && !is_repeat(&visitor, changes[0].0).await? {
@@ -107,16 +91,13 @@ pub async fn restore(
     if refused.len() == results.len() {
         return Err(refused[0].1.clone().into());
     }
-    let purge = match purge_of(&visitor, project).await? {
-        None => was_ordered.then_some(PurgeChange::Cancelled),
-        Some(it) => it.is_suspended().then_some(PurgeChange::Suspended),
-    };
+    let purge = PurgeChange::between(ordered.as_ref(), purge_of(&visitor, project).await?.as_ref());
     let restored = results[0].clone().ok().flatten().unwrap_or(file);
     let renamed = renamed(&visitor, restored, &inside).await?;
     if !refused.is_empty() {
         let content = html! {
             (partly(restored, &path, results.len(), &refused, renamed.len()))
-            @if let Some(purge) = purge { (purge.notice()) }
+            @if let Some(purge) = purge { (purge_notice(purge)) }
         };
         return Ok(frame(&visitor.session, None, Refresh::Still, content).into_response());
     }

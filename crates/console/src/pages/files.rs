@@ -38,7 +38,7 @@ pub struct Done {
     renamed: String,
     #[serde(default)]
     more: u64,
-    purge: Option<restoring::PurgeChange>,
+    purge: Option<rushes_hub_api::PurgeChange>,
     /// See [`kept_files`].
     kept: Option<u64>,
 }
@@ -118,7 +118,7 @@ pub async fn show(
         h1.name { bdi { (entry.name.to_string()) } }
         @if is_run_by_visitor && done.granted { p.card.notice.good role="status" { "Their access has been set." } (people::unrecorded(&visitor).await) }
         @if done.restored && deleted.is_none() { (restoring::report(&visitor, &entry, &done.renamed, done.more).await?) }
-        @if let Some(purge) = done.purge { (purge.notice()) }
+        @if let Some(purge) = done.purge { (restoring::purge_notice(purge)) }
         @if let Some(drawn) = done.kept { (kept_beside(&visitor, &entry, drawn).await) }
         @if let Some(reserved) = &reserved { (reservation(&visitor, entry.id, access, reserved)) }
         @if let Some(deletion) = &deleted {

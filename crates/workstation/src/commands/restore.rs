@@ -6,9 +6,10 @@ use std::time::Duration;
 use anyhow::{Context as _, bail, ensure};
 use futures::{StreamExt, stream};
 use jiff::{SignedDuration, Timestamp};
-use rushes_hub_api::Undeleting;
+use rushes_hub_api::{HubError, PurgeChange, Undeleting};
 use rushes_ledger::{
-    self as ledger, Change, FileId, Located, OpId, Query, Refusal, RestoreStep, Seen, Time, Verdict,
+    self as ledger, Answer, Change, FileId, Located, OpId, Purge, Query, Refusal, RestoreStep,
+    Seen, Time, Verdict,
 };
 
 use super::conflicts::open_under;
@@ -38,6 +39,37 @@ pub(super) async fn restore(
     settle_or_fail(context, &context.path).await?;
     // No sooner: a restore that is left waiting could undo saves that are made hours later.
     context.see_through();
+    let ordered = waiting_purges(context).await?;
+    let mut restored = put_back(context, point).await?;
+    for before in ordered {
+        let after = purge_of(context, before.project).await?;
+        if let Some(change) = PurgeChange::between(Some(&before), after.as_ref()) {
+            restored.iter_mut().for_each(|it| it.purge = Some(change));
+        }
+    }
+    Ok(restored)
+}
+
+/// Those of the deleted projects that have had the path's first name.
+async fn waiting_purges(context: &Context<'_>) -> anyhow::Result<Vec<Purge>> {
+    let Some(name) = context.path.0.first() else { return Ok(Vec::new()) };
+    let top = ledger::DrivePath(vec![name.clone()]);
+    let projects = ask::pages(context.parts, |_| Query::Occupants(top.clone())).await;
+    let mut purges = Vec::new();
+    for project in or_none_yet::<Located>(projects)?.iter().filter(|it| it.deleted.is_some()) {
+        purges.extend(purge_of(context, project.entry.id).await?);
+    }
+    Ok(purges)
+}
+
+async fn purge_of(context: &Context<'_>, project: FileId) -> Result<Option<Purge>, HubError> {
+    match ask::one(context.parts, Query::Purge(project)).await? {
+        Answer::Purge(purge) => Ok(purge),
+        _ => Err(HubError::wrong_reply()),
+    }
+}
+
+async fn put_back(context: &Context<'_>, point: RestorePoint) -> anyhow::Result<Vec<Restored>> {
     let steps = match point {
         RestorePoint::At(time) => plan(context, on_hubs_clock(context, time, false).await?).await?,
         RestorePoint::Ago(time) => plan(context, on_hubs_clock(context, time, true).await?).await?,
@@ -137,11 +169,11 @@ async fn check(
     (step, verdict): (RestoreStep, Verdict),
 ) -> anyhow::Result<Restored> {
     let Change::Restore { file, version, .. } = step.change else {
-        return Ok(Restored { path: context.absolute(&step.path), version: None });
+        return Ok(Restored { path: context.absolute(&step.path), version: None, purge: None });
     };
     let Located { path, deleted, .. } = located(context, verdict.file().unwrap_or(file)).await?;
     ensure!(deleted.is_none(), "{path} was restored, and has been deleted again");
-    Ok(Restored { path: context.absolute(&path), version: Some(version) })
+    Ok(Restored { path: context.absolute(&path), version: Some(version), purge: None })
 }
 
 /// Also returns how far this machine's clock is behind.

@@ -107,7 +107,7 @@ pub(super) async fn restore(context: &Context<'_>, snapshot: Snapshot) -> Result
     }
     let describe = |(path, result): (_, Result<_>)| {
         let version = super::of_file(result, &path, "restored")?;
-        Ok(Restored { path: context.absolute(&path), version })
+        Ok(Restored { path: context.absolute(&path), version, purge: None })
     };
     super::all_or_first_error(thaw.results.into_inner().into_iter().map(describe).collect())
 }

@@ -207,6 +207,9 @@ pub struct Restored {
     pub path: String,
     /// The version brought back; `None` if the file is newer than the time and went to the trash.
     pub version: Option<u64>,
+    /// What became of the purge that its project was waiting for.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub purge: Option<rushes_hub_api::PurgeChange>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -148,7 +148,8 @@ fn e37_restoring_one_file_suspends_a_purge_and_restoring_the_project_cancels_it(
         it.a.shell("rm -r film");
         it.a.sync();
         it.admin(&["purge", "film"]);
-        it.a.rushes(&["restore", path]);
+        let said = it.a.rushes(&["restore", path]);
+        assert!(said.contains(if is_listed { "is suspended" } else { "been cancelled" }), "{said}");
         let status = it.studio.administer(&["admin", "status"]).unwrap();
         assert_eq!(status.to_lowercase().contains("suspended"), is_listed, "{status}");
     }
