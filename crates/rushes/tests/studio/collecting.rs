@@ -179,6 +179,14 @@ fn g2_lan_first_saves_of_expired_bytes_commit_whole_while_rounds_run_in_two_stor
         assert!(round.wait().unwrap().success());
         it.admin(&["verify"]);
     }
+    // Only version 4 may have outlasted its round. It has the content of the last save, which
+    // its author holds if it renews while sending that.
+    let mut left = it.admin(&["collect", "--dry-run"]);
+    let held = left["held"].as_object_mut().unwrap().remove("soho-1").unwrap_or_default();
+    let count = |tally: &Value| tally["versions"].as_u64().unwrap_or(0);
+    assert!(count(&held) + count(&left["expiring"]) <= 1 && left["held"] == json!({}), "{left}");
+    it.pass(0, &[]);
+    it.admin(&["collect"]);
     // The hub may have forgotten the first rows by now.
     let history = it.b.history(PLATE);
     let oldest_kept = history.iter().find(|it| it["kind"] != "expired").unwrap();
