@@ -135,6 +135,8 @@ impl Judge {
         } else if draft.is_detached() || draft.live.is_spoilt {
             let is_news = draft.dirty && draft.live.written && !draft.live.is_spoilt;
             (Occasion::Unfinished, [whole.filter(|_| is_news && draft.has_history()), None, None])
+        } else if self.is_in_others_transaction(by) {
+            (occasion, [None; 3])
         } else if let Some(aside) = handle.aside {
             (Occasion::Send, [of_ground, Some((Part::Own, aside)), whole.filter(|_| !is_crossed)])
         } else if is_crossed
@@ -146,6 +148,15 @@ impl Judge {
             let wiped = of_ground.filter(|_| ground.is_some_and(|it| it.is_wiped));
             (occasion, [wiped, whole.filter(|_| draft.dirty || unsaved.kept.is_some()), None])
         }
+    }
+
+    /// With no journal, nothing can take half a transaction out of a database. So a connection that
+    /// has written nothing leaves the save to the one that has.
+    fn is_in_others_transaction(&self, by: HandleId) -> bool {
+        let (drafts, own) = (self.drafts(), &self.drafts().handles[&by]);
+        let draft = &drafts.all[&own.draft];
+        let has_changed = |it: &HandleId| drafts.handles[it].unsaved.change.is_some();
+        draft.may_hold_commits && !has_changed(&by) && draft.live.handles.iter().any(has_changed)
     }
 
     /// `authors` have made the mark `saved` of that draft.

@@ -72,3 +72,21 @@ fn u15_the_commit_of_a_connection_that_takes_no_lock_outlasts_a_crash() {
     assert_eq!(sql_on_copy(&b.path("p/db"), CHECK), "ok\nfirst,one");
     assert_no_conflicts(&[&a, &b]);
 }
+
+#[test]
+fn s17_a_connection_that_closes_saves_no_half_of_anothers_transaction_with_no_journal() {
+    let (_studio, a, _) = Studio::pair();
+    for mode in ["memory", "off"] {
+        let (file, settings) = (format!("p/{mode}"), format!("pragma journal_mode = {mode}"));
+        create(&a.path(&file), "delete");
+        let [mut idle, mut busy] = [(); 2].map(|()| Connection::open(&a.path(&file)));
+        assert_eq!(idle.run(&format!("{settings}; {}", insert("one", 1))), mode);
+        assert_eq!(busy.run(&format!("{settings}; {BEGIN_LARGE_UPDATE}")), mode);
+        idle.close();
+        assert_eq!(busy.run("update t set who = 'whole'; commit"), "");
+        a.sync();
+        let check = |it: &Value| sql_on_copy(it["file"].as_str().unwrap().as_ref(), CHECK);
+        let saved = Vec::from_iter(a.history(&file).iter().map(check));
+        assert_eq!(saved[saved.len() - 2..], ["ok\nfirst,one", "ok\nwhole"]);
+    }
+}
