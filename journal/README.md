@@ -139,3 +139,4 @@ Each page records one decision: the problem, the options with their numbers, wha
 - [Measurements](measurements.md)
 - [Measuring on pictures](measuring-pictures.md)
 - [What the fixes since 87b3e4c cost](cost-of-correctness.md)
+- [The rows of the queue and the ledger, by the version that added them](stored-rows.md)
