@@ -53,10 +53,10 @@ pub struct VerifiedBlock {
 }
 
 /// A block cut into its parts, with every length checked.
-struct Parts<'a> {
+pub(crate) struct Parts<'a> {
     kind: BlockKind,
     compression: Compression,
-    plain_len: usize,
+    pub plain_len: usize,
     children: Vec<Child>,
     header: &'a [u8],
     body: &'a [u8],
@@ -133,22 +133,38 @@ impl VerifiedBlock {
         kind: BlockKind,
         key: &BlockKey,
     ) -> Result<(Bytes, Vec<Child>), BlockError> {
-        let parts = self.parts()?;
-        if parts.kind != kind {
-            return Err(self.malformed("it is not the kind of block that its parent names"));
-        }
-        let Parts { header, body, tag, .. } = parts;
-        let decrypt = |out: &mut _| {
-            cipher(key).open_separate_gather(nonce(), Aad::from(header), body, tag, out)
-        };
-        let body =
-            buffers::filled(body.len(), decrypt).map_err(|_| BlockError::WrongKey(self.id))?;
-        let plain = compression::decompress(parts.compression, body, parts.plain_len)
-            .ok_or_else(|| self.malformed("its body does not decompress"))?;
-        if plain.len() != parts.plain_len {
-            return Err(self.malformed("its body is not the length that its header states"));
-        }
+        let parts = self.parts_as(kind)?;
+        let plain = buffers::filled(parts.plain_len, |plain| self.open_into(&parts, key, plain))?;
         Ok((plain, parts.children))
+    }
+
+    /// `plain` has the length that the header states. Every byte of it is written, unless this fails.
+    pub(crate) fn open_into(
+        &self,
+        &Parts { compression, header, body, tag, .. }: &Parts,
+        key: &BlockKey,
+        plain: &mut [u8],
+    ) -> Result<(), BlockError> {
+        let decrypt = |out: &mut _| {
+            let done = cipher(key).open_separate_gather(nonce(), Aad::from(header), body, tag, out);
+            done.map_err(|_| BlockError::WrongKey(self.id))
+        };
+        if compression == Compression::None && body.len() == plain.len() {
+            return decrypt(plain);
+        }
+        buffers::with_scratch(body.len(), |body| {
+            decrypt(body)?;
+            match compression::decompress(compression, body, plain) {
+                Some(length) if length == plain.len() => Ok(()),
+                Some(_) => Err(self.malformed("its body is not the length that its header states")),
+                None => Err(self.malformed("its body does not decompress")),
+            }
+        })
+    }
+
+    pub(crate) fn parts_as(&self, kind: BlockKind) -> Result<Parts<'_>, BlockError> {
+        let parts = Some(self.parts()?).filter(|parts| parts.kind == kind);
+        parts.ok_or_else(|| self.malformed("it is not the kind of block that its parent names"))
     }
 
     pub(crate) fn malformed(&self, problem: &'static str) -> BlockError {

@@ -1,7 +1,7 @@
 //! Memory for opening blocks into. Fresh memory must first be zeroed, which is a pass over every byte,
 //! so threads that open a stream share what its last few blocks have left.
 
-use std::cell::OnceCell;
+use std::cell::{OnceCell, RefCell};
 use std::collections::VecDeque;
 use std::sync::{Arc, Weak};
 
@@ -16,7 +16,11 @@ const STEP_BYTES: usize = 64 << 10;
 /// The latest last, which is the likeliest to be in a processor's cache.
 type Spare = Mutex<VecDeque<Vec<u8>>>;
 
-thread_local!(static SPARE: OnceCell<Arc<Spare>> = const { OnceCell::new() });
+thread_local! {
+    static SPARE: OnceCell<Arc<Spare>> = const { OnceCell::new() };
+    /// It never leaves its thread, so it stays in that core's cache.
+    static SCRATCH: RefCell<Vec<u8>> = const { RefCell::new(Vec::new()) };
+}
 
 struct Lent(Vec<u8>, Weak<Spare>);
 
@@ -27,6 +31,19 @@ pub fn reuse_buffers_on_this_thread() {
     SPARE.with(|own| {
         *shared = Arc::downgrade(own.get_or_init(|| shared.upgrade().unwrap_or_default()))
     });
+}
+
+/// Memory that is needed only while a block is being opened. It may hold another block's bytes.
+pub(crate) fn with_scratch<T>(length: usize, work: impl FnOnce(&mut [u8]) -> T) -> T {
+    if SPARE.with(|own| own.get().is_none()) {
+        return work(&mut vec![0; length]);
+    }
+    SCRATCH.with_borrow_mut(|scratch| {
+        if scratch.len() < length {
+            *scratch = vec![0; length.next_multiple_of(STEP_BYTES)];
+        }
+        work(&mut scratch[..length])
+    })
 }
 
 /// `fill` must write every byte or fail, because it may be given another block's.

@@ -4,7 +4,6 @@
 use std::borrow::Cow;
 use std::cell::RefCell;
 
-use bytes::Bytes;
 use rushes_picture::{Codes, Hint};
 use zstd::bulk::{Compressor, Decompressor};
 
@@ -87,20 +86,17 @@ pub(crate) fn zstandard(plain: &[u8]) -> Option<Vec<u8>> {
     COMPRESSOR.with_borrow_mut(|compressor| compressor.compress(plain)).ok()
 }
 
-/// Never produces more than `plain_len` from a compressed body, whatever the body claims.
-pub(crate) fn decompress(compression: Compression, body: Bytes, plain_len: usize) -> Option<Bytes> {
+/// Returns the length of what the body holds. `plain` has all of that, if it is the same length.
+pub(crate) fn decompress(compression: Compression, body: &[u8], plain: &mut [u8]) -> Option<usize> {
     match compression {
-        Compression::None => Some(body),
+        Compression::None => {
+            plain.iter_mut().zip(body).for_each(|(plain, byte)| *plain = *byte);
+            Some(body.len())
+        }
         Compression::Zstandard => {
-            let mut plain = Vec::with_capacity(plain_len);
-            DECOMPRESSOR
-                .with_borrow_mut(|context| context.decompress_to_buffer(&body, &mut plain))
-                .ok()?;
-            Some(plain.into())
+            DECOMPRESSOR.with_borrow_mut(|context| context.decompress_to_buffer(body, plain)).ok()
         }
-        Compression::Picture => {
-            crate::buffers::filled(plain_len, |plain| rushes_picture::decode(&body, plain)).ok()
-        }
+        Compression::Picture => rushes_picture::decode(body, plain).ok().map(|()| plain.len()),
     }
 }
 
@@ -117,7 +113,8 @@ mod tests {
         let read = &mut |at, length| Some(DPX.get(at as usize..)?.get(..length)?.to_vec());
         let Recognised::Picture(picture) = recognise(read) else { panic!("it is a DPX") };
         let (compression, body) = compress_if_it_pays(file, &picture.hint(0, file));
-        assert!(decompress(compression, body.into_owned().into(), file.len()).unwrap() == file);
+        let mut plain = vec![0; file.len()];
+        assert!(decompress(compression, &body, &mut plain) == Some(file.len()) && plain == file);
         compression
     }
 

@@ -95,14 +95,24 @@ impl IndexEntry {
 
     /// Opens the data block that this entry names, and checks that it is as long as promised.
     pub fn open_data(&self, block: &VerifiedBlock) -> Result<Bytes, BlockError> {
+        let length = self.length.min(MAX_PLAIN_BYTES as u64) as usize;
+        crate::buffers::filled(length, |plain| self.open_data_into(block, plain))
+    }
+
+    /// As [`Self::open_data`], into memory of this entry's length. After an error that holds anything.
+    pub fn open_data_into(
+        &self,
+        block: &VerifiedBlock,
+        plain: &mut [u8],
+    ) -> Result<(), BlockError> {
         let Target::Data { key, .. } = self.target else {
             return Err(block.malformed("its parent does not name it as data"));
         };
-        let data = block.open_data(&key)?;
-        if data.len() as u64 != self.length {
+        let parts = block.parts_as(BlockKind::Data)?;
+        if parts.plain_len as u64 != self.length || parts.plain_len != plain.len() {
             return Err(block.malformed("it is not the length that its parent states"));
         }
-        Ok(data)
+        block.open_into(&parts, &key, plain)
     }
 
     /// Opens the index block that this entry names, and checks that it is the subtree promised.
@@ -165,7 +175,8 @@ impl Index {
         range: &Range<u64>,
     ) -> impl Iterator<Item = (u64, IndexEntry)> {
         let located = self.located().map(move |(offset, entry)| (base + offset, *entry));
-        located.filter(|(at, entry)| *at < range.end && range.start < at + entry.length)
+        let begun = located.take_while(|(at, _)| *at < range.end);
+        begun.filter(|(at, entry)| range.start < at + entry.length)
     }
 
     pub(crate) fn height(&self) -> u8 {

@@ -11,7 +11,7 @@ use rushes_format::FileRef;
 /// Opened just ahead of programs: enough blocks to keep several cores busy.
 pub const OPENED: Lead = Lead { seconds: 0.015, min_bytes: 8 << 20, max_bytes: 32 << 20 };
 /// Held in memory as it came. What is further ahead waits in the disk cache.
-pub const IN_MEMORY: Lead = Lead { seconds: 0.125, min_bytes: 40 << 20, max_bytes: 208 << 20 };
+pub const IN_MEMORY: Lead = Lead { seconds: 0.16, min_bytes: 40 << 20, max_bytes: 272 << 20 };
 
 const START_TIME: Duration = Duration::from_secs(2);
 const MAX_STARTS: usize = 1024;

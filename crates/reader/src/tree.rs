@@ -68,21 +68,32 @@ pub fn parts(
     mut lookup: impl FnMut(&IndexRef) -> Option<Arc<Index>>,
 ) -> Vec<(u64, Part)> {
     let mut found = Vec::new();
-    let mut pending = vec![(0, Part::Unread(IndexRef::Root(file)))];
-    while let Some((base, part)) = pending.pop() {
-        let Some(index) = part.unread().and_then(|reference| lookup(&reference)) else {
-            found.push((base, part));
-            continue;
-        };
-        if range.start < index.head.len() as u64 {
-            found.push((base, Part::Head(index.head.clone())));
-        }
-        let first_child = pending.len();
-        for (offset, entry) in index.overlapping(base, range) {
-            let part = IndexRef::subtree(&entry).map_or(Part::Entry(entry), Part::Unread);
-            pending.push((offset, index.inline_bytes(&entry).map_or(part, Part::Head)));
-        }
-        pending[first_child..].reverse();
-    }
+    let mut keep = |offset, part| found.push((offset, part));
+    walk(IndexRef::Root(file), 0, range, &mut |reference, _| lookup(reference), &mut keep);
     found
+}
+
+/// As [`parts`], for the index that starts at `base`, and with no list. `lookup` is told where each
+/// index starts.
+pub fn walk(
+    reference: IndexRef,
+    base: u64,
+    range: &Range<u64>,
+    lookup: &mut impl FnMut(&IndexRef, u64) -> Option<Arc<Index>>,
+    visit: &mut impl FnMut(u64, Part),
+) {
+    let Some(index) = lookup(&reference, base) else {
+        return visit(base, Part::Unread(reference));
+    };
+    if range.start < index.head.len() as u64 {
+        visit(base, Part::Head(index.head.clone()));
+    }
+    for (offset, entry) in index.overlapping(base, range) {
+        match IndexRef::subtree(&entry) {
+            Some(subtree) => walk(subtree, offset, range, lookup, visit),
+            None => {
+                visit(offset, index.inline_bytes(&entry).map_or(Part::Entry(entry), Part::Head))
+            }
+        }
+    }
 }

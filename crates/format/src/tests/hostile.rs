@@ -53,10 +53,8 @@ fn an_oversized_block_and_a_later_version_are_refused() {
 #[test]
 fn decompression_stops_at_the_stated_length() {
     let bomb = zstd::bulk::compress(&vec![0; 64 << 20], 1).unwrap();
-    assert_eq!(
-        compression::decompress(compression::Compression::Zstandard, bomb.into(), MAX_PLAIN_BYTES),
-        None
-    );
+    let plain = &mut vec![0; MAX_PLAIN_BYTES];
+    assert_eq!(compression::decompress(compression::Compression::Zstandard, &bomb, plain), None);
 }
 
 #[test]

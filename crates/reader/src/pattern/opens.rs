@@ -62,7 +62,12 @@ impl Opens {
     pub fn predict(&self, step: i64) -> impl Iterator<Item = u64> {
         let lately = latest(&self.numbers, STRAGGLING_OPENS.min(self.series_length.max(1))).iter();
         let hindmost = if step > 0 { lately.min() } else { lately.max() };
-        std::iter::successors(hindmost.copied(), move |n| n.checked_add_signed(step))
+        hindmost.into_iter().flat_map(move |number| self.starting_at(*number, step))
+    }
+
+    /// `number` and those that follow it, but for any that has been opened.
+    pub fn starting_at(&self, number: u64, step: i64) -> impl Iterator<Item = u64> {
+        std::iter::successors(Some(number), move |n| n.checked_add_signed(step))
             .filter(|number| !self.numbers.contains(number))
     }
 }

@@ -18,10 +18,12 @@ const UPLINK_BYTES_PER_S: f64 = 125e6;
 const START_ROUND_TRIPS: f64 = 6.0;
 /// How long one takes that has just lost packets, during which the rest of the link must stay full.
 const COLD_ROUND_TRIPS: f64 = 32.0;
-/// A block takes a round trip, the uplink's queue and its way through the room. On a fast link, more
-/// than twice that would not fit in memory, and each block would be read back from the disk.
+/// A block takes a round trip, the uplink's queue and its way through the room, and the reader and the
+/// link each stall now and then. On a fast link, more than this would not fit in memory, and each block
+/// would be read back from the disk.
 const FAST_ROUND_TRIPS: u32 = 2;
-const FAST_SLACK: Duration = Duration::from_millis(40);
+const FAST_SLACK: Duration = Duration::from_millis(100);
+const MAX_FAST_BYTES: f64 = (240 << 20) as f64;
 /// A stream that pauses for one part in so many of its time can afford that, and rides out an outage
 /// on what is there. It is judged by its whole life, as a player that is catching up does not pause.
 const TIME_PER_PAUSED: u32 = 8;
@@ -256,7 +258,7 @@ impl Pace {
             let deep =
                 rate.max(UPLINK_BYTES_PER_S) * at.round_trip.as_secs_f64() * COLD_ROUND_TRIPS;
             let time = FAST_ROUND_TRIPS * at.round_trip + FAST_SLACK;
-            let fast = self.bytes_per_s() * time.as_secs_f64();
+            let fast = MAX_FAST_BYTES.min(self.bytes_per_s() * time.as_secs_f64());
             link_bytes = fast.max(WARM_WINDOW.min_bytes as f64 + deep);
         }
         let lead = (self.rested / PLAYED_PER_LEAD).min(MAX_LEAD);
