@@ -30,6 +30,8 @@ pub struct Step {
     pub base: Option<OpId>,
     /// The last version at that path, if it gives a file the path of one in another folder.
     pub succeeded: Option<Bytes>,
+    /// Likewise, for a save at a path that another folder had.
+    pub replaced: Option<Bytes>,
     /// What it saves.
     pub content: Option<Bytes>,
     pub notices: Vec<Notice>,
@@ -250,14 +252,17 @@ impl Names {
             Change::Put(put) => Some(put),
             _ => None,
         };
+        let last_in = |folder: FileId, at: &Place| {
+            let versions = self.versions.get(&(folder, at.name.key()));
+            versions.filter(|_| folder != at.folder)?.last().cloned()
+        };
         let succeeded = match &operation.change {
-            Change::Succeed { at, replaced, .. } if *replaced != at.folder => {
-                self.versions.get(&(*replaced, at.name.key())).and_then(|it| it.last().cloned())
-            }
+            Change::Succeed { at, replaced, .. } => last_in(*replaced, at),
             _ => None,
         };
         Step {
             succeeded,
+            replaced: put.and_then(|it| last_in(it.replaced?, &it.at)),
             machine,
             op: operation.id,
             time: applied.time,

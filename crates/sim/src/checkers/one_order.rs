@@ -159,8 +159,13 @@ fn check_turn(record: &Record, step: &Step, turn: &Turn) -> Result<(), String> {
                     .removals
                     .iter()
                     .any(|it| it.machine == step.machine && it.to.as_ref() == Some(&turn.name));
+            // A conflict shows what its save has missed in the folder that had the path. It is that
+            // save which must have been free to take the name.
+            let is_missed = step.conflict.is_some() && step.replaced.as_ref() == Some(&new.bytes);
+            let placed = step.content.as_ref().filter(|_| is_missed).unwrap_or(&new.bytes);
+            let writings = step.writings(record, placed, turn);
             require!(
-                is_carried || writings(new).iter().any(|it| may_refill(record, it, step, turn)),
+                is_carried || writings.iter().any(|it| may_refill(record, it, step, turn)),
                 "{:?} silently took the place of {:?}",
                 new.bytes,
                 turn.last.first()

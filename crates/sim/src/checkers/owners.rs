@@ -62,6 +62,8 @@ impl Work {
 #[derive(Clone, Default)]
 pub struct Owners {
     work: BTreeMap<u32, Work>,
+    /// Who last renamed each empty version, and to where. It has no mark to say so.
+    empty_movers: BTreeMap<(MachineId, OpId, NameKey), Person>,
     /// Who asked for each resolve and restore.
     choosers: BTreeMap<OpId, Person>,
     /// Who has been told of each open conflict, and so that its sides may be dropped.
@@ -109,6 +111,10 @@ impl Owners {
             self.note_taken(by, marks);
             self.update(marks, |it| it.backups.extend(it.loaders.get(&by).map(|_| to.clone())));
         }
+    }
+
+    pub fn note_empty_rename(&mut self, by: Person, version: OpId, to: NameKey) {
+        self.empty_movers.insert((by.machine, version, to), by);
     }
 
     pub fn note_kept(&mut self, by: Person, marks: &[u32]) {
@@ -204,6 +210,11 @@ impl Owners {
     fn takers(&self, step: &Step, lost: u32) -> Vec<Person> {
         if step.choice.is_some() {
             return Vec::from_iter(self.choosers.get(&step.op).copied());
+        }
+        let moved = step.taken.zip(step.saved_at.clone());
+        if let Some(by) = moved.and_then(|(it, to)| self.empty_movers.get(&(step.machine, it, to)))
+        {
+            return vec![*by];
         }
         let is_here = |it: &Person| it.machine == step.machine;
         let Some(new) = step.content.iter().flatten().last().map(|it| &self.work[it]) else {

@@ -48,8 +48,11 @@ impl Process {
     }
 
     pub(super) fn guard_save(&self, drive: &Drive, at: &Location, marks: &Bytes) {
-        if !marks.is_empty() && !at.looks_temporary() {
-            self.tell_guard(drive, at, |guard, by, at| guard.note_saved(by, at, marks, true));
+        if !marks.is_empty() {
+            self.tell_guard(drive, at, |guard, by, spot| match at.looks_temporary() {
+                true => guard.note_scratch_saved(by, spot),
+                false => guard.note_saved(by, spot, marks, true),
+            });
         }
     }
 
