@@ -118,7 +118,9 @@ impl<T: TablesMut> Step<'_, T> {
             Change::Release { reservation } => Ok(self.release(op.caller, *reservation)),
             Change::Lock { file, mode, base } => Ok(self.lock(op.caller, *file, *mode, *base)?),
             Change::Unlock { file } => Ok(self.unlock(op.caller, *file)),
-            Change::Recall(_) => Err(invalid("the change is of a later edition").into()),
+            Change::Recall(_) | Change::ReportLoss => {
+                Err(invalid("the change is of a later edition").into())
+            }
             Change::RenewLocks { files } => Ok(self.renew_locks(op.caller, files)?),
         }
     }

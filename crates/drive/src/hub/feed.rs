@@ -28,6 +28,7 @@ impl Drive {
         }
         self.salvage.is_forgotten = false;
         self.doubt_empty_names();
+        self.report_loss(now);
         self.ask_for_cut_off_folders();
         self.resume_search();
         self.renew_locks(now);

@@ -83,8 +83,11 @@ impl Listings {
         self.failed.remove(&folder);
     }
 
+    /// No answer will come, so a search that waits for one begins again.
     pub(super) fn forget(&mut self, folder: FileId) {
-        self.asked.remove(&folder);
+        if self.asked.remove(&folder).is_some() && self.search.awaits(folder) {
+            self.search_again_at = Some(Duration::ZERO);
+        }
     }
 }
 
@@ -373,7 +376,8 @@ impl Drive {
     pub(super) fn abandon_listings(&mut self) {
         self.listings.failed.clear();
         self.walks = Default::default();
-        for folder in std::mem::take(&mut self.listings.asked).into_keys() {
+        for folder in Vec::from_iter(self.listings.asked.keys().copied()) {
+            self.listings.forget(folder);
             if let Some(listing) = self.mirror.listings.edit_volatile(&folder) {
                 listing.freshness = Freshness::Stale;
             }

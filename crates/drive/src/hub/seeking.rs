@@ -42,6 +42,12 @@ pub(super) struct Search {
     has_gap: bool,
 }
 
+impl Search {
+    pub fn awaits(&self, folder: FileId) -> bool {
+        self.asked.contains(&folder)
+    }
+}
+
 impl Drive {
     /// The folder has just lost its entry.
     pub(super) fn seek(&mut self, folder: FileId) {
@@ -262,7 +268,7 @@ impl Drive {
 
     /// The listing of `folder` has ended.
     pub(super) fn note_searched(&mut self, now: Now, folder: FileId, is_answered: bool) {
-        if !is_answered && self.listings.search.asked.contains(&folder) {
+        if !is_answered && self.listings.search.awaits(folder) {
             self.note_gap(now);
         }
         self.continue_search();

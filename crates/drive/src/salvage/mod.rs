@@ -26,11 +26,13 @@ use folders::LostFolders;
 use remembered::Recent;
 use rushes_format::MachineId;
 use rushes_ledger::limits::{MAX_FORMER_IDS, MAX_LISTED_IDS};
-use rushes_ledger::{Base, DrivePath, FileId, InRun, Notice, OpId, Place, Position, Query, Time};
+use rushes_ledger::{
+    Base, Change, DrivePath, FileId, InRun, Notice, NoticeKind, OpId, Place, Position, Query, Time,
+};
 use rushes_rows::Table;
 use serde::{Deserialize, Serialize};
 
-use crate::state::queue::Turn;
+use crate::state::queue::{Action, Turn};
 use crate::{Drive, Now, Row, StoredRows};
 
 pub(crate) struct Salvage {
@@ -72,6 +74,9 @@ pub(crate) struct Past {
     /// The hub's setback, when the bucket was last seen to have every remembered save.
     #[serde(default)]
     pub checked_setback: u64,
+    /// It has told its user of a loss, and has yet to hear that the hub has told everyone.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub owes_report: bool,
 }
 
 impl Salvage {
@@ -144,7 +149,8 @@ impl Salvage {
     pub fn is_new_notice(&mut self, notice: &Notice) -> bool {
         let past = self.edit();
         past.last_notice = past.last_notice.max(notice.time);
-        notice.time > past.last_lost_notice || notice.number > past.last_lost_number
+        (notice.time > past.last_lost_notice || notice.number > past.last_lost_number)
+            && !(notice.kind == NoticeKind::HistoryLost && std::mem::take(&mut past.owes_report))
     }
 }
 
@@ -175,21 +181,33 @@ impl Drive {
         (past.is_in_doubt, past.last_lost_notice) = (true, past.last_notice);
         past.last_lost_number = past.last_lost_number.max(last_number);
         (past.may_show_lost, past.checked_setback) = (true, setbacks::UNCHECKED);
+        past.owes_report = true;
         self.doubt_empty_names();
-        let text = "has gone back in time: the hub has lost part of its history. Each workstation \
-                    puts its lost saves beside their files, as `name (recovered, …)`; tell an \
-                    administrator";
-        self.tell(now, DrivePath::default(), text);
+        self.doubt_projects();
+        self.tell(now, DrivePath::default(), NoticeKind::HistoryLost.to_string());
+    }
+
+    /// For the sake of the workstations that were off, and so have seen nothing that is gone.
+    pub(crate) fn report_loss(&mut self, now: Now) {
+        if self.salvage.past().owes_report {
+            let nobody = self.new_file_id();
+            let report = self.new_op(now, nobody, Action::Request(Change::ReportLoss));
+            self.queue.push(report);
+        }
+    }
+
+    fn may_show_lost(&self) -> bool {
+        self.salvage.past().may_show_lost
+            && self.mirror.listings.get(&FileId::ROOT).is_none_or(|it| it.is_sought)
     }
 
     /// A lost rename or deletion brings a file back to its name. A new file there has that file's
     /// last version as its base, and would replace it. Offline, such a name goes on looking empty.
     pub(crate) fn doubt_empty_names(&mut self) {
-        if !self.salvage.past().may_show_lost {
-            return;
-        }
-        if self.mirror.listings.get(&FileId::ROOT).is_some_and(|it| !it.is_sought) {
-            self.salvage.edit().may_show_lost = false;
+        if !self.may_show_lost() {
+            if self.salvage.past().may_show_lost {
+                self.salvage.edit().may_show_lost = false;
+            }
             return;
         }
         let is_refill = |base: Base| base != Base::Nothing && !base.may_follow();

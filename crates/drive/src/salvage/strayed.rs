@@ -1,7 +1,8 @@
-//! Keeps a recovered save in the project that it was saved in.
+//! Keeps a save in the project that it was made in.
 //!
 //! A loss of history can undo a folder's move between projects. What was saved there afterwards was
 //! never for the first project's people to read, so it returns to a new folder at the path that it had.
+//! Work that was queued or open names its project, and the hub refuses it in any other.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -22,6 +23,29 @@ impl Drive {
 
     pub fn handle_strayed(&mut self, folders: Vec<(FileId, FileId)>) {
         self.salvage.strayed.extend(folders);
+    }
+
+    /// The project that a folder shows in, while that may be the doing of a lost move.
+    pub(crate) fn doubted_project(&self, folder: FileId) -> Option<FileId> {
+        match self.may_show_lost().then(|| self.lineage(folder))?[..] {
+            [.., project, FileId::ROOT] => Some(project),
+            _ => None,
+        }
+    }
+
+    /// Call it before the view goes back.
+    pub(super) fn doubt_projects(&mut self) {
+        for turn in Vec::from_iter(self.queue.ops.keys().copied()) {
+            let op = &self.queue.ops[&turn];
+            let shown = op.places().last().and_then(|it| self.doubted_project(it.folder));
+            if let Some(project) = shown.filter(|it| op.ancestors.contains(it)) {
+                self.queue.rewrite(turn, |op| _ = op.project.get_or_insert(project));
+            }
+        }
+        for id in Vec::from_iter(self.drafts.all.keys().copied()) {
+            let shown = self.doubted_project(self.drafts.all[&id].place.folder);
+            self.drafts.relink(id, |draft| draft.project = draft.project.or(shown));
+        }
     }
 
     /// From the project down, each with that project.

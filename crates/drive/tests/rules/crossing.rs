@@ -202,3 +202,42 @@ fn a31_nor_do_files_in_new_folders_or_moved_files_reach_the_other_project() {
     assert_eq!(a.status().queued, 0);
     assert!(has_anywhere(&hub, "script") || a.drive.saves_kept_here().len() == 1);
 }
+
+#[test]
+fn a31_nor_does_a_file_that_was_open_or_one_whose_folder_had_been_in_the_project_before() {
+    for case in 0..8 {
+        let [was_there_before, is_open, is_restarted] = [1, 2, 4].map(|bit| case & bit != 0);
+        let ((hub, mut a, mut b), editor) = (studio(), process());
+        for (from, to) in [("p/shots", "closed/shots"), ("closed/shots", "p/shots")] {
+            was_there_before.then(|| b.rename(&process(), from, to).unwrap());
+            sync(&mut b, &mut a);
+        }
+        let backup = hub.back_up();
+        b.rename(&process(), "p/shots", "closed/shots").unwrap();
+        sync(&mut b, &mut a);
+        a.names("closed/shots");
+        a.disconnect();
+        let opened = a.open_empty(&editor, "closed/shots/script").unwrap();
+        a.put(&opened, "secret");
+        (!is_open).then(|| a.close(&editor, &opened));
+        a.stall_uploads_from = 1;
+        lose(&hub, &backup, [&mut a, &mut b]);
+        sync(&mut a, &mut b);
+        assert!(a.stat("p/shots").is_ok());
+        a.stall_uploads_from = u64::MAX;
+        if is_restarted {
+            a.restart();
+        } else if is_open {
+            a.fsync(&opened);
+            a.sync();
+            a.put(&opened, "more secrets");
+            a.close(&editor, &opened);
+        }
+        (0..4).for_each(|_| sync(&mut a, &mut b));
+        assert!(!has_anywhere(&hub, "script"), "{case}");
+        assert!(a.was_told("no longer in the project that this was meant for"), "{case}");
+        a.write(&editor, "p/shots/notes", "for everyone");
+        a.sync();
+        assert_eq!(hub.history("p/shots/notes"), ["for everyone"]);
+    }
+}

@@ -143,3 +143,18 @@ fn x1_what_was_added_at_the_end_before_the_refusal_is_no_version() {
     assert_eq!(hub.history("p/f"), ["v1", "bob", "unfinished:bob+index"]);
     assert_eq!(a.peek("p/f"), "bob");
 }
+
+#[test]
+fn x1_a_mixture_that_a_mapping_has_made_is_a_side_and_is_called_one() {
+    for has_reloaded in [false, true] {
+        let editor = process();
+        let (hub, mut a, _b) = behind_at("p/f", &editor);
+        has_reloaded.then(|| a.read(&editor, "p/f"));
+        let opened = open(&mut a, &editor);
+        a.drive.admit_stores(a.now(), opened.handle);
+        a.put(&opened, "bob+stores");
+        a.close(&editor, &opened);
+        a.sync();
+        assert_eq!([hub.conflicts().is_empty(), !a.was_told("is a mixture")], [has_reloaded; 2]);
+    }
+}

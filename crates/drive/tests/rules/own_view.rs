@@ -351,6 +351,36 @@ fn v11_a_moved_folder_keeps_its_old_name_while_the_hub_is_there_and_does_not_ans
 }
 
 #[test]
+fn editing_820110735_a_search_ends_though_the_last_listing_that_it_waits_for_is_given_up() {
+    for cause in ["its folder is deleted", "rights change"] {
+        let (hub, mut a, mut b) = pair_with(&["p/x", "p/y", "p/y/inner", "p/x/d"]);
+        a.write(&process(), "p/x/d/f", "v1");
+        sync(&mut a, &mut b);
+        a.disconnect();
+        b.rename(&process(), "p/x/d", "p/y/d").unwrap();
+        b.sync();
+        a.restart();
+        a.connect();
+        let inner = hub.entry("p/y/inner").id;
+        a.slow_listing = Some(inner);
+        a.names("p/x");
+        a.run();
+        a.drive.handle_listing_failed(a.now(), inner, None);
+        a.sync();
+        assert_eq!(a.names("p/x"), ["d"]);
+        a.slow_listing = None;
+        if cause == "rights change" {
+            let (user, admin) = ("ann".into(), Some(true));
+            hub.manage(rushes_ledger::Action::SetUser { user, admin, all_projects: None });
+        } else {
+            b.rmdir("p/y/inner").unwrap();
+        }
+        sync(&mut b, &mut a);
+        assert_eq!(a.names("p/x"), [""; 0], "{cause}");
+    }
+}
+
+#[test]
 fn v11_a_file_that_moved_to_a_new_folder_in_a_stale_one_is_not_called_missing() {
     let (_hub, mut a, mut b) = pair_with(&["p/x", "p/y"]);
     a.write(&process(), "p/x/f", "v1");

@@ -10,14 +10,16 @@ enum Way {
     NewFolder,
     NewFolderThroughScratchFile,
     ReadyFolder,
+    ReadyFolderOfOneName,
     LastingName,
     Backup,
 }
 
-const WAYS: [Way; 5] = [
+const WAYS: [Way; 6] = [
     Way::NewFolder,
     Way::NewFolderThroughScratchFile,
     Way::ReadyFolder,
+    Way::ReadyFolderOfOneName,
     Way::LastingName,
     Way::Backup,
 ];
@@ -32,8 +34,8 @@ fn publish(at: &mut Station, [mover, writer]: [&Caller; 2], way: Way, content: &
             let style = if let Way::NewFolder = way { Style::Truncate } else { Style::Rsync };
             at.save(writer, FILE, content, style).unwrap();
         }
-        Way::ReadyFolder => {
-            let next = format!("p/next.{content}");
+        Way::ReadyFolder | Way::ReadyFolderOfOneName => {
+            let next = format!("p/next.{}", if let Way::ReadyFolder = way { content } else { "" });
             at.mkdir(&next).unwrap();
             at.write(writer, &format!("{next}/model"), content);
             at.rename(mover, "p/hero", &aside).unwrap();
@@ -68,7 +70,7 @@ fn x2_each_turn_commits_and_the_last_publisher_is_told() {
             let told = last.status().notices;
             publish(next, [&process(); 2], way, content);
             sync(next, last);
-            assert!(hub.conflicts().is_empty(), "{way:?} {content}");
+            assert_eq!(hub.conflicts(), [""; 0], "{way:?} {content}");
             assert_eq!(last.peek(FILE), content, "{way:?}");
             assert_ne!(last.status().notices, told, "{way:?} {content}");
             (next, last) = (last, next);

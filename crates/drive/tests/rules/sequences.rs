@@ -224,19 +224,9 @@ fn after_a_load_no_sequence_of_steps_gives_a_conflict_or_a_warning() {
         run.ann.read(&run.editor, FILE);
         let (is_conflict, is_told) = run.play(*case);
         let held_another = matches!(case.past, Past::Saved | Past::Read);
-        // The next test has these.
-        let is_known_bug = case.end == End::SlowRefill && !is_told;
-        is_conflict || (is_told != held_another && !is_known_bug) || run.has_warned()
+        is_conflict || is_told != held_another || run.has_warned()
     };
     assert_none(cases().into_iter().filter(|it| it.who != Who::Shell).filter(is_noisy).collect());
-}
-
-#[test]
-fn known_bug_u5_an_editor_that_reloads_a_file_deletes_it_and_refills_slowly_is_silent() {
-    let mut run = Run::new(Past::Saved, Arrival::Saved);
-    run.ann.read(&run.editor, FILE);
-    let case = Case { past: Past::Saved, steps: [None; 2], end: End::SlowRefill, who: Who::Editor };
-    assert_eq!(run.play(case), (false, false));
 }
 
 #[test]

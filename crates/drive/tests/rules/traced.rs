@@ -182,3 +182,122 @@ fn editing_730004363_a_recovered_append_still_holds_the_work_that_it_was_added_t
         assert!(a.was_told("was deleted by someone who had not read it"), "{appends}");
     }
 }
+
+/// And 16 like it.
+#[test]
+fn crowded_820113344_a_lost_rename_does_not_hold_back_what_was_read_or_saved_after_it() {
+    for (case, style) in ["saved", "read", "read what is back"]
+        .into_iter()
+        .flat_map(|case| Style::ALL.map(|it| (case, it)))
+    {
+        let ((hub, mut a, mut b), editor) = (pair(), process());
+        (case == "read what is back").then(|| a.write(&process(), "p/f", "v1"));
+        a.sync();
+        let backup = hub.back_up();
+        a.write(&editor, "p/f", "lost");
+        a.rename(&editor, "p/f", "p/g").unwrap();
+        a.sync();
+        a.disconnect();
+        hub.restore(backup);
+        if case == "read what is back" {
+            a.connect_without_asking();
+        } else {
+            a.write(&if case == "saved" { editor.clone() } else { process() }, "p/f", "new");
+        }
+        (case != "saved").then(|| a.read(&editor, "p/f"));
+        a.connect();
+        sync(&mut a, &mut b);
+        a.save(&editor, "p/f", "last", style).unwrap();
+        sync(&mut a, &mut b);
+        assert_eq!((hub.conflicts(), b.peek("p/f")), (vec![], "last".into()), "{case} {style:?}");
+    }
+}
+
+#[test]
+fn crowded_820110771_a_save_over_ones_own_queued_one_does_not_go_on_a_version_from_before_that() {
+    let (hub, mut a, mut b) = pair_with_file();
+    let backup = hub.back_up();
+    a.read(&process(), "p/f");
+    b.write(&process(), "p/f", "bob");
+    sync(&mut b, &mut a);
+    append(&mut a, &process(), "p/f", "+ann");
+    a.sync();
+    a.disconnect();
+    append(&mut a, &process(), "p/f", "+more");
+    a.write(&process(), "p/f", "stale");
+    b.disconnect();
+    hub.restore(backup);
+    a.divert_next_batch = true;
+    a.connect();
+    a.run();
+    a.answer_only_first();
+    resolve(&hub, &mut third(&hub), "p/f");
+    a.sync();
+    assert_eq!((hub.conflicts(), a.peek("p/f")), (vec!["/p/f".into()], "v1".into()));
+}
+
+/// And 820052165, 820107531 and 820125497.
+#[test]
+fn calls_820057083_a_side_that_a_move_has_made_is_its_movers_work_though_they_had_read_it() {
+    let ((hub, mut a, mut b), editor) = (pair_with_file(), process());
+    a.write(&editor, "p/g", "ann");
+    sync(&mut a, &mut b);
+    a.disconnect();
+    a.rename(&editor, "p/g", "p/f").unwrap();
+    a.read(&process(), "p/f");
+    a.rename(&process(), "p/f", "p/g").unwrap();
+    b.write(&process(), "p/g", "bob");
+    b.sync();
+    a.connect();
+    a.sync();
+    let entry = hub.entry("p/g");
+    let seen = Vec::from_iter(entry.sides.iter().map(|it| it.op));
+    let keep = Keep::Side(*seen.last().unwrap());
+    a.request(Change::Resolve { file: entry.id, current: entry.made_by, seen, keep });
+    let mut c = third(&hub);
+    assert_eq!(c.peek("p/g"), "ann");
+    c.unlink("p/g").unwrap();
+    sync(&mut c, &mut a);
+    assert!(a.was_told("was deleted by someone who had not read it"));
+}
+
+#[test]
+fn calls_820044288_an_outdated_draft_that_goes_along_with_a_save_by_renaming_has_no_base_there() {
+    let (hub, mut a, mut b) = pair_with_file();
+    let [editor, renamer, bobs] = [0; 3].map(|_| process());
+    a.read(&renamer, "p/f");
+    b.read(&bobs, "p/f");
+    b.write(&process(), "p/f", "bob");
+    b.rename(&process(), "p/f", "p/g").unwrap();
+    sync(&mut b, &mut a);
+    a.read(&editor, "p/g");
+    let opened = a.open_empty(&editor, "p/g").unwrap();
+    a.put(&opened, "ann");
+    // That conflict shows the version that has left once more.
+    b.write(&bobs, "p/f", "stale");
+    append(&mut b, &process(), "p/g", "+more");
+    b.sync();
+    resolve(&hub, &mut b, "p/f");
+    a.sync();
+    a.rename(&renamer, "p/g", "p/f").unwrap();
+    a.sync();
+    resolve(&hub, &mut b, "p/f");
+    a.close(&editor, &opened);
+    a.sync();
+    assert_eq!((hub.conflicts(), a.peek("p/f")), (vec!["/p/f".into()], "bob".into()));
+}
+
+#[test]
+fn calls_820050333_a_file_that_was_read_and_saved_by_renaming_is_no_backup_of_its_source() {
+    let ((hub, mut a, mut b), editor) = (pair_with_file(), process());
+    a.read(&editor, "p/f");
+    a.write(&editor, "p/g", "ann");
+    a.rename(&editor, "p/g", "p/f").unwrap();
+    a.write(&editor, "p/g", "next");
+    sync(&mut a, &mut b);
+    b.write(&process(), "p/f", "bob");
+    sync(&mut b, &mut a);
+    a.unlink_as(&editor, "p/f").unwrap();
+    a.sync();
+    assert_eq!(hub.conflicts(), ["/p/f"]);
+}

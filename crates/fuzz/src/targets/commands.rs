@@ -132,6 +132,7 @@ pub fn requests() -> Vec<Request> {
             Change::Restore { file, version: 1, base: None },
             Change::Reserve { scope: inner, term: Duration::from_secs(9) },
             Change::Release { reservation: ReservationId(2) },
+            Change::ReportLoss,
         ],
     ];
 
@@ -154,6 +155,7 @@ pub fn requests() -> Vec<Request> {
         awaits_versions: false,
         is_untraced: false,
         replaces_nothing: true,
+        project: Some(FileId::ROOT),
         carries_lock: false,
         locks_name: None,
         claims_name: None,

@@ -102,6 +102,7 @@ pub(super) struct Traffic {
     left: Vec<Held>,
     arrived: Vec<Held>,
     loaded: Vec<OpId>,
+    second_hand: Vec<OpId>,
     refills_own_move: bool,
 }
 
@@ -109,6 +110,7 @@ impl Traffic {
     pub(super) fn new(proof: &Proof) -> Self {
         Self {
             loaded: proof.loaded.clone(),
+            second_hand: proof.second_hand.clone(),
             refills_own_move: proof.refills_own_move,
             ..Self::default()
         }
@@ -119,6 +121,10 @@ impl<T: TablesMut> Step<'_, T> {
     /// The fifth edition asked for no proof.
     pub(super) fn counts_as_loaded(&self, version: OpId) -> bool {
         self.traffic.as_ref().is_none_or(|it| it.loaded.contains(&version))
+    }
+
+    pub(super) fn is_second_hand(&self, version: OpId) -> bool {
+        self.traffic.as_ref().is_some_and(|it| it.second_hand.contains(&version))
     }
 
     /// `new` is about to be stored.
@@ -161,7 +167,12 @@ impl<T: TablesMut> Step<'_, T> {
     pub(super) fn tell_owners(&mut self, op: &Op, sent: &Submission, is_recorded: bool) {
         let Some(Traffic { left, arrived, .. }) = self.traffic.take() else { return };
         let (change, proof) = (&sent.operation.change, &sent.proof);
-        if is_recorded && matches!(change, Change::Put(_) | Change::Restore { .. }) {
+        // A move that meets another file can make a side of its own.
+        let is_version = matches!(change, Change::Put(_) | Change::Restore { .. })
+            || (self.rules >= Rules::Eighth
+                && matches!(change, Change::Move { .. })
+                && arrived.iter().any(|it| it.op == op.id));
+        if is_recorded && is_version {
             self.note_authors(op, change, proof, &arrived);
         }
         if let Change::Move { from, to, .. } = change

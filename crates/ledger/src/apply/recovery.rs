@@ -9,7 +9,10 @@ use crate::access::{Caller, member};
 use crate::forgetting::verdicts::verdict_of;
 use crate::limits::MAX_FORMER_IDS;
 use crate::rows::{Rows, RowsMut};
-use crate::{Invitation, OpId, Refusal, Reservation, Tables, TablesMut, Time, Verdict, keys};
+use crate::{
+    DrivePath, FileId, Invitation, NoticeKind, OpId, Refusal, Reservation, Tables, TablesMut, Time,
+    User, Verdict, keys,
+};
 
 /// More than any hub grants, so numbers that start from the time are above every earlier one.
 const RESERVATIONS_PER_MS: u64 = 1000;
@@ -35,6 +38,9 @@ pub(super) struct Recovery {
     /// A workstation has been revoked since, and not just again from the bucket's register.
     #[serde(default)]
     pub has_revoked: bool,
+    /// A workstation has found history missing, and every user has been told.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_announced: bool,
 }
 
 /// When the hub last noted that it had lost history.
@@ -79,6 +85,19 @@ impl<T: TablesMut> Step<'_, T> {
         Ok(())
     }
 
+    /// A workstation that was off cannot tell by itself, and nor can the hub.
+    pub(super) fn announce_loss(&mut self, caller: &Caller) -> Verdict {
+        let recovery = self.recovery();
+        if recovery.began > Time::ZERO && !recovery.is_announced {
+            self.tables.put_row(keys::RECOVERY, &Recovery { is_announced: true, ..recovery });
+            for User { name, .. } in self.tables.all(keys::USERS) {
+                let about = (FileId::ROOT, DrivePath::default());
+                self.add_notice(&caller.author, &name, about, NoticeKind::HistoryLost, None);
+            }
+        }
+        Verdict::Done
+    }
+
     pub(super) fn turn_recovery_back(&mut self) {
         if self.recovery().began > self.now() {
             self.tables.put_row(keys::RECOVERY, &Recovery { began: self.now(), ..self.recovery() });
@@ -93,6 +112,7 @@ impl<T: TablesMut> Step<'_, T> {
             first_new_reservation,
             is_given_up: false,
             has_revoked: false,
+            is_announced: false,
             began: self.now(),
             index: self.head.position.index,
             spans_upgrade: self.spans_upgrade(),

@@ -96,6 +96,15 @@ impl<T: TablesMut> Step<'_, T> {
             | Change::MoveFolder { to, .. } => to.folder,
             _ => return Ok(()),
         };
+        if let Some(meant) = sent.project.filter(|_| self.rules >= crate::Rules::Eighth)
+            && self.may_write_in(op, into)
+            && !self.leads_to_known(into, &[meant])
+        {
+            return Err(match self.may_write_in(op, meant) {
+                true => self.refuse_as_strayed(op, sent),
+                false => Hold::Forbidden.into(),
+            });
+        }
         let (lineage, known) = (self.lineage(into), &sent.ancestors);
         if lineage.ids.first().is_none_or(|it| known.contains(it)) {
             return Ok(());
@@ -134,6 +143,10 @@ impl<T: TablesMut> Step<'_, T> {
         {
             return Ok(());
         }
+        Err(self.refuse_as_strayed(op, sent))
+    }
+
+    fn refuse_as_strayed(&mut self, op: &Op, sent: &Submission) -> Stop {
         let why = "its folder is no longer in the project that this was meant for";
         let refusal = Refusal::Invalid(why.into());
         let moved = match &sent.operation.change {
@@ -146,7 +159,7 @@ impl<T: TablesMut> Step<'_, T> {
         {
             self.tell_sender(op, &moved, NoticeKind::NotMoved(refusal.clone()));
         }
-        Err(refusal.into())
+        refusal.into()
     }
 
     /// Whether work for `folder` lands where work for one of the `known` projects does. A project may

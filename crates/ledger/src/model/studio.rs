@@ -242,6 +242,12 @@ pub enum NoticeKind {
          version {version} in `rushes history`"
     )]
     Superseded { version: u64 },
+    /// About the root.
+    #[error(
+        "has gone back in time: the hub has lost part of its history. Each workstation puts its lost \
+         saves beside their files, as `name (recovered, …)`; tell an administrator"
+    )]
+    HistoryLost,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

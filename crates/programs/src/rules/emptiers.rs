@@ -30,12 +30,24 @@ impl Judge {
         last.is_some_and(|it| it.process == process && (known.is_none() || it.had.contains(&known)))
     }
 
+    /// Call it for both names of a rename, and for that of a deletion.
+    pub fn note_move(&mut self, spot: &Spot, op: OpId) {
+        self.bases.update_all(spot, |memory| {
+            memory.records.iter_mut().for_each(|it| _ = it.first_move.get_or_insert(op));
+        });
+    }
+
     /// The hub has lost a rename or a deletion at the name. Whoever knew anything there must load what
-    /// is back before replacing it.
+    /// is back before replacing it, unless they have had the file since. A change that is still queued
+    /// came after the lost ones.
     pub fn note_move_lost(&mut self, spot: &Spot) {
         let mover = self.emptier_of(spot).map(|it| Owner::Process(it.process));
+        let queued = Vec::from_iter(self.queued_at(spot).map(|it| it.id));
         self.bases.update_all(spot, |memory| {
-            for owner in Vec::from_iter(memory.records.iter().map(|it| it.owner).chain(mover)) {
+            let is_later = |it: &Record| it.first_move.is_none_or(|op| queued.contains(&op));
+            let earlier = memory.records.iter().filter(|it| !is_later(it)).map(|it| it.owner);
+            let mover = mover.filter(|mover| memory.records.iter().all(|it| it.owner != *mover));
+            for owner in Vec::from_iter(earlier.chain(mover)) {
                 let behind = Behind::of(&Record::new(owner, Base::Nothing, Origin::Missing));
                 // It may have read there, so it cannot pass for one who only publishes.
                 memory.put_behind(Behind { is_reader: true, ..behind });

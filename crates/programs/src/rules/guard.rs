@@ -306,7 +306,10 @@ impl Judge {
         let (spot, knew) = (place.spot(), behind.base());
         let (is_safe, base) = match basis.base.version() {
             Some(base) if base == version => {
-                (self.is_outdated_save(Party::of(caller), &spot, base, knew), knew)
+                // The hub may yet come back to what it knew, and a queued save has moved on from that.
+                let has_moved_on = self.queued_proof(base).is_some();
+                let is_side = self.is_outdated_save(Party::of(caller), &spot, base, knew);
+                (is_side, if has_moved_on { OpId::NONE } else { knew })
             }
             // The hub may have that version, or come back to it, whatever the name shows now.
             Some(base) => (
@@ -363,7 +366,12 @@ impl Judge {
             }
             base => base == Base::Refilled(version),
         };
-        (is_refill && (record.extent != Extent::Most || record.has_caught_up)).then_some(version)
+        // It may still hold the other, however long ago it deleted this one.
+        let may_be_outdated = record.held_another
+            && base == Base::Nothing
+            && matches!(memory.departure, Some(Departure::File { version: Some(it), .. }) if it == version);
+        (may_be_outdated || (is_refill && (record.extent != Extent::Most || record.has_caught_up)))
+            .then_some(version)
     }
 
     /// The version that was known, if a deletion takes one that was missed; and whether it is judged

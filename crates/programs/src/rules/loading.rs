@@ -350,7 +350,9 @@ impl Memory {
         let has_only_opened = seen.is_bare
             && !old
                 .map_or(self.behind_of(owner).is_some_and(|it| it.is_reader), |it| it.has_read());
-        let mut record = Record { has_only_opened, ..record };
+        let has_file = is_shown && (is_load || extent == Extent::Most);
+        let first_move = old.and_then(|it| it.first_move).filter(|_| !has_file);
+        let mut record = Record { has_only_opened, first_move, ..record };
         if let Owner::Process(_) = owner {
             let unrecorded = if is_behind { Extent::Most } else { Extent::NOTHING };
             let held = old.map_or(unrecorded, |it| it.held());

@@ -134,8 +134,15 @@ impl Judge {
                 Owner::Process(process) => self.bases.get(&spot, &[process]),
                 Owner::User(_) => self.bases.get(&spot, &[]),
             });
+            // Once a colleague has emptied the path, a user who had missed nothing starts afresh.
+            let is_over = formers[0].wall_ns.is_none()
+                && refill.is_some()
+                && matches!(owner, Owner::User(_))
+                && memory.behind_of(owner).is_none();
             // A file that went with a folder that was moved here has left its path like any other.
-            if let Some(wall_ns) = former.wall_ns.filter(|_| self.took_along(*former, name)) {
+            if let Some(wall_ns) =
+                former.wall_ns.filter(|_| !is_over && self.took_along(*former, name))
+            {
                 memory.outlast_file(wall_ns);
             }
             let base = match memory.behind_of(owner).filter(|it| it.is_removed_here).zip(refill) {

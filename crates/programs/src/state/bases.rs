@@ -91,6 +91,9 @@ pub(crate) struct Record {
     /// A process had had another version before it read this one, and may still hold that.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub held_another: bool,
+    /// The first rename or deletion at the name since its owner last had the file there.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub first_move: Option<OpId>,
 }
 
 /// Stands for a folder's path.
@@ -159,6 +162,7 @@ impl Record {
             most_held: Extent::Most,
             has_reread: false,
             held_another: false,
+            first_move: None,
         }
     }
 

@@ -57,6 +57,9 @@ pub struct Draft {
     /// whether that was a commit, or half of one.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub may_hold_commits: bool,
+    /// As in [`rushes_ledger::Submission`].
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub project: Option<FileId>,
     #[serde(skip)]
     pub live: Live,
 }

@@ -308,7 +308,12 @@ impl Run {
             }),
             Task::Answer { request, outcome } => {
                 // A person who has chosen a version is no longer bound by what they had read.
-                self.user.take();
+                if !matches!(
+                    outcome,
+                    Outcome::Decided { verdict: rushes_ledger::Verdict::Done, .. }
+                ) {
+                    self.user.take();
+                }
                 self.answers.borrow_mut().insert(request, outcome);
             }
             Task::Invalidate(Invalidation::Name { folder, name })

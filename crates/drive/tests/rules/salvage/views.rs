@@ -159,15 +159,31 @@ fn limit_h12_a_lost_warm_order_looks_like_one_that_was_withdrawn_unheard_so_it_i
 }
 
 #[test]
-fn known_bug_u18_a_workstation_that_was_away_is_not_told_of_lost_history() {
-    let (hub, mut a, mut b) = pair_with_file();
-    let backup = hub.back_up();
-    b.disconnect();
-    edit(&mut a, "p/f", "v2");
-    a.sync();
-    lose(&hub, &backup, [&mut a, &mut b]);
-    settle(&mut a, &mut b);
-    assert_eq!([a, b].map(|it| it.was_told("has gone back in time")), [true, false]);
+fn u18_a_workstation_that_was_away_is_told_of_lost_history_and_each_only_once() {
+    for change in ["none", "save", "rename"] {
+        let (hub, mut a, mut b) = pair_with_file();
+        let backup = hub.back_up();
+        b.disconnect();
+        match change {
+            "save" => edit(&mut a, "p/f", "v2"),
+            "rename" => a.rename(&process(), "p/f", "p/g").unwrap(),
+            _ => a.disconnect(),
+        }
+        a.sync();
+        a.disconnect();
+        hub.restore(backup);
+        // Its first report goes with the link.
+        a.connect();
+        a.disconnect();
+        a.restart();
+        a.connect();
+        a.sync();
+        b.connect();
+        settle(&mut a, &mut b);
+        let count =
+            |it| notices(it).iter().filter(|it| it.contains("has gone back in time")).count();
+        assert_eq!([&a, &b].map(count), [usize::from(change != "none"); 2], "{change}");
+    }
 }
 
 #[test]
