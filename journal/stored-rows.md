@@ -27,7 +27,7 @@ inherited at, and any later version that was only copied (`has_copied`). A `D` r
 `J` holds how far the wall clock has jumped, and when it was last read. The file `first-reads` holds
 the bases that reads have begun, for the few milliseconds until the queue has them: records, each after a two-byte length.
 Version 7 adds tables of each project's maps and accepted paths for cuts, of when each project was last read, and of the workstation's colleagues. An operation may have `follows`, `changes_project`, `data_seen` and `is_open`,
-a draft `may_hold_commits`, and a listing `is_outdated`.
+a draft `may_hold_commits`, either of them a `project`, a base a `first_move`, row `Z` `owes_report`, and a listing `is_outdated`.
 A deletion has an `outdated_base` if it takes a colleague's version that was never loaded, and `is_outdated` if it is judged by that.
 
 ## The editions of the ledger
@@ -80,4 +80,5 @@ A deletion has an `outdated_base` if it takes a colleague's version that was nev
 | In `proof` and row `O`; the notice `Superseded` | Eighth | Loads that buy no silence, and SMB clients; the quiet notice that follows |
 | `Journalled`, `ForeignJournal` | Eighth | A database with a foreign journal applied, and its conflict |
 | `relinks` in a warm order | Eighth | A cut's maps and accepted paths |
-| Sent with a change | Eighth | Its reservation's token; the version of the data that a resource fork saw; that its writer still has the file open |
+| Sent with a change | Eighth | Its reservation's token; the version of the data that a resource fork saw; that its writer still has the file open; the project that it was meant for, after a loss |
+| `ReportLoss`, `is_announced` in row `Z`, the notice `HistoryLost` | Eighth | That a workstation has found history missing, and every user has been told |

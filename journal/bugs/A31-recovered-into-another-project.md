@@ -23,3 +23,12 @@ A refused save stays on its author's workstation under a marked name, with a not
 **Tests.** `crossing::a31_*`.
 
 **Left.** The save still follows its folder if that had been in the meant project before, by a move that the hub remembers. So does that of a file which is closed only after its workstation shows the folder back in the old project.
+
+## Open files, and folders that had been there before
+
+**Fix.** A workstation that hears of a loss notes the project of each queued change and each open file, before its view goes back. It does so for new work too, until every folder has been listed again.
+The hub refuses such a change in any other project, whatever moves it remembers. If the sender has lost that project, the change is held, as before.
+
+Dating the hub's record of each move was the other option. Log positions are used again after a loss, and an open file would still have needed its project noted.
+
+**Test.** `crossing::a31_nor_does_a_file_that_was_open_*`. **Cost.** If a colleague really moves a folder to another project around a loss, the saves that were open or queued in it are refused, and stay with their authors.

@@ -28,4 +28,4 @@ and would stop saves with the stores. An override now takes the bucket's log ([H
 
 **As a limit.** `limit_h12_*` shows that the restored hub gives the same number whether or not the lost save was made, and that a save built on the lost version still conflicts. A lost warm order looks like one that was withdrawn unheard, and whoever had heard of it is told.
 
-That a workstation which was off is not told (U18) was first counted as a limit too, since all that it sees is alike in both histories. But silence is not the safe answer: the hub knows of its recovery in both, and could tell everyone. It stays a known bug.
+That a workstation which was off is not told (U18) was first counted as a limit too, since all that it sees is alike in both histories. But silence is not the safe answer: the hub knows of its recovery in both, and could tell everyone. [It is now told](U18-absent-workstation-is-not-told.md).

@@ -62,7 +62,20 @@ At least 31 failed. The record kept only the last eleven failures of a batch, an
 | `crowded` | 820,100,000 | 20,000 | 820102649, 820104906, 820108360, 820111972, 820112450, 820113344, 820117696, 820118430 | 820104157, 820104703, 820110771 |
 | `recording` | 820,100,000 | 17,000 | None | None |
 
-None is traced. `calls` 820044288, 820044635 and 820050333 fail in the same way at 990f25c7. The other two of that batch, and the first seven of `crowded`, pass there,
-but a change of the rules alters what a seed does, so that does not show them to be regressions. The one needless conflict that was looked at, 820000141, follows a loss of history.
-There are far more of those than in the batches above, so the later changes to what a lost rename forgets are the first suspects.
-`editing` 820110735 lists a frame as one file and opens it as another. `editing` 820117169 and `crowded` 820110771 are silent replacements.
+`calls` 820044288, 820044635 and 820050333 fail in the same way at 990f25c7. All 31 were traced on 9b08aa06.
+
+| Seeds | Fault of | Cause, and the fix |
+|---|---|---|
+| The 17 needless conflicts | Drive | [U20's fix](U20-refill-after-a-lost-rename.md) held back everyone who had a base at a name of a lost rename, also those who had read or saved the file there since. It now spares those |
+| `editing` 820110735 | Drive | While the workstation looks for a file that has left, and the hub does not answer, it lists the old name with no file behind it. A search that waited for a folder's listing never ended if that listing was given up, as when the folder is deleted. So a frame that was later deleted stayed listed, and gave EIO, online. Such a search now begins again |
+| `crowded` 820110771 | Drive | A user who had missed a version saved over their own queued save. To make that a conflict it was given the version that they had last loaded. A loss of history and a resolve brought that one back, and the save committed. It now gets a base that no version has |
+| `calls` 820044288 | Drive | An open, outdated draft went along when its file was renamed over another, and kept its base. A conflict had shown that very version again at the new name, so the draft committed there, past its renamer's guard. It now loses its base |
+| `calls` 820050333 | Drive | A program renamed `g` over `f`, which it had read, and filled `g` again at once. That made `f` a backup, of which nobody counts as a reader, so its deletion of a colleague's later `f` was only told. A file that it knew at a lasting name is now no backup |
+| `calls` 820052165, 820057083, 820107531, 820125497 | Ledger | A file was renamed away and back, and both steps conflicted. The second side took the move's id, and only saves recorded their authors. Its mover was there only as an owner whose work had been seen, so its deletion gave a quiet notice. A move now records its author too |
+| `calls` 820044635, 820138752 | Checker | An empty file was renamed over work, by its owner in one and by a loader in the other. An empty file has no mark, so the checker blamed whoever had last emptied that work, or nobody. It now knows the renamer |
+| `crowded` 820005086, 820104157, 820104703 | Checker | A process wrote over `x@`, where it had saved before and had never read. The manual goes by the process, and the owner was told. The checker noted no save at a scratch name, so it went by another program's read. It now notes them, for that process and name only |
+| `editing` 820117169 | Checker | A save at a path that another folder had had conflicted with the last version there, as the manual says. The checker took that version for one that the save had put at the name. It now judges the save's own right to the empty name |
+
+**Wrong guesses.** 820110735 looked like a fault of node ids, and 820117169 like a silent replacement. The first fix for 820050333 spared no lasting name at all, and gave `backup/f.hip` a needless conflict.
+
+**Test.** Each fault of the rules has a test under its seed's number, in `traced.rs` or `own_view.rs`, which failed before its fix. Most of these seeds now take another course before they reach their fault, so their passing shows little.

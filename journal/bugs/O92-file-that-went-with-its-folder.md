@@ -11,4 +11,6 @@
 **Left.** A folder that is moved into place. Its files are judged by `Succeed`, which does not say whether their program had loaded anything; without that, the rule would let a reader through.
 Adding it changes the queue and the protocol, and was not attempted: it can only take a conflict away, and both contents are kept as it is. If Bob renamed his folder away instead, it also conflicts: the hub does not know who moved a folder, and it may have been Ann.
 
-**Tests.** `reviving::o92_*`, which was seen to fail, and `known_bug_o92_*`.
+**Then.** [X2's rule](X2-publishing-in-turns.md) for a path that a colleague has emptied ended both for a user's base. A process's own base still conflicts.
+
+**Tests.** `reviving::o92_*`, which were seen to fail.

@@ -39,3 +39,14 @@ is refused until it reads half. Nothing is lost. Mending it needs that count in 
 **Tests.** `mixtures::x1_*`, in `drive` and end to end.
 
 **Cost.** One more call under the drive's lock for each write that is not at the end. A program that overwrites a whole file without truncating it now gets an error where it got a conflict.
+
+## Stores through a mapping
+
+| Option | Why not |
+|---|---|
+| Refuse the mapping | FUSE has no request for `mmap`. Only direct I/O refuses shared mappings, and the mount allows them for the whole connection. The program may also be about to reload through it |
+| Refuse the write-back | The stores would be destroyed, and only an `msync` would hear of it |
+| Lay the stores over the version that the program had | They arrive as whole pages of the colleague's version, which the program has mapped and may have read |
+| Say what the side is | Chosen. It holds what the program saw in its memory, and what a local disk would have made the file |
+
+The user is now told that their side is a mixture, and to save again under another name. The test is `mixtures::x1_a_mixture_that_a_mapping_*`.

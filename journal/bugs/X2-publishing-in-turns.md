@@ -17,3 +17,11 @@ It covers a file, a folder that is made again, and a ready folder that is rename
 **Cost.** An outdated local file that is published in this way gives a notice in place of a conflict. A user who has ever read the file still conflicts, and so does a script whose `mv` and `cp` are separate processes.
 
 **Test.** `publishing::x2_*` in `drive`.
+
+## A folder that is built under one name
+
+**Showed.** With `mkdir next; …; mv hero hero.N; mv next hero`, a publisher's second turn conflicted, at `next/model`.
+
+**Cause.** For a minute, a user's own move of a folder counts as the first half of a save at its paths. A colleague's `next` had come and gone within that minute, and the new file was checked against theirs.
+
+**Fix.** If a colleague was the last to take a folder from the path, a user who had missed nothing starts afresh, as after a colleague's deletion. Nothing is replaced by that, since the name is empty. `publishing::x2_*` has this way too.

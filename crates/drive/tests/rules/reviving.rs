@@ -118,8 +118,7 @@ fn o92_a_file_that_came_and_went_with_its_folder_conflicts_only_with_a_reader() 
 }
 
 #[test]
-#[should_panic(expected = "a needless conflict")]
-fn known_bug_o92_so_it_does_if_a_folder_is_moved_into_its_place() {
+fn o92_so_it_does_if_a_folder_is_moved_into_its_place() {
     assert_eq!(conflicts_in_a_folder_that_was_reused(true, &process(), true), 1);
     assert_eq!(
         conflicts_in_a_folder_that_was_reused(true, &shell(), false),
