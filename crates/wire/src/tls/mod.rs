@@ -3,6 +3,7 @@
 
 pub(crate) mod handshake;
 pub(crate) mod keys;
+pub(crate) mod plain;
 pub(crate) mod records;
 
 use std::sync::{Arc, LazyLock};
