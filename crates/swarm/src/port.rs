@@ -1,7 +1,7 @@
 //! Finds out whether this machine's port is far slower than the office's others, and says so.
 //!
-//! It times a sample on joining, when a block that it serves is late, and now and then while it is
-//! not plainly fast. The kernel must agree, so that a busy processor is not taken for a slow port.
+//! It times a sample on joining, when a long block that it serves is late, and now and then while it
+//! is not plainly fast. The kernel must agree, so that a busy processor is not taken for a slow port.
 
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use futures::future::join_all;
 use rand::seq::IteratorRandom;
-use rushes_wire::Priority;
+use rushes_wire::{Priority, RoundTrip};
 use tokio::sync::Notify;
 use tokio::time::{sleep, timeout};
 
@@ -42,6 +42,10 @@ const LONGEST_PAUSE: Duration = Duration::from_secs(30);
 const PAUSE_GROWTH: f64 = 2.0;
 /// A slow port that has yet to be found out delays everyone, and its peers' first figures are low.
 const UNDECIDED_PAUSE_GROWTH: f64 = 1.25;
+/// Samples make more blocks late on a busy processor, so only this many doubts in a row are tested.
+const MAX_SAVED_TESTS: f64 = 8.0;
+/// A further one is earned by serving twenty times what a test can send, or by the longest pause.
+const SERVED_BYTES_PER_TEST: usize = 20 * (FIRST_OPINIONS + SECOND_OPINIONS) * SAMPLE.len();
 
 #[derive(Default)]
 pub(crate) struct Port {
@@ -60,9 +64,33 @@ impl Port {
     }
 }
 
+/// How many more doubts may be tested.
+struct Savings {
+    tests: f64,
+    counted_at: Instant,
+    served_bytes: u64,
+}
+
+impl Savings {
+    fn new(now: Instant) -> Self {
+        Self { tests: MAX_SAVED_TESTS, counted_at: now, served_bytes: 0 }
+    }
+
+    /// `served_bytes` counts from the start.
+    fn pay_for_test(&mut self, now: Instant, served_bytes: u64) -> bool {
+        let earned = (now - self.counted_at).div_duration_f64(LONGEST_PAUSE)
+            + (served_bytes - self.served_bytes) as f64 / SERVED_BYTES_PER_TEST as f64;
+        let tests = MAX_SAVED_TESTS.min(self.tests + earned);
+        let can_pay = tests >= 1.0;
+        *self = Self { tests: tests - f64::from(can_pay), counted_at: now, served_bytes };
+        can_pay
+    }
+}
+
 impl Swarm {
     pub(crate) async fn follow_port(self) {
         let (mut is_slow, mut pause) = (false, SHORTEST_PAUSE);
+        let mut savings = Savings::new(Instant::now());
         for test_count in 1.. {
             let _ = self.0.office.watch().wait_for(|roster| roster.members().len() > 1).await;
             let verdict = self.is_port_slow(is_slow).await;
@@ -79,7 +107,7 @@ impl Swarm {
                 if test_count < EARLY_TESTS { DECISIVE_BYTES_PER_S } else { AMPLE_BYTES_PER_S };
             let is_ample = self.0.port.bytes_per_s() >= enough;
             if is_ample {
-                self.0.port.doubted.notified().await;
+                self.affordable_doubt(&mut savings).await;
             }
             let is_fresh_doubt = rested_at.elapsed() > pause;
             let growth = if is_slow || is_ample { PAUSE_GROWTH } else { UNDECIDED_PAUSE_GROWTH };
@@ -88,6 +116,15 @@ impl Swarm {
             } else {
                 LONGEST_PAUSE.min(pause.mul_f64(growth))
             };
+        }
+    }
+
+    async fn affordable_doubt(&self, savings: &mut Savings) {
+        loop {
+            self.0.port.doubted.notified().await;
+            if savings.pay_for_test(Instant::now(), self.0.traffic.served.bytes()) {
+                return;
+            }
         }
     }
 
@@ -123,8 +160,9 @@ impl Swarm {
                     }
                 }
             }
-            self.0.port.bytes_per_s.store(own, Relaxed);
-            return limit.filter(|_| own > 0).map(|limit| own < limit);
+            // Samples that showed nothing leave the last figure standing.
+            (own > 0).then(|| self.0.port.bytes_per_s.store(own, Relaxed))?;
+            return limit.map(|limit| own < limit);
         }
         // Peers compare themselves with this, and a lower figure is mostly a busier processor.
         self.0.port.bytes_per_s.fetch_max(own, Relaxed);
@@ -141,15 +179,7 @@ impl Swarm {
             let (began, acked_before) = (Instant::now(), connection.round_trip()?.acked_bytes);
             let _ = timeout(SAMPLE_TIME, ask(Bytes::from_static(&SAMPLE))).await;
             let path = connection.round_trip()?;
-            let by_clock = (SAMPLE.len() as f64 / began.elapsed().as_secs_f64()) as u64;
-            let has_flowed = path.acked_bytes.wrapping_sub(acked_before) >= MIN_SAMPLED_BYTES;
-            let by_kernel =
-                (has_flowed && !path.was_underfed).then_some(path.delivered_bytes_per_s);
-            // A busy processor can only slow the clock's figure, and a burst only raise the kernel's.
-            match by_clock >= AMPLE_BYTES_PER_S {
-                true => by_kernel.max(Some(by_clock)),
-                false => by_kernel.filter(|rate| *rate < AMPLE_BYTES_PER_S),
-            }
+            sampled_rate(began.elapsed(), path.acked_bytes.wrapping_sub(acked_before), path)
         };
         timeout(ANSWER_PATIENCE, timing).await.ok().flatten().unwrap_or(0)
     }
@@ -160,6 +190,18 @@ impl Swarm {
             Ok(Ok(Response::PortRate { bytes_per_s })) => bytes_per_s,
             _ => 0,
         }
+    }
+}
+
+/// A busy processor can only slow the clock's figure, and a burst only raise the kernel's.
+fn sampled_rate(took: Duration, acked_bytes: u32, path: RoundTrip) -> Option<u64> {
+    let by_clock = (SAMPLE.len() as f64 / took.as_secs_f64()) as u64;
+    let has_flowed = acked_bytes >= MIN_SAMPLED_BYTES && !path.was_underfed;
+    let by_kernel = has_flowed.then_some(path.delivered_bytes_per_s);
+    let is_past_any_burst = acked_bytes as usize >= SAMPLE.len();
+    match by_clock >= AMPLE_BYTES_PER_S {
+        true => by_kernel.max(Some(by_clock)),
+        false => by_kernel.filter(|rate| *rate < AMPLE_BYTES_PER_S || is_past_any_burst),
     }
 }
 
@@ -183,6 +225,32 @@ mod tests {
     fn a_slow_port_stays_slow_beside_peers_that_are_slow_or_busy() {
         let others = [6, 3, 31, 35, 900, 1100, 1200].map(|rate| rate * MB).to_vec();
         assert!(slow_limit(others, true) > Some(6 * MB));
+    }
+
+    #[test]
+    fn constant_doubts_are_tested_a_few_times_and_then_only_as_they_are_earned() {
+        let began = Instant::now();
+        let tests_in_a_minute = |served_bytes_per_s: u64| {
+            let mut savings = Savings::new(began);
+            let pays = |second: &u64| {
+                let now = began + Duration::from_secs(*second);
+                savings.pay_for_test(now, served_bytes_per_s * second)
+            };
+            (0..60).filter(pays).count()
+        };
+        assert_eq!([0, 10 * MB, 100 * MB].map(tests_in_a_minute), [9, 19, 60]);
+    }
+
+    #[test]
+    fn a_starved_machine_shows_its_fast_port_and_a_burst_hides_no_slow_one() {
+        let rate = |acked_bytes, megabytes_per_s: u64, was_underfed| {
+            let delivered_bytes_per_s = megabytes_per_s * MB;
+            let path = RoundTrip { delivered_bytes_per_s, was_underfed, ..RoundTrip::default() };
+            sampled_rate(SAMPLE_TIME, acked_bytes, path).map(|rate| rate / MB)
+        };
+        assert_eq!(rate(525_100, 4500, false), Some(4500));
+        assert_eq!(rate(477_840, 6, false), Some(6));
+        assert_eq!([rate(198_376, 1100, false), rate(525_100, 1100, true)], [None; 2]);
     }
 
     #[test]

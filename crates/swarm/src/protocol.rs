@@ -8,6 +8,8 @@
 //!       <------------------------------------------ Block
 //!   Got ------------------> (may now name the reader to others)
 //! ```
+//!
+//! A keeper that has a short block names itself and encloses it, and then nothing more is said.
 
 use std::net::SocketAddr;
 
@@ -73,6 +75,7 @@ pub(crate) enum Request {
 
 #[derive(Serialize, Deserialize)]
 pub(crate) enum Response {
+    /// Any payload is the block.
     From {
         id: MachineId,
         address: SocketAddr,

@@ -21,6 +21,7 @@ use tokio::time::timeout;
 use super::*;
 use crate::protocol::{Contact, Peers, Request, Response};
 
+mod enclosed;
 mod guesses;
 mod offline;
 mod referrals;

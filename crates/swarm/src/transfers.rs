@@ -23,7 +23,7 @@ const PROMPT_TRANSFER: Duration = Duration::from_millis(8);
 const PASS_OVER_TIME: Duration = Duration::from_secs(5);
 
 /// A smaller block's time says more of the round trip than of the rate.
-const MIN_TIMED_BYTES: usize = 128 << 10;
+pub(crate) const MIN_TIMED_BYTES: usize = 128 << 10;
 /// Transfers that take this many times the best seen have a queue in their way.
 const CONGESTED_FACTOR: f64 = 5.0;
 const REPORT_INTERVAL: Duration = Duration::from_millis(50);

@@ -171,7 +171,7 @@ impl Spread {
         source
     }
 
-    fn handle_gone(&mut self, reader: MachineId) {
+    pub fn handle_gone(&mut self, reader: MachineId) {
         for is_slow in [false, true] {
             self.waiting.remove(&self.key(reader, is_slow));
         }
