@@ -19,7 +19,7 @@ use crate::link::{HANDSHAKE_TIMEOUT, Link, Receiver};
 use crate::outbox::Outgoing;
 use crate::protocol::Limits;
 use crate::socket::Socket;
-use crate::tls::plain::{self, Stream};
+use crate::tls::records::Records;
 use crate::{
     Error, Fingerprint, Identity, Message, Peer, Priority, Protocol, Result, RoundTrip,
     certificates, full_packets, resolve, tls,
@@ -68,7 +68,7 @@ impl<P: Protocol> Connection<P> {
         let settings = identity.tls().client.clone();
         let (mut stream, peer) = dial::<P>(address, settings, identity.source_ip(), expect).await?;
         if peer.role == Role::Store {
-            stream.socket().expect_uplink()?;
+            stream.socket.expect_uplink()?;
         }
         if P::ADMITS_FORMER_HUBS && peer.role == Role::Hub {
             return Ok(Self::start(stream, peer, std::future::pending()));
@@ -95,11 +95,11 @@ impl<P: Protocol> Connection<P> {
     }
 
     fn start(
-        mut stream: Stream,
+        stream: Records<Socket>,
         peer: Peer,
         interruption: impl Future<Output = Error> + Send + 'static,
     ) -> Self {
-        let link = Link::new(Limits::of::<P>(), stream.socket().gauge());
+        let link = Link::new(Limits::of::<P>(), stream.socket.gauge());
         let calls = OpenCalls::default();
         let shared = Shared {
             link: link.clone(),
@@ -217,7 +217,7 @@ async fn dial<P: Protocol>(
     settings: Arc<ClientConfig>,
     source_ip: Option<IpAddr>,
     expect: Expect,
-) -> Result<(Stream, Peer)> {
+) -> Result<(Records<Socket>, Peer)> {
     let shown = address.to_string();
     let unreachable = |cause| Error::Unreachable { address: shown.clone(), cause };
     let failure = |error: std::io::Error| match error.into() {
@@ -229,7 +229,7 @@ async fn dial<P: Protocol>(
         let offer = full_packets::padded_offer(P::NAME, socket.packet_bytes().map_err(failure)?);
         tokio::select! {
             biased;
-            stream = plain::connect(socket, settings, offer) => stream.map_err(failure),
+            stream = tls::handshake::connect(socket, settings, offer) => stream.map_err(failure),
             () = full_packets::only_small_ones_pass(reached, source_ip) => {
                 Err(Error::LargePacketsLost { address: shown.clone() })
             }

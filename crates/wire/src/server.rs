@@ -16,8 +16,8 @@ use crate::link::{HANDSHAKE_TIMEOUT, Link};
 use crate::protocol::Limits;
 use crate::responder::Dispatcher;
 use crate::socket::{self, Socket};
-use crate::tls::handshake::Secured;
-use crate::tls::plain::{self, Stream};
+use crate::tls::handshake::{self, Secured};
+use crate::tls::records::Records;
 use crate::{Error, Identity, Message, Peer, Protocol, Responder, Result, certificates};
 
 /// Several for each machine of the largest studio. Further callers wait in the kernel's backlog.
@@ -29,7 +29,7 @@ const MAX_APPLICANT_TIME: Duration = Duration::from_secs(60);
 
 type Session = Pin<Box<dyn Future<Output = Error> + Send>>;
 /// Runs one protocol on a connection whose handshake is done.
-type Service = Box<dyn Fn(Stream, Option<Arc<Peer>>) -> Session + Send + Sync>;
+type Service = Box<dyn Fn(Records<Socket>, Option<Arc<Peer>>) -> Session + Send + Sync>;
 
 /// A bound port that is not answering yet.
 pub struct Server {
@@ -110,7 +110,7 @@ impl Server {
         let mut server = self.serve(handler);
         let service = server.services.remove(P::NAME.as_bytes()).expect("added above");
         let moved: Service = Box::new(move |mut stream, peer| {
-            if let Err(error) = stream.socket().move_to(&runtime) {
+            if let Err(error) = stream.socket.move_to(&runtime) {
                 return Box::pin(async { error.into() });
             }
             let session = runtime.spawn(service(stream, peer));
@@ -187,12 +187,12 @@ async fn refusal<P: Protocol>(identity: &Identity, peer: Option<&Peer>) -> Error
 }
 
 fn session<P: Protocol>(
-    mut stream: Stream,
+    stream: Records<Socket>,
     stop: &CancellationToken,
     refusal: impl Future<Output = Error> + Send + 'static,
     handler: impl Fn(Message<P::Request>, Responder<P>) + Send + 'static,
 ) -> Session {
-    let link = Link::new(Limits::of::<P>(), stream.socket().gauge());
+    let link = Link::new(Limits::of::<P>(), stream.socket.gauge());
     let dispatcher = Dispatcher::new(link.clone(), handler);
     let stop = stop.child_token();
     let interruption = async move {
@@ -247,7 +247,7 @@ impl Door {
         let mut settings = self.identity.tls().server.clone();
         settings.alpn_protocols = self.services.keys().map(|name| name.to_vec()).collect();
         let Secured { stream, certificate, protocol } =
-            plain::accept(Socket::new(stream)?, settings).await?;
+            handshake::accept(Socket::new(stream)?, settings).await?;
         let peer = certificate.map(|der| certificates::subject(&der)).transpose()?;
         let service = (protocol.and_then(|name| self.services.get(&*name)))
             .ok_or_else(|| Error::Malformed("the caller named no protocol".into()))?;

@@ -271,30 +271,6 @@ impl AsyncWrite for Socket {
         }
     }
 
-    fn poll_write_vectored(
-        mut self: Pin<&mut Self>,
-        context: &mut Context<'_>,
-        slices: &[io::IoSlice<'_>],
-    ) -> Poll<io::Result<usize>> {
-        self.renew_bbr()?;
-        loop {
-            ready!(self.stream.poll_write_ready(context))?;
-            if ready!(self.poll_room(context))? < slices.iter().map(|it| it.len()).sum() {
-                return self.poll_write(context, &slices[0]);
-            }
-            match self.stream.try_write_vectored(slices) {
-                Err(error) if error.kind() == io::ErrorKind::WouldBlock => {}
-                result => {
-                    return Poll::Ready(result.inspect(|it| self.restraint.note_written(*it)));
-                }
-            }
-        }
-    }
-
-    fn is_write_vectored(&self) -> bool {
-        true
-    }
-
     fn poll_flush(self: Pin<&mut Self>, _: &mut Context<'_>) -> Poll<io::Result<()>> {
         Poll::Ready(Ok(()))
     }

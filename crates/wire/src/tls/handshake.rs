@@ -18,7 +18,7 @@ use crate::tls::records::{Records, broken};
 
 /// A connection whose handshake is done.
 pub(crate) struct Secured<S> {
-    pub stream: S,
+    pub stream: Records<S>,
     /// The other end's.
     pub certificate: Option<CertificateDer<'static>>,
     pub protocol: Option<Vec<u8>>,
@@ -28,7 +28,7 @@ pub(crate) async fn connect<S: AsyncRead + AsyncWrite + Unpin>(
     socket: S,
     settings: Arc<ClientConfig>,
     protocols: Vec<Vec<u8>>,
-) -> io::Result<Secured<Records<S>>> {
+) -> io::Result<Secured<S>> {
     let name = ServerName::try_from(SERVER_NAME).expect("a valid host name");
     let client = UnbufferedClientConnection::new_with_alpn(settings, name, protocols);
     End::Client(client.map_err(broken)?).shake_hands(socket).await
@@ -37,7 +37,7 @@ pub(crate) async fn connect<S: AsyncRead + AsyncWrite + Unpin>(
 pub(crate) async fn accept<S: AsyncRead + AsyncWrite + Unpin>(
     socket: S,
     settings: ServerConfig,
-) -> io::Result<Secured<Records<S>>> {
+) -> io::Result<Secured<S>> {
     let server = UnbufferedServerConnection::new(Arc::new(settings));
     End::Server(server.map_err(broken)?).shake_hands(socket).await
 }
@@ -60,7 +60,7 @@ impl End {
     async fn shake_hands<S: AsyncRead + AsyncWrite + Unpin>(
         mut self,
         mut socket: S,
-    ) -> io::Result<Secured<Records<S>>> {
+    ) -> io::Result<Secured<S>> {
         let mut flights = Flights::default();
         loop {
             let advanced = self.advance(&mut flights);

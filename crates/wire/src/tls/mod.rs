@@ -3,7 +3,6 @@
 
 pub(crate) mod handshake;
 pub(crate) mod keys;
-pub(crate) mod plain;
 pub(crate) mod records;
 
 use std::sync::{Arc, LazyLock};
