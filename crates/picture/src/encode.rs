@@ -6,7 +6,7 @@ use crate::description::{self, Image, MAX_PIECES};
 use crate::formats::v210;
 use crate::layout::{Hint, MAX_LAYOUTS};
 use crate::packing::Packer;
-use crate::predict::{Predictor, SLACK, Source, Span, Window};
+use crate::predict::{Prepared, SLACK, Source, Span, Window};
 use crate::processor::Processor;
 use crate::residuals::{self, History, RUN, Writer};
 use crate::streams::{Coding, put_stream};
@@ -117,13 +117,13 @@ fn write_residuals(
         let mut packer = Packer::new(layout);
         let mut folded = vec![[0; RUN]; layout.units().div_ceil(RUN)];
         let (mut spans, mut scratch) = (Vec::new(), vec![0; layout.units() + SLACK]);
+        let predictors = window.prepare_all(planes);
         for (index, row) in image.rows().enumerate() {
             Span::of_row(layout, index, &row.present, *phase, &mut spans);
             packer.unpack(block, &row, 0..layout.units(), &mut window, (Source::Current, 0));
-            for plane in planes {
-                for (units, predictor) in spans[plane.index].parts(plane) {
-                    let missed =
-                        miss(processor, &mut window, plane.index, predictor, &units, &mut scratch);
+            for (plane, predictors) in planes.iter().zip(&predictors) {
+                for (units, predictor) in spans[plane.index].parts(predictors) {
+                    let missed = miss(processor, &mut window, predictor, &units, &mut scratch);
                     residuals::put(
                         writer,
                         &mut changes,
@@ -145,13 +145,12 @@ fn write_residuals(
 pub(crate) fn miss<'a>(
     processor: Processor,
     window: &'a mut Window,
-    plane: usize,
-    predictor: &Predictor,
+    predictor: &Prepared,
     units: &Range<usize>,
     scratch: &'a mut [i16],
 ) -> &'a [i16] {
-    window.solve(processor, Source::Error, plane, predictor, units);
-    let errors = &window.row(Source::Error, plane, units.start)[..units.len()];
+    window.find_errors(processor, predictor, units);
+    let errors = &window.row(Source::Error, predictor.plane, units.start)[..units.len()];
     if !predictor.is_chained {
         return errors;
     }

@@ -285,25 +285,20 @@ impl Patches {
             }
         }
         // Leaves the errors of the best in the window.
-        miss(
-            self.processor,
-            &mut self.window,
-            plane,
-            &choices[best.1],
-            &(0..self.count * PATCH),
-            &mut self.scratch,
-        );
+        let (units, predictor) =
+            (0..self.count * PATCH, self.window.prepare(plane, &choices[best.1]));
+        miss(self.processor, &mut self.window, &predictor, &units, &mut self.scratch);
         choices.swap_remove(best.1)
     }
 
     /// About how many bits the patches would take.
     #[inline(always)]
     fn cost(&mut self, plane: usize, predictor: &Predictor) -> u32 {
-        let units = 0..self.count * PATCH;
+        let (units, predictor) = (0..self.count * PATCH, self.window.prepare(plane, predictor));
         let mut counts = [0; PATCH];
         counts[self.inside.clone()].fill(u32::MAX);
         let residuals =
-            miss(self.processor, &mut self.window, plane, predictor, &units, &mut self.scratch);
+            miss(self.processor, &mut self.window, &predictor, &units, &mut self.scratch);
         let mut sums = [0; PATCH];
         for patch in residuals.as_chunks::<PATCH>().0 {
             for at in 0..PATCH {

@@ -7,10 +7,10 @@ use std::ops::Range;
 
 use crate::layout::Layout;
 use crate::processor::Processor;
-use crate::weigh::{LANES, MAX_TAPS, Sum, weigh};
+use crate::weigh::{LANES, Sum, WEIGHT_BITS};
 
 /// Vector code may run this far past the end of a row.
-pub(crate) const SLACK: usize = 64;
+pub(crate) const SLACK: usize = LANES;
 /// Room for the copy of a row's first sample. It also keeps rows on a vector's boundary.
 const MARGIN: usize = 32;
 
@@ -60,6 +60,18 @@ pub(crate) struct Window {
     stride: usize,
     /// Where each source's first plane starts.
     starts: [usize; 4],
+    /// The lines of samples change places with each row, and are back after three.
+    turn: usize,
+}
+
+/// A predictor, made ready for one window.
+pub(crate) struct Prepared {
+    pub plane: usize,
+    /// For each of the window's turns.
+    sums: [Sum; 3],
+    pub is_chained: bool,
+    /// What it always predicts, if it has no taps.
+    pub constant: Option<i16>,
 }
 
 /// The units of one plane that a row holds.
@@ -98,16 +110,14 @@ impl Span {
     }
 
     /// The stretches that each have one predictor.
+    #[inline(always)]
     pub fn parts<'a>(
         &self,
-        plane: &'a Plane,
-    ) -> impl Iterator<Item = (Range<usize>, &'a Predictor)> {
-        [
-            (self.units.start..self.top_end, &plane.top),
-            (self.top_end..self.units.end, &plane.inner[self.parity]),
-        ]
-        .into_iter()
-        .filter(|(units, _)| !units.is_empty())
+        [top, inner @ ..]: &'a [Prepared; 3],
+    ) -> impl Iterator<Item = (Range<usize>, &'a Prepared)> {
+        [(self.units.start..self.top_end, top), (self.top_end..self.units.end, &inner[self.parity])]
+            .into_iter()
+            .filter(|(units, _)| !units.is_empty())
     }
 }
 
@@ -117,7 +127,7 @@ impl Window {
         let values = vec![0; 4 * planes * stride + 2 * MARGIN];
         let aligned = values.as_ptr().align_offset(2 * MARGIN).min(MARGIN);
         let starts = [0, 1, 2, 3].map(|source| aligned + MARGIN + source * planes * stride);
-        Self { values, units, stride, starts }
+        Self { values, units, stride, starts, turn: 0 }
     }
 
     /// The row of a plane, from `unit` on, with at least [`SLACK`] values past its end.
@@ -172,39 +182,49 @@ impl Window {
             );
         }
         self.starts[..3].rotate_right(1);
+        self.turn = (self.turn + 1) % 3;
     }
 
-    /// Works out these units' samples from their errors, or else their errors from their samples. It
-    /// may overwrite [`SLACK`] values after them.
-    #[inline(always)]
-    pub fn solve(
-        &mut self,
-        processor: Processor,
-        unknown: Source,
-        plane: usize,
-        predictor: &Predictor,
-        units: &Range<usize>,
-    ) {
-        let (starts, stride, length) =
-            (self.starts, self.stride, units.len().next_multiple_of(LANES));
-        let start = |source: Source, plane| starts[source as usize] + plane * stride + units.start;
-        let (before, rest) = self.values.split_at_mut(start(unknown, plane));
-        let (out, after) = rest.split_at_mut(length);
-        let line = |start: usize| match start.checked_sub(before.len() + length) {
-            Some(start) => after[start..][..length].as_chunks().0,
-            None => before[start..][..length].as_chunks().0,
+    pub fn prepare(&self, plane: usize, predictor: &Predictor) -> Prepared {
+        let start = |tap: &Tap| self.start(tap.source, tap.plane).wrapping_add_signed(tap.step);
+        let now = Sum::new(predictor.taps.iter().map(|it| (start(it), it.weight)), predictor.bias);
+        // Each turn moves the lines of samples back by one source, and the first ones to the end.
+        let (first, end) = (self.starts.into_iter().min().unwrap_or(0), self.starts[3]);
+        let size = (end - first) / 3;
+        let turned = |at: usize| match at + 1 {
+            next if next >= end => at,
+            next if next >= first + size => at - size,
+            _ => at + 2 * size,
         };
-        let subtracts = unknown == Source::Error;
-        let known = line(start(if subtracts { Source::Current } else { Source::Error }, plane));
-        let mut taps = [(known, 0); MAX_TAPS];
-        for (slot, tap) in taps.iter_mut().zip(&predictor.taps) {
-            *slot = (line(start(tap.source, tap.plane).wrapping_add_signed(tap.step)), tap.weight);
-        }
-        let pairs = &taps.as_chunks().0[..predictor.taps.len().div_ceil(2)];
-        weigh(
-            processor,
-            &Sum { known, subtracts, pairs, bias: predictor.bias },
-            out.as_chunks_mut().0,
-        );
+        let next = now.moved(turned);
+        let last = next.moved(turned);
+        let mut sums = [now, next, last];
+        sums.rotate_right(self.turn);
+        let constant = predictor.taps.is_empty().then_some((predictor.bias >> WEIGHT_BITS) as i16);
+        Prepared { plane, sums, is_chained: predictor.is_chained, constant }
+    }
+
+    /// Each plane's predictors, as [`Span::parts`] takes them.
+    pub fn prepare_all(&self, planes: &[Plane]) -> Vec<[Prepared; 3]> {
+        let prepare = |Plane { index, top, inner: [even, odd] }: &Plane| {
+            [top, even, odd].map(|predictor| self.prepare(*index, predictor))
+        };
+        planes.iter().map(prepare).collect()
+    }
+
+    /// Works out these units' samples from their errors. It may overwrite [`SLACK`] values after them.
+    #[inline(always)]
+    pub fn find_samples(&mut self, processor: Processor, by: &Prepared, units: &Range<usize>) {
+        let lines = [self.start(Source::Error, by.plane), self.start(Source::Current, by.plane)];
+        let values = &mut self.values[units.start..];
+        by.sums[self.turn].weigh::<false>(processor, values, lines, units.len());
+    }
+
+    /// The reverse of [`Self::find_samples`].
+    #[inline(always)]
+    pub fn find_errors(&mut self, processor: Processor, by: &Prepared, units: &Range<usize>) {
+        let lines = [self.start(Source::Current, by.plane), self.start(Source::Error, by.plane)];
+        let values = &mut self.values[units.start..];
+        by.sums[self.turn].weigh::<true>(processor, values, lines, units.len());
     }
 }

@@ -94,6 +94,18 @@ impl Processor {
     }
 }
 
+/// Has the processor draw these bytes into its second cache, without waiting for them.
+#[inline(always)]
+#[allow(unsafe_code, unused_variables)]
+pub(crate) fn prefetch(bytes: &[u8]) {
+    #[cfg(target_arch = "x86_64")]
+    for line in bytes.chunks(64) {
+        use std::arch::x86_64::{_MM_HINT_T1, _mm_prefetch};
+        // SAFETY: every processor of the family has it, and it changes nothing.
+        unsafe { _mm_prefetch::<_MM_HINT_T1>(line.as_ptr().cast()) }
+    }
+}
+
 /// A vector that straddles two lines of the cache takes twice as long to load.
 #[derive(Clone, Copy)]
 #[repr(align(64))]

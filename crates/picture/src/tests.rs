@@ -108,6 +108,26 @@ fn grain_gets_rice_codes_and_a_clean_picture_huffman_codes() {
 }
 
 #[test]
+fn padding_that_is_flat_in_most_rows_is_exact_in_all() {
+    let (mut file, random) =
+        (fixture("ff-10be.dpx")[..1664].to_vec(), &mut StdRng::seed_from_u64(7));
+    file[772..780].copy_from_slice(&[0, 0, 1, 0, 0, 0, 1, 0]);
+    for row in 0..256_u32 {
+        // The flat stretches are of every length from 1 to 20 rows.
+        let is_flat = (8 * row + 1).isqrt().pow(2) != 8 * row + 1;
+        for x in 0..256 {
+            let padding = if is_flat || x < 200 { 1 } else { random.random_range(0..4) };
+            file.extend(
+                ((row + x + random.random_range(0..8)) * 0x40_1004 + padding).to_be_bytes(),
+            );
+        }
+    }
+    for start in [0, 2000, 2500] {
+        coded_alike_by_all(&file[start..], &hint(&file, start, file.len()), "padding").unwrap();
+    }
+}
+
+#[test]
 fn blocks_that_use_the_whole_format_decode() {
     let random = &mut StdRng::seed_from_u64(4);
     for number in 0..4 {

@@ -1,7 +1,9 @@
 //! From Rice codes to residuals.
 
+use std::hint::black_box;
+
 use super::{EACH, MAX_LOW_BITS, Words};
-use crate::processor::{Aligned, Processor};
+use crate::processor::Processor;
 use crate::residuals::{self, RUN, ZEROS, unfold};
 use crate::streams::Input;
 
@@ -22,14 +24,15 @@ static ONES: [u64; 256] = {
     table
 };
 
-/// Multiplying by these shifts left, by up to all 16 bits, with no count to move into a vector.
-static POWERS: Aligned<[[u16; RUN]; 17]> = {
-    let (mut table, mut bits) = ([[0; RUN]; 17], 0);
+/// Multiplying by these shifts, with no count to move into a vector. Each is there twice, since a
+/// vector is filled from 32 bits in memory at no cost.
+static POWERS: [[u16; 2]; 16] = {
+    let (mut table, mut bits) = ([[0; 2]; 16], 0);
     while bits < 16 {
-        table[bits] = [1 << bits; RUN];
+        table[bits] = [1 << bits; 2];
         bits += 1;
     }
-    Aligned(table)
+    table
 };
 
 const PLACES: [u8; 256] = {
@@ -80,15 +83,10 @@ impl residuals::Reader for Reader<'_> {
             done += self.take_found(&whole[done..], &mut runs[done..])?;
         }
         if let Some(&class) = short.first() {
-            let run = &mut runs[whole.len()];
-            *run = [0; RUN];
-            if usize::from(class) != ZEROS {
-                let low_bits = Some(usize::from(class) - 1).filter(|&it| it <= MAX_LOW_BITS)?;
-                let quotients = self.quotients.take(last_count)?;
-                for (residual, quotient) in run[..last_count].iter_mut().zip(quotients) {
-                    *residual = unfold(u16::from(quotient) << low_bits | self.take_tail(low_bits)?);
-                }
-            }
+            runs[whole.len()] = match usize::from(class).wrapping_sub(1) {
+                low_bits @ ..=MAX_LOW_BITS => self.take_short(last_count, low_bits)?,
+                _ => (usize::from(class) == ZEROS).then_some([0; RUN])?,
+            };
         }
         Some(())
     }
@@ -110,117 +108,148 @@ impl Reader<'_> {
             #[inline(always)]
             move |_| {
                 let Quotients { places, used, found, .. } = &mut self.quotients;
-                let mut places = &places[*used..*found];
-                let (lanes, mut bit, mut done) = (self.lanes, self.lane_bits_read, 0);
-                // Reading past the end is found out when the block is finished.
-                let last = [*lanes.last().unwrap_or(&[[0; 2]; RUN]), [[0; 2]; RUN]];
-                for (&class, run) in classes.iter().zip(runs) {
-                    let low_bits = usize::from(class).wrapping_sub(1);
+                // If the compiler knew how these two overlap, it would shuffle in place of a load.
+                let (before, after) =
+                    (&places[..MAX_PLACES], &black_box(&places[1..])[..MAX_PLACES]);
+                let (mut at, end) = (*used, (*found).min(MAX_PLACES).saturating_sub(RUN));
+                let (lanes, mut last_bit) = (self.lanes, self.lane_bits_read.wrapping_sub(1));
+                let (count, mut done) = (classes.len().min(runs.len()), 0);
+                let mut edge;
+                while done < count {
+                    let low_bits = usize::from(classes[done]).wrapping_sub(1);
                     if low_bits > MAX_LOW_BITS {
-                        *run = (usize::from(class) == ZEROS).then_some([0; RUN])?;
-                    } else if let Some(ones) = places.first_chunk() {
-                        let words = lanes.get(bit / 16..bit / 16 + 2).unwrap_or_else(|| {
+                        runs[done] = (usize::from(classes[done]) == ZEROS).then_some([0; RUN])?;
+                    } else if at < end {
+                        let words = lanes.get(last_bit / 16..).and_then(<[_]>::first_chunk);
+                        let words = if let Some(words) = words {
+                            words
+                        } else {
+                            // Reading past the end is found out when the block is finished.
                             std::hint::cold_path();
-                            &last
-                        });
-                        *run = join(ones, [&words[0], &words[1]], bit % 16, low_bits);
-                        (places, bit) = (&places[RUN..], bit + low_bits);
+                            let only =
+                                if last_bit == usize::MAX { lanes.first() } else { lanes.last() };
+                            edge = [*only.unwrap_or(&[[0; 2]; RUN]); 2];
+                            &edge
+                        };
+                        let ones = [before[at..].first_chunk()?, after[at..].first_chunk()?];
+                        runs[done] = join(ones, low_bits_in(words, last_bit % 16), low_bits);
+                        (at, last_bit) = (at + RUN, last_bit.wrapping_add(low_bits));
                     } else {
                         break;
                     }
                     done += 1;
                 }
-                (self.lane_bits_read, *used) = (bit, *found - places.len());
+                (self.lane_bits_read, *used) = (last_bit.wrapping_add(1), at);
                 Some(done)
             },
         )
     }
 
+    /// What follows the first `count` residuals is of no use.
     #[inline(always)]
-    fn take_tail(&mut self, bits: usize) -> Option<u16> {
-        let word = u32::from_le_bytes(*self.tails.get(self.tail_bits_read / 8..)?.first_chunk()?);
-        let low = (word >> (self.tail_bits_read % 8)) as u16 & !(u16::MAX << bits);
-        self.tail_bits_read += bits;
-        Some(low)
+    fn take_short(&mut self, count: usize, low_bits: usize) -> Option<[i16; RUN]> {
+        let (mut low, mut bit) = ([0; RUN], self.tail_bits_read);
+        for low in &mut low[..count] {
+            *low = (u32::from_le_bytes(*self.tails.get(bit / 8..)?.first_chunk()?) >> (bit % 8))
+                as u16;
+            bit += low_bits;
+        }
+        self.tail_bits_read = bit;
+        while self.quotients.used + count >= self.quotients.found {
+            self.quotients.find_more()?;
+        }
+        let Quotients { places, used, .. } = &mut self.quotients;
+        let ones = [places[*used..].first_chunk()?, places[*used + 1..].first_chunk()?];
+        *used += count;
+        Some(join(ones, low, low_bits))
     }
 }
 
-/// A run's residuals, from the places of its ones and from its low bits, which begin at `shift`.
 #[inline(always)]
-fn join(ones: &[u8; RUN + 1], words: [&Words; 2], shift: usize, low_bits: usize) -> [i16; RUN] {
-    let (unit, rest, mut residuals) = (&POWERS.0[low_bits], &POWERS.0[16 - shift], [0; RUN]);
+fn power(bits: usize) -> [u16; RUN] {
+    pulp::cast([pulp::cast::<_, u32>(POWERS[bits]); RUN / 2])
+}
+
+/// The 16 bits of each lane that follow `last_bit` of its first word.
+#[inline(always)]
+fn low_bits_in([first, second]: &[Words; 2], last_bit: usize) -> [u16; RUN] {
+    let (factor, mut bits) = (power(15 - last_bit), [0; RUN]);
     for at in 0..RUN {
-        let quotient = u16::from(ones[at + 1].wrapping_add(!ones[at]));
-        let low = u16::from_le_bytes(words[0][at]) >> shift
-            | u16::from_le_bytes(words[1][at]).wrapping_mul(rest[at]);
-        residuals[at] = unfold(quotient.wrapping_mul(unit[at]) | low & unit[at].wrapping_sub(1));
+        let early = (u32::from(u16::from_le_bytes(first[at])) * u32::from(factor[at])) >> 16;
+        bits[at] = early as u16 | u16::from_le_bytes(second[at]).wrapping_mul(factor[at]);
+    }
+    bits
+}
+
+/// A run's residuals, from the places of the one before each quotient and of the one after it.
+#[inline(always)]
+fn join([before, after]: [&[u8; RUN]; 2], low: [u16; RUN], low_bits: usize) -> [i16; RUN] {
+    let (unit, mut residuals) = (power(low_bits), [0; RUN]);
+    for at in 0..RUN {
+        let quotient = u16::from(after[at].wrapping_add(!before[at]));
+        residuals[at] =
+            unfold(quotient.wrapping_mul(unit[at]) | low[at] & unit[at].wrapping_sub(1));
     }
     residuals
 }
 
 impl Quotients<'_> {
-    #[inline(always)]
-    fn take(&mut self, count: usize) -> Option<[u8; RUN]> {
-        while self.used + count >= self.found {
-            self.find_more()?;
-        }
-        let (places, mut quotients) = (&self.places[self.used % MAX_PLACES..][..=RUN], [0; RUN]);
-        for at in 0..RUN {
-            quotients[at] = places[at + 1].wrapping_add(!places[at]);
-        }
-        self.used += count;
-        Some(quotients)
-    }
-
     #[inline(never)]
     fn find_more(&mut self) -> Option<()> {
         let used = std::mem::take(&mut self.used);
-        self.places.copy_within(used..self.found, 0);
+        let kept = *self.places[used..].first_chunk::<RUN>()?;
+        self.places[..RUN].copy_from_slice(&kept);
         let batch = self.unread.split_off(..self.unread.len().clamp(1, BATCH_BYTES))?;
-        let mut padded = [0; BATCH_BYTES];
-        padded[..batch.len()].copy_from_slice(batch);
-        let (places, kept, padded) = (&mut *self.places, self.found - used, &padded);
+        let ((mut batch, rest), mut padded) = (batch.as_chunks(), [[0; 32]; BATCH_BYTES / 32]);
+        if !rest.is_empty() {
+            let bytes = [batch.as_flattened(), rest].concat();
+            padded.as_flattened_mut()[..bytes.len()].copy_from_slice(&bytes);
+            batch = &padded;
+        }
+        let (places, kept) = (&mut *self.places, self.found - used);
         self.found = self.processor.run(
             #[inline(always)]
-            move |processor| {
-                let mut found = kept;
-                for bytes in padded.as_chunks::<32>().0 {
-                    for (word, bases) in bytes.as_chunks().0.iter().zip(PLACES.as_chunks().0) {
-                        find_ones(processor, word, bases, places, &mut found);
-                    }
-                }
-                found
-            },
+            move |processor| find_ones(processor, batch, places, kept),
         );
         Some(())
     }
 }
 
-/// `bases` has the place of each bit of the word.
+/// Lists the places of the ones of `batch` after the `found` that there are, and gives the new count.
 #[inline(always)]
+#[allow(unsafe_code)]
 fn find_ones(
     processor: Processor,
-    word: &[u8; 8],
-    bases: &[u8; 64],
+    batch: &[[u8; 32]],
     places: &mut Places,
-    found: &mut usize,
-) {
+    mut found: usize,
+) -> usize {
+    assert!(found + 8 * size_of_val(batch) <= MAX_PLACES);
     match processor {
         #[cfg(target_arch = "x86_64")]
         Processor::Avx512(simd) => {
-            let word = u64::from_le_bytes(*word);
-            places[*found % MAX_PLACES..][..64].copy_from_slice(&simd.gather(word, *bases));
-            *found += word.count_ones() as usize;
+            for bytes in batch {
+                for (word, bases) in bytes.as_chunks().0.iter().zip(PLACES.as_chunks().0) {
+                    let word = u64::from_le_bytes(*word);
+                    places[found % MAX_PLACES..][..64].copy_from_slice(&simd.gather(word, *bases));
+                    found += word.count_ones() as usize;
+                }
+            }
         }
         _ => {
-            let (places, mut count) = (&mut places[*found % MAX_PLACES..][..64], 0);
-            let mut base = u64::from(bases[0]) * EACH;
-            for &byte in word {
-                let ones = ONES[usize::from(byte)] + base;
-                places[count..][..8].copy_from_slice(&ones.to_le_bytes());
-                (count, base) = (count + byte.count_ones() as usize, base.wrapping_add(8 * EACH));
+            // As constants they would each cost one more instruction.
+            let bases: [u64; 32] = black_box(std::array::from_fn(|at| 8 * at as u64 * EACH));
+            let mut next = places[found..].as_mut_ptr();
+            for bytes in batch {
+                for (&byte, base) in bytes.iter().zip(&bases) {
+                    let ones = ONES[usize::from(byte)] + base;
+                    // SAFETY: each byte moves on by eight at most, for which room was checked above.
+                    unsafe { next.cast::<[u8; 8]>().write(ones.to_le_bytes()) };
+                    next = next.wrapping_add(usize::from(byte).count_ones() as usize);
+                }
             }
-            *found += count;
+            found = next.addr() - places.as_ptr().addr();
         }
     }
+    found
 }
