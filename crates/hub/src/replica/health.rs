@@ -16,6 +16,7 @@ use tokio::task::JoinSet;
 use tokio::time::sleep;
 
 use super::links::Target;
+use super::nearness::Nearness;
 use super::protocol::{Request, Response};
 use super::types::ReplicaId;
 use super::{Replica, Shared, membership};
@@ -49,6 +50,7 @@ struct State {
     storeless_samples: u32,
     /// For how many it has led since a full packet last came from another replica.
     unreached_samples: u32,
+    nearness: Nearness,
 }
 
 impl State {
@@ -90,6 +92,10 @@ impl Replica {
         self.shared.health.0.lock().reaches_store = reaches_store;
     }
 
+    pub fn note_trip_to_bucket(&self, trip: Duration) {
+        self.shared.health.0.lock().nearness.note_bucket(trip);
+    }
+
     pub fn has_slow_disk(&self) -> bool {
         self.shared.health.0.lock().disk.is_ill()
     }
@@ -98,6 +104,7 @@ impl Replica {
 impl Shared {
     pub(super) fn answer_ping(&self, payload: &[u8]) -> Response {
         let is_serving = self.waiting_for().is_none();
+        let voters = Vec::from_iter(self.membership().voter_ids());
         let mut state = self.health.0.lock();
         if !payload.is_empty() {
             state.unreached_samples = 0;
@@ -105,6 +112,7 @@ impl Shared {
         Response::Pong {
             is_fit: is_serving && state.disk.is_sound(),
             reaches_store: state.reaches_store,
+            commit_time: state.nearness.offer(&voters, Instant::now()),
         }
     }
 }
@@ -156,10 +164,14 @@ async fn ping_others(shared: &Arc<Shared>) -> ! {
 
 async fn ping(shared: Arc<Shared>, id: ReplicaId, address: String) {
     let (target, padding) = (Target { id: Some(id), address }, Bytes::from_static(&PADDING));
+    let began = Instant::now();
     let answer = shared.links.call(&target, Request::Ping, padding, PING_TIMEOUT).await;
-    let Ok((_, Response::Pong { is_fit, reaches_store })) = answer else { return };
+    let Ok((_, Response::Pong { is_fit, reaches_store, commit_time })) = answer else {
+        return shared.health.0.lock().nearness.forget_voter(id);
+    };
     let could_lead = is_fit && shared.membership().voter_ids().any(|voter| voter == id);
-    let fit_at = &mut shared.health.0.lock().fit_at;
+    let State { fit_at, nearness, .. } = &mut *shared.health.0.lock();
+    nearness.note_voter(id, began.elapsed(), commit_time);
     match could_lead {
         true => fit_at.insert(id, (Instant::now(), reaches_store)),
         false => fit_at.remove(&id),
@@ -182,7 +194,10 @@ async fn hand_over_when_unfit(shared: &Shared) -> ! {
 
 /// Call it once a sample. It also says who may take over.
 fn reason_to_hand_over(shared: &Shared, leads: bool) -> Option<(&'static str, Vec<ReplicaId>)> {
+    let voters = Vec::from_iter(shared.membership().voter_ids());
     let mut state = shared.health.0.lock();
+    let candidates = Vec::from_iter(state.fit_voters(true).filter(|_| leads));
+    let nearer = state.nearness.successor(&voters, &candidates, Instant::now());
     state.unreached_samples = if leads { state.unreached_samples + 1 } else { 0 };
     let is_storeless = leads && !state.reaches_store && state.fit_voters(true).next().is_some();
     state.storeless_samples = if is_storeless { state.storeless_samples + 1 } else { 0 };
@@ -190,15 +205,11 @@ fn reason_to_hand_over(shared: &Shared, leads: bool) -> Option<(&'static str, Ve
         Some(("its disk has stalled or is very slow", state.possible_successors().collect()))
     } else if state.unreached_samples >= MAX_UNREACHED_SAMPLES {
         state.unreached_samples = 0;
-        drop(state);
-        Some((
-            "no full packet reaches it; check its MTU",
-            shared.membership().voter_ids().collect(),
-        ))
+        Some(("no full packet reaches it; check its MTU", voters))
     } else if state.storeless_samples >= MAX_STORELESS_SAMPLES {
         state.storeless_samples = 0;
-        Some(("no store serves it", state.fit_voters(true).collect()))
+        Some(("no store serves it", candidates))
     } else {
-        None
+        nearer.map(|id| ("another replica is much nearer to the bucket", vec![id]))
     }
 }

@@ -157,6 +157,7 @@ async fn set_voters(shared: &Shared, raft: &Raft, voters: BTreeSet<ReplicaId>) -
 }
 
 /// Passes leadership to one of `candidates`, if any is up: a fit voter, and with most of the log.
+/// Lots are drawn among equals, so that one which cannot take over is not asked every time.
 pub async fn hand_over(
     shared: &Shared,
     raft: &Raft,
@@ -165,7 +166,7 @@ pub async fn hand_over(
     let voters: BTreeSet<_> = shared.membership().voter_ids().collect();
     let successor = candidates
         .filter(|&id| id != shared.id && voters.contains(&id) && has_caught_up(shared, id))
-        .max_by_key(|&id| (shared.health.is_fit(id), shared.matched(id)));
+        .max_by_key(|&id| (shared.health.is_fit(id), shared.matched(id), rand::random::<u32>()));
     let Some(successor) = successor else { return false };
     let _stopped = raft.trigger().transfer_leader(successor).await;
     let moved = raft.wait(Some(CONTROL_TIMEOUT));

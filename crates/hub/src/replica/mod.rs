@@ -17,6 +17,7 @@ mod links;
 mod log_store;
 mod losses;
 mod membership;
+mod nearness;
 mod network;
 mod occupancy;
 mod pace;

@@ -1,5 +1,7 @@
 //! The messages between replicas.
 
+use std::time::Duration;
+
 use openraft::raft::{
     AppendEntriesRequest, AppendError, AppendResult, ConflictHint, SnapshotResponse,
     TransferLeaderRequest, TransferLeaderResponse, VoteRequest, VoteResponse,
@@ -87,7 +89,7 @@ pub enum Response {
     Vote(VoteResponse<Types>),
     TransferLeader(TransferLeaderResponse<Types>),
     Done,
-    Pong { is_fit: bool, reaches_store: bool },
+    Pong { is_fit: bool, reaches_store: bool, commit_time: Option<Duration> },
     SnapshotInstalled(SnapshotResponse<Types>),
     ReadIndex(u64, Recorded),
     Recorded(Recorded),
