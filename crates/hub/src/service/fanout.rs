@@ -1,6 +1,6 @@
 //! Sorting the ledger's events into each follower's queue.
 //!
-//! A file's event costs only as much as its folder has watchers, so idle followers cost nothing.
+//! An event costs only as much as its folder has watchers, or its user has machines.
 //! Recent events are kept, for followers that come back; one that falls further behind than that
 //! is dropped, and starts again with a reset.
 
@@ -11,9 +11,10 @@ use parking_lot::Mutex;
 use rushes_format::codec;
 use rushes_hub_api::Step;
 use rushes_hub_api::protocol::{FeedMessage, MAX_REPLY_BYTES, MAX_WATCHED_FOLDERS};
-use rushes_ledger::{Event, FileId, News, Position, User};
+use rushes_ledger::{Audience, Event, FileId, News, Position, User};
 use serde::Serialize;
 use tokio::sync::{Notify, watch};
+use xxhash_rust::xxh3::xxh3_64;
 
 use crate::replica::Applied;
 
@@ -28,6 +29,29 @@ const MAX_QUEUED_BEFORE_HINT: usize = 1024;
 
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
 pub(super) struct SubscriberId(u64);
+
+/// Narrows down who may want an event. [`Subscriber::offer`] decides.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+enum Topic {
+    Folder(FileId),
+    /// A hash of the name.
+    User(u64),
+    Everyone,
+}
+
+impl Topic {
+    fn of(event: &Event) -> Self {
+        match (&event.news, &event.audience) {
+            (News::File(update) | News::Turn(_, update), _) => Self::Folder(update.folder()),
+            (_, Audience::User(name)) => Self::user(name),
+            _ => Self::Everyone,
+        }
+    }
+
+    fn user(name: &str) -> Self {
+        Self::User(xxh3_64(name.as_bytes()))
+    }
+}
 
 /// The subscriber fell too far behind or watches too much, and has been removed.
 #[derive(Debug, PartialEq, Eq)]
@@ -59,11 +83,11 @@ struct State {
     floor: u64,
     recent: VecDeque<(Arc<Measured>, usize)>,
     recent_bytes: usize,
-    /// The events of `recent` by [`topic`]. When a leader dies every follower resumes at once, and
+    /// The events of `recent` by topic. When a leader dies every follower resumes at once, and
     /// none may have to read everyone else's news.
-    recent_by_topic: HashMap<Option<FileId>, VecDeque<(Arc<Measured>, usize)>>,
+    recent_by_topic: HashMap<Topic, VecDeque<(Arc<Measured>, usize)>>,
     subscribers: HashMap<SubscriberId, Subscriber>,
-    watchers: HashMap<FileId, HashSet<SubscriberId>>,
+    watchers: HashMap<Topic, HashSet<SubscriberId>>,
     next_id: u64,
 }
 
@@ -142,13 +166,12 @@ impl Fanout {
         let watched = HashSet::from_iter(folders);
         let mut subscriber =
             Subscriber { rights: rights()?, watched, queue: VecDeque::new(), wake };
-        for folder in &subscriber.watched {
-            state.watchers.entry(*folder).or_default().insert(id);
+        for topic in subscriber.topics() {
+            state.watchers.entry(topic).or_default().insert(id);
         }
         let resume_from = resume_from.filter(|index| *index >= state.floor);
         if let Some(index) = resume_from {
-            let topics = subscriber.watched.iter().copied().map(Some).chain([None]);
-            let mut missed: Vec<_> = topics
+            let mut missed: Vec<_> = (subscriber.topics())
                 .filter_map(|topic| state.recent_by_topic.get(&topic))
                 .flat_map(|events| {
                     events.iter().rev().take_while(|(old, _)| old.position.index > index)
@@ -170,7 +193,7 @@ impl Fanout {
         let state = &mut *self.state.lock();
         let watched = &mut state.subscribers.get_mut(&id).ok_or(Dropped)?.watched;
         let is_new = watched.insert(folder);
-        state.watchers.entry(folder).or_default().insert(id);
+        state.watchers.entry(Topic::Folder(folder)).or_default().insert(id);
         if watched.len() > MAX_WATCHED_FOLDERS {
             state.remove(id);
             return Err(Dropped);
@@ -182,7 +205,7 @@ impl Fanout {
         let mut state = self.state.lock();
         if let Some(subscriber) = state.subscribers.get_mut(&id) {
             subscriber.watched.remove(&folder);
-            state.forget_watcher(id, folder);
+            state.forget_watcher(id, Topic::Folder(folder));
         }
     }
 
@@ -228,7 +251,7 @@ impl State {
         self.recent_bytes += bytes;
         for (number, event) in applied.events.iter().enumerate() {
             self.recent_by_topic
-                .entry(topic(event))
+                .entry(Topic::of(event))
                 .or_default()
                 .push_back((applied.clone(), number));
         }
@@ -238,7 +261,7 @@ impl State {
         {
             self.recent_bytes -= bytes;
             self.floor = oldest.position.index;
-            for topic in oldest.events.iter().map(topic) {
+            for topic in oldest.events.iter().map(Topic::of) {
                 let events = self.recent_by_topic.get_mut(&topic).expect("remembered above");
                 events.pop_front();
                 if events.is_empty() {
@@ -251,7 +274,8 @@ impl State {
     fn distribute(&mut self, applied: &Arc<Measured>) {
         let mut behind = Vec::new();
         for (number, event) in applied.events.iter().enumerate() {
-            let mut offer = |id: SubscriberId, subscriber: &mut Subscriber| {
+            for id in self.watchers.get(&Topic::of(event)).into_iter().flatten() {
+                let subscriber = self.subscribers.get_mut(id).expect("watchers are subscribers");
                 if let News::Rights(user) = &event.news
                     && user.name == subscriber.rights.name
                 {
@@ -260,15 +284,8 @@ impl State {
                 subscriber.offer(applied, number);
                 if subscriber.queue.front().is_some_and(|(old, _)| old.position.index <= self.floor)
                 {
-                    behind.push(id);
+                    behind.push(*id);
                 }
-            };
-            if let Some(folder) = topic(event) {
-                for id in self.watchers.get(&folder).into_iter().flatten() {
-                    offer(*id, self.subscribers.get_mut(id).expect("watchers are subscribers"));
-                }
-            } else {
-                self.subscribers.iter_mut().for_each(|(id, subscriber)| offer(*id, subscriber));
             }
         }
         behind.into_iter().for_each(|id| self.remove(id));
@@ -276,37 +293,35 @@ impl State {
 
     fn remove(&mut self, id: SubscriberId) {
         if let Some(subscriber) = self.subscribers.remove(&id) {
-            subscriber.watched.iter().for_each(|folder| self.forget_watcher(id, *folder));
+            subscriber.topics().for_each(|topic| self.forget_watcher(id, topic));
             subscriber.wake.notify_one();
         }
     }
 
-    fn forget_watcher(&mut self, id: SubscriberId, folder: FileId) {
-        if let Some(watchers) = self.watchers.get_mut(&folder) {
+    fn forget_watcher(&mut self, id: SubscriberId, topic: Topic) {
+        if let Some(watchers) = self.watchers.get_mut(&topic) {
             watchers.remove(&id);
             if watchers.is_empty() {
-                self.watchers.remove(&folder);
+                self.watchers.remove(&topic);
             }
         }
     }
 }
 
 impl Subscriber {
+    fn topics(&self) -> impl Iterator<Item = Topic> {
+        let folders = self.watched.iter().copied().map(Topic::Folder);
+        folders.chain([Topic::user(&self.rights.name), Topic::Everyone])
+    }
+
     fn offer(&mut self, applied: &Arc<Measured>, number: usize) {
         let event = &applied.events[number];
-        let is_wanted = topic(event).is_none_or(|folder| self.watched.contains(&folder));
+        let is_wanted =
+            !matches!(Topic::of(event), Topic::Folder(it) if !self.watched.contains(&it));
         if is_wanted && self.rights.admits(&event.audience) {
             self.queue.push_back((applied.clone(), number));
             self.wake.notify_one();
         }
-    }
-}
-
-/// The folder whose watchers want the event, or `None` if it is for everyone.
-fn topic(event: &Event) -> Option<FileId> {
-    match &event.news {
-        News::File(update) | News::Turn(_, update) => Some(update.folder()),
-        _ => None,
     }
 }
 
@@ -317,7 +332,7 @@ pub(super) fn record_bytes(record: &impl Serialize) -> usize {
 
 #[cfg(test)]
 mod tests {
-    use rushes_ledger::{Audience, Update};
+    use rushes_ledger::Update;
 
     use super::*;
 
@@ -365,6 +380,18 @@ mod tests {
         assert_eq!(reset, None);
         assert_eq!(indexes(&fanout, id, 4), [2, 4]);
         assert_eq!(indexes(&fanout, id, 5), [5]);
+    }
+
+    #[test]
+    fn a_users_news_reaches_only_that_user_whether_live_or_missed() {
+        let fanout = Fanout::new(at(0));
+        let (live, _) = follow(&fanout, 0);
+        for name in ["ana", "ben", "ana"] {
+            let news = News::Rights(User { name: name.into(), ..editor() });
+            publish(&fanout, vec![Event { audience: Audience::User(name.into()), news }]);
+        }
+        let (resumed, _) = follow(&fanout, 0);
+        assert_eq!([live, resumed].map(|id| indexes(&fanout, id, 3)), [[1, 3]; 2]);
     }
 
     #[test]

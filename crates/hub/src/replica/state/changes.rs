@@ -31,7 +31,7 @@ pub struct Changes(RwLock<Rows>);
 struct Rows {
     ordered: BTreeMap<Key, Versions>,
     /// Most lookups are for keys that are not here, and this says so without a search.
-    hashes: HashSet<u64>,
+    hashes: HashSet<u64, quick_cache::DefaultHashBuilder>,
     bytes: usize,
     first_stamp: Option<u64>,
 }

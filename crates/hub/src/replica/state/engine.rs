@@ -13,7 +13,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, ensure};
 use lsm_tree::compaction::Leveled;
-use lsm_tree::config::{BlockSizePolicy, CompressionPolicy};
+use lsm_tree::config::{BlockSizePolicy, CompressionPolicy, PinningPolicy};
 use lsm_tree::file::CURRENT_VERSION_FILE;
 use lsm_tree::{
     AbstractTree, AnyTree, Cache, CompressionType, Config, SeqNo, SequenceNumberCounter,
@@ -48,6 +48,11 @@ impl Engine {
             .use_cache(Arc::new(Cache::with_capacity_bytes(cache_bytes)))
             // Tables stay open, so that a view outlives their folder.
             .use_descriptor_table(None)
+            // A whole filter can be too large for the cache, and is then read again for each lookup.
+            .filter_block_partitioning_policy(PinningPolicy::all(true))
+            .index_block_partitioning_policy(PinningPolicy::all(true))
+            // This applies only to whole ones, which an earlier release has left.
+            .filter_block_pinning_policy(PinningPolicy::all(true))
             .data_block_size_policy(BlockSizePolicy::all(BLOCK_BYTES))
             .data_block_compression_policy(CompressionPolicy::all(CompressionType::Lz4));
         let tree = config.open().map_err(|error| explain(folder, error))?;

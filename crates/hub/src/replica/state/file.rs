@@ -27,6 +27,7 @@ const ROW_CACHE_BYTES: u64 = 32 << 20;
 const TYPICAL_CACHED_ROW_BYTES: u64 = 256;
 /// The rest is for rows that were read only once, as those read ahead are until they are applied.
 const OFTEN_READ_SHARE: f64 = 0.5;
+const EMPTY_RANGES_KEPT: usize = 256;
 
 pub type Row = (Slice, Slice);
 type RowCache = Cache<Box<[u8]>, Option<Vec<u8>>, RowBytes>;
@@ -50,6 +51,8 @@ struct Version {
     find: Box<Find>,
     scan: Box<Scan>,
     lately_read: RowCache,
+    /// Rules ask with each command about kinds of row that few studios have, and no filter answers that.
+    empty_ranges: Cache<Vec<u8>, ()>,
 }
 
 impl StateFile {
@@ -90,7 +93,9 @@ impl StateFile {
             Box::new(Tree::create_internal_range(whole.clone(), &keys, SeqNo::MAX, None)) as _
         };
         let (find, scan, lately_read) = (Box::new(find), Box::new(scan), empty_row_cache()?);
-        Ok(Self { version: Arc::new(Version { find, scan, lately_read }), engine, path })
+        let empty_ranges = Cache::new(EMPTY_RANGES_KEPT);
+        let version = Arc::new(Version { find, scan, lately_read, empty_ranges });
+        Ok(Self { version, engine, path })
     }
 
     /// Syncs `changes`, which are in order, and returns the version that has them. No value means a removal.
@@ -170,6 +175,21 @@ impl StateFile {
             .map(|row| self.checked(row).map(|it| (it.key.user_key, it.value)))
     }
 
+    /// As [`Self::rows`], but quick to find the same range empty again.
+    pub fn rows_between<'a>(
+        &self,
+        from: &'a [u8],
+        to: &'a [u8],
+    ) -> impl Iterator<Item = Result<Row>> {
+        let (range, empty) =
+            ([&from.len().to_le_bytes(), from, to].concat(), &self.version.empty_ranges);
+        let mut rows = empty.get(&range).is_none().then(|| self.rows(from..to).peekable());
+        if rows.as_mut().is_some_and(|it| it.peek().is_none()) {
+            empty.insert(range, ());
+        }
+        rows.into_iter().flatten()
+    }
+
     fn checked<T>(&self, result: lsm_tree::Result<T>) -> Result<T> {
         result.map_err(|error| explain(&self.engine.folder, error))
     }
@@ -197,6 +217,27 @@ impl Weighter<Box<[u8]>, Option<Vec<u8>>> for RowBytes {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    fn bytes_read_by_this_thread() -> u64 {
+        let counts = std::fs::read_to_string("/proc/thread-self/io").unwrap();
+        counts.split_whitespace().nth(1).unwrap().parse().unwrap()
+    }
+
+    #[test]
+    fn a_lookup_reads_a_few_pages_even_if_its_tables_filter_is_larger_than_the_cache() {
+        const ROWS: u32 = 200_000;
+        let dir = tempfile::tempdir().unwrap();
+        let keys = Vec::from_iter((0..ROWS).map(|row| (2 * row).to_be_bytes()));
+        let empty = StateFile::open_with(&dir.path().join("state"), 64 << 10).unwrap();
+        let file = empty.write(keys.iter().map(|key| (&key[..], Some(&key[..])))).unwrap();
+        let before = bytes_read_by_this_thread();
+        // Each row, so that those at the ends of a filter's parts are among them.
+        for number in (0..2 * ROWS).filter(|it| it % 2 == 0 || it % 101 == 0) {
+            let key = number.to_be_bytes();
+            assert_eq!(file.get(&key).unwrap(), (number % 2 == 0).then(|| key.to_vec()));
+            assert!(bytes_read_by_this_thread() - before < (u64::from(number) + 2) * (32 << 10));
+        }
+    }
 
     #[test]
     fn rows_that_were_read_ahead_stay_in_a_full_cache_until_they_are_needed() {

@@ -123,7 +123,7 @@ impl Tables for View {
         let changes = (self.recent.range(from, to, self.stamp))
             .merge_join_by(self.flushing.range(from, to, self.stamp), |new, old| new.0.cmp(&old.0))
             .map(|change| change.into_left());
-        let stored = self.file.rows(from..to).map(or_stop);
+        let stored = self.file.rows_between(from, to).map(or_stop);
         let mut rows = changes.merge_join_by(stored, |change, row| change.0[..].cmp(&row.0));
         let _ = rows.try_for_each(|row| match row {
             EitherOrBoth::Left((key, change)) | EitherOrBoth::Both((key, change), _) => {
