@@ -7,6 +7,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use rushes_drive::{Content, DraftId, SnapshotId};
+use rushes_format::FileRef;
 use rushes_staging::{Draft, Piece, Retained, Snapshot, Staging};
 use rustix::io::Errno;
 use tokio::sync::Notify;
@@ -46,6 +47,8 @@ struct Recorded {
     /// With the size of its record.
     resident: Option<(Snapshot, usize)>,
     publication: SharedPublication,
+    /// Set once the store has had all of it.
+    stored_as: Option<FileRef>,
 }
 
 impl From<Draft> for OpenDraft {
@@ -156,7 +159,7 @@ impl Staged {
         let id = SnapshotId(snapshots.next_id);
         snapshots.next_id += 1;
         snapshots.resident_bytes += record.len();
-        snapshots.by_id.insert(id, Recorded { retained, resident, publication });
+        snapshots.by_id.insert(id, Recorded { retained, resident, publication, stored_as: None });
         let is_over_budget = snapshots.resident_bytes > MAX_RESIDENT_BYTES;
         drop(snapshots);
 
@@ -187,6 +190,14 @@ impl Staged {
             .get(&id)
             .map(|recorded| recorded.publication.clone())
             .unwrap_or_default()
+    }
+
+    pub fn note_stored(&self, id: SnapshotId, file: FileRef) {
+        self.snapshots.lock().by_id.entry(id).and_modify(|it| it.stored_as = Some(file));
+    }
+
+    pub fn take_stored(&self, id: SnapshotId) -> Option<FileRef> {
+        self.snapshots.lock().by_id.get_mut(&id)?.stored_as.take()
     }
 
     pub fn snapshot_count(&self) -> usize {

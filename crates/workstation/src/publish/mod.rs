@@ -22,7 +22,7 @@ use rushes_drive::{SnapshotId, Source};
 use rushes_format::{BlockId, FileRef, Receipt, Sealer};
 use rushes_ledger::{Answer, Query};
 use rushes_staging::Snapshot;
-use rushes_store::StoreError;
+use rushes_store::{StoreError, Walked};
 use rushes_swarm::{Cause, FetchError, Publication, PublishError};
 use tokio::sync::{MutexGuard, Notify, Semaphore, SemaphorePermit};
 use tokio::time::{sleep, timeout};
@@ -213,6 +213,9 @@ pub(crate) fn start(parts: &Arc<Parts>, source: Source, size: u64) {
         let published = publish(&owner, source, size).await;
         if let Ok((file, receipt)) = &published {
             archive::note_published(&owner, source, *file, receipt);
+            if let (Source::Snapshot(id), Receipt::Store { .. }) = (source, receipt) {
+                owner.local.staged.note_stored(id, *file);
+            }
         }
         // The drive may ask for the same content again at once, so the job must be gone by then.
         let this_task = owner.publisher.jobs.lock().remove(&job);
@@ -242,6 +245,9 @@ pub(crate) fn start(parts: &Arc<Parts>, source: Source, size: u64) {
 /// Tries until it succeeds, or finds that the disk has damaged the save, or that it needs lost blocks
 /// and holds later changes up.
 async fn publish(parts: &Parts, source: Source, size: u64) -> Result<(FileRef, Receipt), Failure> {
+    if let Some(published) = renew_receipt(parts, source).await {
+        return Ok(published);
+    }
     let waiting = Waiting::new(&parts.publisher.waiting_frame_bytes, size);
     let (mut delay, mut faulty_since) = (FIRST_RETRY_DELAY, None);
     let began = Instant::now();
@@ -281,6 +287,22 @@ async fn publish(parts: &Parts, source: Source, size: u64) -> Result<(FileRef, R
         sleep(FIRST_RETRY_DELAY).await;
         let _ = timeout(delay, news).await;
         delay = MAX_RETRY_DELAY.min(2 * delay);
+    }
+}
+
+/// A reconnection voids every receipt, though the bucket nearly always still has the blocks. Asking
+/// costs it one lookup, where a whole studio would otherwise send its small saves again.
+async fn renew_receipt(parts: &Parts, source: Source) -> Option<(FileRef, Receipt)> {
+    let Source::Snapshot(id) = source else { return None };
+    let file = parts.local.staged.take_stored(id)?;
+    // A pin needs copies of the blocks here, which sealing makes.
+    if crate::scopes::is_queued_in_a_pin(parts) {
+        return None;
+    }
+    let _lane = parts.publisher.enter_lane(0).await;
+    match parts.swarm.store().receipt(file.root).await {
+        Ok(Walked::Whole(receipt)) => Some((file, receipt)),
+        Ok(Walked::Missing(_)) | Err(_) => None,
     }
 }
 
