@@ -33,6 +33,8 @@ const MAX_CACHED_NAMES: usize = 1 << 18;
 /// The kernel forgets inodes only when it is short of memory itself. Past this many files, it is
 /// told to drop those that it met first.
 const MAX_MET_FILES: usize = 150_000;
+/// A sequence passes through, so a frame that has been opened goes after this many later files.
+const MAX_RECENT_FILES: usize = 4096;
 const DROPPED_TOGETHER: usize = 256;
 
 /// A refused thread that has not come back by now has died, or found that its path had gone.
@@ -80,6 +82,9 @@ pub(crate) struct Inode {
     /// The one process that may read it through the page cache, while it is in use.
     cached_for: Option<u32>,
     first_met: SystemTime,
+    /// The folder and the name that last led to a file.
+    met_at: Option<(NodeId, Name)>,
+    was_opened: bool,
     lookups: u64,
     handles: u32,
     /// By threads whose second lookup gave it.
@@ -95,7 +100,19 @@ pub(crate) struct Former {
     pub bytes: Mutex<Option<Snapshot>>,
 }
 
+/// Its stem ends with a number of three digits or more. A wrong answer costs a lookup, or some memory.
+fn is_frame(name: &Name) -> bool {
+    let mut last_parts = name.as_bytes().rsplit(|it| *it == b'.').take(2);
+    last_parts
+        .any(|part| part.last_chunk::<3>().is_some_and(|it| it.iter().all(u8::is_ascii_digit)))
+}
+
 impl Inode {
+    /// Its place, unless it is in use or has lost that.
+    fn idle_at(&self) -> Option<&(NodeId, Name)> {
+        self.met_at.as_ref().filter(|_| self.handles + self.awaited == 0 && !self.is_unlinked)
+    }
+
     /// Returns whether it has a former version.
     pub fn keep_former(
         &mut self,
@@ -168,8 +185,10 @@ pub(crate) struct Inodes {
     by_node: HashMap<NodeId, Vec<INodeNo>>,
     /// The names that the kernel may have cached in each folder.
     cached_names: HashMap<NodeId, HashMap<Name, bool>>,
-    /// The inodes of files, oldest first, each with the name that first led to it.
-    met: VecDeque<(INodeNo, NodeId, Name)>,
+    /// The inodes of files, oldest first. From `recent` each passes to one of the others.
+    recent: VecDeque<INodeNo>,
+    kept: VecDeque<INodeNo>,
+    unwanted: VecDeque<INodeNo>,
     is_thinning: bool,
     retries: HashMap<u32, Retry>,
     next_spare_number: u64,
@@ -186,7 +205,9 @@ impl Inodes {
             by_number: HashMap::new(),
             by_node: HashMap::new(),
             cached_names: HashMap::new(),
-            met: VecDeque::new(),
+            recent: VecDeque::new(),
+            kept: VecDeque::new(),
+            unwanted: VecDeque::new(),
             is_thinning: false,
             retries: HashMap::new(),
             next_spare_number: FIRST_SPARE_NUMBER,
@@ -266,6 +287,8 @@ impl Inodes {
                 is_set_aside: false,
                 cached_for: None,
                 first_met: SystemTime::now(),
+                met_at: None,
+                was_opened: false,
                 lookups: 0,
                 handles: 0,
                 awaited: 0,
@@ -279,20 +302,40 @@ impl Inodes {
 
     /// Follows a file's [`Self::look_up`]. Returns whether to start calling [`Self::next_to_thin`].
     pub fn note_met(&mut self, number: INodeNo, folder: NodeId, name: &Name) -> bool {
-        if self.get(number).is_ok_and(|inode| inode.lookups == 1) {
-            self.met.push_back((number, folder, name.clone()));
+        if self.get(number).is_ok_and(|it| it.met_at.replace((folder, name.clone())).is_none()) {
+            self.recent.push_back(number);
         }
-        self.met.len() >= MAX_MET_FILES + DROPPED_TOGETHER
-            && !std::mem::replace(&mut self.is_thinning, true)
+        if self.recent.len() > MAX_RECENT_FILES
+            && let Some(oldest) = self.recent.pop_front()
+            && let Some(inode) = self.by_number.get(&oldest)
+        {
+            let is_spent = inode.was_opened && inode.idle_at().is_some_and(|it| is_frame(&it.1));
+            if is_spent { &mut self.unwanted } else { &mut self.kept }.push_back(oldest);
+        }
+        if self.kept.len() + MAX_RECENT_FILES > MAX_MET_FILES {
+            self.unwanted.extend(self.kept.pop_front());
+        }
+        self.unwanted.len() >= DROPPED_TOGETHER && !std::mem::replace(&mut self.is_thinning, true)
+    }
+
+    pub fn note_renamed(&mut self, node: NodeId, folder: NodeId, name: &Name) {
+        for number in self.of_node(node).to_vec() {
+            if let Ok(Inode { met_at: Some(place), .. }) = self.get(number) {
+                *place = (folder, name.clone());
+            }
+        }
     }
 
     /// Names for the kernel to drop, with their folders. An open file's path must stay.
     pub fn next_to_thin(&mut self) -> Option<Vec<(INodeNo, Name)>> {
-        self.is_thinning = self.met.len() >= MAX_MET_FILES + DROPPED_TOGETHER;
+        self.is_thinning = self.unwanted.len() >= DROPPED_TOGETHER;
         self.is_thinning.then_some(())?;
-        let oldest = Vec::from_iter(self.met.drain(..DROPPED_TOGETHER));
-        let idle = oldest.into_iter().filter_map(|(number, folder, name)| {
-            self.get(number).ok().filter(|it| it.handles + it.awaited == 0)?;
+        let oldest = Vec::from_iter(self.unwanted.drain(..DROPPED_TOGETHER));
+        let idle = oldest.into_iter().filter_map(|number| {
+            let inode = self.get(number).ok()?;
+            inode.idle_at()?;
+            // If the kernel holds on to it, as for a watch, its next lookup queues it again.
+            let (folder, name) = inode.met_at.take()?;
             self.uncache_name(folder, &name);
             if self.cached_names.get(&folder).is_some_and(HashMap::is_empty) {
                 self.cached_names.remove(&folder);
@@ -309,6 +352,7 @@ impl Inodes {
     pub fn opened(&mut self, number: INodeNo, body: &Body) {
         self.update(number, |inode| {
             inode.handles += 1;
+            inode.was_opened = true;
             inode.body = Some(body.clone());
         });
     }
@@ -565,6 +609,30 @@ mod tests {
         assert_eq!(starts.count(), 1);
         let oldest = Vec::from_iter((1..DROPPED_TOGETHER).map(|it| (INodeNo::ROOT, name(it))));
         assert_eq!([inodes.next_to_thin(), inodes.next_to_thin()], [Some(oldest), None]);
+    }
+
+    #[test]
+    fn of_the_files_that_have_been_opened_only_frames_are_dropped_early() {
+        let (mut inodes, attributes) = with_a_reader();
+        let name = |text: &str| Name::new(text).unwrap();
+        let mut meet = |nth: usize, text: &str, is_opened: bool, renamed: Option<&str>| {
+            let node = NodeId(100 + nth as u128);
+            let number = inodes.look_up(node, version(1), attributes);
+            inodes.note_met(number, NodeId::ROOT, &name(text));
+            if is_opened {
+                inodes.opened(number, &Body::Version(Snapshot::default()));
+                inodes.released(number);
+            }
+            renamed.inspect(|it| inodes.note_renamed(node, NodeId::ROOT, &name(it)));
+        };
+        meet(0, "tools.py", true, None);
+        meet(1, "only-listed.0001.exr", false, None);
+        meet(2, "render.tmp", true, Some("a.0002.exr"));
+        let frame = |nth| format!("a.{nth:04}.exr");
+        (3..MAX_RECENT_FILES + DROPPED_TOGETHER + 5)
+            .for_each(|it| meet(it, &frame(it), true, None));
+        let frames = (2..2 + DROPPED_TOGETHER).map(|it| (INodeNo::ROOT, name(&frame(it))));
+        assert_eq!([inodes.next_to_thin(), inodes.next_to_thin()], [Some(frames.collect()), None]);
     }
 
     #[test]

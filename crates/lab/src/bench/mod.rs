@@ -23,6 +23,7 @@ mod names;
 mod play;
 mod reconnect;
 mod report;
+mod sequence;
 mod single;
 mod storage;
 mod turns;
@@ -60,6 +61,8 @@ enum Benchmark {
     Desk(desk::Arguments),
     /// One workstation's speed, latency and memory
     Single(single::Arguments),
+    /// Rate and memory over a very long sequence, through small caches
+    Sequence(sequence::Arguments),
     /// What a large save costs in time, local disk and bucket requests
     Write(write::Arguments),
     /// Opening a project, copying small files in, a database and a log, over a real uplink
@@ -156,6 +159,7 @@ pub fn run(arguments: Arguments) -> Result<()> {
         Benchmark::Play(arguments) => play::run(arguments, seed),
         Benchmark::Desk(arguments) => desk::run(arguments, seed),
         Benchmark::Single(arguments) => single::run(arguments, seed),
+        Benchmark::Sequence(arguments) => sequence::run(arguments, seed),
         Benchmark::Write(arguments) => write::run(arguments, seed),
         Benchmark::Everyday(arguments) => everyday::run(arguments, seed),
         Benchmark::Cut(arguments) => cut::run(arguments, seed),

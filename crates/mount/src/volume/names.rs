@@ -90,7 +90,11 @@ impl Volume {
                     match self.begin_open(locked, sender, caller, &stat, *flags) {
                         // The open itself will be refused for the same reason.
                         Err(Failure::Errno(_)) => {}
-                        begun => return begun.map(Some),
+                        begun => {
+                            let begun = begun?;
+                            self.note_met(locked, begun.attributes.ino, folder, &name);
+                            return Ok(Some(begun));
+                        }
                     }
                 }
                 let process = caller.as_ref().map(|caller| caller.process);
@@ -147,9 +151,8 @@ impl Volume {
             inode.content = stat.content().filter(|_| inode.target.is_none()).cloned();
             inode.growing = inode.growing.or(stat.growing);
         }
-        if shows != Shows::Folder && locked.inodes.note_met(number, folder, name) {
-            let inodes = self.inodes.clone();
-            self.kernel().thin(move || inodes.lock().next_to_thin());
+        if shows != Shows::Folder {
+            self.note_met(locked, number, folder, name);
         }
         if shows == Shows::Folder && !locked.drive.is_followed(stat.node) {
             self.echoes.note_unfollowed_folder(stat.node);
@@ -158,6 +161,20 @@ impl Volume {
             // The kernel may know it by Samba's spelling too, and would not see a change made by the other.
             stat.draft.is_none() && str::from_utf8(name.as_bytes()).is_ok() && locked.inodes.cache_name(folder, name, stat.is_folder());
         locked.kernel_name(number, attributes, caches_name)
+    }
+
+    /// Follows each lookup or creation of a file, so that the kernel never holds too many.
+    pub(super) fn note_met(
+        &self,
+        locked: &mut Locked,
+        number: INodeNo,
+        folder: NodeId,
+        name: &Name,
+    ) {
+        if locked.inodes.note_met(number, folder, name) {
+            let inodes = self.inodes.clone();
+            self.kernel().thin(move || inodes.lock().next_to_thin());
+        }
     }
 
     pub fn forget(&self, number: INodeNo, lookups: u64) {
@@ -283,6 +300,7 @@ impl Volume {
             }
             // The kernel moves its cached entry to the new name.
             locked.inodes.uncache_name(old_folder, &old_name);
+            locked.inodes.note_renamed(moved.node, folder, &name);
             if !locked.inodes.cache_name(folder, &name, moved.is_folder()) {
                 self.kernel().expire_name_soon(to.0, name.clone());
             }

@@ -396,6 +396,7 @@ impl Volume {
                 let shows = Shows::Draft(writer.draft.id);
                 let attributes = self.describe(locked, &stat, shows);
                 let number = locked.inodes.look_up(stat.node, shows, attributes);
+                self.note_met(locked, number, folder, &name);
                 let body = Body::Draft(writer.draft.clone());
                 let handle =
                     self.add_handle(locked, &caller, number, stat.node, body, Some(writer));

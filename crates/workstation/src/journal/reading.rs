@@ -9,8 +9,8 @@ use rushes_drive::StoredRows;
 use super::database::Database;
 use super::{Row, Table, Write};
 
-/// Enough for the frames of a few sequences that are played in a loop.
-const CACHED_ROWS: usize = 16_384;
+/// Enough for three minutes of frames that are played in a loop. Each costs about 3 KB in all.
+const CACHED_ROWS: usize = 4096;
 
 pub(super) struct DriveRows {
     /// A connection of its own, since a fold holds the other through its syncs.

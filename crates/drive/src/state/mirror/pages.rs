@@ -104,7 +104,7 @@ impl Pages {
             last_found: Cell::default(),
             compressor: Compressor::new(COMPRESSION_LEVEL)?,
             decompressor: Decompressor::new()?.into(),
-            max_opened: disk.cached_rows().div_ceil(MAX_PAGE_ENTRIES) * 2,
+            max_opened: disk.cached_rows().div_ceil(MAX_PAGE_ENTRIES).max(2),
             next_number: all().next_back().map_or(0, |(last, _)| last),
             entry_count: all().map(|(_, it)| it.live.count_ones() as usize).sum(),
             sum: all().fold(0, |sum, (number, it)| sum ^ it.digest(number)),
