@@ -245,9 +245,6 @@ pub(crate) fn start(parts: &Arc<Parts>, source: Source, size: u64) {
 /// Tries until it succeeds, or finds that the disk has damaged the save, or that it needs lost blocks
 /// and holds later changes up.
 async fn publish(parts: &Parts, source: Source, size: u64) -> Result<(FileRef, Receipt), Failure> {
-    if let Some(published) = renew_receipt(parts, source).await {
-        return Ok(published);
-    }
     let waiting = Waiting::new(&parts.publisher.waiting_frame_bytes, size);
     let (mut delay, mut faulty_since) = (FIRST_RETRY_DELAY, None);
     let began = Instant::now();
@@ -262,7 +259,11 @@ async fn publish(parts: &Parts, source: Source, size: u64) -> Result<(FileRef, R
             news.await;
         }
         let news = way_changes(parts);
-        let error = match attempt(parts, source, size, &waiting).await {
+        let outcome = match renew_receipt(parts, source).await {
+            Some(published) => Ok(published),
+            None => attempt(parts, source, size, &waiting).await,
+        };
+        let error = match outcome {
             Ok(published) => {
                 parts.publisher.problem.lock().take();
                 return Ok(published);
@@ -299,8 +300,13 @@ async fn renew_receipt(parts: &Parts, source: Source) -> Option<(FileRef, Receip
     if crate::scopes::is_queued_in_a_pin(parts) {
         return None;
     }
-    let _lane = parts.publisher.enter_lane(0).await;
-    match parts.swarm.store().receipt(file.root).await {
+    let (_lane, store) = (parts.publisher.enter_lane(0).await, parts.swarm.store());
+    // The store may be silent only because it is so busy, and a small save has nowhere else to go.
+    let walked = match file.size {
+        ..=SMALL_BYTES => store.receipt_of_upload(file.root, None).await,
+        _ => store.receipt(file.root).await,
+    };
+    match walked {
         Ok(Walked::Whole(receipt)) => Some((file, receipt)),
         Ok(Walked::Missing(_)) | Err(_) => None,
     }
