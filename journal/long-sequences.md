@@ -1,0 +1,45 @@
+# Nothing grows with a sequence
+
+## The problem
+
+Over 100,000 frames of 16 KB, through full caches of 32 MiB, a writer's memory climbed from 52 to 199 MiB and a reader's from 128 to 238.
+The goal is 1.2 times the figure after 5,000 frames. `rushes lab bench sequence` now repeats that.
+
+## What held it
+
+The mounts ran with jemalloc preloaded and `MALLOC_CONF=prof:true,lg_prof_sample:16`. These are the writer's live bytes, in MiB, so small figures are rough.
+
+| | Before: 5,000 frames | 50,000 | After: 5,000 | 40,000 |
+|---|---|---|---|---|
+| The mount's inodes | 2.2 | 22.9 | 2.0 | 1.8 |
+| The mirror's entries and pages | 2.2 | 22.9 | 2.3 | 4.6 |
+| Bases and remembered saves | 8.3 | 30.8 | 6.8 | 13.2 |
+| All | 20 | 85 | 21 | 30 |
+
+The first guess was the queue or the remembered saves, and it was wrong. There were two causes.
+
+- **The inodes of files that were made here had no bound at all.** Only a lookup put a file in line to be dropped from the kernel. Now a creation does too, and a rename moves its place.
+- **The rest were caches that filled slowly:** 150,000 inodes, 16,384 rows of each table, and 32,768 entries of open pages.
+
+Rows and pages are now cached by 4,096. They are all on the disk, so no conflict check loses anything.
+
+| For the inodes | |
+|---|---|
+| 4,096 for all files | Not built. A second `ls -l` or `git status` of a large tree would ask the mount for every name again |
+| 4,096 for each folder | Not built. A reel of a hundred shots would still grow |
+| **A numbered file that has been opened goes after 4,096 later files** | Built. Other files, and frames that were only listed, keep the old bound |
+
+Dropping an inode drops its pages. So a loop of over 4,096 frames is read from the block cache each time, even if the frames are small enough for the page cache.
+
+## Measured
+
+One run of `rushes lab bench sequence`, with a debug build on a very busy machine, so the rates say little. Memory is in MiB, without the program's own pages.
+
+| Frames | 5,000 | 10,000 | 25,000 | 50,000 | 65,000 | 75,000 | 100,000 | Last over first |
+|---|---|---|---|---|---|---|---|---|
+| The writer's memory | 38 | 46 | 57 | 63 | 68 | 96 | 97 | 2.6, from 3.8 |
+| Its frames a second | 309 | 352 | 295 | 496 | 496 | 443 | 579 | |
+| The reader's memory | 94 | 99 | 103 | 106 | 109 | 133 | 133 | 1.4, from 1.9 |
+| Its frames a second | 659 | 1,207 | 1,127 | 1,211 | 1,358 | 1,271 | 1,083 | |
+
+Both end level, and **both miss the goal.** Each takes a step of about 25 MiB between 65,000 and 75,000 frames, which is not traced.
