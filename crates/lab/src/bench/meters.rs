@@ -202,7 +202,7 @@ pub fn memory_mib_of(pid: u32) -> Result<f64> {
 
 /// Without the pages of its program, which all share.
 pub fn own_memory_mib(node: &Node) -> Result<f64> {
-    status_mib(node, "RssAnon:")
+    with_pid(node, |pid| status_mib(pid, "RssAnon:"))
 }
 
 /// The most resident memory since the start, or since [`forget_peak_memory`].
