@@ -215,6 +215,20 @@ pub enum Command {
     Changes(Target),
     /// Ask the office who really holds a path's blocks
     Copies(Target),
+    /// Deal with the other workstations of this office while the hub is away
+    #[command(subcommand)]
+    Office(OfficeCommand),
+}
+
+#[derive(clap::Subcommand)]
+pub enum OfficeCommand {
+    /// Take locks although a colleague's workstation refuses, until the hub is back. Edits may then conflict
+    Ignore {
+        /// The workstation that `rushes status` names
+        desk: String,
+        #[command(flatten)]
+        target: Target,
+    },
 }
 
 impl Command {
@@ -322,6 +336,9 @@ impl Command {
                 crate::changes::follow(session, target.json)
             }),
             Self::Copies(target) => target.ask("count the copies of", Call::Copies, show::copies),
+            Self::Office(OfficeCommand::Ignore { desk, target }) => {
+                target.ask("ignore a colleague in", Call::IgnoreColleague(desk), |()| Ok(()))
+            }
         }
     }
 }

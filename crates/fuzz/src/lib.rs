@@ -18,12 +18,14 @@ pub struct Target {
     pub run: fn(&[u8]) -> bool,
 }
 
-pub const TARGETS: [Target; 18] = [
+pub const TARGETS: [Target; 20] = [
     targets::messages::RECORDS,
     targets::messages::FRAMES,
     targets::messages::REPLIES,
     targets::messages::TOKENS,
     targets::commands::COMMANDS,
+    targets::colleagues::LISTS,
+    targets::colleagues::LOCK_QUESTIONS,
     targets::blocks::BLOCKS,
     targets::bars::BARS,
     targets::cache::SLABS,

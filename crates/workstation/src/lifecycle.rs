@@ -227,6 +227,9 @@ async fn run_tasks(
                 parts.publisher.cancel(id);
                 archive::release(&parts, id);
             }
+            Task::AskColleague { asked, question } => {
+                parts.spawn(colleagues::locks::ask(parts.clone(), asked, question))
+            }
             Task::Notify(notice) => {
                 tracing::info!("{} {}", notice.path, notice.text);
                 let _ = notices.try_send(notice);

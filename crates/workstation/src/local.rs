@@ -242,7 +242,9 @@ impl Local {
             }
         };
         match need {
-            Need::Release { until, .. } | Need::Crossing { until, .. } => {
+            Need::Release { until, .. }
+            | Need::Crossing { until, .. }
+            | Need::Colleagues { until, .. } => {
                 drop(tokio::time::timeout_at((self.started + until).into(), met).await)
             }
             Need::Listing(_) | Need::Decision(_) => met.await,

@@ -1,9 +1,12 @@
 //! The values that cross this crate's boundary.
 
+mod colleagues;
 mod runtime;
 mod stop;
 mod tickets;
 
+pub(crate) use colleagues::SeenOffline;
+pub use colleagues::{LockAnswer, LockObjection, LockQuestion};
 pub use runtime::{
     Invalidation, Notice, QueuedChange, QueuedState, Source, Status, Task, Wanted, Writes,
 };

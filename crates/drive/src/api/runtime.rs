@@ -1,6 +1,8 @@
 //! What the drive asks of the runtime, and what it reports to people.
 
-use rushes_format::FileRef;
+use std::sync::Arc;
+
+use rushes_format::{FileRef, MachineId};
 use rushes_ledger::{DrivePath, FileId, Name, NameKey, OpId, Outcome, Position, Time};
 use serde::{Deserialize, Serialize};
 
@@ -45,6 +47,12 @@ pub enum Task {
     Invalidate(Invalidation),
     /// For whoever has asked with [`crate::Drive::watch_tree`].
     Changed(Box<crate::Line>),
+    /// Have that colleague's drive [answer](crate::Drive::answer_colleague). Give the answer, or after a
+    /// second its silence, to `handle_colleagues_answer`, with `asked`.
+    AskColleague {
+        asked: (MachineId, u64),
+        question: Arc<crate::LockQuestion>,
+    },
     /// Show it on the desktop.
     Notify(Notice),
     /// The outcome of a [`crate::Drive::request`].

@@ -24,6 +24,8 @@ pub enum Need {
     Decision(OpId),
     /// The hub's word on a folder's move to another project.
     Crossing { op: OpId, until: Duration },
+    /// The office's word on a lock.
+    Colleagues { attempt: u64, until: Duration },
     /// A writer's `close` has returned, and its release is probably on its way.
     Release { draft: DraftId, until: Duration },
 }

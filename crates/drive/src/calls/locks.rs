@@ -4,6 +4,7 @@
 
 mod guards;
 mod names;
+mod office;
 mod owed;
 mod sharing;
 mod stand_ins;
@@ -54,6 +55,7 @@ pub(crate) struct Locks {
     /// Nodes that no program has locked any more, with when their shared lock is given back.
     lingering: BTreeMap<NodeId, Duration>,
     owed: Owed,
+    office: office::Office,
     next_renewal: Option<Duration>,
     /// The last one, and when it was made.
     renewal: Option<(OpId, Duration)>,
@@ -231,6 +233,9 @@ impl Drive {
         };
         if version != shown.version() && !shown.is_folder() {
             return Err(stale());
+        }
+        if !shown.is_local && !self.is_locked_as(node, mode) {
+            self.ask_office_for_file(now, &shown.place, shown.file)?;
         }
         if self.online && !shown.is_local {
             self.lock_on_hub(now, &shown, mode)?;

@@ -33,10 +33,13 @@ impl Drive {
         self.resume_search();
         self.renew_locks(now);
         self.ask_for_owed_locks(now);
+        self.begin_return();
     }
 
     pub fn handle_offline(&mut self, now: Now) {
-        self.online = false;
+        if std::mem::take(&mut self.online) {
+            self.go_adrift();
+        }
         self.tell_trees_of_all();
         self.locks.ahead_of_feed.clear();
         self.tell_of_owed_listings(now);

@@ -120,6 +120,7 @@ impl Drive {
         }
         self.drop_needless_in_purged(now);
         self.end_stand_ins(now);
+        self.end_drift_if_sent(false);
         self.evict_folders(FileId::ROOT);
     }
 

@@ -1,3 +1,4 @@
+mod office;
 mod releases;
 mod removed;
 mod stalled;

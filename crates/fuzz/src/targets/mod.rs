@@ -3,6 +3,7 @@
 pub mod bars;
 pub mod blocks;
 pub mod cache;
+pub mod colleagues;
 pub mod commands;
 pub mod cuts;
 pub mod journal;

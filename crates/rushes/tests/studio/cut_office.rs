@@ -1,6 +1,8 @@
 //! An office that has lost the hub goes on working together.
 
-use std::fs;
+use std::fs::{self, File};
+use std::sync::Barrier;
+use std::{io, thread};
 
 use serde_json::json;
 
@@ -49,4 +51,80 @@ fn a_desk_that_was_off_learns_from_a_colleague_who_has_lost_access() {
     studio.start(&[&ann.name]).unwrap();
     ann.wait_for_status("office_machines", 3);
     ann.wait_for_status("colleagues", json!([bob.name]));
+}
+
+/// Three desks that know each other and have read `p/bin.avb`, with their uplink cut.
+fn cut_office() -> (Studio, [Workstation; 3]) {
+    let studio = Studio::with_offices(&[("soho", 3)]);
+    let desks = ["soho-1", "soho-2", "soho-3"].map(|it| studio.workstation(it));
+    desks[0].write("p/bin.avb", "v1");
+    for desk in &desks {
+        desk.sync();
+        desk.read("p/bin.avb");
+    }
+    studio.cut(&["soho"]).unwrap();
+    desks.iter().for_each(|it| it.wait_for_status("online", false));
+    desks.iter().for_each(wait_for_both_colleagues);
+    (studio, desks)
+}
+
+fn wait_for_both_colleagues(desk: &Workstation) {
+    wait_until("it knows both", || desk.status()["colleagues"].as_array().unwrap().len() == 2);
+}
+
+/// Has each desk try at once, and returns the one that succeeds.
+fn race<T: Send>(
+    desks: &[Workstation],
+    refusal: i32,
+    attempt: impl Fn(&Workstation) -> io::Result<T> + Sync,
+) -> (usize, T) {
+    let start = Barrier::new(desks.len());
+    let attempt = |desk| {
+        start.wait();
+        attempt(desk)
+    };
+    let outcomes = thread::scope(|scope| {
+        let all = Vec::from_iter(desks.iter().map(|desk| scope.spawn(move || attempt(desk))));
+        Vec::from_iter(all.into_iter().map(|it| it.join().unwrap()))
+    });
+    let errnos = Vec::from_iter(outcomes.iter().filter_map(|it| it.as_ref().err()?.raw_os_error()));
+    assert_eq!(errnos, vec![refusal; desks.len() - 1]);
+    outcomes.into_iter().enumerate().find_map(|(desk, it)| Some((desk, it.ok()?))).unwrap()
+}
+
+#[test]
+fn a_lock_has_one_holder_and_an_edited_bin_stays_with_its_editor() {
+    let (studio, desks) = cut_office();
+    let lock = |desk: &Workstation| File::create_new(desk.path("p/bin.lck")).map(drop);
+    let unlock = |desk: &Workstation| fs::remove_file(desk.path("p/bin.lck")).unwrap();
+    let (_, held) = race(&desks, libc::EAGAIN, |desk| {
+        let file = File::open(desk.path("p/bin.avb"))?;
+        file.try_lock().map_err(|it| match it {
+            fs::TryLockError::WouldBlock => io::Error::from_raw_os_error(libc::EAGAIN),
+            fs::TryLockError::Error(error) => error,
+        })?;
+        Ok(file)
+    });
+    held.unlock().unwrap();
+
+    let (viewer, ()) = race(&desks, libc::EEXIST, lock);
+    let [bob, ann] = [viewer, (viewer + 1) % 3].map(|it| &desks[it]);
+    unlock(bob);
+    lock(ann).unwrap();
+    ann.write("p/bin.avb", "ann");
+    unlock(ann);
+    studio.crash_and_restart(&ann.name);
+    desks.iter().for_each(wait_for_both_colleagues);
+    assert_eq!(errno(lock(bob)), libc::EEXIST);
+    assert_told(bob, &format!("{} has saved bin.avb on {}", ann.user, ann.name));
+
+    bob.rushes(&["office", "ignore", &ann.name]);
+    lock(bob).unwrap();
+    unlock(bob);
+
+    studio.heal(&["soho"]).unwrap();
+    converge(ann, bob);
+    lock(bob).unwrap();
+    assert_eq!(bob.text("p/bin.avb"), "ann");
+    assert_no_conflicts(&[ann, bob]);
 }

@@ -1,7 +1,8 @@
 //! When a desk speaks to its colleagues unasked.
 //!
 //! Offline, it greets each that it meets anew, as either may have missed a change of rights. The one
-//! with the earlier list then asks for the other's.
+//! with the earlier list then asks for the other's. A desk that is adrift with a lock or an unsent
+//! save greets them all, so that they ask it before they take a lock.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -23,7 +24,11 @@ pub(super) async fn run(parts: Arc<Parts>) {
     loop {
         let (roster, list) =
             (rosters.borrow_and_update().clone(), lists.borrow_and_update().clone());
-        let is_online = *states.borrow_and_update();
+        let (has_link_changed, is_online) = {
+            let state = states.borrow_and_update();
+            (state.has_changed(), *state)
+        };
+        let has_lost_hub = has_link_changed && is_online == Some(false);
         // If this machine's own generation has risen, the others had given it up for dead.
         let own = roster.member(parts.member.id).map(|it| it.generation);
         let others = roster.members().iter().filter(|it| it.id != parts.member.id);
@@ -33,18 +38,25 @@ pub(super) async fn run(parts: Arc<Parts>) {
             Vec::from_iter(present.keys().copied().filter(|id| met.get(id) != present.get(id)));
         met = present;
         anew.iter().for_each(|id| colleagues.links.forget(*id));
+        let in_reach = links::in_reach(&parts);
+        let must_greet = parts.local.with_drive(|drive, _| {
+            drive.set_colleagues_in_reach(in_reach);
+            anew.iter().for_each(|id| drive.handle_greeting(*id));
+            drive.must_greet()
+        });
         ungreeted.extend(&anew);
-        match is_online {
-            Some(false) => {
-                std::mem::take(&mut ungreeted).into_iter().for_each(|it| greet(&parts, it))
-            }
-            Some(true) => ungreeted.clear(),
-            None => {}
+        if has_lost_hub && must_greet {
+            ungreeted.extend(met.keys());
+        }
+        if must_greet || is_online == Some(false) {
+            std::mem::take(&mut ungreeted).into_iter().for_each(|it| greet(&parts, it));
+        } else if is_online == Some(true) {
+            ungreeted.clear();
         }
         tokio::select! {
             changed = rosters.changed() => if changed.is_err() { return },
             _ = lists.changed() => {}
-            _ = states.changed() => {}
+            _ = states.changed() => states.mark_changed(),
         }
     }
 }

@@ -56,6 +56,7 @@ fn change(parts: &Parts, edit: impl FnOnce(&mut List) -> bool) {
         let has_changed = edit(Arc::make_mut(list));
         if has_changed {
             let (table, value) = (Table::Colleagues, Some(codec::encode(&**list)));
+            super::locks::tell_rights(parts, list);
             parts.local.journal.append([Write::Row { table, key: vec![0], value }]);
         }
         has_changed

@@ -2,12 +2,13 @@
 //! while the hub is away.
 //!
 //! `list` keeps the hub's word on who they are, `greeting` decides when to speak to them, `links`
-//! calls them, and `protocol` answers. A crash loses at most the list's last change, which the hub or a
+//! calls them, and `protocol` answers. The rules for `locks` are the drive's. A crash loses at most the list's last change, which the hub or a
 //! colleague gives again.
 
 mod greeting;
 mod links;
 mod list;
+pub(crate) mod locks;
 mod protocol;
 
 use std::sync::Arc;
@@ -47,6 +48,7 @@ impl Colleagues {
 }
 
 pub(crate) fn start(parts: &Arc<Parts>, door: &Door) {
+    locks::tell_rights(parts, &parts.colleagues.list());
     door.open(parts);
     parts.spawn(list::follow(parts.clone()));
     parts.spawn(greeting::run(parts.clone()));

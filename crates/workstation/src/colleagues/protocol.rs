@@ -4,6 +4,7 @@ use std::net::SocketAddr;
 use std::sync::{Arc, Weak};
 
 use bytes::Bytes;
+use rushes_drive::{LockAnswer, LockQuestion};
 use rushes_format::{MachineId, Role};
 use rushes_hub_api::colleagues::{Colleagues as List, Issue};
 use rushes_wire::{Priority, Protocol, Server};
@@ -30,12 +31,14 @@ impl Protocol for ColleaguesProtocol {
 pub(super) enum Request {
     Greeting(Issue),
     List,
+    Lock(LockQuestion),
 }
 
 #[derive(Debug, Serialize, Deserialize)]
 pub(super) enum Response {
     Greeting(Issue),
     List(List),
+    Lock(LockAnswer),
 }
 
 /// The port is bound before the workstation is whole. Until then, callers wait here.
@@ -74,9 +77,13 @@ fn answer(
     links::note_call(parts, caller, address);
     match request {
         Request::Greeting(theirs) => {
+            parts.local.with_drive(|drive, _| drive.handle_greeting(caller));
             greeting::compare_lists(parts, caller, theirs);
             Some(Response::Greeting(list.issue))
         }
         Request::List => list.shown_to(caller).map(Response::List),
+        Request::Lock(question) => Some(Response::Lock(
+            parts.local.with_drive(|drive, now| drive.answer_colleague(now, caller, &question)),
+        )),
     }
 }

@@ -93,6 +93,7 @@ pub(crate) async fn run(
         Command::Notices => notices::list(context).await.map(done),
         Command::Changes => changes::follow(context).await.map(|never| match never {}),
         Command::Copies => copies::copies(context).await.map(done),
+        Command::IgnoreColleague(name) => crate::colleagues::locks::ignore(parts, &name).map(done),
         Command::Settings => Ok(done(parts.local.peek(|drive| drive.settings().clone()))),
     }
 }

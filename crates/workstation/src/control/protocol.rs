@@ -92,6 +92,8 @@ pub enum Command {
     Copies,
     /// [`rushes_drive::Settings`], as this workstation has them.
     Settings,
+    /// Nothing. That workstation's refusals of locks no longer count here.
+    IgnoreColleague(String),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -10,8 +10,11 @@ use crate::{Drive, Errno, NodeId, Now, RenameClaim, Stat, Stop};
 
 impl Drive {
     pub(crate) fn is_contested_lock(&self, place: &Place) -> bool {
-        self.online
-            && self.settings.is_lock(&place.name)
+        self.online && self.is_unreserved_lock(place)
+    }
+
+    fn is_unreserved_lock(&self, place: &Place) -> bool {
+        self.settings.is_lock(&place.name)
             && self.own_reservation_over(&self.lineage(place.folder)).is_none()
     }
 
@@ -67,7 +70,7 @@ impl Drive {
             return Ok(());
         };
         let place = Place { folder, name: made.name.clone() };
-        if !self.is_contested_lock(&place) {
+        if !self.is_unreserved_lock(&place) {
             return Ok(());
         }
         self.await_name(now, &place, saved.version)?;
@@ -117,8 +120,9 @@ impl Drive {
         }
         let turn = self.queue.turn_of(*step);
         let held = match turn {
-            Some(_) if !self.online => return Ok(()),
-            Some(turn) if !is_patient && self.queue.ops[&turn].progress.never_sent => {
+            Some(turn)
+                if self.online && !is_patient && self.queue.ops[&turn].progress.never_sent =>
+            {
                 self.take_making_back(now, turn);
                 Some(Errno::Busy.because("its saves have yet to be stored; see `rushes status`"))
             }

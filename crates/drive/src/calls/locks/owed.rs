@@ -50,6 +50,10 @@ impl Owed {
         self.nodes.remove(&node);
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.nodes.is_empty()
+    }
+
     pub fn share(&mut self, node: NodeId) {
         self.nodes.entry(node).and_modify(|it| it.takers.clear());
     }

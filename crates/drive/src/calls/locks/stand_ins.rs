@@ -21,7 +21,10 @@ impl Drive {
         } else if self.awaits_decision(making) {
             return Err(Need::Decision(making).into());
         }
-        let Some(turn) = turn.filter(|_| self.online) else { return Ok(()) };
+        let Some(turn) = turn else { return Ok(()) };
+        if !self.online {
+            return self.confirm_with_office(now, place, turn);
+        }
         let cause = self.queue.behind_holds().get(&turn).map(|it| &self.queue.ops[it]);
         let answer = match cause.map(|it| &it.progress.hold) {
             Some(Some(Hold::Claimed)) => Err(exists()),

@@ -1,0 +1,49 @@
+//! What the desks of an office ask each other about a lock, when the hub may not know of it.
+
+use rushes_ledger::{FileId, Name, NameKey, OpId};
+use serde::{Deserialize, Serialize};
+
+/// "May I have this lock?"
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LockQuestion {
+    /// The folders from the project down. One that was made offline has another id on each desk.
+    pub(crate) way: Vec<(FileId, NameKey)>,
+    pub(crate) name: Name,
+    /// The file to be locked. With none, the lock is the name itself.
+    pub(crate) file: Option<FileId>,
+    /// The asker has deleted this version of the lock file, and so broken that lock.
+    pub(crate) broken: Option<OpId>,
+    /// The asker had asked the hub for the name, and lost it before its answer.
+    pub(crate) is_unconfirmed: bool,
+    /// The asker has its own unsent save of a guarded file.
+    pub(crate) has_unsent: bool,
+    /// `None` while the asker has the hub, which will see that it is up to date.
+    pub(crate) seen: Option<SeenOffline>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct SeenOffline {
+    /// Of the hub's log.
+    pub index: u64,
+    /// The committed files that the lock guards, each with its version's number.
+    pub versions: Vec<(FileId, u64)>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum LockAnswer {
+    /// The hub has all of this desk's locks and saves, so an online asker need not ask again.
+    NotAdrift,
+    Free,
+    /// This desk is asking too, and goes first.
+    GiveWay,
+    Refused(LockObjection),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum LockObjection {
+    Held,
+    /// This guarded file has a save that the hub lacks.
+    Unsent(Name),
+    /// This guarded file has a version that the asker lacks.
+    Newer(Name),
+}

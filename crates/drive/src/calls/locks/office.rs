@@ -1,0 +1,287 @@
+//! Locks among the desks of an office, while the hub may not know of them all.
+//!
+//! Offline, a desk asks its colleagues before it takes a lock's name or an exclusive lock. It is *adrift*
+//! from when it starts or loses the hub until the hub has all its locks and saves, and meanwhile online
+//! desks ask it too. So among desks in reach of each other a lock has one holder, who sees what the last
+//! one saved. A crash loses only attempts: the answers come from the queue.
+
+mod answering;
+mod attempts;
+mod guarded;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use rushes_format::MachineId;
+use rushes_ledger::{Access, FileId, OpId, Place, Spot, User};
+
+use self::attempts::{Attempts, Progress, Wanted};
+use crate::state::queue::Turn;
+use crate::{Caller, Drive, Errno, LockAnswer, LockObjection, LockQuestion, Now, Stop, Task};
+
+#[derive(Default)]
+pub(super) struct Office {
+    /// Each with its workstation's name.
+    colleagues: BTreeMap<MachineId, (String, User)>,
+    attempts: Attempts,
+    drift: Drift,
+    /// The operations before this were queued while the hub was thought to be there.
+    lost_hub_at: Turn,
+    /// A program that waits for a lock is refused again and again.
+    last_refusal: Option<(Place, String)>,
+}
+
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+enum Drift {
+    /// It is offline, or has not heard the hub since it started.
+    #[default]
+    Adrift,
+    Returning,
+    Over,
+}
+
+impl Office {
+    fn is_editor(&self, colleague: MachineId, project: FileId) -> bool {
+        let user = self.colleagues.get(&colleague).map(|(_, user)| user);
+        user.is_some_and(|it| it.access(project) >= Some(Access::Editor))
+    }
+}
+
+impl Drive {
+    /// The office's other machines, each with its name and its user's rights.
+    pub fn set_colleagues(&mut self, colleagues: BTreeMap<MachineId, (String, User)>) {
+        self.locks.office.colleagues = colleagues;
+    }
+
+    pub fn set_colleagues_in_reach(&mut self, in_reach: BTreeSet<MachineId>) {
+        self.locks.office.attempts.set_in_reach(in_reach);
+    }
+
+    /// The colleague has greeted this desk, or has been met anew.
+    pub fn handle_greeting(&mut self, colleague: MachineId) {
+        self.locks.office.attempts.handle_greeting(colleague);
+    }
+
+    /// Whether colleagues must be greeted, when the hub is lost or they are met anew. A desk with no
+    /// lock and nothing unsent need not: it will ask them before it takes a lock.
+    pub fn must_greet(&mut self) -> bool {
+        self.is_adrift() && (self.has_news_for_hub(true) || !self.locks.exclusive.is_empty())
+    }
+
+    /// Answers [`Task::AskColleague`], with `None` if the colleague was silent.
+    pub fn handle_colleagues_answer(
+        &mut self,
+        now: Now,
+        asked: (MachineId, u64),
+        answer: Option<LockAnswer>,
+    ) {
+        self.locks.office.attempts.handle_answer(now.steady, asked, answer);
+    }
+
+    /// Its refusals do not count, until it or this desk is next back with the hub.
+    pub fn ignore_colleague(&mut self, colleague: MachineId) {
+        self.locks.office.attempts.ignore(colleague);
+    }
+
+    pub(crate) fn have_colleagues_answered(&self, attempt: u64, until: Duration) -> bool {
+        self.locks.office.attempts.has_news(attempt, until)
+    }
+
+    /// Call it as the hub is lost.
+    pub(crate) fn go_adrift(&mut self) {
+        let office = &mut self.locks.office;
+        (office.drift, office.lost_hub_at) = (Drift::Adrift, self.queue.next_turn);
+        office.attempts.handle_offline();
+    }
+
+    /// Call it once the hub is back, and has been asked for this desk's locks.
+    pub(crate) fn begin_return(&mut self) {
+        if self.locks.office.drift == Drift::Adrift {
+            self.locks.office.drift = Drift::Returning;
+            self.locks.office.attempts.handle_online();
+        }
+        self.end_drift_if_sent(false);
+    }
+
+    /// Finding what waits behind a hold can take a pass over the queue.
+    pub(crate) fn end_drift_if_sent(&mut self, looks_behind_holds: bool) {
+        if self.locks.office.drift == Drift::Returning && !self.has_news_for_hub(looks_behind_holds)
+        {
+            self.locks.office.drift = Drift::Over;
+        }
+    }
+
+    fn is_adrift(&mut self) -> bool {
+        self.end_drift_if_sent(true);
+        self.locks.office.drift != Drift::Over
+    }
+
+    fn has_news_for_hub(&self, looks_behind_holds: bool) -> bool {
+        let stuck = if looks_behind_holds { self.queue.behind_holds() } else { BTreeMap::new() };
+        let mut locked = self.locks.exclusive.keys().filter_map(|node| self.shown_as(*node));
+        let changes = self.queue.index.under.all(&FileId::ROOT);
+        changes.chain(self.queue.requests.iter().copied()).any(|turn| !stuck.contains_key(&turn))
+            || !self.locks.owed.is_empty()
+            // The hub refuses a lock for as long as a restarted colleague's lease takes to lapse.
+            || locked.any(|it| !it.is_local && !self.locks.is_exclusive(it.file))
+            || self.drafts.all.values().filter(|it| !it.is_local).any(|it| {
+                it.mark.is_some() || (it.is_new() && self.settings.is_lock(&it.place.name))
+            })
+    }
+
+    /// Call it before a lock's name is made, and make it before anything else happens.
+    pub(crate) fn ask_office_for_name(&mut self, now: Now, place: &Place) -> Result<(), Stop> {
+        match self.settings.is_lock(&place.name) && !self.stays_here(place) {
+            true => self.ask_office(now, place, None, None),
+            false => Ok(()),
+        }
+    }
+
+    /// Likewise, for an exclusive lock.
+    pub(super) fn ask_office_for_file(
+        &mut self,
+        now: Now,
+        place: &Place,
+        file: FileId,
+    ) -> Result<(), Stop> {
+        self.ask_office(now, place, Some(file), None)
+    }
+
+    /// Offline, for the making of a lock's name. If the hub had been asked for it, a colleague may have
+    /// asked as well.
+    pub(super) fn confirm_with_office(
+        &mut self,
+        now: Now,
+        place: &Place,
+        making: Turn,
+    ) -> Result<(), Stop> {
+        let stands = self.queue.last_at(&place.spot()) == Some(making);
+        if !stands || making >= self.locks.office.lost_hub_at {
+            return Ok(());
+        }
+        let making = self.queue.ops[&making].id;
+        let answer = self.ask_office(now, place, None, Some(making));
+        if let Err(Stop::Refused(_)) = answer {
+            self.give_name_up(now, place, making);
+        }
+        answer
+    }
+
+    /// The hub may have a new lock file already, or get it yet, so its deletion must follow it there.
+    fn give_name_up(&mut self, now: Now, place: &Place, making: OpId) {
+        let Some(turn) = self.queue.turn_of(making) else { return };
+        let op = &self.queue.ops[&turn];
+        let is_sent_file = !op.progress.never_sent && op.put().is_some_and(|it| it.from.is_none());
+        match self.shown_at(&place.spot()).filter(|_| is_sent_file) {
+            Some(shown) => self.observing(now.wall_ns, vec![place.clone()], |drive| {
+                drive.remove_file(now, &Caller::default(), &shown)
+            }),
+            None => self.take_making_back(now, turn),
+        }
+    }
+
+    fn ask_office(
+        &mut self,
+        now: Now,
+        place: &Place,
+        file: Option<FileId>,
+        making: Option<OpId>,
+    ) -> Result<(), Stop> {
+        if self.locks.office.attempts.has_nobody_to_ask() {
+            return Ok(());
+        }
+        let project = self.contested_project(place.folder);
+        let rights = self.standing.rights.as_ref();
+        let scopes = Vec::from_iter(file.into_iter().chain(self.lineage(place.folder)));
+        if rights.is_some_and(|it| it.access(project) < Some(Access::Editor))
+            || self.own_reservation_over(&scopes).is_some()
+        {
+            return Ok(());
+        }
+        let mut attempts = std::mem::take(&mut self.locks.office.attempts);
+        let lock = Wanted { spot: place.spot(), file, making };
+        let progress =
+            attempts.advance(now.steady, lock, |it| self.locks.office.is_editor(it, project));
+        self.locks.office.attempts = attempts;
+        match progress {
+            Progress::Clear => Ok(()),
+            Progress::Waiting(need, questions) => {
+                if !questions.is_empty() {
+                    let question = Arc::new(self.question_about(place, file, making.is_some()));
+                    let ask = |asked| Task::AskColleague { asked, question: question.clone() };
+                    self.tasks.extend(questions.into_iter().map(ask));
+                }
+                Err(need.into())
+            }
+            Progress::Refused(by, objection) => {
+                let reason = self.explain_refusal(now, place, by, objection);
+                Err(if file.is_some() { Errno::Locked } else { Errno::Exists }.because(reason))
+            }
+        }
+    }
+
+    /// For a folder whose way up is unknown, only those who may edit everything contest.
+    fn contested_project(&self, folder: FileId) -> FileId {
+        self.known_project(folder).unwrap_or(folder)
+    }
+
+    fn question_about(
+        &self,
+        place: &Place,
+        file: Option<FileId>,
+        is_unconfirmed: bool,
+    ) -> LockQuestion {
+        let step = |folder| Some((folder, self.position_of(folder)?.1.key()));
+        let guarded = self.guarded_by(place, file.is_some());
+        LockQuestion {
+            way: self.lineage(place.folder).into_iter().rev().filter_map(step).collect(),
+            name: place.name.clone(),
+            file,
+            broken: self.lock_file_deleted_at(&place.spot()),
+            is_unconfirmed,
+            has_unsent: self.unsent_among(&guarded).is_some(),
+            seen: (!self.online).then(|| self.seen_of(&guarded)),
+        }
+    }
+
+    /// The committed version there, if the queue takes it away. Other changes only hide it.
+    fn lock_file_deleted_at(&self, spot: &Spot) -> Option<OpId> {
+        let entry = self.committed_at(spot)?;
+        let mut ops = self.queue.index.names.all(spot).map(|turn| &self.queue.ops[&turn]);
+        let is_deleted = ops.any(|op| {
+            let removed = op.taken().map(|it| it.version).or_else(|| op.put()?.base.version());
+            removed == Some(entry.made_by) || (op.placement().is_some() && op.file == entry.id)
+        });
+        is_deleted.then_some(entry.made_by)
+    }
+
+    fn explain_refusal(
+        &mut self,
+        now: Now,
+        place: &Place,
+        by: MachineId,
+        objection: LockObjection,
+    ) -> String {
+        let known = self.locks.office.colleagues.get(&by);
+        let (desk, user) = known.map_or(("its desk", "a colleague"), |it| (&*it.0, &*it.1.name));
+        let cause = match objection {
+            LockObjection::Held => format!("{user} has this lock on {desk}"),
+            LockObjection::Unsent(name) => {
+                format!("{user} has saved {name} on {desk}, and keeps its lock until that commits")
+            }
+            LockObjection::Newer(name) => {
+                format!(
+                    "{desk} has a newer {name}, which this workstation gets when the hub is back"
+                )
+            }
+        };
+        let reason = format!("{cause}; to risk a conflict, run `rushes office ignore {desk}`");
+        let (refusal, path) = (Some((place.clone(), reason.clone())), self.path_to(place));
+        match std::mem::replace(&mut self.locks.office.last_refusal, refusal.clone()) == refusal {
+            true => self.list_refusal(now, path, &reason),
+            false => self.tell_refusal(now, path, &reason),
+        }
+        reason
+    }
+}

@@ -1,0 +1,108 @@
+//! What this desk says to a colleague who wants a lock.
+
+use rushes_format::MachineId;
+use rushes_ledger::{Change, FileId, LockMode, NameKey, Place, SaveKind, Spot};
+
+use super::attempts::Wanted;
+use crate::state::queue::Action;
+use crate::{Drive, LockAnswer, LockObjection, LockQuestion, Now};
+
+impl Drive {
+    /// Only an editor of the lock's project can contest it, or learn who has it.
+    pub fn answer_colleague(
+        &mut self,
+        now: Now,
+        asker: MachineId,
+        question: &LockQuestion,
+    ) -> LockAnswer {
+        if question.seen.is_some() {
+            self.locks.office.attempts.doubt(asker);
+        } else if !self.is_adrift() {
+            return LockAnswer::NotAdrift;
+        }
+        let folder = self.folder_at_end_of(&question.way);
+        let folder =
+            folder.filter(|it| self.locks.office.is_editor(asker, self.contested_project(*it)));
+        let Some(folder) = folder else { return LockAnswer::Free };
+        let place = Place { folder, name: question.name.clone() };
+        let lock = Wanted { spot: place.spot(), file: question.file, making: None };
+        let goes_first = asker < self.machine;
+
+        // Each has the name in its queue, so each would refuse the other.
+        if question.is_unconfirmed
+            && let Some(making) = self.locks.office.attempts.unconfirmed(now.steady, &lock)
+        {
+            if !goes_first {
+                return LockAnswer::GiveWay;
+            }
+            self.locks.office.attempts.end(&lock);
+            self.give_name_up(now, &place, making);
+        }
+        let objection = match question.file {
+            Some(file) => self.holds_file(file, &lock.spot).then_some(LockObjection::Held),
+            None => self.objection_to_name(&lock.spot, question),
+        };
+        let objection = objection.or_else(|| {
+            let guarded = self.guarded_by(&place, question.file.is_some());
+            self.guards_objection(&guarded, question.seen.as_ref()).filter(|_| !question.has_unsent)
+        });
+        match objection {
+            Some(objection) => LockAnswer::Refused(objection),
+            None if self.locks.office.attempts.contest(now.steady, &lock, goes_first) => {
+                LockAnswer::GiveWay
+            }
+            None => LockAnswer::Free,
+        }
+    }
+
+    /// From the deepest folder whose id is known here, it goes by names.
+    fn folder_at_end_of(&self, way: &[(FileId, NameKey)]) -> Option<FileId> {
+        let known = way.iter().rposition(|(folder, _)| self.is_folder(*folder));
+        let (start, rest) = known.map_or((FileId::ROOT, way), |at| (way[at].0, &way[at + 1..]));
+        rest.iter().try_fold(start, |folder, (_, key)| {
+            let shown = self.shown_at(&Spot { folder, key: key.clone() })?;
+            shown.is_folder().then_some(shown.file)
+        })
+    }
+
+    /// Or is asking the hub for it.
+    fn holds_file(&self, file: FileId, spot: &Spot) -> bool {
+        let mut locked = self.locks.exclusive.keys().filter_map(|node| self.shown_as(*node));
+        let leased = [Some(file), Some(spot.lock_id()), self.shown_at(spot).map(|it| it.file)];
+        let mut leases = leased.iter().flatten().filter_map(|it| self.locks.files.get(it));
+        let is_exclusive = |turn| {
+            let action = &self.queue.ops[&turn].action;
+            matches!(action, Action::Request(Change::Lock { mode: LockMode::Exclusive, .. }))
+        };
+        locked.any(|it| !it.is_local && (it.file == file || it.place.spot() == *spot))
+            || leases.any(|it| {
+                it.held == Some(LockMode::Exclusive)
+                    || it.asking.and_then(|id| self.queue.turn_of(id)).is_some_and(is_exclusive)
+            })
+    }
+
+    /// A name is free only if the asker's lock file will meet no other at the hub.
+    fn objection_to_name(&self, spot: &Spot, question: &LockQuestion) -> Option<LockObjection> {
+        let committed = self.committed_at(spot);
+        let is_made_here = self.shown_at(spot).is_some_and(|it| {
+            !it.is_local && (it.saved.is_none() || it.version() != committed.map(|it| it.made_by))
+        });
+        // After a restart, one that has been deleted is still sent, as the hub may have had it.
+        let is_yet_to_be_sent = self.queue.index.names.all(spot).any(|turn| {
+            let op = &self.queue.ops[&turn];
+            op.is_kind(SaveKind::Ordinary)
+                && op.filling().is_some_and(|(at, ..)| at.spot() == *spot)
+                && !self.queue.is_stuck(turn)
+        });
+        if is_made_here || is_yet_to_be_sent {
+            return Some(LockObjection::Held);
+        }
+        // An online asker hears of a committed one from the hub.
+        let (entry, seen) = committed.zip(question.seen.as_ref())?;
+        match entry.author.machine == self.machine {
+            _ if question.broken == Some(entry.made_by) => None,
+            true => Some(LockObjection::Held),
+            false => self.is_news(entry, seen).then(|| LockObjection::Newer(entry.name.clone())),
+        }
+    }
+}

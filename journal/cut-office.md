@@ -1,0 +1,69 @@
+# An office that has lost the hub
+
+## The problem
+
+With its uplink cut, an office was so many separate laptops. A sequence that the next desk had whole gave EIO, because only the hub's listing has
+a file's key. Every desk got the same lock file, so the cut ended in conflicts. Neither the ledger nor how a save is judged was to change.
+
+## Listings
+
+| Option | Verdict |
+|---|---|
+| Peers serve listings | No. Mirrors are built from unsigned changes, so a broken peer could give old entries a new position. Comparing positions refuses good listings, as idle desks are up to 10 s apart. Not comparing them shows a moved file's older version |
+| Every desk lists every project | No. It grows with the studio, and gives each desk every key |
+| Each desk asks the hub for what its office has lately read, in the projects that it reads itself | Chosen. The office already shares those folders' ids, for automatic warming |
+
+- A new reason for an interest would have made the last release drop whole notes. So a reading is an optional field, on an interest that warms nothing.
+  That also keeps listing apart from warming, which the lab turns off.
+- Nothing tells how wide a folder is before it is listed. The first request asks for the names around the start, which the hub answers whole up to
+  10,000. A wider folder is listed whole only if its tree fits in what is left of the 50,000.
+- A folder that drops out of the bound is forgotten as a scan's are, unless a program has used it. After a restart that is not known, and it stays until the view is full.
+- The end-to-end tests run with it off, but for its own. Many of them rely on a desk never having listed some folder.
+
+## Colleagues
+
+A signed pass could be replayed by a former member, so each desk goes by its own list from the hub. The roster carries a digest of the office's rights.
+A counter would differ between replicas, and every change of leader would make every desk fetch the list again.
+
+The design had both sides of a greeting send their lists. Among 333 desks that is about 110,000 lists at each cut. A greeting now carries only the digest and
+log index, and the desk with the earlier list asks for the other's. While a new list is on its way the old one stays in use: it guards no content, and a desk that
+answered nobody would give a lock two holders.
+
+## Locks
+
+A keeper for each lock was rejected in a model of the rules: a new keeper knows nothing, and one bystander's crash gave two holders. Each desk's queue
+already has the answer, and outlasts a crash. So the asker asks every editor, and the higher id gives way.
+
+Three things differ from the model.
+
+- **Only a desk with a lock or an unsent change greets on losing the hub.** Any other will ask before it takes a lock, which tells its colleagues as much. That spares a
+  quiet office a handshake for each pair.
+- **A request for a name that the hub never answered cannot just start again.** It is in the queue, and the hub may get it yet. If it gave way and then
+  committed, there would be two holders. If it never gave way, desks that lost the hub together would refuse each other. So it refuses newcomers, and between two such the higher id
+  deletes its lock file at once.
+- **A deleted lock file keeps its name until the hub has heard.** I had thought that a bin which was only viewed could always pass on. Seed 50 showed otherwise: after
+  a restart the queue sends a deleted lock file all the same, as the hub may have had it, and it conflicted with the next holder's.
+
+`locks::office::interleavings` runs three real drives against the real ledger, with messages in any order, the hub coming and going for each, restarts and lapsing leases.
+It checks that no lock has two holders, that the history has every turn in order, and that nothing conflicts. One of its failures was its own: it gave a restarted desk
+the answer to a question from before the restart, which no connection can.
+
+More seeds found two more faults, which now have tests of their own.
+
+| Seeds | Fault |
+|---|---|
+| 3176, 10007 | The hub refused a returning holder its lock, as a restarted colleague's lease had yet to lapse. The holder then stopped being adrift, and a third desk got the lock from the hub |
+| 5178 | A desk's own unanswered request hid a colleague's committed lock file, and passed for having deleted it |
+
+After those fixes, 10,000 seeds pass for lock files and as many for `flock`. Ten faults were planted, one at a time. The 150 usual seeds catch eight: ignoring unsent saves,
+ignoring later commits, not asking when online, not giving way, not starting again when the hub is lost, not confirming an unanswered request, believing an overtaken answer, and not
+doubting an offline asker. Never greeting took until seed 1269, and has its own test. A greeting that joins no attempt under way passed 3,000 seeds for lock files,
+and has no test: the drive asks the office again after the hub's grant, which covers most of what that rule is for.
+
+## What is left
+
+- A colleague's saved work cannot be read until it commits. The design for that is a read-only `/.rushes-office/DESK/PROJECT`, which sets no base.
+- A lock that is a folder merges with a colleague's when the hub is back. If the earlier holder's making and deletion arrive later, they can delete the present holder's.
+- A request for a name that was under way at the cut, and was given up, can reach the hub just before another desk's offline lock file. The two lock files then conflict.
+- `job.lock` that is made offline only to be `flock`ed is never deleted, so colleagues cannot open it until it commits.
+- The lab's chaos does not yet cut offices under editors who take turns.
