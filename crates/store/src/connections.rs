@@ -12,7 +12,7 @@ use rushes_format::Role;
 use rushes_wire::{Connection, Due, Error, Expect, Identity, Result, Turn};
 use tokio::sync::{Mutex, watch};
 
-use crate::line::prime;
+use crate::priming;
 use crate::protocol::Store;
 use crate::uplink::MAX_LANES;
 
@@ -109,11 +109,11 @@ impl Connections {
     }
 
     /// Any others stay open, as a connection that has been used stays warm.
-    pub fn use_lanes(self: &Arc<Self>, count: usize) {
+    pub fn use_lanes(self: &Arc<Self>, count: usize, is_spare: bool) {
         let mut readiness = self.readiness.lock();
         readiness.needed_count = count.clamp(1, MAX_LANES);
         while readiness.begun_count < readiness.needed_count {
-            tokio::spawn(self.clone().warm(readiness.begun_count));
+            tokio::spawn(self.clone().warm(readiness.begun_count, is_spare));
             readiness.begun_count += 1;
         }
         self.offer_lanes(&readiness);
@@ -125,12 +125,12 @@ impl Connections {
     }
 
     /// If this fails, the first pull to use the lane dials it again.
-    async fn warm(self: Arc<Self>, number: usize) {
+    async fn warm(self: Arc<Self>, number: usize, is_spare: bool) {
         if let Ok((connection, _)) = self.least_loaded(1, |n| n == number).await
             && !self.first.is_closed()
             && !self.has_begun_with_a_backlog()
         {
-            let _ = prime(&connection).await;
+            let _ = priming::ask(&connection, is_spare).await;
         }
         let mut readiness = self.readiness.lock();
         readiness.is_primed[number] = true;

@@ -12,6 +12,7 @@ mod crossings;
 mod hindrance;
 mod line;
 mod meter;
+mod priming;
 mod protocol;
 mod reach;
 mod relay;

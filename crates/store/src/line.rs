@@ -1,6 +1,7 @@
 //! Keeps in touch with one store, and knows within two seconds when it has gone silent.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -13,6 +14,7 @@ use tokio::time::{Instant, sleep, timeout};
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::connections::Connections;
+use crate::priming;
 use crate::protocol::{Condition, Request, Response, Store};
 use crate::reach::{Reach, Switchboard};
 
@@ -32,8 +34,6 @@ const FAILURE_LIFE: Duration = Duration::from_secs(5);
 /// No bucket is so slow that blocks should be asked for sooner than this.
 const MAX_LEAD_TIME: Duration = Duration::from_secs(10);
 const MAX_DAMAGED_HEARD: usize = 256;
-/// Over a shorter path than this, TCP's slow start costs too little to be worth priming for.
-pub(crate) const MIN_PRIMED_ROUND_TRIP: Duration = Duration::from_millis(10);
 
 #[derive(Clone)]
 pub(crate) struct State {
@@ -49,6 +49,8 @@ pub(crate) struct State {
 pub(crate) struct Line {
     pub address: String,
     pub state: watch::Sender<State>,
+    /// It is not the first in this machine's list.
+    pub is_spare: AtomicBool,
     /// Asks for an attempt now, during which requests wait.
     retry: Notify,
     /// Of the last attempt to connect that ended by itself.
@@ -71,8 +73,8 @@ impl Line {
             is_impaired: false,
             complaint: None,
         });
-        let line =
-            Arc::new(Self { address, state, retry: Notify::new(), failure: None.into(), board });
+        let (is_spare, retry, failure) = Default::default();
+        let line = Arc::new(Self { address, state, is_spare, retry, failure, board });
         let maintained = line.clone();
         let task = tokio::spawn(async move { maintained.maintain(identity).await });
         (line, AbortOnDropHandle::new(task))
@@ -128,7 +130,8 @@ impl Line {
                 if is_priming {
                     let mut state = self.state.subscribe();
                     let _ = state.wait_for(|state| state.reach == Reach::Reachable).await;
-                    is_priming = prime(connections.first()).await.is_err();
+                    let is_spare = self.is_spare.load(Relaxed);
+                    is_priming = priming::ask(connections.first(), is_spare).await.is_err();
                 }
                 std::future::pending().await
             };
@@ -237,7 +240,7 @@ impl Line {
                     lane_count,
                     complaint,
                 } = codec::decode(&payload).unwrap_or_default();
-                connections.use_lanes(lane_count);
+                connections.use_lanes(lane_count, self.is_spare.load(Relaxed));
                 let is_news = self.state.send_if_modified(|state| {
                     state.complaint = complaint;
                     state.uplink_bytes_per_s = uplink_bytes_per_s.filter(|rate| *rate > 0);
@@ -309,28 +312,6 @@ async fn close_stalled_lanes(connections: &Connections) -> ! {
             }
         };
         join_all(Vec::from_iter(connections.busy_others().map(check))).await;
-    }
-}
-
-/// Takes a long connection through TCP's slow start while nobody is waiting. Otherwise a room's first
-/// read would take every keeper's connection through it, at seven round trips for a block.
-pub(crate) async fn prime(connection: &Connection<Store>) -> rushes_wire::Result<()> {
-    if connection.round_trip().is_none_or(|path| path.minimum < MIN_PRIMED_ROUND_TRIP) {
-        return Ok(());
-    }
-    let transfer = rand::random();
-    let mut call = connection.call(Request::Prime { transfer }, Bytes::new(), Priority::Waiting);
-    loop {
-        let bytes = match call.next().await {
-            Ok(piece) => piece.payload.len() as u64,
-            Err(rushes_wire::Error::Ended) => return Ok(()),
-            Err(error) => return Err(error),
-        };
-        connection.notify(
-            Request::Received { transfer, bytes },
-            Bytes::new(),
-            Priority::Waiting,
-        )?;
     }
 }
 

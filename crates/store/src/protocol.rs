@@ -104,6 +104,8 @@ pub enum Request {
     /// Answered like a `Pull` for warming, but with padding, which opens TCP's windows.
     Prime {
         transfer: TransferId,
+        /// The caller would sooner use another store.
+        is_spare: bool,
     },
     /// From another store over this bucket. Answered by `News`, for as long as both run.
     Follow {

@@ -4,6 +4,7 @@
 //! together, away and back, without having to agree on anything.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use rushes_format::BlockId;
@@ -77,7 +78,8 @@ impl Stores {
                 });
             }
             old.into_iter().for_each(|(line, _)| line.hang_up());
-            let lines = kept.iter().map(|(line, _)| line.clone()).collect();
+            let lines = Vec::from_iter(kept.iter().map(|(line, _)| line.clone()));
+            lines.iter().enumerate().for_each(|(place, it)| it.is_spare.store(place > 0, Relaxed));
             self.choice.send_modify(|choice| choice.lines = lines);
             let choosing = async {
                 loop {

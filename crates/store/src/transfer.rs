@@ -18,9 +18,6 @@ use crate::uplink::{Direction, Turn, Uplink};
 
 /// With two round trips added, how long a silent machine may hold part of the window.
 const MAX_RECEIVER_SILENCE: Duration = Duration::from_millis(30);
-/// Most of TCP's slow start. With more, BBR would take its share of the link while others were being
-/// primed for the link's rate, and the connection would stay that slow.
-static PADDING: [u8; 256 << 10] = [0; 256 << 10];
 
 pub struct Progress {
     pub urgency: watch::Receiver<Due>,
@@ -48,11 +45,11 @@ impl Transfer<'_> {
         *self.progress.urgency.borrow()
     }
 
-    fn queue<'a>(&self, direction: &'a Direction, place: Place, bytes: u64) -> Turn<'a> {
+    pub fn queue<'a>(&self, direction: &'a Direction, place: Place, bytes: u64) -> Turn<'a> {
         direction.request(self.responder.remote_address(), self.path(), place, bytes)
     }
 
-    fn path(&self) -> RoundTrip {
+    pub fn path(&self) -> RoundTrip {
         self.responder.round_trip().unwrap_or_default()
     }
 
@@ -108,7 +105,8 @@ impl Transfer<'_> {
         max_silence: Duration,
         mut reply: impl FnMut(u64) -> (Response, Bytes),
     ) -> Result<()> {
-        let mut delivered_bytes = 0;
+        let mut delivered_bytes = *self.progress.delivered_bytes.borrow();
+        let final_bytes = delivered_bytes.saturating_add(total_bytes);
         let mut delay = self.path();
         // Pieces stay in one lane of the connection, so that they arrive in order.
         let lane = if matches!(self.due(), Due::Now { .. }) {
@@ -116,7 +114,7 @@ impl Transfer<'_> {
         } else {
             Priority::Streaming
         };
-        while delivered_bytes < total_bytes {
+        while delivered_bytes < final_bytes {
             let patience = turn.patience(max_silence, delay);
             tokio::select! {
                 biased;
@@ -142,12 +140,4 @@ impl Transfer<'_> {
         }
         Ok(())
     }
-}
-
-pub async fn prime(mut transfer: Transfer<'_>) -> Result<Option<Response>> {
-    let uplink = transfer.uplink.clone();
-    let _room = uplink.room_to_prime.acquire().await?;
-    let place = uplink.down.place(transfer.due());
-    let turn = transfer.queue(&uplink.down, place, PADDING.len() as u64);
-    transfer.send(turn, Bytes::from_static(&PADDING), PADDING.len() as u64).await.map(|()| None)
 }
