@@ -16,7 +16,7 @@ use tokio_util::task::AbortOnDropHandle;
 use crate::connections::Connections;
 use crate::priming;
 use crate::protocol::{Condition, Request, Response, Store};
-use crate::reach::{Reach, Switchboard};
+use crate::reach::{Reach, Report, Switchboard};
 
 /// While requests are open, so that they move to another store within a second.
 const BUSY_PING_INTERVAL: Duration = Duration::from_millis(100);
@@ -51,6 +51,9 @@ pub(crate) struct Line {
     pub state: watch::Sender<State>,
     /// It is not the first in this machine's list.
     pub is_spare: AtomicBool,
+    pub report: parking_lot::Mutex<Report>,
+    /// Another store delivers far more, or may.
+    pub is_outdone: AtomicBool,
     /// Asks for an attempt now, during which requests wait.
     retry: Notify,
     /// Of the last attempt to connect that ended by itself.
@@ -73,8 +76,9 @@ impl Line {
             is_impaired: false,
             complaint: None,
         });
-        let (is_spare, retry, failure) = Default::default();
-        let line = Arc::new(Self { address, state, is_spare, retry, failure, board });
+        let (is_spare, report, is_outdone, retry, failure) = Default::default();
+        let line =
+            Arc::new(Self { address, state, is_spare, report, is_outdone, retry, failure, board });
         let maintained = line.clone();
         let task = tokio::spawn(async move { maintained.maintain(identity).await });
         (line, AbortOnDropHandle::new(task))
@@ -86,8 +90,12 @@ impl Line {
         (state.reach, state.since.elapsed())
     }
 
-    /// Whether it serves every kind of request.
+    /// Whether it serves every kind of request, and no other is far faster.
     pub fn is_well(&self) -> bool {
+        self.serves_all() && !self.is_outdone.load(Relaxed)
+    }
+
+    pub fn serves_all(&self) -> bool {
         let state = self.state.borrow();
         state.reach == Reach::Reachable && !state.is_impaired
     }
@@ -230,6 +238,7 @@ impl Line {
                     self.set(Reach::Doubtful);
                 }
             };
+            let asked_at = Instant::now();
             let Some(pong) = ping(connections.first(), doubt).await else { return };
             if let Ok(Message { head: Response::Blocks(mut damaged), payload }) = pong {
                 let Condition {
@@ -239,7 +248,11 @@ impl Line {
                     uplink_bytes_per_s,
                     lane_count,
                     complaint,
+                    delivery,
                 } = codec::decode(&payload).unwrap_or_default();
+                let path = connections.first().round_trip().unwrap_or_default();
+                self.report.lock().handle_pong(delivery, asked_at.elapsed(), path.minimum);
+                self.board.reports.notify_one();
                 connections.use_lanes(lane_count, self.is_spare.load(Relaxed));
                 let is_news = self.state.send_if_modified(|state| {
                     state.complaint = complaint;

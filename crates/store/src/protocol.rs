@@ -230,6 +230,30 @@ pub struct Condition {
     pub lane_count: usize,
     /// For a person: what is wrong with its bucket, or has lately been.
     pub complaint: Option<String>,
+    pub delivery: Delivery,
+}
+
+/// How a store has been doing for the asker's office.
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub struct Delivery {
+    /// The bytes a second that it delivered when pulls were last late, and how long ago. This expires.
+    pub limit: Option<(u64, Duration)>,
+    pub best_bytes_per_s: u64,
+    /// One of the asker's own pulls is late.
+    pub is_late: bool,
+    /// Since the office last pulled from it.
+    pub unused_for: Option<Duration>,
+}
+
+impl Delivery {
+    /// A move wastes what is in flight, and rates vary, so a store must be this many times faster.
+    pub const MIN_GAIN: f64 = 2.5;
+    /// What a store that has not been tried may be hoped to deliver, at least.
+    const HOPED_BYTES_PER_S: u64 = 100_000_000;
+
+    pub fn is_far_below(bytes_per_s: u64, best_bytes_per_s: u64) -> bool {
+        bytes_per_s as f64 * Self::MIN_GAIN < best_bytes_per_s.max(Self::HOPED_BYTES_PER_S) as f64
+    }
 }
 
 #[derive(Serialize, Deserialize)]

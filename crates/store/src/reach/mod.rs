@@ -1,7 +1,9 @@
-//! Which store a machine uses: the first in the studio's list that serves.
+//! Which store a machine uses: the first in its office's list that serves, and is not far slower than another.
 //!
 //! Every machine stays in touch with every store and follows this one rule, so an office moves
 //! together, away and back, without having to agree on anything.
+
+mod slowness;
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
@@ -14,6 +16,7 @@ use tokio::time::{Instant, timeout};
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::line::Line;
+pub(crate) use slowness::Report;
 
 /// An office does not leave a steady store for one that has only just come back.
 const STEADY_TIME: Duration = Duration::from_secs(3);
@@ -43,6 +46,8 @@ impl Reach {
 pub(crate) struct Switchboard {
     /// Some line's state has changed.
     pub changes: Notify,
+    /// Some line's report has changed.
+    pub reports: Notify,
     pub damaged: watch::Sender<Vec<BlockId>>,
     pub open_requests: watch::Sender<usize>,
 }
@@ -52,6 +57,24 @@ pub(crate) struct Choice {
     pub lines: Vec<Arc<Line>>,
     pub used: Option<Arc<Line>>,
     pub out_since: Option<Instant>,
+}
+
+impl Choice {
+    /// Marks the stores that are outdone. Returns whether that is news.
+    fn compare(&self) -> bool {
+        let is_used = |line| self.used.as_ref().is_some_and(|it| Arc::ptr_eq(it, line));
+        let is_late = self.used.as_ref().is_some_and(|it| it.report.lock().delivery.is_late);
+        let mut is_news = false;
+        for line in &self.lines {
+            let report = *line.report.lock();
+            let mut others =
+                self.lines.iter().filter(|it| !Arc::ptr_eq(it, line) && it.serves_all());
+            let is_outdone =
+                others.any(|it| report.is_outdone_by(&it.report.lock(), is_used(it), is_late));
+            is_news |= line.is_outdone.swap(is_outdone, Relaxed) != is_outdone;
+        }
+        is_news
+    }
 }
 
 pub(crate) struct Stores {
@@ -85,7 +108,7 @@ impl Stores {
                 loop {
                     let is_held_back = self.choose();
                     let wait = if is_held_back { STEADINESS_CHECK_INTERVAL } else { Duration::MAX };
-                    let _ = timeout(wait, self.board.changes.notified()).await;
+                    let _ = timeout(wait, self.news()).await;
                 }
             };
             tokio::select! {
@@ -95,10 +118,22 @@ impl Stores {
         }
     }
 
+    /// Every open request is woken by a choice, so one is made only for a report that matters.
+    async fn news(&self) {
+        loop {
+            tokio::select! {
+                () = self.board.changes.notified() => return,
+                () = self.board.reports.notified() => if self.choice.borrow().compare() { return },
+            }
+        }
+    }
+
     /// Returns whether an earlier store will be chosen once it is steady.
     pub fn choose(&self) -> bool {
         let mut is_held_back = false;
-        self.choice.send_modify(|Choice { lines, used, out_since }| {
+        self.choice.send_modify(|choice| {
+            choice.compare();
+            let Choice { lines, used, out_since } = choice;
             // A store that can only read, say, is better than none, and worse than any other.
             let is_any_well = lines.iter().any(|line| line.is_well());
             let standing = |line: &Arc<Line>| match line.standing() {
@@ -114,7 +149,12 @@ impl Stores {
             let is_reachable = |(reach, _): &(Reach, Duration)| *reach == Reach::Reachable;
             is_held_back = states.iter().take(chosen.unwrap_or(0)).any(is_reachable);
             if let Some(chosen) = chosen.filter(|_| current.is_some() && chosen != current) {
-                tracing::info!(address = lines[chosen].address, "moving to another store");
+                let was_slow = used.as_ref().is_some_and(|it| it.is_outdone.load(Relaxed));
+                tracing::info!(
+                    address = lines[chosen].address,
+                    was_slow,
+                    "moving to another store"
+                );
             }
             *used = chosen.map(|chosen| lines[chosen].clone());
             let reach = chosen.map_or(Reach::Unreachable, |chosen| states[chosen].0);
