@@ -125,7 +125,8 @@ pub struct Invite {
     /// What the machine will be
     #[arg(long, value_enum, ignore_case = true, default_value = "workstation")]
     role: RoleName,
-    /// A workstation's office. Machines of one office feed each other
+    /// A workstation's office. Machines of one office feed each other. For a store, the office that
+    /// uses it before any other
     #[arg(long)]
     office: Option<String>,
     /// Who uses the workstation [default: a new user named after it]

@@ -18,7 +18,7 @@ pub enum Health {
 
 pub fn by_office(machines: &[MachineStatus]) -> BTreeMap<&str, Vec<&MachineStatus>> {
     let mut offices = BTreeMap::<_, Vec<_>>::new();
-    for machine in machines {
+    for machine in machines.iter().filter(|machine| machine.member.role == Role::Workstation) {
         if let Some(office) = &machine.member.office {
             offices.entry(office.as_str()).or_default().push(machine);
         }

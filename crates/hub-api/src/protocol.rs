@@ -184,7 +184,7 @@ pub struct Roster {
 }
 
 impl Roster {
-    /// In the same order on every machine.
+    /// Best first, in the same order on every machine of an office.
     pub fn store_addresses(&self) -> Vec<String> {
         self.stores.iter().map(|store| store.address.clone()).collect()
     }

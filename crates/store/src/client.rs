@@ -136,7 +136,7 @@ impl From<Response> for Failure {
 }
 
 impl StoreClient {
-    /// `addresses` are the studio's stores as `HOST:PORT`, in the same order on every machine.
+    /// `addresses` are the studio's stores as `HOST:PORT`, in the same order on every machine of an office.
     pub fn start(identity: Identity, addresses: watch::Receiver<Vec<String>>) -> Self {
         let stores = Arc::new(Stores::new());
         let maintained = stores.clone();

@@ -17,6 +17,7 @@ mod protocol;
 mod reach;
 mod relay;
 mod server;
+mod shared_reads;
 mod siblings;
 mod transfer;
 mod unfinished;

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use rushes_wire::Peer;
 
-use crate::uplink::Uplink;
+use crate::uplink::{Uplink, office_of};
 
 /// Cheap to clone.
 #[derive(Clone, Default)]
@@ -51,9 +51,9 @@ impl Meter {
         capacity_bytes_per_s: Option<u64>,
         bytes: usize,
     ) {
-        metrics::counter!(metric, "office" => peer.office.clone()).increment(bytes as u64);
+        metrics::counter!(metric, "office" => office_of(peer).to_owned()).increment(bytes as u64);
         let mut offices = self.0.lock();
-        let carried = direction(offices.entry(peer.office.clone()).or_default());
+        let carried = direction(offices.entry(office_of(peer).into()).or_default());
         *carried =
             Carried { bytes_total: carried.bytes_total + bytes as u64, capacity_bytes_per_s };
     }

@@ -7,6 +7,7 @@ use std::mem::take;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use itertools::Itertools;
 use parking_lot::Mutex;
 use rushes_format::{MachineId, Role};
 use rushes_hub_api::activity::{MAX_UNMET_ORDERS, OfficeActivity, UnmetOrder};
@@ -183,12 +184,14 @@ impl Directory {
     pub fn activity(&self) -> Vec<(OfficeActivity, Vec<Standing>)> {
         let State { activity, members, reports, .. } = &*self.state.lock();
         let now = Instant::now();
-        let current = members.values().filter(|member| member.revoked.is_none());
+        let is_desk = |it: &&Member| it.role == Role::Workstation;
+        let current = members.values().filter(is_desk).filter(|member| member.revoked.is_none());
         let offices: BTreeSet<_> = current.filter_map(|member| member.office.as_ref()).collect();
         let answering =
             reports.iter().filter(|(_, (received, _))| received.elapsed() <= MAX_SILENCE);
-        let heard: Vec<_> =
-            answering.filter_map(|(id, (_, report))| Some((members.get(id)?, report))).collect();
+        let heard: Vec<_> = answering
+            .filter_map(|(id, (_, report))| Some((members.get(id).filter(is_desk)?, report)))
+            .collect();
         let describe = |office: &String| {
             let here = || heard.iter().filter(|it| it.0.office.as_ref() == Some(office));
             let reports = || here().map(|it| it.1);
@@ -294,9 +297,14 @@ impl State {
         let (revoked, current): (Vec<&Member>, Vec<&Member>) =
             self.members.values().partition(|member| member.revoked.is_some());
         let in_role = |role| current.iter().copied().filter(move |member| member.role == role);
+        // A machine uses the first that serves: its office's own, then the studio's, then other offices'.
+        let stores_for = |office: Option<&str>| {
+            let rank = |it: &&Member| (it.office.as_deref() != office, it.office.is_some());
+            in_role(Role::Store).sorted_by_key(rank).filter_map(contact).collect()
+        };
         let common = Roster {
             hubs: in_role(Role::Hub).filter_map(contact).collect(),
-            stores: in_role(Role::Store).filter_map(contact).collect(),
+            stores: stores_for(None),
             peers: Vec::new(),
             standing: self.standing.clone(),
             milestone: None,
@@ -323,7 +331,8 @@ impl State {
             let peers = members.into_iter().filter_map(contact).take(FIRST_PEERS).collect();
             let slot = beacon.offices.entry(office.into()).or_default();
             let colleagues = self.colleagues.get(office).and_then(|it| it.issue.digest);
-            let roster = Roster { peers, gossip: self.gossip, colleagues, ..common.clone() };
+            let (stores, gossip) = (stores_for(Some(office)), self.gossip);
+            let roster = Roster { peers, stores, gossip, colleagues, ..common.clone() };
             replace_if_different(slot, roster);
         }
         replace_if_different(&mut beacon.common, common);

@@ -114,6 +114,25 @@ async fn a_node_renews_an_ageing_certificate_and_announces_its_address_without_u
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn an_office_is_told_of_its_own_stores_first_and_of_other_offices_last() {
+    let rig = Rig::start(1).await;
+    let join = async |role, office: &str| {
+        let token = rig.invite(role, |new| new.office = Some(office.into())).await;
+        rig.join(&token, &format!("{role}-{office}")).await.unwrap()
+    };
+    let [leith, soho] = [join(Role::Store, "leith").await, join(Role::Store, "soho").await];
+    let _stores = [&leith, &soho].map(|it| HubClient::for_node(it, &it.identity().unwrap()));
+    for (office, first, last) in [("soho", &soho, &leith), ("leith", &leith, &soho)] {
+        let desk = HubClient::for_command(&join(Role::Workstation, office).await).unwrap();
+        desk.wait_for_hub(PATIENCE).await.unwrap();
+        let mut rosters = desk.roster();
+        let roster = patiently(rosters.wait_for(|it| it.gossip.is_some() && it.stores.len() == 3));
+        let stores = roster.await.unwrap().stores.clone();
+        assert_eq!([stores[0].id, stores[2].id], [first.member.id, last.member.id]);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn revoking_the_leader_leaves_a_working_hub_without_it() {
     let rig = Rig::start(3).await;
     let token = rig.invite(Role::Workstation, |new| new.admin = true).await;

@@ -34,6 +34,12 @@ pub struct Spec {
     #[arg(long, default_value_t = 1, value_parser = RangedU64ValueParser::<usize>::new().range(1..))]
     #[serde(default)]
     pub stores: usize,
+    /// Give the stores to the offices in turn, so that each office uses its own before the others
+    // Gains offices that do not share one store's port and processors. Off because tests count what the
+    // first store sends. Turn it on for several busy offices. See journal/several-stores.md.
+    #[arg(long)]
+    #[serde(default)]
+    pub own_stores: bool,
     /// Each workstation's block cache
     #[arg(long = "cache", default_value = "2GiB", value_parser = parse_size, value_name = "SIZE")]
     pub cache_bytes: u64,
@@ -158,6 +164,7 @@ impl Spec {
             peers: Vec::new(),
             hubs: 3,
             stores: 1,
+            own_stores: false,
             cache_bytes: 2 * GIB,
             full_caches: false,
             links: Links::default(),

@@ -120,6 +120,11 @@ impl Lab {
         if let (Some(office), Some(user)) = (&node.office, &node.user) {
             invite.extend(["--office", office, "--user", user, "--all-projects"]);
         }
+        let mut dealt = state.with_role(Role::Store).zip(state.offices.iter().cycle());
+        if let Some((_, office)) = dealt.find(|it| state.spec.own_stores && it.0.name == node.name)
+        {
+            invite.extend(["--office", &office.name]);
+        }
         if node.enrolled {
             invite.extend(["--replace", &node.name]);
         }

@@ -180,6 +180,10 @@ impl Bucket {
         self.objects.complaint()
     }
 
+    pub(crate) fn is_remote(&self) -> bool {
+        !self.objects.is_folder()
+    }
+
     pub(crate) fn is_away(&self) -> bool {
         self.objects.is_away()
     }

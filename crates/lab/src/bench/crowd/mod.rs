@@ -234,6 +234,7 @@ fn conditions(
 ) -> Result<(Report, meters::Floor)> {
     let room = lab.workstations(ROOM)?;
     meters::wait_for_quiet_uplink(lab, ROOM)?;
+    let priming_bytes = lab.traffic(ROOM)?.rx_bytes;
     let size_bytes = material.size_bytes(case.revision);
     let floor = meters::floor(lab, &room[0], size_bytes)?;
     let mut report = Report::default();
@@ -246,6 +247,7 @@ fn conditions(
     report.add("uplink", arguments.uplink.to_string());
     report.add("lan", arguments.lan.to_string());
     report.add("rtt_ms", arguments.rtt.unwrap_or_default().as_millis());
+    report.add("uplink_bytes_before_reading", priming_bytes);
     report.add("floor_seconds", floor.seconds);
     report.add("cold_stream_seconds", floor.cold_seconds);
     // Headers take 4%. Much less than that, and the floor is too kind.
