@@ -43,6 +43,9 @@ pub async fn answer(mut transfer: Transfer<'_>, is_spare: bool) -> Result<Option
     let (mut bytes, mut sent_bytes) = (FIRST_PADDING_BYTES, 0);
     while bytes > 0 {
         let turn = transfer.queue(&uplink.down, uplink.down.place(transfer.due()), bytes as u64);
+        if bytes > FIRST_PADDING_BYTES {
+            turn.try_link();
+        }
         transfer.send(turn, Bytes::from_static(&PADDING[..bytes]), bytes as u64).await?;
         metrics::counter!("rushes_store_padding_bytes_total").increment(bytes as u64);
         sent_bytes += bytes;

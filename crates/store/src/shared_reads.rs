@@ -14,6 +14,8 @@ use tokio::time::Instant;
 
 /// How far apart offices may be in one sequence: four seconds at 1 Gbit/s.
 const MAX_BYTES: usize = 512 << 20;
+/// While one office pulls alone. These are mostly still waiting for its uplink, so they cost no memory.
+const MAX_UNSHARED_BYTES: usize = 96 << 20;
 const MAX_READS: usize = 16_384;
 const LIFE: Duration = Duration::from_secs(10);
 
@@ -25,6 +27,9 @@ struct State {
     /// Oldest first.
     reads: LinkedHashMap<BlockId, Kept>,
     bytes: usize,
+    last_office: String,
+    /// When one office's pull last followed another's.
+    shared_at: Option<Instant>,
 }
 
 struct Kept {
@@ -43,11 +48,12 @@ impl SharedReads {
     /// Calls `read`, unless another call has just had the block, or gets it meanwhile.
     pub async fn get<F: Future<Output = Result<Option<VerifiedBlock>>>>(
         &self,
+        office: &str,
         id: BlockId,
         mut urgency: watch::Receiver<Due>,
         read: impl FnOnce(watch::Receiver<Due>) -> F,
     ) -> Result<Option<VerifiedBlock>> {
-        let shared = self.0.lock().join(id, *urgency.borrow());
+        let shared = self.0.lock().join(office, id, *urgency.borrow());
         let hastening = async {
             loop {
                 let due = *urgency.borrow_and_update();
@@ -80,7 +86,11 @@ impl SharedReads {
 }
 
 impl State {
-    fn join(&mut self, id: BlockId, due: Due) -> Arc<Read> {
+    fn join(&mut self, office: &str, id: BlockId, due: Due) -> Arc<Read> {
+        if self.last_office != office {
+            self.shared_at = (!self.reads.is_empty()).then(Instant::now);
+            self.last_office = office.into();
+        }
         self.trim();
         if let Some(kept) = self.reads.get(&id) {
             return kept.read.clone();
@@ -99,8 +109,10 @@ impl State {
     }
 
     fn trim(&mut self) {
+        let is_shared = self.shared_at.is_some_and(|at| at.elapsed() < LIFE);
+        let max_bytes = if is_shared { MAX_BYTES } else { MAX_UNSHARED_BYTES };
         while let Some((_, oldest)) = self.reads.front()
-            && (self.bytes > MAX_BYTES
+            && (self.bytes > max_bytes
                 || self.reads.len() > MAX_READS
                 || oldest.began.elapsed() > LIFE)
         {
@@ -127,7 +139,7 @@ mod tests {
     async fn one_read_serves_all_at_the_soonest_of_their_times_and_for_a_while_afterwards() {
         let (reads, block, count) = (SharedReads::default(), block("frame".into()), Cell::new(0));
         let get = |due| {
-            reads.get(block.id(), watch::channel(due).1, async |mut urgency| {
+            reads.get("soho", block.id(), watch::channel(due).1, async |mut urgency| {
                 count.set(count.get() + 1);
                 urgency.wait_for(|due| *due == Due::NOW).await?;
                 Ok(Some(block.clone()))
@@ -146,7 +158,7 @@ mod tests {
     async fn a_read_that_fails_finds_nothing_or_is_given_up_is_made_again_by_the_next() {
         let (reads, block) = (SharedReads::default(), block("frame".into()));
         let get = |outcome| {
-            reads.get(block.id(), watch::channel(Due::NOW).1, async |_| {
+            reads.get("soho", block.id(), watch::channel(Due::NOW).1, async |_| {
                 sleep(Duration::from_secs(1)).await;
                 outcome
             })
@@ -163,13 +175,16 @@ mod tests {
     }
 
     #[test]
-    fn the_oldest_are_dropped_to_keep_within_the_bound() {
+    fn the_oldest_are_dropped_and_more_are_kept_while_several_offices_pull() {
         let (mut state, zeros) = (State::default(), Bytes::from(vec![0; 4 << 20]));
-        for block in (0..130).map(|n| block(zeros.slice(n..))) {
-            state.join(block.id(), Due::NOW);
-            state.weigh(&block);
-        }
-        assert_eq!(state.reads.len(), 128);
-        assert!(!state.reads.contains_key(&BlockId::of(&zeros)));
+        let mut kept_after = |office, numbers: std::ops::Range<usize>| {
+            for block in numbers.map(|n| block(zeros.slice(n..))) {
+                state.join(office, block.id(), Due::NOW);
+                state.weigh(&block);
+            }
+            state.reads.len()
+        };
+        assert_eq!([kept_after("soho", 0..30), kept_after("leith", 30..140)], [24, 128]);
+        assert!(!state.reads.contains_key(&BlockId::of(&zeros[11..])));
     }
 }

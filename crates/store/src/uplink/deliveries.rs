@@ -16,7 +16,8 @@ const MIN_OPEN_PULLS: usize = 4;
 const SURE_TIME: Duration = Duration::from_secs(1);
 const BENEFIT_OF_DOUBT: u64 = 3;
 const LOOK_INTERVAL: Duration = Duration::from_millis(40);
-/// A waiting machine pings more often. After so long, the store was paused or the office cut off.
+const MAX_LOOK_AGE: Duration = Duration::from_secs(5);
+/// A waiting office is heard from more often. After so long, the store was paused or the office cut off.
 const MAX_SILENCE: Duration = Duration::from_secs(1);
 /// A slow store is tried again once its figure has expired. Each time that it is still slow, it rests twice as long.
 const FIRST_LIFE: Duration = Duration::from_secs(20);
@@ -30,6 +31,7 @@ pub struct Deliveries {
     /// When each was asked for.
     owed: BTreeMap<Owed, Instant>,
     owed_total: u64,
+    delivered_bytes: u64,
     /// How much had been delivered by when, oldest first, with no silence between.
     looks: VecDeque<(Instant, u64)>,
     served_at: Option<Instant>,
@@ -65,19 +67,23 @@ impl Deliveries {
         self.limit = None;
     }
 
-    /// `delivered_bytes` is the total so far. A lone block takes `block_time` when all is well.
+    pub fn handle_delivered(&mut self, now: Instant, bytes: u64) {
+        self.delivered_bytes = self.delivered_bytes.saturating_add(bytes);
+        self.look(now);
+    }
+
+    /// A lone block takes `block_time` when all is well.
     pub fn handle_ping(
         &mut self,
         now: Instant,
         machine: MachineId,
-        delivered_bytes: u64,
         block_time: Duration,
     ) -> Delivery {
         let patience = PATIENCE + block_time;
-        self.look(now, delivered_bytes, patience + SURE_TIME);
+        self.look(now);
         let rate_over = |time: Duration| {
             let (at, bytes) = self.looks.iter().rfind(|(at, _)| now - *at >= time)?;
-            Some(((delivered_bytes - bytes) as f64 / (now - *at).as_secs_f64()) as u64)
+            Some(((self.delivered_bytes - bytes) as f64 / (now - *at).as_secs_f64()) as u64)
         };
         let (recent, sure) = (rate_over(patience), rate_over(patience + SURE_TIME));
         // Only a machine that is still there can be kept waiting.
@@ -104,14 +110,14 @@ impl Deliveries {
         self.owed.range((machine, 0)..=(machine, u64::MAX)).next().map(|(_, at)| *at)
     }
 
-    fn look(&mut self, now: Instant, delivered_bytes: u64, span: Duration) {
+    fn look(&mut self, now: Instant) {
         if self.looks.back().is_some_and(|(at, _)| now - *at > MAX_SILENCE) {
             self.looks.clear();
         }
         if self.looks.back().is_none_or(|(at, _)| now - *at >= LOOK_INTERVAL) {
-            self.looks.push_back((now, delivered_bytes));
+            self.looks.push_back((now, self.delivered_bytes));
         }
-        while self.looks.get(1).is_some_and(|(at, _)| now - *at >= span) {
+        while self.looks.get(1).is_some_and(|(at, _)| now - *at >= MAX_LOOK_AGE) {
             self.looks.pop_front();
         }
     }
@@ -142,12 +148,11 @@ mod tests {
     struct Office {
         deliveries: Deliveries,
         now: Instant,
-        delivered_bytes: u64,
     }
 
     impl Office {
         fn new() -> Self {
-            Self { deliveries: Deliveries::default(), now: Instant::now(), delivered_bytes: 0 }
+            Self { deliveries: Deliveries::default(), now: Instant::now() }
         }
 
         fn ask(&mut self) -> Vec<Owed> {
@@ -157,8 +162,9 @@ mod tests {
         /// Returns the limit that the last ping is told, in MB/s.
         fn run(&mut self, pinger: MachineId, millis: u64, mb_per_s: u64) -> Option<u64> {
             let mut ping = |(time, bytes)| {
-                (self.now, self.delivered_bytes) = (self.now + time, self.delivered_bytes + bytes);
-                self.deliveries.handle_ping(self.now, pinger, self.delivered_bytes, Duration::ZERO)
+                self.now += time;
+                self.deliveries.handle_delivered(self.now, bytes);
+                self.deliveries.handle_ping(self.now, pinger, Duration::ZERO)
             };
             let first = ping((Duration::ZERO, 0));
             let last =
@@ -197,6 +203,6 @@ mod tests {
             (1..).find(|_| office.run(READER, 1000, 0).is_none()).unwrap()
         };
         let rests = [2, 2, 2, 2, 2, 2, 100, 2].map(&mut seconds_of_rest_after);
-        assert_eq!(rests, [20, 40, 80, 160, 320, 600, 600, 20]);
+        assert_eq!(rests, [20, 40, 80, 160, 320, 600, 20, 20]);
     }
 }

@@ -22,7 +22,7 @@ const BYTES_PER_LANE: f64 = 2e6;
 const READY_LANES_PER_OFFICE: usize = 20;
 /// This bounds the padding that a laptop fetches each time that it connects, unless its link is fast.
 const READY_LANES_PER_MACHINE: usize = 5;
-/// More than so many connections' first padding can bring the schedule to, on a link of 1 Gbit/s.
+/// Padding at this rate makes a queue on a link of 1 Gbit/s.
 const FAST_BYTES_PER_S: f64 = 180e6;
 /// Most of TCP's slow start, and little enough for any link.
 pub const FIRST_PADDING_BYTES: usize = 256 << 10;

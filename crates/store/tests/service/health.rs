@@ -2,6 +2,7 @@
 
 use std::fs;
 
+use tokio::io::{AsyncReadExt, AsyncWriteExt, copy};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::time::{sleep, timeout};
 
@@ -41,6 +42,45 @@ async fn a_store_that_answers_its_probes_but_cannot_read_or_write_a_block_is_lef
         let _ = fs::File::options().read(true).write(true).open(&pipe);
         assert_eq!(outcome.ok(), Some(Ok(())), "{way}");
     }
+}
+
+#[tokio::test]
+async fn pulls_leave_a_store_that_answers_but_delivers_little() {
+    let (rig, (_, blocks)) = (Rig::start().await, file(48 << 20));
+    rig.put(&blocks).await;
+    let bucket = Bucket::open(&Backend::Folder(rig.folder.path().into())).await.unwrap();
+    let server = Server::bind("127.0.0.1:0".parse().unwrap(), &rig.studio.store()).unwrap();
+    let slow = serve(server, bucket, KEY, Meter::default(), None).start();
+    let port = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let addresses =
+        [port.local_addr().unwrap(), rig.listener.local_addr()].map(|it| it.to_string());
+    tokio::spawn(async move {
+        while let Ok((mut near, _)) = port.accept().await {
+            let mut far = TcpStream::connect(slow.local_addr()).await.unwrap();
+            tokio::spawn(async move {
+                let ((mut up, mut to_near), (mut down, mut to_far)) = (near.split(), far.split());
+                let trickle = async {
+                    let mut piece = vec![0; 16 << 10];
+                    while let Ok(bytes @ 1..) = down.read(&mut piece).await {
+                        let _ = to_near.write_all(&piece[..bytes]).await;
+                        sleep(Duration::from_millis(16)).await;
+                    }
+                };
+                tokio::join!(copy(&mut up, &mut to_far), trickle)
+            });
+        }
+    });
+    let addresses = watch::channel(addresses.into()).1;
+    let (client, never) =
+        (StoreClient::start(rig.studio.workstation("soho"), addresses), Default::default());
+    client.first_answers().await;
+    let pull = async |block: &VerifiedBlock| {
+        let pulled =
+            client.pull(block.id(), watch::channel(Due::Save).1, Referral::Refused, &never);
+        assert_eq!(pulled.await, Ok(Pulled::Block(block.clone())));
+    };
+    futures::future::join_all(blocks.iter().map(pull)).await;
+    assert!(rig.meter.by_office()["soho"].down.bytes_total > 8 << 20);
 }
 
 #[tokio::test]
