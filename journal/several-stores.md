@@ -46,9 +46,48 @@ Two stores on one folder showed one more hole. A file is visible just before its
 store used to guard against that with a list of its own writes. It now syncs the folder of any block that it
 finds without having written it.
 
+## A slow store
+
+With the port of the store in use slowed to 20 Mbit/s, 128 MiB took 57 s while a well one sent nothing. From either end, that looks like a slow uplink.
+
+| Option | Why not, or why |
+|---|---|
+| Each machine compares its own rate with what it used to get | In an office of eighty, a keeper has a block every few seconds. And the office would split |
+| One machine races a few blocks at the spare | One keeper has too few pulls to show more than about 12 MB/s |
+| The spare sends padding as a test | It costs bytes and five round trips, and says nothing of its bucket |
+| **Each store tells every machine what it delivers to the office while pulls are late** | All get the same figures, so they still move together, with no message between them |
+
+Only the last was built. A store is passed over for one that delivers 2.5 times as much, and the office stays while that is 1.5. A rate of under a second counts threefold,
+since every read starts slowly. A store with no figure is hoped to match the best that the office has had, or 100 MB/s. Figures expire after 20 s, doubling to ten minutes while
+the store stays slow, and that is how an office comes back.
+
+That alone would have every slow uplink try every spare. But machines ping all stores, and a full uplink's queue shows in the pings to each. So a spare is tried
+only by a machine that is kept waiting while its pings to the spare are prompt. The others see the spare in use, and follow.
+
+Seconds for 128 MiB, single runs on a busy machine:
+
+| | Healthy | Slowed | Moves for each machine |
+|---|---|---|---|
+| Three desks at 400 Mbit/s, and the store at 20 | 2.9, 2.9 | 3.8, 3.9 | 1 |
+| Three at 1 Gbit/s with no delay, and the store at 150 | 1.2 | 2.3 | 1 |
+| Both stores at 100 Mbit/s | | 11.0 | 2: away, and back |
+
+## Stores of an office's own
+
+The hub's roster now lists an office's own stores first, then those with no office, then other offices'. A member already had an office, so the ledger is unchanged.
+An office still uses one store at a time, so its schedule and [its one pull](crossing-once.md) are as they were. Receipts and the collector never depended on which store
+was in use: each finds the list and the stamps in the bucket itself.
+
+Three offices read 256 MiB each at 1 Gbit/s, from stores with ports of 1.5. One alone took 2.40 s, and three with their own stores 2.37 to 2.56, which is 1.07.
+With three common stores they took 3.06 to 3.85, after two of them had left the first for being slow.
+
+Offices that share a store share its reads of S3: one that is under way, at the soonest of their due times, or one of the last ten seconds. Keeping 512 MiB always
+cost a lone office a tenth of the store's processor in page faults. So it is 96 MiB, which are still waiting for the uplink anyway, until a second office pulls.
+
 ## What is left
 
 - Stores that cannot reach each other do not share wants. A read across them waits 8 s, looks once more,
   and fails.
 - A machine that alone cannot reach the first store uses the second, beside its office's schedule.
+- Only pulls are timed. A store that is slow only at taking blocks in is not left.
 - The spare's schedule has not measured the uplink, and starts as slowly as a restarted store's.
