@@ -108,6 +108,11 @@ impl BodyReader {
         Ok(parts)
     }
 
+    /// See [`FileReader::is_frame`].
+    pub fn is_frame(&self) -> bool {
+        self.readers.lock().first().is_some_and(|(_, reader)| reader.is_frame())
+    }
+
     /// See [`FileReader::note_caller`].
     pub fn note_caller(&self, thread: u32) {
         if let Some((_, reader)) = self.readers.lock().first() {

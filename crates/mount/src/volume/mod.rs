@@ -19,6 +19,7 @@ mod loading;
 mod locks;
 mod names;
 mod opening;
+mod reading;
 mod refusals;
 mod reopening;
 mod resuming;

@@ -1,29 +1,24 @@
-//! Opening and creating files. A write is refused here or never, as programs ignore later errors.
+//! Creating files, and opening them to write. A write is refused here or never, as programs ignore
+//! later errors.
 
 use std::ffi::OsStr;
 use std::sync::atomic::Ordering;
 use std::sync::{Arc, OnceLock};
 
 use fuser::{Errno, FileHandle, FopenFlags, INodeNo};
-use rushes_drive::{Caller, Content, HandleId, NodeId, OpenFlags, Opened, Stat, Watch};
+use rushes_drive::{Caller, Content, HandleId, NodeId, OpenFlags, Opened, Stat};
 use rushes_ledger::{Name, OpId};
-use rushes_reader::Place;
 
 use super::appending::only_appends;
 use super::attributes::check_permission;
-use super::loading::look_at_process;
 use super::loading::{Load, Remains};
 use super::{Handle, KernelName, Locked, Volume, Writer};
 use crate::body::{Body, BodyReader, OpenDraft};
 use crate::failure::{Failure, Result, disk_errno, found};
 use crate::inodes::{Attempt, Intent, Shows};
-use crate::process::{Sender, doomed, unless_doomed};
+use crate::process::{Sender, doomed};
 use crate::read_mode::SAMBA;
 use crate::sqlite;
-
-/// The kernel's mark on the open that `execve` makes.
-const OPEN_TO_EXECUTE: i32 = 0x20;
-const MAX_OPENERS_INSPECTED: usize = 3;
 
 impl Volume {
     pub async fn open(
@@ -47,175 +42,6 @@ impl Volume {
             self.inodes.lock().end_retry(sender.thread);
         }
         opened
-    }
-
-    async fn open_to_read(
-        &self,
-        sender: Sender,
-        caller: &Arc<Caller>,
-        number: INodeNo,
-        flags: i32,
-    ) -> Result<(FileHandle, FopenFlags)> {
-        let began = std::time::Instant::now();
-        let (handle_number, stat, reading) = self
-            .ask(|locked| {
-                let inode = locked.inodes.get(number)?;
-                let (node, shows, kept) = (inode.node, inode.shows, inode.body.clone());
-                let last_mode = inode.attributes.perm.into();
-                let (shows, kept) = match caller.program == SAMBA {
-                    true => self.as_samba_found(inode, number, caller, kept),
-                    false => (shows, kept),
-                };
-                let stat = found(locked.drive.stat(locked.now, node))?;
-                let mode = stat.as_ref().map_or(last_mode, |stat| stat.attributes.mode);
-                let wanted = if flags & OPEN_TO_EXECUTE == 0 { libc::R_OK } else { libc::X_OK };
-                check_permission(sender, mode, wanted)?;
-
-                let is_stranded = caller.program == SAMBA && kept.is_none();
-                let successor = stat.as_ref().filter(|_| is_stranded);
-                let successor = successor.and_then(|it| locked.stand_in(sender, number, it));
-                let shows = successor.unwrap_or(shows);
-                let current =
-                    stat.as_ref().filter(|stat| is_for_reader(locked, caller, stat, shows));
-                let body = match (current, kept) {
-                    (Some(stat), _) => self.body(stat, shows)?,
-                    (None, Some(kept))
-                        if locked.inodes.attempt(sender.thread, number) != Attempt::First =>
-                    {
-                        kept
-                    }
-                    _ => {
-                        return Err(locked
-                            .inodes
-                            .refuse(sender.thread, Intent::Read, number)
-                            .into());
-                    }
-                };
-                let inode = locked.inodes.get(number)?;
-                if let Some(stat) =
-                    current.filter(|_| inode.shows == shows && matches!(body, Body::Version(_)))
-                {
-                    // Its bytes may have been staged when it was looked up.
-                    inode.content = stat.content().cloned();
-                }
-                let reading = match shows {
-                    Shows::Version(version) => (locked.drive.judge().reading(node, version))
-                        .map(|it| locked.drive.judge().opened_by(locked.now, caller, it)),
-                    Shows::Draft(draft) => locked.drive.judge().reading_of_draft(draft),
-                    _ => None,
-                };
-                let reading =
-                    reading.map(|it| (locked.drive.judge().watch(locked.now, caller, &it), it));
-                let handle = self.add_handle(locked, caller, number, node, body, None);
-                if let Some(growing) = locked.inodes.get(number)?.growing {
-                    self.handle(handle)?.growing.get_or_init(|| growing);
-                    locked.drive.follow(growing, true);
-                }
-                Ok((handle, stat.zip(Some(shows)), reading))
-            })
-            .await?;
-
-        let handle = self.handle(handle_number)?;
-        self.note_sambas_descriptor(sender, &handle).await;
-        // A file that cannot be read is refused now, and reading ahead starts now.
-        if let Body::Version(snapshot) = &handle.reader.body
-            && let Some(file) = snapshot.as_stored()
-        {
-            let place = stat.as_ref().map(|(stat, _)| self.place(stat, caller, sender.thread));
-            let readers = self.workstation.readers();
-            readers.note_call(sender.thread, began);
-            let opening = async {
-                if self.workstation.has_expired(handle.node, file.root).await {
-                    return Err(Errno::ENOENT);
-                }
-                handle.reader.reader(readers, file, place).await?;
-                // The hub's silence is noticed first, as an idle link to the store is not probed.
-                if !self.workstation.is_online() {
-                    handle.reader.read(readers, 0, 1).await?;
-                }
-                self.show_holes(number, file).await;
-                Ok(())
-            };
-            if let Err(errno) = unless_doomed(sender.thread, opening).await {
-                self.note_failed_read(sender, caller.process).await;
-                self.release(handle_number).await;
-                return Err(errno);
-            }
-        }
-        let watch = reading.as_ref().map(|(watch, _)| *watch);
-        let (is_direct, file_bytes) = match &handle.reader.body {
-            Body::Version(snapshot) => {
-                let is_mapped = self.is_mapped_already(&handle).await;
-                let reads = self.read_modes.choose(&caller.program, snapshot.len(), is_mapped);
-                let reads = reads.or_else(|| self.read_modes.to_watch(&caller.program, watch));
-                let reads = reads.or_else(|| {
-                    handle.growing.get().and_then(|_| self.read_modes.direct(&caller.program))
-                });
-                let reads = reads.or_else(|| {
-                    let is_shared = snapshot.as_stored().is_some()
-                        && !self.inodes.lock().claim_page_cache(number, caller.process.pid);
-                    (is_shared && !is_mapped).then(|| self.read_modes.direct(&caller.program))?
-                });
-                (reads.is_some_and(|reads| handle.direct_reads.set(reads).is_ok()), snapshot.len())
-            }
-            // Otherwise a page read just before a write that bypasses the cache could stay there.
-            Body::Draft(draft) => (
-                handle.is_sambas || self.read_modes.can_bypass_cache.get().is_some(),
-                draft.bytes.len(),
-            ),
-        };
-        // In all else this stays an open through the cache: it sets a base, and a peek has no size.
-        let is_counted = (reading.as_ref())
-            .filter(|_| !is_direct)
-            .and_then(|(watch, _)| self.read_modes.to_count(&caller.program, *watch, file_bytes))
-            .is_some_and(|reads| handle.direct_reads.set(reads).is_ok());
-        if let Some((watch, reading)) = reading {
-            let load = Load::open(caller.clone(), reading, watch, file_bytes, is_direct);
-            self.begin_load(&handle, load);
-            let sees_reads = is_counted || watch == rushes_drive::Watch::Uncached;
-            self.with_load(&handle, |it| _ = sees_reads.then(|| it.expect_every_read()));
-        }
-        if let Some((stat, Shows::Version(_))) = stat {
-            self.workstation.note_read(&stat);
-            *handle.unfinished_read.lock() = Some(stat);
-        }
-        // Linux then bypasses its cache by itself.
-        let asks_for_direct = flags & libc::O_DIRECT != 0
-            && matches!(handle.reader.body, Body::Version(_))
-            && watch != Some(Watch::Exact)
-            && !handle.is_sambas;
-        let mut flags = FopenFlags::empty();
-        let keeps_cache = match watch {
-            // Even a direct handle's `sendfile` reads the cache. But emptying that waits for others' reads.
-            Some(Watch::Exact) => {
-                let is_being_filled = || self.fills.lock().iter().any(|it| it.1 == number);
-                is_direct && !self.workstation.is_online() && is_being_filled()
-            }
-            Some(Watch::Uncached) => is_direct,
-            _ => true,
-        };
-        flags.set(FopenFlags::FOPEN_KEEP_CACHE, keeps_cache);
-        flags.set(FopenFlags::FOPEN_DIRECT_IO, (is_direct && !asks_for_direct) || is_counted);
-        Ok((handle_number, flags))
-    }
-
-    /// Whether the opener of another handle has the inode mapped. Offline it is not asked, as the
-    /// answer may wait for that program's reads.
-    async fn is_mapped_already(&self, handle: &Arc<Handle>) -> bool {
-        let has_pages = self.inodes.lock().get(handle.inode).is_ok_and(|it| it.has_pages);
-        let file = self
-            .open_file(handle, libc::O_RDONLY)
-            .filter(|_| has_pages && self.workstation.is_online());
-        let Some(file) = file else { return false };
-        let openers = Vec::from_iter(
-            (self.handles.read().values())
-                .filter(|it| it.inode == handle.inode && !Arc::ptr_eq(it, handle))
-                .map(|it| it.opener.pid)
-                .take(MAX_OPENERS_INSPECTED),
-        );
-        let is_shared = !openers.is_empty();
-        let look = move || openers.into_iter().any(|it| file.is_in_memory_of(it));
-        is_shared && look_at_process(look).await == Some(true)
     }
 
     /// An edit of a version that has expired could never commit.
@@ -589,32 +415,6 @@ impl Volume {
         self.handles.write().insert(number, handle.into());
         number
     }
-
-    /// Lets the reader find the frames that follow this one.
-    fn place(&self, stat: &Stat, caller: &Caller, thread: u32) -> Place {
-        let (workstation, folder) = (self.workstation.clone(), stat.parent);
-        let siblings = move |name: &[u8]| {
-            let name = Name::new(name).ok()?;
-            let stat =
-                workstation.with_drive(|drive, now| drive.lookup(now, folder, &name)).ok()?;
-            match stat.saved?.content {
-                Content::Blocks(file) => Some(file),
-                _ => None,
-            }
-        };
-        Place {
-            process: caller.process.pid,
-            thread,
-            folder: folder.0,
-            name: stat.name.as_bytes().into(),
-            siblings: Arc::new(siblings),
-            // Samba has a process for each of its clients.
-            program: rushes_reader::Program::new(
-                &caller.program,
-                (caller.program == SAMBA).then_some(caller.process.pid),
-            ),
-        }
-    }
 }
 
 impl Writer {
@@ -649,17 +449,6 @@ impl Writer {
             refused_at: Default::default(),
             synchronous_call: Default::default(),
         }
-    }
-}
-
-/// Whether the inode shows what this caller should read.
-fn is_for_reader(locked: &Locked, caller: &Caller, stat: &Stat, shows: Shows) -> bool {
-    let draft = stat
-        .draft
-        .filter(|&draft| stat.saved.is_none() || locked.drive.sees_draft(caller.process, draft));
-    match draft {
-        Some(draft) => shows == Shows::Draft(draft),
-        None => Shows::last_save(stat) == Some(shows),
     }
 }
 

@@ -9,14 +9,30 @@ use super::proof::Fate;
 use crate::state::bases::{Extent, Memory, Origin, Owner, Record};
 use crate::state::behind::Behind;
 use crate::{
-    BytesRead, Caller, Draft, DraftId, HandleId, Intent, Judge, Live, NodeId, Now, Reach, Reading,
-    Shown, Watch,
+    BytesRead, Caller, Draft, DraftId, HandleId, Intent, Judge, Live, NodeId, Now, Reach, Readable,
+    Reading, Shown, Watch,
 };
 
 /// Enough for the shells between an editor and a command that it runs.
 const MAX_INFORMED: usize = 16;
 
 impl Judge {
+    /// All that a read-only open needs to ask. `None` if no read of it can matter to a save.
+    pub fn open_to_read(
+        &self,
+        now: Now,
+        caller: &Caller,
+        found: Readable,
+    ) -> Option<(Watch, Reading)> {
+        let reading = match found {
+            Readable::Version(node, version) => {
+                self.opened_by(now, caller, self.reading(node, version)?)
+            }
+            Readable::Draft(draft) => self.reading_of_draft(draft)?,
+        };
+        Some((self.watch(now, caller, &reading), reading))
+    }
+
     /// For a read-only open of a version.
     pub fn reading(&self, node: NodeId, version: OpId) -> Option<Reading> {
         let Shown { place, file, .. } = self.shown_as(node).filter(|it| !it.is_local)?;
@@ -32,8 +48,7 @@ impl Judge {
         })
     }
 
-    /// Call it at the open, before any of its reads is reported.
-    pub fn opened_by(&self, now: Now, caller: &Caller, reading: Reading) -> Reading {
+    fn opened_by(&self, now: Now, caller: &Caller, reading: Reading) -> Reading {
         let is_reopened = caller.intent == Intent::CompareFirst && {
             let memory = self.bases.get(&reading.place.spot(), &[caller.process]);
             let own = memory.of(Owner::Process(caller.process), now);

@@ -2,7 +2,14 @@
 
 use rushes_ledger::{OpId, Place};
 
-use crate::NodeId;
+use crate::{DraftId, NodeId};
+
+/// What a read-only open finds.
+#[derive(Clone, Copy, Debug)]
+pub enum Readable {
+    Version(NodeId, OpId),
+    Draft(DraftId),
+}
 
 /// A version that a program has opened to read.
 #[derive(Clone, Debug)]
