@@ -64,8 +64,13 @@ impl NodeFlags {
             folder = given.canonicalize()?;
         }
         let gateway_data = settings.gateway_data.clone();
-        let options =
-            mount.map(|(_, allow_other)| MountOptions { allow_other, threads, gateway_data });
+        let passed_streams = settings.passthrough.unwrap_or_default();
+        let options = mount.map(|(_, allow_other)| MountOptions {
+            allow_other,
+            threads,
+            gateway_data,
+            passed_streams,
+        });
         let config = config(enrolment, settings, folder)?;
 
         rushes_terminal::raise_open_file_limit()?;

@@ -9,6 +9,7 @@ use std::str::FromStr;
 use anyhow::{Context, Result, ensure};
 use bytesize::ByteSize;
 use clap::builder::{BoolishValueParser, PathBufValueParser, TypedValueParser};
+use rushes_mount::PassedStreams;
 use rushes_terminal::typed;
 use rushes_workstation::WaitForHub;
 use serde::de::Error;
@@ -67,6 +68,12 @@ pub struct Settings {
     #[arg(long, value_name = "off|saves|all", value_parser = waiting_level)]
     #[serde(deserialize_with = "waiting_in_file")]
     pub wait_for_hub: Option<WaitForHub>,
+    /// For which streams of large frames the kernel answers reads by itself [default: fast]
+    // `all` gains nothing below 400 MB/s, takes two or three frames of memory, and hides more reads,
+    // so it is for trying a program with passthrough. See journal/passthrough.md.
+    #[arg(long, value_name = "off|fast|all", value_parser = passed_streams)]
+    #[serde(deserialize_with = "passed_in_file")]
+    pub passthrough: Option<PassedStreams>,
     /// The most that this machine sends to the store, as in 200mbit [default: no limit]
     // Gains room on the uplink for other traffic; that was not measured. Off because saves then
     // reach the store later. Set it on a link that is shared with other work. journal/lan-first.md
@@ -118,6 +125,7 @@ impl Settings {
             ("list-ahead", self.list_ahead.map(switch)),
             ("lan-first", self.lan_first.map(switch)),
             ("wait-for-hub", self.wait_for_hub.map(|level| format!("{level:?}").to_lowercase())),
+            ("passthrough", self.passthrough.map(|which| format!("{which:?}").to_lowercase())),
             ("upload-limit", self.upload_limit.map(rate)),
             ("background-limit", self.background_limit.map(rate)),
             ("threads", self.threads.map(|threads| threads.to_string())),
@@ -156,6 +164,7 @@ impl Settings {
             list_ahead: self.list_ahead.or(file.list_ahead),
             lan_first: self.lan_first.or(file.lan_first),
             wait_for_hub: self.wait_for_hub.or(file.wait_for_hub),
+            passthrough: self.passthrough.or(file.passthrough),
             upload_limit: self.upload_limit.or(file.upload_limit),
             background_limit: self.background_limit.or(file.background_limit),
             threads: self.threads.or(file.threads),
@@ -213,6 +222,15 @@ fn waiting_level(text: &str) -> Result<WaitForHub, String> {
     }
 }
 
+fn passed_streams(text: &str) -> Result<PassedStreams, String> {
+    match text.trim().to_lowercase().as_str() {
+        "off" | "false" | "no" => Ok(PassedStreams::Off),
+        "fast" | "on" | "true" | "yes" => Ok(PassedStreams::Fast),
+        "all" => Ok(PassedStreams::All),
+        _ => Err(format!("{text:?} is not off, fast or all")),
+    }
+}
+
 /// No shell has seen a folder that is named in the file, in a service's unit or after `=`.
 pub fn at_home(folder: PathBuf) -> Result<PathBuf, String> {
     if !folder.as_os_str().as_encoded_bytes().starts_with(b"~") {
@@ -240,6 +258,10 @@ fn cache_in_file<'a, D: Deserializer<'a>>(value: D) -> Result<Option<u64>, D::Er
 
 fn waiting_in_file<'a, D: Deserializer<'a>>(value: D) -> Result<Option<WaitForHub>, D::Error> {
     as_typed(value, waiting_level)
+}
+
+fn passed_in_file<'a, D: Deserializer<'a>>(value: D) -> Result<Option<PassedStreams>, D::Error> {
+    as_typed(value, passed_streams)
 }
 
 fn folder_in_file<'a, D: Deserializer<'a>>(value: D) -> Result<Option<PathBuf>, D::Error> {

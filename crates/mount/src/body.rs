@@ -12,7 +12,7 @@ use rushes_drive::DraftId;
 use rushes_format::FileRef;
 use rushes_ledger::OpId;
 use rushes_programs::connections::AsJournal;
-use rushes_reader::{FileReader, Place, Readers};
+use rushes_reader::{FileReader, Place, Readers, WholeFrame};
 use rushes_staging::{Draft, Piece, Snapshot};
 
 use crate::failure::{Result, disk_errno};
@@ -56,6 +56,14 @@ impl OpenDraft {
 }
 
 impl Body {
+    /// If it is a version that is all in blocks.
+    pub fn as_stored(&self) -> Option<FileRef> {
+        match self {
+            Self::Version(snapshot) => snapshot.as_stored(),
+            Self::Draft(_) => None,
+        }
+    }
+
     /// Something that holds the range, and the range's offset in it, to copy by reference.
     pub fn excerpt(&self, offset: u64, len: u64) -> (Snapshot, u64) {
         match self {
@@ -111,6 +119,17 @@ impl BodyReader {
     /// See [`FileReader::is_frame`].
     pub fn is_frame(&self) -> bool {
         self.readers.lock().first().is_some_and(|(_, reader)| reader.is_frame())
+    }
+
+    /// See [`FileReader::read_whole`].
+    pub async fn read_whole(&self) -> Option<(Bytes, Arc<WholeFrame>)> {
+        let reader = self.readers.lock().first()?.1.clone();
+        reader.read_whole().await
+    }
+
+    /// See [`FileReader::note_close`].
+    pub fn note_close(&self) {
+        self.readers.lock().first().inspect(|(_, reader)| reader.note_close());
     }
 
     /// See [`FileReader::note_caller`].

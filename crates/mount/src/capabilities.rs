@@ -36,6 +36,11 @@ pub(crate) fn negotiate(config: &mut KernelConfig, volume: &Volume) -> io::Resul
     volume.inodes.lock().can_expire_names = volume.workstation.waits_for_hub()
         == rushes_workstation::WaitForHub::Off
         && config.capabilities().contains(InitFlags::FUSE_HAS_EXPIRE_ONLY);
+    if volume.passthrough.is_some() && config.add_capabilities(InitFlags::FUSE_PASSTHROUGH).is_ok()
+    {
+        // So the drive can still be a layer of an overlay.
+        config.set_max_stack_depth(1).expect("Linux allows two");
+    }
     config.set_max_background(MAX_BACKGROUND_REQUESTS).expect("it is above zero");
     config.set_max_write(MAX_WRITE_BYTES).expect("it is within fuser's buffer");
     Ok(())

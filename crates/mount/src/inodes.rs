@@ -10,7 +10,7 @@
 //! that lookup, as the file that it would open may have been replaced by the time it comes.
 
 use std::collections::{BTreeSet, HashMap, VecDeque};
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant, SystemTime};
 
 use fuser::{Errno, FileAttr, FileHandle, INodeNo};
@@ -22,6 +22,7 @@ use tokio::sync::oneshot;
 
 use crate::body::Body;
 use crate::failure::Result;
+use crate::passthrough::Backing;
 use crate::volume::CACHE_TIME;
 
 /// A file's first inode has its `st_ino` for a number. Those are all below this.
@@ -77,6 +78,10 @@ pub(crate) struct Inode {
     /// Set if its version has been a checkpoint.
     pub growing: Option<rushes_drive::Growing>,
     pub former: Option<Arc<Former>>,
+    /// Each handle that was opened while it lived holds it.
+    pub backing: Weak<Backing>,
+    /// The echoes' helper may have it open, uncounted.
+    pub has_been_echoed: bool,
     /// It serves only the handles that are open already.
     is_set_aside: bool,
     /// The one process that may read it through the page cache, while it is in use.
@@ -111,6 +116,24 @@ impl Inode {
     /// Its place, unless it is in use or has lost that.
     fn idle_at(&self) -> Option<&(NodeId, Name)> {
         self.met_at.as_ref().filter(|_| self.handles + self.awaited == 0 && !self.is_unlinked)
+    }
+
+    pub fn is_backed(&self) -> bool {
+        self.backing.strong_count() > 0
+    }
+
+    /// For an open that has been counted. Linux wants one backing for all of an inode's handles, or none.
+    pub fn may_be_passed(&self) -> bool {
+        self.is_backed() || (self.handles + self.awaited == 1 && !self.has_been_echoed)
+    }
+
+    /// The backing that such an open must name, which may be the one that it has `made`.
+    pub fn back(&mut self, made: Option<&Arc<Backing>>) -> Option<Arc<Backing>> {
+        self.backing.upgrade().or_else(|| {
+            let made = made.filter(|_| self.may_be_passed())?;
+            self.backing = Arc::downgrade(made);
+            Some(made.clone())
+        })
     }
 
     /// Returns whether it has a former version.
@@ -284,6 +307,8 @@ impl Inodes {
                 content: None,
                 growing: None,
                 former: None,
+                backing: Weak::new(),
+                has_been_echoed: false,
                 is_set_aside: false,
                 cached_for: None,
                 first_met: SystemTime::now(),
@@ -387,7 +412,9 @@ impl Inodes {
 
     /// Whether a writer may turn the inode into its draft without anyone else noticing.
     pub fn is_free_for_writer(&self, number: INodeNo) -> bool {
-        self.by_number.get(&number).is_some_and(|inode| inode.handles == 0 && inode.awaited == 0)
+        self.by_number
+            .get(&number)
+            .is_some_and(|it| it.handles + it.awaited == 0 && !it.is_backed())
     }
 
     /// Notes that the thread's open is being refused, and returns the errno that makes it retry.

@@ -21,6 +21,7 @@ mod jobs;
 mod kernel_waits;
 mod lock_table;
 mod mount_point;
+mod passthrough;
 mod process;
 mod pruning;
 mod read_mode;
@@ -47,6 +48,8 @@ use rushes_workstation::Workstation;
 use tokio_util::sync::CancellationToken;
 
 pub use crate::echo::{ECHO_COMMAND, make_echoes};
+use crate::passthrough::Passthrough;
+pub use crate::passthrough::{BACKINGS_COMMAND, PassedStreams, serve_backings};
 use crate::requests::Requests;
 use crate::solo::Solo;
 use crate::turns::Turns;
@@ -65,6 +68,7 @@ pub struct MountOptions {
     pub threads: usize,
     /// The data folder of the gateway that runs this mount beside others.
     pub gateway_data: Option<PathBuf>,
+    pub passed_streams: PassedStreams,
 }
 
 /// For [`Workstation::start`]: makes whole the databases that the last run left half done.
@@ -118,7 +122,8 @@ impl Mount {
                 })
                 .ok()
         });
-        let volume = Arc::new(Volume::new(workstation.clone(), turns));
+        let passthrough = Passthrough::new(options.passed_streams, workstation.readers());
+        let volume = Arc::new(Volume::new(workstation.clone(), turns, passthrough));
         let solo = Arc::new(Solo::default());
         let mut session =
             Session::new(Requests::new(volume.clone(), solo.clone()), folder, &config)
@@ -129,6 +134,10 @@ impl Mount {
                     )
                 })?;
         solo.device.set(session.as_fd().try_clone_to_owned()?).ok();
+        let has_passthrough = volume.passthrough.as_ref().map(|it| it.start(session.as_fd()));
+        if let Some(Ok(())) = has_passthrough {
+            tracing::info!("the kernel may serve whole frames by itself");
+        }
         volume.device.get_or_init(|| descriptors::device_of(folder));
         invalidation::start(volume.clone(), session.notifier())?;
 

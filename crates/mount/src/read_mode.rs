@@ -52,7 +52,9 @@ pub(crate) struct Open<'a> {
     pub is_growing: bool,
     /// By some program, through another handle.
     pub is_mapped: bool,
-    /// It is one of a numbered sequence.
+    /// Another handle has given its inode a backing, which its mappings will use.
+    pub is_backed: bool,
+    /// It is the frame that its sequence was expected to come to.
     pub is_frame: bool,
     pub is_colleagues: bool,
     pub asks_for_direct: bool,
@@ -96,6 +98,10 @@ impl ReadModes {
     ) -> Route {
         let Open { program, watch, .. } = *open;
         let (is_sambas, is_exact) = (program == SAMBA, watch == Some(Watch::Exact));
+        if open.is_backed {
+            let (reads, flags) = (Some(DirectReads::by(program)), FopenFlags::FOPEN_DIRECT_IO);
+            return Route { reads, is_direct: is_sambas, shows_every_read: false, flags };
+        }
         let reads = (!open.is_draft).then(|| self.for_version(open, may_have_cache)).flatten();
         // Of a draft, a page read just before a write that bypasses the cache could stay there.
         let is_direct = reads.is_some()

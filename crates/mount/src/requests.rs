@@ -362,7 +362,10 @@ impl Filesystem for Requests {
 
     fn open(&self, request: &Request, inode: INodeNo, flags: OpenFlags, _: bool, reply: ReplyOpen) {
         if self.is_echo(request) {
-            return answer!(reply, self.volume.echo_open(inode), it => reply.opened(it.0, it.1));
+            return answer!(reply, self.volume.echo_open(inode), backing => match backing {
+                Some(backing) => backing.answer(reply, OPENED.0, FopenFlags::FOPEN_DIRECT_IO),
+                None => reply.opened(OPENED.0, OPENED.1),
+            });
         }
         let sender = sender(request);
         self.run(request, async move |volume| {
@@ -370,7 +373,10 @@ impl Filesystem for Requests {
             let opened = volume.open(sender, inode, flags.0).await;
             let is_change = flags.0 & (libc::O_ACCMODE | libc::O_TRUNC) != libc::O_RDONLY;
             let opened = if is_change { volume.explained((inode, None), opened) } else { opened };
-            answer!(reply, opened, (handle, flags) => reply.opened(handle, flags));
+            answer!(reply, opened, (handle, flags) => match volume.backing_for(handle) {
+                Some(backing) => backing.answer(reply, handle, flags),
+                None => reply.opened(handle, flags),
+            });
         });
     }
 

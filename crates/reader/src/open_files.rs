@@ -20,6 +20,10 @@ impl OpenFiles {
         all.push(Arc::downgrade(&open));
         open
     }
+
+    pub fn contains(&self, root: BlockId) -> bool {
+        self.0.lock().iter().filter_map(Weak::upgrade).any(|it| *it == root)
+    }
 }
 
 impl crate::Readers {

@@ -14,6 +14,7 @@ use rushes_swarm::{Fetch, Recent};
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::budget::OPENED;
+use crate::whole::Stretch;
 
 const PARTLY_READ_BYTES: u64 = 16 << 20;
 /// A further opener is woken only once the others are this far behind.
@@ -35,6 +36,8 @@ pub(crate) struct Opening {
     data: DataRef,
     content: OnceLock<Result<Bytes, BlockError>>,
     served_bytes: AtomicU64,
+    /// Its part of a whole frame, until it is opened into that.
+    place: Mutex<Option<Stretch>>,
 }
 
 pub(crate) struct Opened {
@@ -54,6 +57,11 @@ struct Queue {
 }
 
 impl Opening {
+    pub fn new(data: DataRef, place: Option<Stretch>) -> Arc<Self> {
+        let (content, served_bytes) = Default::default();
+        Arc::new(Self { data, content, served_bytes, place: place.into() })
+    }
+
     pub fn content(&self) -> Option<&Bytes> {
         self.content.get()?.as_ref().ok()
     }
@@ -61,7 +69,11 @@ impl Opening {
     /// Waits for a thread that has begun it, which takes no longer than starting afresh.
     pub fn open(&self, block: &VerifiedBlock) -> Result<&Bytes, BlockError> {
         let DataRef { id, key, length } = self.data;
-        let open = || IndexEntry { length, target: Target::Data { id, key } }.open_data(block);
+        let entry = IndexEntry { length, target: Target::Data { id, key } };
+        let open = || match self.place.lock().take().and_then(Stretch::get_pages) {
+            Some(place) => place.fill(|plain| entry.open_data_into(block, plain)),
+            None => entry.open_data(block),
+        };
         self.content.get_or_init(open).as_ref().map_err(Clone::clone)
     }
 }
@@ -81,8 +93,7 @@ impl Opened {
     pub fn join(&self, data: DataRef) -> Arc<Opening> {
         let mut recent = self.recent.lock();
         recent.get(&data).cloned().unwrap_or_else(|| {
-            let opening =
-                Arc::new(Opening { data, content: OnceLock::new(), served_bytes: 0.into() });
+            let opening = Opening::new(data, None);
             recent.insert(data, opening.clone(), data.length as usize);
             opening
         })
@@ -91,7 +102,16 @@ impl Opened {
     /// Has the block opened as soon as it is here. Returns the task that waits for it, if it is not.
     /// The read that needs it reports any error.
     pub fn open_ahead(&self, data: DataRef, fetch: Fetch) -> Option<AbortOnDropHandle<()>> {
-        let (opening, openers) = (Arc::downgrade(&self.join(data)), self.openers.clone());
+        self.open_when_here(&self.join(data), fetch)
+    }
+
+    /// The same, for an opening that its caller keeps.
+    pub fn open_when_here(
+        &self,
+        opening: &Arc<Opening>,
+        fetch: Fetch,
+    ) -> Option<AbortOnDropHandle<()>> {
+        let (opening, openers) = (Arc::downgrade(opening), self.openers.clone());
         if let Some(Ok(_)) = fetch.outcome() {
             openers.push(opening, fetch);
             return None;

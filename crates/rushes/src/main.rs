@@ -36,6 +36,9 @@ enum Command {
     /// A mount starts this itself, to tell watchers of changes
     #[command(name = rushes_artist_cli::ECHO_COMMAND, hide = true)]
     Echo,
+    /// systemd starts this for a mount that may not name backings itself
+    #[command(name = rushes_artist_cli::BACKINGS_COMMAND, hide = true)]
+    Backings,
 }
 
 fn main() -> ExitCode {
@@ -58,6 +61,7 @@ fn run(arguments: Arguments) -> anyhow::Result<()> {
         | Command::Lab(rushes_lab::Command::Bench(_)) => allocator::suit_small_records(),
         // It has its mount's environment, and must not serve metrics at the same address.
         Command::Echo => return rushes_artist_cli::make_echoes(),
+        Command::Backings => return rushes_artist_cli::serve_backings(),
         _ => {}
     }
     // Other commands print what they have found, and a node's news would clutter that.
@@ -73,7 +77,7 @@ fn run(arguments: Arguments) -> anyhow::Result<()> {
         Command::Admin(command) => rushes_admin_cli::run(command),
         Command::Gateway(command) => command.run(),
         Command::Lab(command) => rushes_lab::run(command),
-        Command::Echo => unreachable!("it has been run"),
+        Command::Echo | Command::Backings => unreachable!("it has been run"),
         Command::Documentation(command) => command.run(Arguments::command()),
     }
 }

@@ -6,6 +6,7 @@
 
 use std::ffi::OsStr;
 use std::os::unix::ffi::OsStrExt;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, AtomicU64, Ordering::SeqCst};
 use std::time::Duration;
 
@@ -16,6 +17,7 @@ use rushes_ledger::Name;
 
 use super::helper::{CHALLENGE, RESPONSE};
 use crate::failure::Result;
+use crate::passthrough::Backing;
 use crate::volume::{KernelName, Owner, Volume};
 
 /// A folder that only the helper sees, in the root. Inodes that have no name are reached through it.
@@ -44,6 +46,8 @@ pub(crate) struct Stage {
     /// Each with whether the helper has looked it up.
     parts: Mutex<Vec<(Part, bool)>>,
     stand_ins: AtomicU64,
+    /// That of the inode which the helper has open.
+    backing: Mutex<Option<Arc<Backing>>>,
 }
 
 impl Stage {
@@ -62,6 +66,7 @@ fn uncached(attributes: FileAttr) -> KernelName {
 
 impl Volume {
     pub(super) fn set_stage(&self, parts: &[Part]) {
+        *self.echoes.stage.backing.lock() = None;
         self.inodes.lock().echoed = parts.iter().map(|it| it.at.clone()).collect();
         *self.echoes.stage.parts.lock() = parts.iter().map(|it| (it.clone(), false)).collect();
     }
@@ -109,9 +114,16 @@ impl Volume {
         self.cast(&part).await
     }
 
-    pub fn echo_open(&self, inode: INodeNo) -> Result<(FileHandle, FopenFlags)> {
+    /// Returns the backing that the answer must name.
+    pub fn echo_open(&self, inode: INodeNo) -> Result<Option<Arc<Backing>>> {
         let is_cast = self.echoes.stage.parts.lock().iter().any(|it| it.0.real == Some(inode));
-        if is_cast || inode.0 > BACKSTAGE_INODE.0 { Ok(OPENED) } else { Err(Errno::ESTALE) }
+        (is_cast || inode.0 > BACKSTAGE_INODE.0).then_some(()).ok_or(Errno::ESTALE)?;
+        let backing = self.inodes.lock().get(inode).ok().and_then(|inode| {
+            inode.has_been_echoed = true;
+            inode.backing.upgrade()
+        });
+        self.echoes.stage.backing.lock().clone_from(&backing);
+        Ok(backing)
     }
 
     pub async fn echo_attributes(&self, inode: INodeNo) -> Result<FileAttr> {

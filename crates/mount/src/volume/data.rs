@@ -98,6 +98,7 @@ impl Volume {
             }
             read => read?,
         };
+        self.note_served(&handle, parts.iter().map(|it| it.len() as u64).sum());
         match is_call {
             true => self.note_delivered(&handle, offset, len.into()),
             false => self.note_fetched(&handle, thread, offset, len.into()).await,

@@ -44,7 +44,12 @@ async fn meter_of(handle: &Handle, thread: Option<u32>) -> Option<Meter> {
         Some(thread) => format!("/proc/{thread}/task/{thread}/io"),
         None => format!("/proc/{}/io", handle.opener.pid),
     };
-    let text = look_at_process(move || read_text(&path)).await??;
+    look_at_process(move || read_meter_at(&path, thread)).await?
+}
+
+/// It waits while that process is inside `execve`.
+pub(super) fn read_meter_at(path: &str, thread: Option<u32>) -> Option<Meter> {
+    let text = read_text(path)?;
     let field = |name| text.lines().find_map(|it| it.strip_prefix(name))?.parse().ok();
     Some(Meter { thread, read: field("rchar: ")?, written: field("wchar: ")? })
 }

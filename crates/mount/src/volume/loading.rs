@@ -134,6 +134,7 @@ impl Volume {
     }
 
     pub(super) fn note_close(&self, handle: &Handle) {
+        handle.backing.get().inspect(|_| handle.reader.note_close());
         let may_splice =
             handle.writer.is_none() && !handle.direct_reads.get().is_none_or(DirectReads::is_samba);
         let has_pages =

@@ -19,6 +19,7 @@ mod loading;
 mod locks;
 mod names;
 mod opening;
+mod passing;
 mod reading;
 mod refusals;
 mod reopening;
@@ -60,6 +61,7 @@ use crate::echo::Echoes;
 use crate::failure::{Failure, Result, disk_errno};
 use crate::inodes::Inodes;
 use crate::invalidation::KernelCache;
+use crate::passthrough::{Backing, Passthrough, Players};
 use crate::process::Callers;
 use crate::read_mode::{DirectReads, ReadModes};
 use crate::savers::Savers;
@@ -82,6 +84,8 @@ pub(crate) struct Volume {
     pub locks: Locks,
     pub echoes: Echoes,
     pub read_modes: ReadModes,
+    pub passthrough: Option<Arc<Passthrough>>,
+    players: Mutex<Players>,
     owner: Owner,
     callers: Callers,
     answers: Answers,
@@ -117,6 +121,8 @@ struct Handle {
     writer: Option<Writer>,
     /// Set if the handle bypasses the page cache.
     direct_reads: OnceLock<DirectReads>,
+    /// Set if its inode had one when it was opened.
+    backing: OnceLock<Arc<Backing>>,
     load: Mutex<Option<Load>>,
     /// The version that was opened to read, until a read has reached its end.
     unfinished_read: Mutex<Option<Stat>>,
@@ -169,7 +175,11 @@ struct Locked<'a> {
 }
 
 impl Volume {
-    pub fn new(workstation: Workstation, turns: Option<Turns>) -> Self {
+    pub fn new(
+        workstation: Workstation,
+        turns: Option<Turns>,
+        passthrough: Option<Arc<Passthrough>>,
+    ) -> Self {
         let owner = Owner::of_this_process();
         let settings = workstation.with_drive(|drive, _| drive.settings().clone());
         Self {
@@ -180,6 +190,8 @@ impl Volume {
             locks: Locks::default(),
             echoes: Echoes::default(),
             read_modes: ReadModes::default(),
+            passthrough,
+            players: Mutex::default(),
             owner,
             callers: Callers::new(settings),
             answers: Answers::default(),

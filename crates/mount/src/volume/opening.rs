@@ -347,7 +347,7 @@ impl Volume {
     fn can_be_reopened(&self, number: INodeNo) -> bool {
         let handles = self.handles.read();
         let mut here = handles.values().filter(|handle| handle.inode == number);
-        here.all(|handle| handle.writer.is_none() && handle.is_sambas)
+        here.all(|it| it.writer.is_none() && it.is_sambas && it.backing.get().is_none())
     }
 
     /// Turns an inode that nobody has open into a new draft's.
@@ -405,6 +405,7 @@ impl Volume {
             reader,
             writer,
             direct_reads: OnceLock::new(),
+            backing: OnceLock::new(),
             growing: OnceLock::new(),
             followed: Default::default(),
             load: Default::default(),

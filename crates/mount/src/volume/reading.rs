@@ -19,6 +19,7 @@ use super::{Handle, Locked, Volume};
 use crate::body::Body;
 use crate::failure::{Failure, Result, found};
 use crate::inodes::{Attempt, Intent, Shows};
+use crate::passthrough::Standing;
 use crate::process::{Sender, unless_doomed};
 use crate::read_mode::{Open, SAMBA};
 
@@ -48,12 +49,14 @@ impl Volume {
             self.ask(|locked| self.find_to_read(locked, sender, caller, inode, flags)).await?;
         let handle = self.handle(number)?;
         self.note_sambas_descriptor(sender, &handle).await;
-        let (file_bytes, stored) = match &handle.reader.body {
-            Body::Version(snapshot) => (snapshot.len(), snapshot.as_stored()),
-            Body::Draft(draft) => (draft.bytes.len(), None),
-        };
+        let (stored, watch) = (handle.reader.body.as_stored(), reading.as_ref().map(|it| it.0));
+        let mut standing = Standing::Unproved;
         if let Some(file) = stored {
-            let place = stat.as_ref().map(|stat| self.place(stat, caller, sender.thread));
+            let may_hide = watch != Some(Watch::Exact)
+                && handle.growing.get().is_none()
+                && flags & OPEN_TO_EXECUTE == 0;
+            standing = if may_hide { self.standing(&handle, file) } else { standing };
+            let place = stat.as_ref().map(|stat| self.place(stat, caller, sender.thread, standing));
             self.workstation.readers().note_call(sender.thread, began);
             if let Err(errno) =
                 unless_doomed(sender.thread, self.prepare(&handle, file, place)).await
@@ -63,14 +66,45 @@ impl Volume {
                 return Err(errno);
             }
         }
-        let is_draft = matches!(handle.reader.body, Body::Draft(_));
+        if let (Some(stat), Shows::Version(_)) = (stat, shows) {
+            self.workstation.note_read(&stat);
+            *handle.unfinished_read.lock() = Some(stat);
+        }
+        if !self.pass(&handle, standing == Standing::Player).await {
+            return Ok((number, self.watch(&handle, caller, reading, flags).await));
+        }
+        if let Some(((_, reading), file)) = reading.zip(stored) {
+            self.judge(|judge, now| judge.note_unseen_read(now, caller, &reading, file.size));
+        }
+        Ok((number, FopenFlags::empty()))
+    }
+
+    /// Chooses how the kernel will ask for the handle's bytes, and begins to follow that.
+    async fn watch(
+        &self,
+        handle: &Arc<Handle>,
+        caller: &Arc<Caller>,
+        reading: Option<(Watch, Reading)>,
+        flags: i32,
+    ) -> FopenFlags {
+        let (inode, stored) = (handle.inode, handle.reader.body.as_stored());
+        let (file_bytes, is_draft) = match &handle.reader.body {
+            Body::Version(snapshot) => (snapshot.len(), false),
+            Body::Draft(draft) => (draft.bytes.len(), true),
+        };
+        let is_backed = handle.backing.get().is_some();
+        // Its mappings go unseen, so its open must be a look.
+        let is_blind = |watch| is_backed && watch == Watch::Exact && !handle.is_sambas;
+        let reading =
+            reading.map(|(watch, it)| (if is_blind(watch) { Watch::Casual } else { watch }, it));
         let open = Open {
             program: &caller.program,
             watch: reading.as_ref().map(|(watch, _)| *watch),
             file_bytes,
             is_draft,
             is_growing: handle.growing.get().is_some(),
-            is_mapped: !is_draft && self.is_mapped_already(&handle).await,
+            is_mapped: !is_draft && self.is_mapped_already(handle).await,
+            is_backed,
             is_frame: handle.reader.is_frame(),
             is_colleagues: reading.as_ref().is_some_and(|(_, it)| it.is_colleagues),
             asks_for_direct: flags & libc::O_DIRECT != 0,
@@ -86,14 +120,10 @@ impl Volume {
             if route.shows_every_read {
                 load.expect_every_read();
             }
-            self.begin_load(&handle, load);
-            self.with_load(&handle, |_| ());
+            self.begin_load(handle, load);
+            self.with_load(handle, |_| ());
         }
-        if let (Some(stat), Shows::Version(_)) = (stat, shows) {
-            self.workstation.note_read(&stat);
-            *handle.unfinished_read.lock() = Some(stat);
-        }
-        Ok((number, route.flags))
+        route.flags
     }
 
     fn find_to_read(
@@ -137,7 +167,7 @@ impl Volume {
             // Its bytes may have been staged when it was looked up.
             inode.content = stat.content().cloned();
         }
-        let growing = inode.growing;
+        let (growing, is_backed) = (inode.growing, inode.is_backed());
         let readable = match shows {
             Shows::Version(version) => Some(Readable::Version(node, version)),
             Shows::Draft(draft) => Some(Readable::Draft(draft)),
@@ -145,6 +175,15 @@ impl Volume {
         };
         let reading =
             readable.and_then(|it| locked.drive.judge().open_to_read(locked.now, caller, it));
+        // Here the kernel would map the backing unseen, so it is led to another inode. Samba never maps.
+        if is_backed
+            && matches!(reading, Some((Watch::Exact, _)))
+            && caller.program != SAMBA
+            && locked.inodes.attempt(sender.thread, number) == Attempt::First
+        {
+            locked.inodes.set_aside(number, shows);
+            return Err(locked.inodes.refuse(sender.thread, Intent::Read, number).into());
+        }
         let handle = self.add_handle(locked, caller, number, node, body, None);
         if let Some(growing) = growing {
             self.handle(handle)?.growing.get_or_init(|| growing);
@@ -188,7 +227,7 @@ impl Volume {
     }
 
     /// Lets the reader find the frames that follow this one.
-    fn place(&self, stat: &Stat, caller: &Caller, thread: u32) -> Place {
+    fn place(&self, stat: &Stat, caller: &Caller, thread: u32, standing: Standing) -> Place {
         let (workstation, folder) = (self.workstation.clone(), stat.parent);
         let siblings = move |name: &[u8]| {
             let name = Name::new(name).ok()?;
@@ -202,6 +241,7 @@ impl Volume {
         Place {
             process: caller.process.pid,
             thread,
+            takes_whole_frames: standing != Standing::Unproved,
             folder: folder.0,
             name: stat.name.as_bytes().into(),
             siblings: Arc::new(siblings),

@@ -160,6 +160,13 @@ impl Judge {
         }
     }
 
+    /// For an open whose reads nobody will see, and which [`Self::watch`] did not find `Exact`. Its
+    /// program may hold all of the version from now on, but has proved nothing.
+    pub fn note_unseen_read(&mut self, now: Now, by: &Caller, reading: &Reading, file_bytes: u64) {
+        let all = BytesRead { bytes: file_bytes, file_bytes, is_exact: false, is_copied: false };
+        self.note_look(now, by, reading, all);
+    }
+
     /// `read` is all that one open has asked for so far. That may include what the kernel has only
     /// read ahead, so it proves no more than a peek.
     pub fn note_look(&mut self, now: Now, caller: &Caller, reading: &Reading, read: BytesRead) {

@@ -52,6 +52,7 @@ mod old_kernels;
 mod onlookers;
 mod opening_projects;
 mod outages;
+mod passthrough;
 mod pictures;
 mod posix_suites;
 mod power_cuts;

@@ -21,7 +21,7 @@ fn is_mounted(workstation: &Workstation) -> bool {
 }
 
 /// Runs a script that may mount things without anyone else seeing them.
-fn in_own_namespace(script: &str) -> Command {
+pub fn in_own_namespace(script: &str) -> Command {
     let mut command = Command::new("unshare");
     command.args(["--mount", "bash", "-euc", script]);
     command
