@@ -42,4 +42,8 @@ One run of `rushes lab bench sequence`, with a debug build on a very busy machin
 | The reader's memory | 94 | 99 | 103 | 106 | 109 | 133 | 133 | 1.4, from 1.9 |
 | Its frames a second | 659 | 1,207 | 1,127 | 1,211 | 1,358 | 1,271 | 1,083 | |
 
-Both end level, and **both miss the goal.** Each takes a step of about 25 MiB between 65,000 and 75,000 frames, which is not traced.
+Both end level, and **both miss the goal.** Each takes a step of about 25 MiB between 65,000 and 75,000 frames, which calling `malloc_trim` every five seconds did not remove.
+
+The profile had the cause. A table keeps the keys of the folder in which it last found nothing, and those grew by 8 MiB, up to 65,536 keys. It then dropped them,
+and tried to read them again, with their rows, in ever larger scans. That bound is now 4,096. A new name in a larger folder costs one query of SQLite.
+The table above is from before that change.

@@ -29,7 +29,8 @@ pub struct DiskTable<const TAG: u8, G, K, V> {
 /// each time that they double, its group's keys are read, unless that would cost more than they did.
 const MISSES_BEFORE_ASKING_OF_GROUP: usize = 4;
 const KEYS_PER_MISS: usize = 8;
-const MAX_GROUP_KEYS: usize = 1 << 16;
+/// Reading the keys takes their rows into memory for a moment.
+const MAX_GROUP_KEYS: usize = 1 << 12;
 
 /// The latest reads from the disk that found nothing, all in one group.
 #[derive(Default)]
