@@ -46,4 +46,4 @@ Both end level, and **both miss the goal.** Each takes a step of about 25 MiB be
 
 The profile had the cause. A table keeps the keys of the folder in which it last found nothing, and those grew by 8 MiB, up to 65,536 keys. It then dropped them,
 and tried to read them again, with their rows, in ever larger scans. That bound is now 4,096. A new name in a larger folder costs one query of SQLite.
-The table above is from before that change.
+The table above is from before that change, which has not been measured.

@@ -147,6 +147,12 @@ No append hung. 80 workstations with 125 saves each failed too, and the store's 
 The burst had left its pool full of idle connections. MinIO closes those after about 30 s, and the lab's proxy, like a NAT, passed that on only when one was used.
 The pool kept them for 90 s, and each retry spent one. A store now gives up a connection after 10 s idle, which costs a handshake after a quiet spell. The proxy is unchanged.
 
+Reconnecting later slowed to 4.2 s on a folder and 9.4 s over S3. The store's counters showed why. Coming online voids every receipt, as the bucket may have gone back together with the hub,
+and each small save was then sealed and written again. With 100 workstations on a busy machine, almost nothing reached the hub for seven seconds.
+A save that the store has had now only asks for a new receipt, which costs one lookup. At first, half of the bytes were still sent again: workstations took the busy store
+for absent, and fell back on uploading. A small save now waits for it. A workstation with queued saves in a pin still seals them again.
+Keeping the old receipt while the store's connection lasts would cost nothing, but needs a proof, and was not built. **The gain has not been timed.**
+
 ## Limits
 
 - After a failover with the bucket away, the new leader cannot tell whether the old one answered its last entries.
