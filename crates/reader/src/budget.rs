@@ -11,7 +11,17 @@ use rushes_format::FileRef;
 /// Opened just ahead of programs: enough blocks to keep several cores busy.
 pub const OPENED: Lead = Lead { seconds: 0.015, min_bytes: 8 << 20, max_bytes: 32 << 20 };
 /// Held in memory as it came. What is further ahead waits in the disk cache.
-pub const IN_MEMORY: Lead = Lead { seconds: 0.16, min_bytes: 40 << 20, max_bytes: 272 << 20 };
+const IN_MEMORY: Lead = Lead { seconds: 0.125, min_bytes: 40 << 20, max_bytes: 208 << 20 };
+
+/// A block takes a round trip, the uplink's queue and its way through the room.
+const FAST_ROUND_TRIPS: u32 = 2;
+const FAST_SLACK: Duration = Duration::from_millis(40);
+/// A long link never makes up the time that it has idled, so it also stays full while the reader
+/// stalls for a few round trips. Beside the store, that would only cost memory.
+const STALL_ROUND_TRIPS: u32 = 3;
+/// A longer round trip earns no more memory.
+const USUAL_ROUND_TRIP: Duration = Duration::from_millis(20);
+const MAX_FAST_BYTES: u64 = 240 << 20;
 
 const START_TIME: Duration = Duration::from_secs(2);
 const MAX_STARTS: usize = 1024;
@@ -30,6 +40,19 @@ impl Lead {
     pub fn bytes_at(&self, bytes_per_s: f64) -> u64 {
         ((bytes_per_s * self.seconds) as u64).clamp(self.min_bytes, self.max_bytes)
     }
+}
+
+/// What a cold stream is led by that is too fast to read its blocks back from the disk.
+pub fn fast_window_bytes(bytes_per_s: f64, round_trip: Duration) -> u64 {
+    let stall = STALL_ROUND_TRIPS * round_trip.min(USUAL_ROUND_TRIP);
+    let time = FAST_ROUND_TRIPS * round_trip + FAST_SLACK + stall;
+    MAX_FAST_BYTES.min((bytes_per_s * time.as_secs_f64()) as u64)
+}
+
+/// The room in memory for all of a machine's streams, which holds a fast window and a little more.
+pub fn in_memory_bytes(bytes_per_s: f64, round_trip: Duration) -> u64 {
+    let fast_bytes = fast_window_bytes(bytes_per_s, round_trip.min(USUAL_ROUND_TRIP));
+    IN_MEMORY.bytes_at(bytes_per_s).max(fast_bytes + fast_bytes / 8)
 }
 
 /// Something scarce, shared in proportion to what each wants when there is too little.
@@ -100,6 +123,16 @@ impl Drop for Claim {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn only_a_fast_stream_on_a_long_link_gets_the_larger_window_and_its_memory() {
+        let mib = |bytes_per_s, millis| {
+            let round_trip = Duration::from_millis(millis);
+            [fast_window_bytes, in_memory_bytes].map(|it| it(bytes_per_s, round_trip) >> 20)
+        };
+        assert_eq!([mib(2.5e9, 20), mib(2.5e9, 0)], [[240, 270], [95, 208]]);
+        assert_eq!([mib(250e6, 20)[1], mib(250e6, 150)[1]], [40, 40]);
+    }
 
     #[test]
     fn claims_are_met_in_full_until_the_pool_runs_short() {

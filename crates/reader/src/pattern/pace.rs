@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 use rushes_wire::{Due, Turn};
 
 use super::{Forecast, Moment, Span, Standing};
-use crate::budget::Lead;
+use crate::budget::{Lead, fast_window_bytes};
 
 /// What a stream is led by in a warm office: enough to ride out a slow peer.
 const WARM_WINDOW: Lead = Lead { seconds: 0.04, min_bytes: 32 << 20, max_bytes: 88 << 20 };
@@ -18,12 +18,6 @@ const UPLINK_BYTES_PER_S: f64 = 125e6;
 const START_ROUND_TRIPS: f64 = 6.0;
 /// How long one takes that has just lost packets, during which the rest of the link must stay full.
 const COLD_ROUND_TRIPS: f64 = 32.0;
-/// A block takes a round trip, the uplink's queue and its way through the room, and the reader and the
-/// link each stall now and then. On a fast link, more than this would not fit in memory, and each block
-/// would be read back from the disk.
-const FAST_ROUND_TRIPS: u32 = 2;
-const FAST_SLACK: Duration = Duration::from_millis(100);
-const MAX_FAST_BYTES: f64 = (240 << 20) as f64;
 /// A stream that pauses for one part in so many of its time can afford that, and rides out an outage
 /// on what is there. It is judged by its whole life, as a player that is catching up does not pause.
 const TIME_PER_PAUSED: u32 = 8;
@@ -257,8 +251,7 @@ impl Pace {
             let rate = if self.can_afford_disk() { self.bytes_per_s() } else { 0.0 };
             let deep =
                 rate.max(UPLINK_BYTES_PER_S) * at.round_trip.as_secs_f64() * COLD_ROUND_TRIPS;
-            let time = FAST_ROUND_TRIPS * at.round_trip + FAST_SLACK;
-            let fast = MAX_FAST_BYTES.min(self.bytes_per_s() * time.as_secs_f64());
+            let fast = fast_window_bytes(self.bytes_per_s(), at.round_trip) as f64;
             link_bytes = fast.max(WARM_WINDOW.min_bytes as f64 + deep);
         }
         let lead = (self.rested / PLAYED_PER_LEAD).min(MAX_LEAD);
@@ -307,7 +300,7 @@ impl Pace {
 mod tests {
     use super::super::testing::*;
     use super::*;
-    use crate::budget::IN_MEMORY;
+    use crate::budget::in_memory_bytes;
 
     /// Reads a MiB at a time, and returns the window just as one more read begins.
     fn read(pace: &mut Pace, at: &mut Moment, count: u32, wait: Duration, rest: Duration) -> u64 {
@@ -385,7 +378,10 @@ mod tests {
             let window = read(&mut pace, &mut at, 2000, wait, Duration::ZERO) * MIB;
             let rate = MIB as f64 / wait.as_secs_f64();
             let least = (3.0 * rate * at.round_trip.as_secs_f64()) as u64;
-            assert!((least..=IN_MEMORY.bytes_at(rate)).contains(&window), "{window} at {rate}");
+            assert!(
+                (least..=in_memory_bytes(rate, at.round_trip)).contains(&window),
+                "{window} at {rate}"
+            );
         }
     }
 
