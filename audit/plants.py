@@ -84,13 +84,13 @@ def empty_frames(studio: Studio, seconds: float) -> None:
 
 
 def lock_offline(studio: Studio, seconds: float) -> None:
-    """Takes turns with the hub away, when every lock is only local."""
+    """Takes turns in two offices with the hub away, when no lock holds between them."""
     time.sleep(seconds)
     for machine in MACHINES:
         studio.kill_recorder(machine)
         rushes("pin", layout.trials(studio.project(machine)) / layout.TALLIES)
     studio.lab("kill", *HUBS)
-    for machine in MACHINES[:2]:
+    for machine in (MACHINES[0], MACHINES[-1]):
         folder = layout.trials(studio.project(machine)) / layout.TALLIES
         tallies.take_turns(folder, Log(studio.host.records / tallies.ROLE, machine, 0))
     studio.lab("start", *HUBS)
