@@ -13,13 +13,15 @@ use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, sleep, timeout};
 use tokio_util::task::AbortOnDropHandle;
 
-use crate::connections::Connections;
+use crate::connections::{Connections, dial};
 use crate::priming;
-use crate::protocol::{Condition, Request, Response, Store};
+use crate::protocol::{Condition, Delivery, Request, Response, Store};
 use crate::reach::{Reach, Report, Switchboard};
 
 /// While requests are open, so that they move to another store within a second.
 const BUSY_PING_INTERVAL: Duration = Duration::from_millis(100);
+/// A ping that takes so long is waiting behind blocks.
+const STUCK_PING_TIME: Duration = Duration::from_millis(300);
 const IDLE_PING_INTERVAL: Duration = Duration::from_millis(600);
 /// Silence is counted in ticks, so that a pause of this process is not blamed on the store.
 const TICK: Duration = Duration::from_millis(100);
@@ -146,7 +148,7 @@ impl Line {
             let was_reset = tokio::select! {
                 never = priming => never,
                 never = close_stalled_lanes(&connections) => never,
-                () = self.listen(&connections) => false,
+                () = self.listen(&connections, &identity) => false,
                 reason = connections.first().closed() => {
                     tracing::debug!(%reason, self.address, "lost a store");
                     self.reach() == Reach::Reachable
@@ -231,7 +233,7 @@ impl Line {
     }
 
     /// Returns when the connection has been silent for too long.
-    async fn listen(&self, connections: &Arc<Connections>) {
+    async fn listen(&self, connections: &Arc<Connections>, identity: &Identity) {
         loop {
             let doubt = || {
                 if self.reach() == Reach::Reachable {
@@ -239,7 +241,12 @@ impl Line {
                 }
             };
             let asked_at = Instant::now();
-            let Some(pong) = ping(connections.first(), doubt).await else { return };
+            let pong = tokio::select! {
+                biased;
+                pong = ping(connections.first(), doubt) => pong,
+                never = self.ask_aside(connections.first(), identity) => never,
+            };
+            let Some(pong) = pong else { return };
             if let Ok(Message { head: Response::Blocks(mut damaged), payload }) = pong {
                 let Condition {
                     is_away,
@@ -251,8 +258,8 @@ impl Line {
                     delivery,
                 } = codec::decode(&payload).unwrap_or_default();
                 let path = connections.first().round_trip().unwrap_or_default();
-                self.report.lock().handle_pong(delivery, asked_at.elapsed(), path.minimum);
-                self.board.reports.notify_one();
+                self.report.lock().handle_ping_time(asked_at.elapsed(), path.minimum);
+                self.handle_delivery(delivery);
                 connections.use_lanes(lane_count, self.is_spare.load(Relaxed));
                 let is_news = self.state.send_if_modified(|state| {
                     state.complaint = complaint;
@@ -276,6 +283,31 @@ impl Line {
                 let _ = timeout(IDLE_PING_INTERVAL - BUSY_PING_INTERVAL, is_busy).await;
             }
         }
+    }
+
+    /// From a slow store, the news that it is slow may take seconds to pass the blocks on `first`.
+    /// So it is then asked for on a connection of its own.
+    async fn ask_aside(&self, first: &Connection<Store>, identity: &Identity) -> ! {
+        let asking = async || -> rushes_wire::Result<()> {
+            let aside = dial(identity, &self.address).await?;
+            loop {
+                let pong = aside.ask(Request::Ping, Bytes::new(), Priority::Waiting).await?;
+                let condition: Condition = codec::decode(&pong.payload).unwrap_or_default();
+                self.handle_delivery(condition.delivery);
+                sleep(BUSY_PING_INTERVAL).await;
+            }
+        };
+        loop {
+            sleep(STUCK_PING_TIME).await;
+            if self.board.has_spares.load(Relaxed) && first.is_carrying() {
+                let _ = Box::pin(asking()).await;
+            }
+        }
+    }
+
+    fn handle_delivery(&self, delivery: Delivery) {
+        self.report.lock().delivery = delivery;
+        self.board.reports.notify_one();
     }
 
     fn set(&self, reach: Reach) {

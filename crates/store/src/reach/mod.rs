@@ -6,7 +6,7 @@
 mod slowness;
 
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use rushes_format::BlockId;
@@ -17,6 +17,7 @@ use tokio_util::task::AbortOnDropHandle;
 
 use crate::line::Line;
 pub(crate) use slowness::Report;
+use slowness::Verdicts;
 
 /// An office does not leave a steady store for one that has only just come back.
 const STEADY_TIME: Duration = Duration::from_secs(3);
@@ -48,6 +49,7 @@ pub(crate) struct Switchboard {
     pub changes: Notify,
     /// Some line's report has changed.
     pub reports: Notify,
+    pub has_spares: AtomicBool,
     pub damaged: watch::Sender<Vec<BlockId>>,
     pub open_requests: watch::Sender<usize>,
 }
@@ -61,16 +63,15 @@ pub(crate) struct Choice {
 
 impl Choice {
     /// Marks the stores that are outdone. Returns whether that is news.
-    fn compare(&self) -> bool {
+    fn compare(&self, verdicts: &mut Verdicts) -> bool {
         let is_used = |line| self.used.as_ref().is_some_and(|it| Arc::ptr_eq(it, line));
         let is_late = self.used.as_ref().is_some_and(|it| it.report.lock().delivery.is_late);
         let mut is_news = false;
         for line in &self.lines {
-            let report = *line.report.lock();
-            let mut others =
-                self.lines.iter().filter(|it| !Arc::ptr_eq(it, line) && it.serves_all());
-            let is_outdone =
-                others.any(|it| report.is_outdone_by(&it.report.lock(), is_used(it), is_late));
+            let others = self.lines.iter().filter(|it| !Arc::ptr_eq(it, line) && it.serves_all());
+            let others = Vec::from_iter(others.map(|it| (*it.report.lock(), is_used(it))));
+            let store = (*line.report.lock(), line.is_outdone.load(Relaxed));
+            let is_outdone = verdicts.judge(std::time::Instant::now(), store, &others, is_late);
             is_news |= line.is_outdone.swap(is_outdone, Relaxed) != is_outdone;
         }
         is_news
@@ -81,12 +82,13 @@ pub(crate) struct Stores {
     pub reach: watch::Sender<Reach>,
     pub choice: watch::Sender<Choice>,
     pub board: Arc<Switchboard>,
+    verdicts: parking_lot::Mutex<Verdicts>,
 }
 
 impl Stores {
     pub fn new() -> Self {
-        let (choice, board) = Default::default();
-        Self { reach: watch::Sender::new(Reach::Doubtful), choice, board }
+        let (choice, board, verdicts) = Default::default();
+        Self { reach: watch::Sender::new(Reach::Doubtful), choice, board, verdicts }
     }
 
     pub async fn maintain(&self, identity: Identity, mut addresses: watch::Receiver<Vec<String>>) {
@@ -103,6 +105,7 @@ impl Stores {
             old.into_iter().for_each(|(line, _)| line.hang_up());
             let lines = Vec::from_iter(kept.iter().map(|(line, _)| line.clone()));
             lines.iter().enumerate().for_each(|(place, it)| it.is_spare.store(place > 0, Relaxed));
+            self.board.has_spares.store(lines.len() > 1, Relaxed);
             self.choice.send_modify(|choice| choice.lines = lines);
             let choosing = async {
                 loop {
@@ -123,7 +126,7 @@ impl Stores {
         loop {
             tokio::select! {
                 () = self.board.changes.notified() => return,
-                () = self.board.reports.notified() => if self.choice.borrow().compare() { return },
+                () = self.board.reports.notified() => if self.choice.borrow().compare(&mut self.verdicts.lock()) { return },
             }
         }
     }
@@ -132,7 +135,7 @@ impl Stores {
     pub fn choose(&self) -> bool {
         let mut is_held_back = false;
         self.choice.send_modify(|choice| {
-            choice.compare();
+            choice.compare(&mut self.verdicts.lock());
             let Choice { lines, used, out_since } = choice;
             // A store that can only read, say, is better than none, and worse than any other.
             let is_any_well = lines.iter().any(|line| line.is_well());

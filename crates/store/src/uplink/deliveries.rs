@@ -57,6 +57,10 @@ impl Deliveries {
         owed
     }
 
+    pub fn has_been_fast(&self) -> bool {
+        !Delivery::is_far_below(self.best_bytes_per_s, 0)
+    }
+
     pub fn handle_ended(&mut self, owed: Owed) {
         self.owed.remove(&owed);
     }
