@@ -72,6 +72,15 @@ Seconds for 128 MiB, single runs on a busy machine:
 | Three at 1 Gbit/s with no delay, and the store at 150 | 1.2 | 2.3 | 1 |
 | Both stores at 100 Mbit/s | | 11.0 | 2: away, and back |
 
+That first version had three faults, which other cases showed.
+
+- **A full uplink of 100 Mbit/s did move its office,** away and back, and took 6.3 s for 64 MiB. Its queue runs empty for half a second at a time. An office that
+  has never had more now needs thirteen prompt pings of the last sixteen.
+- **A store that was slow from the start was left only after 4 s.** The answers to pings stood behind blocks on a lossy connection. A machine whose ping is stuck
+  now asks on a connection of its own, and the store times deliveries as they come, and not only at pings.
+- **Two stores behind one slow link to S3 outdid each other by turns,** six times in 8 s, and the link carried 1.26 copies. Its blocks come in lumps. Waiting for S3 now counts
+  only at a store that has given the office 40 MB/s. And an office that has come back from a spare that was no faster stays for 30 s.
+
 ## Stores of an office's own
 
 The hub's roster now lists an office's own stores first, then those with no office, then other offices'. A member already had an office, so the ledger is unchanged.
@@ -89,5 +98,5 @@ cost a lone office a tenth of the store's processor in page faults. So it is 96 
 - Stores that cannot reach each other do not share wants. A read across them waits 8 s, looks once more,
   and fails.
 - A machine that alone cannot reach the first store uses the second, beside its office's schedule.
-- Only pulls are timed. A store that is slow only at taking blocks in is not left.
+- Only pulls are timed. A store that is slow only at taking blocks in is not left, nor is one whose link to S3 has been slow since it started.
 - The spare's schedule has not measured the uplink, and starts as slowly as a restarted store's.
