@@ -60,8 +60,39 @@ ignoring later commits, not asking when online, not giving way, not starting aga
 doubting an offline asker. Never greeting took until seed 1269, and has its own test. A greeting that joins no attempt under way passed 3,000 seeds for lock files,
 and has no test: the drive asks the office again after the hub's grant, which covers most of what that rule is for.
 
+Through real mounts, twenty desks raced for 30 lock files in a cut, and each had one holder. So did one for which they raced at the moment of the cut, and nothing conflicted afterwards.
+
+The audit's planted bug `lock-offline` had two desks of one office take turns with the hub away. The second now waited for ever, so they are in two offices, and the bug is still caught.
+
+## Costs
+
+`scripts/checks/cut_office.py` runs release builds on loopback, here on twelve cores of a busy machine, alternating with 9b08aa06. With the hub killed, it takes 100 locks of each kind.
+These are the ranges of three runs' medians, in milliseconds. The last row is one run.
+
+| Colleagues | Lock file, before | Lock file | `flock`, before | `flock` | First lock, with its handshakes |
+|---|---|---|---|---|---|
+| 0 | 0.40 to 0.76 | 0.40 to 0.58 | 0.05 to 0.13 | 0.07 to 0.08 | 1.6 |
+| 1 | 0.59 to 0.63 | 1.0 to 1.9 | 0.02 to 0.10 | 0.35 to 0.59 | 3.7 to 3.9 |
+| 19 | 0.53 to 0.71 | 2.0 to 2.7 | 0.03 to 0.13 | 1.1 to 1.5 | 5.7 to 9.0 |
+| 99 | | 3.6 | | 2.5 | 44 |
+
+No later lock took over 13 ms. With one colleague frozen, the next lock took 1,012 to 1,019 ms, and the one after it under 6.
+
+For listing, one of 20 desks reads from 100 folders of 100 files, which another office then saves to. These are CPU seconds, in two runs.
+
+| | Hub, before | Hub | A desk, before | A desk |
+|---|---|---|---|---|
+| Until every desk has listed them, which took 11 s | 0.30, 0.33, over 1.4 s | 3.84, 3.86 | 0.012 | 0.278 |
+| Five idle seconds | 0.26, 0.27 | 0.23 | 0.030, 0.032 | 0.034, 0.036 |
+| 1,000 saves in those folders | 0.39, 0.45 | 0.45, 0.50 | 0.008, 0.012 | 0.122, 0.133 |
+
+An idle desk pays about 0.1% of a core more, and 0.12 ms for each save that it follows. The first listing is the real cost, at about 16 µs of the hub's time for each entry and desk.
+Reckoned from that, 333 desks that each list the whole 50,000 cost the hub 270 CPU seconds, which the pacing spreads over 7 minutes. They do so again after a restart.
+That is far more than the tenth that was the aim. It was not measured at that size, and nor was following.
+
 ## What is left
 
+- A desk that starts lists every folder again, changed or not. Asking the hub which have changed, or giving an office's desks one encoded listing, should remove most of the hub's cost.
 - A colleague's saved work cannot be read until it commits. The design for that is a read-only `/.rushes-office/DESK/PROJECT`, which sets no base.
 - A lock that is a folder merges with a colleague's when the hub is back. If the earlier holder's making and deletion arrive later, they can delete the present holder's.
 - A request for a name that was under way at the cut, and was given up, can reach the hub just before another desk's offline lock file. The two lock files then conflict.
