@@ -19,7 +19,10 @@ impl Drive {
     }
 
     pub fn has_open_replacements(&self) -> bool {
-        self.drafts.handles.values().any(|it| it.unsaved.is_replacing)
+        self.drafts
+            .handles
+            .values()
+            .any(|it| it.unsaved.is_replacing || (it.may_have_saved_half && !it.is_closed))
     }
 
     /// A read on the drive has failed. Any file that its process is replacing may be a copy of that
@@ -29,18 +32,27 @@ impl Drive {
         for handle in self.drafts.handles.values_mut() {
             let is_its =
                 |it: &ProcessId| *it == handle.opener.process || handle.writers.contains(it);
-            if handle.unsaved.is_replacing
-                && !handle.unsaved.has_failed_read
-                && processes.iter().any(is_its)
-            {
+            if !processes.iter().any(is_its) || handle.unsaved.has_failed_read {
+                continue;
+            }
+            let has_synced = std::mem::take(&mut handle.may_have_saved_half);
+            if handle.unsaved.is_replacing {
                 handle.unsaved.has_failed_read = true;
-                cut.push(handle.draft);
+                cut.push((handle.draft, "stays at its last save"));
+            } else if has_synced && !handle.is_closed {
+                // That save was confirmed, and may well be whole.
+                cut.push((
+                    handle.draft,
+                    "may be unfinished, and what it held is in `rushes history`",
+                ));
             }
         }
-        for place in Vec::from_iter(cut.into_iter().filter_map(|it| self.place_of_work(it))) {
-            let text = "stays at its last save: the program that was replacing it could not read \
-                        another file on the drive";
-            self.tell(now, self.path_to(&place), text);
+        for (id, fate) in cut {
+            let cause =
+                "the program that was replacing it could not read another file on the drive";
+            if let Some(place) = self.place_of_work(id) {
+                self.tell(now, self.path_to(&place), format!("{fate}: {cause}"));
+            }
         }
     }
 

@@ -301,3 +301,19 @@ fn calls_820050333_a_file_that_was_read_and_saved_by_renaming_is_no_backup_of_it
     a.sync();
     assert_eq!(hub.conflicts(), ["/p/f"]);
 }
+
+#[test]
+fn crowded_840006004_a_program_that_found_a_frame_missing_does_not_publish_over_it() {
+    let ((hub, mut a, mut b), editor) = (pair_with_file(), process());
+    a.unlink("p/f").unwrap();
+    b.write(&process(), "p/f", "bob");
+    b.run();
+    a.run();
+    a.look(&editor, "p/f").unwrap_err();
+    a.write(&editor, "p/f@", "ann");
+    a.open_empty(&process(), "p/f").unwrap();
+    a.rename(&editor, "p/f", "p/f1").unwrap();
+    a.rename(&editor, "p/f@", "p/f").unwrap();
+    sync(&mut a, &mut b);
+    assert!(hub.conflicts().contains(&"/p/f".into()) && b.peek("p/f") == "bob");
+}

@@ -435,8 +435,10 @@ impl Judge {
             memory.outlast_file(now.wall_ns);
             memory.free_others_who_missed(caller);
             let is_behind = memory.behind_of(Owner::User(caller.uid)).is_some();
-            memory.moved =
-                is_behind.then_some(Moved { by: caller.process, node: left.node, version });
+            // A miss is a base too, if it came before the move.
+            let has_base = memory.of(Owner::Process(caller.process), now).is_some();
+            let moved = Moved { by: caller.process, node: left.node, version };
+            memory.moved = (is_behind && !has_base).then_some(moved);
             memory.behind.iter_mut().for_each(|it| it.moved = (!is_finished).then_some(version));
             if is_colleagues {
                 memory.mark_unread(version);

@@ -47,6 +47,8 @@ pub struct Handle {
     pub is_left_to_child: bool,
     /// Its user has heard that stores through a mapping were lost.
     pub is_told_of_stores: bool,
+    /// It has thrown content away, and no read has failed since. An `fsync` does not end that.
+    pub may_have_saved_half: bool,
 }
 
 /// A `close` that saved a replacement, and may not have been its process's last.
@@ -129,6 +131,7 @@ impl Handle {
             doubted_until: None,
             is_left_to_child: false,
             is_told_of_stores: false,
+            may_have_saved_half: false,
         }
     }
 
