@@ -317,3 +317,38 @@ fn crowded_840006004_a_program_that_found_a_frame_missing_does_not_publish_over_
     sync(&mut a, &mut b);
     assert!(hub.conflicts().contains(&"/p/f".into()) && b.peek("p/f") == "bob");
 }
+
+#[test]
+fn calls_840011342_emptying_anothers_new_file_does_not_take_over_its_base() {
+    let ((hub, mut a, mut b), [viewer, bobs, cys]) = (pair_with_file(), [0; 3].map(|_| process()));
+    let mut c = third(&hub);
+    a.read(&process(), "p/f");
+    c.read(&cys, "p/f");
+    b.read(&bobs, "p/f");
+    b.write(&process(), "p/f", "bob");
+    sync(&mut b, &mut a);
+    read_part(&mut a, &viewer, "p/f", PEEK);
+    c.unlink_as(&cys, "p/f").unwrap();
+    sync(&mut c, &mut a);
+    let entry = hub.entry("p/f");
+    let (side, current) = (entry.sides[0].op, entry.made_by);
+    a.request(Change::Resolve {
+        file: entry.id,
+        current,
+        seen: vec![side],
+        keep: Keep::Side(side),
+    });
+    c.sync();
+    let opened = a.open_empty(&viewer, "p/f").unwrap();
+    a.put(&opened, "first");
+    // That conflict brings the deleted version back.
+    b.sync();
+    b.write(&bobs, "p/f", "outdated");
+    b.sync();
+    resolve(&hub, &mut b, "p/f");
+    a.run();
+    a.write(&process(), "p/f", "stale");
+    a.close(&viewer, &opened);
+    a.sync();
+    assert_eq!((hub.conflicts(), a.peek("p/f")), (vec!["/p/f".into()], "bob".into()));
+}

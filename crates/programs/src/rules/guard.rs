@@ -568,8 +568,14 @@ impl Judge {
             && draft.live.authors.iter().any(|it| it.process != opener.process);
         let Some(version) = draft.live.grown_from else {
             // Replacing another program's unsaved new file is making one.
+            // If that is a refill, the version that it may replace can yet come back.
+            let is_anothers_refill = matches!(draft.basis.base, Base::RefilledUnread(_))
+                && draft.live.authors.iter().any(|it| it.process != opener.process);
             let basis = (reach == Reach::Whole).then(|| self.basis(now, &opener, &place, None));
-            if let Some(basis) = basis.filter(|it| !it.knows_no_file()) {
+            let differs = |it: &Basis| {
+                !it.knows_no_file() || (is_anothers_refill && it.base == Base::Nothing)
+            };
+            if let Some(basis) = basis.filter(differs) {
                 self.set_unread(id, Unread { basis, current: None });
             }
             return;
