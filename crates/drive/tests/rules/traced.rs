@@ -352,3 +352,17 @@ fn calls_840011342_emptying_anothers_new_file_does_not_take_over_its_base() {
     a.sync();
     assert_eq!((hub.conflicts(), a.peek("p/f")), (vec!["/p/f".into()], "bob".into()));
 }
+
+#[test]
+fn calls_850001377_whoever_reads_what_they_have_put_aside_is_a_reader_there() {
+    let ((hub, mut a, mut b), editor) = (pair_with_file(), process());
+    a.rename(&editor, "p/f", "p/f.tmp").unwrap();
+    a.read(&editor, "p/f.tmp");
+    a.write(&editor, "p/f", "v2");
+    sync(&mut a, &mut b);
+    append(&mut b, &process(), "p/f.tmp", "+bob");
+    sync(&mut b, &mut a);
+    a.unlink_as(&editor, "p/f.tmp").unwrap();
+    a.sync();
+    assert_eq!(hub.conflicts(), ["/p/f.tmp"]);
+}

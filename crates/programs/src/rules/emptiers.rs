@@ -37,6 +37,14 @@ impl Judge {
         });
     }
 
+    /// Whether the process has read what the last rename or deletion left at the name.
+    pub fn has_read_since_move(&self, process: ProcessId, spot: &Spot) -> bool {
+        let mut records = self.bases.get(spot, &[process]).records.into_iter();
+        records.any(|it| {
+            it.owner == Owner::Process(process) && it.has_read() && it.first_move.is_none()
+        })
+    }
+
     /// The hub has lost a rename or a deletion at the name. Whoever knew anything there must load what
     /// is back before replacing it, unless they have had the file since. A change that is still queued
     /// came after the lost ones.
