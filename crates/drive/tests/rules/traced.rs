@@ -366,3 +366,23 @@ fn calls_850001377_whoever_reads_what_they_have_put_aside_is_a_reader_there() {
     a.sync();
     assert_eq!(hub.conflicts(), ["/p/f.tmp"]);
 }
+
+#[test]
+fn calls_870001433_a_fresh_start_at_a_name_is_none_for_an_open_file_that_has_left_it() {
+    let (hub, mut a, mut b) = pair_with_file();
+    a.read(&process(), "p/f");
+    b.write(&process(), "p/f", "bob");
+    sync(&mut b, &mut a);
+    let script = shell();
+    let opened = a.open(&script, "p/f", OpenFlags { truncate: false, append: true }).unwrap();
+    b.rename(&process(), "p/f", "p/g").unwrap();
+    b.sync();
+    append(&mut a, &process(), "p/f", "+ann");
+    a.sync();
+    a.open_empty(&process(), "p/f").unwrap();
+    a.drive.truncated(a.now(), opened.handle, None, 0);
+    a.put(&opened, "stale");
+    a.close(&script, &opened);
+    a.sync();
+    assert_eq!((hub.conflicts(), a.peek("p/g")), (vec!["/p/g".into()], "bob+ann".into()));
+}

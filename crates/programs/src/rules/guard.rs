@@ -9,6 +9,7 @@ use std::collections::BTreeSet;
 use rushes_ledger::{Base, Content, Entry, FileId, OpId, Place, Purpose, Seen, Spot};
 
 use super::bases::{Target, family};
+use super::proof::Fate;
 use super::renaming::unread_basis;
 use crate::state::bases::{Departure, Extent, Memory, Origin, Owner, Record, has_loaded};
 use crate::state::behind::{Behind, Guarded};
@@ -564,6 +565,7 @@ impl Judge {
             return;
         }
         let (place, file, node) = (draft.place.clone(), draft.file, draft.node);
+        let colleagues = draft.live.colleagues.filter(|it| opened == Some(*it));
         let has_anothers_base = draft.basis.base.version() != draft.live.grown_from
             && draft.live.authors.iter().any(|it| it.process != opener.process);
         let Some(version) = draft.live.grown_from else {
@@ -602,6 +604,13 @@ impl Judge {
             let basis = self.basis_for(now, &opener, &place, target, reach);
             let is_known = basis.base.version() == Some(version);
             Basis { base: if is_known { basis.base } else { Base::Edited(OpId::NONE) }, ..basis }
+        } else if appends
+            && reach == Reach::Whole
+            && self.shown_at(&place.spot()).is_none_or(|it| it.node != node)
+            && colleagues.is_some_and(|it| !self.has_loaded(&opener, it, Fate::Replaced))
+        {
+            // The file has left the name, and a fresh start there forgets who had missed its version.
+            Base::Edited(OpId::NONE).into()
         } else {
             // Another save has come since the open, so what was known then is all that can be asked.
             let present = Basis::from(Base::Edited(version));
