@@ -26,3 +26,16 @@ A read-ahead of exactly one page looks the same and still counts, which is the s
 
 **Left.** A target with `O_SYNC` is saved at each write, as it asks, so it keeps what was copied. In `cat source | dd of=target` the writer is another process, and sees only the end of its input.
 In both, the owners of the replaced version are told, as the writer had not read it.
+
+## The two that are left
+
+| Option | Why not |
+|---|---|
+| After the failure, put back what an `O_SYNC` target held | A program that empties its file once, syncs whole states for hours and then fails to read anything makes the same calls. Its confirmed work would go back by hours |
+| Make that a conflict | It freezes the same program's file, and the fragment is still what colleagues read |
+| Hold `O_SYNC` writes back until the close | Colleagues would not see a log that stays open |
+| Tell the writer | Done, once for each open. Before, nobody was told if the copier owned the target. The test is `limit_e36_*` |
+| Tie `cat` to `dd` by their pipe | `cat` may have failed and ended before `dd` opens its target, and each stage between them has another pipe |
+| Cut short the replacements of the reader's siblings | That misses the same race, and spoils the frames of every renderer that one farm agent has started |
+
+Only the notice was built. A local disk keeps the fragment in both cases, and loses the old content.

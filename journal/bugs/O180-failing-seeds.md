@@ -79,3 +79,20 @@ At least 31 failed. The record kept only the last eleven failures of a batch, an
 **Wrong guesses.** 820110735 looked like a fault of node ids, and 820117169 like a silent replacement. The first fix for 820050333 spared no lasting name at all, and gave `backup/f.hip` a needless conflict.
 
 **Test.** Each fault of the rules has a test under its seed's number, in `traced.rs` or `own_view.rs`, which failed before its fix. Most of these seeds now take another course before they reach their fault, so their passing shows little.
+
+**The checkers' changes.** Ten planted bugs were run on the first 60 seeds before and after, and failed the same numbers: 16, 3, 0, 26, 7, 26, 4, 38, 33 and 52. The third, `forget-ancestors`, fails 6 of 400.
+
+## Fresh seeds after those fixes
+
+Each thousand has 500 of `calls`, 175 each of `editing` and `crowded`, 135 of `recording`, 10 of `collecting` and 5 of `office`. Each failure was mended at once, so the rules changed between batches, and 200,000 on the last was not reached.
+
+| First seed | Seeds | Failed | Cause, and the fix |
+|---|---|---|---|
+| 830,000,000 | 14,675 | None | |
+| 840,000,000 | 29,995 | `crowded` 840006004 | A process found a name empty, another's open brought a colleague's frame back there, and the first moved that aside and passed for a publisher. A miss from before the move is now a base |
+| | | `calls` 840011342 | An outdated program emptied another's unsaved refill, and went by its base. A conflict had brought that version back. It now brings its own "no file" |
+| 850,000,000 | 10,675 | `calls` 850001377 | A program read what it had put aside, and then refilled the old name, which made it no reader of the first. It now stays one |
+| 860,000,000 | 9,985 | None | |
+| 870,000,000 | 6,000 | `calls` 870001433 | A colleague renamed a file that a shell had open to append. A new file at the old name cleared what its user had missed, and the shell then rewrote the open one. That is now a conflict unless it had loaded the version |
+
+All four fail at 9b08aa06 too, and each has a test in `traced.rs` that failed before its fix.

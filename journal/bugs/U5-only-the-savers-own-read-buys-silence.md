@@ -33,9 +33,10 @@ So does every turn of `cp` or rsync, an editor's reload, and the clearing of a c
 **Tests.** `own_reads::*` and `leftovers::u6_*` in `drive`, `undoing::tests`, and `discarded::*` and `onlookers::o138_*` end to end.
 
 **Left.** A process that reads the present version alone, and then writes an outdated edit of a file that is compressed as a whole, makes the same calls and the same kind of bytes as an honest edit.
-A Samba with multi-channel off names no clients, so there a person's machines are still one person.
 
 **A reload, a deletion and a slow refill** were silent too, as a proven deletion and a new file. That file is now based on what its process deleted, if the process had had another version, however long ago the deletion was.
 Offline the refill already had that base, and the hub passed it over; it now tells wherever the load is second-hand. `sequences::after_a_load_*` had excused 106 such cases, and now excuses none.
 
 For the compressed file, the only further evidence would be to unpack each format.
+
+A Samba with multi-channel off was listed here as silent too. It is not: with no name for a client, each connection is one. A trial with that setting gave the quiet notice for a laptop's stale save over its person's desktop's.

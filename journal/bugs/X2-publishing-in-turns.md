@@ -25,3 +25,9 @@ It covers a file, a folder that is made again, and a ready folder that is rename
 **Cause.** For a minute, a user's own move of a folder counts as the first half of a save at its paths. A colleague's `next` had come and gone within that minute, and the new file was checked against theirs.
 
 **Fix.** If a colleague was the last to take a folder from the path, a user who had missed nothing starts afresh, as after a colleague's deletion. Nothing is replaced by that, since the name is empty. `publishing::x2_*` has this way too.
+
+## Separate processes
+
+Letting any process of the user refill what another had moved was tried, and four tests failed: `o9_a_folder_that_is_copied_back_*`, `c5_a_refill_after_a_restart_*`, `o68_a_new_folder_is_listed_*` and this rule's own.
+`mv cut old; cp -r ~/cut cut` with an outdated copy makes the same calls as a publishing script, and would become the current version. So that stays a conflict.
+Asking for a common parent does not help, as a person's shell is one.
