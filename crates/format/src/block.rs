@@ -10,11 +10,11 @@
 
 use std::fmt;
 
-use aws_lc_rs::aead::{AES_256_GCM, Aad, LessSafeKey, NONCE_LEN, Nonce, UnboundKey};
 use bytes::{Buf, BufMut, Bytes};
 use rushes_picture::Hint;
 
 use crate::compression::Compression;
+use crate::gcm::{Gcm, NONCE_BYTES, TAG_BYTES};
 use crate::{BlockError, BlockId, BlockKey, Sealer, buffers, compression};
 
 pub const BLOCK_VERSION: u8 = 1;
@@ -30,7 +30,7 @@ pub const MAX_BLOCK_BYTES: usize = MAX_PLAIN_BYTES + (64 << 10);
 
 const FIXED_HEADER_BYTES: usize = 9;
 const CHILD_BYTES: usize = 33;
-const TAG_BYTES: usize = 16;
+const NONCE: [u8; NONCE_BYTES] = [0; _];
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum BlockKind {
@@ -122,9 +122,7 @@ impl VerifiedBlock {
 
         let mut sealed = Vec::with_capacity(header.len() + body.len() + TAG_BYTES);
         sealed.put_slice(&header);
-        cipher(&key)
-            .seal_out_of_place_append(nonce(), Aad::from(&header), body, &[], &mut sealed)
-            .expect("a block is far below the cipher's length limit");
+        Gcm::new(&key.0).seal(NONCE, &header, [body, &[]], &mut sealed);
         (Self { id: BlockId::of(&sealed), bytes: sealed.into() }, key)
     }
 
@@ -146,7 +144,7 @@ impl VerifiedBlock {
         plain: &mut [u8],
     ) -> Result<(), BlockError> {
         let decrypt = |out: &mut _| {
-            let done = cipher(key).open_separate_gather(nonce(), Aad::from(header), body, tag, out);
+            let done = Gcm::new(&key.0).open_into(NONCE, header, [body, tag], out);
             done.map_err(|_| BlockError::WrongKey(self.id))
         };
         if compression == Compression::None && body.len() == plain.len() {
@@ -227,12 +225,4 @@ impl fmt::Debug for VerifiedBlock {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(f, "block {:?} ({} bytes)", self.id, self.bytes.len())
     }
-}
-
-fn cipher(key: &BlockKey) -> LessSafeKey {
-    LessSafeKey::new(UnboundKey::new(&AES_256_GCM, &key.0).expect("the key has 256 bits"))
-}
-
-fn nonce() -> Nonce {
-    Nonce::assume_unique_for_key([0; NONCE_LEN])
 }

@@ -9,6 +9,7 @@ pub mod codec;
 mod compression;
 pub mod cut;
 mod error;
+pub mod gcm;
 mod ids;
 mod index;
 mod machine;

@@ -74,8 +74,8 @@ impl End {
         let certificate = self.peer_certificates().and_then(|chain| chain.first().cloned());
         let protocol = self.alpn_protocol().map(Vec::from);
         let keys = match self {
-            Self::Client(end) => end.dangerous_into_kernel_connection().and_then(Keys::new),
-            Self::Server(end) => end.dangerous_into_kernel_connection().and_then(Keys::new),
+            Self::Client(end) => end.dangerous_into_kernel_connection().map(Keys::new),
+            Self::Server(end) => end.dangerous_into_kernel_connection().map(Keys::new),
         };
         let stream = Records::new(socket, keys.map_err(broken)?, flights.incoming);
         Ok(Secured { stream, certificate, protocol })

@@ -1,9 +1,11 @@
 //! Seals and opens the records of TLS 1.3 (RFC 8446, section 5), once the handshake is over. No I/O.
 //!
-//! rustls would copy each byte twice on its way in or out. Here its cipher reads a block where it
-//! lies, and writes one where it is wanted. rustls still derives every key.
+//! rustls would copy each byte twice on its way in or out. Here a block is sealed from where it
+//! lies, and a record is opened where it was received. rustls still derives every key.
 
-use aws_lc_rs::aead::{AES_128_GCM, Aad, LessSafeKey, Nonce, UnboundKey};
+use std::ops::Range;
+
+use rushes_format::gcm::{Gcm, NONCE_BYTES, TAG_BYTES};
 use rustls::crypto::cipher::{self, Iv};
 use rustls::kernel::KernelConnection;
 use rustls::{
@@ -14,7 +16,6 @@ use rustls::{
 use crate::tls::TlsResult;
 
 const HEADER_BYTES: usize = 5;
-const TAG_BYTES: usize = 16;
 const MAX_CONTENT_BYTES: usize = 1 << 14;
 pub(crate) const MAX_RECORD_BYTES: usize = HEADER_BYTES + MAX_CONTENT_BYTES + 256;
 /// Every sealed record poses as application data of TLS 1.2.
@@ -39,11 +40,6 @@ pub(crate) fn first_record_bytes(bytes: &[u8]) -> TlsResult<Option<usize>> {
     }
 }
 
-/// The room that [`Keys::open`] needs for `record`.
-pub(crate) fn opened_bytes(record: &[u8]) -> usize {
-    record.len().saturating_sub(HEADER_BYTES + TAG_BYTES)
-}
-
 /// A key, and the number of its first record.
 type Secret = (u64, ConnectionTrafficSecrets);
 
@@ -65,44 +61,37 @@ impl<End: Send + Sync> Schedule for KernelConnection<End> {
 
 /// One direction's key.
 struct Key {
-    cipher: LessSafeKey,
+    cipher: Gcm,
     iv: Iv,
     next_record: u64,
 }
 
 impl Key {
-    fn new((next_record, secret): Secret) -> TlsResult<Self> {
+    fn new((next_record, secret): Secret) -> Self {
         let ConnectionTrafficSecrets::Aes128Gcm { key, iv } = secret else {
             unreachable!("no other cipher is offered or accepted")
         };
-        let key = UnboundKey::new(&AES_128_GCM, key.as_ref()).map_err(|_| Error::EncryptError)?;
-        Ok(Self { cipher: LessSafeKey::new(key), iv, next_record })
+        Self { cipher: Gcm::new(key.as_ref()), iv, next_record }
     }
 
     /// The only source of nonces, so none is used twice.
-    fn take_nonce(&mut self) -> Nonce {
+    fn take_nonce(&mut self) -> [u8; NONCE_BYTES] {
         let nonce = cipher::Nonce::new(&self.iv, self.next_record);
         self.next_record = self.next_record.strict_add(1);
-        Nonce::assume_unique_for_key(nonce.0)
+        nonce.0
     }
 
-    fn seal(&mut self, kind: ContentType, content: &[u8], out: &mut Vec<u8>) -> TlsResult<()> {
+    fn seal(&mut self, kind: ContentType, content: &[u8], out: &mut Vec<u8>) {
         let ([a, b, c], [high, low]) =
             (HEADER_START, ((content.len() + 1 + TAG_BYTES) as u16).to_be_bytes());
         let (header, nonce) = ([a, b, c, high, low], self.take_nonce());
         out.extend(header);
-        self.cipher
-            .seal_out_of_place_append(nonce, Aad::from(header), content, &[kind.into()], out)
-            .map_err(|_| Error::EncryptError)
+        self.cipher.seal(nonce, &header, [content, &[kind.into()]], out);
     }
 
-    fn open<'a>(&mut self, record: &[u8], out: &'a mut [u8]) -> TlsResult<(ContentType, &'a [u8])> {
-        let (header, body) = record.split_at(HEADER_BYTES);
-        let (sealed, tag) = body.split_last_chunk::<TAG_BYTES>().ok_or(Error::DecryptError)?;
-        let nonce = self.take_nonce();
-        self.cipher
-            .open_separate_gather(nonce, Aad::from(header), sealed, tag, out)
-            .map_err(|_| Error::DecryptError)?;
+    fn open<'a>(&mut self, record: &'a mut [u8]) -> TlsResult<(ContentType, &'a [u8])> {
+        let ((header, sealed), nonce) = (record.split_at_mut(HEADER_BYTES), self.take_nonce());
+        let out = self.cipher.open_in_place(nonce, header, sealed).or(Err(Error::DecryptError))?;
         if out.len() > MAX_CONTENT_BYTES + 1 {
             return Err(Error::PeerSentOversizedRecord);
         }
@@ -125,14 +114,14 @@ pub(crate) struct Keys {
 impl Keys {
     pub fn new<End: Send + Sync + 'static>(
         (secrets, schedule): (ExtractedSecrets, KernelConnection<End>),
-    ) -> TlsResult<Self> {
-        Ok(Self {
+    ) -> Self {
+        Self {
             schedule: Box::new(schedule),
-            sealing: Key::new(secrets.tx)?,
-            opening: Key::new(secrets.rx)?,
+            sealing: Key::new(secrets.tx),
+            opening: Key::new(secrets.rx),
             owes_update: false,
             empty_records_in_a_row: 0,
-        })
+        }
     }
 
     /// Appends the records that carry `content`.
@@ -140,10 +129,10 @@ impl Keys {
         for content in content.chunks(MAX_CONTENT_BYTES) {
             if std::mem::take(&mut self.owes_update) || self.sealing.next_record >= RECORDS_PER_KEY
             {
-                self.sealing.seal(ContentType::Handshake, KEY_UPDATE, out)?;
-                self.sealing = Key::new(self.schedule.next_to_seal()?)?;
+                self.sealing.seal(ContentType::Handshake, KEY_UPDATE, out);
+                self.sealing = Key::new(self.schedule.next_to_seal()?);
             }
-            self.sealing.seal(kind, content, out)?;
+            self.sealing.seal(kind, content, out);
         }
         Ok(())
     }
@@ -152,14 +141,14 @@ impl Keys {
         self.seal(ContentType::Alert, CLOSE_NOTIFY, out)
     }
 
-    /// Opens the next record into `out`, of [`opened_bytes`]. Returns how much data `out` then begins
-    /// with, or `None` at the stream's end. After that, or an error, it must not be called again.
-    pub fn open(&mut self, record: &[u8], out: &mut [u8]) -> TlsResult<Option<usize>> {
-        let data_bytes = match self.opening.open(record, out)? {
+    /// Opens the next record where it lies. Returns where in it the data then is, or `None` at the
+    /// stream's end. After that, or an error, it must not be called again.
+    pub fn open(&mut self, record: &mut [u8]) -> TlsResult<Option<Range<usize>>> {
+        let data_bytes = match self.opening.open(record)? {
             (ContentType::ApplicationData, data) => data.len(),
             (ContentType::Handshake, update @ (KEY_UPDATE | KEY_UPDATE_REQUEST)) => {
                 self.owes_update |= update == KEY_UPDATE_REQUEST;
-                self.opening = Key::new(self.schedule.next_to_open()?)?;
+                self.opening = Key::new(self.schedule.next_to_open()?);
                 0
             }
             (ContentType::Alert, &[_level, alert]) => match alert.into() {
@@ -174,6 +163,6 @@ impl Keys {
         if self.empty_records_in_a_row > MAX_EMPTY_RECORDS_IN_A_ROW {
             return Err(PeerMisbehaved::TooManyEmptyFragments.into());
         }
-        Ok(Some(data_bytes))
+        Ok(Some(HEADER_BYTES..HEADER_BYTES + data_bytes))
     }
 }

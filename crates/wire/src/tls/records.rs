@@ -12,13 +12,12 @@ use std::ops::Range;
 use std::pin::Pin;
 use std::task::{Context, Poll, ready};
 
-use bytes::{Buf, Bytes};
 use rustls::ContentType;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 
 use crate::frame::MAX_CHUNK_BYTES;
 use crate::tls::TlsResult;
-use crate::tls::keys::{Keys, MAX_RECORD_BYTES, first_record_bytes, opened_bytes};
+use crate::tls::keys::{Keys, MAX_RECORD_BYTES, first_record_bytes};
 
 /// A whole frame, after what was left of the one before.
 const BUFFER_BYTES: usize = MAX_CHUNK_BYTES + 2 * MAX_RECORD_BYTES;
@@ -35,8 +34,8 @@ pub(crate) struct Records<S> {
     keys: Keys,
     received: Vec<u8>,
     unopened: Range<usize>,
-    /// The rest of a record that was longer than its reader wanted.
-    unread: Bytes,
+    /// What is left of the last record that was opened. Nothing is received until it has been read.
+    unread: Range<usize>,
     /// Why nothing more will be read.
     end: Option<TlsResult<()>>,
     sealed: Vec<u8>,
@@ -56,7 +55,7 @@ impl<S> Records<S> {
             keys,
             unopened: 0..received.len(),
             received,
-            unread: Bytes::new(),
+            unread: 0..0,
             end: None,
             sealed: Vec::new(),
             sent_bytes: 0,
@@ -73,22 +72,14 @@ impl<S> Records<S> {
     }
 
     /// Returns whether a whole record had arrived.
-    fn open_next(&mut self, into: &mut ReadBuf) -> TlsResult<bool> {
-        let unopened = &self.received[self.unopened.clone()];
+    fn open_next(&mut self) -> TlsResult<bool> {
+        let (start, unopened) = (self.unopened.start, &mut self.received[self.unopened.clone()]);
         let Some(record_bytes) = first_record_bytes(unopened)? else { return Ok(false) };
-        let record = &unopened[..record_bytes];
         self.unopened.start += record_bytes;
-        let data_bytes = if opened_bytes(record) <= into.remaining() {
-            let opened = self.keys.open(record, into.initialize_unfilled_to(opened_bytes(record)));
-            opened?.inspect(|bytes| into.advance(*bytes))
-        } else {
-            let mut data = vec![0; opened_bytes(record)];
-            let data_bytes = self.keys.open(record, &mut data)?;
-            data.truncate(data_bytes.unwrap_or(0));
-            self.unread = data.into();
-            data_bytes
-        };
-        self.end = data_bytes.is_none().then_some(Ok(()));
+        match self.keys.open(&mut unopened[..record_bytes])? {
+            Some(data) => self.unread = start + data.start..start + data.end,
+            None => self.end = Some(Ok(())),
+        }
         Ok(true)
     }
 }
@@ -126,19 +117,18 @@ impl<S: AsyncRead + Unpin> AsyncRead for Records<S> {
         into: &mut ReadBuf,
     ) -> Poll<io::Result<()>> {
         let wanted_bytes = into.remaining();
-        while wanted_bytes > 0 && into.remaining() == wanted_bytes {
+        while into.remaining() > 0 {
+            let has_read = into.remaining() < wanted_bytes;
             if !self.unread.is_empty() {
-                let bytes = self.unread.len().min(wanted_bytes);
-                into.put_slice(&self.unread[..bytes]);
-                self.unread.advance(bytes);
-                if self.unread.is_empty() {
-                    self.unread = Bytes::new();
-                }
+                let bytes = self.unread.len().min(into.remaining());
+                into.put_slice(&self.received[self.unread.start..][..bytes]);
+                self.unread.start += bytes;
             } else if let Some(end) = &self.end {
-                return Poll::Ready(end.clone().map_err(broken));
+                return Poll::Ready(if has_read { Ok(()) } else { end.clone().map_err(broken) });
             } else {
-                match self.open_next(into) {
+                match self.open_next() {
                     Ok(true) => {}
+                    Ok(false) if has_read => break,
                     Ok(false) => ready!(self.poll_receive(context))?,
                     Err(error) => self.end = Some(Err(error)),
                 }
