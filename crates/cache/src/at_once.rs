@@ -14,6 +14,7 @@ use std::path::Path;
 use bytes::Bytes;
 use parking_lot::{Mutex, RwLock};
 use rushes_format::BlockId;
+use rustix::fs::FsWord;
 
 use crate::Cache;
 use crate::folder::slabs::{ROW_BYTES, Row, Slabs, crc, page_offset, row_offset};
@@ -26,10 +27,16 @@ const SYS_CACHESTAT: libc::c_long = 451;
 const READ_AHEAD_BYTES: u64 = 9 << 20;
 /// Short gaps between copies were never written, so they are in no page cache.
 const BYTES_PER_GAP_BYTE: u64 = 32;
+/// Counting 9 MiB of small pages costs more than sending a short block, so counts are kept.
+const STRETCH_BYTES: u64 = 1 << 20;
 
 struct Opened {
     file: File,
     bytes: u64,
+    /// A tmpfs makes no promise not to wait, but has no disk to wait for, and never reads ahead.
+    is_in_memory: bool,
+    /// Of each stretch that has been looked at since the file was opened, which is only just now.
+    missing_bytes: Mutex<HashMap<u64, u64>>,
 }
 
 #[derive(Default)]
@@ -94,26 +101,45 @@ impl Cache {
 /// Noting the time of a read could wait for the file system's journal.
 fn open(path: &Path) -> io::Result<Opened> {
     let file = File::options().read(true).custom_flags(libc::O_NOATIME).open(path)?;
-    Ok(Opened { bytes: file.metadata()?.len(), file })
+    let is_in_memory = rustix::fs::fstatfs(&file)?.f_type == libc::TMPFS_MAGIC as FsWord;
+    Ok(Opened {
+        bytes: file.metadata()?.len(),
+        file,
+        is_in_memory,
+        missing_bytes: Mutex::default(),
+    })
+}
+
+impl Opened {
+    /// Whether what the kernel might read ahead after `end` is in the page cache.
+    fn is_followed_by_pages(&self, end: u64) -> bool {
+        let (reach, mut counts) =
+            (self.bytes.min(end + READ_AHEAD_BYTES), self.missing_bytes.lock());
+        let stretches = end / STRETCH_BYTES..reach.div_ceil(STRETCH_BYTES);
+        let count = |stretch| {
+            let start = stretch * STRETCH_BYTES;
+            let bytes = start..self.bytes.min(start + STRETCH_BYTES);
+            *counts.entry(stretch).or_insert_with(|| missing_bytes(&self.file, bytes))
+        };
+        reach <= end || stretches.map(count).sum::<u64>() <= (reach - end) / BYTES_PER_GAP_BYTE
+    }
 }
 
 /// `RWF_NOWAIT` alone would start reading what is missing, which waits if the disk's queue is full.
 /// It may also read ahead from pages that are there, so what follows them must be there too.
 /// Before Linux 6.5, and on file systems that cannot promise not to wait, it is always `None`.
 #[allow(unsafe_code)]
-fn read_resident(Opened { file, bytes }: &Opened, offset: u64, length: usize) -> Option<Vec<u8>> {
-    let end = offset + length as u64;
-    let reach = (*bytes).clamp(end, end + READ_AHEAD_BYTES);
-    if missing_bytes(file, offset..end) > 0
-        || missing_bytes(file, offset..reach) > (reach - end) / BYTES_PER_GAP_BYTE
-    {
+fn read_resident(opened: &Opened, offset: u64, length: usize) -> Option<Vec<u8>> {
+    let (Opened { file, is_in_memory, .. }, end) = (opened, offset + length as u64);
+    if missing_bytes(file, offset..end) > 0 || !is_in_memory && !opened.is_followed_by_pages(end) {
         return None;
     }
+    let flags = if *is_in_memory { 0 } else { libc::RWF_NOWAIT };
     let mut bytes = Vec::<u8>::with_capacity(length);
     let room = libc::iovec { iov_base: bytes.as_mut_ptr().cast(), iov_len: length };
     // SAFETY: the kernel writes only within `room`, and says how much of that it has filled.
     unsafe {
-        let count = libc::preadv2(file.as_raw_fd(), &room, 1, offset as i64, libc::RWF_NOWAIT);
+        let count = libc::preadv2(file.as_raw_fd(), &room, 1, offset as i64, flags);
         bytes.set_len(count.try_into().ok()?);
     }
     (bytes.len() == length).then_some(bytes)

@@ -57,7 +57,7 @@ fn a_copy_is_read_at_once_only_while_it_is_sound_and_in_an_open_slab() {
     put_all(&cache, 0..4, Class::Read);
     let at_once = |number| cache.get_at_once(block(number).id());
     assert_eq!(at_once(0), None);
-    // An old kernel, or a tmpfs, opens none.
+    // An old kernel opens none.
     let is_open = cache.open_slab_of(block(0).id());
     assert_eq!(at_once(0), is_open.then(|| block(0).bytes().clone()));
 
