@@ -98,6 +98,13 @@ impl Links {
         }
     }
 
+    /// As [`Self::hint`], for one that can wait a few milliseconds.
+    pub fn hint_soon(&self, peer: MachineId, request: Request) {
+        if let Some(connection) = self.links.lock().get(&peer).and_then(Link::connection) {
+            let _ = connection.notify_soon(request, Priority::Waiting);
+        }
+    }
+
     /// How long `peer` has left a probe unanswered. With `probe_after`, a peer that has been quiet
     /// for that long is probed now.
     pub fn silence(&self, peer: MachineId, probe_after: Option<Duration>) -> Duration {

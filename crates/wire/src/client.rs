@@ -138,11 +138,20 @@ impl<P: Protocol> Connection<P> {
 
     /// Queues a request that gets no reply, and is lost if the connection ends first.
     pub fn notify(&self, request: P::Request, payload: Bytes, priority: Priority) -> Result<()> {
-        let link = &self.shared.link;
-        let packet = Packet::encode(Kind::Notification, 0, &request, payload, link.limits)?;
+        self.shared.link.send(priority, self.notification(request, payload)?)
+    }
+
+    /// As [`Self::notify`], for a request that can wait a few milliseconds to travel with another.
+    pub fn notify_soon(&self, request: P::Request, priority: Priority) -> Result<()> {
+        self.shared.link.send_soon(priority, self.notification(request, Bytes::new())?)
+    }
+
+    fn notification(&self, request: P::Request, payload: Bytes) -> Result<Outgoing> {
+        let limits = self.shared.link.limits;
+        let packet = Packet::encode(Kind::Notification, 0, &request, payload, limits)?;
         let room = self.shared.notification_room.clone().try_acquire_owned();
         let room = room.map_err(|_| Error::Busy)?;
-        link.send(priority, Outgoing { packet, taken: None, _room: vec![room] })
+        Ok(Outgoing { packet, taken: None, _room: vec![room] })
     }
 
     pub fn peer(&self) -> &Peer {

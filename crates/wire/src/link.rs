@@ -2,14 +2,16 @@
 //! and hands what it reads to the client's or the server's rules.
 
 use std::future::poll_fn;
+use std::pin::Pin;
 use std::sync::{Arc, OnceLock};
 use std::task::{Context, Poll, Waker};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use bytes::{Buf, Bytes};
 use metrics::{Counter, counter};
 use parking_lot::{Mutex, MutexGuard};
 use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt};
+use tokio::time::{Sleep, sleep};
 use tokio_util::sync::CancellationToken;
 
 use crate::frame::{CallId, Kind, Packet, PacketReader};
@@ -22,6 +24,8 @@ pub(crate) const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 /// How long a closing side stays to deliver its reason.
 const GOODBYE_TIMEOUT: Duration = Duration::from_secs(1);
 const MAX_GOODBYE_CHARS: usize = 250;
+/// How long a message may wait to travel with another.
+const MAX_LINGER: Duration = Duration::from_millis(8);
 
 pub(crate) struct Link {
     pub limits: Limits,
@@ -38,6 +42,31 @@ struct State {
     close_when_idle: bool,
     /// Set while the writer has nothing to write, and its task is not running.
     idle_writer: Option<Waker>,
+    /// Waiting for the next message, or for the writer's next sweep.
+    lingering: Vec<(Priority, Outgoing)>,
+    /// When the last message that may linger was sent.
+    lingerer_at: Option<Instant>,
+    /// Such messages are coming often, so the writer looks for them by itself.
+    is_sweeping: bool,
+}
+
+impl State {
+    fn release_lingering(&mut self) {
+        self.lingering.drain(..).for_each(|(lane, message)| self.outbox.push(lane, message));
+    }
+
+    /// Leaves `sweep` to wake the writer for as long as messages may linger.
+    fn poll_sweep(&mut self, context: &mut Context, sweep: &mut Option<Pin<Box<Sleep>>>) {
+        while self.is_sweeping {
+            let timer = sweep.get_or_insert_with(|| Box::pin(sleep(MAX_LINGER)));
+            if timer.as_mut().poll(context).is_pending() {
+                return;
+            }
+            *sweep = None;
+            self.is_sweeping = self.lingerer_at.is_some_and(|at| at.elapsed() < MAX_LINGER);
+            self.release_lingering();
+        }
+    }
 }
 
 fn wake_writer(mut state: MutexGuard<State>) {
@@ -67,8 +96,24 @@ impl Link {
     pub fn send(&self, priority: Priority, message: impl Into<Outgoing>) -> Result<()> {
         let mut state = self.state.lock();
         self.check_open()?;
+        state.release_lingering();
         state.outbox.push(priority, message.into());
         wake_writer(state);
+        Ok(())
+    }
+
+    /// As [`Self::send`]. But while such messages come often, each waits for the next write, which
+    /// saves waking a thread at both ends.
+    pub fn send_soon(&self, priority: Priority, message: Outgoing) -> Result<()> {
+        let mut state = self.state.lock();
+        self.check_open()?;
+        let last = state.lingerer_at.replace(Instant::now());
+        state.lingering.push((priority, message));
+        if !state.is_sweeping {
+            state.release_lingering();
+            state.is_sweeping = last.is_some_and(|at| at.elapsed() < MAX_LINGER / 2);
+            wake_writer(state);
+        }
         Ok(())
     }
 
@@ -90,7 +135,7 @@ impl Link {
     pub fn close(&self, reason: Error) -> Error {
         let reason = self.reason.get_or_init(|| reason).clone();
         let mut state = self.state.lock();
-        state.outbox = Outbox::default();
+        (state.outbox, state.lingering) = Default::default();
         wake_writer(state);
         self.closed.cancel();
         reason
@@ -99,6 +144,7 @@ impl Link {
     pub fn close_when_idle(&self) {
         let mut state = self.state.lock();
         state.close_when_idle = true;
+        state.release_lingering();
         wake_writer(state);
     }
 
@@ -158,8 +204,10 @@ impl Link {
 
     async fn write(&self, mut writer: impl AsyncWrite + Unpin) -> Result<()> {
         let sent = self.counter("rushes_wire_sent_bytes_total");
+        let mut sweep = None;
         loop {
-            if let Some((copied, slice)) = poll_fn(|context| self.poll_next_write(context)).await {
+            let next = poll_fn(|context| self.poll_next_write(context, &mut sweep));
+            if let Some((copied, slice)) = next.await {
                 sent.increment((copied.len() + slice.len()) as u64);
                 writer.write_all_buf(&mut Buf::chain(copied.as_slice(), slice)).await?;
                 writer.flush().await?;
@@ -173,8 +221,13 @@ impl Link {
     }
 
     /// `None` once it is time to close.
-    fn poll_next_write(&self, context: &Context) -> Poll<Option<(Vec<u8>, Bytes)>> {
+    fn poll_next_write(
+        &self,
+        context: &mut Context,
+        sweep: &mut Option<Pin<Box<Sleep>>>,
+    ) -> Poll<Option<(Vec<u8>, Bytes)>> {
         let mut state = self.state.lock();
+        state.poll_sweep(context, sweep);
         let next = state.outbox.next_write();
         if next.is_none() && !state.close_when_idle && self.reason.get().is_none() {
             state.idle_writer = Some(context.waker().clone());

@@ -155,6 +155,27 @@ async fn an_urgent_message_overtakes_a_long_one() {
 }
 
 #[tokio::test]
+async fn messages_that_linger_arrive_in_order_with_the_next_or_alone_or_at_the_close() {
+    let mut rig = Rig::new();
+    let mut connection = Some(rig.connect::<Toy>().await);
+    for ending in ["alone", "next", "alone again", "close"] {
+        let open = connection.as_ref().unwrap();
+        let mut texts = Vec::from_iter((0..5).map(|number| format!("{ending} {number}")));
+        for text in &texts {
+            open.notify_soon(Ask::Record(text.clone()), Priority::Waiting).unwrap();
+        }
+        if ending == "next" {
+            open.notify(Ask::Record(ending.into()), NOTHING, Priority::Waiting).unwrap();
+            texts.push(ending.into());
+        }
+        connection.take_if(|_| ending == "close");
+        for text in texts {
+            assert_eq!(rig.events.recv().await.unwrap(), text);
+        }
+    }
+}
+
+#[tokio::test]
 async fn dropping_a_call_cancels_it_and_stopping_the_server_fails_it() {
     let mut rig = Rig::new();
     let connection = rig.connect::<Toy>().await;
