@@ -13,7 +13,8 @@ use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
 use rushes_format::{BlockId, MachineId};
 use rushes_office::{Roster, Slot};
-use rushes_wire::Priority;
+use rushes_wire::{Due, Priority};
+use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use crate::Swarm;
@@ -22,6 +23,7 @@ use crate::protocol::{Contact, Request, Response};
 use crate::rules::search::{Intent, SLOW_SILENCE, is_own_fault};
 
 const TIMEOUT: Duration = Duration::from_millis(400);
+const LOST_SILENCE: Duration = Duration::from_millis(150);
 /// The slot's own machines are asked this much sooner. They usually have the block, and asking
 /// everyone in a large office starts hundreds of handshakes.
 const HEAD_START: Duration = Duration::from_millis(40);
@@ -58,6 +60,7 @@ impl Intents {
 /// Whom a canvass asks, and whose answers are no use to it.
 pub(crate) struct Canvass {
     pub id: BlockId,
+    pub urgency: watch::Receiver<Due>,
     /// Otherwise only the slot's own machines: this one's directory knows the holders.
     pub whole_office: bool,
     /// Once half have answered, the rest are not waited out. It is for finding a pull that has just
@@ -128,7 +131,7 @@ impl Canvass {
             let is_likely = is_likely(peer.id);
             let is_asked = (is_likely || self.whole_office) && !self.tried.contains(&peer.id);
             let wait = if is_likely { Duration::ZERO } else { HEAD_START };
-            is_asked.then_some(async move { (peer, inquire(swarm, peer, id, wait).await) })
+            is_asked.then_some(async move { (peer, self.inquire(swarm, peer, wait).await) })
         };
         let mut answers: FuturesUnordered<_> = swarm.peers(&roster).filter_map(inquire).collect();
         let (asked_count, mut silent_count) = (answers.len(), 0);
@@ -173,19 +176,34 @@ impl Canvass {
         let rival = swarm.0.intents.take_rival(id).and_then(|rival| roster.member(rival));
         Some(rival.map_or(Finding::Nothing, |rival| Finding::Puller(rival.into())))
     }
-}
 
-/// `None` if the peer is silent. A refused connection is an answer: the network works.
-async fn inquire(swarm: &Swarm, peer: Contact, id: BlockId, wait: Duration) -> Option<Response> {
-    let links = &swarm.0.links;
-    if links.silence(peer.id, None) > SLOW_SILENCE {
-        return None;
-    } else if !wait.is_zero() {
-        sleep(wait).await;
+    /// `None` if the peer is silent. A refused connection is an answer: the network works.
+    async fn inquire(&self, swarm: &Swarm, peer: Contact, wait: Duration) -> Option<Response> {
+        let links = &swarm.0.links;
+        if links.silence(peer.id, None) > SLOW_SILENCE {
+            return None;
+        } else if !wait.is_zero() {
+            sleep(wait).await;
+        }
+        let asking = links.ask(peer, Request::Has { id: self.id }, Bytes::new(), Priority::Waiting);
+        // A program does not wait for a peer that a later canvass would not even ask.
+        let is_lost = || {
+            self.urgency.borrow().is_pressing()
+                && swarm.0.store.is_reachable()
+                && links.silence(peer.id, None) > LOST_SILENCE.max(links.slow_silence())
+        };
+        let found_lost = async {
+            while !is_lost() {
+                sleep(SLOW_SILENCE).await;
+            }
+        };
+        let reply = tokio::select! {
+            biased;
+            reply = timeout(TIMEOUT, asking) => reply,
+            () = found_lost => return None,
+        };
+        // Probing a peer that did not answer spares the next canvass the wait.
+        let reply = reply.inspect_err(|_| _ = links.silence(peer.id, Some(TIMEOUT))).ok()?;
+        Some(reply.map_or(Response::No, |reply| reply.head))
     }
-    let asking = links.ask(peer, Request::Has { id }, Bytes::new(), Priority::Waiting);
-    let reply = timeout(TIMEOUT, asking).await;
-    // Probing a peer that did not answer spares the next canvass the wait.
-    let reply = reply.inspect_err(|_| _ = links.silence(peer.id, Some(TIMEOUT))).ok()?;
-    Some(reply.map_or(Response::No, |reply| reply.head))
 }

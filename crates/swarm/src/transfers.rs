@@ -9,6 +9,7 @@ use std::time::{Duration, Instant};
 use parking_lot::Mutex;
 use rushes_format::MachineId;
 use rushes_wire::Gate;
+use tokio::sync::Notify;
 
 use crate::Swarm;
 use crate::rules::search::{MIN_WITNESSES, SLOW_SILENCE, is_own_fault};
@@ -44,6 +45,8 @@ struct Pace {
 
 pub(crate) struct Transfers {
     pub patient_turns: Gate,
+    /// Read-ahead looks at its peers seldom, and all of it should turn from a lost one together.
+    pub has_new_overdue: Notify,
     /// A moving average of how long a `Get` takes.
     usual_micros: AtomicU64,
     pace: Mutex<Pace>,
@@ -55,6 +58,7 @@ impl Default for Transfers {
     fn default() -> Self {
         Self {
             patient_turns: Gate::new(*PATIENT_GETS_AT_ONCE.start()),
+            has_new_overdue: Notify::new(),
             usual_micros: AtomicU64::new(0),
             pace: Mutex::default(),
             overdue_at: Mutex::default(),
@@ -93,7 +97,9 @@ impl Transfers {
     }
 
     pub fn pass_over(&self, peer: MachineId) {
-        self.overdue_at.lock().insert(peer, Instant::now());
+        if self.overdue_at.lock().insert(peer, Instant::now()).is_none() {
+            self.has_new_overdue.notify_waiters();
+        }
     }
 
     pub fn forgive(&self, peer: MachineId) {
