@@ -51,6 +51,12 @@ impl Cache {
         Some(self.inventory().limit_bytes(limit, DATA_BLOCK_BYTES as u32, for_file))
     }
 
+    /// Makes a run of writes cheaper, for as long as the result is held. It holds files open, so drop
+    /// it when the run ends.
+    pub fn begin_batch(&self) -> impl Sized {
+        self.0.folder.batch()
+    }
+
     /// Keeps a copy of a block that is being used, unsynced. If one is here already, its class can only rise.
     pub fn put(&self, block: &VerifiedBlock, class: Class) -> Result<(), CacheError> {
         let raise = |label: Label| label.with_class(class.max(label.standing.class));

@@ -73,6 +73,25 @@ fn a_copy_is_read_at_once_only_while_it_is_sound_and_in_an_open_slab() {
 }
 
 #[test]
+fn a_batch_soon_notices_that_its_cache_was_deleted_and_leaves_nothing_open() {
+    let (dir, cache) = cache_of(64);
+    let open_count = || {
+        let files = fs::read_dir("/proc/self/fd").unwrap().flatten();
+        let paths = files.filter_map(|file| fs::read_link(file.path()).ok());
+        paths.filter(|path| path.starts_with(dir.path().join("blocks"))).count()
+    };
+    let batch = cache.begin_batch();
+    put_all(&cache, 0..4, Class::Read);
+    assert!(open_count() >= 2);
+    fs::remove_dir_all(dir.path().join("blocks")).unwrap();
+    std::thread::sleep(std::time::Duration::from_millis(60));
+    put_all(&cache, 4..5, Class::Read);
+    assert_eq!([0, 4].map(|number| cache.get(block(number).id())), [None, Some(block(4))]);
+    drop(batch);
+    assert_eq!(open_count(), 0);
+}
+
+#[test]
 fn reading_at_once_never_sets_the_disk_to_work() {
     let (dir, cache) = cache_of(16_384);
     let blocks = Vec::from_iter((0..40).map(large));

@@ -197,6 +197,7 @@ impl Shelf {
     }
 
     fn write_queue(&self) {
+        let _batch = self.cache.begin_batch();
         let mut memory = self.memory.lock();
         while let Some((block, class)) = memory.queue.pop_front() {
             if let Err(error) = MutexGuard::unlocked(&mut memory, || self.cache.put(&block, class))

@@ -133,6 +133,10 @@ impl Folder {
         self.can_make_holes
     }
 
+    pub fn batch(&self) -> slabs::Batch<'_> {
+        self.slabs.batch()
+    }
+
     pub fn path(&self) -> &Path {
         &self.path
     }

@@ -7,11 +7,14 @@
 //! is used, and any value will do there. A row that fails its check is free. Nothing orders a row and
 //! its block on their way to the disk, so after a power cut a row may name the wrong bytes.
 
+use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::io::{self, ErrorKind, IoSlice, Read};
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
+use std::time::{Duration, Instant};
 
 use bytes::Buf;
 pub(crate) use crc_fast::crc32_iscsi as crc;
@@ -28,6 +31,9 @@ const CHECKED_BYTES: usize = 44;
 const USE_OFFSET: usize = CHECKED_BYTES + 4;
 pub(super) const MAKE_HOLE: FallocateFlags =
     FallocateFlags::PUNCH_HOLE.union(FallocateFlags::KEEP_SIZE);
+/// Opening a slab again is how a writer notices that its cache has been deleted or unmounted.
+const MAX_KEPT_TIME: Duration = Duration::from_millis(50);
+const MAX_KEPT_SLABS: usize = 16;
 
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Row {
@@ -101,13 +107,61 @@ pub(crate) struct Slabs {
     /// Counts the times that a file was made, and how many of those a sync of the folder has covered.
     made_count: AtomicU64,
     synced_count: AtomicU64,
+    kept: Mutex<Kept>,
+}
+
+/// A slab's data and its index, open for writing.
+type Files = Arc<[File; 2]>;
+
+#[derive(Default)]
+struct Kept {
+    batch_count: usize,
+    files: BTreeMap<u32, (Instant, Files)>,
+}
+
+/// While one is held, slabs stay open from one write to the next.
+pub struct Batch<'a>(&'a Slabs);
+
+impl Drop for Batch<'_> {
+    fn drop(&mut self) {
+        // Declared first, so that they are closed after the lock is released.
+        let _files;
+        let mut kept = self.0.kept.lock();
+        kept.batch_count -= 1;
+        _files = std::mem::take(&mut kept.files);
+    }
 }
 
 impl Slabs {
     pub fn of(cache: &Path) -> Self {
         // The last process may have made one.
         let (made_count, synced_count) = (1.into(), 0.into());
-        Self { path: cache.join("blocks/v2"), making: Mutex::new(()), made_count, synced_count }
+        let (making, kept) = Default::default();
+        Self { path: cache.join("blocks/v2"), making, made_count, synced_count, kept }
+    }
+
+    pub fn batch(&self) -> Batch<'_> {
+        self.kept.lock().batch_count += 1;
+        Batch(self)
+    }
+
+    fn kept(&self, slab: u32) -> Option<Files> {
+        let (opened_at, files) = self.kept.lock().files.get(&slab)?.clone();
+        (opened_at.elapsed() < MAX_KEPT_TIME).then_some(files)
+    }
+
+    fn open_and_keep(&self, slab: u32) -> io::Result<Files> {
+        let files = Arc::new(match self.open(slab, false) {
+            Err(error) if error.kind() == ErrorKind::NotFound => self.make(slab)?,
+            files => files?,
+        });
+        let _displaced;
+        let mut kept = self.kept.lock();
+        if kept.batch_count > 0 {
+            let surplus = (kept.files.len() >= MAX_KEPT_SLABS).then(|| kept.files.pop_first());
+            _displaced = (surplus, kept.files.insert(slab, (Instant::now(), files.clone())));
+        }
+        Ok(files)
     }
 
     pub fn path(&self) -> &Path {
@@ -153,16 +207,15 @@ impl Slabs {
 
     pub fn write(&self, row: Row, bytes: &[u8]) -> io::Result<()> {
         static ZEROS: [u8; PAGE_BYTES as usize] = [0; PAGE_BYTES as usize];
-        let [data, index] = match self.open(row.berth.slab, false) {
-            Err(error) if error.kind() == ErrorKind::NotFound => self.make(row.berth.slab)?,
-            files => files?,
-        };
+        let slab = row.berth.slab;
+        let files = self.kept(slab).map_or_else(|| self.open_and_keep(slab), Ok)?;
+        let [data, index] = &*files;
         // Writing part of a page would first read the rest of it from the disk.
         let padding = &ZEROS[..footprint(row.length) as usize - bytes.len()];
         let mut unwritten = &mut [bytes, padding].map(IoSlice::new)[..];
         let mut offset = page_offset(row.berth.page);
         while !unwritten.is_empty() {
-            let written = rustix::io::pwritev(&data, unwritten, offset)?;
+            let written = rustix::io::pwritev(data, unwritten, offset)?;
             IoSlice::advance_slices(&mut unwritten, written);
             offset += written as u64;
         }
@@ -194,8 +247,11 @@ impl Slabs {
     }
 
     fn write_in_row(&self, berth: Berth, offset: usize, bytes: &[u8]) -> io::Result<()> {
-        let index = File::options().write(true).open(self.index_path(berth.slab))?;
-        index.write_all_at(bytes, row_offset(berth.row) + offset as u64)
+        let write = |index: &File| index.write_all_at(bytes, row_offset(berth.row) + offset as u64);
+        match self.kept(berth.slab) {
+            Some(files) => write(&files[1]),
+            None => write(&File::options().write(true).open(self.index_path(berth.slab))?),
+        }
     }
 
     pub fn make_hole(&self, Extent { pages, slab, page }: Extent) -> io::Result<()> {
