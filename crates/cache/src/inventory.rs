@@ -194,10 +194,10 @@ impl Inventory {
         capacity.saturating_sub(kept).max(capacity.saturating_sub(fixed) / READ_SHARE_DIVISOR)
     }
 
-    /// Later than the last, unless the clock has been set back.
+    /// Later than the last, unless the clock has been set back. A burst may run a little ahead of it.
     pub fn tick(&mut self, now: Duration) -> Tick {
         let (now, next) = (Tick::at(now), Tick(self.last_tick.0 + 1));
-        self.last_tick = if next.stamp() == now.stamp() { next.max(now) } else { now };
+        self.last_tick = if next.0 < now.0 + Tick::PER_SECOND { next.max(now) } else { now };
         self.last_tick
     }
 
@@ -503,5 +503,13 @@ mod tests {
         assert!(long[1..].iter().all(|misses| *misses < 110), "{long:?}");
         assert_eq!(laps(1000..1250)[2..], [0; 3]);
         assert_eq!(laps(0..200)[3..], [0; 2], "it was evicted once, but now it fits");
+    }
+
+    #[test]
+    fn a_burst_of_uses_stays_in_order_across_the_end_of_a_second() {
+        let (mut inventory, now) = (Inventory::default(), Duration::from_micros(100_999_900));
+        assert!((0..100).map(|_| inventory.tick(now)).is_sorted_by(|a, b| a < b));
+        let set_back = Duration::from_secs(50);
+        assert_eq!(inventory.tick(set_back), Tick::at(set_back));
     }
 }
