@@ -7,10 +7,13 @@
 //!   enough unanswered rounds. A round that the accuser itself ran late counts for little, and so
 //!   does one in which it heard nobody, so an overloaded or unplugged machine does not blame its
 //!   neighbours. Meanwhile the whole office hears of the suspicion, so that repair need not wait.
+//!   While verdicts keep proving wrong, all wait longer: see [`caution`].
 //! - **Rebirth.** A machine that learns it was given up for dead forgets its own verdicts, since
 //!   it was the one cut off, and comes back under a new generation.
 //!
 //! Call `handle_*` as things happen and at [`Membership::next_timeout`], then drain `poll_*`.
+
+mod caution;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::net::SocketAddr;
@@ -23,6 +26,7 @@ use rand::seq::IteratorRandom;
 use rand::{RngExt, SeedableRng};
 use rushes_format::MachineId;
 
+use self::caution::Caution;
 use crate::Member;
 use crate::datagram::{Datagram, MAX_SWIM_BYTES, MEMBERS_PER_ROLL, Record};
 use crate::roster::split_mix;
@@ -33,7 +37,7 @@ const PROBE_PERIOD: Duration = Duration::from_millis(300);
 /// The pace of gossip and accusations, while there are any.
 const ROUND: Duration = Duration::from_millis(100);
 
-/// An accusation starts with this much patience. A round on time takes `ON_TIME_COST` from it.
+/// An accusation usually ends once its rounds have cost this much.
 const PATIENCE: u32 = 15 * ON_TIME_COST;
 const ON_TIME_COST: u32 = 5;
 const LATE_COST: u32 = 1;
@@ -88,7 +92,7 @@ enum Alarm {
 
 struct Accusation {
     suspect: Record,
-    patience: u32,
+    cost: u32,
 }
 
 /// All that foca and the additions ask for, waiting to be done.
@@ -99,6 +103,7 @@ struct Agenda {
     alarms_set: u64,
     outbox: VecDeque<(SocketAddr, Datagram)>,
     accusations: BTreeMap<MachineId, Accusation>,
+    caution: Caution,
     round_is_set: bool,
     members_changed: bool,
     given_up_for_dead: bool,
@@ -258,13 +263,13 @@ impl Membership {
             if !self.record(id).is_some_and(is_open) {
                 continue;
             }
-            accusation.patience = accusation.patience.saturating_sub(cost);
-            if accusation.patience == 0 {
+            accusation.cost += cost;
+            if accusation.cost >= PATIENCE * self.agenda.caution.factor(self.agenda.now) {
                 tracing::info!(machine = %id, "a machine has stopped answering");
                 self.apply([Record::down(suspect)], true);
                 continue;
             }
-            if accusation.patience < PATIENCE - PATIENCE_IN_PRIVATE {
+            if accusation.cost > PATIENCE_IN_PRIVATE {
                 self.apply([accusation.suspect.clone()], true);
             }
             self.send_roll(suspect, std::slice::from_ref(&accusation.suspect));
@@ -283,7 +288,7 @@ impl Membership {
             let rounds = before.remove(&record.id().id).unwrap_or(0).saturating_add(1);
             self.suspected_rounds.insert(record.id().id, rounds);
             self.agenda.members_changed |= rounds == ROUNDS_TO_BELIEVE;
-            if rounds >= ROUNDS_TO_TAKE_UP {
+            if rounds >= ROUNDS_TO_TAKE_UP * self.agenda.caution.factor(self.agenda.now) {
                 self.agenda.accuse(*record.id(), record.incarnation());
             }
         }
@@ -362,9 +367,9 @@ impl Membership {
         let members: Vec<Record> = self.foca.iter_members().map(alive).collect();
         let (contacts, outbox) =
             (std::mem::take(&mut self.contacts), std::mem::take(&mut self.agenda.outbox));
-        let first_limit = self.first_limit;
+        let (first_limit, caution) = (self.first_limit, std::mem::take(&mut self.agenda.caution));
         *self = Self { contacts, first_limit, ..Self::new(me, self.rng.random(), self.agenda.now) };
-        self.agenda.outbox = outbox;
+        (self.agenda.outbox, self.agenda.caution) = (outbox, caution);
         self.apply(members, false);
         let _ = self.foca.gossip(&mut self.agenda);
     }
@@ -412,14 +417,19 @@ impl Agenda {
 
     fn accuse(&mut self, member: Member, incarnation: u16) {
         let suspect = Record::new(member, incarnation, State::Suspect);
-        self.accusations.entry(member.id).or_insert(Accusation { suspect, patience: PATIENCE });
+        self.accusations.entry(member.id).or_insert(Accusation { suspect, cost: 0 });
     }
 }
 
 impl foca::Runtime<Member> for Agenda {
     fn notify(&mut self, notification: Notification<'_, Member>) {
         self.members_changed = true;
-        self.given_up_for_dead |= notification == Notification::Defunct;
+        match notification {
+            Notification::Defunct => self.given_up_for_dead = true,
+            Notification::MemberDown(member) => self.caution.handle_verdict(member.id, self.now),
+            Notification::Rename(old, new) => self.caution.handle_renewal(old, new, self.now),
+            _ => {}
+        }
     }
 
     fn send_to(&mut self, to: Member, bytes: &[u8]) {

@@ -141,6 +141,26 @@ fn when_the_whole_host_is_starved_nobody_is_convicted() {
 }
 
 #[test]
+fn an_office_whose_verdicts_prove_wrong_waits_longer_until_they_stop() {
+    let mut network = Network::formed(40);
+    for _ in 0..12_000 {
+        for until in network.paused_until[..20].iter_mut().filter(|until| **until < network.now) {
+            if network.rng.random_ratio(1, 400) {
+                *until = network.now + Duration::from_millis(network.rng.random_range(500..4000));
+            }
+        }
+        network.step();
+    }
+    let rebirths: u64 = network.machines.iter().map(|it| it.me().generation - 1).sum();
+    assert!(rebirths < 30, "{rebirths} rebirths");
+    network.sides[30] = 1;
+    network.agree_within(12);
+    network.run_for(70);
+    network.sides[31] = 2;
+    network.agree_within(4);
+}
+
+#[test]
 fn a_machine_that_was_cut_off_returns_without_harming_others() {
     for seconds in [3, 8, 60] {
         let mut network = Network::formed(40);
