@@ -42,3 +42,14 @@ The changes were not timed apart. The run with timing turned off bounds the firs
 - **Bundles of a folder's small files.** Each file has its own keeper, so a bundle needs a new unit of placement. The goal was met without.
 
 A peer that stops reading can still give a low reading. It takes three such samples in a row, to the promptest peers, with no fast one among them.
+
+## A storm of wrong verdicts
+
+An office of 367 had 284 machines packed twelve to two cores. Once those cores filled, a healthy machine saw about 300 others given up a minute, where 18 had left, and the office never recovered.
+We did not trace it. By the code, each machine that is wrongly given up dials its peers afresh and swaps lists of copies with them, which starves more.
+
+So each machine now counts the verdicts that were overturned within 5 s. Beyond the first few, each makes it wait 1.5 s longer for the next, up to 9 s. The count halves in 30 s.
+Suspects are still passed over, and repaired, at once.
+
+In the simulated office of 40, half of which stall for up to 4 s at a time, a minute's rebirths fell from 146 to 18. **It has not been tried on the real storm,** and the model has no feedback.
+A machine that is reborn still closes connections that were sound, which is the next thing to mend.

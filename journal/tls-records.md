@@ -29,3 +29,5 @@ The rooms' times differed by less than their noise.
 
 There is a second reason, which was reckoned and not measured. rustls's buffer belongs to its connection, and a workstation may have 254 connections
 to peers: up to 64 MiB. Ours borrows one buffer from the thread while bytes are moving.
+
+It also lets the cipher be chosen by the processor, which [later gained more](cost-of-a-block.md#what-was-changed).
