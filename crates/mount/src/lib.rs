@@ -15,6 +15,7 @@ mod echo;
 mod failure;
 mod foreign_commits;
 mod foreign_journals;
+mod inode_order;
 mod inodes;
 mod invalidation;
 mod jobs;

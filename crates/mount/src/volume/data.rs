@@ -77,6 +77,7 @@ impl Volume {
         let ends = |stat: &mut Stat| stat.content().is_some_and(|it| it.size() <= end);
         if let Some(stat) = handle.unfinished_read.lock().take_if(ends) {
             self.workstation.note_read_to_end(&stat);
+            self.walks.lock().handle_read_to_end((thread, stat.parent), stat.node.inode_number());
         }
         if let Some(reads) = handle.direct_reads.get() {
             self.read_modes.note_read(reads, len);

@@ -6,12 +6,14 @@ use std::os::unix::ffi::OsStrExt;
 
 use fuser::{Errno, FileHandle, FileType, Generation, INodeNo, ReplyDirectoryPlus};
 use indexmap::IndexSet;
-use rushes_drive::{Content, Listed, NodeId, Stat, Stop};
+use rushes_drive::{Content, Drive, Listed, NodeId, Stat, Stop};
+use rushes_format::FileRef;
 use rushes_ledger::{Name, NameKey};
 
 use super::attributes::check_permission;
 use super::{Locked, Volume};
 use crate::failure::Result;
+use crate::inode_order::{self, Ranked};
 use crate::inodes::{Listing, Shows};
 use crate::process::Sender;
 use crate::smb_names::escaped;
@@ -27,6 +29,8 @@ pub(super) type Cursor = IndexSet<NameKey>;
 const MAX_KEPT_OFFSETS: usize = 1 << 18;
 /// A listing that is left unfinished while more names than this change shows the later ones.
 const MAX_CHANGED_NAMES: usize = 1 << 20;
+/// The drive is locked for so many at a time.
+const NAMES_AT_ONCE: usize = 512;
 const SCAN_CREDIT_FILES: usize = 50_000;
 
 impl Locked<'_> {
@@ -130,9 +134,9 @@ impl Volume {
         offset: usize,
         page: &mut ReplyDirectoryPlus,
     ) -> Result<()> {
-        if !self.list_for(None, number, handle, offset, page).await? {
+        if !self.list_for(sender, None, number, handle, offset, page).await? {
             let is_sambas = self.is_samba(sender).await;
-            self.list_for(Some(is_sambas), number, handle, offset, page).await?;
+            self.list_for(sender, Some(is_sambas), number, handle, offset, page).await?;
         }
         Ok(())
     }
@@ -144,6 +148,7 @@ impl Volume {
     /// False if it must know whose the listing is, which takes time to find out.
     async fn list_for(
         &self,
+        sender: Sender,
         is_sambas: Option<bool>,
         number: INodeNo,
         handle: FileHandle,
@@ -179,6 +184,7 @@ impl Volume {
                 let inode = INodeNo(node.inode_number());
                 let _ = page.add_without_attr(inode, index as u64 + 1, FileType::Directory, name);
             }
+            let mut numbers = Vec::new();
             for entry in listed {
                 let name = entry.stat.name.as_bytes();
                 let alias = (is_sambas == Some(true) && !is_unicode(&entry)).then(|| escaped(name));
@@ -188,6 +194,7 @@ impl Volume {
                 {
                     break;
                 }
+                numbers.extend(stored_file(&entry.stat).map(|it| it.0));
                 let (index, _) = cursor.insert_full(entry.key);
                 let (stat, next_offset) = (&entry.stat, (DOT_ENTRIES + index + 1) as u64);
                 let Some(alias) = alias else {
@@ -203,9 +210,38 @@ impl Volume {
                     &*alias,
                 );
             }
+            self.walks.lock().handle_listed(
+                (sender.thread, folder),
+                offset == 0,
+                numbers.into_iter(),
+            );
             Ok(true)
         })
         .await
+    }
+
+    /// For an open to read, if its thread is taking a folder's files by their inode numbers.
+    pub(super) fn rank_in_walk(&self, thread: u32, stat: &Stat) -> Option<Ranked> {
+        let (by, number) = ((thread, stat.parent), stat.node.inode_number());
+        if self.walks.lock().may_begin(by, number) {
+            let files = self.stored_files_in(stat.parent)?;
+            self.walks.lock().begin(by, files);
+        }
+        self.walks.lock().rank(by, number)
+    }
+
+    /// `None` if that would need the hub.
+    fn stored_files_in(&self, folder: NodeId) -> Option<Vec<(u64, FileRef)>> {
+        let (mut files, mut after) = (Vec::new(), None);
+        while files.len() <= inode_order::MAX_FILES {
+            let list =
+                |drive: &mut Drive, now| drive.list(now, folder, after.as_ref(), NAMES_AT_ONCE);
+            let page = self.workstation.with_drive(list).ok()?;
+            let Some(last) = page.last() else { return Some(files) };
+            after = Some(last.key.clone());
+            files.extend(page.iter().filter_map(|it| stored_file(&it.stat)));
+        }
+        None
     }
 
     fn add(
@@ -239,6 +275,12 @@ impl Volume {
         }
         let _ = page.add_without_attr(inode_number, next_offset, kind, name);
     }
+}
+
+/// Its inode number and its content.
+fn stored_file(stat: &Stat) -> Option<(u64, FileRef)> {
+    let Content::Blocks(file) = stat.content()? else { return None };
+    Some((stat.node.inode_number(), *file))
 }
 
 /// SMB has no other names, and Samba ends its listing at the first.

@@ -59,6 +59,7 @@ use crate::body::{BodyReader, OpenDraft};
 use crate::descriptors::{Device, Opens};
 use crate::echo::Echoes;
 use crate::failure::{Failure, Result, disk_errno};
+use crate::inode_order::Walks;
 use crate::inodes::Inodes;
 use crate::invalidation::KernelCache;
 use crate::passthrough::{Backing, Passthrough, Players};
@@ -86,6 +87,7 @@ pub(crate) struct Volume {
     pub read_modes: ReadModes,
     pub passthrough: Option<Arc<Passthrough>>,
     players: Mutex<Players>,
+    walks: Mutex<Walks>,
     owner: Owner,
     callers: Callers,
     answers: Answers,
@@ -192,6 +194,7 @@ impl Volume {
             read_modes: ReadModes::default(),
             passthrough,
             players: Mutex::default(),
+            walks: Mutex::default(),
             owner,
             callers: Callers::new(settings),
             answers: Answers::default(),

@@ -18,6 +18,7 @@ use super::loading::{Load, look_at_process};
 use super::{Handle, Locked, Volume};
 use crate::body::Body;
 use crate::failure::{Failure, Result, found};
+use crate::inode_order::Ranked;
 use crate::inodes::{Attempt, Intent, Shows};
 use crate::passthrough::Standing;
 use crate::process::{Sender, unless_doomed};
@@ -238,13 +239,18 @@ impl Volume {
                 _ => None,
             }
         };
+        let (ranked_name, siblings) = match self.rank_in_walk(thread, stat) {
+            Some(Ranked(name, siblings)) => (Some(name), siblings),
+            None => (None, Arc::new(siblings) as _),
+        };
         Place {
             process: caller.process.pid,
             thread,
             takes_whole_frames: standing != Standing::Unproved,
             folder: folder.0,
             name: stat.name.as_bytes().into(),
-            siblings: Arc::new(siblings),
+            ranked_name,
+            siblings,
             // Samba has a process for each of its clients.
             program: rushes_reader::Program::new(
                 &caller.program,
