@@ -174,3 +174,7 @@ At `87b3e4c` it took 2.30, 2.47 and 2.28 s, or 3.25, 2.87 and 2.85 s.
 
 The ranges do not overlap for small files, which are 15% slower, for cached reads, which are 7% slower, or for cold 4 KiB reads.
 None of those was traced. The first reads that the mount now watches, to learn who loaded a version, are the first thing to look at.
+
+A later search, on a busy machine, found no such slowdown between 990f25c7 and 9b08aa06. The watched first reads cannot be its cause: the small files are only written, and a file over 1 MiB bypassed the page cache already.
+Creating 2,000 small files, four times each in turn, took the workstation 4.3 to 5.1 CPU seconds before and 4.6 to 5.5 after, with the same reads and writes to within 6%. The rates were 249 to 427 a second, and 180 to 373.
+Six cached reads of 1 GiB gave 2.3 to 3.3 GB/s, and 2.0 to 2.8, with as many context switches. That machine's noise could hide 15%, so the comparison should be repeated on an idle one.

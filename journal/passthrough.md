@@ -55,3 +55,14 @@ The desk gets what sixteen threads do: at 2.2 s a GB, the workstation takes over
 the cores idle. Decoding had a fifth of that profile, hashing and ciphers a tenth, and zeroing 3%.
 
 We expected passthrough to cost CPU, for the zeroing. It saves about a tenth, as no request is made and no thread stays awake for one.
+
+## Where the other ways stand
+
+One long movie cannot be passed, as a backing must be whole at the `open`. On the shared machine, single runs of `bench desk --movie --cores 8` gave plain reads 1.9 to 2.0 GB/s, sixteen threads 1.7,
+`O_DIRECT` 1.5, `sendfile` 1.05, a mapping 0.5, or 0.9 with eight threads, and rows 0.5. So those last three have a quarter to a half of plain reads. Storing pages ahead of such a reader, with `FUSE_NOTIFY_STORE`, was not tried.
+
+The parts of an AIO read still come one at a time, unless the frame is passed. Linux has one switch for reads and writes, and [appends need it off](bugs/W86-asynchronous-append-shuffled.md).
+
+Small frames of 128 KiB to 1 MiB now bypass the page cache when they were foreseen. That was not timed by itself. A process's first read of a colleague's small file bypassed it already, so the gain is for one's own frames.
+
+The service was run under another account with only `CAP_SYS_ADMIN`, from a stand-in for systemd's socket. Its units were only checked by `systemd-analyze`, and never started.
