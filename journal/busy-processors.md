@@ -27,11 +27,12 @@ The third was found by logging every sample, on starved nodes with fast ports an
 - A sample that was wholly acknowledged is past any burst, so the kernel's fast figure for it is believed.
 - **A keeper encloses a block of up to 32 KiB in its answer.** That is two messages in place of five, and no lease. An earlier release ignores the enclosure and asks as before, so the protocol keeps its number.
 
-| One run each, on a loaded machine | Sent over read | Ports taken for slow |
+| On a loaded machine | Sent over read | Ports taken for slow |
 |---|---|---|
 | Before, 2 KB files | 23.7, 22.6 | 6 of 24 |
 | With all but the third change | 1.9 | 0 |
 | The same, with 40 files of 1 MB | 1.1 | 0 |
+| With every change, 2 KB files, three runs | 1.5, 1.6, 1.7 | 0 |
 
 The changes were not timed apart. The run with timing turned off bounds the first two: without the enclosure, about 6 would be left.
 
