@@ -38,9 +38,10 @@ pub struct Arguments {
     /// A name that the studio has not had. Workstations are NAME-0, NAME-1 and so on
     #[arg(long)]
     name: String,
-    /// This machine's address. Workstations listen from port 7800 up, with metrics from 8800
-    #[arg(long)]
-    address: IpAddr,
+    /// This machine's addresses, which its workstations take in turn. Of those that share one, only
+    /// one keeps blocks for the office. They listen from port 7800 up, with metrics from 8800
+    #[arg(long, required = true, value_delimiter = ',', value_name = "IP")]
+    address: Vec<IpAddr>,
     #[arg(long)]
     office: String,
     #[arg(long, ignore_case = true)]
@@ -70,16 +71,18 @@ pub fn run(arguments: &Arguments) -> Result<Machine> {
     let Arguments { folder, token, name, office, address, clock, .. } = arguments;
     let inviter = folder.join("inviter");
     rushes(&[&"join", token, &"--data", &inviter, &"--name", name])?;
-    let desks = Vec::from_iter((0..arguments.count).map(|number| Desk {
-        name: format!("{name}-{number}"),
-        office,
-        folder: folder.join(format!("{name}-{number}")),
-        inviter: inviter.clone(),
-        address: SocketAddr::new(*address, FIRST_PORT + number),
-        metrics: SocketAddr::new(*address, FIRST_METRICS_PORT + number),
-        cache_bytes: arguments.cache_bytes,
-        child: None.into(),
-    }));
+    let desks = Vec::from_iter((0..arguments.count).zip(address.iter().cycle()).map(
+        |(number, address)| Desk {
+            name: format!("{name}-{number}"),
+            office,
+            folder: folder.join(format!("{name}-{number}")),
+            inviter: inviter.clone(),
+            address: SocketAddr::new(*address, FIRST_PORT + number),
+            metrics: SocketAddr::new(*address, FIRST_METRICS_PORT + number),
+            cache_bytes: arguments.cache_bytes,
+            child: None.into(),
+        },
+    ));
     let ready = parallel::on_threads(thread::available_parallelism()?.get(), &desks, |desk| {
         desk.enrol(false)?;
         aged::fill_alone(&desk.data(), &desk.name, desk.cache_bytes)?;
