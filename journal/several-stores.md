@@ -75,9 +75,11 @@ Seconds for 128 MiB, single runs on a busy machine:
 That first version had three faults, which other cases showed.
 
 - **A full uplink of 100 Mbit/s did move its office,** away and back, and took 6.3 s for 64 MiB. Its queue runs empty for half a second at a time. An office that
-  has never had more now needs thirteen prompt pings of the last sixteen.
+  has never had more now needs thirteen prompt pings of the last sixteen. **That did not end it:** while somebody seeks, so slow a link has hardly any queue.
+  The same read took 6.0 s, where the link needs 5.6, with one move away and back.
 - **A store that was slow from the start was left only after 4 s.** The answers to pings stood behind blocks on a lossy connection. A machine whose ping is stuck
-  now asks on a connection of its own, and the store times deliveries as they come, and not only at pings.
+  now asks on a connection of its own, and the store times deliveries as they come, and not only at pings. The read went from 5.1 s to 1.9, where a well store takes 1.2.
+  A stuck answer then overwrote the later one, and took some of sixteen desks back for half a second. The latest that was asked for now counts.
 - **Two stores behind one slow link to S3 outdid each other by turns,** six times in 8 s, and the link carried 1.26 copies. Its blocks come in lumps. Waiting for S3 now counts
   only at a store that has given the office 40 MB/s. And an office that has come back from a spare that was no faster stays for 30 s.
 
@@ -92,6 +94,7 @@ With three common stores they took 3.06 to 3.85, after two of them had left the 
 
 Offices that share a store share its reads of S3: one that is under way, at the soonest of their due times, or one of the last ten seconds. Keeping 512 MiB always
 cost a lone office a tenth of the store's processor in page faults. So it is 96 MiB, which are still waiting for the uplink anyway, until a second office pulls.
+Three offices that read 312 blocks together cost MinIO 324 reads. Seventy seconds of `lab chaos`, with a store of its own for each of two offices, broke no promise.
 
 ## What is left
 

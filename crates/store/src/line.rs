@@ -259,7 +259,7 @@ impl Line {
                 } = codec::decode(&payload).unwrap_or_default();
                 let path = connections.first().round_trip().unwrap_or_default();
                 self.report.lock().handle_ping_time(asked_at.elapsed(), path.minimum);
-                self.handle_delivery(delivery);
+                self.handle_delivery(asked_at, delivery);
                 connections.use_lanes(lane_count, self.is_spare.load(Relaxed));
                 let is_news = self.state.send_if_modified(|state| {
                     state.complaint = complaint;
@@ -291,9 +291,10 @@ impl Line {
         let asking = async || -> rushes_wire::Result<()> {
             let aside = dial(identity, &self.address).await?;
             loop {
+                let asked_at = Instant::now();
                 let pong = aside.ask(Request::Ping, Bytes::new(), Priority::Waiting).await?;
                 let condition: Condition = codec::decode(&pong.payload).unwrap_or_default();
-                self.handle_delivery(condition.delivery);
+                self.handle_delivery(asked_at, condition.delivery);
                 sleep(BUSY_PING_INTERVAL).await;
             }
         };
@@ -305,8 +306,8 @@ impl Line {
         }
     }
 
-    fn handle_delivery(&self, delivery: Delivery) {
-        self.report.lock().delivery = delivery;
+    fn handle_delivery(&self, asked_at: Instant, delivery: Delivery) {
+        self.report.lock().handle_delivery(asked_at.into_std(), delivery);
         self.board.reports.notify_one();
     }
 

@@ -52,11 +52,19 @@ impl Verdicts {
 #[derive(Clone, Copy, Default)]
 pub struct Report {
     pub delivery: Delivery,
+    asked_at: Option<Instant>,
     /// A bit for each of the last pings, the latest lowest: whether it met a queue.
     queued_pings: u16,
 }
 
 impl Report {
+    /// An answer that was stuck behind blocks may come after a later one.
+    pub fn handle_delivery(&mut self, asked_at: Instant, delivery: Delivery) {
+        if Some(asked_at) >= self.asked_at {
+            (self.asked_at, self.delivery) = (Some(asked_at), delivery);
+        }
+    }
+
     pub fn handle_ping_time(&mut self, time: Duration, least_round_trip: Duration) {
         let slack = MAX_CLEAR_QUEUE.max(least_round_trip / ROUND_TRIP_PER_JITTER);
         self.queued_pings = self.queued_pings << 1 | u16::from(time > least_round_trip + slack);
@@ -94,7 +102,7 @@ mod tests {
     fn report(limit_mb_per_s: Option<u64>, queue_ms: u64) -> Report {
         let limit = limit_mb_per_s.map(|it| (it * 1_000_000, Duration::ZERO));
         let delivery = Delivery { limit, ..Delivery::default() };
-        let mut report = Report { delivery, queued_pings: 0 };
+        let mut report = Report { delivery, ..Report::default() };
         let time = ROUND_TRIP + Duration::from_millis(queue_ms);
         (0..8).for_each(|_| report.handle_ping_time(time, ROUND_TRIP));
         report
@@ -131,6 +139,14 @@ mod tests {
             is_outdone
         });
         assert_eq!(outcomes, [true, false, false, false, true]);
+    }
+
+    #[test]
+    fn an_answer_that_was_overtaken_does_not_bring_an_office_back() {
+        let (mut store, began) = (Report::default(), Instant::now());
+        store.handle_delivery(began + ROUND_TRIP, report(Some(2), 0).delivery);
+        store.handle_delivery(began, Delivery::default());
+        assert!(store.is_outdone_by(&report(None, 0), true, false));
     }
 
     #[test]

@@ -46,7 +46,16 @@ async fn a_store_that_answers_its_probes_but_cannot_read_or_write_a_block_is_lef
 
 #[tokio::test]
 async fn pulls_leave_a_store_that_answers_but_delivers_little() {
-    let (rig, (_, blocks)) = (Rig::start().await, file(64 << 20));
+    pulls_leave_a_store_that_is_slow_after(0).await;
+}
+
+#[tokio::test]
+async fn pulls_leave_a_store_that_turns_slow() {
+    pulls_leave_a_store_that_is_slow_after(16 << 20).await;
+}
+
+async fn pulls_leave_a_store_that_is_slow_after(quick_bytes: usize) {
+    let (rig, (_, blocks)) = (Rig::start().await, file(quick_bytes + (48 << 20)));
     rig.put(&blocks).await;
     let bucket = Bucket::open(&Backend::Folder(rig.folder.path().into())).await.unwrap();
     let server = Server::bind("127.0.0.1:0".parse().unwrap(), &rig.studio.store()).unwrap();
@@ -60,7 +69,7 @@ async fn pulls_leave_a_store_that_answers_but_delivers_little() {
             tokio::spawn(async move {
                 let ((mut up, mut to_near), (mut down, mut to_far)) = (near.split(), far.split());
                 let trickle = async {
-                    let _ = copy(&mut (&mut down).take(16 << 20), &mut to_near).await;
+                    let _ = copy(&mut (&mut down).take(quick_bytes as u64), &mut to_near).await;
                     let mut piece = vec![0; 16 << 10];
                     while let Ok(bytes @ 1..) = down.read(&mut piece).await {
                         let _ = to_near.write_all(&piece[..bytes]).await;
