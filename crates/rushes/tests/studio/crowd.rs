@@ -178,12 +178,31 @@ fn a_room_shares_one_pull_with_the_hub_down() {
     assert!(pulled / total_bytes(&files) < 1.10, "pulled {pulled} bytes");
 }
 
-#[test]
-fn connections_over_a_long_uplink_are_primed_before_anything_is_read() {
-    let mut spec = Studio::spec(&[("soho", 2)]);
+/// What two machines behind a long uplink are sent, once that has come to `least_bytes` and stopped.
+fn padding_bytes(uplink: Option<&str>, least_bytes: u64) -> u64 {
+    let mut spec = Spec { node_metrics: true, ..Studio::spec(&[("soho", 2)]) };
     spec.links.rtt = Some(Duration::from_millis(30));
+    spec.links.uplink = uplink.map(|rate| rate.parse().unwrap());
     let studio = Studio::up(&spec);
     let store_has_sent = || studio.traffic("store-1").unwrap().tx_bytes;
-    wait_until("five of each machine's are primed", || store_has_sent() >= 10 * (256 << 10));
-    assert!(store_has_sent() < 11 * (256 << 10), "{} bytes", store_has_sent());
+    wait_until("the connections are primed", || store_has_sent() >= least_bytes);
+    wait_until("the padding stops", || {
+        let before = store_has_sent();
+        std::thread::sleep(Duration::from_secs(1));
+        store_has_sent() - before < 64 * KIB
+    });
+    studio.metric("store-1", "rushes_store_padding_bytes_total").unwrap() as u64
+}
+
+#[test]
+fn connections_over_a_long_uplink_are_primed_before_anything_is_read() {
+    // Each machine has from five with 256 KiB to twelve with 2 MiB.
+    let bytes = padding_bytes(None, 10 * 256 * KIB);
+    assert!(bytes <= 2 * 12 * 2 * MIB, "{bytes} bytes");
+}
+
+#[test]
+fn a_slow_uplink_is_sent_only_the_first_round_of_padding() {
+    let bytes = padding_bytes(Some("4mbit"), 2 * 256 * KIB);
+    assert!(bytes < 11 * 256 * KIB, "{bytes} bytes");
 }
