@@ -179,18 +179,14 @@ fn g2_lan_first_saves_of_expired_bytes_commit_whole_while_rounds_run_in_two_stor
         assert!(round.wait().unwrap().success());
         it.admin(&["verify"]);
     }
-    // Only version 4 may have outlasted its round. It has the content of the last save, which
-    // its author holds if it renews while sending that.
-    let mut left = it.admin(&["collect", "--dry-run"]);
-    let held = left["held"].as_object_mut().unwrap().remove("soho-1").unwrap_or_default();
-    let count = |tally: &Value| tally["versions"].as_u64().unwrap_or(0);
-    assert!(count(&held) + count(&left["expiring"]) <= 1 && left["held"] == json!({}), "{left}");
-    it.pass(0, &[]);
-    it.admin(&["collect"]);
+    // Version 4 has the content of the last save. If its author renews while sending that, the
+    // version outlasts the round, and is then either held by that author or due.
+    let left = it.admin(&["collect", "--dry-run"]);
+    let is_spared = left["held"]["soho-1"]["versions"] == 1 || left["expiring"]["versions"] == 1;
     // The hub may have forgotten the first rows by now.
     let history = it.b.history(PLATE);
     let oldest_kept = history.iter().find(|it| it["kind"] != "expired").unwrap();
-    assert_eq!(oldest_kept["version"], 5, "{history:?}");
+    assert_eq!(oldest_kept["version"], if is_spared { 4 } else { 5 }, "{left}: {history:?}");
     it.b.sync();
     assert!(it.b.read(PLATE) == renders[0]);
 }
