@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 
 use rushes_format::BlockId;
 
-use crate::folder::slabs::{Row, Slabs, parse_index, set_row_crc};
+use crate::folder::slabs::{Row, Slabs, page_offset, parse_index, set_row_crc};
 use crate::folder::{files, locate};
 use crate::space::Space;
 use crate::table::Entry;
@@ -49,16 +49,20 @@ pub fn copies_in_index(mut index: Vec<u8>) -> usize {
 }
 
 /// Lists these blocks, each with its length and last use, in new slabs that have none of their bytes.
+/// The slabs are holes of the right length, or the cache would take stock and drop every block.
 pub fn list_without_bytes(cache: &Path, blocks: &[(BlockId, u32, Stamp)]) -> io::Result<()> {
     let (slabs, mut space) = (Slabs::of(cache), Space::default());
     slabs.numbers()?.into_iter().for_each(|slab| space.add_unreadable_slab(slab));
-    let mut indexes = BTreeMap::<u32, Vec<u8>>::new();
+    let mut indexes = BTreeMap::<u32, (Vec<u8>, u64)>::new();
     for &(id, length, used) in blocks {
         let berth = space.take_hole(length).ok_or(io::ErrorKind::StorageFull)?;
         let row = Row { id, berth, length, block_crc: 0, used: used.into(), class: Class::Kept };
-        indexes.entry(berth.slab).or_default().extend(row.encode());
+        let (index, end) = indexes.entry(berth.slab).or_default();
+        index.extend(row.encode());
+        *end = (*end).max(page_offset(berth.page) + u64::from(length));
     }
-    indexes.into_iter().try_for_each(|(slab, index)| {
-        File::create(slabs.data_path(slab)).and_then(|_| fs::write(slabs.index_path(slab), index))
+    indexes.into_iter().try_for_each(|(slab, (index, end))| {
+        File::create(slabs.data_path(slab))?.set_len(end)?;
+        fs::write(slabs.index_path(slab), index)
     })
 }
