@@ -162,7 +162,9 @@ impl<'a> Room<'a> {
 
     fn add_totals(&self, report: &mut Report, all: &[Machine], servers: &[Gauges], rate: f64) {
         let bytes = self.days().map(|day| day.reading.bytes).max().unwrap_or_default() as f64;
-        let (slowest, floor) = (done_at(self.readers[0].0), bytes / rate);
+        let has_all_finished = self.days().all(|day| day.failures.is_empty());
+        let slowest = if has_all_finished { done_at(self.readers[0].0) } else { f32::INFINITY };
+        let floor = bytes / rate;
         let sent =
             |end| servers.iter().map(|it| it.rise("store_sent_bytes_total", end)).sum::<f64>();
         report.add("readers_who_stayed", self.readers.len());
