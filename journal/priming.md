@@ -13,7 +13,7 @@ The store's trace (`RUSHES_LOG=rushes_store::uplink=trace`) showed two waits. Fi
 - **Twelve connections with 2 MiB each, always.** A prototype. It costs a laptop on 20 Mbit/s ten seconds of its link each time that it connects.
 - **A higher first rate.** It overfills slow links, and the rate was not the limit. Not built.
 - **Padding in rounds that stop at the first sign of a limit.** Chosen. Each round is as long as all before it, which is what TCP's window then holds.
-  The rounds stop at a queue of 5 ms, at one lost packet, once blocks are flowing, or when the office's connections hold 40 MiB between them.
+  The rounds stop at a queue of 5 ms, at one lost packet, once blocks are flowing, or when a connection has its share of 40 MiB for the office.
   A machine gets more than five connections only once 180 MB/s has made no queue. Spare stores and the hub get one round, as before.
 
 ## What each part gains
@@ -35,6 +35,16 @@ At 1 Gbit/s the padding was 10.6 or 25.3 MB, and the loss 0.08 to 0.22 s in five
 
 Two guards came with it. A burst of padding can make a queue before its rate has shown, so that no longer counts as a full link. And a stall of the store's
 machine once passed for a full link at 571 MB/s, which took 0.7 s to undo at 15% a sample. A rate that rises with no queue now rises by 60%.
+
+## Elsewhere
+
+These builds lack the rise by 60%. All ran on the busy machine.
+
+- **Eight readers of 384 MiB at 1 Gbit/s were a little slower:** 1.132, 1.119 and 1.131 floors, in turn with 1.104, 1.088 and 1.117. That is 0.08 s, and was not traced.
+  A bystander's slowest seek took 122 to 140 ms, against 124 to 177. The padding was 24 to 43 MB, against 9.
+- **One reader of 2 GiB from MinIO at 10 Gbit/s misses its 1.15.** Six runs took 1.22, 1.36, 1.62, 1.67, 1.69 and 6.26 floors, and one of `9b08aa06` took 1.49. One slow run's trace
+  showed the schedule waiting for the bucket, and another the stall above. The worst had no trace. It needs an idle machine.
+- **At 4 Mbit/s** two machines were sent one round on each of ten connections, as before, in 30 runs of 30.
 
 ## After ten idle minutes
 

@@ -79,7 +79,7 @@ That first version had three faults, which other cases showed.
   The same read took 6.0 s, where the link needs 5.6, with one move away and back.
 - **A store that was slow from the start was left only after 4 s.** The answers to pings stood behind blocks on a lossy connection. A machine whose ping is stuck
   now asks on a connection of its own, and the store times deliveries as they come, and not only at pings. The read went from 5.1 s to 1.9, where a well store takes 1.2.
-  A stuck answer then overwrote the later one, and took some of sixteen desks back for half a second. The latest that was asked for now counts.
+  A stuck answer then overwrote the later one, and took some of sixteen desks back for half a second. The latest that was asked for now counts, and each of the sixteen moves once.
 - **Two stores behind one slow link to S3 outdid each other by turns,** six times in 8 s, and the link carried 1.26 copies. Its blocks come in lumps. Waiting for S3 now counts
   only at a store that has given the office 40 MB/s. And an office that has come back from a spare that was no faster stays for 30 s.
 
