@@ -84,7 +84,7 @@ At least 31 failed. The record kept only the last eleven failures of a batch, an
 
 ## Fresh seeds after those fixes
 
-Each thousand has 500 of `calls`, 175 each of `editing` and `crowded`, 135 of `recording`, 10 of `collecting` and 5 of `office`. Each failure was mended at once, so the rules changed between batches, and 200,000 on the last was not reached.
+Each thousand has 500 of `calls`, 175 each of `editing` and `crowded`, 135 of `recording`, 10 of `collecting` and 5 of `office`. Failures were mended at once, so the rules changed between batches, and 200,000 on the last was not reached.
 
 | First seed | Seeds | Failed | Cause, and the fix |
 |---|---|---|---|
@@ -94,5 +94,6 @@ Each thousand has 500 of `calls`, 175 each of `editing` and `crowded`, 135 of `r
 | 850,000,000 | 10,675 | `calls` 850001377 | A program read what it had put aside, and then refilled the old name, which made it no reader of the first. It now stays one |
 | 860,000,000 | 9,985 | None | |
 | 870,000,000 | 6,000 | `calls` 870001433 | A colleague renamed a file that a shell had open to append. A new file at the old name cleared what its user had missed, and the shell then rewrote the open one. That is now a conflict unless it had loaded the version |
+| 880,000,000, with all of these fixes | 33,675 | `editing` 880009604 | **Open.** A needless conflict. A program read `b/x`, a colleague renamed `b` to `A`, and its save went on a base that it seems to have had at `A/x`. That is not traced to a line |
 
-All four fail at 9b08aa06 too, and each has a test in `traced.rs` that failed before its fix.
+All five fail at 9b08aa06 too. Each of the first four has a test in `traced.rs` that failed before its fix.
