@@ -32,6 +32,15 @@ A lock file then took 0.12 s, as it had before the restarts.
 The run before it never got the far replica to lead, in 14 restarts. Its logs were not kept. The likely cause is that a leader which stops chose among
 equal successors by their ids, so two replicas could pass the lead between them for ever. It now draws lots.
 
+## A busy leader passed for a far one
+
+In [the whole morning](the-whole-morning.md), with all three replicas in one site and two cores each, the lead went round all three in fifteen minutes.
+Each move made 1,100 workstations reconnect. The four guards had only limited the rate: the trips were timed in the process, so a leader that stayed busy for 20 s
+found every one of them long, while the other two timed a quick trip to each other.
+
+The trip to the store is now the kernel's smoothed one, which a busy process does not lengthen and which follows a change of route within seconds.
+A rival must be 20 ms better on that alone, as well as on the sum. `a_leader_that_is_only_busy_stays` has the case. It has not been run again at full size.
+
 ## Limits
 
 Where the workstations are is not counted. An office beside a far leader loses its quick `flock` and cold listings, and gains on everything that waits for the bucket.

@@ -197,9 +197,18 @@ impl StoreClient {
     /// How long before it is needed a block must be asked for, on an idle uplink: the shortest round
     /// trip seen to the store in use, and its bucket's. Zero if unknown.
     pub fn round_trip(&self) -> Duration {
+        self.trip_to_bucket(|path| path.minimum)
+    }
+
+    /// As [`Self::round_trip`], but lately. The kernel times it, so a busy process does not lengthen it.
+    pub fn recent_round_trip(&self) -> Duration {
+        self.trip_to_bucket(|path| path.smoothed)
+    }
+
+    fn trip_to_bucket(&self, of: fn(rushes_wire::RoundTrip) -> Duration) -> Duration {
         let Some(line) = self.stores.choice.borrow().used.clone() else { return Duration::ZERO };
         let path = line.open_connections().and_then(|open| open.first().round_trip());
-        path.unwrap_or_default().minimum + line.state.borrow().lead_time
+        of(path.unwrap_or_default()) + line.state.borrow().lead_time
     }
 
     /// What the link into this office carries, once the store in use has seen it full.

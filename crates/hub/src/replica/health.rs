@@ -112,7 +112,7 @@ impl Shared {
         Response::Pong {
             is_fit: is_serving && state.disk.is_sound(),
             reaches_store: state.reaches_store,
-            commit_time: state.nearness.offer(&voters, Instant::now()),
+            offer: state.nearness.offer(&voters, Instant::now()),
         }
     }
 }
@@ -166,12 +166,12 @@ async fn ping(shared: Arc<Shared>, id: ReplicaId, address: String) {
     let (target, padding) = (Target { id: Some(id), address }, Bytes::from_static(&PADDING));
     let began = Instant::now();
     let answer = shared.links.call(&target, Request::Ping, padding, PING_TIMEOUT).await;
-    let Ok((_, Response::Pong { is_fit, reaches_store, commit_time })) = answer else {
+    let Ok((_, Response::Pong { is_fit, reaches_store, offer })) = answer else {
         return shared.health.0.lock().nearness.forget_voter(id);
     };
     let could_lead = is_fit && shared.membership().voter_ids().any(|voter| voter == id);
     let State { fit_at, nearness, .. } = &mut *shared.health.0.lock();
-    nearness.note_voter(id, began.elapsed(), commit_time);
+    nearness.note_voter(id, began.elapsed(), offer);
     match could_lead {
         true => fit_at.insert(id, (Instant::now(), reaches_store)),
         false => fit_at.remove(&id),

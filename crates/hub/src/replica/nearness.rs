@@ -2,12 +2,14 @@
 //!
 //! A commit waits for a majority and then for the bucket, so each replica times both trips and tells
 //! the others their sum. The leader sets its quickest trips against their usual ones. Leading makes
-//! a replica busy, and that must not pass for distance.
+//! a replica busy, which delays its pings, and that must not pass for distance. So the trip to the
+//! bucket, which the kernel times, must be clearly shorter by itself too.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::{Duration, Instant};
 
 use itertools::Itertools;
+use serde::{Deserialize, Serialize};
 
 use super::types::ReplicaId;
 
@@ -19,6 +21,20 @@ const MIN_GAIN_SHARE: f64 = 0.25;
 const PATIENCE: Duration = Duration::from_secs(20);
 /// One that has given way makes no offer for this long, in case it is slow only while it leads.
 const REST: Duration = Duration::from_secs(10 * 60);
+
+/// What a commit would wait for under one leader.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Offer {
+    in_all: Duration,
+    to_bucket: Duration,
+}
+
+impl Offer {
+    fn clearly_beats(self, own: Self) -> bool {
+        own.in_all.saturating_sub(self.in_all) >= MIN_GAIN.max(own.in_all.mul_f64(MIN_GAIN_SHARE))
+            && own.to_bucket.saturating_sub(self.to_bucket) >= MIN_GAIN
+    }
+}
 
 /// The latest round trips to one place.
 #[derive(Default)]
@@ -40,7 +56,7 @@ impl Trips {
 pub struct Nearness {
     to_bucket: Trips,
     /// To each of the other voters that answers, and the offer in its last answer.
-    to_voters: BTreeMap<ReplicaId, (Trips, Option<Duration>)>,
+    to_voters: BTreeMap<ReplicaId, (Trips, Option<Offer>)>,
     beaten_since: Option<Instant>,
     gave_way_at: Option<Instant>,
 }
@@ -50,7 +66,7 @@ impl Nearness {
         self.to_bucket.add(trip);
     }
 
-    pub fn note_voter(&mut self, id: ReplicaId, trip: Duration, offer: Option<Duration>) {
+    pub fn note_voter(&mut self, id: ReplicaId, trip: Duration, offer: Option<Offer>) {
         let known = self.to_voters.entry(id).or_default();
         known.0.add(trip);
         known.1 = offer;
@@ -61,15 +77,16 @@ impl Nearness {
     }
 
     /// What a commit would usually wait for if this replica led.
-    pub fn offer(&self, voters: &[ReplicaId], now: Instant) -> Option<Duration> {
+    pub fn offer(&self, voters: &[ReplicaId], now: Instant) -> Option<Offer> {
         let is_rested = self.gave_way_at.is_none_or(|at| now - at >= REST);
         self.commit_time(voters, TRIPS_KEPT / 2).filter(|_| is_rested)
     }
 
-    fn commit_time(&self, voters: &[ReplicaId], rank: usize) -> Option<Duration> {
+    fn commit_time(&self, voters: &[ReplicaId], rank: usize) -> Option<Offer> {
         let trips = voters.iter().filter_map(|id| self.to_voters.get(id)?.0.nth(rank));
         let to_majority = trips.sorted().nth((voters.len() / 2).checked_sub(1)?)?;
-        Some(to_majority + self.to_bucket.nth(rank)?)
+        let to_bucket = self.to_bucket.nth(rank)?;
+        Some(Offer { in_all: to_majority + to_bucket, to_bucket })
     }
 
     /// Call it often. `candidates` could take over now, and there are none unless this replica leads.
@@ -80,9 +97,8 @@ impl Nearness {
         now: Instant,
     ) -> Option<ReplicaId> {
         let own = self.commit_time(voters, 0).unwrap_or_default();
-        let is_clear = |gain: Duration| gain >= MIN_GAIN.max(own.mul_f64(MIN_GAIN_SHARE));
         let offers = candidates.iter().filter_map(|id| Some((self.to_voters.get(id)?.1?, *id)));
-        let best = offers.min().filter(|(offer, _)| is_clear(own.saturating_sub(*offer)));
+        let best = offers.filter(|(offer, _)| offer.clearly_beats(own)).min();
         self.beaten_since = best.map(|_| self.beaten_since.unwrap_or(now));
         self.beaten_since.take_if(|since| now - *since >= PATIENCE)?;
         self.gave_way_at = Some(now);
@@ -147,6 +163,14 @@ mod tests {
         assert_eq!(play(2, |second, _| ([1; 3], [1, 1, at_times(second % 60 < 25)])), []);
         assert_eq!(play(2, |second, _| ([1; 3], [1, 1, at_times(second % 8 > 0)])), []);
         assert_eq!(play(2, |second, _| ([1; 3], [at_times(second % 3 > 0), 100, 100])), []);
+    }
+
+    #[test]
+    fn a_leader_that_is_only_busy_stays() {
+        let pairs = [[0, 1], [0, 2], [1, 2]];
+        let between = |leader| pairs.map(|it| if it.contains(&leader) { 100 } else { 1 });
+        assert_eq!(play(0, |_, leader| (between(leader), [1; 3])), []);
+        assert_eq!(play(0, |_, leader| (between(leader), [30; 3])), []);
     }
 
     #[test]

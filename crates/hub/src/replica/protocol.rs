@@ -1,7 +1,5 @@
 //! The messages between replicas.
 
-use std::time::Duration;
-
 use openraft::raft::{
     AppendEntriesRequest, AppendError, AppendResult, ConflictHint, SnapshotResponse,
     TransferLeaderRequest, TransferLeaderResponse, VoteRequest, VoteResponse,
@@ -89,7 +87,7 @@ pub enum Response {
     Vote(VoteResponse<Types>),
     TransferLeader(TransferLeaderResponse<Types>),
     Done,
-    Pong { is_fit: bool, reaches_store: bool, commit_time: Option<Duration> },
+    Pong { is_fit: bool, reaches_store: bool, offer: Option<super::nearness::Offer> },
     SnapshotInstalled(SnapshotResponse<Types>),
     ReadIndex(u64, Recorded),
     Recorded(Recorded),

@@ -2,7 +2,7 @@
 //! be written before all that follows, so changes that a full bucket cannot afford are kept out of it.
 
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use rushes_ledger::Change;
@@ -82,10 +82,8 @@ impl Witness {
             sleep(GAUGING_INTERVAL).await;
             // Followers must know too, or a new leader would grant locks that could not be renewed.
             if *self.store.reach().borrow() == Reach::Reachable {
-                let began = Instant::now();
                 self.gauge().await;
-                // The first follows a change of route at once. The second includes the bucket.
-                self.replica.note_trip_to_bucket(began.elapsed().max(self.store.round_trip()));
+                self.replica.note_trip_to_bucket(self.store.recent_round_trip());
             }
         }
     }
