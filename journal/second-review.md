@@ -49,3 +49,32 @@ shows as deleted in `/proc`, though it reads correctly.
 
 **Handing whole frames to the kernel** seems sound. Each stretch of memory has one writer, a frame is passed only when it is full, and no file is used twice. No writer takes over an inode that has a backing.
 The wait for a frame ends after 250 ms, and that for the service after five seconds. The unsafe code keeps its stated conditions. The kernel's side and the service's packaging were not read.
+
+## Later changes
+
+The changes after 0fedf786, up to d0498ae0, were read by a model that wrote none of them. Nothing was compiled or run. Two tests are weaker than they should be. No fault was found in the five product changes below.
+
+| Change to a test | Verdict |
+|---|---|
+| The padding on a fast uplink may be 48 MiB, where it was under 2.75 | Accepted as a change of design. The product now sends more on purpose, the lower bound is unchanged, and the upper one is the product's own cap of twelve connections with 2 MiB each. It would not notice if the office's share were ignored, which only a unit test checks |
+| The old bound on padding has moved to an uplink of 4 Mbit/s | **Accepted once it is exact.** The old test required ten first rounds, and less than eleven. The new one requires only two, so two connections with 1 MiB each would pass for "only the first round". It should wait for ten and assert exactly ten, which is what 30 runs of 30 gave. It now does |
+| The tests of a slow store | Accepted. The store that is slow from the start has its first workload back, and the one that turns slow keeps its own. No limit has changed, and the product got the fix |
+| `g2_lan_first_saves_of_expired_bytes_commit_whole_while_rounds_run_in_two_stores` names the version that it spares | **Accepted once the further round is back.** Naming version 4 is stricter. But nothing now shows that a spared version ever goes, so a hold that never ended would pass. If it was spared, the test should run one more round and then require version 5. It now does |
+| The cache benchmark's slabs have their length | Accepted. The set-up was wrong, as the cache rightly dropped blocks that lay past a slab's end. The workload and the limits are unchanged |
+| The interleavings of office locks give a restarted desk no answer to an earlier question | Accepted. No connection could carry that answer. The colleague still receives the question and acts on it, and the checks of holders, turns and conflicts have no exception |
+| A call in the tests of office locks may try 100 times, and not 20 | Accepted. It only guards against a hang, and the other tests of the drive have the same bound. Twenty tries last one simulated second, and the product may wait for two. These tests put no tighter bound on that wait. The harness was committed with both changes made, so its earlier form could not be read |
+| The fleet's report gives no slowest time if a reader failed | Accepted. It is stricter |
+
+No other existing test lost or changed an assertion.
+
+**The choice of AES-GCM library, and opening records in place,** are sound. Nonces still come from one counter, and a block's key still seals one message. Both libraries get the same key, nonce, header and bytes, and a test compares their output and has each refuse a forgery.
+A record's data becomes readable only after its tag has been checked. The buffer is neither refilled nor lent while any of it is unread. An error that follows good data is given at the next read.
+
+**Keeping a slab open** is sound. The cache never deletes or replaces a slab that is in use. If somebody else does, writes go to the deleted file for at most 50 ms, which loses only copies that the deletion could have taken anyway. Reads and syncs still go by the path, and reads check the row and the bytes.
+
+**Foreseeing the order of `cp -r`** changes only what is read ahead, and an open still reads the content that it found for itself. No lock is taken while that of the walks is held, and the drive is locked for 512 names at a time.
+
+**Keeping a busy leader** only adds a condition for handing over the lead, and times the trip to the store differently. It cannot lose work. A leader that is far from the other replicas, but as near to the bucket as they are, now stays. That costs only time.
+
+**Saving no half of another connection's transaction** leaves no commit unsaved for good. A save is skipped only for a handle with no changes, while another open handle has some. That one saves at its own sync, unlock or close, and the last handle is never skipped. After a crash, the draft is still sent and left to a person.
+There is one limit. An `fsync` through a handle that has written nothing no longer saves what another handle has written to such a database. SQLite syncs through the descriptor that it wrote to, so it does not meet this.

@@ -183,10 +183,20 @@ fn g2_lan_first_saves_of_expired_bytes_commit_whole_while_rounds_run_in_two_stor
     // version outlasts the round, and is then either held by that author or due.
     let left = it.admin(&["collect", "--dry-run"]);
     let is_spared = left["held"]["soho-1"]["versions"] == 1 || left["expiring"]["versions"] == 1;
-    // The hub may have forgotten the first rows by now.
-    let history = it.b.history(PLATE);
-    let oldest_kept = history.iter().find(|it| it["kind"] != "expired").unwrap();
-    assert_eq!(oldest_kept["version"], if is_spared { 4 } else { 5 }, "{left}: {history:?}");
+    let assert_oldest_kept = |version: u64| {
+        // The hub may have forgotten the first rows by now.
+        let history = it.b.history(PLATE);
+        let oldest_kept = history.iter().find(|it| it["kind"] != "expired").unwrap();
+        assert_eq!(oldest_kept["version"], version, "{left}: {history:?}");
+    };
+    if is_spared {
+        assert_oldest_kept(4);
+        // Until it restarts, it holds the versions that it has just shown.
+        it.studio.stop(&["leith-1"]).and_then(|()| it.studio.start(&["leith-1"])).unwrap();
+        it.pass(0, &[]);
+        it.admin(&["collect"]);
+    }
+    assert_oldest_kept(5);
     it.b.sync();
     assert!(it.b.read(PLATE) == renders[0]);
 }

@@ -203,6 +203,6 @@ fn connections_over_a_long_uplink_are_primed_before_anything_is_read() {
 
 #[test]
 fn a_slow_uplink_is_sent_only_the_first_round_of_padding() {
-    let bytes = padding_bytes(Some("4mbit"), 2 * 256 * KIB);
-    assert!(bytes < 11 * 256 * KIB, "{bytes} bytes");
+    let bytes = padding_bytes(Some("4mbit"), 10 * 256 * KIB);
+    assert_eq!(bytes, 10 * 256 * KIB);
 }
