@@ -235,7 +235,9 @@ ann, bob, here, there = 1, 2, '{}', '{}'",
         a.mount.display(),
         b.mount.display()
     );
-    succeed(Command::new(program).args(["-c", &format!("{head}\n{steps}")]).current_dir(&a.mount))
+    succeed(
+        Command::new(program).args(["-u", "-c", &format!("{head}\n{steps}")]).current_dir(&a.mount),
+    )
 }
 
 /// Samba closes half a file with no sign that its client has gone, and goes on with `sequel`.
