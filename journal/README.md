@@ -22,6 +22,13 @@ Each page records one decision: the problem, the options with their numbers, wha
 - [Riding out an outage](riding-out.md)
 - [One kernel inode for each open version](one-inode-per-version.md)
 - [Kernels that cannot expire a name](old-kernels.md)
+- [The whole morning](the-whole-morning.md)
+- [Passthrough](passthrough.md)
+- [Reading ahead of small frames, and a larger window](small-frames.md)
+- [What a block costs in a room](cost-of-a-block.md)
+- [The order in which `cp -r` reads](inode-order.md)
+- [Nothing grows with a sequence](long-sequences.md)
+- [Our own TLS record layer, against rustls's](tls-records.md)
 
 ## Blocks and pictures
 
@@ -47,6 +54,8 @@ Each page records one decision: the problem, the options with their numbers, wha
 - [Warming what was rendered overnight](overnight-warming.md)
 - [Pinning only what a cut uses](pinning-a-cut.md)
 - [Names and addresses](names-and-addresses.md)
+- [Busy processors start no flood](busy-processors.md)
+- [An office that has lost the hub](cut-office.md)
 
 ## The uplink, stores and the bucket
 
@@ -60,6 +69,8 @@ Each page records one decision: the problem, the options with their numbers, wha
 - [A commit costs what it changed](quick-receipts.md)
 - [The collector](collector.md)
 - [Health is progress on real work](health-is-progress.md)
+- [Filling a fast uplink from the start](priming.md)
+- [What a block costs the store](cost-of-the-store.md)
 
 ## Saving
 
@@ -102,6 +113,7 @@ Each page records one decision: the problem, the options with their numbers, wha
 - [Usage, quotas and search](usage.md)
 - [Enrolment](enrolment.md)
 - [What a revoked, replaced or expired workstation does](revoked-machines.md)
+- [A leader near the bucket](leader-near-the-bucket.md)
 
 ## The console and the gateway
 
@@ -132,6 +144,8 @@ Each page records one decision: the problem, the options with their numbers, wha
 - [The collector and the write window, tested together](testing-the-collector.md)
 - [Testing the hub's engine, its forgetting, and usage](testing-the-hubs-engine.md)
 - [Testing the witness from outside](testing-the-witness.md)
+- [A second review of the changes since 9b08aa06](second-review.md)
+- [An independent trial of passthrough, locks in a cut office, and offices' own stores](testing-passthrough-locks-and-stores.md)
 
 ## Earlier releases
 

@@ -120,7 +120,7 @@ share of the tunnels 5% more. So patience is not the whole cure. `978fb9c5` is a
 ### A busy leader looks far from the bucket
 
 All three replicas were in one site, yet the lead went round them five times in twenty minutes, three of them in the long run. The three hand-overs whose logs were read each said that another replica was much nearer to the bucket.
-The leader was the busiest machine, so its load probably passed for distance.
+The leader was the busiest machine, so its load probably passed for distance. [The rule has since changed](leader-near-the-bucket.md#a-busy-leader-passed-for-a-far-one).
 
 ### At 5,000 workstations
 
