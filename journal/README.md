@@ -1,7 +1,7 @@
 # The journal
 
 Each page records one decision: the problem, the options with their numbers, what failed, and the wrong guesses. A page tells how things stood when it was written;
-[the manual](../README.md#manual) describes today's product. [bugs/](bugs) has a page for each fault that was traced, under its id.
+[the manual](../docs/README.md) describes today's product. [bugs/](bugs) has a page for each fault that was traced, under its id.
 
 ## Reading, and the main job
 
@@ -40,6 +40,7 @@ Each page records one decision: the problem, the options with their numbers, wha
 - [Rice codes beside Huffman's](rice-codes.md)
 - [One encoding for messages and records](record-encoding.md)
 - [The cache's layout](cache-layout.md)
+- [How fast a picture can be decoded](decoder-roofline.md)
 
 ## The office
 

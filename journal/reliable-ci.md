@@ -46,6 +46,9 @@ The load is the machine's load average, on 32 cores. The first runs shared it wi
 | cd235c7a | The first 800 or so, and then stopped for the full check | 80 to 115 | | Two purge tests that moved a folder between projects offline |
 | fa9c9c32 | Everything, from a fresh clone | Its own | 928 s | `known_bug_D20_*` again, and `f3_opens_go_on_*` |
 | e68a5840 | The same | Its own | 887 s | `h22_*_jumps_back_*`, which reserved just after an override, before every workstation had reported. It now waits for that |
+| 9b08aa06 | The same, on a new machine | About 100, with builds beside it | 1,078 s | `s17_seeded_*`, which had found [a half-saved transaction](bugs/W113-half-a-journalless-transaction.md); `g2_lan_first_*`, which did not allow for a hold that the product rightly keeps |
+| b7132dac | 1,151 of the studio's | 70 to 170 | 817 s | Two from new rules for stores, one of them the product's; the cache's benchmark, whose made-up blocks were dropped after a second |
+| 0849f8b1 | Everything, from a fresh clone, with few variables set | Its own, and one build | 942 s | `w76_*`, which passed only where `PYTHONUNBUFFERED` was set |
 
 The run of fa9c9c32 spent 254 s on the build with the linters beside it, 116 s on the tests that run alone, and 558 s on the rest with the audit beside them.
 The last to end were long tests whose names come late in the alphabet, so those now start first too.
