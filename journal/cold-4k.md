@@ -71,7 +71,7 @@ The same series on a machine of its own was lost to a busy host, whose processor
 
 ## Where it ends
 
-[performance.md](../docs/performance.md#playing) has the runs on a machine of their own, at `601b6d56`. They include the Rice codes, the new TLS records and the
+[earlier-figures.md](earlier-figures.md#playing) has the runs on a machine of their own, at `601b6d56`. They include the Rice codes, the new TLS records and the
 cache's slabs, so not all of the gain is this work's. That machine is slower: the old build took 3.2 to 3.5 CPU seconds a GB there, and 2.6 on the shared one.
 
 - **One desk on four cores is bound by CPU:** 1.5 GB/s at 2.3 s a GB, against the roofline's 4.9 and 0.82. That is 1.5 times the old build, where the goal was four.

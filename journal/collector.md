@@ -55,7 +55,7 @@ The second needs each machine to learn ten million names. The command's report s
 It catches the 17 faults and two more, each in 1 to 38 of the first 60 seeds.
 With none planted, 100,000 seeds from 10,000 and 120,000 from 200,000 passed at `bc8cd990`. The goal of a million was not run.
 
-[The manual](../docs/performance.md#years) has the figures. The first count of the 100 million blocks took 117 s in each run. The next round
+[The manual](earlier-figures.md#years) has the figures. The first count of the 100 million blocks took 117 s in each run. The next round
 read 100,000 indexes for as many new versions, and listed 3.6 million names. Reckoned for a billion: about 25 minutes, 150 GB of disk and under 600 MiB,
 as each 128 MiB run adds only its buffers and the list is capped. The two passes over a real hub of that size were not measured.
 

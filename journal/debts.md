@@ -40,7 +40,7 @@ highest for most of the last column.
 
 Eighty readers of one sequence at 100 Mbit/s took 1.035, 1.030 and 1.030 floors, with longest gaps of 0.24, **0.86** and 0.25 s.
 
-[Alternate runs on fresh seeds](../docs/performance.md#rooms-of-unknown-programs), on a machine that ran only these rooms, did not show `timeline` or `spread` to be worse: 127 to 140 ms became
+[Alternate runs on fresh seeds](earlier-figures.md#rooms-of-unknown-programs), on a machine that ran only these rooms, did not show `timeline` or `spread` to be worse: 127 to 140 ms became
 93 to 144, and 1.15 to 1.20 floors became 1.14 to 1.20. `scrub` went from 239 to 248 ms to 218 to 255. `mixed` was level in two seeds. In the third, with no late frame either way, its slowest scrub went from
 2.0 to 6.1 times and its slowest first frame from 0.55 to 0.80 s. That is probably the price of the third change below.
 

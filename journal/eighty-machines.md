@@ -1,7 +1,7 @@
 # What eighty real machines showed
 
 One test machine cannot play 80 readers at 1 Gbit/s, so the rooms had been tuned with eight to twelve. These runs
-put each reader on a virtual machine of its own. [The figures](../docs/performance.md#a-crowd-on-80-separate-machines)
+put each reader on a virtual machine of its own. [The figures](earlier-figures.md#a-crowd-on-80-separate-machines)
 have the method. Each number here is one run.
 
 ## A mixed room of 80 does not fit the link

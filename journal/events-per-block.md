@@ -65,7 +65,7 @@ It gains nothing on a tmpfs, before Linux 6.5, or for a block that has left the 
 
 ## What is left
 
-It [ends](../docs/performance.md#playing) at 1.8 GB/s and 1.95 s a GB on four cores: 1.75 times the released build's rate, and about three quarters of that reckoned limit.
+It [ends](earlier-figures.md#playing) at 1.8 GB/s and 1.95 s a GB on four cores: 1.75 times the released build's rate, and about three quarters of that reckoned limit.
 
 - **The same bytes cost more on more cores:** about 1.9 s a GB on four, 2.3 on eight, and 4.1 in a cold room spread over 32, of which serving explains 0.5. The likely cause is that
   every hand-over then crosses between the processor's caches. That was not proved: these machines have no hardware counters.

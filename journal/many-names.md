@@ -35,7 +35,7 @@ New blocks go in a short second list in the cache. The check for lost copies use
 
 ## Measured
 
-[The manual](../docs/performance.md#many-names) has the runs beside 01544c6b, on an idle machine. These are single runs of `rushes lab bench names` on a shared one, whose load varied:
+[The manual](earlier-figures.md#many-names) has the runs beside 01544c6b, on an idle machine. These are single runs of `rushes lab bench names` on a shared one, whose load varied:
 
 | `797e11be`, at `--names 2000000` | | Goal |
 |---|---|---|

@@ -3,7 +3,7 @@
 At a 20 ms round trip, a cold `find` over 2,000 folders took 44 s, 300 small files took 6.4 to 7 s, and
 100 SQLite queries 6.7 s. None was short of bandwidth or CPU: each paid one round trip after another (three for a
 query). `rushes lab bench everyday` measures all of it. The figures here are single runs on a shared machine
-that was often saturated; docs/performance.md has the quiet ones.
+that was often saturated; [earlier-figures.md](earlier-figures.md) has the quiet ones.
 
 ## Folders
 

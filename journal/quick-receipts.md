@@ -39,5 +39,5 @@ Each save of an open file offered all of its index blocks again, one for each 25
 
 ## Measured
 
-[The manual](../docs/performance.md#large-saves) has the runs. LAN-first, the recording took 9 to 14 requests a MiB at 128 MiB and 13 to 14 at 512, against 15 to 17 and 36 to 37. Archiving the changed byte
+[The manual](earlier-figures.md#large-saves) has the runs. LAN-first, the recording took 9 to 14 requests a MiB at 128 MiB and 13 to 14 at 512, against 15 to 17 and 36 to 37. Archiving the changed byte
 then took the 692 to 696 requests that its commit used to. One run at 1,152 MiB, on a shared machine under a load of 40, did not end within the 70 s that it was given.

@@ -158,7 +158,7 @@ machine they may spend 3.3 CPU seconds a GB, programs and routers included. On a
 AVX-512, AES and BLAKE3 were a quarter of that benchmark's profile and plain copies another fifth. On
 separate machines each reader needs 0.6 GB/s.
 
-Slower machines miss all three goals. The verdicts are in [performance.md](../docs/performance.md). [cost-of-a-crowd.md](cost-of-a-crowd.md) has a later profile.
+Slower machines miss all three goals. The verdicts are in [earlier-figures.md](earlier-figures.md). [cost-of-a-crowd.md](cost-of-a-crowd.md) has a later profile.
 
 ### Since the new cuts and the codec
 

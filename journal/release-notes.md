@@ -121,7 +121,7 @@ Everything that is stored opens with no further step, and there is no going back
 
 - `rushes live` lets colleagues in any office read a new file [while it grows](../docs/live.md).
 - With [`--wait-for-hub`](../docs/saves.md#render-farms), a farm's task finds the frames of one that has just ended on another node.
-- [4K reads faster](../docs/performance.md#playing), for less CPU, also with `O_DIRECT`, several threads or a mapping. A fast stream takes more memory.
+- [4K reads faster](earlier-figures.md#playing), for less CPU, also with `O_DIRECT`, several threads or a mapping. A fast stream takes more memory.
 - One workstation can fill a 10 Gbit/s uplink. In a small office, it opens more connections to a distant store, and [sooner](../docs/install.md#a-distant-store).
 - Serving peers takes less CPU from Linux 6.5 on. `threads` now defaults to one for two cores, from 2 to 4.
 - Online, mapping a file that another program has mapped no longer drops that program's pages, unless the drive must see the new reads.
@@ -153,7 +153,7 @@ Everything that is stored opens with no further step, and there is no going back
 
 - Whole backups are daily, not every minute, and a restore passes over a damaged one. `hub restore --drill` tests a restore.
 - Workstations no longer send lost changes again. If the bucket goes back with the hub, or you restore with `--backup`, their lost saves come back as `name (recovered, …)`, and other changes are only listed.
-- A change is confirmed only once the bucket has it too, so a restore loses none. A commit [takes](../docs/performance.md#against-01544c6b) one write to the bucket longer, or up to two on a busy hub, and a turn at a lock file three.
+- A change is confirmed only once the bucket has it too, so a restore loses none. A commit [takes](earlier-figures.md#against-01544c6b) one write to the bucket longer, or up to two on a busy hub, and a turn at a lock file three.
   [With the bucket away](../docs/semantics.md#with-the-bucket-away) saves queue, even large ones, and reads and locks go on.
 
 ### Links, disks and buckets

@@ -117,7 +117,7 @@ alternating runs on an idle machine, slowest seek in ms:
 | 167, 182, 204 | 130, 155, 150 |
 
 The queue was refilling between the root and the block. Now the crowd makes way for 150 ms after each waiting
-grant (`a1eb1f0`); [performance.md](../docs/performance.md) has the result. The first version also stopped the
+grant (`a1eb1f0`); [earlier-figures.md](earlier-figures.md) has the result. The first version also stopped the
 window growing meanwhile. With a bystander who never stops, a long link's rate might then never have been found, so
 that was taken out, and the model link has such a bystander.
 
@@ -136,7 +136,7 @@ padding when it connects, at the lowest priority (`8b6b1e4`).
 | 1 MiB, all machines at once | 9.90 | 1.121, 1.161, 1.177 |
 | 256 KiB, all at once | 9.93 | |
 | 512 KiB, six at a time | 9.97 | |
-| 256 KiB, eight at a time: chosen | 9.84; later 9.71 to 10.19 in six runs | See [performance.md](../docs/performance.md) |
+| 256 KiB, eight at a time: chosen | 9.84; later 9.71 to 10.19 in six runs | See [earlier-figures.md](earlier-figures.md) |
 
 The first version looked good with one reader and was **worse than nothing** with 80. Its trace ended with a second
 of idle link, while three connections moved 1 MB/s. Eighty machines primed together had each had a small share

@@ -71,7 +71,7 @@ These were traced with full caches on the shared machine, and nothing was change
 
 ## Where it ends
 
-[performance.md](../docs/performance.md#playing) has alternate runs at `14412751`. The room takes 0.98 to 1.10 floors, twice the link's limit. A workstation spends 3.9 to 4.3 s a GB, where 2.6 would do, and
+[earlier-figures.md](earlier-figures.md#playing) has alternate runs at `14412751`. The room takes 0.98 to 1.10 floors, twice the link's limit. A workstation spends 3.9 to 4.3 s a GB, where 2.6 would do, and
 the store 2.7 to 3.0. Several things are open, and none was traced:
 
 - **S3 still does not fill the link.** A lone reader went from 1.41 floors to 1.35 to 1.39, so the turns at reading were at most part of the cause.

@@ -31,7 +31,7 @@ FUSE is not told of a watch. `/proc/PID/fdinfo` lists them.
 A folder that was never listed is not in the feed, and nothing shows a new watch on it. So looks follow the kernel's meeting such a folder, at doubling intervals, and its first listing
 tells of what was committed since the watch can have begun. That compares the hub's clock with the desk's. Deletions and renames in that gap are missed.
 
-Single runs of `rushes lab bench names`, on a shared machine with about 600 busy processes. [The manual](../docs/performance.md#many-names) has an idle one's.
+Single runs of `rushes lab bench names`, on a shared machine with about 600 busy processes. [The manual](earlier-figures.md#many-names) has an idle one's.
 
 | Change | Before | After |
 |---|---|---|

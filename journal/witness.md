@@ -87,7 +87,7 @@ replica fails on its first seed, and both of two rival leaders confirm, over a f
 The reckoning was one put more for a lone commit, and one to two under load, as it also waits for the segment in flight. That held.
 Several segments in flight would lift it, but the check for the one before forbids that, and it was not tried.
 
-Release builds took turns on an idle 32-core virtual machine, `01544c6b` first, with the [manual's commands](../docs/performance.md#against-01544c6b).
+Release builds took turns on an idle 32-core virtual machine, `01544c6b` first, with the [manual's commands](earlier-figures.md#against-01544c6b).
 `hub` on a folder and `single` ran at `93758355`. The rest ran at `ccbdcb3b`, on another such machine, with both builds given the benchmarks of `d810b0d3`.
 In that batch's third runs the processors waited 153 s (old) and 300 s (new) for their host, against under 5 s in the others.
 S3 is MinIO, behind a proxy that adds 50 ms to each request. A bare put was not timed: the differences suggest 60 ms. No answer was wrong.
@@ -136,7 +136,7 @@ The release's other changes, such as health checks, the bounded flow to the buck
 
 ### Reconnecting
 
-`TMPDIR=/dev/shm rushes lab bench reconnect` ran only once for each build and kind of bucket. [The manual](../docs/performance.md#reconnecting) has the three runs that finished.
+`TMPDIR=/dev/shm rushes lab bench reconnect` ran only once for each build and kind of bucket. [The manual](earlier-figures.md#reconnecting) has the three runs that finished.
 
 **Over S3, `d810b0d3` failed**, and gave no figures. The first burst had been decided and read back, and no fault was under way. One `rushes release` then
 got "the hub or its bucket went out of reach before it answered". `f88d2516` then failed in the same way in three runs of three.

@@ -121,9 +121,9 @@ each byte, probably because at that rate a block stops being among the newest be
 The limit now grows with the office, and that crowd's figures are below. The 1.23 of an office of 240 is not traced. A guess: above 128 machines no pair connects in advance, so a first crowd pays for
 thousands of handshakes. Two rounds of noise in one such lab would tell.
 
-[Three runs of each](../docs/performance.md#full-caches) have since replaced the single ones of `day`.
+[Three runs of each](earlier-figures.md#full-caches) have since replaced the single ones of `day`.
 
-**80 readers in an office of 333** missed both goals, 0.52 of the floor and a gap of 0.5 s, in every run. [The command](../docs/performance.md#full-caches) reads
+**80 readers in an office of 333** missed both goals, 0.52 of the floor and a gap of 0.5 s, in every run. [The command](earlier-figures.md#full-caches) reads
 258 MiB of DPX at a quarter rate, with a floor of 9.05 s, through full caches of 128 MiB. The lab of `6df9b110` ran both versions, in this order, on 32 cores.
 
 | Seed | Version | Slowest over the floor | Longest gap, s | Uplink over one copy | Copied over size | CPU s for each GB read | Busy | Processors' wait for the host, s |

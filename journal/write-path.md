@@ -107,7 +107,7 @@ but every reader of a draft would have to wait for that copy. It was not built.
 
 ## Another look, which gained nothing
 
-The goals for large writes and rsync are [still missed](../docs/performance.md#large-saves). Noise was sent at 0.82 to 0.90 GB/s, against 0.79 to 0.96 for `01544c6b`. These are from a shared machine:
+The goals for large writes and rsync are [still missed](earlier-figures.md#large-saves). Noise was sent at 0.82 to 0.90 GB/s, against 0.79 to 0.96 for `01544c6b`. These are from a shared machine:
 
 - In a large write the author's own cache copy took 27% of the samples, the link 16%, and the spool's page cache 15%. The last is serial, and bounds `close` near 1.4 GB/s. A spool written with `O_DIRECT` was again not built.
 - rsync opens to read and write, so its `close` looked at its mappings on another thread, and then synced on a third. A single-threaded program's now stays on one.

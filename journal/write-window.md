@@ -42,7 +42,7 @@ confirmed what they brought, which are the terms on which a draft frees.
 
 ## Measured
 
-[The manual](../docs/performance.md#large-saves) has the runs on an idle machine. They overlapped two runs of `--case requests`. The uplink carried 1.01 to 1.02 of the size.
+[The manual](earlier-figures.md#large-saves) has the runs on an idle machine. They overlapped two runs of `--case requests`. The uplink carried 1.01 to 1.02 of the size.
 
 One earlier run on a shared machine, with 79 MiB free, left the cache whole. On the idle one, with 66 MiB free, the cache lost half or nearly all. That is not traced. The likely cause is that the window
 ends only 3 MiB above where the cache gives way on so small a disk, and a stream sets 4 MiB aside. The margin is a fortieth of the disk, up to 512 MiB.
