@@ -151,8 +151,8 @@ Each page records one decision: the problem, the options with their numbers, wha
 ## Earlier releases
 
 - [What each release changed](release-notes.md)
-- [Measurements](measurements.md)
 - [Earlier figures](earlier-figures.md)
+- [Measurements](measurements.md)
 - [Measuring on pictures](measuring-pictures.md)
 - [What the fixes since 87b3e4c cost](cost-of-correctness.md)
 - [The rows of the queue and the ledger, by the version that added them](stored-rows.md)

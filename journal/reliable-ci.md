@@ -49,6 +49,7 @@ The load is the machine's load average, on 32 cores. The first runs shared it wi
 | 9b08aa06 | The same, on a new machine | About 100, with builds beside it | 1,078 s | `s17_seeded_*`, which had found [a half-saved transaction](bugs/W113-half-a-journalless-transaction.md); `g2_lan_first_*`, which did not allow for a hold that the product rightly keeps |
 | b7132dac | 1,151 of the studio's | 70 to 170 | 817 s | Two from new rules for stores, one of them the product's; the cache's benchmark, whose made-up blocks were dropped after a second |
 | 0849f8b1 | Everything, from a fresh clone, with few variables set | Its own, and one build | 942 s | `w76_*`, which passed only where `PYTHONUNBUFFERED` was set |
+| 7062a665 | Everything, from a fresh clone, stopped at the first failure | Its own | | `r7_*_very_slow`, by 7 ms: see [two slow peers](bugs/D116-two-slow-peers-add-up.md) |
 
 The run of fa9c9c32 spent 254 s on the build with the linters beside it, 116 s on the tests that run alone, and 558 s on the rest with the audit beside them.
 The last to end were long tests whose names come late in the alphabet, so those now start first too.
