@@ -65,17 +65,27 @@ impl Drive {
     /// Every file that stays here for its name, caches too. A card's hash list may name one.
     pub fn files_never_sent(&self) -> Vec<DrivePath> {
         let local = self.queue.index.local.turns().filter_map(|turn| self.queue.ops[&turn].put());
-        let named = local.filter(|put| self.settings.is_local(&put.at.name));
+        let named = local.filter(|put| self.has_stayed_for(&put.at.name));
         named.map(|put| self.queued_path(&put.at)).collect()
     }
 
     fn is_local_work(&self, op: &Op) -> bool {
         let name = op.put().filter(|_| op.is_local()).map(|put| &put.at.name);
-        name.is_some_and(|it| self.settings.is_local(it) && !self.settings.is_cache(it))
+        name.is_some_and(|it| self.has_stayed_for(it) && !self.is_cache(it))
+    }
+
+    /// Whether a local file is so for its name, and not as a save that was refused or damaged.
+    fn has_stayed_for(&self, name: &Name) -> bool {
+        self.settings.is_local(name) || (self.settings.was_local(name) && !Self::is_kept_name(name))
+    }
+
+    /// Whether a local file holds nobody's work.
+    pub(crate) fn is_cache(&self, name: &Name) -> bool {
+        self.has_stayed_for(name) && self.settings.is_cache(name)
     }
 
     fn is_kept_here(&self, op: &Op) -> bool {
-        let is_work = |at: &Place| !self.settings.is_local(&at.name) && !self.is_journal(at);
+        let is_work = |at: &Place| !self.has_stayed_for(&at.name) && !self.is_journal(at);
         op.is_local() && op.put().is_some_and(|put| is_work(&put.at))
     }
 

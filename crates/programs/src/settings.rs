@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Settings {
-    /// Files that stay on this workstation.
+    /// Files that stay on this workstation. `FOLDER/NAME` matches only directly in such a folder.
     pub local_names: Vec<String>,
     /// Those of them that hold nobody's work, and so go when someone else deletes their folder.
     pub cache_names: Vec<String>,
@@ -46,11 +46,11 @@ impl Default for Settings {
         Self {
             local_names: list(
                 ".DS_Store Thumbs.db desktop.ini *-shm .*.swp .*.swo .*.swx \
-                 COMMIT_EDITMSG FETCH_HEAD ORIG_HEAD",
+                 COMMIT_EDITMSG FETCH_HEAD ORIG_HEAD __pycache__/*.pyc",
             ),
             cache_names: list(
                 ".DS_Store Thumbs.db desktop.ini *.db-shm *.db3-shm *.sqlite*-shm *.lrcat-shm \
-                 FETCH_HEAD ORIG_HEAD",
+                 FETCH_HEAD ORIG_HEAD __pycache__/*.pyc",
             ),
             lock_names: list("*.lck *.prlock *.lock"),
             marker_names: list("DONE *.done *.mhl ascmhl_chain.xml"),
@@ -83,12 +83,24 @@ impl Default for Settings {
 }
 
 impl Settings {
+    /// Whether a new file of this name stays here in any folder.
     pub fn is_local(&self, name: &Name) -> bool {
         any_matches(&self.local_names, name.as_bytes())
     }
 
+    /// Whether one stays here because of the name of its `folder`.
+    pub fn is_local_in(&self, folder: &Name, name: &Name) -> bool {
+        folders_for(&self.local_names, name).any(|it| matches(it, folder.as_bytes()))
+    }
+
+    /// Whether a file that has stayed here did so for its name. Its folder may have been renamed since.
+    pub fn was_local(&self, name: &Name) -> bool {
+        lists(&self.local_names, name)
+    }
+
+    /// For a file that has stayed here.
     pub fn is_cache(&self, name: &Name) -> bool {
-        self.is_local(name) && any_matches(&self.cache_names, name.as_bytes())
+        self.was_local(name) && lists(&self.cache_names, name)
     }
 
     pub fn is_lock(&self, name: &Name) -> bool {
@@ -138,6 +150,23 @@ impl Settings {
 
 fn any_matches(patterns: &[String], text: &[u8]) -> bool {
     patterns.iter().any(|pattern| matches(pattern.as_bytes(), text))
+}
+
+fn lists(patterns: &[String], name: &Name) -> bool {
+    any_matches(patterns, name.as_bytes()) || folders_for(patterns, name).next().is_some()
+}
+
+/// The folder's part of each `FOLDER/NAME` that `name` matches, perhaps but for a last dot and
+/// number. Python writes `m.pyc` as `m.pyc.1402`, and then renames it.
+fn folders_for<'a>(patterns: &'a [String], name: &'a Name) -> impl Iterator<Item = &'a [u8]> {
+    let name = name.as_bytes();
+    let digits = name.iter().rev().take_while(|it| it.is_ascii_digit()).count();
+    let unnumbered = name[..name.len() - digits].strip_suffix(b".").filter(|_| digits > 0);
+    patterns.iter().filter_map(move |pattern| {
+        let (folder, file) = pattern.split_once('/')?;
+        let mut names = [name].into_iter().chain(unnumbered);
+        names.any(|it| matches(file.as_bytes(), it)).then_some(folder.as_bytes())
+    })
 }
 
 /// Matches the pieces between stars from left to right, each as early as it can.

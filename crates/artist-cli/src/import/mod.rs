@@ -242,7 +242,11 @@ impl Importer {
              rename one"
         );
         let (source, found) = (entry.path(), entry.metadata()?);
-        if !self.include_private && (found.is_dir() || !self.settings.is_local(&name)) {
+        let above = destination.parent().and_then(Path::file_name);
+        let above = above.and_then(|it| Name::new(it.as_bytes()).ok());
+        let is_local = self.settings.is_local(&name)
+            || above.is_some_and(|it| self.settings.is_local_in(&it, &name));
+        if !self.include_private && (found.is_dir() || !is_local) {
             privacy::require_public(source, &found)?;
         }
         if found.is_dir() {
@@ -254,7 +258,7 @@ impl Importer {
             found.is_file() || found.is_symlink(),
             "the drive holds no devices, pipes or sockets"
         );
-        if self.settings.is_local(&name) {
+        if is_local {
             self.bar.inc(if found.is_file() { found.len() } else { 0 });
             // Any other may hold someone's work, so the source must not be taken for safe to delete.
             ensure!(self.settings.is_cache(&name), "{NOT_SHARED}; rename or delete it");

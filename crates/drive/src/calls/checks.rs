@@ -56,10 +56,17 @@ impl Drive {
             let log = Name::new([database, b"-wal"].concat());
             log.is_ok_and(|log| self.shown_at(&spot_of(place.folder, &log)).is_some())
         };
-        self.settings.is_local(name)
-            && (!name.key().0.ends_with(INDEX)
-                || (name.as_bytes().strip_suffix(INDEX))
-                    .is_some_and(|database| self.settings.is_cache(name) || has_log(database)))
+        self.is_local_by_folder(place)
+            || self.settings.is_local(name)
+                && (!name.key().0.ends_with(INDEX)
+                    || (name.as_bytes().strip_suffix(INDEX))
+                        .is_some_and(|database| self.settings.is_cache(name) || has_log(database)))
+    }
+
+    /// As Python's bytecode is.
+    pub(super) fn is_local_by_folder(&self, place: &Place) -> bool {
+        let folder = self.position_of(place.folder);
+        folder.is_some_and(|(_, folder)| self.settings.is_local_in(folder, &place.name))
     }
 
     /// The same, for a folder that is being made, moved or deleted.

@@ -17,7 +17,7 @@ impl Drive {
         let saved = self.queue.index.local.turns().filter_map(|turn| self.queue.ops[&turn].put());
         let open = self.drafts.all.values().filter(|draft| draft.is_local && draft.is_new());
         let places = saved.map(|put| &put.at).chain(open.map(|draft| &draft.place));
-        places.filter(|place| !self.settings.is_cache(&place.name))
+        places.filter(|place| !self.is_cache(&place.name))
     }
 
     /// A folder that no path leads to may only have moved out of sight. Listing it tells.
@@ -32,7 +32,7 @@ impl Drive {
 
     pub(super) fn drop_caches_in(&mut self, folder: FileId) {
         for turn in self.queue.local_files_in(folder) {
-            if self.queue.ops[&turn].places().all(|place| self.settings.is_cache(&place.name)) {
+            if self.queue.ops[&turn].places().all(|place| self.is_cache(&place.name)) {
                 self.queue.remove(turn);
             }
         }

@@ -4,6 +4,7 @@ mod backups;
 mod bases;
 mod branches;
 mod bystanders;
+mod bytecode;
 mod clients;
 mod come_back;
 mod conflicts;
