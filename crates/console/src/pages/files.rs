@@ -253,7 +253,7 @@ fn describe(kind: VersionKind) -> String {
         VersionKind::Deleted => "Deleted".into(),
         VersionKind::Side(reason) => format!("Conflict: {reason}"),
         VersionKind::Unfinished => "Left unfinished".into(),
-        VersionKind::Yielded => "An empty placeholder that was not needed".into(),
+        VersionKind::Yielded => "A placeholder or a duplicate that was not needed".into(),
     }
 }
 

@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use rushes_format::{FileRef, Receipt};
 use rushes_ledger::{
-    AttributePatch, Change, FileId, Hold, Keep, OpId, Outcome, Place, Position, Purpose, Refusal,
-    SaveKind, Spot, Submission, Update, Verdict,
+    AttributePatch, Base, Change, FileId, Hold, Keep, OpId, Outcome, Place, Position, Purpose,
+    Refusal, SaveKind, Spot, Submission, Update, Verdict,
 };
 
 use crate::state::queue::{Action, Op, Put, Turn};
@@ -48,8 +48,20 @@ impl Drive {
         for sent in &mut batch {
             sent.formerly = self.salvage.former_ids(self.machine);
             sent.replaces_nothing = self.salvage.at_empty_names.contains_key(&sent.operation.id);
+            sent.may_be_duplicate = self.may_be_duplicate(sent);
         }
         batch
+    }
+
+    /// Two holders of one lock must learn of each other, whatever they have written.
+    fn may_be_duplicate(&self, sent: &Submission) -> bool {
+        let at = match &sent.operation.change {
+            Change::Put(put) if put.base == Base::Nothing => &put.at,
+            Change::Move { to, .. } => to,
+            _ => return false,
+        };
+        let file = self.queue.turn_of(sent.operation.id).map(|it| self.queue.ops[&it].file);
+        !self.settings.is_lock(&at.name) && file.is_some_and(|it| !self.locks.is_held(it))
     }
 
     pub fn has_leases(&self) -> bool {

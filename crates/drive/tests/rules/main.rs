@@ -9,6 +9,7 @@ mod clients;
 mod come_back;
 mod conflicts;
 mod crossing;
+mod duplicates;
 mod failed_reads;
 mod guard;
 mod late_names;

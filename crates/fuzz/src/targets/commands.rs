@@ -156,6 +156,7 @@ pub fn requests() -> Vec<Request> {
         is_untraced: false,
         replaces_nothing: true,
         project: Some(FileId::ROOT),
+        may_be_duplicate: true,
         carries_lock: false,
         locks_name: None,
         claims_name: None,

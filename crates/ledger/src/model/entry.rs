@@ -332,7 +332,7 @@ pub enum VersionKind {
     Side(ConflictReason),
     /// What a program had written when it, or its machine, died.
     Unfinished,
-    /// A placeholder that found its name taken.
+    /// A placeholder that found its name taken, or a new file that found its bytes there already.
     Yielded,
     /// In a row, one that its recording has gone on from, and that may still be in use. Histories leave
     /// those out, and give this kind to the current one, whose row may yet go.

@@ -27,8 +27,8 @@ pub enum Verdict {
         file: FileId,
         reason: ConflictReason,
     },
-    /// An unfinished save, or a placeholder that found its name taken. It is only kept in the
-    /// history of `file`, under this number.
+    /// An unfinished save, or a placeholder or a duplicate that found its name taken. It is only kept
+    /// in the history of `file`, under this number.
     Kept {
         file: FileId,
         version: u64,

@@ -76,7 +76,10 @@ pub(super) async fn history(context: &Context<'_>) -> anyhow::Result<Vec<Version
             VersionKind::Deleted => "deleted",
             VersionKind::Side(_) => "side",
             VersionKind::Unfinished => "unfinished",
-            VersionKind::Yielded => "placeholder",
+            VersionKind::Yielded if version.purpose == ledger::Purpose::Placeholder => {
+                "placeholder"
+            }
+            VersionKind::Yielded => "duplicate",
         };
         Version {
             version: number,

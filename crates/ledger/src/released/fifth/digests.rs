@@ -17,7 +17,8 @@ impl<T: TablesMut> Step<'_, T> {
         let mut restored = None;
         match &mut change {
             Change::Put(put) => {
-                let op = Op { id, caller, is_late: false, is_stale_fork: false, made };
+                let (is_late, is_stale_fork, may_be_duplicate) = (false, false, false);
+                let op = Op { id, caller, is_late, is_stale_fork, may_be_duplicate, made };
                 if let Some(path) = &sent.folder_path
                     && let Ok(own) = self.site(put.at.folder)
                     && let Some(site) = self.refilled_site(&op, &own, (sent.path_from, path), put)
