@@ -64,6 +64,23 @@ Through real mounts, twenty desks raced for 30 lock files in a cut, and each had
 
 The audit's planted bug `lock-offline` had two desks of one office take turns with the hub away. The second now waited for ever, so they are in two offices, and the bug is still caught.
 
+## A colleague's desk
+
+No save reached a colleague during a cut, nor anyone while the bucket was away. Showing such saves at their ordinary paths would let one become a base, and then never commit.
+So they show apart, in `/.rushes-office/DESK/PROJECT`.
+
+| Question | Options | Chosen |
+|---|---|---|
+| Where it lives | A second small file system in `mount`, or read-only nodes in `drive`, as snapshots are | Nodes. The second would have repeated one inode for each version, Samba's ways, and what a failed read does to an open replacement |
+| How fresh | The author pushes changes to readers, or readers ask | Readers ask, and use an answer for 200 ms. The kernel caches no name there. Pushing needs state for each pair of desks, and a loss of it shows an old save for good |
+| What a lookup fetches | The whole folder, or one name | One name. A render's folder can have 100,000 frames, and would be sent five times a second |
+| Which connection | The one for locks, or its own | Its own. A desk that is silent there for a second loses its locks, which a slow disk must not bring about |
+| An edit of a stored file | The reader fetches the unchanged blocks, or the author does | The author. A range may have been copied from another project's file, whose key the reader must not get |
+| When the author keeps a save | From the first read, or from the lookup | The lookup. Otherwise a file that is saved often would give EIO just after `open` |
+
+A copy from there always takes the bytes, even of a committed file: its blocks are named only on that desk's word, and may have expired.
+The mount tells such a node by its number, so that also holds for an open file that the drive has since forgotten.
+
 ## Costs
 
 `scripts/checks/cut_office.py` runs release builds on loopback, here on twelve cores of a busy machine, alternating with 9b08aa06. With the hub killed, it takes 100 locks of each kind.
@@ -93,7 +110,6 @@ That is far more than the tenth that was the aim. It was not measured at that si
 ## What is left
 
 - A desk that starts lists every folder again, changed or not. Asking the hub which have changed, or giving an office's desks one encoded listing, should remove most of the hub's cost.
-- A colleague's saved work cannot be read until it commits. The design for that is a read-only `/.rushes-office/DESK/PROJECT`, which sets no base.
 - A lock that is a folder merges with a colleague's when the hub is back. If the earlier holder's making and deletion arrive later, they can delete the present holder's.
 - A request for a name that was under way at the cut, and was given up, can reach the hub just before another desk's offline lock file. The two lock files then conflict.
 - `job.lock` that is made offline only to be `flock`ed is never deleted, so colleagues cannot open it until it commits.

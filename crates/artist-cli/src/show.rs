@@ -30,6 +30,12 @@ pub fn status(status: Status) -> Result<()> {
     });
     let queueing = |what| format!("Saves stay queued here, as the hub is waiting for {what}");
     lines.extend(status.commits_wait_for.as_ref().map(queueing));
+    let can_commit = status.online && status.store_reachable && status.commits_wait_for.is_none();
+    if !can_commit && !status.colleagues.is_empty() {
+        let (desks, folder) =
+            (count(status.colleagues.len() as u64, "desk"), &status.office_folder);
+        lines.push(format!("What colleagues have saved on {desks} can be read under {folder}"));
+    }
     if let Some(reason) = &status.store_unreachable_reason {
         lines.push(format!("Store: {reason}"));
     }

@@ -11,6 +11,7 @@
 //! | `judging` | All that `programs` may see of it, to say what each call means |
 //! | `calls` | Checking those calls, and queueing what they come to |
 //! | `hub` | What the hub says: listings, the feed and outcomes |
+//! | `desks` | Colleagues' saved work, and what they are shown of this desk's |
 //! | `commands`, `unsent`, `notices` | What people ask, and what they are told |
 //! | `changes` | What has happened to names, for those who watch them |
 //! | `salvage` | Getting saves back after the hub has lost history |
@@ -20,6 +21,7 @@ mod api;
 mod calls;
 mod changes;
 mod commands;
+mod desks;
 mod drive;
 mod hub;
 mod judging;
@@ -36,6 +38,7 @@ pub use calls::awaiting::Delivery;
 pub use calls::markers::holds_manifests;
 pub use calls::recordings::LIVE_XATTR;
 pub use changes::{Backlog, Change, CommittedChange, Line, ShownChange, What, is_within};
+pub use desks::OFFICE_NAME;
 pub use drive::Drive;
 pub use hub::ahead::Extent;
 pub use hub::frozen::SNAPSHOTS_NAME;

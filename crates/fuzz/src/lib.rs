@@ -18,7 +18,7 @@ pub struct Target {
     pub run: fn(&[u8]) -> bool,
 }
 
-pub const TARGETS: [Target; 20] = [
+pub const TARGETS: [Target; 22] = [
     targets::messages::RECORDS,
     targets::messages::FRAMES,
     targets::messages::REPLIES,
@@ -26,6 +26,8 @@ pub const TARGETS: [Target; 20] = [
     targets::commands::COMMANDS,
     targets::colleagues::LISTS,
     targets::colleagues::LOCK_QUESTIONS,
+    targets::colleagues::DESK_QUESTIONS,
+    targets::colleagues::DESK_ANSWERS,
     targets::blocks::BLOCKS,
     targets::bars::BARS,
     targets::cache::SLABS,

@@ -1,6 +1,5 @@
 //! The bytes behind an open file: one version for good, or a live draft.
 
-use std::io;
 use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
@@ -14,6 +13,7 @@ use rushes_ledger::OpId;
 use rushes_programs::connections::AsJournal;
 use rushes_reader::{FileReader, Place, Readers, WholeFrame};
 use rushes_staging::{Draft, Piece, Snapshot};
+use rushes_workstation::ColleaguesFile;
 
 use crate::failure::{Result, disk_errno};
 use crate::stale_pages::StalePages;
@@ -25,6 +25,8 @@ const MAX_READERS_PER_HANDLE: usize = 4;
 pub(crate) enum Body {
     Version(Snapshot),
     Draft(Arc<OpenDraft>),
+    /// A save that is queued on another desk.
+    Colleagues(Arc<ColleaguesFile>),
 }
 
 pub(crate) struct OpenDraft {
@@ -60,22 +62,24 @@ impl Body {
     pub fn as_stored(&self) -> Option<FileRef> {
         match self {
             Self::Version(snapshot) => snapshot.as_stored(),
-            Self::Draft(_) => None,
+            Self::Draft(_) | Self::Colleagues(_) => None,
+        }
+    }
+
+    pub fn len(&self) -> u64 {
+        match self {
+            Self::Version(snapshot) => snapshot.len(),
+            Self::Draft(draft) => draft.bytes.len(),
+            Self::Colleagues(file) => file.size(),
         }
     }
 
     /// Something that holds the range, and the range's offset in it, to copy by reference.
-    pub fn excerpt(&self, offset: u64, len: u64) -> (Snapshot, u64) {
+    pub fn excerpt(&self, offset: u64, len: u64) -> Option<(Snapshot, u64)> {
         match self {
-            Self::Version(snapshot) => (snapshot.clone(), offset),
-            Self::Draft(draft) => (draft.bytes.excerpt(offset, len), 0),
-        }
-    }
-
-    fn pieces(&self, offset: u64, len: u64) -> io::Result<Vec<Piece>> {
-        match self {
-            Self::Version(snapshot) => snapshot.read(offset, len),
-            Self::Draft(draft) => draft.bytes.read(offset, len),
+            Self::Version(snapshot) => Some((snapshot.clone(), offset)),
+            Self::Draft(draft) => Some((draft.bytes.excerpt(offset, len), 0)),
+            Self::Colleagues(_) => None,
         }
     }
 }
@@ -102,8 +106,13 @@ impl BodyReader {
 
     /// Up to `len` bytes from `offset`, uncopied; fewer only at the end of the file.
     pub async fn read(&self, readers: &Readers, offset: u64, len: u64) -> Result<Vec<Bytes>> {
+        let pieces = match &self.body {
+            Body::Version(snapshot) => snapshot.read(offset, len),
+            Body::Draft(draft) => draft.bytes.read(offset, len),
+            Body::Colleagues(file) => return file.read(offset, len).await.map_err(unreadable),
+        };
         let mut parts = Vec::new();
-        for piece in self.body.pieces(offset, len).map_err(disk_errno)? {
+        for piece in pieces.map_err(disk_errno)? {
             match piece {
                 Piece::Bytes(bytes) => parts.push(bytes),
                 Piece::Zeros(len) => parts.push(vec![0; len as usize].into()),

@@ -35,6 +35,7 @@ use std::path::PathBuf;
 
 use tokio_util::sync::CancellationToken;
 
+pub use colleagues::desks::ColleaguesFile;
 pub use export::{ExportedSave, count_unsent_saves, export_queue};
 pub use handle::{Space, Workstation};
 pub use lifecycle::{Config, LOCK_FILE};

@@ -230,6 +230,9 @@ async fn run_tasks(
             Task::AskColleague { asked, question } => {
                 parts.spawn(colleagues::locks::ask(parts.clone(), asked, question))
             }
+            Task::AskDesk { desk, number, question } => {
+                parts.spawn(colleagues::desks::ask(parts.clone(), desk, number, question))
+            }
             Task::Notify(notice) => {
                 tracing::info!("{} {}", notice.path, notice.text);
                 let _ = notices.try_send(notice);

@@ -247,7 +247,7 @@ impl Local {
             | Need::Colleagues { until, .. } => {
                 drop(tokio::time::timeout_at((self.started + until).into(), met).await)
             }
-            Need::Listing(_) | Need::Decision(_) => met.await,
+            Need::Listing(_) | Need::Decision(_) | Need::Desk(_) => met.await,
         }
     }
 
@@ -297,6 +297,7 @@ impl Local {
             Content::Blocks(file) => Ok(Snapshot::stored(*file)),
             Content::Staged { snapshot, .. } => self.staged.snapshot(*snapshot),
             Content::Empty | Content::Folder | Content::Symlink(_) => Ok(Snapshot::default()),
+            Content::Colleagues(_) => Err(io::Error::other("its bytes are on a colleague's desk")),
         }
     }
 

@@ -1,12 +1,14 @@
 //! The values that cross this crate's boundary.
 
 mod colleagues;
+mod desks;
 mod runtime;
 mod stop;
 mod tickets;
 
 pub(crate) use colleagues::SeenOffline;
 pub use colleagues::{LockAnswer, LockObjection, LockQuestion};
+pub use desks::{DeskAnswer, DeskContent, DeskEntry, DeskQuestion, Sought};
 pub use runtime::{
     Invalidation, Notice, QueuedChange, QueuedState, Source, Status, Task, Wanted, Writes,
 };

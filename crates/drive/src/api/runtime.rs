@@ -53,6 +53,12 @@ pub enum Task {
         asked: (MachineId, u64),
         question: Arc<crate::LockQuestion>,
     },
+    /// Have that desk's drive [answer](crate::Drive::show_to_colleague), and tell `handle_desks_answer`.
+    AskDesk {
+        desk: MachineId,
+        number: u64,
+        question: crate::DeskQuestion,
+    },
     /// Show it on the desktop.
     Notify(Notice),
     /// The outcome of a [`crate::Drive::request`].

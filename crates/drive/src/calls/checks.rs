@@ -198,5 +198,7 @@ fn forbidden() -> Objection {
 }
 
 fn read_only() -> Stop {
-    Errno::Forbidden.because("sides of conflicts and old versions are read-only; copy it instead")
+    Errno::Forbidden.because(
+        "sides of conflicts, old versions and colleagues' desks are read-only; copy it instead",
+    )
 }

@@ -4,6 +4,7 @@ use std::ops::Bound;
 
 use rushes_ledger::{Attributes, FileId, Name, NameKey, OpId, Spot};
 
+use crate::desks::OFFICE_FOLDER;
 use crate::hub::frozen::SNAPSHOTS_FOLDER;
 use crate::state::read_only::{VERSIONS_FOLDER, unlisted_folder};
 use crate::state::{spot_of, start_of};
@@ -20,6 +21,12 @@ impl Drive {
             && let Some(unlisted) = unlisted_folder(name.as_bytes())
         {
             return Ok(Stat { name: name.clone(), ..self.bare_folder(unlisted) });
+        }
+        if self.mirror.read_only.desks.has(folder.into()) {
+            let spot = spot_of(folder.into(), name);
+            self.visit_name_at_desk(now, &spot)?;
+            let stat = self.stat_at(&spot).filter(|stat| same_spelling(&stat.name, name));
+            return stat.ok_or_else(not_found);
         }
         // A conflict's side sorts apart from its file.
         let (key, may_be_side) =
@@ -45,7 +52,7 @@ impl Drive {
             return Ok(stat);
         }
         let is_bare = |file: &FileId| {
-            [FileId::ROOT, VERSIONS_FOLDER, SNAPSHOTS_FOLDER].contains(file)
+            [FileId::ROOT, VERSIONS_FOLDER, SNAPSHOTS_FOLDER, OFFICE_FOLDER].contains(file)
                 || (self.mirror.listings.contains_key(file)
                     && !self.mirror.entries.contains_key(file))
         };
@@ -57,8 +64,8 @@ impl Drive {
         self.settled(now, Stat { node, ..stat })
     }
 
-    /// In key order, without `.` and `..`. Fewer than `limit` means the end. A name that cannot be
-    /// looked up offline has neither a save nor a draft, and its node means nothing.
+    /// In key order, without `.` and `..`. Fewer than `limit` means the end, but at a colleague's
+    /// desk only none does. A name that cannot be looked up offline has neither a save nor a draft, and its node means nothing.
     pub fn list(
         &mut self,
         now: Now,
@@ -66,6 +73,9 @@ impl Drive {
         after: Option<&NameKey>,
         limit: usize,
     ) -> Result<Vec<Listed>, Stop> {
+        if self.mirror.read_only.desks.has(folder.into()) {
+            return self.list_at_desk(now, folder.into(), after, limit);
+        }
         let (parent, folder) = (folder, self.enter(now, folder)?);
         if folder == VERSIONS_FOLDER {
             return Ok(Vec::new());
@@ -143,7 +153,7 @@ impl Drive {
 
     fn enter_at(&mut self, now: Now, node: NodeId, key: Option<&NameKey>) -> Result<FileId, Stop> {
         let folder = self.nodes.file(node).ok_or_else(not_found)?;
-        if folder == VERSIONS_FOLDER {
+        if folder == VERSIONS_FOLDER || self.mirror.read_only.desks.has(folder) {
             return Ok(folder);
         }
         if self.mirror.read_only.frozen.has(folder) {

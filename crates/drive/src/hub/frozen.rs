@@ -118,17 +118,7 @@ impl Drive {
             };
             let (place, saved) =
                 (Place { folder, name }, Saved { version, content: content.into() });
-            files.insert(
-                node,
-                ReadOnlyFile {
-                    place,
-                    saved,
-                    attributes,
-                    side_of: None,
-                    stands_in_for: None,
-                    version: None,
-                },
-            );
+            files.insert(node, ReadOnlyFile::plain(place, saved, attributes));
         }
     }
 

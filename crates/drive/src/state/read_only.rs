@@ -1,4 +1,5 @@
-//! Files that exist only to be read: the sides of conflicts, versions from history, and snapshots.
+//! Files that exist only to be read: the sides of conflicts, versions from history, snapshots, and
+//! colleagues' desks.
 //!
 //! Sides are rebuilt from their entries at a start. Versions are forgotten.
 
@@ -10,6 +11,7 @@ use rushes_ledger::{
 };
 use rushes_programs::{spot_of, start_of};
 
+use crate::desks::{Desks, OFFICE_FOLDER, OFFICE_NAME};
 use crate::hub::frozen::{Frozen, SNAPSHOTS_FOLDER, SNAPSHOTS_NAME};
 use crate::{NodeId, Saved};
 
@@ -36,6 +38,13 @@ pub(crate) struct ReadOnlyFiles {
     pub by_name: BTreeMap<Spot, NodeId>,
     versions: VecDeque<Spot>,
     pub frozen: Frozen,
+    pub desks: Desks,
+}
+
+impl ReadOnlyFile {
+    pub fn plain(place: Place, saved: Saved, attributes: Attributes) -> Self {
+        Self { place, saved, attributes, side_of: None, stands_in_for: None, version: None }
+    }
 }
 
 impl ReadOnlyFiles {
@@ -106,16 +115,18 @@ impl ReadOnlyFiles {
 
     pub fn empty(&mut self, folder: FileId, goes: impl Fn(&ReadOnlyFile) -> bool) {
         let inside = self.by_name.range(start_of(folder)..).take_while(|it| it.0.folder == folder);
-        let gone = inside.filter(|(_, node)| goes(&self.by_node[node])).map(|it| it.0.clone());
+        let gone = inside
+            .filter(|(_, node)| self.by_node.get(node).is_none_or(&goes))
+            .map(|it| it.0.clone());
         Vec::from_iter(gone).iter().for_each(|spot| self.remove(spot));
     }
 
     /// Whether nothing may be made in it.
     pub fn has_folder(&self, folder: FileId) -> bool {
-        folder == VERSIONS_FOLDER || self.frozen.has(folder)
+        folder == VERSIONS_FOLDER || self.frozen.has(folder) || self.desks.has(folder)
     }
 
-    fn remove(&mut self, spot: &Spot) {
+    pub fn remove(&mut self, spot: &Spot) {
         if let Some(node) = self.by_name.remove(spot) {
             self.by_node.remove(&node);
         }
@@ -130,7 +141,11 @@ pub(crate) fn node_named(folder: FileId, name: &[u8]) -> NodeId {
 
 /// The unlisted folder that has this name in the root.
 pub(crate) fn unlisted_folder(name: &[u8]) -> Option<FileId> {
-    let all = [(VERSIONS_NAME, VERSIONS_FOLDER), (SNAPSHOTS_NAME, SNAPSHOTS_FOLDER)];
+    let all = [
+        (VERSIONS_NAME, VERSIONS_FOLDER),
+        (SNAPSHOTS_NAME, SNAPSHOTS_FOLDER),
+        (OFFICE_NAME, OFFICE_FOLDER),
+    ];
     all.into_iter().find(|it| it.0.as_bytes() == name).map(|it| it.1)
 }
 

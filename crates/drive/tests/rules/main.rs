@@ -9,6 +9,7 @@ mod clients;
 mod come_back;
 mod conflicts;
 mod crossing;
+mod desks;
 mod duplicates;
 mod failed_reads;
 mod guard;

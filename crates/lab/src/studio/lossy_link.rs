@@ -55,6 +55,16 @@ impl Lab {
         })
     }
 
+    /// The node reaches all but these, until [`Lab::mend_link`]. So an office can be split.
+    pub fn keep_apart(&self, node: &str, others: &[impl AsRef<str>]) -> Result<()> {
+        let address = |name: &_| Ok(self.node(AsRef::as_ref(name))?.address.ip().to_string());
+        let others = others.iter().map(address).collect::<Result<Vec<_>>>()?.join(", ");
+        self.filter_link(node, |_, own| {
+            let rule = |(near, far)| format!("ip {near} {own} ip {far} {{ {others} }} drop\n");
+            [("saddr", "daddr"), ("daddr", "saddr")].map(rule).concat()
+        })
+    }
+
     /// `rules` is given the addresses behind the link.
     fn filter_link(&self, name: &str, rules: impl FnOnce(&State, &str) -> String) -> Result<()> {
         ensure!(rustix::process::geteuid().is_root(), "dropping packets needs root: use sudo");

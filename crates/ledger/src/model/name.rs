@@ -191,7 +191,7 @@ impl Spot {
 }
 
 /// Names from the root down, as they were when the path was made.
-#[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct DrivePath(pub Vec<Name>);
 
 impl DrivePath {

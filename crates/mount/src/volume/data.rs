@@ -345,8 +345,12 @@ impl Volume {
     ) -> Result<u64> {
         let (source, target) = (self.handle(from.0)?, self.handle(to.0)?);
         let writer = target.writer()?;
-        let (excerpt, offset) = source.reader.body.excerpt(from.1, len);
-        let (asked, len) = (len, len.min(excerpt.len().saturating_sub(offset)));
+        let excerpt = source.reader.body.excerpt(from.1, len);
+        let left = match &excerpt {
+            Some((excerpt, offset)) => excerpt.len().saturating_sub(*offset),
+            None => source.reader.body.len().saturating_sub(from.1),
+        };
+        let (asked, len) = (len, len.min(left));
         if len > 0 {
             self.admit_write(writer, to.1)?;
         }
@@ -357,6 +361,10 @@ impl Volume {
                 self.note_write(Some(sender), writer, to.1..to.1.saturating_add(len), None);
             }
             Errno::EOPNOTSUPP
+        };
+        // Even the blocks at a colleague's desk may never be committed, or have expired.
+        let Some((excerpt, offset)) = excerpt.filter(|_| !source.node.is_in_office()) else {
+            return Err(decline());
         };
         // Nothing may refer to a checkpoint's blocks. And after a copy Linux throws the target's pages
         // away, with whatever has been stored to them meanwhile.

@@ -16,7 +16,7 @@ use rushes_staging::Snapshot;
 
 use super::joint_commits::SuperJournals;
 use super::{Handle, Locked, Volume, Writer};
-use crate::body::{Body, OpenDraft};
+use crate::body::OpenDraft;
 use crate::failure::{Failure, Result, disk_errno};
 use crate::inodes::Shows;
 use crate::lock_table::Lock;
@@ -437,8 +437,7 @@ impl Volume {
         let shows = stat.draft.map(Shows::Draft).or(Shows::last_save(stat));
         let body = shows.map(|shows| self.body(stat, shows)).transpose()?;
         let bytes = match body {
-            Some(Body::Draft(draft)) => draft.bytes.excerpt(0, u64::MAX),
-            Some(Body::Version(bytes)) => bytes,
+            Some(body) => body.excerpt(0, u64::MAX).ok_or(Errno::EIO)?.0,
             None => Snapshot::default(),
         };
         Ok(Journal::new(bytes, self.workstation.readers()))

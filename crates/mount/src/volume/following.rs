@@ -16,8 +16,8 @@ impl Volume {
     /// Makes the handle read the newest version of its run, unless its own reaches `end`.
     pub(super) async fn move_on(&self, handle: &Handle, end: u64) -> Result<()> {
         let len = |it: &BodyReader| match &it.body {
-            Body::Version(snapshot) => snapshot.len(),
             Body::Draft(_) => u64::MAX,
+            version => version.len(),
         };
         let is_short =
             |_: &&_| len(handle.followed.lock().as_deref().unwrap_or(&handle.reader)) < end;

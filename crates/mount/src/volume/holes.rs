@@ -9,7 +9,7 @@ use fuser::{Errno, FileHandle, INodeNo, Whence};
 use rushes_format::FileRef;
 
 use super::Volume;
-use crate::body::{Body, unreadable};
+use crate::body::unreadable;
 use crate::failure::Result;
 
 /// The open of a smaller file waits for nothing, and its holes cost a copy little.
@@ -37,10 +37,8 @@ impl Volume {
         let handle = self.handle(handle)?;
         self.move_on(&handle, u64::MAX).await?;
         let followed = handle.followed.lock().clone();
-        let (size, stored) = match &followed.as_deref().unwrap_or(&handle.reader).body {
-            Body::Version(snapshot) => (snapshot.len(), snapshot.as_stored()),
-            Body::Draft(draft) => (draft.bytes.len(), None),
-        };
+        let body = &followed.as_deref().unwrap_or(&handle.reader).body;
+        let (size, stored) = (body.len(), body.as_stored());
         let is_hole = matches!(whence, Whence::Hole);
         let found = match stored {
             _ if offset >= size => return Err(Errno::ENXIO),

@@ -159,7 +159,7 @@ impl Volume {
         }
         let caches_name =
             // The kernel may know it by Samba's spelling too, and would not see a change made by the other.
-            stat.draft.is_none() && str::from_utf8(name.as_bytes()).is_ok() && locked.inodes.cache_name(folder, name, stat.is_folder());
+            !folder.is_in_office() && stat.draft.is_none() && str::from_utf8(name.as_bytes()).is_ok() && locked.inodes.cache_name(folder, name, stat.is_folder());
         locked.kernel_name(number, attributes, caches_name)
     }
 

@@ -268,10 +268,14 @@ impl Volume {
             Shows::Draft(id) => {
                 self.drafts.lock().get(&id).cloned().map(Body::Draft).ok_or(Errno::EIO)
             }
-            _ => {
-                let bytes = self.workstation.bytes_of(stat.content().ok_or(Errno::EIO)?);
-                bytes.map(Body::Version).map_err(disk_errno)
-            }
+            _ => match stat.content().ok_or(Errno::EIO)? {
+                Content::Colleagues(save) => {
+                    Ok(Body::Colleagues(self.workstation.open_colleagues(save).into()))
+                }
+                content => {
+                    self.workstation.bytes_of(content).map(Body::Version).map_err(disk_errno)
+                }
+            },
         }
     }
 

@@ -89,10 +89,8 @@ impl Volume {
         flags: i32,
     ) -> FopenFlags {
         let (inode, stored) = (handle.inode, handle.reader.body.as_stored());
-        let (file_bytes, is_draft) = match &handle.reader.body {
-            Body::Version(snapshot) => (snapshot.len(), false),
-            Body::Draft(draft) => (draft.bytes.len(), true),
-        };
+        let body = &handle.reader.body;
+        let (file_bytes, is_draft) = (body.len(), matches!(body, Body::Draft(_)));
         let is_backed = handle.backing.get().is_some();
         // Its mappings go unseen, so its open must be a look.
         let is_blind = |watch| is_backed && watch == Watch::Exact && !handle.is_sambas;

@@ -1,7 +1,7 @@
 //! Files as programs see them.
 
-use rushes_format::FileRef;
-use rushes_ledger::{self as ledger, Attributes, FileId, Name, NameKey, OpId};
+use rushes_format::{FileRef, MachineId};
+use rushes_ledger::{self as ledger, Attributes, DrivePath, FileId, Name, NameKey, OpId};
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 
@@ -12,6 +12,17 @@ pub struct NodeId(pub u128);
 
 impl NodeId {
     pub const ROOT: Self = Self(0);
+    const OFFICE: u128 = u64::from_be_bytes(*b"\0\0office") as u128;
+
+    /// For the folder that shows colleagues' desks, and all that is in it.
+    pub const fn in_office(number: u64) -> Self {
+        Self(Self::OFFICE << 64 | number as u128)
+    }
+
+    /// What it shows is then only a colleague's word: nothing may refer to it, or rely on it for long.
+    pub fn is_in_office(self) -> bool {
+        self.0 >> 64 == Self::OFFICE
+    }
 
     /// For `st_ino`. The root's is 1.
     pub fn inode_number(self) -> u64 {
@@ -62,6 +73,17 @@ pub enum Content {
         size: u64,
     },
     Symlink(ByteBuf),
+    /// It shows only in the office's folder, and is never queued or recorded.
+    Colleagues(Box<ColleaguesSave>),
+}
+
+/// A save that is queued on another desk, and read from there.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ColleaguesSave {
+    pub desk: MachineId,
+    pub path: DrivePath,
+    pub version: OpId,
+    pub size: u64,
 }
 
 impl Content {
@@ -71,6 +93,7 @@ impl Content {
             Self::Blocks(file) => file.size,
             Self::Staged { size, .. } => *size,
             Self::Symlink(target) => target.len() as u64,
+            Self::Colleagues(save) => save.size,
         }
     }
 }

@@ -191,7 +191,7 @@ impl Process {
     /// `None` for a folder.
     pub fn bytes(&self, content: &Content) -> Option<Bytes> {
         match content {
-            Content::Folder => None,
+            Content::Folder | Content::Colleagues(_) => None,
             Content::Empty | Content::Symlink(_) => Some(Bytes::new()),
             Content::Blocks(file) => {
                 self.world.store.borrow().open(&rushes_ledger::Content::Blocks(*file))

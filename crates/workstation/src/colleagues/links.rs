@@ -24,7 +24,7 @@ const CALLER_MEMORY: Duration = Duration::from_secs(10);
 const MAX_IDLE_ONLINE: Duration = Duration::from_secs(10);
 
 pub(super) struct Links {
-    identity: Identity,
+    pub identity: Identity,
     state: Mutex<State>,
 }
 
@@ -88,7 +88,7 @@ pub(super) fn in_reach(parts: &Parts) -> BTreeSet<MachineId> {
     list.desks.keys().copied().filter(|id| address_of(parts, *id).is_some()).collect()
 }
 
-fn address_of(parts: &Parts, id: MachineId) -> Option<SocketAddr> {
+pub(super) fn address_of(parts: &Parts, id: MachineId) -> Option<SocketAddr> {
     let links = &parts.colleagues.links;
     let gossiped = || parts.swarm.office().roster().member(id).map(|it| it.address);
     (id != parts.member.id).then(|| links.caller(id).or_else(gossiped))?

@@ -2,9 +2,11 @@
 //! while the hub is away.
 //!
 //! `list` keeps the hub's word on who they are, `greeting` decides when to speak to them, `links`
-//! calls them, and `protocol` answers. The rules for `locks` are the drive's. A crash loses at most the list's last change, which the hub or a
+//! calls them, and `protocol` answers. The rules for `locks` are the drive's. `desks` carries their saved
+//! work. A crash loses at most the list's last change, which the hub or a
 //! colleague gives again.
 
+pub(crate) mod desks;
 mod greeting;
 mod links;
 mod list;
@@ -24,6 +26,7 @@ use crate::journal::Journal;
 pub(crate) struct Colleagues {
     list: watch::Sender<Arc<List>>,
     links: links::Links,
+    desks: desks::Desks,
     /// As the drive has it. `None` until the hub has first answered, or failed to.
     is_online: watch::Sender<Option<bool>>,
 }
@@ -33,6 +36,7 @@ impl Colleagues {
         Ok(Self {
             list: watch::Sender::new(list::load(journal)?.into()),
             links: links::Links::new(identity),
+            desks: desks::Desks::default(),
             is_online: watch::Sender::new(None),
         })
     }
@@ -53,6 +57,7 @@ pub(crate) fn start(parts: &Arc<Parts>, door: &Door) {
     parts.spawn(list::follow(parts.clone()));
     parts.spawn(greeting::run(parts.clone()));
     parts.spawn(links::close_idle(parts.clone()));
+    parts.spawn(desks::drop_unused(parts.clone()));
 }
 
 /// Their workstations' names, in order.

@@ -11,6 +11,7 @@ use rushes_wire::{Priority, Protocol, Server};
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 
+use super::desks::{self, DeskProtocol};
 use super::{greeting, links};
 use crate::Parts;
 
@@ -48,13 +49,20 @@ pub(crate) struct Door(watch::Sender<Option<Weak<Parts>>>);
 impl Door {
     pub fn add_to(&self, server: Server) -> Server {
         let opening = self.0.subscribe();
-        server.serve::<ColleaguesProtocol, _>(move |caller, message, responder| {
-            let mut opening = opening.clone();
+        let server = server.serve::<DeskProtocol, _>(move |caller, message, responder| {
+            let opened = opened(opening.clone());
             async move {
-                let open = opening.wait_for(Option::is_some).await;
-                let parts = open.ok().and_then(|it| it.as_ref()?.upgrade());
+                if let Some(parts) = opened.await {
+                    desks::answer(parts, caller.id, message.head, responder).await;
+                }
+            }
+        });
+        let opening = self.0.subscribe();
+        server.serve::<ColleaguesProtocol, _>(move |caller, message, responder| {
+            let opened = opened(opening.clone());
+            async move {
                 let (address, request) = message.head;
-                let response = parts.and_then(|it| answer(&it, caller.id, address, request));
+                let response = opened.await.and_then(|it| answer(&it, caller.id, address, request));
                 responder.finish(response, Bytes::new(), Priority::Waiting);
             }
         })
@@ -63,6 +71,10 @@ impl Door {
     pub(super) fn open(&self, parts: &Arc<Parts>) {
         self.0.send_replace(Some(Arc::downgrade(parts)));
     }
+}
+
+async fn opened(mut opening: watch::Receiver<Option<Weak<Parts>>>) -> Option<Arc<Parts>> {
+    opening.wait_for(Option::is_some).await.ok()?.as_ref()?.upgrade()
 }
 
 /// `caller` is as its certificate says. The server has turned it away if it is known to be revoked.

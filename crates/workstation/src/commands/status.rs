@@ -5,7 +5,7 @@ use std::path::Path;
 use std::time::Duration;
 
 use bytesize::ByteSize;
-use rushes_drive::{Content, QueuedChange, QueuedState};
+use rushes_drive::{Content, OFFICE_NAME, QueuedChange, QueuedState};
 use rushes_ledger::FileId;
 use tokio::time::timeout;
 
@@ -140,6 +140,7 @@ pub(super) async fn status(context: &Context<'_>) -> Status {
         auto_warmed: parts.scopes.automatic.report(),
         folders_listed_ahead: parts.scopes.automatic.folders_listed_ahead(),
         colleagues: crate::colleagues::names_in_reach(parts),
+        office_folder: parts.mount.join(OFFICE_NAME).to_string_lossy().into_owned(),
         working_set: office.as_ref().and_then(|office| office.working_set),
         uplink: office.as_ref().and_then(|office| office.uplink),
         pulling: office.map(|office| activity::pulls(context, &office)).unwrap_or_default(),

@@ -77,6 +77,9 @@ pub struct Status {
     /// The office's other machines that are up, and on one of this user's projects.
     #[serde(default)]
     pub colleagues: Vec<String>,
+    /// Where their saved work shows before it commits, as `DESK/PROJECT`.
+    #[serde(default)]
+    pub office_folder: String,
 }
 
 /// What the office has warmed by itself, in the folders that it still follows.

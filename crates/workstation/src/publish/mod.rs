@@ -30,7 +30,8 @@ use tokio_util::task::AbortOnDropHandle;
 
 use crate::staged::is_damage;
 use crate::{Parts, ask};
-use blocks::{Fetcher, Sink};
+pub(crate) use blocks::Fetcher;
+use blocks::Sink;
 
 const SMALL_BYTES: u64 = 256 << 10;
 const SMALL_AT_ONCE: usize = 96;

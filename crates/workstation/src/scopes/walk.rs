@@ -104,7 +104,7 @@ impl Contents {
             }
             Some(Content::Blocks(file)) => self.files.push((spot, *file)),
             Some(Content::Staged { snapshot, size }) => self.staged.push((spot, *snapshot, *size)),
-            Some(Content::Empty | Content::Symlink(_)) | None => {}
+            Some(Content::Empty | Content::Symlink(_) | Content::Colleagues(_)) | None => {}
         }
     }
 }

@@ -17,6 +17,7 @@ use rushes_format::MachineId;
 use rushes_ledger::{Access, FileId, OpId, Place, Spot, User};
 
 use self::attempts::{Attempts, Progress, Wanted};
+use crate::desks::OFFICE_NAME;
 use crate::state::queue::Turn;
 use crate::{Caller, Drive, Errno, LockAnswer, LockObjection, LockQuestion, Now, Stop, Task};
 
@@ -52,6 +53,16 @@ impl Drive {
     /// The office's other machines, each with its name and its user's rights.
     pub fn set_colleagues(&mut self, colleagues: BTreeMap<MachineId, (String, User)>) {
         self.locks.office.colleagues = colleagues;
+        self.mirror.read_only.desks.is_top_current = false;
+    }
+
+    pub(crate) fn colleague(&self, id: MachineId) -> Option<&User> {
+        self.locks.office.colleagues.get(&id).map(|(_, user)| user)
+    }
+
+    /// Each with its workstation's name.
+    pub(crate) fn colleagues_desks(&self) -> impl Iterator<Item = (MachineId, &str)> {
+        self.locks.office.colleagues.iter().map(|(id, (name, _))| (*id, name.as_str()))
     }
 
     pub fn set_colleagues_in_reach(&mut self, in_reach: BTreeSet<MachineId>) {
@@ -268,7 +279,11 @@ impl Drive {
         let cause = match objection {
             LockObjection::Held => format!("{user} has this lock on {desk}"),
             LockObjection::Unsent(name) => {
-                format!("{user} has saved {name} on {desk}, and keeps its lock until that commits")
+                let saved = self.path_to(&Place { folder: place.folder, name: name.clone() });
+                format!(
+                    "{user} has saved {name} on {desk}, and keeps its lock until that commits; \
+                     read it at /{OFFICE_NAME}/{desk}{saved}"
+                )
             }
             LockObjection::Newer(name) => {
                 format!(

@@ -1,0 +1,134 @@
+//! What this desk shows its colleagues: its queued saves over its mirror, in the projects that they may
+//! read. Drafts are left out, and so are files that are local, temporary, unfinished or refused.
+
+use rushes_format::{MachineId, codec};
+use rushes_ledger::limits::MAX_FOLDER_DEPTH;
+use rushes_ledger::{self as ledger, DrivePath, FileId, Name, NameKey, Spot};
+use rushes_programs::{Shown, spot_of};
+
+use crate::state::queue::Turn;
+use crate::state::start_of;
+use crate::{
+    Content, DeskAnswer, DeskContent, DeskEntry, DeskQuestion, Drive, Errno, Need, Now, Saved,
+    Sought, Stop,
+};
+
+/// This desk's programs wait while a page is made.
+const MAX_PAGE_ENTRIES: usize = 512;
+const MAX_PAGE_BYTES: usize = 1 << 20;
+
+impl Drive {
+    pub fn show_to_colleague(
+        &mut self,
+        now: Now,
+        asker: MachineId,
+        question: &DeskQuestion,
+    ) -> Result<DeskAnswer, Need> {
+        match self.privately(|drive| drive.entries_for(now, asker, question)) {
+            Ok(answer) => Ok(answer),
+            Err(Stop::Need(need)) => Err(need),
+            Err(Stop::Refused(it)) if it.errno == Errno::NotFound => Ok(DeskAnswer::NoSuchFolder),
+            Err(Stop::Refused(_)) => Ok(DeskAnswer::Unknown),
+        }
+    }
+
+    /// What that colleague is shown at `path`, and its project.
+    pub fn save_for_colleague(
+        &mut self,
+        now: Now,
+        asker: MachineId,
+        path: &DrivePath,
+    ) -> Result<(FileId, Saved), Stop> {
+        let way = self.privately(|drive| drive.way_for(now, asker, &path.0))?;
+        let found = way.first().zip(way.last().and_then(|it| it.saved.clone()));
+        found.map(|(project, saved)| (project.file, saved)).ok_or_else(nothing_there)
+    }
+
+    pub fn may_show(&self, asker: MachineId, project: FileId) -> bool {
+        self.revocation().is_none()
+            && !self.withheld.contains_key(&project)
+            && self.colleague(asker).is_some_and(|it| it.access(project).is_some())
+    }
+
+    fn entries_for(
+        &mut self,
+        now: Now,
+        asker: MachineId,
+        DeskQuestion { folder, sought }: &DeskQuestion,
+    ) -> Result<DeskAnswer, Stop> {
+        self.colleague(asker).ok_or_else(nothing_there)?;
+        let folder = folder_at_end(&self.way_for(now, asker, &folder.0)?)?;
+        let (mut entries, mut bytes) = (Vec::new(), 0);
+        match sought {
+            Sought::Name(key) => {
+                self.visit_at(now, folder, Some(key))?;
+                let shown = self.shown_to(asker, &Spot { folder, key: key.clone() });
+                entries.extend(shown.and_then(entry_of));
+            }
+            Sought::Page(after) => {
+                self.visit(now, folder)?;
+                let mut spot = after.clone().map_or(start_of(folder), |key| Spot { folder, key });
+                while let Some(key) = self.next_saved_key(&spot) {
+                    if entries.len() >= MAX_PAGE_ENTRIES || bytes >= MAX_PAGE_BYTES {
+                        return Ok(DeskAnswer::Entries { entries, has_more: true });
+                    }
+                    spot.key = key;
+                    if let Some(entry) = self.shown_to(asker, &spot).and_then(entry_of) {
+                        bytes += codec::encode(&entry).len();
+                        entries.push(entry);
+                    }
+                }
+            }
+        }
+        Ok(DeskAnswer::Entries { entries, has_more: false })
+    }
+
+    /// What each name of the path shows, from the project down.
+    fn way_for(&mut self, now: Now, asker: MachineId, path: &[Name]) -> Result<Vec<Shown>, Stop> {
+        let mut way = Vec::new();
+        for name in path {
+            let spot = spot_of(folder_at_end(&way)?, name);
+            self.visit_at(now, spot.folder, Some(&spot.key))?;
+            let shown = self.shown_to(asker, &spot).filter(|_| way.len() <= MAX_FOLDER_DEPTH);
+            way.push(shown.ok_or_else(nothing_there)?);
+        }
+        Ok(way)
+    }
+
+    fn shown_to(&self, asker: MachineId, spot: &Spot) -> Option<Shown> {
+        let shown = self.shown_before(spot, Turn::MAX).filter(|it| !it.is_local)?;
+        let is_allowed = match spot.folder {
+            FileId::ROOT => shown.is_folder() && self.may_show(asker, shown.file),
+            _ => !self.settings.is_temporary(&shown.place.name) || self.mirror.at(spot).is_some(),
+        };
+        is_allowed.then_some(shown)
+    }
+
+    fn next_saved_key(&self, after: &Spot) -> Option<NameKey> {
+        let kept = crate::state::next_key(&self.mirror.kept.by_spot, after);
+        let keys = [self.mirror.next_key(after), self.queue.index.names.next_key(after), kept];
+        keys.into_iter().flatten().min().cloned()
+    }
+}
+
+fn folder_at_end(way: &[Shown]) -> Result<FileId, Stop> {
+    let folder = |it: &Shown| it.is_folder().then_some(it.file).ok_or_else(nothing_there);
+    way.last().map_or(Ok(FileId::ROOT), folder)
+}
+
+fn entry_of(Shown { place, saved, attributes, .. }: Shown) -> Option<DeskEntry> {
+    let Saved { version, content } = saved?;
+    let content = match content {
+        Content::Staged { size, .. } => DeskContent::Queued { size },
+        Content::Folder => DeskContent::Stored(ledger::Content::Folder),
+        Content::Empty => DeskContent::Stored(ledger::Content::Empty),
+        Content::Blocks(file) => DeskContent::Stored(ledger::Content::Blocks(file)),
+        Content::Symlink(target) => DeskContent::Stored(ledger::Content::Symlink(target)),
+        Content::Colleagues(_) => return None,
+    };
+    Some(DeskEntry { name: place.name, version, attributes, content })
+}
+
+fn nothing_there() -> Stop {
+    Errno::NotFound.because("it does not exist, or is not for that colleague")
+}
