@@ -115,7 +115,10 @@ impl Links {
         let is_quiet = |limit| heard_at.is_none_or(|heard_at| heard_at.elapsed() >= limit);
         if link.probed_at.is_none() && probe_after.is_some_and(is_quiet) {
             link.probed_at = Some(Instant::now());
-            self.start_probe(link, peer);
+            let probe = (Instant::now(), self.start_probe(link, peer));
+            // A peer whose bytes trickle in is quiet at most looks, and would otherwise never be timed.
+            link.timed_probe.take_if(|(_, probing)| probing.is_finished());
+            link.timed_probe.get_or_insert(probe);
         }
         link.probed_at.map_or(Duration::ZERO, |probed_at| probed_at.elapsed())
     }

@@ -12,6 +12,7 @@ use rushes_wire::Gate;
 use tokio::sync::Notify;
 
 use crate::Swarm;
+use crate::rules::scrambles::Scrambles;
 use crate::rules::search::{MIN_WITNESSES, SLOW_SILENCE, is_own_fault};
 
 /// Enough to fill a port. More would only slow the block that a program needs first, so there are
@@ -47,6 +48,7 @@ pub(crate) struct Transfers {
     pub patient_turns: Gate,
     /// Read-ahead looks at its peers seldom, and all of it should turn from a lost one together.
     pub has_new_overdue: Notify,
+    pub scrambles: Mutex<Scrambles>,
     /// A moving average of how long a `Get` takes.
     usual_micros: AtomicU64,
     pace: Mutex<Pace>,
@@ -59,6 +61,7 @@ impl Default for Transfers {
         Self {
             patient_turns: Gate::new(*PATIENT_GETS_AT_ONCE.start()),
             has_new_overdue: Notify::new(),
+            scrambles: Mutex::default(),
             usual_micros: AtomicU64::new(0),
             pace: Mutex::default(),
             overdue_at: Mutex::default(),

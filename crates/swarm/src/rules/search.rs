@@ -25,6 +25,8 @@ const MIN_SLOW_TRANSFER: Duration = Duration::from_millis(80);
 pub(super) const SLOW_TRANSFER_FACTOR: u32 = 3;
 const OVERDUE_TRANSFER_FACTOR: u32 = 20;
 const PEERS_IN_LINE: usize = 2;
+/// An office keeps this many copies.
+const MAX_SCRAMBLED_TRANSFERS: usize = 3;
 /// Also bounds the list that an `Ask` carries.
 pub const MAX_SOURCES_TRIED: usize = 16;
 const MAX_CANVASSES: usize = 16;
@@ -77,6 +79,10 @@ pub struct Search {
     keepers: VecDeque<MachineId>,
     named: VecDeque<MachineId>,
     listed: VecDeque<MachineId>,
+    /// What a scramble has yet to start.
+    at_once: VecDeque<Attempt>,
+    /// Whom it was waiting for when it scrambled.
+    scrambled_past: Option<Vec<MachineId>>,
     tried: Vec<MachineId>,
     running: BTreeMap<Attempt, (Instant, Pace)>,
     may_canvass: bool,
@@ -100,6 +106,8 @@ impl Search {
             keepers: keepers.into(),
             named: VecDeque::new(),
             listed: listed.into(),
+            at_once: VecDeque::new(),
+            scrambled_past: None,
             tried: Vec::new(),
             running: BTreeMap::new(),
             may_canvass: !complete,
@@ -162,6 +170,29 @@ impl Search {
         self.is_pressing = true;
     }
 
+    /// Whether a scramble would try anything.
+    pub fn can_scramble(&self) -> bool {
+        self.scrambled_past.is_none() && self.next_in_line().next().is_some()
+    }
+
+    /// Asks every keeper that is left at once, and tries each source as soon as it is known.
+    /// The store is turned to no sooner for that.
+    pub fn scramble(&mut self) {
+        let awaited = self.running.keys().filter_map(|attempt| match attempt {
+            Attempt::Ask(peer) | Attempt::Get(peer) => Some(*peer),
+            _ => None,
+        });
+        self.scrambled_past = Some(awaited.collect());
+        self.at_once.extend(self.keepers.drain(..).map(Attempt::Ask));
+        if self.at_once.is_empty() {
+            self.at_once.extend(self.listed.iter().copied().map(Attempt::Get));
+        }
+    }
+
+    pub fn scrambled_past(&self) -> Option<&[MachineId]> {
+        self.scrambled_past.as_deref()
+    }
+
     /// A canvass found a machine that is pulling the block. It is asked like a keeper.
     pub fn handle_puller(&mut self, puller: MachineId) {
         self.running.remove(&Attempt::Canvass);
@@ -184,7 +215,9 @@ impl Search {
     pub fn handle_named(&mut self, attempt: Attempt, source: MachineId) {
         self.running.remove(&attempt);
         self.named.push_back(source);
-        if !self.tried.contains(&source) {
+        // Keepers that were asked together may name the same source.
+        let is_fresh = matches!(self.running.get(&Attempt::Get(source)), Some((_, Pace::Prompt)));
+        if !self.tried.contains(&source) || self.scrambled_past.is_some() && is_fresh {
             match attempt {
                 Attempt::Ask(keeper) => self.keepers.push_front(keeper),
                 _ => self.may_canvass = true,
@@ -235,6 +268,7 @@ impl Search {
     pub fn handle_hopeless(&mut self, attempt: Attempt) {
         self.running.remove(&attempt);
         self.keepers.clear();
+        self.at_once.clear();
         (self.may_canvass, self.may_pull) = (false, false);
     }
 
@@ -299,7 +333,21 @@ impl Search {
         Some(Step::Start(attempt))
     }
 
+    fn next_in_scramble(&mut self) -> Option<Attempt> {
+        self.scrambled_past.as_ref()?;
+        self.at_once.extend(self.named.iter().copied().map(Attempt::Get));
+        let has_room =
+            self.transfer_count() < MAX_SCRAMBLED_TRANSFERS && self.tried.len() < MAX_SOURCES_TRIED;
+        std::iter::from_fn(|| self.at_once.pop_front()).find(|attempt| match attempt {
+            Attempt::Get(source) => has_room && !self.tried.contains(source),
+            _ => !self.running.contains_key(attempt),
+        })
+    }
+
     fn next_attempt(&mut self) -> Option<Attempt> {
+        if let Some(attempt) = self.next_in_scramble() {
+            return Some(attempt);
+        }
         let prompt = || self.running.iter().filter(|(_, (_, pace))| *pace == Pace::Prompt);
         if prompt().any(|(attempt, _)| matches!(attempt, Attempt::Get(_))) {
             return None;
@@ -344,6 +392,12 @@ impl Search {
 
     pub fn transfer_count(&self) -> usize {
         self.running.keys().filter(|attempt| matches!(attempt, Attempt::Get(_))).count()
+    }
+
+    pub fn has_slow_transfer(&self) -> bool {
+        self.running
+            .iter()
+            .any(|it| matches!(it, (Attempt::Get(_), (_, pace)) if *pace > Pace::Prompt))
     }
 
     /// Several holders are all slow to send, and the store's copy would come through the same port.
@@ -443,6 +497,39 @@ mod tests {
             search.handle_failed(Relieve);
         }
         assert_eq!(search.intent(), Some(Intent::Pulling), "it waits out the second peer too");
+    }
+
+    #[test]
+    fn d116_a_scramble_waits_for_no_second_slow_peer_and_loses_no_keeper() {
+        const D: MachineId = MachineId(4);
+        let (mut search, now) = (Search::new(vec![A, B, C, D], vec![], true), Instant::now());
+        expect(&mut search, now, &[Ask(A)]);
+        search.handle_named(Ask(A), A);
+        expect(&mut search, now, &[Get(A)]);
+        search.scramble();
+        expect(&mut search, now, &[Ask(A), Ask(B), Ask(C), Ask(D)]);
+        assert!(!search.can_scramble());
+        for (keeper, source, next) in [(B, B, &[Get(B)][..]), (D, B, &[]), (C, C, &[Get(C)])] {
+            search.handle_named(Ask(keeper), source);
+            expect(&mut search, now, next);
+        }
+        [Ask(A), Get(A), Get(B), Get(C)].into_iter().for_each(|it| search.handle_failed(it));
+        for keeper in [C, D, B] {
+            expect(&mut search, now, &[Ask(keeper)]);
+            search.handle_failed(Ask(keeper));
+        }
+        expect(&mut search, now, &[Pull]);
+    }
+
+    #[test]
+    fn d116_a_keeper_scrambles_for_three_copies_and_pulls_no_sooner() {
+        let holders = Vec::from_iter((1..=5).map(MachineId));
+        let (mut search, now) = (Search::new(vec![], holders, true), Instant::now());
+        expect(&mut search, now, &[Get(A)]);
+        search.scramble();
+        expect(&mut search, now, &[Get(B), Get(C)]);
+        [Get(A), Get(B), Get(C)].into_iter().for_each(|it| search.handle_failed(it));
+        expect(&mut search, now, &[Get(MachineId(4))]);
     }
 
     #[test]
