@@ -50,7 +50,7 @@ The load is the machine's load average, on 32 cores. The first runs shared it wi
 | b7132dac | 1,151 of the studio's | 70 to 170 | 817 s | Two from new rules for stores, one of them the product's; the cache's benchmark, whose made-up blocks were dropped after a second |
 | 0849f8b1 | Everything, from a fresh clone, with few variables set | Its own, and one build | 942 s | `w76_*`, which passed only where `PYTHONUNBUFFERED` was set |
 | 7062a665 | Everything, from a fresh clone, stopped at the first failure | Its own | | `r7_*_very_slow`, by 7 ms: see [two slow peers](bugs/D116-two-slow-peers-add-up.md) |
-| b5a73ae1 | Everything, from a fresh clone | Its own, and a few tests at the end | 857 s | `two_hundred_streams_*`, by 2.5 MiB. [That is not mended](bugs/D117-two-hundred-streams-memory.md) |
+| b5a73ae1 | Everything, from a fresh clone | Its own, and a few tests at the end | 857 s | `two_hundred_streams_*`, by 2.5 MiB. It was [a slow disk](bugs/D117-two-hundred-streams-memory.md) |
 
 The run of fa9c9c32 spent 254 s on the build with the linters beside it, 116 s on the tests that run alone, and 558 s on the rest with the audit beside them.
 The last to end were long tests whose names come late in the alphabet, so those now start first too.

@@ -10,6 +10,8 @@ use rushes_format::FileRef;
 
 /// Opened just ahead of programs: enough blocks to keep several cores busy.
 pub const OPENED: Lead = Lead { seconds: 0.015, min_bytes: 8 << 20, max_bytes: 32 << 20 };
+/// Opened blocks that programs have read in part: each stream has one.
+const PARTLY_READ_BYTES: std::ops::RangeInclusive<u64> = 8 << 20..=16 << 20;
 /// Held in memory as it came. What is further ahead waits in the disk cache.
 const IN_MEMORY: Lead = Lead { seconds: 0.125, min_bytes: 40 << 20, max_bytes: 208 << 20 };
 
@@ -55,14 +57,28 @@ pub fn in_memory_bytes(bytes_per_s: f64, round_trip: Duration) -> u64 {
     IN_MEMORY.bytes_at(bytes_per_s).max(fast_bytes + fast_bytes / 8)
 }
 
+/// The room for all opened blocks, of which read-ahead has been granted `lead_bytes`. Blocks that
+/// wait for a slow disk take theirs from it: opening one again costs far less than losing a copy.
+pub fn opened_bytes(lead_bytes: u64, unwritten_bytes: u64) -> u64 {
+    let most = OPENED.max_bytes + PARTLY_READ_BYTES.end();
+    most.saturating_sub(unwritten_bytes).max(lead_bytes + PARTLY_READ_BYTES.start()).min(most)
+}
+
 /// Something scarce, shared in proportion to what each wants when there is too little.
+#[derive(Clone, Default)]
+pub(crate) struct Pool(Arc<Totals>);
+
 #[derive(Default)]
-pub(crate) struct Pool(Arc<AtomicU64>);
+struct Totals {
+    wanted: AtomicU64,
+    granted: AtomicU64,
+}
 
 /// One claimant's part of a [`Pool`], until it is dropped.
 pub(crate) struct Claim {
-    all_wanted: Arc<AtomicU64>,
+    all: Arc<Totals>,
     wanted: u64,
+    granted: u64,
 }
 
 #[derive(Default)]
@@ -100,7 +116,11 @@ impl Starts {
 
 impl Pool {
     pub fn claim(&self) -> Claim {
-        Claim { all_wanted: self.0.clone(), wanted: 0 }
+        Claim { all: self.0.clone(), wanted: 0, granted: 0 }
+    }
+
+    pub fn granted(&self) -> u64 {
+        self.0.granted.load(Relaxed)
     }
 }
 
@@ -108,10 +128,17 @@ impl Claim {
     /// Replaces what it wants of `total`, and returns what it may have.
     pub fn ask(&mut self, wanted: u64, total: u64) -> u64 {
         let wanted = wanted.min(total);
-        let change = wanted.wrapping_sub(std::mem::replace(&mut self.wanted, wanted));
-        let all_wanted = self.all_wanted.fetch_add(change, Relaxed).wrapping_add(change);
-        (u128::from(wanted) * u128::from(total) / u128::from(all_wanted.max(total).max(1))) as u64
+        let all_wanted = replace_part(&self.all.wanted, &mut self.wanted, wanted).max(total).max(1);
+        let granted = (u128::from(wanted) * u128::from(total) / u128::from(all_wanted)) as u64;
+        replace_part(&self.all.granted, &mut self.granted, granted);
+        granted
     }
+}
+
+/// Returns the new sum.
+fn replace_part(sum: &AtomicU64, part: &mut u64, new: u64) -> u64 {
+    let change = new.wrapping_sub(std::mem::replace(part, new));
+    sum.fetch_add(change, Relaxed).wrapping_add(change)
 }
 
 impl Drop for Claim {
@@ -141,6 +168,12 @@ mod tests {
         assert_eq!((stem.ask(25, 100), player.ask(60, 100)), (25, 60));
         assert_eq!((player.ask(900, 100), stem.ask(25, 100)), (80, 20));
         drop(stem);
-        assert_eq!(player.ask(900, 100), 100);
+        assert_eq!((pool.granted(), player.ask(900, 100), pool.granted()), (80, 100, 100));
+    }
+
+    #[test]
+    fn d117_a_slow_disk_takes_the_room_of_partly_read_blocks_and_never_a_lead() {
+        let mib = |(lead, unwritten): (u64, u64)| opened_bytes(lead << 20, unwritten << 20) >> 20;
+        assert_eq!([(8, 0), (8, 20), (8, 48), (32, 48), (60, 0)].map(mib), [48, 28, 16, 40, 48]);
     }
 }

@@ -10,13 +10,12 @@ use std::sync::{Arc, OnceLock, Weak};
 use bytes::Bytes;
 use parking_lot::{Mutex, MutexGuard};
 use rushes_format::{BlockError, BlockId, BlockKey, IndexEntry, Target, VerifiedBlock};
-use rushes_swarm::{Fetch, Recent};
+use rushes_swarm::{Fetch, Recent, Swarm};
 use tokio_util::task::AbortOnDropHandle;
 
-use crate::budget::OPENED;
+use crate::budget::{Pool, opened_bytes};
 use crate::whole::Stretch;
 
-const PARTLY_READ_BYTES: u64 = 16 << 20;
 /// A further opener is woken only once the others are this far behind.
 const QUEUED_PER_OPENER: usize = 2;
 
@@ -43,6 +42,9 @@ pub(crate) struct Opening {
 pub(crate) struct Opened {
     recent: Mutex<Recent<DataRef, Arc<Opening>>>,
     openers: Arc<Openers>,
+    swarm: Swarm,
+    /// How far ahead read-ahead may open blocks.
+    lead: Pool,
 }
 
 struct Openers {
@@ -79,11 +81,11 @@ impl Opening {
 }
 
 impl Opened {
-    pub fn new() -> Self {
-        let recent = Mutex::new(Recent::new((OPENED.max_bytes + PARTLY_READ_BYTES) as usize));
+    pub fn new(swarm: Swarm, lead: Pool) -> Self {
         let network_threads = tokio::runtime::Handle::current().metrics().num_workers();
         let max_count = OPENERS_PER_NETWORK_THREAD * network_threads;
-        Self { recent, openers: Arc::new(Openers { max_count, queue: Mutex::default() }) }
+        let openers = Arc::new(Openers { max_count, queue: Mutex::default() });
+        Self { recent: Mutex::new(Recent::new(0)), openers, swarm, lead }
     }
 
     pub fn peek(&self, data: DataRef) -> Option<Bytes> {
@@ -94,6 +96,8 @@ impl Opened {
         let mut recent = self.recent.lock();
         recent.get(&data).cloned().unwrap_or_else(|| {
             let opening = Opening::new(data, None);
+            let room_bytes = opened_bytes(self.lead.granted(), self.swarm.unwritten_bytes());
+            recent.set_capacity(room_bytes as usize);
             recent.insert(data, opening.clone(), data.length as usize);
             opening
         })
@@ -134,6 +138,8 @@ impl Opened {
 impl Openers {
     fn push(self: Arc<Self>, opening: Weak<Opening>, fetch: Fetch) {
         let mut queue = self.queue.lock();
+        // While the openers get no processor, programs read on past them.
+        queue.blocks.retain(|(opening, _)| opening.strong_count() > 0);
         queue.blocks.push_back((opening, fetch));
         let is_backlog = queue.blocks.len() > QUEUED_PER_OPENER * queue.opener_count;
         if is_backlog && queue.opener_count < self.max_count {

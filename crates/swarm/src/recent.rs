@@ -20,6 +20,11 @@ impl<K: Hash + Eq, V> Recent<K, V> {
         Self { entries: LinkedHashMap::new(), bytes: 0, capacity_bytes }
     }
 
+    /// Takes effect at the next insertion.
+    pub fn set_capacity(&mut self, capacity_bytes: usize) {
+        self.capacity_bytes = capacity_bytes;
+    }
+
     pub fn get(&mut self, key: &K) -> Option<&V> {
         self.entries.to_back(key).map(|(value, _)| &*value)
     }

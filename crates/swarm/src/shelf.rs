@@ -80,6 +80,11 @@ impl Swarm {
     pub fn is_coming(&self, id: BlockId) -> bool {
         self.0.flights.get(id).is_some()
     }
+
+    /// The memory of the blocks that are waiting for the disk.
+    pub fn unwritten_bytes(&self) -> u64 {
+        self.0.shelf.memory.lock().unwritten_bytes as u64
+    }
 }
 
 /// Gives a late disk its last chance.
