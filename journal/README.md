@@ -57,6 +57,7 @@ Each page records one decision: the problem, the options with their numbers, wha
 - [Names and addresses](names-and-addresses.md)
 - [Busy processors start no flood](busy-processors.md)
 - [An office that has lost the hub](cut-office.md)
+- [Nodes that can be thrown away](ephemeral-nodes.md)
 
 ## The uplink, stores and the bucket
 

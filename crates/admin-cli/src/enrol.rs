@@ -11,8 +11,9 @@ use rushes_format::Role;
 use rushes_hub_api::join::{JoinError, Settings, join};
 use rushes_hub_api::{Enrolment, InvitationSecret, Token, default_port};
 use rushes_ledger::{Action, Invitation, Member, Time};
-use rushes_terminal::{DataFolder, say};
+use rushes_terminal::{DataFolder, print_json, say};
 
+use crate::admin::describe_invitation;
 use crate::session::Session;
 
 /// More than any token, so that piping in the wrong file fails at once.
@@ -129,7 +130,8 @@ pub struct Invite {
     /// uses it before any other
     #[arg(long)]
     office: Option<String>,
-    /// Who uses the workstation [default: a new user named after it]
+    /// Who uses the workstation [default: a new user named after it, or `OFFICE-nodes` with
+    /// --ephemeral]
     #[arg(long)]
     user: Option<String>,
     /// Let the user create projects, and write in all of them
@@ -144,9 +146,9 @@ pub struct Invite {
     // journal/bugs/A1-name-gives-rights.md.
     #[arg(long)]
     admin: bool,
-    /// How many machines may join with the token
-    #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u32).range(1..))]
-    uses: u32,
+    /// How many machines may join with the token [default: 1, or any number with --ephemeral]
+    #[arg(long, value_parser = clap::value_parser!(u32).range(1..))]
+    uses: Option<u32>,
     /// How long the token lasts
     #[arg(long = "for", value_name = "TIME", default_value = "24h")]
     #[arg(value_parser = rushes_terminal::typed::duration)]
@@ -154,6 +156,19 @@ pub struct Invite {
     /// The machine whose place and name the newcomer takes. It is revoked
     #[arg(long, value_name = "NAME")]
     replace: Option<String>,
+    /// For nodes that are thrown away. They name themselves, wait for the hub at each save, leave
+    /// when they stop, and expire when they fall silent
+    // Gains a farm that needs no tidying. Off because such a node cannot save offline. Turn it on
+    // for machines whose disks may vanish. See journal/ephemeral-nodes.md.
+    #[arg(long, conflicts_with_all = ["admin", "replace"])]
+    ephemeral: bool,
+    /// How long an ephemeral node may be silent
+    #[arg(long, value_name = "TIME", default_value = "5m", requires = "ephemeral")]
+    #[arg(value_parser = rushes_terminal::typed::duration)]
+    expire_after: Duration,
+    /// Print JSON, for scripts
+    #[arg(long)]
+    json: bool,
 }
 
 impl Invite {
@@ -169,22 +184,30 @@ impl Invite {
         );
         let session = Session::open(self.data.as_deref()).await?;
         let secret = InvitationSecret::generate();
+        let nodes = self.office.as_ref().filter(|_| self.ephemeral);
+        let nodes = nodes.map(|office| format!("{}-nodes", office.trim().to_ascii_lowercase()));
         let invitation = Invitation {
             id: secret.id(),
             role,
             office: self.office,
-            user: self.user,
+            user: self.user.or(nodes),
             all_projects: self.all_projects,
             admin: self.admin,
-            uses_left: self.uses,
+            uses_left: self.uses.unwrap_or(if self.ephemeral { u32::MAX } else { 1 }),
             expires: Time::from(jiff::Timestamp::now()) + self.term,
             replace: self.replace,
+            ephemeral: self.ephemeral.then_some(self.expire_after),
         };
+        let mut described = describe_invitation(&invitation);
         session.hub.manage(Action::Invite(invitation)).await.context("cannot invite")?;
 
         let roster = session.hub.roster();
-        say!("{}", Token::new(&session.enrolment, &roster.borrow(), role, secret))?;
-        Ok(())
+        let token = Token::new(&session.enrolment, &roster.borrow(), role, secret).to_string();
+        if !self.json {
+            return say!("{token}");
+        }
+        described["token"] = token.into();
+        print_json(&described)
     }
 }
 
@@ -224,6 +247,9 @@ impl Join {
         let whose =
             whose.map(|(user, office)| format!(" of {user} in {office}")).unwrap_or_default();
         say!("Joined as {}, a {}{whose}.", member.name, member.role)?;
+        if member.ephemeral.is_some() {
+            say!("It is ephemeral: each save waits for the hub, and it leaves when it stops.")?;
+        }
         let next = match member.role {
             Role::Hub => "rushes hub run",
             Role::Store => "rushes store run",

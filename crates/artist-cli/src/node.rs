@@ -139,6 +139,5 @@ async fn serve(config: Config, options: Option<MountOptions>) -> Result<()> {
         }
     };
     let result = served.await;
-    workstation.stop().await;
-    result
+    result.and(workstation.stop_for_good().await)
 }

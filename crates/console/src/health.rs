@@ -41,7 +41,8 @@ pub fn judge(hub: &HubStatus, machines: &[MachineStatus]) -> (Health, Vec<String
         let answering = || machines.iter().filter(|machine| machine.online);
         let reports = answering().filter_map(|machine| machine.report.as_ref());
         let cut_off = reports.filter(|report| report.is_cut_off_from_store).count() as u64;
-        if answering().next().is_none() {
+        let is_missed = machines.iter().any(|machine| machine.member.ephemeral.is_none());
+        if answering().next().is_none() && is_missed {
             problems.push(format!(
                 "No machine in {office} answers. Its uplink is down, or they are all off."
             ));

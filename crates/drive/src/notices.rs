@@ -236,7 +236,8 @@ impl Drive {
     /// The mount has refused a change, as it could not tell which program asked.
     pub fn tell_of_unknown_program(&mut self, now: Now) {
         let reason = "this mount cannot see the program, so it could not check its saves; in a \
-                      container, run the mount with `--pid=host`";
+                      container, run the mount with `--pid=host`, or share the pod's process \
+                      namespace";
         self.tell_refusal(now, DrivePath::default(), reason);
     }
 

@@ -148,6 +148,8 @@ impl<T: TablesMut> Step<'_, T> {
             joined: self.now(),
             revoked: None,
             replaces: None,
+            ephemeral: None,
+            departed: None,
         })
     }
 

@@ -204,6 +204,11 @@ async fn rejoin(token: &Token, mut enrolment: Enrolment) -> Result<Enrolment, Jo
             _ => {}
         }
     }
+    // A container runs the same commands at each start, and its folder may have saves to deliver.
+    let is_same_studio = token.authority == enrolment.credentials.authority.fingerprint();
+    if enrolment.member.ephemeral.is_some() && is_same_studio {
+        return Ok(enrolment);
+    }
     Err(EnrolmentError::AlreadyEnrolled(enrolment.folder).into())
 }
 

@@ -7,12 +7,12 @@ use crate::{
     Access, Actor, Author, FileId, Invitation, InvitationId, Member, Refusal, Tables, User, keys,
 };
 
-/// An enrolled machine, revoked or not.
+/// An enrolled machine, revoked, departed or neither.
 pub fn member(tables: &impl Tables, machine: MachineId) -> Option<Member> {
-    tables.row(&keys::member(machine))
+    tables.row(&keys::member(machine)).or_else(|| tables.row(&keys::departed_member(machine)))
 }
 
-/// Every machine that was ever enrolled.
+/// Every machine that was ever enrolled, but for those that have departed.
 pub fn members(tables: &impl Tables) -> Vec<Member> {
     tables.all(keys::MEMBERS)
 }

@@ -34,6 +34,9 @@ pub const MAX_RESERVATION_TERM: Duration = Duration::from_secs(90 * 24 * 3600);
 /// Renew well within this; a machine that does not is taken for dead.
 pub const LOCK_LEASE: Duration = Duration::from_secs(20);
 
+/// An ephemeral workstation is given this long at least, in which it reports several times.
+pub const MIN_EPHEMERAL_SILENCE: Duration = Duration::from_secs(5);
+
 /// How long a command may take to reach the hub's log.
 pub const TICKET_TERM: Duration = Duration::from_secs(15);
 

@@ -38,6 +38,9 @@ pub struct Settings {
     /// A `close` waits for its commit, so an empty file's save cannot be left to the release.
     #[serde(skip)]
     pub closes_wait: bool,
+    /// So does a temporary file's, as the workstation's disk may vanish.
+    #[serde(skip)]
+    pub is_ephemeral: bool,
 }
 
 impl Default for Settings {
@@ -78,6 +81,7 @@ impl Default for Settings {
             ),
             max_view_entries: 1_000_000,
             closes_wait: false,
+            is_ephemeral: false,
         }
     }
 }

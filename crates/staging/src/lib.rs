@@ -27,7 +27,7 @@ mod spool;
 mod stored;
 
 pub use area::{MAX_SPOOL_BYTES, Staging};
-pub use draft::{Draft, MAX_FILE_BYTES, MAX_INLINE_BYTES, Spooling};
+pub use draft::{Draft, MAX_FILE_BYTES, MAX_INLINE_BYTES, Spooling, StoredPart};
 pub use extents::Piece;
 pub use seal::BlockSink;
 pub use snapshot::{Retained, Snapshot};

@@ -847,3 +847,23 @@ mod growing {
         bytes
     }
 }
+
+#[tokio::test]
+async fn a_draft_takes_in_its_stored_bytes_but_never_over_a_later_write() {
+    let ((_folder, staging), store) = (started(), Store::default());
+    let mut model = noise(&mut StdRng::seed_from_u64(1), 3 * MIB);
+    let first = staging.draft(1, &Snapshot::default());
+    first.write(0, &model).unwrap();
+    let file = store.seal(&first.snapshot().unwrap()).await;
+    let (draft, stored) = (staging.draft(2, &Snapshot::stored(file)), model.clone());
+    let mut edits = vec![(2 * MIB, b"later"), (7, b"early")];
+    while let Some(part) = draft.next_stored(0, MIB) {
+        if let Some((offset, edit)) = edits.pop() {
+            draft.write(offset, edit).unwrap();
+            overwrite(&mut model, offset, edit);
+        }
+        draft.take_in(part, &stored[window(&stored, part.offset, part.len)]).unwrap();
+    }
+    assert!(draft.stored_files().is_empty());
+    assert!(store.content(&draft.snapshot().unwrap()).await == model);
+}

@@ -10,6 +10,7 @@ mod colleagues;
 mod commands;
 pub mod control;
 mod desktop;
+mod ephemeral;
 mod export;
 mod first_reads;
 mod follow;

@@ -55,10 +55,12 @@ impl Workstation {
     /// Recovers whatever the last run left, and returns without waiting for the network.
     /// `prepare` sees the drive as that run left it, before anything is sent or heard.
     pub async fn start(config: Config, prepare: impl AsyncFnOnce(&Self)) -> anyhow::Result<Self> {
+        let config = crate::ephemeral::confine(config);
         let enrolment = &config.enrolment;
         let data = enrolment.folder.canonicalize()?;
         let closes_wait = config.wait_for_hub > crate::WaitForHub::Off;
-        let settings = rushes_drive::Settings { closes_wait, ..config.drive.clone() };
+        let is_ephemeral = enrolment.member.ephemeral.is_some();
+        let settings = rushes_drive::Settings { closes_wait, is_ephemeral, ..config.drive.clone() };
         let (data_lock, local, tasks, archive) = recover(enrolment, &data, settings)?;
 
         let secret =

@@ -36,7 +36,9 @@ pub(crate) fn join_swarm(
     // The drive must not wait for DNS, or for a network. `follow_address` puts this right.
     let advertise = last_address.unwrap_or(*listen);
     let disk = host_disks(config.computer.as_deref(), advertise.ip());
-    if is_guest(disk) {
+    // Its disk may vanish together with any other's.
+    let disk = if member.ephemeral.is_some() { rushes_office::guest(disk) } else { disk };
+    if is_guest(disk) && member.ephemeral.is_none() {
         tracing::info!(
             "this is a virtual machine, so no save will commit on its word; name its --computer"
         );

@@ -1,6 +1,7 @@
 //! Calls that wait for the hub, on a machine whose work another takes over at once.
 //!
 //! An outage is waited out for a while. After that the machine works as any other, until it ends.
+//! An ephemeral one fails those calls instead.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -26,7 +27,7 @@ pub enum WaitForHub {
     All,
 }
 
-/// The hub is there, and has not taken the change. It stays queued, or its author has been told.
+/// The hub has not taken the change. It stays queued, or its author has been told.
 #[derive(Debug)]
 pub struct NotCommitted;
 
@@ -127,7 +128,9 @@ impl Workstation {
                 match local.peek(|drive| drive.delivery_of(op)) {
                     Delivery::Recorded => break,
                     Delivery::Held | Delivery::Refused => return Err(NotCommitted),
-                    Delivery::Undecided if !waits_for_commits(&self.0) => return Ok(()),
+                    Delivery::Undecided if !waits_for_commits(&self.0) => {
+                        return if self.0.is_ephemeral() { Err(NotCommitted) } else { Ok(()) };
+                    }
                     Delivery::Undecided => {}
                 }
                 if let Some(failed) = publisher.last_failure().filter(|it| *it > began)

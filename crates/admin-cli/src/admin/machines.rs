@@ -29,6 +29,7 @@ pub async fn list(session: &Session, output: Output) -> Result<()> {
             "user": member.user,
             "address": member.address,
             "joined": member.joined.to_string(),
+            "ephemeral": member.ephemeral.is_some(),
             "online": machine.online,
             "queued": machine.report.as_ref().map(|report| report.queued_saves),
             "report": machine.report,
@@ -37,15 +38,43 @@ pub async fn list(session: &Session, output: Output) -> Result<()> {
     output.table(&["name", "role", "office", "user", "address", "online", "queued"], rows)
 }
 
+async fn departed(session: &Session) -> Result<Vec<Member>> {
+    let listing = session.hub.query_pages(usize::MAX, |from| Query::Departed { from });
+    listing.await.context("cannot list the machines that have departed")
+}
+
+pub async fn list_departed(session: &Session, output: Output) -> Result<()> {
+    let mut members = departed(session).await?;
+    members.sort_by_key(|it| it.departed);
+    let rows = members.into_iter().map(|member| {
+        json!({
+            "name": member.name,
+            "id": member.id.to_string(),
+            "office": member.office,
+            "user": member.user,
+            "joined": member.joined.to_string(),
+            "departed": member.departed.map(|it| it.to_string()),
+        })
+    });
+    output.table(&["name", "id", "office", "user", "joined", "departed"], rows)
+}
+
 pub async fn revoke(session: &Session, name: &str) -> Result<()> {
-    let members = session.members().await?;
+    let mut members = session.members().await?;
+    if !members.iter().any(|it| is_named(it, name)) {
+        members.extend(departed(session).await?);
+    }
     let member = only_one_named(&members, name)?;
     let open =
         invitations(session).await.with_context(|| format!("cannot revoke {}", member.name))?;
     let was_recording = session.hub.status().await.is_ok_and(|it| it.commits_wait_for.is_none());
     let revoked = session.hub.revoke(member.id).await;
     revoked.with_context(|| format!("cannot revoke {}", member.name))?;
-    say!("Revoked {}. It can join again only with a new invitation.", member.name)?;
+    let way_back = match member.ephemeral {
+        Some(_) => "Its token still works; `rushes admin uninvite` withdraws that",
+        None => "It can join again only with a new invitation",
+    };
+    say!("Revoked {}. {way_back}.", member.name)?;
     if member.role == Role::Store && members.iter().filter(|it| it.role == Role::Store).count() == 1
     {
         say!("That was the only store. Until another joins, nothing is archived or backed up.")?;
@@ -82,10 +111,13 @@ async fn wait_until_recorded(session: &Session) -> Result<bool> {
     }
 }
 
-/// A replica that is being replaced shares its name with the newcomer, and either may be meant.
+fn is_named(member: &Member, name: &str) -> bool {
+    is_same_label(name, &member.name) || member.id.to_string() == name
+}
+
+/// A replica that is being replaced shares its name with the newcomer, and departed nodes may too.
 fn only_one_named<'a>(members: &'a [Member], name: &str) -> Result<&'a Member> {
-    let is_meant = |it: &&Member| is_same_label(name, &it.name) || it.id.to_string() == name;
-    match Vec::from_iter(members.iter().filter(is_meant))[..] {
+    match Vec::from_iter(members.iter().filter(|it| is_named(it, name)))[..] {
         [] => bail!("no machine is named {name:?}; see `rushes admin machines`"),
         [member] => Ok(member),
         ref several => {
@@ -94,7 +126,11 @@ fn only_one_named<'a>(members: &'a [Member], name: &str) -> Result<&'a Member> {
                 format!("\n  {}  at {address}, joined {}", it.id, it.joined)
             };
             let choices = String::from_iter(several.iter().map(describe));
-            bail!("{name:?} names a replica and its replacement; give one of these ids:{choices}")
+            let what = match several[0].role {
+                Role::Hub => "a replica and its replacement",
+                _ => "several nodes that have departed",
+            };
+            bail!("{name:?} names {what}; give one of these ids:{choices}")
         }
     }
 }
@@ -108,19 +144,24 @@ fn short_id(id: InvitationId) -> String {
     id.0[..6].iter().map(|byte| format!("{byte:02x}")).collect()
 }
 
+pub fn describe_invitation(invitation: &Invitation) -> serde_json::Value {
+    json!({
+        "id": short_id(invitation.id),
+        "role": invitation.role,
+        "office": invitation.office,
+        "user": invitation.user,
+        "admin": invitation.admin,
+        "all_projects": invitation.all_projects,
+        "uses_left": invitation.uses_left,
+        "expires": invitation.expires.to_string(),
+        "ephemeral": invitation.ephemeral.is_some(),
+        "expire_after_s": invitation.ephemeral.map(|it| it.as_secs()),
+    })
+}
+
 pub async fn list_invitations(session: &Session, output: Output) -> Result<()> {
-    let rows = invitations(session).await?.into_iter().map(|invitation| {
-        json!({
-            "id": short_id(invitation.id),
-            "role": invitation.role,
-            "office": invitation.office,
-            "user": invitation.user,
-            "admin": invitation.admin,
-            "all_projects": invitation.all_projects,
-            "uses_left": invitation.uses_left,
-            "expires": invitation.expires.to_string(),
-        })
-    });
+    let open = invitations(session).await?;
+    let rows = open.iter().map(describe_invitation);
     output.table(&["id", "role", "office", "user", "admin", "uses_left", "expires"], rows)
 }
 

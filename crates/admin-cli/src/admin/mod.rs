@@ -17,6 +17,7 @@ use std::path::PathBuf;
 use anyhow::Result;
 use rushes_ledger::DrivePath;
 
+pub(crate) use self::machines::describe_invitation;
 use self::output::Output;
 use crate::enrol::{Addresses, readdress};
 use crate::session::{Session, load_enrolment, parse_drive_path};
@@ -38,7 +39,11 @@ enum Task {
     /// Show the hub's leader and replicas, and what it is waiting for
     Status,
     /// List the enrolled machines
-    Machines,
+    Machines {
+        /// List the ephemeral nodes that have left or expired instead
+        #[arg(long)]
+        departed: bool,
+    },
     /// Shut a machine out for good. The hub, the store and its peers all refuse it
     ///
     /// With the bucket away it takes effect at once, but exits non-zero: a restore would undo it.
@@ -106,7 +111,10 @@ impl Admin {
         let session = Session::open(folder);
         match self.task {
             Task::Status => status::show(folder, output).await,
-            Task::Machines => machines::list(&session.await?, output).await,
+            Task::Machines { departed: true } => {
+                machines::list_departed(&session.await?, output).await
+            }
+            Task::Machines { departed: false } => machines::list(&session.await?, output).await,
             Task::Revoke { machine } => machines::revoke(&session.await?, &machine).await,
             Task::Readdress(addresses) => readdress(load_enrolment(folder)?, &addresses).await,
             Task::Invitations => machines::list_invitations(&session.await?, output).await,

@@ -135,6 +135,7 @@ pub async fn invite(
             .ok_or(Refusal::Invalid("the number of machines must be 1 or more".into()))?,
         expires: Time::from(jiff::Timestamp::now()) + Duration::from_hours(form.hours.into()),
         replace: None,
+        ephemeral: None,
     };
     let signed_in_from = visitor.session.machine();
     let action = Action::InviteFrom { invitation: invitation.clone(), signed_in_from };

@@ -82,7 +82,10 @@ fn health_tile(health: Health, hub: &HubStatus, machines: &[MachineStatus]) -> M
 /// A workstation that does not answer may have saved anything since it last did.
 fn unsent_tile(machines: &[MachineStatus]) -> Markup {
     let unsent = machines.iter().filter_map(|it| Some((oldest_unsent(it)?, it)));
-    let silent = || machines.iter().filter(|it| it.member.office.is_some() && !it.online);
+    // An ephemeral one has told no program that an unsent save was made.
+    let may_hide =
+        |it: &&MachineStatus| it.member.office.is_some() && it.member.ephemeral.is_none();
+    let silent = || machines.iter().filter(may_hide).filter(|it| !it.online);
     let has_kept = |it: &&MachineStatus| it.report.as_ref().is_some_and(|it| it.not_sent_saves > 0);
     if let Some(MachineStatus { member, .. }) = machines.iter().find(has_kept) {
         let note = format!("on {}; see `rushes status` there", member.name);

@@ -27,7 +27,7 @@ impl Drive {
     pub fn send_at_once(&mut self, now: Now, node: NodeId) -> Vec<OpId> {
         let Some(shown) = self.shown_as(node).filter(|it| !it.is_local) else { return Vec::new() };
         let place = &shown.place;
-        if self.settings.is_temporary(&place.name) {
+        if self.settings.is_temporary(&place.name) && !self.settings.is_ephemeral {
             return Vec::new();
         }
         for id in self.drafts.ids_of(node) {

@@ -30,6 +30,7 @@ fn invitation() -> Invitation {
         uses_left: 2,
         expires: Time(u64::MAX),
         replace: None,
+        ephemeral: None,
     }
 }
 

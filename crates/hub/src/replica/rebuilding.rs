@@ -250,6 +250,7 @@ fn enrol_replica(view: &View, applicant: Applicant) -> Result<Vec<Command>> {
         uses_left: 1,
         expires: Time(u64::MAX),
         replace: name_is_taken.then(|| applicant.name.clone()),
+        ephemeral: None,
     };
     let join = Command::Join { invitation: invitation.id, applicant };
     Ok(vec![Command::Manage { actor: sponsor.into(), action: Action::Invite(invitation) }, join])

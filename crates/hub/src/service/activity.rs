@@ -98,6 +98,10 @@ impl Activity {
         }
     }
 
+    pub fn forget(&mut self, machine: MachineId) {
+        self.offices.values_mut().for_each(|office| drop(office.served.remove(&machine)));
+    }
+
     pub fn handle_store(
         &mut self,
         now: Instant,

@@ -1,7 +1,7 @@
 //! Proposes the ledger's long jobs: filling and clearing snapshots, and erasing purged projects.
-//! After a recovery it also notes which workstations have reported.
+//! After a recovery it also notes which workstations have reported, and it expires silent ephemeral ones.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use rushes_format::MachineId;
 use rushes_hub_api::HubError;
@@ -24,6 +24,7 @@ impl Service {
     /// Returns whether there were any.
     async fn do_next_chores(&self, me: MachineId) -> Result<bool, HubError> {
         self.note_reports(me).await?;
+        self.expire_silent(me).await?;
         let chores = self.read(&self.replica.view()?, ledger::chores).await?;
         let were_any = !chores.is_empty();
         for chore in chores {
@@ -31,6 +32,16 @@ impl Service {
             self.commit(command, Wait::Always).await?;
         }
         Ok(were_any)
+    }
+
+    async fn expire_silent(&self, me: MachineId) -> Result<(), HubError> {
+        let mut silent = self.directory.silent(Instant::now());
+        silent.truncate(ledger::limits::MAX_LISTED_IDS);
+        if !silent.is_empty() {
+            let command = Command::Manage { actor: me.into(), action: Action::Expire(silent) };
+            self.commit(command, Wait::Always).await?;
+        }
+        Ok(())
     }
 
     async fn note_reports(&self, me: MachineId) -> Result<(), HubError> {

@@ -45,6 +45,8 @@ pub(super) struct Directory {
 #[derive(Default)]
 struct State {
     members: BTreeMap<MachineId, Member>,
+    /// When each ephemeral member was last heard of.
+    heard: HashMap<MachineId, Instant>,
     colleagues: ByOffice,
     attached: HashMap<MachineId, Attendance>,
     reports: HashMap<MachineId, (Instant, Report)>,
@@ -103,7 +105,10 @@ impl Directory {
     }
 
     pub fn reload(&self, view: &View) {
-        ledger::members(view).iter().for_each(|member| self.record_member(member));
+        let ephemeral = Vec::from_iter(self.state.lock().heard.keys().copied());
+        let departed = ephemeral.into_iter().filter_map(|id| ledger::member(view, id));
+        let departed = departed.filter(|it| it.departed.is_some());
+        departed.chain(ledger::members(view)).for_each(|member| self.record_member(&member));
     }
 
     pub fn apply(&self, events: &[Event]) {
@@ -132,7 +137,15 @@ impl Directory {
             self.identity.revoke([member.id]);
             state.reports.remove(&member.id);
         }
-        state.members.insert(member.id, member.clone());
+        if member.departed.is_some() {
+            state.members.remove(&member.id);
+            state.heard.remove(&member.id);
+            state.reports.remove(&member.id);
+            state.activity.forget(member.id);
+        } else {
+            state.members.insert(member.id, member.clone());
+            state.heard.extend(member.ephemeral.map(|_| (member.id, Instant::now())));
+        }
         state.rosters_are_stale = true;
         self.rights_changed.notify_one();
     }
@@ -152,7 +165,8 @@ impl Directory {
         if state.has_later_report(now, from.id, &report) {
             return;
         }
-        let State { activity, reports, .. } = &mut *state;
+        let State { activity, reports, heard, .. } = &mut *state;
+        heard.entry(from.id).and_modify(|at| *at = now);
         match from.role {
             Role::Workstation => activity.handle_workstation(
                 now,
@@ -165,6 +179,23 @@ impl Directory {
             Role::Hub => {}
         }
         reports.insert(from.id, (now, report));
+    }
+
+    /// The ephemeral members that this replica has not heard for their time, while it has led.
+    pub fn silent(&self, now: Instant) -> Vec<MachineId> {
+        let State { heard, members, leading_since, .. } = &*self.state.lock();
+        let Some(led) = *leading_since else { return Vec::new() };
+        let is_silent = |it: &&Member| {
+            let silence = now.saturating_duration_since(led.max(heard[&it.id]));
+            it.revoked.is_none() && it.ephemeral.is_some_and(|most| silence > most)
+        };
+        heard.keys().filter_map(|id| members.get(id)).filter(is_silent).map(|it| it.id).collect()
+    }
+
+    /// `None` for a member. For one that has departed, whether it has reported since.
+    pub fn is_back(&self, machine: MachineId) -> Option<bool> {
+        let state = self.state.lock();
+        (!state.members.contains_key(&machine)).then(|| state.reports.contains_key(&machine))
     }
 
     pub fn followed(&self, machine: MachineId) -> Option<ledger::Position> {
@@ -391,6 +422,8 @@ mod tests {
                 joined: ledger::Time::ZERO,
                 revoked: None,
                 replaces: None,
+                ephemeral: None,
+                departed: None,
             };
             state.members.insert(id, member);
         }

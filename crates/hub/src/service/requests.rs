@@ -114,7 +114,11 @@ impl Service {
             if let Err(reason) = self.require_vouched_to_pulse(peer.role) {
                 return reason;
             }
-            if span_checked.is_none_or(|at| at.elapsed() > SPAN_CHECK_INTERVAL) {
+            // A workstation can leave, or be frozen until it expires, with its connection open.
+            let is_due = |at: Instant| {
+                self.directory.is_back(peer.id).unwrap_or(at.elapsed() > SPAN_CHECK_INTERVAL)
+            };
+            if span_checked.is_none_or(is_due) {
                 if let Err(reason) = self.open_span(peer.id).await {
                     return reason;
                 }

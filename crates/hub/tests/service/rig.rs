@@ -126,6 +126,7 @@ impl Rig {
             uses_left: 1,
             expires: now() + PATIENCE,
             replace: None,
+            ephemeral: None,
         };
         adjust(&mut invitation);
         self.admin.manage(Action::Invite(invitation)).await.unwrap();

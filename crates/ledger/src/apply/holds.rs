@@ -1,4 +1,5 @@
 //! What workstations hold. No clock ends a hold: only its machine does, or an administrator.
+//! An ephemeral workstation builds on no old version, so its holds end when it departs.
 
 mod loans;
 
@@ -89,16 +90,20 @@ impl<T: TablesMut> Step<'_, T> {
 
     pub(super) fn give_up(&mut self, caller: &Caller, machine: MachineId) -> Result<(), Refusal> {
         caller.require_admin()?;
-        let found = span(self.tables, machine).zip(member(self.tables, machine));
-        let (span, member) = found.ok_or(Refusal::NotFound)?;
+        let found = span(self.tables, machine).and(member(self.tables, machine));
+        self.audit(&caller.author, "let-go", found.ok_or(Refusal::NotFound)?.name);
+        self.end_holds(machine);
+        Ok(())
+    }
+
+    pub(super) fn end_holds(&mut self, machine: MachineId) {
+        let Some(span) = span(self.tables, machine) else { return };
         self.put_span(Span { until: span.until.min(self.now()), is_given_up: true, ..span });
-        self.hold_roots(machine, BTreeSet::new())?;
+        self.put_roots(machine, BTreeSet::new());
         for (draft, _) in self.held_drafts(machine) {
             self.release_blocks(machine, draft);
         }
-        self.borrow_only(machine, &[])?;
-        self.audit(&caller.author, "let-go", member.name);
-        Ok(())
+        self.end_loans(machine);
     }
 
     pub(super) fn give_up_for_purge(
@@ -127,7 +132,7 @@ impl<T: TablesMut> Step<'_, T> {
         (draft, save): (u64, OpId),
         blocks: &[BlockId],
     ) -> Result<(), Refusal> {
-        span(self.tables, machine).ok_or(Refusal::Forbidden)?;
+        self.require_holder(machine)?;
         if blocks.len() > MAX_LISTED_IDS {
             return Err(invalid(format!("hold {MAX_LISTED_IDS} blocks at a time at most")));
         }
@@ -167,10 +172,22 @@ impl<T: TablesMut> Step<'_, T> {
     }
 
     fn hold_roots(&mut self, machine: MachineId, roots: BTreeSet<BlockId>) -> Result<(), Refusal> {
-        span(self.tables, machine).ok_or(Refusal::Forbidden)?;
+        self.require_holder(machine)?;
         if roots.len() > MAX_HELD_ROOTS {
             return Err(invalid(format!("a workstation holds {MAX_HELD_ROOTS} roots at most")));
         }
+        self.put_roots(machine, roots);
+        Ok(())
+    }
+
+    /// What a workstation asked for just before it departed may arrive just after.
+    fn require_holder(&self, machine: MachineId) -> Result<(), Refusal> {
+        span(self.tables, machine).ok_or(Refusal::Forbidden)?;
+        let has_departed = member(self.tables, machine).is_some_and(|it| it.departed.is_some());
+        if has_departed { Err(Refusal::Stale) } else { Ok(()) }
+    }
+
+    fn put_roots(&mut self, machine: MachineId, roots: BTreeSet<BlockId>) {
         let key = keys::held_roots(machine);
         for root in self.tables.row::<Vec<BlockId>>(&key).unwrap_or_default() {
             self.tables.delete(&keys::holder(root, machine));
@@ -179,7 +196,6 @@ impl<T: TablesMut> Step<'_, T> {
             self.tables.put_row(&keys::holder(root, machine), &machine);
         }
         self.tables.put_row(&key, &roots);
-        Ok(())
     }
 
     fn put_span(&mut self, span: Span) {

@@ -37,6 +37,7 @@ impl<T: TablesMut> Step<'_, T> {
         if self.tables.get(&keys::invitation(asked.id)).is_some() {
             return Ok(());
         }
+        super::ephemeral::check_invitation(asked)?;
         let checked =
             |kind, text: &Option<String>| text.as_ref().map(|it| label(kind, it)).transpose();
         let Invitation { role, uses_left, expires, .. } = *asked;
@@ -70,6 +71,7 @@ impl<T: TablesMut> Step<'_, T> {
         detail.extend(invitation.office.iter().map(|office| format!(", in {office}")));
         detail.extend(invitation.admin.then_some(", as an admin"));
         detail.extend(invitation.all_projects.then_some(", with all projects"));
+        detail.extend(invitation.ephemeral.map(|_| ", ephemeral"));
         self.audit(&caller.author, "invite", detail);
         Ok(())
     }
@@ -112,8 +114,9 @@ impl<T: TablesMut> Step<'_, T> {
         let Some(user) = self.tables.row::<User>(&keys::user(name)) else { return };
         let is_theirs = |it: Option<String>| it.is_some_and(|it| is_same_label(&it, name));
         let mut invitations = self.tables.all::<Invitation>(keys::INVITATIONS).into_iter();
+        let departed = self.tables.all::<Member>(keys::DEPARTED);
         if user == (User { name: user.name.clone(), ..User::default() })
-            && !members(self.tables).into_iter().any(|it| is_theirs(it.user))
+            && !members(self.tables).into_iter().chain(departed).any(|it| is_theirs(it.user))
             && !invitations.any(|it| it.uses_left > 0 && is_theirs(it.user))
         {
             self.tables.delete(&keys::user(name));

@@ -30,7 +30,7 @@ fn check_address(address: &str) -> Result<(), Refusal> {
     Ok(())
 }
 
-fn author_of(member: &Member) -> Author {
+pub(super) fn author_of(member: &Member) -> Author {
     let user = member.user.clone().unwrap_or_else(|| format!("{}/{}", member.role, member.name));
     Author { user, workstation: member.name.clone(), machine: member.id }
 }
@@ -63,6 +63,10 @@ impl<T: TablesMut> Step<'_, T> {
         }
         let replaced = self.replaced_by(&invitation);
         let mut member = self.new_member(applicant, invitation.role)?;
+        member.ephemeral = invitation.ephemeral;
+        if member.ephemeral.is_some() {
+            member.name = self.unused_name(&member);
+        }
         member.replaces = replaced.as_ref().map(|old| old.id);
         member.office =
             invitation.office.clone().or(replaced.as_ref().and_then(|old| old.office.clone()));
@@ -78,7 +82,10 @@ impl<T: TablesMut> Step<'_, T> {
 
         invitation.uses_left -= 1;
         self.tables.put_row(&keys::invitation(invitation.id), &invitation);
-        self.tables.put_row(&keys::joined_with(member.id), &id);
+        // A farm's invitation outlasts any one of its nodes.
+        if member.ephemeral.is_none() {
+            self.tables.put_row(&keys::joined_with(member.id), &id);
+        }
         if member.role == Role::Workstation {
             self.note_borrower(member.id, true);
         }
@@ -121,6 +128,8 @@ impl<T: TablesMut> Step<'_, T> {
             joined: self.now(),
             revoked: None,
             replaces: None,
+            ephemeral: None,
+            departed: None,
         })
     }
 
@@ -133,7 +142,13 @@ impl<T: TablesMut> Step<'_, T> {
     }
 
     pub(super) fn put_member(&mut self, member: Member) {
-        self.tables.put_row(&keys::member(member.id), &member);
+        let [present, departed] = [keys::member(member.id), keys::departed_member(member.id)];
+        let (now, before) =
+            if member.departed.is_some() { (departed, present) } else { (present, departed) };
+        if member.ephemeral.is_some() {
+            self.tables.delete(&before);
+        }
+        self.tables.put_row(&now, &member);
         self.announce(Audience::Everyone, News::Member(Box::new(member)));
     }
 
@@ -161,7 +176,10 @@ impl<T: TablesMut> Step<'_, T> {
             self.give_name_back(&member);
         }
         self.end_reservations_of(member.id);
-        self.put_member(Member { revoked: Some(self.now()), ..member });
+        if member.ephemeral.is_some() {
+            self.end_holds(member.id);
+        }
+        self.put_member(Member { revoked: Some(self.now()), departed: None, ..member });
     }
 
     /// A replica gives its name up when its replacement joins, and that one may never take over.

@@ -71,6 +71,7 @@ impl<T: TablesMut> Step<'_, T> {
             machine != caller.author.machine
                 && member(self.tables, machine).is_some_and(|it| {
                     it.revoked.is_none()
+                        && it.ephemeral.is_none()
                         && it.role == Role::Workstation
                         && it.office == caller.office
                 })

@@ -28,7 +28,7 @@ fn roll_call(tables: &impl Tables) -> RollCall {
 /// The workstations that new reservations wait for.
 pub fn unreported(tables: &impl Tables) -> Vec<Member> {
     let awaited = roll_call(tables).awaited.into_iter().filter_map(|id| member(tables, id));
-    awaited.filter(|it| it.revoked.is_none()).collect()
+    awaited.filter(|it| it.revoked.is_none() && it.departed.is_none()).collect()
 }
 
 /// Those of them that have `followed` the hub to its recovery, or beyond.

@@ -26,7 +26,10 @@ impl<T: TablesMut> Step<'_, T> {
             Keeping::Retain { project, rule } => self.retain(caller, *project, *rule),
             Keeping::Renew { since, roots } => self.renew_span(machine, *since, roots),
             Keeping::HoldRoots(roots) => self.add_roots(machine, roots),
-            Keeping::Return => self.open_span(machine, None),
+            Keeping::Return => {
+                self.come_back(machine);
+                self.open_span(machine, None)
+            }
             Keeping::HoldBlocks { draft, save, blocks } => {
                 self.hold_blocks(machine, (*draft, *save), blocks)
             }

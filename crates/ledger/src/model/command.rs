@@ -133,6 +133,10 @@ pub enum Action {
     NoteReports(Vec<(MachineId, crate::Position)>),
     /// Stops waiting for the workstations that have not reported since a recovery.
     AllowReservations,
+    /// An ephemeral workstation, for itself: it has stopped, with nothing left to send.
+    Leave,
+    /// For hubs: these ephemeral workstations have been silent for their time.
+    Expire(Vec<MachineId>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

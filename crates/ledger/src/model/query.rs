@@ -131,6 +131,10 @@ pub enum Query {
     Members {
         from: Cursor,
     },
+    /// For studio admins: the ephemeral workstations that have left or expired, as [`Answer::Members`].
+    Departed {
+        from: Cursor,
+    },
     /// For studio admins.
     Users {
         from: Cursor,

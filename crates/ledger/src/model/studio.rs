@@ -1,6 +1,7 @@
 //! The studio's machines, people, invitations and standing orders.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use rushes_format::{BlockId, Holder, MachineId, Role};
 use serde::{Deserialize, Serialize};
@@ -26,7 +27,7 @@ impl From<MachineId> for Actor {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Member {
     pub id: MachineId,
-    /// Unique among machines that are not revoked.
+    /// Unique among machines that are neither revoked nor departed.
     pub name: String,
     pub role: Role,
     pub office: Option<String>,
@@ -40,6 +41,12 @@ pub struct Member {
     /// The machine whose place this one took. A workstation or a store is revoked by that; a hub
     /// only gives up its name, and is revoked once it is no longer a voter.
     pub replaces: Option<MachineId>,
+    /// Set for a workstation whose disk may vanish: the silence after which it expires.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub ephemeral: Option<Duration>,
+    /// When an ephemeral one left or expired, unless it has come back or been revoked since.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub departed: Option<Time>,
 }
 
 /// What a machine says of itself when it enrols.
@@ -70,6 +77,9 @@ pub struct Invitation {
     pub expires: Time,
     /// The name of the machine that the newcomer replaces, and whose name it may take.
     pub replace: Option<String>,
+    /// See [`Member::ephemeral`].
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub ephemeral: Option<Duration>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -144,7 +154,7 @@ pub struct WarmOrder {
 /// How much of each clip to keep on either side of what a cut uses.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Handles {
-    Time(std::time::Duration),
+    Time(Duration),
     Frames(u32),
 }
 

@@ -113,6 +113,10 @@ pub fn query(tables: &impl Tables, asker: &Actor, query: &Query) -> Result<Answe
             Answer::Access(user.and_then(|user| user.access(*project)))
         }
         Query::Members { from } => Answer::Members(tables.page(keys::MEMBERS, from)),
+        Query::Departed { from } => {
+            caller.require_admin()?;
+            Answer::Members(tables.page(keys::DEPARTED, from))
+        }
         Query::Users { from } => {
             caller.require_admin()?;
             Answer::Users(tables.page(keys::USERS, from))

@@ -95,6 +95,7 @@ pub fn invitation(tag: u8) -> Invitation {
         uses_left: 1,
         expires: Time(u64::MAX),
         replace: None,
+        ephemeral: None,
     }
 }
 

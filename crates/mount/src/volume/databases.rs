@@ -317,6 +317,7 @@ impl Volume {
 
     async fn stage_database(&self, handle: &Handle, progress: &mut Progress) -> Result<Staged> {
         let draft = &handle.writer()?.draft;
+        self.workstation.make_whole(draft.id).await.map_err(disk_errno)?;
         let (whole, adds) = self.whole(handle.node, draft, progress).await?;
         let (workstation, id, revision) = (self.workstation.clone(), draft.id, whole.revision());
         let content = blocking(move || workstation.stage(id, &whole)).await?;

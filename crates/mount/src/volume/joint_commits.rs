@@ -18,7 +18,7 @@ use super::closers::look;
 use super::databases::blocking;
 use super::{Handle, Volume, Writer};
 use crate::body::OpenDraft;
-use crate::failure::Result;
+use crate::failure::{Result, disk_errno};
 use crate::foreign_commits::evidence_of;
 use crate::sqlite::{JOURNAL_SUFFIXES, JournalFile, SuperJournal};
 
@@ -100,6 +100,7 @@ impl Volume {
 
     /// A snapshot that is no save yet. Hold the draft's `saving`.
     pub(super) async fn stage(&self, draft: &OpenDraft) -> Result<Content> {
+        self.workstation.make_whole(draft.id).await.map_err(disk_errno)?;
         let (id, bytes, workstation) = (draft.id, draft.bytes.clone(), self.workstation.clone());
         blocking(move || workstation.stage(id, &bytes.snapshot()?)).await
     }

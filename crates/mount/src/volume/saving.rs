@@ -10,7 +10,7 @@ use rushes_drive::{Drive, Ending, HandleId, Hold, NodeId, Now, SnapshotTicket};
 
 use super::locks::Unlocking;
 use super::{Handle, Locked, Volume, Writer};
-use crate::body::OpenDraft;
+use crate::body::{OpenDraft, unreadable};
 use crate::failure::{Result, disk_errno};
 use crate::inodes::Shows;
 use crate::lock_table::Lock;
@@ -242,6 +242,10 @@ impl Volume {
     }
 
     async fn snapshot(&self, handle: &Handle, ticket: SnapshotTicket) -> Result<()> {
+        if let Err(error) = self.workstation.make_whole(ticket.draft).await {
+            self.workstation.with_drive(|drive, now| drive.handle_snapshot(now, ticket, None));
+            return Err(unreadable(error));
+        }
         let Some(ticket) = self.snapshot_database(handle, ticket).await? else { return Ok(()) };
         let draft = &handle.writer()?.draft;
         let (workstation, revision) = (self.workstation.clone(), draft.bytes.revision());

@@ -23,6 +23,7 @@ mod databases;
 mod discarded;
 mod due_times;
 mod enrolment;
+mod ephemeral;
 mod exiting;
 mod failed_reads;
 mod farm;

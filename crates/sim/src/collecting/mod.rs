@@ -171,6 +171,7 @@ impl World {
                 uses_left: machines.len() as u32,
                 expires: Time::NEVER,
                 replace: None,
+                ephemeral: None,
             };
             self.manage(HUB, Action::Invite(invitation.clone()));
             for &machine in machines {

@@ -7,6 +7,7 @@
 mod freeing;
 mod gathering;
 mod growth;
+mod taking_in;
 mod writing;
 
 use std::collections::{BTreeMap, VecDeque};
@@ -26,6 +27,7 @@ use crate::held::Share;
 use crate::memo::Memo;
 use crate::snapshot::Snapshot;
 use crate::spool::Spool;
+pub use taking_in::StoredPart;
 pub use writing::Spooling;
 use writing::Top;
 

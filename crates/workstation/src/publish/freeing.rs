@@ -81,7 +81,9 @@ async fn keep_freeing(parts: &Parts) {
 
 pub(super) fn drafts_to_free(parts: &Parts) -> Vec<OpenDraft> {
     let mut drafts = parts.local.staged.open_drafts();
-    drafts.retain(|open| open.draft.can_free() && is_shared(parts, &open.draft));
+    drafts.retain(|open| {
+        !parts.is_ephemeral() && open.draft.can_free() && is_shared(parts, &open.draft)
+    });
     drafts
 }
 

@@ -47,6 +47,7 @@ fn invitation(first_machine: u64, uses_left: u32) -> Invitation {
         uses_left,
         expires: Time(u64::MAX),
         replace: None,
+        ephemeral: None,
     }
 }
 

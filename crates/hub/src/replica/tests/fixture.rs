@@ -175,6 +175,7 @@ impl Hub {
             uses_left: 1,
             expires: Time(clock::wall_clock_ms()) + PATIENCE * 10,
             replace: None,
+            ephemeral: None,
         };
         let join = Command::Join { invitation: invitation.id, applicant };
         self.commit(|actor| Command::Manage {

@@ -246,6 +246,7 @@ fn an_upgrade_is_refused_until_an_earlier_releases_recovery_is_over() {
         uses_left: 1,
         expires: Time(u64::MAX),
         replace: None,
+        ephemeral: None,
     };
     let join = Command::Join { invitation: invitation.id, applicant: applicant(ana, "ana") };
     upgrade_after(Command::Found(applicant(hub, "hub"))).unwrap();

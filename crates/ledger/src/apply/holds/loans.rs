@@ -89,9 +89,13 @@ impl<T: TablesMut> Step<'_, T> {
         roots: &[BlockId],
     ) -> Result<(), Refusal> {
         self.require_page(machine, roots)?;
+        self.end_loans(machine);
+        self.borrow_more(machine, roots)
+    }
+
+    pub(super) fn end_loans(&mut self, machine: MachineId) {
         self.tables.delete(&keys::borrowed(machine));
         self.take_borrowed_pages(machine);
-        self.borrow_more(machine, roots)
     }
 
     pub(in crate::apply) fn borrow_more(

@@ -1,0 +1,69 @@
+//! Nodes that are thrown away. `scripts/checks/farm.py` runs five hundred, in containers.
+
+use std::fs;
+
+use crate::support::*;
+
+/// A desk, and a node that has joined with an ephemeral token.
+fn desk_and_node() -> (Studio, Workstation, Workstation) {
+    let studio = Studio::with_offices(&[("soho", 1), ("farm", 1)]);
+    let (desk, node) = (studio.workstation("soho-1"), studio.workstation("farm-1"));
+    let address = listed(&studio, &node).unwrap()["address"].as_str().unwrap().to_owned();
+    studio.stop(&[&node.name]).unwrap();
+    studio.administer(&["admin", "revoke", &node.name]).unwrap();
+    fs::remove_dir_all(&node.data).unwrap();
+
+    let invite = "invite --office farm --ephemeral --expire-after 5s --all-projects --json";
+    let invitation = studio.administer(&Vec::from_iter(invite.split(' '))).unwrap();
+    let invitation: Value = serde_json::from_str(&invitation).unwrap();
+    let token = invitation["token"].as_str().unwrap();
+    // A container that is started again runs the same commands.
+    for _ in 0..2 {
+        let mut join = rushes(&["join", token, "--name", &node.name, "--listen", &address]);
+        succeed(join.arg("--data").arg(&node.data));
+    }
+    studio.start(&[&node.name]).unwrap();
+    (studio, desk, node)
+}
+
+fn listed(studio: &Studio, node: &Workstation) -> Option<Value> {
+    let all = studio.administer(&["admin", "machines", "--json"]).unwrap();
+    let all: Vec<Value> = serde_json::from_str(&all).unwrap();
+    all.into_iter().find(|it| it["name"] == node.name)
+}
+
+#[test]
+fn all_that_a_node_has_closed_outlives_its_disk() {
+    let (studio, desk, node) = desk_and_node();
+    share(&desk, &node, ["p/log"]);
+    node.shell("printf + >> p/log && cp p/log p/copy && printf half > p/frame.tmp");
+    studio.kill(&[&node.name]).unwrap();
+    desk.sync();
+    assert_eq!(["p/log", "p/copy", "p/frame.tmp"].map(|it| desk.text(it)), ["v1+", "v1+", "half"]);
+}
+
+#[test]
+fn a_silent_node_expires_delivers_when_it_is_back_and_leaves_when_it_stops() {
+    let (studio, desk, node) = desk_and_node();
+    share(&desk, &node, ["p/log", "p/old"]);
+    node.shell("printf new > p/frame");
+    studio.go_offline(&node);
+    let mut saving = std::process::Command::new("sh");
+    let mut saving = saving.args(["-c", "printf late > p/late"]).current_dir(&node.mount).spawn();
+    let saving = saving.as_mut().unwrap();
+    node.wait_for_status("queued", 1);
+    studio.kill(&[&node.name]).unwrap();
+    saving.wait().unwrap();
+    wait_until("the node has expired", || listed(&studio, &node).is_none());
+
+    studio.heal(&[&node.name]).unwrap();
+    studio.start(&[&node.name]).unwrap();
+    node.sync();
+    fs::remove_file(node.path("p/old")).unwrap();
+    studio.stop(&[&node.name]).unwrap();
+    assert_eq!(listed(&studio, &node), None);
+    assert!(studio.administer(&["admin", "audit"]).unwrap().contains("leave"));
+    desk.sync();
+    assert_eq!(names_in(desk.path("p")), ["frame", "late", "log"]);
+    assert_eq!(desk.text("p/late"), "late");
+}
