@@ -13,6 +13,7 @@ mod manual;
 mod node;
 mod own_disk;
 mod resolve;
+mod restart;
 mod session;
 mod settings;
 mod show;
@@ -30,6 +31,8 @@ pub enum Command {
     Peer(node::NodeFlags),
     #[command(flatten)]
     Everyday(everyday::Command),
+    /// Hand the mount over to a new process. Programs only pause
+    Restart(restart::Restart),
     /// Copy an existing tree into the drive, verifying every file. Run it again to resume
     Import(import::Import),
     /// Say how much of a folder the drive would store and send. Needs no mount
@@ -44,13 +47,19 @@ impl Command {
     pub fn runs_a_node(&self) -> bool {
         matches!(self, Self::Mount(_) | Self::Peer(_))
     }
+
+    /// Whether it runs in a launcher's worker.
+    pub fn is_launched(&self) -> bool {
+        matches!(self, Self::Mount(mount) if mount.is_launched())
+    }
 }
 
-pub fn run(command: Command) -> anyhow::Result<()> {
+pub fn run(command: Command, launcher: Option<rushes_launcher::Link>) -> anyhow::Result<()> {
     match command {
-        Command::Mount(mount) => mount.run(),
+        Command::Mount(mount) => mount.run(launcher),
         Command::Peer(node) => node.run(None),
         Command::Everyday(command) => command.run(),
+        Command::Restart(restart) => restart.run(),
         Command::Import(import) => import.run(),
         Command::Estimate(estimate) => estimate.run(),
         Command::ExportQueue(export) => export.run(),

@@ -6,7 +6,8 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, ensure};
 use rushes_format::Role;
 use rushes_hub_api::Enrolment;
-use rushes_mount::{Mount, MountOptions};
+use rushes_launcher::Link;
+use rushes_mount::{Mount, MountOptions, MountPoint};
 use rushes_terminal::{DataFolder, stop_signal};
 use rushes_workstation::{Config, Workstation};
 
@@ -45,32 +46,32 @@ pub struct NodeFlags {
 }
 
 impl MountCommand {
-    pub fn run(self) -> Result<()> {
-        self.node.run(Some((&self.folder, self.allow_other)))
+    /// A gateway starts its own mounts again, and has Samba's clients reconnect.
+    pub fn is_launched(&self) -> bool {
+        self.node.settings.gateway_data.is_none()
+    }
+
+    pub fn run(self, launcher: Option<Link>) -> Result<()> {
+        self.node.run(Some((&self.folder, self.allow_other, launcher)))
     }
 }
 
 impl NodeFlags {
-    pub fn run(self, mount: Option<(&Path, bool)>) -> Result<()> {
+    pub fn run(self, mount: Option<(&Path, bool, Option<Link>)>) -> Result<()> {
         let enrolment = self.data.load(Role::Workstation)?;
         let settings = self.settings.or_file_in(&enrolment.folder)?;
         let cores = std::thread::available_parallelism().map_or(1, NonZero::get);
         let threads = settings.threads.map_or(cores.min(MAX_DEFAULT_THREADS), |n| n.get().into());
         // Each further one is mostly woken for nothing.
         let network_threads = settings.threads.map_or(threads.div_ceil(2).max(2), |_| threads);
-        let mut folder = PathBuf::new();
-        if let Some((given, allow_other)) = mount {
-            Mount::check(given, allow_other)?;
-            folder = given.canonicalize()?;
-        }
+        let allow_other = mount.as_ref().is_some_and(|it| it.1);
+        let check =
+            |(given, allow_other, launcher)| MountPoint::check(given, allow_other, launcher);
+        let mount_point = mount.map(check).transpose()?;
+        let folder = mount_point.as_ref().map(|it| it.folder.clone()).unwrap_or_default();
         let gateway_data = settings.gateway_data.clone();
         let passed_streams = settings.passthrough.unwrap_or_default();
-        let options = mount.map(|(_, allow_other)| MountOptions {
-            allow_other,
-            threads,
-            gateway_data,
-            passed_streams,
-        });
+        let options = MountOptions { allow_other, threads, gateway_data, passed_streams };
         let config = config(enrolment, settings, folder)?;
 
         rushes_terminal::raise_open_file_limit()?;
@@ -81,7 +82,7 @@ impl NodeFlags {
             .max_blocking_threads(MAX_BLOCKING_THREADS)
             .enable_all()
             .build()?;
-        let result = runtime.block_on(serve(config, options));
+        let result = runtime.block_on(serve(config, mount_point.zip(Some(options))));
         // A name lookup that is stuck must not hold up the exit.
         runtime.shutdown_background();
         result
@@ -121,17 +122,17 @@ fn config(enrolment: Enrolment, settings: Settings, mount: PathBuf) -> Result<Co
     })
 }
 
-async fn serve(config: Config, options: Option<MountOptions>) -> Result<()> {
+async fn serve(config: Config, mount: Option<(MountPoint, MountOptions)>) -> Result<()> {
     let stop = stop_signal()?;
     let (folder, name) = (config.mount.clone(), config.enrolment.member.name.clone());
     let workstation = Workstation::start(config, rushes_mount::recover_databases).await?;
     let served = async {
-        let Some(options) = options else {
+        let Some((mount_point, options)) = mount else {
             tracing::info!(name, "serving the office");
             stop.await;
             return Ok(());
         };
-        let mount = Mount::start(workstation.clone(), &folder, &options)?;
+        let mount = Mount::start(workstation.clone(), mount_point, &options)?;
         tracing::info!(name, "the drive is at {}", folder.display());
         tokio::select! {
             () = mount.ended() => Ok(()),

@@ -23,6 +23,8 @@ pub enum Command {
     Down(Folder),
     /// Kill nodes without warning
     Kill(Nodes),
+    /// Kill only the process that does a node's work. A mount carries on in a new one
+    Crash(Nodes),
     /// Shut nodes down cleanly
     Stop(Nodes),
     /// Freeze nodes
@@ -64,6 +66,8 @@ pub enum Command {
     #[command(hide = true)]
     Janitor(Folder),
     #[command(hide = true)]
+    Notice(Folder),
+    #[command(hide = true)]
     Program,
 }
 
@@ -101,6 +105,7 @@ pub fn run(command: Command) -> Result<()> {
         }
         Command::Down(lab) => Lab::open(&lab.dir)?.down(),
         Command::Kill(nodes) => nodes.apply(Lab::kill),
+        Command::Crash(nodes) => nodes.apply(Lab::crash),
         Command::Stop(nodes) => nodes.apply(Lab::stop),
         Command::Pause(nodes) => nodes.apply(Lab::pause),
         Command::Resume(nodes) => nodes.apply(Lab::resume),
@@ -120,6 +125,7 @@ pub fn run(command: Command) -> Result<()> {
         Command::DelayLine(arguments) => delay_line::run(arguments),
         Command::Hang(arguments) => hung_disk::run(arguments),
         Command::Janitor(lab) => temporary::run_janitor(&lab.dir),
+        Command::Notice(lab) => Lab::open(&lab.dir)?.notice_deaths(),
         Command::Program => load::program::serve(),
     }
 }

@@ -23,6 +23,7 @@ const MAX_BACKGROUND_REQUESTS: u16 = 4096;
 const MAX_WRITE_BYTES: u32 = 1 << 20;
 
 pub(crate) fn negotiate(config: &mut KernelConfig, volume: &Volume) -> io::Result<()> {
+    volume.offer.get_or_init(|| (config.kernel_abi(), config.capabilities()));
     config.add_capabilities(REQUIRED | (WANTED & config.capabilities())).map_err(|missing| {
         io::Error::other(format!("this kernel's FUSE lacks {missing:?}; upgrade Linux"))
     })?;

@@ -9,6 +9,8 @@
 //! for that thread, and accepted whatever has been saved meanwhile. A writer's open is begun in
 //! that lookup, as the file that it would open may have been replaced by the time it comes.
 
+mod inheriting;
+
 use std::collections::{BTreeSet, HashMap, VecDeque};
 use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant, SystemTime};
@@ -20,9 +22,11 @@ use rushes_ledger::{Name, NameKey, OpId};
 use rushes_staging::Snapshot;
 use tokio::sync::oneshot;
 
+use self::inheriting::Inheritance;
 use crate::body::Body;
 use crate::failure::Result;
 use crate::passthrough::Backing;
+use crate::takeover::Entry;
 use crate::volume::CACHE_TIME;
 
 /// A file's first inode has its `st_ino` for a number. Those are all below this.
@@ -84,6 +88,8 @@ pub(crate) struct Inode {
     pub has_been_echoed: bool,
     /// It serves only the handles that are open already.
     is_set_aside: bool,
+    /// An earlier process gave it to the kernel.
+    is_inherited: bool,
     /// The one process that may read it through the page cache, while it is in use.
     cached_for: Option<u32>,
     first_met: SystemTime,
@@ -113,6 +119,34 @@ fn is_frame(name: &Name) -> bool {
 }
 
 impl Inode {
+    fn new(node: NodeId, shows: Shows, attributes: FileAttr) -> Self {
+        Self {
+            node,
+            shows,
+            attributes,
+            body: None,
+            target: None,
+            is_unlinked: false,
+            is_renamed_over: false,
+            has_pages: false,
+            may_end_elsewhere: false,
+            content: None,
+            growing: None,
+            former: None,
+            backing: Weak::new(),
+            has_been_echoed: false,
+            is_set_aside: false,
+            is_inherited: false,
+            cached_for: None,
+            first_met: SystemTime::now(),
+            met_at: None,
+            was_opened: false,
+            lookups: 0,
+            handles: 0,
+            awaited: 0,
+        }
+    }
+
     /// Its place, unless it is in use or has lost that.
     fn idle_at(&self) -> Option<&(NodeId, Name)> {
         self.met_at.as_ref().filter(|_| self.handles + self.awaited == 0 && !self.is_unlinked)
@@ -215,6 +249,7 @@ pub(crate) struct Inodes {
     is_thinning: bool,
     retries: HashMap<u32, Retry>,
     next_spare_number: u64,
+    inheritance: Inheritance,
 }
 
 impl Inodes {
@@ -234,12 +269,14 @@ impl Inodes {
             is_thinning: false,
             retries: HashMap::new(),
             next_spare_number: FIRST_SPARE_NUMBER,
+            inheritance: Inheritance::default(),
         };
         inodes.look_up(NodeId::ROOT, Shows::Folder, root);
         inodes
     }
 
     pub fn get(&mut self, number: INodeNo) -> Result<&mut Inode> {
+        self.note_wanted(number);
         self.by_number.get_mut(&number).map(Box::as_mut).ok_or(Errno::ESTALE)
     }
 
@@ -279,54 +316,37 @@ impl Inodes {
     }
 
     pub fn look_up_again(&mut self, number: INodeNo) -> Result<()> {
-        self.get(number).map(|inode| inode.lookups += 1)
+        self.get(number)?.lookups += 1;
+        self.record_lookup(number);
+        Ok(())
     }
 
     /// Counts one lookup of an inode that shows this.
     pub fn look_up(&mut self, node: NodeId, shows: Shows, attributes: FileAttr) -> INodeNo {
+        if shows == Shows::Folder {
+            self.wake_folder(node, attributes);
+        }
         let number = self.find(node, shows).unwrap_or_else(|| {
             let mut number = attributes.ino;
-            if self.by_number.contains_key(&number) {
+            if self.by_number.contains_key(&number) || self.is_inherited(number) {
                 number = INodeNo(self.next_spare_number);
                 self.next_spare_number += 1;
             }
             self.by_node.entry(node).or_default().push(number);
             number
         });
-        let inode = self.by_number.entry(number).or_insert_with(|| {
-            Box::new(Inode {
-                node,
-                shows,
-                attributes,
-                body: None,
-                target: None,
-                is_unlinked: false,
-                is_renamed_over: false,
-                has_pages: false,
-                may_end_elsewhere: false,
-                content: None,
-                growing: None,
-                former: None,
-                backing: Weak::new(),
-                has_been_echoed: false,
-                is_set_aside: false,
-                cached_for: None,
-                first_met: SystemTime::now(),
-                met_at: None,
-                was_opened: false,
-                lookups: 0,
-                handles: 0,
-                awaited: 0,
-            })
-        });
+        let new = || Box::new(Inode::new(node, shows, attributes));
+        let inode = self.by_number.entry(number).or_insert_with(new);
         inode.lookups += 1;
         inode.is_unlinked = false;
         inode.attributes = attributes;
+        self.record_lookup(number);
         number
     }
 
     /// Follows a file's [`Self::look_up`]. Returns whether to start calling [`Self::next_to_thin`].
     pub fn note_met(&mut self, number: INodeNo, folder: NodeId, name: &Name) -> bool {
+        self.record_name(number, folder, name);
         if self.get(number).is_ok_and(|it| it.met_at.replace((folder, name.clone())).is_none()) {
             self.recent.push_back(number);
         }
@@ -345,6 +365,7 @@ impl Inodes {
 
     pub fn note_renamed(&mut self, node: NodeId, folder: NodeId, name: &Name) {
         for number in self.of_node(node).to_vec() {
+            self.record_name(number, folder, name);
             if let Ok(Inode { met_at: Some(place), .. }) = self.get(number) {
                 *place = (folder, name.clone());
             }
@@ -371,6 +392,7 @@ impl Inodes {
     }
 
     pub fn forget(&mut self, number: INodeNo, lookups: u64) {
+        self.record_forgetting(number, lookups);
         self.update(number, |inode| inode.lookups = inode.lookups.saturating_sub(lookups));
     }
 
@@ -395,12 +417,15 @@ impl Inodes {
     /// The kernel marks the inode of a folder that it removes or replaces as dead, for as long as
     /// anyone is in it. So if the folder comes back, it must be as another inode.
     pub fn bury_folder(&mut self, node: NodeId) {
-        self.by_node.remove(&node);
+        for number in self.by_node.remove(&node).unwrap_or_default() {
+            self.record(|| Entry::Unlinked(number.0));
+        }
         self.cached_names.remove(&node);
     }
 
     pub fn note_unlinked(&mut self, node: NodeId) {
         for number in self.of_node(node).to_vec() {
+            self.record(|| Entry::Unlinked(number.0));
             self.update(number, |inode| inode.is_unlinked = true);
         }
     }

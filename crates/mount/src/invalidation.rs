@@ -6,6 +6,7 @@
 use std::collections::{BTreeMap, HashMap};
 use std::ffi::OsStr;
 use std::io;
+use std::os::fd::RawFd;
 use std::os::unix::ffi::OsStrExt;
 use std::sync::{Arc, mpsc};
 use std::thread;
@@ -17,11 +18,14 @@ use rushes_ledger::Name;
 
 use crate::kernel_waits;
 use crate::smb_names::escaped;
+use crate::takeover::apart;
 use crate::volume::Volume;
 
 #[derive(Clone)]
 pub(crate) struct KernelCache {
     notifier: Notifier,
+    /// The notifier's descriptor, if another process may take over.
+    device: Option<RawFd>,
     /// The names that wait for the kernel, each once, in each folder that a thread is seeing to.
     stale: Arc<Mutex<HashMap<INodeNo, StaleNames>>>,
     /// By inode. A store can fill its page up with zeros, which the next must drop first.
@@ -53,8 +57,24 @@ impl KernelCache {
 
     /// With the attributes. It waits for the inode's reads and writes.
     pub async fn drop_pages(&self, inode: INodeNo) {
+        self.drop_pages_soon(inode).await.ok();
+    }
+
+    pub fn drop_pages_soon(&self, inode: INodeNo) -> tokio::task::JoinHandle<()> {
+        let kernel = self.clone();
+        kernel_waits::PAGES.run(move || report(kernel.tell(move |it| it.inval_inode(inode, 0, 0))))
+    }
+
+    /// For a notice that may wait.
+    fn tell(
+        &self,
+        notice: impl FnOnce(&Notifier) -> io::Result<()> + Send + 'static,
+    ) -> io::Result<()> {
         let notifier = self.notifier.clone();
-        kernel_waits::PAGES.run(move || report(notifier.inval_inode(inode, 0, 0))).await.ok();
+        match self.device {
+            Some(device) => apart::run(device, move || notice(&notifier)),
+            None => notice(&notifier),
+        }
     }
 
     /// As [`Self::drop_pages`], for a file that has grown to `size` and now ends with `tail`.
@@ -62,11 +82,11 @@ impl KernelCache {
     /// After a drop the kernel takes no size from a reply that it was already waiting for, though it
     /// passes that on to the program. Storing bytes sets the size.
     pub async fn extend(&self, inode: INodeNo, size: u64, tail: Vec<u8>) {
-        let Self { notifier, extending, .. } = self.clone();
+        let kernel = self.clone();
         let extend = move || {
-            let _in_turn = extending[inode.0 as usize % extending.len()].lock();
-            report(notifier.inval_inode(inode, 0, 0));
-            report(notifier.store(inode, size - tail.len() as u64, &tail));
+            let _in_turn = kernel.extending[inode.0 as usize % kernel.extending.len()].lock();
+            report(kernel.tell(move |it| it.inval_inode(inode, 0, 0)));
+            report(kernel.tell(move |it| it.store(inode, size - tail.len() as u64, &tail)));
         };
         kernel_waits::PAGES.run(extend).await.ok();
     }
@@ -123,22 +143,29 @@ impl KernelCache {
 
     /// Also outlasts a lookup that is in progress, which merely expiring the name does not.
     fn drop_name(&self, folder: INodeNo, name: &Name) {
-        report(self.notifier.inval_entry(folder, OsStr::from_bytes(name.as_bytes())));
+        let name = OsStr::from_bytes(name.as_bytes()).to_owned();
+        report(self.tell(move |it| it.inval_entry(folder, &name)));
     }
 
     /// Has the name looked up again. Unlike dropping it, this leaves the paths of open files and
     /// working folders intact. A kernel that cannot do this has cached no name that leads anywhere.
     fn expire_name(&self, folder: INodeNo, name: &Name) {
-        match self.notifier.expire_entry(folder, OsStr::from_bytes(name.as_bytes())) {
+        let name = OsStr::from_bytes(name.as_bytes()).to_owned();
+        match self.tell(move |it| it.expire_entry(folder, &name)) {
             Err(error) if error.kind() == io::ErrorKind::Unsupported => {}
             result => report(result),
         }
     }
 }
 
-pub(crate) fn start(volume: Arc<Volume>, notifier: Notifier) -> io::Result<()> {
+pub(crate) fn start(
+    volume: Arc<Volume>,
+    notifier: Notifier,
+    device: Option<RawFd>,
+) -> io::Result<()> {
     volume.kernel.get_or_init(|| KernelCache {
         notifier,
+        device,
         stale: Arc::default(),
         extending: Arc::default(),
     });
@@ -190,7 +217,9 @@ fn apply(volume: &Volume, invalidation: &Invalidation, batch: &Unfinished) {
         Invalidation::Changed(_) => {}
         Invalidation::AllPages => {
             let inodes = volume.inodes.lock().of_files();
-            inodes.into_iter().for_each(|it| report(kernel.notifier.inval_inode(it, 0, 0)));
+            for inode in inodes {
+                report(kernel.tell(move |it| it.inval_inode(inode, 0, 0)));
+            }
         }
     }
 }

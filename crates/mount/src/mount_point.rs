@@ -40,8 +40,10 @@ pub(crate) fn check_right_to_inspect() -> Result<()> {
 /// Leaves `folder` an empty folder with nothing mounted on it, or says why it cannot be one.
 pub(crate) fn prepare(folder: &Path) -> Result<()> {
     let shown = folder.display();
+    // The second is for a mount whose process is only just ending.
+    let is_dead = |errno| [nix::Error::ENOTCONN, nix::Error::ECONNABORTED].contains(&errno);
     // The kernel answers `stat` from its cache, but always asks the server for `statfs`.
-    while nix::sys::statfs::statfs(folder).is_err_and(|errno| errno == nix::Error::ENOTCONN) {
+    while nix::sys::statfs::statfs(folder).is_err_and(is_dead) {
         tracing::info!(folder = %shown, "removing the mount that a killed process left");
         detach(folder).with_context(|| {
             format!("{shown} holds a dead mount; remove it with `fusermount3 -uz {shown}`")
@@ -63,7 +65,7 @@ pub(crate) fn prepare(folder: &Path) -> Result<()> {
     Ok(())
 }
 
-fn detach(folder: &Path) -> io::Result<()> {
+pub(crate) fn detach(folder: &Path) -> io::Result<()> {
     if nix::unistd::geteuid().is_root() {
         return Ok(umount2(folder, MntFlags::MNT_DETACH)?);
     }

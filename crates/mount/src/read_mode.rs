@@ -78,7 +78,7 @@ pub(crate) struct DirectReads {
 }
 
 impl DirectReads {
-    fn by(program: &str) -> Self {
+    pub fn by(program: &str) -> Self {
         Self { program: program.into(), small_in_a_row: Some(0.into()) }
     }
 

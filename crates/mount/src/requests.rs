@@ -26,6 +26,7 @@ use crate::read_mode::SAMBA;
 use crate::smb_names::unescaped;
 use crate::solo::Solo;
 use crate::sqlite;
+use crate::takeover::{RESENT, RESTART_XATTR};
 use crate::volume::{KernelName, LockRequest, Ready, Volume};
 
 const STATFS_BLOCK_BYTES: u32 = 4096;
@@ -66,6 +67,23 @@ impl Requests {
     {
         let _turn = self.solo.begin(request.pid(), 0);
         self.start(work);
+    }
+
+    /// For a request that changes something by name or inode. Dropping its reply answers EIO.
+    fn change<F>(&self, request: &Request, work: impl FnOnce(Arc<Volume>) -> F)
+    where
+        F: Future<Output = ()> + Send + 'static,
+    {
+        if self.volume.must_not_make(request.pid(), is_resent(request)) {
+            return;
+        }
+        self.run(request, |volume| {
+            let (changes, work) = (volume.changes.clone(), work(volume));
+            async move {
+                let _not_leaving = changes.read().await;
+                work.await;
+            }
+        });
     }
 
     fn start<F: Future<Output = ()> + Send + 'static>(
@@ -113,6 +131,10 @@ fn start(request: impl Future<Output = ()> + Send + 'static) {
 
 fn sender(request: &Request) -> Sender {
     Sender { thread: request.pid(), uid: request.uid().unwrap_or(u32::MAX) }
+}
+
+fn is_resent(request: &Request) -> bool {
+    request.request_id().0 & RESENT != 0
 }
 
 fn meant_name(request: &Request, name: &OsStr) -> OsString {
@@ -180,10 +202,18 @@ impl Filesystem for Requests {
         self.volume.forget(inode, lookups);
     }
 
-    fn getattr(&self, request: &Request, inode: INodeNo, _: Option<FileHandle>, reply: ReplyAttr) {
+    fn getattr(
+        &self,
+        request: &Request,
+        inode: INodeNo,
+        handle: Option<FileHandle>,
+        reply: ReplyAttr,
+    ) {
         let sender = sender(request);
         self.run(request, async move |volume| {
             let found = volume.attributes_for(sender, inode).await;
+            let is_inherited = handle.is_some_and(|it| volume.is_inherited(it));
+            let found = found.map_err(|errno| if is_inherited { Errno::EIO } else { errno });
             answer!(reply, found, (attributes, time) => reply.attr(&time, &attributes));
         });
     }
@@ -203,7 +233,7 @@ impl Filesystem for Requests {
 });
         }
         let sender = sender(request);
-        self.run(request, async move |volume| {
+        self.change(request, async move |volume| {
             let result = volume.set_attributes(sender, inode, handle, changes).await;
             let result = volume.explained((inode, None), result);
             let result = result.map(|it| volume.lend_ownership(sender, inode, it));
@@ -246,7 +276,7 @@ impl Filesystem for Requests {
             return reply.error(self.volume.refuse(subject, Errno::EPERM, reason));
         }
         let (sender, name, mode) = (sender(request), meant_name(request, name), mode.bits().into());
-        self.run(request, async move |volume| {
+        self.change(request, async move |volume| {
             let made =
                 volume.create(sender, folder, &name, mode, libc::O_WRONLY | libc::O_EXCL).await;
             answer!(reply, volume.explained((folder, Some((&name, sender))), made), (entry, handle, _) => {
@@ -270,7 +300,7 @@ impl Filesystem for Requests {
             return self.echo_making(folder, name, |made| send_entry(reply, made));
         }
         let (sender, name, mode) = (sender(request), meant_name(request, name), mode.bits().into());
-        self.run(request, async move |volume| {
+        self.change(request, async move |volume| {
             let made = volume.make_folder(sender, folder, &name, mode).await;
             send_entry(reply, volume.explained((folder, Some((&name, sender))), made));
         });
@@ -288,7 +318,7 @@ impl Filesystem for Requests {
     ) {
         let (sender, name, target) =
             (sender(request), meant_name(request, name), target.as_os_str().to_owned());
-        self.run(request, async move |volume| {
+        self.change(request, async move |volume| {
             let made = volume.symlink(sender, folder, &name, target.as_bytes()).await;
             send_entry(reply, volume.explained((folder, Some((&name, sender))), made));
         });
@@ -313,7 +343,7 @@ impl Filesystem for Requests {
             return answer!(reply, self.volume.echo_removal(folder, name));
         }
         let (sender, name) = (sender(request), meant_name(request, name));
-        self.run(request, async move |volume| {
+        self.change(request, async move |volume| {
             let removed = volume.unlink(sender, folder, &name).await;
             answer!(reply, volume.explained((folder, Some((&name, sender))), removed))
         });
@@ -324,7 +354,7 @@ impl Filesystem for Requests {
             return answer!(reply, self.volume.echo_removal(folder, name));
         }
         let (sender, name) = (sender(request), meant_name(request, name));
-        self.run(request, async move |volume| {
+        self.change(request, async move |volume| {
             let removed = volume.remove_folder(sender, folder, &name).await;
             answer!(reply, volume.explained((folder, Some((&name, sender))), removed))
         });
@@ -346,7 +376,7 @@ impl Filesystem for Requests {
         }
         let (sender, old_name, name) =
             (sender(request), meant_name(request, old_name), meant_name(request, name));
-        self.run(request, async move |volume| {
+        self.change(request, async move |volume| {
             let (from, to) = ((old_folder, &*old_name), (folder, &*name));
             let [old, new] = [from, to].map(|(folder, name)| (folder, Some((name, sender))));
             let renamed = match volume.rename(sender, from, to, flags).await {
@@ -368,16 +398,17 @@ impl Filesystem for Requests {
             });
         }
         let sender = sender(request);
-        self.run(request, async move |volume| {
+        let is_change = flags.0 & (libc::O_ACCMODE | libc::O_TRUNC) != libc::O_RDONLY;
+        let open = async move |volume: Arc<Volume>| {
             volume.await_sambas_closes(sender, inode).await;
             let opened = volume.open(sender, inode, flags.0).await;
-            let is_change = flags.0 & (libc::O_ACCMODE | libc::O_TRUNC) != libc::O_RDONLY;
             let opened = if is_change { volume.explained((inode, None), opened) } else { opened };
             answer!(reply, opened, (handle, flags) => match volume.backing_for(handle) {
                 Some(backing) => backing.answer(reply, handle, flags),
                 None => reply.opened(handle, flags),
             });
-        });
+        };
+        if is_change { self.change(request, open) } else { self.run(request, open) }
     }
 
     fn create(
@@ -399,7 +430,7 @@ impl Filesystem for Requests {
             });
         }
         let (sender, name, mode) = (sender(request), meant_name(request, name), mode.bits().into());
-        self.run(request, async move |volume| {
+        self.change(request, async move |volume| {
             let made = volume.create(sender, folder, &name, mode, flags.0).await;
             send_created(reply, volume.explained((folder, Some((&name, sender))), made));
         });
@@ -658,9 +689,14 @@ impl Filesystem for Requests {
         size: u32,
         reply: ReplyXattr,
     ) {
-        let name = name.to_owned();
+        let (name, sender, is_resent) = (name.to_owned(), sender(request), is_resent(request));
         self.run(request, async move |volume| {
-            send_xattr(reply, size, volume.xattr(inode, &name).await)
+            let value = match name == RESTART_XATTR {
+                true if is_resent => Ok(Vec::new()),
+                true => Ok(volume.restart(sender).await.into()),
+                false => volume.xattr(inode, &name).await,
+            };
+            send_xattr(reply, size, value)
         });
     }
 
@@ -683,7 +719,7 @@ impl Filesystem for Requests {
     ) {
         let (name, bytes, value) = (name.to_owned(), value.len(), Some(value.to_vec()));
         let sender = sender(request);
-        self.run(request, async move |volume| {
+        self.change(request, async move |volume| {
             let set = volume.set_xattr(sender, inode, &name, value, flags).await;
             answer!(reply, volume.explained_xattr(inode, &name, bytes, set))
         });
@@ -692,7 +728,7 @@ impl Filesystem for Requests {
     fn removexattr(&self, request: &Request, inode: INodeNo, name: &OsStr, reply: ReplyEmpty) {
         let (name, flags) = (name.to_owned(), XattrFlags::empty());
         let sender = sender(request);
-        self.run(request, async move |volume| {
+        self.change(request, async move |volume| {
             let removed = volume.set_xattr(sender, inode, &name, None, flags).await;
             answer!(reply, volume.explained((inode, None), removed))
         });

@@ -7,6 +7,7 @@ mod observe;
 use std::process::ExitCode;
 
 use clap::{CommandFactory, Parser};
+use rushes_launcher::Link;
 use tracing_subscriber::filter::LevelFilter;
 
 /// A shared drive for film post-production.
@@ -43,8 +44,8 @@ enum Command {
 
 fn main() -> ExitCode {
     exit::skip_destructors();
-    match run(Arguments::parse()) {
-        Ok(()) => ExitCode::SUCCESS,
+    match launch_or_run(Arguments::parse()) {
+        Ok(code) => code,
         Err(error) => {
             rushes_terminal::complain(&format!("rushes: {error:#}"));
             ExitCode::FAILURE
@@ -52,7 +53,17 @@ fn main() -> ExitCode {
     }
 }
 
-fn run(arguments: Arguments) -> anyhow::Result<()> {
+fn launch_or_run(arguments: Arguments) -> anyhow::Result<ExitCode> {
+    let is_launched = matches!(&arguments.command, Command::Artist(it) if it.is_launched());
+    let launcher = if is_launched { Link::take()? } else { None };
+    if is_launched && launcher.is_none() {
+        arguments.observation.start_logs(LevelFilter::INFO)?;
+        return rushes_launcher::launch();
+    }
+    run(arguments, launcher).map(|()| ExitCode::SUCCESS)
+}
+
+fn run(arguments: Arguments, launcher: Option<Link>) -> anyhow::Result<()> {
     match arguments.command {
         Command::Artist(_) | Command::Admin(rushes_admin_cli::Command::Store(_)) => {
             allocator::suit_blocks();
@@ -73,7 +84,7 @@ fn run(arguments: Arguments) -> anyhow::Result<()> {
     };
     arguments.observation.start(if is_quiet { LevelFilter::WARN } else { LevelFilter::INFO })?;
     match arguments.command {
-        Command::Artist(command) => rushes_artist_cli::run(command),
+        Command::Artist(command) => rushes_artist_cli::run(command, launcher),
         Command::Admin(command) => rushes_admin_cli::run(command),
         Command::Gateway(command) => command.run(),
         Command::Lab(command) => rushes_lab::run(command),

@@ -47,7 +47,7 @@ enum LogFormat {
 
 impl Observation {
     /// `level` applies unless `RUSHES_LOG` is set.
-    pub fn start(self, level: LevelFilter) -> anyhow::Result<()> {
+    pub fn start_logs(&self, level: LevelFilter) -> anyhow::Result<()> {
         let filter =
             std::env::var("RUSHES_LOG").unwrap_or_else(|_| format!("{level},{LIBRARY_LOG_FILTER}"));
         let filter = EnvFilter::try_new(&filter)
@@ -60,6 +60,11 @@ impl Observation {
             LogFormat::Text => logs.init(),
             LogFormat::Json => logs.json().init(),
         }
+        Ok(())
+    }
+
+    pub fn start(self, level: LevelFilter) -> anyhow::Result<()> {
+        self.start_logs(level)?;
         if let Some(address) = self.metrics {
             PrometheusBuilder::new().with_http_listener(address).install().with_context(|| {
                 format!("cannot serve metrics on {address}; choose another --metrics address")

@@ -126,7 +126,7 @@ impl Nodes {
     }
 }
 
-fn is_spare(node: NodeId) -> bool {
+pub(crate) fn is_spare(node: NodeId) -> bool {
     node.0 >= FIRST_SPARE
 }
 

@@ -32,6 +32,20 @@ impl Lab {
         self.end(names, &[Signal::KILL])
     }
 
+    /// SIGKILL for the process that does the work. A mount's launcher starts another, which this waits for.
+    pub fn crash(&self, names: &[impl AsRef<str>]) -> Result<()> {
+        let nodes = self.nodes_named(names)?;
+        parallel::each(&nodes, |node| {
+            let Some(worker) = node.worker() else { return self.kill(&[node]) };
+            node.note_crash()?;
+            worker.signal(Signal::KILL)?;
+            worker.wait(EXIT_PATIENCE)?;
+            self.wait_until_answering(&self.state()?, node)?;
+            self.update(|state| state.node_mut(&node.name).map(|it| it.paused = false))
+        })
+        .map(drop)
+    }
+
     /// A clean shutdown, even of a paused node.
     pub fn stop(&self, names: &[impl AsRef<str>]) -> Result<()> {
         self.end(names, &[Signal::TERM, Signal::CONT])
@@ -40,12 +54,18 @@ impl Lab {
     fn end(&self, names: &[impl AsRef<str>], signals: &[Signal]) -> Result<()> {
         let nodes = self.nodes_named(names)?;
         let running: Vec<_> =
-            nodes.iter().filter_map(|node| Some((node, node.process()?))).collect();
-        for (_, process) in &running {
+            nodes.iter().filter_map(|node| Some((node, node.process()?, node.worker()))).collect();
+        for (_, process, worker) in &running {
             signals.iter().try_for_each(|&signal| process.signal(signal))?;
+            // It hears of the rest from its launcher.
+            worker
+                .iter()
+                .filter(|_| signals.contains(&Signal::CONT))
+                .try_for_each(|it| it.signal(Signal::CONT))?;
         }
-        let ended = running.iter().try_for_each(|(node, process)| {
-            let fatal = process.wait(EXIT_PATIENCE).with_context(|| {
+        let ended = running.iter().try_for_each(|(node, process, worker)| {
+            let worker = worker.iter().try_for_each(|it| it.wait(EXIT_PATIENCE).map(drop));
+            let fatal = worker.and_then(|()| process.wait(EXIT_PATIENCE)).with_context(|| {
                 format!("{} has not ended: see {}, or kill it", node.name, node.log.display())
             })?;
             let unsent = fatal.filter(|&fatal| signals.iter().all(|sent| sent.as_raw() != fatal));
@@ -77,7 +97,7 @@ impl Lab {
             let mut pids = Vec::new();
             for node in &nodes {
                 let node = state.node_mut(&node.name)?;
-                if let Some(process) = node.process() {
+                if let Some(process) = node.worker().or_else(|| node.process()) {
                     process.signal(if paused { Signal::STOP } else { Signal::CONT })?;
                     node.paused = paused;
                     pids.push(process.pid);

@@ -127,7 +127,7 @@ impl Lab {
         self.gateway_mounts().try_for_each(|path| mounts::unmount(&path, &self.logs()))?;
         self.remove_network(&state)?;
         state.up = false;
-        state.nodes.iter_mut().for_each(|node| (node.pid, node.paused) = (None, false));
+        state.nodes.iter_mut().for_each(Node::note_ended);
         state.save(&self.dir)?;
         addresses::release(state.addresses.number, &self.dir)
     }
@@ -151,17 +151,20 @@ impl Lab {
         let mut state = self.state()?;
         ensure!(state.up, "the lab in {} is down: run `rushes lab up`", self.dir.display());
         for node in state.nodes.iter_mut().filter(|node| !node.is_running()) {
-            if let Some(signal) = node.pid.and_then(Process::fatal_signal_of) {
+            if let Some(signal) = node.launcher.and_then(Process::fatal_signal_of) {
                 node.note_unsent_signal(signal)?;
             }
-            (node.pid, node.paused) = (None, false);
+            node.note_ended();
+        }
+        for node in &mut state.nodes {
+            node.pid = node.worker().map(|it| it.pid).or(node.pid);
         }
         let result = change(&mut state);
         state.save(&self.dir)?;
         result
     }
 
-    /// Looks for nodes that have ended by themselves. See [`Node::unsent_signals`].
+    /// Looks for nodes that have ended by themselves, or have a new worker. See [`Node::unsent_signals`].
     pub fn notice_deaths(&self) -> Result<()> {
         self.update(|_| Ok(()))
     }

@@ -47,6 +47,14 @@ impl Process {
             .collect())
     }
 
+    /// Its latest child that has the same command line, as a launcher's worker does.
+    pub fn last_twin(&self) -> Option<u32> {
+        let line_of = |pid: &u32| fs::read(format!("/proc/{pid}/cmdline")).ok();
+        let children = fs::read_to_string(format!("/proc/{0}/task/{0}/children", self.pid)).ok()?;
+        let (own, children) = (line_of(&self.pid), children.split_whitespace());
+        children.filter_map(|it| it.parse().ok()).rfind(|it| line_of(it) == own)
+    }
+
     pub fn signal(&self, signal: Signal) -> Result<()> {
         match rustix::process::pidfd_send_signal(&self.handle, signal) {
             Ok(()) | Err(Errno::SRCH) => Ok(()),

@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, ensure};
 use indicatif::{ProgressBar, ProgressStyle};
+use rushes_launcher::AFTER_RESTART;
 use serde_json::Value;
 use socket2::{Domain, Socket, Type};
 
@@ -158,12 +159,14 @@ impl Lab {
             let mut failure = None;
             for (node, pid) in stopped.iter_mut().zip(pids) {
                 node.pid = pid.map_err(|error| failure = Some(error)).ok();
-                state.node_mut(&node.name)?.pid = node.pid;
+                node.launcher = node.pid;
+                *state.node_mut(&node.name)? = node.clone();
             }
             failure.map_or(Ok(stopped), Err)
         })?;
         let state = self.state()?;
-        parallel::each(&started, |node| self.wait_until_answering(&state, node)).map(drop)
+        parallel::each(&started, |node| self.wait_until_answering(&state, node))?;
+        self.notice_deaths()
     }
 
     fn spawn_node(&self, state: &State, node: &Node) -> Result<u32> {
@@ -203,11 +206,14 @@ impl Lab {
         command.arg("--data").arg(&node.data).args(&node.arguments);
         // Each namespace stands for a computer.
         command.envs(node.netns.as_ref().map(|name| ("RUSHES_COMPUTER", name)));
+        // So that `lab.json` has each new worker.
+        command.env(AFTER_RESTART, r#"exec "$RUSHES_LAB" lab notice --dir "$RUSHES_LAB_DIR""#);
+        command.env("RUSHES_LAB", &state.binary).env("RUSHES_LAB_DIR", &self.dir);
         command.envs(state.spec.environment.iter().cloned());
         Ok(self.spawn_on(node, process::silenced(&mut command), &node.name)?.id())
     }
 
-    fn wait_until_answering(&self, state: &State, node: &Node) -> Result<()> {
+    pub(super) fn wait_until_answering(&self, state: &State, node: &Node) -> Result<()> {
         let answers = || match &node.mount {
             Some(mount) => {
                 ensure!(mounts::is_mounted(mount), "{} is not mounted", mount.display());

@@ -10,6 +10,7 @@ use std::net::SocketAddrV4;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
+use rushes_launcher::ENDED_BY_SIGNAL;
 use serde::{Deserialize, Serialize};
 
 use super::addresses::{Addresses, MAX_MACHINES_PER_SITE, METRICS_PORT, NODE_PORT};
@@ -23,6 +24,7 @@ pub const FILE: &str = "lab.json";
 pub const DISKS: &str = "disks";
 pub const MOUNTS: &str = "mounts";
 pub const LOGS: &str = "logs";
+const CRASHED: &str = "lab: crashing this node";
 const UNSENT_SIGNAL: &str = "lab: this node died of a signal that the lab did not send: ";
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -40,7 +42,11 @@ pub struct Node {
     pub name: String,
     pub role: Role,
     pub office: Option<String>,
+    /// The process that does its work.
     pub pid: Option<u32>,
+    /// The process that the lab started, which for a mount is the parent of that.
+    #[serde(default)]
+    pub launcher: Option<u32>,
     pub mount: Option<PathBuf>,
     pub data: PathBuf,
     pub netns: Option<String>,
@@ -76,7 +82,17 @@ impl Node {
     }
 
     pub(super) fn process(&self) -> Option<Process> {
-        Process::logging_to(self.pid?, &self.log)
+        Process::logging_to(self.launcher.or(self.pid)?, &self.log)
+    }
+
+    /// `None` if it has no launcher, or is between two workers.
+    pub(super) fn worker(&self) -> Option<Process> {
+        self.mount.as_ref()?;
+        Process::logging_to(self.process()?.last_twin()?, &self.log)
+    }
+
+    pub(super) fn note_ended(&mut self) {
+        (self.pid, self.launcher, self.paused) = (None, None, false);
     }
 
     pub fn is_running(&self) -> bool {
@@ -92,13 +108,28 @@ impl Node {
     /// started a node learns how it ended.
     pub fn unsent_signals(&self) -> Vec<i32> {
         let log = fs::read(&self.log).unwrap_or_default();
-        let signal = |line: &str| line.strip_prefix(UNSENT_SIGNAL)?.parse().ok();
-        String::from_utf8_lossy(&log).lines().filter_map(signal).collect()
+        let (log, mut is_sent) = (String::from_utf8_lossy(&log), false);
+        let signal = |line: &str| {
+            is_sent |= line.ends_with(CRASHED);
+            let workers =
+                line.split_once(ENDED_BY_SIGNAL).filter(|_| !std::mem::take(&mut is_sent));
+            workers.map(|it| it.1).or(line.strip_prefix(UNSENT_SIGNAL))?.parse().ok()
+        };
+        log.lines().filter_map(signal).collect()
+    }
+
+    /// Before the lab kills its worker.
+    pub(super) fn note_crash(&self) -> Result<()> {
+        self.note(CRASHED)
     }
 
     pub(super) fn note_unsent_signal(&self, signal: i32) -> Result<()> {
+        self.note(&format!("{UNSENT_SIGNAL}{signal}"))
+    }
+
+    fn note(&self, line: &str) -> Result<()> {
         let mut log = File::options().append(true).create(true).open(&self.log)?;
-        Ok(writeln!(log, "\n{UNSENT_SIGNAL}{signal}")?)
+        Ok(log.write_all(format!("\n{line}\n").as_bytes())?)
     }
 }
 
@@ -207,6 +238,7 @@ impl State {
             role,
             office: office.map(str::to_owned),
             pid: None,
+            launcher: None,
             mount: (role == Role::Workstation).then(|| dir.join(MOUNTS).join(&name)),
             data: dir.join(DISKS).join(&name).join("data"),
             netns: self.addresses.namespace(&name),

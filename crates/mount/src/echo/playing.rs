@@ -170,7 +170,9 @@ impl Player {
         loop {
             let error = match self.helper.take().map_or_else(Helper::start, Ok) {
                 Ok(helper) => {
-                    pid.store(helper.pid(), SeqCst);
+                    if pid.swap(helper.pid(), SeqCst) != helper.pid() {
+                        self.volume.record_helper(helper.pid());
+                    }
                     match self.helper.insert(helper).call(verb, ways).await {
                         Ok(result) => return result,
                         Err(error) => error,

@@ -50,7 +50,7 @@ pub(crate) struct Passthrough {
 
 /// A frame that the kernel knows. While an inode has one, every open of it must name that.
 pub(crate) struct Backing {
-    id: u32,
+    pub id: u32,
     pub frame: Arc<WholeFrame>,
     passthrough: Arc<Passthrough>,
 }
@@ -100,7 +100,7 @@ impl Passthrough {
         }
     }
 
-    fn close(&self, id: u32) {
+    pub fn close(&self, id: u32) {
         let closed = match &self.service {
             Some(service) => service.close(self.device(), id),
             None => close(self.device(), id),

@@ -37,6 +37,10 @@ impl Owner {
         Self { uid: nix::unistd::geteuid().as_raw(), gid: nix::unistd::getegid().as_raw() }
     }
 
+    pub fn is_or_obeys(self, sender: Sender) -> bool {
+        [0, self.uid].contains(&sender.uid)
+    }
+
     /// Stands in until the drive is first asked.
     pub fn root_attributes(self) -> FileAttr {
         self.describe(NodeId::ROOT, FileType::Directory, 0, &Attributes::default(), 0)

@@ -11,6 +11,7 @@ use rushes_staging::Snapshot;
 use super::{Handle, Volume};
 use crate::body::{Body, BodyReader};
 use crate::failure::Result;
+use crate::takeover::Entry;
 
 impl Volume {
     /// Makes the handle read the newest version of its run, unless its own reaches `end`.
@@ -27,6 +28,7 @@ impl Volume {
         let mut followed = handle.followed.lock();
         let reader = followed.as_deref().unwrap_or(&handle.reader);
         if let Some(file) = newest.filter(|it| it.size > len(reader)) {
+            self.record.add(|| Entry::Moved(handle.number.0, Some(file)));
             *followed = Some(Arc::new(reader.grown(file)));
         }
         Ok(())

@@ -17,13 +17,38 @@ use crate::inode_order::{self, Ranked};
 use crate::inodes::{Listing, Shows};
 use crate::process::Sender;
 use crate::smb_names::escaped;
+use crate::takeover::{Entry, Page};
 
 /// `.` and `..` have the first offsets.
 const DOT_ENTRIES: usize = 2;
 
 /// The keys given out so far, by offset. A listing goes on after a key, so a name that stays in
 /// the folder is listed exactly once, whatever else comes and goes.
-pub(super) type Cursor = IndexSet<NameKey>;
+#[derive(Default)]
+pub(super) struct Cursor {
+    keys: IndexSet<NameKey>,
+    /// The index of the first of those. An earlier process gave out the others.
+    first: usize,
+    /// Its last page.
+    inherited: Page,
+}
+
+impl Cursor {
+    pub fn after(page: &Page) -> Self {
+        let first = page.iter().map(|it| it.0 + 1).max().unwrap_or(0);
+        Self { keys: IndexSet::new(), first, inherited: page.clone() }
+    }
+
+    fn key(&self, index: usize) -> Result<NameKey> {
+        let key = match index.checked_sub(self.first) {
+            Some(own) => self.keys.get_index(own).ok_or(Errno::EINVAL),
+            None => {
+                self.inherited.iter().find(|it| it.0 == index).map(|it| &it.1).ok_or(Errno::EIO)
+            }
+        };
+        key.cloned()
+    }
+}
 
 /// A listing that starts again keeps its offsets, for `seekdir`, unless it has more than this.
 const MAX_KEPT_OFFSETS: usize = 1 << 18;
@@ -108,7 +133,7 @@ impl Volume {
         })
         .await?;
         let handle = self.new_handle_number();
-        self.cursors.lock().insert(handle, Cursor::new());
+        self.cursors.lock().insert(handle, Cursor::default());
         Ok(handle)
     }
 
@@ -122,7 +147,9 @@ impl Volume {
     }
 
     pub fn release_folder(&self, handle: FileHandle) {
-        self.cursors.lock().remove(&handle);
+        if self.cursors.lock().remove(&handle).is_some_and(|it| it.first + it.keys.len() > 0) {
+            self.record.add_later(|| Entry::Released(handle.0));
+        }
         self.inodes.lock().listings.remove(&handle);
     }
 
@@ -159,9 +186,12 @@ impl Volume {
             let folder = locked.inodes.node(number)?;
             let parent = locked.drive.stat(locked.now, folder)?.parent;
             let mut cursors = self.cursors.lock();
+            if self.is_inherited(handle) {
+                cursors.entry(handle).or_default();
+            }
             let cursor = cursors.get_mut(&handle).ok_or(Errno::EBADF)?;
-            if offset == 0 && cursor.len() > MAX_KEPT_OFFSETS {
-                cursor.clear();
+            if offset == 0 && cursor.keys.len() > MAX_KEPT_OFFSETS {
+                *cursor = Cursor::default();
             }
             if offset == 0 {
                 locked
@@ -170,10 +200,10 @@ impl Volume {
                     .insert(handle, Listing { folder, was_taken: HashMap::new() });
             }
             let last = offset.checked_sub(DOT_ENTRIES + 1);
-            let after = last.map(|it| cursor.get_index(it).ok_or(Errno::EINVAL)).transpose()?;
+            let after = last.map(|it| cursor.key(it)).transpose()?;
+            let mut given = Page::from_iter(last.zip(after.clone()));
             let limit = page.remaining_capacity() / record_bytes(1);
-            let listed =
-                locked.next_page(handle, folder, after.cloned(), limit, is_sambas == Some(true))?;
+            let listed = locked.next_page(handle, folder, after, limit, is_sambas == Some(true))?;
             if is_sambas.is_none() && !listed.iter().all(is_unicode) {
                 return Ok(false);
             }
@@ -195,7 +225,8 @@ impl Volume {
                     break;
                 }
                 numbers.extend(stored_file(&entry.stat).map(|it| it.0));
-                let (index, _) = cursor.insert_full(entry.key);
+                let index = cursor.first + cursor.keys.insert_full(entry.key.clone()).0;
+                given.push((index, entry.key));
                 let (stat, next_offset) = (&entry.stat, (DOT_ENTRIES + index + 1) as u64);
                 let Some(alias) = alias else {
                     self.add(locked, folder, stat, next_offset, page);
@@ -209,6 +240,9 @@ impl Volume {
                     kind,
                     &*alias,
                 );
+            }
+            if !given.is_empty() {
+                locked.inodes.record(|| Entry::Listed(handle.0, given));
             }
             self.walks.lock().handle_listed(
                 (sender.thread, folder),

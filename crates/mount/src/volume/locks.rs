@@ -1,6 +1,8 @@
 //! `fcntl` and `flock` locks. Within this machine they follow POSIX, in a [`LockTable`]. While
 //! the table holds any, the drive holds the whole file against other machines.
 
+mod inheriting;
+
 use std::collections::{BTreeSet, HashMap};
 use std::sync::atomic::Ordering;
 use std::sync::{Arc, Weak};
@@ -22,6 +24,7 @@ use crate::lock_table::{Family, Lock, LockTable, Owner};
 use crate::process::{Sender, doomed};
 use crate::smb_answers::Outcome;
 use crate::sqlite;
+use crate::takeover::Entry;
 
 const MAX_LOCKS_PER_FILE: usize = 10_000;
 
@@ -122,6 +125,13 @@ impl Locks {
     }
 }
 
+impl FileLocks {
+    fn unlock(&self, locked: &mut Locked, node: NodeId, owner: Owner, (first, last): (u64, u64)) {
+        self.table.lock().unlock(owner, first, last);
+        locked.inodes.record(|| Entry::Unlocked(node, owner, first, last));
+    }
+}
+
 impl LockRequest {
     fn range(&self) -> (u64, u64) {
         (self.first, self.last)
@@ -158,10 +168,11 @@ impl Volume {
         request: LockRequest,
         interrupted: Option<CancellationToken>,
     ) -> Result<()> {
-        let (handle, lock, thread) = (self.handle(request.handle)?, request.lock(), sender.thread);
+        let (lock, thread) = (request.lock(), sender.thread);
         if request.kind == LockType::Unlock {
-            return self.ask_to_unlock(sender, handle, lock).await;
+            return self.ask_to_unlock(sender, self.any_handle(request.handle)?, lock).await;
         }
+        let handle = self.handle(request.handle)?;
         self.locks.follow_unlocks(handle.node).await;
         if !lock.exclusive && lock.is_within(sqlite::READ_LOCK_BYTES) {
             self.admit_writer_beside_viewer(thread, handle.node, lock).await?;
@@ -431,7 +442,9 @@ impl Volume {
             Ok(Attempt::Granted) if has_shared_journal => {
                 let adopted = self.meet_shared_journals(handle).await;
                 adopted.map(|()| Attempt::Granted).inspect_err(|_| {
-                    self.locked(|_| file.table.lock().unlock(lock.owner, lock.first, lock.last))
+                    self.locked(|it| {
+                        file.unlock(it, handle.node, lock.owner, (lock.first, lock.last))
+                    })
                 })
             }
             Err(Errno::EAGAIN) => Ok(Attempt::HeldElsewhere),
@@ -485,6 +498,7 @@ impl Volume {
             }
         }
         table.grant(lock);
+        locked.inodes.record(|| Entry::Locked(handle.node, lock));
         self.share_if_unwritten(locked, handle.node, &table);
         drop(table);
         self.locks.held.lock().insert(handle.node, file.clone());
@@ -499,7 +513,7 @@ impl Volume {
             BTreeSet::from_iter(locks.into_iter().filter(|it| it.exclusive).map(|it| it.handle));
         handles
             .into_iter()
-            .filter_map(|it| Some(self.handle(FileHandle(it)).ok()?.opener))
+            .filter_map(|it| Some(self.any_handle(FileHandle(it)).ok()?.opener))
             .collect()
     }
 
@@ -537,7 +551,7 @@ impl Volume {
             _ => self.save_under_lock(handle).await,
         };
         self.locked(|locked| {
-            file.table.lock().unlock(owner, first, last);
+            file.unlock(locked, handle.node, owner, (first, last));
             if self.is_left(locked, handle.node, &file) {
                 match how {
                     Unlocking::Asked => locked.drive.unlock_for_now(locked.now, handle.node),
@@ -602,7 +616,7 @@ impl Volume {
 
     /// How long a call that must not block waits for a lock whose handle may be going.
     fn time_to_leave(&self, lock: &Lock) -> Duration {
-        match self.handle(FileHandle(lock.handle)) {
+        match self.any_handle(FileHandle(lock.handle)) {
             // Its release has begun, and ends the lock after its last save.
             Err(_) => MAX_WAIT_FOR_SAVES,
             Ok(handle) if handle.has_been_closed.load(Ordering::Relaxed) => super::MAX_RELEASE_WAIT,

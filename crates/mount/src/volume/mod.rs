@@ -12,8 +12,10 @@ mod deadlocks;
 mod delivery;
 mod following;
 mod holes;
+mod inheriting;
 mod joint_commits;
 mod journals;
+mod leaving;
 mod listing;
 mod loading;
 mod locks;
@@ -47,6 +49,7 @@ use tokio::sync::Notify;
 
 pub(crate) use self::attributes::Owner;
 use self::databases::Databases;
+use self::inheriting::Past;
 use self::listing::Cursor;
 use self::loading::{Fills, Load, Remains};
 pub(crate) use self::locks::LockRequest;
@@ -55,7 +58,7 @@ pub(crate) use self::names::KernelName;
 use self::refusals::RefusedNames;
 use self::streams::EmptiedStreams;
 pub(crate) use self::writing::Ready;
-use crate::body::{BodyReader, OpenDraft};
+use crate::body::{Body, BodyReader, OpenDraft};
 use crate::descriptors::{Device, Opens};
 use crate::echo::Echoes;
 use crate::failure::{Failure, Result, disk_errno};
@@ -67,6 +70,7 @@ use crate::process::Callers;
 use crate::read_mode::{DirectReads, ReadModes};
 use crate::savers::Savers;
 use crate::smb_answers::{Answer, Answers};
+use crate::takeover::Record;
 use crate::turns::Turns;
 
 /// Changes are pushed to the kernel as they happen, so this only bounds the harm of a lost race.
@@ -86,6 +90,12 @@ pub(crate) struct Volume {
     pub echoes: Echoes,
     pub read_modes: ReadModes,
     pub passthrough: Option<Arc<Passthrough>>,
+    /// The kernel's protocol and flags, from its `INIT`.
+    pub offer: OnceLock<(fuser::Version, fuser::InitFlags)>,
+    pub record: Arc<Record>,
+    /// Shared by the requests that change anything, other than through an open file.
+    pub changes: Arc<tokio::sync::RwLock<()>>,
+    past: OnceLock<Past>,
     players: Mutex<Players>,
     walks: Mutex<Walks>,
     owner: Owner,
@@ -107,6 +117,7 @@ pub(crate) struct Volume {
 
 /// One open of a file.
 struct Handle {
+    number: FileHandle,
     inode: INodeNo,
     node: NodeId,
     opener: ProcessId,
@@ -129,6 +140,8 @@ struct Handle {
     /// The version that was opened to read, until a read has reached its end.
     unfinished_read: Mutex<Option<Stat>>,
     has_been_closed: AtomicBool,
+    /// See [`inheriting`].
+    is_lost: AtomicBool,
 }
 
 struct Writer {
@@ -184,9 +197,15 @@ impl Volume {
     ) -> Self {
         let owner = Owner::of_this_process();
         let settings = workstation.with_drive(|drive, _| drive.settings().clone());
+        let (record, mut inodes) = (Arc::<Record>::default(), Inodes::new(owner.root_attributes()));
+        inodes.record_in(record.clone());
         Self {
             workstation,
-            inodes: Arc::new(Inodes::new(owner.root_attributes()).into()),
+            inodes: Arc::new(inodes.into()),
+            offer: OnceLock::new(),
+            record,
+            changes: Arc::default(),
+            past: OnceLock::new(),
             kernel: OnceLock::new(),
             device: OnceLock::new(),
             locks: Locks::default(),
@@ -226,7 +245,11 @@ impl Volume {
 
     fn locked<T>(&self, call: impl FnOnce(&mut Locked) -> T) -> T {
         self.workstation.with_drive(|drive, now| {
-            call(&mut Locked { drive, inodes: &mut self.inodes.lock(), now })
+            let inodes = &mut self.inodes.lock();
+            inodes.begin_batch();
+            let result = call(&mut Locked { drive, inodes, now });
+            inodes.end_batch();
+            result
         })
     }
 
@@ -246,7 +269,7 @@ impl Volume {
         // Before the call too, since a failure after it would strand what the call has opened.
         self.workstation.showable().await.map_err(disk_errno)?;
         let result = loop {
-            match self.locked(&mut call) {
+            match self.locked(|locked| self.with_folders(locked, &mut call)) {
                 Ok(value) => break Ok(value),
                 Err(Failure::Errno(errno)) => break Err(errno),
                 Err(Failure::Need(need)) => tokio::select! {
@@ -276,7 +299,17 @@ impl Volume {
     }
 
     fn handle(&self, number: FileHandle) -> Result<Arc<Handle>> {
-        self.handles.read().get(&number).cloned().ok_or(Errno::EBADF)
+        let handle = self.any_handle(number)?;
+        if handle.is_lost.load(Ordering::Relaxed) { Err(Errno::EIO) } else { Ok(handle) }
+    }
+
+    /// Even one that is lost, for the sake of its locks.
+    fn any_handle(&self, number: FileHandle) -> Result<Arc<Handle>> {
+        self.handles.read().get(&number).cloned().ok_or_else(|| self.errno_of_unknown(number))
+    }
+
+    fn errno_of_unknown(&self, number: FileHandle) -> Errno {
+        if self.is_inherited(number) { Errno::EIO } else { Errno::EBADF }
     }
 
     /// Waits briefly for releases, until `is_clear`.
@@ -299,6 +332,34 @@ impl Volume {
 }
 
 impl Handle {
+    fn new(
+        number: FileHandle,
+        inode: INodeNo,
+        node: NodeId,
+        opener: ProcessId,
+        body: Body,
+    ) -> Self {
+        Self {
+            number,
+            inode,
+            node,
+            opener,
+            is_sambas: false,
+            descriptor: OnceLock::new(),
+            is_sqlites: false.into(),
+            reader: BodyReader::new(body),
+            writer: None,
+            direct_reads: OnceLock::new(),
+            backing: OnceLock::new(),
+            growing: OnceLock::new(),
+            followed: Default::default(),
+            load: Default::default(),
+            unfinished_read: Default::default(),
+            has_been_closed: false.into(),
+            is_lost: false.into(),
+        }
+    }
+
     fn writer(&self) -> Result<&Writer> {
         self.writer.as_ref().ok_or(Errno::EBADF)
     }

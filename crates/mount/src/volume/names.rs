@@ -153,6 +153,8 @@ impl Volume {
         }
         if shows != Shows::Folder {
             self.note_met(locked, number, folder, name);
+        } else {
+            locked.inodes.record_name(number, folder, name);
         }
         if shows == Shows::Folder && !locked.drive.is_followed(stat.node) {
             self.echoes.note_unfollowed_folder(stat.node);
@@ -286,6 +288,9 @@ impl Volume {
             let (folder, name) = locked.place_to_change(sender, to.0, to.1)?;
             let moved = locked.drive.lookup(locked.now, old_folder, &old_name)?;
             let replaced = found(locked.drive.lookup(locked.now, folder, &name))?;
+            if replaced.as_ref().is_some_and(|it| it.node != moved.node) {
+                self.require_finished(locked, moved.node)?;
+            }
             let (old, new) = ((old_folder, &old_name), (folder, &name));
             locked.drive.note_parts_of_databases();
             locked.drive.rename(locked.now, &caller, old, new, flags.is_empty())?;

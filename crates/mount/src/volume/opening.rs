@@ -2,8 +2,8 @@
 //! later errors.
 
 use std::ffi::OsStr;
+use std::sync::Arc;
 use std::sync::atomic::Ordering;
-use std::sync::{Arc, OnceLock};
 
 use fuser::{Errno, FileHandle, FopenFlags, INodeNo};
 use rushes_drive::{Caller, Content, HandleId, NodeId, OpenFlags, Opened, Stat};
@@ -13,12 +13,13 @@ use super::appending::only_appends;
 use super::attributes::check_permission;
 use super::loading::{Load, Remains};
 use super::{Handle, KernelName, Locked, Volume, Writer};
-use crate::body::{Body, BodyReader, OpenDraft};
+use crate::body::{Body, OpenDraft};
 use crate::failure::{Failure, Result, disk_errno, found};
 use crate::inodes::{Attempt, Intent, Shows};
 use crate::process::{Sender, doomed};
 use crate::read_mode::SAMBA;
 use crate::sqlite;
+use crate::takeover::Entry;
 
 impl Volume {
     pub async fn open(
@@ -33,9 +34,18 @@ impl Volume {
         self.inodes.lock().note_open(sender.thread, (!only_reads).then_some(flags));
         let opened = if only_reads {
             let caller = self.admit(sender).await?;
-            self.open_to_read(sender, &caller, number, flags).await
+            self.require_own_inode(sender, number, Intent::Read)?;
+            let opened = self.open_to_read(sender, &caller, number, flags).await;
+            let handle = opened.and_then(|(handle, _)| self.handle(handle));
+            handle.iter().for_each(|handle| self.record_reader(handle, &caller));
+            opened
         } else {
             let caller = self.identify_writer(sender).await?;
+            self.require_own_inode(
+                sender,
+                number,
+                Intent::Write { caller: caller.clone(), flags },
+            )?;
             self.open_to_write(sender, &caller, number, flags).await
         };
         if opened != Err(Errno::ESTALE) {
@@ -259,6 +269,9 @@ impl Volume {
             self.release(number).await;
             return Err(errno);
         }
+        if writer.draft.bytes.is_empty() {
+            self.note_rewritten(handle.node);
+        }
         Ok(self.writer_flags(number, caller))
     }
 
@@ -398,25 +411,12 @@ impl Volume {
     ) -> FileHandle {
         locked.inodes.opened(inode, &body);
         locked.drive.keep_file(node, true);
-        let reader = BodyReader::new(body);
-        let handle = Handle {
-            inode,
-            node,
-            opener: caller.process,
-            is_sambas: caller.program == SAMBA,
-            descriptor: OnceLock::new(),
-            is_sqlites: false.into(),
-            reader,
-            writer,
-            direct_reads: OnceLock::new(),
-            backing: OnceLock::new(),
-            growing: OnceLock::new(),
-            followed: Default::default(),
-            load: Default::default(),
-            unfinished_read: Default::default(),
-            has_been_closed: false.into(),
-        };
         let number = self.new_handle_number();
+        let handle = Handle::new(number, inode, node, caller.process, body);
+        let handle = Handle { is_sambas: caller.program == SAMBA, writer, ..handle };
+        if handle.writer.is_some() {
+            locked.inodes.record(|| Entry::Opened(number.0, handle.to_record().into()));
+        }
         self.handles.write().insert(number, handle.into());
         number
     }

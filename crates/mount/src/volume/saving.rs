@@ -16,6 +16,7 @@ use crate::inodes::Shows;
 use crate::lock_table::Lock;
 use crate::process::{Closer, Sender};
 use crate::smb_answers::Answer;
+use crate::takeover::Entry;
 
 /// A snapshot of a draft this small only reads it, which is quicker than changing threads.
 const MAX_INLINE_SNAPSHOT_BYTES: u64 = 256 << 10;
@@ -30,13 +31,13 @@ impl Volume {
         number: FileHandle,
         owner: Option<LockOwner>,
     ) -> Result<()> {
-        let handle = self.handle(number)?;
+        let handle = self.any_handle(number)?;
         handle.has_been_closed.store(true, Ordering::Relaxed);
         self.note_close(&handle);
         self.read_meter(&handle).await;
         let (mut saved, killed) = match &handle.writer {
             Some(writer) => self.flush_writer(sender, &handle, writer).await,
-            None => (Ok(()), false),
+            None => (self.handle(number).map(drop), false),
         };
         let Some(owner) = owner else { return saved };
         self.undo_abandoned_transaction(handle.node, sender.thread, owner).await;
@@ -190,6 +191,7 @@ impl Volume {
             drive.keep_file(handle.node, false);
             handle.growing.get().inspect(|it| drive.follow(**it, false));
         });
+        self.record.add(|| Entry::Released(number.0));
         self.handle_released.notify_waiters();
     }
 

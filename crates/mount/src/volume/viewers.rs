@@ -14,6 +14,7 @@ use crate::body::BodyReader;
 use crate::failure::{Failure, Result, found};
 use crate::inodes::Shows;
 use crate::lock_table::Owner;
+use crate::takeover::Entry;
 
 impl Volume {
     /// `owner` is beginning a transaction, by a lock in the `-shm` file `index`.
@@ -64,7 +65,8 @@ impl Volume {
         if sharers.iter().any(|(number, _)| !connections.contains(number)) {
             return Err(Errno::EAGAIN.into());
         }
-        for (_, handle) in sharers {
+        for (number, handle) in sharers {
+            locked.inodes.record(|| Entry::Moved(number.0, None));
             *handle.followed.lock() = Some(Arc::new(BodyReader::new(body.clone())));
         }
         locked.inodes.set_aside(viewer.inode, newest);

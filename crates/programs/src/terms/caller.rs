@@ -85,7 +85,7 @@ impl Hash for ProcessId {
     }
 }
 
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Caller {
     pub uid: u32,
     pub process: ProcessId,
@@ -97,7 +97,7 @@ pub struct Caller {
 }
 
 /// Why a process reads files.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Intent {
     /// For its user. No other read is proof of a load.
     #[default]

@@ -104,7 +104,7 @@ impl Studio {
         self.allowed_deaths.lock().unwrap().push((name.into(), signal as i32));
     }
 
-    fn crash(&self) -> Option<String> {
+    fn death(&self) -> Option<String> {
         let allowed = self.allowed_deaths.lock().unwrap();
         self.state().ok()?.nodes.iter().find_map(|node| {
             let is_allowed = |signal: &i32| allowed.contains(&(node.name.clone(), *signal));
@@ -145,7 +145,7 @@ impl Drop for Studio {
         let _ = self.notice_deaths();
         if std::thread::panicking() {
             evidence::show_nodes(self);
-        } else if let Some(crash) = self.crash() {
+        } else if let Some(crash) = self.death() {
             evidence::show_nodes(self);
             self.lab.keep_logs();
             panic!("{crash}");

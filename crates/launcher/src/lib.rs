@@ -1,0 +1,12 @@
+//! The process that stays while a mount's *worker* is replaced, and keeps what the next one needs.
+//!
+//! It holds the FUSE device, so that programs only wait, and the worker's record of what the kernel
+//! holds. It reads neither, and never touches the drive. `policy` says what follows each worker.
+
+mod channel;
+mod link;
+mod policy;
+mod running;
+
+pub use crate::link::{Kept, Link};
+pub use crate::running::{AFTER_RESTART, ENDED_BY_SIGNAL, launch};

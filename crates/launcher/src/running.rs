@@ -1,0 +1,149 @@
+//! The launcher's own life: one worker after another, until one stops cleanly.
+
+use std::os::fd::{AsFd, OwnedFd};
+use std::os::unix::process::{CommandExt, ExitStatusExt};
+use std::path::Path;
+use std::process::{Child, Command, ExitCode, ExitStatus, Stdio};
+use std::time::{Duration, Instant};
+use std::{env, thread};
+
+use anyhow::{Context, Result};
+use nix::errno::Errno;
+use nix::poll::{PollFd, PollFlags, PollTimeout, poll};
+use nix::sys::signal::{SigSet, Signal, kill};
+use nix::sys::signalfd::{SfdFlags, SignalFd};
+use nix::unistd::Pid;
+
+use crate::Kept;
+use crate::channel::{self, KEEP, LEAVING, MARK, SERVING};
+use crate::policy::{Ending, Next, Policy};
+
+/// A shell command in this variable is run whenever a worker has been replaced.
+pub const AFTER_RESTART: &str = "RUSHES_AFTER_RESTART";
+/// In the log, before the signal's number.
+pub const ENDED_BY_SIGNAL: &str = "the mount's process was ended by signal ";
+
+/// Programs wait no longer for a successor.
+const MAX_TAKEOVER: Duration = Duration::from_secs(30);
+/// A worker that has closed its files ends at once, unless one of its threads is inside the kernel,
+/// behind a request that only its successor can answer.
+const MAX_EXIT: Duration = Duration::from_millis(500);
+const EXIT_INTERVAL: Duration = Duration::from_millis(1);
+
+struct Launcher {
+    signals: SignalFd,
+    kept: Option<Kept>,
+    is_stopping: bool,
+    /// Children that are no longer waited for.
+    strays: Vec<Child>,
+}
+
+/// Runs this command line in a worker. The program is read afresh for each, so a restart takes up a
+/// build that has been installed meanwhile.
+pub fn launch() -> Result<ExitCode> {
+    let program = env::current_exe().context("cannot find this program's file")?;
+    let heard = [Signal::SIGTERM, Signal::SIGINT, Signal::SIGHUP, Signal::SIGCHLD];
+    let heard = SigSet::from_iter(heard);
+    heard.thread_block()?;
+    let signals = SignalFd::with_flags(&heard, SfdFlags::SFD_CLOEXEC | SfdFlags::SFD_NONBLOCK)?;
+    let mut launcher = Launcher { signals, kept: None, is_stopping: false, strays: Vec::new() };
+    let (began, mut policy, mut is_successor) = (Instant::now(), Policy::default(), false);
+    loop {
+        let (mut worker, socket) = launcher.start(&program)?;
+        if let Some(command) = env::var_os(AFTER_RESTART).filter(|_| is_successor) {
+            let hook = Command::new("sh").arg("-c").arg(command).stdin(Stdio::null()).spawn();
+            launcher.strays.extend(hook.inspect_err(|it| tracing::warn!("{AFTER_RESTART}: {it}")));
+        }
+        let ending = launcher.attend(&mut worker, &socket)?;
+        let status = launcher.await_exit(worker)?;
+        let signal = status.and_then(|it| it.signal());
+        signal.inspect(|signal| tracing::error!("{ENDED_BY_SIGNAL}{signal}"));
+        match policy.decide(began.elapsed(), Ending { was_by_signal: signal.is_some(), ..ending }) {
+            Next::TakeOver => {}
+            Next::MountAfresh => {
+                tracing::error!("mounting afresh, so programs must open their files again");
+                launcher.kept = None;
+            }
+            Next::Exit => {
+                let code = status.and_then(|it| it.code()).or(signal.map(|it| 128 + it));
+                return Ok(code.map_or(ExitCode::FAILURE, |it| ExitCode::from(it as u8)));
+            }
+        }
+        is_successor = true;
+    }
+}
+
+impl Launcher {
+    fn start(&self, program: &Path) -> Result<(Child, OwnedFd)> {
+        let (socket, workers) = channel::pair()?;
+        let kept = self.kept.iter().flat_map(|it| [it.device.as_fd(), it.record.as_fd()]);
+        channel::send(&socket, KEEP, &Vec::from_iter(kept))?;
+        let (mut command, mut arguments) = (Command::new(program), env::args_os());
+        command.arg0(arguments.next().unwrap_or_default()).args(arguments);
+        let worker = command.env(MARK, "1").stdin(workers).spawn();
+        Ok((worker.with_context(|| format!("cannot run {}", program.display()))?, socket))
+    }
+
+    /// Returns once the worker has closed its files.
+    fn attend(&mut self, worker: &mut Child, socket: &OwnedFd) -> Result<Ending> {
+        let (mut ending, mut is_told_to_stop) = (Ending::default(), false);
+        let mut due = self.kept.as_ref().map(|_| Instant::now() + MAX_TAKEOVER);
+        loop {
+            // A successor has to serve before it can unmount.
+            if self.is_stopping && due.is_none() && !std::mem::replace(&mut is_told_to_stop, true) {
+                kill(Pid::from_raw(worker.id() as i32), Signal::SIGTERM)?;
+            }
+            let left = due.map(|it| it.saturating_duration_since(Instant::now()));
+            let timeout = left.map_or(Ok(PollTimeout::NONE), PollTimeout::try_from)?;
+            let mut sources =
+                [socket.as_fd(), self.signals.as_fd()].map(|it| PollFd::new(it, PollFlags::POLLIN));
+            match poll(&mut sources, timeout) {
+                Ok(0) => {
+                    tracing::error!("the mount's new process has not started in {MAX_TAKEOVER:?}");
+                    (due, ending.was_late) = (None, true);
+                    worker.kill()?;
+                }
+                Ok(_) | Err(Errno::EINTR) => {}
+                Err(error) => return Err(error.into()),
+            }
+            let has_spoken = sources[0].any() == Some(true);
+            self.hear_signals()?;
+            if !has_spoken {
+                continue;
+            }
+            // It is reset if the worker died before it had read its greeting.
+            match channel::receive(socket).unwrap_or(None) {
+                Some((KEEP, kept)) => self.kept = kept,
+                Some((SERVING, _)) => (due, ending.has_served) = (None, true),
+                Some((LEAVING, _)) => ending.was_planned = true,
+                Some(_) => {}
+                None => {
+                    let (is_kept, is_stopping) = (self.kept.is_some(), self.is_stopping);
+                    return Ok(Ending { is_kept, is_stopping, ..ending });
+                }
+            }
+        }
+    }
+
+    fn hear_signals(&mut self) -> Result<()> {
+        while let Some(heard) = self.signals.read_signal()? {
+            let signal = Signal::try_from(heard.ssi_signo as i32)?;
+            self.is_stopping |= [Signal::SIGTERM, Signal::SIGINT].contains(&signal);
+        }
+        self.strays.retain_mut(|it| matches!(it.try_wait(), Ok(None)));
+        Ok(())
+    }
+
+    /// `None` if it is waiting for its successor.
+    fn await_exit(&mut self, mut worker: Child) -> Result<Option<ExitStatus>> {
+        let began = Instant::now();
+        while self.kept.is_some() && worker.try_wait()?.is_none() {
+            if began.elapsed() > MAX_EXIT {
+                self.strays.push(worker);
+                return Ok(None);
+            }
+            thread::sleep(EXIT_INTERVAL);
+        }
+        Ok(Some(worker.wait()?))
+    }
+}

@@ -1,0 +1,196 @@
+//! The record's entries, and what they come to. A build must read its predecessors', so only add.
+
+use std::collections::{BTreeMap, HashMap, HashSet};
+use std::ffi::OsString;
+use std::time::{Duration, SystemTime};
+
+use rushes_drive::{Caller, NodeId, ProcessId};
+use rushes_format::FileRef;
+use rushes_ledger::{FileId, Name, NameKey, OpId, Run};
+use serde::{Deserialize, Serialize};
+
+use crate::descriptors::Device;
+use crate::lock_table::{Lock, LockTable, Owner};
+
+/// Spellings that differ in case, and names that renames have left. An older one is cached no longer
+/// than [`crate::volume::CACHE_TIME`].
+const MAX_NAMES_PER_INODE: usize = 8;
+
+/// Inodes and handles go by the kernel's numbers.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum Entry {
+    Mounted(Terms),
+    /// An inode, whether it is a folder, and the most lookups of it that the kernel can have counted.
+    Counted(u64, NodeId, bool, u64),
+    /// The folder and the name that have led to an inode.
+    Named(u64, NodeId, Name),
+    /// It was removed or replaced on this workstation.
+    Unlinked(u64),
+    Opened(u64, Box<OpenFile>),
+    /// A handle reads this from now on, or else bytes that no other process could find.
+    Moved(u64, Option<FileRef>),
+    Listed(u64, Page),
+    Released(u64),
+    Locked(NodeId, Lock),
+    Unlocked(NodeId, Owner, u64, u64),
+    /// Whether a crash has cut its writer short, and nobody has rewritten it.
+    Unfinished(NodeId, bool),
+    /// Its calls were only ever meant as echoes.
+    Helper(ProcessId),
+    /// No change that is left unanswered has been begun.
+    Drained,
+}
+
+/// What was settled when the drive was mounted.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Terms {
+    pub folder: OsString,
+    pub device: Option<Device>,
+    pub protocol: (u32, u32),
+    /// The kernel's flags in its `INIT`.
+    pub offered: u64,
+    /// How many processes have served it before.
+    pub generation: u64,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct OpenFile {
+    pub inode: u64,
+    pub node: NodeId,
+    pub opener: ProcessId,
+    pub is_writer: bool,
+    /// `None` if it reads a draft.
+    pub version: Option<OpenVersion>,
+    pub backing: Option<u32>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct OpenVersion {
+    pub id: OpId,
+    pub by: Caller,
+    /// `None` if it is empty, or was not in blocks yet.
+    pub stored: Option<FileRef>,
+    pub growing: Option<(FileId, Run)>,
+    pub is_direct: bool,
+    pub size: u64,
+    pub st_ino: u64,
+    pub mode: u16,
+    pub modified: (bool, Duration),
+    pub changed: (bool, Duration),
+}
+
+/// The keys that a listing may go on from, by their places in it.
+pub(crate) type Page = Vec<(usize, NameKey)>;
+
+#[derive(Clone, Debug)]
+pub(crate) struct KnownInode {
+    pub node: NodeId,
+    pub is_folder: bool,
+    pub lookups: u64,
+    /// The latest is last.
+    pub names: Vec<(NodeId, Name)>,
+    pub is_unlinked: bool,
+}
+
+/// All that the kernel may hold of a mount.
+#[derive(Default)]
+pub(crate) struct Held {
+    pub terms: Option<Terms>,
+    pub inodes: HashMap<u64, KnownInode>,
+    pub handles: BTreeMap<u64, OpenFile>,
+    pub listings: HashMap<u64, Page>,
+    pub locks: HashMap<NodeId, LockTable>,
+    pub unfinished: HashSet<NodeId>,
+    pub helpers: Vec<ProcessId>,
+    pub is_drained: bool,
+}
+
+impl OpenVersion {
+    /// Files can be older than 1970, which serde refuses of a `SystemTime`.
+    pub fn from_time(time: SystemTime) -> (bool, Duration) {
+        let since = time.duration_since(SystemTime::UNIX_EPOCH);
+        since.map_or_else(|before| (false, before.duration()), |after| (true, after))
+    }
+
+    pub fn to_time((is_after, distance): (bool, Duration)) -> SystemTime {
+        if is_after { SystemTime::UNIX_EPOCH + distance } else { SystemTime::UNIX_EPOCH - distance }
+    }
+}
+
+impl Held {
+    pub fn apply(&mut self, entry: Entry) {
+        match entry {
+            Entry::Mounted(terms) => self.terms = Some(terms),
+            Entry::Counted(number, _, _, 0) => _ = self.inodes.remove(&number),
+            Entry::Counted(number, node, is_folder, lookups) => {
+                let names = Vec::new();
+                let new = KnownInode { node, is_folder, lookups, names, is_unlinked: false };
+                self.inodes.entry(number).or_insert(new).lookups = lookups;
+            }
+            Entry::Named(number, folder, name) => {
+                let Some(inode) = self.inodes.get_mut(&number) else { return };
+                inode.names.retain(|it| (it.0, &it.1) != (folder, &name));
+                inode.names.drain(..inode.names.len().saturating_sub(MAX_NAMES_PER_INODE - 1));
+                inode.names.push((folder, name));
+                inode.is_unlinked = false;
+            }
+            Entry::Unlinked(number) => {
+                self.inodes.entry(number).and_modify(|it| it.is_unlinked = true);
+            }
+            Entry::Opened(handle, file) => _ = self.handles.insert(handle, *file),
+            Entry::Moved(handle, file) => {
+                let Some(open) = self.handles.get_mut(&handle) else { return };
+                open.version = open.version.take().zip(file).map(|(version, file)| OpenVersion {
+                    stored: Some(file),
+                    size: file.size,
+                    ..version
+                });
+            }
+            Entry::Listed(handle, page) => _ = self.listings.insert(handle, page),
+            Entry::Released(handle) => {
+                self.listings.remove(&handle);
+                if let Some(open) = self.handles.remove(&handle) {
+                    self.change_locks(open.node, |table| table.release_handle(handle));
+                }
+            }
+            Entry::Locked(node, lock) => self.locks.entry(node).or_default().grant(lock),
+            Entry::Unlocked(node, owner, first, last) => {
+                self.change_locks(node, |table| table.unlock(owner, first, last));
+            }
+            Entry::Unfinished(node, true) => _ = self.unfinished.insert(node),
+            Entry::Unfinished(node, false) => _ = self.unfinished.remove(&node),
+            Entry::Helper(process) => self.helpers.push(process),
+            Entry::Drained => self.is_drained = true,
+        }
+    }
+
+    fn change_locks(&mut self, node: NodeId, change: impl FnOnce(&mut LockTable)) {
+        self.locks.get_mut(&node).map(change);
+        if self.locks.get(&node).is_some_and(LockTable::is_empty) {
+            self.locks.remove(&node);
+        }
+    }
+
+    /// The fewest entries that come to the same.
+    pub fn entries(&self) -> impl Iterator<Item = Entry> {
+        let inodes = self.inodes.iter().flat_map(|(&number, inode)| {
+            let names = inode.names.iter().map(move |it| Entry::Named(number, it.0, it.1.clone()));
+            [Entry::Counted(number, inode.node, inode.is_folder, inode.lookups)]
+                .into_iter()
+                .chain(names)
+                .chain(inode.is_unlinked.then_some(Entry::Unlinked(number)))
+        });
+        let locks = (self.locks.iter())
+            .flat_map(|(node, table)| table.all().iter().map(|lock| Entry::Locked(*node, *lock)));
+        (self.terms.iter().cloned().map(Entry::Mounted))
+            .chain(inodes)
+            .chain(
+                self.handles.iter().map(|(number, it)| Entry::Opened(*number, it.clone().into())),
+            )
+            .chain(self.listings.iter().map(|(number, page)| Entry::Listed(*number, page.clone())))
+            .chain(locks)
+            .chain(self.unfinished.iter().map(|node| Entry::Unfinished(*node, true)))
+            .chain(self.helpers.iter().copied().map(Entry::Helper))
+            .chain(self.is_drained.then_some(Entry::Drained))
+    }
+}
