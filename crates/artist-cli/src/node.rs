@@ -72,7 +72,8 @@ impl NodeFlags {
         let gateway_data = settings.gateway_data.clone();
         let passed_streams = settings.passthrough.unwrap_or_default();
         let options = MountOptions { allow_other, threads, gateway_data, passed_streams };
-        let config = config(enrolment, settings, folder)?;
+        let carried = mount_point.iter().flat_map(MountPoint::carried_drafts).collect();
+        let config = Config { carried, ..config(enrolment, settings, folder)? };
 
         rushes_terminal::raise_open_file_limit()?;
 
@@ -113,6 +114,7 @@ fn config(enrolment: Enrolment, settings: Settings, mount: PathBuf) -> Result<Co
         list_ahead: settings.list_ahead.unwrap_or(true),
         wait_for_hub: settings.wait_for_hub.unwrap_or_default(),
         drive: settings.drive,
+        carried: Vec::new(),
         swarm: rushes_swarm::Settings {
             is_weight_fixed: settings.weight.is_some(),
             lan_first: settings.lan_first.unwrap_or(true),

@@ -50,6 +50,22 @@ pub(crate) struct OpenDraft {
 }
 
 impl OpenDraft {
+    /// `equal_to` is the version that has the same bytes, if one does.
+    pub fn new(id: DraftId, bytes: Draft, equal_to: Option<OpId>) -> Self {
+        Self {
+            id,
+            equal_to: equal_to.map(|version| (version, bytes.revision())).into(),
+            bytes,
+            saving: Arc::default(),
+            changing: Mutex::default(),
+            is_shared: false.into(),
+            has_stray_pages: false.into(),
+            stale_pages: Mutex::default(),
+            filling: Arc::default(),
+            as_journal: Mutex::default(),
+        }
+    }
+
     /// The version that has the same bytes now, if one does.
     pub fn version(&self) -> Option<OpId> {
         let (version, revision) = (*self.equal_to.lock())?;

@@ -8,7 +8,7 @@ use std::thread;
 use anyhow::{Context, Result};
 use fuser::{Config, InitFlags, MountOption, Session, SessionACL, SessionUnmounter};
 use rushes_launcher::Link;
-use rushes_workstation::Workstation;
+use rushes_workstation::{CarriedDraft, Workstation};
 use tokio_util::sync::CancellationToken;
 
 use crate::descriptors::device_of;
@@ -51,6 +51,11 @@ impl MountPoint {
         mount_point::check_device()?;
         mount_point::prepare(folder)?;
         Ok(Self { folder: folder.canonicalize()?, launcher, inherited: None })
+    }
+
+    /// The workstation must start with these.
+    pub fn carried_drafts(&self) -> impl Iterator<Item = CarriedDraft> {
+        self.inherited.iter().flat_map(|it| &it.2.carried).map(|it| it.draft.clone())
     }
 }
 

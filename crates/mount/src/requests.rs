@@ -15,6 +15,7 @@ use std::time::Duration;
 
 use fuser::*;
 use parking_lot::Mutex;
+use tokio::sync::OwnedRwLockReadGuard;
 use tokio_util::sync::CancellationToken;
 
 use crate::capabilities;
@@ -77,6 +78,28 @@ impl Requests {
         if self.volume.must_not_make(request.pid(), is_resent(request)) {
             return;
         }
+        self.run_unless_leaving(request, work);
+    }
+
+    /// For a request that changes something if its handle can.
+    fn run_through<F>(
+        &self,
+        request: &Request,
+        handle: FileHandle,
+        work: impl FnOnce(Arc<Volume>) -> F,
+    ) where
+        F: Future<Output = ()> + Send + 'static,
+    {
+        match self.volume.can_change(handle) {
+            true => self.run_unless_leaving(request, work),
+            false => self.run(request, work),
+        }
+    }
+
+    fn run_unless_leaving<F>(&self, request: &Request, work: impl FnOnce(Arc<Volume>) -> F)
+    where
+        F: Future<Output = ()> + Send + 'static,
+    {
         self.run(request, |volume| {
             let (changes, work) = (volume.changes.clone(), work(volume));
             async move {
@@ -502,14 +525,15 @@ impl Filesystem for Requests {
         let mut ready = Box::pin({
             let volume = volume.clone();
             async move {
+                let not_leaving = volume.changes.clone().read_owned().await;
                 if let Some(sender) = sender.filter(|_| appends) {
                     volume.require_append(sender, handle, offset).await?;
                 }
-                volume.prepare_write(sender, handle, at, len.into()).await
+                Ok((volume.prepare_write(sender, handle, at, len.into()).await?, not_leaving))
             }
         });
-        let write = move |ready: Result<Ready>, data: &[u8]| {
-            let ready = match ready {
+        let write = move |ready: Result<(Ready, OwnedRwLockReadGuard<()>)>, data: &[u8]| {
+            let (ready, not_leaving) = match ready {
                 Ok(ready) => ready,
                 Err(errno) => return reply.error(errno),
             };
@@ -523,6 +547,7 @@ impl Filesystem for Requests {
             volume.save_logged_commits_soon(handle);
             if let Some(sender) = sender.filter(|_| flags.0 & libc::O_DSYNC != 0) {
                 start(async move {
+                    let _not_leaving = not_leaving;
                     let synced = volume.sync_call(sender, handle, written).await;
                     let synced = synced.inspect_err(|_| volume.note_moved_end(inode));
                     answer!(reply, synced, len => reply.written(len))
@@ -563,7 +588,7 @@ impl Filesystem for Requests {
         reply: ReplyEmpty,
     ) {
         let sender = sender(request);
-        self.run(request, async move |volume| {
+        self.run_through(request, handle, async move |volume| {
             let allocated = volume.allocate(sender, handle, offset, len, mode).await;
             answer!(reply, volume.explained((inode, None), allocated))
         });
@@ -583,7 +608,7 @@ impl Filesystem for Requests {
         reply: ReplyCopyFileRange,
     ) {
         let sender = sender(request);
-        self.run(request, async move |volume| {
+        self.run_through(request, target, async move |volume| {
             let copied = volume.copy_range(sender, (source, from), (target, to), len).await;
             answer!(reply, copied, bytes => reply.copied(bytes));
         });
@@ -598,7 +623,7 @@ impl Filesystem for Requests {
         reply: ReplyEmpty,
     ) {
         let sender = sender(request);
-        self.run(request, async move |volume| {
+        self.run_through(request, handle, async move |volume| {
             let saved = volume.flush(sender, handle, Some(owner)).await;
             answer!(reply, volume.await_save(sender, handle, saved).await)
         });
@@ -606,7 +631,7 @@ impl Filesystem for Requests {
 
     fn fsync(&self, request: &Request, _: INodeNo, handle: FileHandle, _: bool, reply: ReplyEmpty) {
         let sender = sender(request);
-        self.run(request, async move |volume| {
+        self.run_through(request, handle, async move |volume| {
             volume.note_fsync(handle);
             let saved = volume.sync(sender, handle).await;
             answer!(reply, volume.await_save(sender, handle, saved).await)
@@ -623,7 +648,7 @@ impl Filesystem for Requests {
         _: bool,
         reply: ReplyEmpty,
     ) {
-        self.run(request, async move |volume| {
+        self.run_through(request, handle, async move |volume| {
             volume.release(handle).await;
             reply.ok();
         });

@@ -5,6 +5,7 @@
 //! `scopes` keeps pins and warm orders current. This crate knows nothing of FUSE.
 
 mod ask;
+mod carrying;
 mod checkpoints;
 mod colleagues;
 mod commands;
@@ -36,6 +37,7 @@ use std::path::PathBuf;
 
 use tokio_util::sync::CancellationToken;
 
+pub use carrying::{CarriedDraft, PackedBytes};
 pub use colleagues::desks::ColleaguesFile;
 pub use export::{ExportedSave, count_unsent_saves, export_queue};
 pub use handle::{Space, Workstation};

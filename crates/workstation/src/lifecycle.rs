@@ -49,6 +49,8 @@ pub struct Config {
     pub wait_for_hub: crate::WaitForHub,
     pub drive: rushes_drive::Settings,
     pub swarm: rushes_swarm::Settings,
+    /// What the last process has handed over.
+    pub carried: Vec<crate::CarriedDraft>,
 }
 
 impl Workstation {
@@ -61,7 +63,8 @@ impl Workstation {
         let closes_wait = config.wait_for_hub > crate::WaitForHub::Off;
         let is_ephemeral = enrolment.member.ephemeral.is_some();
         let settings = rushes_drive::Settings { closes_wait, is_ephemeral, ..config.drive.clone() };
-        let (data_lock, local, tasks, archive) = recover(enrolment, &data, settings)?;
+        let (data_lock, local, tasks, archive) =
+            recover(enrolment, &data, settings, &config.carried)?;
 
         let secret =
             enrolment.secrets.studio.clone().context("the enrolment has no studio secret")?;
@@ -163,10 +166,12 @@ pub(crate) fn recover(
     enrolment: &Enrolment,
     data: &Path,
     settings: rushes_drive::Settings,
+    carried: &[crate::CarriedDraft],
 ) -> anyhow::Result<(File, Local, mpsc::UnboundedReceiver<Errand>, Archive)> {
     let data_lock = lock_data_folder(data)?;
     let (local, errands) = Local::open(data, enrolment.member.id, settings)?;
     let archive = Archive::load(&local.journal)?;
+    carried.iter().for_each(|it| local.take_up(it));
     local
         .finish_recovery(&archive.snapshots())
         .with_context(|| format!("cannot recover the saves in {}", data.display()))?;

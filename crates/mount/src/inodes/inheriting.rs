@@ -6,6 +6,7 @@
 
 use std::collections::HashMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use fuser::{FileAttr, INodeNo};
 use rushes_drive::NodeId;
@@ -14,6 +15,9 @@ use rushes_ledger::limits::MAX_FOLDER_DEPTH;
 
 use super::{Inode, Inodes, Shows};
 use crate::takeover::{Entry, Held, Record};
+
+/// The kernel does not say when it gives an open up, which it has mostly done after this.
+const USUAL_RETRY_WAIT: Duration = Duration::from_millis(100);
 
 #[derive(Default)]
 pub(super) struct Inheritance {
@@ -116,6 +120,24 @@ impl Inodes {
             number,
             Inode { is_set_aside: true, is_inherited: true, has_pages: true, ..inode },
         );
+    }
+
+    pub fn wake_draft(
+        &mut self,
+        number: INodeNo,
+        node: NodeId,
+        shows: Shows,
+        attributes: FileAttr,
+    ) {
+        self.wake(number, Inode { has_pages: true, ..Inode::new(node, shows, attributes) });
+    }
+
+    /// Whether an open has just been refused, or a handle is waiting for its second attempt.
+    pub fn awaits_second_attempt(&self) -> bool {
+        self.retries.values().any(|it| {
+            it.since.elapsed() < USUAL_RETRY_WAIT
+                || it.begun.as_ref().is_some_and(|it| !it.claim.is_closed())
+        })
     }
 
     fn wake(&mut self, number: INodeNo, inode: Inode) {

@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::descriptors::Device;
 use crate::lock_table::{Lock, LockTable, Owner};
+use crate::volume::Carried;
 
 /// Spellings that differ in case, and names that renames have left. An older one is cached no longer
 /// than [`crate::volume::CACHE_TIME`].
@@ -37,8 +38,10 @@ pub(crate) enum Entry {
     Unfinished(NodeId, bool),
     /// Its calls were only ever meant as echoes.
     Helper(ProcessId),
-    /// No change that is left unanswered has been begun.
-    Drained,
+    /// No change that is left unanswered has been begun, and these drafts go on.
+    Drained(Vec<Carried>),
+    /// A successor has begun to take those drafts up, so no other may.
+    Claimed,
 }
 
 /// What was settled when the drive was mounted.
@@ -103,6 +106,7 @@ pub(crate) struct Held {
     pub unfinished: HashSet<NodeId>,
     pub helpers: Vec<ProcessId>,
     pub is_drained: bool,
+    pub carried: Vec<Carried>,
 }
 
 impl OpenVersion {
@@ -160,7 +164,8 @@ impl Held {
             Entry::Unfinished(node, true) => _ = self.unfinished.insert(node),
             Entry::Unfinished(node, false) => _ = self.unfinished.remove(&node),
             Entry::Helper(process) => self.helpers.push(process),
-            Entry::Drained => self.is_drained = true,
+            Entry::Drained(carried) => (self.is_drained, self.carried) = (true, carried),
+            Entry::Claimed => self.carried.clear(),
         }
     }
 
@@ -191,6 +196,6 @@ impl Held {
             .chain(locks)
             .chain(self.unfinished.iter().map(|node| Entry::Unfinished(*node, true)))
             .chain(self.helpers.iter().copied().map(Entry::Helper))
-            .chain(self.is_drained.then_some(Entry::Drained))
+            .chain(self.is_drained.then(|| Entry::Drained(self.carried.clone())))
     }
 }

@@ -66,6 +66,20 @@ impl Record {
         self.keeper.get().filter(|_| self.log.lock().is_some()).map(|it| &*it.link)
     }
 
+    /// Nothing follows this entry, so none that the exit cuts short can.
+    pub fn add_last(&self, entry: &Entry) -> io::Result<()> {
+        let mut guard = self.log.lock();
+        let log = guard.as_mut().ok_or(io::ErrorKind::NotConnected)?;
+        put(&mut log.unwritten, entry)?;
+        if let Err(error) = log.file.write_all_at(&log.unwritten, log.len) {
+            self.end_log(&mut guard);
+            return Err(error);
+        }
+        // Whoever would add another waits for the exit, and so makes no reply.
+        std::mem::forget(guard);
+        Ok(())
+    }
+
     /// Call it before the reply that relies on it.
     pub fn add(self: &Arc<Self>, entry: impl FnOnce() -> Entry) {
         self.add_later(entry);
@@ -126,7 +140,14 @@ impl Record {
     /// What an earlier process has left.
     pub fn read(record: OwnedFd) -> io::Result<Held> {
         let file = File::from(record);
-        fold(&file, file.metadata()?.len())
+        let len = file.metadata()?.len();
+        let held = fold(&file, len)?;
+        if !held.carried.is_empty() {
+            let mut claim = Vec::new();
+            put(&mut claim, &Entry::Claimed)?;
+            file.write_all_at(&claim, len)?;
+        }
+        Ok(held)
     }
 }
 

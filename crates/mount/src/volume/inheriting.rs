@@ -43,6 +43,9 @@ pub(crate) struct Past {
 impl Volume {
     /// For a read-only open that has succeeded.
     pub(super) fn record_reader(&self, handle: &Handle, by: &Caller) {
+        if matches!(handle.reader.body, Body::Draft(_)) {
+            handle.drafts_reader.get_or_init(|| by.clone());
+        }
         self.record.add(|| {
             let version = self.version_to_record(handle, by);
             Entry::Opened(handle.number.0, Box::new(OpenFile { version, ..handle.to_record() }))
@@ -50,19 +53,23 @@ impl Volume {
     }
 
     fn version_to_record(&self, handle: &Handle, by: &Caller) -> Option<OpenVersion> {
-        let Body::Version(bytes) = &handle.reader.body else { return None };
+        let (stored, size) = match &handle.reader.body {
+            Body::Version(bytes) => (bytes.as_stored(), bytes.len()),
+            // Once its writers have gone, its inode shows the version that it has become.
+            Body::Draft(draft) => (None, draft.bytes.len()),
+            _ => return None,
+        };
         let mut inodes = self.inodes.lock();
         let inode = inodes.get(handle.inode).ok()?;
         let Shows::Version(id) = inode.shows else { return None };
         // Samba's readers may have another version than their inode, so it tells nothing of their bytes.
-        let stored = bytes.as_stored();
         (stored.is_some() || !handle.is_sambas).then(|| OpenVersion {
             id,
             by: by.clone(),
             stored,
             growing: handle.growing.get().map(|it| (it.file, it.run)),
             is_direct: handle.direct_reads.get().is_some(),
-            size: bytes.len(),
+            size,
             st_ino: inode.attributes.ino.0,
             mode: inode.attributes.perm,
             modified: OpenVersion::from_time(inode.attributes.mtime),
@@ -85,6 +92,7 @@ impl Volume {
         self.locked(|locked| {
             let stats = find_open_files(locked, held);
             locked.inodes.inherit(held);
+            let carried = self.take_up(locked, held);
             for inode in held.inodes.values().filter(|it| it.is_folder) {
                 if let Some(stat) = locked.drive.inherited(inode.node, None).filter(Stat::is_folder)
                 {
@@ -93,10 +101,10 @@ impl Volume {
                 }
             }
             end_connections_to_databases(locked, held);
-            for (&number, open) in &mut held.handles {
+            for (&number, open) in held.handles.iter_mut().filter(|it| !carried.contains(it.0)) {
                 let handle = self.inherit_handle(locked, number, open, stats.get(&open.node));
                 self.handles.write().insert(handle.number, handle.into());
-                held.unfinished.extend(open.is_writer.then_some(open.node));
+                held.unfinished.extend(std::mem::take(&mut open.is_writer).then_some(open.node));
             }
         });
         let cursors = held.listings.iter().map(|(at, page)| (FileHandle(*at), Cursor::after(page)));
@@ -112,7 +120,6 @@ impl Volume {
             // A file that the kernel serves from its backing keeps that by itself.
             let backing = open.backing.take().zip(self.passthrough.as_ref());
             backing.inspect(|(id, passthrough)| passthrough.close(*id));
-            open.is_writer = false;
         }
     }
 
@@ -318,7 +325,8 @@ impl Handle {
 ///
 /// A save by renaming gives a file another node only for as long as a process lasts.
 fn find_open_files(locked: &mut Locked, held: &mut Held) -> HashMap<NodeId, Stat> {
-    let (mut stats, mut nodes) = (HashMap::new(), HashMap::new());
+    let mut nodes = HashMap::<_, _>::from_iter(held.carried.iter().map(|it| (it.node, it.node)));
+    let mut stats = HashMap::new();
     for open in held.handles.values() {
         let inode = held.inodes.get(&open.inode).filter(|it| !it.is_unlinked);
         let place: Option<&(NodeId, Name)> = inode.and_then(|it| it.names.last());

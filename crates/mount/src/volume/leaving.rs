@@ -3,81 +3,126 @@
 //! Reads are served to the last. Changes are held back, unbegun, and the kernel sends them again.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use fuser::FileHandle;
+use rushes_workstation::PackedBytes;
+use tokio::task::spawn_blocking;
 use tokio::time::{sleep, timeout};
 
-use super::Volume;
+use super::{Carried, Handle, Locked, Volume};
+use crate::body::OpenDraft;
+use crate::lock_table::Lock;
 use crate::process::{Sender, program_of};
 use crate::sqlite;
 use crate::takeover::Entry;
 
-/// A change that is held back keeps its folder locked against readers too.
-const MAX_HOLD: Duration = Duration::from_millis(400);
-const PAUSE_BETWEEN_HOLDS: Duration = Duration::from_millis(100);
+/// For the changes that are under way. One that is held back meanwhile keeps its folder locked.
+const MAX_WAIT_FOR_CHANGES: Duration = Duration::from_millis(400);
+const PAUSE_BETWEEN_ATTEMPTS: Duration = Duration::from_millis(50);
 const PATIENCE: Duration = Duration::from_secs(5);
-const CHECK_INTERVAL: Duration = Duration::from_millis(2);
+
+/// The processes whose files could not be handed over.
+type Busy = BTreeSet<u32>;
 
 impl Volume {
     /// Returns only if it cannot, and says why.
-    pub async fn restart(&self, sender: Sender) -> String {
+    pub async fn restart(self: &Arc<Self>, sender: Sender) -> String {
         if !self.owner.is_or_obeys(sender) {
             return "only root and the user who mounted the drive may restart it".into();
+        } else if self.record.launcher().is_none() {
+            return "it cannot be handed over: that needs Linux 6.9, and is not done on a gateway. \
+                    Stop it and start it again"
+                .into();
         }
-        let began = Instant::now();
+        // So that writers wait only for the sync of what they write from now on.
+        let volume = self.clone();
+        spawn_blocking(move || drop(volume.pack_drafts())).await.ok();
+        let (began, mut busy) = (Instant::now(), Busy::new());
         while began.elapsed() < PATIENCE {
-            if self.record.launcher().is_none() {
-                return "it cannot be handed over: that needs Linux 6.9, and is not done on a \
-                        gateway. Stop it and start it again"
-                    .into();
+            if let Ok(_no_changes) = timeout(MAX_WAIT_FOR_CHANGES, self.changes.write()).await {
+                let volume = self.clone();
+                busy = spawn_blocking(move || volume.leave()).await.unwrap_or_default();
             }
-            timeout(MAX_HOLD, self.leave_once_idle()).await.ok();
-            sleep(PAUSE_BETWEEN_HOLDS).await;
+            sleep(PAUSE_BETWEEN_ATTEMPTS).await;
         }
-        match Vec::from_iter(self.busy_programs()).join(", ") {
+        let describe = |pid| format!("{} ({pid})", program_of(pid).unwrap_or("a program".into()));
+        match Vec::from_iter(busy.into_iter().map(describe)).join(", ") {
             names if names.is_empty() => {
                 "changes are waiting for the hub or the disk; try again".into()
             }
-            names => {
-                format!("it is busy with files that are open to write in {names}; close them first")
-            }
+            names => format!(
+                "it is busy until these close a database, a recording, or a file that is mapped to \
+                 write or shared over SMB: {names}"
+            ),
         }
     }
 
-    async fn leave_once_idle(&self) {
-        let _no_changes = self.changes.write().await;
-        loop {
-            if self.is_idle() && self.durable().await.is_ok() {
-                // A second lookup can begin a writer's open even now.
-                self.locked(|_| {
-                    if let Some(launcher) = self.record.launcher().filter(|_| self.is_idle()) {
-                        tracing::info!("handing the drive over to a new process");
-                        self.record.add(|| Entry::Drained);
-                        launcher.note_leaving().ok();
-                        std::process::exit(0);
-                    }
-                });
-            }
-            sleep(CHECK_INTERVAL).await;
-        }
+    /// Whether a request through this handle must be held back for a restart.
+    pub fn can_change(&self, handle: FileHandle) -> bool {
+        self.handle(handle).is_ok_and(|it| it.writer.is_some())
     }
 
-    /// A draft lasts until its last writer's release has been saved.
-    fn is_idle(&self) -> bool {
-        self.drafts.lock().is_empty() && self.busy_processes().is_empty()
+    /// It blocks.
+    fn pack_drafts(&self) -> Vec<(Arc<OpenDraft>, PackedBytes)> {
+        let drafts = Vec::from_iter(self.drafts.lock().values().cloned());
+        let pack =
+            |it: Arc<OpenDraft>| self.workstation.pack(&it.bytes).ok()?.map(|bytes| (it, bytes));
+        drafts.into_iter().filter_map(pack).collect()
     }
 
-    fn busy_processes(&self) -> BTreeSet<u32> {
+    /// It blocks, and returns only if this process must stay.
+    fn leave(&self) -> Busy {
+        let packed = self.pack_drafts();
         let handles = Vec::from_iter(self.handles.read().values().cloned());
-        let busy = handles.into_iter().filter(|handle| {
-            let is_connection = |it: &crate::lock_table::Lock| it.is_within(sqlite::LOCK_BYTES);
-            handle.writer.is_some() || self.locks.on(handle.node).iter().any(is_connection)
-        });
-        busy.map(|it| it.opener.pid).collect()
+        for handle in &handles {
+            handle.drafts_reader.get().inspect(|by| self.record_reader(handle, by));
+        }
+        // The bulk of it, before every request has to wait.
+        self.workstation.commit_blocking();
+        self.locked(|locked| {
+            let carried = match self.carry_all(locked, &packed) {
+                Ok(carried) if !locked.inodes.awaits_second_attempt() => carried,
+                other => return other.err().unwrap_or_default(),
+            };
+            if let Some(launcher) = self.record.launcher()
+                && self.workstation.sync_for_successor()
+                && self.record.add_last(&Entry::Drained(carried)).is_ok()
+            {
+                tracing::info!("handing the drive over to a new process");
+                launcher.note_leaving().ok();
+                std::process::exit(0);
+            }
+            Busy::new()
+        })
     }
 
-    fn busy_programs(&self) -> BTreeSet<String> {
-        let describe = |pid| format!("{} ({pid})", program_of(pid).unwrap_or("a program".into()));
-        self.busy_processes().into_iter().map(describe).collect()
+    fn carry_all(
+        &self,
+        locked: &mut Locked,
+        packed: &[(Arc<OpenDraft>, PackedBytes)],
+    ) -> Result<Vec<Carried>, Busy> {
+        let handles = Vec::from_iter(self.handles.read().values().cloned());
+        let is_connection = |handle: &&Arc<Handle>| {
+            let is_its =
+                |it: &Lock| it.handle == handle.number.0 && it.is_within(sqlite::LOCK_BYTES);
+            self.locks.on(handle.node).iter().any(is_its)
+        };
+        let mut busy =
+            Busy::from_iter(handles.iter().filter(is_connection).map(|it| it.opener.pid));
+        let drafts = Vec::from_iter(self.drafts.lock().values().cloned());
+        let mut carried = Vec::new();
+        for draft in &drafts {
+            let own = Vec::from_iter(handles.iter().filter(|it| it.is_of(draft)));
+            let bytes = packed.iter().find(|it| it.0.id == draft.id).map(|it| &it.1);
+            match bytes.and_then(|bytes| self.carry(locked, (draft, bytes), &own)) {
+                Some(it) => carried.push(it),
+                None => {
+                    busy.extend(own.iter().filter(|it| it.writer.is_some()).map(|it| it.opener.pid))
+                }
+            }
+        }
+        if busy.is_empty() && carried.len() == drafts.len() { Ok(carried) } else { Err(busy) }
     }
 }

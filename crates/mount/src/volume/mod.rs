@@ -5,6 +5,7 @@
 mod appending;
 mod asides;
 mod attributes;
+mod carrying;
 mod closers;
 mod data;
 mod databases;
@@ -48,6 +49,7 @@ use rushes_workstation::Workstation;
 use tokio::sync::Notify;
 
 pub(crate) use self::attributes::Owner;
+pub(crate) use self::carrying::Carried;
 use self::databases::Databases;
 use self::inheriting::Past;
 use self::listing::Cursor;
@@ -93,7 +95,7 @@ pub(crate) struct Volume {
     /// The kernel's protocol and flags, from its `INIT`.
     pub offer: OnceLock<(fuser::Version, fuser::InitFlags)>,
     pub record: Arc<Record>,
-    /// Shared by the requests that change anything, other than through an open file.
+    /// Shared by the requests that change anything, so that a restart can hold them back.
     pub changes: Arc<tokio::sync::RwLock<()>>,
     past: OnceLock<Past>,
     players: Mutex<Players>,
@@ -140,6 +142,8 @@ struct Handle {
     /// The version that was opened to read, until a read has reached its end.
     unfinished_read: Mutex<Option<Stat>>,
     has_been_closed: AtomicBool,
+    /// Who opened it, if it only reads a draft.
+    drafts_reader: OnceLock<Caller>,
     /// See [`inheriting`].
     is_lost: AtomicBool,
 }
@@ -356,6 +360,7 @@ impl Handle {
             load: Default::default(),
             unfinished_read: Default::default(),
             has_been_closed: false.into(),
+            drafts_reader: OnceLock::new(),
             is_lost: false.into(),
         }
     }

@@ -340,22 +340,7 @@ impl Volume {
             locked.abandon(opened.handle);
             disk_errno(error)
         })?;
-        let new = || {
-            let equal_to = base.map(|version| (version, bytes.revision())).into();
-            let (saving, changing, is_shared, has_stray_pages, as_journal) = Default::default();
-            Arc::new(OpenDraft {
-                id,
-                bytes,
-                saving,
-                changing,
-                is_shared,
-                has_stray_pages,
-                stale_pages: Default::default(),
-                filling: Default::default(),
-                equal_to,
-                as_journal,
-            })
-        };
+        let new = || Arc::new(OpenDraft::new(id, bytes, base));
         let draft = self.drafts.lock().entry(id).or_insert_with(new).clone();
         Ok(Writer::new(opened.handle, draft, sender.thread, caller, flags))
     }

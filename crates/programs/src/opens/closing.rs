@@ -1,9 +1,11 @@
 //! What still holds an open file after a process has closed one descriptor of it.
 
+use serde::{Deserialize, Serialize};
+
 use crate::{HandleId, Hold, Judge, ProcessId};
 
 /// A number of opens, as nearly as it is known.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Opens {
     pub least: usize,
     pub most: usize,

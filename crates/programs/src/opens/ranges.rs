@@ -3,10 +3,12 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
+use serde::{Deserialize, Serialize};
+
 /// Past this, a range that touches no other is not counted.
 const MAX_RANGES: usize = 4096;
 
-#[derive(Default)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Ranges {
     /// The end of each, by its start. No two touch.
     ends: BTreeMap<u64, u64>,

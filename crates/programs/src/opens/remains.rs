@@ -1,10 +1,12 @@
 //! How much of its file one open has written over unread.
 
+use serde::{Deserialize, Serialize};
+
 use super::ranges::Ranges;
 use crate::Reach;
 
 /// What a writer has left of the bytes that it opened.
-#[derive(Default)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Remains {
     bytes: u64,
     /// Those that it has read, written over or cut off.
@@ -65,7 +67,7 @@ impl Remains {
     }
 }
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct LostUnread {
     pub bytes: u64,
     pub file_bytes: u64,

@@ -105,7 +105,7 @@ impl Memory {
 }
 
 /// What the guard keeps of one open to write.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Guarded {
     /// The version that it opened, or last read.
     pub opened: Option<OpId>,

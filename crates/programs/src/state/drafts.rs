@@ -1,7 +1,7 @@
 //! Files that programs have open for writing.
 //!
 //! A draft that has been changed has a row, so a crash loses neither its last `close` nor the
-//! knowledge of whose its bytes are. Handles die with the process.
+//! knowledge of whose its bytes are. Handles die in a crash.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -158,7 +158,7 @@ impl Mark {
     }
 }
 
-#[derive(Debug, Default)]
+#[derive(Debug, Default, Serialize, Deserialize)]
 pub struct Live {
     /// The version that its bytes grew from. It differs from the base if a program writes without
     /// having read that version.
@@ -223,7 +223,7 @@ pub struct Live {
     pub changed_ns: i64,
 }
 
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Emptied {
     /// What the draft had grown from.
     pub version: Option<OpId>,
@@ -234,7 +234,7 @@ pub struct Emptied {
 }
 
 /// The file as it would be if the replacements that are under way had not begun.
-#[derive(Debug)]
+#[derive(Debug, Serialize, Deserialize)]
 pub struct Ground {
     pub bytes: DraftId,
     /// The number of its latest change, unless that is saved.
@@ -319,7 +319,7 @@ pub enum Part {
 }
 
 /// What a handle's changes are built on if it makes them without reading.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Unread {
     pub basis: Basis,
     /// The version that it opened, if the basis agrees with that. Another writer's save supersedes it.

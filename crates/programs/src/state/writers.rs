@@ -1,12 +1,14 @@
 //! Writers. A writer is one `open`, with all the processes that inherit it.
 //!
-//! What it has done since its last save is its own, and each save settles it. None of this is stored.
+//! What it has done since its last save is its own, and each save settles it. None of this is on disk,
+//! but a restart of the mount hands it to the next process by its fields' names.
 
 use std::collections::BTreeSet;
 use std::ops::Range;
 use std::time::Duration;
 
 use rushes_ledger::OpId;
+use serde::{Deserialize, Serialize};
 
 use super::behind::Guarded;
 use super::drafts::Unread;
@@ -17,7 +19,7 @@ const MAX_PROCESSES: usize = 4096;
 /// Past this, one range stands for them all.
 const MAX_REFUSED_RANGES: usize = 64;
 
-#[derive(Debug)]
+#[derive(Debug, Serialize, Deserialize)]
 pub struct Handle {
     pub draft: DraftId,
     pub opener: Caller,
@@ -52,7 +54,7 @@ pub struct Handle {
 }
 
 /// A `close` that saved a replacement, and may not have been its process's last.
-#[derive(Debug)]
+#[derive(Debug, Serialize, Deserialize)]
 pub struct DoubtfulClose {
     pub process: ProcessId,
     /// As they were before it.
@@ -61,7 +63,7 @@ pub struct DoubtfulClose {
 }
 
 /// What a writer has done since its last save.
-#[derive(Clone, Debug, Default)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Unsaved {
     /// The number of its latest change to the draft.
     pub change: Option<u64>,
@@ -97,7 +99,7 @@ pub struct Unsaved {
 }
 
 /// The death that cut a writer short.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Cut {
     /// Of a child. A script that goes on writing means to keep it all.
     Child,

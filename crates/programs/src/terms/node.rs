@@ -59,7 +59,7 @@ pub struct DraftId(pub u64);
 pub struct SnapshotId(pub u64);
 
 /// One open for writing. Opens for reading need no handle.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct HandleId(pub u64);
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

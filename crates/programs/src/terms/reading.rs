@@ -1,6 +1,7 @@
 //! How much of a file a program has read, and how much of it a change takes away.
 
 use rushes_ledger::{OpId, Place};
+use serde::{Deserialize, Serialize};
 
 use crate::{DraftId, NodeId};
 
@@ -62,7 +63,7 @@ impl BytesRead {
 }
 
 /// How much of the version that it opened a writer has changed.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Reach {
     /// At most, it has appended.
     Nothing,

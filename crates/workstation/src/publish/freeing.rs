@@ -168,7 +168,7 @@ pub(crate) async fn has_lost_any(parts: &Parts, draft: &Draft) -> bool {
 }
 
 /// The stored files that stand for what the draft has freed, also of the bytes that it keeps aside.
-fn freed_roots(parts: &Parts, draft: DraftId) -> Vec<BlockId> {
+pub(crate) fn freed_roots(parts: &Parts, draft: DraftId) -> Vec<BlockId> {
     let (holds, mut roots) = (parts.publisher.freed.0.lock().clone(), Vec::new());
     for (bytes, hold) in holds {
         if parts.local.peek(|drive| drive.is_kept_by(DraftId(bytes), draft))

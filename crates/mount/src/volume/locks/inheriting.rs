@@ -49,12 +49,14 @@ impl Volume {
         file: &FileLocks,
     ) -> Result<(), Failure> {
         let table = file.table.lock();
-        let saved = found(locked.drive.stat(locked.now, node))?.and_then(|it| it.saved);
+        let seen = found(locked.drive.stat(locked.now, node))?.and_then(|stat| {
+            stat.saved.map(|it| Locker::Version(it.version)).or(stat.draft.map(Locker::Draft))
+        });
         // Nobody else can reach a file that has no name.
-        let Some(saved) = saved.filter(|_| !table.is_empty()) else { return Ok(()) };
+        let Some(seen) = seen.filter(|_| !table.is_empty()) else { return Ok(()) };
         let is_exclusive = table.all().iter().any(|it| it.exclusive);
         let mode = if is_exclusive { LockMode::Exclusive } else { LockMode::Shared };
-        let (seen, takers) = (Locker::Version(saved.version), self.takers(table.all()));
+        let takers = self.takers(table.all());
         Ok(locked.drive.lock_for(locked.now, node, seen, mode, takers)?)
     }
 
