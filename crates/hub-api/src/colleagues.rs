@@ -2,11 +2,14 @@
 //!
 //! A desk goes by its own list, since a former member could replay any pass that it was once given.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use rushes_format::{MachineId, codec};
 use rushes_ledger::{Access, User};
 use serde::{Deserialize, Serialize};
+
+/// A desk that has missed more changes than this is sent the whole list.
+const MAX_CHANGES_KEPT: usize = 64;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Colleagues {
@@ -29,6 +32,57 @@ pub struct Colleague {
     pub workstation: String,
     /// It shows an admin as an editor.
     pub user: User,
+}
+
+/// What a desk needs to bring its list up to date.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Amendment {
+    issue: Issue,
+    /// The digest of the list that it applies to. With none it replaces any list.
+    after: Option<u64>,
+    desks: BTreeMap<MachineId, Option<Colleague>>,
+}
+
+/// The hub's whole list for one office, and what has lately changed in it.
+#[derive(Clone, Default)]
+pub struct Register {
+    list: Colleagues,
+    /// The latest first: a former digest, and the desks whose change ended it.
+    changes: VecDeque<(Option<u64>, BTreeSet<MachineId>)>,
+}
+
+impl Register {
+    pub fn digest(&self) -> Option<u64> {
+        self.list.issue.digest
+    }
+
+    pub fn followed_by(&self, list: Colleagues) -> Self {
+        let (old, new, mut changes) = (&self.list.desks, &list.desks, self.changes.clone());
+        if list.issue.digest != self.digest() {
+            let changed = old.keys().chain(new.keys()).filter(|id| old.get(id) != new.get(id));
+            changes.push_front((self.digest(), changed.copied().collect()));
+            changes.truncate(MAX_CHANGES_KEPT);
+        }
+        Self { list, changes }
+    }
+
+    /// For a machine whose list has the digest `known`. `None` if it is not in the office.
+    pub fn amendment_for(&self, machine: MachineId, known: Option<u64>) -> Option<Amendment> {
+        let (issue, viewer) = (self.list.issue, (machine, &self.list.desks.get(&machine)?.user));
+        // Its own rights decide what it is shown of everyone else.
+        let changed = self.changed_since(known).filter(|changed| !changed.contains(&machine));
+        let after = changed.as_ref().and(known);
+        let ids = changed.unwrap_or_else(|| self.list.desks.keys().copied().collect());
+        let desks = ids.into_iter().map(|id| (id, self.list.desk_as_shown(id, viewer)));
+        let desks = desks.filter(|(_, desk)| desk.is_some() || after.is_some()).collect();
+        Some(Amendment { issue, after, desks })
+    }
+
+    fn changed_since(&self, known: Option<u64>) -> Option<BTreeSet<MachineId>> {
+        let mut digests = [self.digest()].into_iter().chain(self.changes.iter().map(|it| it.0));
+        let missed = digests.position(|it| it.is_some() && it == known)?;
+        Some(self.changes.iter().take(missed).flat_map(|it| &it.1).copied().collect())
+    }
 }
 
 impl Issue {
@@ -58,14 +112,29 @@ impl Colleagues {
 
     /// What that machine may know: who is on its own projects. `None` if it is not on the list.
     pub fn shown_to(&self, machine: MachineId) -> Option<Self> {
-        let viewer = &self.desks.get(&machine)?.user;
-        let shown = self.desks.iter().filter_map(|(id, desk)| {
-            let mut desk = desk.clone();
-            desk.user.projects.retain(|project, _| viewer.access(*project).is_some());
-            let shares_any = has_projects(viewer) && has_projects(&desk.user);
-            (shares_any || *id == machine).then_some((*id, desk))
-        });
+        let viewer = (machine, &self.desks.get(&machine)?.user);
+        let shown = self.desks.keys().filter_map(|&id| Some((id, self.desk_as_shown(id, viewer)?)));
         Some(Self { issue: self.issue, desks: shown.collect() })
+    }
+
+    fn desk_as_shown(
+        &self,
+        id: MachineId,
+        (machine, viewer): (MachineId, &User),
+    ) -> Option<Colleague> {
+        let mut desk = self.desks.get(&id)?.clone();
+        desk.user.projects.retain(|project, _| viewer.access(*project).is_some());
+        (has_projects(viewer) && has_projects(&desk.user) || id == machine).then_some(desk)
+    }
+
+    /// Returns whether it has changed. One that was made for another list is ignored.
+    pub fn amend(&mut self, Amendment { issue, after, desks }: Amendment) -> bool {
+        if after.is_some() && after != self.issue.digest {
+            return false;
+        }
+        self.desks.retain(|id, _| after.is_some() && !desks.contains_key(id));
+        self.desks.extend(desks.into_iter().filter_map(|(id, desk)| Some((id, desk?))));
+        std::mem::replace(&mut self.issue, issue) != issue
     }
 
     /// Takes away the rights that `teller`'s later list lacks, and never adds one. A colleague is
@@ -162,6 +231,43 @@ mod tests {
             anns.strike_by(BOB, &bobs(6).unwrap());
             assert_eq!(eves_access(&anns), left, "{is:?}");
         }
+    }
+
+    #[test]
+    fn amendments_bring_any_earlier_list_to_what_would_be_shown_afresh() {
+        use rand::{Rng, SeedableRng};
+        let mut random = rand::rngs::StdRng::seed_from_u64(1);
+        let users = [on(&[]), on(&[(FILM, Viewer)]), on(&[(ADVERT, Editor)]), everywhere()];
+        let (mut desks, mut register) = (BTreeMap::new(), Register::default());
+        let mut lists = vec![Colleagues::default(); 6];
+        for index in 0..3000 {
+            let id = MachineId(random.random_range(0..6));
+            match users.get(random.random_range(0..=users.len())) {
+                Some(user) => desks.insert(id, Colleague::new("".into(), user.clone())),
+                None => desks.remove(&id),
+            };
+            let whole = Colleagues::of_office(index, desks.clone());
+            register = register.followed_by(whole.clone());
+            // The last desks ask seldom.
+            let asker = random.random_range(1..128u64).leading_zeros() as usize - 57;
+            let (id, Some(list)) = (MachineId(asker as u64), lists.get_mut(asker)) else {
+                continue;
+            };
+            let amended = register.amendment_for(id, list.issue.digest).map(|amendment| {
+                list.amend(amendment);
+                list.clone()
+            });
+            assert_eq!(amended, whole.shown_to(id), "at {index}");
+        }
+    }
+
+    #[test]
+    fn a_desk_is_sent_only_what_has_changed_and_only_for_the_list_that_it_has() {
+        let (before, after) = (office(1, None), office(2, Some(everywhere())));
+        let register = Register::default().followed_by(before.clone()).followed_by(after);
+        let amendment = register.amendment_for(ANN, before.issue.digest).unwrap();
+        assert_eq!(Vec::from_iter(amendment.desks.keys().copied()), [EVE]);
+        assert!(!Colleagues::default().amend(amendment));
     }
 
     #[test]

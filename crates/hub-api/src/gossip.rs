@@ -15,6 +15,7 @@ use crate::{GossipKey, Roster};
 
 /// Further revocations leave the key as it is.
 const CHAIN_LENGTH: usize = 1 << 18;
+const LINKS_AHEAD: usize = 512;
 const ASK_TIMEOUT: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -23,6 +24,27 @@ pub struct Epoch {
     pub number: usize,
     #[serde(with = "serde_bytes")]
     link: [u8; 32],
+}
+
+/// Gives epochs out. Working one out from the seed takes 25 ms, so it keeps a link a little way ahead.
+#[derive(Default)]
+pub struct Chain {
+    seed: [u8; 32],
+    ahead: Option<Epoch>,
+}
+
+impl Chain {
+    pub fn new(seed: [u8; 32]) -> Self {
+        Self { seed, ahead: None }
+    }
+
+    pub fn epoch(&mut self, number: usize) -> Epoch {
+        let place = number.min(CHAIN_LENGTH - 1);
+        self.ahead.take_if(|it| it.number < place);
+        let further = (place + LINKS_AHEAD).min(CHAIN_LENGTH - 1);
+        let ahead = self.ahead.get_or_insert_with(|| Epoch::new(self.seed, further));
+        Epoch { number, link: ahead.link_at(place) }
+    }
 }
 
 impl Epoch {
@@ -111,6 +133,15 @@ pub fn serve(
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_chain_gives_the_epochs_of_its_seed() {
+        let mut chain = Chain::new([7; 32]);
+        for number in [0, 1, LINKS_AHEAD, LINKS_AHEAD + 1, 3, CHAIN_LENGTH + 1] {
+            let number = CHAIN_LENGTH - 4 * LINKS_AHEAD + number;
+            assert_eq!(chain.epoch(number), Epoch::new([7; 32], number));
+        }
+    }
 
     #[test]
     fn only_a_later_link_of_the_same_chain_follows() {

@@ -12,7 +12,7 @@ use rushes_wire::{Certificate, Message, Protocol};
 use serde::{Deserialize, Serialize};
 
 use crate::activity::OfficeActivity;
-use crate::colleagues::Colleagues;
+use crate::colleagues::Amendment;
 use crate::join::{Admission, Application};
 use crate::{
     HubError, MachineStatus, Milestone, Occupant, Pass, Reception, Report, Revocation, SignInCode,
@@ -99,8 +99,10 @@ pub enum Request {
     /// Answered even by a replica that is waiting.
     Status,
     Renew,
-    /// Those that the sender knows and the roster lacks. Answered with all of the hub's.
+    /// Those that the sender knows and the roster lacks. Answered with those of them that hold.
     Revocations(Vec<Revocation>),
+    /// Answered with [`Response::Revocations`], for those of these machines that are revoked.
+    Proofs(Vec<MachineId>),
     /// From a machine that the hub has [forgotten](HubError::Forgotten). It keeps its id.
     Rejoin(Box<Application>),
     /// A code for the console, to be used within `term`.
@@ -114,8 +116,8 @@ pub enum Request {
     Activity {
         user: Option<String>,
     },
-    /// The machines of the asker's office that are on its projects.
-    Colleagues,
+    /// The machines of the asker's office that are on its projects. It has the list with this digest.
+    Colleagues(Option<u64>),
 }
 
 pub type Reply = Result<Response, HubError>;
@@ -136,7 +138,7 @@ pub enum Response {
     SignInCode(String),
     Pass(Option<Pass>),
     Activity(Vec<OfficeActivity>),
-    Colleagues(Colleagues),
+    Colleagues(Amendment),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -166,7 +168,11 @@ pub struct Roster {
     /// A few machines of the asker's office to start gossip with, running ones first. The asker
     /// may be among them.
     pub peers: Vec<Contact>,
+    /// In order.
     pub revoked: Vec<MachineId>,
+    /// Only in a pulse: `revoked` leaves out those that the call's earlier pulses have named.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_abridged: bool,
     #[serde(default)]
     pub standing: Option<Standing>,
     /// From a recent pulse. The machine puts it here, so that it is saved.
@@ -178,12 +184,29 @@ pub struct Roster {
     /// What a receipt must carry.
     #[serde(default)]
     pub receipt_epoch: u64,
-    /// For workstations: the digest that their [`Colleagues`] should have.
+    /// For workstations: the digest that their list of colleagues should have.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub colleagues: Option<u64>,
 }
 
 impl Roster {
+    /// For a machine that has `earlier`. The revoked are most of an old studio's roster.
+    pub fn abridged(&self, earlier: &Self) -> Self {
+        let mut told = earlier.revoked.iter().peekable();
+        let revoked = self.revoked.iter().filter(|it| told.next_if_eq(it).is_none());
+        let abridged =
+            Self { revoked: revoked.copied().collect(), is_abridged: true, ..self.clone() };
+        if told.peek().is_none() { abridged } else { self.clone() }
+    }
+
+    pub fn unabridged(mut self, earlier: &Self) -> Self {
+        if std::mem::take(&mut self.is_abridged) {
+            self.revoked.extend(&earlier.revoked);
+            self.revoked.sort();
+        }
+        self
+    }
+
     /// Best first, in the same order on every machine of an office.
     pub fn store_addresses(&self) -> Vec<String> {
         self.stores.iter().map(|store| store.address.clone()).collect()
@@ -343,4 +366,25 @@ pub fn unpack(message: Message<Packing>) -> Reply {
         }
     };
     codec::decode(&plain).map_err(|error| malformed(error.to_string()))?
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_pulse_names_only_the_newly_revoked_unless_one_is_no_longer_so() {
+        let roster = |ids: &[u64]| Roster {
+            revoked: ids.iter().copied().map(MachineId).collect(),
+            ..Roster::default()
+        };
+        let earlier = roster(&[2, 5]);
+        for (now, sent) in
+            [(&[1, 2, 3, 5, 6][..], &[1, 3, 6][..]), (&[2, 5], &[]), (&[3, 5], &[3, 5])]
+        {
+            let abridged = roster(now).abridged(&earlier);
+            assert_eq!(abridged.revoked, roster(sent).revoked);
+            assert_eq!(abridged.unabridged(&earlier), roster(now));
+        }
+    }
 }

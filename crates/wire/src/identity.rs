@@ -12,6 +12,9 @@ use tokio::sync::watch;
 use crate::tls::Tls;
 use crate::{Certificate, Error, MachineKey, Result, certificates};
 
+/// Every connection waits for its peer's revocation, and one wakes only those of its part.
+const REVOKED_PARTS: usize = 64;
+
 /// A machine, as its certificate describes it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Peer {
@@ -40,7 +43,7 @@ pub struct Identity {
 struct Shared {
     peer: Peer,
     tls: RwLock<Arc<Tls>>,
-    revoked: watch::Sender<BTreeSet<MachineId>>,
+    revoked: [watch::Sender<BTreeSet<MachineId>>; REVOKED_PARTS],
 }
 
 impl Identity {
@@ -48,7 +51,7 @@ impl Identity {
         let shared = Shared {
             peer: certificates::subject(&credentials.certificate.0)?,
             tls: RwLock::new(Arc::new(Tls::new(credentials)?)),
-            revoked: watch::Sender::default(),
+            revoked: std::array::from_fn(|_| watch::Sender::default()),
         };
         Ok(Self { shared: Arc::new(shared), source_ip: None })
     }
@@ -84,21 +87,23 @@ impl Identity {
     /// Refuses these machines from now on, and ends their open connections. Ids are never reused,
     /// so the set only grows, and an outdated list cannot let a machine back in.
     pub fn revoke(&self, machines: impl IntoIterator<Item = MachineId>) {
-        self.shared.revoked.send_if_modified(|revoked| {
-            let before = revoked.len();
-            revoked.extend(machines);
-            revoked.len() > before
-        });
+        for machine in machines {
+            self.revoked_near(machine).send_if_modified(|revoked| revoked.insert(machine));
+        }
     }
 
     pub fn is_revoked(&self, machine: MachineId) -> bool {
-        self.shared.revoked.borrow().contains(&machine)
+        self.revoked_near(machine).borrow().contains(&machine)
     }
 
     /// Returns once `machine` is revoked.
     pub async fn revocation_of(&self, machine: MachineId) {
-        let mut revoked = self.shared.revoked.subscribe();
+        let mut revoked = self.revoked_near(machine).subscribe();
         drop(revoked.wait_for(|revoked| revoked.contains(&machine)).await);
+    }
+
+    fn revoked_near(&self, machine: MachineId) -> &watch::Sender<BTreeSet<MachineId>> {
+        &self.shared.revoked[machine.0 as usize % REVOKED_PARTS]
     }
 
     pub(crate) fn tls(&self) -> Arc<Tls> {

@@ -301,12 +301,13 @@ impl LinkKeeper {
             }
         };
         self.reception = Reception::Served;
-        if let Some(mut roster) = pulse.roster {
+        if let Some(roster) = pulse.roster {
+            self.identity.revoke(roster.revoked.iter().copied());
+            let mut roster = roster.unabridged(&self.roster.borrow());
             // A replica that lags has an earlier one.
             roster.standing =
                 Standing::later(self.roster.borrow().standing.clone(), roster.standing);
             roster.milestone = self.roster.borrow().milestone;
-            self.identity.revoke(roster.revoked.iter().copied());
             if **self.roster.borrow() != roster {
                 self.roster.send_replace(Arc::new(roster));
             }

@@ -31,7 +31,7 @@ pub use self::paged::Paged;
 use self::requesting::Tokens;
 pub use self::undeleting::Undeleting;
 use crate::activity::OfficeActivity;
-use crate::colleagues::Colleagues;
+use crate::colleagues::{Amendment, Issue};
 use crate::protocol::{Reply, Request, Response, unpack};
 use crate::{
     Enrolment, EnrolmentError, HubError, MachineStatus, Occupant, Pass, REPORT_INTERVAL, Report,
@@ -301,9 +301,9 @@ impl HubClient {
     }
 
     /// For workstations.
-    pub async fn colleagues(&self) -> Result<Colleagues, HubError> {
-        match self.request(Request::Colleagues, Priority::Waiting).await? {
-            Response::Colleagues(colleagues) => Ok(colleagues),
+    pub async fn colleagues(&self, known: Issue) -> Result<Amendment, HubError> {
+        match self.request(Request::Colleagues(known.digest), Priority::Waiting).await? {
+            Response::Colleagues(amendment) => Ok(amendment),
             _ => Err(HubError::wrong_reply()),
         }
     }

@@ -1,10 +1,10 @@
 //! A running node's chores: its address, its certificate, its copy of the roster and of the revocations.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::error::Error;
 use std::time::{Duration, SystemTime};
 
-use rushes_format::Role;
+use rushes_format::{MachineId, Role};
 use rushes_ledger::Action;
 use rushes_wire::{Authority, Identity, Priority};
 use tokio::task::spawn_blocking;
@@ -71,20 +71,34 @@ async fn keep_revocations(hub: &HubClient, enrolment: &Enrolment) {
         let changed = rosters.wait_for(|roster| roster.revoked != agreed).await;
         let Ok(listed) = changed.map(|roster| roster.revoked.clone()) else { return };
         hub.online().await;
-        let at_hub = BTreeSet::from_iter(&listed);
-        let lost = known.values().filter(|it| !at_hub.contains(&it.machine)).cloned().collect();
-        let Ok(Response::Revocations(all)) =
-            hub.request(Request::Revocations(lost), Priority::Waiting).await
-        else {
+        let Ok(proofs) = exchange_revocations(hub, &known, &listed).await else {
             sleep(REVOCATION_RETRY_DELAY).await;
             continue;
         };
-        known.extend(by_machine(all));
+        known.extend(by_machine(proofs));
         let (enrolment, all) = (enrolment.clone(), known.values().cloned().collect());
         if let Ok(Err(error)) = spawn_blocking(move || enrolment.save_revocations(&all)).await {
             tracing::warn!(%error, "cannot save the revocations");
         }
         agreed = listed;
+    }
+}
+
+/// Tells the hub of those that it has not listed, and returns the proofs that this machine lacks.
+async fn exchange_revocations(
+    hub: &HubClient,
+    known: &BTreeMap<MachineId, Revocation>,
+    listed: &[MachineId],
+) -> Result<Vec<Revocation>, HubError> {
+    let is_lost = |it: &&Revocation| listed.binary_search(&it.machine).is_err();
+    let lost = Vec::from_iter(known.values().filter(is_lost).cloned());
+    if !lost.is_empty() {
+        hub.request(Request::Revocations(lost), Priority::Waiting).await?;
+    }
+    let wanted = listed.iter().copied().filter(|it| !known.contains_key(it)).collect();
+    match hub.request(Request::Proofs(wanted), Priority::Waiting).await? {
+        Response::Revocations(proofs) => Ok(proofs),
+        _ => Err(HubError::wrong_reply()),
     }
 }
 

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use rushes_format::Role;
-use rushes_hub_api::colleagues::{Colleague, Colleagues};
+use rushes_hub_api::colleagues::{Colleague, Colleagues, Register};
 use rushes_ledger as ledger;
 
 use super::Service;
@@ -16,28 +16,34 @@ use crate::replica::View;
 /// While a whole office is being enrolled, the lists are made once in this time.
 const MIN_INTERVAL: Duration = Duration::from_millis(200);
 
-pub(super) type ByOffice = HashMap<String, Arc<Colleagues>>;
+pub(super) type ByOffice = HashMap<String, Arc<Register>>;
 
 impl Service {
     pub(super) async fn keep_colleagues_listed(&self) {
+        let mut registers = ByOffice::new();
         loop {
             self.directory.rights_changed.notified().await;
             let Ok(lists) = self.read(&self.replica.applied_view(), by_office).await else {
                 return;
             };
-            self.directory.set_colleagues(lists);
+            let register = |(office, list): (String, Colleagues)| {
+                let next = registers.remove(&office).unwrap_or_default().followed_by(list);
+                (office, Arc::new(next))
+            };
+            registers = lists.into_iter().map(register).collect();
+            self.directory.set_colleagues(registers.clone());
             tokio::time::sleep(MIN_INTERVAL).await;
         }
     }
 }
 
-fn by_office(view: &View) -> ByOffice {
+fn by_office(view: &View) -> HashMap<String, Colleagues> {
     let mut offices = HashMap::<String, BTreeMap<_, _>>::new();
     for member in ledger::members(view).into_iter().filter(|it| it.role == Role::Workstation) {
         if let (Some(office), Ok(user)) = (member.office, ledger::rights(view, &member.id.into())) {
             offices.entry(office).or_default().insert(member.id, Colleague::new(member.name, user));
         }
     }
-    let list = |desks| Arc::new(Colleagues::of_office(view.position().index, desks));
+    let list = |desks| Colleagues::of_office(view.position().index, desks);
     offices.into_iter().map(|(office, desks)| (office, list(desks))).collect()
 }

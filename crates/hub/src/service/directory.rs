@@ -11,8 +11,8 @@ use itertools::Itertools;
 use parking_lot::Mutex;
 use rushes_format::{MachineId, Role};
 use rushes_hub_api::activity::{MAX_UNMET_ORDERS, OfficeActivity, UnmetOrder};
-use rushes_hub_api::colleagues::Colleagues;
-use rushes_hub_api::gossip::Epoch;
+use rushes_hub_api::colleagues::Amendment;
+use rushes_hub_api::gossip::Chain;
 use rushes_hub_api::protocol::Leader;
 use rushes_hub_api::{
     Contact, HubError, MAX_SILENCE, MachineStatus, REPORT_INTERVAL, Report, Roster,
@@ -55,9 +55,7 @@ struct State {
     standing: Option<HubStanding>,
     receipt_epoch: u64,
     rosters_are_stale: bool,
-    gossip_seed: [u8; 32],
-    /// Kept, as it is slow to work out.
-    gossip: Option<Epoch>,
+    gossip_keys: Chain,
 }
 
 struct Attendance {
@@ -96,7 +94,7 @@ impl Directory {
             common: Arc::default(),
             offices: HashMap::new(),
         };
-        let state = Mutex::new(State { gossip_seed, ..State::default() });
+        let state = Mutex::new(State { gossip_keys: Chain::new(gossip_seed), ..State::default() });
         Self { identity, state, beacon: watch::Sender::new(beacon), rights_changed: Notify::new() }
     }
 
@@ -126,9 +124,18 @@ impl Directory {
         (state.colleagues, state.rosters_are_stale) = (colleagues, true);
     }
 
-    pub fn colleagues_of(&self, asker: &Peer) -> Result<Colleagues, HubError> {
+    pub fn colleagues_of(&self, asker: &Peer, known: Option<u64>) -> Result<Amendment, HubError> {
         let office = self.state.lock().colleagues.get(&asker.office).cloned();
-        office.and_then(|it| it.shown_to(asker.id)).ok_or(ledger::Refusal::NotFound.into())
+        office
+            .and_then(|it| it.amendment_for(asker.id, known))
+            .ok_or(ledger::Refusal::NotFound.into())
+    }
+
+    pub fn revoked_among(&self, machines: BTreeSet<MachineId>) -> Vec<MachineId> {
+        let state = self.state.lock();
+        let is_revoked =
+            |id: &MachineId| state.members.get(id).is_some_and(|it| it.revoked.is_some());
+        machines.into_iter().filter(is_revoked).collect()
     }
 
     fn record_member(&self, member: &Member) {
@@ -340,13 +347,13 @@ impl State {
             standing: self.standing.clone(),
             milestone: None,
             revoked: revoked.iter().map(|member| member.id).collect(),
+            is_abridged: false,
             gossip: None,
             receipt_epoch: self.receipt_epoch,
             colleagues: None,
         };
         let number = revoked.iter().filter(|member| member.role == Role::Workstation).count();
-        let known = self.gossip.filter(|it| it.number == number);
-        self.gossip = known.or_else(|| Some(Epoch::new(self.gossip_seed, number)));
+        let gossip = Some(self.gossip_keys.epoch(number));
 
         let mut offices = BTreeMap::<&str, Vec<&Member>>::new();
         for member in in_role(Role::Workstation) {
@@ -361,8 +368,8 @@ impl State {
             });
             let peers = members.into_iter().filter_map(contact).take(FIRST_PEERS).collect();
             let slot = beacon.offices.entry(office.into()).or_default();
-            let colleagues = self.colleagues.get(office).and_then(|it| it.issue.digest);
-            let (stores, gossip) = (stores_for(Some(office)), self.gossip);
+            let colleagues = self.colleagues.get(office).and_then(|it| it.digest());
+            let stores = stores_for(Some(office));
             let roster = Roster { peers, stores, gossip, colleagues, ..common.clone() };
             replace_if_different(slot, roster);
         }

@@ -37,12 +37,15 @@ enum Topic {
     /// A hash of the name.
     User(u64),
     Everyone,
+    /// No follower's: machines learn of each other from their rosters.
+    Members,
 }
 
 impl Topic {
     fn of(event: &Event) -> Self {
         match (&event.news, &event.audience) {
             (News::File(update) | News::Turn(_, update), _) => Self::Folder(update.folder()),
+            (News::Member(_), _) => Self::Members,
             (_, Audience::User(name)) => Self::user(name),
             _ => Self::Everyone,
         }

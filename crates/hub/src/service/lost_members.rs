@@ -9,7 +9,7 @@ use super::Service;
 use super::unrecorded::Wait;
 
 impl Service {
-    /// Revokes those of `lost` that are still members, and returns every revocation.
+    /// Revokes those of `lost` that are still members, and returns those that are known to hold.
     pub(super) async fn revocations(
         &self,
         lost: Vec<Revocation>,
@@ -27,9 +27,13 @@ impl Service {
                 self.commit(Command::Manage { actor, action }, Wait::UnlessAway).await?;
             }
         }
-        let members = ledger::members(&self.replica.applied_view()).into_iter();
-        let revoked = members.filter(|member| member.revoked.is_some());
-        Ok(revoked.map(|member| Revocation::new(&self.revocations, member.id)).collect())
+        Ok(self.proofs(lost.into_iter().map(|it| it.machine)))
+    }
+
+    /// Every machine asks at each revocation, so this must not grow with the studio.
+    pub(super) fn proofs(&self, machines: impl IntoIterator<Item = MachineId>) -> Vec<Revocation> {
+        let revoked = self.directory.revoked_among(machines.into_iter().collect());
+        revoked.into_iter().map(|machine| Revocation::new(&self.revocations, machine)).collect()
     }
 
     /// It has this studio's certificate, so it did join.

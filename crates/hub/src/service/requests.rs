@@ -87,6 +87,7 @@ impl Service {
             Request::Status => Ok(Response::Status(self.status())),
             Request::Renew => self.renew(peer.id).await.map(Response::Certificate),
             Request::Revocations(lost) => self.revocations(lost).await.map(Response::Revocations),
+            Request::Proofs(machines) => Ok(Response::Revocations(self.proofs(machines))),
             Request::Rejoin(application) => {
                 self.readmit(peer.id, *application).await.map(Response::Admission)
             }
@@ -95,7 +96,9 @@ impl Service {
             }
             Request::Redeem(code) => self.redeem(peer, code).map(Response::Pass),
             Request::Activity { user } => self.activity(actor(user)).await.map(Response::Activity),
-            Request::Colleagues => self.directory.colleagues_of(peer).map(Response::Colleagues),
+            Request::Colleagues(known) => {
+                self.directory.colleagues_of(peer, known).map(Response::Colleagues)
+            }
             Request::Follow { .. } | Request::Steer { .. } => unreachable!("feeds take these"),
         };
         // Behind pulses, so that a long answer is not mistaken for silence.
@@ -128,17 +131,19 @@ impl Service {
                 let beacon = beacon.borrow_and_update();
                 (beacon.leader.clone(), beacon.roster_for(peer))
             };
-            let is_new = !roster_sent.as_ref().is_some_and(|sent| Arc::ptr_eq(sent, &roster));
+            let news = match roster_sent.replace(roster.clone()) {
+                Some(sent) => (!Arc::ptr_eq(&sent, &roster)).then(|| roster.abridged(&sent)),
+                None => Some((*roster).clone()),
+            };
             let pulse = match leader {
                 Ok(leader) => Pulse {
                     leader,
                     milestone: self.replica.milestone(),
-                    roster: is_new.then(|| (*roster).clone()),
+                    roster: news,
                     time: self.replica.leaders_time(),
                 },
                 Err(reason) => return reason,
             };
-            roster_sent = Some(roster);
             if let Err(reason) =
                 send(responder, &Ok(Response::Pulse(pulse)), Priority::Waiting).await
             {

@@ -35,8 +35,8 @@ pub(super) async fn follow(parts: Arc<Parts>) {
         }
         let desks = parts.swarm.office().roster().members().len() as u32;
         sleep((ASKING_GAP * desks).mul_f64(rand::random())).await;
-        match parts.hub.colleagues().await {
-            Ok(new) => change(&parts, |list| std::mem::replace(list, new).issue != list.issue),
+        match parts.hub.colleagues(parts.colleagues.list().issue).await {
+            Ok(amendment) => change(&parts, |list| list.amend(amendment)),
             Err(error) => tracing::debug!(%error, "cannot ask the hub for the colleagues"),
         }
         sleep(MIN_INTERVAL).await;
