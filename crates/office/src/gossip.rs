@@ -19,7 +19,7 @@ use tokio::sync::{mpsc, oneshot, watch};
 use tokio::task::JoinHandle;
 use tokio::time::Instant;
 
-use crate::datagram::{Datagram, MAX_DATAGRAM_BYTES, OfficeKey};
+use crate::datagram::{Datagram, Keys, MAX_DATAGRAM_BYTES, OfficeKey};
 use crate::distance::{self, Distances};
 use crate::membership::Membership;
 use crate::nearness::{Nearness, Sounding, Switches};
@@ -36,7 +36,7 @@ const MAX_DATAGRAMS_PER_TURN: usize = 512;
 /// Absent peers are remembered too, to rejoin a divided office, until there are this many.
 const MAX_REMEMBERED_ABSENT: usize = 256;
 
-/// Of those whose datagrams could not be opened. Others are noted once these have been taken.
+/// Of those whose key this machine lacks. Others are noted once these have been taken.
 const MAX_STRANGERS: usize = 4;
 
 struct Gossip {
@@ -49,7 +49,7 @@ struct Gossip {
     awaiting_survey: Vec<oneshot::Sender<Vec<MachineId>>>,
     socket: UdpSocket,
     office: String,
-    key: Option<OfficeKey>,
+    keys: Keys,
     strangers: watch::Sender<BTreeSet<SocketAddr>>,
     started: Instant,
     roster: watch::Sender<Arc<Roster>>,
@@ -86,7 +86,7 @@ pub(crate) fn spawn(config: OfficeConfig, socket: std::net::UdpSocket) -> io::Re
         switches,
         awaiting_survey: Vec::new(),
         socket,
-        key: Some(OfficeKey::new(&config.gossip_key, &config.office)),
+        keys: Keys::new(Some(OfficeKey::new(&config.gossip_key, &config.office))),
         strangers: watch::Sender::default(),
         office: config.office,
         started: Instant::now(),
@@ -183,7 +183,11 @@ impl Gossip {
                     }
                     Some(Command::SetSlow(is_slow)) => self.change(Member { is_slow, ..self.membership.me() }),
                     Some(Command::SetKey(key)) => {
-                        self.key = key.map(|key| OfficeKey::new(&key, &self.office));
+                        self.keys = Keys::new(key.map(|key| OfficeKey::new(&key, &self.office)));
+                        self.membership.call_roll();
+                    }
+                    Some(Command::RotateKey(key)) => {
+                        self.keys.rotate(OfficeKey::new(&key, &self.office), self.started.elapsed());
                         self.membership.call_roll();
                     }
                     Some(Command::SlowTransfers) => self.nearness.handle_slow_transfers(self.peers(), self.started.elapsed()),
@@ -223,7 +227,14 @@ impl Gossip {
             else {
                 break;
             };
-            match self.key.as_ref().and_then(|key| key.open(&buffer[..length])) {
+            let is_member = |id| self.addresses.contains_key(&id);
+            let (datagram, has_its_key) =
+                self.keys.open(&buffer[..length], is_member, self.started.elapsed()).unzip();
+            if has_its_key != Some(true) {
+                self.strangers
+                    .send_modify(|all| all.extend(sender.filter(|_| all.len() < MAX_STRANGERS)));
+            }
+            match datagram {
                 Some(Datagram::Sounding(
                     from,
                     Sounding::Echo { round: distance::ROUND, sent_at, held },
@@ -238,22 +249,19 @@ impl Gossip {
                     self.nearness.handle(from, sounding, arrived_at, self.started.elapsed());
                 }
                 Some(datagram) => self.membership.handle_datagram(datagram, self.started.elapsed()),
-                None => {
-                    metrics::counter!("rushes_gossip_refused_total").increment(1);
-                    self.strangers.send_modify(|all| {
-                        all.extend(sender.filter(|_| all.len() < MAX_STRANGERS))
-                    });
-                }
+                None => metrics::counter!("rushes_gossip_refused_total").increment(1),
             }
         }
     }
 
     async fn transmit(&mut self) {
         while let Some((address, datagram)) = self.next_datagram() {
-            let Some(key) = &self.key else { continue };
+            let is_member = || self.addresses.values().any(|it| *it == address);
+            let Some(bytes) = self.keys.seal(&datagram, is_member, self.started.elapsed()) else {
+                continue;
+            };
             // Datagrams for a machine that has left the network wait in the socket's buffer for
             // its address to resolve. Waiting for room behind them would silence this one too.
-            let bytes = key.seal(&datagram);
             let sent = tokio::time::timeout(Duration::ZERO, self.socket.send_to(&bytes, address));
             if !matches!(sent.await, Ok(Ok(_))) {
                 metrics::counter!("rushes_gossip_unsent_total").increment(1);

@@ -63,6 +63,7 @@ enum Command {
     Move(SocketAddr),
     SetSlow(bool),
     SetKey(Option<[u8; 32]>),
+    RotateKey([u8; 32]),
     SlowTransfers,
     Survey(oneshot::Sender<Vec<MachineId>>),
     Leave,
@@ -129,6 +130,12 @@ impl Office {
     /// Gossips under another key from now on. With none it neither speaks nor listens.
     pub async fn set_key(&self, key: Option<[u8; 32]>) {
         let _ = self.commands.send(Command::SetKey(key)).await;
+    }
+
+    /// As [`Self::set_key`], but for a few seconds it also gossips with members who have yet to change.
+    /// Only [`Self::set_enrolled`] keeps the revoked out meanwhile.
+    pub async fn rotate_key(&self, key: [u8; 32]) {
+        let _ = self.commands.send(Command::RotateKey(key)).await;
     }
 
     /// A few of the addresses that have gossiped under another key since the last call.

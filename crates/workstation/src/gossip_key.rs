@@ -26,14 +26,18 @@ pub(crate) async fn follow(
     let (mut rosters, mut in_use) = (parts.hub.roster(), None);
     for turn in 0.. {
         let roster = rosters.borrow_and_update().clone();
-        if parts.hub.is_online() {
+        let is_from_hub = parts.hub.is_online();
+        if is_from_hub {
             keyring.send_replace(Keyring::of(&roster));
         }
         let epoch = keyring.borrow().as_ref().map(|it| it.epoch);
         let is_copy = parts.hub.offline_reason().is_some_and(|it| it.is_for_a_copy());
         let key = (!is_copy).then(|| Epoch::key(epoch.as_ref(), &first));
         if in_use.replace(key) != Some(key) {
-            parts.swarm.office().set_key(key).await;
+            match key {
+                Some(key) if is_from_hub => parts.swarm.office().rotate_key(key).await,
+                _ => parts.swarm.office().set_key(key).await,
+            }
         }
         let asking = async {
             sleep(CHECK_INTERVAL).await;
