@@ -140,3 +140,9 @@ After the first, one of 15,910 saves could not be read. It was a render that had
 Five workstations had it on their disks. Once they were started it was archived, and read back right. The saves of the second and third attempts were not checked.
 
 The wrong guess behind most of this was that an idle workstation costs 1% of a core. Under churn and on tunnels it costs over ten times that.
+
+## A second question for separate machines
+
+[The hub's cost and the change of gossip key](upkeep.md) have since been mended, and on one machine an idle workstation uses under 1% of a core. On the small virtual machines it had used 6%.
+Only such machines can show whether that was the overloaded hub's doing or their own, and so how many workstations one of them can carry. The least that answers it
+is one office of 367, packed thirteen to two cores as before, with the whole studio's rate of departures, for three minutes.

@@ -11,6 +11,9 @@ use rushes_format::DiskId;
 
 /// An id with all these bits is a virtual machine's whose computer is unknown.
 const GUEST_BITS: u64 = 0xffff_ffff << 32;
+/// How `rushes lab fleet` names the computers that its workstations stand for, many to a machine.
+pub const SIMULATED_PREFIX: &str = "simulated-by-rushes-lab/";
+const SIMULATED_BITS: u64 = 0xffff_fffe << 32;
 /// In the firmware's names for the machine, on processors that have no flag for it.
 const GUEST_MAKERS: [&str; 8] =
     ["QEMU", "KVM", "VMware", "Virtual", "Parallels", "Xen", "Amazon EC2", "Google"];
@@ -20,6 +23,9 @@ const GUEST_MAKERS: [&str; 8] =
 pub fn host_disks(name: Option<&str>, address: IpAddr) -> DiskId {
     let boot = fs::read_to_string("/proc/sys/kernel/random/boot_id");
     match (name.map(str::trim).filter(|name| !name.is_empty()), boot) {
+        (Some(name), _) if name.starts_with(SIMULATED_PREFIX) => {
+            DiskId(hash(name).0 & !GUEST_BITS | SIMULATED_BITS)
+        }
         (Some(name), _) => hash(&name.to_lowercase()),
         (None, boot) if address.is_loopback() => {
             hash(&format!("{}{address}", boot.unwrap_or_default()))
@@ -33,6 +39,11 @@ pub fn host_disks(name: Option<&str>, address: IpAddr) -> DiskId {
 /// Whether it may share a computer with any other machine.
 pub fn is_guest(disks: DiskId) -> bool {
     disks == guest(disks)
+}
+
+/// Whether it passes for a computer of its own even at another's address.
+pub fn is_simulated(disks: DiskId) -> bool {
+    disks.0 & GUEST_BITS == SIMULATED_BITS
 }
 
 pub fn guest(disks: DiskId) -> DiskId {

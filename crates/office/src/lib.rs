@@ -22,7 +22,7 @@ use std::sync::Arc;
 use rushes_format::{DiskId, MachineId};
 use tokio::sync::{mpsc, oneshot, watch};
 
-pub use host::{guest, host_disks, is_guest, is_virtual};
+pub use host::{SIMULATED_PREFIX, guest, host_disks, is_guest, is_simulated, is_virtual};
 pub use nearness::{Switch, Switches};
 pub use roster::{MAX_MEMBERS, Member, RANKED_COUNT, Roster, SLOT_COUNT, Slot, weight_for_cache};
 

@@ -79,7 +79,8 @@ pub struct Member {
 impl Member {
     /// Containers have their own networks, but may be reached at their computer's address.
     fn public_address(&self) -> Option<IpAddr> {
-        Some(self.address.ip()).filter(|ip| !ip.is_loopback() && !ip.is_unspecified())
+        let ip = self.address.ip();
+        (!ip.is_loopback() && !ip.is_unspecified() && !crate::is_simulated(self.disk)).then_some(ip)
     }
 
     fn share(&self) -> f64 {
@@ -299,6 +300,20 @@ pub(crate) mod tests {
         let fewer = all.with_members([&members[..2], &members[4..]].concat());
         assert_eq!(ranked(&fewer), [0, 4, 5, 6]);
         assert_eq!(ranked(&fewer.with_members(members)), [2, 3, 5, 6]);
+    }
+
+    #[test]
+    fn only_the_labs_names_make_separate_computers_of_one_address() {
+        let holders = |prefix: &str| {
+            let named = |number| {
+                let address = SocketAddr::from(([10, 0, 0, 1], number as u16));
+                let disk = crate::host_disks(Some(&format!("{prefix}{number}")), address.ip());
+                Member { address, disk, ..member(number, 1) }
+            };
+            let roster = Roster::new((0..3).map(named).collect());
+            (0..3).filter(|&number| roster.is_holder(MachineId(number))).count()
+        };
+        assert_eq!([holders("simulated-"), holders(crate::SIMULATED_PREFIX)], [1, 3]);
     }
 
     fn slots_kept(roster: &Roster, number: u64) -> usize {

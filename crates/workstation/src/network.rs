@@ -9,7 +9,9 @@ use futures::future::join_all;
 use rushes_cache::Cache;
 use rushes_hub_api::gossip::{self, Epoch, Keyring};
 use rushes_hub_api::{ADDRESS_CHECK_INTERVAL, Contact, Enrolment, Roster};
-use rushes_office::{Office, OfficeConfig, Switch, host_disks, is_guest, weight_for_cache};
+use rushes_office::{
+    Office, OfficeConfig, Switch, host_disks, is_guest, is_simulated, weight_for_cache,
+};
 use rushes_store::StoreClient;
 use rushes_swarm::Swarm;
 use rushes_wire::Identity;
@@ -42,6 +44,9 @@ pub(crate) fn join_swarm(
         tracing::info!(
             "this is a virtual machine, so no save will commit on its word; name its --computer"
         );
+    }
+    if is_simulated(disk) {
+        tracing::warn!("this is a simulated computer, whose copies may be lost with others'");
     }
     let first_key = secrets.gossip.as_ref().context("the enrolment has no gossip key")?;
     let gossip_key = Epoch::key(keyring.borrow().as_ref().map(|it| &it.epoch), first_key);

@@ -3,17 +3,19 @@
 use std::ffi::OsStr;
 use std::fs;
 use std::net::SocketAddr;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::process::{Child, Command};
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use parking_lot::Mutex;
-use rustix::process::{Pid, Signal, kill_process};
+use rushes_office::SIMULATED_PREFIX;
+use rustix::process::Signal;
 
 use super::record::Departure;
 use crate::parallel::retry;
-use crate::studio::{is_mounted, mounts, process};
+use crate::studio::process::{self, Process};
+use crate::studio::{is_mounted, mounts};
 
 const READY_PATIENCE: Duration = Duration::from_secs(120);
 /// For a writer's share to be archived.
@@ -30,7 +32,7 @@ pub struct Desk<'a> {
     pub office: &'a str,
     pub folder: PathBuf,
     /// The data folder of an administrator, who invites it.
-    pub inviter: PathBuf,
+    pub inviter: &'a Path,
     pub address: SocketAddr,
     pub metrics: SocketAddr,
     pub cache_bytes: u64,
@@ -47,7 +49,13 @@ impl Desk<'_> {
     }
 
     pub fn pid(&self) -> Option<u32> {
-        self.child.lock().as_ref().map(Child::id)
+        self.worker().map(|it| it.pid)
+    }
+
+    /// The launcher's child, which does the work.
+    fn worker(&self) -> Option<Process> {
+        let (launcher, log) = (self.child.lock().as_ref()?.id(), self.folder.join("log"));
+        Process::logging_to(Process::logging_to(launcher, &log)?.last_twin()?, &log)
     }
 
     pub fn enrol(&self, is_replacement: bool) -> Result<()> {
@@ -79,8 +87,7 @@ impl Desk<'_> {
         command.arg("mount").arg(&drive).arg("--data").arg(self.data());
         command
             .args([format!("--cache={}", self.cache_bytes), format!("--metrics={}", self.metrics)]);
-        // It stands for a computer of its own.
-        command.args(["--auto-warm=off", "--computer", &self.name]);
+        command.arg("--auto-warm=off").arg(format!("--computer={SIMULATED_PREFIX}{}", self.name));
         *self.child.lock() =
             Some(process::spawn_logging_to(process::silenced(&mut command), &log)?);
         let answers = || {
@@ -109,15 +116,16 @@ impl Desk<'_> {
     }
 
     fn signal(&self, signal: Signal) -> Result<()> {
-        let pid = self.child.lock().as_ref().map(Pid::from_child).context("it is not running")?;
-        Ok(kill_process(pid, signal)?)
+        self.worker().context("it is not running")?.signal(signal)
     }
 
     /// Fails if it had ended by itself.
     pub fn kill(&self) -> Result<()> {
+        let worker = self.worker();
         let Some(mut child) = self.child.lock().take() else { return Ok(()) };
         let ended = child.try_wait()?;
         child.kill().and_then(|()| child.wait())?;
+        worker.map(|it| it.wait(READY_PATIENCE)).transpose()?;
         mounts::unmount(&self.drive(), &self.folder)?;
         ensure!(ended.is_none(), "it ended: {}", process::log_tail(&self.folder.join("log")));
         Ok(())

@@ -32,16 +32,15 @@ const DEPARTURES: [Departure; 3] = [Departure::Killed, Departure::Wiped, Departu
 pub struct Arguments {
     /// An empty folder for the workstations' disks, drives and logs
     folder: PathBuf,
-    /// From `rushes invite --admin --uses N`. With it this machine invites its own workstations
-    #[arg(long, env = "RUSHES_TOKEN", hide_env_values = true)]
-    token: String,
+    /// An administrator's data folder, or a copy of one, which invites these workstations
+    #[arg(long, value_name = "DIR")]
+    inviter: PathBuf,
     /// A name that the studio has not had. Workstations are NAME-0, NAME-1 and so on
     #[arg(long)]
     name: String,
-    /// This machine's addresses, which its workstations take in turn. Of those that share one, only
-    /// one keeps blocks for the office. They listen from port 7800 up, with metrics from 8800
-    #[arg(long, required = true, value_delimiter = ',', value_name = "IP")]
-    address: Vec<IpAddr>,
+    /// This machine's address. Workstations listen from port 7800 up, with metrics from 8800
+    #[arg(long, value_name = "IP")]
+    address: IpAddr,
     #[arg(long)]
     office: String,
     #[arg(long, ignore_case = true)]
@@ -68,21 +67,17 @@ pub struct Arguments {
 }
 
 pub fn run(arguments: &Arguments) -> Result<Machine> {
-    let Arguments { folder, token, name, office, address, clock, .. } = arguments;
-    let inviter = folder.join("inviter");
-    rushes(&[&"join", token, &"--data", &inviter, &"--name", name])?;
-    let desks = Vec::from_iter((0..arguments.count).zip(address.iter().cycle()).map(
-        |(number, address)| Desk {
-            name: format!("{name}-{number}"),
-            office,
-            folder: folder.join(format!("{name}-{number}")),
-            inviter: inviter.clone(),
-            address: SocketAddr::new(*address, FIRST_PORT + number),
-            metrics: SocketAddr::new(*address, FIRST_METRICS_PORT + number),
-            cache_bytes: arguments.cache_bytes,
-            child: None.into(),
-        },
-    ));
+    let Arguments { folder, inviter, name, office, address, clock, .. } = arguments;
+    let desks = Vec::from_iter((0..arguments.count).map(|number| Desk {
+        name: format!("{name}-{number}"),
+        office,
+        folder: folder.join(format!("{name}-{number}")),
+        inviter,
+        address: SocketAddr::new(*address, FIRST_PORT + number),
+        metrics: SocketAddr::new(*address, FIRST_METRICS_PORT + number),
+        cache_bytes: arguments.cache_bytes,
+        child: None.into(),
+    }));
     let ready = parallel::on_threads(thread::available_parallelism()?.get(), &desks, |desk| {
         desk.enrol(false)?;
         aged::fill_alone(&desk.data(), &desk.name, desk.cache_bytes)?;
@@ -101,6 +96,8 @@ pub fn run(arguments: &Arguments) -> Result<Machine> {
         let days =
             parallel::at_once(&Vec::from_iter(desks.iter().zip(ready)), |&(desk, ready_at)| {
                 let mut day = Day { ready_at, name: desk.name.clone(), ..Day::default() };
+                day.failures
+                    .extend((ready_at > 0.0).then(|| format!("it was {ready_at:.0} s late")));
                 let worked = work(arguments, desk, &copies, &mut day);
                 day.failures.extend(worked.err().map(|error| format!("{error:#}")));
                 clock.sleep_until(end);
