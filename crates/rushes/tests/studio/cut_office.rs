@@ -1,5 +1,7 @@
 //! An office that has lost the hub goes on working together.
 
+mod desks;
+
 use std::fs::{self, File};
 use std::sync::Barrier;
 use std::{io, thread};
@@ -53,19 +55,29 @@ fn a_desk_that_was_off_learns_from_a_colleague_who_has_lost_access() {
     ann.wait_for_status("colleagues", json!([bob.name]));
 }
 
-/// Three desks that know each other and have read `p/bin.avb`, with their uplink cut.
+/// Three desks that know each other and have read `p/bin.avb` and `q/notes`, with their uplink cut.
 fn cut_office() -> (Studio, [Workstation; 3]) {
     let studio = Studio::with_offices(&[("soho", 3)]);
     let desks = ["soho-1", "soho-2", "soho-3"].map(|it| studio.workstation(it));
     desks[0].write("p/bin.avb", "v1");
+    desks[0].write("q/notes", "v1");
     for desk in &desks {
         desk.sync();
         desk.read("p/bin.avb");
+        desk.read("q/notes");
     }
     studio.cut(&["soho"]).unwrap();
     desks.iter().for_each(|it| it.wait_for_status("online", false));
     desks.iter().for_each(wait_for_both_colleagues);
     (studio, desks)
+}
+
+fn lock(desk: &Workstation) -> io::Result<()> {
+    File::create_new(desk.path("p/bin.lck")).map(drop)
+}
+
+fn unlock(desk: &Workstation) {
+    fs::remove_file(desk.path("p/bin.lck")).unwrap();
 }
 
 fn wait_for_both_colleagues(desk: &Workstation) {
@@ -95,8 +107,6 @@ fn race<T: Send>(
 #[test]
 fn a_lock_has_one_holder_and_an_edited_bin_stays_with_its_editor() {
     let (studio, desks) = cut_office();
-    let lock = |desk: &Workstation| File::create_new(desk.path("p/bin.lck")).map(drop);
-    let unlock = |desk: &Workstation| fs::remove_file(desk.path("p/bin.lck")).unwrap();
     let (_, held) = race(&desks, libc::EAGAIN, |desk| {
         let file = File::open(desk.path("p/bin.avb"))?;
         file.try_lock().map_err(|it| match it {
@@ -127,4 +137,50 @@ fn a_lock_has_one_holder_and_an_edited_bin_stays_with_its_editor() {
     lock(bob).unwrap();
     assert_eq!(bob.text("p/bin.avb"), "ann");
     assert_no_conflicts(&[ann, bob]);
+}
+
+#[test]
+fn a_desk_that_has_the_hub_back_first_waits_for_the_editors_commit() {
+    let (studio, [ann, bob, _]) = cut_office();
+    lock(&ann).unwrap();
+    ann.write("p/bin.avb", "ann");
+    unlock(&ann);
+    studio.keep_apart(&ann.name, &["hub-1"]).unwrap();
+    studio.heal(&["soho"]).unwrap();
+    bob.wait_for_status("online", true);
+    assert_eq!(errno(lock(&bob)), libc::EEXIST);
+
+    studio.mend_link(&ann.name).unwrap();
+    wait_until("she has committed", || lock(&bob).is_ok());
+    assert_eq!(bob.text("p/bin.avb"), "ann");
+    bob.write("p/bin.avb", "bob");
+    unlock(&bob);
+    converge(&ann, &bob);
+    assert_eq!(story(&ann, "p/bin.avb"), ["v1", "ann", "bob"]);
+    assert_no_conflicts(&[&ann, &bob]);
+}
+
+#[test]
+fn edits_in_a_split_office_or_on_a_copy_from_a_colleagues_desk_conflict_and_are_both_kept() {
+    let (studio, [ann, bob, cy]) = cut_office();
+    let anns = desks::at(&ann, "q/notes");
+    ann.write("q/notes", "ann");
+    desks::wait_to_read(&bob, &anns, b"ann");
+    bob.shell(&format!("cp {anns} q/notes; printf ' and bob' >> q/notes"));
+
+    studio.keep_apart(&ann.name, &[&bob.name, &cy.name]).unwrap();
+    for (desk, text) in [(&ann, "ann"), (&bob, "bob")] {
+        lock(desk).unwrap();
+        desk.write("p/bin.avb", text);
+        unlock(desk);
+    }
+    studio.keep_apart(&bob.name, &["hub-1"]).unwrap();
+    studio.mend_link(&ann.name).unwrap();
+    studio.heal(&["soho"]).unwrap();
+    ann.wait_for_status("queued", 0);
+    studio.mend_link(&bob.name).unwrap();
+    bob.wait_for_status("online", true);
+    converge(&bob, &ann);
+    assert_conflict(&[&ann, &bob], "p/bin.avb", "ann", &["bob"]);
+    assert_conflict(&[&ann, &bob], "q/notes", "ann", &["ann and bob"]);
 }

@@ -298,3 +298,31 @@ for part in range(8): file.write(os.urandom(60000) if part else saved, part * 60
 file.close(); file = open_as('bob', r'p\f', READ); print(file.end_of_file, file.read(0, 60000) == saved)";
     assert_eq!(with_opens(&gateway, steps), "480000 True\n");
 }
+
+#[test]
+fn a_colleagues_unsent_saves_are_shown_to_each_person_by_their_own_rights() {
+    let (studio, gateway, b) = up();
+    b.write("secret/f", "unreleased");
+    b.sync();
+    gateway.add("bob", &[]).unwrap();
+    gateway.add("cy", &["--all-projects"]).unwrap();
+    studio.administer(&["admin", "grant", "bob", "p", "viewer"]).unwrap();
+    let status = |person| studio.report("status", &gateway.mount(person)).unwrap();
+    let desk = status("ann")["workstation"].as_str().unwrap().to_owned();
+    for person in ["ann", "bob", "cy"] {
+        sync_person(&studio, &gateway, person);
+        wait_until("they know each other", || {
+            status(person)["colleagues"].as_array().unwrap().len() >= 3
+        });
+    }
+    ["p/f", "secret/f"].into_iter().for_each(|it| drop(get(&gateway, "ann", "rushes", it)));
+    studio.kill(&["hub-1"]).unwrap();
+    ["p/f", "secret/f"].into_iter().for_each(|it| drop(put(&gateway, "ann", it, "new").unwrap()));
+
+    let [shared, secret] = ["p", "secret"].map(|it| format!(".rushes-office/{desk}/{it}/f"));
+    for (person, file) in [("bob", &shared), ("cy", &secret)] {
+        wait_until("it shows", || get(&gateway, person, "rushes", file) == "new");
+    }
+    assert_refused(gateway.ask("bob", "rushes", &format!("get {secret} fetched")), "NOT_FOUND");
+    assert_refused(put(&gateway, "cy", &shared, "cy"), "NT_STATUS_ACCESS_DENIED");
+}
