@@ -15,6 +15,8 @@ pub struct LockQuestion {
     pub(crate) broken: Option<OpId>,
     /// The asker had asked the hub for the name, and lost it before its answer.
     pub(crate) is_unconfirmed: bool,
+    /// The asker is creating a file, and would as well have opened one that was there.
+    pub(crate) may_share: bool,
     /// The asker has its own unsent save of a guarded file.
     pub(crate) has_unsent: bool,
     /// `None` while the asker has the hub, which will see that it is up to date.

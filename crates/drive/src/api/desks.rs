@@ -38,7 +38,7 @@ pub struct DeskEntry {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum DeskContent {
     Stored(ledger::Content),
-    /// Only that desk has its bytes.
+    /// Its bytes are read from that desk.
     Queued {
         size: u64,
     },

@@ -234,6 +234,7 @@ impl Drive {
         if version != shown.version() && !shown.is_folder() {
             return Err(stale());
         }
+        self.note_flocked(&shown);
         if !shown.is_local && !self.is_locked_as(node, mode) {
             self.ask_office_for_file(now, &shown.place, shown.file)?;
         }

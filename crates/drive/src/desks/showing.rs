@@ -16,6 +16,8 @@ use crate::{
 /// This desk's programs wait while a page is made.
 const MAX_PAGE_ENTRIES: usize = 512;
 const MAX_PAGE_BYTES: usize = 1 << 20;
+/// The office may not have heard yet who has a new save's blocks, so it is still read from this desk.
+const JUST_SAVED_NS: i64 = 60_000_000_000;
 
 impl Drive {
     pub fn show_to_colleague(
@@ -63,7 +65,7 @@ impl Drive {
             Sought::Name(key) => {
                 self.visit_at(now, folder, Some(key))?;
                 let shown = self.shown_to(asker, &Spot { folder, key: key.clone() });
-                entries.extend(shown.and_then(entry_of));
+                entries.extend(shown.and_then(|it| self.entry_of(now, it)));
             }
             Sought::Page(after) => {
                 self.visit(now, folder)?;
@@ -73,7 +75,9 @@ impl Drive {
                         return Ok(DeskAnswer::Entries { entries, has_more: true });
                     }
                     spot.key = key;
-                    if let Some(entry) = self.shown_to(asker, &spot).and_then(entry_of) {
+                    if let Some(entry) =
+                        self.shown_to(asker, &spot).and_then(|it| self.entry_of(now, it))
+                    {
                         bytes += codec::encode(&entry).len();
                         entries.push(entry);
                     }
@@ -104,6 +108,23 @@ impl Drive {
         is_allowed.then_some(shown)
     }
 
+    fn entry_of(&self, now: Now, shown: Shown) -> Option<DeskEntry> {
+        let Shown { file, place, saved, attributes, changed_ns, .. } = shown;
+        let is_own = self.mirror.entry(file).is_some_and(|it| it.author.machine == self.machine);
+        let is_just_saved = is_own && now.wall_ns.saturating_sub(changed_ns) < JUST_SAVED_NS;
+        let Saved { version, content } = saved?;
+        let content = match content {
+            Content::Staged { size, .. } => DeskContent::Queued { size },
+            Content::Folder => DeskContent::Stored(ledger::Content::Folder),
+            Content::Empty => DeskContent::Stored(ledger::Content::Empty),
+            Content::Blocks(file) if is_just_saved => DeskContent::Queued { size: file.size },
+            Content::Blocks(file) => DeskContent::Stored(ledger::Content::Blocks(file)),
+            Content::Symlink(target) => DeskContent::Stored(ledger::Content::Symlink(target)),
+            Content::Colleagues(_) => return None,
+        };
+        Some(DeskEntry { name: place.name, version, attributes, content })
+    }
+
     fn next_saved_key(&self, after: &Spot) -> Option<NameKey> {
         let kept = crate::state::next_key(&self.mirror.kept.by_spot, after);
         let keys = [self.mirror.next_key(after), self.queue.index.names.next_key(after), kept];
@@ -114,19 +135,6 @@ impl Drive {
 fn folder_at_end(way: &[Shown]) -> Result<FileId, Stop> {
     let folder = |it: &Shown| it.is_folder().then_some(it.file).ok_or_else(nothing_there);
     way.last().map_or(Ok(FileId::ROOT), folder)
-}
-
-fn entry_of(Shown { place, saved, attributes, .. }: Shown) -> Option<DeskEntry> {
-    let Saved { version, content } = saved?;
-    let content = match content {
-        Content::Staged { size, .. } => DeskContent::Queued { size },
-        Content::Folder => DeskContent::Stored(ledger::Content::Folder),
-        Content::Empty => DeskContent::Stored(ledger::Content::Empty),
-        Content::Blocks(file) => DeskContent::Stored(ledger::Content::Blocks(file)),
-        Content::Symlink(target) => DeskContent::Stored(ledger::Content::Symlink(target)),
-        Content::Colleagues(_) => return None,
-    };
-    Some(DeskEntry { name: place.name, version, attributes, content })
 }
 
 fn nothing_there() -> Stop {

@@ -61,7 +61,8 @@ impl Drive {
             _ => return false,
         };
         let file = self.queue.turn_of(sent.operation.id).map(|it| self.queue.ops[&it].file);
-        !self.settings.is_lock(&at.name) && file.is_some_and(|it| !self.locks.is_held(it))
+        (!self.settings.is_lock(&at.name) || self.is_only_flocked(&at.spot()))
+            && file.is_some_and(|it| !self.locks.is_held(it))
     }
 
     pub fn has_leases(&self) -> bool {

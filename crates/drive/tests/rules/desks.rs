@@ -99,6 +99,8 @@ fn it_shows_queued_saves_over_committed_ones_and_no_draft_or_scratch_file() {
     }
     it.bob.record();
 
+    assert!(matches!(it.stat("p/f").unwrap().content(), Some(Content::Colleagues(_))));
+    it.hub.pass(Duration::from_secs(60));
     assert_eq!(it.names("p").unwrap(), ["f", "made"]);
     let committed = it.hub.entry("p/f").content.into();
     assert_eq!(it.stat("p/f").unwrap().content(), Some(&committed));

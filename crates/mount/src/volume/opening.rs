@@ -198,8 +198,9 @@ impl Volume {
                     None => {
                         was_free = true;
                         self.workstation.check_room()?;
+                        let (at, is_exclusive) = ((folder, &name), flags & libc::O_EXCL != 0);
                         let opened =
-                            locked.drive.create(locked.now, &caller, folder, &name, mode)?;
+                            locked.drive.create_as(locked.now, &caller, at, mode, is_exclusive)?;
                         let node = opened.node;
                         if flags & libc::O_TRUNC != 0 {
                             locked.drive.note_filling(opened.handle);

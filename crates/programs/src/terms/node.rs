@@ -12,16 +12,18 @@ pub struct NodeId(pub u128);
 
 impl NodeId {
     pub const ROOT: Self = Self(0);
-    const OFFICE: u128 = u64::from_be_bytes(*b"\0\0office") as u128;
+    /// It leaves out the bytes that give a folder's letter case.
+    const OFFICE: [u64; 2] = [u64::from_be_bytes(*b"\0\0of\0ice"), 0x0000_ffff_00ff_ffff];
 
     /// For the folder that shows colleagues' desks, and all that is in it.
     pub const fn in_office(number: u64) -> Self {
-        Self(Self::OFFICE << 64 | number as u128)
+        Self((Self::OFFICE[0] as u128) << 64 | number as u128)
     }
 
     /// What it shows is then only a colleague's word: nothing may refer to it, or rely on it for long.
     pub fn is_in_office(self) -> bool {
-        self.0 >> 64 == Self::OFFICE
+        let [mark, mask] = Self::OFFICE;
+        (self.0 >> 64) as u64 & mask == mark
     }
 
     /// For `st_ino`. The root's is 1.

@@ -63,6 +63,31 @@ impl Drive {
         Some(folder)
     }
 
+    /// For a lock's folder that is being deleted, and that the hub has yet to hear of. Sent under its name, it
+    /// would merge with the next holder's, and delete that. So it gets another, at which its files reach the trash.
+    pub(crate) fn free_lock_name(&mut self, folder: FileId, at: &Place) -> Option<Place> {
+        let making = self.queue.making(folder).filter(|_| self.is_unreserved_lock(at))?;
+        let op = &self.queue.ops[&making];
+        // While commits are stalled, the hub keeps the name for this workstation.
+        let is_leased = self.queue.stand_ins.values().any(|it| it.spot() == at.spot());
+        if is_leased
+            || !op.progress.never_sent
+            || self.queue.index.placements.last(&folder) != Some(making)
+        {
+            return None;
+        }
+        let note = format!("released, {:x}", op.id.sequence ^ op.id.incarnation);
+        let spare = Place { folder: at.folder, name: at.name.with_note(&note) };
+        for turn in Vec::from_iter(self.queue.index.under.all(&folder)) {
+            self.queue.rewrite(turn, |op| match &mut op.action {
+                Action::MakeFolder { place, .. } if turn == making => *place = spare.clone(),
+                // Those paths would lead the hub to the next holder's folder.
+                _ => (op.folder_path, op.source_path) = (None, None),
+            });
+        }
+        Some(spare)
+    }
+
     /// Follow [`Self::make_folder`] and [`Self::symlink`] with this, before anything else happens at
     /// that name. `Exists` if another workstation got there first.
     pub fn confirm_name(&mut self, now: Now, made: &Stat) -> Result<(), Stop> {

@@ -7,6 +7,7 @@
 
 mod answering;
 mod attempts;
+mod flocked;
 mod guarded;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -14,7 +15,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use rushes_format::MachineId;
-use rushes_ledger::{Access, FileId, OpId, Place, Spot, User};
+use rushes_ledger::{Access, FileId, OpId, Place, Refusal, Spot, User};
 
 use self::attempts::{Attempts, Progress, Wanted};
 use crate::desks::OFFICE_NAME;
@@ -120,6 +121,7 @@ impl Drive {
         if self.locks.office.drift == Drift::Returning && !self.has_news_for_hub(looks_behind_holds)
         {
             self.locks.office.drift = Drift::Over;
+            self.forget_flocked();
         }
     }
 
@@ -143,10 +145,21 @@ impl Drive {
 
     /// Call it before a lock's name is made, and make it before anything else happens.
     pub(crate) fn ask_office_for_name(&mut self, now: Now, place: &Place) -> Result<(), Stop> {
-        match self.settings.is_lock(&place.name) && !self.stays_here(place) {
-            true => self.ask_office(now, place, None, None),
-            false => Ok(()),
+        self.ask_office_to_create(now, place, false)
+    }
+
+    /// The same. If the caller `may_share` the name, a colleague's file that is only there to be locked is no obstacle.
+    pub(crate) fn ask_office_to_create(
+        &mut self,
+        now: Now,
+        place: &Place,
+        may_share: bool,
+    ) -> Result<(), Stop> {
+        if self.settings.is_lock(&place.name) && !self.stays_here(place) {
+            self.ask_office(now, place, Wanted { may_share, ..Wanted::name(place) })?;
+            self.flocked.remove(&place.spot());
         }
+        Ok(())
     }
 
     /// Likewise, for an exclusive lock.
@@ -156,7 +169,11 @@ impl Drive {
         place: &Place,
         file: FileId,
     ) -> Result<(), Stop> {
-        self.ask_office(now, place, Some(file), None)
+        // As the hub would answer.
+        if !self.online && self.known_project(place.folder).is_some_and(|it| self.is_viewer(it)) {
+            return Err(Errno::Forbidden.because(Refusal::Forbidden.to_string()));
+        }
+        self.ask_office(now, place, Wanted { file: Some(file), ..Wanted::name(place) })
     }
 
     /// Offline, for the making of a lock's name. If the hub had been asked for it, a colleague may have
@@ -172,7 +189,8 @@ impl Drive {
             return Ok(());
         }
         let making = self.queue.ops[&making].id;
-        let answer = self.ask_office(now, place, None, Some(making));
+        let answer =
+            self.ask_office(now, place, Wanted { making: Some(making), ..Wanted::name(place) });
         if let Err(Stop::Refused(_)) = answer {
             self.give_name_up(now, place, making);
         }
@@ -192,34 +210,28 @@ impl Drive {
         }
     }
 
-    fn ask_office(
-        &mut self,
-        now: Now,
-        place: &Place,
-        file: Option<FileId>,
-        making: Option<OpId>,
-    ) -> Result<(), Stop> {
+    fn is_viewer(&self, project: FileId) -> bool {
+        self.standing.rights.as_ref().is_some_and(|it| it.access(project) < Some(Access::Editor))
+    }
+
+    fn ask_office(&mut self, now: Now, place: &Place, lock: Wanted) -> Result<(), Stop> {
         if self.locks.office.attempts.has_nobody_to_ask() {
             return Ok(());
         }
-        let project = self.contested_project(place.folder);
-        let rights = self.standing.rights.as_ref();
+        let (project, file) = (self.contested_project(place.folder), lock.file);
         let scopes = Vec::from_iter(file.into_iter().chain(self.lineage(place.folder)));
-        if rights.is_some_and(|it| it.access(project) < Some(Access::Editor))
-            || self.own_reservation_over(&scopes).is_some()
-        {
+        if self.is_viewer(project) || self.own_reservation_over(&scopes).is_some() {
             return Ok(());
         }
         let mut attempts = std::mem::take(&mut self.locks.office.attempts);
-        let lock = Wanted { spot: place.spot(), file, making };
-        let progress =
-            attempts.advance(now.steady, lock, |it| self.locks.office.is_editor(it, project));
+        let progress = attempts
+            .advance(now.steady, lock.clone(), |it| self.locks.office.is_editor(it, project));
         self.locks.office.attempts = attempts;
         match progress {
             Progress::Clear => Ok(()),
             Progress::Waiting(need, questions) => {
                 if !questions.is_empty() {
-                    let question = Arc::new(self.question_about(place, file, making.is_some()));
+                    let question = Arc::new(self.question_about(place, &lock));
                     let ask = |asked| Task::AskColleague { asked, question: question.clone() };
                     self.tasks.extend(questions.into_iter().map(ask));
                 }
@@ -237,12 +249,8 @@ impl Drive {
         self.known_project(folder).unwrap_or(folder)
     }
 
-    fn question_about(
-        &self,
-        place: &Place,
-        file: Option<FileId>,
-        is_unconfirmed: bool,
-    ) -> LockQuestion {
+    fn question_about(&self, place: &Place, lock: &Wanted) -> LockQuestion {
+        let Wanted { file, making, may_share, .. } = *lock;
         let step = |folder| Some((folder, self.position_of(folder)?.1.key()));
         let guarded = self.guarded_by(place, file.is_some());
         LockQuestion {
@@ -250,7 +258,8 @@ impl Drive {
             name: place.name.clone(),
             file,
             broken: self.lock_file_deleted_at(&place.spot()),
-            is_unconfirmed,
+            is_unconfirmed: making.is_some(),
+            may_share,
             has_unsent: self.unsent_among(&guarded).is_some(),
             seen: (!self.online).then(|| self.seen_of(&guarded)),
         }

@@ -5,7 +5,7 @@ mod interleavings;
 use std::time::Duration;
 
 use rushes_format::MachineId;
-use rushes_ledger::{Access, User};
+use rushes_ledger::{Access, Action, User};
 
 use crate::support::*;
 
@@ -155,6 +155,25 @@ impl Office {
         let opened = station.open_empty(&editor, "p/bin.avb").unwrap();
         station.put(&opened, &(count + 1).to_string());
         station.close(&editor, &opened);
+    }
+
+    fn mkdir(&mut self, desk: usize, text: &str) -> Result<(), Errno> {
+        let (folder, name) = self.place(desk, text);
+        self.call(desk, |drive, now| drive.make_folder(now, folder, &name, 0o755).map(drop))
+    }
+
+    /// As the `flock` command does. The file stays open if it gets the lock.
+    fn make_and_flock(&mut self, desk: usize, text: &str) -> Result<Opened, Errno> {
+        let (caller, (folder, name)) = (process(), self.place(desk, text));
+        let opened = match self.desks[desk].stat(text) {
+            Ok(_) => self.desks[desk].open(&caller, text, OpenFlags::default())?,
+            Err(_) => self
+                .call(desk, |it, now| it.create_as(now, &caller, (folder, &name), 0o644, false))?,
+        };
+        let seen = Locker::Draft(opened.draft);
+        let answer =
+            self.call(desk, |it, now| it.lock(now, opened.node, seen, LockMode::Exclusive));
+        answer.inspect_err(|_| self.desks[desk].close(&caller, &opened)).map(|()| opened)
     }
 
     fn take_turn_to_edit(&mut self, desk: usize) {
@@ -378,4 +397,111 @@ fn an_attempt_whose_program_was_killed_holds_nobody_up_for_long() {
     assert!(office.try_to_create(ANN, &process()).is_err());
     office.hub.pass(Duration::from_millis(2500));
     assert_eq!(office.create(BOB, "p/bin.lck"), Ok(()));
+}
+
+#[test]
+fn w114_an_earlier_holder_of_a_lock_folder_does_not_remove_the_present_ones() {
+    for (first, has_restarted) in [(ANN, false), (BOB, false), (ANN, true)] {
+        let mut office = Office::cut();
+        office.mkdir(ANN, "p/job.lock").unwrap();
+        office.desks[ANN].write(&process(), "p/job.lock/pid", "ann");
+        if has_restarted {
+            office.restart(ANN);
+        }
+        office.desks[ANN].unlink("p/job.lock/pid").unwrap();
+        office.desks[ANN].rmdir("p/job.lock").unwrap();
+        if has_restarted {
+            assert_eq!(office.mkdir(BOB, "p/job.lock"), Err(Errno::Exists));
+            continue;
+        }
+        office.mkdir(BOB, "p/job.lock").unwrap();
+        office.desks[BOB].write(&process(), "p/job.lock/pid", "bob");
+        for desk in [first, 1 - first, first] {
+            office.desks[desk].connect();
+            office.desks[desk].sync();
+        }
+        assert_eq!(office.desks[BOB].names("p"), ["bin.avb", "job.lock"]);
+        assert_eq!(office.hub.history("p/job.lock/pid"), ["bob"]);
+        assert_eq!(office.hub.conflicts(), [""; 0]);
+    }
+}
+
+#[test]
+fn w115_a_viewer_is_refused_an_exclusive_lock_offline_as_online() {
+    let mut office = Office::new();
+    let (user, project) = (String::from("cy"), office.hub.entry("p").id);
+    office.hub.manage(Action::Grant { user: user.clone(), project, access: Some(Access::Viewer) });
+    office.hub.manage(Action::SetUser { user, admin: None, all_projects: Some(false) });
+    office.desks[CY].sync();
+    for _ in 0..2 {
+        let stat = office.desks[CY].stat("p/bin.avb").unwrap();
+        let seen = Locker::Version(stat.saved.unwrap().version);
+        let mut lock = |mode| office.call(CY, |drive, now| drive.lock(now, stat.node, seen, mode));
+        assert_eq!(
+            [LockMode::Exclusive, LockMode::Shared].map(&mut lock),
+            [Err(Errno::Forbidden), Ok(())]
+        );
+        office.desks[CY].disconnect();
+    }
+}
+
+#[test]
+fn w116_a_file_that_is_made_only_to_be_flocked_passes_from_desk_to_desk() {
+    for first in [ANN, BOB] {
+        let mut office = Office::cut();
+        let anns = office.make_and_flock(ANN, "p/job.lock").unwrap();
+        assert_eq!(office.make_and_flock(BOB, "p/job.lock").err(), Some(Errno::Locked));
+        assert_eq!(office.create(CY, "p/job.lock"), Err(Errno::Exists));
+        super::unlock(&mut office.desks[ANN], &anns);
+        office.desks[ANN].close(&process(), &anns);
+        office.restart(ANN);
+        office.make_and_flock(BOB, "p/job.lock").unwrap();
+
+        for desk in [first, 1 - first, CY, BOB, ANN] {
+            office.desks[desk].connect();
+            office.desks[desk].sync();
+        }
+        assert_eq!(office.hub.conflicts(), [""; 0]);
+        assert_eq!(office.make_and_flock(ANN, "p/job.lock").err(), Some(Errno::Locked));
+    }
+}
+
+#[test]
+fn a_lock_file_that_nobody_has_flocked_refuses_a_plain_creation_too() {
+    let mut office = Office::cut();
+    let (caller, (folder, name)) = (process(), office.place(ANN, "p/job.lock"));
+    let made =
+        office.call(ANN, |it, now| it.create_as(now, &caller, (folder, &name), 0o644, false));
+    office.desks[ANN].close(&caller, &made.unwrap());
+    assert_eq!(office.make_and_flock(BOB, "p/job.lock").err(), Some(Errno::Exists));
+}
+
+#[test]
+fn w115_a_released_lock_does_not_conflict_with_a_losers_request_that_reached_the_hub() {
+    let (mut office, callers) = (Office::new(), [process(), process()]);
+    [ANN, BOB].into_iter().for_each(|desk| office.begin_claim(desk, &callers[desk]));
+    for desk in [ANN, BOB] {
+        office.desks[desk].disconnect();
+        office.try_to_create(desk, &callers[desk]).unwrap_err();
+    }
+    [ANN, BOB].into_iter().for_each(|desk| office.carry_questions(desk));
+    let (folder, name) = office.place(ANN, "p/bin.lck");
+    let anns =
+        office.call(ANN, |it, now| it.create(now, &callers[ANN], folder, &name, 0o644)).unwrap();
+    office.desks[ANN].put(&anns, "ann");
+    office.desks[ANN].close(&callers[ANN], &anns);
+    office.desks[ANN].unlink_as(&callers[ANN], "p/bin.lck").unwrap();
+    office.take_turn_to_edit(ANN);
+
+    let submissions = office.desks[BOB].diverted.clone();
+    office.hub.run(rushes_ledger::Command::Submit { actor: id(BOB).into(), submissions });
+    for desk in [ANN, BOB, ANN] {
+        let station = &mut office.desks[desk];
+        let sent = std::mem::take(&mut station.diverted);
+        station.drive.handle_unanswered(station.now(), sent.iter().map(|it| it.operation.id));
+        station.connect();
+        station.sync();
+    }
+    assert_eq!(office.hub.conflicts(), [""; 0]);
+    assert_eq!(office.desks[ANN].names("p"), ["bin.avb"]);
 }

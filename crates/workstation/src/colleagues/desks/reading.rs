@@ -18,6 +18,8 @@ use super::{PART_BYTES, Request, Response, call};
 use crate::{Parts, Workstation};
 
 const MAX_PARTS_AHEAD: u64 = 16;
+/// A frame is over in a few reads, so the window must open at once.
+const GROWTH: u64 = 16;
 pub(super) const MAX_PARTS_AHEAD_IN_ALL: usize = 128;
 /// The kernel's own reads of one stream arrive out of order.
 const PARTS_KEPT_BEHIND: u64 = 2;
@@ -71,7 +73,7 @@ impl ColleaguesFile {
         Ok(all)
     }
 
-    /// Also starts on those that follow: twice as many as have been read in a row.
+    /// Also starts on those that follow: many more than have been read in a row.
     fn fetch(&self, wanted: Range<u64>) -> Vec<Fetch> {
         let Stream { fetches, run } = &mut *self.stream.lock();
         let is_in_a_row = wanted.start.abs_diff(run.end) <= PARTS_KEPT_BEHIND + 1;
@@ -79,7 +81,7 @@ impl ColleaguesFile {
             true => run.start.min(wanted.start)..run.end.max(wanted.end),
             false => wanted.clone(),
         };
-        let ahead = MAX_PARTS_AHEAD.min(2 * (run.end - run.start - 1));
+        let ahead = MAX_PARTS_AHEAD.min(GROWTH * (run.end - run.start - 1));
         let end = (run.end + ahead).min(self.size().div_ceil(PART_BYTES));
         fetches.retain(|part, _| wanted.start <= part + PARTS_KEPT_BEHIND && *part < end);
 

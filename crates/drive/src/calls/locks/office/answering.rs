@@ -25,7 +25,10 @@ impl Drive {
             folder.filter(|it| self.locks.office.is_editor(asker, self.contested_project(*it)));
         let Some(folder) = folder else { return LockAnswer::Free };
         let place = Place { folder, name: question.name.clone() };
-        let lock = Wanted { spot: place.spot(), file: question.file, making: None };
+        let lock = Wanted { file: question.file, ..Wanted::name(&place) };
+        if question.may_share && self.is_only_flocked(&lock.spot) {
+            return LockAnswer::Free;
+        }
         let goes_first = asker < self.machine;
 
         // Each has the name in its queue, so each would refuse the other.
@@ -90,8 +93,8 @@ impl Drive {
         // After a restart, one that has been deleted is still sent, as the hub may have had it.
         let is_yet_to_be_sent = self.queue.index.names.all(spot).any(|turn| {
             let op = &self.queue.ops[&turn];
-            op.is_kind(SaveKind::Ordinary)
-                && op.filling().is_some_and(|(at, ..)| at.spot() == *spot)
+            let filled = op.filling().filter(|_| op.is_kind(SaveKind::Ordinary)).map(|it| it.0);
+            filled.or(op.placement().flatten()).is_some_and(|at| at.spot() == *spot)
                 && !self.queue.is_stuck(turn)
         });
         if is_made_here || is_yet_to_be_sent {

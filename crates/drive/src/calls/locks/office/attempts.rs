@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use rushes_format::MachineId;
-use rushes_ledger::{FileId, OpId, Spot};
+use rushes_ledger::{FileId, OpId, Place, Spot};
 
 use crate::{LockAnswer, LockObjection, Need};
 
@@ -25,6 +25,8 @@ pub(super) struct Wanted {
     pub file: Option<FileId>,
     /// The operation that had asked the hub for that name, and is still queued.
     pub making: Option<OpId>,
+    /// As in [`crate::LockQuestion`].
+    pub may_share: bool,
 }
 
 #[derive(Default)]
@@ -63,6 +65,10 @@ pub(super) enum Progress {
 }
 
 impl Wanted {
+    pub fn name(place: &Place) -> Self {
+        Self { spot: place.spot(), file: None, making: None, may_share: false }
+    }
+
     fn is(&self, other: &Self) -> bool {
         match (self.file, other.file) {
             (Some(one), Some(another)) => one == another || self.spot == other.spot,

@@ -33,6 +33,8 @@ struct Run {
     office: Office,
     rng: StdRng,
     uses_flock: bool,
+    /// For a lock that is a folder, each desk's that has yet to be confirmed.
+    folders: Option<[Option<Stat>; 3]>,
     programs: [Program; 3],
     is_online: [bool; 3],
     /// From, to, and what.
@@ -119,6 +121,14 @@ impl Run {
             Some(it) => {
                 station.drive.lock(now, it.node, Locker::Draft(it.draft), LockMode::Exclusive)
             }
+            None if let Some(folders) = &mut self.folders => (|| {
+                let made = folders[desk].take().map(Ok);
+                let made =
+                    made.unwrap_or_else(|| station.drive.make_folder(now, folder, &name, 0o755))?;
+                let answer = station.drive.confirm_name(now, &made);
+                folders[desk] = matches!(answer, Err(Stop::Need(_))).then_some(made);
+                answer
+            })(),
             None => station.drive.create(now, &caller, folder, &name, 0o644).map(|made| {
                 station.put(&made, "");
                 station.close(&caller, &made);
@@ -142,6 +152,7 @@ impl Run {
                 station.drive.unlock(station.now(), opened.node);
                 station.close(caller, &opened);
             }
+            None if self.folders.is_some() => station.rmdir(LOCK).unwrap(),
             None => station.unlink_as(caller, LOCK).unwrap(),
         }
     }
@@ -238,15 +249,24 @@ impl Run {
     }
 }
 
-fn take_turns(uses_flock: bool) {
+fn take_turns(uses_flock: bool, uses_folder: bool) {
     let number = |name, usual| std::env::var(name).map_or(usual, |it| it.parse().unwrap());
     let (first, seeds) = (number("OFFICE_FIRST_SEED", 0), number("OFFICE_SEEDS", SEEDS));
     let run = |seed| {
         let (programs, messages, story) =
             (Default::default(), Vec::new(), vec![format!("seed {seed}")]);
         let (office, rng, is_online) = (Office::new(), StdRng::seed_from_u64(seed), [true; 3]);
-        let mut run =
-            Run { office, rng, uses_flock, programs, is_online, messages, edit_count: 0, story };
+        let mut run = Run {
+            office,
+            rng,
+            uses_flock,
+            folders: uses_folder.then(Default::default),
+            programs,
+            is_online,
+            messages,
+            edit_count: 0,
+            story,
+        };
         (0..STEPS).for_each(|_| run.step());
         run.finish()
     };
@@ -256,10 +276,15 @@ fn take_turns(uses_flock: bool) {
 
 #[test]
 fn desks_take_turns_under_a_lock_file() {
-    take_turns(false);
+    take_turns(false, false);
 }
 
 #[test]
 fn desks_take_turns_under_flock() {
-    take_turns(true);
+    take_turns(true, false);
+}
+
+#[test]
+fn desks_take_turns_under_a_lock_folder() {
+    take_turns(false, true);
 }
