@@ -64,6 +64,22 @@ Through real mounts, twenty desks raced for 30 lock files in a cut, and each had
 
 The audit's planted bug `lock-offline` had two desks of one office take turns with the hub away. The second now waited for ever, so they are in two offices, and the bug is still caught.
 
+### Three faults that were left at first
+
+| Fault | Tried | Kept |
+|---|---|---|
+| A released lock folder merged with the next holder's at the hub, and its deletion removed that | Keeping the name until the hub has heard is safe, but then no such lock passes on. Dropping its operations loses what was saved in it | It is sent under another name, so its files reach the trash. After a restart, or under a lease, it keeps the name. My first version renamed leased ones too, which an existing test caught |
+| A viewer got an exclusive lock offline | | EACCES, as from the hub |
+| `flock job.lock` gave EEXIST at every desk but the first | Letting any creation without `O_EXCL` through would give `touch job.lock` two holders | It passes only if the colleague's file is empty and has been `flock`ed. The hub then takes the files for one |
+
+## Chaos
+
+`rushes lab chaos --cut-office` is a run of its own, since the usual recorders check promises that an office without the hub does not have. A test plants a fault for each of the checker's ten rules.
+Its first runs, of about 20 episodes and 8,000 turns, found two faults. Two desks asked the hub for a lock file as the uplink was cut. The loser's request had arrived, so the winner's text, saved on a
+request that the hub then refused, made a conflict at the lock's name long after the lock was released. Such text now goes to the trash when the lock file is deleted.
+And a save that had committed a moment before a cut gave EIO at its author's desk, as the office found no machine with its blocks. I take it that their keeper had not yet heard of the author's copy.
+For its first minute, a desk's own committed save is now read from that desk. The ordinary path can still give that EIO.
+
 ## A colleague's desk
 
 No save reached a colleague during a cut, nor anyone while the bucket was away. Showing such saves at their ordinary paths would let one become a base, and then never commit.
@@ -95,6 +111,15 @@ These are the ranges of three runs' medians, in milliseconds. The last row is on
 
 No later lock took over 13 ms. With one colleague frozen, the next lock took 1,012 to 1,019 ms, and the one after it under 6.
 
+The same script cuts two desks off, and reads one's saves from the other. These are three runs of an optimized test build on a busy machine.
+
+| Port | A save shows, median; worst | One file of 384 MiB | 48 frames of 8 MiB |
+|---|---|---|---|
+| 1 Gbit/s | 195 to 196 ms; 220 | 0.94 Gbit/s | 0.83 to 0.86 |
+| 10 Gbit/s | 197 to 198 ms; 211 | 6.8 to 7.5 | 3.8 to 4.0 |
+
+The reader there asks without a pause, so it always waits out its last answer.
+
 For listing, one of 20 desks reads from 100 folders of 100 files, which another office then saves to. These are CPU seconds, in two runs.
 
 | | Hub, before | Hub | A desk, before | A desk |
@@ -110,7 +135,9 @@ That is far more than the tenth that was the aim. It was not measured at that si
 ## What is left
 
 - A desk that starts lists every folder again, changed or not. Asking the hub which have changed, or giving an office's desks one encoded listing, should remove most of the hub's cost.
-- A lock that is a folder merges with a colleague's when the hub is back. If the earlier holder's making and deletion arrive later, they can delete the present holder's.
-- A request for a name that was under way at the cut, and was given up, can reach the hub just before another desk's offline lock file. The two lock files then conflict.
-- `job.lock` that is made offline only to be `flock`ed is never deleted, so colleagues cannot open it until it commits.
-- The lab's chaos does not yet cut offices under editors who take turns.
+- If two desks' requests for one name were under way at the cut, the loser's may have reached the hub. The winner's lock file then conflicts with it, if the winner still has the lock when it
+  is back before the loser. Keeping the name with the loser would shut that lock for the whole cut, and any request in the seconds before a cut is noticed is such a one. Making the request a
+  placeholder would let the loser's deletion remove an empty lock file of the winner's. Both were judged on paper, and not built.
+- A `job.lock` that is `flock`ed and also written to, as with a process id, is an edited file. Colleagues get EEXIST until it commits.
+- A file that is open at a colleague's desk gives EIO after the reader's own mount restarts, unless it was committed.
+- Nothing reads ahead from one queued frame to the next.

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
-"""Times locks in an office that has lost the hub, and what listing ahead costs. Needs root.
+"""Times locks and handoffs in an office without the hub, and what listing ahead costs. Needs root.
 
-It prints the figures in journal/cut-office.md. It runs against earlier releases too.
+It prints the figures in journal/cut-office.md. With no --ports, it runs against earlier releases too.
 """
 
 import argparse
@@ -23,6 +23,8 @@ from typing import Any
 LOCKS = 100
 FOLDERS, FILES = 100, 100
 IDLE_SECONDS = 5
+HANDOFFS = 20
+MIB = 1 << 20
 
 
 class Lab:
@@ -64,11 +66,12 @@ def cpu_seconds(pid: int) -> float:
 
 
 @contextmanager
-def office(binary: str, desks: int) -> Iterator[Lab]:
+def office(binary: str, desks: int, *links: str) -> Iterator[Lab]:
     """Each desk has read `film/work/cut`, which another office made."""
     lab = Lab(binary, tempfile.mkdtemp(prefix="lab-"), desks)
     try:
-        lab.do("up", "--offices", f"soho={desks},leith=1", "--hubs", "1", "--cache", "64MiB")
+        offices = f"soho={desks},leith=1"
+        lab.do("up", "--offices", offices, "--hubs", "1", "--cache", "64MiB", *links)
         lab.path("leith-1", "film/work").mkdir(parents=True)
         lab.path("leith-1", "film/work/cut").write_text("cut")
         lab.sync("leith-1")
@@ -117,6 +120,40 @@ def time_locks(binary: str, colleagues: int) -> None:
         print(flush=True)
 
 
+def time_handoffs(binary: str, port: str) -> None:
+    with office(binary, 2, "--uplink", "1gbit", "--lan", port) as lab:
+        lab.on_each(lambda desk: lab.wait(desk, lambda it: it["colleagues"]))
+        lab.do("cut", "soho")
+        lab.on_each(lambda desk: lab.wait(desk, lambda it: not it["online"]))
+        own = lab.path("soho-1", "film/work")
+        shown = lab.path("soho-2", ".rushes-office/soho-1/film/work")
+
+        def wait_for(text: str) -> None:
+            while (shown / "cut").read_text() != text:
+                time.sleep(0.001)
+
+        def hand_off(text: str) -> float:
+            (own / "cut").write_text(text)
+            return milliseconds(partial(wait_for, text))
+
+        def read(names: list[str]) -> None:
+            for name in names:
+                with (shown / name).open("rb", buffering=0) as file:
+                    while file.read(MIB):
+                        pass
+
+        times = [hand_off(f"cut {number}") for number in range(HANDOFFS)]
+        print(f"{port}: a save shows in {statistics.median(times):.0f} ms, {max(times):.0f} at worst")
+        for count, mib in ((1, 384), (48, 8)):
+            names, piece = [f"{mib}.{number:04}.dpx" for number in range(count)], os.urandom(MIB)
+            for name in names:
+                (own / name).write_bytes(piece * mib)
+            time.sleep(1)
+            rate = count * mib * MIB * 8 / milliseconds(partial(read, names)) / 1e6
+            assert all((shown / name).read_bytes() == piece * mib for name in names)
+            print(f"{port}: {count} x {mib} MiB at {rate:.2f} Gbit/s", flush=True)
+
+
 def time_listing(binary: str, desks: int) -> None:
     with office(binary, desks) as lab:
         folders = [f"film/shots/{number}" for number in range(FOLDERS)]
@@ -155,7 +192,10 @@ def main() -> None:
     parser.add_argument("--binary", default="target/release/rushes")
     parser.add_argument("--colleagues", type=int, nargs="*", default=[0, 1, 19])
     parser.add_argument("--listers", type=int, default=20, help="desks; 0 leaves that out")
+    parser.add_argument("--ports", nargs="*", default=["1gbit", "10gbit"], help="for handoffs")
     arguments = parser.parse_args()
+    for port in arguments.ports:
+        time_handoffs(arguments.binary, port)
     for colleagues in arguments.colleagues:
         time_locks(arguments.binary, colleagues)
     if arguments.listers:

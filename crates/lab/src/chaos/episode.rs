@@ -28,7 +28,7 @@ use crate::parallel::{self, retry};
 use crate::{Lab, Node, Role};
 
 /// Once every fault is undone, the studio has this long to finish what it was doing.
-const RECOVERY_PATIENCE: Duration = Duration::from_secs(120);
+pub const RECOVERY_PATIENCE: Duration = Duration::from_secs(120);
 /// Longer than recovery's, so that a step that can say why it gave up does so first.
 const STEP_PATIENCE: Duration = Duration::from_secs(180);
 

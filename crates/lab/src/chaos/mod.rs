@@ -8,6 +8,7 @@
 mod aftermath;
 mod audit;
 mod bucket;
+mod cut_office;
 mod dailies;
 mod disk_faults;
 mod episode;
@@ -70,6 +71,9 @@ pub struct Arguments {
     /// Let days pass, so that versions expire while their bytes are saved again (needs libfaketime)
     #[arg(long)]
     years: bool,
+    /// Have the first office's editors take turns at locks and read each other's desks, while it is cut and split
+    #[arg(long, conflicts_with_all = ["years", "minio"])]
+    cut_office: bool,
     /// Keep the bucket in MinIO (needs `minio`) [default: a folder and a stand-in for S3, in turn]
     #[arg(long)]
     minio: bool,
@@ -95,6 +99,9 @@ struct Run<'a> {
 pub fn run(arguments: Arguments) -> Result<()> {
     ensure!(arguments.episode >= Duration::from_secs(1), "--episode must be 1s or more");
     ensure!((MIB..=1024 * MIB).contains(&arguments.reel_bytes), "--reel must be 1MiB to 1GiB");
+    if arguments.cut_office {
+        return cut_an_office(&arguments);
+    }
     audit::check_python()?;
     // The stores keep hundreds of connections to their bucket, which is in this process.
     rushes_terminal::raise_open_file_limit()?;
@@ -134,6 +141,21 @@ pub fn run(arguments: Arguments) -> Result<()> {
         }
         has_s3 = !has_s3;
     }
+}
+
+fn cut_an_office(arguments: &Arguments) -> Result<()> {
+    let Arguments { offices, hubs, seed, settings, .. } = arguments;
+    let office = &offices.first().context("chaos needs an office")?.name;
+    let lab = TemporaryLab::up(&settings.apply(Spec {
+        offices: offices.clone(),
+        hubs: *hubs,
+        stores: arguments.stores.into(),
+        cache_bytes: CACHE_BYTES,
+        links: arguments.links,
+        ..Spec::new(&[])
+    }))?;
+    let report = cut_office::run(&lab, office, *seed, [arguments.duration, arguments.episode]);
+    settings.finish(&lab, report)?.print(*seed, arguments.json)
 }
 
 fn add_stores(lab: &Lab, arguments: &Arguments, has_s3: bool) -> Result<Option<Bucket>> {
