@@ -22,6 +22,7 @@ use super::storage::Storage;
 use super::{Caches, Report, Settings, meters};
 use crate::load::Viewer;
 use crate::studio::check_memory;
+use crate::studio::mounts::set_fast_tmpfs;
 use crate::studio::s3::{Proxy, S3, Treatment};
 use crate::units::{MIB, Rate, parse_duration, parse_size};
 use crate::{Lab, Links, Role, Spec, TemporaryLab, Wiring, pictures};
@@ -193,7 +194,7 @@ fn in_one_lab(
             check_memory(machines - arguments.idle + IDLE_COPIES.min(arguments.idle), disk_bytes)?;
             lab.workstations(ROOM)?
                 .iter()
-                .try_for_each(|node| lab.limit_disk(&node.name, disk_bytes))?;
+                .try_for_each(|node| set_fast_tmpfs(node.disk(), disk_bytes))?;
         }
         Ok(())
     })?;
