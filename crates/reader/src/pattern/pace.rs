@@ -21,6 +21,8 @@ const COLD_ROUND_TRIPS: f64 = 32.0;
 /// A stream that pauses for one part in so many of its time can afford that, and rides out an outage
 /// on what is there. It is judged by its whole life, as a player that is catching up does not pause.
 const TIME_PER_PAUSED: u32 = 8;
+/// On a busy machine, closing one frame and opening the next can take a loader half as long.
+const MIN_PAUSE: Duration = Duration::from_millis(10);
 /// So can any stream that is slower than this.
 const MIN_FAST_BYTES_PER_S: f64 = 400e6;
 const MAX_WINDOW_BYTES: u64 = 512 << 20;
@@ -160,7 +162,7 @@ impl Pace {
             self.waited += elapsed;
         } else {
             self.rested += elapsed;
-            self.paused += if elapsed >= MIN_REST { elapsed } else { Duration::ZERO };
+            self.paused += if elapsed >= MIN_PAUSE { elapsed } else { Duration::ZERO };
             self.recent_rest_seconds += counted;
         }
         self.recent_seconds += counted;
@@ -383,6 +385,18 @@ mod tests {
                 "{window} at {rate}"
             );
         }
+    }
+
+    #[test]
+    fn a_loader_whose_opens_are_slow_is_still_led_within_memory() {
+        let (mut at, wait) = (start(), Duration::from_micros(300));
+        let mut pace = Pace::new(at.now, rested());
+        for _ in 0..300 {
+            read(&mut pace, &mut at, 7, wait, Duration::ZERO);
+            at.now += Duration::from_millis(5);
+        }
+        let window = read(&mut pace, &mut at, 7, wait, Duration::ZERO) * MIB;
+        assert!(window <= in_memory_bytes(pace.bytes_per_s(), at.round_trip), "{window}");
     }
 
     #[test]
