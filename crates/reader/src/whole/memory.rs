@@ -4,22 +4,26 @@
 //! in a mapping or a pipe.
 
 use std::collections::BTreeMap;
-use std::convert::Infallible;
 use std::fs::File;
 use std::io;
 use std::ops::Range;
 use std::os::fd::{AsFd, BorrowedFd};
-use std::sync::Arc;
+use std::os::unix::fs::FileExt;
 use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
-use memmap2::{Advice, MmapRaw};
+use memmap2::MmapRaw;
 use parking_lot::Mutex;
-use rustix::fs::{Mode, OFlags, openat};
+use rustix::fs::{FallocateFlags, Mode, OFlags, fallocate, openat};
+use rustix::io::retry_on_intr;
 
 pub(crate) struct Memory {
     /// Taken only on dropping.
-    mapped: Option<(File, MmapRaw)>,
+    file: Option<File>,
+    length: usize,
+    /// Made by the first thread that fills a stretch. `None` if there was no room.
+    mapping: OnceLock<Option<MmapRaw>>,
     /// The end of each stretch that has been given out, by its start.
     claimed: Mutex<BTreeMap<usize, usize>>,
     filled_bytes: AtomicUsize,
@@ -37,19 +41,19 @@ pub(crate) struct Paged(Stretch);
 struct Filled(Stretch);
 
 impl Memory {
-    /// It has no pages yet. They are got, and so zeroed, by the threads that fill them.
+    /// It has no pages yet. They are got and zeroed by the threads that fill them.
     pub fn new(folder: BorrowedFd, length: u64) -> io::Result<Arc<Self>> {
         let flags = OFlags::TMPFILE | OFlags::RDWR | OFlags::CLOEXEC;
         let file = File::from(openat(folder, ".", flags, Mode::RUSR)?);
         file.set_len(length)?;
-        let (mapping, claimed) = (MmapRaw::map_raw(&file)?, Mutex::default());
-        Ok(Arc::new(Self { mapped: Some((file, mapping)), claimed, filled_bytes: 0.into() }))
+        let (length, (mapping, claimed, filled_bytes)) = (length as usize, Default::default());
+        Ok(Arc::new(Self { file: Some(file), length, mapping, claimed, filled_bytes }))
     }
 
     /// `None` unless all of it is within the file, and none has been claimed before.
     pub fn claim(self: &Arc<Self>, offset: u64, length: usize) -> Option<Stretch> {
         let start = usize::try_from(offset).ok()?;
-        let end = start.checked_add(length).filter(|it| *it <= self.mapping().len())?;
+        let end = start.checked_add(length).filter(|it| *it <= self.length)?;
         let mut claimed = self.claimed.lock();
         let is_free = claimed.range(..end).next_back().is_none_or(|(_, end)| *end <= start);
         (is_free && length > 0).then(|| {
@@ -59,32 +63,45 @@ impl Memory {
     }
 
     pub fn is_full(&self) -> bool {
-        self.filled_bytes.load(Ordering::Acquire) == self.mapping().len()
+        self.filled_bytes.load(Ordering::Acquire) == self.length
+    }
+
+    /// Its pages are only reserved, and each is zeroed at its first fault. `MADV_POPULATE_WRITE` would
+    /// zero them under the process's one lock on its mappings, which `malloc` needs in every thread.
+    fn reserve_and_map(&self) -> io::Result<MmapRaw> {
+        retry_on_intr(|| fallocate(self.file(), FallocateFlags::empty(), 0, self.length as u64))?;
+        MmapRaw::map_raw(self.file())
+    }
+
+    fn file(&self) -> &File {
+        self.file.as_ref().expect("it has not been dropped")
     }
 
     fn mapping(&self) -> &MmapRaw {
-        &self.mapped.as_ref().expect("it has not been dropped").1
+        self.mapping
+            .get()
+            .and_then(Option::as_ref)
+            .expect("a stretch has pages only once it is mapped")
     }
 }
 
 impl Stretch {
     /// `None` if there is no room.
     pub fn get_pages(self) -> Option<Paged> {
-        let Range { start, end } = self.range;
-        let got = self.memory.mapping().advise_range(Advice::PopulateWrite, start, end - start);
-        got.ok().map(|()| Paged(self))
+        self.memory.mapping.get_or_init(|| self.memory.reserve_and_map().ok()).as_ref()?;
+        Some(Paged(self))
+    }
+
+    /// For a few bytes, which need no mapping. After a failure the memory is never full.
+    pub fn write(self, bytes: &[u8]) {
+        let Self { memory, range } = self;
+        if memory.file().write_all_at(&bytes[..range.len()], range.start as u64).is_ok() {
+            memory.filled_bytes.fetch_add(range.len(), Ordering::Release);
+        }
     }
 }
 
 impl Paged {
-    pub fn copy(self, bytes: &[u8]) -> Bytes {
-        let Ok(copy) = self.fill(|out| {
-            out.copy_from_slice(bytes);
-            Ok::<_, Infallible>(())
-        });
-        copy
-    }
-
     /// `fill` must write every byte or fail. After a failure the memory is never full.
     #[allow(unsafe_code)]
     pub fn fill<E>(self, fill: impl FnOnce(&mut [u8]) -> Result<(), E>) -> Result<Bytes, E> {
@@ -114,26 +131,28 @@ impl AsRef<[u8]> for Filled {
 
 impl AsFd for Memory {
     fn as_fd(&self) -> BorrowedFd<'_> {
-        self.mapped.as_ref().expect("it has not been dropped").0.as_fd()
+        self.file().as_fd()
     }
 }
 
 impl Drop for Memory {
     /// Freeing it takes longer than a program does to ask for its next frame.
     fn drop(&mut self) {
-        let mapped = self.mapped.take();
+        let mapped = (self.mapping.take(), self.file.take());
         crate::background::spawn(move || drop(mapped));
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use std::os::unix::fs::FileExt;
-
     use super::*;
 
     fn write(memory: &Arc<Memory>, offset: u64, bytes: &[u8]) -> Option<Bytes> {
-        Some(memory.claim(offset, bytes.len())?.get_pages()?.copy(bytes))
+        let copy = |out: &mut [u8]| {
+            out.copy_from_slice(bytes);
+            Ok::<_, ()>(())
+        };
+        memory.claim(offset, bytes.len())?.get_pages()?.fill(copy).ok()
     }
 
     fn of_length(length: u64) -> Arc<Memory> {
@@ -153,6 +172,17 @@ mod tests {
         drop(memory);
         file.read_exact_at(&mut bytes, 0).unwrap();
         assert_eq!(&bytes, b"abcdefghi");
+    }
+
+    #[test]
+    fn a_stretch_that_is_written_by_a_call_counts_and_needs_no_mapping() {
+        let memory = of_length(6);
+        memory.claim(0, 3).unwrap().write(b"abc");
+        assert!(memory.mapping.get().is_none() && !memory.is_full());
+        assert!(write(&memory, 3, b"def").is_some() && memory.is_full());
+        let mut bytes = [0; 6];
+        memory.file().read_exact_at(&mut bytes, 0).unwrap();
+        assert_eq!(&bytes, b"abcdef");
     }
 
     #[test]

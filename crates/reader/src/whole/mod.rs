@@ -138,10 +138,9 @@ impl WholeFrame {
     /// Copies in what has been read at `offset`, unless that is where it came from. So it is with all
     /// but the bytes that an index holds, and holes.
     pub(crate) fn add(&self, offset: u64, bytes: &Bytes) {
-        self.memory
-            .claim(offset, bytes.len())
-            .and_then(Stretch::get_pages)
-            .map(|it| it.copy(bytes));
+        if let Some(stretch) = self.memory.claim(offset, bytes.len()) {
+            stretch.write(bytes);
+        }
     }
 
     pub(crate) fn is_full(&self) -> bool {
