@@ -81,6 +81,11 @@ impl Swarm {
         self.0.flights.get(id).is_some()
     }
 
+    /// Whether a fetch of the block would need neither the disk nor the network.
+    pub fn is_in_memory(&self, id: BlockId) -> bool {
+        self.0.shelf.in_memory(id).is_some()
+    }
+
     /// The memory of the blocks that are waiting for the disk.
     pub fn unwritten_bytes(&self) -> u64 {
         self.0.shelf.memory.lock().unwritten_bytes as u64
