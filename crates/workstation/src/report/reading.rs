@@ -1,9 +1,10 @@
 //! How far this machine's programs have read into each large file or sequence.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::HashMap;
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::time::{Duration, Instant};
 
-use rushes_drive::{Content, NodeId};
+use rushes_drive::{Content, NodeId, Stat};
 use rushes_hub_api::activity::{Coverage, Job, MAX_JOBS, Purpose, Subject};
 use rushes_ledger::{FileId, Name};
 use rushes_reader::{FileReads, sequence_name};
@@ -44,8 +45,28 @@ struct Reading {
 /// Files laid end to end, in the order of their names.
 #[derive(Default)]
 struct Layout {
-    starts: BTreeMap<Vec<u8>, u64>,
+    first_name: Vec<u8>,
+    /// Each name's digest, and where its file starts. A reel has 100,000. By digest, once it is whole.
+    starts: Vec<(u64, u64)>,
     total_bytes: u64,
+}
+
+impl Layout {
+    fn push(&mut self, name: &[u8], size: u64) {
+        if self.starts.is_empty() {
+            self.first_name = name.into();
+        }
+        self.starts.push((digest(name), self.total_bytes));
+        self.total_bytes = self.total_bytes.saturating_add(size);
+    }
+
+    fn start_of(&self, digest: u64) -> Option<u64> {
+        self.starts.binary_search_by_key(&digest, |it| it.0).ok().map(|at| self.starts[at].1)
+    }
+}
+
+fn digest(name: &[u8]) -> u64 {
+    BuildHasherDefault::<DefaultHasher>::new().hash_one(name)
 }
 
 impl Readings {
@@ -70,16 +91,18 @@ impl Readings {
             let Some(folder) = parts.local.peek(|drive| drive.file_id(node)) else { continue };
             let first = || Reading::of_one_file(now, folder, &reads[0]);
             let reading = self.all.entry(key.clone()).or_insert_with(first);
+            let mut layout = Layout::default();
+            let lay = |it: Stat| {
+                if sequence_name(it.name.as_bytes()) == key.1 {
+                    layout.push(it.name.as_bytes(), it.content().map_or(0, Content::size));
+                }
+            };
             if reading.needs_listing(now, &reads)
                 && self.next_listing <= Some(now)
-                && let Ok((listed, waited)) =
-                    scopes::list(parts, node, &|_| {}, Duration::ZERO).await
+                && let Ok(asked_hub) = scopes::visit(parts, node, lay).await
             {
-                let files = listed
-                    .iter()
-                    .map(|it| (it.name.as_bytes().to_vec(), it.content().map_or(0, Content::size)));
-                reading.lay_out(now, files.filter(|(name, _)| sequence_name(name) == key.1));
-                let busy = now.elapsed().saturating_sub(waited);
+                reading.lay_out(now, layout);
+                let busy = asked_hub.unwrap_or_else(Instant::now) - now;
                 self.next_listing = Some(now + busy * REST_PER_LISTING_TIME);
             }
             reading.add(now, reads);
@@ -108,7 +131,8 @@ fn is_waiting(reads: &[FileReads]) -> bool {
 impl Reading {
     /// Numbered clips look like frames, so the rest count only once a second one has been read.
     fn of_one_file(now: Instant, folder: FileId, file: &FileReads) -> Self {
-        let layout = Layout { starts: [(file.name.clone(), 0)].into(), total_bytes: file.size };
+        let mut layout = Layout::default();
+        layout.push(&file.name, file.size);
         Self {
             folder,
             layout,
@@ -122,25 +146,20 @@ impl Reading {
 
     fn needs_listing(&self, now: Instant, reads: &[FileReads]) -> bool {
         let is_due = self.layout.starts.len() < 2 || now - self.listed_at >= MIN_LISTING_INTERVAL;
-        is_due && reads.iter().any(|reads| !self.layout.starts.contains_key(&reads.name))
+        is_due && reads.iter().any(|reads| self.layout.start_of(digest(&reads.name)).is_none())
     }
 
-    /// Takes the sequence's names and sizes, and keeps what was covered of each file.
-    fn lay_out(&mut self, now: Instant, files: impl Iterator<Item = (Vec<u8>, u64)>) {
-        let mut layout = Layout::default();
-        let mut by_start = BTreeMap::new();
-        for (name, size) in BTreeMap::from_iter(files) {
-            by_start.insert(layout.total_bytes, self.layout.starts.get(&name).copied());
-            layout.starts.insert(name, layout.total_bytes);
-            layout.total_bytes = layout.total_bytes.saturating_add(size);
-        }
-        let was_covered = |byte: u64| match by_start.range(..=byte).next_back() {
-            Some((start, Some(old_start))) => {
-                self.covered.has(old_start.saturating_add(byte - start), self.layout.total_bytes)
-            }
-            _ => false,
+    /// Keeps what was covered of each file.
+    fn lay_out(&mut self, now: Instant, mut layout: Layout) {
+        let was_covered = |byte: u64| {
+            let begun = &layout.starts[..layout.starts.partition_point(|it| it.1 <= byte)];
+            let old_byte = begun.last().and_then(|&(digest, start)| {
+                Some(self.layout.start_of(digest)?.saturating_add(byte - start))
+            });
+            old_byte.is_some_and(|it| self.covered.has(it, self.layout.total_bytes))
         };
         self.covered = Coverage::of(layout.total_bytes, was_covered);
+        layout.starts.sort_unstable();
         (self.layout, self.listed_at) = (layout, now);
     }
 
@@ -148,7 +167,7 @@ impl Reading {
         (self.read_at, self.is_waiting) = (now, is_waiting(&reads));
         for FileReads { name, ranges, was_pulled, .. } in reads {
             self.pulled_at = was_pulled.then_some(now).or(self.pulled_at);
-            let Some(start) = self.layout.starts.get(&name) else { continue };
+            let Some(start) = self.layout.start_of(digest(&name)) else { continue };
             for range in ranges {
                 let bytes = start.saturating_add(range.start)..start.saturating_add(range.end);
                 self.covered.add(bytes, self.layout.total_bytes);
@@ -157,7 +176,7 @@ impl Reading {
     }
 
     fn job(&self, sequence: &[u8]) -> Option<Job> {
-        let (first, _) = self.layout.starts.first_key_value()?;
+        let first = self.layout.starts.first().map(|_| &self.layout.first_name)?;
         let files = Name::new(if self.layout.starts.len() == 1 { first } else { sequence }).ok();
         Some(Job {
             subject: Subject { purpose: Purpose::Reading, scope: self.folder, files },
@@ -191,7 +210,9 @@ mod tests {
         let mut read = |name: &str, bytes: u64| {
             let reads = vec![reads_of(name, bytes)];
             if reading.needs_listing(now, &reads) {
-                reading.lay_out(now, (1..=4).map(|n| (format!("a{n}.mov").into(), 4096)));
+                let mut layout = Layout::default();
+                (1..=4).for_each(|n| layout.push(format!("a{n}.mov").as_bytes(), 4096));
+                reading.lay_out(now, layout);
             }
             reading.add(now, reads);
             let Job { subject, total_bytes, covered, .. } = reading.job(b"a#.mov").unwrap();

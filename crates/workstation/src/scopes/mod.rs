@@ -39,7 +39,7 @@ pub(crate) use automatic::Automatic;
 pub(crate) use cut::read_timeline;
 pub(crate) use listings::{Desks, wait_for_desks};
 pub(crate) use orders::load as load_warm_orders;
-pub(crate) use walk::{list, walk};
+pub(crate) use walk::{visit, walk};
 
 /// A program that saves many files is heard once in this time.
 const QUEUE_CHECK_INTERVAL: Duration = Duration::from_millis(200);

@@ -110,14 +110,27 @@ impl Contents {
 }
 
 /// Also returns how long it waited.
-pub(crate) async fn list(
+pub(super) async fn list(
     parts: &Parts,
     folder: NodeId,
     entering: &(impl Fn(FileId) + Sync),
     rest_per_fetched_entry: Duration,
 ) -> Result<(Vec<Stat>, Duration), Refusal> {
     parts.local.peek(|drive| drive.file_id(folder)).map(entering);
-    let (mut all, mut after, mut asked_hub) = (Vec::new(), None, None);
+    let mut all = Vec::new();
+    let asked = visit(parts, folder, |stat| all.push(stat)).await?;
+    let Some(asked) = asked else { return Ok((all, Duration::ZERO)) };
+    sleep(rest_per_fetched_entry * all.len() as u32).await;
+    Ok((all, asked.elapsed()))
+}
+
+/// Shows a folder's entries in order, and holds only a page of them. Returns when it first had to ask the hub.
+pub(crate) async fn visit(
+    parts: &Parts,
+    folder: NodeId,
+    mut visitor: impl FnMut(Stat),
+) -> Result<Option<Instant>, Refusal> {
+    let (mut after, mut asked_hub) = (None, None);
     loop {
         let page = parts
             .local
@@ -130,11 +143,9 @@ pub(crate) async fn list(
             })
             .await?;
         after = page.get(PAGE_ENTRIES - 1).map(|last| last.key.clone());
-        all.extend(page.into_iter().map(|listed| listed.stat));
+        page.into_iter().for_each(|listed| visitor(listed.stat));
         if after.is_none() {
-            let Some(asked) = asked_hub else { return Ok((all, Duration::ZERO)) };
-            sleep(rest_per_fetched_entry * all.len() as u32).await;
-            return Ok((all, asked.elapsed()));
+            return Ok(asked_hub);
         }
         tokio::task::yield_now().await;
     }
