@@ -48,7 +48,7 @@ pub struct Arguments {
 pub fn run(arguments: Arguments, seed: u64) -> Result<Report> {
     meters::check_disk(arguments.blocks * LISTED_BYTES)?;
     let cache_bytes = (arguments.blocks + 1024) * MIB;
-    let spec = Spec { hubs: 1, cache_bytes, ..Spec::new(&[(ROOM, 2)]) };
+    let spec = Spec { hubs: 1, cache_bytes, node_metrics: true, ..Spec::new(&[(ROOM, 2)]) };
     let lab = TemporaryLab::up_after(&arguments.settings.apply(spec), |lab| {
         lab.set_arguments(&lab.workstations(ROOM)?[1].name, &["--weight", "0"])
     })?;
@@ -85,7 +85,10 @@ fn measure(lab: &Lab, arguments: &Arguments, seed: u64) -> Result<Report> {
     report.add("mounted_seconds", began.elapsed().as_secs_f64());
     parallel::retry(LISTING_PATIENCE, || {
         let bytes = lab.report("status", &show)?["cache_bytes"].as_u64();
-        ensure!(bytes >= Some(planted_bytes), "the cache holds {bytes:?} of {planted_bytes} bytes");
+        // The scrub begins with the listing's end, and rightly discards each made-up block that it reads.
+        let scrubbed_count = lab.metric(holder, "rushes_cache_scrubbed_total")? as u64;
+        let least_bytes = planted_bytes.saturating_sub(scrubbed_count * u64::from(BLOCK_BYTES.end));
+        ensure!(bytes >= Some(least_bytes), "the cache holds {bytes:?} of {least_bytes} bytes");
         Ok(())
     })?;
     report.add("listed_seconds", began.elapsed().as_secs_f64());
