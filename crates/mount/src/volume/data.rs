@@ -112,7 +112,7 @@ impl Volume {
             handle.is_sqlites.fetch_or(is_database, Ordering::Relaxed);
             if is_database && is_call && !self.is_stranger_open(handle.node) {
                 // It may never take a lock. If it does, that meets any other failure and reports it.
-                if self.set_foreign_journals_aside(handle.node).await == Err(Errno::ESTALE) {
+                if self.hide_foreign_journals(handle.node).await == Err(Errno::ESTALE) {
                     return Err(Errno::ESTALE);
                 }
             }

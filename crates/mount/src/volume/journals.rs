@@ -25,7 +25,7 @@ impl Volume {
         let database = self.workstation.with_drive(|it, _| it.database_of_journal(handle.node));
         if let Some(own) = database.and_then(|it| self.connection(it, Some(caller.process)))
             && own.opener == caller.process
-            && self.set_foreign_journals_aside(own.node).await?
+            && !self.set_foreign_journals_aside(own.node).await?.is_empty()
         {
             return Err(Errno::ESTALE);
         }
@@ -66,23 +66,34 @@ impl Volume {
         Some(KernelName { name_time: Duration::ZERO, ..entry })
     }
 
-    /// Call it before a connection looks for its database's journals. Returns whether any has gone.
-    /// `ESTALE` while the database may be malformed for want of one.
-    pub(super) async fn set_foreign_journals_aside(&self, database: NodeId) -> Result<bool> {
-        let mut has_any_gone = false;
-        for (node, stranger) in self.strangers_beside(database) {
-            let stranger = stranger?;
+    /// Call it before a connection looks for its database's journals, from a request that holds no folder.
+    /// SQLite would take a name that the kernel still has for a journal that it must roll back.
+    pub(super) async fn hide_foreign_journals(&self, database: NodeId) -> Result<()> {
+        for Stat { parent, name, .. } in self.set_foreign_journals_aside(database).await? {
+            let folder = self.inodes.lock().of_node(parent).first().copied();
+            if let Some(folder) = folder {
+                self.kernel().forget_name(folder, name).await;
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns those that have gone. `ESTALE` while the database may be malformed for want of one.
+    async fn set_foreign_journals_aside(&self, database: NodeId) -> Result<Vec<Stat>> {
+        let mut gone = Vec::new();
+        for (journal, stranger) in self.strangers_beside(database) {
+            let (node, stranger) = (journal.node, stranger?);
             if stranger.has_header().await? {
                 let stat = self.ask(|it| {
                     it.drive.check_stranger(it.now, node)?;
                     Ok(it.drive.stat(it.now, database)?)
                 });
                 contest(&self.workstation, &stat.await?, (node, &stranger)).await?;
-                has_any_gone = true;
+                gone.push(journal);
             }
         }
         self.ask(|it| Ok(it.drive.require_no_missing_journal(database)?)).await?;
-        Ok(has_any_gone)
+        Ok(gone)
     }
 
     /// It may then be the live journal of a connection that is not known for one.
@@ -91,16 +102,16 @@ impl Volume {
         strangers.iter().any(|it| it.draft.is_some())
     }
 
-    fn strangers_beside(&self, database: NodeId) -> Vec<(NodeId, Result<Journal<'_>>)> {
+    fn strangers_beside(&self, database: NodeId) -> Vec<(Stat, Result<Journal<'_>>)> {
         self.locked(|locked| {
             let strangers = locked.drive.strangers_beside(database);
-            strangers.iter().map(|it| (it.node, self.journal(it))).collect()
+            strangers.iter().map(|it| (it.clone(), self.journal(it))).collect()
         })
     }
 
     /// For a connection that has been granted a lock, and has found journals on the hub.
     pub(super) async fn meet_shared_journals(&self, database: &Handle) -> Result<()> {
-        self.set_foreign_journals_aside(database.node).await?;
+        self.hide_foreign_journals(database.node).await?;
         let has_any = self.workstation.with_drive(|it, _| it.has_shared_journal(database.node));
         if has_any && database.writer.is_some() {
             self.adopt_journals(database, None).await?;

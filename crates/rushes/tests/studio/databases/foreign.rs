@@ -81,6 +81,30 @@ fn w91_an_old_journal_that_is_copied_back_rolls_nothing_back() {
 }
 
 #[test]
+fn a_reader_in_a_busy_folder_does_not_find_the_journal_that_it_has_had_set_aside() {
+    let (studio, a, b) = Studio::pair();
+    let journal = moved_and_updated(&studio, &a, &b, "delete").join("db-journal");
+    let uri = format!("file:{}?mode=ro", b.path("delete/db").display());
+    for round in 0..5 {
+        a.shell(&format!("cp {journal:?} delete"));
+        sync(&a, &b);
+        b.read("delete/db-journal");
+        // The kernel drops a name only between the lookups in its folder.
+        let rows = std::thread::scope(|scope| {
+            let reading = scope.spawn(|| sql(uri.as_ref(), CHECK));
+            for miss in (0..).take_while(|_| !reading.is_finished()) {
+                assert!(!b.path(format!("delete/{round}-{miss}")).exists());
+            }
+            reading.join().unwrap()
+        });
+        assert_eq!(rows, "ok\nbob");
+        sync(&b, &a);
+        a.rushes(&["resolve", a.path("delete/db").to_str().unwrap(), "--keep", "current"]);
+        sync(&a, &b);
+    }
+}
+
+#[test]
 fn w91_nor_does_one_that_a_start_finds_in_the_queue() {
     let (studio, a, b) = Studio::pair();
     let log = moved_and_updated(&studio, &a, &b, "wal").join("db-wal");
