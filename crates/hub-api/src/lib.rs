@@ -30,7 +30,7 @@ pub use enrolment::{
 pub use error::HubError;
 pub use milestone::Milestone;
 pub use occupant::{Occupant, Reception};
-pub use protocol::{BackupStatus, Contact, HubStatus, Roster, Step};
+pub use protocol::{BackupStatus, Contact, HubStatus, MAX_VIEW_LEASE, Roster, Step};
 pub use purge_change::PurgeChange;
 pub use report::{
     BucketSize, Carried, MAX_SILENCE, MachineStatus, REPORT_INTERVAL, Report, UplinkTotals,

@@ -21,6 +21,8 @@ use crate::{
 
 /// How often an attached client hears from its replica.
 pub const PULSE_INTERVAL: Duration = Duration::from_millis(400);
+/// The longest for which a machine may go by one catching up, and so that a confirmation can wait.
+pub const MAX_VIEW_LEASE: Duration = Duration::from_millis(400);
 pub const MAX_WATCHED_FOLDERS: usize = 200_000;
 /// More listings than this on their way are not for programs that are following paths.
 pub const MAX_EXPLORED_AT_ONCE: usize = 4;
@@ -76,6 +78,10 @@ pub enum Request {
     },
     /// Answered with a position that includes every commit made so far.
     CatchUp,
+    /// As `CatchUp`. For this long, up to [`MAX_VIEW_LEASE`], every other machine's `Settle` waits.
+    LeaseView(Duration),
+    /// As `CatchUp`, once every other machine's lease from before this request has run out.
+    Settle,
     Archived(Vec<(BlockId, Receipt)>),
     /// Answered with a stream of [`Response::Feed`].
     Follow {

@@ -79,9 +79,9 @@ pub(crate) enum CaughtUp {
     AfterLostHistory,
 }
 
-/// Returns once programs here see every commit made before the call.
+/// Returns once programs see every commit made before the call, here and on every farm node.
 pub(crate) async fn catch_up(parts: &Parts) -> Result<CaughtUp, HubError> {
-    let caught_up = catch_up_drive(parts).await?;
+    let caught_up = catch_up_with(parts, parts.hub.settle()).await?;
     if let CaughtUp::Plainly = caught_up {
         parts.local.tasks_started().await;
         let mut state = parts.following.state.subscribe();
@@ -99,11 +99,19 @@ pub(crate) async fn vouch_for(parts: &Parts, top: FileId) {
     parts.local.journal.durable(parts.local.view_mark()).await;
 }
 
-/// As [`catch_up`], for a request of the kernel's, which cannot forget a folder's names meanwhile.
+/// For a request of the kernel's, which cannot forget a folder's names meanwhile.
 pub(crate) async fn catch_up_drive(parts: &Parts) -> Result<CaughtUp, HubError> {
+    catch_up_with(parts, parts.hub.catch_up()).await
+}
+
+/// Returns once the drive has reached the position that `asking` gives.
+pub(crate) async fn catch_up_with(
+    parts: &Parts,
+    asking: impl Future<Output = Result<Position, HubError>>,
+) -> Result<CaughtUp, HubError> {
     let mut state = parts.following.state.subscribe();
     let histories_lost = state.borrow().histories_lost;
-    let position = parts.hub.catch_up().await?;
+    let position = asking.await?;
     parts.following.watcher.reach(position);
     let is_over = |state: &State| {
         state.histories_lost != histories_lost

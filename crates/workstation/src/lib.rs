@@ -31,6 +31,7 @@ mod second_look;
 mod space;
 mod staged;
 mod submit;
+mod view_lease;
 mod waiting;
 
 use std::path::PathBuf;

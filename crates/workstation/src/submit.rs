@@ -129,6 +129,7 @@ async fn send(
     let deliver = |part: &[Submission], answered: Answered<Vec<Outcome>>| {
         metrics::counter!("rushes_operations_submitted_total").increment(part.len() as u64);
         following.expect(answered.position);
+        parts.waiting.note_verdicts();
         for (submission, outcome) in part.iter().zip(&answered.value) {
             if matches!(outcome, Outcome::Held(rushes_ledger::Hold::NoReceipt)) {
                 crate::publish::archive::note_refused(&parts, submission);

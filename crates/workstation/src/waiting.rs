@@ -9,9 +9,12 @@ use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use rushes_drive::{Delivery, NodeId};
-use tokio::time::{sleep, timeout};
+use rushes_hub_api::MAX_VIEW_LEASE;
+use tokio::time::{sleep, timeout, timeout_at};
 
-use crate::{Parts, Workstation, follow};
+use crate::follow::{self, CaughtUp};
+use crate::view_lease::{Cover, ViewLease, now};
+use crate::{Parts, Workstation};
 
 /// As long as a read waits for the store, and less than an SMB client waits for an answer.
 const PATIENCE: Duration = Duration::from_secs(30);
@@ -23,7 +26,7 @@ pub enum WaitForHub {
     Off,
     /// A call that makes a save, or a name, returns once that is committed.
     Saves,
-    /// So does an open, or a look at a name, once every earlier commit shows here.
+    /// So does an open, or a look at a name, once everything that was confirmed earlier shows here.
     All,
 }
 
@@ -37,12 +40,20 @@ pub(crate) struct Waiting {
     without_commits: Outage,
     /// The hub is there, but has for too long not said what it has committed.
     is_unanswered: AtomicBool,
+    lease: Mutex<ViewLease>,
+    /// When the hub last decided a change of this machine's, unless farm nodes show that by now.
+    unsettled: Mutex<Option<Instant>>,
 }
 
 impl Waiting {
     pub fn new(level: WaitForHub) -> Self {
-        let (without_hub, without_commits) = Default::default();
-        Self { level, without_hub, without_commits, is_unanswered: AtomicBool::new(false) }
+        let (without_hub, without_commits, is_unanswered, lease, unsettled) = Default::default();
+        Self { level, without_hub, without_commits, is_unanswered, lease, unsettled }
+    }
+
+    /// Call it before the drive hears of them.
+    pub fn note_verdicts(&self) {
+        *self.unsettled.lock() = Some(Instant::now());
     }
 }
 
@@ -99,7 +110,34 @@ pub(crate) fn note_answer(parts: &Parts) {
 }
 
 async fn lacks_news(parts: &Parts) -> bool {
-    follow::catch_up_drive(parts).await.is_err_and(|it| it.is_transient())
+    let lease = &parts.waiting.lease;
+    let (asked, term) = (now(), lease.lock().term_wanted());
+    let caught_up = follow::catch_up_with(parts, parts.hub.lease_view(term)).await;
+    if let Ok(CaughtUp::Plainly) = caught_up {
+        lease.lock().handle_granted(now(), asked, term);
+    }
+    caught_up.is_err_and(|it| it.is_transient())
+}
+
+async fn renew_lease(parts: Arc<Parts>) {
+    // Once the lease has ended, calls ask for themselves.
+    timeout(MAX_VIEW_LEASE, lacks_news(&parts)).await.ok();
+    parts.waiting.lease.lock().end_renewal();
+}
+
+/// Returns once no farm node can go by a view that lacks this machine's commits.
+async fn settle(parts: &Parts) {
+    let Some(decided) = *parts.waiting.unsettled.lock() else { return };
+    let asking = async {
+        if parts.hub.settle().await.is_err() {
+            std::future::pending().await
+        }
+    };
+    // By then every earlier lease is over, whatever has become of the hub.
+    if decided.elapsed() < MAX_VIEW_LEASE {
+        timeout_at((decided + MAX_VIEW_LEASE).into(), asking).await.ok();
+    }
+    parts.waiting.unsettled.lock().take_if(|it| *it == decided);
 }
 
 /// Asks on behalf of the calls that no longer do.
@@ -141,6 +179,7 @@ impl Workstation {
                 _ = timeout(CHECK_INTERVAL, changed).await;
             }
         }
+        settle(&self.0).await;
         Ok(())
     }
 
@@ -161,16 +200,23 @@ impl Workstation {
         }
     }
 
-    /// Before a look at the drive, waits for everyone's earlier commits if this machine is set to.
-    pub async fn await_news(&self) {
+    /// Before `thread` looks at the drive, waits for what others have confirmed, if this machine is set to.
+    pub async fn await_news(&self, thread: u32) {
         let parts = &self.0;
         if parts.waiting.level < WaitForHub::All {
             return;
+        }
+        let cover = parts.waiting.lease.lock().cover(now(), thread);
+        match cover {
+            Cover::Covered => return,
+            Cover::Ending => return parts.spawn(renew_lease(parts.clone())),
+            Cover::None => {}
         }
         let asking = async {
             while waits_for_news(parts) && lacks_news(parts).await {
                 sleep(CHECK_INTERVAL).await;
             }
+            parts.waiting.lease.lock().admit(now(), thread);
         };
         if timeout(PATIENCE, asking).await.is_err()
             && parts.hub.is_online()

@@ -287,6 +287,17 @@ impl HubClient {
         self.request_position(Request::CatchUp).await
     }
 
+    /// As [`Self::catch_up`]. Until `term` after this call began, that position also includes every
+    /// commit that another machine has [settled](Self::settle).
+    pub async fn lease_view(&self, term: Duration) -> Result<Position, HubError> {
+        self.request_position(Request::LeaseView(term)).await
+    }
+
+    /// As [`Self::catch_up`], once no other machine has a lease on a view that lacks those commits.
+    pub async fn settle(&self) -> Result<Position, HubError> {
+        self.request_position(Request::Settle).await
+    }
+
     /// Tells the hub that these roots are in the store, each with the store's receipt.
     pub async fn archived(&self, roots: Vec<(BlockId, Receipt)>) -> Result<Position, HubError> {
         self.request_position(Request::Archived(roots)).await

@@ -80,7 +80,7 @@ pub async fn run(shared: Arc<Shared>) -> Result<()> {
     while committed.is_none_or(|index| shared.state.view().position().index < index) {
         tokio::time::sleep(RETRY_INTERVAL / 10).await;
         if committed.is_none() {
-            committed = shared.committed_index().await.map(|(index, _)| index);
+            committed = shared.committed_index(super::Errand::None).await.map(|(index, _)| index);
         }
         shared.set_starting(Some(shared.leaderless().unwrap_or(CATCHING_UP.into())));
     }

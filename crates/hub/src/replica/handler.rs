@@ -115,8 +115,8 @@ async fn answer(shared: &Arc<Shared>, peer: &Peer, message: Message<Call>) -> Re
         Request::InstallSnapshot { transfer, vote } => {
             Response::SnapshotInstalled(install(shared, raft()?, transfer, vote).await?)
         }
-        Request::ReadIndex => {
-            Response::ReadIndex(super::read_index(raft()?).await?, shared.recorded())
+        Request::ReadIndex(errand) => {
+            Response::ReadIndex(shared.read_index(raft()?, errand).await?, shared.recorded())
         }
         Request::RecordedAfter(known) => Response::Recorded(shared.recorded_after(known).await),
         Request::Vouch => Response::Vouched(shared.vouch().await?),

@@ -36,6 +36,7 @@ mod status;
 mod tests;
 mod types;
 mod upkeep;
+mod view_leases;
 mod vouching;
 
 use std::collections::BTreeSet;
@@ -48,7 +49,6 @@ use anyhow::Result;
 use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::BoxFuture;
-use openraft::ReadPolicy;
 use parking_lot::Mutex;
 use rushes_ledger::{Command, Event, Position, Reply};
 use rushes_wire::Identity;
@@ -64,6 +64,7 @@ pub use standing::store_addresses;
 pub use state::{Applied, Assembly, History, Kind, View};
 pub use status::{ReplicaStatus, Status};
 pub use types::Seat;
+pub use view_leases::Errand;
 pub use vouching::Doubt;
 
 use links::{Links, Target};
@@ -167,6 +168,7 @@ struct Shared {
     /// The highest that a revoked replica has shown, so that the log tells of it once.
     ignored_rank: AtomicU64,
     needs_restart: SetOnce<()>,
+    view_leases: Mutex<view_leases::ViewLeases>,
     vouching: vouching::Vouching,
 }
 
@@ -202,6 +204,7 @@ impl Replica {
             starting: watch::Sender::new(Some("the other replicas to answer".into())),
             stall: watch::Sender::default(),
             rationing: Default::default(),
+            view_leases: Mutex::default(),
             addresses: Mutex::new(hubs.into_iter().collect()),
             declared_lost: Mutex::default(),
             proposals,
@@ -302,7 +305,12 @@ impl Replica {
 
     /// A view with everything that was answered before the call.
     pub async fn catch_up(&self) -> Result<View, Unavailable> {
-        let applied = self.catch_up_applied().await?.progress.applied;
+        self.catch_up_on(Errand::None).await
+    }
+
+    /// The same, and the leader sees to `errand` as it is asked.
+    pub async fn catch_up_on(&self, errand: Errand) -> Result<View, Unavailable> {
+        let applied = self.catch_up_serving(errand).await?.progress.applied;
         // The leader has said what it has answered. An earlier one may have answered any of its own.
         let (state, term) = (&self.shared.state, applied.map_or(0, |it| it.leader_id.term));
         let index = state.last_waiting(Kind::Change, term);
@@ -312,9 +320,13 @@ impl Replica {
 
     /// An [`Replica::applied_view`] with everything that Raft had committed before the call.
     pub async fn catch_up_applied(&self) -> Result<View, Unavailable> {
+        self.catch_up_serving(Errand::None).await
+    }
+
+    async fn catch_up_serving(&self, errand: Errand) -> Result<View, Unavailable> {
         self.shared.serving_raft()?;
         self.shared.require_current().await?;
-        self.catch_up_with_raft().await
+        self.shared.catch_up_on(errand).await
     }
 
     /// The same, even while the replica serves nobody.
@@ -432,8 +444,12 @@ impl Shared {
     }
 
     async fn catch_up(&self) -> Result<View, Unavailable> {
+        self.catch_up_on(Errand::None).await
+    }
+
+    async fn catch_up_on(&self, errand: Errand) -> Result<View, Unavailable> {
         let caught_up = async {
-            let (index, recorded) = self.committed_index().await?;
+            let (index, recorded) = self.committed_index(errand).await?;
             self.state.wait_until_applied(index.max(recorded.position.index)).await;
             // Again, as a later bookmark that is not applied yet may have taken its place.
             self.state.record(recorded);
@@ -480,12 +496,16 @@ impl Shared {
 
     /// An index that covers everything committed before the call, if a leader answers, and what
     /// that leader had shown, if it is another replica.
-    async fn committed_index(&self) -> Option<(u64, Bookmark)> {
+    async fn committed_index(&self, errand: Errand) -> Option<(u64, Bookmark)> {
         let (raft, leader) = (self.raft.get()?, self.leader_target()?);
         if leader.id == Some(self.id) {
-            return Some((read_index(raft).await.ok()?, Bookmark::default()));
+            return Some((self.read_index(raft, errand).await.ok()?, Bookmark::default()));
         }
-        match self.links.call(&leader, Request::ReadIndex, Bytes::new(), CATCH_UP_TIMEOUT).await {
+        match self
+            .links
+            .call(&leader, Request::ReadIndex(errand), Bytes::new(), CATCH_UP_TIMEOUT)
+            .await
+        {
             Ok((_, Response::ReadIndex(index, recorded))) => {
                 let end = recorded.end;
                 self.hear_recorded(recorded);
@@ -494,9 +514,4 @@ impl Shared {
             _ => None,
         }
     }
-}
-
-/// Confirms leadership with a majority. A lease would rely on the replicas' clock rates.
-async fn read_index(raft: &Raft) -> Result<u64> {
-    Ok(raft.get_read_log_id(ReadPolicy::ReadIndex).await?.0.index())
 }

@@ -62,7 +62,7 @@ pub enum Request {
         transfer: u64,
         vote: Vote,
     },
-    ReadIndex,
+    ReadIndex(super::Errand),
     /// Answered once the bucket has more than this, or after a moment.
     RecordedAfter(Bookmark),
     Ping,

@@ -17,6 +17,7 @@ use rushes_wire::{Peer, Priority, Responder};
 use super::activity::Standing;
 use super::unrecorded::Wait;
 use super::{Service, finish, send};
+use crate::replica::Errand;
 use crate::replica::{RemoveError, View};
 
 /// Of one office.
@@ -82,7 +83,11 @@ impl Service {
             }
             Request::Ticket { id } => self.ticket(id).await,
             Request::Archived(roots) => self.archived(roots).await,
-            Request::CatchUp => self.catch_up(peer.role).await,
+            Request::CatchUp => self.catch_up(peer.role, Errand::None).await,
+            Request::LeaseView(term) => {
+                self.catch_up(peer.role, Errand::Lease(peer.id, term)).await
+            }
+            Request::Settle => self.catch_up(peer.role, Errand::Settle(peer.id)).await,
             Request::Machines => self.machines(actor(None)).await,
             Request::Status => Ok(Response::Status(self.status())),
             Request::Renew => self.renew(peer.id).await.map(Response::Certificate),
@@ -267,13 +272,13 @@ impl Service {
         ))
     }
 
-    async fn catch_up(&self, asker: Role) -> Reply {
+    async fn catch_up(&self, asker: Role, errand: Errand) -> Reply {
         // It asks only for the bucket's record, and may not serve until it has that.
         if asker == Role::Store {
             self.replica.catch_up_applied().await?;
             return Ok(Response::Position(self.replica.local_view().position()));
         }
-        Ok(Response::Position(self.replica.catch_up().await?.position()))
+        Ok(Response::Position(self.replica.catch_up_on(errand).await?.position()))
     }
 
     async fn machines(&self, asker: Actor) -> Reply {

@@ -42,6 +42,13 @@ fn is_to_replace_a_store(request: &Request) -> bool {
         Request::Manage { action: Action::Invite(invitation), user: None, .. } => {
             invitation.role == Role::Store
         }
-        other => matches!(other, Request::CatchUp | Request::Ticket { .. } | Request::Report(_)),
+        other => matches!(
+            other,
+            Request::CatchUp
+                | Request::LeaseView(_)
+                | Request::Settle
+                | Request::Ticket { .. }
+                | Request::Report(_)
+        ),
     }
 }

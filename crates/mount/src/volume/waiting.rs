@@ -13,7 +13,7 @@ impl Volume {
     pub async fn await_news(&self, sender: Sender) -> Result<()> {
         self.answers.look_at(sender.thread).await;
         let news = async {
-            self.workstation.await_news().await;
+            self.workstation.await_news(sender.thread).await;
             Ok(())
         };
         unless_doomed(sender.thread, news).await

@@ -303,3 +303,57 @@ fn f36_a_synchronous_write_outlives_a_node_that_is_destroyed_as_it_returns() {
     b.sync();
     assert!(b.read("p/scene") == frame);
 }
+
+#[test]
+fn a_worker_that_never_rests_sees_whatever_has_been_confirmed() {
+    use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
+    let mut spec = Spec { hubs: 3, ..Studio::spec(&[("soho", 1), ("leith", 1)]) };
+    // Far enough for a lease to outlast a commit.
+    spec.links.rtt = Some(Duration::from_millis(80));
+    spec.mount_arguments.push("--wait-for-hub=all".into());
+    let studio = Studio::up(&spec);
+    let (a, b) = (studio.workstation("soho-1"), studio.workstation("leith-1"));
+    fs::create_dir(a.path("0")).unwrap();
+    let (confirmed, seen) = (AtomicUsize::new(0), AtomicUsize::new(0));
+    let stands_by = || {
+        std::thread::sleep(Duration::from_millis(500));
+    };
+    let confirm = |task: usize| {
+        fs::create_dir(a.path(task.to_string())).unwrap();
+        confirmed.store(task, SeqCst);
+        stands_by();
+    };
+    let cut_off = |task, meanwhile: &dyn Fn()| {
+        studio.cut(&[&b.name]).unwrap();
+        meanwhile();
+        confirm(task);
+        studio.heal(&[&b.name]).unwrap();
+    };
+    let faults: [&dyn Fn(); 3] = [
+        &|| cut_off(1, &|| ()),
+        &|| {
+            studio.pause(&[&b.name]).unwrap();
+            confirm(2);
+            studio.resume(&[&b.name]).unwrap();
+        },
+        &|| {
+            let leader = studio.leader().unwrap();
+            cut_off(3, &|| studio.stop(&[&leader]).unwrap())
+        },
+    ];
+    std::thread::scope(|scope| {
+        let worker = scope.spawn(|| {
+            while seen.load(SeqCst) < 3 {
+                let task = confirmed.load(SeqCst);
+                assert!(b.path(task.to_string()).is_dir(), "it has missed {task}");
+                seen.store(task, SeqCst);
+                std::thread::sleep(Duration::from_millis(1));
+            }
+        });
+        for (task, fault) in (1..).zip(faults) {
+            stands_by();
+            fault();
+            wait_until("it has looked", || seen.load(SeqCst) == task || worker.is_finished());
+        }
+    });
+}
