@@ -95,6 +95,7 @@ Each page records one decision: the problem, the options with their numbers, wha
 - [LAN-first against store-first](lan-first.md)
 - [Growing files](growing-files.md)
 - [Waiting for the hub](waiting-for-the-hub.md)
+- [Software that lives on the drive](shared-software.md)
 - [Telling watchers of colleagues' changes](watching.md)
 
 ## The hub

@@ -37,7 +37,7 @@ pub use api::*;
 pub use calls::awaiting::Delivery;
 pub use calls::markers::holds_manifests;
 pub use calls::recordings::LIVE_XATTR;
-pub use changes::{Backlog, Change, CommittedChange, Line, ShownChange, What, is_within};
+pub use changes::{Backlog, Change, CommittedChange, Line, ShownChange, What};
 pub use desks::OFFICE_NAME;
 pub use drive::Drive;
 pub use hub::ahead::Extent;

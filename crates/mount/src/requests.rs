@@ -347,18 +347,19 @@ impl Filesystem for Requests {
         });
     }
 
-    /// A file has one name, which its history, conflicts and reservations all go by.
-    /// Programs that can copy instead do so on EXDEV.
     fn link(
         &self,
         request: &Request,
-        _: INodeNo,
+        source: INodeNo,
         folder: INodeNo,
         name: &OsStr,
         reply: ReplyEntry,
     ) {
-        let subject = (folder, Some((name, sender(request))));
-        reply.error(self.volume.refuse(subject, Errno::EXDEV, "hard links cannot be stored"));
+        let (sender, name) = (sender(request), meant_name(request, name));
+        self.change(request, async move |volume| {
+            let made = volume.link(sender, source, folder, &name).await;
+            send_entry(reply, volume.explained((folder, Some((&name, sender))), made));
+        });
     }
 
     fn unlink(&self, request: &Request, folder: INodeNo, name: &OsStr, reply: ReplyEmpty) {
@@ -406,6 +407,7 @@ impl Filesystem for Requests {
                 Err(errno @ Errno::EINVAL) if !RenameFlags::RENAME_NOREPLACE.contains(flags) => {
                     Err(volume.refuse(old, errno, "two names cannot be exchanged in one step"))
                 }
+                Err(Errno::EXDEV) => Err(volume.refuse_crossing(sender, from.0, from.1).await),
                 refused @ Err(Errno::EACCES) => volume.explained(old, refused),
                 renamed => renamed,
             };

@@ -126,7 +126,7 @@ impl Shown {
 }
 
 pub fn spot_of(folder: FileId, name: &Name) -> Spot {
-    Spot { folder, key: name.key() }
+    Spot { folder, key: name.key_in(folder) }
 }
 
 /// Sorts before every name in the folder, as no name is empty.

@@ -5,6 +5,7 @@ mod audit;
 mod let_go;
 mod machines;
 mod output;
+mod project;
 mod purge;
 mod quota;
 mod reservations;
@@ -84,6 +85,8 @@ enum Task {
     AllowReservations,
     /// Print who did what, oldest first
     Audit(audit::Audit),
+    /// Show or set whether a project is case-sensitive, and what a hard link does in it
+    Project(project::Project),
     /// Show, preview or set how long a project keeps old versions and deleted files
     Retain(retention::Retain),
     /// Show, preview or set how much a project may hold
@@ -127,6 +130,7 @@ impl Admin {
             Task::Break { path } => reservations::end(&session.await?, &path).await,
             Task::AllowReservations => reservations::allow(&session.await?).await,
             Task::Audit(audit) => audit.run(&session.await?, output).await,
+            Task::Project(project) => project.run(&session.await?, output).await,
             Task::Retain(retain) => retain.run(&session.await?, output).await,
             Task::Quota(quota) => quota.run(&session.await?, output).await,
             Task::Collect(collect) => collect.run(&session.await?, output).await,

@@ -2,7 +2,7 @@
 
 use anyhow::{Context, Result, bail};
 use rushes_hub_api::HubError;
-use rushes_ledger::{Action, DrivePath, Name, Query, Refusal, Reservation};
+use rushes_ledger::{Action, DrivePath, Query, Refusal, Reservation};
 use rushes_terminal::say;
 use serde_json::json;
 
@@ -27,9 +27,9 @@ pub async fn list(session: &Session, output: Output) -> Result<()> {
 
 pub async fn end(session: &Session, path: &DrivePath) -> Result<()> {
     // By its path, since its holder may have deleted what it covers.
-    let keys = |path: &DrivePath| Vec::from_iter(path.0.iter().map(Name::key));
-    let reservation =
-        active(session).await?.into_iter().find(|held| keys(&held.path) == keys(path));
+    let reservation = active(session).await?.into_iter().find(|held| {
+        held.path.0.len() == path.0.len() && held.path.is_within(path, held.folder().case())
+    });
     let Some(reservation) = reservation else { return free_lock_file(session, path).await };
     let broken = session.hub.manage(Action::BreakReservation(reservation.id)).await;
     broken.with_context(|| format!("cannot break the reservation of {path}"))?;

@@ -33,6 +33,8 @@ pub struct DeskEntry {
     pub version: OpId,
     pub attributes: Attributes,
     pub content: DeskContent,
+    /// Of the names in it, if it is a folder.
+    pub case: ledger::Case,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -48,6 +48,8 @@ pub enum Errno {
     IsFolder = libc::EISDIR,
     NotEmpty = libc::ENOTEMPTY,
     Invalid = libc::EINVAL,
+    /// A folder's move between a case-sensitive project and another.
+    CrossesCase = libc::EXDEV,
     NameTooLong = libc::ENAMETOOLONG,
     /// Extended attributes past their limit.
     NoSpace = libc::ENOSPC,

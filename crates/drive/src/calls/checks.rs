@@ -167,7 +167,9 @@ impl Drive {
     /// A scope that its holder has deleted keeps its name.
     fn reserved_name(&self, place: &Place) -> Option<Objection> {
         let mut beside = self.others_reservations().filter(|it| it.folder() == place.folder);
-        beside.find(|it| it.name().is_some_and(|name| name.key() == place.name.key())).map(busy)
+        beside
+            .find(|it| it.name().is_some_and(|name| name.key_in(place.folder) == place.key()))
+            .map(busy)
     }
 
     fn others_reservations(&self) -> impl Iterator<Item = &Reservation> {

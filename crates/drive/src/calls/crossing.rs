@@ -25,6 +25,16 @@ impl Drive {
     ) -> Result<bool, Stop> {
         let project = |it: &Place| self.highest_folder(it.folder).unwrap_or(folder);
         let is_crossing = project(from) != project(to);
+        // A folder keeps its case for life. On this errno `mv` moves the files one by one.
+        let has_other_case = |it: FileId| it.case() != project(to).case();
+        if is_crossing
+            && to.folder != FileId::ROOT
+            && [folder, project(from)].into_iter().any(has_other_case)
+        {
+            return Err(
+                Errno::CrossesCase.because("only one of the two projects is case-sensitive")
+            );
+        }
         let reason = "a folder moves to another project only while the hub can commit that";
         let is_refused = is_crossing && !self.can_commit();
         self.refuse(now, from, is_refused.then(|| (Errno::Offline, reason.into())))?;

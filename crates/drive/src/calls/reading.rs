@@ -29,8 +29,8 @@ impl Drive {
             return stat.ok_or_else(not_found);
         }
         // A conflict's side sorts apart from its file.
-        let (key, may_be_side) =
-            (name.key(), name.as_bytes().array_windows().any(|it| it == b"(conflict, "));
+        let may_be_side = name.as_bytes().array_windows().any(|it| it == b"(conflict, ");
+        let key = name.key_in(self.nodes.file(folder).ok_or_else(not_found)?);
         let spot =
             Spot { folder: self.enter_at(now, folder, (!may_be_side).then_some(&key))?, key };
         if self.unexplained_names(spot.folder, &spot.key..=&spot.key).next().is_some() {
@@ -176,7 +176,7 @@ impl Drive {
         self.nodes.file(node).map_or(Ok(()), |file| self.find_again(now, file))?;
         let shown = self.shown_as(node).ok_or_else(not_found)?;
         self.note_shown(node);
-        match self.visit_at(now, shown.place.folder, Some(&shown.place.name.key())) {
+        match self.visit_at(now, shown.place.folder, Some(&shown.place.key())) {
             Err(need @ Stop::Need(_)) => Err(need),
             _ => Ok(shown),
         }

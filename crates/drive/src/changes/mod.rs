@@ -62,9 +62,9 @@ impl CommittedChange {
     }
 }
 
-/// Whether `path` is `folder` or lies under it.
-pub fn is_within(path: &DrivePath, folder: &DrivePath) -> bool {
-    path.0.len() >= folder.0.len() && folder.0.iter().zip(&path.0).all(|(a, b)| a.key() == b.key())
+/// Whether `path` is `folder` or lies under it. Programs reach a folder only by its own spelling.
+fn is_within(path: &DrivePath, folder: &DrivePath) -> bool {
+    path.is_within(folder, rushes_ledger::Case::Sensitive)
 }
 
 /// What is compared of a file.

@@ -101,6 +101,6 @@ impl Told {
 }
 
 fn committed_at<'a>(mirror: &'a Mirror, (folder, name): &At) -> Option<&'a Entry> {
-    let entry = mirror.entry(mirror.at(&Spot { folder: *folder, key: name.key() })?)?;
+    let entry = mirror.entry(mirror.at(&Spot { folder: *folder, key: name.key_in(*folder) })?)?;
     (entry.name == *name && entry.has_version()).then_some(entry)
 }

@@ -171,8 +171,9 @@ impl Drive {
         };
         let failure = match answer {
             Some(DeskAnswer::Entries { mut entries, has_more }) => {
-                entries.retain(|it| keys.contains(&it.name.key()) && is_showable(it));
-                let last = entries.iter().map(|it| it.name.key()).max().filter(|_| has_more);
+                entries.retain(|it| keys.contains(&it.name.key_in(folder)) && is_showable(it));
+                let last =
+                    entries.iter().map(|it| it.name.key_in(folder)).max().filter(|_| has_more);
                 keys.1 = last.map_or(keys.1, Bound::Included);
                 files.take_desks_entries(folder, number, &keys, entries);
                 None
@@ -217,7 +218,7 @@ impl ReadOnlyFiles {
             .for_each(|it| self.remove(it));
 
         let (desk, above) = self.desks.folders[&folder].clone();
-        for DeskEntry { name, version, attributes, content } in entries {
+        for DeskEntry { name, version, attributes, content, case } in entries {
             let path = || DrivePath([&above.0[..], std::slice::from_ref(&name)].concat());
             let content = match content {
                 DeskContent::Stored(content) => content.into(),
@@ -226,11 +227,12 @@ impl ReadOnlyFiles {
                 }
             };
             let is_folder = content == Content::Folder;
-            if !is_news(&name.key()) || (is_folder && above.0.len() >= MAX_FOLDER_DEPTH) {
+            if !is_news(&name.key_in(folder)) || (is_folder && above.0.len() >= MAX_FOLDER_DEPTH) {
                 continue;
             }
             // The kernel does not let an inode change its kind.
             let node = node_at_desk(folder, &[name.as_bytes(), &[0, is_folder.into()]].concat());
+            let node = NodeId::from(FileId::from(node).with_case(case));
             if is_folder {
                 self.desks.folders.insert(node.into(), (desk, path()));
             }

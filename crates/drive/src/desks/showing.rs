@@ -122,7 +122,7 @@ impl Drive {
             Content::Symlink(target) => DeskContent::Stored(ledger::Content::Symlink(target)),
             Content::Colleagues(_) => return None,
         };
-        Some(DeskEntry { name: place.name, version, attributes, content })
+        Some(DeskEntry { name: place.name, version, attributes, content, case: file.case() })
     }
 
     fn next_saved_key(&self, after: &Spot) -> Option<NameKey> {

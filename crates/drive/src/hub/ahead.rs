@@ -34,7 +34,7 @@ impl Drive {
 
     /// The folder that the hub has at that name, as far as is known here.
     pub fn subfolder(&self, folder: FileId, name: &Name) -> Option<FileId> {
-        let found = self.mirror.at(&Spot { folder, key: name.key() })?;
+        let found = self.mirror.at(&Spot { folder, key: name.key_in(folder) })?;
         self.mirror.entry(found)?.is_folder().then_some(found)
     }
 

@@ -111,9 +111,10 @@ impl Drive {
                 }
                 FrozenBody::Abandoned => continue,
                 FrozenBody::Folder(inner) => {
-                    let node = node_named(SNAPSHOTS_FOLDER, &codec::encode(&inner));
-                    files.frozen.folders.insert(node.into(), inner);
-                    (node, OpId::NONE, ledger::Content::Folder)
+                    let id = FileId::from(node_named(SNAPSHOTS_FOLDER, &codec::encode(&inner)));
+                    let id = id.with_case(inner.case());
+                    files.frozen.folders.insert(id, inner);
+                    (id.into(), OpId::NONE, ledger::Content::Folder)
                 }
             };
             let (place, saved) =

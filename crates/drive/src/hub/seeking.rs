@@ -108,7 +108,7 @@ impl Drive {
                 && let Some(listing) = self.mirror.listings.edit(&folder)
             {
                 listing.is_sought = true;
-                listing.departed.insert(name.key(), name);
+                listing.departed.insert(name.key_in(folder), name);
             }
             let search = &mut self.listings.search;
             search.sought.insert(folder);

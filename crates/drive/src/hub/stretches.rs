@@ -53,8 +53,8 @@ impl Drive {
             return self.tasks.push_back(Task::List(folder.into()));
         };
         let Stretch { from, until, entries } = stretch;
-        let before = entries.partition_point(|it| it.name.key() < key);
-        let key_at = |index: usize| entries.get(index).map(|it| it.name.key());
+        let before = entries.partition_point(|it| it.key() < key);
+        let key_at = |index: usize| entries.get(index).map(|it| it.key());
         let start = key_at(before / 2).filter(|_| before > 0).unwrap_or(key);
         let end = until.as_ref().and(key_at((entries.len() * 3 / 4).max(before + 1)));
         let listed = Listed { middle: (start, end.or(until.clone())), all: (from, until) };

@@ -59,7 +59,8 @@ impl Drive {
         for Remembered { way, .. } in saves {
             let folders = self.folders_on(way).into_iter().zip(way.0.iter_mut().skip(1));
             for (folder, place) in folders.skip_while(|(it, _)| !strayed.contains(it)) {
-                place.folder = *stand_ins.entry(folder).or_insert_with(|| self.new_file_id());
+                let new = || self.new_file_id().with_case(folder.0.case());
+                place.folder = *stand_ins.entry(folder).or_insert_with(new);
             }
         }
     }

@@ -5,6 +5,7 @@ mod bases;
 mod branches;
 mod bystanders;
 mod bytecode;
+mod case_sensitive;
 mod clients;
 mod come_back;
 mod conflicts;

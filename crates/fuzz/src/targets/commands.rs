@@ -193,6 +193,12 @@ pub fn requests() -> Vec<Request> {
         Action::SetAddress("host:2".into()),
         Action::Lodge(MachineId(9)),
         Action::SignOut,
+        Action::SetProject(ProjectChange {
+            name: Name::new("tools").unwrap(),
+            new_id: FileId::new(9, 9),
+            case: Some(Case::Sensitive),
+            links: Some(Links::Copy),
+        }),
         Action::BreakClaim(Default::default()),
         Action::Revoke(MachineId(9)),
         Action::Keep(Keeping::Retain { project, rule }),

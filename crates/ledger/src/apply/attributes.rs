@@ -39,6 +39,9 @@ impl<T: TablesMut> Step<'_, T> {
         patch: &AttributePatch,
     ) -> Result<Verdict, Stop> {
         let old = self.live(op.caller, id, Access::Editor)?;
+        if self.rules >= crate::Rules::Eighth && crate::Links::is_set_by(patch) {
+            return Err(Refusal::Forbidden.into());
+        }
         self.require_unreserved_file(op.caller, &old.entry).map_err(Hold::Reserved)?;
         Ok(self.patch_unchecked(&old, seen, patch)?)
     }

@@ -82,7 +82,9 @@ impl<T: TablesMut> Step<'_, T> {
             })
         };
         let is_backup = match self.tables.row::<Backup>(&keys::backup(site.folder(), &entry.name)) {
-            Some(row) if row.version == entry.made_by => row.of == of.name.key() || is_copy(),
+            Some(row) if row.version == entry.made_by => {
+                row.of == of.name.key_in(site.folder()) || is_copy()
+            }
             row => (row.is_none() || base.version() == Some(entry.made_by)) && is_copy(),
         };
         is_backup.then_some(Base::Refilled(entry.made_by))
@@ -143,7 +145,7 @@ impl<T: TablesMut> Step<'_, T> {
     /// `version` is the backup of the file at `of`. If a move has brought a newer one, which its
     /// program never saw, that one is still someone's work.
     pub(super) fn note_backup(&mut self, site: &Site, name: &Name, of: &Place, version: OpId) {
-        let row = Backup { of: of.name.key(), version };
+        let row = Backup { of: of.name.key_in(site.folder()), version };
         self.tables.put_row(&keys::backup(site.folder(), name), &row);
     }
 }

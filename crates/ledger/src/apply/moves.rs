@@ -227,6 +227,7 @@ impl<T: TablesMut> Step<'_, T> {
         }
         if entry.is_folder() {
             self.require_depth(entry, site.ancestors.len())?;
+            self.require_same_case(&old, site)?;
         }
         self.require_movable(op, &old, site, name)?;
         if self.occupant(site, name).is_some_and(|other| other.entry.id != entry.id) {

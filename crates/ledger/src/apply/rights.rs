@@ -298,7 +298,7 @@ impl<T: TablesMut> Step<'_, T> {
             if let Some(there) = self.occupant(&site, &name).filter(|it| it.entry.is_folder()) {
                 return Ok(there.entry.id);
             }
-            let id = self.unused_id(folder);
+            let id = self.unused_id(folder).with_case(above.case());
             self.require_unreserved_name(op.caller, &site.ancestors, id, &name)
                 .map_err(Hold::Reserved)?;
             let attributes = Attributes { mode: 0o755, ..Attributes::default() };

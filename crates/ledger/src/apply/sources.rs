@@ -4,7 +4,7 @@
 
 use super::{Op, Step};
 use crate::tree::{Stored, Tree};
-use crate::{FileId, NoticeKind, OpId, PartOfWork, Place, Rules, Submission, TablesMut};
+use crate::{FileId, Name, NoticeKind, OpId, PartOfWork, Place, Rules, Submission, TablesMut};
 
 impl<T: TablesMut> Step<'_, T> {
     /// Whether `stored` must stay, though `sent` deletes it or moves it `to` another name. A rename
@@ -20,15 +20,15 @@ impl<T: TablesMut> Step<'_, T> {
         let (entry, above) = (&stored.entry, self.lineage(stored.entry.parent));
         let ids = [&[FileId::ROOT], &above.ids[..], &[entry.id]].concat();
         let names = [&above.names[..], std::slice::from_ref(&entry.name)].concat();
-        if names.iter().map(|it| it.key()).eq(path.0.iter().map(|it| it.key())) {
+        let is_named = |at: usize, name: &Name| name.key_in(ids[at]) == names[at].key_in(ids[at]);
+        if names.len() == path.0.len() && (0..).zip(&path.0).all(|(at, it)| is_named(at, it)) {
             return false;
         }
         let Some(site) = to.and_then(|to| self.site(to.folder).ok()) else { return true };
         // The nearest that has another name, or is in a folder that the sender did not know above it.
         let mut known = path.0.iter().rev();
         let moved = (0..names.len()).rev().find(|&at| {
-            known.next().is_none_or(|it| it.key() != names[at].key())
-                || !sent.ancestors.contains(&ids[at])
+            known.next().is_none_or(|it| !is_named(at, it)) || !sent.ancestors.contains(&ids[at])
         });
         let child = |folder, name| Some(self.tables.child(folder, name)?.entry.id);
         moved.is_none_or(|at| !site.ancestors.contains(&ids[at + 1]))

@@ -56,7 +56,8 @@ impl<T: TablesMut> Step<'_, T> {
         let Departed { file, version, emptied_by, leads_to, checkpoint } = row;
         let stored = self.tables.stored(leads_to.unwrap_or(file))?;
         // The third edition did not record who emptied a name, but a deletion has its author.
-        let deleter = stored.deleted.as_ref().filter(|_| stored.entry.name.key() == name.key());
+        let is_named = || stored.entry.key() == name.key_in(stored.entry.parent);
+        let deleter = stored.deleted.as_ref().filter(|_| is_named());
         let emptied_by = emptied_by.or(deleter.map(|it| it.author.machine));
         let version =
             self.tables.version(file, version).or_else(|| self.forgotten_version(file, version))?;
@@ -171,6 +172,7 @@ impl<T: TablesMut> Step<'_, T> {
     }
 
     pub(super) fn is_at(&mut self, stored: &Stored, site: &Site, name: &Name) -> bool {
-        name.key() == stored.entry.name.key() && site.folder() == self.site_of(stored).folder()
+        name.key_in(site.folder()) == stored.entry.name.key_in(site.folder())
+            && site.folder() == self.site_of(stored).folder()
     }
 }

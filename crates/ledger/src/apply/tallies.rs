@@ -179,6 +179,15 @@ impl<T: TablesMut> Step<'_, T> {
         Ok(())
     }
 
+    pub(super) fn copy_quota(&mut self, from: FileId, to: FileId) {
+        let [old, new] = [from, to].map(|it| Tally::of(self.tables, FileId::ROOT, it));
+        if old.quota_bytes.is_some() {
+            let tally = Tally { quota_bytes: old.quota_bytes, ..new };
+            self.tables.put_row(&keys::tally(FileId::ROOT, to), &tally);
+            self.announce_quota(to, &tally);
+        }
+    }
+
     /// A new studio counts each file as it comes.
     pub(super) fn skip_census(&mut self) {
         if !self.is_fifth() {

@@ -80,6 +80,8 @@ pub enum Action {
         project: FileId,
         access: Option<Access>,
     },
+    /// Also for the project's admins. It makes the project if need be.
+    SetProject(crate::ProjectChange),
     /// Also for the project's admins, and for the holder's user from any machine.
     BreakReservation(ReservationId),
     /// Also for stores. The first bucket claimed is the studio's, and another is refused unless

@@ -117,6 +117,10 @@ impl Entry {
         self.sides.iter().filter(|side| side.content.is_some()).map(keep).collect()
     }
 
+    pub fn key(&self) -> crate::NameKey {
+        self.name.key_in(self.parent)
+    }
+
     pub fn place(&self) -> Place {
         Place { folder: self.parent, name: self.name.clone() }
     }

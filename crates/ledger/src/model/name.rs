@@ -1,4 +1,5 @@
-//! File names: kept as first typed, compared without regard to case or Unicode composition.
+//! File names: kept as first typed, and compared without regard to Unicode composition or, in most
+//! folders, to letter case.
 
 use std::fmt;
 
@@ -7,11 +8,12 @@ use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 use unicode_normalization::UnicodeNormalization;
 
-use crate::FileId;
 use crate::limits::MAX_NAME_BYTES;
+use crate::{Case, FileId};
+
 const FORK_PREFIX: &[u8] = b"._";
 
-/// One valid path component. `==` compares spelling; compare [`Name::key`]s for "the same name".
+/// One valid path component. `==` compares spelling; compare [`Name::key_in`] for "the same name".
 #[derive(Clone, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 #[serde(try_from = "ByteBuf")]
 pub struct Name(#[serde(serialize_with = "serde_bytes::serialize")] Vec<u8>);
@@ -46,6 +48,21 @@ impl Name {
         &self.0
     }
 
+    /// What tells it from the other names in `folder`.
+    pub fn key_in(&self, folder: FileId) -> NameKey {
+        self.key_as(folder.case())
+    }
+
+    pub fn key_as(&self, case: Case) -> NameKey {
+        match (case, str::from_utf8(&self.0)) {
+            (Case::Insensitive, _) => self.key(),
+            (_, Ok(text)) if !text.is_ascii() => NameKey(String::from_iter(text.nfc()).into()),
+            _ => NameKey(self.0.clone()),
+        }
+    }
+
+    /// Without letter case, as for a project's name, a pattern or an ending. It is not the key of a
+    /// name in a case-sensitive folder: see [`Self::key_in`].
     pub fn key(&self) -> NameKey {
         NameKey(match str::from_utf8(&self.0) {
             Ok(text) if !text.is_ascii() => {
@@ -166,7 +183,11 @@ pub struct Place {
 
 impl Place {
     pub fn spot(&self) -> Spot {
-        Spot { folder: self.folder, key: self.name.key() }
+        Spot { folder: self.folder, key: self.key() }
+    }
+
+    pub fn key(&self) -> NameKey {
+        self.name.key_in(self.folder)
     }
 }
 
@@ -195,6 +216,13 @@ impl Spot {
 pub struct DrivePath(pub Vec<Name>);
 
 impl DrivePath {
+    /// Whether it is `folder` or lies under it, in a project that has this `case`.
+    pub fn is_within(&self, folder: &Self, case: Case) -> bool {
+        let cases = [Case::Insensitive].into_iter().chain(std::iter::repeat(case));
+        let mut names = self.0.iter().zip(&folder.0).zip(cases);
+        self.0.len() >= folder.0.len() && names.all(|((a, b), it)| a.key_as(it) == b.key_as(it))
+    }
+
     /// Relative to the root, with no leading slash and nothing escaped.
     pub fn to_bytes(&self) -> Vec<u8> {
         self.0.iter().map(Name::as_bytes).collect::<Vec<_>>().join(&b'/')

@@ -67,6 +67,15 @@ pub enum FrozenFolder {
     Whole(u64),
 }
 
+impl FrozenFolder {
+    pub fn case(self) -> crate::Case {
+        match self {
+            Self::Inside { folder, .. } => folder.case(),
+            _ => crate::Case::Insensitive,
+        }
+    }
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct FrozenEntry {
     pub name: Name,

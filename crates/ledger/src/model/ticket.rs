@@ -24,6 +24,7 @@ impl Action {
             Self::Invite(invitation) | Self::InviteFrom { invitation, .. } => {
                 keys::invitation(invitation.id)
             }
+            Self::SetProject(change) => keys::child(crate::FileId::ROOT, &change.name),
             Self::BreakClaim(path) => path.to_bytes(),
             Self::CancelInvitation(id) => keys::invitation(*id),
             Self::SetAddress(_) | Self::MoveIn(_) => keys::member(sender),

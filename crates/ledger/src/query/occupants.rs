@@ -58,7 +58,9 @@ impl<T: Tables> View<'_, T> {
         let marked = self.tables.all::<FileId>(&keys::trash_named(folder, name));
         let deleted = marked.into_iter().rev().filter_map(|id| self.tables.stored(id));
         let is_here = move |it: &Stored| {
-            it.deleted.is_some() && it.entry.parent == folder && it.entry.name.key() == name.key()
+            it.deleted.is_some()
+                && it.entry.parent == folder
+                && it.entry.key() == name.key_in(folder)
         };
         self.tables.child(folder, name).into_iter().chain(deleted.filter(is_here))
     }

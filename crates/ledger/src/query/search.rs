@@ -8,7 +8,7 @@ use crate::rows::decode;
 use crate::tally::census;
 use crate::tree::{Stored, Tree, project_of};
 use crate::{
-    ByteBuf, Cursor, FileId, Findings, Lead, Match, Name, NamePattern, Refusal, Tables, keys,
+    ByteBuf, Case, Cursor, FileId, Findings, Lead, Match, Name, NamePattern, Refusal, Tables, keys,
 };
 
 /// What one answer may read.
@@ -78,7 +78,9 @@ impl<T: Tables> Search<'_, T> {
         let mut next = None;
         view.tables.scan(&start, &keys::end_of(&prefix), &mut |key, row| {
             let name_key = &key[prefix.len()..];
-            let entry = self.pattern.may_match(name_key).then(|| decode::<Stored>(row).entry);
+            // The pattern's letters are folded, and there the keys' are not.
+            let may_match = folder.case() == Case::Sensitive || self.pattern.may_match(name_key);
+            let entry = may_match.then(|| decode::<Stored>(row).entry);
             let entry = entry.filter(|it| {
                 it.has_version()
                     && self.pattern.matches_name(&it.name)
@@ -101,7 +103,7 @@ impl<T: Tables> Search<'_, T> {
             let size = (!entry.is_folder()).then(|| entry.content.size());
             self.found.matches.push(Match { path, id, size, committed });
             if self.bytes >= MAX_PAGE_BYTES {
-                next = Some(after(&entry.name.key().0));
+                next = Some(after(&entry.key().0));
                 break;
             }
         }

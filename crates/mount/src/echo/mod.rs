@@ -18,7 +18,7 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use rushes_drive::{Backlog, Drive, NodeId, ShownChange, Stat, What};
-use rushes_ledger::{Name, Spot};
+use rushes_ledger::Name;
 use rushes_workstation::Workstation;
 use tokio::sync::Notify;
 use tokio::time::Instant;
@@ -119,6 +119,6 @@ pub(crate) fn start(volume: Arc<Volume>, mount_point: PathBuf) -> impl Future<Ou
 }
 
 fn stat_at(drive: &Drive, (folder, name): &(NodeId, Name)) -> Option<Stat> {
-    let spot = Spot { folder: drive.file_id(*folder)?, key: name.key() };
+    let spot = rushes_programs::spot_of(drive.file_id(*folder)?, name);
     drive.stat_at(&spot).filter(|it| it.name == *name)
 }

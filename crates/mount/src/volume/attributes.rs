@@ -267,7 +267,8 @@ impl Volume {
     /// Each name is followed by a zero byte.
     pub async fn xattr_names(&self, number: INodeNo) -> Result<Vec<u8>> {
         let attributes = self.ask(|locked| current_attributes(locked, number)).await?;
-        Ok(attributes.xattrs.into_keys().flat_map(|name| name.into_iter().chain([0])).collect())
+        let names = attributes.xattrs.into_keys().filter(|it| it.starts_with(XATTR_NAMESPACE));
+        Ok(names.flat_map(|name| name.into_iter().chain([0])).collect())
     }
 
     /// No `value` removes it.

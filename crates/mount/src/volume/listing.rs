@@ -81,7 +81,8 @@ impl Locked<'_> {
         for listing in self.inodes.listings.values_mut() {
             if listing.folder == folder && listing.was_taken.len() < MAX_CHANGED_NAMES {
                 let is_taken = || self.drive.is_taken(folder, name);
-                listing.was_taken.entry(name.key()).or_insert_with(is_taken);
+                let key = name.key_in(self.drive.file_id(folder).unwrap_or(folder.into()));
+                listing.was_taken.entry(key).or_insert_with(is_taken);
             }
         }
     }

@@ -56,10 +56,8 @@ impl Volume {
         if self.turns.is_some() {
             let folder = self.inodes.lock().node(folder).ok();
             let spot_of = |drive: &Drive| {
-                Some(Spot {
-                    folder: drive.file_id(folder?)?,
-                    key: Name::new(name.as_bytes()).ok()?.key(),
-                })
+                let name = Name::new(name.as_bytes()).ok()?;
+                Some(rushes_programs::spot_of(drive.file_id(folder?)?, &name))
             };
             self.follow_turn(spot_of).await;
         }

@@ -94,7 +94,7 @@ impl Judge {
 
     /// The folder that had the path of `place` may have had a link there.
     pub(crate) fn follow_former_link(&mut self, now: Now, former: FileId, place: &Place) {
-        let spot = Spot { folder: former, key: place.name.key() };
+        let spot = Spot { folder: former, key: place.name.key_in(former) };
         let link = self.file_at(&spot).and_then(|it| self.entry(it));
         let mut leads = self.bases.get(&spot, &[]).leads;
         leads.extend(link.into_iter().flat_map(|it| self.leads_of(it)));
@@ -126,7 +126,7 @@ impl Judge {
             }
             let inner = self.entries_in(from).filter(|it| it.is_folder());
             let known = self.bases.names.group(&from).into_iter().map(|it| it.0);
-            for key in Vec::from_iter(inner.map(|it| it.name.key()).chain(known)) {
+            for key in Vec::from_iter(inner.map(|it| it.key()).chain(known)) {
                 let [from, to] = [from, to].map(|folder| Spot { folder, key: key.clone() });
                 for from in self.folders_ever_at(&from).into_iter().rev() {
                     match self.folder_at(&to, false) {

@@ -9,7 +9,7 @@ use rushes_ledger::{self as ledger, Action, Change, FileId, Handles, Query, Verd
 
 use super::naming::REPLACED;
 use super::settling::settle_or_fail;
-use super::{Context, drive_path, is_within, sync};
+use super::{Context, drive_path, sync};
 use crate::control::reports::{Kept, Reservation, Reserved};
 use crate::scopes::{self, Owner, relinks};
 use crate::{ask, follow};
@@ -72,12 +72,12 @@ pub(super) async fn unpin(context: &Context<'_>) -> anyhow::Result<()> {
     let named = context.stat(&context.path).await.ok().flatten().map(|(_, file)| file);
     let is_under_named =
         |file| context.parts.local.peek(|drive| named.is_some_and(|it| drive.is_under(file, it)));
-    let (inside, outside): (Vec<_>, Vec<_>) =
-        pins.partition(|(file, path)| is_under_named(*file) || is_within(path, &context.path));
+    let (inside, outside): (Vec<_>, Vec<_>) = pins
+        .partition(|(file, path)| is_under_named(*file) || context.is_within(path, &context.path));
     for (file, _) in &inside {
         scopes::unpin(context.parts, *file).await;
     }
-    match outside.iter().find(|(_, path)| is_within(&context.path, path)) {
+    match outside.iter().find(|(_, path)| context.is_within(&context.path, path)) {
         Some((_, above)) if inside.is_empty() => {
             bail!("it is pinned as part of {above}; unpin that")
         }
@@ -116,16 +116,21 @@ pub(super) async fn unwarm(context: &Context<'_>) -> anyhow::Result<()> {
     // By path too, since the folder that was ordered may have been deleted and made again.
     let (mut inside, mut outside) = (Vec::new(), Vec::new());
     for mut order in orders {
-        let is_named = order.scope == named || is_within(&order.path, &context.path);
+        let is_named = order.scope == named || context.is_within(&order.path, &context.path);
         order.path = ask::whereabouts(parts, &order.path).await?;
-        if is_named || is_within(&order.path, &context.path) { &mut inside } else { &mut outside }
-            .push(order);
+        if is_named || context.is_within(&order.path, &context.path) {
+            &mut inside
+        } else {
+            &mut outside
+        }
+        .push(order);
     }
     for WarmOrder { scope, .. } in inside {
         parts.hub.manage(Action::Unwarm { office: None, scope }).await?;
     }
     follow::catch_up(parts).await?;
-    if let Some(above) = outside.iter().find(|order| is_within(&context.path, &order.path)) {
+    if let Some(above) = outside.iter().find(|order| context.is_within(&context.path, &order.path))
+    {
         bail!("it is still kept warm, as part of {}; unwarm that", above.path);
     }
     Ok(())
@@ -146,8 +151,8 @@ pub(super) async fn reserve(context: &Context<'_>, term: Duration) -> anyhow::Re
         bail!("the hub did not grant it; try again");
     };
     // From the grant on, no colleague can move it. So this is the last moment at which one could have.
-    let is_at_path =
-        is_within(&granted.path, &context.path) && is_within(&context.path, &granted.path);
+    let is_at_path = context.is_within(&granted.path, &context.path)
+        && context.is_within(&context.path, &granted.path);
     if held.is_none() && !is_at_path && context.has_been_left(scope).await {
         let release = context.request(Change::Release { reservation: granted.id }).await;
         release.with_context(|| {
@@ -184,11 +189,11 @@ pub(super) async fn release(context: &Context<'_>) -> anyhow::Result<()> {
         mine.map(|r| (r.id, r.scope, r.path.clone())).collect()
     });
     let named = context.stat(&context.path).await.ok().flatten().map(|(_, file)| file);
-    let (inside, outside): (Vec<_>, Vec<_>) = held
-        .into_iter()
-        .partition(|(_, scope, path)| Some(*scope) == named || is_within(path, &context.path));
+    let (inside, outside): (Vec<_>, Vec<_>) = held.into_iter().partition(|(_, scope, path)| {
+        Some(*scope) == named || context.is_within(path, &context.path)
+    });
     if inside.is_empty() {
-        let above = outside.iter().find(|(.., path)| is_within(&context.path, path));
+        let above = outside.iter().find(|(.., path)| context.is_within(&context.path, path));
         let (.., above) =
             above.context("this workstation has not reserved it; see `rushes reservations`")?;
         bail!("it is reserved as part of {above}; release that");
@@ -218,7 +223,7 @@ pub(super) async fn release(context: &Context<'_>) -> anyhow::Result<()> {
 pub(super) async fn reservations(context: &Context<'_>) -> Vec<Reservation> {
     let _ = follow::catch_up(context.parts).await;
     active_reservations(context, |r| {
-        is_within(&r.path, &context.path) || is_within(&context.path, &r.path)
+        context.is_within(&r.path, &context.path) || context.is_within(&context.path, &r.path)
     })
 }
 

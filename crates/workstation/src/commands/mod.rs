@@ -24,10 +24,10 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use anyhow::{Context as _, bail};
-use rushes_drive::{Caller, Errno, Stat, Stop, is_within};
+use rushes_drive::{Caller, Errno, Stat, Stop};
 use rushes_hub_api::HubError;
 use rushes_ledger::{
-    self as ledger, Change, DrivePath, FileId, Located, Name, OpId, Outcome, Query, Verdict,
+    self as ledger, Case, Change, DrivePath, FileId, Located, Name, OpId, Outcome, Query, Verdict,
 };
 use tokio::sync::{mpsc, oneshot, watch};
 
@@ -112,6 +112,14 @@ fn drive_path(parts: &Parts, absolute: &OsStr) -> anyhow::Result<DrivePath> {
 }
 
 impl Context<'_> {
+    /// Whether `path` is `folder` or lies under it, as its project tells names apart.
+    fn is_within(&self, path: &DrivePath, folder: &DrivePath) -> bool {
+        let project = |name| self.parts.local.peek(|drive| drive.subfolder(FileId::ROOT, name));
+        let case = || path.0.first().and_then(project).map(FileId::case);
+        path.is_within(folder, Case::Sensitive)
+            || (path.is_within(folder, Case::Insensitive) && case() != Some(Case::Sensitive))
+    }
+
     fn report(&self, doing: impl Into<String>) {
         self.progress.send_replace(Progress { doing: doing.into(), ..Progress::default() });
     }

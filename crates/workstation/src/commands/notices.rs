@@ -3,7 +3,7 @@
 use anyhow::ensure;
 use rushes_ledger::{Answer, Query};
 
-use super::{Context, is_within};
+use super::Context;
 use crate::ask;
 use crate::control::reports::Notice;
 
@@ -13,13 +13,13 @@ pub(super) async fn list(context: &Context<'_>) -> anyhow::Result<Vec<Notice>> {
         && let Some(last) = page.last()
     {
         after = last.number;
-        all.extend(page.into_iter().filter(|it| is_within(&it.path, &context.path)).map(|it| {
-            Notice {
+        all.extend(page.into_iter().filter(|it| context.is_within(&it.path, &context.path)).map(
+            |it| Notice {
                 time: it.time.timestamp(),
                 path: context.absolute(&it.path),
                 text: it.kind.to_string(),
-            }
-        }));
+            },
+        ));
         ensure!(all.len() <= ask::MAX_ITEMS, "there are too many; name a smaller folder");
     }
     Ok(all)

@@ -14,8 +14,8 @@ use rushes_ledger::{
     Name, Query, SnapshotState, SnapshotStep,
 };
 
+use super::Context;
 use super::settling::settle_or_fail;
-use super::{Context, is_within};
 use crate::control::{Command, Snapshot};
 use crate::{Parts, ask, follow};
 
@@ -64,7 +64,7 @@ pub(super) fn require_outside(context: &Context<'_>, command: &Command) -> Resul
 pub(super) async fn covering(context: &Context<'_>, name: &OsStr) -> Result<ledger::Snapshot> {
     let snapshot = named(context, name).await?;
     let path = &snapshot.path;
-    ensure!(is_within(&context.path, path), "that snapshot has only {path}; restore that");
+    ensure!(context.is_within(&context.path, path), "that snapshot has only {path}; restore that");
     Ok(snapshot)
 }
 
@@ -111,8 +111,9 @@ async fn shown_at(context: &Context<'_>) -> Result<Vec<ledger::Snapshot>> {
 /// Those of folders that are in the path or above it, oldest first.
 async fn around(context: &Context<'_>) -> Result<Vec<ledger::Snapshot>> {
     follow::catch_up(context.parts).await?;
-    let is_near =
-        |path: &DrivePath| is_within(path, &context.path) || is_within(&context.path, path);
+    let is_near = |path: &DrivePath| {
+        context.is_within(path, &context.path) || context.is_within(&context.path, path)
+    };
     let mut found = all(context).await?;
     found.retain(|it| it.state == SnapshotState::Ready && is_near(&it.path));
     found.sort_by_key(|it| it.time);

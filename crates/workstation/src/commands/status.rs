@@ -105,7 +105,7 @@ pub(super) async fn status(context: &Context<'_>) -> Status {
         held: queue.held,
         local_files: parts.local.peek(|drive| drive.count_local_work() as u64),
         never_sent: (parts.local.peek(|drive| drive.files_never_sent()).iter())
-            .filter(|path| super::is_within(path, &context.path))
+            .filter(|path| context.is_within(path, &context.path))
             .map(|path| context.absolute(path))
             .collect(),
         not_sent: (not_sent.iter().map(|path| context.absolute(path)))

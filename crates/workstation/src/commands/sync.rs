@@ -11,7 +11,7 @@ use rushes_format::BlockId;
 use rushes_ledger::{DrivePath, FileId, Located, Query};
 use tokio::time::{sleep, timeout};
 
-use super::{Context, is_within};
+use super::Context;
 use crate::control::Progress;
 use crate::journal::set_aside;
 use crate::{ask, follow};
@@ -70,12 +70,13 @@ pub(super) async fn sync(context: &Context<'_>, archived: bool) -> anyhow::Resul
         wait_for_archive(context).await;
         lost.extend(lacking::complaints(context).await?);
     }
-    let emptied = emptied.iter().filter(|path| is_within(path, &context.path)).map(|path| {
-        format!(
-            "{path} is empty on this workstation only, as a running program may yet fill it; \
+    let emptied =
+        emptied.iter().filter(|path| context.is_within(path, &context.path)).map(|path| {
+            format!(
+                "{path} is empty on this workstation only, as a running program may yet fill it; \
              sync again when that has written or ended"
-        )
-    });
+            )
+        });
     Ok(emptied.chain(unsent(context)).chain(lost).collect())
 }
 
@@ -96,7 +97,7 @@ async fn refresh(context: &Context<'_>, under: FileId) -> bool {
 
 fn unsent(context: &Context<'_>) -> Vec<String> {
     let mut kept = context.parts.local.peek(|drive| drive.saves_kept_here());
-    kept.retain(|path| is_within(path, &context.path) || is_kept_beside(path, &context.path));
+    kept.retain(|path| context.is_within(path, &context.path) || is_kept_beside(context, path));
     let kept = kept.iter().map(|path| {
         format!("{path} was not sent, and is on this workstation only; rename or delete it")
     });
@@ -106,14 +107,15 @@ fn unsent(context: &Context<'_>) -> Vec<String> {
     kept.chain(lost).collect()
 }
 
-/// Whether `kept` is `file` with a note in its name, as a save of that file gets when it is not sent.
-fn is_kept_beside(kept: &DrivePath, file: &DrivePath) -> bool {
+/// Whether `kept` is the named file with a note in its name, as a save of that file gets when it is not sent.
+fn is_kept_beside(context: &Context<'_>, kept: &DrivePath) -> bool {
+    let file = &context.path;
     let Some((noted, name)) = kept.0.last().zip(file.0.last()) else { return false };
     let text = String::from_utf8_lossy(noted.as_bytes());
     let mut notes = text.split(" (").skip(1).filter_map(|rest| Some(rest.split_once(')')?.0));
     notes.any(|note| {
         let beside = [&file.0[..file.0.len() - 1], &[name.with_note(note)]].concat();
-        is_within(kept, &DrivePath(beside))
+        context.is_within(kept, &DrivePath(beside))
     })
 }
 
@@ -200,7 +202,7 @@ async fn wait_for_archive(context: &Context<'_>) {
     for (root, files) in committed.iter().cloned() {
         for file in files {
             let located = ask::file(parts, Query::File(file)).await;
-            if !located.is_ok_and(|located| !is_within(&located.path, &context.path)) {
+            if !located.is_ok_and(|located| !context.is_within(&located.path, &context.path)) {
                 waiting.push(root);
                 break;
             }

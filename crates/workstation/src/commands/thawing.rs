@@ -10,8 +10,9 @@ use futures::future::BoxFuture;
 use futures::{FutureExt, StreamExt, stream};
 use parking_lot::Mutex;
 use rushes_ledger::{
-    AttributePatch, Base, Change, DrivePath, Entry, FileId, FrozenBody, FrozenEntry, FrozenFolder,
-    Name, NameKey, OpId, Place, Put, Query, Refusal, Seen, Snapshot, Spot, Verdict, VersionId,
+    AttributePatch, Base, Case, Change, DrivePath, Entry, FileId, FrozenBody, FrozenEntry,
+    FrozenFolder, Name, NameKey, OpId, Place, Put, Query, Refusal, Seen, Snapshot, Spot, Verdict,
+    VersionId,
 };
 use tokio::sync::Semaphore;
 
@@ -49,7 +50,7 @@ struct Folder {
 
 impl Folder {
     fn touches(&self, key: &NameKey) -> bool {
-        self.way.first().is_none_or(|next| next.key() == *key)
+        self.way.first().is_none_or(|next| next.key_in(self.id) == *key)
     }
 
     /// Those that the snapshot has, or those that it lacks.
@@ -77,7 +78,8 @@ pub(super) async fn restore(context: &Context<'_>, snapshot: Snapshot) -> Result
         (FrozenFolder::Inside { snapshot: id, folder: scope }, &context.path.0[path.0.len()..]);
     let mut inside = Some(top);
     for name in way {
-        let found = wanted_in(context, inside).await?.remove(&name.key());
+        let case = inside.map_or(Case::Insensitive, FrozenFolder::case);
+        let found = wanted_in(context, inside, case).await?.remove(&name.key_as(case));
         inside = folder_of(&found.context("it is not in that snapshot")?);
     }
     let trashed = deleted_under(context, scope).await?.into_iter();
@@ -128,8 +130,8 @@ impl Thaw<'_> {
 
     /// Returns the folders in it that have still to be restored.
     async fn folder(&self, folder: &Folder) -> Result<Vec<Folder>> {
-        let (wanted, present) =
-            tokio::try_join!(wanted_in(self.context, folder.frozen), self.list(folder.id))?;
+        let wanted = wanted_in(self.context, folder.frozen, folder.id.case());
+        let (wanted, present) = tokio::try_join!(wanted, self.list(folder.id))?;
         self.empty(folder.subfolders(&present, &wanted, false)).await;
         let present = self.settle(folder, present, &wanted).await?;
         Ok(folder.subfolders(&present, &wanted, true))
@@ -260,7 +262,9 @@ impl Thaw<'_> {
         let (attributes, frozen) =
             (wanted.attributes.clone(), Some((self.snapshot, wanted.version?)));
         Some(match &wanted.body {
-            FrozenBody::Folder(_) => Change::MakeFolder { folder: new, place, attributes },
+            FrozenBody::Folder(_) => {
+                Change::MakeFolder { folder: new.with_case(place.folder.case()), place, attributes }
+            }
             FrozenBody::Abandoned => return None,
             FrozenBody::File(_, content) => {
                 Put { frozen, ..Put::new(new, base, place, content.clone(), attributes) }.into()
@@ -271,7 +275,7 @@ impl Thaw<'_> {
     async fn list(&self, folder: FileId) -> Result<BTreeMap<NameKey, Entry>> {
         let all: Vec<Entry> =
             ask::pages(self.context.parts, |from| Query::List { folder, from }).await?;
-        Ok(all.into_iter().map(|it| (it.name.key(), it)).collect())
+        Ok(all.into_iter().map(|it| (it.key(), it)).collect())
     }
 }
 
@@ -284,10 +288,18 @@ fn respelling(entry: &Entry, from: Seen, name: &Name) -> Option<Change> {
     })
 }
 
-async fn wanted_in(context: &Context<'_>, folder: Option<FrozenFolder>) -> Result<Wanted> {
+/// `case` is that of the folder which is to have them.
+async fn wanted_in(
+    context: &Context<'_>,
+    folder: Option<FrozenFolder>,
+    case: Case,
+) -> Result<Wanted> {
     let Some(folder) = folder else { return Ok(Wanted::new()) };
     let all = super::snapshots::entries(context.parts, folder).await?;
-    Ok(all.into_iter().map(|it| (it.name.key(), it)).collect())
+    let count = all.len();
+    let wanted = Wanted::from_iter(all.into_iter().map(|it| (it.name.key_as(case), it)));
+    ensure!(wanted.len() == count, "it had names that differ only in letter case; copy from it");
+    Ok(wanted)
 }
 
 fn folder_of(entry: &FrozenEntry) -> Option<FrozenFolder> {

@@ -72,10 +72,9 @@ pub(crate) async fn accept(
     checked: &[DrivePath],
 ) -> anyhow::Result<()> {
     let known = remembered(parts, timeline.0.first()).unwrap_or_default();
-    let keys = |path: &DrivePath| Vec::from_iter(path.0.iter().map(Name::key));
-    let checked = Vec::from_iter(checked.iter().map(keys));
+    let case = rushes_ledger::FileId::from(file.parent).case();
     let doubts = cut::doubts_of(parts, (timeline, file), &known).await?;
-    let accepted = doubts.filter(|(path, _)| checked.iter().any(|it| keys(path).starts_with(it)));
+    let accepted = doubts.filter(|(path, _)| checked.iter().any(|it| path.is_within(it, case)));
     let mut accepted = HashSet::<u64>::from_iter(accepted.map(|(_, digest)| digest));
     let edit = |relinks: &mut Relinks| {
         relinks.accepted.retain(|it| !accepted.contains(it));

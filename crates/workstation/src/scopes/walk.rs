@@ -37,7 +37,7 @@ impl Manner {
 pub(crate) type SpotId = FileId;
 
 pub(super) fn spot_id(folder: FileId, stat: &Stat) -> SpotId {
-    Spot { folder, key: stat.name.key() }.lock_id()
+    Spot { folder, key: stat.name.key_in(folder) }.lock_id()
 }
 
 #[derive(Default)]

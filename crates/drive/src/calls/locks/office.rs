@@ -251,7 +251,7 @@ impl Drive {
 
     fn question_about(&self, place: &Place, lock: &Wanted) -> LockQuestion {
         let Wanted { file, making, may_share, .. } = *lock;
-        let step = |folder| Some((folder, self.position_of(folder)?.1.key()));
+        let step = |folder| Some((folder, self.place_of(folder)?.key()));
         let guarded = self.guarded_by(place, file.is_some());
         LockQuestion {
             way: self.lineage(place.folder).into_iter().rev().filter_map(step).collect(),

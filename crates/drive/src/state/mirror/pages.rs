@@ -290,7 +290,7 @@ impl Pages {
             let all: Vec<Mirrored> = codec::decode(&plain).ok()?;
             let prints = all.iter().map(|it| fingerprint(it.entry.id));
             prints.eq(header.fingerprints.iter().copied()).then_some(())?;
-            Some(all.into_iter().map(|it| (it.entry.name.key(), it)).collect())
+            Some(all.into_iter().map(|it| (it.entry.key(), it)).collect())
         };
         (header, header.body.get_or_init(|| read().unwrap_or_default()))
     }

@@ -10,7 +10,7 @@ use rushes_store::Walked;
 use tokio::time::sleep;
 
 use crate::ask;
-use crate::commands::{Context, is_within};
+use crate::commands::Context;
 use crate::control::reports::Notice;
 
 const CHECK_INTERVAL: Duration = Duration::from_millis(250);
@@ -28,7 +28,7 @@ pub(super) async fn complaints(context: &Context<'_>) -> Result<BTreeSet<String>
         }
         sleep(CHECK_INTERVAL).await;
     });
-    files.retain(|(path, _)| is_within(path, &context.path));
+    files.retain(|(path, _)| context.is_within(path, &context.path));
     if !files.is_empty() {
         context.report("asking every office for what the bucket has lost");
     }

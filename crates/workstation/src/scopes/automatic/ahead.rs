@@ -144,7 +144,7 @@ impl Lister<'_> {
         };
         let (mut folder, mut on_the_way) = (FileId::ROOT, 0);
         for name in &path.0 {
-            on_the_way += self.list(folder, Some(&name.key())).await?.1;
+            on_the_way += self.list(folder, Some(&name.key_in(folder))).await?.1;
             match local.peek(|drive| drive.subfolder(folder, name)) {
                 Some(inner) => folder = inner,
                 None => return Ok(on_the_way),

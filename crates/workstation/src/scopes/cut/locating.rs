@@ -409,7 +409,7 @@ impl<'a> Locator<'a> {
                 while let Some(name) = unread.first() {
                     let mut stat = None;
                     if let Ok(name) = Name::new(name.as_ref()) {
-                        let spot = Spot { folder, key: name.key() };
+                        let spot = Spot { folder, key: name.key_in(folder) };
                         self.consulted.lock().spots.insert(spot.lock_id());
                         stat = match drive.lookup(now, node, &name) {
                             Err(Stop::Refused(it)) if is_absence(it.errno) => drive.stat_at(&spot),

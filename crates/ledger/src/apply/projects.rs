@@ -1,0 +1,114 @@
+//! A project's settings: letter case, and links.
+
+use super::folders::Site;
+use super::{Op, Step, invalid};
+use crate::access::Caller;
+use crate::rows::{Rows, RowsMut};
+use crate::tree::{Stored, Tree};
+use crate::{
+    Access, Attributes, Case, FileId, Links, OpId, Place, ProjectChange, Refusal, TablesMut, User,
+    keys,
+};
+
+impl<T: TablesMut> Step<'_, T> {
+    pub(super) fn set_project(
+        &mut self,
+        caller: &Caller,
+        change: &ProjectChange,
+    ) -> Result<(), Refusal> {
+        let old = self.tables.child(FileId::ROOT, &change.name);
+        match &old {
+            Some(old) if old.entry.is_folder() => caller.require(Access::Admin, old.entry.id)?,
+            Some(_) => caller.require_admin().and(Err(Refusal::NameTaken))?,
+            None => caller.require_admin()?,
+        }
+        let mut project = match old {
+            Some(old) if change.case.is_none_or(|case| case == old.entry.id.case()) => old,
+            old => self.make_project(caller, change, old)?,
+        };
+        if let Some(links) = change.links.filter(|it| *it != Links::of(&project.entry.attributes)) {
+            let old = project.clone();
+            project.entry.attributes.patch(&links.patch());
+            self.store(Some(&old), &project);
+            let detail = format!(": links {links:?}").to_lowercase();
+            self.audit_file(&caller.author, "project", detail, Some(project.entry.id));
+        }
+        Ok(())
+    }
+
+    /// Its case is part of its id, so `old` goes to the trash. Work that is on its way there lands
+    /// in the new project, as in any folder that has been made again.
+    fn make_project(
+        &mut self,
+        caller: &Caller,
+        change: &ProjectChange,
+        old: Option<Stored>,
+    ) -> Result<Stored, Refusal> {
+        let case = change.case.unwrap_or(Case::Insensitive);
+        let id = change.new_id.with_case(case);
+        if id == FileId::ROOT || self.tables.stored(id).is_some() {
+            return Err(Refusal::Stale);
+        }
+        let former = old.as_ref().map(|it| it.entry.id);
+        if former.is_some_and(|it| self.tables.first::<Stored>(&keys::children(it)).is_some()) {
+            return Err(invalid("letter case is chosen while a project is empty, and it is not"));
+        }
+        let inside = former.map(|it| self.reservations_within(it)).unwrap_or_default();
+        let at_name = self.vacated_reservation(FileId::ROOT, &change.name);
+        if let Some(reservation) = inside.into_iter().chain(at_name).next() {
+            return Err(Refusal::Reserved(Box::new(reservation)));
+        }
+
+        let op = |sequence| Op {
+            id: OpId { incarnation: id.as_u128() as u64, sequence },
+            caller,
+            is_late: false,
+            is_stale_fork: false,
+            may_be_duplicate: false,
+            made: self.now(),
+        };
+        let (deletion, making) = (op(1), op(2));
+        let modified_ns = (self.now().0 as i64).saturating_mul(1_000_000);
+        let (name, attributes) = match &old {
+            Some(old) => (&old.entry.name, old.entry.attributes.clone()),
+            None => (&change.name, Attributes { mode: 0o755, modified_ns, ..Default::default() }),
+        };
+        old.iter().for_each(|old| self.trash(&deletion, old, Some(deletion.id)));
+        let top = Site { ancestors: Vec::new(), trashed: Vec::new() };
+        let place = Place { folder: FileId::ROOT, name: name.clone() };
+        let mut project = self.add_folder(&making, &top, id, place, &attributes);
+        if let Some(old) = old {
+            self.hand_over(&old, &mut project);
+        }
+        let detail = format!(": made case-{case:?}").to_lowercase();
+        self.audit_file(&caller.author, "project", detail, Some(id));
+        Ok(project)
+    }
+
+    /// Its maker, members, retention and quota.
+    fn hand_over(&mut self, old: &Stored, new: &mut Stored) {
+        let (from, to, made) = (old.entry.id, new.entry.id, new.clone());
+        new.entry.author = old.entry.author.clone();
+        self.store(Some(&made), new);
+        for mut user in self.tables.all::<User>(keys::USERS) {
+            if let Some(access) = user.projects.remove(&from) {
+                user.projects.insert(to, access);
+                self.put_user(user);
+            }
+        }
+        if let Some(policy) = self.tables.row::<crate::Policy>(&keys::policy(from)) {
+            self.tables.put_row(&keys::policy(to), &policy);
+        }
+        self.copy_quota(from, to);
+    }
+
+    /// A folder keeps its case for life, so it stays among projects that have the same.
+    pub(super) fn require_same_case(&mut self, moved: &Stored, to: &Site) -> Result<(), Refusal> {
+        let (folder, from) = (moved.entry.id, self.project(&moved.entry));
+        let into = to.ancestors.first().filter(|it| **it != from);
+        match into.is_some_and(|it| it.case() != from.case() || it.case() != folder.case()) {
+            true => Err(invalid("only one of the two projects is case-sensitive; copy it instead")),
+            false => Ok(()),
+        }
+    }
+}
