@@ -38,3 +38,19 @@ conda_package() {
     micromamba create -q -y -p "$tools/$1" -c conda-forge "$1"
     ln -sf "$tools/$1/bin/$2" "$tools/bin/$2"
 }
+
+# What the tests of pipelines install on the drive, with no network. Call python_environment first.
+test_packages() {
+    local folder=$tools/packages wheel wheels=(pip==25.3 rez==3.4.0 packaging==24.1 packaging==24.2)
+    local conda=(micromamba=2.9.0 ncurses=6.6 bzip2=1.0.8)
+    [ "$(cat "$folder/versions" 2>/dev/null)" = "${wheels[*]} ${conda[*]}" ] && return
+    rm -rf "$folder" && mkdir "$folder" || return
+    for wheel in "${wheels[@]}"; do
+        "$tools/python/bin/pip" download -q --disable-pip-version-check --no-deps -d "$folder" "$wheel" || return
+    done
+    CONDA_PKGS_DIRS=$folder/fetched/pkgs micromamba create -q -y -p "$folder/fetched/env" \
+        --override-channels -c conda-forge --no-deps "${conda[@]}" &&
+        cp "$folder/fetched/env/bin/micromamba" "$folder" &&
+        find "$folder/fetched/pkgs" -name '*.conda' ! -name 'micromamba-*' -exec cp {} "$folder" \; &&
+        rm -rf "$folder/fetched" && echo "${wheels[*]} ${conda[*]}" >"$folder/versions"
+}

@@ -55,6 +55,7 @@ mod opening_projects;
 mod outages;
 mod passthrough;
 mod pictures;
+mod pipelines;
 mod posix_suites;
 mod power_cuts;
 mod programs;
