@@ -31,10 +31,12 @@ mod write;
 mod years;
 
 use std::path::PathBuf;
+use std::time::Duration;
 
 use anyhow::Result;
 
 pub use self::report::{Report, Samples};
+use crate::units::parse_duration;
 use crate::{Spec, TemporaryLab};
 
 #[derive(clap::Args)]
@@ -109,6 +111,9 @@ pub struct Settings {
     /// The default TCP congestion control of the lab's machines, such as reno [default: this machine's]
     #[arg(long, value_name = "NAME")]
     congestion: Option<String>,
+    /// Hold the uplinks' packets for up to this much longer each way, at random and in order
+    #[arg(long, value_parser = parse_duration, value_name = "TIME")]
+    jitter: Option<Duration>,
     /// Keep the nodes' logs, as after a failure
     #[arg(long)]
     keep_logs: bool,
@@ -133,6 +138,7 @@ impl Caches {
 impl Settings {
     pub(crate) fn apply(&self, mut spec: Spec) -> Spec {
         spec.mount_arguments.extend(self.mount_arguments.iter().cloned());
+        spec.jitter = self.jitter;
         spec.cable_binary = std::env::current_exe().ok();
         Spec { binary: self.binary.clone(), congestion: self.congestion.clone(), ..spec }
     }

@@ -34,6 +34,8 @@ const NICENESS: i32 = -20;
 pub struct Arguments {
     #[arg(long, value_parser = humantime::parse_duration)]
     one_way: Duration,
+    #[arg(long, default_value = "0s", value_parser = humantime::parse_duration)]
+    jitter: Duration,
     /// A namespace and its device, then the same for the other end
     #[arg(num_args = 4, required = true)]
     ends: Vec<String>,
@@ -49,6 +51,7 @@ impl Lab {
     ) -> Result<()> {
         let mut command = Command::new(state.spec.cable_binary.as_ref().unwrap_or(&state.binary));
         command.args(["lab", "delay-line", &format!("--one-way={}ns", (rtt / 2).as_nanos())]);
+        command.args(state.spec.jitter.map(|jitter| format!("--jitter={}ns", jitter.as_nanos())));
         command.args(ends.iter().flat_map(|&(netns, device)| [netns, device]));
         let log = self.logs().join("delay-lines.log");
         let mut child = process::spawn_logging_to(
@@ -68,8 +71,8 @@ pub fn run(arguments: Arguments) -> Result<()> {
     let (near, far) = (open(&arguments.ends[..2])?, open(&arguments.ends[2..])?);
     println!("attached");
     thread::scope(|scope| {
-        scope.spawn(|| carry(&near, &far, arguments.one_way));
-        carry(&far, &near, arguments.one_way)
+        scope.spawn(|| carry(&near, &far, &arguments));
+        carry(&far, &near, &arguments)
     })
     .context("a delay line's device went away")
 }
@@ -100,7 +103,7 @@ impl Train {
     }
 }
 
-fn carry(from: &File, mut to: &File, delay: Duration) -> io::Result<()> {
+fn carry(from: &File, mut to: &File, line: &Arguments) -> io::Result<()> {
     rustix::io::ioctl_fionbio(from, true)?;
     let (departures, in_flight) = mpsc::sync_channel::<(Instant, Train)>(MAX_TRAINS_IN_FLIGHT);
     let (returns, spares) = mpsc::channel();
@@ -119,6 +122,7 @@ fn carry(from: &File, mut to: &File, delay: Duration) -> io::Result<()> {
             retry_on_intr(|| poll(&mut [PollFd::new(from, PollFlags::IN)], None))?;
             let mut train = spares.try_recv().unwrap_or_else(|_| Train::new());
             let took_all = train.load(from)?;
+            let delay = line.one_way + line.jitter.mul_f64(rand::random());
             if departures.send((Instant::now() + delay, train)).is_err() {
                 return Ok(());
             }

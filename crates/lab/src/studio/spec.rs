@@ -57,6 +57,9 @@ pub struct Spec {
     /// The default TCP congestion control of the lab's namespaces, such as reno [default: this machine's]
     #[arg(long, value_name = "NAME")]
     pub congestion: Option<String>,
+    /// With --rtt, hold packets for up to this much longer each way, at random and in order
+    #[arg(long, value_parser = parse_duration, value_name = "TIME")]
+    pub jitter: Option<Duration>,
     /// Give each workstation a tmpfs of this size in place of a folder on disk (needs root)
     // Gains disks that can be filled, and that do not share one device; this flag's gain was not
     // measured. Off because it takes memory and cannot show a missing sync. Turn it on for full
@@ -170,6 +173,7 @@ impl Spec {
             links: Links::default(),
             wiring: Wiring::default(),
             congestion: None,
+            jitter: None,
             tmpfs_bytes: None,
             auto_warm: false,
             node_metrics: false,
@@ -197,6 +201,7 @@ impl Spec {
         ensure!(self.stores <= MAX_STORES, "--stores must be {MAX_STORES} or fewer");
         ensure!(self.offices.len() <= MAX_OFFICES, "a lab has at most {MAX_OFFICES} offices");
         ensure!(self.links.rtt <= Some(MAX_RTT), "--rtt must be {MAX_RTT:?} or less");
+        ensure!(self.jitter <= self.links.delay(), "--jitter needs an --rtt at least as long");
         ensure!(self.tmpfs_bytes != Some(0), "--tmpfs 0 would have no limit: give a size");
         self.wiring.check(self.links.port_rate())?;
         ensure!(

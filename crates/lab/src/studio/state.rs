@@ -81,12 +81,12 @@ impl Node {
         self.disk().join("bucket")
     }
 
-    pub(super) fn process(&self) -> Option<Process> {
+    pub(crate) fn process(&self) -> Option<Process> {
         Process::logging_to(self.launcher.or(self.pid)?, &self.log)
     }
 
     /// `None` if it has no launcher, or is between two workers.
-    pub(super) fn worker(&self) -> Option<Process> {
+    pub(crate) fn worker(&self) -> Option<Process> {
         self.mount.as_ref()?;
         Process::logging_to(self.process()?.last_twin()?, &self.log)
     }

@@ -15,6 +15,7 @@ pub struct Case {
     pub warm: bool,
     pub failover: bool,
     pub download: bool,
+    pub hiccups: bool,
     pub outage: Option<Outage>,
     /// The room reads a second version, with the first in the office.
     pub revision: Option<Revision>,
@@ -34,6 +35,7 @@ impl std::str::FromStr for Case {
                 "churn" => case.churn = true,
                 "warm" => case.warm = true,
                 "failover" => case.failover = true,
+                "hiccups" => case.hiccups = true,
                 "download" => case.download = true,
                 _ if let Ok(revision) = Revision::from_str(word, false) => {
                     if case.revision.replace(revision).is_some() {

@@ -2,6 +2,7 @@
 
 mod bystander;
 mod case;
+mod hiccups;
 mod material;
 mod outage;
 mod round;
@@ -52,7 +53,8 @@ pub struct Arguments {
     /// What to measure. Join words with +: file or frames; staggered (readers arrive over three
     /// quarters of the floor's time); bystander; churn (5% of the office are killed, frozen or cut off); warm
     /// (`rushes warm` first); failover (the hub's leader is killed); download (a plain TCP stream of
-    /// the same size starts beside the crowd); and one outage: restart (of the stores), uplink (cut),
+    /// the same size starts beside the crowd); hiccups (the office and the store keep freezing for a
+    /// moment); and one outage: restart (of the stores), uplink (cut),
     /// throttle (the bucket; needs `minio`), store-lost or store-frozen (one of two), or for a quarter
     /// of the readers cables (cut), starved (frozen) or congested (ports a hundredth as fast)
     ///

@@ -112,8 +112,14 @@ impl Round<'_> {
         let load = MachineLoad::now()?;
         let done = AtomicBool::new(false);
         let refused_reads = Arc::new(AtomicU64::new(0));
+        let state = lab.state()?;
+        let hiccuping = staying.iter().chain(state.with_role(Role::Store));
         let (viewings, timeline, aside, download, outage_length) = thread::scope(|scope| {
             let timeline = scope.spawn(|| self.uplink_percents(&done));
+            for (node, done) in hiccuping.filter(|_| case.hiccups).map(|node| (node, &done)) {
+                let seed = random.random();
+                scope.spawn(move || super::hiccups::suffer(node, seed, done));
+            }
             let outage = outage.map(|(outage, fraction)| {
                 let readers = &room[lost..arguments.readers];
                 let targets = Targets {
