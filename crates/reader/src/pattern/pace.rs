@@ -26,6 +26,12 @@ const MIN_PAUSE: Duration = Duration::from_millis(10);
 /// So can any stream that is slower than this.
 const MIN_FAST_BYTES_PER_S: f64 = 400e6;
 const MAX_WINDOW_BYTES: u64 = 512 << 20;
+/// A read that waits longer than this has met a lost machine, or several. The window then grows past
+/// its usual bound, or the uplink would stop too.
+const MIN_HOLE_TIME: Duration = Duration::from_millis(250);
+const MAX_PAST_HOLE_BYTES: f64 = (1536 << 20) as f64;
+/// The window goes back to its size as the program catches up, and still moves on meanwhile.
+const CLOSED_PER_BYTE_READ: f64 = 0.25;
 /// A stream is cold until it has read this much that the office already had.
 const COLD_MEMORY_BYTES: u64 = 64 << 20;
 
@@ -34,6 +40,9 @@ const MIN_LEAD: Duration = Duration::from_millis(150);
 const MIN_LEAD_ROUND_TRIPS: u32 = 4;
 const PLAYED_PER_LEAD: u32 = 10;
 const MAX_LEAD: Duration = Duration::from_secs(2);
+/// One that began at the beginning is seldom cut short. It is led by as long as it has played, up to
+/// what outlasts a lost keeper and a store's restart together.
+const MAX_QUICK_LEAD: Duration = Duration::from_secs(1);
 
 /// Rates forget at this speed.
 const MEMORY_SECONDS: f64 = 0.4;
@@ -87,7 +96,10 @@ pub struct Pace {
     recent_seconds: f64,
     /// The window moves on while a read waits, so that one slow block does not idle the link.
     overtaken_bytes: f64,
+    /// The same, for the rest of a long wait.
+    past_hole_bytes: f64,
     cold_bytes_left: u64,
+    pub began_at_an_end: bool,
     /// Its program's, and its own reads under way, when it last began one.
     standing: Standing,
     pub own_reads: u32,
@@ -109,7 +121,9 @@ impl Pace {
             recent_rest_seconds: 0.0,
             recent_seconds: 0.0,
             overtaken_bytes: 0.0,
+            past_hole_bytes: 0.0,
             cold_bytes_left: 0,
+            began_at_an_end: false,
             standing,
             own_reads: 0,
         }
@@ -137,6 +151,8 @@ impl Pace {
         self.reads_under_way = self.reads_under_way.saturating_sub(1);
         self.recent_bytes += served.bytes as f64;
         self.overtaken_bytes = (self.overtaken_bytes - served.bytes as f64).max(0.0);
+        self.past_hole_bytes =
+            (self.past_hole_bytes - served.bytes as f64 * CLOSED_PER_BYTE_READ).max(0.0);
         self.cold_bytes_left = match served.was_pulled {
             true => COLD_MEMORY_BYTES,
             false => self.cold_bytes_left.saturating_sub(served.bytes),
@@ -155,6 +171,7 @@ impl Pace {
     fn advance(&mut self, now: Instant) {
         let elapsed = now - self.changed_at;
         self.overtaken_bytes = self.overtaken_bytes_at(now);
+        self.past_hole_bytes = self.past_hole_bytes_at(now);
         self.changed_at = now;
         let kept = MIN_KEPT.max(1.0 / (1.0 + elapsed.as_secs_f64() / MEMORY_SECONDS));
         let counted = elapsed.min(MAX_REST).as_secs_f64();
@@ -188,9 +205,19 @@ impl Pace {
     }
 
     fn overtaken_bytes_at(&self, now: Instant) -> f64 {
-        let waiting = if self.reads_under_way > 0 { now - self.changed_at } else { Duration::ZERO };
+        let waiting = self.waiting_at(now).min(MIN_HOLE_TIME);
         let bytes = self.overtaken_bytes + self.bytes_per_s() * waiting.as_secs_f64();
         bytes.min(MAX_WINDOW_BYTES as f64)
+    }
+
+    fn past_hole_bytes_at(&self, now: Instant) -> f64 {
+        let waiting = self.waiting_at(now).saturating_sub(MIN_HOLE_TIME);
+        (self.past_hole_bytes + self.bytes_per_s() * waiting.as_secs_f64()).min(MAX_PAST_HOLE_BYTES)
+    }
+
+    /// For how long reads have been under way with none beginning or ending.
+    fn waiting_at(&self, now: Instant) -> Duration {
+        if self.is_waiting() { now - self.changed_at } else { Duration::ZERO }
     }
 
     fn can_afford_disk(&self) -> bool {
@@ -230,7 +257,7 @@ impl Pace {
     }
 
     fn waited_by(&self, now: Instant) -> Duration {
-        self.waited + if self.is_waiting() { now - self.changed_at } else { Duration::ZERO }
+        self.waited + self.waiting_at(now)
     }
 
     /// What a cold stream may have at once: each step of a ramp would cost several round trips.
@@ -256,7 +283,9 @@ impl Pace {
             let fast = fast_window_bytes(self.bytes_per_s(), at.round_trip) as f64;
             link_bytes = fast.max(WARM_WINDOW.min_bytes as f64 + deep);
         }
-        let lead = (self.rested / PLAYED_PER_LEAD).min(MAX_LEAD);
+        let quick =
+            if self.began_at_an_end { self.rested.min(MAX_QUICK_LEAD) } else { Duration::ZERO };
+        let lead = (self.rested / PLAYED_PER_LEAD).clamp(quick, MAX_LEAD);
         let lead = lead.max(MIN_LEAD + MIN_LEAD_ROUND_TRIPS * at.round_trip);
         let burst_bytes = self.burst_bytes.max(self.last_burst_bytes) as f64;
         // A stream that has yet to rest has shown no pace, even if little has been served so far.
@@ -266,7 +295,8 @@ impl Pace {
         };
         let lead_bytes = burst_bytes.max(own_bytes_per_s * lead.as_secs_f64());
         let wanted = link_bytes.min(lead_bytes) + self.overtaken_bytes_at(at.now);
-        (wanted as u64).min(trusted_bytes).min(MAX_WINDOW_BYTES)
+        let wanted = wanted.min(MAX_WINDOW_BYTES as f64) + self.past_hole_bytes_at(at.now);
+        (wanted as u64).min(trusted_bytes)
     }
 
     pub fn is_starved(&self, now: Instant) -> bool {
@@ -418,5 +448,27 @@ mod tests {
         pace.handle_read(at.now, rested(), MIB);
         at.now += Duration::from_secs(2);
         assert!(pace.window_bytes(at, u64::MAX) / MIB > usual + 240);
+    }
+
+    #[test]
+    fn a_fast_stream_goes_on_past_a_hole_of_four_seconds_and_then_shrinks_again() {
+        let (mut at, wait) = (start(), Duration::from_millis(4));
+        let mut pace = Pace::new(at.now, rested());
+        let usual = read(&mut pace, &mut at, 500, wait, Duration::ZERO);
+        let after = read(&mut pace, &mut at, 1, 1000 * wait, Duration::ZERO);
+        assert!(after > 1000, "{usual} then {after} MiB");
+        assert!(read(&mut pace, &mut at, 4000, wait, Duration::ZERO) <= usual + 64);
+    }
+
+    #[test]
+    fn a_player_that_began_at_the_beginning_is_soon_led_by_a_second() {
+        let mut at = start();
+        let mut pace = Pace { began_at_an_end: true, ..Pace::new(at.now, rested()) };
+        let leads =
+            [13, 12, 100].map(|count| read(&mut pace, &mut at, count, Duration::ZERO, FRAME_TIME));
+        assert!(
+            (12..=14).contains(&leads[0]) && leads[1..].iter().all(|it| (23..=27).contains(it)),
+            "{leads:?}"
+        );
     }
 }
