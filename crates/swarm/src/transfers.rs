@@ -49,6 +49,8 @@ pub(crate) struct Transfers {
     /// Read-ahead looks at its peers seldom, and all of it should turn from a lost one together.
     pub has_new_overdue: Notify,
     pub scrambles: Mutex<Scrambles>,
+    /// Each may cost the uplink a second copy, so they are rationed in the same way.
+    pub stand_ins: Mutex<Scrambles>,
     /// A moving average of how long a `Get` takes.
     usual_micros: AtomicU64,
     pace: Mutex<Pace>,
@@ -62,6 +64,7 @@ impl Default for Transfers {
             patient_turns: Gate::new(*PATIENT_GETS_AT_ONCE.start()),
             has_new_overdue: Notify::new(),
             scrambles: Mutex::default(),
+            stand_ins: Mutex::default(),
             usual_micros: AtomicU64::new(0),
             pace: Mutex::default(),
             overdue_at: Mutex::default(),

@@ -20,6 +20,8 @@ pub const SLOW_SILENCE: Duration = Duration::from_millis(50);
 pub const OVERDUE_SILENCE: Duration = Duration::from_millis(400);
 pub const FAILED_SILENCE: Duration = Duration::from_millis(1200);
 const LATE_SILENCE: Duration = Duration::from_millis(100);
+/// A program waits no longer for a silent keeper, however patient a busy office has made this machine.
+const STAND_IN_SILENCE: Duration = Duration::from_millis(200);
 const MIN_SLOW_TRANSFER: Duration = Duration::from_millis(80);
 /// Multiples of this machine's usual transfer time, so that a busy LAN is not taken for a bad peer.
 pub(super) const SLOW_TRANSFER_FACTOR: u32 = 3;
@@ -92,6 +94,9 @@ pub struct Search {
     may_pull: bool,
     is_pressing: bool,
     may_relieve: bool,
+    is_standing_in: bool,
+    /// Of the keepers that were being asked at the last tick.
+    least_keeper_silence: Option<Duration>,
     was_referred: bool,
     has_waited_one_out: bool,
     is_last_look: bool,
@@ -116,6 +121,8 @@ impl Search {
             may_pull: true,
             is_pressing: false,
             may_relieve: true,
+            is_standing_in: false,
+            least_keeper_silence: None,
             was_referred: false,
             has_waited_one_out: false,
             is_last_look: false,
@@ -191,6 +198,28 @@ impl Search {
 
     pub fn scrambled_past(&self) -> Option<&[MachineId]> {
         self.scrambled_past.as_deref()
+    }
+
+    /// Whether a program waits only on keepers that have been silent for long, and are not yet overdue.
+    pub fn can_stand_in(&self) -> bool {
+        let is_slow_ask =
+            |it| matches!(it, (&Attempt::Ask(_), &(_, Pace::Slow | Pace::Late | Pace::Overdue)));
+        self.is_pressing
+            && self.may_pull
+            && !(self.is_standing_in || self.was_referred)
+            && self.keepers.is_empty()
+            && self.running.iter().all(is_slow_ask)
+            && self.running.values().any(|(_, pace)| *pace < Pace::Overdue)
+            && self.least_keeper_silence > Some(STAND_IN_SILENCE.max(2 * self.slow_silence))
+    }
+
+    /// Relieves them again, and this time whether or not they have asked the store for the block.
+    pub fn stand_in(&mut self) {
+        (self.is_standing_in, self.may_relieve) = (true, true);
+    }
+
+    pub fn is_standing_in(&self) -> bool {
+        self.is_standing_in
     }
 
     /// A canvass found a machine that is pulling the block. It is asked like a keeper.
@@ -283,6 +312,7 @@ impl Search {
         mut silence: impl FnMut(MachineId) -> Duration,
     ) -> Vec<Attempt> {
         let mut slowed = Vec::new();
+        self.least_keeper_silence = None;
         // A hedge needs time to work.
         let overdue = (OVERDUE_SILENCE * patience).max(2 * self.slow_silence);
         self.running.retain(|attempt, (started, pace)| {
@@ -292,6 +322,10 @@ impl Search {
                 Attempt::Get(source) => (silence(source), now - *started),
                 Attempt::Canvass | Attempt::Relieve | Attempt::Pull => return true,
             };
+            if let Attempt::Ask(_) = attempt {
+                let least = self.least_keeper_silence.get_or_insert(silent_for);
+                *least = silent_for.min(*least);
+            }
             let exceeds = |silence, factor| {
                 let floor = MIN_SLOW_TRANSFER * factor / SLOW_TRANSFER_FACTOR;
                 let floor = floor.max(self.slow_silence);
@@ -484,6 +518,29 @@ mod tests {
         expect(&mut search, now, &[]);
         search.handle_tick(now, USUAL, 1, |_| Duration::from_millis(500));
         expect(&mut search, now, &[Pull]);
+    }
+
+    #[test]
+    fn a_patient_machine_stands_in_for_two_lost_keepers_in_a_quarter_of_a_second() {
+        let (mut search, now) = (Search::new(vec![A, B], vec![], true), Instant::now());
+        let can_after = |search: &mut Search, millis: [u64; 2]| {
+            search.handle_tick(now, USUAL, 4, |peer| {
+                Duration::from_millis(millis[usize::from(peer == B)])
+            });
+            search.can_stand_in()
+        };
+        expect(&mut search, now, &[Ask(A)]);
+        assert!(!can_after(&mut search, [250, 0]));
+        expect(&mut search, now, &[Ask(B)]);
+        assert!(!can_after(&mut search, [250, 250]), "no program is waiting");
+        search.handle_pressing();
+        expect(&mut search, now, &[Relieve]);
+        search.handle_failed(Relieve);
+        assert_eq!([100, 250].map(|it| can_after(&mut search, [900, it])), [false, true]);
+        search.stand_in();
+        expect(&mut search, now, &[Relieve]);
+        search.handle_failed(Relieve);
+        assert!(!can_after(&mut search, [900, 900]), "it does so once");
     }
 
     #[test]
