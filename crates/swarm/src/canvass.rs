@@ -195,6 +195,8 @@ impl Canvass {
         let found_lost = async {
             while !is_lost() {
                 sleep(SLOW_SILENCE).await;
+                // Silence is counted from a probe, and nobody else here may be waiting for this peer.
+                links.silence(peer.id, self.urgency.borrow().is_pressing().then_some(SLOW_SILENCE));
             }
         };
         let reply = tokio::select! {
