@@ -76,7 +76,7 @@ The second let one stray retransmission forbid all slack for seconds, and took 1
 | | `d652dc00` | After |
 |---|---|---|
 | `--case frames+hiccups` | 1.104, 1.100, 1.098 | 1.059, 1.048 |
-| `--case frames --jitter 15ms` | 1.103 | 1.063, of which 0.05 is the first 0.6 s |
+| `--case frames --jitter 15ms` | 1.103 | 1.063 with the second version, of which 0.05 is the first 0.6 s |
 | `morning --case scrub --uplink 500mbit --length 0.5`: the slowest scrub over its time on an idle link (goal 3) | 2.1, 1.7 | 1.6, 2.0 |
 
 Jitter does the old store less harm here than in the model, because the lab's is there while the office is idle, and so is put down to others.
