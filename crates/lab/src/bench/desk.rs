@@ -31,8 +31,8 @@ pub struct Arguments {
     /// Make the noise one movie. For pictures, choose a movie's --format
     #[arg(long, conflicts_with = "paths")]
     movie: bool,
-    /// How to read: reads, whole, direct, rows, mapping or sendfile, as `lab read --help` describes
-    /// them. Add a number of threads as in reads:4
+    /// How to read: reads, whole, direct, aio, copy, rows, mapping or sendfile, as `lab read --help`
+    /// describes them. Add a number of threads as in reads:4
     #[arg(
         long = "case",
         value_delimiter = ',',

@@ -1,5 +1,6 @@
 //! Stand-ins for the programs that use the drive. They work on any folder, mounted or not.
 
+mod aio;
 pub(crate) mod commands;
 pub mod content;
 pub mod cut;

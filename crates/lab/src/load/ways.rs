@@ -10,6 +10,7 @@ use anyhow::{Result, ensure};
 use memmap2::{MmapMut, MmapOptions};
 use nix::fcntl::{FcntlArg, fcntl};
 
+use super::aio;
 use super::source::{HEADER_BYTES, Source, parts};
 use crate::parallel;
 use crate::units::{KIB, MIB};
@@ -17,6 +18,8 @@ use crate::units::{KIB, MIB};
 const PAGE_BYTES: u64 = 4 * KIB;
 /// Of a 4K frame of 10 bits.
 const ROW_BYTES: u64 = 16 * KIB;
+/// GNU `cp` reads this much at a time, and twice as much since version 9.5.
+const COPY_BYTES: u64 = 128 * KIB;
 /// Where in its page the C library puts a large buffer.
 const ALLOCATION_OFFSET: usize = 16;
 
@@ -29,6 +32,10 @@ pub enum Way {
     Whole,
     /// One call, with O_DIRECT
     Direct,
+    /// Sixteen reads of 1 MiB submitted together, with O_DIRECT
+    Aio,
+    /// 128 KiB at a time, as `cp` does
+    Copy,
     /// 16 KiB at a time
     Rows,
     /// A mapping, which the threads share
@@ -48,7 +55,7 @@ pub struct Piece<'a> {
 
 impl Way {
     pub fn open(self, path: &Path) -> Result<File> {
-        let flags = if self == Self::Direct { libc::O_DIRECT } else { 0 };
+        let flags = if matches!(self, Self::Direct | Self::Aio) { libc::O_DIRECT } else { 0 };
         Ok(File::options().read(true).custom_flags(flags).open(path)?)
     }
 
@@ -56,7 +63,8 @@ impl Way {
     pub fn buffer(self, read_bytes: u64, longest_piece_bytes: u64) -> Result<MmapMut> {
         let bytes = match self {
             Self::Reads | Self::Mapping => read_bytes,
-            Self::Whole | Self::Direct => longest_piece_bytes + PAGE_BYTES,
+            Self::Whole | Self::Direct | Self::Aio => longest_piece_bytes + PAGE_BYTES,
+            Self::Copy => COPY_BYTES,
             Self::Rows => ROW_BYTES,
             Self::Sendfile => MIB,
         };
@@ -79,6 +87,11 @@ impl Way {
             Self::Direct => piece.take(buffer, |buffer, length, at| {
                 read_at(buffer, length.next_multiple_of(PAGE_BYTES as usize), at)
             }),
+            Self::Aio => piece.take(buffer, |buffer, length, at| {
+                let length = length.next_multiple_of(PAGE_BYTES as usize);
+                Ok(aio::read_at(file, &mut buffer[..length], at)?)
+            }),
+            Self::Copy => piece.take(buffer, read_at),
             Self::Mapping => piece.map(file, threads),
             Self::Sendfile => {
                 let (mut outlet, inlet) = std::io::pipe()?;
