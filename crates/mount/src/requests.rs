@@ -209,6 +209,11 @@ impl Filesystem for Requests {
                 send_entry(reply, volume.echo_lookup(folder, &name).await)
             });
         }
+        if let Some(helped) = self.volume.helped_by(sender.thread) {
+            return self.run(request, async move |volume| {
+                send_entry(reply, volume.look_up_for_helper(sender.thread, helped, &name).await)
+            });
+        }
         self.run(request, async move |volume| {
             let began = std::time::Instant::now();
             let found = match volume.look_up(sender, folder, &name).await {
@@ -422,6 +427,10 @@ impl Filesystem for Requests {
                 None => reply.opened(OPENED.0, OPENED.1),
             });
         }
+        if let Some(helped) = self.volume.helped_by(request.pid()) {
+            let opened = self.volume.open_for_helper(helped, inode);
+            return answer!(reply, opened, (handle, flags) => reply.opened(handle, flags));
+        }
         let sender = sender(request);
         let is_change = flags.0 & (libc::O_ACCMODE | libc::O_TRUNC) != libc::O_RDONLY;
         let open = async move |volume: Arc<Volume>| {
@@ -468,15 +477,15 @@ impl Filesystem for Requests {
         handle: FileHandle,
         offset: u64,
         len: u32,
-        flags: OpenFlags,
+        _: OpenFlags,
         owner: Option<LockOwner>,
         reply: ReplyData,
     ) {
         // The kernel names an owner only for a read that bypasses its cache.
         let is_call = owner.is_some();
         let sender @ Sender { thread, .. } = sender(request);
-        // The kernel asks for several parts at once to fill its cache, and for `O_DIRECT`.
-        let turn = match is_call && flags.0 & libc::O_DIRECT == 0 {
+        // The kernel asks for several parts at once only to fill its cache.
+        let turn = match is_call {
             true => self.solo.begin_lone_read(thread, len as usize),
             false => self.solo.begin(thread, len as usize),
         };

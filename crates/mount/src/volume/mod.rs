@@ -11,6 +11,7 @@ mod data;
 mod databases;
 mod deadlocks;
 mod delivery;
+mod filling_ahead;
 mod following;
 mod holes;
 mod inheriting;
@@ -53,6 +54,7 @@ use tokio::sync::Notify;
 pub(crate) use self::attributes::Owner;
 pub(crate) use self::carrying::Carried;
 use self::databases::Databases;
+use self::filling_ahead::{Ahead, Fillers};
 use self::inheriting::Past;
 use self::listing::Cursor;
 use self::loading::{Fills, Load, Remains};
@@ -93,6 +95,7 @@ pub(crate) struct Volume {
     pub locks: Locks,
     pub echoes: Echoes,
     pub read_modes: ReadModes,
+    pub fillers: Fillers,
     pub passthrough: Option<Arc<Passthrough>>,
     /// The kernel's protocol and flags, from its `INIT`.
     pub offer: OnceLock<(fuser::Version, fuser::InitFlags)>,
@@ -140,6 +143,8 @@ struct Handle {
     direct_reads: OnceLock<DirectReads>,
     /// Set if its inode had one when it was opened.
     backing: OnceLock<Arc<Backing>>,
+    /// Set if the page cache may be filled ahead of its program.
+    ahead: OnceLock<Arc<Ahead>>,
     load: Mutex<Option<Load>>,
     /// The version that was opened to read, until a read has reached its end.
     unfinished_read: Mutex<Option<Stat>>,
@@ -217,6 +222,7 @@ impl Volume {
             locks: Locks::default(),
             echoes: Echoes::default(),
             read_modes: ReadModes::default(),
+            fillers: Fillers::default(),
             passthrough,
             players: Mutex::default(),
             walks: Mutex::default(),
@@ -357,6 +363,7 @@ impl Handle {
             writer: None,
             direct_reads: OnceLock::new(),
             backing: OnceLock::new(),
+            ahead: OnceLock::new(),
             growing: OnceLock::new(),
             followed: Default::default(),
             load: Default::default(),
