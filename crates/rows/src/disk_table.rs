@@ -139,6 +139,9 @@ where
     }
 
     pub fn take_rows(&mut self, out: &mut Vec<Row>) {
+        if self.changed.is_empty() {
+            return;
+        }
         let first = out.len();
         for (key, value) in std::mem::take(&mut self.changed) {
             out.push((key.clone(), value.as_ref().map(codec::encode)));
@@ -149,9 +152,7 @@ where
             misses.keys.take_if(|it| it.len() > MAX_GROUP_KEYS);
             self.cached.get_mut().insert(key, value);
         }
-        if out.len() > first {
-            self.disk.show(&out[first..]);
-        }
+        self.disk.show(&out[first..]);
     }
 
     fn scan(&self, prefix: &[u8], from: &[u8], limit: usize) -> Vec<((G, K), V)> {

@@ -71,6 +71,10 @@ where
     }
 
     pub fn take_rows(&mut self, out: &mut Vec<Row>) {
+        // Every call into a drive asks twenty tables, and most change none.
+        if self.dirty.is_empty() {
+            return;
+        }
         for (key, was_there) in std::mem::take(&mut self.dirty) {
             let value = self.rows.get(&key).map(codec::encode);
             out.extend((was_there || value.is_some()).then(|| (row_key(TAG, &key), value)));
