@@ -47,6 +47,23 @@ Cold, at 10 Gbit/s and 20 ms, 3,000 frames came at 970 to 1,140 a second, agains
 A frame may take 333 µs in all, with the program's own look and three wake-ups. So the limit is now the chain of requests, and then the cost of two blocks. Planning is a twentieth of it.
 One block for each such frame would halve the second, but a scan of headers would then pull whole frames, so it was not built.
 
+## A second look
+
+A frame of 300 KB takes six requests: a lookup, an open, two reads, a flush and a release. The mount reads `/proc` once, for the caller's name, and by the code it enters the drive's lock about eight times.
+On a desk that had read the frames before, and under a profiler, a frame took 770 µs. The answering thread spent 151 in the drive, 130 in replies, 33 in this crate's open, and 137 awake for the next request.
+The network threads spent 650, so 3,000 frames a second would need all four cores of that machine.
+
+These are frames a second, from the same benchmark on an idle machine, three times in turn. `990f25c7` gave 1,000, 1,040 and 1,040.
+
+| | Warm | CPU seconds a GB | Verdict |
+|---|---|---|---|
+| Reads report before they are answered | 1,710, 1,720, 1,800 | 4.3, 4.2, 4.0 | Kept |
+| All but the first report afterwards | 1,740, 1,510, 1,650 | 4.2, 5.0, 4.5 | Removed. We had expected 35 µs a frame. It is the commit "Report a played frame's later reads once they are answered" |
+| That, and no flush, by `FOPEN_NOFLUSH` | 1,880, 1,730, 1,970 | 4.0, 4.3, 3.7 | Rejected: a `close` would no longer end its process's `fcntl` locks |
+| That, and the long pause between passes | 1,800, 1,560, 1,770 | 3.8, 3.9, 3.5 | See below |
+
+**The short pause stays, since it gains when cold.** 2,000 cold frames at 10 Gbit/s and 20 ms took 1.78, 1.71 and 1.74 s with it, and 1.87, 1.81 and 1.91 s without. It costs 0.5 s a GB.
+
 ## The larger window
 
 A fast cold stream on a long link is led by 140 ms and up to 240 MiB, where it was 80 ms. **For a lone reader that gains nothing.** With 72 frames of 4K DPX at 10 Gbit/s and 20 ms it took 0.564, 0.573 and 0.568 floors,
