@@ -493,7 +493,6 @@ impl Filesystem for Requests {
             answer!(reply, unless_doomed(thread, volume.read(sender, handle, offset, len, is_call)).await, parts => {
                 reply.data_vectored(&parts.iter().map(|part| IoSlice::new(part)).collect::<Vec<_>>());
             });
-            volume.note_answered(handle);
         });
         if turn.expects_large_read() {
             let next = offset + u64::from(len);

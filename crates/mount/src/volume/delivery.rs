@@ -9,7 +9,7 @@ use crate::process::read_text;
 impl Volume {
     pub(super) fn note_delivered(&self, handle: &Handle, offset: u64, len: u64) {
         let Some((offset, len)) = handle.as_programs(offset, len) else { return };
-        self.with_load_of_read(handle, |it| it.note_delivered(offset, len));
+        self.with_load(handle, |it| it.note_delivered(offset, len));
     }
 
     pub(super) async fn note_fetched(&self, handle: &Handle, thread: u32, offset: u64, len: u64) {

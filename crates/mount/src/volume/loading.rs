@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use fuser::{Errno, FileHandle, INodeNo};
+use fuser::{Errno, INodeNo};
 use parking_lot::Mutex;
 use rushes_drive::{Caller, Now};
 use rushes_programs::Judge;
@@ -118,7 +118,7 @@ impl Volume {
                 is_call && sqlite::is_first_read(offset, len, writer.draft.bytes.len());
             remains.note_read(offset, len);
         }
-        self.with_load_of_read(handle, |load| {
+        self.with_load(handle, |load| {
             self.follow_saves(handle, load);
             load.note_read(offset, if is_fault { 0 } else { len });
         });
@@ -158,33 +158,12 @@ impl Volume {
         let mut load = handle.load.lock();
         let Some(load) = load.as_mut() else { return T::default() };
         let answer = note(load);
-        self.report(handle, load);
-        answer
-    }
-
-    /// For a read, whose answer is followed by [`Self::note_answered`].
-    pub(super) fn with_load_of_read(&self, handle: &Handle, note: impl FnOnce(&mut Load)) {
-        let mut load = handle.load.lock();
-        let Some(load) = load.as_mut() else { return };
-        note(load);
-        if !load.may_report_late() {
-            self.report(handle, load);
-        }
-    }
-
-    /// What could wait is reported now, while the program looks at its bytes.
-    pub fn note_answered(&self, handle: FileHandle) {
-        if let Ok(handle) = self.handle(handle) {
-            self.with_load(&handle, |_| ());
-        }
-    }
-
-    fn report(&self, handle: &Handle, load: &mut Load) {
         if load.has_findings() {
             self.judge(|judge, now| {
                 load.report(judge, now, handle.writer.as_ref().map(|it| it.id))
             });
         }
+        answer
     }
 
     pub(super) fn judge<T>(&self, call: impl FnOnce(&mut Judge, Now) -> T) -> T {

@@ -121,7 +121,6 @@ impl Volume {
         route.reads.map(|reads| handle.direct_reads.set(reads));
         if let Some((watch, reading)) = reading {
             let mut load = Load::open(caller.clone(), reading, watch, file_bytes, route.is_direct);
-            load.is_played = open.is_frame && watch != Watch::Exact && !handle.is_sambas;
             if route.shows_every_read {
                 load.expect_every_read();
             }

@@ -32,9 +32,6 @@ pub struct Load {
     pub is_spliced_blindly: bool,
     /// Samba has it open as a Mac's resource fork.
     pub is_fork: bool,
-    /// It is one frame of many that are being played, and no read of it can move a base.
-    pub is_played: bool,
-    has_reported: bool,
     /// How many bytes the last look was of.
     told: Option<u64>,
     /// That was a [`Finding::Open`].
@@ -122,14 +119,7 @@ impl Load {
         !self.unreported.is_empty()
     }
 
-    /// Whether a read may be answered before its findings are reported. Its base has been, so a save
-    /// that overtook them could only be told of needlessly.
-    pub fn may_report_late(&self) -> bool {
-        self.is_played && self.has_reported
-    }
-
     pub fn report(&mut self, judge: &mut Judge, now: Now, writer: Option<HandleId>) {
-        self.has_reported = true;
         for finding in self.unreported.drain(..) {
             match (finding, &self.reader, writer) {
                 (Finding::Open(read), Some((by, of)), _) => {
