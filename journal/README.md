@@ -25,6 +25,7 @@ Each page records one decision: the problem, the options with their numbers, wha
 - [The whole morning](the-whole-morning.md)
 - [Passthrough](passthrough.md)
 - [Reading ahead of small frames, and a larger window](small-frames.md)
+- [Every way of reading](ways-of-reading.md)
 - [What a block costs in a room](cost-of-a-block.md)
 - [The order in which `cp -r` reads](inode-order.md)
 - [Nothing grows with a sequence](long-sequences.md)
