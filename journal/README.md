@@ -91,6 +91,7 @@ Each page records one decision: the problem, the options with their numbers, wha
 - [The workstation's journal: a log in front of SQLite](workstation-journal.md)
 - [Staging: where a file's bytes are while it is being written](staging.md)
 - [The write path: answering before the spool](write-path.md)
+- [The trips and syncs of a small save](small-saves.md)
 - [A write needs only a window of disk](write-window.md)
 - [A full disk: room that the journal owns](full-disk.md)
 - [LAN-first against store-first](lan-first.md)

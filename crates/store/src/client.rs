@@ -259,30 +259,23 @@ impl StoreClient {
     /// Returns once the store holds a sound, synced copy. A large block that it already has is not
     /// sent again, and one that it lacks waits for its turn on the office's uplink.
     pub async fn put(&self, block: &VerifiedBlock, due: Due) -> Result<(), StoreError> {
-        let (urgency, now) = (watch::channel(due).1, std::time::Instant::now());
-        self.upload(block, urgency, MAX_UNOFFERED_BYTES, now).await
+        self.upload(block, watch::channel(due).1, None, false).await.map(drop)
     }
 
-    /// As [`Self::put`], for a block that the store is likely to have, and that may become urgent.
-    /// The store need not read a copy that it has written or read since `held_since`.
-    pub async fn put_again(
+    /// As [`Self::put`], for a block that may become urgent. `held_since` is for one that the store is
+    /// likely to have: it need not read a copy that it has written or read since then. If the caller
+    /// `wants_receipt`, and the block is a whole small file, that may come with the answer.
+    pub async fn upload(
         &self,
         block: &VerifiedBlock,
         urgency: watch::Receiver<Due>,
-        held_since: std::time::Instant,
-    ) -> Result<(), StoreError> {
-        self.upload(block, urgency, MAX_UNOFFERED_AGAIN_BYTES, held_since).await
-    }
-
-    async fn upload(
-        &self,
-        block: &VerifiedBlock,
-        urgency: watch::Receiver<Due>,
-        max_unoffered_bytes: usize,
-        held_since: std::time::Instant,
-    ) -> Result<(), StoreError> {
+        held_since: Option<std::time::Instant>,
+        wants_receipt: bool,
+    ) -> Result<Option<Receipt>, StoreError> {
+        let unoffered = held_since.map_or(MAX_UNOFFERED_BYTES, |_| MAX_UNOFFERED_AGAIN_BYTES);
+        let since = held_since.unwrap_or_else(std::time::Instant::now);
         let upload =
-            |connections| put(connections, block, urgency.clone(), max_unoffered_bytes, held_since);
+            |connections| put(connections, block, urgency.clone(), unoffered, since, wants_receipt);
         let bulk = (block.bytes().len() > MAX_UNOFFERED_BYTES).then(|| urgency.clone());
         self.exchange_leaving(Leaving::new(self, bulk), UPLOAD_PATIENCE, upload).await
     }

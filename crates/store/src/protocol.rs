@@ -72,6 +72,9 @@ pub enum Request {
     Put {
         transfer: TransferId,
         id: BlockId,
+        /// If the block is a whole file, the answer may be its `Receipt`, which spares a `Walk`.
+        #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+        wants_receipt: bool,
     },
     Missing {
         ids: Vec<BlockId>,

@@ -8,7 +8,7 @@
 //!
 //! A mark stays for ever. Without it, a hub that is far behind would find its next number free.
 
-use std::time::{Duration, Instant, SystemTime};
+use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result, anyhow, ensure};
 use bytes::Bytes;
@@ -21,9 +21,6 @@ pub const LOG_PATH: &str = "v1/log";
 const SEGMENTS_PER_CHAPTER: u64 = 10_000;
 /// A chapter outlives its mark by this long, which is longer than NFS believes a name to be absent.
 const MARK_NOTICE: Duration = Duration::from_secs(24 * 60 * 60);
-/// On S3 the checks go beside the write, to save every commit a round trip. A write that took longer
-/// may have waited while the bucket was trimmed or put back, and is checked again.
-const CHECK_BELIEVED: Duration = Duration::from_secs(1);
 
 impl Bucket {
     /// It needs nothing from the hub, which can commit nothing until this has worked.
@@ -33,21 +30,17 @@ impl Bucket {
         if self.is_away() {
             self.confirm().await?;
         }
-        let (path, began) = (segment_path(number), (Instant::now(), SystemTime::now()));
-        let early = async {
-            if self.objects.is_folder() { None } else { self.check_place(number).await.ok() }
-        };
-        let (is_made, early) = tokio::join!(self.objects.create(&path, &bytes), early);
-        if !is_made? {
+        let path = segment_path(number);
+        let creating = self.objects.create(&path, &bytes);
+        let (is_made, early) = self.objects.beside(creating, self.check_place(number)).await?;
+        if !is_made {
             return match self.read_segment(number).await? {
                 Logged::Found(found) if found == bytes => Ok(Logged::Written),
                 Logged::Absent => Err(anyhow!("{path} is being written").context(Ailing)),
                 other => Ok(other),
             };
         }
-        // The steady clock stops while a machine is suspended.
-        let took = began.0.elapsed().max(began.1.elapsed().unwrap_or_default());
-        let fault = match early.filter(|_| took < CHECK_BELIEVED) {
+        let fault = match early {
             Some(fault) => fault,
             None => self.check_place(number).await?,
         };

@@ -32,7 +32,7 @@ mod sweeping;
 mod window;
 mod writes;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -44,7 +44,7 @@ use futures::FutureExt;
 use object_store::path::Path;
 pub(crate) use objects::Ailing;
 pub use objects::Backend;
-use objects::{Depth, Objects, Outside};
+use objects::{Check, Depth, Objects, Outside};
 use parking_lot::Mutex;
 use quick_cache::Weighter;
 use quick_cache::sync::Cache;
@@ -72,6 +72,9 @@ const HASH_BELIEVED: Duration = Duration::from_secs(60);
 /// An offer waits this long for the bucket's own copy. Then the block is sent, which is always safe.
 const READ_BACK_PATIENCE: Duration = Duration::from_secs(3);
 const HASHES_REMEMBERED: usize = 1 << 16;
+/// A colleague who is waiting for a small save reads it within this time. A later read finds out if it is lost.
+const JUST_SAVED_TIME: Duration = Duration::from_secs(5);
+const JUST_SAVED_FILES: usize = 256;
 const MAX_UNHEARD_ARRIVALS: usize = 8192;
 const MAX_OBJECT_NAME_BYTES: usize = 200;
 /// After a write has failed, offers are refused for this long, so that no uplink is filled in vain.
@@ -98,6 +101,8 @@ pub struct Bucket {
     /// When each was last written, or read from the bucket's own disk and found sound.
     hashed_at: Cache<BlockId, Instant>,
     absent_since: Cache<BlockId, Instant>,
+    /// Small files that have gone to S3, oldest first.
+    just_saved: Mutex<VecDeque<(Instant, VerifiedBlock)>>,
     /// Those of which a reader found no sound copy.
     damaged: Mutex<BTreeSet<BlockId>>,
     children: Cache<BlockId, Arc<[Child]>, ByChildren>,
@@ -146,6 +151,7 @@ impl Bucket {
             outsides: Cache::new(BLOCKS_REMEMBERED),
             hashed_at: Cache::new(HASHES_REMEMBERED),
             absent_since: Cache::new(BLOCKS_REMEMBERED),
+            just_saved: Mutex::default(),
             damaged: Mutex::default(),
             children: Cache::with_weighter(4096, BLOCKS_REMEMBERED as u64, ByChildren),
             writes: Writes::default(),
@@ -229,18 +235,41 @@ impl Bucket {
 
     /// Returns once the block is on stable storage. Replaces a damaged copy.
     /// If it becomes `unwanted` before its turn has come, it is not sent.
+    ///
+    /// If the caller `wants_receipt`, and this write has stored a whole file, it returns that receipt's epoch.
     pub(crate) async fn put(
         &self,
         block: &VerifiedBlock,
         urgency: watch::Receiver<Due>,
         unwanted: impl Future<Output = ()>,
-    ) -> Result<()> {
-        let unwanted = unwanted.shared();
-        let writing = self.vouching(|| self.write(block, urgency.clone(), unwanted.clone()));
-        match self.writes.share(block.id(), writing).await? {
-            true => Ok(()),
-            false => Box::pin(self.confirm_stored(block.id())).await,
+        wants_receipt: bool,
+    ) -> Result<Option<u64>> {
+        let is_whole_file = wants_receipt
+            && matches!(block.kind(), Ok(BlockKind::Index))
+            && block.children().is_ok_and(|it| it.is_empty());
+        // It is from before the check for a new list, so a round that has begun since will bar the receipt.
+        let epoch = self.epoch().await?;
+        let (unwanted, check) =
+            (unwanted.shared(), if is_whole_file { Check::Beside } else { Check::After });
+        let writing = self.vouching(|| self.write(block, urgency.clone(), unwanted.clone(), check));
+        if !self.writes.share(block.id(), writing).await? {
+            return Box::pin(self.confirm_stored(block.id())).await.map(|()| None);
         }
+        if is_whole_file && self.is_remote() {
+            let mut just_saved = self.just_saved.lock();
+            just_saved.push_back((Instant::now(), block.clone()));
+            if just_saved.len() > JUST_SAVED_FILES {
+                just_saved.pop_front();
+            }
+        }
+        Ok(is_whole_file.then_some(epoch))
+    }
+
+    /// For a reader only: it says nothing of what the bucket holds now.
+    pub(crate) fn just_saved(&self, id: BlockId) -> Option<VerifiedBlock> {
+        let all = self.just_saved.lock();
+        let mut recent = all.iter().rev().take_while(|(at, _)| at.elapsed() < JUST_SAVED_TIME);
+        recent.find(|(_, block)| block.id() == id).map(|(_, block)| block.clone())
     }
 
     /// Waits for a write of this block that is under way, and returns whether there was one that worked.
@@ -253,11 +282,13 @@ impl Bucket {
         block: &VerifiedBlock,
         urgency: watch::Receiver<Due>,
         unwanted: impl Future<Output = ()>,
+        check: Check,
     ) -> Result<()> {
         self.epoch().await?;
         let (id, bars) = (block.id(), self.objects.barring.known());
         let name = ObjectName { id, spare: if bars.bars(id.into()) { bars.number } else { 0 } };
-        let written = self.objects.write_by(urgency, &path(name), block.bytes(), unwanted).await;
+        let written =
+            self.objects.write_by(urgency, &path(name), block.bytes(), unwanted, check).await;
         self.outsides.insert(id, written.with_context(|| format!("cannot store block {id}"))?);
         self.hashed_at.insert(id, Instant::now());
         if let (Ok(BlockKind::Index), Ok(children)) = (block.kind(), block.children()) {
@@ -422,7 +453,7 @@ impl Bucket {
             return Ok(None);
         };
         if bars.bars(name) {
-            Box::pin(self.write(&block, urgency, std::future::pending())).await?;
+            Box::pin(self.write(&block, urgency, std::future::pending(), Check::After)).await?;
         } else {
             self.record_present(name, bars.number).await?;
             self.hashed_at.insert(id, began);

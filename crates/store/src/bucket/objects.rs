@@ -10,7 +10,7 @@ use std::future::pending;
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher, Hash};
 use std::path::PathBuf;
 use std::sync::{Arc, OnceLock};
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result, anyhow, ensure};
 use bytes::Bytes;
@@ -51,6 +51,8 @@ const HUB_PATIENCE: Duration = Duration::from_secs(2);
 /// A probe shares its link with uploads, which show no progress until they end.
 const MAX_PROBE_ALLOWANCE: Duration = Duration::from_secs(2);
 
+const CHECK_BELIEVED: Duration = Duration::from_secs(1);
+
 /// What S3 lists in one request.
 const PAGE_OBJECTS: usize = 1000;
 
@@ -69,6 +71,14 @@ pub struct Ailing;
 pub enum Depth {
     PageCache,
     Disk,
+}
+
+/// When a write makes sure that this is still the studio's bucket.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Check {
+    After,
+    /// This saves S3 a round trip. It is for a write that counts only once the hub's log has followed it.
+    Beside,
 }
 
 /// What a lookup shows of an object. It changes whenever the object is written.
@@ -278,6 +288,7 @@ impl Objects {
             &stamps::path(stamp),
             &Bytes::new(),
             pending(),
+            Check::After,
         )
         .await?;
         Ok(stamp)
@@ -400,7 +411,7 @@ impl Objects {
 
     /// Returns once the object is on stable storage, in the studio's bucket.
     pub async fn write(&self, path: &Path, bytes: &Bytes) -> Result<Outside> {
-        self.write_by(watch::channel(Due::Save).1, path, bytes, pending()).await
+        self.write_by(watch::channel(Due::Save).1, path, bytes, pending(), Check::After).await
     }
 
     /// As [`Self::write`]. If it becomes `unwanted` while it waits for its turn, it fails unsent.
@@ -410,9 +421,10 @@ impl Objects {
         path: &Path,
         bytes: &Bytes,
         unwanted: impl Future<Output = ()>,
+        check: Check,
     ) -> Result<Outside> {
         let terms = self.requests.upload(&self.writes, bytes.len(), Some(urgency));
-        self.write_on(terms, path, bytes, unwanted).await
+        self.write_on(terms, path, bytes, unwanted, check).await
     }
 
     async fn write_on(
@@ -421,6 +433,7 @@ impl Objects {
         path: &Path,
         bytes: &Bytes,
         unwanted: impl Future<Output = ()>,
+        check: Check,
     ) -> Result<Outside> {
         let writing = async {
             let room = tokio::select! {
@@ -435,9 +448,31 @@ impl Objects {
         if self.is_away() {
             self.confirm().await?;
         }
-        let written = self.counted(&self.health.writing, writing).await?;
+        let writing = self.counted(&self.health.writing, writing);
+        let (written, early) = match check {
+            Check::Beside => self.beside(writing, self.confirm()).await?,
+            Check::After => (writing.await?, None),
+        };
         let written = written.context("its sender has gone")?;
-        self.confirm().await.map(|()| written)
+        if early.is_none() {
+            self.confirm().await?;
+        }
+        Ok(written)
+    }
+
+    /// On S3 a check goes beside a write, and what it found is returned if that still counts. A write that
+    /// was slow may have waited while the bucket was trimmed or put back, and must be checked again.
+    pub async fn beside<W, C>(
+        &self,
+        write: impl Future<Output = Result<W>>,
+        check: impl Future<Output = Result<C>>,
+    ) -> Result<(W, Option<C>)> {
+        let began = (Instant::now(), SystemTime::now());
+        let early = async { Ok(if self.is_folder() { None } else { check.await.ok() }) };
+        let (written, early) = tokio::try_join!(write, early)?;
+        // The steady clock stops while a machine is suspended.
+        let took = began.0.elapsed().max(began.1.elapsed().unwrap_or_default());
+        Ok((written, early.filter(|_| took < CHECK_BELIEVED)))
     }
 
     async fn write_once(&self, path: &Path, bytes: &Bytes, room: Room) -> Result<Outside> {

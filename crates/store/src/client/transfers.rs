@@ -5,12 +5,12 @@ use std::time::Instant;
 
 use bytes::Bytes;
 use futures::FutureExt;
-use rushes_format::{BlockId, MAX_BLOCK_BYTES, VerifiedBlock};
+use rushes_format::{BlockId, MAX_BLOCK_BYTES, Receipt, VerifiedBlock};
 use rushes_wire::{Due, Message, Priority};
 use tokio::sync::watch;
 use tokio_util::sync::CancellationToken;
 
-use super::{Failure, Pulled, REFUSED_PULL_PATIENCE, StoreError, stored};
+use super::{Failure, Pulled, REFUSED_PULL_PATIENCE, StoreError};
 use crate::connections::Connections;
 use crate::protocol::{Referral, Request, Response};
 use crate::unfinished::Prefix;
@@ -86,7 +86,8 @@ pub(super) async fn put(
     mut urgency: watch::Receiver<Due>,
     max_unoffered_bytes: usize,
     held_since: Instant,
-) -> Result<(), Failure> {
+    wants_receipt: bool,
+) -> Result<Option<Receipt>, Failure> {
     let (transfer, id, bytes) = (rand::random(), block.id(), block.bytes().len());
     let due = *urgency.borrow_and_update();
     let offer =
@@ -108,11 +109,15 @@ pub(super) async fn put(
         };
         match answer.head {
             Response::Send => {}
-            Response::Stored => return Ok(()),
+            Response::Stored => return Ok(None),
             other => return Err(other.into()),
         }
     }
     let lane = if is_small { Priority::Streaming } else { Priority::Save };
-    let reply = connection.ask(Request::Put { transfer, id }, block.bytes().clone(), lane).await?;
-    Ok(stored(reply)?)
+    let put = Request::Put { transfer, id, wants_receipt: wants_receipt && is_small };
+    match connection.ask(put, block.bytes().clone(), lane).await?.head {
+        Response::Stored => Ok(None),
+        Response::Receipt(receipt) => Ok(Some(receipt)),
+        other => Err(other.into()),
+    }
 }

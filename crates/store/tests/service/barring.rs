@@ -74,3 +74,21 @@ async fn a_damaged_list_bars_every_older_name_and_saves_go_on() {
     rig.delete(&names(&blocks[1..], 0));
     rig.assert_whole(file, &blocks).await;
 }
+
+#[tokio::test]
+async fn a_small_files_receipt_comes_with_its_put_and_outlasts_the_deletion_of_every_barred_name() {
+    let (rig, (small, blocks), (_, large)) = (Rig::start().await, file(1000), file(200_000));
+    let upload = async |block| {
+        let urgency = tokio::sync::watch::channel(Due::Save).1;
+        rig.client.upload(block, urgency, None, true).await.unwrap()
+    };
+    assert_eq!(upload(large.last().unwrap()).await, None);
+    for list in 1..=2 {
+        rig.bar(list, &Vec::from_iter((0..list).flat_map(|spare| names(&blocks, spare))));
+        let receipt = upload(&blocks[0]).await.unwrap();
+        rig.delete(&names(&blocks, list - 1));
+        let walked = rig.client.receipt(small.root).await;
+        assert!(matches!(walked, Ok(Walked::Whole(it)) if it == receipt));
+        rig.assert_whole(small, &blocks).await;
+    }
+}

@@ -110,13 +110,14 @@ impl Swarm {
         self.cache().standing(id).is_some_and(|own| own.protected)
     }
 
-    /// `held_since` is for a block that the store is likely to have.
+    /// See [`rushes_store::StoreClient::upload`].
     pub(super) async fn upload(
         &self,
         block: &VerifiedBlock,
         mut urgency: watch::Receiver<Due>,
         held_since: Option<Instant>,
-    ) -> Result<(), StoreError> {
+        wants_receipt: bool,
+    ) -> Result<Option<rushes_format::Receipt>, StoreError> {
         let (pace, bytes) = (&self.0.upkeep.upload_pace, block.bytes().len());
         if bytes <= SMALL_BLOCK_BYTES && held_since.is_none() {
             pace.admit(bytes, Due::NOW).await;
@@ -131,13 +132,10 @@ impl Swarm {
                 }
             }
         }
-        let due = *urgency.borrow();
-        match held_since {
-            Some(since) => self.0.store.put_again(block, urgency, since.into()).await?,
-            None => self.0.store.put(block, due).await?,
-        }
+        let held_since = held_since.map(Into::into);
+        let receipt = self.0.store.upload(block, urgency, held_since, wants_receipt).await?;
         self.0.upkeep.uploaded_bytes.fetch_add(bytes as u64, Relaxed);
-        Ok(())
+        Ok(receipt)
     }
 
     async fn archive(self) {
@@ -262,7 +260,8 @@ impl Swarm {
         };
         let Some(block) = self.on_disk(protected).await.flatten() else { return Ok(()) };
         let epoch = self.0.upkeep.epochs.vouched().await;
-        self.upload(&block, urgency, Some(self.0.upkeep.archive.protected_since(id))).await?;
+        self.upload(&block, urgency, Some(self.0.upkeep.archive.protected_since(id)), false)
+            .await?;
         let Some(unchanged) = self.0.upkeep.epochs.keep_at(epoch).await else { return Ok(()) };
         let release = move |cache: &rushes_cache::Cache| {
             let _unchanged = unchanged;
@@ -291,7 +290,8 @@ impl Swarm {
                 }
                 let sources = self.0.upkeep.holders(id);
                 if let Some(block) = self.copy_over_lan(id, &sources, WANTED).await
-                    && let Err(error) = self.upload(&block, watch::channel(WANTED).1, None).await
+                    && let Err(error) =
+                        self.upload(&block, watch::channel(WANTED).1, None, false).await
                 {
                     tracing::warn!(%id, %error, "cannot give the store a block that it has lost");
                 }

@@ -74,6 +74,8 @@ pub(super) type Whereabouts = BTreeMap<BlockId, Vec<MachineId>>;
 #[derive(Default)]
 struct Progress {
     delivered: Whereabouts,
+    /// For the last block to arrive, if that is a whole file.
+    receipt: Option<(BlockId, Receipt)>,
     failure: Option<PublishError>,
 }
 
@@ -108,13 +110,14 @@ impl Swarm {
         self.0.upkeep.lan_first && self.other_holder_count() >= RECEIPT_HOLDERS
     }
 
-    /// Returns the machines that protect the block, or none once the store has it.
+    /// Returns the machines that protect the block, or none once the store has it. A small file's
+    /// receipt may come with that.
     pub(super) async fn deliver(
         &self,
         block: VerifiedBlock,
         to_office: bool,
         staged_since: Option<Instant>,
-    ) -> Result<Vec<MachineId>, PublishError> {
+    ) -> Result<(Vec<MachineId>, Option<Receipt>), PublishError> {
         let (id, upkeep) = (block.id(), &self.0.upkeep);
         let _loan = self.lend(&block);
         let staged_since = staged_since.unwrap_or_else(Instant::now);
@@ -138,12 +141,12 @@ impl Swarm {
             if to_office {
                 let holders = self.place(id, RECEIPT_HOLDERS, Some(staged_since)).await;
                 if holders.len() == RECEIPT_HOLDERS {
-                    return Ok(holders);
+                    return Ok((holders, None));
                 }
             }
             let held_since = is_seen.then_some(staged_since);
-            self.upload(&block, tokio::sync::watch::channel(Due::Save).1, held_since).await?;
-            Ok(Vec::new())
+            let urgency = tokio::sync::watch::channel(Due::Save).1;
+            Ok((Vec::new(), self.upload(&block, urgency, held_since, true).await?))
         };
         let keep = async {
             tokio::select! {
@@ -152,7 +155,7 @@ impl Swarm {
             }
         };
         let ((), holders) = tokio::join!(keep, send);
-        if to_office && let Ok(holders) = &holders {
+        if to_office && let Ok((holders, _)) = &holders {
             self.handle_placed(&block, holders);
         }
         holders
@@ -181,8 +184,11 @@ impl Publication {
         tokio::spawn(self.abandoned.clone().run_until_cancelled_owned(async move {
             let id = block.id();
             match swarm.deliver(block, to_office, since).await {
-                Ok(holders) => {
-                    progress.lock().delivered.insert(id, holders);
+                Ok((holders, receipt)) => {
+                    let mut progress = progress.lock();
+                    progress.delivered.insert(id, holders);
+                    progress.receipt = receipt.map(|it| (id, it));
+                    drop(progress);
                     swarm.0.upkeep.arrivals.lock().note(id);
                 }
                 Err(error) => progress.lock().failure = Some(error),
@@ -219,6 +225,10 @@ impl Publication {
     ) -> Result<Receipt, PublishError> {
         self.drain().await;
         self.check_progress()?;
+        // It serves once: if the hub refuses it, the store must look again.
+        if let Some((_, receipt)) = self.progress.lock().receipt.take().filter(|it| it.0 == root) {
+            return Ok(receipt);
+        }
         let delivered = self.progress.lock().delivered.clone();
         if delivered.values().all(Vec::is_empty) {
             let store = self.swarm.store();

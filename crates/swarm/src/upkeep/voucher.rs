@@ -61,7 +61,7 @@ impl Swarm {
             let mend = |id| async move {
                 Ok::<_, PublishError>((
                     id,
-                    self.deliver(self.fetch_to_publish(id).await?, to_office, None).await?,
+                    self.deliver(self.fetch_to_publish(id).await?, to_office, None).await?.0,
                 ))
             };
             let mended = stream::iter(lacking).map(mend).buffer_unordered(MENDED_AT_ONCE);
