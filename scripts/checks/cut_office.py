@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Times locks and handoffs in an office without the hub, and what listing ahead costs. Needs root.
 
-It prints the figures in journal/cut-office.md. With no --ports, it runs against earlier releases too.
+It prints the figures in journal/cut-office.md. With an empty --ports, it runs earlier releases too.
 """
 
 import argparse
@@ -143,7 +143,9 @@ def time_handoffs(binary: str, port: str) -> None:
                         pass
 
         times = [hand_off(f"cut {number}") for number in range(HANDOFFS)]
-        print(f"{port}: a save shows in {statistics.median(times):.0f} ms, {max(times):.0f} at worst")
+        print(
+            f"{port}: a save shows in {statistics.median(times):.0f} ms, {max(times):.0f} at worst"
+        )
         for count, mib in ((1, 384), (48, 8)):
             names, piece = [f"{mib}.{number:04}.dpx" for number in range(count)], os.urandom(MIB)
             for name in names:
