@@ -4,7 +4,7 @@ These are the notes that came with each release, in full. [The changelog](../CHA
 
 ## 990f25c7
 
-From e083d0a1, [upgrade](../docs/install.md#upgrading) all the hub's replicas together, then the stores, then the workstations and peers. There is no going back.
+From e083d0a1, [upgrade](../docs/upgrading.md) all the hub's replicas together, then the stores, then the workstations and peers. There is no going back.
 
 - `admin purge` and `--cancel` refuse an ambiguous name: pass `--id`. A late save or a restore of the hub suspends a waiting purge: order it again.
 - `--abandon-unreadable` looks again first. A failover drops no finished snapshot.
@@ -62,7 +62,7 @@ From e083d0a1, [upgrade](../docs/install.md#upgrading) all the hub's replicas to
 
 ### Upgrading
 
-From 01544c6b, [upgrade](../docs/install.md#upgrading) all the hub's replicas together, then the stores, then the workstations and peers.
+From 01544c6b, [upgrade](../docs/upgrading.md) all the hub's replicas together, then the stores, then the workstations and peers.
 Everything that is stored opens with no further step, and there is no going back.
 
 | If | Then |
@@ -185,7 +185,7 @@ Everything that is stored opens with no further step, and there is no going back
 
 ### Upgrading
 
-From 87b3e4c, [upgrade](../docs/install.md#upgrading) all the hub's replicas together, then the stores, then the workstations and peers.
+From 87b3e4c, [upgrade](../docs/upgrading.md) all the hub's replicas together, then the stores, then the workstations and peers.
 Everything that is stored opens with no further step, and there is no going back.
 
 | If | Then |
@@ -472,7 +472,7 @@ Everything that is stored opens with no further step, and there is no going back
 3. Upgrade the workstations and peers. Until then each works offline, and shares no blocks with upgraded ones.
 
 Everything that is stored, queued saves included, opens with no further step. There is no going back:
-[Installing](../docs/install.md#upgrading) has the details. Afterwards:
+[Installing](../docs/upgrading.md) has the details. Afterwards:
 
 - The first new version of an older file is stored in full, because files are [cut](../docs/formats.md#cuts) differently.
 - A workstation keeps 22 MiB of its disk in `queue.*`, and deletes its `headroom` file.
@@ -533,7 +533,7 @@ Everything that is stored, queued saves included, opens with no further step. Th
 
 ## 8cbe9d0
 
-[Upgrade](../docs/install.md#upgrading) all the hub's replicas together, and before the workstations: some
+[Upgrade](../docs/upgrading.md) all the hub's replicas together, and before the workstations: some
 of its rules changed. The queue and the hub's log entries are at format version 2. A queue of version 1
 is upgraded at the first start, and log entries of version 1 are still read.
 

@@ -102,7 +102,7 @@ From a clean clone of ffe3625, the README's demo ran as root and left nothing be
 together, read a note before it was committed, and the README did not name `iproute2`. Both are mended. The set-up
 guide for one machine, the artists' commands and building the Debian package worked. A studio made by
 8b19359, with a reservation and a save queued offline, was upgraded one node at a time as
-[the manual](../docs/install.md#upgrading) says. The hub paused between the second replica and the
+[the manual](../docs/upgrading.md) says. The hub paused between the second replica and the
 third, and nothing was lost. An earlier trial of the manual gave the two faults under "Commands" above.
 
 Without root, the demo started its hub and store, and stopped at the first mount with the right advice: the test

@@ -242,7 +242,14 @@ impl Join {
         if let Err(error @ JoinError::OtherUser { folder, user }) = &joined {
             bail!("{failure}: {error}. {}", advice_on_folder_of(user, count_unsent_saves(folder)));
         }
-        let member = joined.context(failure)?.member;
+        let enrolment = joined.context(failure)?;
+        // It may have a later release than its studio. A folder that has been used keeps its own.
+        if rushes_release::named_by(&enrolment.folder)?.is_none()
+            && let Some(release) = rushes_hub_api::release::of_studio(&enrolment).await
+        {
+            rushes_release::name(&enrolment.folder, release)?;
+        }
+        let member = enrolment.member;
         let whose = member.user.zip(member.office);
         let whose =
             whose.map(|(user, office)| format!(" of {user} in {office}")).unwrap_or_default();

@@ -66,6 +66,7 @@ impl Run {
         let stop = stop_signal()?;
         let console = self.console_settings().await?;
         let enrolment = self.data.load(Role::Hub)?;
+        rushes_hub_api::release::require_own(&enrolment).await.map_err(anyhow::Error::msg)?;
         let hub = Hub::start(enrolment.clone()).await?;
         tracing::info!(name = enrolment.member.name, listen = %enrolment.listen, "the replica is running");
         let _console = start_console(console, &enrolment, &hub).await?;

@@ -11,6 +11,7 @@ mod recovery;
 mod replicas;
 mod session;
 mod store;
+mod use_release;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -28,6 +29,10 @@ pub enum Command {
     Store(store::StoreCommand),
     /// Manage the studio's machines, people and access
     Admin(admin::Admin),
+    /// Have a hub replica or a store run a later release from its next start
+    ///
+    /// Do this on every replica and store, and then restart them together. Workstations follow by themselves.
+    UseRelease(use_release::UseRelease),
 }
 
 pub fn run(command: Command) -> anyhow::Result<()> {
@@ -47,6 +52,7 @@ pub fn run(command: Command) -> anyhow::Result<()> {
             Command::Hub(hub) => hub.run().await,
             Command::Store(store) => store.run().await,
             Command::Admin(admin) => admin.run().await,
+            Command::UseRelease(choice) => choice.run(),
         }
     });
     // A name lookup that is stuck must not hold up the exit.

@@ -56,6 +56,7 @@ impl StoreCommand {
 impl Run {
     async fn serve(self) -> Result<()> {
         let enrolment = self.data.load(Role::Store)?;
+        rushes_hub_api::release::require_own(&enrolment).await.map_err(anyhow::Error::msg)?;
         let identity = enrolment.identity()?;
         let receipts =
             enrolment.secrets.receipts.clone().context("the enrolment has no receipt key")?;

@@ -1,11 +1,13 @@
 //! `rushes mount` and `rushes peer`: a workstation's process, from start to clean stop.
 
+use std::convert::Infallible;
 use std::num::NonZero;
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use rushes_format::Role;
-use rushes_hub_api::Enrolment;
+use rushes_hub_api::{Enrolment, release};
 use rushes_launcher::Link;
 use rushes_mount::{Mount, MountOptions, MountPoint};
 use rushes_terminal::{DataFolder, stop_signal};
@@ -19,6 +21,9 @@ const MAX_DEFAULT_THREADS: usize = 8;
 /// Disk calls at once, of which a cache that hangs must leave some for saves. Each thread that is in
 /// use keeps a stack, and a share of the allocator.
 const MAX_BLOCKING_THREADS: usize = 64 + rushes_swarm::MAX_DISK_THREADS;
+
+/// While a mount is too busy to follow its studio to a new release. Each attempt holds its writers up.
+const HAND_OVER_INTERVAL: Duration = Duration::from_secs(15);
 
 /// The default cache takes one part in this many of its disk.
 const CACHE_SHARE_DIVISOR: u64 = 4;
@@ -126,21 +131,37 @@ fn config(enrolment: Enrolment, settings: Settings, mount: PathBuf) -> Result<Co
 
 async fn serve(config: Config, mount: Option<(MountPoint, MountOptions)>) -> Result<()> {
     let stop = stop_signal()?;
+    release::require_own(&config.enrolment).await.map_err(anyhow::Error::msg)?;
     let (folder, name) = (config.mount.clone(), config.enrolment.member.name.clone());
+    let data = config.enrolment.folder.clone();
     let workstation = Workstation::start(config, rushes_mount::recover_databases).await?;
     let served = async {
         let Some((mount_point, options)) = mount else {
             tracing::info!(name, "serving the office");
-            stop.await;
-            return Ok(());
+            tokio::select! {
+                () = stop => return Ok(()),
+                () = workstation.superseded() => workstation.stop().await,
+            }
+            let program = rushes_release::other_program_for(&data);
+            return Err(rushes_release::exec(&program.context("its new release has gone")?).into());
         };
         let mount = Mount::start(workstation.clone(), mount_point, &options)?;
         tracing::info!(name, "the drive is at {}", folder.display());
         tokio::select! {
             () = mount.ended() => Ok(()),
             () = stop => mount.unmount().await,
+            never = follow_the_studio(&workstation, &mount) => match never {},
         }
     };
     let result = served.await;
     result.and(workstation.stop_for_good().await)
+}
+
+/// The launcher starts the release that the data folder names.
+async fn follow_the_studio(workstation: &Workstation, mount: &Mount) -> Infallible {
+    loop {
+        workstation.superseded().await;
+        workstation.note_obstacle_to_following(mount.hand_over().await);
+        tokio::time::sleep(HAND_OVER_INTERVAL).await;
+    }
 }

@@ -16,6 +16,7 @@ mod occupant;
 pub mod pasteable;
 pub mod protocol;
 mod purge_change;
+pub mod release;
 mod report;
 mod revocation;
 mod sign_in;

@@ -35,6 +35,7 @@ pub struct HubProtocol;
 
 impl Protocol for HubProtocol {
     const NAME: &'static str = "rushes-hub/6";
+    const IS_PER_RELEASE: bool = true;
     const MAX_HEAD_BYTES: usize = 8 << 20;
     const MAX_PAYLOAD_BYTES: usize = MAX_REPLY_BYTES;
     type Request = Request;

@@ -7,6 +7,8 @@ use std::time::Duration;
 use rushes_ledger::{FileId, Member, Time};
 use serde::{Deserialize, Serialize};
 
+use crate::release::Releases;
+
 use crate::activity::{Job, WorkingSet};
 
 /// How often a running node should report.
@@ -60,6 +62,9 @@ pub struct Report {
     pub followed: Option<rushes_ledger::Position>,
     /// The machine's clock, which the client fills in. It can only second the replicas' clocks.
     pub clock: Option<Time>,
+    /// The client fills this in too, and the hub keeps it apart.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub releases: Option<Releases>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -103,4 +108,6 @@ pub struct MachineStatus {
     /// The latest since this replica started, and its age.
     pub report: Option<Report>,
     pub report_age_ms: u64,
+    /// Known even of a machine that runs another release, and so cannot report.
+    pub releases: Option<Releases>,
 }

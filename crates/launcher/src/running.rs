@@ -2,7 +2,7 @@
 
 use std::os::fd::{AsFd, OwnedFd};
 use std::os::unix::process::{CommandExt, ExitStatusExt};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::process::{Child, Command, ExitCode, ExitStatus, Stdio};
 use std::time::{Duration, Instant};
 use std::{env, thread};
@@ -39,8 +39,8 @@ struct Launcher {
 }
 
 /// Runs this command line in a worker. The program is read afresh for each, so a restart takes up a
-/// build that has been installed meanwhile.
-pub fn launch() -> Result<ExitCode> {
+/// build that has been installed meanwhile. `other_program` may name another release's instead.
+pub fn launch(other_program: impl Fn() -> Option<PathBuf>) -> Result<ExitCode> {
     let program = env::current_exe().context("cannot find this program's file")?;
     let heard = [Signal::SIGTERM, Signal::SIGINT, Signal::SIGHUP, Signal::SIGCHLD];
     let heard = SigSet::from_iter(heard);
@@ -49,7 +49,7 @@ pub fn launch() -> Result<ExitCode> {
     let mut launcher = Launcher { signals, kept: None, is_stopping: false, strays: Vec::new() };
     let (began, mut policy, mut is_successor) = (Instant::now(), Policy::default(), false);
     loop {
-        let (mut worker, socket) = launcher.start(&program)?;
+        let (mut worker, socket) = launcher.start(other_program().as_ref().unwrap_or(&program))?;
         if let Some(command) = env::var_os(AFTER_RESTART).filter(|_| is_successor) {
             let hook = Command::new("sh").arg("-c").arg(command).stdin(Stdio::null()).spawn();
             launcher.strays.extend(hook.inspect_err(|it| tracing::warn!("{AFTER_RESTART}: {it}")));

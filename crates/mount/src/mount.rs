@@ -153,6 +153,11 @@ impl Mount {
         Ok(mount)
     }
 
+    /// Ends this process, leaving the mount to a successor. It returns only if it cannot, and says why.
+    pub async fn hand_over(&self) -> String {
+        self.volume.restart().await
+    }
+
     /// Returns once someone has unmounted the drive, and no program uses it any more.
     pub async fn ended(&self) {
         self.ended.cancelled().await;

@@ -729,7 +729,7 @@ impl Filesystem for Requests {
         self.run(request, async move |volume| {
             let value = match name == RESTART_XATTR {
                 true if is_resent => Ok(Vec::new()),
-                true => Ok(volume.restart(sender).await.into()),
+                true => Ok(volume.restart_for(sender).await.into()),
                 false => volume.xattr(inode, &name).await,
             };
             send_xattr(reply, size, value)

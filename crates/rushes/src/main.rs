@@ -1,6 +1,7 @@
 //! The one binary: every node and every command is a subcommand of it.
 
 mod allocator;
+mod dispatch;
 mod exit;
 mod observe;
 
@@ -12,7 +13,7 @@ use tracing_subscriber::filter::LevelFilter;
 
 /// A shared drive for film post-production.
 #[derive(Parser)]
-#[command(name = "rushes", version)]
+#[command(name = "rushes", version = &*rushes_release::version().leak())]
 struct Arguments {
     #[command(subcommand)]
     command: Command,
@@ -47,7 +48,7 @@ enum Command {
 
 fn main() -> ExitCode {
     exit::skip_destructors();
-    match launch_or_run(Arguments::parse()) {
+    match launch_or_run() {
         Ok(code) => code,
         Err(error) => {
             rushes_terminal::complain(&format!("rushes: {error:#}"));
@@ -56,12 +57,16 @@ fn main() -> ExitCode {
     }
 }
 
-fn launch_or_run(arguments: Arguments) -> anyhow::Result<ExitCode> {
+fn launch_or_run() -> anyhow::Result<ExitCode> {
+    if let Some(program) = dispatch::other_program() {
+        return Err(rushes_release::exec(&program).into());
+    }
+    let arguments = Arguments::parse();
     let is_launched = matches!(&arguments.command, Command::Artist(it) if it.is_launched());
     let launcher = if is_launched { Link::take()? } else { None };
     if is_launched && launcher.is_none() {
         arguments.observation.start_logs(LevelFilter::INFO)?;
-        return rushes_launcher::launch();
+        return rushes_launcher::launch(dispatch::other_program);
     }
     run(arguments, launcher).map(|()| ExitCode::SUCCESS)
 }

@@ -235,7 +235,10 @@ async fn dial<P: Protocol>(
     };
     let handshake = async {
         let (socket, reached) = open_socket(&shown, source_ip).await.map_err(failure)?;
-        let offer = full_packets::padded_offer(P::NAME, socket.packet_bytes().map_err(failure)?);
+        let offer = full_packets::padded_offer(
+            &crate::protocol::offered_name::<P>(),
+            socket.packet_bytes().map_err(failure)?,
+        );
         tokio::select! {
             biased;
             stream = tls::handshake::connect(socket, settings, offer) => stream.map_err(failure),

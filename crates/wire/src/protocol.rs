@@ -9,6 +9,8 @@ use serde::{Deserialize, Serialize};
 pub trait Protocol: 'static {
     /// Chosen during the TLS handshake (ALPN). An incompatible change needs a new name.
     const NAME: &'static str;
+    /// Whether only machines of one release may speak it, whatever its name.
+    const IS_PER_RELEASE: bool = false;
     const MAX_PAYLOAD_BYTES: usize;
     /// The limit on an encoded request or response.
     const MAX_HEAD_BYTES: usize = 4 << 20;
@@ -19,6 +21,14 @@ pub trait Protocol: 'static {
 
     type Request: Serialize + DeserializeOwned + Send + 'static;
     type Response: Serialize + DeserializeOwned + Send + 'static;
+}
+
+/// What a handshake calls it.
+pub(crate) fn offered_name<P: Protocol>() -> String {
+    match P::IS_PER_RELEASE {
+        true => format!("{}@{}", P::NAME, rushes_release::number()),
+        false => P::NAME.into(),
+    }
 }
 
 /// A request or response, with bulk bytes beside it that are never encoded.

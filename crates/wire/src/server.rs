@@ -13,7 +13,7 @@ use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 
 use crate::link::{HANDSHAKE_TIMEOUT, Link};
-use crate::protocol::Limits;
+use crate::protocol::{Limits, offered_name};
 use crate::responder::Dispatcher;
 use crate::socket::{self, Socket};
 use crate::tls::handshake::{self, Secured};
@@ -36,7 +36,7 @@ pub struct Server {
     listener: TcpListener,
     address: SocketAddr,
     identity: Identity,
-    services: HashMap<&'static [u8], Service>,
+    services: HashMap<Vec<u8>, Service>,
     stop: CancellationToken,
 }
 
@@ -97,7 +97,7 @@ impl Server {
                 }
             })
         });
-        self.services.insert(P::NAME.as_bytes(), service);
+        self.services.insert(offered_name::<P>().into(), service);
         self
     }
 
@@ -108,7 +108,7 @@ impl Server {
         handler: impl Fn(Arc<Peer>, Message<P::Request>, Responder<P>) -> F + Send + Sync + 'static,
     ) -> Self {
         let mut server = self.serve(handler);
-        let service = server.services.remove(P::NAME.as_bytes()).expect("added above");
+        let service = server.services.remove(offered_name::<P>().as_bytes()).expect("added above");
         let moved: Service = Box::new(move |mut stream, peer| {
             if let Err(error) = stream.socket.move_to(&runtime) {
                 return Box::pin(async { error.into() });
@@ -116,7 +116,7 @@ impl Server {
             let session = runtime.spawn(service(stream, peer));
             Box::pin(async { session.await.unwrap_or_else(|error| Error::Lost(error.to_string())) })
         });
-        server.services.insert(P::NAME.as_bytes(), moved);
+        server.services.insert(offered_name::<P>().into(), moved);
         server
     }
 
@@ -136,7 +136,7 @@ impl Server {
                 tokio::spawn(handler(request, responder));
             })
         });
-        self.services.insert(P::NAME.as_bytes(), service);
+        self.services.insert(offered_name::<P>().into(), service);
         self
     }
 
@@ -204,7 +204,7 @@ fn session<P: Protocol>(
 
 struct Door {
     identity: Identity,
-    services: HashMap<&'static [u8], Service>,
+    services: HashMap<Vec<u8>, Service>,
     stop: CancellationToken,
 }
 
@@ -245,7 +245,7 @@ impl Door {
 
     async fn shake_hands(&self, stream: TcpStream) -> Result<Session> {
         let mut settings = self.identity.tls().server.clone();
-        settings.alpn_protocols = self.services.keys().map(|name| name.to_vec()).collect();
+        settings.alpn_protocols = self.services.keys().cloned().collect();
         let Secured { stream, certificate, protocol } =
             handshake::accept(Socket::new(stream)?, settings).await?;
         let peer = certificate.map(|der| certificates::subject(&der)).transpose()?;

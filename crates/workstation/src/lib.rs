@@ -23,6 +23,7 @@ mod lifecycle;
 mod local;
 mod neighbours;
 mod network;
+mod other_release;
 mod publish;
 mod report;
 mod revoked;
@@ -71,6 +72,7 @@ struct Parts {
     to_release: parking_lot::Mutex<std::collections::BTreeSet<rushes_ledger::ReservationId>>,
     /// Set once a machine that is shut out has asked why, and acted on the answer.
     knows_its_fate: CancellationToken,
+    other_release: other_release::OtherRelease,
     stopped: CancellationToken,
     _data_lock: std::fs::File,
 }

@@ -4,7 +4,7 @@ use std::fs::{self, File, Permissions, TryLockError};
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail};
 use rushes_drive::{Notice, Task};
@@ -27,6 +27,10 @@ use crate::{Parts, Workstation, control, desktop, neighbours, network, report, s
 
 /// In the data folder. The process that is using the folder holds it locked.
 pub const LOCK_FILE: &str = "lock";
+
+/// A process that was killed has it until it has ended, and so has a child that it was just starting.
+const MAX_WAIT_FOR_LOCK: Duration = Duration::from_secs(2);
+const LOCK_CHECK_INTERVAL: Duration = Duration::from_millis(5);
 
 /// At a clean stop, the last small saves get this long to reach the hub. The rest stay queued.
 const LAST_SAVES_TIMEOUT: Duration = Duration::from_secs(2);
@@ -103,6 +107,7 @@ impl Workstation {
             archive,
             scopes: Scopes::new(config.auto_warm, config.list_ahead),
             knows_its_fate: Default::default(),
+            other_release: Default::default(),
             stopped: Default::default(),
             _data_lock: data_lock,
         });
@@ -127,6 +132,7 @@ impl Workstation {
         parts.spawn(network::follow_address(parts.clone(), enrolment.clone()));
         parts.spawn(crate::gossip_key::follow(parts.clone(), enrolment.clone(), identity, keyring));
         parts.spawn(crate::waiting::run(parts.clone()));
+        parts.spawn(crate::other_release::watch(parts.clone(), enrolment.clone()));
         parts.spawn(report::run(parts.clone()));
         parts.spawn(space::run(parts.clone()));
         parts.spawn(desktop::run(notice_receiver));
@@ -198,6 +204,12 @@ pub(crate) fn lock_data_folder(data: &Path) -> anyhow::Result<File> {
     };
     let lock =
         open().with_context(|| format!("cannot use {}; run this as its owner", data.display()))?;
+    let began = Instant::now();
+    while matches!(lock.try_lock(), Err(TryLockError::WouldBlock))
+        && began.elapsed() < MAX_WAIT_FOR_LOCK
+    {
+        std::thread::sleep(LOCK_CHECK_INTERVAL);
+    }
     match lock.try_lock() {
         Err(TryLockError::WouldBlock) => {
             bail!(

@@ -32,10 +32,15 @@ pub async fn list(session: &Session, output: Output) -> Result<()> {
             "ephemeral": member.ephemeral.is_some(),
             "online": machine.online,
             "queued": machine.report.as_ref().map(|report| report.queued_saves),
+            "release": machine.releases.as_ref().map(|it| &it.runs),
+            "installed": machine.releases.as_ref().map(|it| &it.installed),
             "report": machine.report,
         })
     });
-    output.table(&["name", "role", "office", "user", "address", "online", "queued"], rows)
+    output.table(
+        &["name", "role", "office", "user", "address", "online", "queued", "release", "installed"],
+        rows,
+    )
 }
 
 async fn departed(session: &Session) -> Result<Vec<Member>> {

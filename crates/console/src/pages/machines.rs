@@ -156,7 +156,13 @@ fn machine_row(machine: &MachineStatus, cells: impl IntoIterator<Item = Markup>)
         }
     };
     let address = html! { span.dim { (member.address.as_deref().unwrap_or_default()) } };
-    let first = [html! { bdi { (member.name) } }, state, address];
+    let release = html! {
+        @if let Some(releases) = &machine.releases {
+            bdi { (releases.runs) }
+            @if releases.installed.len() > 1 { span.dim { " (has " (releases.installed_text()) ")" } }
+        }
+    };
+    let first = [html! { bdi { (member.name) } }, state, address, release];
     let revoke = html! { a href=(revoking_url(member)) { "Revoke…" } };
     row(member.id, first.into_iter().chain(cells).chain([revoke]))
 }
@@ -170,7 +176,7 @@ fn servers(machines: &[MachineStatus], leader: Option<String>) -> Markup {
         };
         machine_row(machine, [role, moment(member.joined)])
     });
-    table(&["Name", "State", "Address", "Role", "Joined", ""], "No machines.", rows)
+    table(&["Name", "State", "Address", "Release", "Role", "Joined", ""], "No machines.", rows)
 }
 
 fn workstations(machines: &[MachineStatus]) -> Markup {
@@ -203,6 +209,7 @@ fn workstations(machines: &[MachineStatus]) -> Markup {
         "Name",
         "State",
         "Address",
+        "Release",
         "User",
         ">Cache",
         ">Pulled",

@@ -233,10 +233,10 @@ impl LinkKeeper {
             None => HubError::Offline("no replica answers; check the network".into()),
         };
         self.link.send_if_modified(|link| {
-            let is_news =
-                !matches!(link, Link::Down(known, _) if known.is_shut_out() == reason.is_shut_out());
+            let kind = |it: &HubError| (it.is_shut_out(), crate::release::may_be_another(it));
+            let is_news = !matches!(link, Link::Down(known, _) if kind(known) == kind(&reason));
             let since = if let Link::Down(_, since) = link { *since } else { Instant::now() };
-*link = Link::Down(reason, since);
+            *link = Link::Down(reason, since);
             is_news
         });
     }

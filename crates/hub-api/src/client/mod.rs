@@ -372,8 +372,8 @@ impl HubClient {
     /// Dropped if the hub is out of reach; the next one says the same.
     fn report(&self, report: Report) {
         let clock = std::time::UNIX_EPOCH.elapsed().ok();
-        let report =
-            Report { clock: clock.map(|since| rushes_ledger::Time::ZERO + since), ..report };
+        let clock = clock.map(|since| rushes_ledger::Time::ZERO + since);
+        let report = Report { clock, releases: Some(crate::release::Releases::here()), ..report };
         if let Link::Attached(connection) = &*self.link.borrow() {
             // Ahead of commits, so that a busy machine is not taken for a silent one.
             let _ =

@@ -14,6 +14,7 @@ use rushes_hub_api::activity::{MAX_UNMET_ORDERS, OfficeActivity, UnmetOrder};
 use rushes_hub_api::colleagues::Amendment;
 use rushes_hub_api::gossip::Chain;
 use rushes_hub_api::protocol::Leader;
+use rushes_hub_api::release::Releases;
 use rushes_hub_api::{
     Contact, HubError, MAX_SILENCE, MachineStatus, REPORT_INTERVAL, Report, Roster,
     Standing as HubStanding,
@@ -28,6 +29,8 @@ use crate::replica::{Replica, Unavailable, View};
 
 /// Enough that some are still running when a machine starts with the hub out of reach.
 const FIRST_PEERS: usize = 16;
+/// Of those that one machine names, and of the bytes in its version.
+const MAX_RELEASES: usize = 32;
 /// Bounds how late clients hear of a new leader.
 const BEACON_INTERVAL: Duration = Duration::from_millis(25);
 /// How long a new leader gives machines to find it and report, before it calls any of them silent.
@@ -50,6 +53,7 @@ struct State {
     colleagues: ByOffice,
     attached: HashMap<MachineId, Attendance>,
     reports: HashMap<MachineId, (Instant, Report)>,
+    releases: HashMap<MachineId, Releases>,
     activity: Activity,
     leading_since: Option<Instant>,
     standing: Option<HubStanding>,
@@ -143,11 +147,13 @@ impl Directory {
         if member.revoked.is_some() {
             self.identity.revoke([member.id]);
             state.reports.remove(&member.id);
+            state.releases.remove(&member.id);
         }
         if member.departed.is_some() {
             state.members.remove(&member.id);
             state.heard.remove(&member.id);
             state.reports.remove(&member.id);
+            state.releases.remove(&member.id);
             state.activity.forget(member.id);
         } else {
             state.members.insert(member.id, member.clone());
@@ -165,7 +171,14 @@ impl Directory {
         Presence { directory: self, machine }
     }
 
+    pub fn record_releases(&self, from: &Peer, mut releases: Releases) {
+        releases.runs.truncate(releases.runs.floor_char_boundary(MAX_RELEASES));
+        releases.installed.truncate(MAX_RELEASES);
+        self.state.lock().releases.insert(from.id, releases);
+    }
+
     pub fn record_report(&self, from: &Peer, mut report: Report) {
+        report.releases.take().into_iter().for_each(|it| self.record_releases(from, it));
         let (jobs, uplinks) = (take(&mut report.jobs), take(&mut report.uplinks));
         report.unmet_orders.truncate(MAX_UNMET_ORDERS);
         let (now, mut state) = (Instant::now(), self.state.lock());
@@ -261,6 +274,7 @@ impl Directory {
             let report = state.reports.get(&member.id);
             MachineStatus {
                 member: member.clone(),
+                releases: state.releases.get(&member.id).cloned(),
                 online: state.attached.contains_key(&member.id)
                     && report.is_some_and(|(received, _)| received.elapsed() <= MAX_SILENCE),
                 report: report.map(|(_, report)| report.clone()),

@@ -31,6 +31,7 @@ use rushes_format::{MachineId, ReceiptKey};
 use rushes_hub_api::fate::FateProtocol;
 use rushes_hub_api::join::JoinProtocol;
 use rushes_hub_api::protocol::{HubProtocol, Reply, Request, pack};
+use rushes_hub_api::release::ReleaseProtocol;
 use rushes_hub_api::{HubError, Secrets};
 use rushes_ledger::News;
 use rushes_wire::{Authority, Identity, Priority, Responder, Server};
@@ -102,7 +103,7 @@ impl Service {
 
     fn add_to(self: &Arc<Self>, server: Server) -> Server {
         let (service, doorman) = (self.clone(), self.clone());
-        let clerk = self.clone();
+        let (clerk, crier) = (self.clone(), self.clone());
         server
             .serve::<HubProtocol, _>(move |peer, message, responder| {
                 let service = service.clone();
@@ -121,6 +122,13 @@ impl Service {
                         async move { service.handle(&peer, request, responder).await }.boxed()
                     }
                 }
+            })
+            .serve_at_once::<ReleaseProtocol>(move |peer, message, responder| {
+                crier.directory.record_releases(&peer, message.head);
+                let serves =
+                    crier.replica.is_leader() && crier.replica.status().waiting_for.is_none();
+                let release = serves.then(rushes_release::number);
+                responder.finish(release, bytes::Bytes::new(), Priority::Waiting);
             })
             .serve_applicants::<FateProtocol, _>(move |message, responder| {
                 responder.finish(

@@ -27,11 +27,16 @@ const PATIENCE: Duration = Duration::from_secs(5);
 type Busy = BTreeSet<u32>;
 
 impl Volume {
+    pub async fn restart_for(self: &Arc<Self>, sender: Sender) -> String {
+        match self.owner.is_or_obeys(sender) {
+            true => self.restart().await,
+            false => "only root and the user who mounted the drive may restart it".into(),
+        }
+    }
+
     /// Returns only if it cannot, and says why.
-    pub async fn restart(self: &Arc<Self>, sender: Sender) -> String {
-        if !self.owner.is_or_obeys(sender) {
-            return "only root and the user who mounted the drive may restart it".into();
-        } else if self.record.launcher().is_none() {
+    pub async fn restart(self: &Arc<Self>) -> String {
+        if self.record.launcher().is_none() {
             return "it cannot be handed over: that needs Linux 6.9, and is not done on a gateway. \
                     Stop it and start it again"
                 .into();

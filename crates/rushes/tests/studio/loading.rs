@@ -216,8 +216,6 @@ fn o19_a_read_just_before_a_crash_is_still_a_base() {
     let mount = nix::unistd::Pid::from_raw(studio.node(&a.name).unwrap().pid.unwrap() as i32);
     assert_eq!(a.text("p/f"), "v1");
     nix::sys::signal::kill(mount, nix::sys::signal::SIGKILL).unwrap();
-    // The lab does not know a dying process for its own, and would start another beside it.
-    nix::sys::wait::waitpid(mount, None).unwrap();
     studio.crash_and_restart(&a.name);
     b.write("p/f", "bob");
     sync(&b, &a);

@@ -93,7 +93,7 @@ pub(super) async fn status(context: &Context<'_>) -> Status {
         offline_reason: crate::revoked::offline_reason(parts)
             .await
             .filter(|_| !queue.online)
-            .map(|reason| reason.to_string()),
+            .map(|reason| parts.other_release.reason().unwrap_or(reason.to_string())),
         store_reachable: parts.swarm.store().is_reachable(),
         store_unreachable_reason: parts.swarm.store().link_trouble(),
         bucket_trouble: parts.swarm.store().bucket_trouble(),
