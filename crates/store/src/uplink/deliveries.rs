@@ -12,7 +12,7 @@ use crate::protocol::Delivery;
 const PATIENCE: Duration = Duration::from_millis(250);
 /// Fewer may only have met a slow moment of the bucket's.
 const MIN_OPEN_PULLS: usize = 4;
-/// A rate over less time may be that of a start or a hiccup, and is taken for up to so many times more.
+/// A rate over less time may be that of a start or a hiccup, and is taken for so many times more.
 const SURE_TIME: Duration = Duration::from_secs(1);
 const BENEFIT_OF_DOUBT: u64 = 3;
 const LOOK_INTERVAL: Duration = Duration::from_millis(40);
@@ -93,23 +93,10 @@ impl Deliveries {
         // Only a machine that is still there can be kept waiting.
         let is_late = self.owed.len() >= MIN_OPEN_PULLS
             && self.oldest_of(machine).is_some_and(|asked_at| now - asked_at >= patience);
-        // The longer that pulls have been late, the less of that time can be put down to a slow start.
-        let late_for = self
-            .limit
-            .filter(|it| now - it.measured_at <= MAX_SILENCE)
-            .map(|it| now - it.late_since);
-        let time = patience + late_for.unwrap_or_default().min(SURE_TIME);
-        let excused = patience - patience / BENEFIT_OF_DOUBT as u32;
-        let excusing = rate_over(time)
-            .map(|rate| (rate as f64 * time.div_duration_f64(time - excused)) as u64);
         if let Some(recent) = recent {
             self.best_bytes_per_s = self.best_bytes_per_s.max(recent);
             if is_late {
-                self.measure(
-                    now,
-                    recent.saturating_mul(BENEFIT_OF_DOUBT).min(excusing.unwrap_or(u64::MAX)),
-                    sure,
-                );
+                self.measure(now, recent, sure);
             } else if let Some(limit) = &mut self.limit {
                 limit.bytes_per_s = limit.bytes_per_s.max(recent);
             }
@@ -139,7 +126,7 @@ impl Deliveries {
         }
     }
 
-    fn measure(&mut self, now: Instant, doubted: u64, sure: Option<u64>) {
+    fn measure(&mut self, now: Instant, recent: u64, sure: Option<u64>) {
         let (late_since, life) = match self.limit {
             Some(it) if now - it.measured_at <= MAX_SILENCE => (it.late_since, it.life),
             Some(it) if !Delivery::is_far_below(it.bytes_per_s, self.best_bytes_per_s) => {
@@ -150,7 +137,7 @@ impl Deliveries {
             None => (now, FIRST_LIFE),
         };
         let sure = sure.filter(|_| now - late_since >= SURE_TIME).unwrap_or(u64::MAX);
-        let bytes_per_s = sure.min(doubted);
+        let bytes_per_s = sure.min(recent.saturating_mul(BENEFIT_OF_DOUBT));
         self.limit = Some(Limit { bytes_per_s, late_since, measured_at: now, life });
     }
 }
@@ -199,14 +186,6 @@ mod tests {
         assert_eq!(office.run(READER, 100, 100), Some(300));
         assert_eq!(office.run(READER, 1100, 100), Some(100));
         assert_eq!(office.run(READER, 300, 2), Some(6));
-    }
-
-    #[test]
-    fn the_doubt_fades_while_pulls_stay_late() {
-        let mut office = Office::new();
-        office.ask();
-        let limits = [300, 100, 200].map(|millis| office.run(READER, millis, 20).unwrap());
-        assert_eq!(limits, [60, 38, 29]);
     }
 
     #[test]
