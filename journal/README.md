@@ -63,6 +63,7 @@ Each page records one decision: the problem, the options with their numbers, wha
 ## The uplink, stores and the bucket
 
 - [Sharing the uplink](sharing-the-uplink.md)
+- [A noisy uplink, and holes in a room's reading](a-noisy-uplink.md)
 - [Due times](due-times.md)
 - [Sharing the uplink by what each program owes](debts.md)
 - [When a room asks for more than the link has](overload.md)

@@ -78,6 +78,9 @@ The second let one stray retransmission forbid all slack for seconds, and took 1
 | `--case frames+hiccups` | 1.104, 1.100, 1.098 | 1.059, 1.048 |
 | `--case frames --jitter 15ms` | 1.103 | 1.063 with the second version, of which 0.05 is the first 0.6 s |
 | `morning --case scrub --uplink 500mbit --length 0.5`: the slowest scrub over its time on an idle link (goal 3) | 2.1, 1.7 | 1.6, 2.0 |
+| Two readers beside a download, at 250 Mbit/s: the readers; the download | 2.13, 2.24, 2.20; 1.66, 1.31, 1.32 | 2.10, 2.08, 2.00; 1.69, 1.58, 1.81 |
+
+Four readers beside a download took 2.09 in one run, with a gap of 1.1 s that was not traced. The old build's run of that was cut short.
 
 Jitter does the old store less harm here than in the model, because the lab's is there while the office is idle, and so is put down to others.
 
@@ -92,7 +95,7 @@ as far as a quarter of the cache allows. That goes to the disk, and shrinks agai
 And a machine that has had a false alarm does not [relieve](crossing-once.md) a keeper, which on busy machines is all of them. Now, while a program waits, the next in rank asks the store after 200 ms of silence,
 whatever its patience. It doubts nobody, so the store still sends the block to only one of them. Each machine may do so four times, and then once in two seconds.
 
-The lab did not reproduce the long holes, since its machines never became patient. With `--readers 6 --idle 54 --size 128MiB --uplink 150mbit --lan 2gbit --case frames+churn+hiccups`, on a busy machine:
+No run of the lab lost a keeper on demand while its machines were patient, so only a unit test covers that. With `--readers 6 --idle 54 --size 128MiB --uplink 150mbit --lan 2gbit --case frames+churn+hiccups`, on a busy machine:
 
 | Five rounds | `d652dc00` | After |
 |---|---|---|
@@ -104,14 +107,35 @@ The lab did not reproduce the long holes, since its machines never became patien
 
 ## A store slowed to a seventh
 
-A store's rate counted threefold until its pulls had been late for a second. The doubt is now a fixed 170 ms of slow start, so it fades as they stay late. Seconds for 128 MiB, where a well store takes 1.2, on a busy machine:
+A store's rate counts threefold until its pulls have been late for a second. In `cddb4373` the doubt was a fixed 170 ms of slow start, so that it faded as they stayed late. Seconds for 128 MiB, where a well store takes 1.2, on a busy machine:
 
-| The store's port | `d652dc00` | After |
+| The store's port | `d652dc00` | Fading |
 |---|---|---|
 | 150 Mbit/s (goal 1.8) | 1.78, 1.71, 1.79 | 1.65, 1.64, 1.81 |
 | 220 Mbit/s | 2.10, 2.06, 2.02 | 1.97, 1.95, 2.00 |
 
-It gains under a tenth of a second. The 1.9 times that was recorded earlier did not recur with either build.
+It gained about a tenth of a second at most, and on separate machines an office already left a store that was only slow to start. **So it was not kept.**
+The rule that stays took 1.50, 1.38 and 1.52 times each run's healthy read, against a goal of 1.5. The 1.9 that was recorded earlier did not recur.
+
+## Late frames
+
+A player is led by a tenth of what it has played, since a cut wastes its lead. One that begins at either end of a sequence is now led by all that it has played, up to a second and 512 MiB.
+One that begins in the middle is led as before.
+
+`crowd --readers 4 --fps 24 --rtt 20ms --tmpfs --case frames+churn+restart`, with frames of noise, on twelve cores of a busy machine. Late frames in each round, of 288:
+
+| | `d652dc00` | After |
+|---|---|---|
+| 5 MB frames at 1.7 Gbit/s, in turn | 0, 0, 3, 0, 0, 0 | 0, 0, 0, 0, 0, 0 |
+| Their slowest frame, s, where 0.5 is on time | 0.12 to 0.51 | 0.14 to 0.43 |
+| 12 MB frames at 4 Gbit/s | 198, 0, 0 | **272, 222, 56;** with debug logs 23, 0, 23, and 288, 0, 240, 282 |
+
+**The goal of none in 4K is not shown to be met, and the larger frames were late more often.** In the one bad round that was traced, all four workstations answered each other hundreds of milliseconds late before any fault, so the cores were short.
+Building the lead runs them at the link's rate for a second longer, which may make that worse. It needs timing on an idle machine.
+
+## Not tried
+
+One reader of noise from S3 at 10 Gbit/s, and [the store's cost](cost-of-the-store.md), were not changed or timed again.
 
 ## Left for separate machines
 
