@@ -32,6 +32,9 @@ const MAX_EVICTIONS_REMEMBERED: usize = 1 << 16;
 /// Gaps between copies may take one part in this many of the cache, so that most new ones fit in one.
 const SPARE_SHARE_DIVISOR: u64 = 16;
 
+/// A cache that is only shrinking gives the disk its pages as it goes, since a save may be waiting.
+const MAX_SPARE_BYTES_WHILE_SHRINKING: u64 = 1 << 20;
+
 /// Linux has written older copies out by itself, unless it is set to wait longer.
 const WRITE_BACK_TIME: Duration = Duration::from_secs(60);
 
@@ -338,7 +341,8 @@ impl Inventory {
         }
         // A background copy is in no hurry, so it pays for new pages and evicts no more than it must.
         let may_widen_gaps = in_slab && copied.is_none() && spare < limit / SPARE_SHARE_DIVISOR;
-        let must_evict = needed > limit || may_widen_gaps;
+        let owes_pages = size == 0 && spare > MAX_SPARE_BYTES_WHILE_SHRINKING;
+        let must_evict = needed > limit && !owes_pages || may_widen_gaps;
         let victim = match standing.protected || self.pins.contains(id) {
             _ if !must_evict => None,
             true => self.victim(Class::Kept, size, None, limit, now),
@@ -491,6 +495,29 @@ mod tests {
             }
             assert_eq!(inventory.usage.blocks, blocks_left);
         }
+    }
+
+    #[test]
+    fn a_shrinking_cache_frees_the_disk_as_it_evicts() {
+        const MIB: u64 = 1 << 20;
+        let (mut inventory, standing) = (Inventory::default(), Class::Kept.into());
+        for number in 0..30 {
+            put(&mut inventory, number, MIB as u32, 30 * MIB, Duration::from_secs(1));
+        }
+        let nothing = Incoming { id: id(99), length: 0, standing, copied: None, in_slab: false };
+        loop {
+            match inventory.admit(nothing, 10 * MIB, Stamp(2)) {
+                Admission::EvictFirst(out) => {
+                    let label = inventory.evict(out).unwrap();
+                    inventory.space.free(label);
+                }
+                Admission::MakeHoleFirst(extent) => inventory.space.add_hole(extent),
+                Admission::Reserved(_) | Admission::Refused => break,
+            }
+            // Two blocks, and a short hole on each side that counts as spare again.
+            assert!(inventory.space.spare_bytes() <= 4 * MIB);
+        }
+        assert_eq!((inventory.usage.bytes, inventory.space.spare_bytes()), (10 * MIB, 0));
     }
 
     #[test]
