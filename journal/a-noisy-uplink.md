@@ -129,6 +129,7 @@ One that begins in the middle is led as before.
 | 5 MB frames at 1.7 Gbit/s, in turn | 0, 0, 3, 0, 0, 0 | 0, 0, 0, 0, 0, 0 |
 | Their slowest frame, s, where 0.5 is on time | 0.12 to 0.51 | 0.14 to 0.43 |
 | 12 MB frames at 4 Gbit/s | 198, 0, 0 | **272, 222, 56;** with debug logs 23, 0, 23, and 288, 0, 240, 282 |
+| The same, in turn once more | 54, 0, 40 | 69, 0, 6 |
 
 **The goal of none in 4K is not shown to be met, and the larger frames were late more often.** In the one bad round that was traced, all four workstations answered each other hundreds of milliseconds late before any fault, so the cores were short.
 Building the lead runs them at the link's rate for a second longer, which may make that worse. It needs timing on an idle machine.
