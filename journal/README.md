@@ -29,6 +29,7 @@ Each page records one decision: the problem, the options with their numbers, wha
 - [What a block costs in a room](cost-of-a-block.md)
 - [The order in which `cp -r` reads](inode-order.md)
 - [Nothing grows with a sequence](long-sequences.md)
+- [A reader's memory](a-readers-memory.md)
 - [Our own TLS record layer, against rustls's](tls-records.md)
 
 ## Blocks and pictures

@@ -46,4 +46,27 @@ Both end level, and **both miss the goal.** Each takes a step of about 25 MiB be
 
 The profile had the cause. A table keeps the keys of the folder in which it last found nothing, and those grew by 8 MiB, up to 65,536 keys. It then dropped them,
 and tried to read them again, with their rows, in ever larger scans. That bound is now 4,096. A new name in a larger folder costs one query of SQLite.
-The table above is from before that change, which has not been measured.
+The table above is from before that change.
+
+## With the release build
+
+![Memory and rate over 100,000 frames](long-sequences.svg)
+
+Each row is one run on a very busy machine, with the lab in memory. The plot is of the last. The step has gone, the rates do not fall, and memory is nearly level from 60,000 frames on.
+
+| MiB after 5,000 frames, and after 100,000 | The writer | The reader |
+|---|---|---|
+| `d652dc00` | 41, 68: 1.7 | 109, 123: 1.13 |
+| With a probe in it | 42, 70: 1.7 | 105, 118: 1.12 |
+| `d652dc00` with four of the C library's arenas, not 16 | 35, 57: 1.6 | 98, 108: 1.10 |
+| With two, at which a read took 1,090 µs of processor, not 600 | 31, 52: 1.7 | 90, 95: 1.06 |
+| `6386d22b`, which no longer holds the folder's listing | 40, 76: 1.9 | 93, 112: 1.20 |
+
+**The writer misses the goal, and the reader is at its edge.** The reader's first figure had hidden something that did grow. To tell the console how far a sequence has been read, it held the folder's whole listing
+for a moment, and then every name. It now goes through the listing a page at a time, and keeps 16 bytes a frame. So it starts 12 to 16 MiB lower and ends 6 to 11 lower, which makes its ratio worse.
+
+The writer's live bytes, by jemalloc's profile, go only from 20 MiB to 26. The mirror's pages add 3, and the cache's memory of what it has evicted adds 2, up to its bound.
+The rest is the allocator's. The gaps in the C library's heaps go from 11 MiB to 25, and the heap for blocks, which also takes large tables, from 3 to 9. Over 30,000 frames, calling `malloc_trim` every two seconds saved 4 MiB.
+Under jemalloc the ratio is 1.25, but only because it starts at 71. Neither was kept. Nor were fewer arenas, which save 10 MiB and leave the ratio as it is.
+
+Reading 50 GB through small caches was not run, for want of disk.

@@ -62,3 +62,14 @@ Only a process's own or an ancestor's load does that now, so the bug was out of 
 
 `f3_opens_go_on_*` waited for a restarted hub to serve with no store, which a replica no longer does. It had passed once since, probably because the workstation had yet to notice the restart.
 It now reaches the same state by a change of leader, and a second test has the restart.
+
+## Three more chance failures
+
+- **`w91_an_old_journal_*`** failed with "attempt to write a readonly database". The mount had set the journal aside, but the kernel was told in the background, and SQLite still found the name.
+  With other lookups in the folder that happened 18 times in 40. The read or lock that sets a journal aside now waits until the kernel has dropped its name, and it happened in none of 40.
+  A second connection that comes within that moment does not wait.
+- **`the_cache_gives_way_*`** met a full disk just after the cache had shrunk. By the code, a cache evicted all that it had to before it punched its first hole. It now punches as it goes.
+  `a_shrinking_cache_frees_*` failed before. The studio test's own failure was not seen again, in 30 runs without the change.
+- **The cache's benchmark** waited to see every made-up block listed, while the scrub discards one every two seconds. It now allows for as many as the scrub has counted.
+
+`n5_*` was profiled at a load of 110, with 32,000 files. Each took 3 ms, of which 1.9 were the workstation's processor, and no function of ours had over 1.5% of that. Nothing was changed.

@@ -45,3 +45,6 @@ The cost was measured with 16 readers on three busy cores, behind two trunks of 
 | **Four, refunded** | 1.05, then 1.09 | 1.37, then 1.26 | 1.00 to 1.01 |
 
 At a load of 95 on shared cores, both builds waited over 250 ms in two or three runs of 32. In the new build's two, its log shows that the process itself had stood still.
+
+**Left.** Scrambling does not hasten a second pull. At a load of 160, four at a time, the first half of this test and of `r7_*_cut_off` went over its limit of a second in 8 runs of 24, because busy processors make a machine
+wait longer for a lost keeper. That was before it [stood in after 200 ms](../a-noisy-uplink.md). With that rule, on cores of their own, the two passed 24 runs of 24, and without it 23.
