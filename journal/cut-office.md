@@ -80,6 +80,9 @@ request that the hub then refused, made a conflict at the lock's name long after
 And a save that had committed a moment before a cut gave EIO at its author's desk, as the office found no machine with its blocks. I take it that their keeper had not yet heard of the author's copy.
 For its first minute, a desk's own committed save is now read from that desk. The ordinary path can still give that EIO.
 
+The next 14 episodes twice ended with a lock folder that nobody held. A `mkdir` that is under way at the cut can reach the hub though its desk then loses. The winner's folder used to merge with that one and delete it,
+which my renaming had ended. I saw that with two desks, by dropping only the hub's replies. A folder that was asked for before the cut now keeps its name.
+
 ## A colleague's desk
 
 No save reached a colleague during a cut, nor anyone while the bucket was away. Showing such saves at their ordinary paths would let one become a base, and then never commit.
@@ -118,7 +121,7 @@ The same script cuts two desks off, and reads one's saves from the other. These 
 | 1 Gbit/s | 195 to 196 ms; 220 | 0.94 Gbit/s | 0.83 to 0.86 |
 | 10 Gbit/s | 197 to 198 ms; 211 | 6.8 to 7.5 | 3.8 to 4.0 |
 
-The reader there asks without a pause, so it always waits out its last answer.
+The reader there asks without a pause, so it always waits out its last answer. Opening the read-ahead's window at once then gave 4.0 to 4.1 Gbit/s for frames, and 7.3 to 7.9 for the file.
 
 For listing, one of 20 desks reads from 100 folders of 100 files, which another office then saves to. These are CPU seconds, in two runs.
 
@@ -138,6 +141,7 @@ That is far more than the tenth that was the aim. It was not measured at that si
 - If two desks' requests for one name were under way at the cut, the loser's may have reached the hub. The winner's lock file then conflicts with it, if the winner still has the lock when it
   is back before the loser. Keeping the name with the loser would shut that lock for the whole cut, and any request in the seconds before a cut is noticed is such a one. Making the request a
   placeholder would let the loser's deletion remove an empty lock file of the winner's. Both were judged on paper, and not built.
+- A lock folder that was given up at the cut can still be left at the hub, if its request arrives late or lost to an unsent save. Someone must then remove it. Sending its deletion could remove the next holder's.
 - A `job.lock` that is `flock`ed and also written to, as with a process id, is an edited file. Colleagues get EEXIST until it commits.
 - A file that is open at a colleague's desk gives EIO after the reader's own mount restarts, unless it was committed.
 - Nothing reads ahead from one queued frame to the next.

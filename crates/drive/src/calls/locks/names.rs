@@ -67,6 +67,8 @@ impl Drive {
     /// would merge with the next holder's, and delete that. So it gets another, at which its files reach the trash.
     pub(crate) fn free_lock_name(&mut self, folder: FileId, at: &Place) -> Option<Place> {
         let making = self.queue.making(folder).filter(|_| self.is_unreserved_lock(at))?;
+        // A colleague that lost to it may have left a folder at the hub, which only this deletion removes.
+        let making = Some(making).filter(|it| !self.is_from_before_cut(*it))?;
         let op = &self.queue.ops[&making];
         // While commits are stalled, the hub keeps the name for this workstation.
         let is_leased = self.queue.stand_ins.values().any(|it| it.spot() == at.spot());

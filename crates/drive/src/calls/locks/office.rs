@@ -176,6 +176,10 @@ impl Drive {
         self.ask_office(now, place, Wanted { file: Some(file), ..Wanted::name(place) })
     }
 
+    pub(super) fn is_from_before_cut(&self, turn: Turn) -> bool {
+        turn < self.locks.office.lost_hub_at
+    }
+
     /// Offline, for the making of a lock's name. If the hub had been asked for it, a colleague may have
     /// asked as well.
     pub(super) fn confirm_with_office(
@@ -185,7 +189,7 @@ impl Drive {
         making: Turn,
     ) -> Result<(), Stop> {
         let stands = self.queue.last_at(&place.spot()) == Some(making);
-        if !stands || making >= self.locks.office.lost_hub_at {
+        if !stands || !self.is_from_before_cut(making) {
             return Ok(());
         }
         let making = self.queue.ops[&making].id;

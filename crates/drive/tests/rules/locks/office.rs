@@ -505,3 +505,26 @@ fn w115_a_released_lock_does_not_conflict_with_a_losers_request_that_reached_the
     assert_eq!(office.hub.conflicts(), [""; 0]);
     assert_eq!(office.desks[ANN].names("p"), ["bin.avb"]);
 }
+
+#[test]
+fn a_lock_folder_that_was_won_as_the_hub_went_away_takes_the_losers_with_it() {
+    let mut office = Office::new();
+    let made = [ANN, BOB].map(|desk| {
+        let (folder, name) = office.place(desk, "p/job.lock");
+        office.call(desk, |it, now| it.make_folder(now, folder, &name, 0o755)).unwrap()
+    });
+    office.desks[BOB].divert_next_batch = true;
+    office.desks[BOB].run();
+    let submissions = std::mem::take(&mut office.desks[BOB].diverted);
+    office.hub.run(rushes_ledger::Command::Submit { actor: id(BOB).into(), submissions });
+    [ANN, BOB].into_iter().for_each(|desk| office.desks[desk].disconnect());
+    let confirm = |desk: usize| office.call(desk, |it, now| it.confirm_name(now, &made[desk]));
+    assert_eq!([BOB, ANN].map(confirm), [Err(Errno::Exists), Ok(())]);
+
+    office.desks[ANN].rmdir("p/job.lock").unwrap();
+    for desk in [ANN, BOB] {
+        office.desks[desk].connect();
+        office.desks[desk].sync();
+    }
+    assert_eq!(office.desks[BOB].names("p"), ["bin.avb"]);
+}
