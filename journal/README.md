@@ -60,6 +60,7 @@ Each page records one decision: the problem, the options with their numbers, wha
 - [Busy processors start no flood](busy-processors.md)
 - [An office that has lost the hub](cut-office.md)
 - [Nodes that can be thrown away](ephemeral-nodes.md)
+- [An import that catches up](catching-up.md)
 
 ## The uplink, stores and the bucket
 

@@ -17,4 +17,6 @@
 
 **Left.** Folders above the source are not looked at, nor are the access lists of NFSv4 and SMB, which only their servers can interpret. `cp` and `rsync` copy whatever they are told to.
 
+**Since.** Those folders and lists are [named in the report](../catching-up.md#owners-and-rights), and a source that the importer owns counts as asked for.
+
 **Test.** `x3_*` in `studio/import.rs`.

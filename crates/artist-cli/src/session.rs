@@ -60,6 +60,10 @@ impl Session {
         bail!("it is not in a Rushes drive; name a path in one, or run `rushes mount DIR` first")
     }
 
+    pub fn data_folder(&self) -> &Path {
+        self.socket.parent().unwrap_or(&self.socket)
+    }
+
     /// Another path in the same drive.
     pub fn at(&self, path: &Path) -> Self {
         Self { path: path.into(), socket: self.socket.clone() }

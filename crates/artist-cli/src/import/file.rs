@@ -10,12 +10,14 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, anyhow, ensure};
 use blake3::{Hash, Hasher};
 use indicatif::ProgressBar;
+use rushes_ledger::OpId;
 use rushes_programs::sqlite::{JOURNAL_HEAD_BYTES, JOURNAL_SUFFIXES, is_journal_header};
-use rushes_workstation::control::Command;
-use rustix::fs::{Advice, CWD, RenameFlags, fadvise, renameat_with};
+use rustix::fs::{Advice, AtFlags, CWD, RenameFlags, Timespec, Timestamps, UTIME_OMIT};
+use rustix::fs::{fadvise, renameat_with, utimensat};
 use xattr::FileExt as _;
 
-use crate::session::Session;
+use super::attributes::Attributes;
+use super::memory::{Brought, Identity, Stamp};
 
 const CHUNK_BYTES: u64 = 1 << 20;
 
@@ -23,16 +25,41 @@ const CHANGED: &str = "it changed while it was being copied";
 
 /// A regular file or a symlink.
 pub struct FileImport {
+    /// From the top of the source.
+    pub path: PathBuf,
     pub source: PathBuf,
     pub destination: PathBuf,
     pub found: Metadata,
-    pub replaces: bool,
+    pub folder: Identity,
+    pub way: Way,
+}
+
+/// How a copy takes its name.
+pub enum Way {
+    New,
+    Overwriting,
+    /// As the next version of what was brought before.
+    After(Box<Brought>),
+    /// Likewise, though that has been deleted or moved in the drive.
+    Back(Box<Brought>),
+    /// As a side of a conflict: both the source and the drive have made the name.
+    Beside,
+}
+
+impl Way {
+    pub fn known(&self) -> Option<&Brought> {
+        match self {
+            Self::After(known) | Self::Back(known) => Some(known),
+            _ => None,
+        }
+    }
 }
 
 pub struct Copied {
     pub file: FileImport,
-    /// Of what was read from the source. A symlink has none.
-    hash: Option<Hash>,
+    /// Of what was read from the source.
+    hash: Hash,
+    attributes: Attributes,
 }
 
 impl FileImport {
@@ -48,6 +75,51 @@ impl FileImport {
             false => fs::symlink_metadata(&self.destination)
                 .is_ok_and(|there| looks_the_same(&self.found, &there)),
         }
+    }
+
+    /// It reads the source only if that has been touched, and has kept its size.
+    pub fn has_bytes_of(&self, known: &Brought) -> Result<bool> {
+        let stamp = Stamp::of(&self.found);
+        if stamp == known.stamp || (stamp.kind, stamp.len) != (known.stamp.kind, known.stamp.len) {
+            return Ok(stamp == known.stamp);
+        }
+        let Some(hash) = known.hash else { return Ok(stamp.has_size_and_time_of(&known.stamp)) };
+        Ok(self.hash_source().context("it cannot be read")? == hash)
+    }
+
+    fn hash_source(&self) -> io::Result<Hash> {
+        match self.found.is_symlink() {
+            true => Ok(blake3::hash(fs::read_link(&self.source)?.as_os_str().as_bytes())),
+            false => hash_of(File::open(&self.source)?),
+        }
+    }
+
+    /// Whether `there` is a file that still has the size and time of `brought`.
+    pub fn is_dated(&self, there: &Metadata, brought: &Stamp) -> bool {
+        self.found.is_file() && Stamp::of(there).has_size_and_time_of(brought)
+    }
+
+    pub fn give_time(&self) -> io::Result<()> {
+        let times = Timestamps {
+            last_access: Timespec { tv_sec: 0, tv_nsec: UTIME_OMIT },
+            last_modification: Timespec {
+                tv_sec: self.found.mtime(),
+                tv_nsec: self.found.mtime_nsec(),
+            },
+        };
+        Ok(utimensat(CWD, &self.destination, &times, AtFlags::SYMLINK_NOFOLLOW)?)
+    }
+
+    /// Until the hub has taken it, the last version from the source is the earlier one.
+    pub fn brought(
+        &self,
+        attributes: Attributes,
+        hash: Option<Hash>,
+        content: Option<[u8; 32]>,
+    ) -> Brought {
+        let version = self.way.known().map_or(OpId::NONE, |it| it.version);
+        let (stamp, hash) = (Stamp::of(&self.found), hash.map(Into::into));
+        Brought { stamp, folder: self.folder, attributes, hash, content, version }
     }
 
     /// Whether it is one of SQLite's, and the drive has other bytes under its database's name.
@@ -70,17 +142,24 @@ impl FileImport {
     }
 
     pub fn copy(self, bar: &ProgressBar) -> Result<Copied> {
-        let hidden = self.hidden_path();
+        let hidden = hidden_path(&self.destination);
+        let attributes = Attributes::of(&self.source, &self.found)?;
         let left_over = fs::symlink_metadata(&hidden).ok();
         if self.found.is_symlink() {
             left_over.map(|_| fs::remove_file(&hidden)).transpose()?;
-            symlink(fs::read_link(&self.source)?, &hidden)?;
-            return Ok(Copied { file: self, hash: None });
+            let target = fs::read_link(&self.source)?;
+            symlink(&target, &hidden)?;
+            return Ok(Copied {
+                file: self,
+                hash: blake3::hash(target.as_os_str().as_bytes()),
+                attributes,
+            });
         }
         let source = File::open(&self.source)?;
         let hash = match left_over {
             // The time is set last, so the run that was stopped had finished this copy.
             Some(left_over) if looks_the_same(&self.found, &left_over) => {
+                attributes.give_to(&hidden, &Attributes::of(&hidden, &left_over)?)?;
                 hash_of(bar.wrap_read(&source))?
             }
             _ => {
@@ -89,7 +168,7 @@ impl FileImport {
                 self.write(&source, &copy, bar).inspect_err(|_| drop(fs::remove_file(&hidden)))?
             }
         };
-        Ok(Copied { file: self, hash: Some(hash) })
+        Ok(Copied { file: self, hash, attributes })
     }
 
     fn write(&self, source: &File, copy: &File, bar: &ProgressBar) -> Result<Hash> {
@@ -116,39 +195,38 @@ impl FileImport {
         Ok(hasher.finalize())
     }
 
-    /// The same on every run, and short enough whatever the file's own name.
-    fn hidden_path(&self) -> PathBuf {
-        let name = blake3::hash(self.destination.file_name().unwrap_or_default().as_bytes());
-        self.destination.with_file_name(format!(".rushes-import-{}", &name.to_hex()[..24]))
+    pub fn name(&self) -> Result<()> {
+        let flags =
+            if let Way::New = self.way { RenameFlags::NOREPLACE } else { RenameFlags::empty() };
+        renameat_with(CWD, hidden_path(&self.destination), CWD, &self.destination, flags)
+            .map_err(|errno| explained(errno.into()))
     }
 }
 
+/// The same on every run, and short enough whatever the file's own name.
+pub fn hidden_path(path: &Path) -> PathBuf {
+    let name = blake3::hash(path.file_name().unwrap_or_default().as_bytes());
+    path.with_file_name(format!(".rushes-import-{}", &name.to_hex()[..24]))
+}
+
 impl Copied {
+    pub fn brought(&self, content: Option<[u8; 32]>) -> Brought {
+        self.file.brought(self.attributes.clone(), Some(self.hash), content)
+    }
+
     /// Call it once the copy is committed, so that the bytes read back come from sealed blocks.
-    pub fn verify_and_name(self, session: &Session) -> Result<FileImport> {
-        let hidden = self.file.hidden_path();
-        let finish = || {
-            if let Some(expected) = self.hash {
-                let copy = File::open(&hidden)?;
-                fadvise(&copy, 0, None, Advice::DontNeed)?;
-                ensure!(
-                    hash_of(&copy).context("it cannot be read back")? == expected,
-                    "it read back differently"
-                );
-                // Writes through a mapping, for one, leave the source's time as it was.
-                let now = File::open(&self.file.source).and_then(hash_of);
-                ensure!(now.context("it cannot be read again")? == expected, CHANGED);
-            }
-            let flags =
-                if self.file.replaces { RenameFlags::empty() } else { RenameFlags::NOREPLACE };
-            if self.file.replaces {
-                session.at(&hidden).call::<()>(Command::Overwrite)?;
-            }
-            renameat_with(CWD, &hidden, CWD, &self.file.destination, flags)
-                .map_err(|errno| explained(errno.into()))
-        };
-        finish().inspect_err(|_| drop(fs::remove_file(&hidden)))?;
-        Ok(self.file)
+    pub fn verify(&self) -> Result<()> {
+        if self.file.found.is_file() {
+            let copy = File::open(hidden_path(&self.file.destination))?;
+            fadvise(&copy, 0, None, Advice::DontNeed)?;
+            ensure!(
+                hash_of(&copy).context("it cannot be read back")? == self.hash,
+                "it read back differently"
+            );
+        }
+        // Writes through a mapping, for one, leave the source's time as it was.
+        ensure!(self.file.hash_source().context("it cannot be read again")? == self.hash, CHANGED);
+        Ok(())
     }
 }
 

@@ -8,9 +8,8 @@ use std::path::{Path, PathBuf};
 use anyhow::{Result, ensure};
 use xattr::FileExt;
 
+use super::attributes::MODE_BITS;
 use super::file::{copy_user_attributes, explained, user_attributes};
-
-const MODE_BITS: u32 = 0o7777;
 
 /// What filling a folder takes.
 const OWNERS_BITS: u32 = 0o700;
@@ -57,6 +56,17 @@ pub fn make(source: &Path, destination: &Path, overwrite: bool) -> Result<Option
         destination: destination.into(),
         mode,
     }))
+}
+
+/// For a folder that an earlier import has made, and perhaps closed.
+pub fn open_up(source: &Path, destination: &Path) -> Result<Option<Unfinished>> {
+    let (mode, present) =
+        (source.metadata()?.mode() & MODE_BITS, destination.metadata()?.mode() & MODE_BITS);
+    if mode | OWNERS_BITS == mode || present | OWNERS_BITS != mode | OWNERS_BITS {
+        return Ok(None);
+    }
+    fs::set_permissions(destination, Permissions::from_mode(mode | OWNERS_BITS))?;
+    Ok(Some(Unfinished { source: source.into(), destination: destination.into(), mode }))
 }
 
 impl Unfinished {

@@ -1,47 +1,48 @@
-//! `rushes import`: copies an existing tree into the drive.
+//! `rushes import`: copies an existing tree into the drive, and later catches up with it.
 //!
-//! Each file is written under a hidden name, sent to the store, read back and compared, and only
-//! then given its own name. It counts once the hub has taken that step too.
-//! So a name that exists has been verified, and running the import again
-//! resumes it with no record of its own.
+//! `survey` looks the source over, `departures` follows what has been moved or deleted there, and
+//! `arrivals` brings what is new or changed. `memory` tells a change at the source from one in the
+//! drive. Every replacement and deletion names the version that was brought, so it is the hub that
+//! decides, and a colleague's save at any moment makes a conflict.
 
+mod arrivals;
+mod attributes;
+mod departures;
 mod file;
 mod folder;
+mod memory;
 mod privacy;
+mod rights;
+mod sorting;
+mod summary;
+mod survey;
 
 use std::collections::BTreeSet;
 use std::ffi::OsString;
 use std::fs;
-use std::io::ErrorKind;
 use std::num::NonZero;
-use std::os::unix::ffi::OsStrExt;
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
-use std::sync::{Mutex, mpsc};
-use std::thread;
+use std::sync::{Mutex, MutexGuard};
 
-use anyhow::{Context, Result, anyhow, bail, ensure};
-use bytesize::ByteSize;
+use anyhow::{Context, Result, anyhow, ensure};
 use indicatif::ProgressBar;
 use rushes_drive::Settings;
-use rushes_ledger::{Name, NameKey};
-use rushes_terminal::{inert, print_json};
-use rushes_workstation::control::reports::count;
-use rushes_workstation::control::{Command, Progress};
-use serde::Serialize;
-use walkdir::{DirEntry, WalkDir};
+use rushes_terminal::inert;
+use rushes_workstation::control::{Command, Holding, ID_XATTR, Progress};
 
 use crate::session::{self, Link, Session};
-use crate::show;
+use file::FileImport;
 pub use file::copy_user_attributes;
-use file::{Copied, FileImport};
+use memory::{Identity, Memory};
+use summary::{Problem, Summary};
+use survey::Survey;
 
-/// Two batches at most are on this disk and not yet in the store, however large the tree.
-const BATCH_BYTES: u64 = 1 << 30;
-const BATCH_FILES: usize = 2000;
+/// Well within what the control socket takes, however paths are encoded.
+const MAX_REQUEST_BYTES: usize = 24 << 10;
+const BYTES_BESIDE_EACH_PATH: usize = 40;
 
-const NOT_SHARED: &str = "a file of that name stays on its workstation (see `local-names`)";
-
-#[derive(clap::Args)]
+#[derive(Clone, clap::Args)]
 pub struct Import {
     /// The folder whose contents to copy
     source: PathBuf,
@@ -62,38 +63,35 @@ pub struct Import {
     // journal/bugs/X3-import-shares-private-folders.md.
     #[arg(long)]
     include_private: bool,
+    /// Also trash what was imported under a source folder that is now missing, empty or another one
+    // Gains the deletion of whole folders; there is no figure to measure. Off because a share that is
+    // not mounted looks the same. Turn it on once you have checked the folders that the import names.
+    // See journal/catching-up.md.
+    #[arg(long, conflicts_with = "keep_deleted")]
+    confirm_deletions: bool,
+    /// Trash nothing, and forget what has been deleted at the source
+    // Gains a source that can be cleared after each import; there is no figure to measure. Off because
+    // a show would keep its deleted shots. Turn it on for a drop folder. See journal/catching-up.md.
+    #[arg(long)]
+    keep_deleted: bool,
     /// Print JSON, for scripts
     #[arg(long)]
     json: bool,
 }
 
-#[derive(Default, Serialize)]
-struct Summary {
-    imported: u64,
-    imported_bytes: u64,
-    already_there: u64,
-    /// Caches such as `.DS_Store`, which would never leave this workstation.
-    left_out: Vec<String>,
-    problems: Vec<Problem>,
-}
-
-#[derive(Serialize)]
-struct Problem {
-    path: String,
-    reason: String,
-}
-
+/// Paths are from the top of the source, unless they are called sources or destinations.
 struct Importer {
+    options: Import,
     source: PathBuf,
     session: Session,
     settings: Settings,
-    jobs: usize,
-    overwrite: bool,
-    include_private: bool,
     bar: ProgressBar,
+    memory: Mutex<Memory>,
     unfinished: Mutex<Vec<folder::Unfinished>>,
     /// They go last, as they say that the rest has arrived.
     markers: Mutex<Vec<FileImport>>,
+    /// In the drive already, and not remembered.
+    adopted: Mutex<Vec<FileImport>>,
     summary: Mutex<Summary>,
 }
 
@@ -103,26 +101,7 @@ impl Import {
             let (source, destination) = (self.source.display(), self.destination.display());
             anyhow!(inert(&format!("cannot import {source} into {destination}: {error:#}")))
         })?;
-        let Summary { imported, imported_bytes, already_there, left_out, problems } = &summary;
-        if self.json {
-            print_json(&summary)?;
-        } else {
-            let total = format!(
-                "Imported and verified {} ({}); {already_there} already there",
-                count(*imported, "file"),
-                ByteSize(*imported_bytes)
-            );
-            let left_out = left_out.iter().map(|path| format!("Left out: {path}: {NOT_SHARED}"));
-            let problems =
-                problems.iter().map(|p| format!("Not imported: {}: {}", p.path, p.reason));
-            show::say(left_out.chain(problems).chain([total]))?;
-        }
-        ensure!(
-            problems.is_empty(),
-            "{} not imported; see to them, and run the import again",
-            count(problems.len() as u64, "item")
-        );
-        Ok(())
+        summary.print(self.json)
     }
 
     fn import(&self) -> Result<Summary> {
@@ -134,8 +113,10 @@ impl Import {
             !session.path.starts_with(&source),
             "the destination is inside the source; choose another"
         );
-        if !self.include_private {
-            privacy::require_public(&source, &source.metadata()?)?;
+        // Whoever names a folder of their own means to share it.
+        let found = source.metadata()?;
+        if !self.include_private && found.uid() != rustix::process::geteuid().as_raw() {
+            privacy::require_public(&source, &found)?;
         }
         let mut unfinished = Vec::new();
         if !session.path.is_dir() {
@@ -145,29 +126,18 @@ impl Import {
             unfinished.extend(made.context("the destination cannot be made")?);
         }
 
-        let bar = ProgressBar::no_length();
-        session::show(&bar, &Progress { doing: "counting files".into(), ..Progress::default() });
-        let files =
-            WalkDir::new(&source).into_iter().flatten().filter(|entry| entry.file_type().is_file());
-        let total_bytes = files
-            .flat_map(|entry| entry.metadata())
-            .map(|found| found.len())
-            .inspect(|_| bar.tick())
-            .sum();
-        session::show(&bar, &Progress { doing: "importing".into(), done_bytes: 0, total_bytes });
-
-        let (jobs, overwrite) = (self.jobs.get().into(), self.overwrite);
-        let settings = session.call(Command::Settings)?;
+        let folder = xattr::get(&session.path, ID_XATTR)?.context("the destination has gone")?;
+        let top = Identity::of(&found);
         let importer = Importer {
+            options: self.clone(),
+            memory: Memory::open(session.data_folder(), &source, top, &folder)?.into(),
             source,
+            settings: session.call(Command::Settings)?,
             session,
-            settings,
-            jobs,
-            overwrite,
-            include_private: self.include_private,
-            bar,
+            bar: ProgressBar::no_length(),
             unfinished: unfinished.into(),
             markers: Mutex::default(),
+            adopted: Mutex::default(),
             summary: Mutex::default(),
         };
         let result = importer.run();
@@ -177,179 +147,54 @@ impl Import {
 }
 
 impl Importer {
-    /// One batch is copied while the one before it is sent and verified.
     fn run(&self) -> Result<()> {
-        let (batches, copied) = mpsc::sync_channel(0);
-        let named = thread::scope(|scope| {
-            scope.spawn(move || self.copy_tree(&batches));
-            copied
-                .into_iter()
-                .try_fold(Vec::new(), |named, batch| self.confirm(named).map(|()| self.name(batch)))
-        })?;
-        let named = self.name_markers_after(named)?;
-        for folder in self.unfinished.lock().expect("no worker panicked").iter().rev() {
-            self.or_problem(&folder.source, folder.finish());
-        }
-        self.confirm(named)?;
+        let show = |doing: &str, total_bytes| {
+            session::show(&self.bar, &Progress { doing: doing.into(), done_bytes: 0, total_bytes })
+        };
+        show("counting files", 0);
+        let survey = Survey::take(self);
+        let is_another_source = self.memory().has_namesake;
+        self.tally(|summary| {
+            (summary.not_kept, summary.is_another_source) =
+                (survey.rights.not_kept(), is_another_source)
+        });
+        self.take_over_from_stopped_run(&survey)?;
+        self.follow_moves(&survey)?;
+        self.follow_deletions(&survey)?;
+        show("importing", survey.total_bytes());
+        drop(survey);
+        self.bring_tree()?;
+        self.remove_copies(|_| true);
+        self.remember_folder("".as_ref(), &self.source.metadata()?)?;
+        self.memory().save()?;
+        self.wait_for_store()?;
         self.report_conflicts()
     }
 
-    fn copy_tree(&self, batches: &mpsc::SyncSender<Vec<Copied>>) {
-        let mut entries = WalkDir::new(&self.source).min_depth(1).sort_by_file_name().into_iter();
-        let (mut batch, mut batch_bytes, mut names) = (Vec::new(), 0, Vec::new());
-        loop {
-            let entry = entries.next();
-            if entry.is_none() || batch.len() == BATCH_FILES || batch_bytes >= BATCH_BYTES {
-                let copied = self.copy(std::mem::take(&mut batch));
-                batch_bytes = 0;
-                if batches.send(copied).is_err() {
-                    return;
-                }
-            }
-            match entry {
-                None => return,
-                Some(Err(error)) => {
-                    let path = error.path().unwrap_or(&self.source).to_owned();
-                    self.or_problem::<()>(&path, Err(error.into()));
-                }
-                Some(Ok(entry)) => {
-                    match self.or_problem(entry.path(), self.visit(&entry, &mut names)) {
-                        Some(Some(file)) => {
-                            batch_bytes += file.len();
-                            batch.push(file);
-                        }
-                        None if entry.file_type().is_dir() => entries.skip_current_dir(),
-                        _ => {}
-                    }
-                }
-            }
-        }
+    fn memory(&self) -> MutexGuard<'_, Memory> {
+        self.memory.lock().expect("no worker panicked")
     }
 
-    /// Makes a folder at once. Returns a file that has still to be copied. `names` has those seen so
-    /// far in each folder on the way here, as the drive tells names apart.
-    fn visit(
-        &self,
-        entry: &DirEntry,
-        names: &mut Vec<BTreeSet<NameKey>>,
-    ) -> Result<Option<FileImport>> {
-        let destination = self.session.path.join(entry.path().strip_prefix(&self.source)?);
-        let name = Name::new(entry.file_name().as_bytes())?;
-        names.resize_with(entry.depth(), BTreeSet::new);
-        ensure!(
-            names[entry.depth() - 1].insert(name.key()),
-            "another name beside it differs only in letter case or in how accents are encoded; \
-             rename one"
-        );
-        let (source, found) = (entry.path(), entry.metadata()?);
-        let above = destination.parent().and_then(Path::file_name);
-        let above = above.and_then(|it| Name::new(it.as_bytes()).ok());
-        let is_local = self.settings.is_local(&name)
-            || above.is_some_and(|it| self.settings.is_local_in(&it, &name));
-        if !self.include_private && (found.is_dir() || !is_local) {
-            privacy::require_public(source, &found)?;
-        }
-        if found.is_dir() {
-            let unfinished = folder::make(source, &destination, self.overwrite)?;
-            self.unfinished.lock().expect("no worker panicked").extend(unfinished);
-            return Ok(None);
-        }
-        ensure!(
-            found.is_file() || found.is_symlink(),
-            "the drive holds no devices, pipes or sockets"
-        );
-        if is_local {
-            self.bar.inc(if found.is_file() { found.len() } else { 0 });
-            // Any other may hold someone's work, so the source must not be taken for safe to delete.
-            ensure!(self.settings.is_cache(&name), "{NOT_SHARED}; rename or delete it");
-            self.tally(|summary| summary.left_out.push(source.to_string_lossy().into()));
-            return Ok(None);
-        }
-        let replaces = match fs::symlink_metadata(&destination) {
-            Err(error) if error.kind() == ErrorKind::NotFound => false,
-            existing => existing.map(|_| true)?,
-        };
-        let file = FileImport { source: source.into(), destination, found, replaces };
-        if replaces && file.is_there() {
-            self.bar.inc(file.len());
-            self.tally(|summary| summary.already_there += 1);
-            return Ok(None);
-        }
-        if replaces && !self.overwrite {
-            bail!("the drive has a different file there; keep that, or import with --overwrite");
-        }
-        ensure!(
-            self.overwrite || !file.is_journal_of_another_database(),
-            "it is the journal of a database that differs in the drive, and would damage that"
-        );
-        if self.settings.is_marker(&name) || (file.found.is_file() && file.len() == 0) {
-            self.markers.lock().expect("no worker panicked").push(file);
-            return Ok(None);
-        }
-        Ok(Some(file))
+    fn inside<'a>(&self, source: &'a Path) -> &'a Path {
+        source.strip_prefix(&self.source).expect("the walk stays in the source")
     }
 
-    fn copy(&self, batch: Vec<FileImport>) -> Vec<Copied> {
-        self.in_parallel(batch, |file: FileImport| {
-            let source = file.source.clone();
-            self.or_problem(&source, file.copy(&self.bar))
-        })
+    /// Its destination, if there is anything at that, and no symlink on the way.
+    fn in_drive(&self, path: &Path) -> Option<PathBuf> {
+        let destination = self.session.path.join(path);
+        let folder = destination.parent()?;
+        (destination.symlink_metadata().is_ok() && folder.canonicalize().ok()? == folder)
+            .then_some(destination)
     }
 
-    /// Returns the files that have still to be confirmed.
-    fn name_markers_after(&self, named: Vec<FileImport>) -> Result<Vec<FileImport>> {
-        let markers = std::mem::take(&mut *self.markers.lock().expect("no worker panicked"));
-        if markers.is_empty() {
-            return Ok(named);
+    /// What the drive has at each path, if that is a file or a symlink.
+    fn holdings(&self, paths: &[PathBuf]) -> Result<Vec<Option<Holding>>> {
+        let mut all = Vec::new();
+        for paths in chunks_for_requests(paths) {
+            let paths = paths.iter().map(OsString::from).collect();
+            all.extend(self.session.call::<Vec<Option<Holding>>>(Command::Holdings(paths))?);
         }
-        self.confirm(named)?;
-        let (untrue, markers): (Vec<_>, _) =
-            markers.into_iter().partition(|it| self.is_untrue(&it.source));
-        for marker in untrue {
-            let problem = anyhow!("it would say that its folder has arrived, and part has not");
-            self.or_problem::<()>(&marker.source, Err(problem));
-        }
-        Ok(self.name(self.copy(markers)))
-    }
-
-    fn is_untrue(&self, marker: &Path) -> bool {
-        let name = |path: &Path| Name::new(path.file_name()?.as_bytes()).ok();
-        let is_in_manifests =
-            marker.parent().and_then(name).is_some_and(|it| rushes_drive::holds_manifests(&it));
-        let folder = marker.ancestors().nth(1 + usize::from(is_in_manifests)).unwrap_or(marker);
-        name(marker).is_some_and(|it| self.settings.is_marker(&it))
-            && self
-                .summary
-                .lock()
-                .expect("no worker panicked")
-                .problems
-                .iter()
-                .any(|it| Path::new(&it.path).starts_with(&*folder.to_string_lossy()))
-    }
-
-    /// Returns those that have been verified and named.
-    fn name(&self, batch: Vec<Copied>) -> Vec<FileImport> {
-        self.in_parallel(batch, |copied: Copied| {
-            let source = copied.file.source.clone();
-            self.or_problem(&source, copied.verify_and_name(&self.session))
-        })
-    }
-
-    /// Waits until all that has been written is archived, and counts the files that kept their names.
-    fn confirm(&self, named: Vec<FileImport>) -> Result<()> {
-        self.wait_for_store()?;
-        for file in named {
-            if file.is_there() {
-                self.tally(|summary| {
-                    summary.imported += 1;
-                    summary.imported_bytes += file.len();
-                });
-            } else {
-                let problem = anyhow!("someone else has changed that name; see `rushes conflicts`");
-                self.or_problem::<()>(&file.source, Err(problem));
-            }
-        }
-        Ok(())
+        Ok(all)
     }
 
     /// A file that is there and has a conflict may yet be replaced by another side.
@@ -362,8 +207,7 @@ impl Importer {
             let Ok(inside) = Path::new(path).strip_prefix(&self.session.path) else { continue };
             let source = self.source.join(inside);
             if source.symlink_metadata().is_ok() && !reported.contains(&*source.to_string_lossy()) {
-                let problem = anyhow!("it has a conflict in the drive; see `rushes conflicts`");
-                self.or_problem::<()>(&source, Err(problem));
+                self.note_conflict(inside);
             }
         }
         Ok(())
@@ -377,22 +221,9 @@ impl Importer {
         Ok(())
     }
 
-    fn in_parallel<T: Send, R: Send>(
-        &self,
-        items: Vec<T>,
-        work: impl Fn(T) -> Option<R> + Sync,
-    ) -> Vec<R> {
-        let items = Mutex::new(items.into_iter());
-        let next = || items.lock().expect("no worker panicked").next();
-        thread::scope(|scope| {
-            let worker =
-                |_| scope.spawn(|| std::iter::from_fn(next).filter_map(&work).collect::<Vec<_>>());
-            let workers: Vec<_> = (0..self.jobs).map(worker).collect();
-            workers
-                .into_iter()
-                .flat_map(|worker| worker.join().expect("no worker panicked"))
-                .collect()
-        })
+    fn note_conflict(&self, path: &Path) {
+        let problem = anyhow!("it has a conflict in the drive; see `rushes conflicts`");
+        self.or_problem::<()>(&self.source.join(path), Err(problem));
     }
 
     /// One bad file must not stop the rest.
@@ -405,4 +236,14 @@ impl Importer {
     fn tally(&self, change: impl FnOnce(&mut Summary)) {
         change(&mut self.summary.lock().expect("no worker panicked"));
     }
+}
+
+fn chunks_for_requests(paths: &[PathBuf]) -> impl Iterator<Item = &[PathBuf]> {
+    let mut bytes = 0;
+    paths.split_inclusive(move |path| {
+        bytes += path.as_os_str().len() + BYTES_BESIDE_EACH_PATH;
+        let is_full = bytes > MAX_REQUEST_BYTES;
+        bytes = if is_full { 0 } else { bytes };
+        is_full
+    })
 }

@@ -2,7 +2,7 @@
 //!
 //! An order is for one rename of one copy. Until that succeeds, the user's base is as it was.
 
-use rushes_ledger::{FileId, Place};
+use rushes_ledger::{FileId, OpId, Place};
 
 use crate::state::bases::Owner;
 use crate::{Caller, Judge};
@@ -13,19 +13,22 @@ const MAX_ORDERS: usize = 4096;
 impl Judge {
     /// The user means `copy` to replace a file, whatever that holds. Renamed there by a program with
     /// no base of its own, it is a save of a file that was never read, so the author is told.
-    pub fn order_replacement(&mut self, copy: FileId) {
+    /// With a `base`, it is a save on that version instead, whatever its program knows.
+    pub fn order_replacement(&mut self, copy: FileId, base: Option<OpId>) {
+        self.ordered_copies.retain(|it| it.0 != copy);
         self.ordered_copies.truncate(MAX_ORDERS - 1);
-        self.ordered_copies.push_front(copy);
+        self.ordered_copies.push_front((copy, base));
     }
 
-    /// `file` is being renamed to `place`, and nothing can stop that any more.
-    pub fn follow_order(&mut self, caller: &Caller, file: FileId, place: &Place) {
-        let Some(order) = self.ordered_copies.iter().position(|it| *it == file) else { return };
-        self.ordered_copies.remove(order);
+    /// `file` is being renamed to `place`, and nothing can stop that any more. Returns the order's base.
+    pub fn follow_order(&mut self, caller: &Caller, file: FileId, place: &Place) -> Option<OpId> {
+        let order = self.ordered_copies.iter().position(|it| it.0 == file)?;
+        let (_, base) = self.ordered_copies.remove(order)?;
         self.bases.update(&place.spot(), &[], |memory| {
             memory.records.retain(|record| record.owner != Owner::User(caller.uid));
             memory.misses.retain(|(user, _)| *user != caller.uid);
             memory.catch_up(Owner::User(caller.uid));
         });
+        base
     }
 }

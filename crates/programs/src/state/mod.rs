@@ -29,7 +29,7 @@ pub struct Programs {
     pub(crate) loads: Loads,
     pub(crate) works: Works,
     pub(crate) departed_readers: DepartedReaders,
-    pub(crate) ordered_copies: VecDeque<FileId>,
+    pub(crate) ordered_copies: VecDeque<(FileId, Option<rushes_ledger::OpId>)>,
     pub(crate) vigils: VecDeque<Vigil>,
 }
 

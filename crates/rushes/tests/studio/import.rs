@@ -141,7 +141,7 @@ fn x3_what_others_could_not_read_is_left_out_and_named_unless_it_is_asked_for() 
         &source,
         &format!(
             "mkdir own team; echo 1 | tee open own/pay team/bid secret listed .DS_Store DONE
-             chmod 700 own; chmod 750 team; chmod 600 secret .DS_Store; ln -s secret link
+             chmod 700 own; chown 1001 own; chmod 750 team; chmod 600 secret .DS_Store; ln -s secret link
              setfattr -n system.posix_acl_access -v {denial} listed"
         ),
     );
@@ -159,4 +159,131 @@ fn x3_what_others_could_not_read_is_left_out_and_named_unless_it_is_asked_for() 
     assert_eq!(a.json(&["import", from, "show", "--include-private"])["imported"], 5);
     b.sync();
     assert_eq!(b.text("show/own/pay"), "1\n");
+
+    // A folder of the importer's own is meant, and each owner and right that goes is named.
+    make(&source, "chmod 700 .; mkdir -m 700 mine; echo 1 > mine/f; chown 1001:1002 mine/f");
+    let report = a.rushes(&["import", &format!("{from}/mine"), "show/mine"]);
+    for expected in [
+        format!("can now read: {from}/mine\n"),
+        format!("not everyone may enter: {from}\n"),
+        format!("{from}/mine/f\n"),
+    ] {
+        assert!(report.contains(&expected), "{report}");
+    }
+    let report = a.rushes(&["import", from, "show", "--include-private"]);
+    assert!(report.contains(&format!("a POSIX access list: {from}/listed")), "{report}");
+}
+
+/// The source and two desks, once `script` has filled the source and that has been imported as `p`.
+fn imported(script: &str) -> (Studio, Workstation, Workstation) {
+    let (studio, a, b) = Studio::pair();
+    make(&studio.scratch(), script);
+    assert_eq!(catch_up(&studio, &a, &[])["problems"], json!([]));
+    b.sync();
+    (studio, a, b)
+}
+
+fn catch_up(studio: &Studio, on: &Workstation, flags: &[&str]) -> Value {
+    let mut import = rushes(&[&["import", "--json"], flags].concat());
+    let output = import.arg(studio.scratch()).arg(on.path("p")).output().unwrap();
+    let summary: Value =
+        serde_json::from_slice(&output.stdout).unwrap_or_else(|_| panic!("{output:?}"));
+    assert_eq!(output.status.success(), summary["problems"] == json!([]), "{output:?}");
+    summary
+}
+
+fn contents(on: &Workstation) -> String {
+    on.sync();
+    on.shell("cd p; grep -r '' * | LC_ALL=C sort | xargs")
+}
+
+#[test]
+fn m1_each_sides_changes_are_kept_by_the_next_import() {
+    let (studio, a, b) = imported(
+        "mkdir shot cut; ln -s there link
+         for f in there here gone-there gone-here moved mode quiet shot/a shot/b cut/a; do echo 1 > $f; done",
+    );
+    make(
+        &studio.scratch(),
+        "echo 22 > there; rm gone-there; mv moved cut/moved; mv shot final; echo 22 > final/b
+         chmod 755 mode; touch here; ln -sfn here link; echo 1 > new
+         touch -r quiet time; echo 2 > quiet; touch -r time quiet; rm time",
+    );
+    b.shell(
+        "cd p; for f in here moved mode shot/a shot/own; do echo drive >> $f; done; rm gone-here",
+    );
+    b.sync();
+
+    let summary = catch_up(&studio, &a, &[]);
+    let counts = ["imported", "moved", "trashed", "changed_in_drive"].map(|it| &summary[it]);
+    assert_eq!(json!(counts), json!([5, 2, 1, 4]), "{summary}");
+    assert_eq!(summary["gone_from_drive"], json!([studio.scratch().join("gone-here")]));
+    let expected = "cut/a:1 cut/moved:1 cut/moved:drive final/a:1 final/a:drive final/b:22 \
+        final/own:drive here:1 here:drive link:1 link:drive mode:1 mode:drive new:1 quiet:2 there:22\n";
+    assert_eq!(contents(&b), expected);
+    assert_eq!(b.shell("stat -c %a p/mode"), "755\n");
+    assert_eq!(story(&b, "p/there"), ["1\n", "22\n"]);
+    assert_eq!(b.json(&["trash", "p/gone-there"]).as_array().unwrap().len(), 1);
+    assert_eq!(catch_up(&studio, &a, &[])["imported"], 0);
+    assert_eq!(contents(&b), expected);
+    assert_no_conflicts(&[&b]);
+}
+
+#[test]
+fn m1_what_both_sides_have_changed_is_one_conflict() {
+    let (studio, a, b) =
+        imported("for f in edited own timed deleted-there deleted-here same; do echo 1 > $f; done");
+    make(
+        &studio.scratch(),
+        "rm deleted-there; echo nas | tee edited own timed deleted-here new same",
+    );
+    b.shell(
+        "cd p; cat *; time=$(stat -c %y timed); rm deleted-here; echo nas > same
+         echo 2 | tee edited timed deleted-there new; touch -d \"$time\" timed",
+    );
+    b.sync();
+    a.shell("cat p/own; echo 2 > p/own");
+    for _ in 0..2 {
+        assert_eq!(catch_up(&studio, &a, &[])["problems"].as_array().unwrap().len(), 6);
+    }
+    b.sync();
+    for file in ["p/edited", "p/own", "p/timed", "p/new"] {
+        let conflict = &b.json(&["conflicts", file])[0];
+        let sides = conflict["sides"].as_array().unwrap().iter();
+        let sides = Vec::from_iter(sides.map(|it| b.text(it["file"].as_str().unwrap())));
+        assert_eq!((b.text(file), sides), ("2\n".into(), vec!["nas\n".into()]), "{file}");
+    }
+    assert_eq!((b.conflicts().len(), b.text("p/deleted-there")), (6, "2\n".into()));
+
+    b.rushes(&["resolve", "p", "--keep", "current"]);
+    assert_eq!(catch_up(&studio, &a, &[])["problems"], json!([]));
+    assert_eq!(a.text("p/edited"), "2\n");
+}
+
+#[test]
+fn m1_nothing_is_trashed_under_a_folder_in_doubt_until_that_is_confirmed() {
+    let (studio, a, b) = imported(
+        "for d in missing empty other private; do mkdir -p $d/in; echo $d | tee $d/f $d/in/f; done",
+    );
+    let before = contents(&b);
+    make(
+        &studio.scratch(),
+        "mkdir new; rm -r missing empty/* other private/f; chmod 700 private
+         touch empty/.DS_Store new/.keep; mv new other",
+    );
+    let summary = catch_up(&studio, &a, &[]);
+    assert_eq!((&summary["trashed"], contents(&b)), (&json!(0), before), "{summary}");
+    assert!(summary["not_trashed"].to_string().contains("is empty"), "{summary}");
+
+    make(&studio.scratch(), "chmod 755 private");
+    assert_eq!(catch_up(&studio, &a, &["--confirm-deletions"])["trashed"], 7);
+    assert_eq!(contents(&b), "private/in/f:private\n");
+    assert_eq!(names_in(b.path("p")), ["empty", "other", "private"]);
+
+    // Another card, in the same slot.
+    let slot = studio.scratch();
+    make(&slot, "mv $PWD $PWD-first; mkdir -p $PWD/private/in; echo other > $PWD/private/in/f");
+    let summary = catch_up(&studio, &a, &["--confirm-deletions"]);
+    assert_eq!(summary["is_another_source"], true);
+    assert_eq!(contents(&b), "private/in/f:private\n");
 }

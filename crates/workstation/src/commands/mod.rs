@@ -5,6 +5,7 @@ mod changes;
 mod conflicts;
 mod copies;
 mod history;
+mod importing;
 mod keeping;
 mod naming;
 mod notices;
@@ -80,7 +81,10 @@ pub(crate) async fn run(
         Command::Reservations => Ok(done(keeping::reservations(context).await)),
         Command::Conflicts => conflicts::list(context).await.map(done),
         Command::Conflicted => conflicts::paths(context).await.map(done),
-        Command::Overwrite => overwrite(context).await.map(done),
+        Command::Overwrite => importing::order(context, None).await.map(done),
+        Command::Replace(base) => importing::order(context, Some(base)).await.map(done),
+        Command::Delete(versions) => Ok(done(importing::delete(context, versions).await)),
+        Command::Holdings(paths) => importing::holdings(context, &paths).await.map(done),
         Command::Resolve(choice) => conflicts::resolve(context, &choice).await.map(done),
         Command::History => history::history(context).await.map(done),
         Command::Restore(point) => restore::restore(context, point).await.map(done),
@@ -96,12 +100,6 @@ pub(crate) async fn run(
         Command::IgnoreColleague(name) => crate::colleagues::locks::ignore(parts, &name).map(done),
         Command::Settings => Ok(done(parts.local.peek(|drive| drive.settings().clone()))),
     }
-}
-
-async fn overwrite(context: &Context<'_>) -> anyhow::Result<()> {
-    let copy = context.file().await?;
-    context.parts.local.with_drive(|drive, _| drive.judge_mut().order_replacement(copy));
-    Ok(())
 }
 
 fn drive_path(parts: &Parts, absolute: &OsStr) -> anyhow::Result<DrivePath> {

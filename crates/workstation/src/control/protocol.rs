@@ -4,7 +4,7 @@ use std::ffi::OsString;
 use std::time::Duration;
 
 use jiff::Timestamp;
-use rushes_ledger::Handles;
+use rushes_ledger::{Handles, OpId};
 use serde::{Deserialize, Serialize};
 use tokio::net::UnixStream;
 use tokio_util::codec::{Framed, LengthDelimitedCodec};
@@ -66,6 +66,13 @@ pub enum Command {
     /// Nothing. The user has ordered that this file replace the one that it is next renamed over,
     /// whatever that holds. It counts as unread, and its author is told.
     Overwrite,
+    /// Nothing. This file's next rename is a save that is built on this version.
+    Replace(OpId),
+    /// `Vec<Result<bool, String>>`: for each path below this one, whether that version was deleted. If
+    /// it was not the last, there is a conflict.
+    Delete(Vec<(OsString, OpId)>),
+    /// `Vec<Option<Holding>>`, for each path below this one.
+    Holdings(Vec<OsString>),
     /// `Resolved`.
     Resolve(Choice),
     /// `Vec<Version>`.
@@ -94,6 +101,16 @@ pub enum Command {
     Settings,
     /// Nothing. That workstation's refusals of locks no longer count here.
     IgnoreColleague(String),
+}
+
+/// The last save of a file or a symlink, as this workstation knows it.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Holding {
+    pub version: OpId,
+    /// Versions that have the same have the same bytes. `None` until they are sealed.
+    #[serde(with = "serde_bytes")]
+    pub content: Option<[u8; 32]>,
+    pub is_conflicted: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -1,0 +1,278 @@
+//! Brings files in batches. Each is written under a hidden name, sent to the store, read back and
+//! compared, and only then given its own name. It counts once the hub has taken that step too.
+
+use std::fs;
+use std::os::unix::ffi::OsStrExt;
+use std::path::{Path, PathBuf};
+use std::sync::{Mutex, mpsc};
+use std::thread;
+
+use anyhow::{Result, anyhow};
+use rushes_ledger::{Name, OpId};
+use rushes_workstation::control::{Command, Holding};
+use walkdir::WalkDir;
+
+use super::Importer;
+use super::attributes::Attributes;
+use super::file::{Copied, FileImport, Way, hidden_path};
+use super::memory::Brought;
+use super::sorting::Level;
+use super::survey::Survey;
+
+/// Two batches at most are on this disk and not yet in the store, however large the tree.
+const BATCH_BYTES: u64 = 1 << 30;
+const BATCH_FILES: usize = 2000;
+
+/// A file that has been given its name, and what to remember once the hub has taken that.
+type Named = (FileImport, Brought);
+
+impl Importer {
+    /// One batch is copied while the one before it is sent and verified.
+    pub(super) fn bring_tree(&self) -> Result<()> {
+        let (batches, copied) = mpsc::sync_channel(0);
+        let top = Level::of(&self.source.metadata()?);
+        let named = thread::scope(|scope| {
+            scope.spawn(move || self.copy_tree(top, &batches));
+            copied.into_iter().try_fold(Vec::new(), |named, batch| {
+                self.confirm(named)?;
+                self.name(batch?)
+            })
+        })?;
+        let named = self.name_markers_after(named)?;
+        for folder in self.unfinished.lock().expect("no worker panicked").iter().rev() {
+            self.or_problem(&folder.source, folder.finish());
+        }
+        self.confirm(named)
+    }
+
+    fn copy_tree(&self, top: Level, batches: &mpsc::SyncSender<Result<Vec<Copied>>>) {
+        let mut entries = WalkDir::new(&self.source).min_depth(1).sort_by_file_name().into_iter();
+        let (mut batch, mut batch_bytes, mut levels) = (Vec::new(), 0, vec![top]);
+        loop {
+            let entry = entries.next();
+            if entry.is_none() || batch.len() == BATCH_FILES || batch_bytes >= BATCH_BYTES {
+                let copied = self.copy(std::mem::take(&mut batch));
+                batch_bytes = 0;
+                if batches.send(copied).is_err() {
+                    return;
+                }
+            }
+            match entry {
+                None => return,
+                Some(Err(error)) => {
+                    let path = error.path().unwrap_or(&self.source).to_owned();
+                    self.or_problem::<()>(&path, Err(error.into()));
+                }
+                Some(Ok(entry)) => {
+                    match self.or_problem(entry.path(), self.visit(&entry, &mut levels)) {
+                        Some(Some(file)) => {
+                            batch_bytes += file.len();
+                            batch.push(file);
+                        }
+                        None if entry.file_type().is_dir() => entries.skip_current_dir(),
+                        _ => {}
+                    }
+                }
+            }
+        }
+    }
+
+    fn copy(&self, batch: Vec<FileImport>) -> Result<Vec<Copied>> {
+        let mut memory = self.memory();
+        batch.iter().for_each(|file| memory.edit(&file.path).is_copying = true);
+        memory.save()?;
+        drop(memory);
+        Ok(self.in_parallel(batch, |file: FileImport| {
+            let source = file.source.clone();
+            self.or_problem(&source, file.copy(&self.bar))
+        }))
+    }
+
+    /// Returns the files that have still to be confirmed.
+    fn name_markers_after(&self, named: Vec<Named>) -> Result<Vec<Named>> {
+        let markers = std::mem::take(&mut *self.markers.lock().expect("no worker panicked"));
+        if markers.is_empty() {
+            return Ok(named);
+        }
+        self.confirm(named)?;
+        let (untrue, markers): (Vec<_>, _) =
+            markers.into_iter().partition(|it| self.is_untrue(&it.source));
+        for marker in untrue {
+            let problem = anyhow!("it would say that its folder has arrived, and part has not");
+            self.or_problem::<()>(&marker.source, Err(problem));
+        }
+        let copied = self.copy(markers)?;
+        self.wait_for_store()?;
+        self.name(copied)
+    }
+
+    fn is_untrue(&self, marker: &Path) -> bool {
+        let name = |path: &Path| Name::new(path.file_name()?.as_bytes()).ok();
+        let is_in_manifests =
+            marker.parent().and_then(name).is_some_and(|it| rushes_drive::holds_manifests(&it));
+        let folder = marker.ancestors().nth(1 + usize::from(is_in_manifests)).unwrap_or(marker);
+        name(marker).is_some_and(|it| self.settings.is_marker(&it))
+            && self
+                .summary
+                .lock()
+                .expect("no worker panicked")
+                .problems
+                .iter()
+                .any(|it| Path::new(&it.path).starts_with(&*folder.to_string_lossy()))
+    }
+
+    /// For copies that are committed. Returns those that have been verified and named.
+    fn name(&self, batch: Vec<Copied>) -> Result<Vec<Named>> {
+        let copies =
+            self.holdings(&Vec::from_iter(batch.iter().map(|it| hidden_path(&it.file.path))))?;
+        let batch = Vec::from_iter(batch.into_iter().zip(copies).map(|(copied, copy)| {
+            let brought = copied.brought(copy.and_then(|it| it.content));
+            self.memory().edit(&copied.file.path).intended = Some(brought.clone().into());
+            (copied, brought)
+        }));
+        self.memory().save()?;
+        Ok(self.in_parallel(batch, |(copied, brought): (Copied, Brought)| {
+            let file = &copied.file;
+            let named = copied
+                .verify()
+                .and_then(|()| self.order(file, &brought))
+                .and_then(|()| file.name());
+            if named.is_err() {
+                self.memory().edit(&file.path).intended = None;
+                fs::remove_file(hidden_path(&file.destination)).ok();
+            }
+            self.or_problem(&file.source, named).map(|()| (copied.file, brought))
+        }))
+    }
+
+    /// Tells the workstation what the copy's rename is built on.
+    fn order(&self, file: &FileImport, brought: &Brought) -> Result<()> {
+        let copy = self.session.at(&hidden_path(&file.destination));
+        let known = match &file.way {
+            Way::New => return Ok(()),
+            Way::Overwriting => return copy.call(Command::Overwrite),
+            way => way.known(),
+        };
+        let drive = self.holdings(std::slice::from_ref(&file.path))?.pop().flatten();
+        let base = match (known, &drive) {
+            (_, Some(drive)) if drive.content.is_some() && drive.content == brought.content => {
+                drive.version
+            }
+            (Some(known), drive) => known.base(drive.as_ref()),
+            (None, _) => OpId::NONE,
+        };
+        let there = file.destination.symlink_metadata().ok().filter(|it| it.is_file());
+        if let Some((known, there)) = known.zip(there).filter(|_| file.found.is_file()) {
+            let (drives, now) = (Attributes::of(&file.destination, &there)?, &brought.attributes);
+            self.merged(&file.path, &known.attributes, now, &drives).give_to(&copy.path, now)?;
+        }
+        copy.call(Command::Replace(base))
+    }
+
+    /// Waits until all that has been written is archived, and counts the files that kept their names.
+    fn confirm(&self, named: Vec<Named>) -> Result<()> {
+        self.wait_for_store()?;
+        let holdings = self.holdings(&Vec::from_iter(named.iter().map(|it| it.0.path.clone())))?;
+        for ((file, brought), drive) in named.into_iter().zip(holdings) {
+            let is_conflicted = drive.as_ref().is_some_and(|it| it.is_conflicted);
+            let is_there = self.conclude(&file.path, brought, drive.as_ref()) || file.is_there();
+            if is_conflicted {
+                self.note_conflict(&file.path);
+            } else if is_there && matches!(file.way, Way::Back(_)) {
+                let both = "it has changed there, and was deleted or moved in the drive; the \
+                            source's is back at its name, so look at that";
+                self.or_problem::<()>(&file.source, Err(anyhow!(both)));
+            } else if is_there {
+                self.tally(|summary| {
+                    summary.imported += 1;
+                    summary.imported_bytes += file.len();
+                });
+            } else {
+                let problem = anyhow!("someone else has changed that name; see `rushes conflicts`");
+                self.or_problem::<()>(&file.source, Err(problem));
+            }
+        }
+        self.adopt()?;
+        self.memory().save()
+    }
+
+    /// The hub has decided the copy's rename, if there was one. Returns whether the name has its content.
+    /// Otherwise that is in the name's conflict or its history, if the copy has gone.
+    fn conclude(&self, path: &Path, brought: Brought, drive: Option<&Holding>) -> bool {
+        let held = drive.filter(|it| it.content.is_some() && it.content == brought.content);
+        let copy = || self.in_drive(&hidden_path(path));
+        match held {
+            Some(held) => self.memory().settle(path, Brought { version: held.version, ..brought }),
+            None if drive.is_some() && copy().is_none() => self.memory().settle(path, brought),
+            None => self.memory().edit(path).intended = None,
+        }
+        held.is_some()
+    }
+
+    /// Remembers the files that were there already, as an earlier release or `rsync` leaves them.
+    fn adopt(&self) -> Result<()> {
+        let files = std::mem::take(&mut *self.adopted.lock().expect("no worker panicked"));
+        let holdings = self.holdings(&Vec::from_iter(files.iter().map(|it| it.path.clone())))?;
+        for (file, drive) in files.into_iter().zip(holdings) {
+            if let Some(drive) = drive.filter(|_| file.is_there())
+                && let Ok(attributes) = Attributes::of(&file.source, &file.found)
+            {
+                let brought = file.brought(attributes, None, drive.content);
+                self.memory().settle(&file.path, Brought { version: drive.version, ..brought });
+            }
+        }
+        Ok(())
+    }
+
+    /// Catches up with the hub, and finds out what became of the renames that an earlier run began.
+    pub(super) fn take_over_from_stopped_run(&self, survey: &Survey) -> Result<()> {
+        let memory = self.memory();
+        let intended = memory
+            .rows()
+            .iter()
+            .filter_map(|(path, it)| Some((path.clone(), *it.intended.clone()?)));
+        let (paths, intended): (Vec<PathBuf>, Vec<Brought>) = intended.unzip();
+        let has_files =
+            memory.rows().values().flat_map(|it| &it.brought).any(|it| !it.stamp.is_folder());
+        drop(memory);
+        if has_files || !paths.is_empty() {
+            self.wait_for_store()?;
+        }
+        for ((path, brought), drive) in paths.iter().zip(intended).zip(self.holdings(&paths)?) {
+            // Anyone may have deleted the copy, so only the name itself can say that it arrived.
+            let drive = drive.filter(|it| it.content == brought.content);
+            self.conclude(path, brought, drive.as_ref());
+        }
+        self.conclude_moves();
+        self.remove_copies(|path| !survey.found.contains_key(path));
+        self.memory().save()
+    }
+
+    /// Those that a stopped run has left under hidden names.
+    pub(super) fn remove_copies(&self, is_unwanted: impl Fn(&Path) -> bool) {
+        let mut memory = self.memory();
+        let left = memory.rows().iter().filter(|(path, it)| it.is_copying && is_unwanted(path));
+        for path in Vec::from_iter(left.map(|(path, _)| path.clone())) {
+            let removed = self.in_drive(&hidden_path(&path)).map(fs::remove_file);
+            memory.edit(&path).is_copying = removed.is_some_and(|it| it.is_err());
+        }
+    }
+
+    fn in_parallel<T: Send, R: Send>(
+        &self,
+        items: Vec<T>,
+        work: impl Fn(T) -> Option<R> + Sync,
+    ) -> Vec<R> {
+        let items = Mutex::new(items.into_iter());
+        let next = || items.lock().expect("no worker panicked").next();
+        thread::scope(|scope| {
+            let worker =
+                |_| scope.spawn(|| std::iter::from_fn(next).filter_map(&work).collect::<Vec<_>>());
+            let workers: Vec<_> = (0..self.options.jobs.get()).map(worker).collect();
+            workers
+                .into_iter()
+                .flat_map(|worker| worker.join().expect("no worker panicked"))
+                .collect()
+        })
+    }
+}
