@@ -1,6 +1,7 @@
 //! Brings files in batches. Each is written under a hidden name, sent to the store, read back and
 //! compared, and only then given its own name. It counts once the hub has taken that step too.
 
+use std::collections::HashMap;
 use std::fs;
 use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
@@ -9,15 +10,17 @@ use std::thread;
 
 use anyhow::{Result, anyhow};
 use rushes_ledger::{Name, OpId};
-use rushes_workstation::control::{Command, Holding};
+use rushes_programs::sqlite::JOURNAL_SUFFIXES;
+use rushes_workstation::control::{Command, Holding, Naming};
+use rustix::process::geteuid;
 use walkdir::WalkDir;
 
-use super::Importer;
 use super::attributes::Attributes;
 use super::file::{Copied, FileImport, Way, hidden_path};
 use super::memory::Brought;
 use super::sorting::Level;
 use super::survey::Survey;
+use super::{Importer, chunks_for_requests};
 
 /// Two batches at most are on this disk and not yet in the store, however large the tree.
 const BATCH_BYTES: u64 = 1 << 30;
@@ -82,7 +85,7 @@ impl Importer {
         batch.iter().for_each(|file| memory.edit(&file.path).is_copying = true);
         memory.save()?;
         drop(memory);
-        Ok(self.in_parallel(batch, |file: FileImport| {
+        Ok(self.in_parallel(across_folders(batch), |file: FileImport| {
             let source = file.source.clone();
             self.or_problem(&source, file.copy(&self.bar))
         }))
@@ -131,7 +134,8 @@ impl Importer {
             (copied, brought)
         }));
         self.memory().save()?;
-        Ok(self.in_parallel(batch, |(copied, brought): (Copied, Brought)| {
+        let (mut named, rest) = self.name_together(batch);
+        named.extend(self.in_parallel(rest, |(copied, brought): (Copied, Brought)| {
             let file = &copied.file;
             let named = copied
                 .verify()
@@ -142,7 +146,46 @@ impl Importer {
                 fs::remove_file(hidden_path(&file.destination)).ok();
             }
             self.or_problem(&file.source, named).map(|()| (copied.file, brought))
-        }))
+        }));
+        Ok(named)
+    }
+
+    /// Has the workstation verify and name the small new files. Returns those, and the rest with any that
+    /// it could not: going through the mount then waits out an outage, or gives the reason.
+    fn name_together(&self, batch: Vec<(Copied, Brought)>) -> (Vec<Named>, Vec<(Copied, Brought)>) {
+        let (plain, mut rest): (Vec<_>, Vec<_>) =
+            batch.into_iter().partition(|it| self.is_plain(&it.0.file));
+        let paths = Vec::from_iter(plain.iter().map(|it| it.0.file.path.clone()));
+        let mut plain = plain.into_iter();
+        let chunks =
+            chunks_for_requests(&paths).map(|it| Vec::from_iter(plain.by_ref().take(it.len())));
+        let decided = self.in_parallel(chunks.collect(), |chunk: Vec<(Copied, Brought)>| {
+            let (sound, changed): (Vec<_>, Vec<_>) =
+                chunk.into_iter().partition(|it| it.0.verify_source().is_ok());
+            let (uid, copies) =
+                (geteuid().as_raw(), sound.iter().map(|it| it.0.naming()).collect());
+            let done: Vec<bool> = self
+                .session
+                .call_with(Command::Name { uid, copies }, None, |_| {})
+                .unwrap_or_default();
+            let done = done.into_iter().chain(std::iter::repeat(false));
+            Some(Vec::from_iter(sound.into_iter().chain(changed).zip(done)))
+        });
+        let mut named = Vec::new();
+        for ((copied, brought), is_named) in decided.into_iter().flatten() {
+            if is_named { named.push((copied.file, brought)) } else { rest.push((copied, brought)) }
+        }
+        (named, rest)
+    }
+
+    /// The mount has rules of its own for the other names.
+    fn is_plain(&self, file: &FileImport) -> bool {
+        let name = file.path.file_name().unwrap_or_default().as_bytes();
+        matches!(file.way, Way::New)
+            && (1..=Naming::MAX_BYTES).contains(&file.len())
+            && !JOURNAL_SUFFIXES.iter().any(|it| name.ends_with(it))
+            && Name::new(name)
+                .is_ok_and(|it| !self.settings.is_lock(&it) && !self.settings.is_marker(&it))
     }
 
     /// Tells the workstation what the copy's rename is built on.
@@ -275,4 +318,14 @@ impl Importer {
                 .collect()
         })
     }
+}
+
+/// Linux lets one file be made in a folder at a time, so the workers take turns among the folders.
+fn across_folders(mut batch: Vec<FileImport>) -> Vec<FileImport> {
+    let mut counts = HashMap::<_, usize>::new();
+    batch.sort_by_cached_key(|file| {
+        let count = counts.entry(file.path.parent().map(Path::to_owned)).or_default();
+        std::mem::replace(count, *count + 1)
+    });
+    batch
 }

@@ -4,7 +4,7 @@ use std::ffi::{OsStr, OsString};
 use std::fs::{self, File, Metadata};
 use std::io::{self, ErrorKind, Read};
 use std::os::unix::ffi::OsStrExt;
-use std::os::unix::fs::{FileExt as _, MetadataExt, symlink};
+use std::os::unix::fs::{FileExt as _, MetadataExt, OpenOptionsExt, symlink};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, anyhow, ensure};
@@ -12,14 +12,19 @@ use blake3::{Hash, Hasher};
 use indicatif::ProgressBar;
 use rushes_ledger::OpId;
 use rushes_programs::sqlite::{JOURNAL_HEAD_BYTES, JOURNAL_SUFFIXES, is_journal_header};
+use rushes_workstation::control::Naming;
 use rustix::fs::{Advice, AtFlags, CWD, RenameFlags, Timespec, Timestamps, UTIME_OMIT};
 use rustix::fs::{fadvise, renameat_with, utimensat};
 use xattr::FileExt as _;
 
-use super::attributes::Attributes;
+use super::attributes::{Attributes, MODE_BITS};
 use super::memory::{Brought, Identity, Stamp};
 
 const CHUNK_BYTES: u64 = 1 << 20;
+
+const OWNER_WRITES: u32 = 0o200;
+/// A write may clear these.
+const SET_IDS: u32 = 0o6000;
 
 const CHANGED: &str = "it changed while it was being copied";
 
@@ -144,9 +149,9 @@ impl FileImport {
     pub fn copy(self, bar: &ProgressBar) -> Result<Copied> {
         let hidden = hidden_path(&self.destination);
         let attributes = Attributes::of(&self.source, &self.found)?;
-        let left_over = fs::symlink_metadata(&hidden).ok();
+        let left_over = || fs::symlink_metadata(&hidden).ok();
         if self.found.is_symlink() {
-            left_over.map(|_| fs::remove_file(&hidden)).transpose()?;
+            left_over().map(|_| fs::remove_file(&hidden)).transpose()?;
             let target = fs::read_link(&self.source)?;
             symlink(&target, &hidden)?;
             return Ok(Copied {
@@ -156,23 +161,33 @@ impl FileImport {
             });
         }
         let source = File::open(&self.source)?;
-        let hash = match left_over {
-            // The time is set last, so the run that was stopped had finished this copy.
-            Some(left_over) if looks_the_same(&self.found, &left_over) => {
-                attributes.give_to(&hidden, &Attributes::of(&hidden, &left_over)?)?;
-                hash_of(bar.wrap_read(&source))?
+        let mode = self.found.mode() & MODE_BITS | OWNER_WRITES;
+        let create = || File::options().write(true).create_new(true).mode(mode).open(&hidden);
+        let copy = match create() {
+            Err(error) if error.kind() == ErrorKind::AlreadyExists => {
+                // The time is set last, so the run that was stopped had finished this copy.
+                if let Some(whole) = left_over().filter(|it| looks_the_same(&self.found, it)) {
+                    attributes.give_to(&hidden, &Attributes::of(&hidden, &whole)?)?;
+                    return Ok(Copied {
+                        hash: hash_of(bar.wrap_read(&source))?,
+                        file: self,
+                        attributes,
+                    });
+                }
+                fs::remove_file(&hidden).and_then(|()| create())?
             }
-            _ => {
-                left_over.map(|_| fs::remove_file(&hidden)).transpose()?;
-                let copy = File::create_new(&hidden)?;
-                self.write(&source, &copy, bar).inspect_err(|_| drop(fs::remove_file(&hidden)))?
-            }
+            created => created?,
         };
+        let hash =
+            self.write(&source, &copy, bar).inspect_err(|_| drop(fs::remove_file(&hidden)))?;
         Ok(Copied { file: self, hash, attributes })
     }
 
     fn write(&self, source: &File, copy: &File, bar: &ProgressBar) -> Result<Hash> {
         let (mut hasher, mut chunk, mut offset) = (Hasher::new(), Vec::new(), 0);
+        // Before the first write, the kernel knows that without asking.
+        let has_mode =
+            copy.metadata()?.mode() == self.found.mode() && self.found.mode() & SET_IDS == 0;
         let mut written_to = 0;
         while source.take(CHUNK_BYTES).read_to_end(&mut chunk).context("it cannot be read")? > 0 {
             hasher.update(&chunk);
@@ -190,7 +205,9 @@ impl FileImport {
         }
         ensure!(looks_the_same(&self.found, &source.metadata()?), CHANGED);
         copy_user_attributes(source, copy)?;
-        copy.set_permissions(self.found.permissions())?;
+        if !has_mode {
+            copy.set_permissions(self.found.permissions())?;
+        }
         copy.set_modified(self.found.modified()?)?;
         Ok(hasher.finalize())
     }
@@ -224,7 +241,16 @@ impl Copied {
                 "it read back differently"
             );
         }
-        // Writes through a mapping, for one, leave the source's time as it was.
+        self.verify_source()
+    }
+
+    pub fn naming(&self) -> Naming {
+        let name = self.file.path.file_name().unwrap_or_default().into();
+        Naming { copy: hidden_path(&self.file.path).into(), name, hash: self.hash.into() }
+    }
+
+    /// Writes through a mapping, for one, leave the source's time as it was.
+    pub fn verify_source(&self) -> Result<()> {
         ensure!(self.file.hash_source().context("it cannot be read again")? == self.hash, CHANGED);
         Ok(())
     }

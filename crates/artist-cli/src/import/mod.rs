@@ -40,7 +40,7 @@ use survey::Survey;
 
 /// Well within what the control socket takes, however paths are encoded.
 const MAX_REQUEST_BYTES: usize = 24 << 10;
-const BYTES_BESIDE_EACH_PATH: usize = 40;
+const BYTES_BESIDE_EACH_PATH: usize = 100;
 
 #[derive(Clone, clap::Args)]
 pub struct Import {

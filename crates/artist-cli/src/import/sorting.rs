@@ -23,11 +23,18 @@ pub struct Level {
     names: BTreeSet<NameKey>,
     /// It has been deleted or moved in the drive, and is made again only for something new.
     is_gone: bool,
+    /// The drive lacked it a moment ago, so it is not asked for each name.
+    is_new: bool,
 }
 
 impl Level {
     pub fn of(found: &Metadata) -> Self {
-        Self { identity: Identity::of(found), names: BTreeSet::new(), is_gone: false }
+        Self {
+            identity: Identity::of(found),
+            names: BTreeSet::new(),
+            is_gone: false,
+            is_new: false,
+        }
     }
 }
 
@@ -53,8 +60,9 @@ impl Importer {
             privacy::require_public(source, &found)?;
         }
         if found.is_dir() {
+            let is_new = look_at(&self.session.path.join(path))?.is_none();
             let is_gone = self.visit_folder(path, &found, level)?;
-            levels.push(Level { is_gone, ..Level::of(&found) });
+            levels.push(Level { is_gone, is_new, ..Level::of(&found) });
             return Ok(None);
         }
         ensure!(
@@ -101,7 +109,8 @@ impl Importer {
     }
 
     fn sort_file(&self, file: FileImport, level: &Level) -> Result<Option<FileImport>> {
-        let (overwrite, there) = (self.options.overwrite, look_at(&file.destination)?);
+        let there = if level.is_new { None } else { look_at(&file.destination)? };
+        let overwrite = self.options.overwrite;
         ensure!(
             !there.as_ref().is_some_and(Metadata::is_dir),
             "the drive has a folder of that name"

@@ -2,10 +2,10 @@
 //!
 //! An order is for one rename of one copy. Until that succeeds, the user's base is as it was.
 
-use rushes_ledger::{FileId, OpId, Place};
+use rushes_ledger::{FileId, OpId, Place, Seen};
 
 use crate::state::bases::Owner;
-use crate::{Caller, Judge};
+use crate::{Caller, Judge, Now};
 
 /// Each is given just before its rename, so the oldest are those whose renames failed.
 const MAX_ORDERS: usize = 4096;
@@ -18,6 +18,12 @@ impl Judge {
         self.ordered_copies.retain(|it| it.0 != copy);
         self.ordered_copies.truncate(MAX_ORDERS - 1);
         self.ordered_copies.push_front((copy, base));
+    }
+
+    /// A command has had the hub move a copy to a free name.
+    pub fn note_ordered_move(&mut self, now: Now, user: &Caller, left: &Seen, arrived: &Seen) {
+        self.note_placed(now, user, &arrived.at, Some(arrived.version));
+        self.carry_bases(now, user, left, arrived, false);
     }
 
     /// `file` is being renamed to `place`, and nothing can stop that any more. Returns the order's base.

@@ -261,6 +261,16 @@ fn m1_what_both_sides_have_changed_is_one_conflict() {
 }
 
 #[test]
+fn an_importers_later_copy_of_an_old_file_conflicts_with_a_colleagues_edit() {
+    let (studio, a, b) = imported("echo 1 > f");
+    b.shell("cat p/f; echo 2 > p/f");
+    sync(&b, &a);
+    a.shell(&format!("cp {}/f p/f", studio.scratch().display()));
+    sync(&a, &b);
+    assert_conflict(&[&b], "p/f", "2\n", &["1\n"]);
+}
+
+#[test]
 fn m1_nothing_is_trashed_under_a_folder_in_doubt_until_that_is_confirmed() {
     let (studio, a, b) = imported(
         "for d in missing empty other private; do mkdir -p $d/in; echo $d | tee $d/f $d/in/f; done",

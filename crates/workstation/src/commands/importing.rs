@@ -2,16 +2,18 @@
 //! so it names the base of each change itself.
 
 use std::ffi::{OsStr, OsString};
+use std::os::unix::ffi::OsStrExt;
 
-use anyhow::Result;
+use anyhow::{Context as _, Result, bail, ensure};
 use futures::{StreamExt, stream};
-use rushes_drive::{Content, Stat};
-use rushes_ledger::{Change, DrivePath, OpId, Place, Seen, Verdict};
+use rushes_drive::{Caller, Content, Stat};
+use rushes_ledger::{Change, DrivePath, Name, OpId, Place, Seen, Verdict};
 
 use super::{Context, drive_path};
-use crate::control::Holding;
+use crate::control::{Holding, Naming};
 
-const DELETIONS_AT_ONCE: usize = 256;
+/// Each waits for a commit.
+const CHANGES_AT_ONCE: usize = 256;
 
 pub(super) async fn order(context: &Context<'_>, base: Option<OpId>) -> Result<()> {
     let copy = context.file().await?;
@@ -52,7 +54,7 @@ pub(super) async fn delete(
 ) -> Vec<Result<bool, String>> {
     stream::iter(versions)
         .map(|(path, version)| delete_one(context, path, version))
-        .buffered(DELETIONS_AT_ONCE)
+        .buffered(CHANGES_AT_ONCE)
         .map(|outcome| outcome.map_err(|error| format!("{error:#}")))
         .collect()
         .await
@@ -65,4 +67,39 @@ async fn delete_one(context: &Context<'_>, path: OsString, version: OpId) -> Res
     let verdict =
         context.request(Change::Clear(Seen { at: Place { folder, name }, version })).await?;
     Ok(!matches!(verdict, Verdict::Conflict { .. }))
+}
+
+/// Through the mount, each would take a dozen calls and a sync, and the renames of a folder go one by one.
+pub(super) async fn name(context: &Context<'_>, uid: u32, copies: Vec<Naming>) -> Vec<bool> {
+    let named = stream::iter(copies).map(|it| name_one(context, uid, it));
+    named.buffered(CHANGES_AT_ONCE).map(|it| it.is_ok()).collect().await
+}
+
+async fn name_one(context: &Context<'_>, uid: u32, naming: Naming) -> Result<()> {
+    let (parts, mut path) = (context.parts, below(context, &naming.copy)?);
+    let (stat, _) = context.stat(&path).await?.context("it has gone")?;
+    let (version, file) = match stat.saved.map(|it| (it.version, it.content)) {
+        Some((version, Content::Blocks(file))) if file.size <= Naming::MAX_BYTES => (version, file),
+        _ => bail!("it is not small and committed"),
+    };
+    let mut hasher = blake3::Hasher::new();
+    for bytes in parts.readers.open(file, None).await?.read(0, file.size as usize).await? {
+        hasher.update(&bytes);
+    }
+    ensure!(hasher.finalize() == naming.hash, "it read back differently");
+
+    let name = Name::new(naming.name.as_bytes())?;
+    path.0.pop();
+    path.0.push(name.clone());
+    ensure!(context.stat(&path).await?.is_none(), "its name is taken");
+    let folder = parts.local.peek(|drive| drive.file_id(stat.parent)).context("it has gone")?;
+    let [from, to] = [stat.name, name].map(|name| Seen { at: Place { folder, name }, version });
+    let change = Change::Move { from: from.clone(), to: to.at.clone(), is_render: false };
+    if let Verdict::Committed { .. } = context.request(change).await? {
+        let user = Caller { uid, ..Caller::default() };
+        parts
+            .local
+            .with_drive(|drive, now| drive.judge_mut().note_ordered_move(now, &user, &from, &to));
+    }
+    Ok(())
 }

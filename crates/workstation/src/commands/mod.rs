@@ -84,6 +84,7 @@ pub(crate) async fn run(
         Command::Overwrite => importing::order(context, None).await.map(done),
         Command::Replace(base) => importing::order(context, Some(base)).await.map(done),
         Command::Delete(versions) => Ok(done(importing::delete(context, versions).await)),
+        Command::Name { uid, copies } => Ok(done(importing::name(context, uid, copies).await)),
         Command::Holdings(paths) => importing::holdings(context, &paths).await.map(done),
         Command::Resolve(choice) => conflicts::resolve(context, &choice).await.map(done),
         Command::History => history::history(context).await.map(done),

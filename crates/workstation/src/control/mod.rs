@@ -14,7 +14,7 @@ use std::os::fd::AsRawFd;
 use std::path::{Path, PathBuf};
 
 pub use client::{call, follow};
-pub use protocol::{Choice, Command, Holding, Progress, Request, RestorePoint, Snapshot};
+pub use protocol::{Choice, Command, Holding, Naming, Progress, Request, RestorePoint, Snapshot};
 
 /// Every file and folder of a mount answers this attribute with the socket's path.
 pub const SOCKET_XATTR: &str = "user.rushes.socket";

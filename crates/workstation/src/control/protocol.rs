@@ -71,6 +71,12 @@ pub enum Command {
     /// `Vec<Result<bool, String>>`: for each path below this one, whether that version was deleted. If
     /// it was not the last, there is a conflict.
     Delete(Vec<(OsString, OpId)>),
+    /// `Vec<bool>`: whether each small copy has read back as it should, and the hub has decided its
+    /// move. That user then knows it by its new name, as after their own rename.
+    Name {
+        uid: u32,
+        copies: Vec<Naming>,
+    },
     /// `Vec<Option<Holding>>`, for each path below this one.
     Holdings(Vec<OsString>),
     /// `Resolved`.
@@ -101,6 +107,21 @@ pub enum Command {
     Settings,
     /// Nothing. That workstation's refusals of locks no longer count here.
     IgnoreColleague(String),
+}
+
+/// A committed file, by its path below the request's, and the free name beside it that it is to take.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Naming {
+    pub copy: OsString,
+    pub name: OsString,
+    /// The BLAKE3 of its bytes.
+    #[serde(with = "serde_bytes")]
+    pub hash: [u8; 32],
+}
+
+impl Naming {
+    /// It is read whole, beside hundreds of others.
+    pub const MAX_BYTES: u64 = 256 << 10;
 }
 
 /// The last save of a file or a symlink, as this workstation knows it.
