@@ -76,8 +76,10 @@ def kill_imports(binary: str, top: Path, files: int, chance: random.Random) -> N
         write(desk / edited, edits[edited])
         with subprocess.Popen(command, stdout=subprocess.DEVNULL) as importing:
             with suppress(subprocess.TimeoutExpired):
-                assert importing.wait(chance.uniform(0, span / 2)) == 0, f"turn {turn} failed"
+                assert importing.wait(chance.uniform(0, span)) == 0, f"turn {turn} failed"
             killed += importing.poll() is None
+            # So that kills fall in every stage, however long a run takes.
+            span *= 1.2 if importing.poll() is None else 0.6
             importing.kill()
     run(binary, "sync", desk)
     subprocess.run(command, check=True)

@@ -94,9 +94,12 @@ async fn name_one(context: &Context<'_>, uid: u32, naming: Naming) -> Result<()>
     ensure!(context.stat(&path).await?.is_none(), "its name is taken");
     let folder = parts.local.peek(|drive| drive.file_id(stat.parent)).context("it has gone")?;
     let [from, to] = [stat.name, name].map(|name| Seen { at: Place { folder, name }, version });
+    let user = Caller { uid, ..Caller::default() };
+    let basis =
+        parts.local.with_drive(|drive, now| drive.judge_mut().basis(now, &user, &to.at, None));
+    ensure!(basis.base.version().is_none(), "its rename is a save, as its user knew a file there");
     let change = Change::Move { from: from.clone(), to: to.at.clone(), is_render: false };
     if let Verdict::Committed { .. } = context.request(change).await? {
-        let user = Caller { uid, ..Caller::default() };
         parts
             .local
             .with_drive(|drive, now| drive.judge_mut().note_ordered_move(now, &user, &from, &to));
