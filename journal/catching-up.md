@@ -32,3 +32,20 @@ the drive had it at a name that neither side knew, and the import took its files
 The report groups items by owner and by access list, so a million files give a few lines. Closed folders above the source are named and not refused, since every home folder would be refused.
 NFSv4 and SMB lists are named and not judged. No such share could be mounted where this was written, so only the POSIX lists have been seen to be named.
 A private source that the importer owns counts as asked for: the last release imported a `mktemp -d`.
+
+## Small files
+
+4,000 files of 128 bytes to 32 KiB, in 40 folders, on a machine whose cores compilers also wanted. These are single runs of the test build, which is barely optimised, so only their ratios count.
+
+| | Naming 2,000 files | The whole import |
+|---|---|---|
+| Each read back and renamed through the mount | 6 s | 20.7 s |
+| The workstation reads them back, and asks the hub for 256 moves at once | About 1 s | 10.7 s |
+
+The release before took 15.9 s when fully optimised, of which naming was two thirds. Linux lets one rename go on in a folder at a time, and each synced the journal.
+The second row also has three smaller changes, which were not timed alone: workers take turns among folders, a new folder is not asked for each name, and a copy is made with its mode.
+
+What is left is the copy through the mount, at about 2 ms a file. `--jobs` 8, 16 and 32 took the same 9.5 to 11.4 s, so it is not waiting for syncs. The folder bucket spent 2.5 ms of the kernel's time on each file.
+
+A move that the hub is asked for passes by the rules about what a user knew. The first version therefore made a new file where a rename makes a conflict, which `truthful::import_tells_the_author_*` caught.
+A name at which the user has a base now goes through the mount, as does any file that the workstation could not name.
