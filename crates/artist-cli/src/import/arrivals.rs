@@ -33,7 +33,7 @@ impl Importer {
     /// One batch is copied while the one before it is sent and verified.
     pub(super) fn bring_tree(&self) -> Result<()> {
         let (batches, copied) = mpsc::sync_channel(0);
-        let top = Level::of(&self.source.metadata()?);
+        let top = Level::of(&self.source.metadata()?, self.case_in("".as_ref()));
         let named = thread::scope(|scope| {
             scope.spawn(move || self.copy_tree(top, &batches));
             copied.into_iter().try_fold(Vec::new(), |named, batch| {

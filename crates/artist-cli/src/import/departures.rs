@@ -66,7 +66,7 @@ impl Importer {
             self.wait_for_store()?;
         }
         for (from, to) in sent.into_iter().rev() {
-            if self.in_drive(&from).is_none() || is_respelt(&from, to) {
+            if self.in_drive(&from).is_none() || self.is_respelt(&from, to) {
                 self.tally(|summary| summary.moved += 1);
             } else if self.in_drive(to).is_none() {
                 // The hub has refused it. No folder is like this one, so it is trashed only if asked.
@@ -96,12 +96,21 @@ impl Importer {
         }
     }
 
+    fn is_respelt(&self, from: &Path, to: &Path) -> bool {
+        let Some(folder) = from.parent().filter(|it| Some(*it) == to.parent()) else {
+            return false;
+        };
+        let case = self.case_in(folder);
+        let key = |path: &Path| Some(Name::new(path.file_name()?.as_bytes()).ok()?.key_as(case));
+        key(from) == key(to)
+    }
+
     /// Returns whether the drive had anything at `from`.
     fn rename(&self, from: &Path, to: &Path) -> Result<bool> {
         let Some(old) = self.in_drive(from) else { return Ok(false) };
         self.make_way_for(to)?;
         let flags =
-            if is_respelt(from, to) { RenameFlags::empty() } else { RenameFlags::NOREPLACE };
+            if self.is_respelt(from, to) { RenameFlags::empty() } else { RenameFlags::NOREPLACE };
         renameat_with(CWD, old, CWD, self.session.path.join(to), flags)?;
         Ok(true)
     }
@@ -197,9 +206,4 @@ fn is_move(memory: &Memory, survey: &Survey, from: &Path, to: &Path) -> bool {
 
 fn holds_any(memory: &Memory, folder: &Path) -> bool {
     memory.under(folder).skip(1).any(|(_, it)| it.brought.is_some())
-}
-
-fn is_respelt(from: &Path, to: &Path) -> bool {
-    let key = |path: &Path| Some(Name::new(path.file_name()?.as_bytes()).ok()?.key());
-    from.parent() == to.parent() && key(from) == key(to)
 }

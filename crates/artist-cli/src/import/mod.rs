@@ -28,6 +28,7 @@ use std::sync::{Mutex, MutexGuard};
 use anyhow::{Context, Result, anyhow, ensure};
 use indicatif::ProgressBar;
 use rushes_drive::Settings;
+use rushes_ledger::{Case, FileId};
 use rushes_terminal::inert;
 use rushes_workstation::control::{Command, Holding, ID_XATTR, Progress};
 
@@ -185,6 +186,17 @@ impl Importer {
         let folder = destination.parent()?;
         (destination.symlink_metadata().is_ok() && folder.canonicalize().ok()? == folder)
             .then_some(destination)
+    }
+
+    /// How the drive tells names apart in a folder, or would if that were made.
+    fn case_in(&self, folder: &Path) -> Case {
+        let id = |it: &Path| xattr::get(it, ID_XATTR).ok()??.try_into().ok().map(FileId);
+        self.session
+            .path
+            .join(folder)
+            .ancestors()
+            .find_map(id)
+            .map_or(Case::Insensitive, |it| it.case())
     }
 
     /// What the drive has at each path, if that is a file or a symlink.

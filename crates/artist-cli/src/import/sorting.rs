@@ -7,7 +7,7 @@ use std::os::unix::ffi::OsStrExt;
 use std::path::Path;
 
 use anyhow::{Result, bail, ensure};
-use rushes_ledger::{Name, NameKey, OpId};
+use rushes_ledger::{Case, Name, NameKey, OpId};
 use walkdir::DirEntry;
 
 use super::attributes::Attributes;
@@ -19,6 +19,7 @@ use super::{Importer, folder, privacy};
 /// A folder on the way to the present name.
 pub struct Level {
     identity: Identity,
+    case: Case,
     /// Those seen so far, as the drive tells names apart.
     names: BTreeSet<NameKey>,
     /// It has been deleted or moved in the drive, and is made again only for something new.
@@ -28,9 +29,10 @@ pub struct Level {
 }
 
 impl Level {
-    pub fn of(found: &Metadata) -> Self {
+    pub fn of(found: &Metadata, case: Case) -> Self {
         Self {
             identity: Identity::of(found),
+            case,
             names: BTreeSet::new(),
             is_gone: false,
             is_new: false,
@@ -49,7 +51,7 @@ impl Importer {
         let level = levels.last_mut().expect("the top is one");
         let (source, name) = (entry.path(), Name::new(entry.file_name().as_bytes())?);
         ensure!(
-            level.names.insert(name.key()),
+            level.names.insert(name.key_as(level.case)),
             "another name beside it differs only in letter case or in how accents are encoded; \
              rename one"
         );
@@ -62,7 +64,7 @@ impl Importer {
         if found.is_dir() {
             let is_new = look_at(&self.session.path.join(path))?.is_none();
             let is_gone = self.visit_folder(path, &found, level)?;
-            levels.push(Level { is_gone, is_new, ..Level::of(&found) });
+            levels.push(Level { is_gone, is_new, ..Level::of(&found, self.case_in(path)) });
             return Ok(None);
         }
         ensure!(
