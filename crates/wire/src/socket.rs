@@ -1,5 +1,6 @@
 //! The TCP socket under TLS: its options, and when its reader is woken.
 
+use std::ffi::c_int;
 use std::io;
 use std::net::{IpAddr, SocketAddr};
 use std::os::fd::AsRawFd;
@@ -102,6 +103,8 @@ impl Socket {
                 && source.is_loopback() == address.ip().is_loopback()
         };
         if let Some(source) = source.filter(can_reach) {
+            // Otherwise `bind` searches for a port that no connection has, which is slow among thousands.
+            set_option(&socket, libc::IPPROTO_IP, libc::IP_BIND_ADDRESS_NO_PORT, 1)?;
             socket.bind(SocketAddr::new(source, 0))?;
         }
         Self::new(socket.connect(address).await?)
@@ -205,19 +208,17 @@ impl Socket {
         // Some of them may be here already, in a record that is not yet whole.
         let bytes = promised_bytes.saturating_sub(MAX_RECORD_BYTES).clamp(1, MAX_CHUNK_BYTES);
         if self.is_lan && bytes != std::mem::replace(&mut self.wake_bytes, bytes) {
-            set_receive_low_water(&self.stream, bytes as libc::c_int)?;
+            set_option(&*self.stream, libc::SOL_SOCKET, libc::SO_RCVLOWAT, bytes as c_int)?;
         }
         Ok(())
     }
 }
 
 #[allow(unsafe_code)]
-fn set_receive_low_water(stream: &TcpStream, bytes: libc::c_int) -> io::Result<()> {
-    let (value, length) = ((&raw const bytes).cast(), size_of_val(&bytes) as libc::socklen_t);
-    // SAFETY: `stream` keeps the descriptor open, and the kernel reads `length` bytes of `value`.
-    let status = unsafe {
-        libc::setsockopt(stream.as_raw_fd(), libc::SOL_SOCKET, libc::SO_RCVLOWAT, value, length)
-    };
+fn set_option(socket: &impl AsRawFd, level: c_int, name: c_int, to: c_int) -> io::Result<()> {
+    let (value, length) = ((&raw const to).cast(), size_of_val(&to) as libc::socklen_t);
+    // SAFETY: `socket` keeps the descriptor open, and the kernel reads `length` bytes of `value`.
+    let status = unsafe { libc::setsockopt(socket.as_raw_fd(), level, name, value, length) };
     if status == 0 { Ok(()) } else { Err(io::Error::last_os_error()) }
 }
 
