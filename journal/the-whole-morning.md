@@ -145,4 +145,6 @@ The wrong guess behind most of this was that an idle workstation costs 1% of a c
 
 [The hub's cost and the change of gossip key](upkeep.md) have since been mended, and on one machine an idle workstation uses under 1% of a core. On the small virtual machines it had used 6%.
 Only such machines can show whether that was the overloaded hub's doing or their own, and so how many workstations one of them can carry. The least that answers it
-is one office of 367, packed thirteen to two cores as before, with the whole studio's rate of departures, for three minutes.
+is one office of 367, packed thirteen to two cores as before, for three minutes.
+
+[That run](upkeep.md#on-separate-machines) found a search for ports in the kernel, and left one more question for the same machines: without it, does an overloaded office recover?
