@@ -42,10 +42,19 @@ A private source that the importer owns counts as asked for: the last release im
 | Each read back and renamed through the mount | 6 s | 20.7 s |
 | The workstation reads them back, and asks the hub for 256 moves at once | About 1 s | 10.7 s |
 
-The release before took 15.9 s when fully optimised, of which naming was two thirds. Linux lets one rename go on in a folder at a time, and each synced the journal.
+The code before it took 15.9 s when fully optimised, of which naming was two thirds. Linux lets one rename go on in a folder at a time, and each synced the journal.
 The second row also has three smaller changes, which were not timed alone: workers take turns among folders, a new folder is not asked for each name, and a copy is made with its mode.
 
 What is left is the copy through the mount, at about 2 ms a file. `--jobs` 8, 16 and 32 took the same 9.5 to 11.4 s, so it is not waiting for syncs. The folder bucket spent 2.5 ms of the kernel's time on each file.
 
 A move that the hub is asked for passes by the rules about what a user knew. The first version therefore made a new file where a rename makes a conflict, which `truthful::import_tells_the_author_*` caught.
 A name at which the user has a base now goes through the mount, as does any file that the workstation could not name.
+
+Fully optimised, `scripts/checks/importing.py time --files 4000` gave these files a second, on twelve cores of that busy machine. The two builds took turns.
+
+| | A first import | Again, with nothing changed |
+|---|---|---|
+| Before | 247, 291, 208 | 30,900, 33,800, 26,100 |
+| Now | 470, 482, 383 | 10,100, 10,700, 10,400 |
+
+So the goal of 1,000 is missed. The next step is to hand small files to the workstation together, as their names now are. A second import is slower than it was, as it reads each file's owner and access lists, and its record.
