@@ -197,3 +197,21 @@ fn a_desk_that_does_not_answer_gives_an_error_and_not_an_empty_folder() {
     it.hub.pass(A_MOMENT);
     assert_eq!(it.names("p").unwrap(), ["f"]);
 }
+
+#[test]
+fn n8_it_shows_both_twins_of_a_case_sensitive_project() {
+    use rushes_ledger::{Action, Case, ProjectChange};
+    let mut it = Desks::new();
+    let (name, new_id) = (Name::new("tools").unwrap(), FileId::new(7, 7));
+    let change = ProjectChange { name, new_id, case: Some(Case::Sensitive), links: None };
+    it.hub.manage(Action::SetProject(change));
+    it.ann.connect();
+    it.ann.mkdir("tools/Lib").unwrap();
+    it.ann.sync();
+    it.ann.disconnect();
+    it.let_bob_see(&["tools"]);
+    it.ann.write(&process(), "tools/Lib/a", "1");
+    it.ann.write(&process(), "tools/Lib/A", "22");
+    assert_eq!([it.size("tools/Lib/A"), it.size("tools/Lib/a")], [Ok(2), Ok(1)]);
+    assert_eq!(it.names("tools/Lib").unwrap(), ["A", "a"]);
+}
