@@ -28,6 +28,7 @@ Each page records one decision: the problem, the options with their numbers, wha
 - [Reading ahead of small frames, and a larger window](small-frames.md)
 - [Every way of reading](ways-of-reading.md)
 - [What a block costs in a room](cost-of-a-block.md)
+- [What a room waits for](what-a-room-waits-for.md)
 - [The order in which `cp -r` reads](inode-order.md)
 - [Nothing grows with a sequence](long-sequences.md)
 - [A reader's memory](a-readers-memory.md)
