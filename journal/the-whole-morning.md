@@ -147,4 +147,4 @@ The wrong guess behind most of this was that an idle workstation costs 1% of a c
 Only such machines can show whether that was the overloaded hub's doing or their own, and so how many workstations one of them can carry. The least that answers it
 is one office of 367, packed thirteen to two cores as before, for three minutes.
 
-[That run](upkeep.md#on-separate-machines) found a search for ports in the kernel, and left one more question for the same machines: without it, does an overloaded office recover?
+[That run](upkeep.md#on-separate-machines) found a search for ports in the kernel, and left one more question for the same machines: without it, does an overloaded office recover? [It does](upkeep.md#the-office-that-does-not-recover).

@@ -87,6 +87,18 @@ Closed connections keep theirs for a minute. Each false verdict adds hundreds, w
 Nodes now set that option. One workstation on a computer of its own has too few sockets to meet this, so it was mostly the packing that failed. A gateway could meet it.
 The next item in that profile was gossip, at about a tenth, much of it in foca's heap of updates.
 
+The same faults were then repeated on fresh machines, with the option set in the same binary by a preloaded library. The hosts took less from these, 8 to 14% against about 22%. Two of the 28 were fetched before their records were written.
+
+| | Without the option | With it |
+|---|---|---|
+| Idle cores of two: just after the loops; half a minute later; a minute later | 0.01; 0.01; 0.02 | 0.39; 0.92; 1.10 |
+| Rebirths (machines that were frozen) | 290 (36) | 53 (38 or more) |
+| Until a save commits, s: typical; the slowest | 11; 114 | 0.25; 7.4 |
+| Three copies back, s: typical; the slowest | 30; 57 | 1.2; 16 |
+| Saves that were lost | None of 370 | None of 867 |
+
+**The office now recovers.** Its two readers still took 0.96 floors, with a gap of 1.2 s.
+
 ## Goals that are still missed
 
 **Reconnecting.** On an idle machine, 400 workstations on a folder were all decided in 4.3 s, or 7.0 s with the leader killed, against a goal of 3. No outcome differed from the oracle's.
