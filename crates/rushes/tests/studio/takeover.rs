@@ -1,0 +1,285 @@
+//! Programs outlive their mount's process, whether it crashes or is restarted.
+
+use std::fs::{self, File};
+use std::io::{BufRead, BufReader, Write};
+use std::os::unix::fs::FileExt;
+use std::process::{Command, Stdio};
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use crate::old_kernels::on_an_old_kernel;
+use crate::support::*;
+
+fn pid_of(studio: &Studio, desk: &Workstation) -> Option<u32> {
+    studio.node(&desk.name).unwrap().pid
+}
+
+fn restart(studio: &Studio, desk: &Workstation) {
+    let before = pid_of(studio, desk);
+    desk.rushes(&["restart"]);
+    wait_until("lab.json has the new process", || pid_of(studio, desk) != before);
+}
+
+fn crash(studio: &Studio, desk: &Workstation) {
+    studio.crash(&[&desk.name]).unwrap();
+}
+
+fn piece(file: &File, mebibyte: u64) -> Vec<u8> {
+    let mut bytes = vec![0; MIB as usize];
+    file.read_exact_at(&mut bytes, mebibyte * MIB).unwrap();
+    bytes
+}
+
+#[test]
+fn readers_keep_the_versions_that_they_opened_and_paths_lead_to_new_ones() {
+    let (studio, a, b) = Studio::pair();
+    let (reel, library) = (random_bytes(1, 4 * MIB), random_bytes(2, MIB / 2));
+    b.write("p/reel", &reel);
+    b.write("p/library", &library);
+    b.write("p/seen", "one");
+    sync(&b, &a);
+    a.shell("cd p; echo mine > scratch; mv scratch own");
+    let [player, mapped, own] =
+        ["p/reel", "p/library", "p/own"].map(|it| File::open(a.path(it)).unwrap());
+    let mapping = Mapping::new(&mapped, library.len());
+    assert_eq!(a.text("p/seen"), "one");
+    a.sync();
+
+    for (round, hand_over) in [crash, restart, crash].into_iter().enumerate() {
+        let newer = random_bytes(10 + round as u64, 4 * MIB);
+        hand_over(&studio, &a);
+        for name in ["p/reel", "p/library", "p/seen"] {
+            b.write(name, &newer);
+        }
+        sync(&b, &a);
+        assert_eq!(fs::metadata(a.path("p/seen")).unwrap().len(), 4 * MIB);
+        assert!(a.read("p/reel") == newer && a.read("p/library") == newer);
+        assert!(piece(&player, round as u64) == reel[round * MIB as usize..][..MIB as usize]);
+        assert_eq!(mapped.metadata().unwrap().len(), MIB / 2);
+    }
+    assert!(mapping.bytes() == library);
+    assert_eq!(std::io::read_to_string(own).unwrap(), "mine\n");
+}
+
+#[test]
+fn working_folders_listings_and_watches_carry_on() {
+    let (studio, a, b) = Studio::pair();
+    b.shell(
+        "mkdir -p p/shots/many; cd p/shots; echo v1 > f; cd many; seq -f %0250g 300 | xargs touch",
+    );
+    sync(&b, &a);
+    let folder = a.json(&["snapshot", "p/shots", "--name", "then"])["folder"].clone();
+    let script = "while read -r line; do eval \"$line\" 2>&1; done";
+    let mut shells = [a.path("p/shots"), folder.as_str().unwrap().into()].map(|folder| {
+        let mut shell = Command::new("bash");
+        shell.args(["-c", script]).current_dir(folder).stdin(Stdio::piped()).stdout(Stdio::piped());
+        shell.spawn().unwrap()
+    });
+    let mut ask = |shell: usize, line: &str| {
+        let (shell, mut answer) = (&mut shells[shell], String::new());
+        writeln!(shell.stdin.as_mut().unwrap(), "{line}").unwrap();
+        BufReader::new(shell.stdout.as_mut().unwrap()).read_line(&mut answer).unwrap();
+        answer
+    };
+    let watcher = Watcher::inotifywait(&a.mount, &["p/shots"]);
+    let mut listing =
+        fs::read_dir(a.path("p/shots/many")).unwrap().map(|it| it.unwrap().file_name());
+    let mut names = Vec::from_iter(listing.by_ref().take(10));
+
+    crash(&studio, &a);
+    names.extend(listing.by_ref().take(150));
+    restart(&studio, &a);
+    names.extend(listing);
+    assert!(
+        names.iter().map(|it| it.to_str().unwrap()).eq((1..=300).map(|it| format!("{it:0250}")))
+    );
+    assert_eq!(ask(0, "/bin/pwd -P").trim(), a.path("p/shots").to_str().unwrap());
+    assert_eq!([ask(0, "echo v2 >> f; tail -1 f"), ask(1, "cat f")], ["v2\n", "v1\n"]);
+    b.write("p/shots/new", "theirs");
+    watcher.until("new");
+    for mut shell in shells {
+        drop(shell.stdin.take());
+        shell.wait().unwrap();
+    }
+}
+
+#[test]
+fn a_lock_has_no_second_holder_here_or_elsewhere() {
+    let (studio, a, b) = Studio::pair();
+    share(&b, &a, ["p/bin", "p/log"]);
+    a.shell("cd p; cat bin > scratch; echo more >> scratch; mv scratch bin");
+    sync(&a, &b);
+    let mut holder = studio.program();
+    let is_free =
+        |desk: &Workstation, name| File::open(desk.path(name)).unwrap().try_lock().is_ok();
+    let reader = holder.open(a.path("p/bin"), libc::O_RDONLY).unwrap();
+    holder.try_lock(reader).unwrap();
+    restart(&studio, &a);
+    let writer = holder.open(a.path("p/log"), libc::O_RDWR).unwrap();
+    holder.try_lock(writer).unwrap();
+    crash(&studio, &a);
+
+    for name in ["p/bin", "p/log"] {
+        assert_eq!([is_free(&a, name), is_free(&b, name)], [false; 2], "{name}");
+    }
+    a.sync();
+    assert_eq!(holder.read_at(reader, 0, 2).unwrap(), b"v1");
+    holder.unlock(reader).unwrap();
+    assert_eq!(errno(holder.close(writer)), libc::EIO);
+    // Well within the lease, which would free them in any case.
+    b.shell("flock -w 15 p/bin true; flock -w 15 p/log true");
+}
+
+#[test]
+fn a_crash_fails_each_writer_and_its_half_replaces_nothing() {
+    let (studio, a, b) = Studio::pair();
+    share(&b, &a, ["p/cut", "p/comp"]);
+    let mut program = studio.program();
+    program.read(a.path("p/cut")).unwrap();
+    let in_place = program.open(a.path("p/cut"), libc::O_WRONLY | libc::O_TRUNC).unwrap();
+    let beside = program.open(a.path("p/next"), libc::O_WRONLY | libc::O_CREAT).unwrap();
+    program.write(beside, "first half").unwrap();
+    program.sync(beside).unwrap();
+    program.write(in_place, "half").unwrap();
+    crash(&studio, &a);
+
+    for file in [in_place, beside] {
+        let results = [program.write(file, "rest"), program.sync(file), program.close(file)];
+        assert_eq!(results.map(errno), [libc::EIO; 3]);
+    }
+    restart(&studio, &a);
+    assert_eq!(errno(program.rename(a.path("p/next"), a.path("p/comp"))), libc::EIO);
+    sync(&a, &b);
+    assert_eq!([b.text("p/cut"), b.text("p/comp")], ["v1", "v1"]);
+    a.shell("cd p; cat comp; echo whole > next; mv next comp");
+    sync(&a, &b);
+    assert_eq!(b.text("p/comp"), "whole\n");
+}
+
+#[test]
+fn half_written_files_outlast_restarts_on_their_original_bases() {
+    let (studio, a, b) = Studio::pair();
+    share(&b, &a, ["p/cut", "p/comp", "p/log"]);
+    a.shell("cd p; cat log > scratch; echo -n + >> scratch; mv scratch log");
+    sync(&a, &b);
+    let (mut program, render) = (studio.program(), random_bytes(1, 3 * MIB));
+    let [cut, comp] = ["p/cut", "p/comp"].map(|name| {
+        program.read(a.path(name)).unwrap();
+        program.open(a.path(name), libc::O_WRONLY | libc::O_TRUNC).unwrap()
+    });
+    let log = program.open(a.path("p/log"), libc::O_WRONLY | libc::O_APPEND).unwrap();
+    let new = program.open(a.path("p/new"), libc::O_RDWR | libc::O_CREAT).unwrap();
+    program.try_lock(log).unwrap();
+    let follower = File::open(a.path("p/new")).unwrap();
+    for (nth, part) in render.chunks(MIB as usize).enumerate() {
+        if nth > 0 {
+            restart(&studio, &a);
+        }
+        [cut, comp, log].into_iter().for_each(|it| program.write(it, nth.to_string()).unwrap());
+        program.write(new, part).unwrap();
+    }
+    sync(&a, &b);
+    assert_eq!([a.text("p/cut"), b.text("p/cut"), b.text("p/log")], ["v1", "v1", "v1+"]);
+    assert!(piece(&follower, 0) == program.read_at(new, 0, MIB as usize).unwrap());
+    assert!(File::open(b.path("p/log")).unwrap().try_lock().is_err());
+    b.write("p/comp", "theirs");
+    b.sync();
+
+    [cut, comp, log, new].into_iter().for_each(|it| program.close(it).unwrap());
+    converge(&a, &b);
+    assert_eq!(story(&b, "p/cut"), ["v1", "012"]);
+    assert_eq!(story(&b, "p/comp"), ["v1", "theirs", "side:012"]);
+    assert_eq!(story(&b, "p/log"), ["v1", "v1+", "v1+012"]);
+    assert!(b.read("p/new") == render && b.history("p/new").len() == 1);
+    restart(&studio, &a);
+    assert!(piece(&follower, 2) == render[2 * MIB as usize..]);
+}
+
+#[test]
+fn a_writer_that_has_outlasted_a_restart_still_saves_no_half() {
+    let (studio, a, b) = Studio::pair();
+    share(&b, &a, ["p/killed", "p/crashed"]);
+    let [(killed, _), (mut crashed, file)] = ["p/killed", "p/crashed"].map(|name| {
+        let mut program = studio.program();
+        program.read(a.path(name)).unwrap();
+        let file = program.open(a.path(name), libc::O_WRONLY | libc::O_TRUNC).unwrap();
+        program.write(file, random_bytes(1, MIB)).unwrap();
+        (program, file)
+    });
+    restart(&studio, &a);
+    killed.kill().unwrap();
+    crash(&studio, &a);
+    assert_eq!(errno(crashed.close(file)), libc::EIO);
+    sync(&a, &b);
+    assert_eq!([b.text("p/killed"), b.text("p/crashed")], ["v1", "v1"]);
+    assert_eq!(b.history("p/crashed").len(), 2, "the half is kept as unfinished");
+}
+
+#[test]
+fn a_file_that_is_mapped_to_write_keeps_its_mount_from_restarting() {
+    let studio = Studio::with_offices(&[("soho", 1)]);
+    let a = studio.workstation("soho-1");
+    a.write("f", "old");
+    let file = File::options().read(true).write(true).open(a.path("f")).unwrap();
+    let mut mapping = Mapping::writable(&file, 3);
+    mapping.store(0, b"new");
+    assert!(a.rushes_fails(&["restart"]).contains(&format!("({})", std::process::id())));
+    drop((mapping, file));
+    restart(&studio, &a);
+    assert_eq!(a.text("f"), "new");
+}
+
+#[test]
+fn restarts_under_load_fail_no_call() {
+    let (studio, a, b) = Studio::pair();
+    let reel = random_bytes(1, 4 * MIB);
+    b.write("p/reel", &reel);
+    sync(&b, &a);
+    let is_over = AtomicBool::new(false);
+    let repeat = |step: &dyn Fn(u64)| {
+        (0..).take_while(|_| !is_over.load(Ordering::Relaxed)).inspect(|it| step(*it)).count()
+    };
+    let saves = std::thread::scope(|scope| {
+        let saver = scope.spawn(|| {
+            repeat(&|nth| {
+                fs::create_dir(a.path(format!("p/{nth}"))).unwrap();
+                fs::write(a.path(format!("p/{nth}/new")), nth.to_string()).unwrap();
+                fs::rename(a.path(format!("p/{nth}/new")), a.path(format!("p/{nth}/done")))
+                    .unwrap();
+            })
+        });
+        scope.spawn(|| repeat(&|_| assert!(a.read("p/reel") == reel)));
+        scope.spawn(|| repeat(&|_| assert!(names_in(a.path("p")).contains(&"reel".into()))));
+        scope.spawn(|| repeat(&|nth| b.write("p/news", nth.to_string())));
+        let restarts = scope.spawn(|| (0..4).for_each(|_| restart(&studio, &a))).join();
+        is_over.store(true, Ordering::Relaxed);
+        restarts.and(saver.join()).unwrap()
+    });
+    sync(&a, &b);
+    (0..saves).for_each(|nth| assert_eq!(b.text(format!("p/{nth}/done")), nth.to_string()));
+    assert_no_conflicts(&[&a, &b]);
+}
+
+#[test]
+fn the_third_crash_in_a_minute_mounts_afresh_and_a_successor_stops_cleanly() {
+    let studio = Studio::with_offices(&[("soho", 1)]);
+    let a = studio.workstation("soho-1");
+    a.write("f", "kept");
+    let file = File::open(a.path("f")).unwrap();
+    (0..3).for_each(|_| crash(&studio, &a));
+    assert_eq!(errno(file.sync_all()), libc::ENOTCONN);
+    assert_eq!(a.text("f"), "kept");
+    restart(&studio, &a);
+    studio.stop(&[&a.name]).unwrap();
+    assert_eq!(names_in(&a.mount), [""; 0]);
+}
+
+#[test]
+fn an_older_kernel_gets_a_fresh_mount_and_nothing_hangs() {
+    let (_program, studio, a, _) = on_an_old_kernel();
+    a.write("p/f", "kept");
+    let file = File::open(a.path("p/f")).unwrap();
+    assert!(a.rushes_fails(&["restart"]).contains("Linux 6.9"));
+    crash(&studio, &a);
+    assert_eq!(errno(file.sync_all()), libc::ENOTCONN);
+    assert_eq!(a.text("p/f"), "kept");
+}
