@@ -7,6 +7,7 @@ use std::ffi::OsString;
 use std::os::unix::ffi::OsStrExt;
 use std::path::PathBuf;
 
+use rushes_artist_cli::{BACKINGS_COMMAND, ECHO_COMMAND, FILL_COMMAND};
 use rushes_format::Role;
 use rushes_hub_api::default_data_folder;
 
@@ -33,7 +34,7 @@ fn roles_of(words: &[OsString]) -> Option<&'static [Role]> {
                 return None;
             }
             // A mount starts these from its own program.
-            rushes_artist_cli::ECHO_COMMAND | rushes_artist_cli::BACKINGS_COMMAND => return None,
+            ECHO_COMMAND | FILL_COMMAND | BACKINGS_COMMAND => return None,
             "hub" => return Some(&[Role::Hub]),
             "store" => return Some(&[Role::Store]),
             "admin" | "invite" => return Some(&[Role::Hub, Role::Workstation]),
