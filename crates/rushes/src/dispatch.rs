@@ -2,20 +2,33 @@
 //!
 //! That is found before the command line is parsed, since it may have flags that this release lacks.
 
-use std::env;
 use std::ffi::OsString;
 use std::os::unix::ffi::OsStrExt;
 use std::path::PathBuf;
+use std::sync::mpsc;
+use std::time::Duration;
+use std::{env, thread};
 
 use rushes_artist_cli::{BACKINGS_COMMAND, ECHO_COMMAND, FILL_COMMAND};
 use rushes_format::Role;
 use rushes_hub_api::default_data_folder;
+
+/// `status` and `doctor` must get to say that the disk has stalled. A node checks its folder again.
+const MAX_WAIT_FOR_DISK: Duration = Duration::from_secs(1);
 
 /// Flags that can come before the command, and take the next word.
 const GLOBAL_FLAGS: [&str; 2] = ["--metrics", "--log-format"];
 
 /// The program that should carry out this process's command line, unless that is this one.
 pub fn other_program() -> Option<PathBuf> {
+    let (answer, answered) = mpsc::channel();
+    let search = thread::Builder::new().spawn(move || answer.send(find_other_program())).ok()?;
+    let program = answered.recv_timeout(MAX_WAIT_FOR_DISK).ok()?;
+    search.join().ok();
+    program
+}
+
+fn find_other_program() -> Option<PathBuf> {
     let words = Vec::from_iter(env::args_os().skip(1));
     let roles = roles_of(&words)?;
     let given = data_flag(&words).or_else(|| env::var_os("RUSHES_DATA")).map(PathBuf::from);
