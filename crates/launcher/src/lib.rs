@@ -1,9 +1,10 @@
 //! The process that stays while a mount's *worker* is replaced, and keeps what the next one needs.
 //!
 //! It holds the FUSE device, so that programs only wait, and the worker's record of what the kernel
-//! holds. It reads neither, and never touches the drive. `policy` says what follows each worker.
+//! holds. It never touches the drive. `policy` says what follows each worker.
 
 mod channel;
+mod letting_go;
 mod link;
 mod policy;
 mod running;

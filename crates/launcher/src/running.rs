@@ -16,6 +16,7 @@ use nix::unistd::Pid;
 
 use crate::Kept;
 use crate::channel::{self, KEEP, LEAVING, MARK, SERVING};
+use crate::letting_go::let_go;
 use crate::policy::{Ending, Next, Policy};
 
 /// A shell command in this variable is run whenever a worker has been replaced.
@@ -34,8 +35,9 @@ struct Launcher {
     signals: SignalFd,
     kept: Option<Kept>,
     is_stopping: bool,
-    /// Children that are no longer waited for.
-    strays: Vec<Child>,
+    hooks: Vec<Child>,
+    /// Dead workers that still have a thread inside the kernel.
+    stuck: Vec<Child>,
 }
 
 /// Runs this command line in a worker. The program is read afresh for each, so a restart takes up a
@@ -46,13 +48,14 @@ pub fn launch(other_program: impl Fn() -> Option<PathBuf>) -> Result<ExitCode> {
     let heard = SigSet::from_iter(heard);
     heard.thread_block()?;
     let signals = SignalFd::with_flags(&heard, SfdFlags::SFD_CLOEXEC | SfdFlags::SFD_NONBLOCK)?;
-    let mut launcher = Launcher { signals, kept: None, is_stopping: false, strays: Vec::new() };
+    let mut launcher =
+        Launcher { signals, kept: None, is_stopping: false, hooks: Vec::new(), stuck: Vec::new() };
     let (began, mut policy, mut is_successor) = (Instant::now(), Policy::default(), false);
     loop {
         let (mut worker, socket) = launcher.start(other_program().as_ref().unwrap_or(&program))?;
         if let Some(command) = env::var_os(AFTER_RESTART).filter(|_| is_successor) {
             let hook = Command::new("sh").arg("-c").arg(command).stdin(Stdio::null()).spawn();
-            launcher.strays.extend(hook.inspect_err(|it| tracing::warn!("{AFTER_RESTART}: {it}")));
+            launcher.hooks.extend(hook.inspect_err(|it| tracing::warn!("{AFTER_RESTART}: {it}")));
         }
         let ending = launcher.attend(&mut worker, &socket)?;
         let status = launcher.await_exit(worker)?;
@@ -62,9 +65,10 @@ pub fn launch(other_program: impl Fn() -> Option<PathBuf>) -> Result<ExitCode> {
             Next::TakeOver => {}
             Next::MountAfresh => {
                 tracing::error!("mounting afresh, so programs must open their files again");
-                launcher.kept = None;
+                launcher.let_go();
             }
             Next::Exit => {
+                launcher.let_go();
                 let code = status.and_then(|it| it.code()).or(signal.map(|it| 128 + it));
                 return Ok(code.map_or(ExitCode::FAILURE, |it| ExitCode::from(it as u8)));
             }
@@ -125,12 +129,18 @@ impl Launcher {
         }
     }
 
+    fn let_go(&mut self) {
+        self.kept.take().into_iter().for_each(|it| let_go(it.device, &mut self.stuck));
+    }
+
     fn hear_signals(&mut self) -> Result<()> {
         while let Some(heard) = self.signals.read_signal()? {
             let signal = Signal::try_from(heard.ssi_signo as i32)?;
             self.is_stopping |= [Signal::SIGTERM, Signal::SIGINT].contains(&signal);
         }
-        self.strays.retain_mut(|it| matches!(it.try_wait(), Ok(None)));
+        for children in [&mut self.hooks, &mut self.stuck] {
+            children.retain_mut(|it| matches!(it.try_wait(), Ok(None)));
+        }
         Ok(())
     }
 
@@ -139,7 +149,7 @@ impl Launcher {
         let began = Instant::now();
         while self.kept.is_some() && worker.try_wait()?.is_none() {
             if began.elapsed() > MAX_EXIT {
-                self.strays.push(worker);
+                self.stuck.push(worker);
                 return Ok(None);
             }
             thread::sleep(EXIT_INTERVAL);

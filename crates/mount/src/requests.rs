@@ -240,8 +240,10 @@ impl Filesystem for Requests {
         let sender = sender(request);
         self.run(request, async move |volume| {
             let found = volume.attributes_for(sender, inode).await;
-            let is_inherited = handle.is_some_and(|it| volume.is_inherited(it));
-            let found = found.map_err(|errno| if is_inherited { Errno::EIO } else { errno });
+            let found = match handle {
+                Some(handle) if volume.note_if_lost(sender, handle).await => Err(Errno::EIO),
+                _ => found,
+            };
             answer!(reply, found, (attributes, time) => reply.attr(&time, &attributes));
         });
     }

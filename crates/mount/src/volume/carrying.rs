@@ -65,7 +65,7 @@ impl Handle {
         matches!(&self.reader.body, Body::Draft(it) if it.id == draft.id)
     }
 
-    /// `None` if it is Samba's, has been opened again through `/proc`, or may have been mapped.
+    /// `None` if it is Samba's, is lost, has been opened again through `/proc`, or may have been mapped.
     fn to_carry(&self) -> Option<CarriedHandle> {
         let is_plain = |it: &Writer| {
             let has_pages = it.access == libc::O_RDWR && it.draft.stale_pages.lock().has_given_any;
@@ -76,7 +76,8 @@ impl Handle {
                 && !it.must_empty.load(SeqCst)
                 && !it.draft.has_stray_pages.load(SeqCst)
         };
-        if self.is_sambas || self.followed.lock().is_some() || !self.writer.iter().all(is_plain) {
+        let has_moved = self.followed.lock().is_some() || self.is_lost.load(SeqCst);
+        if self.is_sambas || has_moved || !self.writer.iter().all(is_plain) {
             return None;
         }
         let opener = self.writer.as_ref().map(|it| &it.opener).or(self.drafts_reader.get())?;

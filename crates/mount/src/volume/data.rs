@@ -46,7 +46,7 @@ impl Volume {
         if !is_call {
             self.lead(handle, sender.thread, &range);
         }
-        let handle = self.handle(handle)?;
+        let handle = self.handle_to_read(sender, handle).await?;
         let opener = handle.opener;
         let read = self.read_handle(sender.thread, handle, offset, len, is_call).await;
         // No program hears of a failed read-ahead. Linux asks again for the one page that it needs.
@@ -354,7 +354,7 @@ impl Volume {
         to: (FileHandle, u64),
         len: u64,
     ) -> Result<u64> {
-        let (source, target) = (self.handle(from.0)?, self.handle(to.0)?);
+        let (source, target) = (self.handle_to_read(sender, from.0).await?, self.handle(to.0)?);
         let writer = target.writer()?;
         let excerpt = source.reader.body.excerpt(from.1, len);
         let left = match &excerpt {
@@ -373,8 +373,10 @@ impl Volume {
             }
             Errno::EOPNOTSUPP
         };
-        // Even the blocks at a colleague's desk may never be committed, or have expired.
-        let Some((excerpt, offset)) = excerpt.filter(|_| !source.node.is_in_office()) else {
+        // Even the blocks at a colleague's desk may never be committed, or have expired. Nor is it
+        // known where an earlier process found a file.
+        let may_refer = !source.node.is_in_office() && !self.is_inherited(from.0);
+        let Some((excerpt, offset)) = excerpt.filter(|_| may_refer) else {
             return Err(decline());
         };
         // Nothing may refer to a checkpoint's blocks. And after a copy Linux throws the target's pages

@@ -1,7 +1,7 @@
 //! Recording open files, and carrying on with those that an earlier process recorded.
 //!
-//! A handle that read a version goes on reading it. Any other is *lost*: it keeps its locks until it is
-//! closed, and everything else gives EIO.
+//! A handle that read a version goes on reading it. Any other is *lost*: it can still hold and take locks,
+//! as `flock 9` with `9>>lock` must, and everything else gives EIO.
 
 use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
@@ -11,6 +11,7 @@ use fuser::{Errno, FileAttr, FileHandle, FileType, INodeNo};
 use parking_lot::Mutex;
 use rushes_drive::{Caller, Content, Growing, NodeId, ProcessId, Readable, Stat, Watch};
 use rushes_ledger::Name;
+use rushes_programs::spot_of;
 use rushes_staging::Snapshot;
 
 use super::listing::Cursor;
@@ -241,6 +242,26 @@ impl Volume {
         self.past.get().is_some_and(|it| (1..it.first_handle).contains(&handle.0))
     }
 
+    /// Its program may be copying it over another file, which must not be saved as if it were whole.
+    pub(super) async fn handle_to_read(
+        &self,
+        sender: Sender,
+        number: FileHandle,
+    ) -> Result<Arc<Handle>> {
+        self.note_if_lost(sender, number).await;
+        self.handle(number)
+    }
+
+    /// Returns whether it is.
+    pub async fn note_if_lost(&self, sender: Sender, number: FileHandle) -> bool {
+        let is_lost = self.is_inherited(number) && self.handle(number).is_err();
+        if is_lost {
+            let opener = self.any_handle(number).map(|it| it.opener).unwrap_or_default();
+            self.note_failed_read(sender, opener).await;
+        }
+        is_lost
+    }
+
     /// Whether a change must fail: it may have been made already, or was an earlier process's echo.
     pub fn must_not_make(&self, thread: u32, is_resent: bool) -> bool {
         self.past.get().is_some_and(|past| {
@@ -265,8 +286,19 @@ impl Volume {
     }
 
     /// Its program may have ignored the errors, and would put half a file in place of a whole one.
-    pub(super) fn require_finished(&self, locked: &mut Locked, moved: NodeId) -> Result<()> {
+    /// It may only go to an `empty` name, and not to one that this workstation has emptied.
+    pub(super) fn require_finished(
+        &self,
+        locked: &mut Locked,
+        moved: NodeId,
+        empty: Option<(NodeId, &Name)>,
+    ) -> Result<()> {
         if !self.past.get().is_some_and(|it| it.unfinished.lock().contains(&moved)) {
+            return Ok(());
+        }
+        let spot =
+            empty.and_then(|(folder, name)| Some(spot_of(locked.drive.file_id(folder)?, name)));
+        if spot.is_some_and(|it| !locked.drive.judge().was_emptied_here(&it)) {
             return Ok(());
         }
         let reason =

@@ -66,7 +66,7 @@ impl Volume {
 
     /// Whether a request through this handle must be held back for a restart.
     pub fn can_change(&self, handle: FileHandle) -> bool {
-        self.handle(handle).is_ok_and(|it| it.writer.is_some())
+        self.any_handle(handle).is_ok_and(|it| it.writer.is_some())
     }
 
     /// It blocks.

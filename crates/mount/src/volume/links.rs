@@ -53,6 +53,7 @@ impl Volume {
         number: INodeNo,
     ) -> Result<Option<(FileHandle, Attributes)>, Failure> {
         let stat = locked.drive.stat(locked.now, locked.inodes.node(number)?)?;
+        self.require_finished(locked, stat.node, None)?;
         let draft = stat.draft.filter(|it| locked.drive.sees_draft(caller.process, *it));
         if draft.is_none() && stat.growing.is_some() {
             return Ok(None);

@@ -146,7 +146,7 @@ impl LockRequest {
 impl Volume {
     /// A lock that stands in the request's way. Another machine's covers the file, and has no pid.
     pub async fn lock_obstacle(&self, request: LockRequest) -> Result<Option<Lock>> {
-        let handle = self.handle(request.handle)?;
+        let handle = self.handle_to_lock(&request)?;
         let (node, wanted) = (handle.node, request.lock());
         self.locks.follow_unlocks(node).await;
         let here = self.locks.obstacles(node, &wanted).pop();
@@ -172,7 +172,7 @@ impl Volume {
         if request.kind == LockType::Unlock {
             return self.ask_to_unlock(sender, self.any_handle(request.handle)?, lock).await;
         }
-        let handle = self.handle(request.handle)?;
+        let handle = self.handle_to_lock(&request)?;
         self.locks.follow_unlocks(handle.node).await;
         if !lock.exclusive && lock.is_within(sqlite::READ_LOCK_BYTES) {
             self.admit_writer_beside_viewer(thread, handle.node, lock).await?;
@@ -467,8 +467,7 @@ impl Volume {
         } else if table.len() >= MAX_LOCKS_PER_FILE {
             return Err(Errno::ENOLCK.into());
         }
-        let inode = locked.inodes.get(handle.inode)?;
-        let (shows, is_unlinked) = (inode.shows, inode.is_unlinked);
+        let (shows, is_unlinked) = locked.shown_by(handle)?;
         let seen = match shows {
             Shows::Version(version) => Locker::Version(version),
             Shows::Draft(draft) => self.locker_of_draft(locked, draft),

@@ -288,8 +288,12 @@ impl Volume {
             let (folder, name) = locked.place_to_change(sender, to.0, to.1)?;
             let moved = locked.drive.lookup(locked.now, old_folder, &old_name)?;
             let replaced = found(locked.drive.lookup(locked.now, folder, &name))?;
-            if replaced.as_ref().is_some_and(|it| it.node != moved.node) {
-                self.require_finished(locked, moved.node)?;
+            if replaced.as_ref().is_none_or(|it| it.node != moved.node) {
+                self.require_finished(
+                    locked,
+                    moved.node,
+                    replaced.is_none().then_some((folder, &name)),
+                )?;
             }
             let (old, new) = ((old_folder, &old_name), (folder, &name));
             locked.drive.note_parts_of_databases();

@@ -116,7 +116,10 @@ fn a_lock_has_no_second_holder_here_or_elsewhere() {
     restart(&studio, &a);
     let writer = holder.open(a.path("p/log"), libc::O_RDWR).unwrap();
     holder.try_lock(writer).unwrap();
+    let mut next = studio.program();
+    let nexts = next.open(a.path("p/log"), libc::O_WRONLY | libc::O_APPEND).unwrap();
     crash(&studio, &a);
+    assert_eq!(errno(next.try_lock(nexts)), libc::EAGAIN);
 
     for name in ["p/bin", "p/log"] {
         assert_eq!([is_free(&a, name), is_free(&b, name)], [false; 2], "{name}");
@@ -125,6 +128,9 @@ fn a_lock_has_no_second_holder_here_or_elsewhere() {
     assert_eq!(holder.read_at(reader, 0, 2).unwrap(), b"v1");
     holder.unlock(reader).unwrap();
     assert_eq!(errno(holder.close(writer)), libc::EIO);
+    wait_until("the next has the lock", || next.try_lock(nexts).is_ok());
+    assert!(!is_free(&b, "p/log"));
+    drop(next);
     // Well within the lease, which would free them in any case.
     b.shell("flock -w 15 p/bin true; flock -w 15 p/log true");
 }
@@ -148,6 +154,9 @@ fn a_crash_fails_each_writer_and_its_half_replaces_nothing() {
     }
     restart(&studio, &a);
     assert_eq!(errno(program.rename(a.path("p/next"), a.path("p/comp"))), libc::EIO);
+    program.rename(a.path("p/comp"), a.path("p/comp1")).unwrap();
+    assert_eq!(errno(program.rename(a.path("p/next"), a.path("p/comp"))), libc::EIO);
+    program.rename(a.path("p/comp1"), a.path("p/comp")).unwrap();
     sync(&a, &b);
     assert_eq!([b.text("p/cut"), b.text("p/comp")], ["v1", "v1"]);
     a.shell("cd p; cat comp; echo whole > next; mv next comp");
@@ -212,6 +221,27 @@ fn a_writer_that_has_outlasted_a_restart_still_saves_no_half() {
     sync(&a, &b);
     assert_eq!([b.text("p/killed"), b.text("p/crashed")], ["v1", "v1"]);
     assert_eq!(b.history("p/crashed").len(), 2, "the half is kept as unfinished");
+}
+
+#[test]
+fn a_copy_whose_source_is_lost_in_a_restart_replaces_nothing() {
+    let (studio, a, b) = Studio::pair();
+    share(&b, &a, ["p/master"]);
+    studio.stop(&["store-1"]).unwrap();
+    a.write("p/source", random_bytes(1, 2 * MIB));
+    let mut copier = studio.program();
+    copier.read(a.path("p/master")).unwrap();
+    let source = copier.open(a.path("p/source"), libc::O_RDONLY).unwrap();
+    let target = copier.open(a.path("p/master"), libc::O_WRONLY | libc::O_TRUNC).unwrap();
+    let start = copier.read_at(source, 0, 4096).unwrap();
+    copier.write(target, start).unwrap();
+    a.write("p/source", "replaced");
+    restart(&studio, &a);
+    assert_eq!(errno(copier.read_at(source, MIB + MIB / 2, 4096)), libc::EIO);
+    copier.close(target).ok();
+    studio.start(&["store-1"]).unwrap();
+    sync(&a, &b);
+    assert_eq!(b.text("p/master"), "v1");
 }
 
 #[test]

@@ -7,16 +7,38 @@ use fuser::{Errno, FileHandle};
 use rushes_drive::{Locker, NodeId};
 use rushes_ledger::LockMode;
 
-use super::FileLocks;
+use super::{FileLocks, LockRequest};
 use crate::failure::{Failure, found};
+use crate::inodes::Shows;
 use crate::lock_table::LockTable;
+use crate::sqlite;
 use crate::takeover::Entry;
-use crate::volume::{Locked, Volume};
+use crate::volume::{Handle, Locked, Volume};
 
 /// Each is for a save by a colleague who ignores the lock, which came while the hub was being asked.
 const MAX_STALE_ATTEMPTS: usize = 5;
 
+impl Locked<'_> {
+    /// With whether that has no name. A lost handle has no bytes, so it locks whatever is current.
+    pub(super) fn shown_by(&mut self, handle: &Handle) -> Result<(Shows, bool), Failure> {
+        if !handle.is_lost.load(Ordering::Relaxed) {
+            return Ok(self.inodes.get(handle.inode).map(|it| (it.shows, it.is_unlinked))?);
+        }
+        let stat = found(self.drive.stat(self.now, handle.node))?;
+        let shows = stat.and_then(|it| Shows::last_save(&it).or(it.draft.map(Shows::Draft)));
+        Ok((shows.ok_or(Errno::EIO)?, false))
+    }
+}
+
 impl Volume {
+    /// One that is lost may lock, but not as a connection to a database.
+    pub(super) fn handle_to_lock(&self, request: &LockRequest) -> Result<Arc<Handle>, Errno> {
+        match request.lock().is_within(sqlite::LOCK_BYTES) {
+            true => self.handle(request.handle),
+            false => self.any_handle(request.handle),
+        }
+    }
+
     /// They hold on this machine at once.
     pub(in crate::volume) fn inherit_locks(self: &Arc<Self>, node: NodeId, table: &LockTable) {
         let file = self.locks.of_file(node);
@@ -66,6 +88,11 @@ impl Volume {
         for lock in lost.all() {
             if let Ok(handle) = self.any_handle(FileHandle(lock.handle)) {
                 handle.is_lost.store(true, Ordering::Relaxed);
+                // All that it has yet to write is refused, so a replacement is cut short.
+                handle
+                    .writer
+                    .iter()
+                    .for_each(|it| locked.drive.note_attempt(it.id, 0..u64::MAX, false));
                 drop(self.kernel().drop_pages_soon(handle.inode));
             }
             locked.inodes.record(|| Entry::Moved(lock.handle, None));

@@ -1,0 +1,41 @@
+//! Ends a connection that dead workers still hold.
+//!
+//! A worker's thread can outlast it inside the kernel, waiting for a request that nobody will now answer.
+//! It has the device, so closing the launcher's own ends nothing, and every program would hang.
+
+use std::os::fd::{AsFd, OwnedFd};
+use std::process::Child;
+use std::time::{Duration, Instant};
+
+use nix::fcntl::{FcntlArg, OFlag, fcntl};
+use nix::poll::{PollFd, PollFlags, poll};
+use nix::unistd::{read, write};
+
+const PATIENCE: Duration = Duration::from_secs(10);
+const CHECK_INTERVAL_MS: u8 = 10;
+/// Linux refuses a read with less room than the largest write and its header.
+const REQUEST_BYTES: usize = 2 << 20;
+const NOTIFY_RESEND: i32 = 7;
+
+/// Fails every request until those workers have ended.
+pub(crate) fn let_go(device: OwnedFd, stuck: &mut Vec<Child>) {
+    let mut are_stuck = || {
+        stuck.retain_mut(|it| matches!(it.try_wait(), Ok(None)));
+        !stuck.is_empty()
+    };
+    if !are_stuck() || fcntl(&device, FcntlArg::F_SETFL(OFlag::O_NONBLOCK)).is_err() {
+        return;
+    }
+    // Some requests take no answer, and the kernel refuses those.
+    let send = |code: i32, id: &[u8]| {
+        write(&device, &[&16u32.to_ne_bytes(), &code.to_ne_bytes(), id].concat()).ok()
+    };
+    send(NOTIFY_RESEND, &[0; 8]);
+    let (began, mut request) = (Instant::now(), vec![0; REQUEST_BYTES]);
+    while are_stuck() && began.elapsed() < PATIENCE {
+        poll(&mut [PollFd::new(device.as_fd(), PollFlags::POLLIN)], CHECK_INTERVAL_MS).ok();
+        if read(&device, &mut request).is_ok() {
+            send(-(nix::Error::ENOTCONN as i32), &request[8..16]);
+        }
+    }
+}
