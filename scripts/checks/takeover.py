@@ -345,7 +345,8 @@ def main() -> None:
     parser.add_argument("--passthrough", default="fast")
     asked = parser.parse_args()
     top = Path(tempfile.mkdtemp(prefix="lab-"))
-    lab, faults = Lab(str(Path(asked.binary).resolve()), str(top), len(DESKS)), []
+    lab = Lab(str(Path(asked.binary).resolve()), str(top), len(DESKS))
+    faults: list[str] = []
     try:
         studio = "--offices soho=3,leith=1 --cache 256MiB"
         lab.do("up", *studio.split(), f"--mount-arg=--passthrough={asked.passthrough}")

@@ -22,6 +22,9 @@ use crate::own_disk;
 const UPLINK_INTERVAL: Duration = Duration::from_secs(1);
 const MAX_PATH_BYTES: usize = 4096;
 
+/// Each further one is for a restart of the mount.
+const MAX_ATTEMPTS: usize = 5;
+
 /// As many as Linux follows.
 const MAX_LINKS: usize = 40;
 
@@ -141,10 +144,24 @@ impl Session {
     ) -> Result<T> {
         let request = Request { path: self.path.clone().into(), command };
         let mut doing = String::from("waiting for the hub");
-        let call = control::call(&self.socket, &request, |progress| {
-            on_progress(&progress);
-            doing = progress.doing;
-        });
+        let call = async {
+            // These change nothing, so they are asked again of a process that has taken the mount over.
+            let is_repeatable = matches!(request.command, Command::Status | Command::Sync { .. });
+            let mut attempts = 1..MAX_ATTEMPTS;
+            loop {
+                let call = control::call(&self.socket, &request, |progress| {
+                    on_progress(&progress);
+                    doing = progress.doing;
+                });
+                let reply = call.await;
+                let is_gone =
+                    reply.as_ref().is_err_and(|it: &anyhow::Error| it.is::<control::Gone>());
+                let is_served = || self.path.ancestors().any(|it| socket_of(it).is_ok());
+                if !(is_repeatable && is_gone && attempts.next().is_some() && is_served()) {
+                    return reply;
+                }
+            }
+        };
         let call = async {
             tokio::select! {
                 reply = call => reply,

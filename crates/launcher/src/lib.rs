@@ -10,4 +10,4 @@ mod policy;
 mod running;
 
 pub use crate::link::{Kept, Link};
-pub use crate::running::{AFTER_RESTART, ENDED_BY_SIGNAL, launch};
+pub use crate::running::{AFTER_RESTART, CRASHED, launch};

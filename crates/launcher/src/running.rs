@@ -21,8 +21,8 @@ use crate::policy::{Ending, Next, Policy};
 
 /// A shell command in this variable is run whenever a worker has been replaced.
 pub const AFTER_RESTART: &str = "RUSHES_AFTER_RESTART";
-/// In the log, before the signal's number.
-pub const ENDED_BY_SIGNAL: &str = "the mount's process was ended by signal ";
+/// In the log, before the signal's number, which is zero if there was none or it is not known.
+pub const CRASHED: &str = "the mount's process has crashed; signal ";
 
 /// Programs wait no longer for a successor.
 const MAX_TAKEOVER: Duration = Duration::from_secs(30);
@@ -60,7 +60,9 @@ pub fn launch(other_program: impl Fn() -> Option<PathBuf>) -> Result<ExitCode> {
         let ending = launcher.attend(&mut worker, &socket)?;
         let status = launcher.await_exit(worker)?;
         let signal = status.and_then(|it| it.signal());
-        signal.inspect(|signal| tracing::error!("{ENDED_BY_SIGNAL}{signal}"));
+        if signal.is_some() || (ending.is_kept && !ending.was_planned) {
+            tracing::error!("{CRASHED}{}", signal.unwrap_or(0));
+        }
         match policy.decide(began.elapsed(), Ending { was_by_signal: signal.is_some(), ..ending }) {
             Next::TakeOver => {}
             Next::MountAfresh => {

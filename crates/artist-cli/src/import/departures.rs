@@ -1,13 +1,13 @@
 //! What has left its path at the source since the last import: it is moved in the drive, or trashed.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, HashMap, HashSet};
 use std::fs;
 use std::io::ErrorKind;
 use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Result, anyhow};
-use rushes_ledger::{Name, OpId};
+use rushes_ledger::{Case, Name, OpId};
 use rushes_workstation::control::Command;
 use rustix::fs::{CWD, RenameFlags, renameat_with};
 
@@ -33,6 +33,49 @@ impl Importer {
         let all = memory.rows().iter().filter_map(|(path, it)| Some((path, it.brought.as_ref()?)));
         let gone = all.filter(|(path, it)| self.has_gone(survey, path, &it.stamp));
         gone.map(|(path, it)| (path.clone(), it.stamp)).collect()
+    }
+
+    /// With no birth time, the top folders of two volumes can look alike. So some file must be as it was.
+    pub(super) fn forget_another_volume(&self, survey: &Survey) -> Result<()> {
+        let likeness =
+            |it: &Stamp| (!it.is_folder()).then_some((it.identity.inode, it.len, it.modified));
+        let mut memory = self.memory();
+        if survey.found.get(Path::new("")).is_none_or(|it| it.identity.born_ns > 0) {
+            return Ok(());
+        }
+        let found = HashSet::<_>::from_iter(survey.found.values().filter_map(likeness));
+        let known = memory.rows().values().filter_map(|it| likeness(&it.brought.as_ref()?.stamp));
+        let known = HashSet::from_iter(known);
+        if !known.is_empty() && !found.is_empty() && known.is_disjoint(&found) {
+            Vec::from_iter(memory.rows().keys().cloned())
+                .iter()
+                .for_each(|it| drop(memory.forget(it)));
+            memory.has_namesake = true;
+        }
+        memory.save()
+    }
+
+    /// A file that has gone under one spelling, and has been brought under another, is one file in the drive.
+    fn forget_respelt(&self, survey: &Survey) {
+        let fold = |path: &Path| {
+            let keys = path
+                .iter()
+                .map(|it| Some(Name::new(it.as_bytes()).ok()?.key_as(Case::Insensitive)));
+            keys.collect::<Option<Vec<_>>>()
+        };
+        let gone = self.gone(survey);
+        let kept = survey
+            .found
+            .keys()
+            .filter(|it| !gone.is_empty() && self.memory().brought(it).is_some());
+        let kept = HashSet::<_>::from_iter(kept.filter_map(|it| fold(it)));
+        for (path, _) in gone {
+            let is_twin = fold(&path).is_some_and(|it| kept.contains(&it))
+                && !survey.found.contains_key(&path);
+            if is_twin && self.case_in(path.parent().unwrap_or(&path)) == Case::Insensitive {
+                self.memory().forget(&path);
+            }
+        }
     }
 
     /// A move takes the drive's edits and history along. One that fails is left to be a copy and a deletion.
@@ -116,6 +159,7 @@ impl Importer {
     }
 
     pub(super) fn follow_deletions(&self, survey: &Survey) -> Result<()> {
+        self.forget_respelt(survey);
         let (folders, files): (Vec<_>, _) =
             self.gone(survey).into_iter().partition(|it| it.1.is_folder());
         if self.options.keep_deleted {

@@ -154,6 +154,7 @@ impl Importer {
         };
         show("counting files", 0);
         let survey = Survey::take(self);
+        self.forget_another_volume(&survey)?;
         let is_another_source = self.memory().has_namesake;
         self.tally(|summary| {
             (summary.not_kept, summary.is_another_source) =

@@ -134,6 +134,10 @@ impl Importer {
                 return Ok(None);
             }
             (_, Some(_)) if overwrite => Way::Overwriting,
+            // As the next card's clip of the same name is.
+            (Some(known), Some(_)) if self.options.keep_deleted || known.folder != file.folder => {
+                Way::Beside
+            }
             (Some(known), Some(_)) => Way::After(known.into()),
             (Some(known), None) if !overwrite => Way::Back(known.into()),
             (_, None) => Way::New,

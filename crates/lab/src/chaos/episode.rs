@@ -316,7 +316,7 @@ impl<'a> Episode<'a> {
         for node in &self.lab.state()?.nodes {
             ensure!(!node.has_panicked(), "{} panicked: see {}", node.name, node.log.display());
             ensure!(
-                node.is_running(),
+                node.is_running() && node.unsent_signals().is_empty(),
                 "{} exited by itself: see {}",
                 node.name,
                 node.log.display()

@@ -127,7 +127,10 @@ impl Desk<'_> {
         child.kill().and_then(|()| child.wait())?;
         worker.map(|it| it.wait(READY_PATIENCE)).transpose()?;
         mounts::unmount(&self.drive(), &self.folder)?;
-        ensure!(ended.is_none(), "it ended: {}", process::log_tail(&self.folder.join("log")));
+        let log = self.folder.join("log");
+        let has_crashed =
+            String::from_utf8_lossy(&std::fs::read(&log)?).contains(rushes_launcher::CRASHED);
+        ensure!(ended.is_none() && !has_crashed, "it ended: {}", process::log_tail(&log));
         Ok(())
     }
 }

@@ -57,11 +57,10 @@ impl Lab {
             nodes.iter().filter_map(|node| Some((node, node.process()?, node.worker()))).collect();
         for (_, process, worker) in &running {
             signals.iter().try_for_each(|&signal| process.signal(signal))?;
-            // It hears of the rest from its launcher.
-            worker
-                .iter()
-                .filter(|_| signals.contains(&Signal::CONT))
-                .try_for_each(|it| it.signal(Signal::CONT))?;
+            // It hears of a stop from its launcher.
+            for &signal in signals.iter().filter(|it| **it != Signal::TERM) {
+                worker.iter().try_for_each(|it| it.signal(signal))?;
+            }
         }
         let ended = running.iter().try_for_each(|(node, process, worker)| {
             let worker = worker.iter().try_for_each(|it| it.wait(EXIT_PATIENCE).map(drop));

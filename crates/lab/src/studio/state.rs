@@ -10,7 +10,7 @@ use std::net::SocketAddrV4;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
-use rushes_launcher::ENDED_BY_SIGNAL;
+use rushes_launcher::CRASHED;
 use serde::{Deserialize, Serialize};
 
 use super::addresses::{Addresses, MAX_MACHINES_PER_SITE, METRICS_PORT, NODE_PORT};
@@ -24,7 +24,7 @@ pub const FILE: &str = "lab.json";
 pub const DISKS: &str = "disks";
 pub const MOUNTS: &str = "mounts";
 pub const LOGS: &str = "logs";
-const CRASHED: &str = "lab: crashing this node";
+const CRASHING: &str = "lab: crashing this node";
 const UNSENT_SIGNAL: &str = "lab: this node died of a signal that the lab did not send: ";
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -110,9 +110,8 @@ impl Node {
         let log = fs::read(&self.log).unwrap_or_default();
         let (log, mut is_sent) = (String::from_utf8_lossy(&log), false);
         let signal = |line: &str| {
-            is_sent |= line.ends_with(CRASHED);
-            let workers =
-                line.split_once(ENDED_BY_SIGNAL).filter(|_| !std::mem::take(&mut is_sent));
+            is_sent |= line.ends_with(CRASHING);
+            let workers = line.split_once(CRASHED).filter(|_| !std::mem::take(&mut is_sent));
             workers.map(|it| it.1).or(line.strip_prefix(UNSENT_SIGNAL))?.parse().ok()
         };
         log.lines().filter_map(signal).collect()
@@ -120,7 +119,7 @@ impl Node {
 
     /// Before the lab kills its worker.
     pub(super) fn note_crash(&self) -> Result<()> {
-        self.note(CRASHED)
+        self.note(CRASHING)
     }
 
     pub(super) fn note_unsent_signal(&self, signal: i32) -> Result<()> {

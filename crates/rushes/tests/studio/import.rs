@@ -261,6 +261,25 @@ fn m1_what_both_sides_have_changed_is_one_conflict() {
 }
 
 #[test]
+fn m1_the_next_cards_clip_replaces_nothing_and_a_respelt_folder_loses_nothing() {
+    let (studio, a, b) =
+        imported("mkdir slot Shot; echo A > slot/clip; echo A > drop; echo 1 > Shot/x");
+    make(
+        &studio.scratch(),
+        "mkdir next; echo BB > next/clip; rm -r slot; mv next slot; cp -a Shot shot; rm -r Shot",
+    );
+    catch_up(&studio, &a, &[]);
+    catch_up(&studio, &a, &["--confirm-deletions"]);
+    make(&studio.scratch(), "echo BB > drop");
+    catch_up(&studio, &a, &["--keep-deleted"]);
+    b.sync();
+    for file in ["p/slot/clip", "p/drop"] {
+        assert_eq!(story(&b, file), ["A\n", "side:BB\n"], "{file}");
+    }
+    assert_eq!(b.text("p/shot/x"), "1\n");
+}
+
+#[test]
 fn an_importers_later_copy_of_an_old_file_conflicts_with_a_colleagues_edit() {
     let (studio, a, b) = imported("echo 1 > f");
     b.shell("cat p/f; echo 2 > p/f");

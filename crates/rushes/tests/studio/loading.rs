@@ -214,6 +214,7 @@ fn o19_a_read_just_before_a_crash_is_still_a_base() {
     share(&b, &a, ["p/f"]);
     assert_eq!(names_in(a.path("p")), ["f"]);
     let mount = nix::unistd::Pid::from_raw(studio.node(&a.name).unwrap().pid.unwrap() as i32);
+    studio.allow_death(&a.name, nix::sys::signal::SIGKILL);
     assert_eq!(a.text("p/f"), "v1");
     nix::sys::signal::kill(mount, nix::sys::signal::SIGKILL).unwrap();
     studio.crash_and_restart(&a.name);

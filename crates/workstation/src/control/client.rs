@@ -13,6 +13,18 @@ use tokio::net::UnixStream;
 use super::protocol::{MAX_REPLY_BYTES, Message, framed};
 use super::{Progress, Request, ShortPath};
 
+/// The workstation's process has ended. Another may have taken its place.
+#[derive(Debug)]
+pub struct Gone(String);
+
+impl std::fmt::Display for Gone {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        f.write_str(&self.0)
+    }
+}
+
+impl std::error::Error for Gone {}
+
 /// Runs `request` on the workstation behind `socket`. `T` is the type that its command names.
 pub async fn call<T: DeserializeOwned>(
     socket: &Path,
@@ -34,14 +46,21 @@ pub async fn follow<T: DeserializeOwned>(
         ErrorKind::PermissionDenied => {
             anyhow!("this drive was mounted by another user; run the command as that user")
         }
-        _ => anyhow!("cannot reach {}: {error}; is `rushes mount` running?", socket.display()),
+        _ => {
+            Gone(format!("cannot reach {}: {error}; is `rushes mount` running?", socket.display()))
+                .into()
+        }
     })?;
     let mut frames = framed(stream, MAX_REPLY_BYTES);
-    frames.send(Bytes::from(codec::encode(request))).await?;
+    let stopped =
+        || Gone("the workstation stopped before it answered; mount the drive again".into());
+    frames.send(Bytes::from(codec::encode(request))).await.map_err(|error| match error.kind() {
+        ErrorKind::BrokenPipe | ErrorKind::ConnectionReset => stopped().into(),
+        _ => anyhow!(error),
+    })?;
     loop {
         let frame = frames.try_next().await.ok().flatten();
-        let frame =
-            frame.context("the workstation stopped before it answered; mount the drive again")?;
+        let frame = frame.ok_or_else(stopped)?;
         match codec::decode(&frame)
             .context("the mount runs another release of Rushes; restart it")?
         {

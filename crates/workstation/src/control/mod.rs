@@ -13,7 +13,7 @@ use std::io;
 use std::os::fd::AsRawFd;
 use std::path::{Path, PathBuf};
 
-pub use client::{call, follow};
+pub use client::{Gone, call, follow};
 pub use protocol::{Choice, Command, Holding, Naming, Progress, Request, RestorePoint, Snapshot};
 
 /// Every file and folder of a mount answers this attribute with the socket's path.
