@@ -20,7 +20,7 @@ For the mapping, that was 46% of its thread's samples, and its look at the bytes
 | A larger `read_ahead_kb` | It takes root, spoils reads of headers, and leaves the pages to the program's thread. An earlier trial went from 0.59 to 0.96 |
 | Store pages ahead, by `FUSE_NOTIFY_STORE` | Not built. A store waits, unkillably, for any page that is being read. If the mount were killed then, that thread would keep the device open, and the read would never be answered. A fast program is always reading just where the stores are |
 | A thread of the mount calls `posix_fadvise` | It would wait for its own `open` in the same way |
-| **Another process calls `posix_fadvise`** | Chosen. That call waits for no page, and its requests are ordinary reads |
+| **Another process calls `posix_fadvise`** | Built. That call waits for no page, and its requests are ordinary reads |
 | Read every movie through the cache, filled ahead | Rows and mappings would be quick in a first open too. But see below |
 
 A prototype made those calls from threads of the reading program itself, 16 MiB ahead of it:
@@ -32,7 +32,9 @@ A prototype made those calls from threads of the reading program itself, 16 MiB 
 
 We had expected dropping pages to help, since fresh memory is dear on a virtual machine. It did not, so they stay, and a replay finds them.
 
-## What was built
+## What was built, and removed
+
+**The helper is no longer in the product.** [Timed alone](#on-an-idle-machine), it made `sendfile` a quarter slower. Its code is in `01251d95`. The change to `O_DIRECT` stays.
 
 An open of a movie that reads through the cache at 200 MB/s or more gets a helper process with two threads, until it is closed or has rested for two seconds. There are four at most.
 
@@ -79,7 +81,17 @@ A `sendfile` whose program was slowed to 0.92, 0.58 and 0.39 rose to 1.42, 0.68 
 
 The windows are why a second mapping now ends the helper. That was not timed again.
 **`sendfile` gained nothing there, and that is not explained.** The two builds differ in much else, and the helper was not timed alone on that machine. Nor were a whole mapping and later opens.
-If it gains nothing there for those either, it should go.
+
+It was then timed in turn with `d652dc00`, three times, on an idle machine of the same kind. Two frames of 840 MB get no helper, so they are the control.
+
+| | `d652dc00` | With the helper | The control: `d652dc00` | The newer build |
+|---|---|---|---|---|
+| Plain reads | 1.82, 1.79, 1.85 | 1.93, 1.65, 1.81 | 1.78, 1.66, 1.63 | 1.97, 1.91, 1.76 |
+| `sendfile` | 1.21, 1.19, 1.07 | **0.89, 0.87, 0.89** | 1.18, 1.06, 0.96 | 1.20, 1.16, 1.00 |
+| Windows mapped by one thread | 0.96, 0.96, 0.85 | 0.82, 0.84, 0.87 | 1.28, 1.24, 1.16 | 1.32, 1.15, 1.22 |
+| Rows | 0.27, 0.25, 0.26 | 0.25, 0.25, 0.27 | | |
+
+So it was removed. A whole mapping and later opens, where the busy machine had gained most, were not timed there. Why the two machines disagree is not known.
 
 ## What is left: a program's first open
 

@@ -21,9 +21,7 @@ mod usage;
 
 pub use export::count_unsent_saves;
 pub use manual::Documentation;
-pub use rushes_mount::{
-    BACKINGS_COMMAND, ECHO_COMMAND, FILL_COMMAND, fill_ahead, make_echoes, serve_backings,
-};
+pub use rushes_mount::{BACKINGS_COMMAND, ECHO_COMMAND, make_echoes, serve_backings};
 
 #[derive(clap::Subcommand)]
 pub enum Command {

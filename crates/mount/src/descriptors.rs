@@ -7,7 +7,6 @@ use std::cmp::Ordering;
 use std::collections::BTreeSet;
 use std::fs::{self, File};
 use std::io::{BufRead, BufReader, Read};
-use std::ops::Range;
 use std::path::Path;
 
 pub(crate) use rushes_programs::Opens;
@@ -144,7 +143,7 @@ impl OpenFile {
     /// Whether the thread has a shared mapping of the file. It waits for the process's other threads
     /// to finish mapping and unmapping, which may need this mount.
     pub fn is_mapped_by(&self, thread: u32) -> bool {
-        self.has_mapping(thread, |it| it.is_shared) == Some(true)
+        self.has_mapping(thread, |access| access.ends_with('s')) == Some(true)
     }
 
     /// Whether it surely has one of any kind. That waits in the same way.
@@ -157,36 +156,16 @@ impl OpenFile {
         self.has_mapping(thread, |_| true) == Some(false)
     }
 
-    /// Where in the file the thread's mapping of that byte ends. That waits in the same way.
-    pub fn end_of_mapping(&self, thread: u32, offset: u64) -> Option<u64> {
-        self.mappings(thread)?.find(|it| it.range.contains(&offset)).map(|it| it.range.end)
-    }
-
-    fn has_mapping(&self, thread: u32, is_of_kind: impl Fn(Mapping) -> bool) -> Option<bool> {
-        Some(self.mappings(thread)?.any(is_of_kind))
-    }
-
-    fn mappings(&self, thread: u32) -> Option<impl Iterator<Item = Mapping>> {
+    fn has_mapping(&self, thread: u32, is_of_kind: impl Fn(&str) -> bool) -> Option<bool> {
         let maps = File::open(format!("/proc/{thread}/maps")).ok()?;
         let device = format!("{:02x}:{:02x}", self.device.0, self.device.1);
-        Some(BufReader::new(maps).split(b'\n').map_while(Result::ok).filter_map(move |line| {
+        Some(BufReader::new(maps).split(b'\n').map_while(Result::ok).any(|line| {
             let mut fields = line.split(|it| *it == b' ').flat_map(str::from_utf8);
-            let [addresses, access, offset, on, number] =
-                [(); 5].map(|()| fields.next().unwrap_or_default());
-            number.parse().ok().filter(|it| on == device && self.numbers.contains(it))?;
-            let (first, end) = addresses.split_once('-')?;
-            let [first, end, offset] =
-                [first, end, offset].map(|it| u64::from_str_radix(it, 16).ok());
-            let range = offset?..offset?.saturating_add(end? - first?);
-            Some(Mapping { range, is_shared: access.ends_with('s') })
+            matches!([(); 5].map(|()| fields.next().unwrap_or_default()), [_, access, _, on, number] if is_of_kind(access)
+                && on == device
+                && number.parse().is_ok_and(|it| self.numbers.contains(&it)))
         }))
     }
-}
-
-struct Mapping {
-    /// Of the file.
-    range: Range<u64>,
-    is_shared: bool,
 }
 
 /// Each one's descriptor and inode number. `None` if the mount may not inspect the process.

@@ -84,7 +84,7 @@ pub(crate) struct Inode {
     pub former: Option<Arc<Former>>,
     /// Each handle that was opened while it lived holds it.
     pub backing: Weak<Backing>,
-    /// A helper may have it open, uncounted.
+    /// The echoes' helper may have it open, uncounted.
     pub has_been_echoed: bool,
     /// It serves only the handles that are open already.
     is_set_aside: bool,

@@ -13,7 +13,6 @@ mod capabilities;
 mod descriptors;
 mod echo;
 mod failure;
-mod fill_ahead;
 mod foreign_commits;
 mod foreign_journals;
 mod inode_order;
@@ -46,7 +45,6 @@ use std::path::PathBuf;
 use rushes_workstation::Workstation;
 
 pub use crate::echo::{ECHO_COMMAND, make_echoes};
-pub use crate::fill_ahead::{FILL_COMMAND, fill_ahead};
 pub use crate::mount::{Mount, MountPoint};
 pub use crate::passthrough::{BACKINGS_COMMAND, PassedStreams, serve_backings};
 pub use crate::takeover::RESTART_XATTR;

@@ -121,7 +121,6 @@ impl Mount {
         let launcher = launcher.map(Arc::new);
         let keeper = launcher.clone().filter(|_| can_resend);
         let kept_device = keeper.as_ref().map(|_| session.as_fd().as_raw_fd());
-        volume.fillers.start(&folder, options.passed_streams);
         invalidation::start(volume.clone(), session.notifier(), kept_device)?;
         if generation > 0 {
             volume.inherit(&mut held, generation);

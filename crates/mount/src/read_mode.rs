@@ -177,17 +177,12 @@ impl ReadModes {
         if len >= SMALL_READ_BYTES {
             small_in_a_row.store(0, Relaxed);
         } else if small_in_a_row.fetch_add(1, Relaxed) == SMALL_READS_IN_A_HABIT {
-            self.prefer_cache(reads);
+            let mut small_readers = self.small_readers.lock();
+            if small_readers.len() >= MAX_HABITS {
+                small_readers.clear();
+            }
+            small_readers.insert(reads.program.clone(), Instant::now());
         }
-    }
-
-    /// The program's next opens go through the page cache.
-    pub fn prefer_cache(&self, reads: &DirectReads) {
-        let mut small_readers = self.small_readers.lock();
-        if small_readers.len() >= MAX_HABITS {
-            small_readers.clear();
-        }
-        small_readers.insert(reads.program.clone(), Instant::now());
     }
 
     fn has_small_reads(&self, program: &str, file_bytes: u64) -> bool {

@@ -209,11 +209,6 @@ impl Filesystem for Requests {
                 send_entry(reply, volume.echo_lookup(folder, &name).await)
             });
         }
-        if let Some(helped) = self.volume.helped_by(sender.thread) {
-            return self.run(request, async move |volume| {
-                send_entry(reply, volume.look_up_for_helper(sender.thread, helped, &name).await)
-            });
-        }
         self.run(request, async move |volume| {
             let began = std::time::Instant::now();
             let found = match volume.look_up(sender, folder, &name).await {
@@ -428,10 +423,6 @@ impl Filesystem for Requests {
                 Some(backing) => backing.answer(reply, OPENED.0, FopenFlags::FOPEN_DIRECT_IO),
                 None => reply.opened(OPENED.0, OPENED.1),
             });
-        }
-        if let Some(helped) = self.volume.helped_by(request.pid()) {
-            let opened = self.volume.open_for_helper(helped, inode);
-            return answer!(reply, opened, (handle, flags) => reply.opened(handle, flags));
         }
         let sender = sender(request);
         let is_change = flags.0 & (libc::O_ACCMODE | libc::O_TRUNC) != libc::O_RDONLY;

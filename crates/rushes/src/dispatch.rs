@@ -9,7 +9,6 @@ use std::sync::mpsc;
 use std::time::Duration;
 use std::{env, thread};
 
-use rushes_artist_cli::{BACKINGS_COMMAND, ECHO_COMMAND, FILL_COMMAND};
 use rushes_format::Role;
 use rushes_hub_api::default_data_folder;
 
@@ -47,7 +46,7 @@ fn roles_of(words: &[OsString]) -> Option<&'static [Role]> {
                 return None;
             }
             // A mount starts these from its own program.
-            ECHO_COMMAND | FILL_COMMAND | BACKINGS_COMMAND => return None,
+            rushes_artist_cli::ECHO_COMMAND | rushes_artist_cli::BACKINGS_COMMAND => return None,
             "hub" => return Some(&[Role::Hub]),
             "store" => return Some(&[Role::Store]),
             "admin" | "invite" => return Some(&[Role::Hub, Role::Workstation]),

@@ -38,9 +38,6 @@ enum Command {
     /// A mount starts this itself, to tell watchers of changes
     #[command(name = rushes_artist_cli::ECHO_COMMAND, hide = true)]
     Echo,
-    /// A mount starts this itself, to read ahead of a program that streams a movie
-    #[command(name = rushes_artist_cli::FILL_COMMAND, hide = true)]
-    Fill { mount_point: std::path::PathBuf },
     /// systemd starts this for a mount that may not name backings itself
     #[command(name = rushes_artist_cli::BACKINGS_COMMAND, hide = true)]
     Backings,
@@ -80,7 +77,6 @@ fn run(arguments: Arguments, launcher: Option<Link>) -> anyhow::Result<()> {
         | Command::Lab(rushes_lab::Command::Bench(_)) => allocator::suit_small_records(),
         // It has its mount's environment, and must not serve metrics at the same address.
         Command::Echo => return rushes_artist_cli::make_echoes(),
-        Command::Fill { mount_point } => return rushes_artist_cli::fill_ahead(&mount_point),
         Command::Backings => return rushes_artist_cli::serve_backings(),
         _ => {}
     }
@@ -97,7 +93,7 @@ fn run(arguments: Arguments, launcher: Option<Link>) -> anyhow::Result<()> {
         Command::Admin(command) => rushes_admin_cli::run(command),
         Command::Gateway(command) => command.run(),
         Command::Lab(command) => rushes_lab::run(command),
-        Command::Echo | Command::Fill { .. } | Command::Backings => unreachable!("it has been run"),
+        Command::Echo | Command::Backings => unreachable!("it has been run"),
         Command::Documentation(command) => command.run(Arguments::command()),
     }
 }

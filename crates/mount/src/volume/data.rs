@@ -32,20 +32,13 @@ type TellOfWrite = fn(&mut Drive, Now, HandleId, Option<ProcessId>);
 
 impl Volume {
     pub async fn read(
-        self: &Arc<Self>,
+        &self,
         sender: Sender,
         handle: FileHandle,
         offset: u64,
         len: u32,
         is_call: bool,
     ) -> Result<Vec<Bytes>> {
-        let range = offset..offset.saturating_add(len.into());
-        if let Some(read) = self.read_for_helper(handle, &range).await {
-            return read;
-        }
-        if !is_call {
-            self.lead(handle, sender.thread, &range);
-        }
         let handle = self.handle_to_read(sender, handle).await?;
         let opener = handle.opener;
         let read = self.read_handle(sender.thread, handle, offset, len, is_call).await;
@@ -99,11 +92,7 @@ impl Volume {
             let _no_writes = draft.filling.write().await;
             draft.stale_pages.lock().note_fill(offset..end);
         }
-        let read = match self.kept_for(&handle, &(offset..end)).filter(|_| followed.is_none()) {
-            Some(kept) => Ok(vec![kept]),
-            None => reader.read(self.workstation.readers(), offset, len.into()).await,
-        };
-        let parts = match read {
+        let parts = match reader.read(self.workstation.readers(), offset, len.into()).await {
             // SQLite would report a damaged database, which programs then delete or rebuild.
             Err(Errno::EIO) if handle.is_sqlites.load(Ordering::Relaxed) => {
                 return Err(Errno::from_i32(libc::EREMOTEIO));

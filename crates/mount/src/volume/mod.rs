@@ -11,7 +11,6 @@ mod data;
 mod databases;
 mod deadlocks;
 mod delivery;
-mod filling_ahead;
 mod following;
 mod holes;
 mod inheriting;
@@ -54,7 +53,6 @@ use tokio::sync::Notify;
 pub(crate) use self::attributes::Owner;
 pub(crate) use self::carrying::Carried;
 use self::databases::Databases;
-use self::filling_ahead::{Ahead, Fillers};
 use self::inheriting::Past;
 use self::listing::Cursor;
 use self::loading::{Fills, Load, Remains};
@@ -95,7 +93,6 @@ pub(crate) struct Volume {
     pub locks: Locks,
     pub echoes: Echoes,
     pub read_modes: ReadModes,
-    pub fillers: Fillers,
     pub passthrough: Option<Arc<Passthrough>>,
     /// The kernel's protocol and flags, from its `INIT`.
     pub offer: OnceLock<(fuser::Version, fuser::InitFlags)>,
@@ -143,8 +140,6 @@ struct Handle {
     direct_reads: OnceLock<DirectReads>,
     /// Set if its inode had one when it was opened.
     backing: OnceLock<Arc<Backing>>,
-    /// Set if the page cache may be filled ahead of its program.
-    ahead: OnceLock<Arc<Ahead>>,
     load: Mutex<Option<Load>>,
     /// The version that was opened to read, until a read has reached its end.
     unfinished_read: Mutex<Option<Stat>>,
@@ -222,7 +217,6 @@ impl Volume {
             locks: Locks::default(),
             echoes: Echoes::default(),
             read_modes: ReadModes::default(),
-            fillers: Fillers::default(),
             passthrough,
             players: Mutex::default(),
             walks: Mutex::default(),
@@ -363,7 +357,6 @@ impl Handle {
             writer: None,
             direct_reads: OnceLock::new(),
             backing: OnceLock::new(),
-            ahead: OnceLock::new(),
             growing: OnceLock::new(),
             followed: Default::default(),
             load: Default::default(),

@@ -11,7 +11,7 @@ use fuser::{Errno, FileHandle, FopenFlags, INodeNo};
 use rushes_drive::{Caller, Content, Readable, Reading, Stat, Watch};
 use rushes_format::FileRef;
 use rushes_ledger::Name;
-use rushes_reader::{Place, is_clip};
+use rushes_reader::Place;
 
 use super::attributes::check_permission;
 use super::loading::{Load, look_at_process};
@@ -52,11 +52,10 @@ impl Volume {
         self.note_sambas_descriptor(sender, &handle).await;
         let (stored, watch) = (handle.reader.body.as_stored(), reading.as_ref().map(|it| it.0));
         let mut standing = Standing::Unproved;
-        let may_hide = stored.is_some()
-            && watch != Some(Watch::Exact)
-            && handle.growing.get().is_none()
-            && flags & OPEN_TO_EXECUTE == 0;
         if let Some(file) = stored {
+            let may_hide = watch != Some(Watch::Exact)
+                && handle.growing.get().is_none()
+                && flags & OPEN_TO_EXECUTE == 0;
             standing = if may_hide { self.standing(&handle, file) } else { standing };
             let place = stat.as_ref().map(|stat| self.place(stat, caller, sender.thread, standing));
             self.workstation.readers().note_call(sender.thread, began);
@@ -69,10 +68,6 @@ impl Volume {
             }
         }
         if let (Some(stat), Shows::Version(_)) = (stat, shows) {
-            // Any other file may be a document, whose editor would lose its proof of having loaded it.
-            if may_hide && !handle.is_sambas && is_clip(stat.name.as_bytes()) {
-                handle.ahead.get_or_init(Arc::default);
-            }
             self.workstation.note_read(&stat);
             *handle.unfinished_read.lock() = Some(stat);
         }

@@ -165,7 +165,6 @@ impl Volume {
     pub async fn release(&self, number: FileHandle) {
         self.await_second_open(number).await;
         let Some(handle) = self.handles.write().remove(&number) else { return };
-        handle.ahead.get().inspect(|it| it.released.cancel());
         // First, so that the inode is free for the next writer by the time the draft has gone.
         self.inodes.lock().released(handle.inode);
         if let Some(writer) = handle.writer.as_ref().filter(|it| it.lose_handle()) {

@@ -66,14 +66,9 @@ impl NamePattern {
     }
 
     pub fn is_of_clips(&self) -> bool {
-        is_clip(&self.suffix)
+        let extension = self.suffix.rsplit(|byte| *byte == b'.').next().unwrap_or_default();
+        CLIP_EXTENSIONS.iter().any(|known| extension.eq_ignore_ascii_case(known.as_bytes()))
     }
-}
-
-/// Whether it is the name of a movie or of sound.
-pub fn is_clip(name: &[u8]) -> bool {
-    let extension = name.rsplit(|byte| *byte == b'.').next().unwrap_or_default();
-    CLIP_EXTENSIONS.iter().any(|known| extension.eq_ignore_ascii_case(known.as_bytes()))
 }
 
 #[cfg(test)]

@@ -1,4 +1,4 @@
-//! What the kernel serves by itself, unseen by the mount: whole frames, and pages that are filled ahead.
+//! Whole frames that the kernel serves by itself, unseen by the mount.
 
 use std::fs::{self, File};
 use std::io::Read;
@@ -102,45 +102,6 @@ fn an_unseen_read_gives_a_base_and_buys_no_silence() {
     a.write(&outdated, "ann");
     converge(&a, &b);
     assert_conflict(&[&a, &b], &outdated, "bob", &["ann"]);
-}
-
-/// Reads each stride of a mapped movie only once it has been filled ahead, but for the first few.
-fn play_filled_ahead(file: &File, bytes: &[u8]) {
-    const STRIDE: usize = 4 * MIB as usize;
-    let mapping = Mapping::new(file, bytes.len());
-    for start in (0..bytes.len()).step_by(STRIDE) {
-        let end = bytes.len().min(start + STRIDE);
-        let is_filled = || mapping.is_in_memory_until(end.min(start + STRIDE * 7 / 8));
-        wait_until("a stride is filled ahead", || start < 5 * STRIDE || is_filled());
-        let pages = mapping.bytes()[start..end].chunks(4096).zip(bytes[start..end].chunks(4096));
-        assert!(pages.into_iter().all(|(read, written)| read == written), "from {start}");
-    }
-}
-
-#[test]
-fn a_movie_is_filled_ahead_with_its_own_version_which_gives_a_base_and_buys_no_silence() {
-    let (_studio, a, b) = pair();
-    let bytes = random_bytes(1, 60 * MIB + 12_345);
-    let [outdated, current] = ["p/outdated.mov", "p/current.mov"];
-    b.write(outdated, &bytes);
-    b.shell(&format!("cp {outdated} {current}"));
-    b.rushes(&["sync", "--archived"]);
-    a.sync();
-    play_filled_ahead(&File::open(a.path(current)).unwrap(), &bytes);
-    a.write(current, "ann");
-    converge(&a, &b);
-    assert_no_conflicts(&[&a, &b]);
-    assert_eq!((quietness(&b), a.text(current)), (vec![false], "ann".into()));
-
-    let file = File::open(a.path(outdated)).unwrap();
-    file.read_exact_at(&mut [0], 0).unwrap();
-    b.write(outdated, "bob");
-    sync(&b, &a);
-    play_filled_ahead(&file, &bytes);
-    assert_eq!(a.shell(&format!("cat {outdated}; ls -A")), "bobp\n");
-    a.write(outdated, "ann");
-    converge(&a, &b);
-    assert_conflict(&[&a, &b], outdated, "bob", &["ann"]);
 }
 
 #[test]

@@ -28,15 +28,13 @@ impl Mapping {
     }
 
     pub fn is_all_in_memory(&self) -> bool {
-        self.is_in_memory_until(self.length)
-    }
-
-    pub fn is_in_memory_until(&self, end: usize) -> bool {
-        assert!(end <= self.length);
         // The least that a page can be. The kernel leaves the rest of a longer list alone.
-        let mut pages = vec![1; end.div_ceil(4096)];
+        let mut pages = vec![1; self.length.div_ceil(4096)];
         // SAFETY: the range is mapped, and there is a byte for each of its pages.
-        assert_eq!(unsafe { libc::mincore(self.start.as_ptr(), end, pages.as_mut_ptr()) }, 0);
+        assert_eq!(
+            unsafe { libc::mincore(self.start.as_ptr(), self.length, pages.as_mut_ptr()) },
+            0
+        );
         pages.iter().all(|page| page & 1 == 1)
     }
 
